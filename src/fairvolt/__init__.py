@@ -1,0 +1,1 @@
+"""Leaderless voltage control for home batteries and solar inverters."""

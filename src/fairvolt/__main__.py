@@ -1,0 +1,5 @@
+import sys
+
+from fairvolt.cli import main
+
+sys.exit(main())

@@ -1,0 +1,1 @@
+"""Judges a run from its record and its scenario alone."""

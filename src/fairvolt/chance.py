@@ -1,0 +1,42 @@
+"""Random numbers as a hash of what they are for, so that no result depends on how work is batched or split."""
+
+import zlib
+
+import numpy as np
+
+from fairvolt.units import Array
+
+_GOLDEN = 0x9E3779B97F4A7C15
+_MASK = 2**64 - 1
+
+
+def _mix(x: Array) -> Array:
+    x ^= x >> np.uint64(30)
+    x *= np.uint64(0xBF58476D1CE4E5B9)
+    x ^= x >> np.uint64(27)
+    x *= np.uint64(0x94D049BB133111EB)
+    x ^= x >> np.uint64(31)
+    return x
+
+
+def keys(seed: int, purpose: str, ids: Array) -> Array:
+    """One independent stream for each id."""
+    salt = ((seed << 32) + zlib.crc32(purpose.encode())) * _GOLDEN & _MASK
+    return _mix(_mix(ids.astype(np.uint64) + np.uint64(1)) ^ np.uint64(salt))
+
+
+def bits(streams: Array, draw: int | Array) -> Array:
+    """64 random bits: the draw with that number from each stream."""
+    return _mix(streams + np.atleast_1d(draw).astype(np.uint64) * np.uint64(_GOLDEN))
+
+
+def uniform(streams: Array, draw: int | Array) -> Array:
+    """Uniform on [0, 1)."""
+    return (bits(streams, draw) >> np.uint64(11)).view(np.int64) * 2.0**-53
+
+
+def normal(streams: Array, draw: int | Array) -> Array:
+    """Standard normal, in single precision."""
+    halves = (bits(streams, draw).view(np.uint32) >> 8).astype(np.float32)
+    radius = np.sqrt(-2 * np.log((halves[..., ::2] + 1) * np.float32(2.0**-24)))
+    return radius * np.cos(halves[..., 1::2] * np.float32(2 * np.pi * 2.0**-24))

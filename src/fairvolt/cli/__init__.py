@@ -1,0 +1,53 @@
+"""The command line. Each command is a module here with `configure(parser)` and `main(args) -> int`."""
+
+import argparse
+import importlib
+import os
+import sys
+from collections.abc import Sequence
+
+from fairvolt.errors import InputError
+
+COMMANDS = {
+    "run": "run a scenario on real processes in real time, then audit it",
+    "simulate": "run a scenario in virtual time, then audit it",
+    "check": "audit a finished run",
+    "report": "write a run's report as one HTML file",
+    "compare": "compare the control rules on one scenario",
+    "new": "write a small scenario to edit",
+    "validate": "list a scenario's problems, and what cannot work in it",
+    "import": "make a scenario from an OpenDSS feeder",
+    "replay": "check a run's voltages in OpenDSS",
+    "enroll": "add a device to a running cluster",
+    "retire": "remove a device from a running cluster",
+    "set-capacity": "change a device's rating on a running cluster",
+    "status": "show devices of a running cluster",
+    "prepare": "write the files that each machine of a cluster needs",
+    "host": "run one machine's controllers",
+    "grid": "run the grid simulator",
+    "campaign": "simulate and audit many generated scenarios",
+    "bench": "measure speed and size",
+}
+
+
+def main(argv: Sequence[str] | None = None) -> int:
+    # Work is spread over processes; idle BLAS threads would only cost each of them memory and start-up time.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    words = list(sys.argv[1:] if argv is None else argv)
+    parser = argparse.ArgumentParser(prog="fairvolt", description="Leaderless voltage control for batteries and solar.")
+    commands = parser.add_subparsers(dest="command", required=True, metavar="COMMAND")
+    for name, summary in COMMANDS.items():
+        command = commands.add_parser(name, help=summary, description=summary)
+        if words[:1] == [name]:
+            module = importlib.import_module(f"{__name__}.{name.replace('-', '_')}_command")
+            module.configure(command)
+            command.set_defaults(main=module.main)
+    args = parser.parse_args(words)
+    try:
+        return args.main(args)
+    except InputError as error:
+        for problem in error.problems:
+            print(f"fairvolt: {problem}", file=sys.stderr)
+        return 2
+    except KeyboardInterrupt:
+        return 130

@@ -1,0 +1,1 @@
+"""The controllers. Pure: no sockets, clocks, threads or files."""

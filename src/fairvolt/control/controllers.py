@@ -1,0 +1,193 @@
+"""A batch of controllers: measurements and frames in, commands and frames out."""
+
+from dataclasses import dataclass, fields
+
+import numpy as np
+
+from fairvolt.control import guards
+from fairvolt.control.rows import RowState, Saved
+from fairvolt.control.rule import FRAME_VERSION, Heard, Lanes, Rule, View
+from fairvolt.control.settings import NOBODY, Fleet
+from fairvolt.table import Reach, reach
+from fairvolt.units import BATTERY, SOLAR, TICK_S, Array
+
+_MEASUREMENT_LIFE_S = 1.0
+
+
+@dataclass(frozen=True)
+class Standing:
+    """What each controller's durable record says of it this tick."""
+
+    member: Array  # enrolled, granted its epoch and caught up; the others aim for neutral
+    scale: Array  # float32: the multiple of its kva and kw that it may use
+    soc: Array  # float64 estimate
+
+
+@dataclass(frozen=True)
+class Outcome:
+    kw: Array
+    kvar: Array
+    usable: Array  # False where no safe command can be given this tick
+    ratio: Array
+    why: Array
+    total_kvar: Array | None
+    sender_rows: Array  # a row for each frame
+    frames: Array
+
+
+class _Memory(RowState):
+    def __init__(self, rows: int) -> None:
+        self.last_step_s = np.full(rows, np.nan)
+        self.silent_s = np.zeros(rows, np.float32)
+        self.unmeasured_s = np.full(rows, np.inf, np.float32)
+        self.commanding = np.zeros(rows, bool)
+
+
+class Controllers:
+    def __init__(self, fleet: Fleet, rule: type[Rule]) -> None:
+        self.fleet = fleet
+        self.frame_type = rule.frame_type()
+        self._rule_type = rule
+        relay_row, slot = np.nonzero(fleet.relays != NOBODY)
+        self._lane_row = np.r_[np.arange(len(fleet)), relay_row]
+        self._lane_zone = np.r_[fleet.settings["zone"], fleet.relays[relay_row, slot]]
+        self._relay_lane = np.zeros(fleet.relays.shape, np.intp)
+        self._relay_lane[relay_row, slot] = len(fleet) + np.arange(len(slot))
+        self._own = {name: np.ascontiguousarray(fleet.settings[name]) for name in fleet.settings.dtype.names or ()}
+        self._is_battery = self._own["kind"] == BATTERY
+        self._is_solar = self._own["kind"] == SOLAR
+        self._batteries = np.flatnonzero(self._is_battery)
+        self._memory = _Memory(len(fleet))
+        self._rule = self._new_rule(np.arange(len(self._lane_row)))
+
+    def _new_rule(self, lanes: Array) -> Rule:
+        rows = self._lane_row[lanes]
+        settings = self.fleet.settings[rows]
+        settings["zone"] = self._lane_zone[lanes]
+        return self._rule_type(Lanes(settings, self.fleet.neighbors[rows], lanes < len(self.fleet)))
+
+    def _lanes_of(self, rows: Array) -> Array:
+        return np.flatnonzero(np.isin(self._lane_row, rows))
+
+    def restart(self, rows: Array) -> None:
+        """These controllers forget everything."""
+        lanes = self._lanes_of(rows)
+        self._rule.restore(lanes, self._new_rule(lanes).save(np.arange(len(lanes))))
+        self._memory.restore(rows, _Memory(len(rows)).save(np.arange(len(rows))))
+
+    def save(self, rows: Array) -> Saved:
+        """A pause is `save`, then steps whose outcome for these rows is thrown away, then `restore`."""
+        return {"rule": self._rule.save(self._lanes_of(rows)), "memory": self._memory.save(rows)}
+
+    def restore(self, rows: Array, saved: Saved) -> None:
+        self._rule.restore(self._lanes_of(rows), saved["rule"])
+        self._memory.restore(rows, saved["memory"])
+
+    def step(
+        self,
+        now_s: Array,
+        measured: Array,
+        fresh: Array,
+        standing: Standing,
+        heard_rows: Array,
+        frames: Array,
+        hearing: Array,
+    ) -> Outcome:
+        """One tick. `measured` is each row's latest measurement, new where `fresh`.
+
+        `frames[i]` reached `heard_rows[i]`. `hearing` is True for rows that any frame at all reached.
+        """
+        own, memory = self._own, self._memory
+        # A clock that jumps can only make things look older: at least a tick has passed.
+        passed_s = np.fmax(now_s - memory.last_step_s, TICK_S).astype(np.float32)
+        memory.last_step_s = now_s.copy()
+        memory.silent_s = (memory.silent_s + passed_s) * ~hearing
+        memory.unmeasured_s = np.where(fresh, np.float32(0), memory.unmeasured_s + passed_s)
+
+        above_kwh = ((standing.soc - own["soc_min"]) * own["kwh"]).astype(np.float32)
+        below_kwh = ((own["soc_max"] - standing.soc) * own["kwh"]).astype(np.float32)
+        rated_kw, sun_kw = own["kw"] * standing.scale, np.ascontiguousarray(measured["sun_kw"])
+        table = reach(
+            own["kind"], own["kva"] * standing.scale, rated_kw, above_kwh, below_kwh, np.minimum(sun_kw, rated_kw)
+        )
+        view = self._for_lanes(
+            View(
+                now_s=now_s,
+                v_pu=np.ascontiguousarray(measured["v_pu"]),
+                member=standing.member & (memory.unmeasured_s < _MEASUREMENT_LIFE_S),
+                silent_s=memory.silent_s,
+                sun=np.where(self._is_solar & (rated_kw > 0), sun_kw / np.maximum(rated_kw, 1e-6), np.float32("nan")),
+                charge_drift=(standing.soc - own["soc"]).astype(np.float32) * self._is_battery,
+                reach=table,
+            )
+        )
+        decision = self._rule.step(view, self._sorted_into_lanes(heard_rows, frames))
+        rows = slice(len(self.fleet))
+        kw, kvar = (np.where(standing.member, wanted[rows], 0) for wanted in self._rule.power(view, decision))
+        kw, kvar, usable = self._guarded(kw, kvar, table, above_kwh, below_kwh, measured)
+        usable &= fresh
+        memory.commanding |= usable & standing.member
+        return Outcome(
+            kw=kw,
+            kvar=kvar,
+            usable=usable,
+            ratio=decision.ratio[rows] * standing.member,
+            why=decision.why[rows],
+            total_kvar=None if decision.total_kvar is None else decision.total_kvar[rows],
+            sender_rows=self._lane_row[decision.senders],
+            frames=np.empty(0, self.frame_type) if decision.frames is None else decision.frames,
+        )
+
+    def _for_lanes(self, view: View) -> View:
+        if len(self._lane_row) == len(self.fleet):
+            return view
+        row = self._lane_row
+        return View(
+            now_s=view.now_s[row],
+            v_pu=view.v_pu[row],
+            member=view.member[row] & self._rule.lanes.own,
+            silent_s=view.silent_s[row],
+            sun=view.sun[row],
+            charge_drift=view.charge_drift[row],
+            reach=Reach(*(getattr(view.reach, corner.name)[row] for corner in fields(Reach))),
+        )
+
+    def _sorted_into_lanes(self, rows: Array, frames: Array) -> Heard:
+        lane = rows
+        if self.fleet.relays.size:
+            delivery, slot = np.nonzero(self.fleet.relays[rows] == frames["zone"][:, None])
+            lane = rows.copy()
+            lane[delivery] = self._relay_lane[rows[delivery], slot]
+        known = (self._lane_zone[lane] == frames["zone"]) & (frames["version"] == FRAME_VERSION)
+        return Heard(lane, frames) if known.all() else Heard(lane[known], frames[known])
+
+    def _guarded(
+        self, kw: Array, kvar: Array, table: Reach, above_kwh: Array, below_kwh: Array, measured: Array
+    ) -> tuple[Array, Array, Array]:
+        own, b = self._own, self._batteries
+        # fmin and fmax also turn a rule's NaN into a number.
+        kw = np.fmin(np.fmax(kw, -table.absorb_limit_kw), table.inject_limit_kw)
+        kvar = np.fmin(np.fmax(kvar, -table.kvar), table.kvar)
+        flowing, efficiency, ramp, lag = measured["p_kw"][b], own["efficiency"][b], own["ramp_kw_s"][b], own["lag_s"][b]
+        most = guards.stoppable_kw(above_kwh[b] * efficiency, flowing, ramp, lag)
+        least = -guards.stoppable_kw(below_kwh[b] / efficiency, -flowing, ramp, lag)
+        kw[b] = np.minimum(np.maximum(kw[b], least), most)
+
+        step = own["ramp_kw_s"] * np.float32(TICK_S)
+        kw, kvar = guards.ramped(kw, measured["cmd_kw"], step), guards.ramped(kvar, measured["cmd_kvar"], step)
+        usable = np.ones(len(kw), bool)
+        new = np.flatnonzero(~self._memory.commanding)
+        if len(new):
+            m = measured[new]
+            unclipped_kw = np.minimum(m["sun_kw"], np.sqrt(np.maximum(own["kva"][new] ** 2 - m["q_kvar"] ** 2, 0)))
+            actual_kw = (
+                m["p_kw"]
+                - np.where(m["cmd_kw"] < 0, m["sun_kw"], np.minimum(unclipped_kw, m["p_kw"])) * self._is_solar[new]
+            )
+            first_kw, kw_fits = guards.resumed(kw[new], m["cmd_kw"], actual_kw, step[new])
+            first_kvar, kvar_fits = guards.resumed(kvar[new], m["cmd_kvar"], m["q_kvar"], step[new])
+            # The first command must not be pulled outward, past what the guards above allowed.
+            inward = abs(first_kw) <= np.maximum(abs(kw[new]), abs(m["cmd_kw"]) - step[new])
+            inward &= abs(first_kvar) <= np.maximum(abs(kvar[new]), abs(m["cmd_kvar"]))
+            kw[new], kvar[new], usable[new] = first_kw, first_kvar, kw_fits & kvar_fits & inward
+        return kw, kvar, usable

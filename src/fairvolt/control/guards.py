@@ -1,0 +1,27 @@
+"""The limits that every command passes through, whatever the rule wants."""
+
+import numpy as np
+
+from fairvolt.units import COMMAND_LIFE_TICKS, TICK_S, Array
+
+_HOLD_S = (COMMAND_LIFE_TICKS + 3) * TICK_S
+_CHARGE_SLACK_KWH = 1e-5
+
+
+def stoppable_kw(room_kwh: Array, flowing_kw: Array, ramp_kw_s: Array, lag_s: Array) -> Array:
+    """The most power that fits in `room_kwh` if it is the last command: held until it expires, then ramped down.
+
+    An inverter's lag also delivers `flowing_kw * lag_s` that was commanded earlier.
+    """
+    room_kws = np.maximum((room_kwh - _CHARGE_SLACK_KWH) * 3600 - np.maximum(flowing_kw, 0) * (lag_s + TICK_S), 0)
+    return ramp_kw_s * (np.sqrt(_HOLD_S**2 + 2 * room_kws / ramp_kw_s) - _HOLD_S)
+
+
+def ramped(wanted: Array, in_force: Array, step: Array) -> Array:
+    return np.minimum(np.maximum(wanted, in_force - step), in_force + step)
+
+
+def resumed(wanted: Array, in_force: Array, actual: Array, step: Array) -> tuple[Array, Array]:
+    """A start's first command, within a step of both the set-point and the actual output, and whether there is one."""
+    low, high = np.maximum(in_force, actual) - step, np.minimum(in_force, actual) + step
+    return np.minimum(np.maximum(wanted, low), high), low <= high

@@ -1,0 +1,29 @@
+"""Saving and restoring some rows of a batch, which is how a single controller freezes or starts afresh."""
+
+from typing import Any
+
+import numpy as np
+
+from fairvolt.units import Array
+
+Saved = dict[str, Any]
+
+
+class RowState:
+    """Every array attribute has a row for each lane; so has every attribute that is itself a RowState."""
+
+    def save(self, rows: Array) -> Saved:
+        saved: Saved = {}
+        for name, value in vars(self).items():
+            if isinstance(value, RowState):
+                saved[name] = value.save(rows)
+            elif isinstance(value, np.ndarray):
+                saved[name] = value[rows]
+        return saved
+
+    def restore(self, rows: Array, saved: Saved) -> None:
+        for name, value in saved.items():
+            if isinstance(value, dict):
+                getattr(self, name).restore(rows, value)
+            else:
+                getattr(self, name)[rows] = value

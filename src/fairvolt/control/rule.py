@@ -1,0 +1,82 @@
+"""What a control rule is. Each module in `rules` holds one, named `RULE`."""
+
+from abc import ABC, abstractmethod
+from dataclasses import dataclass, field
+from typing import ClassVar
+
+import numpy as np
+
+from fairvolt.control.rows import RowState
+from fairvolt.table import Reach
+from fairvolt.units import Array
+
+FRAME_VERSION = 1
+FRAME_HEADER = [("version", "u1"), ("sender", "<u4"), ("to", "<u4"), ("zone", "<u2")]  # `to` NOBODY: broadcast
+
+
+@dataclass(frozen=True)
+class Lanes:
+    """A lane is one controller's part in one zone: first a lane for each row, then one for each zone that it relays."""
+
+    settings: Array  # its controller's, with `zone` the lane's
+    neighbors: Array
+    own: Array  # False for a relay
+
+
+@dataclass(frozen=True)
+class View:
+    """What each lane knows this tick. Real numbers are float32 but for the clock."""
+
+    now_s: Array  # its host's clock, which may be wrong and may jump
+    v_pu: Array
+    member: Array  # it is enrolled, caught up and measuring; others only pass frames on
+    silent_s: Array  # since it last heard any frame, or since it started
+    sun: Array  # share of its panels' full output; NaN without panels
+    charge_drift: Array  # a battery's charge less its starting charge, as a share of its capacity
+    reach: Reach
+
+
+@dataclass(frozen=True)
+class Heard:
+    """The frames of this tick, one for each delivery, in no order that a rule may rely on."""
+
+    lane: Array
+    frames: Array
+
+
+@dataclass(frozen=True)
+class Decision:
+    ratio: Array  # for each lane
+    why: Array  # signals.Why
+    senders: Array = field(default_factory=lambda: np.empty(0, np.intp))  # a lane for each frame
+    frames: Array | None = None  # from `Rule.blank_frames`
+    total_kvar: Array | None = None  # each lane's estimate of its group's reactive headroom
+
+
+class Rule(RowState, ABC):
+    """Steps all lanes at once. A lane may depend only on its own settings, its own view and the frames that it hears."""
+
+    payload: ClassVar[list[tuple]] = []  # the fields of a frame after its header
+
+    def __init__(self, lanes: Lanes) -> None:
+        self.lanes = lanes
+
+    @classmethod
+    def frame_type(cls) -> np.dtype:
+        return np.dtype(FRAME_HEADER + cls.payload)
+
+    def blank_frames(self, senders: Array) -> Array:
+        """Broadcast frames from these lanes, for the rule to fill in."""
+        frames = np.zeros(len(senders), self.frame_type())
+        frames["version"] = FRAME_VERSION
+        frames["sender"] = self.lanes.settings["id"][senders]
+        frames["zone"] = self.lanes.settings["zone"][senders]
+        frames["to"] = 0xFFFFFFFF
+        return frames
+
+    @abstractmethod
+    def step(self, view: View, heard: Heard) -> Decision: ...
+
+    def power(self, view: View, decision: Decision) -> tuple[Array, Array]:
+        """The kW and kvar wanted, before the safety guards."""
+        return view.reach.power(decision.ratio)

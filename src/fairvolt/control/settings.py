@@ -1,0 +1,54 @@
+"""What a controller is told when it is installed."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from fairvolt.units import Array
+
+NOBODY = np.uint32(0xFFFFFFFF)
+
+SETTINGS = np.dtype(
+    [
+        ("id", "<u4"),
+        ("zone", "<u4"),
+        ("kind", "u1"),
+        ("enrolled", "?"),  # at the start
+        ("kva", "<f4"),
+        ("kw", "<f4"),
+        ("kwh", "<f8"),
+        ("soc", "<f8"),  # at the start, when the inverter's energy counters are 0
+        ("soc_min", "<f8"),
+        ("soc_max", "<f8"),
+        ("efficiency", "<f8"),
+        ("ramp_kw_s", "<f4"),
+        ("lag_s", "<f4"),
+        ("noise_pu", "<f4"),
+        ("swing_pu", "<f4", 4),  # its voltage's rise over each of -2..-1, -1..0, 0..1 and 1..2, in full sun
+        ("unloaded_pu", "<f4"),  # its voltage with no load and no sun
+        ("sag_pu", "<f4"),  # its fall for each unit of the load multiplier
+        ("rise_pu", "<f4"),  # its rise in full sun
+        # How far the unmetered buses near it lie below [0] and above [1] it: with nothing, and for each unit of load,
+        # of sun, of headroom and of reserve.
+        ("margin_pu", "<f4", (2, 5)),
+        ("allowance_pu", "<f4"),  # how far the wires let its voltage stray from its neighbors'
+        ("hops", "<u2"),  # across its zone
+        ("hop_s", "<f4"),  # the radio's usual time for a hop
+        ("thinness", "u1"),  # 0 where the mesh is dense, up to 2 at a bridge
+    ]
+)
+
+
+@dataclass(frozen=True)
+class Fleet:
+    """A batch of controllers, a row each, in ascending order of id."""
+
+    settings: Array
+    neighbors: Array  # (rows, most links) ids of the devices in radio range, ascending, padded with NOBODY
+    relays: Array  # (rows, most zones) other zones whose frames it passes on, padded with NOBODY
+
+    def __len__(self) -> int:
+        return len(self.settings)
+
+    def take(self, rows: Array) -> "Fleet":
+        return Fleet(self.settings[rows], self.neighbors[rows], self.relays[rows])

@@ -1,0 +1,1 @@
+"""The physics: wires, inverters and weather."""

@@ -1,0 +1,37 @@
+"""What the simulator, the audit and commissioning ask of the wires."""
+
+from typing import Protocol
+
+from fairvolt.scenario.model import Scenario
+from fairvolt.units import Array
+
+
+class Network(Protocol):
+    """`kw` and `kvar` have a value for each device, `load` and `source_pu` for each bus. Leading axes are batches."""
+
+    switches: Array  # int16 positions of taps and capacitors, empty if there are none; assign to replay a record
+
+    def voltages(self, kw: Array, kvar: Array, load: Array, source_pu: Array) -> Array:
+        """Each bus's voltage, with the switches where they are. `load` multiplies the bus's load."""
+
+    def response(self, kw: Array, kvar: Array) -> Array:
+        """The linear change in each bus's voltage for a change in the devices' output."""
+
+    def sensitivity(self, bus: int) -> tuple[Array, Array]:
+        """One bus's change in voltage for a kW, and for a kvar, of each device."""
+
+    def at_devices(self, v_pu: Array) -> Array:
+        """The voltage that each device sees, from those of the buses."""
+
+    def advance(self) -> None:
+        """Let regulators and capacitors act for one tick on the last solution."""
+
+
+def build_network(scenario: Scenario) -> Network:
+    if scenario.circuit is None:
+        from fairvolt.grid.balanced import BalancedNetwork
+
+        return BalancedNetwork(scenario)
+    from fairvolt.grid.unbalanced import UnbalancedNetwork
+
+    return UnbalancedNetwork(scenario)

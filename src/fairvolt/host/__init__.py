@@ -1,0 +1,1 @@
+"""One machine's controllers, with their disk, sockets and operator API."""

@@ -1,0 +1,1 @@
+"""Setting a scenario up and running it, in real or virtual time."""

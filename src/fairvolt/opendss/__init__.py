@@ -1,0 +1,1 @@
+"""Imports feeders from OpenDSS and checks results against it."""

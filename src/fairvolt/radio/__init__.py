@@ -1,0 +1,1 @@
+"""Frames and the lossy medium that carries them."""

@@ -1,0 +1,39 @@
+"""Consecutive ticks of one region, as the grid simulator hands them on and as they are read back."""
+
+from dataclasses import dataclass
+
+from fairvolt.units import Array
+
+
+@dataclass(frozen=True)
+class Block:
+    """Arrays are (ticks, devices) unless noted, in the order of the region's devices. Real numbers are float32."""
+
+    first_tick: int
+    v_pu: Array  # true
+    cmd_kw: Array  # in force during the tick
+    cmd_kvar: Array
+    p_kw: Array
+    q_kvar: Array
+    soc: Array
+    epoch: Array  # of the last accepted command
+    read_pu: Array  # what the device's sensor showed
+    sun_kw: Array
+    scale: Array  # as committed to the inverter
+    enrolled: Array
+    version: Array
+    command_age_ticks: Array  # uint8: since the measurement that the last accepted command cited; 1 is on time
+    running: Array  # its controller has reported within the last half second
+    # From the latest report (see signals.REPORT). Counts are 0 in a tick without one.
+    silent_ticks: Array
+    messages: Array
+    transmissions: Array
+    sent_bytes: Array
+    soc_estimate: Array
+    total_kvar: Array
+    ratio: Array  # for display; the audit does not believe it
+    why: Array
+    switches: Array  # (ticks, switches)
+
+    def __len__(self) -> int:
+        return len(self.v_pu)

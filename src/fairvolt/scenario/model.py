@@ -1,0 +1,105 @@
+"""A checked scenario in memory. Tables are columns of equal length; names are arrays of Python strings."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from typing import Any
+
+from fairvolt.units import TICKS_PER_S, Array
+
+
+@dataclass(frozen=True)
+class Buses:
+    name: Array
+    parent: Array  # row of the parent; -1 at a source
+    feeder: Array
+    kv: Array
+    r_ohm: Array
+    x_ohm: Array
+    x_m: Array
+    y_m: Array
+    load_kw: Array
+    load_kvar: Array
+    watched: Array  # the band applies here: everywhere, unless buses.csv has a `customer` column
+
+    def __len__(self) -> int:
+        return len(self.name)
+
+
+@dataclass(frozen=True)
+class Devices:
+    id: Array  # uint32, ascending: the row in the whole scenario, kept when it is split
+    name: Array
+    bus: Array  # row in `buses`
+    kind: Array  # units.SOLAR, BATTERY or SENSOR
+    zone: Array  # index into `Scenario.zones`, kept when it is split
+    kva: Array
+    kw: Array
+    kwh: Array
+    soc: Array
+    soc_min: Array
+    soc_max: Array
+    ramp_kw_s: Array
+    efficiency: Array
+
+    def __len__(self) -> int:
+        return len(self.name)
+
+
+@dataclass(frozen=True)
+class RadioSettings:
+    neighbors: int = 8
+    loss: float = 0.2
+    burst_s: float = 0.0
+    delay_ms: tuple[float, float] = (20.0, 400.0)
+    duplicate: float = 0.05
+    churn_per_min: float = 0.0
+
+
+@dataclass(frozen=True)
+class InverterSettings:
+    lag_s: float = 0.2
+    noise_pu: float = 0.0002
+    swing_error: float = 1.0  # controllers are set up with this multiple of the true swing
+
+
+@dataclass(frozen=True)
+class Event:
+    """Something that happens to the selected buses and devices. `fields` holds the rest of its table in the file.
+
+    A `profile` field is an array of (t_s, value) rows. Beyond the shared format, `clock` steps the clocks of the
+    selected devices by `by_s`, and `kill`, `freeze` and `wipe` hit whole `hosts` (a list of numbers) for `down_s`.
+    """
+
+    at_s: float
+    kind: str
+    buses: Array  # rows, resolved from the selector
+    devices: Array
+    fields: Mapping[str, Any] = field(default_factory=dict)
+    number: int = 0  # its place among the whole scenario's events, kept when that is split
+
+    @property
+    def tick(self) -> int:
+        """The first tick that it affects."""
+        return round(self.at_s * TICKS_PER_S)
+
+
+@dataclass(frozen=True)
+class Scenario:
+    name: str
+    duration_s: float
+    seed: int
+    source_pu: float
+    solar: float
+    load: float
+    buses: Buses
+    devices: Devices
+    zones: tuple[str, ...]
+    links: Array  # (m, 2) rows of `devices`, each pair once
+    radio: RadioSettings = RadioSettings()
+    inverters: InverterSettings = InverterSettings()
+    events: tuple[Event, ...] = ()  # in order of time
+    circuit: Mapping[str, Array] | None = None  # an imported unbalanced network: the arrays of circuit.npz
+
+    @property
+    def ticks(self) -> int:
+        return round(self.duration_s * TICKS_PER_S)

@@ -1,0 +1,39 @@
+"""The ratio table: the kW and kvar that a ratio stands for."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from fairvolt.units import BATTERY, HEADROOM_HOURS, KVAR_SHARE, KW_SHARE, SOLAR, Array
+
+
+@dataclass(frozen=True)
+class Reach:
+    """Each device's output at the table's corners, as magnitudes. Arrays broadcast against each other."""
+
+    kvar: Array  # at ±1 and beyond
+    inject_kw: Array  # at +1
+    inject_limit_kw: Array  # at +2
+    absorb_kw: Array  # at -1
+    absorb_limit_kw: Array  # at -2; for solar, all that the sun gives
+
+    def power(self, u: Array | float) -> tuple[Array, Array]:
+        """The command for ratio `u` in -2..2: kW (for solar, minus what is curtailed) and kvar."""
+        head = np.minimum(np.maximum(u, -1), 1)
+        reserve = u - head
+        kw = np.maximum(head, 0) * self.inject_kw + np.minimum(head, 0) * self.absorb_kw
+        kw += np.maximum(reserve, 0) * (self.inject_limit_kw - self.inject_kw)
+        kw += np.minimum(reserve, 0) * (self.absorb_limit_kw - self.absorb_kw)
+        return kw, head * self.kvar
+
+
+def reach(kind: Array, kva: Array, kw: Array, above_floor_kwh: Array, below_ceiling_kwh: Array, sun_kw: Array) -> Reach:
+    """The table for devices with these ratings, stored energy and sun. A battery at its floor or ceiling stops."""
+    limit = np.minimum(kw, kva * KW_SHARE) * (kind == BATTERY)
+    return Reach(
+        kvar=KVAR_SHARE * kva,
+        inject_kw=np.minimum(limit, np.maximum(above_floor_kwh, 0) / HEADROOM_HOURS),
+        inject_limit_kw=limit * (above_floor_kwh > 0),
+        absorb_kw=np.minimum(limit, np.maximum(below_ceiling_kwh, 0) / HEADROOM_HOURS),
+        absorb_limit_kw=limit * (below_ceiling_kwh > 0) + sun_kw * (kind == SOLAR),
+    )

@@ -1,0 +1,18 @@
+import os
+from pathlib import Path
+
+import pytest
+from hypothesis import settings
+
+os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+settings.register_profile("seeded", derandomize=True, deadline=None, database=None, max_examples=50)
+settings.load_profile("seeded")
+
+
+@pytest.fixture(scope="session")
+def shared():
+    """The reference scenarios and feeders, which lie beside the checkout."""
+    folder = Path(__file__).parents[2] / "shared"
+    if not (folder / "scenarios").is_dir():
+        pytest.skip("the reference folder ../shared is absent")
+    return folder
