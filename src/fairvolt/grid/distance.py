@@ -1,0 +1,76 @@
+"""How far apart buses and devices are, electrically."""
+
+import numpy as np
+from scipy.sparse import csr_array
+from scipy.sparse.csgraph import dijkstra
+
+from fairvolt.grid.balanced import branch_pu
+from fairvolt.grid.tree import Tree
+from fairvolt.scenario.model import Scenario
+from fairvolt.units import KVAR_SHARE, SENSOR, Array
+
+_LEAST_ALLOWANCE_PU = 0.01
+_LOAD_MULTIPLE = 3
+_WITNESS_RANK = 3
+_LEAST_IMPEDANCE = 1e-15  # a sparse graph has no edge of length 0
+
+
+def nearest_device(scenario: Scenario, present: Array) -> Array:
+    """For each bus, the row of the present device with the least per-unit impedance to it; -1 if its tree has none.
+
+    Of several devices on one bus, the first counts.
+    """
+    buses, rows = scenario.buses, np.flatnonzero(present)
+    if not len(rows):
+        return np.full(len(buses), -1, np.intp)
+    occupied, first = np.unique(scenario.devices.bus[rows], return_index=True)
+    device = np.full(len(buses) + 1, -1, np.intp)
+    device[occupied] = rows[first]
+    child = np.flatnonzero(buses.parent >= 0).astype(np.int32)
+    impedance = np.hypot(*branch_pu(buses))[child] + _LEAST_IMPEDANCE
+    wires = csr_array((impedance, (child, buses.parent[child].astype(np.int32))), shape=(len(buses), len(buses)))
+    _, _, origin = dijkstra(wires, directed=False, indices=occupied, min_only=True, return_predecessors=True)
+    return device[np.maximum(origin, -1)]
+
+
+def allowance_pu(scenario: Scenario) -> Array:
+    """For each device, how far the wires let its voltage stray from those of its radio neighbors in its zone.
+
+    That is the bound for its third-nearest neighbor, or the farthest of fewer; infinite if it has none.
+    """
+    devices, tree = scenario.devices, Tree(scenario.buses.parent)
+    allowance = np.full(len(devices), np.inf)
+    a, b = scenario.links[devices.zone[scenario.links[:, 0]] == devices.zone[scenario.links[:, 1]]].T
+    from_source = np.r_[tree.above(_largest_drop_pu(scenario, tree)), 0]
+    place_a, place_b = tree.place[devices.bus[a]], tree.place[devices.bus[b]]
+    apart = from_source[place_a] + from_source[place_b] - 2 * from_source[_common_ancestor(tree, place_a, place_b)]
+    row, apart = np.r_[a, b], np.r_[apart, apart]
+    apart = apart[np.lexsort((apart, row))]
+    count = np.bincount(row, minlength=len(devices))
+    chosen = np.cumsum(count) - count + np.minimum(count, _WITNESS_RANK) - 1
+    allowance[count > 0] = np.maximum(apart[chosen[count > 0]], _LEAST_ALLOWANCE_PU)
+    return allowance
+
+
+def _largest_drop_pu(scenario: Scenario, tree: Tree) -> Array:
+    buses, devices = scenario.buses, scenario.devices
+    place, powered = tree.place[devices.bus], devices.kind != SENSOR
+    ratings = (np.minimum(devices.kw, devices.kva), KVAR_SHARE * devices.kva)
+    drop = np.zeros(len(buses))
+    for per_unit, rating, load in zip(branch_pu(buses), ratings, (buses.load_kw, buses.load_kvar), strict=True):
+        rated = tree.below(np.bincount(place, rating * powered, len(buses)))
+        drop += abs(per_unit[tree.bus]) * np.maximum(rated, _LOAD_MULTIPLE * tree.below(abs(load[tree.bus])))
+    return drop
+
+
+def _common_ancestor(tree: Tree, a: Array, b: Array) -> Array:
+    """The lowest place above both of each pair of places; -1 if they have different sources."""
+    first, last = np.minimum(a, b), np.maximum(a, b)
+    end = np.r_[tree.end, len(tree.end)]  # place -1 is above everything
+    jumps = [np.r_[tree.parent, -1]]
+    while (jumps[-1] >= 0).any():
+        jumps.append(jumps[-1][jumps[-1]])
+    climber = first
+    for jump in reversed(jumps):
+        climber = np.where(end[jump[climber]] <= last, jump[climber], climber)
+    return np.where(end[first] > last, first, jumps[0][climber])
