@@ -1,0 +1,150 @@
+"""Which links are up at a tick, and their settings: a function of the seed and the events alone.
+
+So a restarted host and the audit agree on every link without exchanging a word.
+"""
+
+import bisect
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field, replace
+from typing import Any
+
+import numpy as np
+
+from fairvolt import chance
+from fairvolt.scenario.model import Event, RadioSettings, Scenario
+from fairvolt.units import TICKS_PER_S, Array
+
+RADIO_KINDS = ("radio", "partition", "silence", "heal")
+CHURN_TICKS = 30 * TICKS_PER_S
+_CHURN_PERIODS_PER_MIN = 60 * TICKS_PER_S / CHURN_TICKS
+_PLAIN_SETTINGS = ("loss", "burst_s", "duplicate", "churn_per_min")
+
+
+@dataclass(frozen=True)
+class RadioEvent:
+    """An event that names its devices by id, since a host has no scenario. `ids` None hits every device."""
+
+    tick: int
+    kind: str
+    ids: Array | None = None
+    fields: Mapping[str, Any] = field(default_factory=dict)
+
+    def among(self, ids: Array) -> "RadioEvent":
+        """The same event for the links between these devices."""
+        return self if self.ids is None else replace(self, ids=np.intersect1d(self.ids, ids))
+
+
+def radio_event(event: Event, scenario: Scenario) -> RadioEvent:
+    everyone = len(event.devices) == len(scenario.devices)
+    return RadioEvent(event.tick, event.kind, None if everyone else scenario.devices.id[event.devices], event.fields)
+
+
+def radio_events(scenario: Scenario) -> list[RadioEvent]:
+    return [radio_event(event, scenario) for event in scenario.events if event.kind in RADIO_KINDS]
+
+
+def link_names(src_ids: Array, dst_ids: Array) -> Array:
+    """One number for each directed link, which sorts by sender and then by receiver."""
+    return src_ids.astype(np.uint64) << np.uint64(32) | dst_ids.astype(np.uint64)
+
+
+def both_ways_names(src_ids: Array, dst_ids: Array) -> Array:
+    return link_names(np.minimum(src_ids, dst_ids), np.maximum(src_ids, dst_ids))
+
+
+class LinkStates:
+    """Partitions, silence, churn and `radio` events on directed links. Any tick may be asked; a near one is cheap."""
+
+    _tick: int | None  # the last one asked for
+    _applied: int  # events so far
+    _churning: bool
+
+    def __init__(
+        self, src_ids: Array, dst_ids: Array, radio: RadioSettings, events: Iterable[RadioEvent], seed: int
+    ) -> None:
+        self._src, self._dst, self._radio = src_ids, dst_ids, radio
+        self.events = sorted((event for event in events if event.kind in RADIO_KINDS), key=lambda event: event.tick)
+        # Each link tosses for an outage every 30 s, at its own phase, so a tick touches only a 300th of the links.
+        self._churn_keys = chance.keys(seed, "churn", both_ways_names(src_ids, dst_ids))
+        self._phase = (self._churn_keys % np.uint64(CHURN_TICKS)).astype(np.int16)
+        self._by_phase = np.argsort(self._phase, kind="stable")
+        self._phase_starts = np.searchsorted(self._phase[self._by_phase], np.arange(CHURN_TICKS + 1))
+        self._up = np.ones(len(src_ids), bool)
+        self.all_up = True
+        self._rewind()
+
+    def add(self, event: RadioEvent) -> None:
+        if event.kind in RADIO_KINDS:
+            bisect.insort(self.events, event, key=lambda known: known.tick)
+            self._rewind()
+
+    def up(self, tick: int) -> Array:
+        """For each link, whether it is up. The same array comes back until a link changes; do not write to it."""
+        if tick == self._tick:
+            return self._up
+        if self._applied and tick < self.events[self._applied - 1].tick:
+            self._rewind()
+        before = self._applied
+        while self._applied < len(self.events) and self.events[self._applied].tick <= tick:
+            self._apply(self.events[self._applied])
+            self._applied += 1
+        if (
+            self._tick is None
+            or self._applied > before
+            or (self._churning and abs(tick - self._tick) > CHURN_TICKS // 10)
+        ):
+            self._churning = bool(np.any(self._settings["churn_per_min"]))
+            self._refresh(slice(None), tick)
+        elif self._churning:
+            for passed in range(min(tick, self._tick) + 1, max(tick, self._tick) + 1):
+                phase = passed % CHURN_TICKS
+                self._refresh(self._by_phase[self._phase_starts[phase] : self._phase_starts[phase + 1]], tick)
+        self._tick = tick
+        return self._up
+
+    def setting(self, name: str, links: Array | slice) -> Any:
+        """A setting of these links at the tick last asked for: one number while every link shares it."""
+        value = self._settings[name]
+        return value[links] if isinstance(value, np.ndarray) else value
+
+    def _rewind(self) -> None:
+        self._tick = None
+        self._applied = 0
+        self._churning = False
+        self._cut = np.zeros(len(self._src), bool)
+        self._settings: dict[str, Any] = _link_settings(vars(self._radio))
+
+    def _apply(self, event: RadioEvent) -> None:
+        if event.kind == "heal":
+            self._cut[:] = False
+            return
+        if event.ids is None:
+            sends = hears = np.ones(len(self._src), bool)
+        else:
+            sends, hears = np.isin(self._src, event.ids), np.isin(self._dst, event.ids)
+        if event.kind == "silence":
+            self._cut |= sends | hears
+        elif event.kind == "partition":
+            self._cut |= sends & ~hears if event.fields.get("one_way") else sends != hears
+        else:
+            for name, value in _link_settings(event.fields).items():
+                old = self._settings[name]
+                self._settings[name] = value if event.ids is None else np.where(sends | hears, value, old)
+
+    def _refresh(self, links: Array | slice, tick: int) -> None:
+        up = ~self._cut[links]
+        if self._churning:
+            period = (tick + CHURN_TICKS - self._phase[links].astype(np.int64)) // CHURN_TICKS
+            toss = chance.uniform(self._churn_keys[links], period)
+            up &= toss >= self.setting("churn_per_min", links) / _CHURN_PERIODS_PER_MIN
+        if (up != self._up[links]).any():
+            self._up = self._up.copy()
+            self._up[links] = up
+            self.all_up = bool(self._up.all())
+
+
+def _link_settings(fields: Mapping[str, Any]) -> dict[str, float]:
+    settings = {name: float(fields[name]) for name in _PLAIN_SETTINGS if name in fields}
+    if "delay_ms" in fields:
+        settings["least_delay_ms"], settings["most_delay_ms"] = map(float, fields["delay_ms"])
+    return settings

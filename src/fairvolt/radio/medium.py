@@ -1,0 +1,206 @@
+"""The air around one batch of controllers. Pure: the caller carries frames between hosts and says what tick it is.
+
+Loss and delay happen at the receiver, so a broadcast travels once to a host however many of its rows hear it.
+Each tick: `deliver`, step the controllers, `send`, `fill`; and `arrive` whenever traffic comes, this host's own too.
+"""
+
+import zlib
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from fairvolt.control.settings import NOBODY
+from fairvolt.radio.fates import Fates
+from fairvolt.radio.frames import MAIL_BODY_LIMIT_BYTES, Mail
+from fairvolt.radio.links import RadioEvent, radio_event, radio_events
+from fairvolt.radio.log import RadioLog
+from fairvolt.scenario.model import RadioSettings
+from fairvolt.units import Array
+
+__all__ = ["Delivery", "Medium", "RadioEvent", "radio_event", "radio_events"]
+
+SKEW_LIMIT_TICKS = 50  # traffic sent further than this from the present tick is dropped
+WAITING_PER_LINK = 16
+IN_FLIGHT_PER_LINK = 128
+_SPARE_LINKS = 64  # so that a tiny batch has room too
+_TICK_LIMIT = 2**32
+_MAIL_TAG = 1 << 31
+
+
+class Delivery(NamedTuple):
+    rows: Array  # frames[i] reached rows[i]
+    frames: Array
+    mail: list[tuple[int, Mail]]  # (row, what reached it), sorted
+    hearing: Array  # for each row: a frame or mail reached it
+
+
+class _Flight(NamedTuple):
+    """Copies that land on one tick: `cargo[message[i]]` over `link[i]`."""
+
+    link: Array
+    message: Array
+    cargo: Array | list[Mail]
+
+
+class Medium:
+    def __init__(
+        self,
+        ids: Array,
+        neighbors: Array,
+        radio: RadioSettings,
+        events: Iterable[RadioEvent],
+        seed: int,
+        frame_type: np.dtype,
+    ) -> None:
+        """`ids` ascend; `neighbors` has a row of ids for each, padded with NOBODY."""
+        self.dropped: Counter[str] = Counter()  # "stranger", "tick", "oversize", "overflow"; not the modelled losses
+        self.log = RadioLog(len(ids))
+        self._radio, self._seed, self._frame_type = radio, seed, frame_type
+        self._raw_type = np.dtype((np.void, frame_type.itemsize))  # NumPy copies these whole, not field by field
+        self._tick: int | None = None
+        self._waiting: dict[int, tuple[list[Array], list[Mail]]] = defaultdict(lambda: ([], []))
+        self._flights: dict[int, list[_Flight]] = defaultdict(list)
+        self._waiting_count = self._flight_count = 0
+        self._connect(ids, neighbors, events)
+
+    def add(self, event: RadioEvent) -> None:
+        self._fates.states.add(event)
+
+    def restart(self, rows: Array) -> None:
+        """These rows have just started, so their silence counts from now."""
+        self.log.silent_ticks[rows] = 0
+
+    def relink(self, ids: Array, neighbors: Array) -> None:
+        """Replace the rows and their links. What is in flight on a link that remains still arrives."""
+        old_ids, old_names, old_log = self._ids, self._fates.names, self.log
+        self._connect(ids, neighbors, self._fates.states.events)
+        self.log = RadioLog(len(ids))
+        _, old_rows, rows = np.intersect1d(old_ids, ids, return_indices=True)
+        self.log.restore(rows, old_log.save(old_rows))
+        remains, moved = np.isin(old_names, self._fates.names), self._fates.names.searchsorted(old_names)
+        for flights in self._flights.values():
+            for index, (link, message, cargo) in enumerate(flights):
+                kept = remains[link]
+                flights[index] = _Flight(moved[link[kept]], message[kept], cargo)
+                self._flight_count -= int((~kept).sum())
+
+    def send(self, tick: int, rows: Array, frames: Array, mail: Sequence[Mail] = ()) -> None:
+        """Count what `rows[i]` sending `frames[i]` costs, and the mail. Only `arrive` puts them on their way."""
+        self._begin(tick)
+        if len(frames):
+            self.log.count_frames(rows, frames, self._degree)
+        if mail:
+            if any(len(letter.body) > MAIL_BODY_LIMIT_BYTES for letter in mail):
+                raise ValueError(f"a mail's body holds at most {MAIL_BODY_LIMIT_BYTES} bytes")
+            self.log.count_mail(self._ids.searchsorted([letter.sender for letter in mail]), mail, self._degree)
+
+    def fill(self, reports: Array, rows: Array | slice = slice(None)) -> None:
+        """Write the radio's columns into `reports`, which has a REPORT for each of `rows`."""
+        self.log.fill(reports, rows)
+
+    def arrive(self, sent_tick: int, frames: Array, mail: Sequence[Mail] = ()) -> None:
+        """Take traffic from any host. `frames` must not be written to afterwards."""
+        letters = [letter for letter in mail if len(letter.body) <= MAIL_BODY_LIMIT_BYTES]
+        if len(letters) < len(mail):
+            self.dropped["oversize"] += len(mail) - len(letters)
+        count = len(frames) + len(letters)
+        if not count:
+            return
+        if not 0 <= sent_tick < _TICK_LIMIT or self._too_far(sent_tick):
+            self.dropped["tick"] += count
+        elif self._waiting_count + count > self._room * WAITING_PER_LINK:
+            self.dropped["overflow"] += count
+        else:
+            self._waiting_count += count
+            waiting_frames, waiting_mail = self._waiting[int(sent_tick)]
+            waiting_mail += letters
+            if len(frames):
+                waiting_frames.append(frames.view(self._raw_type))
+
+    def deliver(self, tick: int, listening: Array) -> Delivery:
+        """All that is due by this tick, once. A row that is not listening loses its share."""
+        self._begin(tick)
+        for sent_tick in sorted(sent_tick for sent_tick in self._waiting if sent_tick < tick):
+            self._launch(sent_tick, *self._waiting.pop(sent_tick))
+        links, frames = [], []
+        mail: list[tuple[int, Mail]] = []
+        up = self._fates.states.up(tick)
+        for due in sorted(due for due in self._flights if due <= tick):
+            for link, message, cargo in self._flights.pop(due):
+                self._flight_count -= len(link)
+                if isinstance(cargo, list):
+                    rows = self._fates.row[link]
+                    heard = listening[rows] & up[link]
+                    mail += zip(rows[heard].tolist(), [cargo[index] for index in message[heard]], strict=True)
+                else:
+                    links.append(link)
+                    frames.append(cargo.take(message))
+        rows, raw = self._heard(links, frames, listening, up)
+        hearing = np.zeros(len(self._ids), bool)
+        hearing[rows] = True
+        for row, _ in mail:
+            hearing[row] = True
+        self.log.silent_ticks *= ~hearing
+        return Delivery(rows, raw.view(self._frame_type), sorted(mail), hearing)
+
+    def _connect(self, ids: Array, neighbors: Array, events: Iterable[RadioEvent]) -> None:
+        self._ids = ids
+        self._degree = (neighbors != NOBODY).sum(axis=1, dtype=np.int32)
+        self._fates = Fates(ids, neighbors, self._radio, events, self._seed)
+        self._room = len(self._fates.names) + _SPARE_LINKS
+
+    def _begin(self, tick: int) -> None:
+        if tick == self._tick:
+            return
+        self.log.begin_tick(0 if self._tick is None else max(tick - self._tick, 0))
+        if self._tick is not None and tick < self._tick - SKEW_LIMIT_TICKS:  # the simulator began again
+            self._flights.clear()
+            self._flight_count = 0
+        self._tick = tick
+        for sent_tick in [sent_tick for sent_tick in self._waiting if self._too_far(sent_tick)]:
+            frames, mail = self._waiting.pop(sent_tick)
+            count = sum(map(len, frames)) + len(mail)
+            self._waiting_count -= count
+            self.dropped["tick"] += count
+
+    def _too_far(self, sent_tick: int) -> bool:
+        return self._tick is not None and abs(int(sent_tick) - self._tick) > SKEW_LIMIT_TICKS
+
+    def _launch(self, sent_tick: int, parts: list[Array], mail: list[Mail]) -> None:
+        self._waiting_count -= sum(map(len, parts)) + len(mail)
+        if parts:
+            raw = parts[0] if len(parts) == 1 else np.concatenate(parts)
+            frames = raw.view(self._frame_type)
+            to = frames["to"]
+            self._fly(sent_tick, frames["sender"], to, frames["zone"].astype(np.uint32) << 1 | (to != NOBODY), raw)
+        if mail:
+            headers = [(sender, to, zlib.crc32(body) | _MAIL_TAG) for sender, to, body in mail]
+            sender, to, tag = np.array(headers, np.uint32).T
+            self._fly(sent_tick, sender, to, tag, mail)
+
+    def _fly(self, sent_tick: int, sender: Array, to: Array, tag: Array, cargo: Array | list[Mail]) -> None:
+        first, count = self._fates.links_of(sender, to)
+        if strangers := len(count) - int(np.count_nonzero(count)):
+            self.dropped["stranger"] += strangers
+        message, link, delay = self._fates.copies(sent_tick, first, count, tag)
+        if self._flight_count + len(link) > self._room * IN_FLIGHT_PER_LINK:
+            self.dropped["overflow"] += len(link)
+            return
+        self._flight_count += len(link)
+        order = delay.argsort(kind="stable")
+        message, link, start = message[order], link[order], 0
+        for ticks, copies in enumerate(np.bincount(delay).tolist()):
+            if copies:
+                part = slice(start, start + copies)
+                self._flights[sent_tick + ticks].append(_Flight(link[part], message[part], cargo))
+                start += copies
+
+    def _heard(self, links: list[Array], frames: list[Array], listening: Array, up: Array) -> tuple[Array, Array]:
+        if not links:
+            return np.empty(0, np.intp), np.empty(0, self._raw_type)
+        link, raw = np.concatenate(links), np.concatenate(frames)
+        rows = self._fates.row[link]
+        heard = listening[rows] if self._fates.states.all_up else listening[rows] & up[link]
+        return (rows, raw) if heard.all() else (rows[heard], raw.compress(heard))
