@@ -1,0 +1,80 @@
+"""What a controller does by its own voltage: droop on top of the group's ratio, and the fallback when it is alone."""
+
+import numpy as np
+
+from fairvolt.control.eye import HIGH, LOW, Eye, clip
+from fairvolt.control.rows import RowState
+from fairvolt.control.rule import Lanes, View
+from fairvolt.signals import Why
+from fairvolt.units import KVAR_SHARE, RATIO_LIMIT, TICK_S, Array
+
+SILENCE_S = 1.95
+PRESSED_PU = 0.0497  # the strain at which a connected controller leaves the group's ratio
+
+_RELIEVED_PU = 0.0482
+_FULL_PU = 0.0493
+_DROOP_S = 1.0
+_FALLBACK_S = 2.0
+
+
+class Droop(RowState):
+    def __init__(self, lanes: Lanes) -> None:
+        settings, count = lanes.settings, len(lanes.settings)
+        self.eye = Eye(lanes)
+        self.applied = np.zeros(count, np.float32)  # the ratio that the ramp limit has let it reach
+        self.push = np.zeros(count, np.float32)  # its own ratio less the group's
+        self._alone = np.zeros(count, np.float32)
+        self._steadied = np.zeros(count, np.float32)
+        self._was_silent = np.zeros(count, bool)
+        self._slew = TICK_S * clip(settings["ramp_kw_s"] / np.maximum(KVAR_SHARE * settings["kva"], 1e-3), 0.02, 2)
+        # A stronger zone gets a flatter curve, which bounds the loop gain when all fall back at once.
+        self._width_pu = clip(0.15 * settings["swing_pu"].max(axis=1), 0.01, 0.04)
+        self._play = np.minimum(1.2 * settings["noise_pu"] / self._width_pu, 0.2)
+
+    def would_act_alone(self) -> Array:
+        return self.eye.strain_pu.max(axis=1) > _FULL_PU - self._width_pu
+
+    def step(self, view: View, common: Array) -> tuple[Array, Array]:
+        """Each lane's ratio, and why."""
+        self.eye.step(view, self.applied)
+        return self.act(view, common)
+
+    def act(self, view: View, common: Array) -> tuple[Array, Array]:
+        """`step` for a rule that has stepped the eye itself."""
+        common = clip(common.astype(np.float32), -RATIO_LIMIT, RATIO_LIMIT)
+        low, high = self.eye.strain_pu[:, LOW], self.eye.strain_pu[:, HIGH]
+        strain = np.maximum(low, high)
+        ratio, why = common.copy(), (common != 0).astype(np.uint8) * np.uint8(Why.FOLLOWING)
+        silent = view.silent_s > SILENCE_S
+
+        at = np.flatnonzero((strain > PRESSED_PU) | (self.push != 0))
+        if len(at):
+            ratio[at] = self._pressed(at, common[at], strain[at], np.sign(low[at] - high[at]))
+            why[at[self.push[at] != 0]] = Why.DROOP
+        at = np.flatnonzero(silent)
+        if len(at):
+            ratio[at] = self._fall_back(at, view.v_pu[at], strain[at], np.sign(low[at] - high[at]))
+            why[at] = Why.FALLBACK
+        self._was_silent = silent
+        self.applied += clip(ratio * view.member - self.applied, -self._slew, self._slew)
+        return ratio, why
+
+    def _pressed(self, at: Array, common: Array, strain: Array, direction: Array) -> Array:
+        share = clip((strain - _RELIEVED_PU) / (_FULL_PU - _RELIEVED_PU), 0, 1)
+        wanted = share * (1.1 * RATIO_LIMIT * direction - common)
+        push = self.push[at] + clip((wanted - self.push[at]) * (TICK_S / _DROOP_S), -self._slew[at], self._slew[at])
+        push = clip(push, -RATIO_LIMIT - common, RATIO_LIMIT - common)
+        self.push[at] = push * ((abs(push) > 0.01) | (share > 0))
+        return common + self.push[at]
+
+    def _fall_back(self, at: Array, v_pu: Array, strain: Array, direction: Array) -> Array:
+        was = np.where(self._was_silent[at], self._alone[at], self.applied[at])
+        curve = direction * clip(RATIO_LIMIT * (1 + (strain - _FULL_PU) / self._width_pu[at]), 0, 1.5 * RATIO_LIMIT)
+        alone = was + clip((curve - was) * (TICK_S / _FALLBACK_S), -self._slew[at], self._slew[at])
+        reach = RATIO_LIMIT + self._play[at]
+        alone = clip(alone, -reach * (v_pu > 1), reach * (v_pu < 1)) * ((abs(alone) > 0.002) | (curve != 0))
+        # A little play keeps sensor noise out of the output.
+        play = np.minimum(self._play[at], abs(alone) / 2)
+        steadied = clip(np.where(self._was_silent[at], self._steadied[at], alone), alone - play, alone + play)
+        self._alone[at], self._steadied[at], self.push[at] = alone, steadied, 0
+        return clip(steadied, -RATIO_LIMIT, RATIO_LIMIT)

@@ -1,0 +1,94 @@
+"""What a controller makes of its own voltage: how near the limits it and its unmetered neighbors are."""
+
+import numpy as np
+
+from fairvolt.control.rows import RowState
+from fairvolt.control.rule import Lanes, View
+from fairvolt.units import TICK_S, Array
+
+LOW, HIGH = 0, 1
+DIRECTION = (1, -1)  # of the ratio that relieves each side
+BAND_PU = 0.05
+ALL = slice(None)
+
+_MOST_LOAD = 4.0
+_SMOOTHING_S = 0.5
+_LEAST_SUN = 0.2
+_GUESSED_SUN = 0.8
+
+
+def clip(x: Array, low: Array | float, high: Array | float) -> Array:
+    """np.clip without its checks, which cost more than the work on a small batch."""
+    return np.minimum(np.maximum(x, low), high)
+
+
+class Swing(RowState):
+    """How far a lane's voltage moves when its whole zone applies a ratio: a line with four segments."""
+
+    def __init__(self, lanes: Lanes) -> None:
+        self._curtail_in_full_sun, self._absorb, self.inject, self._discharge = lanes.settings["swing_pu"].T.copy()
+        self._curtail = self._curtail_in_full_sun.copy()
+
+    def follow_sun(self, sun: Array) -> None:
+        self._curtail = self._curtail_in_full_sun * np.maximum(np.where(sun == sun, sun, _GUESSED_SUN), _LEAST_SUN)
+
+    def voltage_pu(self, u: Array, at: Array | slice = ALL) -> Array:
+        head = clip(u, -1, 1)
+        up = u > 0
+        headroom = np.where(up, self.inject[at], self._absorb[at])
+        return head * headroom + (u - head) * np.where(up, self._discharge[at], self._curtail[at])
+
+    def ratio(self, moved_pu: Array, at: Array) -> Array:
+        up = moved_pu > 0
+        headroom = np.where(up, self.inject[at], self._absorb[at])
+        head = clip(moved_pu / headroom, -1, 1)
+        return head + (moved_pu - head * headroom) / np.where(up, self._discharge[at], self._curtail[at])
+
+
+class Eye(RowState):
+    """`strain_pu[:, side]` is how far below (LOW) or above (HIGH) 1.0 pu the worst bus in a lane's care is."""
+
+    def __init__(self, lanes: Lanes) -> None:
+        settings, count = lanes.settings, len(lanes.settings)
+        self.swing = Swing(lanes)
+        self.v_pu = np.ones(count, np.float32)
+        self.smooth_pu = np.ones(count, np.float32)
+        self.strain_pu = np.zeros((count, 2), np.float32, order="F")
+        self.stuck = np.zeros(count, bool)
+        self.seeing = np.zeros(count, bool)
+        self._last_pu = np.ones(count, np.float32)
+        self._before_pu = np.ones(count, np.float32)
+        self._last_applied = np.zeros(count, np.float32)
+        self._noisy = settings["noise_pu"] > 0
+        self._margin_pu = np.asfortranarray(settings["margin_pu"].reshape(count, -1))
+        self._unloaded_pu, self._rise_pu = settings["unloaded_pu"].copy(), settings["rise_pu"].copy()
+        self._load_per_pu = 1 / np.maximum(settings["sag_pu"], 0.005)
+
+    def step(self, view: View, applied: Array) -> None:
+        """`applied` is the ratio that this lane's inverter has reached."""
+        read = np.where(view.member & np.isfinite(view.v_pu), clip(view.v_pu, 0, 2), np.float32(1))
+        opening = view.member & ~self.seeing
+        self.seeing = view.member.copy()
+        if opening.any():
+            self._last_pu[opening] = self._before_pu[opening] = self.smooth_pu[opening] = read[opening]
+        repeated = (read == self._last_pu) & ~opening
+        self.stuck = repeated & (self.stuck | self._noisy | (abs(applied - self._last_applied) > 0.01))
+        # The median of three readings ignores a spike, and costs one tick.
+        self.v_pu = clip(read, np.minimum(self._last_pu, self._before_pu), np.maximum(self._last_pu, self._before_pu))
+        self._before_pu, self._last_pu, self._last_applied = self._last_pu, read, applied.copy()
+        # Noise is smoothed; a change too large to be noise passes at once.
+        change = self.v_pu - self.smooth_pu
+        self.smooth_pu += change - clip(change, -0.002, 0.002) * np.float32(1 - TICK_S / _SMOOTHING_S)
+        self.swing.follow_sun(view.sun)
+        self._add_margins(np.fmax(view.sun, 0), applied)
+
+    def _add_margins(self, sun: Array, applied: Array) -> None:
+        sag = self._unloaded_pu + self._rise_pu * sun + self.swing.voltage_pu(applied) - self.smooth_pu
+        load = clip(sag * self._load_per_pu, 0, _MOST_LOAD)
+        for side, direction in enumerate(DIRECTION):
+            base, per_load, per_sun, per_head, per_reserve = self._margin_pu.T[5 * side : 5 * side + 5]
+            push = np.maximum(direction * applied, 0)
+            head = np.minimum(push, 1)
+            margin = base + per_load * (np.maximum(load, 1) if side == LOW else load) + per_sun * sun
+            margin += per_head * head + per_reserve * (push - head)
+            self.strain_pu[:, side] = (direction * (1 - self.smooth_pu) + np.maximum(margin, 0)) * self.seeing

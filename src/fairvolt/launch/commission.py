@@ -1,0 +1,142 @@
+"""Works out each controller's settings from the feeder model and the radio survey, as an installer would.
+
+It reads the scenario's tables and its opening state, never its weather or faults.
+"""
+
+import numpy as np
+import scipy.sparse as sp
+from scipy.sparse.csgraph import connected_components, dijkstra
+
+from fairvolt.control.settings import NOBODY, SETTINGS, Fleet
+from fairvolt.grid.distance import allowance_pu, nearest_device
+from fairvolt.grid.network import Network, build_network
+from fairvolt.scenario.links import relay_lanes
+from fairvolt.scenario.model import RadioSettings, Scenario
+from fairvolt.table import reach
+from fairvolt.units import SOLAR, TICK_S, Array
+
+_LEAST_SWING_PU = 0.003
+_CORNERS = np.array([-2.0, -1.0, 0.0, 1.0, 2.0])
+_MARGIN_LOAD_SAFETY = 1.1
+
+
+def commission(scenario: Scenario) -> Fleet:
+    devices = scenario.devices
+    settings = np.zeros(len(devices), SETTINGS)
+    for name in ("id", "zone", "kind", "kva", "kw", "kwh", "soc", "soc_min", "soc_max", "efficiency", "ramp_kw_s"):
+        settings[name] = getattr(devices, name)
+    settings["enrolled"] = True
+    for event in scenario.events:
+        if event.kind == "enroll":
+            settings["enrolled"][event.devices] = False
+    settings["lag_s"] = scenario.inverters.lag_s
+    settings["noise_pu"] = scenario.inverters.noise_pu
+    ends = np.r_[scenario.links, scenario.links[:, ::-1]].astype(np.intp)
+    relay_rows, relay_zones = relay_lanes(scenario)
+    if len(devices):
+        settings["allowance_pu"] = allowance_pu(scenario)
+        _study_wires(scenario, settings)
+        _survey_radio(scenario, settings, ends, relay_rows, relay_zones)
+    neighbors = _padded(len(devices), ends[:, 0], devices.id[ends[:, 1]])
+    return Fleet(settings, neighbors, _padded(len(devices), relay_rows, relay_zones))
+
+
+def _padded(count: int, rows: Array, values: Array) -> Array:
+    order = np.lexsort((values, rows))
+    rows, values = rows[order].astype(np.intp), values[order]
+    place = np.arange(len(rows)) - np.searchsorted(rows, rows)
+    table = np.full((count, place.max(initial=-1) + 1), NOBODY)
+    table[rows, place] = values
+    return table
+
+
+def _study_wires(scenario: Scenario, settings: Array) -> None:
+    devices, network = scenario.devices, build_network(scenario)
+    sun_kw, nothing = devices.kw * (devices.kind == SOLAR), np.zeros(len(devices))
+    above, below = (devices.soc - devices.soc_min) * devices.kwh, (devices.soc_max - devices.soc) * devices.kwh
+    kw, kvar = reach(devices.kind, devices.kva, devices.kw, above, below, sun_kw).power(_CORNERS[:, None])
+    kw, kvar = np.diff(kw, axis=0), np.diff(kvar, axis=0)
+    segments = network.response(kw, kvar)
+    swing = np.maximum(network.at_devices(segments), _own_zone_swing(scenario, network, kw, kvar))
+    settings["swing_pu"] = np.maximum(swing, _LEAST_SWING_PU).T * scenario.inverters.swing_error
+
+    every_bus = np.ones(len(scenario.buses))
+    loaded = network.voltages(nothing, nothing, every_bus, scenario.source_pu * every_bus)
+    unloaded = network.voltages(nothing, nothing, 0 * every_bus, scenario.source_pu * every_bus)
+    sag, rise = unloaded - loaded, network.response(sun_kw, nothing)
+    settings["unloaded_pu"], settings["sag_pu"], settings["rise_pu"] = map(network.at_devices, (unloaded, sag, rise))
+    sag = sag * _MARGIN_LOAD_SAFETY
+    low = np.array([-unloaded, sag, -rise, -segments[2], -segments[3]])
+    high = np.array([unloaded, -sag, rise, -segments[1], -segments[0]])
+    settings["margin_pu"] = _margins(scenario, network, np.array([low, high]), settings["enrolled"])
+
+
+def _own_zone_swing(scenario: Scenario, network: Network, kw: Array, kvar: Array) -> Array:
+    """Phases push against each other, so on an unbalanced feeder a zone can swing further alone than with the rest."""
+    swing = np.zeros_like(kw)
+    if scenario.circuit is not None:
+        for zone in np.unique(scenario.devices.zone):
+            inside = scenario.devices.zone == zone
+            swing[:, inside] = network.at_devices(network.response(kw * inside, kvar * inside))[:, inside]
+    return swing
+
+
+def _margins(scenario: Scenario, network: Network, terms: Array, enrolled: Array) -> Array:
+    """For each term, the most by which an unmetered bus in a device's care exceeds that device's own reading."""
+    devices, buses = scenario.devices, scenario.buses
+    guardian = nearest_device(scenario, enrolled)
+    metered = np.zeros(len(buses), bool)
+    metered[devices.bus[enrolled]] = True
+    wards = np.flatnonzero(buses.watched & ~metered & (guardian >= 0) & (buses.parent >= 0))
+    excess = terms[..., wards] - network.at_devices(terms)[..., guardian[wards]]
+    by_bus = np.full((len(buses), *terms.shape[:2]), -np.inf)
+    np.maximum.at(by_bus, devices.bus[guardian[wards]], np.moveaxis(excess, -1, 0))
+    margins = np.nan_to_num(by_bus[devices.bus], neginf=0)
+    # Only the solar inverter knows the sun that lifts a shared bus above the others.
+    shares_with_solar = np.isin(devices.bus, devices.bus[enrolled & (devices.kind == SOLAR)]) & (devices.kind != SOLAR)
+    margins[shares_with_solar, 1] = 0
+    return margins
+
+
+def _survey_radio(scenario: Scenario, settings: Array, ends: Array, relay_rows: Array, relay_zones: Array) -> None:
+    devices = scenario.devices
+    count = len(devices)
+    lane_row, lane_zone = np.r_[np.arange(count), relay_rows].astype(np.intp), np.r_[devices.zone, relay_zones]
+    lanes = _lane_graph(count, ends, lane_row, lane_zone.astype(np.intp))
+    # Two sweeps find the far ends of every piece at once.
+    pieces, piece = connected_components(lanes, directed=False)
+    hops = np.zeros(len(lane_row))
+    for _ in range(3):
+        farthest = np.zeros(pieces, np.intp)
+        order = np.argsort(hops, kind="stable")
+        farthest[piece[order]] = order
+        hops = dijkstra(lanes, unweighted=True, indices=farthest, min_only=True)
+    across = np.zeros(len(scenario.zones))
+    np.maximum.at(across, lane_zone, hops)
+    # Zones that radios share keep one timetable, since a relay has one set of settings.
+    sharing = sp.coo_array((np.ones(len(lane_row)), (devices.zone[lane_row], lane_zone)), shape=(len(across),) * 2)
+    _, family = connected_components(sharing, directed=False)
+    widest = np.zeros(family.max() + 1)
+    np.maximum.at(widest, family, across)
+    settings["hops"] = widest[family[devices.zone]]
+    settings["hop_s"] = _hop_s(scenario.radio)
+
+    shared = (lanes @ lanes + lanes).multiply(lanes).tocoo()
+    fewest = np.full(count, np.inf)
+    np.minimum.at(fewest, lane_row[shared.row], shared.data - 1)
+    settings["thinness"] = (fewest <= 2).astype(int) + (fewest == 0)
+
+
+def _lane_graph(count: int, ends: Array, lane_row: Array, lane_zone: Array) -> sp.csr_array:
+    """Joins the lanes of one zone whose radios are in range of each other."""
+    lanes = len(lane_row)
+    in_range = sp.csr_array((np.ones(len(ends)), (ends[:, 0], ends[:, 1])), shape=(count, count))
+    owner = sp.csr_array((np.ones(lanes), (np.arange(lanes), lane_row)), shape=(lanes, count))
+    pairs = (owner @ in_range @ owner.T).tocoo()
+    same = lane_zone[pairs.row] == lane_zone[pairs.col]
+    rows, columns = pairs.row[same].astype(np.int32), pairs.col[same].astype(np.int32)
+    return sp.csr_array((np.ones(len(rows)), (rows, columns)), shape=(lanes, lanes))
+
+
+def _hop_s(radio: RadioSettings) -> float:
+    return sum(radio.delay_ms) / 2000 + TICK_S / 2 + 0.1 * radio.loss * (1 + radio.burst_s)
