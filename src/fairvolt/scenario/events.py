@@ -1,0 +1,138 @@
+"""Events: from the tables of scenario.toml, or of a live run, to checked `Event`s, and back."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import replace
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from fairvolt.errors import InputError
+from fairvolt.scenario import keys, limits
+from fairvolt.scenario.csv_table import read_table
+from fairvolt.scenario.model import Event, Scenario
+from fairvolt.scenario.problems import Problems, quoted
+from fairvolt.scenario.selection import SELECTOR_KEYS, Selector
+from fairvolt.units import TICK_S, Array
+
+_HOST_FAULT = {"hosts": keys.list_of(keys.whole(0, limits.MAX_HOSTS)), "down_s": keys.SECONDS}
+_FIELDS: dict[str, dict[str, keys.Check]] = {
+    **{kind: {"to": level, "over_s": keys.SECONDS} for kind, level in keys.LEVELS.items()},
+    "radio": keys.LINK_KEYS,
+    "partition": {"one_way": keys.flag},
+    "silence": {},
+    "heal": {},
+    "crash": {"down_s": keys.SECONDS, "disk": keys.one_of("kept", "old", "lost")},
+    "pause": {"down_s": keys.SECONDS},
+    "enroll": {},
+    "retire": {},
+    "capacity": {"scale": keys.number(0, 20, share=True)},
+    "sensor": {"fault": keys.one_of("bias", "stuck", "spike"), "pu": keys.number(-10, 10), "down_s": keys.SECONDS},
+    "clock": {"by_s": keys.number(-1e9, 1e9)},
+    "kill": _HOST_FAULT,
+    "freeze": _HOST_FAULT,
+    "wipe": _HOST_FAULT,
+}
+_DEFAULTS: dict[str, dict[str, Any]] = {
+    **{kind: {"over_s": 0.0} for kind in keys.LEVELS},
+    "partition": {"one_way": False},
+    "crash": {"disk": "kept"},
+    "sensor": {"down_s": float(limits.MAX_DURATION_S)},
+}
+_OPERATOR_KINDS = ("enroll", "retire", "capacity")
+_KIND = keys.one_of(*_FIELDS)
+
+
+def parse_event(table: Mapping[str, Any], scenario: Scenario, number: int) -> Event:
+    """One event for a run that has begun. Its profile, if any, is a list of [t_s, value]: it may name no file."""
+    problems = Problems()
+    event = _parse(table, Selector(scenario.buses, scenario.devices), "event", None, problems)
+    problems.raise_any()
+    assert event is not None
+    return replace(event, number=number)
+
+
+def parse_events(
+    tables: Any, selector: Selector | None, where: str, folders: Sequence[Path], problems: Problems
+) -> tuple[Event, ...]:
+    """Events in order of time. Without a `selector`, only checks them. Profiles are looked for in `folders`."""
+    if not isinstance(tables, list):
+        problems.add(f"{where}: each event starts with [[event]], in double brackets")
+        return ()
+    if len(tables) > limits.MAX_EVENTS:
+        raise InputError(f"{where}: more than the limit of {limits.MAX_EVENTS:,} events")
+    events, selected = [], 0
+    for place, table in enumerate(tables, 1):
+        event = _parse(table, selector, f"{where}, event {place}", folders, problems)
+        if event is None:
+            continue
+        events.append(event)
+        selected += len(event.buses) + len(event.devices) if SELECTOR_KEYS.keys() & table.keys() else 0
+        if selected > limits.MAX_SELECTED:
+            raise InputError(f"{where}: the events select more than the limit of {limits.MAX_SELECTED:,} rows in all")
+    events.sort(key=lambda event: event.at_s)
+    return tuple(replace(event, number=number) for number, event in enumerate(events))
+
+
+def event_table(event: Event, selector: Selector) -> dict[str, Any]:
+    """The table, of plain JSON types, that parses to `event`."""
+    fields = {key: np.asarray(value).tolist() for key, value in event.fields.items()}
+    selectors = selector.describe(event.buses, event.devices, by_device=event.kind in _OPERATOR_KINDS)
+    return {"at_s": float(event.at_s), "kind": event.kind, **fields, **selectors}
+
+
+def _parse(
+    table: Any, selector: Selector | None, where: str, folders: Sequence[Path] | None, problems: Problems
+) -> Event | None:
+    if not isinstance(table, Mapping) or "kind" not in table:
+        problems.add(f"{where}: needs a kind, one of {', '.join(_FIELDS)}")
+        return None
+    kind = keys.check_keys({"kind": table["kind"]}, {"kind": _KIND}, where, problems).get("kind")
+    if kind is None:
+        return None
+    before = len(problems.found)
+    checks = {"at_s": keys.SECONDS, "kind": _KIND, **_FIELDS[kind], **SELECTOR_KEYS}
+    if kind in keys.LEVELS:
+        checks["profile"] = lambda value: _profile(value, keys.LEVELS[kind], folders)
+    clean = keys.check_keys(table, checks, where, problems)
+    defaults = _DEFAULTS.get(kind, {})
+    needed = [key for key in _FIELDS[kind] if key not in defaults]
+    if kind == "radio":
+        needed = []
+        if not keys.LINK_KEYS.keys() & table.keys():
+            problems.add(f"{where}: a radio event needs one of {', '.join(keys.LINK_KEYS)}")
+    elif "profile" in clean.keys() | (table.keys() & checks.keys()):
+        needed, defaults = [], {}
+        if table.keys() & {"to", "over_s"}:
+            problems.add(f"{where}: give either a profile, or to and over_s")
+    elif clean.get("fault") == "spike":
+        defaults = {"down_s": TICK_S}
+    for key in ("at_s", *needed):
+        if key not in table:
+            problems.add(f"{where}: a {kind} event needs {key}")
+    if selector is None:
+        return None
+    buses, devices = selector.resolve(clean, where, problems)
+    if len(problems.found) > before:
+        return None
+    fields = {key: value for key, value in clean.items() if key not in ("at_s", "kind", *SELECTOR_KEYS)}
+    return Event(clean["at_s"], kind, buses, devices, defaults | fields)
+
+
+def _profile(value: Any, level: keys.Check, folders: Sequence[Path] | None) -> Array:
+    if isinstance(value, list) and len(value) <= limits.MAX_PROFILE_ROWS:
+        profile = np.array(keys.list_of(keys.list_of(keys.number(-1e9, 1e9), 2))(value)).reshape(-1, 2)
+    elif isinstance(value, str) and folders:
+        paths = [folder / value for folder in folders]
+        problems = Problems()
+        path = next((path for path in paths if path.is_file()), paths[0])
+        table = read_table(path, ("t_s", "value"), max_rows=limits.MAX_PROFILE_ROWS, problems=problems)
+        profile = np.column_stack([table.numbers("t_s"), table.numbers("value", share=False)])
+        problems.raise_any()
+    else:
+        raise ValueError(f"{quoted(value)} is not {'a file name or ' if folders else ''}a list of [t_s, value]")
+    if not len(profile):
+        raise ValueError("has no rows")
+    level(float(profile[:, 1].min()))
+    level(float(profile[:, 1].max()))
+    return profile[np.argsort(profile[:, 0], kind="stable")]

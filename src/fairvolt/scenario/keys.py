@@ -1,0 +1,103 @@
+"""Checks for the values of scenario.toml. Each takes a value and returns it clean, or raises ValueError with why."""
+
+from collections.abc import Callable, Mapping
+from typing import Any
+
+from fairvolt.scenario import limits
+from fairvolt.scenario.problems import Problems, hint, quoted
+
+Check = Callable[[Any], Any]
+
+
+def number(low: float, high: float, *, share: bool = False) -> Check:
+    def check(value: Any) -> float:
+        if isinstance(value, bool) or not isinstance(value, int | float):
+            raise ValueError(f"{quoted(value)} is not a number")
+        if share and 5 < value <= 100 and value > high:
+            raise ValueError(f"{value:g} looks like a percentage; write {value / 100:g}")
+        if not low <= value <= high:
+            raise ValueError(f"{quoted(value)} is outside the limits of {low:,.10g} to {high:,.10g}")
+        return float(value)
+
+    return check
+
+
+def whole(low: int, high: int) -> Check:
+    def check(value: Any) -> int:
+        if number(low, high)(value) % 1:
+            raise ValueError(f"{value} is not a whole number")
+        return int(value)
+
+    return check
+
+
+def one_of(*options: str) -> Check:
+    def check(value: Any) -> str:
+        word = text(value).strip().lower()
+        if word not in options:
+            raise ValueError(f"{quoted(value)} is not one of {', '.join(options)}{hint(word, options)}")
+        return word
+
+    return check
+
+
+def list_of(item: Check, length: int | None = None) -> Check:
+    """A list, as a tuple. One value alone stands for a list of one."""
+
+    def check(value: Any) -> tuple[Any, ...]:
+        items = value if isinstance(value, list | tuple) else [value]
+        if length not in (None, len(items)):
+            raise ValueError(f"{quoted(value)} is not a list of {length} numbers")
+        return tuple(map(item, items))
+
+    return check
+
+
+def text(value: Any) -> str:
+    """Text. Names such as 671 are often typed without their quotes."""
+    if isinstance(value, bool) or not isinstance(value, str | int):
+        raise ValueError(f"{quoted(value)} is not text in quotes")
+    return str(value)
+
+
+def flag(value: Any) -> bool:
+    if not isinstance(value, bool):
+        raise ValueError(f"{quoted(value)} is neither true nor false")
+    return value
+
+
+def delay(value: Any) -> tuple[float, float]:
+    pair = value if isinstance(value, list | tuple) else [value, value]
+    least, most = list_of(number(0, limits.MAX_DELAY_MS), 2)(pair)
+    if least > most:
+        raise ValueError(f"the shorter delay comes first: [{most:g}, {least:g}]")
+    return least, most
+
+
+SECONDS = number(0, limits.MAX_DURATION_S)
+LEVELS = {"solar": number(0, 2, share=True), "load": number(-20, 20, share=True), "source": number(0, 2, share=True)}
+LINK_KEYS = {
+    "loss": number(0, 1, share=True),
+    "burst_s": SECONDS,
+    "delay_ms": delay,
+    "duplicate": number(0, 1, share=True),
+    "churn_per_min": number(0, 2, share=True),
+}
+
+
+def check_keys(table: Any, checks: Mapping[str, Check], where: str, problems: Problems) -> dict[str, Any]:
+    """The keys of `table` that pass their checks. The others, and unknown keys, are noted as problems."""
+    if not isinstance(table, Mapping):
+        problems.add(f"{where}: {quoted(table)} is not a table of keys")
+        return {}
+    clean = {}
+    for key, value in table.items():
+        if key not in checks:
+            advice = hint(str(key), checks) or f"; the keys here are {', '.join(checks)}"
+            problems.add(f"{where}: unknown key {quoted(key)}{advice}")
+            continue
+        try:
+            clean[key] = checks[key](value)
+        except ValueError as error:
+            problems.add(f"{where}, {key}: {error}")
+    return clean

@@ -1,0 +1,18 @@
+"""The largest input that is accepted. Anything past these is refused before it is parsed or expanded."""
+
+MAX_DEVICES = 1_000_000
+MAX_BUSES = 2_000_000
+MAX_LINKS = 10_000_000
+MAX_LINKS_PER_DEVICE = 255
+MAX_NEIGHBORS = 64
+MAX_EVENTS = 10_000
+MAX_SELECTED = 200_000_000  # buses and devices, summed over the events that have a selector
+MAX_PROFILE_ROWS = 1_000_000
+MAX_DURATION_S = 7 * 86_400
+MAX_DELAY_MS = 60_000
+MAX_SEED = 2**32 - 1
+MAX_HOSTS = 10_000
+MAX_COLUMNS = 200
+MAX_CSV_BYTES = 400 * 2**20
+MAX_TOML_BYTES = 32 * 2**20
+MAX_CIRCUIT_BYTES = 2 * 2**30

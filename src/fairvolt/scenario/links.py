@@ -1,0 +1,119 @@
+"""The radio mesh as a graph: default links, and which radios relay for which zones."""
+
+from itertools import combinations
+
+import numpy as np
+from scipy.sparse import coo_array, csr_array
+from scipy.sparse.csgraph import connected_components, dijkstra, minimum_spanning_tree
+
+from fairvolt import chance
+from fairvolt.scenario.model import Buses, Devices, Scenario
+from fairvolt.units import Array
+
+_TIE_BREAK_M = 1e-4
+
+
+def graph(links: Array, size: int) -> csr_array:
+    """The adjacency matrix, both ways."""
+    both = np.concatenate([links, links[:, ::-1]]).astype(np.int32)
+    return coo_array((np.ones(len(both)), tuple(both.T)), shape=(size, size)).tocsr()
+
+
+def pieces(links: Array, size: int) -> Array:
+    """A label for each node, equal for those that the links join."""
+    return connected_components(graph(links, size), directed=False)[1]
+
+
+def rows_of_each(labels: Array) -> list[Array]:
+    """The ascending rows that hold each label that occurs, in the labels' order."""
+    order = np.argsort(labels, kind="stable")
+    return np.split(order, np.flatnonzero(np.diff(labels[order])) + 1) if len(order) else []
+
+
+def default_links(buses: Buses, devices: Devices, neighbors: int = 8) -> Array:
+    """Each device to its nearest `neighbors` in its zone, and the shortest links that make the zone one piece."""
+    points = np.column_stack([buses.x_m, buses.y_m])[devices.bus]
+    found = [rows[_mesh(points[rows], neighbors)] for rows in rows_of_each(devices.zone) if len(rows) > 1]
+    links = np.concatenate([np.empty((0, 2), int), *found])
+    pairs = np.unique(links.min(axis=1) * len(devices) + links.max(axis=1))
+    return np.column_stack(np.divmod(pairs, max(len(devices), 1)))
+
+
+def _mesh(points: Array, neighbors: int) -> Array:
+    from scipy.spatial import KDTree
+
+    size = len(points)
+    points = points - points.mean(axis=0)
+    # Devices at one spot would all pick the same few as their nearest, and make hubs of them.
+    apart = points + _TIE_BREAK_M * chance.uniform(chance.keys(0, "ties", np.arange(2 * size)), 0).reshape(size, 2)
+    count = min(neighbors, size - 1)
+    nearest = KDTree(apart).query(apart, k=count + 1)[1].reshape(size, -1)[:, 1:]
+    links = np.column_stack([np.repeat(np.arange(size), count), nearest.ravel()])
+    piece = pieces(links, size)
+    if piece.max() == 0:
+        return links
+    candidates = _spanning_candidates(points)
+    length_m = np.linalg.norm(points[candidates[:, 0]] - points[candidates[:, 1]], axis=1)
+    return np.concatenate([links, candidates[_shortest_joins(piece[candidates], length_m)]])
+
+
+def _spanning_candidates(points: Array) -> Array:
+    """Pairs among which the shortest spanning tree lies: a triangulation, and a chain at each shared spot."""
+    from scipy.spatial import Delaunay
+
+    spots, first, spot = np.unique(points, axis=0, return_index=True, return_inverse=True)
+    order = np.argsort(spot.ravel(), kind="stable")
+    chain = np.column_stack([order[:-1], order[1:]])
+    if len(spots) < 5:
+        pairs = np.array(list(combinations(range(len(spots)), 2)), int).reshape(-1, 2)
+    else:
+        pairs = Delaunay(spots, qhull_options="QJ Qbb").simplices[:, [0, 1, 1, 2, 2, 0]].reshape(-1, 2)
+    return np.concatenate([chain, first[pairs]])
+
+
+def _shortest_joins(ends: Array, length: Array) -> Array:
+    """Which of these candidates, each between two pieces, form the shortest forest that joins the pieces."""
+    order = np.argsort(length, kind="stable")
+    order = order[ends[order, 0] != ends[order, 1]]
+    if not len(order):
+        return order
+    pairs, rank = np.unique(np.sort(ends[order], axis=1).astype(np.int32), axis=0, return_index=True)
+    size = ends.max() + 1
+    forest = minimum_spanning_tree(coo_array((rank + 1.0, tuple(pairs.T)), shape=(size, size)))
+    return order[forest.data.astype(int) - 1]
+
+
+def relay_lanes(scenario: Scenario) -> tuple[Array, Array]:
+    """Pairs of a device's row and a zone, not its own, whose frames it passes on; sorted by row, then zone.
+
+    A radio relays for its neighbors' zones, and for a zone if it lies on a shortest path that joins two pieces of it.
+    """
+    zone, links = scenario.devices.zone.astype(int), scenario.links
+    across = links[zone[links[:, 0]] != zone[links[:, 1]]]
+    rows, zones = [across.ravel()], [zone[across[:, ::-1]].ravel()]
+    if len(across):
+        mesh = graph(links, len(zone))
+        for label in np.unique(zones[0]):
+            carries = zone == label
+            carries[rows[0][zones[0] == label]] = True
+            rows.append(_bridges(mesh, links, carries))
+            zones.append(np.full(len(rows[-1]), label))
+    count = max(len(scenario.zones), 1)
+    return np.divmod(np.unique(np.concatenate(rows) * count + np.concatenate(zones)), count)
+
+
+def _bridges(mesh: csr_array, links: Array, carries: Array) -> Array:
+    """Other radios that join the carriers into as few pieces as the mesh allows (Mehlhorn's Steiner tree)."""
+    carriers = np.flatnonzero(carries)
+    count, label = connected_components(mesh[carriers][:, carriers], directed=False)
+    if count == 1:
+        return np.empty(0, int)
+    hops, toward, nearest = dijkstra(mesh, indices=carriers, min_only=True, return_predecessors=True)
+    links = links[nearest[links[:, 0]] >= 0]
+    ends = label[np.searchsorted(carriers, nearest[links])]
+    walkers = links[_shortest_joins(ends, hops[links].sum(axis=1))].ravel()
+    on_path = np.zeros(len(carries), bool)
+    while len(walkers := walkers[~carries[walkers]]):
+        on_path[walkers] = True
+        walkers = toward[walkers]
+    return np.flatnonzero(on_path)

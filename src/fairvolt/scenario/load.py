@@ -1,0 +1,117 @@
+"""Reading a scenario folder. Every problem in it is reported at once, in one InputError."""
+
+import tomllib
+import zipfile
+import zlib
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from fairvolt.errors import InputError
+from fairvolt.scenario import keys, limits
+from fairvolt.scenario.events import parse_events
+from fairvolt.scenario.links import default_links
+from fairvolt.scenario.model import InverterSettings, RadioSettings, Scenario
+from fairvolt.scenario.problems import Problems, read_text
+from fairvolt.scenario.selection import Selector
+from fairvolt.scenario.tables import read_buses, read_devices, read_links
+from fairvolt.units import TICK_S, Array
+
+FORMAT = 1
+_DEFAULTS = {"duration_s": 200.0, "seed": 1, "source_pu": 1.0, "solar": 1.0, "load": 1.0}
+_SECTIONS = ("radio", "inverters", "event")
+_TOP_KEYS: dict[str, keys.Check] = {
+    "format": keys.whole(1, 10**6),
+    "name": keys.text,
+    "duration_s": keys.number(TICK_S, limits.MAX_DURATION_S),
+    "seed": keys.whole(0, limits.MAX_SEED),
+    "source_pu": keys.number(0.5, 1.5),
+    "solar": keys.LEVELS["solar"],
+    "load": keys.LEVELS["load"],
+    "tables": keys.text,
+    "zones": keys.list_of(keys.text),
+    **dict.fromkeys(_SECTIONS, lambda section: section),
+}
+_RADIO_KEYS = {"neighbors": keys.whole(0, limits.MAX_NEIGHBORS), **keys.LINK_KEYS}
+_INVERTER_KEYS = {"lag_s": keys.number(0, 600), "noise_pu": keys.number(0, 0.1), "swing_error": keys.number(0.01, 100)}
+
+
+def load_scenario(name_or_folder: str | Path) -> Scenario:
+    """The scenario in a folder (or beside a .toml file), or else the embedded one of that name."""
+    path = Path(name_or_folder)
+    try:
+        if path.suffix.lower() == ".toml" and path.is_file():
+            return _load_folder(path)
+        if path.is_dir() and _file(path, "scenario.toml").exists():
+            return _load_folder(_file(path, "scenario.toml"))
+        from fairvolt.scenario.embedded import embedded_scenario, is_embedded
+
+        if path.is_dir() and not is_embedded(str(name_or_folder)):
+            raise InputError(f"{path}: there is no scenario.toml in this folder")
+    except OSError as error:
+        raise InputError(f"{error.filename or path}: {error.strerror}") from None
+    return embedded_scenario(str(name_or_folder))
+
+
+def read_settings(document: Mapping[str, Any], where: str, problems: Problems) -> dict[str, Any]:
+    """The checked keys of a scenario.toml, with defaults for those left out. Events stay as they were written."""
+    top = _DEFAULTS | keys.check_keys(document, _TOP_KEYS, where, problems)
+    if top.pop("format", FORMAT) != FORMAT:
+        raise InputError(f"{where}: format {document['format']} needs a newer fairvolt; this one reads format {FORMAT}")
+    radio = keys.check_keys(top.get("radio", {}), _RADIO_KEYS, f"{where}, [radio]", problems)
+    inverters = keys.check_keys(top.get("inverters", {}), _INVERTER_KEYS, f"{where}, [inverters]", problems)
+    return top | {"radio": RadioSettings(**radio), "inverters": InverterSettings(**inverters)}
+
+
+def _load_folder(path: Path) -> Scenario:
+    problems = Problems()
+    try:
+        document = tomllib.loads(read_text(path, limits.MAX_TOML_BYTES))
+    except InputError:
+        raise
+    except (ValueError, RecursionError) as error:
+        raise InputError(f"{path}: not valid TOML: {error}") from None
+    settings = {"name": path.resolve().parent.name} | read_settings(document, str(path), problems)
+    folder = path.parent / settings.pop("tables", "")
+    if not folder.is_dir():
+        raise InputError(*problems.found, f"{path}, tables: there is no folder {folder}")
+    buses = devices = links = circuit = None
+    zones = settings.pop("zones", ())
+    with problems.collecting():
+        buses = read_buses(_file(folder, "buses.csv"), problems)
+    with problems.collecting():
+        devices, zones = read_devices(_file(folder, "devices.csv"), buses, zones, problems)
+        if _file(folder, "links.csv").exists():
+            links = read_links(_file(folder, "links.csv"), devices, problems)
+    with problems.collecting():
+        circuit = _read_circuit(_file(folder, "circuit.npz"))
+    selector = None if buses is None or devices is None else Selector(buses, devices)
+    with problems.collecting():
+        events = parse_events(settings.pop("event", []), selector, str(path), [path.parent, folder], problems)
+    problems.raise_any()
+    assert buses is not None and devices is not None
+    if links is None:
+        links = default_links(buses, devices, settings["radio"].neighbors)
+    return Scenario(**settings, buses=buses, devices=devices, zones=zones, links=links, events=events, circuit=circuit)
+
+
+def _file(folder: Path, name: str) -> Path:
+    """The file of that name in any letter case, so that a folder reads the same on every system."""
+    exact = folder / name
+    return exact if exact.exists() else next((p for p in sorted(folder.iterdir()) if p.name.lower() == name), exact)
+
+
+def _read_circuit(path: Path) -> dict[str, Array] | None:
+    if not path.exists():
+        return None
+    try:
+        with zipfile.ZipFile(path) as archive:
+            size = sum(member.file_size for member in archive.infolist())
+        if size <= limits.MAX_CIRCUIT_BYTES:
+            with np.load(path, allow_pickle=False) as arrays:
+                return dict(arrays)
+    except (OSError, ValueError, EOFError, zipfile.BadZipFile, zlib.error) as error:
+        raise InputError(f"{path}: damaged ({error}); import the feeder again") from None
+    raise InputError(f"{path}: unpacks to more than the limit of {limits.MAX_CIRCUIT_BYTES // 2**20} MiB")

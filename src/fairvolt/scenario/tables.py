@@ -1,0 +1,141 @@
+"""buses.csv, devices.csv and links.csv, read and checked."""
+
+from pathlib import Path
+
+import numpy as np
+
+from fairvolt.errors import InputError
+from fairvolt.scenario import limits
+from fairvolt.scenario.csv_table import Table, read_table
+from fairvolt.scenario.model import Buses, Devices
+from fairvolt.scenario.problems import Problems, quoted
+from fairvolt.scenario.tree import tops
+from fairvolt.units import BATTERY, KINDS, SENSOR, Array
+
+BUS_NUMBERS = ("kv", "r_ohm", "x_ohm", "x_m", "y_m", "load_kw", "load_kvar")
+DEVICE_NUMBERS = ("kva", "kw", "kwh", "soc", "soc_min", "soc_max", "ramp_kw_s", "efficiency")
+DEFAULT_EFFICIENCY = 0.95
+_YES = {"1", "1.0", "true", "yes", "y"}
+_NO = {"0", "0.0", "false", "no", "n", ""}
+
+
+def rows_by_name(names: Array) -> dict[str, int]:
+    index = dict(zip(names.tolist(), range(len(names)), strict=True))
+    index.pop("", None)
+    return index
+
+
+def read_buses(path: Path, problems: Problems) -> Buses:
+    columns = ("bus", "parent", "feeder", *BUS_NUMBERS)
+    table = read_table(path, columns, ["customer"], max_rows=limits.MAX_BUSES, problems=problems)
+    if not len(table):
+        raise InputError(f"{path}: there are no buses")
+    name = table.names("bus")
+    parent = table.lookup("parent", rows_by_name(name), "a bus, so this one is an orphan", optional=True)
+    _check_loops(table, name, parent)
+    return Buses(
+        name=name,
+        parent=parent,
+        feeder=table.text("feeder"),
+        kv=table.numbers("kv", 0.01, 1_200),
+        r_ohm=table.numbers("r_ohm", 0, needed=parent >= 0),
+        x_ohm=table.numbers("x_ohm", needed=parent >= 0),
+        x_m=table.numbers("x_m"),
+        y_m=table.numbers("y_m"),
+        load_kw=table.numbers("load_kw", needed=False),
+        load_kvar=table.numbers("load_kvar", needed=False),
+        watched=_watched(table),
+    )
+
+
+def _watched(table: Table) -> Array:
+    """A `customer` column that holds anything but yes and no is somebody's extra column, and is ignored."""
+    words = table.text("customer")
+    spellings = set(words)
+    if spellings == {""} or not {word.lower() for word in spellings} <= _YES | _NO:
+        return np.ones(len(table), bool)
+    return np.array([word.lower() in _YES for word in words])
+
+
+def _check_loops(table: Table, name: Array, parent: Array) -> None:
+    top = tops(parent)
+    loops: dict[int, list[int]] = {}
+    seen: set[int] = set()
+    for start in np.unique(top[parent[top] >= 0]).tolist():
+        bus = start
+        while bus not in seen:
+            seen.add(bus)
+            loops.setdefault(start, []).append(bus)
+            bus = int(parent[bus])
+
+    def describe(start: int) -> str:
+        chain = " -> ".join(quoted(name[bus]) for bus in [*loops[start], start][:8])
+        return f"the parents form a loop that reaches no source: {chain}{' ...' if len(loops[start]) >= 8 else ''}"
+
+    table.complain("parent", np.isin(np.arange(len(name)), list(loops)), describe)
+
+
+def read_devices(
+    path: Path, buses: Buses | None, zones: tuple[str, ...], problems: Problems
+) -> tuple[Devices, tuple[str, ...]]:
+    """The devices, and `zones` with the others that they name. Without `buses`, checks what it can."""
+    optional = ("zone", *DEVICE_NUMBERS, "fleet_row")
+    table = read_table(path, ("device", "bus", "kind"), optional, max_rows=limits.MAX_DEVICES, problems=problems)
+    name = table.names("device")
+    zone = table.text("zone")
+    bus = np.zeros(len(table), int)
+    if buses is not None:
+        bus = table.lookup("bus", rows_by_name(buses.name), "in buses.csv")
+        zone = np.where(zone == "", buses.feeder[bus], zone)
+    zone_index = {label: i for i, label in enumerate(dict.fromkeys([*zones, *zone]))}
+    kind = table.choice("kind", KINDS)
+    powered, battery = (kind != SENSOR) & (kind >= 0), kind == BATTERY
+    devices = Devices(
+        id=_ids(table),
+        name=name,
+        bus=bus,
+        kind=kind.astype(np.int8),
+        zone=np.fromiter(map(zone_index.get, zone), int, len(table)),
+        kva=table.numbers("kva", 0, 1e6, needed=powered) * powered,
+        kw=table.numbers("kw", 0, 1e6, needed=powered) * powered,
+        kwh=table.numbers("kwh", 0, 1e7, needed=battery) * battery,
+        soc=table.numbers("soc", 0, 1, needed=battery, share=True),
+        soc_min=table.numbers("soc_min", 0, 1, needed=battery, share=True),
+        soc_max=table.numbers("soc_max", 0, 1, needed=battery, share=True),
+        ramp_kw_s=table.numbers("ramp_kw_s", 0, needed=powered),
+        efficiency=table.numbers("efficiency", 0, 1, needed=False, default=DEFAULT_EFFICIENCY, share=True),
+    )
+    table.complain("kwh", battery & (devices.kwh == 0), "must be above 0 for a battery")
+    table.complain("efficiency", battery & (devices.efficiency == 0), "must be above 0 for a battery")
+    table.complain("soc_min", battery & (devices.soc_min > devices.soc_max), "is above soc_max")
+    devices.efficiency[devices.efficiency == 0] = DEFAULT_EFFICIENCY
+    return devices, tuple(zone_index)
+
+
+def _ids(table: Table) -> Array:
+    """A part of a larger scenario keeps its devices' rows in the whole, because they key every random draw."""
+    if "fleet_row" not in table:
+        return np.arange(len(table), dtype=np.uint32)
+    ids = np.nan_to_num(table.numbers("fleet_row", 0, 2**31)).astype(np.int64)
+    table.complain("fleet_row", np.diff(ids, prepend=-1) <= 0, "must rise from row to row")
+    return ids.astype(np.uint32)
+
+
+def read_links(path: Path, devices: Devices, problems: Problems) -> Array:
+    """Each pair once, in the order of the file."""
+    table = read_table(path, ("a", "b"), max_rows=limits.MAX_LINKS, problems=problems)
+    index = rows_by_name(devices.name)
+    a, b = (table.lookup(end, index, "in devices.csv") for end in "ab")
+    table.complain("b", (a == b) & (a >= 0), lambda i: f"links {quoted(devices.name[a[i]])} to itself")
+    _, first = np.unique(np.minimum(a, b) * len(devices) + np.maximum(a, b), return_index=True)
+    links = np.column_stack([a, b])[np.sort(first)]
+    links = links[links.min(axis=1) >= 0]
+    count = np.bincount(links.ravel())
+    problems.add_each(
+        str(path),
+        np.flatnonzero(count > limits.MAX_LINKS_PER_DEVICE).tolist(),
+        lambda i: (
+            f"{path}: {quoted(devices.name[i])} has {count[i]:,} links; the limit is {limits.MAX_LINKS_PER_DEVICE}"
+        ),
+    )
+    return links

@@ -1,0 +1,85 @@
+"""Writing a scenario as a folder that holds all of it and loads back equal."""
+
+import csv
+import json
+from collections.abc import Mapping
+from dataclasses import asdict
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from fairvolt.scenario.events import event_table
+from fairvolt.scenario.load import FORMAT
+from fairvolt.scenario.model import Scenario
+from fairvolt.scenario.selection import Selector
+from fairvolt.scenario.tables import BUS_NUMBERS, DEVICE_NUMBERS
+from fairvolt.units import KINDS, Array
+
+
+def write_scenario(scenario: Scenario, folder: str | Path) -> None:
+    folder = Path(folder)
+    folder.mkdir(parents=True, exist_ok=True)
+    write_tables(scenario, folder)
+    ends = scenario.devices.name[scenario.links]
+    _write_csv(folder / "links.csv", {"a": ends[:, 0], "b": ends[:, 1]})
+    if scenario.circuit is None:
+        (folder / "circuit.npz").unlink(missing_ok=True)
+    else:
+        arrays: dict[str, Any] = dict(scenario.circuit)
+        np.savez(folder / "circuit.npz", **arrays)
+    top = {key: getattr(scenario, key) for key in ("name", "duration_s", "seed", "source_pu", "solar", "load")}
+    if list(dict.fromkeys(scenario.devices.zone.tolist())) != list(range(len(scenario.zones))):
+        top["zones"] = scenario.zones
+    sections = [
+        _toml({"format": FORMAT, **top}),
+        "[radio]\n" + _toml(asdict(scenario.radio)),
+        "[inverters]\n" + _toml(asdict(scenario.inverters)),
+    ]
+    selector = Selector(scenario.buses, scenario.devices)
+    for place, event in enumerate(scenario.events, 1):
+        table = event_table(event, selector)
+        if "profile" in table:
+            t_s, value = np.transpose(table["profile"])
+            table["profile"] = f"profile-{place}.csv"
+            _write_csv(folder / table["profile"], {"t_s": t_s, "value": value})
+        sections.append("[[event]]\n" + _toml(table))
+    (folder / "scenario.toml").write_text("\n".join(sections), encoding="utf-8")
+
+
+def write_tables(scenario: Scenario, folder: Path) -> None:
+    """buses.csv and devices.csv."""
+    buses, devices = scenario.buses, scenario.devices
+    parent = np.where(buses.parent < 0, "", buses.name[buses.parent])
+    columns = {"bus": buses.name, "parent": parent, "feeder": buses.feeder}
+    columns |= {name: getattr(buses, name) for name in BUS_NUMBERS}
+    if not buses.watched.all():
+        columns["customer"] = buses.watched.astype(int)
+    _write_csv(folder / "buses.csv", columns)
+    columns = {"device": devices.name, "bus": buses.name[devices.bus], "kind": np.array(KINDS, object)[devices.kind]}
+    columns["zone"] = np.array(scenario.zones, object)[devices.zone]
+    columns |= {name: getattr(devices, name) for name in DEVICE_NUMBERS}
+    if not np.array_equal(devices.id, np.arange(len(devices))):
+        columns["fleet_row"] = devices.id
+    _write_csv(folder / "devices.csv", columns)
+
+
+def _write_csv(path: Path, columns: Mapping[str, Array]) -> None:
+    with path.open("w", encoding="utf-8", newline="") as file:
+        writer = csv.writer(file, lineterminator="\n")
+        writer.writerow(columns)
+        writer.writerows(zip(*map(_cells, columns.values()), strict=True))
+
+
+def _cells(column: Array) -> list[Any]:
+    if column.dtype.kind != "f":
+        return column.tolist()
+    # Printing a float exactly is the slow part, and most columns hold few distinct values.
+    values, which = np.unique(column, return_inverse=True)
+    return np.array(list(map(repr, values.tolist())), object)[which].tolist()
+
+
+def _toml(table: Mapping[str, Any]) -> str:
+    """Flat values are spelled the same in JSON and TOML, but for DEL, which TOML wants escaped."""
+    spell = json.JSONEncoder(ensure_ascii=False, default=lambda value: value.tolist()).encode
+    return "".join(f"{key} = {spell(value)}\n" for key, value in table.items()).replace("\x7f", "\\u007f")
