@@ -79,7 +79,7 @@ class LinkStates:
             self._rewind()
 
     def up(self, tick: int) -> Array:
-        """For each link, whether it is up. The same array comes back until a link changes; do not write to it."""
+        """Whether each link can carry anything. The same array comes back until a link changes; do not write to it."""
         if tick == self._tick:
             return self._up
         if self._applied and tick < self.events[self._applied - 1].tick:
@@ -132,7 +132,7 @@ class LinkStates:
                 self._settings[name] = value if event.ids is None else np.where(sends | hears, value, old)
 
     def _refresh(self, links: Array | slice, tick: int) -> None:
-        up = ~self._cut[links]
+        up = ~self._cut[links] & (self.setting("loss", links) < 1)
         if self._churning:
             period = (tick + CHURN_TICKS - self._phase[links].astype(np.int64)) // CHURN_TICKS
             toss = chance.uniform(self._churn_keys[links], period)

@@ -1,0 +1,142 @@
+"""Event-triggered ratio consensus on (demand, headroom), by flow updating.
+
+A lane's share is its own pair less the net flow on each of its links. Each end owns half of a link's flow, the sum of
+what it has given, and frames carry that whole sum. So a lost, repeated or late frame cannot change the group's totals,
+and forgetting a dead link's flow gives each island its own.
+"""
+
+import numpy as np
+
+from fairvolt import chance
+from fairvolt.control.demand import Demand, plausible, quotient
+from fairvolt.control.droop import Droop
+from fairvolt.control.eye import clip
+from fairvolt.control.peers import PEER_FIELDS, Peers
+from fairvolt.control.rule import Decision, Heard, Lanes, Rule, View
+from fairvolt.control.settings import NOBODY
+from fairvolt.units import TICK_S, Array
+
+_DEAD_TICKS = 120
+_HEARTBEAT_TICKS = 16
+_HEARTBEAT_TICKS_PER_LINK = 2  # a lane with few links hears each more often, or it would fall back by bad luck
+_FORGOTTEN_KVAR = 1e-3
+
+
+class RatioConsensus(Rule):
+    payload = [  # noqa: RUF012
+        *PEER_FIELDS,
+        ("hears_you", "u1"),
+        ("share", "<c8"),
+        ("given", "<c8"),  # all that the sender has given over this link
+        ("taken", "<c8"),  # the receiver's `given`, as the sender last heard it
+    ]
+
+    target_pu = 0.044
+    gain_per_s = 4.0
+    weight = 1.0  # of a difference that one gift evens out, times the link's larger degree plus one
+    threshold = 0.004  # of ratio between a link's ends, beyond which they talk
+    gap_ticks = 3
+    fade_s = 4.0  # a dead link's flow can be a hundred times a lane's share, so it is not returned at once
+
+    def __init__(self, lanes: Lanes) -> None:
+        super().__init__(lanes)
+        links, count = lanes.neighbors.shape, len(lanes.settings)
+        self._droop = Droop(lanes)
+        self._demand = Demand(lanes, self.target_pu, self.gain_per_s)
+        self._peers = Peers(lanes)
+        self._own = np.zeros(count, np.complex128)
+        self._outflow = np.zeros(count, np.complex128)  # given less taken, over all its links
+        self._given = np.zeros(links, np.complex64)
+        self._taken = np.zeros(links, np.complex64)
+        self._their_share = np.zeros(links, np.complex64)
+        self._their_ratio = np.full(links, np.nan, np.float32)  # NaN unless the link works both ways
+        self._may_give = np.zeros(links, bool)
+        self._fading = np.zeros(links, bool)
+        self._sent_ago = np.zeros(links, np.uint8)
+        stagger = chance.bits(chance.keys(0, "heartbeat", lanes.settings["id"])[:, None], lanes.neighbors)
+        self._beat_in = (stagger % np.uint64(_HEARTBEAT_TICKS)).astype(np.int8) + np.int8(1)
+        self._exists = (lanes.neighbors != NOBODY).astype(np.int8)
+
+    def step(self, view: View, heard: Heard) -> Decision:
+        self._listen(heard)
+        self._fade()
+        self._droop.eye.step(view, self._droop.applied)
+        self._own = self._demand.step(view, self._droop.eye, self._own - self._outflow)
+        common = quotient(self._own - self._outflow)
+        senders, frames = self._speak(common)
+        ratio, why = self._droop.act(view, common)
+        return Decision(ratio, why, senders, frames, (self._own - self._outflow).imag.astype(np.float32))
+
+    def _listen(self, heard: Heard) -> None:
+        frames = heard.frames
+        sound = plausible(frames["share"]) & plausible(frames["given"]) & plausible(frames["taken"])
+        links, frames = self._peers.news(heard, sound & (frames["to"] == self.lanes.settings["id"][heard.lane]))
+        if not len(links):
+            return
+        mutual = frames["hears_you"] != 0
+        if not mutual.all():
+            self._drop(links[~mutual])
+            links, frames = links[mutual], frames.compress(mutual)
+        # After a restart it takes its own half back from the neighbor, so that no share jumps.
+        given = np.where(np.isnan(self._their_ratio.take(links)), frames["taken"], self._given.take(links))
+        self._set_flows(links, given, frames["given"])
+        self._their_share.put(links, frames["share"])
+        self._their_ratio.put(links, quotient(frames["share"]))
+        # One gift at a time is under way on a link, so a slow radio slows the rule and cannot make it ring.
+        self._may_give.put(links, frames["taken"] == given)
+        self._fading.put(links, False)
+
+    def _drop(self, links: Array) -> None:
+        self._their_ratio.put(links, np.nan)
+        self._may_give.put(links, False)
+        self._fading.put(links, True)
+
+    def _fade(self) -> None:
+        links = np.flatnonzero(self._fading)
+        if len(links):
+            given, taken = self._given.take(links), self._taken.take(links)
+            remains = abs(given) + abs(taken) > _FORGOTTEN_KVAR
+            kept = remains * np.float32(1 - TICK_S / self.fade_s)
+            self._set_flows(links, given * kept, taken * kept)
+            self._fading.put(links, remains)
+
+    def _speak(self, ratio: Array) -> tuple[Array, Array | None]:
+        peers = self._peers
+        self._beat_in -= self._exists
+        self._sent_ago += self._sent_ago < self.gap_ticks
+        differs = abs(self._their_ratio - ratio[:, None]) > self.threshold
+        links = np.flatnonzero(differs & (self._sent_ago >= self.gap_ticks) | (self._beat_in <= 0))
+        if not len(links):
+            return links, None
+        lanes = peers.lane_of(links)
+        hears = peers.now[lanes] - peers.heard_at.take(links) < _DEAD_TICKS
+        self._drop(links[~hears])
+        self._give(links[self._may_give.take(links)])
+        self._sent_ago.put(links, 0)
+        fewest = np.minimum(peers.degree[lanes], peers.their_degree.take(links)).astype(np.int16)
+        self._beat_in.put(
+            links, np.where(hears, clip(_HEARTBEAT_TICKS_PER_LINK * fewest, 3, _HEARTBEAT_TICKS), _HEARTBEAT_TICKS)
+        )
+
+        frames = self.blank_frames(lanes)
+        peers.stamp(frames, lanes)
+        frames["to"], frames["hears_you"] = peers.ids.take(links), hears
+        frames["share"] = (self._own - self._outflow)[lanes]
+        frames["given"], frames["taken"] = self._given.take(links), self._taken.take(links)
+        return lanes, frames
+
+    def _give(self, links: Array) -> None:
+        difference = (self._own - self._outflow)[self._peers.lane_of(links)] - self._their_share.take(links)
+        gift = difference * (self.weight / (self._peers.larger_degree(links) + 1.0))
+        self._set_flows(links, (self._given.take(links) + gift).astype(np.complex64), self._taken.take(links))
+        self._may_give.put(links, False)
+
+    def _set_flows(self, links: Array, given: Array, taken: Array) -> None:
+        # In double precision the sum follows the single-precision flows without rounding that could build up.
+        change = given.astype(np.complex128) - self._given.take(links) - taken + self._taken.take(links)
+        np.add.at(self._outflow, self._peers.lane_of(links), change)
+        self._given.put(links, given)
+        self._taken.put(links, taken)
+
+
+RULE = RatioConsensus
