@@ -52,6 +52,14 @@ def parse_event(table: Mapping[str, Any], scenario: Scenario, number: int) -> Ev
     return replace(event, number=number)
 
 
+def with_events(scenario: Scenario, tables: Sequence[Mapping[str, Any]]) -> Scenario:
+    """The scenario with these events in place of its own."""
+    problems = Problems()
+    events = parse_events(list(tables), Selector(scenario.buses, scenario.devices), scenario.name, (), problems)
+    problems.raise_any()
+    return replace(scenario, events=events)
+
+
 def parse_events(
     tables: Any, selector: Selector | None, where: str, folders: Sequence[Path], problems: Problems
 ) -> tuple[Event, ...]:

@@ -1,10 +1,12 @@
 """The radio mesh as a graph: default links, and which radios relay for which zones."""
 
+from collections.abc import Callable
 from itertools import combinations
 
 import numpy as np
 from scipy.sparse import coo_array, csr_array
 from scipy.sparse.csgraph import connected_components, dijkstra, minimum_spanning_tree
+from scipy.spatial import Delaunay, KDTree
 
 from fairvolt import chance
 from fairvolt.scenario.model import Buses, Devices, Scenario
@@ -32,35 +34,65 @@ def rows_of_each(labels: Array) -> list[Array]:
 
 def default_links(buses: Buses, devices: Devices, neighbors: int = 8) -> Array:
     """Each device to its nearest `neighbors` in its zone, and the shortest links that make the zone one piece."""
-    points = np.column_stack([buses.x_m, buses.y_m])[devices.bus]
-    found = [rows[_mesh(points[rows], neighbors)] for rows in rows_of_each(devices.zone) if len(rows) > 1]
-    links = np.concatenate([np.empty((0, 2), int), *found])
-    pairs = np.unique(links.min(axis=1) * len(devices) + links.max(axis=1))
-    return np.column_stack(np.divmod(pairs, max(len(devices), 1)))
+    return _zone_meshes(buses, devices, lambda points: _nearest(points, neighbors))
 
 
-def _mesh(points: Array, neighbors: int) -> Array:
-    from scipy.spatial import KDTree
+def long_range_links(buses: Buses, devices: Devices, range_m: float, rng: np.random.Generator, picks: int = 5) -> Array:
+    """Each device to a few of its zone, drawn from all within range: as many links as the default, but fewer hops."""
 
+    def draw(points: Array) -> Array:
+        tree = KDTree(points)
+        reached = (tree.query_ball_point(point, range_m, return_sorted=True) for point in points)
+        picked = [np.take(near, rng.integers(len(near), size=picks)) for near in reached]
+        return np.column_stack([np.repeat(np.arange(len(points)), picks), np.concatenate(picked)])
+
+    return _zone_meshes(buses, devices, draw)
+
+
+def each_once(links: Array) -> Array:
+    """Sorted pairs, without repeats and without links of a device to itself."""
+    low, high = np.minimum(*links.T).astype(int), np.maximum(*links.T)
+    size = high.max(initial=0) + 1
+    pairs = np.sort((low * size + high)[low != high])
+    return np.column_stack(np.divmod(pairs[np.diff(pairs, prepend=-1) > 0], size))
+
+
+def hops_across(links: Array, zone: Array) -> Array:
+    """For each zone that has devices, the hops between two far ends of its first piece, over its own links."""
+    mesh = graph(links[zone[links[:, 0]] == zone[links[:, 1]]], len(zone))
+    members = rows_of_each(zone)
+    ends = [rows[0] for rows in members]
+    for _ in range(2):
+        hops = np.nan_to_num(dijkstra(mesh, indices=ends, min_only=True), posinf=-1)
+        ends = [rows[hops[rows].argmax()] for rows in members]
+    return hops[ends].astype(int)
+
+
+def _zone_meshes(buses: Buses, devices: Devices, choose: Callable[[Array], Array]) -> Array:
+    places = np.column_stack([buses.x_m, buses.y_m])[devices.bus]
+    found = [np.empty((0, 2), int)]
+    for rows in rows_of_each(devices.zone):
+        points = places[rows] - places[rows].mean(axis=0)
+        links = choose(points)
+        found.append(rows[links])
+        if (piece := pieces(links, len(rows))).any():
+            candidates = _spanning_candidates(points)
+            length_m = np.linalg.norm(points[candidates[:, 0]] - points[candidates[:, 1]], axis=1)
+            found.append(rows[candidates[_shortest_joins(piece[candidates], length_m)]])
+    return each_once(np.concatenate(found))
+
+
+def _nearest(points: Array, neighbors: int) -> Array:
     size = len(points)
-    points = points - points.mean(axis=0)
     # Devices at one spot would all pick the same few as their nearest, and make hubs of them.
     apart = points + _TIE_BREAK_M * chance.uniform(chance.keys(0, "ties", np.arange(2 * size)), 0).reshape(size, 2)
     count = min(neighbors, size - 1)
     nearest = KDTree(apart).query(apart, k=count + 1)[1].reshape(size, -1)[:, 1:]
-    links = np.column_stack([np.repeat(np.arange(size), count), nearest.ravel()])
-    piece = pieces(links, size)
-    if piece.max() == 0:
-        return links
-    candidates = _spanning_candidates(points)
-    length_m = np.linalg.norm(points[candidates[:, 0]] - points[candidates[:, 1]], axis=1)
-    return np.concatenate([links, candidates[_shortest_joins(piece[candidates], length_m)]])
+    return np.column_stack([np.repeat(np.arange(size), count), nearest.ravel()])
 
 
 def _spanning_candidates(points: Array) -> Array:
     """Pairs among which the shortest spanning tree lies: a triangulation, and a chain at each shared spot."""
-    from scipy.spatial import Delaunay
-
     spots, first, spot = np.unique(points, axis=0, return_index=True, return_inverse=True)
     order = np.argsort(spot.ravel(), kind="stable")
     chain = np.column_stack([order[:-1], order[1:]])
