@@ -2,7 +2,9 @@
 
 import numpy as np
 
+from fairvolt.grid.simulator import Grid
 from fairvolt.scenario.model import Buses, Devices, Event, InverterSettings, Scenario
+from fairvolt.signals import COMMAND, REPORT, Action
 from fairvolt.units import KINDS
 
 
@@ -82,3 +84,43 @@ def source_of(scenario, bus):
     while scenario.buses.parent[bus] >= 0:
         bus = scenario.buses.parent[bus]
     return bus
+
+
+class Driver:
+    """A Grid, stepped by hand, whose inverters have all granted epoch 1 to start 7 by tick 1."""
+
+    def __init__(self, scenario, sink=None, started=True, **options):
+        self.blocks = []
+        self.grid = Grid(scenario, sink or self.blocks.append, **options)
+        self.step()
+        if started:
+            self.send(self.commands(action=Action.START))
+            self.step()
+
+    def commands(self, rows=slice(None), **fields):
+        """Answers to the latest measurement."""
+        measured = self.measured[rows]
+        commands = np.zeros(len(measured), COMMAND)
+        usual = {"device": measured["device"], "tick": measured["tick"], "epoch": 1, "start": 7, "action": Action.SET}
+        for name, value in (usual | fields).items():
+            commands[name] = value
+        return commands
+
+    def send(self, *commands):
+        self.grid.accept(np.concatenate(commands), np.zeros(0, REPORT))
+
+    def step(self, ticks=1):
+        for _ in range(ticks):
+            self.measured = self.grid.step()
+        return self.measured
+
+    def hold(self, ticks=1, **fields):
+        """The same command, renewed each tick."""
+        for _ in range(ticks):
+            self.send(self.commands(**fields))
+            self.step()
+        return self.measured
+
+    def column(self, name):
+        self.grid.close()
+        return np.concatenate([getattr(block, name) for block in self.blocks])

@@ -1,0 +1,52 @@
+"""What inverters do with their set-points: lag, sun, and battery charge. Nothing here guards against a bad command."""
+
+import math
+
+import numpy as np
+
+from fairvolt.scenario.model import Devices
+from fairvolt.units import BATTERY, SENSOR, SOLAR, TICK_S, Array
+
+_SETTLED_KW = 1e-7  # a gap left to decay would end in subnormal numbers, which are slow
+
+
+class Inverters:
+    """Every array has a device on its last axis."""
+
+    def __init__(self, devices: Devices, lag_s: float) -> None:
+        count = len(devices)
+        self.p_kw, self.q_kvar, self.sun_kw = np.zeros((3, count), np.float32)
+        self.in_kwh, self.out_kwh = np.zeros((2, count))
+        self._decay = math.exp(-TICK_S / lag_s) if lag_s > 0 else 0.0
+        self._target, self._gap = np.zeros((2, 2, count), np.float32)
+        self._powered = devices.kind != SENSOR
+        self._is_battery = (devices.kind == BATTERY).astype(np.float32)
+        self._panel_kw = (devices.kw * (devices.kind == SOLAR)).astype(np.float32)
+        self._kva = devices.kva.astype(np.float32)
+        per_kwh = np.divide(1, devices.kwh, out=np.zeros(count), where=(devices.kind == BATTERY) & (devices.kwh > 0))
+        efficiency = np.where(devices.kind == BATTERY, devices.efficiency, 1)
+        self._first_soc, self._soc_per_in, self._soc_per_out = devices.soc, per_kwh * efficiency, per_kwh / efficiency
+
+    @property
+    def soc(self) -> Array:
+        return self._first_soc + self.in_kwh * self._soc_per_in - self.out_kwh * self._soc_per_out
+
+    def step(self, set_point: Array, sun: Array, scale: Array, enrolled: Array) -> None:
+        if not np.isfinite(set_point).all():
+            # The record shows the command as it came; the wires and the other devices go on as if it were neutral.
+            set_point = np.nan_to_num(set_point, posinf=0, neginf=0)
+        connected = (enrolled & self._powered).astype(np.float32)
+        target = set_point * connected
+        gap = (self._target - target + self._gap) * (connected * self._decay)
+        gap *= abs(gap) > _SETTLED_KW
+        self._target, self._gap = target, gap
+        kw, self.q_kvar = target + gap
+
+        self.sun_kw = sun.astype(np.float32) * self._panel_kw * scale
+        room_kw = np.sqrt(np.maximum(np.square(self._kva * scale) - np.square(self.q_kvar), 0))
+        solar_kw = np.maximum(np.minimum(self.sun_kw + np.minimum(kw, 0), room_kw), 0) * connected
+        battery_kw = kw * self._is_battery
+        self.p_kw = solar_kw + battery_kw
+        moved_kwh = battery_kw.astype(np.float64) * (TICK_S / 3600)
+        self.out_kwh += np.maximum(moved_kwh, 0)
+        self.in_kwh -= np.minimum(moved_kwh, 0)

@@ -1,0 +1,43 @@
+"""What each device's voltage sensor shows: the truth with noise, and any fault."""
+
+import math
+from bisect import insort
+
+import numpy as np
+
+from fairvolt import chance
+from fairvolt.scenario.model import Event, Scenario
+from fairvolt.units import TICKS_PER_S, Array
+
+
+def fault_end_tick(event: Event) -> float:
+    """The first tick at which a `sensor` event is over. Without `down_s`, a bias or a stuck reading stays."""
+    if event.fields["fault"] == "spike":
+        return event.tick + 1
+    down_s = event.fields.get("down_s")
+    return math.inf if down_s is None else event.tick + round(down_s * TICKS_PER_S)
+
+
+class Sensors:
+    def __init__(self, scenario: Scenario) -> None:
+        self._noise_pu = np.float32(scenario.inverters.noise_pu)
+        self._streams = chance.keys(scenario.seed, "sensor noise", scenario.devices.id)
+        self._faults: list[Event] = []
+        for event in scenario.events:
+            self.add(event)
+
+    def add(self, event: Event) -> None:
+        if event.kind == "sensor":
+            insort(self._faults, event, key=lambda fault: fault.tick)
+
+    def read(self, tick: int, v_pu: Array) -> Array:
+        read_pu = v_pu + self._noise_pu * chance.normal(self._streams, tick)
+        self._faults = [fault for fault in self._faults if fault_end_tick(fault) > tick]
+        for fault in self._faults:
+            if fault.tick > tick:
+                break
+            if fault.fields["fault"] == "bias":
+                read_pu[fault.devices] += np.float32(fault.fields["pu"])
+            else:
+                read_pu[fault.devices] = fault.fields["pu"]
+        return read_pu

@@ -1,0 +1,163 @@
+"""The grid simulator for one region: weather, inverters and wires, a tick at a time."""
+
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import replace
+
+import numpy as np
+
+from fairvolt.grid.inverters import Inverters
+from fairvolt.grid.nameplates import NAMEPLATE
+from fairvolt.grid.network import build_network
+from fairvolt.grid.reports import Reports
+from fairvolt.grid.sensors import Sensors
+from fairvolt.grid.terminals import Terminals, addressed
+from fairvolt.grid.weather import Weather
+from fairvolt.record.block import Block
+from fairvolt.scenario.model import Event, Scenario
+from fairvolt.signals import MEASUREMENT
+from fairvolt.units import TICKS_PER_S, Array
+
+_COMMITTED = ("epoch", "start", "version", "scale", "enrolled")
+_COUNTERS = ("in_kwh", "out_kwh")
+_OLDEST_TICKS = np.iinfo(np.uint8).max
+
+
+class Grid:
+    """Hands `sink` a Block after every `block_ticks` ticks. The sink may keep it: its arrays are never reused."""
+
+    def __init__(
+        self, scenario: Scenario, sink: Callable[[Block], None], block_ticks: int = TICKS_PER_S, first_tick: int = 0
+    ) -> None:
+        self.tick = first_tick - 1  # of the latest measurement
+        self._sink, self._block_ticks = sink, block_ticks
+        self._block: dict[str, Array] = {}
+        self._filled = 0
+        self._live_events: list[Event] = []
+        self._build(scenario)
+
+    def _build(self, scenario: Scenario) -> None:
+        devices = scenario.devices
+        enrolled = np.ones(len(devices), bool)
+        for event in scenario.events:
+            if event.kind == "enroll":
+                enrolled[event.devices] = False
+        self._network = build_network(scenario)
+        self._weather, self._sensors = Weather(scenario), Sensors(scenario)
+        self._terminals = Terminals(devices.id, devices.ramp_kw_s, enrolled)
+        self._inverters = Inverters(devices, scenario.inverters.lag_s)
+        self._reports = Reports(devices.id, self.tick + 1)
+
+    @property
+    def refused(self) -> Counter[str]:
+        """How many commands the inverters have refused, for each reason."""
+        return self._terminals.refused
+
+    @property
+    def commits(self) -> int:
+        """Rises when an epoch or a version changes. Save the nameplates before a measurement shows the change."""
+        return self._terminals.commits
+
+    def add(self, event: Event) -> None:
+        self._live_events.append(event)
+        self._weather.add(event)
+        self._sensors.add(event)
+
+    def accept(self, commands: Array, reports: Array) -> None:
+        """Any devices, in the order of arrival. What is accepted takes effect in the next step."""
+        self._terminals.accept(commands, self.tick)
+        self._reports.accept(reports, self.tick)
+
+    def step(self) -> Array:
+        """Advances one tick and returns each device's MEASUREMENT."""
+        self.tick += 1
+        terminals, inverters, network = self._terminals, self._inverters, self._network
+        sun, load, source_pu = self._weather.at(self.tick)
+        age_ticks = terminals.expire(self.tick)
+        inverters.step(terminals.set_point, sun, terminals.scale, terminals.enrolled)
+        v_pu = network.at_devices(network.voltages(inverters.p_kw, inverters.q_kvar, load, source_pu))
+        v_pu = v_pu.astype(np.float32)
+        read_pu = self._sensors.read(self.tick, v_pu)
+        both = {
+            "cmd_kw": terminals.set_point[0],
+            "cmd_kvar": terminals.set_point[1],
+            "p_kw": inverters.p_kw,
+            "q_kvar": inverters.q_kvar,
+            "sun_kw": inverters.sun_kw,
+            "version": terminals.version,
+        }
+        self._record(
+            v_pu=v_pu,
+            read_pu=read_pu,
+            soc=inverters.soc.astype(np.float32),
+            epoch=terminals.set_epoch,
+            scale=terminals.scale,
+            enrolled=terminals.enrolled,
+            command_age_ticks=np.minimum(age_ticks, _OLDEST_TICKS).astype(np.uint8),
+            switches=network.switches,
+            **both,
+            **self._reports.take(self.tick),
+        )
+        network.advance()
+
+        measured = np.zeros(len(v_pu), MEASUREMENT)
+        measured["device"], measured["tick"], measured["v_pu"] = terminals.ids, self.tick, read_pu
+        measured["epoch"], measured["start"] = terminals.epoch, terminals.start
+        measured["in_kwh"], measured["out_kwh"] = inverters.in_kwh, inverters.out_kwh
+        for name, values in both.items():
+            measured[name] = values
+        return measured
+
+    def close(self) -> None:
+        """Hands on the ticks of an unfinished block."""
+        if self._filled:
+            filled, self._filled = self._filled, 0
+            self._sink(Block(self.tick + 1 - filled, **{name: rows[:filled] for name, rows in self._block.items()}))
+
+    def nameplates(self) -> Array:
+        nameplates = np.zeros(len(self._terminals.ids), NAMEPLATE)
+        nameplates["device"] = self._terminals.ids
+        for name, column in self._durable().items():
+            nameplates[name] = column
+        return nameplates
+
+    def restore(self, nameplates: Array) -> None:
+        """For a new Grid. Its set-points stay neutral, and no answer to a measurement of the old one is accepted."""
+        for rows, turn in addressed(self._terminals.ids, nameplates):
+            for name, column in self._durable().items():
+                column[rows] = turn[name]
+            self._terminals.forget(rows, self.tick)
+
+    def grow(self, wider: Scenario) -> None:
+        """Goes on with the devices that were appended to the region. Later blocks include them."""
+        self.close()
+        before = (self._terminals, self._inverters, self._reports)
+        switches = self._network.switches
+        self._build(replace(wider, events=(*wider.events, *self._live_events)))
+        self._network.switches = switches
+        for old, new in zip(before, (self._terminals, self._inverters, self._reports), strict=True):
+            _carry_over(vars(old), vars(new))
+
+    def _durable(self) -> dict[str, Array]:
+        committed = {name: getattr(self._terminals, name) for name in _COMMITTED}
+        return committed | {name: getattr(self._inverters, name) for name in _COUNTERS}
+
+    def _record(self, **columns: Array) -> None:
+        if not self._filled:
+            self._block = {name: np.empty((self._block_ticks, len(row)), row.dtype) for name, row in columns.items()}
+        for name, row in columns.items():
+            self._block[name][self._filled] = row
+        self._filled += 1
+        if self._filled == self._block_ticks:
+            self.close()
+
+
+def _carry_over(old: dict, new: dict) -> None:
+    """Copies state into that of a fleet with more devices at the end."""
+    for name, value in old.items():
+        if isinstance(value, np.ndarray):
+            new[name] = np.concatenate([value, new[name][..., value.shape[-1] :]], axis=-1)
+        elif type(value) is dict:
+            _carry_over(value, new[name])
+        else:
+            new[name] = value

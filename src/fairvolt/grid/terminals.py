@@ -1,0 +1,113 @@
+"""Each inverter's side of the conversation with its controller: grants, fencing, commits and expiry."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+import numpy as np
+
+from fairvolt.signals import Action
+from fairvolt.units import COMMAND_LIFE_TICKS, TICK_S, Array
+
+_NEVER = -(2**30)
+
+
+def addressed(ids: Array, messages: Array) -> Iterator[tuple[Array | slice, Array]]:
+    """The messages in their order of arrival, as turns of (rows, messages) in which no row comes twice.
+
+    Messages for devices that are not in `ids` are left out.
+    """
+    if len(messages) == len(ids) and (messages["device"] == ids).all():
+        yield slice(None), messages
+        return
+    if not len(ids):
+        return
+    rows = np.minimum(np.searchsorted(ids, messages["device"]), len(ids) - 1)
+    known = ids[rows] == messages["device"]
+    if not known.all():
+        rows, messages = rows[known], messages[known]
+    while len(rows):
+        if (rows[1:] > rows[:-1]).all():
+            yield rows, messages
+            return
+        turn, first = np.unique(rows, return_index=True)
+        yield turn, messages[first]
+        rows, messages = np.delete(rows, first), np.delete(messages, first)
+
+
+class Terminals:
+    """Follows the rules in `signals.Action`. Every array has a device on its last axis."""
+
+    def __init__(self, ids: Array, ramp_kw_s: Array, enrolled: Array) -> None:
+        count = len(ids)
+        self.ids = ids
+        self.epoch, self.start, self.version = np.zeros((3, count), np.uint32)
+        self.scale = np.ones(count, np.float32)
+        self.enrolled = enrolled.copy()
+        self.set_point = np.zeros((2, count), np.float32)  # kW and kvar
+        self.set_epoch = np.zeros(count, np.uint32)
+        self.cited_tick = np.full(count, _NEVER, np.int64)
+        self.refused: Counter[str] = Counter()
+        self.commits = 0  # rises with each grant and each new version
+        self._echoed_since_tick = np.zeros(count, np.int64)
+        self._ramp_step = (ramp_kw_s * TICK_S).astype(np.float32)
+
+    def accept(self, commands: Array, now_tick: int) -> None:
+        """`now_tick` is that of the latest measurement."""
+        for rows, turn in addressed(self.ids, commands):
+            action = np.ascontiguousarray(turn["action"])
+            self._set(rows, turn, action == Action.SET.value, now_tick)
+            if (starting := action == Action.START.value).any():
+                self._grant(np.arange(len(self.ids))[rows][starting], turn[starting])
+
+    def expire(self, tick: int) -> Array:
+        """Moves expired set-points a step toward neutral. Returns the age of each command at this tick."""
+        age_ticks = tick - self.cited_tick
+        if age_ticks.max(initial=0) > COMMAND_LIFE_TICKS:
+            rows = np.flatnonzero((age_ticks > COMMAND_LIFE_TICKS) & self.set_point.any(axis=0))
+            held, step = np.nan_to_num(self.set_point[:, rows], posinf=0, neginf=0), self._ramp_step[rows]
+            self.set_point[:, rows] = held - np.clip(held, -step, step)
+            self._echoed_since_tick[rows] = tick
+        return age_ticks
+
+    def forget(self, rows: Array | slice, now_tick: int) -> None:
+        """Measurements up to `now_tick` echoed set-points that these inverters no longer hold."""
+        self._echoed_since_tick[rows] = now_tick + 1
+
+    def _grant(self, rows: Array, commands: Array) -> None:
+        granted = commands["epoch"] == self.epoch[rows].astype(np.int64) + 1
+        self.epoch[rows[granted]] = commands["epoch"][granted]
+        self.start[rows[granted]] = commands["start"][granted]
+        self.commits += int(granted.sum())
+        self.refused += Counter(start=int((~granted).sum()))
+
+    def _set(self, rows: Array | slice, commands: Array, wanted: Array, now_tick: int) -> None:
+        cited, epoch = commands["tick"].astype(np.int64), np.ascontiguousarray(commands["epoch"])
+        newer = commands["version"] > self.version[rows]
+        conditions = {
+            "fenced": (epoch == self.epoch[rows]) & (commands["start"] == self.start[rows]) & (epoch > 0),
+            "reordered": cited > self.cited_tick[rows],
+            "stale": (cited <= now_tick) & (cited > now_tick - COMMAND_LIFE_TICKS),
+            "outdated": cited >= self._echoed_since_tick[rows],
+        }
+        if committing := newer.any():
+            conditions["malformed"] = ~newer | (np.isfinite(commands["scale"]) & (commands["scale"] >= 0))
+        accepted = wanted
+        for reason, met in conditions.items():
+            if not met.all():
+                self.refused += Counter({reason: int(np.count_nonzero(accepted & ~met))})
+                accepted = accepted & met
+
+        if committing:
+            chosen = accepted & newer
+            committed = np.arange(len(self.ids))[rows][chosen]
+            for name in ("version", "scale", "enrolled"):
+                getattr(self, name)[committed] = commands[name][chosen]
+            self.commits += len(committed)
+        set_point = np.array([commands["kw"], commands["kvar"]])
+        if not accepted.all():
+            rows = np.arange(len(self.ids))[rows][accepted]
+            set_point, cited, epoch = set_point.compress(accepted, axis=1), cited[accepted], epoch[accepted]
+        moved = (set_point[0] != self.set_point[0, rows]) | (set_point[1] != self.set_point[1, rows])
+        self._echoed_since_tick[rows] = np.maximum(self._echoed_since_tick[rows], moved * (now_tick + 1))
+        self.set_point[0, rows], self.set_point[1, rows] = set_point
+        self.cited_tick[rows], self.set_epoch[rows] = cited, epoch

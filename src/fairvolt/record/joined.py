@@ -1,0 +1,33 @@
+"""Blocks of a region that gained devices during the run. Those are always its last."""
+
+from dataclasses import fields, replace
+
+import numpy as np
+
+from fairvolt.record.block import Block
+from fairvolt.scenario.model import Devices
+from fairvolt.units import Array
+
+
+def narrowed(block: Block, devices: int) -> Block:
+    """The block without the devices that joined after the first `devices`."""
+    columns: dict = {name: column[:, :devices] for name, column in _device_columns(block).items()}
+    return replace(block, **columns)
+
+
+def padded(block: Block, devices: Devices, v_pu: Array) -> Block:
+    """The block with the devices that had not yet joined, absent at the voltages `v_pu` of their buses."""
+    have = block.v_pu.shape[1]
+    absent = {"v_pu": v_pu[:, have:], "read_pu": v_pu[:, have:], "soc": devices.soc[have:], "scale": 1}
+    absent |= {"command_age_ticks": 255, "soc_estimate": np.nan, "total_kvar": np.nan}
+    columns = {}
+    for name, column in _device_columns(block).items():
+        columns[name] = np.empty((len(block), len(devices)), column.dtype)
+        columns[name][:, :have], columns[name][:, have:] = column, absent.get(name, 0)
+    return replace(block, **columns)
+
+
+def _device_columns(block: Block) -> dict:
+    return {
+        item.name: getattr(block, item.name) for item in fields(Block) if item.name not in ("first_tick", "switches")
+    }

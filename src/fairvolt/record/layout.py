@@ -1,0 +1,52 @@
+"""Where things lie in a record's folder."""
+
+from pathlib import Path
+
+import numpy as np
+
+from fairvolt.scenario.model import Scenario
+from fairvolt.units import TICKS_PER_S
+
+FORMAT = 1
+
+INFO = "run.json"
+SCENARIO = "scenario"
+DEVICES = "devices.parquet"
+SIGNALS = "signals"
+EVENTS = "events.jsonl"
+REQUESTS = "requests.jsonl"
+JOINS = "joins.jsonl"
+KEPT_SUMMARY = "live-summary.json"
+# What a new run removes of an earlier record: the above, and what was worked out from them.
+OWN_NAMES = (SCENARIO, DEVICES, SIGNALS, EVENTS, REQUESTS, JOINS, KEPT_SUMMARY, "summary.json", "series.npz")
+
+LIGHT_EVERY_TICKS = TICKS_PER_S
+
+# The columns of a Block. The public ones are in DEVICES, beside `t_s` and `device`, and nowhere else.
+PUBLIC_COLUMNS = {
+    **dict.fromkeys(("v_pu", "cmd_kw", "cmd_kvar", "p_kw", "q_kvar", "soc"), np.dtype("f4")),
+    "epoch": np.dtype("u4"),
+}
+SIGNAL_COLUMNS = {
+    **dict.fromkeys(("read_pu", "sun_kw", "scale", "soc_estimate", "total_kvar", "ratio"), np.dtype("f4")),
+    **dict.fromkeys(("enrolled", "running"), np.dtype("?")),
+    **dict.fromkeys(("command_age_ticks", "transmissions", "why"), np.dtype("u1")),
+    **dict.fromkeys(("silent_ticks", "messages", "sent_bytes"), np.dtype("u2")),
+    "version": np.dtype("u4"),
+    "switches": np.dtype("i2"),
+}
+
+
+def region_prefix(region: Scenario) -> str:
+    """A region is named by its first device, which no later event or joining device changes."""
+    return f"region{region.devices.id[0] if len(region.devices) else 0:07}-"
+
+
+def piece_paths(folder: Path, stem: str) -> tuple[Path, Path]:
+    """A piece is some seconds of one region: a file of public columns and a file of signals."""
+    return folder / DEVICES / f"{stem}.parquet", folder / SIGNALS / f"{stem}.arrow"
+
+
+def draft_of(path: Path) -> Path:
+    """Where a file is written before it is whole. Parquet readers skip names that start with a dot."""
+    return path.with_name(f".{path.name}")

@@ -1,0 +1,167 @@
+"""Reading a record."""
+
+import json
+from collections.abc import Iterator
+from dataclasses import replace
+from functools import cached_property
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+
+from fairvolt.errors import InputError
+from fairvolt.grid.network import build_network
+from fairvolt.grid.weather import Weather
+from fairvolt.record import joined, layout, public
+from fairvolt.record.block import Block
+from fairvolt.scenario.events import parse_event
+from fairvolt.scenario.load import load_scenario
+from fairvolt.scenario.model import Scenario
+from fairvolt.scenario.regions import split
+from fairvolt.units import Array
+
+Columns = dict[str, Array]
+
+
+class Record:
+    def __init__(self, folder: Path | str) -> None:
+        self.folder = Path(folder)
+        path = self.folder / layout.INFO
+        if not path.is_file():
+            raise InputError(f"{self.folder} is not the record of a run: it has no {layout.INFO}")
+        self.info = _parsed(path.read_bytes(), str(path))
+        if self.info.get("format") != layout.FORMAT:
+            raise InputError(
+                f"{path}: has format {self.info.get('format')!r}, and this fairvolt reads only {layout.FORMAT}"
+            )
+
+    @property
+    def light(self) -> bool:
+        """It holds one tick a second, too few to audit."""
+        return self.info.get("record") == "light"
+
+    @cached_property
+    def scenario(self) -> Scenario:
+        """With the events and the devices that were added during the run."""
+        if not (self.folder / layout.SCENARIO).is_dir():
+            raise InputError(f"{self.folder / layout.SCENARIO} is missing")
+        scenario = load_scenario(self.folder / layout.SCENARIO)
+        tables, first_number = self._lines(layout.EVENTS), len(scenario.events)
+        live = [parse_event(table, scenario, number) for number, table in enumerate(tables, first_number)]
+        return replace(scenario, events=tuple(sorted([*scenario.events, *live], key=lambda event: event.tick)))
+
+    def regions(self) -> list[Scenario]:
+        return self._regions
+
+    def requests(self) -> list[dict[str, Any]]:
+        return self._lines(layout.REQUESTS)
+
+    def stored_summary(self) -> dict[str, Any]:
+        """The verdict that a light record kept."""
+        path = self.folder / layout.KEPT_SUMMARY
+        if not path.is_file():
+            raise InputError(f"{self.folder} is a light record of a run that did not finish, so it has no verdict")
+        source = (
+            f"This record is light. The verdict is the one that the audit gave during the run, kept in {path.name}."
+        )
+        return _parsed(path.read_bytes(), str(path)) | {"source": source}
+
+    def blocks(self, region: Scenario, every_ticks: int = 1) -> Iterator[Block]:
+        """In order of time. Where only some ticks are held or asked for, each is a block of its own."""
+        blocks = self._stored_blocks(region, every_ticks)
+        try:
+            yield from _with_late_joiners(blocks, region) if (self.folder / layout.JOINS).exists() else blocks
+        except (pa.ArrowException, OSError) as error:
+            raise InputError(f"{self.folder}: the record is damaged: {error}") from error
+
+    @cached_property
+    def _regions(self) -> list[Scenario]:
+        return split(self.scenario)
+
+    @cached_property
+    def _stems(self) -> list[str]:
+        return sorted(path.stem for path in (self.folder / layout.SIGNALS).glob("region*.arrow"))
+
+    @cached_property
+    def _has_own_files(self) -> bool:
+        own = [layout.piece_paths(self.folder, stem)[0] for stem in self._stems]
+        return public.table_files(self.folder / layout.DEVICES) == own
+
+    def _pieces(self, region: Scenario) -> list[tuple[Path, Path]]:
+        prefix = layout.region_prefix(region)
+        return [layout.piece_paths(self.folder, stem) for stem in self._stems if stem.startswith(prefix)]
+
+    def _stored_blocks(self, region: Scenario, every_ticks: int) -> Iterator[Block]:
+        names, pieces = pa.array(region.devices.name.tolist(), pa.string()), self._pieces(region)
+        rearranged, held_ticks = None, 0
+        for public_path, signals_path in pieces:
+            table = public.open_table(public_path) if self._has_own_files else None
+            for group, (ticks, signals) in enumerate(_signals(signals_path)):
+                held_ticks += len(ticks)
+                devices = signals["read_pu"].shape[1]
+                if devices > len(names):
+                    raise InputError(f"{signals_path}: has more devices than the record's scenario")
+                columns = None if table is None else public.read_as_written(table, group, ticks, names[:devices])
+                if columns is None:
+                    if rearranged is None:
+                        all_ticks = np.concatenate([held for _, path in pieces for held, _ in _signals(path)])
+                        rearranged = public.Rearranged(self.folder / layout.DEVICES, np.unique(all_ticks), names)
+                    columns = rearranged.read(ticks, devices)
+                yield from _as_blocks(ticks, columns | signals, every_ticks)
+        expected = len(range(0, self.info.get("ticks", 0), layout.LIGHT_EVERY_TICKS if self.light else 1))
+        if self.info.get("complete") and held_ticks < expected:
+            raise InputError(f"{self.folder / layout.SIGNALS}: holds {held_ticks} of a region's {expected} ticks")
+
+    def _lines(self, name: str) -> list[dict[str, Any]]:
+        path = self.folder / name
+        lines = path.read_bytes().split(b"\n") if path.exists() else []
+        if not self.info.get("complete"):
+            lines = lines[:-1]  # a killed writer may have left half a line
+        return [_parsed(line, f"{path}, line {number}") for number, line in enumerate(lines, 1) if line.strip()]
+
+
+def _parsed(text: bytes, where: str) -> dict[str, Any]:
+    try:
+        content = json.loads(text)
+    except ValueError as error:
+        raise InputError(f"{where}: is not JSON: {error}") from error
+    if not isinstance(content, dict):
+        raise InputError(f"{where}: must be a JSON object")
+    return content
+
+
+def _signals(path: Path) -> Iterator[tuple[Array, Columns]]:
+    with pa.OSFile(str(path)) as file:
+        reader = pa.ipc.open_file(file, options=pa.ipc.IpcReadOptions(use_threads=False))
+        for index in range(reader.num_record_batches):
+            batch = reader.get_batch(index)
+            try:
+                ticks = np.frombuffer(batch["ticks"][0].as_buffer(), np.int64)
+                columns = {
+                    name: np.frombuffer(batch[name][0].as_buffer(), kind).reshape(len(ticks), -1)
+                    for name, kind in layout.SIGNAL_COLUMNS.items()
+                }
+            except (KeyError, ValueError) as error:
+                raise InputError(f"{path}: is damaged: {error}") from error
+            yield ticks, columns
+
+
+def _as_blocks(ticks: Array, columns: Columns, every_ticks: int) -> Iterator[Block]:
+    if every_ticks == 1 and ticks[-1] - ticks[0] == len(ticks) - 1:
+        yield Block(int(ticks[0]), **columns)
+        return
+    for at in np.flatnonzero(ticks % every_ticks == 0):
+        yield Block(int(ticks[at]), **{name: column[at : at + 1].copy() for name, column in columns.items()})
+
+
+def _with_late_joiners(blocks: Iterator[Block], region: Scenario) -> Iterator[Block]:
+    network, weather = build_network(region), Weather(region)
+    for block in blocks:
+        absent = len(region.devices) - block.v_pu.shape[1]
+        if absent:
+            kw, kvar = (np.pad(power, ((0, 0), (0, absent))) for power in (block.p_kw, block.q_kvar))
+            _, load, source_pu = zip(*(weather.at(block.first_tick + at) for at in range(len(block))), strict=True)
+            v_pu = network.at_devices(network.voltages(kw, kvar, np.array(load), np.array(source_pu)))
+            block = joined.padded(block, region.devices, v_pu)
+        yield block
