@@ -89,6 +89,6 @@ class Eye(RowState):
             base, per_load, per_sun, per_head, per_reserve = self._margin_pu.T[5 * side : 5 * side + 5]
             push = np.maximum(direction * applied, 0)
             head = np.minimum(push, 1)
-            margin = base + per_load * (np.maximum(load, 1) if side == LOW else load) + per_sun * sun
+            margin = base + per_load * load + per_sun * sun
             margin += per_head * head + per_reserve * (push - head)
             self.strain_pu[:, side] = (direction * (1 - self.smooth_pu) + np.maximum(margin, 0)) * self.seeing

@@ -3,6 +3,8 @@
 It reads the scenario's tables and its opening state, never its weather or faults.
 """
 
+from dataclasses import replace
+
 import numpy as np
 import scipy.sparse as sp
 from scipy.sparse.csgraph import connected_components, dijkstra
@@ -16,8 +18,10 @@ from fairvolt.table import reach
 from fairvolt.units import SOLAR, TICK_S, Array
 
 _LEAST_SWING_PU = 0.003
+_MOST_GUESSWORK_PU = 0.002
 _CORNERS = np.array([-2.0, -1.0, 0.0, 1.0, 2.0])
-_MARGIN_LOAD_SAFETY = 1.1
+# The terms of a margin (1, load, sun, headroom, reserve) at which the worst bus is sought, for low and high voltage.
+_STRESS = np.array([[1, 2.0, 0.3, 1, 0.3], [1, 0.25, 1, 1, 0.2]])
 
 
 def commission(scenario: Scenario) -> Fleet:
@@ -65,7 +69,6 @@ def _study_wires(scenario: Scenario, settings: Array) -> None:
     unloaded = network.voltages(nothing, nothing, 0 * every_bus, scenario.source_pu * every_bus)
     sag, rise = unloaded - loaded, network.response(sun_kw, nothing)
     settings["unloaded_pu"], settings["sag_pu"], settings["rise_pu"] = map(network.at_devices, (unloaded, sag, rise))
-    sag = sag * _MARGIN_LOAD_SAFETY
     low = np.array([-unloaded, sag, -rise, -segments[2], -segments[3]])
     high = np.array([unloaded, -sag, rise, -segments[1], -segments[0]])
     settings["margin_pu"] = _margins(scenario, network, np.array([low, high]), settings["enrolled"])
@@ -82,20 +85,32 @@ def _own_zone_swing(scenario: Scenario, network: Network, kw: Array, kvar: Array
 
 
 def _margins(scenario: Scenario, network: Network, terms: Array, enrolled: Array) -> Array:
-    """For each term, the most by which an unmetered bus in a device's care exceeds that device's own reading."""
+    """For each device and side, the terms by which the worst unmetered bus in its care exceeds its own reading.
+
+    Two devices care for a bus: the electrically nearest, which the promises hold to account, and the one on the
+    nearest pole, whose voltage follows it most closely.
+    """
     devices, buses = scenario.devices, scenario.buses
-    guardian = nearest_device(scenario, enrolled)
-    metered = np.zeros(len(buses), bool)
-    metered[devices.bus[enrolled]] = True
-    wards = np.flatnonzero(buses.watched & ~metered & (guardian >= 0) & (buses.parent >= 0))
-    excess = terms[..., wards] - network.at_devices(terms)[..., guardian[wards]]
-    by_bus = np.full((len(buses), *terms.shape[:2]), -np.inf)
-    np.maximum.at(by_bus, devices.bus[guardian[wards]], np.moveaxis(excess, -1, 0))
-    margins = np.nan_to_num(by_bus[devices.bus], neginf=0)
-    # Only the solar inverter knows the sun that lifts a shared bus above the others.
+    is_service = ~np.isin(np.arange(len(buses)), buses.parent)
+    by_pole = replace(buses, r_ohm=buses.r_ohm * ~is_service, x_ohm=buses.x_ohm * ~is_service)
+    unmetered = np.flatnonzero(
+        buses.watched & (buses.parent >= 0) & ~np.isin(np.arange(len(buses)), devices.bus[enrolled])
+    )
+    guardian = np.array(
+        [nearest_device(view, enrolled)[unmetered] for view in (replace(scenario, buses=by_pole), scenario)]
+    )
+    excess = terms[..., None, unmetered] - network.at_devices(terms)[..., guardian]
+    # The nearest device can be far along a stiff line, where it would only be guessing.
+    guesswork = abs(excess[:, 1:]).max(axis=(0, 1))
+    cares = (guardian >= 0) & (guesswork <= guesswork[0] + _MOST_GUESSWORK_PU)
+    guardian, excess = guardian[cares], excess[..., cares]
+    margins = np.zeros((len(buses), *terms.shape[:2]))
+    for side, stress in enumerate(_STRESS):
+        order = np.argsort(stress @ excess[side])
+        margins[devices.bus[guardian[order]], side] = excess[side].T[order]
+    # Only the solar inverter knows the sun that lifts a shared bus.
     shares_with_solar = np.isin(devices.bus, devices.bus[enrolled & (devices.kind == SOLAR)]) & (devices.kind != SOLAR)
-    margins[shares_with_solar, 1] = 0
-    return margins
+    return margins[devices.bus] * ~shares_with_solar[:, None, None]
 
 
 def _survey_radio(scenario: Scenario, settings: Array, ends: Array, relay_rows: Array, relay_zones: Array) -> None:
@@ -121,10 +136,22 @@ def _survey_radio(scenario: Scenario, settings: Array, ends: Array, relay_rows: 
     settings["hops"] = widest[family[devices.zone]]
     settings["hop_s"] = _hop_s(scenario.radio)
 
-    shared = (lanes @ lanes + lanes).multiply(lanes).tocoo()
-    fewest = np.full(count, np.inf)
-    np.minimum.at(fewest, lane_row[shared.row], shared.data - 1)
-    settings["thinness"] = (fewest <= 2).astype(int) + (fewest == 0)
+    np.maximum.at(settings["thinness"], lane_row, _thinness(lanes))
+
+
+def _thinness(lanes: sp.csr_array) -> Array:
+    """2 at a link with no detour of up to four hops, 1 at a link with few, else 0."""
+    two_hops = lanes @ lanes
+    links = sp.triu((two_hops + lanes).multiply(lanes)).tocoo()
+    suspect = links.data <= 2
+    a, b, common = links.row[suspect], links.col[suspect], links.data[suspect] - 1
+    near = (lanes + sp.eye_array(lanes.shape[0], format="csr")).astype(bool)
+    second = two_hops.astype(bool) > near
+    detours = 3 * common + second[a].multiply(second[b]).sum(axis=1)
+    thinness = np.zeros(lanes.shape[0], np.uint8)
+    for end in (a, b):
+        np.maximum.at(thinness, end, (detours <= 4).astype(np.uint8) + (detours == 0))
+    return thinness
 
 
 def _lane_graph(count: int, ends: Array, lane_row: Array, lane_zone: Array) -> sp.csr_array:

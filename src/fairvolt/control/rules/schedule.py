@@ -1,0 +1,197 @@
+"""Schedule consensus: a zone agrees, by max and min, on the ratio for a few shared instants ahead."""
+
+from typing import ClassVar
+
+import numpy as np
+
+from fairvolt.control.droop import Droop
+from fairvolt.control.eye import HIGH, LOW, clip
+from fairvolt.control.rule import Decision, Heard, Lanes, Rule, View
+from fairvolt.control.schedule.bounds import KNOTS, NEVER, SHAPE, Bounds, roll
+from fairvolt.control.schedule.clock import Clock
+from fairvolt.control.schedule.course import Course
+from fairvolt.control.schedule.planner import Planner, Situation
+from fairvolt.control.schedule.tuning import Tuning
+from fairvolt.control.schedule.voice import Voice
+from fairvolt.control.schedule.witness import Witness
+from fairvolt.signals import Why
+from fairvolt.units import TICK_S, TICKS_PER_S, Array
+
+_V_STEP_PU = 1e-4
+_NO_RESET = 0xFFFF
+_CUT_OFF_S = 4.0
+_SIDE_WIDTH_PU = 0.03
+_GOLDEN = 0.6180339887
+
+
+class Schedule(Rule):
+    payload: ClassVar[list[tuple]] = [
+        ("stamp_s", "<f8"),  # zone time
+        ("levels", "u1", SHAPE),
+        ("reset_age_ticks", "<u2", 2),
+        ("v", "<u2"),  # in steps of 0.0001 pu; 0 if it has no reading that it trusts
+        ("answer_odds", "u1"),  # out of 255; 0 unless it asks
+    ]
+    tuning: ClassVar[Tuning] = Tuning()
+
+    def __init__(self, lanes: Lanes) -> None:
+        super().__init__(lanes)
+        settings, count = lanes.settings, len(lanes.settings)
+        self._hops, self._usual_hop_s = settings["hops"].astype(np.float32), settings["hop_s"].copy()
+        crossing_s = settings["hops"] * settings["hop_s"].astype(np.float64)
+        self._period_s = np.maximum(clip(crossing_s / 3, self.tuning.least_period_s, 8), crossing_s / 5)
+        self._stagger = settings["zone"] * _GOLDEN % 1  # so that zones do not flood at the same instants
+        self._reset_life_ticks = ((2 * crossing_s + 10) * TICKS_PER_S).astype(np.int64)
+        self._measured_hop_s = self._usual_hop_s.copy()
+        self._age_ticks = np.zeros(count, np.int64)
+        self._seen_ticks = np.zeros(count, np.int32)
+        self._was_cut_off = np.zeros(count, bool)
+        self._leaning = np.zeros(count, np.float32)
+        self._common = np.zeros(count, np.float32)
+        self._clock = Clock(count)
+        self._bounds = Bounds(count)
+        self._droop = Droop(lanes)
+        self._witness = Witness(lanes)
+        self._course = Course(lanes, crossing_s)
+        self._voice = Voice(lanes, self.tuning)
+        self._planner = Planner(lanes, self.tuning, crossing_s, self._period_s)
+
+    def step(self, view: View, heard: Heard) -> Decision:
+        bounds, droop, planner = self._bounds, self._droop, self._planner
+        self._age_ticks += 1
+        self._seen_ticks = (self._seen_ticks + 1) * view.member
+        phase, rolled = self._keep_time(view, heard)
+        tick = (self._clock.time_s * TICKS_PER_S).astype(np.int64)
+        if len(rolled):
+            bounds.settle(rolled)
+            planner.open_slot(rolled, bounds)
+        self._listen(heard, tick)
+        droop.eye.step(view, droop.applied)
+        self._rejoin(view)
+        planner.step(
+            Situation(
+                view,
+                droop,
+                self._course,
+                self._witness,
+                self._voice,
+                bounds,
+                self._common,
+                phase,
+                tick,
+                self._age_ticks,
+            )
+        )
+        if len(news := np.flatnonzero(bounds.changed)):
+            present = bounds.plan[news, 1]
+            bounds.settle(news)
+            bounds.changed[news] = False
+            self._voice.tell(news, urgent=bounds.plan[news, 1] != present)
+
+        common, planned_step, split = self._common_ratio(phase)
+        ratio, why = droop.act(view, common)
+        self._common = common
+        self._course.step(droop.eye, self._seen_ticks, common, planned_step, droop.push)
+        senders, frames = self._speak(view, tick)
+        return Decision(ratio, self._explained(why, split), senders, frames)
+
+    def _keep_time(self, view: View, heard: Heard) -> tuple[Array, Array]:
+        """Each lane's phase in its slot, and the lanes that have entered a new slot."""
+        clock, bounds = self._clock, self._bounds
+        started = clock.tick(view.now_s)
+        leaping = clock.follow(heard.lane, heard.frames["stamp_s"])
+        place = clock.time_s / self._period_s + self._stagger
+        slot = np.floor(place).astype(np.int64)
+        # A leap renames the instants and keeps the plan, unless the lane slept while its zone went on.
+        bounds.levels[leaping[clock.leapt[leaping]]] = 0
+        clock.leapt[heard.lane] = False
+        renamed = np.r_[started, leaping]
+        bounds.slot[renamed] = slot[renamed]
+        bounds.changed[leaping] = True
+        return (place - slot).astype(np.float32), np.r_[bounds.advance(slot), renamed]
+
+    def _listen(self, heard: Heard, tick: Array) -> None:
+        bounds, lane, frames = self._bounds, heard.lane, heard.frames
+        self._witness.step(self._age_ticks, lane, frames["v"] * np.float32(_V_STEP_PU))
+        if not len(lane):
+            return
+        asking = np.flatnonzero(frames["answer_odds"])
+        self._voice.answer(lane[asking], frames["answer_odds"][asking], self._age_ticks)
+        age_s = self._clock.time_s[lane] - frames["stamp_s"]
+        current = (age_s >= -1) & (age_s < KNOTS * self._period_s[lane])
+        if not current.all():
+            self._voice.correct(lane[~current], 0 * lane[~current], self._age_ticks)
+            lane, frames, age_s = lane[current], frames[current], age_s[current]
+        self._time_hops(lane, age_s)
+
+        levels = frames["levels"].copy()
+        sent_slot = np.floor(frames["stamp_s"] / self._period_s[lane] + self._stagger[lane]).astype(np.int64)
+        roll(levels, sent_slot, bounds.slot[lane])
+        levels[sent_slot > bounds.slot[lane]] = 0
+        if bounds.reset_tick.any() or (frames["reset_age_ticks"] != _NO_RESET).any():
+            self._heed_resets(lane, frames, levels, tick)
+        behind = bounds.merge(lane, levels)
+        self._voice.correct(lane[behind], age_s[behind] * TICKS_PER_S, self._age_ticks)
+
+    def _heed_resets(self, lane: Array, frames: Array, levels: Array, tick: Array) -> None:
+        """A reset is forgotten once it has had time to cross, so that a later heal is a plain merge."""
+        oldest = tick - self._reset_life_ticks
+        self._bounds.reset_tick[lane] *= self._bounds.reset_tick[lane] > oldest[lane, None]
+        reset_tick = (frames["stamp_s"] * TICKS_PER_S).astype(np.int64)[:, None] - frames["reset_age_ticks"]
+        reset_tick[(frames["reset_age_ticks"] == _NO_RESET) | (reset_tick <= oldest[lane, None])] = NEVER
+        outranked = self._bounds.merge_resets(lane, levels, reset_tick)
+        for side in (LOW, HIGH):
+            self._planner.reclaim(lane[outranked[:, side]], side)
+
+    def _time_hops(self, lane: Array, age_s: Array) -> None:
+        """Plans further ahead when frames take longer than the survey said."""
+        slowest_s = np.zeros(len(self._hops), np.float32)
+        np.maximum.at(slowest_s, lane, np.minimum(age_s, 3).astype(np.float32))
+        measured_s = self._measured_hop_s[lane] = 0.9 * self._measured_hop_s[lane] + 0.1 * slowest_s[lane]
+        self._planner.crossing_s[lane] = self._hops[lane] * np.maximum(measured_s - 0.1, self._usual_hop_s[lane])
+
+    def _rejoin(self, view: View) -> None:
+        """After a spell alone, hand what the fallback was doing back to the group without a gap."""
+        cut_off = view.silent_s > _CUT_OFF_S
+        back = np.flatnonzero(self._was_cut_off & ~cut_off & (self._droop.applied != 0))
+        self._was_cut_off = cut_off
+        if len(back):
+            applied = self._droop.applied[back]
+            self._course.restart_from(back, self.tuning.droop_share * applied)
+            self._planner.reclaim(back[applied > 0], LOW)
+            self._planner.reclaim(back[applied < 0], HIGH)
+
+    def _common_ratio(self, phase: Array) -> tuple[Array, Array, Array]:
+        """The ratio now, how far the plan moves it in a tick, and how far a conflict pulls the group apart."""
+        plan, split = self._bounds.plan, self._bounds.split
+        change = plan[:, 1] - plan[:, 0]
+        common, step = plan[:, 0] + change * phase, abs(change) * (TICK_S / self._period_s).astype(np.float32)
+        apart = split[:, 0] + (split[:, 1] - split[:, 0]) * phase
+        # In a conflict each controller leans toward the bound of the limit that it is nearer to.
+        strain = self._droop.eye.strain_pu
+        self._leaning += (clip((strain[:, LOW] - strain[:, HIGH]) / _SIDE_WIDTH_PU, -1, 1) - self._leaning) * 0.05
+        return common + apart * self._leaning, step, apart
+
+    def _speak(self, view: View, tick: Array) -> tuple[Array, Array]:
+        bounds, eye = self._bounds, self._droop.eye
+        lonesome = (view.silent_s > self.tuning.ask_after_s) & (bounds.active | self._droop.would_act_alone())
+        senders, odds = self._voice.step(self._age_ticks, bounds.active, lonesome | self._planner.doubted)
+        frames = self.blank_frames(senders)
+        frames["stamp_s"], frames["levels"] = self._clock.time_s[senders], bounds.levels[senders]
+        frames["reset_age_ticks"] = clip(tick[senders, None] - bounds.reset_tick[senders], 0, _NO_RESET)
+        frames["reset_age_ticks"][bounds.reset_tick[senders] == NEVER] = _NO_RESET
+        frames["v"] = np.rint(eye.smooth_pu[senders] / _V_STEP_PU) * (eye.seeing[senders] & ~eye.stuck[senders])
+        frames["answer_odds"] = odds
+        return senders, frames
+
+    def _explained(self, why: Array, split: Array) -> Array:
+        planner, following = self._planner, why == Why.FOLLOWING
+        why[following & (self._bounds.rest != 0)] = Why.RECHARGING
+        why[following & (planner.leading[:, LOW] | planner.leading[:, HIGH])] = Why.LEADING
+        connected = why != Why.FALLBACK
+        why[connected & (split > 0)] = Why.CONFLICT
+        why[connected & planner.doubted] = Why.DOUBTED
+        return why
+
+
+RULE = Schedule

@@ -1,0 +1,1 @@
+"""The parts of schedule consensus. `rules/schedule.py` puts them together."""

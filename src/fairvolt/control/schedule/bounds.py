@@ -1,0 +1,137 @@
+"""The state that a zone agrees on: bounds on the ratio at a few shared instants, merged by max.
+
+Each side has a soft bound, which keeps a guard inside the limit with headroom alone, and a hard one, which may spend
+the reserve. A bound is stored as the push that it needs in its own direction, so every merge is a max.
+"""
+
+import numpy as np
+
+from fairvolt.control.eye import HIGH, LOW, clip
+from fairvolt.control.rows import RowState
+from fairvolt.units import RATIO_LIMIT, Array
+
+KNOTS = 8
+SOFT, HARD, REST = 0, 2, 4  # rows of a lane's levels; add LOW or HIGH to the first two
+SHAPE = (5, KNOTS)
+ZERO = 128
+LEVELS_PER_RATIO = 60
+VALUE = ((np.arange(256) - ZERO) / LEVELS_PER_RATIO).astype(np.float32)  # level 0, below -2, is no bound
+NEVER = 0
+
+# The REST row holds the largest surplus and deficit of charge, each at four instants that are far apart.
+REST_KNOTS = 4
+REST_SLOTS = 16
+DRIFT_PER_LEVEL = 0.004
+REST_DEADBAND = 0.02
+_REST_GAIN = 10.0
+_MOST_REST = 0.5
+
+
+def _decayed() -> Array:
+    """What a bound becomes one instant later if nobody renews it. Monotone, so it commutes with the merge."""
+    push = np.arange(256) - ZERO
+    after = np.where(push > 0, np.floor(push * 0.72) - 1, push - 12)
+    lapsed = (after < -2 * LEVELS_PER_RATIO) | ((push > 0) & (after <= 0))
+    return np.maximum.accumulate(np.where(lapsed, 0, after + ZERO)).astype(np.uint8)
+
+
+DECAYED = _decayed()
+
+
+def level(push: Array) -> Array:
+    return (np.ceil(clip(push, -RATIO_LIMIT, RATIO_LIMIT) * LEVELS_PER_RATIO - 0.01) + ZERO).astype(np.uint8)
+
+
+def roll(levels: Array, slot: Array, to_slot: Array) -> None:
+    """Moves levels on, in place, from the slot in which they were written."""
+    for passed in range(1, int((to_slot - slot).max(initial=0)) + 1):
+        at = np.flatnonzero(slot + passed <= to_slot)
+        levels[at, :REST, :-1] = levels[at, :REST, 1:]
+        levels[at, :REST, -1] = DECAYED[levels[at, :REST, -1]]
+        at = at[(slot[at] + passed) % REST_SLOTS == 0]
+        levels[at, REST, :-1] = levels[at, REST, 1:]
+        levels[at, REST, REST_KNOTS - 1 :: REST_KNOTS] = 0
+
+
+class Bounds(RowState):
+    def __init__(self, count: int) -> None:
+        self.levels = np.zeros((count, *SHAPE), np.uint8)
+        self.slot = np.zeros(count, np.int64)  # knot 0 is this slot's start
+        self.reset_tick = np.zeros((count, 2), np.int64)  # a side's latest reset outranks all its earlier bounds
+        self.changed = np.zeros(count, bool)  # since the last `settle`, other than by rolling
+        self.plan = np.zeros((count, KNOTS), np.float32, order="F")
+        self.split = np.zeros((count, 2), np.float32, order="F")  # half the overlap of the hard bounds, knots 0 and 1
+        self.rest = np.zeros(count, np.float32)  # at the last knot
+        self.active = np.zeros(count, bool)
+
+    def advance(self, slot: Array) -> Array:
+        """Rolls on to `slot`, and returns the lanes that did."""
+        at = np.flatnonzero(slot > self.slot)
+        if len(at):
+            levels = self.levels[at]
+            roll(levels, self.slot[at], slot[at])
+            self.levels[at], self.slot[at] = levels, slot[at]
+        return at
+
+    def merge_resets(self, lane: Array, levels: Array, reset_tick: Array) -> Array:
+        """Drops the bounds, ours or the frames', that a reset outranks. Returns which sides of ours, by delivery."""
+        newer = reset_tick > self.reset_tick[lane]
+        for side in (LOW, HIGH):
+            outranked = lane[newer[:, side]]
+            np.maximum.at(self.reset_tick[:, side], outranked, reset_tick[newer[:, side], side])
+            self.levels[outranked, side:REST:2] = 0
+            self.changed[outranked] = True
+            levels[reset_tick[:, side] < self.reset_tick[lane, side], side:REST:2] = 0
+        return newer
+
+    def merge(self, lane: Array, levels: Array) -> Array:
+        """Takes the max with frames rolled to their lane's slot. Returns the deliveries whose sender is behind."""
+        theirs, ours = levels.reshape(len(lane), -1), self.levels.reshape(len(self.levels), -1)
+        differing = np.flatnonzero((theirs.view(np.uint64) != ours.view(np.uint64)[lane]).any(axis=1))
+        lane, theirs = lane[differing], theirs[differing]
+        mine = ours[lane]
+        delivery, column = np.nonzero(theirs > mine)
+        np.maximum.at(ours.reshape(-1), lane[delivery] * ours.shape[1] + column, theirs[delivery, column])
+        self.changed[lane[delivery]] = True
+        return differing[(theirs < mine).any(axis=1)]
+
+    def claim(self, at: Array, row: int, wanted: Array) -> Array:
+        """Raises a row to `wanted`, a level for each lane and knot. Returns where that changed anything."""
+        held = self.levels[at, row]
+        raised = (wanted > held).any(axis=1)
+        if raised.any():
+            held = np.maximum(held[raised], wanted[raised])
+            for knot in range(1, KNOTS if row != REST else 0):
+                held[:, knot] = np.maximum(held[:, knot], DECAYED[held[:, knot - 1]])
+            self.levels[at[raised], row] = held
+            self.changed[at[raised]] = True
+        return raised
+
+    def reset(self, at: Array, side: int, tick: Array) -> None:
+        self.levels[at, side:REST:2] = 0
+        self.reset_tick[at, side] = tick
+        self.changed[at] = True
+
+    def settle(self, at: Array) -> None:
+        """Chooses the ratio at each knot: the nearest to rest that the bounds allow, or midway where they cross."""
+        levels = self.levels[at]
+        value = VALUE[levels[:, :REST]]
+        rest = self._rest(levels[:, REST], self.slot[at])
+        low, high = value[:, SOFT + LOW], -value[:, SOFT + HIGH]
+        soft = np.where(low <= high, clip(rest, low, high), (low + high) / 2)
+        low, high = value[:, HARD + LOW], -value[:, HARD + HIGH]
+        plan = clip(np.where(low <= high, clip(soft, low, high), (low + high) / 2), -RATIO_LIMIT, RATIO_LIMIT)
+        self.plan[at], self.rest[at] = plan, rest[:, -1]
+        self.split[at] = np.maximum(low - high, 0)[:, :2] / 2
+        self.active[at] = ((plan != 0) | (low > high)).any(axis=1)
+
+    @staticmethod
+    def _rest(drift_levels: Array, slot: Array) -> Array:
+        """The ratio that brings the batteries back toward their starting charge."""
+        if not drift_levels.any():
+            return np.zeros((len(slot), KNOTS), np.float32)
+        drift = (drift_levels[:, :REST_KNOTS].astype(np.float32) - drift_levels[:, REST_KNOTS:]) * DRIFT_PER_LEVEL
+        ratio = clip((drift - clip(drift, -REST_DEADBAND, REST_DEADBAND)) * _REST_GAIN, -_MOST_REST, _MOST_REST)
+        place = (((slot % REST_SLOTS)[:, None] + np.arange(KNOTS)) / REST_SLOTS).astype(np.float32)
+        first, second, third = ratio[:, :1], ratio[:, 1:2], ratio[:, 2:3]
+        return first + (second - first) * np.minimum(place, 1) + (third - second) * np.maximum(place - 1, 0)

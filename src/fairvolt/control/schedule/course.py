@@ -1,0 +1,68 @@
+"""Separates what the weather does to a lane's voltage from what its zone does."""
+
+import numpy as np
+
+from fairvolt.control.eye import DIRECTION, Eye, clip
+from fairvolt.control.rows import RowState
+from fairvolt.control.rule import Lanes
+from fairvolt.units import TICK_S, Array
+
+_SAMPLE_TICKS = 20
+_STEEPEST_PU_S = 0.0012  # anything faster is a shock, and gives no hint of what comes next
+_SHOCK_PU = 0.012
+_SHOCK_MEMORY_S = 3.0
+_UPSET_RATIO = 0.04
+_LONG_AGO_TICKS = 10_000
+
+
+class Course(RowState):
+    def __init__(self, lanes: Lanes, crossing_s: Array) -> None:
+        settings, count = lanes.settings, len(lanes.settings)
+        self.settled = np.zeros(count, np.float32)  # the ratio that the zone as a whole has reached, by estimate
+        self.trend_pu_s = np.zeros((count, 2), np.float32, order="F")  # toward each limit, never negative
+        self.jump_pu = np.zeros(count, np.float32)  # its voltage less that of the last few seconds
+        self.calm_ticks = np.full(count, _LONG_AGO_TICKS, np.int32)  # since its ratio last moved off the plan
+        self._spread = np.zeros(count, np.float32)
+        self._spreading = (TICK_S / (0.8 + 0.3 * crossing_s)).astype(np.float32)
+        self._lagging = TICK_S / (settings["lag_s"] + 2 * TICK_S)
+        self._noise_pu_s = 0.2 * settings["noise_pu"]
+        self._slow_pu = np.ones(count, np.float32)
+        self._sampled = np.zeros((count, 2), np.float32)  # voltage and settled ratio
+        self._slopes_pu_s = np.zeros((count, 3, 2), np.float32)
+
+    def step(self, eye: Eye, seen_ticks: Array, common: Array, planned_step: Array, push: Array) -> None:
+        """A planned change happens everywhere at once; any other takes time to spread over the zone."""
+        self._spread += clip(common - self._spread, -planned_step, planned_step)
+        unspread = common - self._spread
+        self._spread += unspread * self._spreading
+        self.settled += (self._spread - self.settled) * self._lagging
+        self.calm_ticks = (self.calm_ticks + 1) * ((abs(unspread) < _UPSET_RATIO) & (push == 0))
+        self._slow_pu += (eye.smooth_pu - self._slow_pu) * np.where(seen_ticks > 1, TICK_S / _SHOCK_MEMORY_S, 1)
+        self.jump_pu = eye.smooth_pu - self._slow_pu
+        at = np.flatnonzero(seen_ticks % _SAMPLE_TICKS == 10)
+        if len(at):
+            self._sample(eye, at, seen_ticks[at] > _SAMPLE_TICKS)
+
+    def _sample(self, eye: Eye, at: Array, has_earlier: Array) -> None:
+        v_pu, settled = eye.smooth_pu[at], self.settled[at]
+        moved_pu = v_pu - self._sampled[at, 0]
+        by_zone_pu = eye.swing.voltage_pu(settled, at) - eye.swing.voltage_pu(self._sampled[at, 1], at)
+        self._sampled[at, 0], self._sampled[at, 1] = v_pu, settled
+        slopes = self._slopes_pu_s[at]
+        slopes[:, :2] = slopes[:, 1:]
+        telling = has_earlier & (self.calm_ticks[at] > _SAMPLE_TICKS)
+        for side, direction in enumerate(DIRECTION):
+            relief_pu = direction * by_zone_pu
+            # The swing is uncertain, so count the zone's own doing cautiously: else it is mistaken for weather.
+            slope = (np.minimum(0.7 * relief_pu, 2 * relief_pu) - direction * moved_pu) / (_SAMPLE_TICKS * TICK_S)
+            slopes[:, 2, side] = np.where(telling, slope, self.trend_pu_s[at, side])
+        self._slopes_pu_s[at] = slopes
+        median = clip(slopes[:, 2], slopes[:, :2].min(axis=1), slopes[:, :2].max(axis=1))
+        self.trend_pu_s[at] = np.minimum(median, _STEEPEST_PU_S) * (median > self._noise_pu_s[at, None] * 2)
+
+    def restart_from(self, at: Array, ratio: Array) -> None:
+        self.settled[at] = self._spread[at] = ratio
+
+    def is_shocked(self, side: int, at: Array) -> Array:
+        """Its voltage has just jumped toward that side's limit."""
+        return -DIRECTION[side] * self.jump_pu[at] > _SHOCK_PU

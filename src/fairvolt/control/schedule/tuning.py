@@ -1,0 +1,32 @@
+"""The one set of gains, for every zone. The switches exist so that a benchmark can show what each part buys."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class Tuning:
+    # Planning
+    least_period_s: float = 5.0
+    guard_pu: float = 0.005  # headroom is spent this far inside the limit,
+    guard_pu_per_s: float = 0.0003  # and this much further for each second that the zone takes to cross
+    reserve_guard_pu: float = 0.0025
+    trend_share: float = 1.0
+    release_share: float = 0.5
+    hold_pu: float = 0.0012  # slack smaller than this is kept
+    spare_ratio: float = 0.02
+    rescue: bool = True
+    # Shocks
+    urgent_extra: float = 0.1
+    droop_share: float = 0.5  # of a pressed controller's own push, how much its zone is taken to be doing too
+    resets: bool = True
+    corroborate: bool = True
+    recharge: bool = True
+    # Talking
+    rank_s_per_ratio: float = 50.0
+    urgent_gap_s: float = 0.6  # between two frames with news of the present
+    planned_gap_s: float = 1.2  # or of the future
+    beat_s: float = 7.0
+    idle_beat_s: float = 9.5
+    ask_after_s: float = 1.1
+    answers: float = 2.5  # wanted for a first ask
+    repeats: int = 1  # for each step of thinness
