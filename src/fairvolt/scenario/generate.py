@@ -123,7 +123,7 @@ def _poles(
         return headings
 
     trunk = string_line(station, site, bearing, plan.trunk_km)
-    for pole in np.flatnonzero(rng.random(len(trunk)) < 0.22):
+    for pole in np.flatnonzero(rng.random(len(trunk)) < 0.22).tolist():
         turn = rng.uniform(1, 1.6) * rng.choice((-1, 1))
         string_line(first_row + pole, places[pole], trunk[pole] + turn, rng.uniform(0.5, 2.5))
     thinness = plan.weakness * (250 * 13 / (max(plan.solar, 1) * plan.trunk_km)) ** 0.75

@@ -73,7 +73,8 @@ def _load_folder(path: Path) -> Scenario:
         raise
     except (ValueError, RecursionError) as error:
         raise InputError(f"{path}: not valid TOML: {error}") from None
-    settings = {"name": path.resolve().parent.name} | read_settings(document, str(path), problems)
+    settings = read_settings(document, str(path), problems)
+    settings.setdefault("name", path.resolve().parent.name)
     folder = path.parent / settings.pop("tables", "")
     if not folder.is_dir():
         raise InputError(*problems.found, f"{path}, tables: there is no folder {folder}")

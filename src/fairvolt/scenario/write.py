@@ -2,13 +2,15 @@
 
 import csv
 import json
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
 from dataclasses import asdict
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 
+from fairvolt.errors import InputError
 from fairvolt.scenario.events import event_table
 from fairvolt.scenario.load import FORMAT
 from fairvolt.scenario.model import Scenario
@@ -17,8 +19,28 @@ from fairvolt.scenario.tables import BUS_NUMBERS, DEVICE_NUMBERS
 from fairvolt.units import KINDS, Array
 
 
+def refuse_to_overwrite(folder: Path) -> None:
+    """For commands that write where the user says: what is there may be their own work."""
+    with writing_to(folder):
+        if folder.exists() and (not folder.is_dir() or any(folder.iterdir())):
+            raise InputError(f"{folder}: exists and is not an empty folder; choose another name")
+
+
+@contextmanager
+def writing_to(folder: Path) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise InputError(f"{folder}: cannot write there: {error.strerror}") from None
+
+
 def write_scenario(scenario: Scenario, folder: str | Path) -> None:
-    folder = Path(folder)
+    """Replaces the scenario that is in the folder, if any."""
+    with writing_to(Path(folder)):
+        _write_folder(scenario, Path(folder))
+
+
+def _write_folder(scenario: Scenario, folder: Path) -> None:
     folder.mkdir(parents=True, exist_ok=True)
     write_tables(scenario, folder)
     ends = scenario.devices.name[scenario.links]

@@ -1,0 +1,93 @@
+"""fairvolt campaign"""
+
+import argparse
+import json
+import os
+import sys
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import asdict
+from pathlib import Path
+from typing import TYPE_CHECKING, TextIO
+
+from fairvolt.control.rules import DEFAULT_RULE, rule_names
+from fairvolt.errors import InputError
+from fairvolt.scenario.limits import MAX_SEED
+
+if TYPE_CHECKING:
+    from fairvolt.launch.campaign.run import Outcome
+
+_MOST_SEEDS = 100_000
+
+
+def configure(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument
+    add("seeds", nargs="*", type=int, metavar="SEED", help="just these seeds, in place of --first and --count")
+    add("--first", type=int, default=1, metavar="N", help="the first seed (default: 1)")
+    add("--count", type=int, default=20, metavar="N", help="how many seeds (default: 20)")
+    add("--jobs", type=int, metavar="N", help="scenarios to run at once (default: one for each core)")
+    add("--control", default=DEFAULT_RULE, metavar="NAME", help=f"{', '.join(rule_names())} (default: {DEFAULT_RULE})")
+    add("--results", type=Path, metavar="FILE", help="write each seed's traits and summary, a line of JSON each")
+    add("--list", action="store_true", help="only print each seed's traits")
+    add("--write", type=Path, metavar="DIR", help="only write the first seed's scenario to this new folder")
+
+
+def main(args: argparse.Namespace) -> int:
+    from fairvolt.launch.campaign.draw import draw_case
+    from fairvolt.scenario.write import refuse_to_overwrite, write_scenario
+
+    if not 1 <= args.count <= _MOST_SEEDS:
+        raise InputError(f"--count: must be from 1 to {_MOST_SEEDS:,}, not {args.count}")
+    seeds = args.seeds or range(args.first, args.first + args.count)
+    if min(seeds) < 0 or max(seeds) > MAX_SEED:
+        raise InputError(f"seeds must be from 0 to {MAX_SEED}")
+    if args.write:
+        refuse_to_overwrite(args.write)
+        case = draw_case(seeds[0])
+        write_scenario(case.scenario, args.write)
+        print(f"wrote seed {seeds[0]} to {args.write}: {' '.join(case.traits)}")
+        return 0
+    if args.list:
+        for seed in seeds:
+            case = draw_case(seed)
+            print(f"seed {seed}: {len(case.scenario.devices)} devices; {' '.join(case.traits)}")
+        return 0
+    try:
+        results = open(args.results or os.devnull, "w", encoding="utf-8")  # noqa: SIM115
+    except OSError as error:
+        raise InputError(f"{args.results}: {error.strerror}") from None
+    with results:
+        return _run(seeds, args.control, args.jobs, results)
+
+
+def _run(seeds: Sequence[int], control: str, jobs: int | None, results: TextIO) -> int:
+    from fairvolt.launch.campaign.run import run_campaign
+
+    tried, failed, broken = Counter[str](), Counter[str](), Counter[str]()
+    passed = 0
+    for done, outcome in enumerate(run_campaign(seeds, control, jobs), 1):
+        print(json.dumps(asdict(outcome)), file=results, flush=True)
+        tried.update(outcome.traits)
+        broken.update(outcome.broken)
+        passed += not outcome.broken
+        if outcome.broken:
+            failed.update(outcome.traits)
+            print(_describe(outcome), flush=True)
+        if sys.stderr.isatty():
+            print(f"{done} of {len(seeds)}", end="\r", file=sys.stderr, flush=True)
+    if failed:
+        worst_first = sorted(failed, key=lambda trait: -failed[trait] / tried[trait])
+        print("\nfailed, by trait: " + ", ".join(f"{trait} {failed[trait]}/{tried[trait]}" for trait in worst_first))
+        print("failed, by promise: " + ", ".join(f"{name} {count}" for name, count in broken.most_common()))
+        print("to look into a seed: fairvolt campaign SEED --write DIR, then fairvolt simulate DIR --out RECORD")
+    print(f"{passed} of {len(seeds)} scenarios kept every promise under {control}")
+    return int(passed < len(seeds))
+
+
+def _describe(outcome: "Outcome") -> str:
+    if outcome.error:
+        what = f"raised {outcome.error.strip().splitlines()[-1]}"
+    else:
+        figures = (f"{name}={outcome.summary[name]}" for name in ("recovery_s", "time_to_fair_s"))
+        what = f"broke {', '.join(outcome.broken)} ({' '.join(figures)})"
+    return f"seed {outcome.seed}: {what}; zone of {outcome.largest_zone}; {' '.join(outcome.traits)}"

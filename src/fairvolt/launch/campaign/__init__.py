@@ -1,0 +1,1 @@
+"""Many generated scenarios, each from one seed, simulated and audited."""

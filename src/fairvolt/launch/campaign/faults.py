@@ -1,0 +1,87 @@
+"""What goes wrong with the radio, the sensors, the clocks and the controllers of a generated scenario."""
+
+from typing import Any
+
+import numpy as np
+
+from fairvolt.launch.campaign.dice import Dice
+from fairvolt.launch.placement import place
+from fairvolt.scenario.model import Scenario
+
+HOSTS = 3
+Events = list[dict[str, Any]]
+
+
+def draw_cuts(world: Scenario, dice: Dice) -> Events:
+    events: Events = []
+    cut = dice.one_of({"cut": 0.12, "one-way-cut": 0.1, "flapping-cut": 0.1, "silent-zone": 0.12})
+    if cut:
+        start_s = _some_time_s(world, dice)
+        event: dict[str, Any] = {"kind": "silence", "devices": world.devices.name[world.devices.zone == 0].tolist()}
+        if cut != "silent-zone":
+            one_way = cut == "one-way-cut" or (cut == "flapping-cut" and dice.sign() > 0)
+            event = {"kind": "partition", "one_way": one_way, "devices": _one_side(world, dice)}
+        spells = [dice.between(0.5, 8) for _ in range(2 * dice.rng.integers(3, 9))]
+        if cut != "flapping-cut":
+            spells = [0, dice.between(10, world.duration_s / 1.5)]
+        for i, at_s in enumerate(start_s + np.cumsum(spells)):
+            events.append({"at_s": round(float(at_s), 1)} | ({"kind": "heal"} if i % 2 else event))
+    if dice.has("radio-storm", 0.1):
+        storm = {"loss": 0.4, "delay_ms": [dice.between(20, 500), 1000], "devices": _one_side(world, dice)}
+        events.append({"at_s": _some_time_s(world, dice), "kind": "radio", **storm})
+    return events
+
+
+def draw_liars(world: Scenario, dice: Dice) -> Events:
+    """At most one bad sensor, and one host whose clock is an hour off."""
+    events: Events = []
+    if fault := dice.one_of({"stuck-sensor": 0.06, "biased-sensor": 0.06, "spiking-sensor": 0.04}):
+        sensor = {"kind": "sensor", "devices": _some_devices(world, dice, 1)}
+        at_s, lasting = _some_time_s(world, dice), {"down_s": dice.between(10, world.duration_s)}
+        if fault == "stuck-sensor":
+            events.append(sensor | lasting | {"at_s": at_s, "fault": "stuck", "pu": dice.between(0.85, 1.15)})
+        elif fault == "biased-sensor":
+            bias_pu = dice.sign() * dice.up_to(0.01, 0.1)
+            events.append(sensor | lasting | {"at_s": at_s, "fault": "bias", "pu": bias_pu})
+        else:
+            for later_s in np.cumsum(dice.rng.uniform(1, 15, dice.rng.integers(1, 6))).round(1):
+                spike_pu = 1 + dice.sign() * dice.up_to(0.06, 0.5)
+                events.append(sensor | {"at_s": at_s + float(later_s), "fault": "spike", "pu": spike_pu})
+    if dice.has("clock-off", 0.12):
+        hosted = world.devices.name[place(world, HOSTS) == dice.rng.integers(HOSTS)].tolist()
+        at_s = _some_time_s(world, dice) if dice.sign() > 0 else 0
+        events.append({"at_s": at_s, "kind": "clock", "by_s": 3600 * dice.sign(), "devices": hosted})
+    return events
+
+
+def draw_outages(world: Scenario, dice: Dice) -> Events:
+    events: Events = []
+    if outage := dice.one_of({"crash": 0.08, "pause": 0.04}):
+        down = {"down_s": dice.between(1, 10), "devices": _one_side(world, dice)}
+        events.append({"at_s": _some_time_s(world, dice), "kind": outage, **down})
+    if dice.has("fleet-changes", 0.08):
+        names = _some_devices(world, dice, 3)
+        changes: Events = [
+            {"kind": "enroll"},
+            {"kind": "retire"},
+            {"kind": "capacity", "scale": dice.between(0.2, 0.9)},
+        ]
+        for name, change in zip(names, changes, strict=True):
+            events.append(change | {"at_s": _some_time_s(world, dice), "devices": [name]})
+    return events
+
+
+def _some_time_s(world: Scenario, dice: Dice) -> float:
+    return round(dice.between(2, 0.55 * world.duration_s), 1)
+
+
+def _some_devices(world: Scenario, dice: Dice, count: int) -> list[str]:
+    return dice.rng.choice(world.devices.name[world.devices.zone == 0], count, replace=False).tolist()
+
+
+def _one_side(world: Scenario, dice: Dice) -> list[str]:
+    """The devices behind a straight line through the first zone."""
+    bearing, bus = dice.rng.uniform(0, 2 * np.pi), world.devices.bus
+    along_m = world.buses.x_m[bus] * np.cos(bearing) + world.buses.y_m[bus] * np.sin(bearing)
+    line_m = np.quantile(along_m[world.devices.zone == 0], dice.between(0.1, 0.9))
+    return world.devices.name[along_m <= line_m].tolist()

@@ -1,0 +1,48 @@
+"""Simulating and auditing generated scenarios, several at a time."""
+
+import tempfile
+import traceback
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from fairvolt.control.rules import find_rule
+from fairvolt.launch.campaign.draw import draw_case
+from fairvolt.launch.campaign.faults import HOSTS
+from fairvolt.launch.simulate import simulate
+from fairvolt.workers import in_parallel
+
+
+@dataclass(frozen=True)
+class Outcome:
+    seed: int
+    traits: tuple[str, ...]
+    largest_zone: int
+    broken: tuple[str, ...]  # promises, or "error" if the run raised one
+    summary: dict[str, Any] = field(default_factory=dict)
+    error: str = ""
+
+
+def run_seed(seed: int, control: str, scratch: str | None = None) -> Outcome:
+    """Simulate one generated scenario. Its record is removed."""
+    case = draw_case(seed)
+    size = int(np.bincount(case.scenario.devices.zone).max())
+    with tempfile.TemporaryDirectory(prefix="fairvolt-", dir=scratch) as folder:
+        try:
+            summary = simulate(case.scenario, Path(folder) / "run", control, hosts=HOSTS, jobs=1, record="light")
+        except Exception:  # a campaign is there to find these, and the other seeds still count
+            return Outcome(seed, case.traits, size, ("error",), error=traceback.format_exc())
+    broken = tuple(name for name, promise in summary["promises"].items() if not promise["kept"])
+    return Outcome(seed, case.traits, size, broken, summary)
+
+
+def run_campaign(seeds: Sequence[int], control: str, jobs: int | None = None) -> Iterator[Outcome]:
+    """Outcomes in the order of the seeds."""
+    find_rule(control)
+    # Workers that are interrupted leave their folders behind, so those lie inside one of the parent's.
+    with tempfile.TemporaryDirectory(prefix="fairvolt-campaign-", ignore_cleanup_errors=True) as scratch:
+        yield from in_parallel(partial(run_seed, control=control, scratch=scratch), seeds, jobs)
