@@ -1,0 +1,50 @@
+"""Getting an epoch from the inverter at each start, and noticing when a later start has taken it."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from fairvolt import chance
+from fairvolt.control.rows import RowState
+from fairvolt.units import Array
+
+
+class News(NamedTuple):
+    granted: Array  # rows
+    lost: Array  # fenced, or forgotten by the inverter
+
+
+class Epochs(RowState):
+    def __init__(self, ids: Array, seed: int) -> None:
+        self.epoch = np.zeros(len(ids), np.uint32)  # held, or else asked for
+        self.nonce = np.zeros(len(ids), np.uint32)
+        self.held = np.zeros(len(ids), bool)
+        self.fenced = np.zeros(len(ids), bool)
+        self._spent = np.zeros(len(ids), np.uint32)
+        self._starts = np.zeros(len(ids), np.uint32)
+        self._streams = chance.keys(seed, "start", ids)
+        self.ask(np.arange(len(ids)))
+
+    def ask(self, rows: Array) -> None:
+        """Give up any epoch, and ask for a higher one."""
+        self._starts[rows] += 1
+        self._spent[rows] = np.maximum(self._spent[rows], self.epoch[rows] * self.held[rows])
+        self.nonce[rows] = chance.bits(self._streams[rows], self._starts[rows]) >> np.uint64(32) | np.uint64(1)
+        self.epoch[rows] = 0
+        self.held[rows] = self.fenced[rows] = False
+
+    def observe(self, measured: Array, fresh: Array) -> News | None:
+        """None in the usual case, where every fresh measurement echoes the epoch held."""
+        echoed = (measured["epoch"] == self.epoch) & (measured["start"] == self.nonce)
+        rows = np.flatnonzero(fresh & ~(echoed & self.held))
+        if not len(rows):
+            return None
+        seen, held = measured["epoch"][rows], self.held[rows]
+        granted = ~held & echoed[rows] & (seen > self._spent[rows])
+        behind = held & (seen < self.epoch[rows])
+        self.ask(rows[behind])
+        self.fenced[rows[held & ~behind]] = True
+        self.held[rows] = granted
+        asking = ~granted & (~held | behind)
+        self.epoch[rows[asking]] = seen[asking] + 1
+        return News(rows[granted], rows[held])

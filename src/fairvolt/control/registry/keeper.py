@@ -1,0 +1,192 @@
+"""One controller's care of its own record: finding it, changing it, and keeping its copies.
+
+A change is proposed, copied, brought within reach by ramping, committed at the inverter, and acknowledged on the echo.
+The inverter's version is the only judge of which record is in force, so a crash at any step leaves the old or the new.
+"""
+
+import math
+from collections import deque
+from typing import NamedTuple
+
+import numpy as np
+
+from fairvolt.control.registry.canvass import Canvass, Copying, Seat
+from fairvolt.control.registry.post import Note, Says
+from fairvolt.control.registry.records import VERSIONS_PER_EPOCH, Answer, Record, Request
+from fairvolt.units import BATTERY, KVAR_SHARE, KW_SHARE
+
+PATIENCE_TICKS = 30  # then a request is answered "try again"
+
+_WAITING_LIMIT = 8
+_CHECK_TICKS = 45
+_RESEED_AFTER_TICKS = 100
+_TRIM = 0.99  # a lagging output only nears its set-point, so aim just inside a new rating
+_ROUNDING = 1e-5
+
+
+class Rating(NamedTuple):
+    """A device's row in the table."""
+
+    kind: int
+    kva: float
+    kw: float
+
+    def holds_command(self, record: Record, kw: float, kvar: float) -> bool:
+        """The limits are a box, so a ramp from inside it to a point inside it stays inside."""
+        scale = record.scale * record.enrolled
+        most_kw = min(self.kw, self.kva * KW_SHARE) if self.kind == BATTERY else self.kw
+        return abs(kw) <= most_kw * scale and abs(kvar) <= KVAR_SHARE * self.kva * scale
+
+    def holds_output(self, record: Record, kw: float, kvar: float) -> bool:
+        scale = record.scale * record.enrolled
+        sizes = (abs(kw), self.kw), (abs(kvar), KVAR_SHARE * self.kva), (math.hypot(kw, kvar), self.kva)
+        return all(size <= limit * scale * (1 + _ROUNDING / 10) + _ROUNDING for size, limit in sizes)
+
+
+class _Waiting(NamedTuple):
+    request: Request
+    until_tick: int
+
+
+class Keeper:
+    """Exists for a controller whose record has a version or a request; it is stepped only while `busy`."""
+
+    def __init__(self, seat: Seat, rating: Rating, table: Record, epoch: int, answers: list[Answer]) -> None:
+        self.record: Record | None = table  # the one in force; None until found
+        self.committing: Record | None = None  # copied and within reach: every command carries it until the echo
+        self._seat, self._rating, self._table, self._answers = seat, rating, table, answers
+        self._epoch, self._proposed = epoch, epoch * VERSIONS_PER_EPOCH
+        self._waiting: deque[_Waiting] = deque()
+        self._wanted = 0
+        self._search: Canvass | None = None
+        self._change: Copying | None = None
+        self._shelved: Copying | None = None  # a change whose request gave up; it goes on if that is repeated
+        self._check: Copying | None = None
+        self._aim: Record | None = None  # a tighter record that the output must get inside
+
+    @property
+    def busy(self) -> bool:
+        return bool(self._waiting or self._search or self._change or self._check or self._aim)
+
+    @property
+    def needs_epoch(self) -> bool:
+        """Its epoch has no version left to give."""
+        return self._proposed + 1 == (self._epoch + 1) * VERSIONS_PER_EPOCH and not self._change
+
+    def allowance(self) -> tuple[bool, float]:
+        """Whether the controller may act, and with what multiple of its rating."""
+        if self.record is None:
+            return False, 0.0
+        if self._aim is None:
+            return self.record.enrolled, self.record.scale
+        return self.record.enrolled and self._aim.enrolled, min(self.record.scale, self._aim.scale * _TRIM)
+
+    def submit(self, tick: int, request: Request) -> None:
+        if len(self._waiting) < _WAITING_LIMIT:
+            self._waiting.append(_Waiting(request, tick + PATIENCE_TICKS))
+        else:
+            self._answers.append(Answer(request, "retry", "too many requests wait for this device"))
+
+    def stop(self, reason: str) -> None:
+        self._answers += [Answer(request, "retry", reason) for request, _ in self._waiting]
+        self._waiting.clear()
+
+    def check_copies(self) -> None:
+        if self.record and self.record.version and not (self._change or self._check):
+            self._check = Copying(self._seat, self.record, self.record.version, hurried=False)
+
+    def see_version(self, version: int) -> None:
+        """The inverter's. A lower one than the record's is raised again by the next command."""
+        if version <= (self.record.version if self.record else self._wanted):
+            return
+        if self.committing and self.committing.version == version:
+            self.record = self.committing
+        else:
+            body = self._seat.shelf.find(self._seat.device, self._seat.device, version)
+            self.record, self._wanted = Record.decode(self._seat.device, version, body or b""), version
+        self._search = None if self.record else Canvass(self._seat, hurried=True)
+        self.committing = self._change = self._shelved = self._check = None
+
+    def hear(self, note: Note) -> None:
+        if note.says == Says.KEPT:
+            for copying in filter(None, (self._change, self._check)):
+                copying.hear(note)
+        elif self._search and (found := Record.decode(self._seat.device, self._wanted, note.body)):
+            self.record = found
+            self._search = self._change = self._shelved = None  # a reseeding is no longer called for
+            self.check_copies()
+
+    def step(self, tick: int, measurement: np.void | None) -> None:
+        """`measurement` is this tick's, if there is one."""
+        self._aim = None
+        self._give_up(tick)
+        if self._search:
+            self._search.call(tick, Note(Says.WANTED, self._seat.device, self._wanted))
+        while self._waiting and not self._change and self._take_up(self._waiting[0].request, measurement):
+            self._waiting.popleft()
+        if self._change:
+            self._advance(tick, self._change, measurement)
+        if self._check:
+            self._check.step(tick)
+            if self._check.done or self._check.age_ticks > _CHECK_TICKS:
+                self._check = None
+
+    def _give_up(self, tick: int) -> None:
+        while self._waiting and self._waiting[0].until_tick <= tick:
+            self._answers.append(Answer(self._waiting.popleft().request, "retry", self._delay()))
+        change = self._change
+        if change and not change.done and not any(change.record.has_applied(w.request) for w in self._waiting):
+            self._shelved, self._change = change, None
+
+    def _delay(self) -> str:
+        if self._search:
+            return "the controller has lost its record, and no neighbor has given it back yet"
+        if self._change and not self._change.done:
+            return self._change.lack
+        return "the inverter's output is not yet inside the new rating"
+
+    def _take_up(self, request: Request, measurement: np.void | None) -> bool:
+        """Answer the request, and say so, or begin its change."""
+        if self._search and request.reseed and self._search.age_ticks >= _RESEED_AFTER_TICKS:
+            base = self._table._replace(version=self._wanted)
+        elif self.record:
+            base = self.record
+        else:
+            return False
+        if base.has_applied(request):
+            return self._acknowledge(request, base, measurement)
+        if objection := base.objection(request, self._rating.kva):
+            self._answers.append(Answer(request, "refused", objection))
+            return True
+        if self._shelved and self._shelved.record == base.after(request, self._rating.kva, self._proposed):
+            self._change = self._shelved
+            self._change.hosts.clear()  # they may have lost their copies since
+        elif not self.needs_epoch:
+            self._proposed += 1
+            proposal = base.after(request, self._rating.kva, self._proposed)
+            self._change = Copying(self._seat, proposal, base.version, hurried=True)
+        self._shelved = self._check = None
+        return False
+
+    def _acknowledge(self, request: Request, record: Record, measurement: np.void | None) -> bool:
+        if (
+            measurement is not None
+            and measurement["version"] == record.version
+            and self._rating.holds_output(record, measurement["p_kw"], measurement["q_kvar"])
+        ):
+            self._answers.append(Answer(request, "acknowledged", "", record, int(measurement["tick"])))
+            return True
+        self._aim = record
+        return False
+
+    def _advance(self, tick: int, change: Copying, measurement: np.void | None) -> None:
+        change.step(tick)
+        new = change.record
+        tighter = self.record is None or new.scale < self.record.scale or not new.enrolled
+        # Ramping while the copies are made saves time, but an island must not stay derated for a change it cannot make.
+        if tighter and (change.done or change.age_ticks <= PATIENCE_TICKS):
+            self._aim = new
+        if not change.done or measurement is None:
+            return
+        if not tighter or self._rating.holds_command(new, measurement["cmd_kw"], measurement["cmd_kvar"]):
+            self.committing, self._search = new, None

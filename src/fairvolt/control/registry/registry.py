@@ -1,0 +1,240 @@
+"""The durable side of a batch of controllers. Pure: mail and finished writes in, mail and things to save out.
+
+A quiet tick is a few vector operations. Only a row with something in flight is stepped as a Python object.
+"""
+
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+
+from fairvolt.control.controllers import Outcome, Standing
+from fairvolt.control.registry.canvass import Seat
+from fairvolt.control.registry.epochs import Epochs
+from fairvolt.control.registry.keeper import Keeper, Rating
+from fairvolt.control.registry.placement import Placement
+from fairvolt.control.registry.post import Note, Post, Says
+from fairvolt.control.registry.records import Answer, Entry, Record, Request
+from fairvolt.control.registry.rounds import Rounds
+from fairvolt.control.registry.shelf import Shelf
+from fairvolt.control.rows import RowState
+from fairvolt.control.settings import Fleet
+from fairvolt.radio.frames import Mail
+from fairvolt.signals import COMMAND, Action
+from fairvolt.units import BATTERY, Array
+
+
+class _Columns(RowState):
+    """What each row's record allows, as arrays."""
+
+    def __init__(self, settings: Array) -> None:
+        self.ready = np.zeros(len(settings), bool)  # it holds its epoch and its record
+        self.member = np.zeros(len(settings), bool)
+        self.scale = np.ones(len(settings), np.float32)
+        self.anchor_soc = settings["soc"].copy()
+        self.version = np.zeros(len(settings), np.uint32)
+        self.blank = np.zeros(len(settings), bool)  # it started on an empty disk
+        self.commands = np.zeros(len(settings), COMMAND)
+        self.commands["device"] = settings["id"]
+
+
+class Registry:
+    def __init__(self, fleet: Fleet, placement: Placement, seed: int) -> None:
+        self.post = Post()
+        self.shelf = Shelf(self.post)
+        self._seed = seed
+        self._rounds = Rounds(seed)
+        self._keepers: dict[int, Keeper] = {}  # by device id, as is all that outlives a change of rows
+        self._busy: set[int] = set()
+        self._answers: list[Answer] = []
+        self._tick = 0
+        self._seat_rows(fleet, placement)
+
+    def _seat_rows(self, fleet: Fleet, placement: Placement) -> None:
+        settings = self._settings = fleet.settings
+        self._placement = placement
+        self._ids = np.ascontiguousarray(settings["id"])
+        self.epochs = Epochs(self._ids, self._seed)
+        self.columns = _Columns(settings)
+        per_kwh = (settings["kind"] == BATTERY) / np.maximum(settings["kwh"], 1e-9)
+        self._soc_per_kwh_in = per_kwh * settings["efficiency"]
+        self._soc_per_kwh_out = per_kwh / np.maximum(settings["efficiency"], 1e-9)
+
+    def grow(self, fleet: Fleet, placement: Placement) -> None:
+        """Go on with more rows. The new ones have yet to `start`."""
+        before = np.arange(len(self._ids))
+        rows, epochs, columns = fleet.settings["id"].searchsorted(self._ids), self.epochs, self.columns
+        self._seat_rows(fleet, placement)
+        self.epochs.restore(rows, epochs.save(before))
+        self.columns.restore(rows, columns.save(before))
+
+    def stop(self, rows: Array) -> None:
+        """These controllers lose all that is not on disk."""
+        self._release(rows, "the controller has stopped")
+        self.epochs.ask(rows)
+        for device in self._ids[rows].tolist():
+            self._keepers.pop(device, None)
+            self.shelf.forget(device)
+            self.post.forget(device)
+
+    def start(self, rows: Array, stored: Iterable[Entry], blank: Array) -> None:
+        self.shelf.load(stored)
+        self.columns.blank[rows] = blank
+
+    def submit(self, row: int, request: Request) -> None:
+        if not self.epochs.held[row]:
+            self.turn_away(request, "the controller is waiting for its inverter")
+            return
+        self._keeper(row).submit(self._tick, request)
+        self._busy.add(request.device)
+
+    def turn_away(self, request: Request, reason: str) -> None:
+        self._answers.append(Answer(request, "retry", reason))
+
+    def answers(self) -> list[Answer]:
+        answers = self._answers.copy()
+        self._answers.clear()
+        return answers
+
+    def record(self, row: int) -> Record | None:
+        """The one in force, if the controller has it."""
+        if not self.columns.ready[row]:
+            return None
+        keeper = self._keepers.get(int(self._ids[row]))
+        return keeper.record if keeper else self._table_record(row)
+
+    def see(self, tick: int, measured: Array, fresh: Array) -> None:
+        """First in a tick. `fresh` is False for rows that are not running."""
+        self._tick = tick
+        if news := self.epochs.observe(measured, fresh):
+            self._release(news.lost, "a later start of this controller has taken over")
+            self._begin(news.granted, measured)
+        for row in np.flatnonzero((measured["version"] > self.columns.version) & fresh & self.epochs.held).tolist():
+            version = int(measured["version"][row])
+            keeper = self._keeper(row)
+            was_starting = keeper.committing is None
+            keeper.see_version(version)
+            self.columns.version[row] = version
+            device = int(self._ids[row])
+            self._busy.add(device)
+            self._rounds.check_soon(tick, device)
+            if was_starting and keeper.record is None and not self.columns.blank[row]:
+                self._rounds.announce_soon(tick, device)  # its disk is behind, so its copies of others' may be too
+
+    def step(
+        self,
+        measured: Array,
+        fresh: Array,
+        running: Array,
+        mail: Sequence[tuple[int, Mail]],
+        written: Sequence[tuple[Entry, bool]],
+    ) -> Standing:
+        """Second in a tick. Afterwards `post` and `shelf` hold what is to be sent and saved."""
+        for entry, synced in written:
+            self.shelf.finish(entry, synced, bool(running[self._row(entry.holder)]))
+        for row, letter in mail:
+            if running[row] and (note := self.post.receive(self._tick, int(self._ids[row]), letter)):
+                self._hear(row, note)
+        for device in self._rounds.announcements(self._tick):
+            if running[self._row(device)]:
+                self.post.send(device, Note(Says.WIPED, device, round=self._tick % 256))
+        for device in self._rounds.checks(self._tick):
+            self._check_copies(device)
+        for device in sorted(self._busy):
+            row = self._row(device)
+            if running[row]:
+                self._step_keeper(row, device, measured[row] if fresh[row] else None)
+        columns = self.columns
+        soc = columns.anchor_soc + measured["in_kwh"] * self._soc_per_kwh_in
+        soc -= measured["out_kwh"] * self._soc_per_kwh_out
+        return Standing(columns.member & running, columns.scale, soc)
+
+    def commands(self, measured: Array, fresh: Array, outcome: Outcome) -> tuple[Array, Array]:
+        """Last in a tick: a command for every row, and which of them to send."""
+        commands = self.columns.commands
+        commands["tick"], commands["kw"], commands["kvar"] = measured["tick"], outcome.kw, outcome.kvar
+        wanted = outcome.usable & self.columns.ready
+        if not self.epochs.held.all():
+            asking = fresh & ~self.epochs.held & ~self.epochs.fenced & (self.epochs.epoch > 0)
+            self._stamp(np.flatnonzero(asking), Action.START)
+            wanted |= asking
+        return commands, wanted & fresh
+
+    def _stamp(self, rows: Array, action: Action) -> None:
+        commands = self.columns.commands
+        commands["action"][rows] = action
+        commands["epoch"][rows], commands["start"][rows] = self.epochs.epoch[rows], self.epochs.nonce[rows]
+
+    def _release(self, rows: Array, reason: str) -> None:
+        self.columns.ready[rows] = self.columns.member[rows] = False
+        for device in self._keepers.keys() & self._ids[rows].tolist():
+            self._keepers[device].stop(reason)
+            self._busy.discard(device)
+
+    def _begin(self, rows: Array, measured: Array) -> None:
+        """These rows have been granted an epoch. A record with no version is the table's row, and is never stored."""
+        columns, settings = self.columns, self._settings
+        self._stamp(rows, Action.SET)
+        columns.ready[rows] = True
+        columns.member[rows] = columns.commands["enrolled"][rows] = settings["enrolled"][rows]
+        columns.scale[rows] = columns.commands["scale"][rows] = 1
+        columns.version[rows] = columns.commands["version"][rows] = 0
+        columns.anchor_soc[rows] = settings["soc"][rows]
+        for device in self._keepers.keys() & self._ids[rows].tolist():
+            # It has run on since its last epoch, so it still knows its record.
+            record, row = self._keepers.pop(device).record, self._row(device)
+            self._keeper(row).record = record or self._table_record(row)
+            self._busy.add(device)
+        for device in self._ids[rows[columns.blank[rows] & (self.epochs.epoch[rows] > 1)]].tolist():
+            self._rounds.announce_soon(self._tick, device)
+
+    def _hear(self, row: int, note: Note) -> None:
+        device = int(self._ids[row])
+        if note.says in (Says.KEEP, Says.WANTED):
+            self.shelf.serve(device, int(self._placement.hosts[row]), note)
+        elif note.says == Says.WIPED:
+            if self.columns.version[row]:
+                self._rounds.check_soon(self._tick, device)
+        elif device in self._busy:
+            self._keepers[device].hear(note)
+
+    def _check_copies(self, device: int) -> None:
+        if device in self._keepers and self.epochs.held[self._row(device)]:
+            self._keepers[device].check_copies()
+            self._busy.add(device)
+
+    def _step_keeper(self, row: int, device: int, measurement: np.void | None) -> None:
+        keeper, columns = self._keepers[device], self.columns
+        keeper.step(self._tick, measurement)
+        columns.member[row], columns.scale[row] = keeper.allowance()
+        record = keeper.committing or keeper.record
+        columns.ready[row] = record is not None
+        if record:
+            command = columns.commands[row]
+            command["version"], command["scale"], command["enrolled"] = record.version, record.scale, record.enrolled
+            columns.anchor_soc[row] = record.anchor_soc
+        if not keeper.busy:
+            self._busy.discard(device)
+            if keeper.needs_epoch:
+                self._release(np.array([row]), "")
+                self.epochs.ask(np.array([row]))
+
+    def _keeper(self, row: int) -> Keeper:
+        device = int(self._ids[row])
+        if device not in self._keepers:
+            placement, own = self._placement, self._settings[row]
+            host, hops = int(placement.hosts[row]), placement.first_hops(row)
+            self._keepers[device] = Keeper(
+                Seat(device, host, placement.other_copies, hops, self.post, self.shelf),
+                Rating(int(own["kind"]), float(own["kva"]), float(own["kw"])),
+                self._table_record(row),
+                int(self.epochs.epoch[row]),
+                self._answers,
+            )
+        return self._keepers[device]
+
+    def _table_record(self, row: int) -> Record:
+        own = self._settings[row]
+        return Record(int(own["id"]), 0, 1.0, bool(own["enrolled"]), float(own["soc"]))
+
+    def _row(self, device: int) -> int:
+        return int(self._ids.searchsorted(np.uint32(device)))

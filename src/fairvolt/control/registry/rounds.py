@@ -1,0 +1,48 @@
+"""When each controller does its background work, spread out so that a host's restart is not a storm."""
+
+import heapq
+import zlib
+
+_FIRST_CHECK_TICKS = 30
+_LAST_CHECK_TICKS = 1200
+_ANNOUNCE_TICKS = 30
+
+
+class Rounds:
+    """Copies are checked soon after a change, a start or a neighbor's loss, then ever more rarely."""
+
+    def __init__(self, seed: int) -> None:
+        self._seed = seed
+        self._checks: list[tuple[int, int]] = []  # a heap of (tick, device); `_due` tells which still count
+        self._due: dict[int, tuple[int, int]] = {}  # the tick, and the gap before it
+        self._announcements: list[tuple[int, int]] = []
+
+    def check_soon(self, tick: int, device: int) -> None:
+        if self._due.get(device, (0, 0))[1] != _FIRST_CHECK_TICKS:
+            self._plan(tick, device, _FIRST_CHECK_TICKS)
+
+    def announce_soon(self, tick: int, device: int) -> None:
+        heapq.heappush(self._announcements, (tick + self._spread(tick, device, _ANNOUNCE_TICKS), device))
+
+    def checks(self, tick: int) -> list[int]:
+        devices = []
+        while self._checks and self._checks[0][0] <= tick:
+            due, device = heapq.heappop(self._checks)
+            if self._due[device][0] == due:
+                devices.append(device)
+                self._plan(tick, device, min(2 * self._due[device][1], _LAST_CHECK_TICKS))
+        return devices
+
+    def announcements(self, tick: int) -> list[int]:
+        devices = []
+        while self._announcements and self._announcements[0][0] <= tick:
+            devices.append(heapq.heappop(self._announcements)[1])
+        return devices
+
+    def _plan(self, tick: int, device: int, gap: int) -> None:
+        due = tick + gap // 2 + self._spread(tick, device, gap)
+        self._due[device] = due, gap
+        heapq.heappush(self._checks, (due, device))
+
+    def _spread(self, tick: int, device: int, span: int) -> int:
+        return zlib.crc32(f"{self._seed} {device} {tick}".encode()) % span

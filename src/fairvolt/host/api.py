@@ -1,0 +1,88 @@
+"""The operator's API on one host. HTTP threads only queue work; the control loop takes it up between ticks."""
+
+import queue
+from collections.abc import Callable, Mapping
+from concurrent.futures import Future
+from http import HTTPStatus
+from typing import TYPE_CHECKING
+from urllib.parse import unquote
+
+from fairvolt.control.registry.keeper import PATIENCE_TICKS
+from fairvolt.control.registry.records import Request
+from fairvolt.host.api_messages import answer_message, parse_request, text_field
+from fairvolt.host.api_server import Json, JsonServer, Reply, refusal, retry
+from fairvolt.units import TICK_S
+
+if TYPE_CHECKING:
+    from fairvolt.host.node import Node
+
+REQUESTS_PATH = "/v1/requests"
+DEVICES_PATH = "/v1/devices/"
+WAIT_S = PATIENCE_TICKS * TICK_S + 1
+
+_QUEUE_LIMIT = 256
+_CODES = {"acknowledged": HTTPStatus.OK, "refused": HTTPStatus.CONFLICT, "retry": HTTPStatus.SERVICE_UNAVAILABLE}
+
+
+class HostApi:
+    def __init__(
+        self,
+        address: tuple[str, int],
+        token: str,
+        names: Mapping[str, int],
+        locate: Callable[[str], tuple[str, int] | None],
+        pages: Mapping[str, Callable[[], str]] | None = None,
+    ) -> None:
+        """`names` gives the ids of this host's devices; `locate` gives the address of any other device's host."""
+        self._names, self._locate = dict(names), locate
+        self._asked: queue.Queue[tuple[Request | int, Future[Json]]] = queue.Queue(_QUEUE_LIMIT)
+        self._submitted: dict[Request, Future[Json]] = {}
+        self._server = JsonServer(address, token, self._route, pages)
+        self.port = self._server.port
+
+    def learn(self, name: str, device: int) -> None:
+        """A device has joined this host."""
+        self._names[name] = device
+
+    def exchange(self, node: "Node") -> None:
+        """Hand the node what was asked and take its answers. It never waits."""
+        for _ in range(self._asked.qsize()):
+            question, future = self._asked.get_nowait()
+            if not future.set_running_or_notify_cancel():
+                continue
+            if isinstance(question, Request):
+                self._submitted[question] = future
+                node.submit(question)
+            else:
+                future.set_result(node.status(question))
+        for answer in node.answers():
+            self._submitted.pop(answer.request).set_result(answer_message(answer))
+
+    def close(self) -> None:
+        self._server.close()
+
+    def _route(self, path: str, message: Json | None) -> Reply:
+        if message is not None and path == REQUESTS_PATH:
+            name = text_field(message, "device")
+            request = parse_request(message, self._names.get(name, -1))
+        elif message is None and path.startswith(DEVICES_PATH) and path.isascii() and path.isprintable():
+            name, request = unquote(path.removeprefix(DEVICES_PATH)), None
+        else:
+            return refusal(HTTPStatus.NOT_FOUND, f"there are only POST {REQUESTS_PATH} and GET {DEVICES_PATH}NAME")
+        device = request.device if request else self._names.get(name, -1)
+        if device >= 0:
+            return self._ask(request or device, name)
+        if address := self._locate(name):
+            url = "http://{}:{}".format(*address)
+            return Reply(HTTPStatus.TEMPORARY_REDIRECT, {"status": "elsewhere", "host": url}, url + path)
+        return refusal(HTTPStatus.NOT_FOUND, f"there is no device {name!r}")
+
+    def _ask(self, question: Request | int, name: str) -> Reply:
+        future: Future[Json] = Future()
+        try:
+            self._asked.put_nowait((question, future))
+            result = future.result(WAIT_S)
+        except (queue.Full, TimeoutError):
+            future.cancel()
+            return retry("the host is not stepping its controllers: is the grid simulator running?")
+        return Reply(_CODES[result.get("status", "acknowledged")], {"device": name, **result})

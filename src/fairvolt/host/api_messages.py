@@ -1,0 +1,59 @@
+"""Requests and answers as JSON values."""
+
+import math
+from collections.abc import Mapping
+from typing import Any, get_args
+
+from fairvolt.control.registry.records import SCALE_LIMIT, Answer, Kind, Request
+from fairvolt.errors import InputError
+
+ID_LIMIT = 128
+INSTALL_PATH = "/v1/installations"
+
+_FIELDS = {"id", "device", "kind", "scale", "kva", "reseed"}
+
+
+def text_field(message: Mapping[str, Any], name: str, limit: int = 256) -> str:
+    value = message.get(name)
+    if not isinstance(value, str) or not 0 < len(value) <= limit or not value.isprintable():
+        raise InputError(f"`{name}` must be 1 to {limit} printable characters")
+    return value
+
+
+def number_field(message: Mapping[str, Any], name: str, most: float) -> float | None:
+    value = message.get(name)
+    if value is None:
+        return None
+    if type(value) not in (int, float) or not 0 <= value <= most or not math.isfinite(value):
+        raise InputError(f"`{name}` must be a number from 0 to {most:g}")
+    return float(value) + 0.0  # -0.0 and 0.0 are one request
+
+
+def refuse_unknown_fields(message: Mapping[str, Any], known: set[str]) -> None:
+    if unknown := sorted(message.keys() - known):
+        raise InputError(f"there is no field {unknown[0][:40]!r}; the fields are {', '.join(sorted(known))}")
+
+
+def parse_request(message: Mapping[str, Any], device: int) -> Request:
+    refuse_unknown_fields(message, _FIELDS)
+    kind, reseed = message.get("kind"), message.get("reseed", False)
+    if kind not in get_args(Kind):
+        raise InputError(f"`kind` must be one of {', '.join(get_args(Kind))}")
+    scale, kva = number_field(message, "scale", SCALE_LIMIT), number_field(message, "kva", 1e9)
+    if (scale is not None) + (kva is not None) != (kind == "capacity"):
+        raise InputError("a capacity request needs either `scale` or `kva`, and the other kinds take neither")
+    if not isinstance(reseed, bool):
+        raise InputError("`reseed` must be true or false")
+    return Request(text_field(message, "id", ID_LIMIT), device, message["kind"], scale, kva, reseed)
+
+
+def answer_message(answer: Answer) -> dict[str, Any]:
+    if answer.record is None:
+        return {"status": answer.status, "reason": answer.reason}
+    return {
+        "status": answer.status,
+        "version": answer.record.version,
+        "new_scale": answer.record.scale,
+        "enrolled": answer.record.enrolled,
+        "tick": answer.tick,
+    }

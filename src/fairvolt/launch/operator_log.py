@@ -1,0 +1,23 @@
+"""requests.jsonl: what an operator sent and what came back, for the audit."""
+
+import json
+from collections.abc import Iterable, Mapping
+from pathlib import Path
+from typing import Any
+
+LOG_FORMAT = 1
+LOG_NAME = "requests.jsonl"
+
+Json = dict[str, Any]
+
+
+def log_line(request: Mapping[str, Any], t_s: float, answer: Mapping[str, Any] | None = None) -> Json:
+    """Without an answer, the line says that the request is about to be sent."""
+    asked = {key: request[key] for key in ("id", "device", "kind", "scale", "kva", "reseed") if key in request}
+    return {"format": LOG_FORMAT, **asked, "t_s": round(t_s, 3), **(answer or {"status": "sent"})}
+
+
+def append_lines(path: Path, lines: Iterable[Json]) -> None:
+    """One appending write, so that several operators can share the file."""
+    with open(path, "ab", buffering=0) as file:
+        file.write("".join(json.dumps(line) + "\n" for line in lines).encode())
