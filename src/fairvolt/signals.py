@@ -75,7 +75,7 @@ REPORT = np.dtype(
         ("device", "<u4"),
         ("ratio", "<f4"),  # what the controller aims for
         ("soc_estimate", "<f4"),  # NaN while it has none
-        ("total_kvar", "<f4"),  # its estimate of the group's reactive headroom; NaN under a rule that keeps no total
+        ("total_kvar", "<f4"),  # its share of the group's reactive headroom; NaN under a rule that keeps no total
         ("silent_ticks", "<u2"),  # from the radio's log: since a frame last reached it, or since it started
         ("messages", "<u2"),  # this tick, one for each link that a frame was sent over
         ("sent_bytes", "<u2"),

@@ -50,7 +50,7 @@ class Decision:
     why: Array  # signals.Why
     senders: Array = field(default_factory=lambda: np.empty(0, np.intp))  # a lane for each frame
     frames: Array | None = None  # from `Rule.blank_frames`
-    total_kvar: Array | None = None  # each lane's estimate of its group's reactive headroom
+    total_kvar: Array | None = None  # each lane's share of its group's reactive headroom; shares sum to the total
 
 
 class Rule(RowState, ABC):

@@ -35,6 +35,7 @@ SETTINGS = np.dtype(
         ("hops", "<u2"),  # across its zone
         ("hop_s", "<f4"),  # the radio's usual time for a hop
         ("thinness", "u1"),  # 0 where the mesh is dense, up to 2 at a bridge
+        ("beacon", "?"),  # it speaks often while its zone acts, so that its neighbors need not fall back
     ]
 )
 

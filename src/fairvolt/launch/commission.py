@@ -6,16 +6,15 @@ It reads the scenario's tables and its opening state, never its weather or fault
 from dataclasses import replace
 
 import numpy as np
-import scipy.sparse as sp
-from scipy.sparse.csgraph import connected_components, dijkstra
 
 from fairvolt.control.settings import NOBODY, SETTINGS, Fleet
 from fairvolt.grid.distance import allowance_pu, nearest_device
 from fairvolt.grid.network import Network, build_network
+from fairvolt.launch.commission_radio import survey_radio
 from fairvolt.scenario.links import relay_lanes
-from fairvolt.scenario.model import RadioSettings, Scenario
+from fairvolt.scenario.model import Scenario
 from fairvolt.table import reach
-from fairvolt.units import SOLAR, TICK_S, Array
+from fairvolt.units import SOLAR, Array
 
 _LEAST_SWING_PU = 0.003
 _MOST_GUESSWORK_PU = 0.002
@@ -40,7 +39,7 @@ def commission(scenario: Scenario) -> Fleet:
     if len(devices):
         settings["allowance_pu"] = allowance_pu(scenario)
         _study_wires(scenario, settings)
-        _survey_radio(scenario, settings, ends, relay_rows, relay_zones)
+        survey_radio(scenario, settings, ends, relay_rows, relay_zones)
     neighbors = _padded(len(devices), ends[:, 0], devices.id[ends[:, 1]])
     return Fleet(settings, neighbors, _padded(len(devices), relay_rows, relay_zones))
 
@@ -111,59 +110,3 @@ def _margins(scenario: Scenario, network: Network, terms: Array, enrolled: Array
     # Only the solar inverter knows the sun that lifts a shared bus.
     shares_with_solar = np.isin(devices.bus, devices.bus[enrolled & (devices.kind == SOLAR)]) & (devices.kind != SOLAR)
     return margins[devices.bus] * ~shares_with_solar[:, None, None]
-
-
-def _survey_radio(scenario: Scenario, settings: Array, ends: Array, relay_rows: Array, relay_zones: Array) -> None:
-    devices = scenario.devices
-    count = len(devices)
-    lane_row, lane_zone = np.r_[np.arange(count), relay_rows].astype(np.intp), np.r_[devices.zone, relay_zones]
-    lanes = _lane_graph(count, ends, lane_row, lane_zone.astype(np.intp))
-    # Two sweeps find the far ends of every piece at once.
-    pieces, piece = connected_components(lanes, directed=False)
-    hops = np.zeros(len(lane_row))
-    for _ in range(3):
-        farthest = np.zeros(pieces, np.intp)
-        order = np.argsort(hops, kind="stable")
-        farthest[piece[order]] = order
-        hops = dijkstra(lanes, unweighted=True, indices=farthest, min_only=True)
-    across = np.zeros(len(scenario.zones))
-    np.maximum.at(across, lane_zone, hops)
-    # Zones that radios share keep one timetable, since a relay has one set of settings.
-    sharing = sp.coo_array((np.ones(len(lane_row)), (devices.zone[lane_row], lane_zone)), shape=(len(across),) * 2)
-    _, family = connected_components(sharing, directed=False)
-    widest = np.zeros(family.max() + 1)
-    np.maximum.at(widest, family, across)
-    settings["hops"] = widest[family[devices.zone]]
-    settings["hop_s"] = _hop_s(scenario.radio)
-
-    np.maximum.at(settings["thinness"], lane_row, _thinness(lanes))
-
-
-def _thinness(lanes: sp.csr_array) -> Array:
-    """2 at a link with no detour of up to four hops, 1 at a link with few, else 0."""
-    two_hops = lanes @ lanes
-    links = sp.triu((two_hops + lanes).multiply(lanes)).tocoo()
-    suspect = links.data <= 2
-    a, b, common = links.row[suspect], links.col[suspect], links.data[suspect] - 1
-    near = (lanes + sp.eye_array(lanes.shape[0], format="csr")).astype(bool)
-    second = two_hops.astype(bool) > near
-    detours = 3 * common + second[a].multiply(second[b]).sum(axis=1)
-    thinness = np.zeros(lanes.shape[0], np.uint8)
-    for end in (a, b):
-        np.maximum.at(thinness, end, (detours <= 4).astype(np.uint8) + (detours == 0))
-    return thinness
-
-
-def _lane_graph(count: int, ends: Array, lane_row: Array, lane_zone: Array) -> sp.csr_array:
-    """Joins the lanes of one zone whose radios are in range of each other."""
-    lanes = len(lane_row)
-    in_range = sp.csr_array((np.ones(len(ends)), (ends[:, 0], ends[:, 1])), shape=(count, count))
-    owner = sp.csr_array((np.ones(lanes), (np.arange(lanes), lane_row)), shape=(lanes, count))
-    pairs = (owner @ in_range @ owner.T).tocoo()
-    same = lane_zone[pairs.row] == lane_zone[pairs.col]
-    rows, columns = pairs.row[same].astype(np.int32), pairs.col[same].astype(np.int32)
-    return sp.csr_array((np.ones(len(rows)), (rows, columns)), shape=(lanes, lanes))
-
-
-def _hop_s(radio: RadioSettings) -> float:
-    return sum(radio.delay_ms) / 2000 + TICK_S / 2 + 0.1 * radio.loss * (1 + radio.burst_s)

@@ -174,8 +174,9 @@ class Schedule(Rule):
 
     def _speak(self, view: View, tick: Array) -> tuple[Array, Array]:
         bounds, eye = self._bounds, self._droop.eye
-        lonesome = (view.silent_s > self.tuning.ask_after_s) & (bounds.active | self._droop.would_act_alone())
-        senders, odds = self._voice.step(self._age_ticks, bounds.active, lonesome | self._planner.doubted)
+        acting = (bounds.plan[:, 0] != 0) | (bounds.plan[:, 1] != 0) | (bounds.split[:, 1] > 0)
+        lonesome = (view.silent_s > self.tuning.ask_after_s) & (acting | self._droop.would_act_alone())
+        senders, odds = self._voice.step(self._age_ticks, bounds.active, acting, lonesome | self._planner.doubted)
         frames = self.blank_frames(senders)
         frames["stamp_s"], frames["levels"] = self._clock.time_s[senders], bounds.levels[senders]
         frames["reset_age_ticks"] = clip(tick[senders, None] - bounds.reset_tick[senders], 0, _NO_RESET)

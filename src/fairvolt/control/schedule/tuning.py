@@ -27,6 +27,7 @@ class Tuning:
     planned_gap_s: float = 1.2  # or of the future
     beat_s: float = 7.0
     idle_beat_s: float = 9.5
-    ask_after_s: float = 1.1
+    beacon_s: float = 0.9
+    ask_after_s: float = 1.3
     answers: float = 2.5  # wanted for a first ask
     repeats: int = 1  # for each step of thinness

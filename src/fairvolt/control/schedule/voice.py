@@ -26,6 +26,7 @@ class Voice(RowState):
         self._quiet_ticks = np.full(count, _LONGEST_WAIT_TICKS, np.int32)
         self._since_news_ticks = self._quiet_ticks.copy()
         self._has_news = np.zeros(count, bool)
+        self._is_beacon = settings["beacon"] & lanes.own
         self._repeats = np.zeros(count, np.int32)
         self._unanswered = np.zeros(count, np.int32)
         self._ask_wait_ticks = np.zeros(count, np.int32)
@@ -49,12 +50,13 @@ class Voice(RowState):
         chosen = chance.uniform(self._dice[at], age_ticks[at]) * 255 < odds
         self._send_within(at[chosen & (self._quiet_ticks[at] > 3)], 0)
 
-    def step(self, age_ticks: Array, active: Array, curious: Array) -> tuple[Array, Array]:
+    def step(self, age_ticks: Array, active: Array, acting: Array, curious: Array) -> tuple[Array, Array]:
         """The lanes that send now, and for each the odds, out of 255, with which its neighbors should answer."""
         self._unanswered *= curious
         self._ask_wait_ticks = np.maximum(self._ask_wait_ticks - 1, 0)
         asking = curious & (self._ask_wait_ticks == 0) & ~self._has_news
-        at = np.flatnonzero((self._wait_ticks <= 0) | asking)
+        calling = self._is_beacon & acting & (self._quiet_ticks >= self._tuning.beacon_s * TICKS_PER_S)
+        at = np.flatnonzero((self._wait_ticks <= 0) | asking | calling)
         asks = at[asking[at]]
         # Asking backs off, so that a controller that is cut off, or has a bad sensor, does not fill the air.
         self._ask_wait_ticks[asks] = np.minimum(5 << np.minimum(self._unanswered[asks], 4), 60)

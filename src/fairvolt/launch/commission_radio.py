@@ -1,0 +1,85 @@
+"""The radio survey: how wide each zone is, where its mesh is thin, and which radios keep the others company."""
+
+import numpy as np
+import scipy.sparse as sp
+from scipy.sparse.csgraph import connected_components, dijkstra
+
+from fairvolt import chance
+from fairvolt.scenario.model import RadioSettings, Scenario
+from fairvolt.units import TICK_S, Array
+
+_BEACONS_HEARD = 2
+
+
+def survey_radio(scenario: Scenario, settings: Array, ends: Array, relay_rows: Array, relay_zones: Array) -> None:
+    """Fills in `settings`. `ends` has each link in both directions."""
+    devices = scenario.devices
+    count = len(devices)
+    lane_row, lane_zone = np.r_[np.arange(count), relay_rows].astype(np.intp), np.r_[devices.zone, relay_zones]
+    lanes = _lane_graph(count, ends, lane_row, lane_zone.astype(np.intp))
+    # A few sweeps find the far ends of every piece at once.
+    pieces, piece = connected_components(lanes, directed=False)
+    hops = np.zeros(len(lane_row))
+    for _ in range(3):
+        farthest = np.zeros(pieces, np.intp)
+        order = np.argsort(hops, kind="stable")
+        farthest[piece[order]] = order
+        hops = dijkstra(lanes, unweighted=True, indices=farthest, min_only=True)
+    across = np.zeros(len(scenario.zones))
+    np.maximum.at(across, lane_zone, hops)
+    # Zones that radios share keep one timetable, since a relay has one set of settings.
+    sharing = sp.coo_array((np.ones(len(lane_row)), (devices.zone[lane_row], lane_zone)), shape=(len(across),) * 2)
+    _, family = connected_components(sharing, directed=False)
+    widest = np.zeros(family.max() + 1)
+    np.maximum.at(widest, family, across)
+    settings["hops"] = widest[family[devices.zone]]
+    settings["hop_s"] = _hop_s(scenario.radio)
+
+    np.maximum.at(settings["thinness"], lane_row, _thinness(lanes))
+    settings["beacon"] = _beacons(lanes[:count, :count], devices.id)
+
+
+def _beacons(links: sp.csr_array, ids: Array) -> Array:
+    """Few radios, such that every radio is in range of two of them: a greedy cover, many choices at a time."""
+    degree = links.sum(axis=1)
+    sender, hearer = links.nonzero()
+    luck = chance.uniform(chance.keys(0, "beacon", ids), 0) * 1e-6
+    chosen = np.zeros(len(ids), bool)
+    while (wanting := links @ chosen < np.minimum(degree, _BEACONS_HEARD)).any():
+        served = links @ wanting
+        merit = np.where(chosen | (served == 0), 0, served**1.2 / np.maximum(degree, 1) + luck)
+        best_offer, best_rival = np.zeros((2, len(ids)))
+        np.maximum.at(best_offer, hearer, merit[sender] * wanting[hearer])
+        np.maximum.at(best_rival, sender, best_offer[hearer])
+        chosen |= (merit > 0) & (merit >= best_rival)
+    return chosen
+
+
+def _thinness(lanes: sp.csr_array) -> Array:
+    """2 at a link with no detour of up to four hops, 1 at a link with few, else 0."""
+    two_hops = lanes @ lanes
+    links = sp.triu((two_hops + lanes).multiply(lanes)).tocoo()
+    suspect = links.data <= 2
+    a, b, common = links.row[suspect], links.col[suspect], links.data[suspect] - 1
+    near = (lanes + sp.eye_array(lanes.shape[0], format="csr")).astype(bool)
+    second = two_hops.astype(bool) > near
+    detours = 3 * common + second[a].multiply(second[b]).sum(axis=1)
+    thinness = np.zeros(lanes.shape[0], np.uint8)
+    for end in (a, b):
+        np.maximum.at(thinness, end, (detours <= 4).astype(np.uint8) + (detours == 0))
+    return thinness
+
+
+def _lane_graph(count: int, ends: Array, lane_row: Array, lane_zone: Array) -> sp.csr_array:
+    """Joins the lanes of one zone whose radios are in range of each other."""
+    lanes = len(lane_row)
+    in_range = sp.csr_array((np.ones(len(ends)), (ends[:, 0], ends[:, 1])), shape=(count, count))
+    owner = sp.csr_array((np.ones(lanes), (np.arange(lanes), lane_row)), shape=(lanes, count))
+    pairs = (owner @ in_range @ owner.T).tocoo()
+    same = lane_zone[pairs.row] == lane_zone[pairs.col]
+    rows, columns = pairs.row[same].astype(np.int32), pairs.col[same].astype(np.int32)
+    return sp.csr_array((np.ones(len(rows)), (rows, columns)), shape=(lanes, lanes))
+
+
+def _hop_s(radio: RadioSettings) -> float:
+    return sum(radio.delay_ms) / 2000 + TICK_S / 2 + 0.1 * radio.loss * (1 + radio.burst_s)
