@@ -1,0 +1,91 @@
+"""fairvolt import"""
+
+import argparse
+import math
+import textwrap
+from pathlib import Path
+
+from fairvolt.errors import InputError
+
+_NOTE_WIDTH = 220
+
+
+def configure(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("master", type=Path, metavar="MASTER.dss", help="the feeder's main OpenDSS file")
+    parser.add_argument("--out", type=Path, required=True, metavar="DIR", help="the scenario folder to write")
+    parser.add_argument(
+        "--solar", type=int, default=0, metavar="N", help="place this many solar inverters at customers"
+    )
+    parser.add_argument("--batteries", type=int, default=0, metavar="N", help="place this many batteries")
+    parser.add_argument(
+        "--solar-kw",
+        type=float,
+        metavar="KW",
+        help="mean size of the placed solar, which batteries scale with (default: 7, or less to stay within the load)",
+    )
+    parser.add_argument("--seed", type=int, default=1, help="for the placed fleet and the scenario (default: 1)")
+    parser.add_argument("--coordinates", type=Path, metavar="FILE", help="a file for OpenDSS's BusCoords command")
+    parser.add_argument(
+        "--links",
+        choices=("phase", "nearest"),
+        default="phase",
+        help="radios link to the nearest devices of their own phase (default), or of any phase, and then relay",
+    )
+
+
+def main(args: argparse.Namespace) -> int:
+    from fairvolt.opendss.accuracy import TOLERANCE_PU, compare_with_opendss
+    from fairvolt.opendss.folder import NOTES_FILE, write_folder
+    from fairvolt.opendss.importer import FleetOrder, import_feeder, with_links_across_zones
+    from fairvolt.scenario.load import load_scenario
+    from fairvolt.units import BATTERY, SOLAR
+
+    _check(args)
+    order = FleetOrder(args.solar, args.batteries, args.solar_kw, args.seed)
+    imported = import_feeder(args.master, order, args.coordinates)
+    scenario = with_links_across_zones(imported.scenario) if args.links == "nearest" else imported.scenario
+    try:
+        write_folder(scenario, imported.notes, args.out, keep_links=args.links == "nearest")
+    except OSError as error:
+        raise InputError(f"{error.filename or args.out}: {error.strerror}") from None
+    buses, devices = scenario.buses, scenario.devices
+    assert scenario.circuit is not None
+    print(
+        f"{scenario.name}: {len(scenario.circuit['node_name']):,} nodes, {buses.watched.sum():,} of them at customers, "
+        f"{buses.load_kw.sum():,.0f} kW of load, {len(scenario.circuit['regulators'])} regulators, "
+        f"{len(scenario.circuit['capacitors'])} switched capacitors"
+    )
+    for kind, label in ((SOLAR, "solar inverters"), (BATTERY, "batteries")):
+        print(f"{(devices.kind == kind).sum():,} {label}, {devices.kw[devices.kind == kind].sum():,.0f} kW")
+    for note in imported.notes:
+        print("note:", textwrap.shorten(note, _NOTE_WIDTH, placeholder=f" ... (all in {NOTES_FILE})"))
+    if not len(devices):
+        print("note: There are no devices to control; add some with --solar and --batteries, or in devices.csv")
+
+    cases = compare_with_opendss(load_scenario(args.out))
+    print("\n sun  vars   customers in OpenDSS   error")
+    for case in cases:
+        found = f"{case.lowest_pu:.3f} to {case.highest_pu:.3f} pu      {case.error_pu:.6f} pu"
+        print(f"{case.sun:4.0%} {case.vars:+5.0f}   {'no solution' if math.isnan(case.error_pu) else found}")
+    solved = [case for case in cases if not math.isnan(case.error_pu)]
+    worst = max(solved, key=lambda case: case.error_pu, default=None)
+    if worst:
+        print(f"Largest voltage error against OpenDSS: {worst.error_pu:.6f} pu, at {worst.bus}")
+    if not worst or worst.error_pu > TOLERANCE_PU:
+        print(f"warning: this import is not shown to be within {TOLERANCE_PU} pu of OpenDSS; the notes may say why")
+    print(f"\nWrote {args.out} (a cloud) and {args.out / 'noon'} (a noon step)")
+    return 0
+
+
+def _check(args: argparse.Namespace) -> None:
+    from fairvolt.scenario.limits import MAX_SEED
+
+    problems = [f"--{name} must not be negative" for name in ("solar", "batteries") if getattr(args, name) < 0]
+    if not 0 <= args.seed <= MAX_SEED:
+        problems.append(f"--seed must be from 0 to {MAX_SEED}")
+    if args.solar_kw is not None and not 0.01 <= args.solar_kw <= 100_000:
+        problems.append("--solar-kw must be from 0.01 to 100,000")
+    if args.out.is_dir() and any(args.out.iterdir()) and not (args.out / "circuit.npz").exists():
+        problems.append(f"{args.out}: this folder holds other files; give a new or empty one, or an earlier import")
+    if problems:
+        raise InputError(*problems)

@@ -1,0 +1,140 @@
+"""What circuit.npz holds: an unbalanced network as plain arrays.
+
+Voltages are per unit of each node's base, powers are kVA, and admittances are kVA at 1 pu. Node -1 is the ground.
+A row is a line of buses.csv: a place where voltage is read and a device can connect.
+"""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, fields
+
+import numpy as np
+from scipy import sparse
+
+from fairvolt.errors import InputError
+from fairvolt.units import Array
+
+FORMAT = 1
+GROUND = -1
+CURVE_STEP_PU = 0.005
+CURVE_PU = np.arange(401) * CURVE_STEP_PU
+DEVICE_LOWEST_PU = 0.7  # below it an inverter acts as an impedance, so that a collapsed feeder still has a solution
+HIGHEST, LOWEST, MEAN = range(3)  # how a control combines the phases that it senses
+
+LOAD = np.dtype(
+    [
+        ("nodes", "<i4", 2),
+        ("scale", "<f8"),  # from the nodes' per unit to the load's own
+        ("kva", "<c16"),
+        ("curve", "<i4"),
+        ("row", "<i4"),
+        ("follows", "?"),  # the load multiplier
+    ]
+)
+
+SENSE = [
+    ("switch", "<i4"),
+    ("volt_nodes", "<i4", (3, 2)),  # a pair for each sensed phase; the first is repeated to fill the three
+    ("volt_scale", "<f8"),  # from per unit to the control's volts
+    ("volt_pick", "i1"),
+]
+
+REGULATOR = np.dtype(
+    [
+        *SENSE,
+        ("conductors", "<i4", 3),  # of the switch's nodes: where each phase's current is measured
+        ("drop", "<c16"),  # line drop compensation: volts for a unit of current
+        ("drop_abs", "<f8"),  # the same without regard to angle
+        ("target_v", "<f8"),
+        ("band_v", "<f8"),
+        ("step_v", "<f8"),  # for one tap; negative if a higher tap lowers the voltage
+        ("limit_v", "<f8"),  # at its own terminals
+        ("limit_nodes", "<i4", 2),
+        ("limit_scale", "<f8"),
+        ("delay_s", "<f8"),
+        ("tap_delay_s", "<f8"),
+        ("inverse_time", "?"),
+    ]
+)
+
+BY_VOLTAGE, BY_CURRENT, BY_KVAR = range(3)
+CAPACITOR = np.dtype(
+    [
+        *SENSE,
+        ("by", "i1"),
+        ("flow_nodes", "<i4", 3),  # the monitored terminal; its currents are three rows of `Circuit.probe_*`
+        ("amp_scale", "<f8"),
+        ("amp_pick", "i1"),
+        ("on", "<f8"),
+        ("off", "<f8"),
+        ("low_v", "<f8"),  # overrides
+        ("high_v", "<f8"),
+        ("on_delay_s", "<f8"),
+        ("off_delay_s", "<f8"),
+        ("dead_s", "<f8"),
+    ]
+)
+
+
+@dataclass(frozen=True)
+class Circuit:
+    master: Array  # the OpenDSS file that it came from
+    node_name: Array
+    node_base_v: Array
+    node_pu: Array  # complex: the feeder's solution as shipped, where the solver starts
+    y_nodes: Array  # (entries, 2) of the admittance matrix, without the switched elements
+    y_kva: Array
+    source_node: Array
+    source_row: Array
+    source_current: Array  # for a `source_pu` of 1
+    fixed_current: Array  # into each node
+    row_name: Array
+    row_nodes: Array  # (rows, 2); both ground where a row only joins others, whose mean it then shows
+    row_scale: Array  # from the nodes' per unit to the row's
+    wires: Array  # (pairs, 2): a device on the first row shares its power evenly among the second ones
+    loads: Array
+    curves: Array  # (curves, CURVE_PU): a load's admittance as a multiple of that at 1 pu
+    switch_name: Array
+    switch_nodes: Array  # (switches, most conductors)
+    switch_range: Array  # (switches, 2) lowest and highest position
+    switch_start: Array  # as shipped
+    switch_y: Array  # (all positions, most conductors, most conductors), switch after switch
+    regulators: Array
+    capacitors: Array
+    probe_nodes: Array  # (3 * capacitors, most conductors)
+    probe_y: Array
+
+    def arrays(self) -> dict[str, Array]:
+        return {"format": np.array(FORMAT), **{field.name: getattr(self, field.name) for field in fields(self)}}
+
+    @classmethod
+    def from_arrays(cls, arrays: Mapping[str, Array]) -> "Circuit":
+        names = [field.name for field in fields(cls)]
+        if not np.array_equal(arrays.get("format", -1), FORMAT) or any(name not in arrays for name in names):
+            raise InputError(
+                f"circuit.npz is not of format {FORMAT}, which this version reads; import the feeder again"
+            )
+        return cls(**{name: arrays[name] for name in names})
+
+    def blocks(self, positions: Array) -> Array:
+        """Each switched element's admittance among its nodes."""
+        lowest, highest = self.switch_range.T
+        counts = highest - lowest + 1
+        return self.switch_y[np.cumsum(counts) - counts + positions - lowest]
+
+    def wiring(self) -> sparse.csr_array:
+        """(rows, rows): the share of a device on the first that each of the second carries."""
+        row, member = self.wires.T
+        return sparse.csr_array((1 / np.bincount(row)[row], (row, member)), shape=(len(self.row_name),) * 2)
+
+
+def across(pairs: Array, scale: Array, nodes: int) -> sparse.csr_array:
+    """The matrix that takes node voltages to the scaled voltage across each pair of nodes."""
+    pair, end = np.nonzero(pairs != GROUND)
+    return sparse.csr_array((scale[pair] * (1 - 2 * end), (pair, pairs[pair, end])), shape=(len(pairs), nodes))
+
+
+def scatter(nodes: Array, blocks: Array, size: int) -> sparse.csr_array:
+    """The sum of square `blocks`, each placed at its `nodes`."""
+    row, column = np.broadcast_arrays(nodes[:, :, None], nodes[:, None, :])
+    live = (row != GROUND) & (column != GROUND)
+    return sparse.csr_array((blocks[live], (row[live], column[live])), shape=(size, size))

@@ -1,0 +1,46 @@
+"""How far an imported scenario's voltages lie from those of OpenDSS."""
+
+from dataclasses import dataclass
+from itertools import product
+
+import numpy as np
+
+from fairvolt.errors import InputError
+from fairvolt.grid.unbalanced import UnbalancedNetwork
+from fairvolt.opendss.twin import Twin
+from fairvolt.scenario.model import Scenario
+from fairvolt.units import KVAR_SHARE, SOLAR
+
+TOLERANCE_PU = 0.005
+SUNS = (0.3, 0.65, 1.0)
+VARS = (-1.0, 0.0, 1.0)
+
+
+@dataclass(frozen=True)
+class Case:
+    sun: float
+    vars: float  # share of each inverter's limit
+    error_pu: float  # at the worst customer; NaN if there is no solution to compare
+    bus: str
+    lowest_pu: float
+    highest_pu: float
+
+
+def compare_with_opendss(scenario: Scenario) -> list[Case]:
+    """At the scenario's load, with regulators and capacitors where it starts them."""
+    network, twin = UnbalancedNetwork(scenario), Twin(scenario)
+    buses, devices = scenario.buses, scenario.devices
+    load, source_pu = np.full(len(buses), scenario.load), np.full(len(buses), scenario.source_pu)
+    cases = []
+    for sun, share in product(SUNS, VARS) if len(devices) else [(1.0, 0.0)]:
+        outputs = sun * devices.kw * (devices.kind == SOLAR), share * KVAR_SHARE * devices.kva
+        try:
+            theirs = twin.voltages(*outputs, load, source_pu, network.switches)[buses.watched]
+            error = np.abs(network.voltages(*outputs, load, source_pu)[buses.watched] - theirs)
+        except InputError:
+            cases.append(Case(sun, share, np.nan, "", np.nan, np.nan))
+            continue
+        cases.append(
+            Case(sun, share, error.max(), buses.name[buses.watched][error.argmax()], theirs.min(), theirs.max())
+        )
+    return cases

@@ -1,0 +1,191 @@
+"""A feeder opened and solved in an OpenDSS engine of its own."""
+
+import re
+import tempfile
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from fairvolt.errors import InputError
+from fairvolt.opendss.staging import Stage
+from fairvolt.units import Array
+
+ITERATIONS = 1000
+CONTROL_ITERATIONS = 200
+COORDINATE_FILE = re.compile(r"coord|busxy|[_-]xy\b", re.I)
+
+
+@dataclass(frozen=True)
+class Element:
+    """`nodes` is (terminals, conductors), with -1 for the ground."""
+
+    name: str
+    phases: int
+    nodes: Array
+
+    @property
+    def kind(self) -> str:
+        return self.name.partition(".")[0]
+
+
+class Feeder:
+    """`notes` collects, as sentences, whatever the import changes or leaves out."""
+
+    def __init__(self, master: Path, coordinates: Path | None = None) -> None:
+        try:
+            import opendssdirect
+        except ImportError:
+            raise InputError('this needs OpenDSS: in the checkout, run pip install ".[opendss]"') from None
+        for path in filter(None, (master, coordinates)):
+            if not path.is_file():
+                raise InputError(f"{path}: there is no such file")
+        self.master = master.resolve()
+        self.notes: list[str] = []
+        self._errors = opendssdirect.DSSException
+        opendssdirect.dss.Basic.AllowChangeDir(False)
+        self.dss = opendssdirect.dss.NewContext()
+        for allow in (self.dss.Basic.AllowEditor, self.dss.Basic.AllowForms, self.dss.Basic.AllowDOScmd):
+            allow(False)
+        self._scratch = tempfile.TemporaryDirectory(prefix="fairvolt-")
+        self._stage = Stage(Path(self._scratch.name))
+        self.dss.Basic.DataPath(self._scratch.name)
+        self.command(f'redirect "{self._stage.script(self.master)}"')
+        if not self.dss.Basic.NumCircuits():
+            raise InputError(f"{master}: this file defines no circuit; give the feeder's master file")
+        self._solve_as_shipped()
+        self._load_coordinates(coordinates)
+
+    def command(self, text: str) -> None:
+        try:
+            self.dss.Text.Command(text)
+        except (self._errors, UnicodeDecodeError) as error:
+            raise InputError(f"{self.master}: OpenDSS says: {self._stage.as_users(str(error))}") from None
+
+    def solve(self) -> None:
+        self.command("solve")
+        if not self.dss.Solution.Converged():
+            raise InputError(f"{self.master}: OpenDSS finds no solution in {ITERATIONS} iterations")
+
+    def volts(self) -> Array:
+        """Complex, for each node."""
+        return np.array(self.dss.Circuit.YNodeVArray()).view(complex)
+
+    def node_names(self) -> list[str]:
+        return [name.lower() for name in self.dss.Circuit.YNodeOrder()]
+
+    def buses(self) -> Iterator[Any]:
+        """OpenDSS's view of each bus in turn."""
+        for index in range(self.dss.Circuit.NumBuses()):
+            self.dss.Circuit.SetActiveBusi(index)
+            yield self.dss.Bus
+
+    def classes(self, parent: str) -> list[str]:
+        """Those under one of OpenDSS's base classes."""
+        found = []
+        for kind in self.dss.Basic.Classes():
+            self.dss.Circuit.SetActiveClass(kind)
+            if self.dss.ActiveClass.ActiveClassParent() == parent:
+                found.append(kind.lower())
+        return found
+
+    def elements(self, *kinds: str, enabled: bool = True) -> Iterator[Element]:
+        """Each is the active element while it is looked at."""
+        for kind in kinds:
+            self.dss.Circuit.SetActiveClass(kind)
+            for name in self.dss.ActiveClass.AllNames() if self.dss.ActiveClass.Count() else ():
+                self.dss.Circuit.SetActiveElement(f"{kind}.{name}")
+                if self.dss.CktElement.Enabled() == enabled:
+                    yield self.element(f"{kind}.{name}")
+
+    def element(self, name: str) -> Element:
+        """Make it the active element."""
+        self.dss.Circuit.SetActiveElement(name)
+        active = self.dss.CktElement
+        wired = active.Enabled() and not name.partition(".")[0].endswith(("control", "controller", "dispatcher"))
+        try:
+            nodes = (
+                np.array(active.NodeRef()).reshape(active.NumTerminals(), -1) - 1 if wired else np.empty((0, 0), int)
+            )
+        except self._errors:
+            nodes = np.empty((0, 0), int)
+        return Element(name.lower(), active.NumPhases(), nodes)
+
+    def siemens(self) -> Array:
+        """The active element's primitive admittance matrix."""
+        values = np.array(self.dss.CktElement.YPrim()).view(complex)
+        return values.reshape(2 * (round(len(values) ** 0.5),)).T
+
+    def text(self, name: str) -> str:
+        """A property of the active element."""
+        return self.dss.Properties.Value(name).lower()
+
+    def properties(self) -> dict[str, str]:
+        return {name.lower(): self.text(name) for name in self.dss.CktElement.AllPropertyNames()}
+
+    def exists(self, name: str) -> bool:
+        return self.dss.Circuit.SetActiveElement(name) >= 0
+
+    def number(self, name: str) -> float:
+        return float(self.text(name))
+
+    def numbers(self, name: str) -> list[float]:
+        return [float(word) for word in re.findall(r"[^\s\[\](),]+", self.text(name))]
+
+    def flag(self, name: str) -> bool:
+        return self.text(name).startswith(("y", "t"))
+
+    def note(self, what: str, names: list[str]) -> None:
+        if names:
+            self.notes.append(f"{what} ({len(names)}): {', '.join(names)}")
+
+    def _solve_as_shipped(self) -> None:
+        self.controls_are_off = self.dss.Solution.ControlMode() < 0
+        self.command(f"set mode=snapshot maxiterations={ITERATIONS} maxcontroliter={CONTROL_ITERATIONS} tolerance=1e-7")
+        self.command("makebuslist")
+        self._ensure_bases()
+        self.command(f"set controlmode={'off' if self.controls_are_off else 'static'}")
+        try:
+            self.solve()
+        except InputError:
+            if self.controls_are_off:
+                raise
+            self.dss.Solution.SolveDirect()
+            self.command("set controlmode=off")
+            self.solve()
+            self.notes.append("The feeder's controls do not come to rest in OpenDSS; they may hunt here too")
+        self.command("set controlmode=off")
+
+    def _ensure_bases(self) -> None:
+        """Buses that were defined after the feeder worked out its voltage bases have none, or it never did."""
+        if all(bus.kVBase() for bus in self.buses()):
+            return
+        levels = {self.number("basekv") * (1 if source.phases > 1 else 3**0.5) for source in self.elements("vsource")}
+        for transformer in self.elements("transformer", "autotrans"):
+            for kv, nodes in zip(self.numbers("kvs"), transformer.nodes, strict=False):
+                levels.add(kv * 3**0.5 if transformer.phases == 1 and nodes.min() < 0 else kv)
+        given = {bus.Name(): bus.kVBase() for bus in self.buses() if bus.kVBase()}
+        self.command(f"set voltagebases={sorted(levels | {kv * 3**0.5 for kv in given.values()})}")
+        self.command("calcvoltagebases")
+        for name, kv in given.items():
+            self.command(f'setkvbase bus="{name}" kvln={kv}')
+        self.notes.append("Some buses had no voltage base; theirs come from the ratings of sources and transformers")
+
+    def _load_coordinates(self, path: Path | None) -> None:
+        self.note("Coordinate files that were not found", self._stage.missing_coordinates)
+        if path:
+            self.command(f'buscoords "{self._stage.data(path)}"')
+            return
+        for beside in sorted(self.master.parent.iterdir()):
+            if COORDINATE_FILE.search(beside.name) and beside.is_file() and not self._has_coordinates():
+                try:
+                    self.command(f'buscoords "{self._stage.data(beside)}"')
+                except InputError:
+                    continue
+                if self._has_coordinates():
+                    self.notes.append(f"Coordinates come from {beside.name}, which lies beside the master file")
+
+    def _has_coordinates(self) -> bool:
+        return any(bus.Coorddefined() for bus in self.buses())

@@ -1,0 +1,102 @@
+"""The devices of an imported scenario: the feeder's own PVSystem and Storage, and a seeded fleet."""
+
+from dataclasses import dataclass, fields
+
+import numpy as np
+
+from fairvolt.errors import InputError
+from fairvolt.opendss.engine import Feeder
+from fairvolt.opendss.rows import Rows, branches
+from fairvolt.opendss.wires import Wires
+from fairvolt.scenario.model import Buses, Devices
+from fairvolt.units import BATTERY, SOLAR, Array
+
+_KVA_PER_KW = 1.12  # enough for the full vars at full power
+_RAMP_PER_S = (0.25, 0.5)  # of the rating
+_HOME_SOLAR_KW = 7.0
+_BATTERY_KWH_KW = np.array([(5, 2.5), (10, 5), (13.5, 5), (27, 10), (40, 15)])
+_BATTERY_ODDS = (0.15, 0.3, 0.35, 0.15, 0.05)
+
+
+@dataclass(frozen=True)
+class Unit:
+    name: str
+    bus: int
+    kind: int
+    kva: float
+    kw: float
+    ramp_kw_s: float
+    kwh: float = 0.0
+    soc: float = 0.0
+    soc_min: float = 0.0
+    soc_max: float = 0.0
+    efficiency: float = 0.95
+
+
+def own_units(feeder: Feeder, wires: Wires, rows: Rows) -> list[Unit]:
+    units, dead = [], []
+    for element in feeder.elements("pvsystem", "storage"):
+        conductors, rated_v = branches(feeder, element)
+        pairs = [tuple(wires.nodes(element)[0, pair].tolist()) for pair in conductors]
+        if not (wires.is_live(element.nodes) and all(map(rows.is_powered, pairs))):
+            dead.append(element.name)
+            continue
+        row, kva = rows.connect(pairs, rated_v), feeder.number("kva")
+        ramp = kva * sum(_RAMP_PER_S) / 2
+        if element.kind == "pvsystem":
+            kw = min(feeder.number("pmpp") * min(feeder.number("%pmpp") / 100, 1), kva)
+            units.append(Unit(element.name, row, SOLAR, kva, kw, ramp))
+            continue
+        kwh = max(feeder.number("kwhrated"), 1e-3)
+        charge = min(feeder.number("kwhstored") / kwh, 1.0), feeder.number("%reserve") / 100, 1.0
+        efficiency = (feeder.number("%effcharge") * feeder.number("%effdischarge")) ** 0.5 / 100
+        units.append(Unit(element.name, row, BATTERY, kva, feeder.number("kwrated"), ramp, kwh, *charge, efficiency))
+    feeder.note("Not energized, so left out", dead)
+    feeder.note(
+        "Devices now, with their ratings and charge but not their irradiance, power factor, curves or dispatch",
+        [unit.name for unit in units],
+    )
+    return units
+
+
+def seeded_units(demand_kw: Array, solar: int, batteries: int, solar_kw: float | None, seed: int) -> list[Unit]:
+    """Home-sized units, dealt to customers by their load. All shrink if the solar would exceed the feeder's load."""
+    random = np.random.default_rng(seed)
+    if solar + batteries and not demand_kw.any():
+        raise InputError("the feeder has no loads at which to place solar or batteries")
+    size = (solar_kw or min(_HOME_SOLAR_KW, demand_kw.sum() / max(solar, batteries, 1))) / _HOME_SOLAR_KW
+    units = []
+    spread = np.clip(random.lognormal(0, 0.35, solar), 0.45, 2.2)
+    sizes_kw = spread * solar / max(spread.sum(), 1e-9) * _HOME_SOLAR_KW * size
+    for number, (bus, kw) in enumerate(zip(_deal(random, demand_kw, solar), sizes_kw, strict=True), 1):
+        units.append(Unit(f"solar{number}", bus, SOLAR, *_ratings(random, kw)))
+    sizes = random.choice(_BATTERY_KWH_KW, batteries, p=_BATTERY_ODDS) * size
+    for number, (bus, (kwh, kw)) in enumerate(zip(_deal(random, demand_kw, batteries), sizes, strict=True), 1):
+        charge = round(random.uniform(0.22, 0.93), 3), 0.2, 0.95
+        units.append(Unit(f"battery{number}", bus, BATTERY, *_ratings(random, kw), _rounded(kwh), *charge))
+    return units
+
+
+def as_devices(units: list[Unit], buses: Buses) -> tuple[Devices, tuple[str, ...]]:
+    """With a zone for each phase."""
+    kinds = {"name": object, "bus": int, "kind": np.int8}
+    columns = {f.name: np.array([getattr(u, f.name) for u in units], kinds.get(f.name, float)) for f in fields(Unit)}
+    zones = tuple(dict.fromkeys(buses.feeder[columns["bus"]]))
+    zone = np.array([zones.index(phase) for phase in buses.feeder[columns["bus"]]], int)
+    return Devices(id=np.arange(len(units), dtype=np.uint32), zone=zone, **columns), zones
+
+
+def _deal(random: np.random.Generator, weight: Array, count: int) -> list[int]:
+    """Each row gets its share of `count`, rounded up or down by chance."""
+    rows = random.permutation(np.flatnonzero(weight))
+    marks = (np.arange(count) + random.random()) / max(count, 1) * weight.sum()
+    return np.sort(rows[np.searchsorted(np.cumsum(weight[rows])[:-1], marks, side="right")]).tolist()
+
+
+def _ratings(random: np.random.Generator, kw: float) -> tuple[float, float, float]:
+    kva = kw * _KVA_PER_KW
+    return _rounded(kva), _rounded(kw), _rounded(kva * random.uniform(*_RAMP_PER_S))
+
+
+def _rounded(value: float) -> float:
+    return float(f"{value:.4g}")

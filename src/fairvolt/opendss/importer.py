@@ -1,0 +1,161 @@
+"""From an OpenDSS feeder to a scenario that runs without OpenDSS."""
+
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+import numpy as np
+from scipy import sparse
+
+from fairvolt.errors import InputError
+from fairvolt.grid.unbalanced_circuit import GROUND, Circuit
+from fairvolt.opendss.engine import Feeder
+from fairvolt.opendss.fleet import as_devices, own_units, seeded_units
+from fairvolt.opendss.layout import place_rows
+from fairvolt.opendss.loads import read_loads
+from fairvolt.opendss.rows import Rows
+from fairvolt.opendss.switches import Switches
+from fairvolt.opendss.tree import grow_tree
+from fairvolt.opendss.wires import Wires
+from fairvolt.scenario import limits
+from fairvolt.scenario.links import default_links
+from fairvolt.scenario.model import Buses, Scenario
+from fairvolt.units import Array
+
+_MODELLED = ("vsource", "load", "generator", "pvsystem", "storage", "regcontrol", "capcontrol")
+
+
+@dataclass(frozen=True)
+class FleetOrder:
+    solar: int = 0
+    batteries: int = 0
+    solar_kw: float | None = None  # mean size; batteries scale with it
+    seed: int = 1
+
+
+@dataclass(frozen=True)
+class Imported:
+    scenario: Scenario  # in steady weather
+    notes: list[str]
+
+
+def import_feeder(master: Path, order: FleetOrder, coordinates: Path | None = None) -> Imported:
+    if order.solar + order.batteries > limits.MAX_DEVICES:
+        raise InputError(f"--solar and --batteries add up to more than the limit of {limits.MAX_DEVICES:,} devices")
+    feeder = Feeder(master, coordinates)
+    wires = Wires(feeder)
+    rows = Rows(wires)
+    loads, curves = read_loads(feeder, wires, rows)
+    units = own_units(feeder, wires, rows)
+    if not any(row.customer for row in rows.all):
+        raise InputError(f"{master}: the feeder has no energized load or inverter, so the band applies nowhere")
+    source_pu, sources = _sources(feeder, wires, rows)
+    switches = Switches(feeder, wires)
+    circuit = Circuit(
+        master=np.array(str(feeder.master)),
+        node_name=wires.name.astype(str),
+        node_base_v=wires.base_v,
+        node_pu=wires.pu,
+        **_admittance(wires, {switch.element.name for switch in switches.all}),
+        **sources,
+        fixed_current=_fixed_currents(feeder, wires),
+        row_name=np.array([row.name for row in rows.all]),
+        row_nodes=np.array([row.pair for row in rows.all]),
+        row_scale=np.array([wires.base_v[row.node] / row.base_v for row in rows.all]),
+        wires=np.array([(index, member) for index, row in enumerate(rows.all) for member in row.members]),
+        loads=loads,
+        curves=curves,
+        **switches.arrays(),
+    )
+    _name_the_rest(feeder)
+    buses = _buses(feeder, wires, rows, loads)
+    first_member = np.array([row.members[0] for row in rows.all])  # so that a split-phase service counts once
+    demand_kw = np.bincount(first_member, np.maximum(buses.load_kw, 0) * buses.watched, len(buses))
+    units += seeded_units(demand_kw, order.solar, order.batteries, order.solar_kw, order.seed)
+    devices, zones = as_devices(units, buses)
+    scenario = Scenario(
+        name=feeder.dss.Circuit.Name(),
+        duration_s=200.0,
+        seed=order.seed,
+        source_pu=source_pu,
+        solar=1.0,
+        load=1.0,
+        buses=buses,
+        devices=devices,
+        zones=zones,
+        links=default_links(buses, devices),
+        circuit=circuit.arrays(),
+    )
+    return Imported(scenario, feeder.notes)
+
+
+def with_links_across_zones(scenario: Scenario) -> Scenario:
+    """Each radio reaches its nearest neighbors whatever their phase, and relays for them."""
+    as_one_zone = replace(scenario.devices, zone=0 * scenario.devices.zone)
+    return replace(scenario, links=default_links(scenario.buses, as_one_zone, scenario.radio.neighbors))
+
+
+def _admittance(wires: Wires, switched: set[str]) -> dict[str, Array]:
+    parts = [part for part in wires.parts if part.name not in switched]
+    first = np.concatenate([np.repeat(part.nodes, part.nodes.size) for part in parts])
+    second = np.concatenate([np.tile(part.nodes.ravel(), part.nodes.size) for part in parts])
+    values = np.concatenate([part.y.ravel() for part in parts])
+    live = (first != GROUND) & (second != GROUND) & (values != 0)
+    y = sparse.csr_array((values[live], (first[live], second[live])), shape=(len(wires),) * 2).tocoo()
+    return {"y_nodes": np.column_stack([y.row, y.col]), "y_kva": y.data}
+
+
+def _sources(feeder: Feeder, wires: Wires, rows: Rows) -> tuple[float, dict[str, Array]]:
+    """The first source's voltage, and each one as a current beside its impedance, scaled with that voltage."""
+    parts = {part.name: part for part in wires.parts}
+    source_pu, found = 0.0, []
+    for source in feeder.elements("vsource"):
+        source_pu = source_pu or feeder.number("pu")
+        nodes = wires.nodes(source).ravel()
+        current = parts[source.name].y @ np.append(wires.pu, 0)[nodes] - wires.terminal_currents(source)
+        row = next((rows.of_node[node] for node in nodes if node in rows.of_node), 0)
+        found += [(node, row, each / source_pu) for node, each in zip(nodes, current, strict=True) if node != GROUND]
+    if not 0.5 <= source_pu <= 1.5:
+        raise InputError(f"{feeder.master}: the source is at {source_pu} pu; set its basekv so that this is near 1")
+    columns = map(np.array, zip(*found, strict=True))
+    return source_pu, dict(zip(("source_node", "source_row", "source_current"), columns, strict=True))
+
+
+def _fixed_currents(feeder: Feeder, wires: Wires) -> Array:
+    current, names = np.zeros(len(wires) + 1, complex), []
+    for element in feeder.elements(*(kind for kind in feeder.classes("TPCClass") if kind not in _MODELLED)):
+        np.subtract.at(current, wires.nodes(element).ravel(), wires.terminal_currents(element))
+        names.append(element.name)
+    feeder.note("Held at the current of the feeder's solution", names)
+    return current[:-1]
+
+
+def _name_the_rest(feeder: Feeder) -> None:
+    controls = feeder.classes("TControlClass")
+    idle = [element.name for element in feeder.elements(*(kind for kind in controls if kind not in _MODELLED))]
+    feeder.note("These controls do not act; switches stay as they are", idle)
+    feeder.note("Meters are left out", [element.name for element in feeder.elements(*feeder.classes("TMeterClass"))])
+    kinds = [*feeder.classes("TPDClass"), *feeder.classes("TPCClass"), *controls]
+    feeder.note("Disabled, so left out", [element.name for element in feeder.elements(*kinds, enabled=False)])
+    if feeder.dss.Solution.Year():
+        feeder.notes.append("Load growth is left out")
+
+
+def _buses(feeder: Feeder, wires: Wires, rows: Rows, loads: Array) -> Buses:
+    tree = grow_tree(wires, rows)
+    points = place_rows(feeder, wires.bus_name[wires.bus[[row.node for row in rows.all]]].astype(object), tree)
+    kv = np.array([max(float(f"{row.base_v / 1000:.5g}"), 0.01) for row in rows.all])
+    ohm = tree.z_pu * 1000 * kv**2
+    load_kw, load_kvar = (np.bincount(loads["row"], part, len(kv)) for part in (loads["kva"].real, loads["kva"].imag))
+    return Buses(
+        name=np.array([row.name for row in rows.all], object),
+        parent=tree.parent,
+        feeder=tree.phase,
+        kv=kv,
+        r_ohm=ohm.real.round(7),
+        x_ohm=ohm.imag.round(7),
+        x_m=points[:, 0],
+        y_m=points[:, 1],
+        load_kw=load_kw.round(4),
+        load_kvar=load_kvar.round(4),
+        watched=np.array([row.customer for row in rows.all]),
+    )

@@ -1,0 +1,118 @@
+"""Loads and generators, each as branches whose admittance follows a curve of their voltage."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from fairvolt.grid.unbalanced_circuit import CURVE_PU, LOAD
+from fairvolt.opendss.engine import Element, Feeder
+from fairvolt.opendss.rows import Rows, branches
+from fairvolt.opendss.wires import Wires
+from fairvolt.units import Array
+
+Terms = tuple[tuple[float, float], ...]
+_POWER: Terms = ((1, 0),)
+_CURRENT: Terms = ((1, 1),)
+_IMPEDANCE: Terms = ((1, 2),)
+
+
+@dataclass(frozen=True)
+class Curve:
+    """Between `low_pu` and `high_pu` the power is the sum of share * v ** exponent over `terms`.
+
+    Outside, OpenDSS turns to the impedance that draws `edge` there; below `low_pu`, its current then runs straight
+    to that of the nominal impedance at `floor_pu`.
+    """
+
+    terms: Terms
+    edge: Terms
+    low_pu: float
+    high_pu: float
+    floor_pu: float | None
+
+    def admittance(self) -> Array:
+        v = np.maximum(CURVE_PU, 1e-3)
+        low_pu = max(self.low_pu, 1e-3)
+        below = np.full(len(v), _sum(self.edge, low_pu) / low_pu**2)
+        if self.floor_pu is not None and self.floor_pu < low_pu:
+            below = np.interp(v, [self.floor_pu, low_pu], [self.floor_pu, below[0] * low_pu]) / v
+        y = np.where(v < low_pu - 1e-9, below, _sum(self.terms, v) / v**2)
+        y = np.where(v > self.high_pu + 1e-9, _sum(self.edge, self.high_pu) / self.high_pu**2, y)
+        return np.where(v <= (self.floor_pu or 0), 1, y)
+
+
+def _sum(terms: Terms, v: Array | float) -> Array:
+    return np.sum([share * v**exponent for share, exponent in terms], axis=0)
+
+
+Draw = tuple[complex, Curve, bool]  # kVA, how it follows the voltage, whether it follows the load multiplier
+
+
+def read_loads(feeder: Feeder, wires: Wires, rows: Rows) -> tuple[Array, Array]:
+    """The table of branches, and their curves."""
+    table, dead = [], []
+    curves: dict[Curve, int] = {}
+    named: dict[str, list[str]] = {}
+    for element in feeder.elements("load", "generator"):
+        is_load = element.kind == "load"
+        pairs, rated_v = branches(feeder, element)
+        draws = _load_draws(feeder, element, named) if is_load else _generator_draws(feeder, element, named)
+        for conductors in pairs:
+            pair = tuple(wires.nodes(element)[0, conductors].tolist())
+            if not (wires.is_live(element.nodes[0, conductors]) and rows.is_powered(pair)):
+                dead.append(element.name)
+                continue
+            row, scale = rows.serve(pair, rated_v, customer=is_load), wires.base_v[max(pair)] / rated_v
+            for kva, curve, follows in draws:
+                table.append((pair, scale, kva / len(pairs), curves.setdefault(curve, len(curves)), row, follows))
+    feeder.note("Not energized on some phase, and left out there", list(dict.fromkeys(dead)))
+    for what, names in named.items():
+        feeder.note(what, names)
+    return np.array(table, LOAD), np.array([curve.admittance() for curve in curves]).reshape(-1, len(CURVE_PU))
+
+
+def _load_draws(feeder: Feeder, load: Element, named: dict[str, list[str]]) -> list[Draw]:
+    model, follows = int(feeder.number("model")), feeder.text("status") == "variable"
+    limits = feeder.number("vminpu"), feeder.number("vmaxpu"), feeder.number("vlowpu")
+    shipped = feeder.dss.Solution.LoadMult() if follows else 1
+    kw, kvar = feeder.number("kw") * shipped, feeder.number("kvar") * shipped
+    _name_shapes(feeder, load, named)
+    if feeder.number("rneut") >= 0 and load.nodes[0, -1] >= 0 and not feeder.text("conn").startswith("d"):
+        named.setdefault("Their own neutral impedance is left out", []).append(load.name)
+    if model in (6, 7):  # the reactive part ignores the load multiplier
+        reactive = Curve(_POWER if model == 6 else _IMPEDANCE, _IMPEDANCE, *limits)
+        real = Curve(_POWER, _POWER, *limits[:2], None)
+        return [(kw, real, follows), (1j * feeder.number("kvar"), reactive, False)]
+    terms = {2: (_IMPEDANCE, _IMPEDANCE), 3: (_POWER, _IMPEDANCE), 5: (_CURRENT, _CURRENT)}.get(model, (_POWER, _POWER))
+    if model == 4:
+        terms = ((1, feeder.number("cvrwatts")),), ((1, feeder.number("cvrvars")),)
+    if model == 8:
+        zipv = feeder.numbers("zipv")
+        terms = tuple(zip(zipv[:3], (2, 1, 0), strict=True)), tuple(zip(zipv[3:6], (2, 1, 0), strict=True))
+        if zipv[6] > limits[2]:
+            named.setdefault("They do not drop out at their ZIPV cut-off voltage", []).append(load.name)
+    real, reactive = (Curve(part, _POWER if model in (3, 4) else part, *limits) for part in terms)
+    if real == reactive:
+        return [(complex(kw, kvar), real, follows)]
+    return [(kw, real, follows), (1j * kvar, reactive, follows)]
+
+
+def _generator_draws(feeder: Feeder, generator: Element, named: dict[str, list[str]]) -> list[Draw]:
+    """What it gives in the feeder's solution, at any weather."""
+    model = int(feeder.number("model"))
+    _name_shapes(feeder, generator, named)
+    if model not in (1, 2, 7):
+        named.setdefault("Held at the kW and kvar of the feeder's solution", []).append(generator.name)
+    terms = _IMPEDANCE if model == 2 else _POWER
+    limits = (0.5, 2.0) if model not in (1, 2) else (feeder.number("vminpu"), feeder.number("vmaxpu"))
+    curve = Curve(terms, terms, *limits, None)
+    pairs, rated_v = branches(feeder, generator)
+    volts = np.array(feeder.dss.CktElement.Voltages()).view(complex)
+    v = np.array([abs(volts[a] - volts[b]) / rated_v for a, b in pairs])
+    share = np.mean(np.interp(v, CURVE_PU, curve.admittance()) * v**2)
+    return [(np.array(feeder.dss.CktElement.Powers()).view(complex).sum() / max(share, 1e-9), curve, False)]
+
+
+def _name_shapes(feeder: Feeder, element: Element, named: dict[str, list[str]]) -> None:
+    if any(feeder.text(shape) for shape in ("daily", "yearly", "duty")):
+        named.setdefault("Load shapes are not used, since the scenario's events set the load", []).append(element.name)

@@ -1,0 +1,110 @@
+"""The rows of buses.csv: where voltage is read, where the band applies, and how a device there connects.
+
+Each phase node has one, named as in OpenDSS (`671.2`). A load or inverter between two phases with no neutral to
+refer to gets a row across them (`701.1.2`), and an inverter on several phases one that joins theirs (`675.1+2+3`).
+"""
+
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from fairvolt.grid.unbalanced_circuit import GROUND
+from fairvolt.opendss.engine import Element, Feeder
+from fairvolt.opendss.wires import Wires
+
+Pair = tuple[int, int]
+
+
+@dataclass
+class Row:
+    name: str
+    node: int  # its place in the tree
+    pair: Pair
+    base_v: float
+    members: list[int] = field(default_factory=list)  # a device here connects to these rows
+    customer: bool = False
+
+
+def branches(feeder: Feeder, element: Element) -> tuple[list[Pair], float]:
+    """The pairs of conductors across which the active load or inverter draws, and each pair's rated volts."""
+    phases, conductors, rated_v = element.phases, element.nodes.shape[1], 1000 * feeder.number("kv")
+    if feeder.text("conn").startswith("d"):
+        return [(phase, (phase + 1) % conductors) for phase in range(phases)], rated_v
+    return [(phase, conductors - 1) for phase in range(phases)], rated_v / (3**0.5 if phases in (2, 3) else 1)
+
+
+class Rows:
+    def __init__(self, wires: Wires) -> None:
+        self._wires = wires
+        self._pu, self._grounded = np.append(wires.pu, 0), wires.grounded()
+        self._is_phase = np.append(wires.is_phase, False)
+        self.all: list[Row] = []
+        self._by_name: dict[str, int] = {}
+        self.of_node: dict[int, int] = {}
+        on_bus: dict[int, list[int]] = {}
+        for node in np.flatnonzero(wires.is_phase).tolist():
+            self.of_node[node] = self._add(Row(wires.name[node], node, (node, GROUND), wires.base_v[node]))
+            on_bus.setdefault(wires.bus[node], []).append(node)
+        self.other_leg: dict[int, int] = {}  # of split-phase secondaries
+        for nodes in on_bus.values():
+            if len(nodes) == 2 and abs(self._pu[nodes].sum()) < 0.3:
+                self.other_leg |= {nodes[0]: nodes[1], nodes[1]: nodes[0]}
+                for node in nodes:
+                    self.all[self.of_node[node]].members = [self.of_node[leg] for leg in nodes]
+
+    def is_powered(self, pair: Pair) -> bool:
+        return bool(self._is_phase[list(pair)].any())
+
+    def serve(self, pair: Pair, rated_v: float, customer: bool = True) -> int:
+        """Apply the band to a load across `pair`. Returns the row that carries it."""
+        a, b = pair
+        reads_to_ground = self._grounded[a] and np.ptp(np.abs(self._pu[[a, b]])) < 0.2
+        if self._is_phase[[a, b]].all() and reads_to_ground:
+            rated_v /= 2 if self.other_leg.get(a) == b else 3**0.5
+            rows = [self._rated(self.of_node[node], rated_v) for node in pair]
+        else:
+            rows = [self._across(pair, rated_v)]
+        for row in rows:
+            self.all[row].customer |= customer
+        return rows[0]
+
+    def connect(self, pairs: list[Pair], rated_v: float) -> int:
+        """The row for an inverter across all of `pairs`."""
+        for pair in pairs:
+            self.serve(pair, rated_v)
+        members = sorted({self._across(pair, rated_v) for pair in pairs})
+        first = self.all[members[0]]
+        if first.members == members:
+            return members[0]
+        bus = self._wires.bus_name[self._wires.bus[first.node]]
+        name = f"{bus}." + "+".join(self.all[row].name.removeprefix(f"{bus}.") for row in members)
+        name += "+" * (len(members) == 1)  # one leg of a split-phase service, whose own row stands for both
+        return self._add(Row(name, first.node, (GROUND, GROUND), first.base_v, members))
+
+    def _across(self, pair: Pair, rated_v: float) -> int:
+        a, b = pair if self._is_phase[pair[0]] else pair[::-1]
+        if not self._is_phase[b]:
+            row = self.all[self.of_node[a]]
+            row.pair = (a, b) if row.pair[1] == GROUND else row.pair
+            return self._rated(self.of_node[a], rated_v)
+        numbers = [int(self._wires.name[node].rpartition(".")[2]) for node in (a, b)]
+        if numbers[1] != numbers[0] % 3 + 1:  # 1.2, 2.3 and 3.1, so that each pair hangs on a phase of its own
+            a, b, numbers = b, a, numbers[::-1]
+        base_v = self._wires.base_v[a] * (2 if self.other_leg.get(a) == b else 3**0.5)
+        return self._rated(self._add(Row(f"{self._wires.name[a]}.{numbers[1]}", a, (a, b), base_v)), rated_v)
+
+    def _rated(self, index: int, rated_v: float) -> int:
+        """Where the bus's base is clearly not the customer's nominal voltage, the customer's rating is."""
+        row = self.all[index]
+        volts = abs(self._pu[row.pair[0]] - self._pu[row.pair[1]]) * self._wires.base_v[row.node]
+        nearer = abs(rated_v / row.base_v - 1) > 0.12 and abs(volts - rated_v) < abs(volts - row.base_v)
+        if nearer or not self._wires.base_fits[row.node]:
+            row.base_v = rated_v
+        return index
+
+    def _add(self, row: Row) -> int:
+        if row.name not in self._by_name:
+            self._by_name[row.name] = len(self.all)
+            row.members = row.members or [len(self.all)]
+            self.all.append(row)
+        return self._by_name[row.name]

@@ -1,0 +1,203 @@
+"""Regulators and switched capacitors: each one's admittance in every position, and its control's settings."""
+
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+
+from fairvolt.grid import unbalanced_circuit as circuit
+from fairvolt.grid.unbalanced_circuit import GROUND
+from fairvolt.opendss.engine import Element, Feeder
+from fairvolt.opendss.wires import Wires
+from fairvolt.units import Array
+
+_CAPACITOR_TYPES = {"voltage": circuit.BY_VOLTAGE, "current": circuit.BY_CURRENT, "kvar": circuit.BY_KVAR}
+_PICKS = {"max": circuit.HIGHEST, "min": circuit.LOWEST, "avg": circuit.MEAN}
+_WHOLE_MATRIX = 2
+Settings = dict[str, Any]
+
+
+@dataclass(frozen=True)
+class Switch:
+    element: Element
+    lowest: int
+    highest: int
+    start: int
+    winding: int = 0  # the tapped one of a transformer
+    step_pu: float = 0.0
+
+    def command(self, position: int) -> str:
+        """What puts it there in OpenDSS."""
+        if self.winding:
+            return f"edit {self.element.name} wdg={self.winding} tap={1 + position * self.step_pu!r}"
+        return f"edit {self.element.name} states={[int(step < position) for step in range(self.highest)]}"
+
+
+class Switches:
+    def __init__(self, feeder: Feeder, wires: Wires) -> None:
+        self._feeder, self._wires = feeder, wires
+        self.all: list[Switch] = []
+        self._probes: list[tuple[Array, Array]] = []
+        self._held: dict[str, list[str]] = {}
+        self._regulators = [found for c in feeder.elements("regcontrol") if (found := self._regulator(c))]
+        self._capacitors = [found for c in feeder.elements("capcontrol") if (found := self._capacitor(c))]
+        for what, names in self._held.items():
+            feeder.note(what, names)
+
+    def arrays(self) -> dict[str, Array]:
+        """Moves every switch through its positions in OpenDSS, and back."""
+        feeder, width = self._feeder, max((switch.element.nodes.size for switch in self.all), default=1)
+        blocks: list[list[Array]] = [[] for _ in self.all]
+        for step in range(max((switch.highest - switch.lowest + 1 for switch in self.all), default=0)):
+            moving = [(s, found) for s, found in zip(self.all, blocks, strict=True) if s.lowest + step <= s.highest]
+            for switch, _ in moving:
+                feeder.command(switch.command(switch.lowest + step))
+            feeder.dss.Solution.BuildYMatrix(_WHOLE_MATRIX, False)
+            for switch, found in moving:
+                y = self._wires.per_unit(feeder.element(switch.element.name), feeder.siemens())
+                found.append(np.pad(y, (0, width - len(y))))
+        for switch in self.all:
+            feeder.command(switch.command(switch.start))
+        wide = max((len(nodes) for nodes, _ in self._probes), default=1)
+        return {
+            "switch_name": np.array([switch.element.name for switch in self.all], str),
+            "switch_nodes": _padded([self._wires.nodes(switch.element).ravel() for switch in self.all], width, GROUND),
+            "switch_range": np.array([(switch.lowest, switch.highest) for switch in self.all], int).reshape(-1, 2),
+            "switch_start": np.array([switch.start for switch in self.all], np.int16),
+            "switch_y": np.array([y for found in blocks for y in found], complex).reshape(-1, width, width),
+            "regulators": _table(self._regulators, circuit.REGULATOR),
+            "capacitors": _table(self._capacitors, circuit.CAPACITOR),
+            "probe_nodes": _padded([nodes for nodes, _ in self._probes], wide, GROUND),
+            "probe_y": _padded([y for _, y in self._probes], wide, 0j),
+        }
+
+    def _can_act(self, control: Element, controlled: Element) -> bool:
+        if self._feeder.controls_are_off:
+            return self._hold("Held as shipped, since the feeder turns its controls off", control)
+        if not controlled.nodes.size or (self._wires.nodes(controlled) == GROUND).all():
+            return self._hold("Left out, since what they control is not energized", control)
+        if any(switch.element.name == controlled.name for switch in self.all):
+            return self._hold("Left out, since another control has the same element", control)
+        return True
+
+    def _hold(self, why: str, control: Element) -> bool:
+        self._held.setdefault(why, []).append(control.name)
+        return False
+
+    def _regulator(self, control: Element) -> Settings | None:
+        feeder, wires = self._feeder, self._wires
+        own = feeder.properties()
+        name = f"transformer.{own['transformer']}"
+        transformer = feeder.element(name if feeder.exists(name) else f"autotrans.{own['transformer']}")
+        if not self._can_act(control, transformer) or own["maxtapchange"] == "0":
+            return None
+        if own["reversible"] == "yes" or own["cogen"] == "yes":
+            self._hold("They keep their forward settings when the flow reverses", control)
+        sensed, tapped = int(own["winding"]), int(own["tapwinding"])
+        feeder.command(f"edit {transformer.name} wdg={sensed}")
+        delta, winding_kv = feeder.text("conn").startswith("d"), feeder.number("kv")
+        feeder.command(f"edit {transformer.name} wdg={tapped}")
+        lowest, highest, tap = feeder.number("mintap"), feeder.number("maxtap"), feeder.number("tap")
+        step_pu = (highest - lowest) / max(feeder.number("numtaps"), 1)
+        if step_pu <= 0:
+            return None
+        low, high, start = (round((value - 1) / step_pu) for value in (lowest, highest, tap))
+        self.all.append(Switch(transformer, low, high, min(max(start, low), high), tapped, step_pu))
+
+        terminal, phases = wires.nodes(transformer)[sensed - 1], _phases(own["ptphase"], transformer.phases)
+        other = [(phase + 1) % 3 if delta and transformer.phases == 3 else -1 for phase in phases]
+        local = np.column_stack([terminal[phases], terminal[other]])
+        base_v, ratio = wires.base_v[terminal.max()], float(own["ptratio"])
+        pairs, scale, per_amp = local, base_v / ratio, 1000 / base_v / float(own["ctprim"])
+        if own["bus"]:
+            remote = self._bus_nodes(own["bus"])
+            pairs = np.column_stack([remote[phases], remote[(np.array(phases) + 1) % 3] if delta else [GROUND] * 3])
+            scale, per_amp = wires.base_v[remote.max()] / float(own["remoteptratio"]), 0
+        winding_v = 1000 * winding_kv / (3**0.5 if transformer.phases > 1 and not delta else 1)
+        return {
+            "switch": len(self.all) - 1,
+            "volt_nodes": pairs,
+            "volt_scale": scale,
+            "volt_pick": _PICKS.get(own["ptphase"], circuit.HIGHEST),
+            "conductors": np.array(phases) + (sensed - 1) * len(terminal),
+            "drop": complex(float(own["r"]), float(own["x"])) * per_amp * (float(own["ldc_z"]) == 0),
+            "drop_abs": float(own["ldc_z"]) * per_amp,
+            "target_v": float(own["vreg"]),
+            "band_v": max(float(own["band"]), 1e-6),
+            "step_v": step_pu * winding_v / ratio * (1 if sensed == tapped else -1),
+            "limit_v": float(own["vlimit"]) or np.inf,
+            "limit_nodes": local[0],
+            "limit_scale": base_v / ratio,
+            "delay_s": float(own["delay"]),
+            "tap_delay_s": float(own["tapdelay"]),
+            "inverse_time": own["inversetime"] == "yes",
+        }
+
+    def _capacitor(self, control: Element) -> Settings | None:
+        feeder, wires = self._feeder, self._wires
+        own = feeder.properties()
+        capacitor = feeder.element(f"capacitor.{own['capacitor']}")
+        states = feeder.numbers("states")
+        if not self._can_act(control, capacitor):
+            return None
+        watched = feeder.element(own["element"])
+        if own["type"] not in _CAPACITOR_TYPES or not watched.nodes.size or watched.kind in ("load", "generator"):
+            self._hold("Held as in the feeder's solution: only control by a branch's volts, amps or kvar acts", control)
+            return None
+        y = wires.per_unit(watched, feeder.siemens())
+        # A control opens the capacitor's terminal as well; from here on its states alone say where it is.
+        feeder.command(f"close {capacitor.name} 1")
+        self.all.append(Switch(capacitor, 0, len(states), int(sum(states))))
+
+        nodes, end = wires.nodes(watched), int(own["terminal"]) - 1
+        measured = _phases("all" if own["type"] == "kvar" else own["ctphase"], watched.phases)
+        shares = 1 / np.bincount(measured)[measured] if own["type"] == "kvar" else np.ones(3)
+        for phase, share in zip(measured, shares, strict=True):
+            self._probes.append((nodes.ravel(), y[end * nodes.shape[1] + phase] * share))
+        terminal = self._bus_nodes(own["vbus"]) if own["vbus"] and own["type"] != "voltage" else nodes[end]
+        phases = _phases(own["ptphase"], watched.phases)
+        feeder.element(capacitor.name)
+        across = feeder.text("conn").startswith("d") and own["ptphase"] not in _PICKS and watched.phases > 1
+        other = terminal[(np.array(phases) + 1) % watched.phases] if across else [GROUND] * 3
+        override = own["voltoverride"] == "yes" and own["type"] != "voltage"
+        return {
+            "switch": len(self.all) - 1,
+            "volt_nodes": np.column_stack([terminal[phases], other]),
+            "volt_scale": wires.base_v[terminal.max()] / float(own["ptratio"]),
+            "volt_pick": _PICKS.get(own["ptphase"], circuit.HIGHEST),
+            "by": _CAPACITOR_TYPES[own["type"]],
+            "flow_nodes": nodes[end, measured],
+            "amp_scale": 1000 / wires.base_v[nodes[end].max()] / float(own["ctratio"]),
+            "amp_pick": _PICKS.get(own["ctphase"], circuit.HIGHEST),
+            "on": float(own["onsetting"]),
+            "off": float(own["offsetting"]),
+            "low_v": float(own["vmin"]) if override else -np.inf,
+            "high_v": float(own["vmax"]) if override else np.inf,
+            "on_delay_s": float(own["delay"]),
+            "off_delay_s": float(own["delayoff"]),
+            "dead_s": float(own["deadtime"]),
+        }
+
+    def _bus_nodes(self, spec: str) -> Array:
+        """Three nodes of a bus, from `name` or `name.2.3`."""
+        bus, *numbers = spec.split(".")
+        names = [f"{bus}.{number}" for number in [*numbers, *"123"[len(numbers) :]][:3]]
+        return np.array([next(iter(np.flatnonzero(self._wires.name == name)), GROUND) for name in names])
+
+
+def _phases(setting: str, count: int) -> list[int]:
+    """Three phases to sense: the numbered one each time, or all that there are."""
+    if setting.isdigit():
+        return [int(setting) - 1 if 0 < int(setting) <= count else 0] * 3
+    return [phase % count for phase in range(3)]
+
+
+def _padded(rows: list[Array], width: int, filler: complex) -> Array:
+    table = np.full((len(rows), width), filler)
+    for line, row in zip(table, rows, strict=True):
+        line[: len(row)] = row
+    return table
+
+
+def _table(settings: list[Settings], dtype: np.dtype[Any]) -> Array:
+    return np.array([tuple(each[name] for name in dtype.names or ()) for each in settings], dtype)

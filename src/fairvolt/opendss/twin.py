@@ -1,0 +1,110 @@
+"""An imported scenario rebuilt in OpenDSS from the feeder's own files, to check fairvolt's voltages against."""
+
+from pathlib import Path
+
+import numpy as np
+
+from fairvolt.errors import InputError
+from fairvolt.grid.unbalanced import circuit_rows
+from fairvolt.grid.unbalanced_circuit import DEVICE_LOWEST_PU, GROUND, Circuit, across
+from fairvolt.opendss.engine import Feeder
+from fairvolt.opendss.switches import Switches
+from fairvolt.opendss.wires import Wires
+from fairvolt.scenario.model import Scenario
+from fairvolt.units import Array
+
+
+class Twin:
+    """The feeder with its controls off and its own inverters disabled. Generators stand in for the devices."""
+
+    def __init__(self, scenario: Scenario, master: Path | None = None) -> None:
+        if scenario.circuit is None:
+            raise InputError(f"scenario {scenario.name!r} was not imported from OpenDSS")
+        self.circuit = circuit = Circuit.from_arrays(scenario.circuit)
+        self.feeder = feeder = Feeder(master or Path(str(circuit.master)))
+        wires = Wires(feeder)
+        self._switches = Switches(feeder, wires).all
+        names = [switch.element.name for switch in self._switches]
+        if set(wires.name) != set(circuit.node_name) or names != circuit.switch_name.tolist():
+            raise InputError(f"{feeder.master}: this is not the feeder from which the scenario was imported")
+        self._positions: Array | None = None
+        self._rows = circuit_rows(circuit, scenario.buses)
+        self._meters = across(circuit.row_nodes, circuit.row_scale, len(wires))
+        self._wiring = circuit.wiring()
+        self.device_wiring = self._wiring[self._rows[scenario.devices.bus]]
+        self._fed = np.unique(self.device_wiring.indices)
+        self._place: Array | None = None
+
+        bus_of_row = np.argsort(self._rows)
+        bus_of_node = {node: bus_of_row[row] for nodes, row in circuit.loads[["nodes", "row"]] for node in nodes}
+        node_of_name = {name: node for node, name in enumerate(circuit.node_name.tolist())}
+        self._loads = []
+        for load in feeder.elements("load"):
+            first = wires.nodes(load)[0, 0]
+            if feeder.text("status") == "variable" and first != GROUND:
+                bus = bus_of_node.get(node_of_name[wires.name[first]], 0)
+                self._loads.append((load.name, bus, feeder.number("kw"), feeder.number("kvar")))
+        self._shipped_load, self._shares = feeder.dss.Solution.LoadMult(), np.ones(len(self._loads))
+        self._sources = []
+        for source in feeder.elements("vsource"):
+            first = node_of_name[wires.name[wires.nodes(source).max()]]
+            bus = bus_of_row[circuit.source_row[circuit.source_node == first][0]]
+            self._sources.append((source.name, bus, feeder.number("pu")))
+        self._source_pu = [pu for *_, pu in self._sources]
+        for inverter in list(feeder.elements("pvsystem", "storage")):
+            feeder.command(f"edit {inverter.name} enabled=no")
+
+    def connection(self, row: int) -> tuple[str, float]:
+        """The bus, as OpenDSS spells it, and the kV across one of the circuit's rows."""
+        a, b = self.circuit.row_nodes[row]
+        other = "0" if b == GROUND else self.circuit.node_name[b].rpartition(".")[2]
+        return f"{self.circuit.node_name[a]}.{other}", self.circuit.node_base_v[a] / self.circuit.row_scale[row] / 1000
+
+    def voltages(self, kw: Array, kvar: Array, load: Array, source_pu: Array, switches: Array) -> Array:
+        """Each bus's voltage, as `Network.voltages` gives it."""
+        self._set_outputs(kw, kvar)
+        self.set_weather(load, source_pu)
+        self.set_switches(switches)
+        self.feeder.solve()
+        return self.read()
+
+    def read(self) -> Array:
+        if self._place is None:
+            place = {name: node for node, name in enumerate(self.feeder.node_names())}
+            self._place = np.array([place[name] for name in self.circuit.node_name.tolist()])
+        v_pu = np.abs(self._meters @ (self.feeder.volts()[self._place] / self.circuit.node_base_v))
+        return np.where((self.circuit.row_nodes == GROUND).all(axis=1), self._wiring @ v_pu, v_pu)[self._rows]
+
+    def set_switches(self, positions: Array) -> None:
+        for index, switch in enumerate(self._switches):
+            if self._positions is None or positions[index] != self._positions[index]:
+                self.feeder.command(switch.command(int(positions[index])))
+        self._positions = positions.copy()
+
+    def set_weather(self, load: Array, source_pu: Array) -> None:
+        most = load.max()
+        self.feeder.dss.Solution.LoadMult(self._shipped_load * most)
+        shares = load[[bus for _, bus, *_ in self._loads]] / most if most else self._shares
+        for index in np.flatnonzero(shares != self._shares):
+            name, _, kw, kvar = self._loads[index]
+            self.feeder.command(f"edit {name} kw={kw * shares[index]} kvar={kvar * shares[index]}")
+        self._shares = shares
+        for index, (name, bus, shipped_pu) in enumerate(self._sources):
+            wanted = shipped_pu * source_pu[bus] / self._sources[0][2]
+            if abs(wanted - self._source_pu[index]) > 1e-12:
+                self.feeder.command(f"edit {name} pu={wanted}")
+                self._source_pu[index] = wanted
+
+    def _set_outputs(self, kw: Array, kvar: Array) -> None:
+        generators = self.feeder.dss.Generators
+        if self._place is None:
+            for row in self._fed:
+                bus, kv = self.connection(row)
+                limits = f"vminpu={DEVICE_LOWEST_PU} vmaxpu=2 status=fixed"
+                self.feeder.command(f"new generator.fairvolt_{row} phases=1 bus1={bus} kv={kv} kw=0 kvar=0 {limits}")
+        for row, p, q in zip(
+            self._fed, *((values @ self.device_wiring)[self._fed] for values in (kw, kvar)), strict=True
+        ):
+            generators.Name(f"fairvolt_{row}")
+            generators.kW(p)
+            generators.kvar(q)

@@ -1,0 +1,128 @@
+"""A feeder's energized nodes, and the admittances and sources among them, in per unit."""
+
+import re
+from dataclasses import dataclass
+
+import numpy as np
+from scipy import sparse
+from scipy.sparse.csgraph import connected_components
+
+from fairvolt.errors import InputError
+from fairvolt.grid.unbalanced_circuit import GROUND
+from fairvolt.opendss.engine import Element, Feeder
+from fairvolt.units import Array
+
+PHASE_LEAST_PU = 0.3  # a node below this is a neutral
+_PLAUSIBLE_PU = (0.6, 1.6)
+_OPEN_SIEMENS = 1e-10
+
+
+@dataclass(frozen=True)
+class Part:
+    """A passive element or a source. `nodes` is (terminals, conductors), and `y` follows it in flat order."""
+
+    name: str
+    phases: int
+    nodes: Array
+    y: Array
+    grounds: Array  # for each terminal: it ties the phases to a neutral
+    length_m: float  # 0 if unknown
+
+
+class Wires:
+    def __init__(self, feeder: Feeder) -> None:
+        self._feeder = feeder
+        kinds = ["vsource", *feeder.classes("TPDClass")]
+        found = [
+            (part, feeder.siemens(), _grounds(feeder, part), _length_m(feeder, part))
+            for part in feeder.elements(*kinds)
+        ]
+        names, volts = np.array(feeder.node_names(), object), feeder.volts()
+        live = _energized(len(names), [(part, siemens) for part, siemens, *_ in found])
+        self._renumber = np.append(np.where(live, np.cumsum(live) - 1, GROUND), GROUND)
+        self._live = np.append(live, False)
+        self.name = names[live]
+        self.bus_name, self.bus = np.unique([name.rpartition(".")[0] for name in self.name], return_inverse=True)
+        feeder.note("Not energized, so left out: nodes", list(names[~live]))
+
+        given = {bus.Name().lower(): 1000 * bus.kVBase() for bus in feeder.buses()}
+        base_v = np.array([given[name] for name in self.bus_name])
+        highest_v = np.zeros(len(base_v))
+        np.maximum.at(highest_v, self.bus, np.abs(volts[live]))
+        if not (np.isfinite(highest_v).all() and highest_v.any()):
+            raise InputError(f"{feeder.master}: OpenDSS finds no voltage anywhere in this circuit")
+        # A bus far below its base is either a neutral alone or has a level that the feeder's list of bases lacks.
+        fits = (highest_v > _PLAUSIBLE_PU[0] * base_v) & (highest_v < _PLAUSIBLE_PU[1] * base_v) | (highest_v < 60)
+        feeder.note("Their voltage base does not fit, so a customer's is its load's: buses", list(self.bus_name[~fits]))
+        self.base_fits = fits[self.bus]
+        self.base_v = np.where(fits, base_v, highest_v)[self.bus]
+        self.pu = volts[live] / self.base_v
+        self.is_phase = np.abs(self.pu) > PHASE_LEAST_PU
+        self.parts = [
+            Part(part.name, part.phases, self.nodes(part), self.per_unit(part, siemens), *rest)
+            for part, siemens, *rest in found
+            if self._live[part.nodes].any()
+        ]
+
+    def __len__(self) -> int:
+        return len(self.name)
+
+    def nodes(self, element: Element) -> Array:
+        return self._renumber[element.nodes]
+
+    def is_live(self, nodes: Array) -> bool:
+        """Whether OpenDSS's own `nodes` are all energized or the ground, and not only the ground."""
+        return bool((self._live[nodes] | (nodes < 0)).all() and (nodes >= 0).any())
+
+    def per_unit(self, element: Element, siemens: Array) -> Array:
+        base_v = self._bases(element)
+        return siemens * np.outer(base_v, base_v) / 1000
+
+    def terminal_currents(self, element: Element) -> Array:
+        """Into the element, in the feeder's solution."""
+        self._feeder.element(element.name)
+        return np.array(self._feeder.dss.CktElement.Currents()).view(complex) * self._bases(element) / 1000
+
+    def grounded(self) -> Array:
+        """For each node, whether its voltage to ground means anything: a delta system without a neutral floats."""
+        lines = [part for part in self.parts if not part.name.startswith(("transformer.", "vsource."))]
+        ends = [self.bus[nodes[nodes != GROUND]] for nodes in (part.nodes.ravel() for part in lines)]
+        pairs = np.array([(buses[0], buses[-1]) for buses in ends], int).reshape(-1, 2)
+        area = _pieces(pairs, len(self.bus_name))[self.bus]
+        anchors = np.concatenate([part.nodes[part.grounds].ravel() for part in self.parts])
+        return np.isin(area, area[anchors[anchors != GROUND]])
+
+    def _bases(self, element: Element) -> Array:
+        nodes = self.nodes(element).ravel()
+        return self.base_v[nodes] * (nodes != GROUND)
+
+
+def _grounds(feeder: Feeder, element: Element) -> Array:
+    if element.kind != "transformer":
+        return np.full(len(element.nodes), element.kind == "vsource")
+    # Conductors 1 to 3 are phases by convention, so a winding that touches any other has a neutral.
+    numbers = np.reshape(feeder.dss.CktElement.NodeOrder(), element.nodes.shape)
+    wye = np.array([conn.startswith("w") for conn in re.findall(r"\w+", feeder.text("conns"))])
+    return (wye | (element.phases == 1)) & ((numbers == 0) | (numbers > 3)).any(axis=1)
+
+
+def _length_m(feeder: Feeder, element: Element) -> float:
+    meters = {"mi": 1609.344, "kft": 304.8, "km": 1000.0, "m": 1.0, "ft": 0.3048, "in": 0.0254, "cm": 0.01, "mm": 0.001}
+    if element.kind != "line" or feeder.flag("switch"):
+        return 0.0
+    return feeder.number("length") * meters.get(feeder.text("units"), 0.0)
+
+
+def _energized(count: int, parts: list[tuple[Element, Array]]) -> Array:
+    pairs = []
+    for element, siemens in parts:
+        ends = element.nodes.ravel()[np.argwhere(np.abs(siemens) > _OPEN_SIEMENS)]
+        pairs.append(ends[(ends >= 0).all(axis=1)])
+    piece = _pieces(np.concatenate(pairs), count)
+    sources = np.concatenate([element.nodes.ravel() for element, _ in parts if element.kind == "vsource"])
+    return np.isin(piece, piece[sources[sources >= 0]])
+
+
+def _pieces(pairs: Array, count: int) -> Array:
+    graph = sparse.coo_array((np.ones(len(pairs)), tuple(pairs.T)), shape=(count, count))
+    return connected_components(graph, directed=False)[1]
