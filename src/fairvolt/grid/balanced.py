@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from fairvolt.grid.tree import Tree, prefix_sums
+from fairvolt.grid.tree import Tree, paired_prefix_sums
 from fairvolt.scenario.model import Buses, Scenario
 from fairvolt.units import Array
 
@@ -22,7 +22,7 @@ class BalancedNetwork:
         self._tree = tree = Tree(buses.parent)
         self._source = tree.bus[tree.root][tree.place]
         self._per_kw, self._per_kvar = (rise[tree.bus] for rise in branch_pu(buses))
-        self._load_kw, self._load_kvar = buses.load_kw[tree.bus], buses.load_kvar[tree.bus]
+        self._load = (buses.load_kw + 1j * buses.load_kvar)[tree.bus]
         self._device_bus = scenario.devices.bus.astype(np.intp)
         place = tree.place[self._device_bus]
         self._devices = np.argsort(place, kind="stable")
@@ -34,8 +34,10 @@ class BalancedNetwork:
         return self._without_devices(load, source_pu) + self.response(kw, kvar)
 
     def response(self, kw: Array, kvar: Array) -> Array:
-        rise = self._per_kw * self._flow(kw) + self._per_kvar * self._flow(kvar)
-        return self._tree.above(rise).take(self._tree.place, axis=-1)
+        totals = paired_prefix_sums(kw.take(self._devices, axis=-1), kvar.take(self._devices, axis=-1))
+        flow = totals.take(self._end_device, axis=-1)
+        flow -= totals.take(self._first_device, axis=-1)
+        return self._rise(flow)
 
     def sensitivity(self, bus: int) -> tuple[Array, Array]:
         tree = self._tree
@@ -49,19 +51,18 @@ class BalancedNetwork:
     def advance(self) -> None:
         """Nothing switches in a balanced network."""
 
-    def _flow(self, power: Array) -> Array:
-        totals = prefix_sums(power.take(self._devices, axis=-1).astype(np.float64, copy=False))
-        return totals.take(self._end_device, axis=-1) - totals.take(self._first_device, axis=-1)
+    def _rise(self, flow: Array) -> Array:
+        """Each bus's rise over its source, from the kW + j kvar injected at and below each place."""
+        over_branch = self._per_kw * flow.real
+        over_branch += self._per_kvar * flow.imag
+        return self._tree.above(over_branch).take(self._tree.place, axis=-1)
 
     def _without_devices(self, load: Array, source_pu: Array) -> Array:
         # Weather hands out the same read-only arrays for as long as nothing moves.
         if self._unpowered is not None and self._unpowered[0] is load and self._unpowered[1] is source_pu:
             return self._unpowered[2]
-        tree = self._tree
-        multiple = load.take(tree.bus, axis=-1)
-        fall = self._per_kw * tree.below(multiple * self._load_kw)
-        fall += self._per_kvar * tree.below(multiple * self._load_kvar)
-        v_pu = source_pu.take(self._source, axis=-1) - tree.above(fall).take(tree.place, axis=-1)
+        drawn = self._tree.below(load.take(self._tree.bus, axis=-1) * self._load)
+        v_pu = source_pu.take(self._source, axis=-1) - self._rise(drawn)
         if all(given.flags.owndata and not given.flags.writeable for given in (load, source_pu)):
             self._unpowered = load, source_pu, v_pu
         return v_pu

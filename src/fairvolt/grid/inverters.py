@@ -7,6 +7,7 @@ import numpy as np
 from fairvolt.scenario.model import Devices
 from fairvolt.units import BATTERY, SENSOR, SOLAR, TICK_S, Array
 
+_TICK_H = np.float64(TICK_S / 3600)
 _SETTLED_KW = 1e-7  # a gap left to decay would end in subnormal numbers, which are slow
 
 
@@ -43,10 +44,10 @@ class Inverters:
         kw, self.q_kvar = target + gap
 
         self.sun_kw = sun.astype(np.float32) * self._panel_kw * scale
-        room_kw = np.sqrt(np.maximum(np.square(self._kva * scale) - np.square(self.q_kvar), 0))
-        solar_kw = np.maximum(np.minimum(self.sun_kw + np.minimum(kw, 0), room_kw), 0) * connected
+        zero = np.zeros(len(kw), np.float32)  # NumPy's minimum and maximum are several times slower with a scalar
+        room_kw = np.sqrt(np.maximum(np.square(self._kva * scale) - np.square(self.q_kvar), zero))
+        solar_kw = np.maximum(np.minimum(self.sun_kw + np.minimum(kw, zero), room_kw), zero) * connected
         battery_kw = kw * self._is_battery
         self.p_kw = solar_kw + battery_kw
-        moved_kwh = battery_kw.astype(np.float64) * (TICK_S / 3600)
-        self.out_kwh += np.maximum(moved_kwh, 0)
-        self.in_kwh -= np.minimum(moved_kwh, 0)
+        self.out_kwh += np.maximum(battery_kw, zero) * _TICK_H
+        self.in_kwh -= np.minimum(battery_kw, zero) * _TICK_H

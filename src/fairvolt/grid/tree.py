@@ -27,21 +27,24 @@ class Tree:
 
     def below(self, values: Array) -> Array:
         """For each place, the sum of `values` at and below it."""
-        totals = prefix_sums(values)
+        totals = np.insert(np.cumsum(values, axis=-1), 0, 0, axis=-1)
         return totals.take(self.end, axis=-1) - totals[..., :-1]
 
     def above(self, values: Array) -> Array:
         """For each place, the sum of `values` from its source down to it: all before it, less the finished subtrees."""
-        finished = prefix_sums(values.take(self._by_end, axis=-1)).take(self._ended, axis=-1)
-        return np.subtract(np.cumsum(values, axis=-1), finished, out=finished)
+        totals = paired_prefix_sums(values, values.take(self._by_end, axis=-1))
+        return totals.real[..., 1:] - totals.take(self._ended, axis=-1).imag
 
 
-def prefix_sums(values: Array) -> Array:
-    """Sums of the first 0, 1, ... n values along the last axis."""
-    totals = np.empty((*values.shape[:-1], values.shape[-1] + 1), np.result_type(values, np.int64))
-    totals[..., 0] = 0
-    np.cumsum(values, axis=-1, dtype=totals.dtype, out=totals[..., 1:])
-    return totals
+def paired_prefix_sums(first: Array, second: Array) -> Array:
+    """Sums of the first 0, 1, ... n values along the last axis, as the real and the imaginary part.
+
+    Each addition waits for the one before it, so two running sums side by side take the time of one.
+    """
+    *batch, count = np.broadcast(first, second).shape
+    totals = np.empty((*batch, count + 1), np.complex128)
+    totals[..., 0], totals.real[..., 1:], totals.imag[..., 1:] = 0, first, second
+    return np.add.accumulate(totals, axis=-1, out=totals)
 
 
 def _depth_first(parent: Array) -> Array:

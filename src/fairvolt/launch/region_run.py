@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from typing import Any, Protocol
 
+from fairvolt.control.rule import Rule
 from fairvolt.control.rules import find_rule
 from fairvolt.grid.simulator import Grid
 from fairvolt.host.node import Node, Placement
@@ -27,13 +28,13 @@ class Control(Protocol):
 class VirtualCluster:
     """A region's controllers with their radio, disks and operator. `hosts` has each device's host."""
 
-    def __init__(self, region: Scenario, control: str, hosts: Array, host_count: int) -> None:
+    def __init__(self, region: Scenario, control: str | type[Rule], hosts: Array, host_count: int) -> None:
         fleet = commission(region)
         self.operator = Operator(region)
         self.node = Node(
             fleet,
             Placement.of(fleet, hosts, host_count),
-            find_rule(control),
+            find_rule(control) if isinstance(control, str) else control,
             region.radio,
             radio_events(region),
             faults(region, hosts),

@@ -18,6 +18,7 @@ from fairvolt.launch.region_run import Control, RegionRun, VirtualCluster
 from fairvolt.record import layout
 from fairvolt.record.block import Block
 from fairvolt.record.write import Recorder, finish_record, keep_summary, start_record
+from fairvolt.scenario.limits import MAX_SEED
 from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.regions import split
 from fairvolt.units import Array
@@ -54,6 +55,8 @@ def simulate(
     """Writes the record and summary.json to `out` and returns the summary. Only `wall_s` depends on `jobs`."""
     began_s, out, jobs = time.monotonic(), Path(out), job_count(jobs)
     if seed is not None:
+        if not 0 <= seed <= MAX_SEED:
+            raise InputError(f"seed: must be from 0 to {MAX_SEED}, not {seed}")
         scenario = replace(scenario, seed=seed)
     if node_factory is VirtualCluster:
         find_rule(control)

@@ -20,7 +20,7 @@ def padded(block: Block, devices: Devices, v_pu: Array) -> Block:
     have = block.v_pu.shape[1]
     absent = {"v_pu": v_pu[:, have:], "read_pu": v_pu[:, have:], "soc": devices.soc[have:], "scale": 1}
     absent |= {"command_age_ticks": 255, "soc_estimate": np.nan, "total_kvar": np.nan}
-    columns = {}
+    columns: dict = {}
     for name, column in _device_columns(block).items():
         columns[name] = np.empty((len(block), len(devices)), column.dtype)
         columns[name][:, :have], columns[name][:, have:] = column, absent.get(name, 0)

@@ -18,7 +18,18 @@ REQUESTS = "requests.jsonl"
 JOINS = "joins.jsonl"
 KEPT_SUMMARY = "live-summary.json"
 # What a new run removes of an earlier record: the above, and what was worked out from them.
-OWN_NAMES = (SCENARIO, DEVICES, SIGNALS, EVENTS, REQUESTS, JOINS, KEPT_SUMMARY, "summary.json", "series.npz")
+OWN_NAMES = (
+    SCENARIO,
+    DEVICES,
+    SIGNALS,
+    EVENTS,
+    REQUESTS,
+    JOINS,
+    KEPT_SUMMARY,
+    "summary.json",
+    "series.npz",
+    "report.html",
+)
 
 LIGHT_EVERY_TICKS = TICKS_PER_S
 

@@ -142,6 +142,7 @@ class _Piece:
             _PUBLIC_SCHEMA,
             compression="lz4",
             use_dictionary=["device"],
+            use_byte_stream_split=[name for name, kind in layout.PUBLIC_COLUMNS.items() if kind.kind == "f"],
             write_statistics=["t_s"],
             write_batch_size=16384,
             store_schema=False,  # so that `device` is read as plain strings
