@@ -9,7 +9,7 @@ from urllib.parse import unquote
 
 from fairvolt.control.registry.keeper import PATIENCE_TICKS
 from fairvolt.control.registry.records import Request
-from fairvolt.host.api_messages import answer_message, parse_request, text_field
+from fairvolt.host.api_messages import answer_message, name_field, parse_request
 from fairvolt.host.api_server import Json, JsonServer, Reply, refusal, retry
 from fairvolt.units import TICK_S
 
@@ -63,7 +63,7 @@ class HostApi:
 
     def _route(self, path: str, message: Json | None) -> Reply:
         if message is not None and path == REQUESTS_PATH:
-            name = text_field(message, "device")
+            name = name_field(message)
             request = parse_request(message, self._names.get(name, -1))
         elif message is None and path.startswith(DEVICES_PATH) and path.isascii() and path.isprintable():
             name, request = unquote(path.removeprefix(DEVICES_PATH)), None

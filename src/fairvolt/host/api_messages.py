@@ -20,6 +20,13 @@ def text_field(message: Mapping[str, Any], name: str, limit: int = 256) -> str:
     return value
 
 
+def name_field(message: Mapping[str, Any]) -> str:
+    """A table may have given a device any name at all."""
+    if not isinstance(name := message.get("device"), str):
+        raise InputError("`device` must be the name of a device")
+    return name
+
+
 def number_field(message: Mapping[str, Any], name: str, most: float) -> float | None:
     value = message.get(name)
     if value is None:

@@ -9,10 +9,11 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from fairvolt.control.controllers import Controllers, Outcome
+from fairvolt.control.registry.join import Join, joined
 from fairvolt.control.registry.placement import Placement
 from fairvolt.control.registry.records import Answer, Request
 from fairvolt.control.registry.registry import Registry
-from fairvolt.control.rows import Saved
+from fairvolt.control.rows import RowState, Saved
 from fairvolt.control.rule import Rule
 from fairvolt.control.settings import Fleet
 from fairvolt.host.node_faults import Agenda, Fault
@@ -36,6 +37,18 @@ class Output(NamedTuple):
     mail: list[Mail]
 
 
+class _Rows(RowState):
+    def __init__(self, ids: Array) -> None:
+        self.measured = np.zeros(len(ids), MEASUREMENT)  # the latest
+        self.measured["v_pu"] = 1
+        self.reports = np.zeros(len(ids), REPORT)
+        self.reports["device"], self.reports["total_kvar"] = ids, np.nan
+        self.clock_offset_s = np.zeros(len(ids))
+        self.back_at_tick = np.zeros(len(ids), np.int64)
+        self.crashed = np.zeros(len(ids), bool)
+        self.awake = np.ones(len(ids), bool)
+
+
 class Node:
     def __init__(
         self,
@@ -57,18 +70,11 @@ class Node:
         self._registry = Registry(fleet, placement, seed ^ nonce)
         self.medium = Medium(self._ids, fleet.neighbors, radio, radio_events, seed, self.frame_type)
         self._agenda = Agenda(faults)
-        rows = len(fleet)
-        self._measured = np.zeros(rows, MEASUREMENT)
-        self._measured["v_pu"] = 1
-        self._reports = np.zeros(rows, REPORT)
-        self._reports["device"], self._reports["total_kvar"] = self._ids, np.nan
-        self._clock_offset_s = np.zeros(rows)
-        self._back_at_tick = np.zeros(rows, np.int64)
-        self._crashed = np.zeros(rows, bool)
-        self._awake = np.ones(rows, bool)
+        self._rule = rule
+        self._state = _Rows(self._ids)
         self._frozen: tuple[Array, Saved] | None = None
         self._next_waking_tick = _NEVER
-        self._start(np.arange(rows))
+        self._start(np.arange(len(fleet)))
 
     @property
     def fenced(self) -> Array:
@@ -81,6 +87,26 @@ class Node:
         else:
             self.medium.add(event)
 
+    def join(self, join: Join) -> bool:
+        """Take in a newly installed device, or the links to it. False if there was nothing new for this node."""
+        if (grown := joined(self.fleet, self.placement, join)) is None:
+            return False
+        self._thaw()
+        old_ids, controllers, state = self._ids, self._controllers, self._state
+        self.fleet, self.placement, relinked = grown
+        self._ids = np.ascontiguousarray(self.fleet.settings["id"])
+        rows = self._ids.searchsorted(old_ids)
+        self._state, self._controllers = _Rows(self._ids), Controllers(self.fleet, self._rule)
+        self._state.restore(rows, state.save(np.arange(len(rows))))
+        # A rule's state may follow the order of a row's links, so those whose links changed begin theirs afresh.
+        kept = np.flatnonzero(~np.isin(old_ids, relinked))
+        self._controllers.restore(rows[kept], _overlaid(self._controllers.save(rows[kept]), controllers.save(kept)))
+        self._registry.grow(self.fleet, self.placement)
+        self.medium.relink(self._ids, self.fleet.neighbors)
+        self._start(np.flatnonzero(~np.isin(self._ids, old_ids)))
+        self._freeze()
+        return True
+
     def arrive(self, sent_tick: int, frames: Array, mail: Sequence[Mail] = ()) -> None:
         """Radio traffic from any host, this one included."""
         self.medium.arrive(sent_tick, frames, mail)
@@ -88,7 +114,7 @@ class Node:
     def submit(self, request: Request) -> None:
         """Each request gets one answer from `answers`."""
         row = self._row(request.device)
-        if self._awake[row] and not self.fenced[row]:
+        if self._state.awake[row] and not self.fenced[row]:
             self._registry.submit(row, request)
         else:
             self._registry.turn_away(request, "the controller is not running")
@@ -101,13 +127,13 @@ class Node:
         self._suffer(tick)
         registry = self._registry
         fresh = self._take(measurements)
-        measured = self._measured
-        registry.see(tick, measured, fresh & self._awake & ~self.fenced)
-        running = self._awake & ~self.fenced
+        measured = self._state.measured
+        registry.see(tick, measured, fresh & self._state.awake & ~self.fenced)
+        running = self._state.awake & ~self.fenced
         fresh &= running
         heard = self.medium.deliver(tick, running)
         standing = registry.step(measured, fresh, running, heard.mail, self.disk.poll(tick))
-        now_s = self._clock_offset_s + clock_s
+        now_s = self._state.clock_offset_s + clock_s
         outcome = self._controllers.step(now_s, measured, fresh, standing, heard.rows, heard.frames, heard.hearing)
         if writes := registry.shelf.collect():
             self.disk.write(tick, writes)
@@ -118,15 +144,15 @@ class Node:
         self.medium.send(tick, senders, frames, mail)
         self._report(outcome, standing.soc)
         commands = _chosen(*registry.commands(measured, fresh, outcome))
-        return Output(commands, _chosen(self._reports, running), frames, senders, mail)
+        return Output(commands, _chosen(self._state.reports, running), frames, senders, mail)
 
     def status(self, device: int) -> dict[str, Any]:
         """What one controller knows of itself, as plain values."""
         row = self._row(device)
-        own, measured, report = self.fleet.settings[row], self._measured[row], self._reports[row]
+        own, measured, report = self.fleet.settings[row], self._state.measured[row], self._state.reports[row]
         record = self._registry.record(row)
         status: dict[str, Any] = {"host": int(self.placement.hosts[row]), "tick": int(measured["tick"])}
-        if self.fenced[row] or not self._awake[row]:
+        if self.fenced[row] or not self._state.awake[row]:
             return status | {"state": "fenced" if self.fenced[row] else "stopped"}
         if record is None:
             return status | {"state": "recovering" if self._registry.epochs.held[row] else "starting"}
@@ -147,8 +173,8 @@ class Node:
         columns = self._registry.columns
         return {
             "controllers": len(self.fleet),
-            "members": int((columns.member & self._awake).sum()),
-            "waiting": int((~columns.ready & self._awake & ~self.fenced).sum()),
+            "members": int((columns.member & self._state.awake).sum()),
+            "waiting": int((~columns.ready & self._state.awake & ~self.fenced).sum()),
             "fenced": int(self.fenced.sum()),
             "disk_writes": self.disk.writes,
             "disk_failed_writes": self.disk.failed_writes,
@@ -169,16 +195,16 @@ class Node:
 
     def _take(self, measurements: Array) -> Array:
         if np.array_equal(measurements["device"], self._ids):
-            _raw(self._measured)[:] = _raw(measurements)
+            _raw(self._state.measured)[:] = _raw(measurements)
             return np.ones(len(self._ids), bool)
         rows, here = self._rows(measurements["device"])
-        _raw(self._measured)[rows] = _raw(measurements)[here]
+        _raw(self._state.measured)[rows] = _raw(measurements)[here]
         fresh = np.zeros(len(self._ids), bool)
         fresh[rows] = True
         return fresh
 
     def _report(self, outcome: Outcome, soc: Array) -> None:
-        reports, columns = self._reports, self._registry.columns
+        reports, columns = self._state.reports, self._registry.columns
         reports["ratio"], reports["why"], reports["soc_estimate"] = outcome.ratio, outcome.why, soc
         if outcome.total_kvar is not None:
             reports["total_kvar"] = outcome.total_kvar
@@ -196,17 +222,17 @@ class Node:
         for fault in due:
             rows, _ = self._rows(np.array(fault.ids, np.uint32))
             if fault.kind == "clock":
-                self._clock_offset_s[rows] += fault.by_s
+                self._state.clock_offset_s[rows] += fault.by_s
                 continue
-            self._back_at_tick[rows] = np.maximum(self._back_at_tick[rows], fault.end_tick)
+            self._state.back_at_tick[rows] = np.maximum(self._state.back_at_tick[rows], fault.end_tick)
             if fault.kind == "crash":
-                self._crashed[rows] = True
+                self._state.crashed[rows] = True
                 self._registry.stop(rows)
                 self.disk.crash(tick, set(self._ids[rows].tolist()), fault.disk)
-        self._awake = self._back_at_tick <= tick
-        self._next_waking_tick = int(self._back_at_tick[~self._awake].min(initial=_NEVER))
-        if len(rows := np.flatnonzero(self._crashed & self._awake)):
-            self._crashed[rows] = False
+        self._state.awake = self._state.back_at_tick <= tick
+        self._next_waking_tick = int(self._state.back_at_tick[~self._state.awake].min(initial=_NEVER))
+        if len(rows := np.flatnonzero(self._state.crashed & self._state.awake)):
+            self._state.crashed[rows] = False
             self._controllers.restart(rows)
             self.medium.restart(rows)
             self._start(rows)
@@ -218,13 +244,23 @@ class Node:
 
     def _freeze(self) -> None:
         """Paused rows are stepped with the rest, and what they did is undone by `_thaw`."""
-        if len(rows := np.flatnonzero(~self._awake & ~self._crashed)):
+        if len(rows := np.flatnonzero(~self._state.awake & ~self._state.crashed)):
             self._frozen = rows, self._controllers.save(rows)
 
     def _thaw(self) -> None:
         if self._frozen:
             self._controllers.restore(*self._frozen)
             self._frozen = None
+
+
+def _overlaid(fresh: Saved, old: Saved) -> Saved:
+    """The old state in the shapes of the fresh one, whose tables of links may be wider."""
+    for name, value in old.items():
+        if isinstance(value, dict):
+            _overlaid(fresh[name], value)
+        else:
+            fresh[name][tuple(map(slice, value.shape))] = value
+    return fresh
 
 
 def _raw(rows: Array) -> Array:

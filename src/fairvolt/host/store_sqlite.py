@@ -107,14 +107,23 @@ class SqliteDisk(Disk):
             connection.close()
 
 
+def sync_folder(folder: Path) -> None:
+    """A new file outlives a power cut only once the folder that names it is synced."""
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
 def _read(path: Path) -> list[Entry] | None:
     """None if there is nothing usable: the controllers then get their records from their neighbors."""
     if not path.exists():
         return None
     try:
-        with contextlib.closing(sqlite3.connect(path, timeout=0.2)) as connection:
-            # Closing would copy the log into the file and sync both, and a start must not wait for a slow disk.
-            connection.execute("PRAGMA query_only = ON")
+        # Read-only, or closing would copy the log into the file and sync both: a start must not wait for a slow disk.
+        address = f"{path.absolute().as_uri()}?mode=ro"
+        with contextlib.closing(sqlite3.connect(address, timeout=0.2, uri=True)) as connection:
             (found,) = connection.execute("PRAGMA user_version").fetchone()
             if found not in (0, STORE_FORMAT):
                 raise InputError(f"{path} has format {found}; this version of fairvolt reads format {STORE_FORMAT}")
@@ -138,13 +147,8 @@ def _open(path: Path) -> sqlite3.Connection:
         connection.execute("PRAGMA journal_mode = WAL")
         if not connection.execute("PRAGMA user_version").fetchone()[0]:
             connection.executescript(f"BEGIN IMMEDIATE; {_TABLE}; PRAGMA user_version = {STORE_FORMAT}; COMMIT")
-        # A new file or folder outlives a power cut only once the folder that names it is synced.
-        for folder in path.absolute().parents[:3]:
-            descriptor = os.open(folder, os.O_RDONLY)
-            try:
-                os.fsync(descriptor)
-            finally:
-                os.close(descriptor)
+        for folder in path.absolute().parents[:2]:
+            sync_folder(folder)
     except BaseException:
         connection.close()
         raise

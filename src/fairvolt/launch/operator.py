@@ -18,7 +18,7 @@ from fairvolt.units import TICK_S, TICKS_PER_S
 
 if TYPE_CHECKING:
     from fairvolt.host.node import Node
-    from fairvolt.host.share_folder import ClusterFolder
+    from fairvolt.wire.folder import ClusterFolder
 
 _RETRY_TICKS = 3
 

@@ -14,7 +14,7 @@ from fairvolt.host.api_messages import INSTALL_PATH
 from fairvolt.launch.operator_log import Json
 
 if TYPE_CHECKING:
-    from fairvolt.host.share_folder import ClusterFolder
+    from fairvolt.wire.folder import ClusterFolder
 
 CONCURRENT_REQUESTS = 96
 
@@ -34,7 +34,7 @@ class Client:
     def status(self, name: str) -> Json:
         path = DEVICES_PATH + quote(name, safe="")
         if name in self._host_of:
-            return self._call(self._addresses.hosts[self._host_of[name]], path)[1]
+            return self._call_host(name, path)
         # It may have joined since the folder was written.
         with ThreadPoolExecutor(min(len(self._addresses.hosts), 32)) as pool:
             replies = list(pool.map(lambda address: self._call(address, path), self._addresses.hosts))
@@ -48,10 +48,7 @@ class Client:
         name = request["device"]
         if name not in self._host_of and "status" in (failure := self.status(name)):
             return failure
-        code, answer = self._call(self._addresses.hosts[self._host_of[name]], REQUESTS_PATH, request)
-        if code == HTTPStatus.NOT_FOUND:
-            return {"status": "retry", "reason": "its host has not heard of the device yet"}
-        return answer
+        return self._call_host(name, REQUESTS_PATH, request)
 
     def install(self, device: Json) -> Json:
         """Have a device that is in no table wired to its bus. The grid process that has the bus does it."""
@@ -63,6 +60,12 @@ class Client:
                 return answer
             replies.append((code, answer))
         return min(replies, key=lambda reply: reply[0] == HTTPStatus.NOT_FOUND)[1]
+
+    def _call_host(self, name: str, path: str, message: Json | None = None) -> Json:
+        code, answer = self._call(self._addresses.hosts[self._host_of[name]], path, message)
+        if code == HTTPStatus.NOT_FOUND:
+            return {"status": "retry", "reason": "its host has not heard of the device yet"}
+        return answer
 
     def _call(self, address: tuple[str, int], path: str, message: Json | None = None) -> tuple[int, Json]:
         connection = http.client.HTTPConnection(*address, timeout=WAIT_S + 1)
@@ -81,9 +84,8 @@ class Client:
         return code, answer
 
 
-def insist(attempt: Callable[[], Json], timeout_s: float) -> Json:
-    """Repeat until the answer is anything but "try again", or time is up."""
-    deadline_s = time.monotonic() + timeout_s
+def insist(attempt: Callable[[], Json], deadline_s: float) -> Json:
+    """Repeat until the answer is anything but "try again", or the monotonic clock nears the deadline."""
     while (answer := attempt()).get("status") == "retry" and time.monotonic() + _PAUSE_S < deadline_s:
         time.sleep(_PAUSE_S)
     return answer

@@ -1,0 +1,24 @@
+"""fairvolt enroll"""
+
+import argparse
+
+from fairvolt.errors import InputError
+from fairvolt.launch.operator_commands import add_options, change, read_rows
+
+_TEXTS = ("bus", "kind", "zone")
+_NUMBERS = ("kva", "kw", "kwh", "soc", "soc_min", "soc_max", "ramp_kw_s", "efficiency")
+
+
+def configure(parser: argparse.ArgumentParser) -> None:
+    add_options(parser, ", and for new ones the other columns of devices.csv")
+    new = parser.add_argument_group("a device that is in no table", "as in devices.csv; the zone is found from the bus")
+    for name in (*_TEXTS, *_NUMBERS):
+        new.add_argument(f"--{name.replace('_', '-')}", type=str if name in _TEXTS else float)
+
+
+def main(args: argparse.Namespace) -> int:
+    rows = read_rows(args, _TEXTS, _NUMBERS)
+    described = [row | {"kind": row.get("kind", "").lower()} for row in rows if len(row) > 1]
+    if unplaced := [row["device"] for row in described if "bus" not in row]:
+        raise InputError(f"{unplaced[0]!r}: a new device needs a bus; for one in the table, give only its name")
+    return change(args, "enroll", [{"device": row["device"]} for row in rows], described)

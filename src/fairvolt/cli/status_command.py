@@ -1,0 +1,36 @@
+"""fairvolt status"""
+
+import argparse
+import time
+
+from fairvolt.launch.operator_commands import add_options, connect, read_rows, report
+from fairvolt.launch.operator_log import Json
+
+
+def configure(parser: argparse.ArgumentParser) -> None:
+    add_options(parser, "", changes=False)
+    parser.add_argument("--all", action="store_true", help="every device of the table")
+
+
+def main(args: argparse.Namespace) -> int:
+    from fairvolt.launch.operator_client import insist
+
+    client = connect(args)
+    rows = [{"device": name} for name in client.names()] if args.all else read_rows(args)
+
+    def ask(row: Json) -> Json:
+        return insist(lambda: client.status(row["device"]), time.monotonic() + args.timeout)
+
+    return report(args, rows, ask, _describe)
+
+
+def _describe(state: Json) -> str:
+    if "status" in state:
+        return state["reason"]
+    if "version" not in state:
+        return f"{state['state']}, on host {state['host']}"
+    charge = "" if state["soc"] is None else f", charge {state['soc']:.1%}"
+    readings = "{v_pu:.4f} pu, {p_kw:.2f} kW, {q_kvar:.2f} kvar".format(**state) + charge
+    return "{state}, {kva:g} kVA, {kw:g} kW; {0}; ratio {ratio:+.2f} ({why}); host {host}, epoch {epoch}".format(
+        readings, **state
+    )

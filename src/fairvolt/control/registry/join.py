@@ -1,0 +1,75 @@
+"""A device that was in no table, as its installer describes it to the controllers around it."""
+
+import json
+from dataclasses import asdict, dataclass
+
+import numpy as np
+
+from fairvolt.control.registry.placement import Placement
+from fairvolt.control.settings import NOBODY, Fleet
+from fairvolt.errors import InputError
+
+JOIN_FORMAT = 1
+
+
+@dataclass(frozen=True)
+class Join:
+    id: int
+    name: str
+    bus: str
+    kind: int
+    ratings: dict[str, float]  # the numbers of a row of devices.csv
+    neighbors: list[int]  # the first is the nearest, and lends its zone, its host and its settings
+    neighbor_hosts: list[int]
+
+    @property
+    def host(self) -> int:
+        return self.neighbor_hosts[0]
+
+    def encode(self) -> bytes:
+        return json.dumps({"format": JOIN_FORMAT, **asdict(self)}, ensure_ascii=False, separators=(",", ":")).encode()
+
+    @classmethod
+    def decode(cls, data: bytes) -> "Join":
+        try:
+            fields = json.loads(data)
+            if (found := fields.pop("format")) != JOIN_FORMAT:
+                raise ValueError(f"it has format {found!r}, and this version of fairvolt reads {JOIN_FORMAT}")
+            return cls(**fields)
+        except (ValueError, TypeError, KeyError, AttributeError) as error:
+            raise InputError(f"cannot read the description of a joined device: {error}") from error
+
+
+def joined(fleet: Fleet, placement: Placement, join: Join) -> tuple[Fleet, Placement, list[int]] | None:
+    """The batch with the new row and links, and the ids whose links changed. None if it has all that concerns it."""
+    ids = fleet.settings["id"]
+    linking = np.flatnonzero(np.isin(ids, join.neighbors))
+    linking = linking[(fleet.neighbors[linking] != join.id).all(axis=1)]
+    hosting = join.neighbors[0] in ids and join.id not in ids
+    if not hosting and not len(linking):
+        return None
+    links = {int(ids[row]): [*_links(fleet, placement, row), (join.id, join.host)] for row in linking}
+    rows = np.arange(len(fleet))
+    if hosting:
+        links[join.id] = list(zip(join.neighbors, join.neighbor_hosts, strict=True))
+        new = int(ids.searchsorted(join.id))
+        rows = np.insert(rows, new, ids.searchsorted(join.neighbors[0]))
+    fleet, placement = fleet.take(rows), placement.take(rows)
+    if hosting:
+        for name, value in {**join.ratings, "id": join.id, "kind": join.kind, "enrolled": 0, "beacon": 0}.items():
+            fleet.settings[name][new] = value
+        fleet.relays[new] = NOBODY
+
+    padding = (0, 0), (0, max(0, max(map(len, links.values())) - fleet.neighbors.shape[1]))
+    neighbors = np.pad(fleet.neighbors, padding, constant_values=NOBODY)
+    hosts = np.pad(placement.neighbor_hosts.astype(np.int32), padding, constant_values=-1)
+    for device, ends in links.items():
+        row = fleet.settings["id"].searchsorted(device)
+        neighbors[row], hosts[row] = NOBODY, -1
+        neighbors[row, : len(ends)], hosts[row, : len(ends)] = zip(*sorted(ends), strict=True)
+    return Fleet(fleet.settings, neighbors, fleet.relays), Placement(placement.hosts, hosts, placement.count), [*links]
+
+
+def _links(fleet: Fleet, placement: Placement, row: int) -> list[tuple[int, int]]:
+    ends = zip(fleet.neighbors[row].tolist(), placement.neighbor_hosts[row].tolist(), strict=True)
+    return [(device, host) for device, host in ends if device != NOBODY]
