@@ -1,0 +1,26 @@
+import argparse
+from pathlib import Path
+
+from fairvolt.cli.process_options import add_process_options
+
+
+def configure(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--out", type=Path, required=True, metavar="DIR", help="folder for the record")
+    parser.add_argument("--index", type=int, default=0, help="which grid process this is (default: 0)")
+    parser.add_argument(
+        "--wait-s", type=float, default=60, help="begin without hosts that have not answered by then (default: 60)"
+    )
+    add_process_options(parser)
+    parser.add_argument("--watch-fd", type=int, help=argparse.SUPPRESS)
+
+
+def main(args: argparse.Namespace) -> int:
+    from fairvolt.wire.service import service
+
+    with service(args.die_with_parent, grid=args.index) as (log, stop):
+        from fairvolt.grid.process import GridProcess
+        from fairvolt.wire.folder import ClusterFolder
+
+        folder = ClusterFolder(args.cluster, args.addresses)
+        process = GridProcess(folder, args.index, args.out, log, args.data, args.listen, args.watch_fd)
+        return process.serve(stop, args.wait_s)

@@ -1,0 +1,43 @@
+import argparse
+import shlex
+from pathlib import Path
+
+from fairvolt.cli.process_options import add_cluster_options, chosen_scenario
+from fairvolt.errors import InputError
+from fairvolt.wire.addresses import GRID_PORT, HOST_PORT, Addresses, parse_address, read_addresses
+
+
+def configure(parser: argparse.ArgumentParser) -> None:
+    add_cluster_options(parser)
+    parser.add_argument("--out", type=Path, required=True, metavar="CLUSTER", help="a new folder")
+    where = parser.add_argument_group("addresses (default: free ports on loopback)")
+    where.add_argument("--host", action="append", default=[], metavar="NAME[:PORT]", help="repeat for each host")
+    where.add_argument("--grid", action="append", default=[], metavar="NAME[:PORT]", help="and each grid process")
+    where.add_argument("--addresses", type=Path, metavar="FILE", help="lines of `host NAME[:PORT]`, `grid NAME[:PORT]`")
+
+
+def main(args: argparse.Namespace) -> int:
+    from fairvolt.launch.prepare import prepare
+
+    addresses = _addresses(args)
+    plan = prepare(chosen_scenario(args), args.out, args.control, args.hosts, args.grids, addresses).plan()
+    folder = shlex.quote(str(args.out))
+    print(f"Prepared {plan['scenario']} in {folder}. It holds secrets: key and token. Start, in any order:")
+    print(f"  fairvolt host {folder} --index N            # N from 0 to {plan['hosts'] - 1}")
+    print(f"  fairvolt grid {folder} --index N --out DIR  # N from 0 to {plan['grids'] - 1}")
+    return 0
+
+
+def _addresses(args: argparse.Namespace) -> Addresses | None:
+    if args.addresses and (args.host or args.grid):
+        raise InputError("give either --addresses, or --host and --grid")
+    if args.addresses:
+        addresses = read_addresses(args.addresses)
+    elif args.host or args.grid:
+        hosts = [parse_address(text, HOST_PORT, "--host") for text in args.host]
+        addresses = Addresses(hosts, [parse_address(text, GRID_PORT, "--grid") for text in args.grid])
+    else:
+        return None
+    if not (addresses.hosts and addresses.grids):
+        raise InputError("the addresses must name at least one host and one grid process")
+    return addresses

@@ -1,0 +1,41 @@
+import argparse
+import shlex
+import sys
+from pathlib import Path
+
+from fairvolt.cli.process_options import add_cluster_options, chosen_scenario
+
+_CUT_SHORT = 3
+
+
+def configure(parser: argparse.ArgumentParser) -> None:
+    add_cluster_options(parser)
+    parser.add_argument(
+        "--out",
+        type=Path,
+        default=Path("out"),
+        metavar="DIR",
+        help="for the record; replaces an earlier one (default: out)",
+    )
+    parser.add_argument("--port", type=int, default=0, help="of the dashboard, on loopback (default: any free one)")
+    parser.add_argument("--no-dashboard", action="store_true")
+    parser.add_argument("--quiet", action="store_true", help="print only trouble and the audit")
+
+
+def main(args: argparse.Namespace) -> int:
+    from fairvolt.audit.summary import exit_code, print_table
+    from fairvolt.launch.run import CutShort, Options, run
+
+    port = None if args.no_dashboard else args.port
+    scenario, options = chosen_scenario(args), Options(args.control, args.hosts, args.grids, port, quiet=args.quiet)
+    advice = f"`fairvolt check {shlex.quote(str(args.out))}` audits what was recorded."
+    try:
+        summary = run(scenario, args.out, options)
+    except CutShort as error:
+        print(f"fairvolt: {error}. {advice}", file=sys.stderr)
+        return _CUT_SHORT
+    except KeyboardInterrupt:
+        print(f"fairvolt: interrupted. {advice}", file=sys.stderr)
+        raise
+    print_table(summary)
+    return exit_code(summary)

@@ -1,0 +1,51 @@
+"""A pipe of Python objects between processes of one machine, written by a thread of its own."""
+
+import contextlib
+import fcntl
+import pickle
+import queue
+import threading
+from collections.abc import Iterator
+from typing import IO, Any
+
+_PIPE_BYTES = 1 << 20
+
+
+class Feed:
+    def __init__(self, pipe: IO[bytes], most_waiting: int) -> None:
+        self.broken = False  # the reader has gone
+        self._pipe = pipe
+        self._waiting: queue.Queue[tuple | None] = queue.Queue(most_waiting)
+        with contextlib.suppress(AttributeError, OSError):
+            fcntl.fcntl(pipe, fcntl.F_SETPIPE_SZ, _PIPE_BYTES)
+        self._writer = threading.Thread(target=self._write, daemon=True)
+        self._writer.start()
+
+    @property
+    def full(self) -> bool:
+        return self._waiting.full()
+
+    def put(self, *message: Any) -> None:
+        """Waits while the feed is full."""
+        self._waiting.put(message)
+
+    def close(self) -> None:
+        self._waiting.put(None)
+        self._writer.join()
+        with contextlib.suppress(OSError):
+            self._pipe.close()
+
+    def _write(self) -> None:
+        while (message := self._waiting.get()) is not None:
+            try:
+                pickle.dump(message, self._pipe, protocol=5)
+                self._pipe.flush()
+            except OSError:
+                self.broken = True
+
+
+def messages(pipe: IO[bytes]) -> Iterator[tuple]:
+    """Until the writer closes the pipe or dies."""
+    with contextlib.suppress(EOFError, pickle.UnpicklingError):
+        while True:
+            yield pickle.load(pipe)

@@ -1,0 +1,40 @@
+"""The real-time beat of a grid process, shared with the others without a common clock.
+
+Each one tells the others how far into the scenario it is, and follows any that is ahead. Delay can only make another
+look behind, so the beat never runs away; and it goes on when any of them dies.
+"""
+
+import math
+
+import numpy as np
+
+from fairvolt.units import TICK_S, Array
+
+PACE = np.dtype("<f8")  # seconds into the scenario; NaN from one that is ready to begin
+_CLOSE_ENOUGH_S = 0.002
+
+
+class Pace:
+    def __init__(self, others: list[int]) -> None:
+        self.origin_s: float | None = None  # the monotonic time of tick 0
+        self._unready = set(others)
+
+    @property
+    def others_ready(self) -> bool:
+        return not self._unready
+
+    def begin(self, tick: int, now_s: float) -> None:
+        if self.origin_s is None:
+            self.origin_s = now_s - tick * TICK_S
+
+    def due_s(self, tick: int) -> float:
+        assert self.origin_s is not None
+        return self.origin_s + tick * TICK_S
+
+    def word(self, now_s: float) -> Array:
+        return np.array([math.nan if self.origin_s is None else now_s - self.origin_s], PACE)
+
+    def hear(self, sender: int, elapsed_s: float, now_s: float) -> None:
+        self._unready.discard(sender)
+        if math.isfinite(elapsed_s) and (self.origin_s is None or now_s - elapsed_s < self.origin_s - _CLOSE_ENOUGH_S):
+            self.origin_s = now_s - elapsed_s

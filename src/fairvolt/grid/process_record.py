@@ -1,0 +1,49 @@
+"""One record that several grid processes, and several lives of each, write together."""
+
+import fcntl
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Any
+
+from fairvolt.errors import InputError
+from fairvolt.record.read import Record
+from fairvolt.record.write import finish_record, start_record
+from fairvolt.scenario.model import Scenario
+from fairvolt.units import TICKS_PER_S
+
+
+def open_record(out: Path, scenario: Scenario, plan: dict[str, Any]) -> None:
+    """Start the record, unless a process of this cluster has."""
+    with _locked(out):
+        with suppress(InputError):
+            if Record(out).info.get("cluster") == plan["cluster"]:
+                return
+        start_record(out, scenario, mode="run", **{key: plan[key] for key in ("control", "hosts", "grids", "cluster")})
+
+
+def note_restart(out: Path, index: int, tick: int) -> None:
+    with _locked(out):
+        notes = [*Record(out).info["notes"], f"Grid process {index} started again at {tick / TICKS_PER_S:g} s."]
+        finish_record(out, complete=False, grid_restarted=True, notes=notes)
+
+
+def close_record(out: Path, ticks: int, wall_s: float) -> None:
+    """A restart may have left a hole, so such a record is never called complete."""
+    with _locked(out):
+        finish_record(out, ticks=ticks, wall_s=round(wall_s, 3), complete="grid_restarted" not in Record(out).info)
+
+
+@contextmanager
+def _locked(folder: Path) -> Iterator[None]:
+    try:
+        folder.mkdir(parents=True, exist_ok=True)
+        handle = os.open(folder, os.O_RDONLY)
+    except OSError as error:
+        raise InputError(f"cannot write a record in {folder}: {error.strerror}") from error
+    try:
+        fcntl.flock(handle, fcntl.LOCK_EX)
+        yield
+    finally:
+        os.close(handle)

@@ -1,0 +1,225 @@
+"""A host process: the sockets, clock, disk and API around one Node."""
+
+import json
+import secrets
+import time
+from contextlib import ExitStack
+from functools import cached_property
+from pathlib import Path
+
+import numpy as np
+
+from fairvolt.control.registry.join import Join
+from fairvolt.control.rules import find_rule
+from fairvolt.errors import InputError
+from fairvolt.host.api import HostApi
+from fairvolt.host.metrics import StepTimes, exposition
+from fairvolt.host.node import Node, Output
+from fairvolt.host.process_inbox import Inbox
+from fairvolt.host.process_routes import LETTER, Routes, mail_of
+from fairvolt.host.share import Share, entry_event, read_share
+from fairvolt.host.store_sqlite import SqliteDisk
+from fairvolt.signals import MEASUREMENT
+from fairvolt.units import Array
+from fairvolt.wire.addresses import Address, grid_number, listening
+from fairvolt.wire.datagram import Datagram, Kind
+from fairvolt.wire.endpoint import Endpoint, rows_of
+from fairvolt.wire.folder import ClusterFolder
+from fairvolt.wire.service import Log, Stop, Tail, usage
+
+FENCED_EXIT = 3
+_IDLE_WAKE_S = 0.25
+_GRID_SILENCE_S = 2.0
+_CATCH_UP_S = 0.05
+_FROM_GRID = {Kind.MEASUREMENTS: MEASUREMENT, Kind.JOIN: np.dtype(np.uint8)}
+
+
+class HostProcess:
+    def __init__(
+        self,
+        folder: ClusterFolder,
+        index: int,
+        log: Log,
+        data: Path | None = None,
+        listen: str | None = None,
+    ) -> None:
+        plan = folder.plan()
+        if not 0 <= index < plan["hosts"]:
+            raise InputError(f"there is no host {index}: this cluster has hosts 0 to {plan['hosts'] - 1}")
+        share = read_share(folder.share_path(index))
+        if (share.cluster, share.host) != (plan["cluster"], index):
+            raise InputError(f"{folder.share_path(index)}: belongs to another host or cluster")
+        self._folder, self._index, self._log = folder, index, log
+        self._addresses = folder.addresses()
+        name, port = self._addresses.hosts[index]
+        with ExitStack() as held:
+            # The port comes first: a second copy of this host must not touch the first one's store.
+            self._endpoint = Endpoint(index, (listen or name, port), folder.key())
+            held.callback(self._endpoint.close)
+            disk = SqliteDisk(folder.claim_data("host", index, data))
+            held.callback(disk.close)
+            self._node = Node(
+                share.fleet,
+                share.placement,
+                find_rule(plan["control"]),
+                share.radio,
+                share.radio_events,
+                share.faults,
+                plan["seed"],
+                disk,
+                nonce=secrets.randbits(32),
+            )
+            names = dict(zip(share.names, share.fleet.settings["id"].tolist(), strict=True))
+            for grid in share.grids:
+                self._endpoint.add_peer(grid_number(grid), self._addresses.grids[grid], _FROM_GRID)
+            self._link()
+            self._begin(share)
+            with listening(self._endpoint.address):
+                self._api = HostApi(
+                    self._endpoint.address, folder.token(), names, self._locate, {"/metrics": self._metrics}
+                )
+            held.callback(self._api.close)
+            self._held = held.pop_all()
+
+    def _begin(self, share: Share) -> None:
+        self._inbox = Inbox([grid_number(grid) for grid in share.grids])
+        self._live_events = Tail(self._folder.live_events_path)
+        self._clock_offset_s = time.time() - time.monotonic()
+        self._steps, self._skipped_ticks = StepTimes(), 0
+        self._stepped_s: float | None = None  # None while it waits for the grid
+        self._tended_s = 0.0
+        self._fenced = False
+
+    def serve(self, stop: Stop) -> int:
+        self._log("ready", devices=len(self._node.fleet), peers=len(self._routes.peers), **usage())
+        if (room := self._endpoint.burst_rows(MEASUREMENT)) < len(self._node.fleet):
+            self._log("small_buffers", level="warning", advice=f"only {room} measurements fit: raise net.core.rmem_max")
+        with self._held:
+            while not stop.asked and not self._fenced:
+                self._turn()
+        self._log("stopped" if stop.asked else "fenced", **self._numbers(), dropped=self._endpoint.dropped(), **usage())
+        return 0 if stop.asked else FENCED_EXIT
+
+    def _turn(self) -> None:
+        inbox = self._inbox
+        timeout_s = _IDLE_WAKE_S if inbox.deadline_s is None else inbox.deadline_s - time.monotonic()
+        self._sort(self._endpoint.receive(timeout_s), now_s := time.monotonic())
+        # After a stall, older ticks lie in front of the present one: read on before answering any.
+        while self._endpoint.has_more and time.monotonic() - now_s < _CATCH_UP_S:
+            self._sort(self._endpoint.receive(0), now_s)
+        if inbox.due(now_s):
+            self._step(time.monotonic())
+        elif now_s - self._tended_s >= _IDLE_WAKE_S:
+            self._idle(now_s)
+
+    def _sort(self, arrived: list[Datagram], now_s: float) -> None:
+        frames: dict[int, list[Datagram]] = {}
+        for datagram in arrived:
+            if datagram.kind == Kind.MEASUREMENTS:
+                self._inbox.put(datagram, now_s)
+            elif datagram.kind == Kind.FRAMES:
+                frames.setdefault(datagram.tick, []).append(datagram)
+            elif datagram.kind == Kind.JOIN:
+                self._join(datagram.rows)
+            else:
+                no_frames = np.empty(0, self._node.frame_type)
+                self._node.arrive(datagram.tick, no_frames, mail_of(rows_of([datagram], LETTER)))
+        for tick, datagrams in frames.items():
+            self._node.arrive(tick, rows_of(datagrams, self._node.frame_type), [])
+
+    def _idle(self, now_s: float) -> None:
+        self._tended_s = now_s
+        self._endpoint.greet_silent()
+        self._api.exchange(self._node)
+        if self._stepped_s is not None and now_s - self._stepped_s > _GRID_SILENCE_S:
+            self._stepped_s = None
+            self._log("waiting_for_grid", level="warning", tick=self._inbox.tick)
+
+    def _step(self, now_s: float) -> None:
+        before, by_grid = self._inbox.tick, self._inbox.take()
+        tick = self._inbox.tick
+        for line in self._live_events.lines():
+            self._add_event(line)
+        parts = list(by_grid.values())
+        measured = parts[0] if len(parts) == 1 else _by_device(parts)
+        output = self._node.step(tick, now_s + self._clock_offset_s, measured)
+        self._answer(by_grid, output)
+        self._broadcast(tick, output)
+        self._api.exchange(self._node)
+        self._steps.add(time.monotonic() - now_s)
+        if self._stepped_s is None:
+            self._log("stepping", tick=tick, **usage())
+        else:
+            self._skipped_ticks += tick - before - 1
+        self._stepped_s = self._tended_s = now_s
+        self._fenced = bool(self._node.fenced.all())
+
+    def _answer(self, by_grid: dict[int, Array], output: Output) -> None:
+        for grid, measured in by_grid.items():
+            for kind, rows in ((Kind.REPORTS, output.reports), (Kind.COMMANDS, output.commands)):
+                own = rows if len(by_grid) == 1 else rows.compress(np.isin(rows["device"], measured["device"]))
+                if len(own):
+                    self._endpoint.send(grid, kind, int(measured["tick"][0]), own)
+
+    def _broadcast(self, tick: int, output: Output) -> None:
+        for peer, frames in self._routes.frames(output.sender_rows, output.frames):
+            self._endpoint.send(peer, Kind.FRAMES, tick, frames)
+        for peer, letters in self._routes.letters(output.mail):
+            self._endpoint.send(peer, Kind.MAIL, tick, letters)
+        self._node.arrive(tick, output.frames, output.mail)
+
+    def _link(self) -> None:
+        self._routes = Routes(self._index, self._node.fleet, self._node.placement.neighbor_hosts)
+        accepts = {Kind.FRAMES: self._node.frame_type, Kind.MAIL: LETTER}
+        for peer in self._routes.peers:
+            if not self._endpoint.knows(peer):
+                self._endpoint.add_peer(peer, self._addresses.hosts[peer], accepts)
+
+    def _join(self, description: bytes) -> None:
+        try:
+            join = Join.decode(description)
+        except InputError:
+            self._endpoint.counts["malformed"] += 1
+            return
+        if self._node.join(join):
+            self._link()
+            if join.host == self._index:
+                self._api.learn(join.name, join.id)
+
+    def _add_event(self, line: bytes) -> None:
+        try:
+            self._node.add(entry_event(json.loads(line)))
+        except (ValueError, KeyError, TypeError) as error:
+            self._log("bad_event", level="warning", file=str(self._folder.live_events_path), problem=repr(error))
+
+    def _locate(self, name: str) -> Address | None:
+        host = self._directory.get(name)
+        return None if host is None else self._addresses.hosts[host]
+
+    @cached_property
+    def _directory(self) -> dict[str, int]:
+        return self._folder.placement() if self._folder.placement_path.exists() else {}
+
+    def _numbers(self) -> dict[str, float]:
+        sent = self._endpoint.counts
+        return {
+            "tick": self._inbox.tick,
+            "grid_heard": int(self._stepped_s is not None),
+            "ticks_total": sum(self._steps.counts),
+            "skipped_ticks_total": self._skipped_ticks,
+            "stale_measurements_total": self._inbox.stale_rows,
+            "datagrams_sent_total": sent["sent"],
+            "datagrams_received_total": sent["received"],
+            "sent_bytes_total": sent["sent_bytes"],
+            **self._node.counts(),
+        }
+
+    def _metrics(self) -> str:
+        used = usage()
+        process = {"cpu_seconds_total": used["cpu_s"], "peak_memory_bytes": round(used["peak_mb"] * 1e6)}
+        return exposition(self._numbers() | process, self._endpoint.dropped(), self._steps)
+
+
+def _by_device(parts: list[Array]) -> Array:
+    measured = np.frombuffer(b"".join(part.data for part in parts), MEASUREMENT)
+    return measured.take(measured["device"].argsort(kind="stable"))

@@ -1,0 +1,92 @@
+"""All that one host knows of the scenario, and its file."""
+
+import json
+import zipfile
+from dataclasses import asdict, dataclass
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from fairvolt.control.settings import SETTINGS, Fleet
+from fairvolt.errors import InputError
+from fairvolt.host.node import Placement
+from fairvolt.host.node_faults import Fault
+from fairvolt.radio.links import RadioEvent
+from fairvolt.scenario.model import RadioSettings
+
+FORMAT = 1
+
+
+@dataclass(frozen=True)
+class Share:
+    cluster: str
+    host: int
+    fleet: Fleet
+    placement: Placement
+    names: list[str]
+    grids: list[int]  # the grid processes that measure its devices
+    radio: RadioSettings
+    radio_events: list[RadioEvent]
+    faults: list[Fault]
+
+
+def write_share(share: Share, path: Path) -> None:
+    fleet, placement = share.fleet, share.placement
+    rest = {
+        "format": FORMAT,
+        "cluster": share.cluster,
+        "host": share.host,
+        "hosts": placement.count,
+        "names": share.names,
+        "grids": share.grids,
+        "radio": asdict(share.radio),
+        "events": [*map(event_entry, share.radio_events), *map(event_entry, share.faults)],
+    }
+    np.savez_compressed(
+        path,
+        rest=np.frombuffer(json.dumps(rest).encode(), np.uint8),
+        settings=fleet.settings,
+        neighbors=fleet.neighbors,
+        relays=fleet.relays,
+        neighbor_hosts=placement.neighbor_hosts,
+    )
+
+
+def read_share(path: Path) -> Share:
+    try:
+        with np.load(path) as saved:
+            rest = json.loads(saved["rest"].tobytes())
+            if rest["format"] != FORMAT or saved["settings"].dtype != SETTINGS:
+                raise ValueError("another version of fairvolt wrote it; prepare the cluster again")
+            fleet = Fleet(saved["settings"], saved["neighbors"], saved["relays"])
+            placement = Placement(np.full(len(fleet), rest["host"]), saved["neighbor_hosts"], rest["hosts"])
+    except (OSError, ValueError, KeyError, EOFError, zipfile.BadZipFile) as error:
+        raise InputError(f"{path}: cannot read this host's share: {error}") from error
+    events = [entry_event(entry) for entry in rest["events"]]
+    return Share(
+        cluster=rest["cluster"],
+        host=rest["host"],
+        fleet=fleet,
+        placement=placement,
+        names=rest["names"],
+        grids=rest["grids"],
+        radio=RadioSettings(**rest["radio"] | {"delay_ms": tuple(rest["radio"]["delay_ms"])}),
+        radio_events=[event for event in events if isinstance(event, RadioEvent)],
+        faults=[event for event in events if isinstance(event, Fault)],
+    )
+
+
+def event_entry(event: RadioEvent | Fault) -> dict[str, Any]:
+    """An event as plain JSON values."""
+    if isinstance(event, Fault):
+        return {"fault": asdict(event)}
+    ids = None if event.ids is None else event.ids.tolist()
+    return {"radio": {"tick": event.tick, "kind": event.kind, "ids": ids, "fields": dict(event.fields)}}
+
+
+def entry_event(entry: dict[str, Any]) -> RadioEvent | Fault:
+    if "fault" in entry:
+        return Fault(**entry["fault"])
+    ids = entry["radio"]["ids"]
+    return RadioEvent(**entry["radio"] | {"ids": None if ids is None else np.array(ids, np.uint32)})

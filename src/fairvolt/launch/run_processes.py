@@ -1,0 +1,168 @@
+"""The child processes of a run on one machine: starting, watching, hurting and ending them."""
+
+import json
+import math
+import os
+import selectors
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Iterator
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from fairvolt.wire.folder import ClusterFolder
+
+_GRID_WAIT_S = 600  # a host that cannot start exits, and that ends the run sooner
+_STOP_S = 10.0
+_LONGEST_BACKOFF_S = 5.0
+_SETTLED_S = 10.0
+
+
+@dataclass
+class _Host:
+    process: subprocess.Popen | None = None
+    started_s: float = 0.0
+    start_at_s: float = 0.0
+    thaw_at_s: float = math.inf
+    backoff_s: float = 0.0
+
+
+@dataclass(frozen=True)
+class Death:
+    host: int
+    code: int
+    down_s: float
+
+
+class Processes:
+    """Use it from the main thread only: on Linux a child dies with the thread that started it."""
+
+    def __init__(self, folder: ClusterFolder, out: Path) -> None:
+        plan = folder.plan()
+        self._folder, self._out = folder, out
+        self.logs = folder.path / "logs"
+        self.logs.mkdir()
+        self.hosts = [_Host() for _ in range(plan["hosts"])]
+        self.grids: list[subprocess.Popen] = []
+        self._leash, self._leash_end = os.pipe()
+        self._selector = selectors.DefaultSelector()
+        self._unfinished_lines: dict[int, bytes] = {}
+
+    def log_path(self, role: str, index: int) -> Path:
+        return self.logs / f"{role}-{index}.jsonl"
+
+    def start_grid(self, watch_fd: int | None) -> None:
+        index = len(self.grids)
+        options = ["--out", str(self._out), "--wait-s", str(_GRID_WAIT_S)]
+        options += ["--watch-fd", str(watch_fd)] if watch_fd else []
+        process = self._spawn("grid", index, options, stdout=subprocess.PIPE, pass_fds=[watch_fd] if watch_fd else [])
+        assert process.stdout
+        self.grids.append(process)
+        self._selector.register(process.stdout, selectors.EVENT_READ, index)
+
+    def tend_hosts(self, now_s: float) -> list[Death]:
+        """Start and thaw those whose time has come. Returns those that have died unbidden."""
+        deaths = []
+        for index, host in enumerate(self.hosts):
+            if host.process and (code := host.process.poll()) is not None:
+                quick = now_s - host.started_s < _SETTLED_S and code >= 0
+                host.backoff_s = min(2 * host.backoff_s + 0.25, _LONGEST_BACKOFF_S) if quick else 0.0
+                host.process, host.start_at_s, host.thaw_at_s = None, now_s + host.backoff_s, math.inf
+                deaths.append(Death(index, code, host.backoff_s))
+            if host.process is None and now_s >= host.start_at_s:
+                with self.log_path("host", index).open("ab") as log:
+                    host.process, host.started_s = self._spawn("host", index, [], stdout=log), now_s
+            elif host.process and now_s >= host.thaw_at_s:
+                host.process.send_signal(signal.SIGCONT)
+                host.thaw_at_s = math.inf
+        return deaths
+
+    def hurt(self, kind: str, indexes: list[int], until_s: float) -> None:
+        """kill, wipe or freeze."""
+        hosts = {index: self.hosts[index] for index in indexes}
+        for host in hosts.values():
+            if host.process:
+                host.process.send_signal(signal.SIGSTOP if kind == "freeze" else signal.SIGKILL)
+        for index, host in hosts.items():
+            frozen_until_s = host.thaw_at_s if math.isfinite(host.thaw_at_s) else 0.0
+            if kind == "freeze" and host.process:
+                host.thaw_at_s = max(until_s, frozen_until_s)
+                continue
+            if host.process:
+                host.process.wait()
+            host.process, host.thaw_at_s = None, math.inf
+            host.start_at_s = max(host.start_at_s, until_s, frozen_until_s)
+            if kind == "wipe":
+                shutil.rmtree(self._folder.data_path("host", index), ignore_errors=True)
+
+    @property
+    def hosts_up(self) -> int:
+        return sum(host.process is not None and math.isinf(host.thaw_at_s) for host in self.hosts)
+
+    def grid_news(self, timeout_s: float) -> Iterator[dict[str, Any]]:
+        """What the grid processes and their recorders have logged."""
+        for key, _ in self._selector.select(timeout_s):
+            text = os.read(key.fd, 1 << 16)
+            if not text:
+                self._selector.unregister(key.fileobj)
+            with suppress(OSError), self.log_path("grid", key.data).open("ab") as log:
+                log.write(text)
+            *lines, self._unfinished_lines[key.fd] = (self._unfinished_lines.get(key.fd, b"") + text).split(b"\n")
+            yield from _entries(lines)
+
+    def last_words(self, role: str, index: int) -> str:
+        """The end of what a process printed outside its log lines, such as why it could not start."""
+        with suppress(OSError):
+            lines = self.log_path(role, index).read_text(errors="replace").splitlines()
+            return next((line for line in reversed(lines) if not line.startswith("{")), "")
+        return ""
+
+    def close(self) -> None:
+        """Returns once every child has gone, and the recorders, which hold the grids' output open, have too."""
+        children = [*self.grids, *(host.process for host in self.hosts if host.process)]
+        for child in children:
+            child.terminate()
+            child.send_signal(signal.SIGCONT)
+        deadline_s = time.monotonic() + _STOP_S
+        while self._selector.get_map() and time.monotonic() < deadline_s:
+            list(self.grid_news(0.1))
+        for key in self._selector.get_map().values():
+            with suppress(ProcessLookupError, PermissionError):
+                os.killpg(self.grids[key.data].pid, signal.SIGKILL)
+        for child in children:
+            with suppress(subprocess.TimeoutExpired):
+                child.wait(max(deadline_s - time.monotonic(), 0))
+            child.kill()
+            child.wait()
+            if child.stdout:
+                child.stdout.close()
+        self._selector.close()
+        os.close(self._leash)
+        os.close(self._leash_end)
+
+    def _spawn(self, role: str, index: int, options: list[str], **streams: Any) -> subprocess.Popen:
+        command = [sys.executable, "-P", "-m", "fairvolt", role, str(self._folder.path), "--index", str(index)]
+        # In a group of its own, so that Ctrl-C reaches only the launcher, which then stops things in order.
+        return subprocess.Popen(
+            [*command, "--die-with-parent", *options],
+            stdin=self._leash,
+            stderr=subprocess.STDOUT,
+            process_group=0,
+            **streams,
+        )
+
+
+def read_log(path: Path) -> list[dict[str, Any]]:
+    return list(_entries(path.read_bytes().splitlines()))
+
+
+def _entries(lines: list[bytes]) -> Iterator[dict[str, Any]]:
+    for line in lines:
+        if line.startswith(b"{"):
+            with suppress(ValueError):
+                yield json.loads(line)

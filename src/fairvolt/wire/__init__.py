@@ -1,0 +1,1 @@
+"""Authenticated UDP datagrams between hosts and grid processes."""

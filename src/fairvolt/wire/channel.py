@@ -1,0 +1,65 @@
+"""Replay protection between two processes, with no clock and nothing stored.
+
+A receiver takes only datagrams that carry the random ticket it issued, each serial number once. It answers any other
+authentic datagram with an offer of a fresh ticket, and the first use of that ticket voids the old one. A restarted
+receiver has forgotten its tickets and a restarted sender must use a new one, so no recording is taken again.
+"""
+
+import secrets
+from enum import Enum, auto
+
+_WINDOW = 4096  # how far datagrams may be reordered
+_WINDOW_MASK = (1 << _WINDOW) - 1
+
+
+class Verdict(Enum):
+    FRESH = auto()
+    OPENED = auto()  # fresh, and the first under a new ticket: the sender has just started, or the receiver has
+    DUPLICATE = auto()
+    STALE = auto()  # deserves an offer, in case the sender is alive and has no valid ticket
+
+
+class Inbound:
+    def __init__(self) -> None:
+        self.offer = _new_ticket()
+        self._ticket: int | None = None
+        self._newest = 0
+        self._seen = 0  # bit n: the serial number `_newest - n` has arrived
+
+    def judge(self, ticket: int, serial: int) -> Verdict:
+        if ticket == self.offer:
+            self._ticket, self.offer = ticket, _new_ticket()
+            self._newest, self._seen = serial, 1
+            return Verdict.OPENED
+        ahead = serial - self._newest
+        if ticket != self._ticket or ahead <= -_WINDOW:
+            return Verdict.STALE
+        if ahead > 0:
+            self._newest, self._seen = serial, (self._seen << min(ahead, _WINDOW) | 1) & _WINDOW_MASK
+        elif self._seen >> -ahead & 1:
+            return Verdict.DUPLICATE
+        else:
+            self._seen |= 1 << -ahead
+        return Verdict.FRESH
+
+
+class Outbound:
+    def __init__(self) -> None:
+        self.ticket = 0  # none yet
+        self._serial = secrets.randbits(62)  # so that an offer made to an earlier process answers nothing of ours
+        self._ticketed_at = self._serial
+
+    def next_serial(self) -> int:
+        self._serial += 1
+        return self._serial
+
+    def take(self, ticket: int, answered_serial: int) -> bool:
+        """Use an offered ticket, if the offer answers something sent since the last one was taken."""
+        if not self._ticketed_at < answered_serial <= self._serial:
+            return False
+        self.ticket, self._ticketed_at = ticket, self._serial
+        return True
+
+
+def _new_ticket() -> int:
+    return secrets.randbits(64) | 1

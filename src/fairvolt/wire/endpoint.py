@@ -1,0 +1,225 @@
+"""One process's UDP port: rows go out to numbered peers, and only authentic, fresh rows come in.
+
+Each peer has a connected socket of its own on the shared port, and so a kernel buffer of its own. A flood from
+anywhere else fills only the open socket, which gets a small, fixed share of the process's time.
+"""
+
+import contextlib
+import selectors
+import socket
+import sys
+import time
+from collections import Counter
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from fairvolt.errors import InputError
+from fairvolt.units import Array
+from fairvolt.wire.addresses import Address, listening, resolve
+from fairvolt.wire.channel import Inbound, Outbound, Verdict
+from fairvolt.wire.datagram import MOST_BYTES, ROOM_BYTES, Datagram, Kind, Refused, Seal
+
+_DROP_REASONS = ("malformed", "forged", "other_version", "misaddressed", "replayed", "unsent")
+_BUFFER_BYTES = 4 << 20
+_KERNEL_BYTES_PER_DATAGRAM = 2304
+_READS_PER_TURN = 256
+_JUNK_ALLOWANCE = 100  # bad datagrams that a socket may deliver before it is rested
+_REST_S = 0.02
+_OFFER_GAP_S = 0.02
+_GREETING_GAP_S = 0.05
+_SHARE_PORT = socket.SO_REUSEADDR if sys.platform == "linux" else socket.SO_REUSEPORT
+
+
+@dataclass
+class _Peer:
+    number: int
+    sock: socket.socket
+    address: Address
+    accepts: Mapping[int, int]  # bytes in a row, for each kind that it may send
+    inbound: Inbound = field(default_factory=Inbound)
+    outbound: Outbound = field(default_factory=Outbound)
+    greeted_s: float = -np.inf
+    # Apart for its own socket and the open one, or replays from elsewhere could use up a restarted peer's offers.
+    offered_s: dict[bool, float] = field(default_factory=lambda: {False: -np.inf, True: -np.inf})
+
+
+class Endpoint:
+    def __init__(self, number: int, address: Address, key: bytes) -> None:
+        self.counts: Counter[str] = Counter(dict.fromkeys(("sent", "sent_bytes", "received", *_DROP_REASONS), 0))
+        self.has_more = False  # the last `receive` left datagrams unread
+        self._number = number
+        self._seal = Seal(key)
+        self._peers: dict[int, _Peer] = {}
+        self._selector = selectors.DefaultSelector()
+        self._junk: Counter[socket.socket] = Counter()
+        self._resting: dict[socket.socket, float] = {}
+        self.address = _claim(resolve(address))
+        self._open = self._new_socket()
+
+    def add_peer(self, number: int, address: Address, accepts: Mapping[Kind, np.dtype]) -> None:
+        address = resolve(address)
+        row_bytes = {int(kind): dtype.itemsize for kind, dtype in accepts.items()}
+        self._peers[number] = _Peer(number, self._new_socket(), address, row_bytes)
+        self._connect(self._peers[number], address)
+        self._greet(self._peers[number])
+
+    def knows(self, number: int) -> bool:
+        return number in self._peers
+
+    def reaches(self, number: int) -> bool:
+        """That peer has answered."""
+        return self._peers[number].outbound.ticket != 0
+
+    def burst_rows(self, row_type: np.dtype) -> int:
+        """About how many rows one peer can send at once before this machine's kernel drops some."""
+        datagrams = self._open.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) // _KERNEL_BYTES_PER_DATAGRAM
+        return datagrams * (ROOM_BYTES // row_type.itemsize)
+
+    def dropped(self) -> dict[str, int]:
+        return {reason: self.counts[reason] for reason in _DROP_REASONS}
+
+    def greet_silent(self) -> None:
+        for peer in self._peers.values():
+            if not peer.outbound.ticket:
+                self._greet(peer)
+
+    def send(self, number: int, kind: Kind, tick: int, rows: Array) -> None:
+        """Never waits. What cannot go at once is lost, as on any network."""
+        peer = self._peers[number]
+        if not peer.outbound.ticket:
+            self.counts["unsent"] += 1
+            self._greet(peer)
+            return
+        data, room = rows.tobytes(), ROOM_BYTES - ROOM_BYTES % rows.itemsize
+        for start in range(0, len(data), room):
+            self._send(peer, kind, tick, len(rows), data[start : start + room])
+
+    def receive(self, timeout_s: float) -> list[Datagram]:
+        """Wait for datagrams. It may return early, and with none."""
+        if self._resting:
+            timeout_s = min(timeout_s, self._wake_rested())
+        fresh: list[Datagram] = []
+        self.has_more = False
+        for key, _ in self._selector.select(max(timeout_s, 0)):
+            self._read(key.data, fresh)
+        return fresh
+
+    def close(self) -> None:
+        self._selector.close()
+        for sock in (self._open, *(peer.sock for peer in self._peers.values())):
+            sock.close()
+
+    def _new_socket(self) -> socket.socket:
+        sock = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+        sock.setsockopt(socket.SOL_SOCKET, _SHARE_PORT, 1)
+        sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _BUFFER_BYTES)
+        sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _BUFFER_BYTES)
+        sock.setblocking(False)
+        sock.bind(self.address)
+        self._selector.register(sock, selectors.EVENT_READ, sock)
+        return sock
+
+    def _connect(self, peer: _Peer, address: Address) -> None:
+        try:
+            peer.sock.connect(address)
+        except OSError as error:
+            raise InputError(f"cannot reach {address[0]} from {self.address[0]}: {error.strerror}") from error
+        peer.address = address
+
+    def _greet(self, peer: _Peer) -> None:
+        if (now_s := time.monotonic()) - peer.greeted_s >= _GREETING_GAP_S:
+            peer.greeted_s = now_s
+            self._send(peer, Kind.HELLO)
+
+    def _send(self, peer: _Peer, kind: Kind, tick: int = 0, total_rows: int = 0, rows: bytes = b"") -> None:
+        ticket, serial = peer.outbound.ticket, peer.outbound.next_serial()
+        self._transmit(peer, Datagram(kind, self._number, peer.number, ticket, serial, tick, total_rows, rows))
+
+    def _transmit(self, peer: _Peer, datagram: Datagram, address: Address | None = None) -> None:
+        data = self._seal.close(datagram)
+        try:
+            self.counts["sent_bytes"] += self._open.sendto(data, address) if address else peer.sock.send(data)
+            self.counts["sent"] += 1
+        except OSError:
+            self.counts["unsent"] += 1
+
+    def _read(self, sock: socket.socket, fresh: list[Datagram]) -> None:
+        for _ in range(_READS_PER_TURN):
+            try:
+                data, source = sock.recvfrom(MOST_BYTES + 1)
+                self._admit(self._seal.open(data), source, fresh)
+            except Refused as refusal:
+                self.counts[refusal.args[0]] += 1
+                self._junk[sock] += 1
+                if self._junk[sock] >= _JUNK_ALLOWANCE:
+                    self._rest(sock)
+                    return
+            except OSError:  # nothing more to read, or word that a peer's port is closed
+                return
+        self.has_more = True
+
+    def _admit(self, datagram: Datagram, source: Address, fresh: list[Datagram]) -> None:
+        peer = self._peers.get(datagram.sender)
+        if peer is None or datagram.receiver != self._number:
+            raise Refused("misaddressed")
+        if datagram.kind == Kind.OFFER:
+            if not peer.outbound.take(datagram.ticket, datagram.serial):
+                raise Refused("replayed")
+            self._send(peer, Kind.HELLO)
+            return
+        verdict = peer.inbound.judge(datagram.ticket, datagram.serial)
+        if verdict is Verdict.OPENED:
+            self._welcome(peer, source)
+        elif verdict is not Verdict.FRESH:
+            if verdict is Verdict.STALE and self._offer(peer, datagram, source) and not datagram.ticket:
+                return  # an ordinary first greeting
+            raise Refused("replayed")
+        if datagram.kind == Kind.HELLO:
+            return
+        row_bytes = peer.accepts.get(datagram.kind)
+        if not row_bytes or not datagram.rows or len(datagram.rows) % row_bytes:
+            raise Refused("malformed")
+        self.counts["received"] += 1
+        fresh.append(datagram)
+
+    def _offer(self, peer: _Peer, stale: Datagram, source: Address) -> bool:
+        now_s, elsewhere = time.monotonic(), source != peer.address
+        if now_s - peer.offered_s[elsewhere] < _OFFER_GAP_S:
+            return False
+        peer.offered_s[elsewhere] = now_s
+        self._transmit(
+            peer, Datagram(Kind.OFFER, self._number, peer.number, peer.inbound.offer, stale.serial, 0, 0, b""), source
+        )
+        return True
+
+    def _welcome(self, peer: _Peer, source: Address) -> None:
+        """The peer has proved to be alive at `source`, which is new if its machine was replaced."""
+        if source != peer.address:
+            with contextlib.suppress(InputError):
+                self._connect(peer, source)
+        self._send(peer, Kind.HELLO)  # if it restarted, this earns us a new ticket before the next tick needs one
+
+    def _rest(self, sock: socket.socket) -> None:
+        self._junk[sock] = 0
+        self._selector.unregister(sock)
+        self._resting[sock] = time.monotonic() + _REST_S
+
+    def _wake_rested(self) -> float:
+        now_s = time.monotonic()
+        for sock in [sock for sock, until_s in self._resting.items() if until_s <= now_s]:
+            del self._resting[sock]
+            self._selector.register(sock, selectors.EVENT_READ, sock)
+        return min(self._resting.values(), default=np.inf) - now_s
+
+
+def _claim(address: Address) -> Address:
+    """Our own sockets share the port, so ask first, with one that does not share, whether another process has it."""
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe, listening(address):
+        probe.bind(address)
+        return probe.getsockname()
+
+
+def rows_of(datagrams: list[Datagram], row_type: np.dtype) -> Array:
+    return np.frombuffer(bytearray().join(datagram.rows for datagram in datagrams), row_type)

@@ -1,0 +1,105 @@
+"""The folder that `fairvolt prepare` writes. A machine needs only its own part of it."""
+
+import json
+import os
+import secrets
+import socket
+from pathlib import Path
+from typing import Any
+
+from fairvolt.errors import InputError
+from fairvolt.wire.addresses import Addresses, read_addresses
+from fairvolt.wire.datagram import KEY_BYTES
+
+FORMAT = 1
+
+
+class ClusterFolder:
+    def __init__(self, path: Path, addresses_path: Path | None = None) -> None:
+        self.path = path
+        self.plan_path = path / "cluster.json"
+        self.addresses_path = addresses_path or path / "addresses.txt"
+        self.placement_path = path / "placement.json"
+        self.scenario_path = path / "scenario"
+        self.live_events_path = path / "host-events.jsonl"
+
+    def share_path(self, host: int) -> Path:
+        return self.path / "shares" / f"host-{host}.npz"
+
+    def data_path(self, role: str, index: int) -> Path:
+        return self.path / "data" / f"{role}-{index}"
+
+    def plan(self) -> dict[str, Any]:
+        try:
+            plan = json.loads(self.plan_path.read_bytes())
+            if plan["format"] == FORMAT:
+                return plan
+        except (OSError, ValueError, KeyError, TypeError) as error:
+            raise InputError(f"{self.plan_path}: cannot be read ({error}); `fairvolt prepare` writes it") from error
+        raise InputError(f"{self.plan_path}: has format {plan['format']!r}, and this fairvolt reads only {FORMAT}")
+
+    def addresses(self) -> Addresses:
+        path, plan = self.addresses_path, self.plan()
+        found = read_addresses(path)
+        if (len(found.hosts), len(found.grids)) != (plan["hosts"], plan["grids"]):
+            raise InputError(
+                f"{path}: lists {len(found.hosts)} hosts and {len(found.grids)} grid processes, "
+                f"but the cluster was prepared for {plan['hosts']} and {plan['grids']}"
+            )
+        return found
+
+    def write_placement(self, names: list[str], hosts: list[int]) -> None:
+        self.placement_path.write_text(json.dumps(dict(zip(names, hosts, strict=True)), indent=0), encoding="utf-8")
+
+    def placement(self) -> dict[str, int]:
+        """The host of each device, by name."""
+        try:
+            return json.loads(self.placement_path.read_bytes())
+        except (OSError, ValueError) as error:
+            raise InputError(f"{self.placement_path}: cannot be read: {error}") from error
+
+    def key(self) -> bytes:
+        try:
+            key = bytes.fromhex(self._secret("key"))
+        except ValueError:
+            key = b""
+        if len(key) != KEY_BYTES:
+            raise InputError(f"{self.path / 'key'}: must hold {2 * KEY_BYTES} hexadecimal digits")
+        return key
+
+    def token(self) -> str:
+        if not (token := self._secret("token")):
+            raise InputError(f"{self.path / 'token'}: is empty")
+        return token
+
+    def make_secrets(self) -> None:
+        for name, secret in (("key", secrets.token_hex(KEY_BYTES)), ("token", secrets.token_urlsafe())):
+            with open(self.path / name, "x", opener=lambda path, flags: os.open(path, flags, 0o600)) as file:
+                file.write(secret + "\n")
+
+    def claim_data(self, role: str, index: int, instead: Path | None) -> Path:
+        """The process's data folder. Stored epochs and records mean nothing to another cluster or another host."""
+        folder, owner = instead or self.data_path(role, index), f"{role}-{index}-of-{self.plan()['cluster']}.owner"
+        try:
+            folder.mkdir(parents=True, exist_ok=True)
+            if any(path.name != owner for path in folder.glob("*.owner")):
+                raise InputError(f"{folder}: holds the data of another process or cluster; choose another --data")
+            (folder / owner).touch()
+        except OSError as error:
+            raise InputError(f"{folder}: cannot keep data here: {error.strerror}") from error
+        return folder
+
+    def require_stopped(self) -> None:
+        """For a cluster on this machine."""
+        for address in self.addresses().grids:
+            with socket.socket(type=socket.SOCK_DGRAM) as probe:
+                try:
+                    probe.bind(address)
+                except OSError as error:
+                    raise InputError(f"{self.path}: belongs to a cluster that is still running") from error
+
+    def _secret(self, name: str) -> str:
+        try:
+            return (self.path / name).read_text(encoding="ascii", errors="replace").strip()
+        except OSError as error:
+            raise InputError(f"{self.path / name}: {error.strerror}") from error

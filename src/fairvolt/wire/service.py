@@ -1,0 +1,115 @@
+"""What every long-running process of a cluster needs: a log, a way to be stopped, and news from a growing file."""
+
+import contextlib
+import ctypes
+import json
+import os
+import queue
+import resource
+import signal
+import sys
+import threading
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+_PR_SET_PDEATHSIG = 1
+
+
+class Log:
+    """A JSON object a line on standard output. A reader or disk that stalls costs lines, never a tick."""
+
+    def __init__(self, **identity: Any) -> None:
+        self._identity = identity
+        self._lines: queue.Queue[dict[str, Any] | None] = queue.Queue(1000)
+        self._writer = threading.Thread(target=self._write, daemon=True)
+        self._writer.start()
+
+    def __call__(self, event: str, /, **fields: Any) -> None:
+        with contextlib.suppress(queue.Full):
+            self._lines.put_nowait(
+                {"time": round(time.time(), 3), "level": "info", **self._identity, "event": event, **fields}
+            )
+
+    def close(self) -> None:
+        with contextlib.suppress(queue.Full):
+            self._lines.put_nowait(None)
+        self._writer.join(timeout=2)
+
+    def _write(self) -> None:
+        while (line := self._lines.get()) is not None:
+            with contextlib.suppress(OSError):
+                os.write(sys.stdout.fileno(), (json.dumps(line) + "\n").encode())
+
+
+class Tail:
+    """The whole lines that a file has gained since the last look. The file need not exist yet."""
+
+    def __init__(self, path: Path) -> None:
+        self._path, self._read_bytes = str(path), 0
+
+    def lines(self) -> list[bytes]:
+        try:
+            if os.stat(self._path).st_size <= self._read_bytes:
+                return []
+            with open(self._path, "rb") as file:
+                file.seek(self._read_bytes)
+                whole, newline, _ = file.read().rpartition(b"\n")
+        except FileNotFoundError:
+            return []
+        self._read_bytes += len(whole + newline)
+        return [line for line in whole.split(b"\n") if line.strip()]
+
+
+class Stop:
+    """`asked` once SIGTERM, SIGINT or SIGHUP has come."""
+
+    def __init__(self) -> None:
+        self.asked = False
+        for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
+            if number != signal.SIGHUP or signal.getsignal(number) != signal.SIG_IGN:  # respect nohup
+                signal.signal(number, self._ask)
+
+    def _ask(self, *_: object) -> None:
+        self.asked = True
+
+
+def die_with_parent() -> None:
+    """The parent holds our standard input open. On Linux the kernel also ends us while we are frozen."""
+    if sys.platform == "linux":
+        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+
+    def wait() -> None:
+        os.read(0, 1)
+        os._exit(1)
+
+    threading.Thread(target=wait, daemon=True).start()
+
+
+def usage() -> dict[str, float]:
+    """This process's processor time so far, and the most memory that it has held."""
+    used = resource.getrusage(resource.RUSAGE_SELF)
+    if sys.platform == "linux":  # where ru_maxrss starts at the size of the parent
+        peak_bytes = int(Path("/proc/self/status").read_bytes().partition(b"VmHWM:")[2].split()[0]) * 1024
+    else:
+        peak_bytes = used.ru_maxrss
+    return {"cpu_s": round(used.ru_utime + used.ru_stime, 3), "peak_mb": round(peak_bytes / 1e6, 1)}
+
+
+@contextlib.contextmanager
+def service(leashed: bool, **identity: int) -> Iterator[tuple[Log, Stop]]:
+    if leashed:
+        die_with_parent()
+    log, stop = Log(**identity), Stop()
+    allow_many_sockets()
+    try:
+        yield log, stop
+    finally:
+        log.close()
+
+
+def allow_many_sockets() -> None:
+    most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    with contextlib.suppress(ValueError, OSError):
+        resource.setrlimit(resource.RLIMIT_NOFILE, (min(most, 65536) if most > 0 else 10240, most))
