@@ -13,9 +13,10 @@ from fairvolt.units import TICK_S, TICKS_PER_S, Array
 _DIE_FACES = 2**16  # one hash gives four dice: loss, duplication and two delays
 _TICK_MS = 1000 // TICKS_PER_S
 _LONGEST_DELAY_TICKS = 2**16 - 1
-# A fading link's time is cut into eras, and each era into one of these numbers of slots, 4 on average.
+# A fading link's time is cut into eras, and each era into one of these numbers of equal slots.
 # That spreads the lengths of outages about as widely as a two-state Markov chain does, yet needs no state.
-_SLOTS_IN_ERA = np.repeat([1, 2, 4, 8, 16], [2, 7, 4, 2, 1])
+_SLOTS_IN_ERA = np.array([2, 3, 3, 3, 4, 4, 5, 5, 6, 7, 8, 9, 11, 14, 20, 36])
+_MEAN_SLOTS = float(_SLOTS_IN_ERA.mean())
 
 
 class Fates:
@@ -28,14 +29,23 @@ class Fates:
         self.names, first = np.unique(link_names(neighbors[row, slot], ids[row]), return_index=True)
         self.row = row[first]  # that hears each link
         src, dst = neighbors[self.row, slot[first]], ids[self.row]
+        # A last entry with no links ends every search inside the table.
+        self._senders, self._first = np.unique(np.append(src, NOBODY), return_index=True)
+        self._count = np.diff(self._first, append=len(src))
         self.states = LinkStates(src, dst, radio, events, seed)
         self._keys = chance.keys(seed, "message", self.names)
         self._fade_keys = chance.keys(seed, "fade", both_ways_names(src, dst))
 
     def links_of(self, sender: Array, to: Array) -> tuple[Array, Array]:
         """The first link that each message crosses into this batch, and how many it crosses."""
-        first = self.names.searchsorted(link_names(sender, to * (to != NOBODY)))
-        return first, self.names.searchsorted(link_names(sender, to), "right") - first
+        place = self._senders.searchsorted(sender)
+        first, count = self._first[place], self._count[place] * (self._senders[place] == sender)
+        addressed = ((to != NOBODY) & (count > 0)).nonzero()[0]
+        if len(addressed):
+            names = link_names(sender[addressed], to[addressed])
+            link = np.minimum(self.names.searchsorted(names), len(self.names) - 1)
+            first[addressed], count[addressed] = link, self.names[link] == names
+        return first, count
 
     def copies(self, tick: int, first: Array, count: Array, tag: Array) -> tuple[Array, Array, Array]:
         """The message, link and delay in ticks of each copy that gets through. Tags tell messages apart."""
@@ -51,7 +61,7 @@ class Fates:
         once, again = through.nonzero()[0], twice.nonzero()[0]
         copy = np.concatenate([once, again])
         link = link[copy]
-        return message[copy], link, self._delay_ticks(link, np.concatenate([dice[2::4][once], dice[3::4][again]]))
+        return message[copy], link, self._delay_ticks(link, dice[np.concatenate([4 * once + 2, 4 * again + 3])])
 
     def _survives(self, tick: int, link: Array, die: Array) -> Array:
         loss, burst_s = self.states.setting("loss", link), self.states.setting("burst_s", link)
@@ -59,7 +69,7 @@ class Fates:
         if not isinstance(burst_s, np.ndarray) and burst_s == 0:
             return alone
         # Each slot is out with probability `loss`, so an outage runs for 1 / (1 - loss) slots.
-        era_s = np.maximum(_SLOTS_IN_ERA.mean() * burst_s * (1 - loss), 1e-6)
+        era_s = np.maximum(_MEAN_SLOTS * burst_s * (1 - loss), 1e-6)
         keys = self._fade_keys[link]
         eras = tick * TICK_S / era_s + keys.view(np.uint32)[::2] * 2.0**-32
         era = eras.astype(np.int64)

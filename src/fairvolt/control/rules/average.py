@@ -20,7 +20,7 @@ class Averaging(Rule):
     payload = [*PEER_FIELDS, ("share", "<c8")]  # noqa: RUF012
 
     target_pu = 0.044
-    gain_per_s = 4.0
+    gain_per_s = 2.0
     weight = 0.5  # of a difference that one tick evens out, times the link's larger degree plus one
     threshold = 0.004  # of its headroom: how far its share may move before it tells its neighbors
 
@@ -30,8 +30,8 @@ class Averaging(Rule):
         self._droop = Droop(lanes)
         self._demand = Demand(lanes, self.target_pu, self.gain_per_s)
         self._peers = Peers(lanes)
-        self._own = np.zeros(count, np.complex128)
-        self._share = np.zeros(count, np.complex128)
+        self.own = np.zeros(count, np.complex128)
+        self.share = np.zeros(count, np.complex128)
         self._told = np.zeros(count, np.complex64)
         self._their_share = np.zeros(lanes.neighbors.shape, np.complex64, order="F")
         self._weight = np.zeros(lanes.neighbors.shape, np.float32, order="F")
@@ -44,21 +44,21 @@ class Averaging(Rule):
         self._weight.put(links, self.weight / (peers.larger_degree(links) + 1.0))
         self._weight *= peers.heard_at > (peers.now - _DEAD_TICKS)[:, None]
         for weight, their_share in zip(self._weight.T, self._their_share.T, strict=True):
-            self._share += weight * (their_share - self._told)
+            self.share += weight * (their_share - self._told)
 
         self._droop.eye.step(view, self._droop.applied)
-        own = self._demand.step(view, self._droop.eye, self._share)
-        self._share += own - self._own
-        self._own = own
+        own = self._demand.step(view, self._droop.eye, self.share)
+        self.share += own - self.own
+        self.own = own
 
-        moved = abs(self._share - self._told) > self.threshold * abs(self._told.imag)
+        moved = abs(self.share - self._told) > self.threshold * abs(self._told.imag)
         senders = np.flatnonzero(moved | (peers.now % _HEARTBEAT_TICKS == self._beat))
-        self._told[senders] = self._share[senders]
+        self._told[senders] = self.share[senders]
         frames = self.blank_frames(senders)
         peers.stamp(frames, senders)
         frames["share"] = self._told[senders]
-        ratio, why = self._droop.act(view, quotient(self._share))
-        return Decision(ratio, why, senders, frames, self._share.imag.astype(np.float32))
+        ratio, why = self._droop.act(view, quotient(self.share))
+        return Decision(ratio, why, senders, frames, self.share.imag.astype(np.float32))
 
 
 RULE = Averaging

@@ -32,9 +32,10 @@ class RatioConsensus(Rule):
     ]
 
     target_pu = 0.044
-    gain_per_s = 4.0
-    weight = 1.0  # of a difference that one gift evens out, times the link's larger degree plus one
-    threshold = 0.004  # of ratio between a link's ends, beyond which they talk
+    gain_per_s = 2.0
+    weight = 0.75  # of a difference that one gift evens out, times the link's larger degree plus one
+    momentum = 0.4  # of a link's last gift that the next one repeats
+    threshold = 0.016  # of ratio between a link's ends, beyond which they talk
     gap_ticks = 3
     fade_s = 4.0  # a dead link's flow can be a hundred times a lane's share, so it is not returned at once
 
@@ -44,12 +45,13 @@ class RatioConsensus(Rule):
         self._droop = Droop(lanes)
         self._demand = Demand(lanes, self.target_pu, self.gain_per_s)
         self._peers = Peers(lanes)
-        self._own = np.zeros(count, np.complex128)
+        self.own = np.zeros(count, np.complex128)
         self._outflow = np.zeros(count, np.complex128)  # given less taken, over all its links
         self._given = np.zeros(links, np.complex64)
         self._taken = np.zeros(links, np.complex64)
         self._their_share = np.zeros(links, np.complex64)
         self._their_ratio = np.full(links, np.nan, np.float32)  # NaN unless the link works both ways
+        self._last_gift = np.zeros(links, np.complex64)
         self._may_give = np.zeros(links, bool)
         self._fading = np.zeros(links, bool)
         self._sent_ago = np.zeros(links, np.uint8)
@@ -57,15 +59,19 @@ class RatioConsensus(Rule):
         self._beat_in = (stagger % np.uint64(_HEARTBEAT_TICKS)).astype(np.int8) + np.int8(1)
         self._exists = (lanes.neighbors != NOBODY).astype(np.int8)
 
+    @property
+    def share(self) -> Array:
+        return self.own - self._outflow
+
     def step(self, view: View, heard: Heard) -> Decision:
         self._listen(heard)
         self._fade()
         self._droop.eye.step(view, self._droop.applied)
-        self._own = self._demand.step(view, self._droop.eye, self._own - self._outflow)
-        common = quotient(self._own - self._outflow)
+        self.own = self._demand.step(view, self._droop.eye, self.share)
+        common = quotient(self.share)
         senders, frames = self._speak(common)
         ratio, why = self._droop.act(view, common)
-        return Decision(ratio, why, senders, frames, (self._own - self._outflow).imag.astype(np.float32))
+        return Decision(ratio, why, senders, frames, self.share.imag.astype(np.float32))
 
     def _listen(self, heard: Heard) -> None:
         frames = heard.frames
@@ -89,6 +95,7 @@ class RatioConsensus(Rule):
     def _drop(self, links: Array) -> None:
         self._their_ratio.put(links, np.nan)
         self._may_give.put(links, False)
+        self._last_gift.put(links, 0)
         self._fading.put(links, True)
 
     def _fade(self) -> None:
@@ -121,13 +128,15 @@ class RatioConsensus(Rule):
         frames = self.blank_frames(lanes)
         peers.stamp(frames, lanes)
         frames["to"], frames["hears_you"] = peers.ids.take(links), hears
-        frames["share"] = (self._own - self._outflow)[lanes]
+        frames["share"] = self.share[lanes]
         frames["given"], frames["taken"] = self._given.take(links), self._taken.take(links)
         return lanes, frames
 
     def _give(self, links: Array) -> None:
-        difference = (self._own - self._outflow)[self._peers.lane_of(links)] - self._their_share.take(links)
+        difference = self.share[self._peers.lane_of(links)] - self._their_share.take(links)
         gift = difference * (self.weight / (self._peers.larger_degree(links) + 1.0))
+        gift += self.momentum * self._last_gift.take(links)
+        self._last_gift.put(links, gift)
         self._set_flows(links, (self._given.take(links) + gift).astype(np.complex64), self._taken.take(links))
         self._may_give.put(links, False)
 
