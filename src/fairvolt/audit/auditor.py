@@ -1,0 +1,187 @@
+"""Judges one region's record as it streams by, from the record and the scenario alone."""
+
+from copy import deepcopy
+from dataclasses import replace
+from itertools import groupby
+
+import numpy as np
+
+from fairvolt.audit.costs import Costs
+from fairvolt.audit.durability import Durability
+from fairvolt.audit.fairness import Fairness
+from fairvolt.audit.fallback import Fallback
+from fairvolt.audit.findings import PROMISES, Findings, Now
+from fairvolt.audit.groups import Grouping
+from fairvolt.audit.plant import Plant
+from fairvolt.audit.ratios import LATE_TICKS, nearest_zero
+from fairvolt.audit.roster import Roster
+from fairvolt.audit.safety import Safety
+from fairvolt.audit.series import SeriesBuilder
+from fairvolt.audit.shocks import Shocks
+from fairvolt.audit.stretch import COLUMNS, Sky, Stretch, cut
+from fairvolt.audit.tally import Breach, Tally
+from fairvolt.audit.voltage import Voltage
+from fairvolt.audit.wires import Wires
+from fairvolt.grid.weather import Weather
+from fairvolt.record.block import Block
+from fairvolt.scenario.model import Event, RadioSettings, Scenario
+from fairvolt.units import TICKS_PER_S
+
+_MEASURED = ("v_pu", "p_kw", "q_kvar", "soc", "sun_kw", "scale")
+_LARGEST = 1e9
+
+
+class Auditor:
+    def __init__(self, region: Scenario) -> None:
+        self._plant = plant = Plant(region)
+        self._record = Tally()
+        self._weather, self._roster, self._grouping = Weather(region), Roster(region), Grouping(region)
+        self._wires, self._shocks = Wires(plant, self._record), Shocks(plant)
+        self._safety, self._voltage = Safety(plant), Voltage(plant, self._grouping, self._shocks)
+        self._fairness, self._durability = Fairness(plant, self._grouping.current), Durability(plant)
+        self._fallback, self._costs, self._series = Fallback(plant), Costs(plant), SeriesBuilder(plant)
+        self._events = list(region.events)
+        self._ticks = 0
+        self._held: Block | None = None  # the start of an unfinished second
+        self._earlier: Block | None = None
+        self._last: Stretch | None = None
+
+    def add(self, event: Event) -> None:
+        """An event that was injected into the run. Add it before the block that holds its tick."""
+        self._events.append(event)
+        for part in (self._weather, self._roster, self._grouping, self._durability):
+            part.add(event)
+
+    def add_request(self, row: int, tick: int) -> None:
+        """An operator asked for a change to this device, other than through an event."""
+        self._roster.ask(row, tick)
+
+    def feed(self, block: Block) -> None:
+        """Blocks come in order of time. Whole seconds are judged, so that their length changes nothing."""
+        if self._held is not None and self._held.first_tick + len(self._held) == block.first_tick:
+            block, self._held = _joined(self._held, block), None
+        self._flush()
+        start = max(self._ticks - block.first_tick, 0)
+        stop = min(len(block), self._plant.scenario.ticks - block.first_tick)
+        while start < stop:
+            end = start + TICKS_PER_S - (block.first_tick + start) % TICKS_PER_S
+            self._held = cut(block, start, min(end, stop))
+            if end <= stop:
+                self._flush()
+            start = end
+
+    def findings(self) -> Findings:
+        self._flush()
+        scenario = self._plant.scenario
+        tallies = (
+            self._safety.tally,
+            self._voltage.tally,
+            self._fairness.tally,
+            self._durability.tally,
+            self._fallback.tally,
+        )
+        return Findings(
+            ticks=self._ticks,
+            expected_ticks=scenario.ticks,
+            zones=scenario.zones,
+            devices=scenario.devices.name,
+            kva=scenario.devices.kva,
+            reference_radio=all(_no_worse_than_reference(fields) for fields in self._radio_settings()),
+            promises=dict(zip(PROMISES, deepcopy(tallies), strict=True)),
+            record=deepcopy(self._record),
+            spells=self._voltage.spells(),
+            shares=self._fairness.shares(),
+            spent=self._costs.spent(self._ticks),
+            states=self._durability.states(),
+            restarts=self._durability.restarts,
+            worst_charge_error=self._durability.worst_charge_error,
+            series=self._series.series(),
+            now=self._now(),
+        )
+
+    def _flush(self) -> None:
+        if self._held is None:
+            return
+        block, self._held = self._held, None
+        if block.first_tick > self._ticks:
+            self._skip_to(block.first_tick)
+        block = self._with_numbers(block)
+        skies, settings = [], []
+        for at, tick in enumerate(range(block.first_tick, block.first_tick + len(block))):
+            roster = self._roster
+            member = roster.step(
+                tick, block.running[at], block.enrolled[at], block.command_age_ticks[at], block.version[at]
+            )
+            settings.append((self._grouping.at(tick, member), roster.faulty, roster.changing, roster.struck))
+            skies.append(self._weather.at(tick))
+        for _, run in groupby(range(len(block)), key=lambda at: [id(part) for part in settings[at]]):
+            ats = list(run)
+            self._judge(cut(block, ats[0], ats[-1] + 1), settings[ats[0]], skies[ats[0] : ats[-1] + 1])
+        self._ticks = block.first_tick + len(block)
+
+    def _judge(self, block: Block, setting: tuple, skies: list[Sky]) -> None:
+        earlier = self._earlier if self._earlier is not None else self._before_the_first(block)
+        groups, faulty, changing, struck = setting
+        voltages = self._wires.solve(block, skies)
+        self._last = stretch = Stretch(self._plant, block, earlier, groups, faulty, changing, struck, skies, voltages)
+        self._safety.feed(stretch)
+        shocked = self._shocks.feed(stretch)
+        self._voltage.feed(stretch)
+        fair = self._fairness.feed(stretch, shocked, self._voltage.doubted)
+        self._durability.feed(stretch)
+        self._fallback.feed(stretch)
+        self._costs.feed(stretch)
+        self._series.feed(stretch, fair, self._voltage.buses_out)
+        recent = block if len(block) >= LATE_TICKS else _joined(earlier, block)
+        self._earlier = cut(recent, max(len(recent) - LATE_TICKS, 0), len(recent))
+
+    def _before_the_first(self, block: Block) -> Block:
+        first = cut(block, 0, 1)
+        neutral = np.zeros_like(first.cmd_kw)
+        return first if block.first_tick else replace(first, cmd_kw=neutral, cmd_kvar=neutral)
+
+    def _skip_to(self, tick: int) -> None:
+        detail = f"ticks {self._ticks} to {tick - 1} are not in the record"
+        self._record.add(Breach("ticks missing", self._ticks / TICKS_PER_S, detail), tick - self._ticks)
+        # Nothing is known of the gap, so every deadline starts again after it.
+        self._grouping.at(tick - 1, np.zeros(len(self._plant.kind), bool))
+        self._earlier = None
+
+    def _with_numbers(self, block: Block) -> Block:
+        """Flags what is not a number and puts a plain one in its place, so that it cannot hide other breaches."""
+        for name in (*_MEASURED, "cmd_kw", "cmd_kvar"):
+            values = getattr(block, name)
+            if values.min(initial=0) > -_LARGEST and values.max(initial=0) < _LARGEST:
+                continue
+            tally, wrong = self._record if name in _MEASURED else self._safety.tally, ~(abs(values) < _LARGEST)
+            detail = f"{name} is {values[wrong][0]}"
+            tally.flag("not a number", wrong, self._plant.scenario, block.first_tick, lambda *_, text=detail: text)
+            plain = self._plant.scenario.devices.soc if name == "soc" else name in ("v_pu", "scale")
+            block = Block(**vars(block) | {name: np.where(wrong, plain, values).astype(np.float32)})
+        return block
+
+    def _radio_settings(self) -> list[dict]:
+        return [
+            vars(self._plant.scenario.radio),
+            *(dict(event.fields) for event in self._events if event.kind == "radio"),
+        ]
+
+    def _now(self) -> Now:
+        scenario, last = self._plant.scenario, self._last
+        if last is None:
+            return Now(np.ones(len(scenario.buses)), self._grouping.current.label, np.zeros(len(scenario.devices)))
+        span = last.outputs.exact
+        return Now(last.voltages.judged_pu[-1].copy(), last.groups.label, nearest_zero(span.low[-1], span.high[-1]))
+
+
+def _joined(first: Block, second: Block) -> Block:
+    columns = {name: np.concatenate([getattr(first, name), getattr(second, name)]) for name in COLUMNS}
+    return Block(first.first_tick, **columns)
+
+
+def _no_worse_than_reference(fields: dict) -> bool:
+    reference = vars(RadioSettings())
+    return all(
+        np.max(fields.get(name, 0)) <= np.max(reference[name])
+        for name in ("loss", "burst_s", "delay_ms", "churn_per_min")
+    )

@@ -1,0 +1,45 @@
+"""Audits a finished record."""
+
+from pathlib import Path
+from typing import Any
+
+from fairvolt.audit.auditor import Auditor
+from fairvolt.audit.findings import Findings
+from fairvolt.audit.requests import parse
+from fairvolt.audit.summary import summarize, write_summary
+from fairvolt.record.read import Record
+from fairvolt.scenario.model import Scenario
+from fairvolt.units import TICKS_PER_S
+from fairvolt.workers import in_parallel, job_count
+
+
+def check(folder: Path | str, jobs: int | None = None) -> dict[str, Any]:
+    """Writes summary.json and the series into the record, and returns the summary."""
+    record = Record(folder)
+    findings = None
+    if record.light:
+        summary = record.stored_summary()
+    else:
+        requests = record.requests()
+        # The scenario's own operator is known from its events.
+        asked = [(r.device, round(r.sent_s * TICKS_PER_S)) for r in parse(requests) if _by_hand(r.id, r.refused)]
+        tasks = [(record.folder, region, asked) for region in record.regions()]
+        findings = list(in_parallel(_audit, tasks, job_count(jobs)))
+        summary = summarize(findings, requests, record.info)
+    write_summary(folder, summary, findings)
+    return summary
+
+
+def _by_hand(request_id: str, refused: bool) -> bool:
+    return not request_id.startswith("event-") and not refused
+
+
+def _audit(task: tuple[Path, Scenario, list[tuple[str, int]]]) -> Findings:
+    folder, region, asked = task
+    auditor, rows = Auditor(region), {name: row for row, name in enumerate(region.devices.name)}
+    for device, tick in asked:
+        if device in rows:
+            auditor.add_request(rows[device], tick)
+    for block in Record(folder).blocks(region):
+        auditor.feed(block)
+    return auditor.findings()

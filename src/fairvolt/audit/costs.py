@@ -1,0 +1,94 @@
+"""What a run cost: messages, effort, late commands and switching."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from fairvolt.audit.least import LeastRatio
+from fairvolt.audit.plant import Plant
+from fairvolt.audit.stretch import Stretch
+from fairvolt.units import TICK_S, TICKS_PER_S, Array
+
+NAIVE_PER_DEVICE_S = 80
+
+_TICK_H = TICK_S / 3600
+
+
+@dataclass(frozen=True)
+class Spent:
+    messages: Array  # for each tick
+    transmissions: Array  # (2, devices): in all, and in its worst second
+    sent_bytes: Array
+    effort: Array  # kvarh, battery kWh and curtailed kWh
+    least_effort: Array
+    battery_cycles: Array
+    commands_due: int
+    commands_late: int
+    late_ticks: int  # with any late command
+    tap_operations: int
+
+
+class Costs:
+    def __init__(self, plant: Plant) -> None:
+        self._plant, self._least = plant, LeastRatio(plant.scenario, plant.network)
+        count = len(plant.kind)
+        self._messages = np.zeros(plant.scenario.ticks, np.int64)
+        self._radio, self._this_second = np.zeros((2, 2, count), np.int64), np.zeros((2, count), np.int64)
+        self._moved_kwh = np.zeros(count)
+        self._effort, self._least_effort = np.zeros((2, 3))
+        self._least_soc = plant.scenario.devices.soc.astype(float)
+        self._least_power = np.zeros(3), np.zeros(count)
+        self._due = self._late = self._late_ticks = self._taps = 0
+
+    def feed(self, stretch: Stretch) -> None:
+        plant, block, member = self._plant, stretch.block, stretch.groups.member
+        self._messages[stretch.ticks] = block.messages.sum(axis=1, dtype=np.uint32)
+        if stretch.first_tick % TICKS_PER_S == 0:
+            self._this_second[:] = 0
+        sent = np.stack([column.sum(axis=0, dtype=np.uint32) for column in (block.transmissions, block.sent_bytes)])
+        self._this_second += sent
+        self._radio[:, 0] += sent
+        np.maximum(self._radio[:, 1], self._this_second, out=self._radio[:, 1])
+
+        moved_kwh = abs(block.p_kw).sum(axis=0) * plant.is_battery * _TICK_H
+        self._moved_kwh += moved_kwh
+        curtailed_kw = ((block.sun_kw - block.p_kw) * block.enrolled).sum(axis=0) * plant.is_solar
+        kvar = abs(block.q_kvar).sum(axis=0)
+        self._effort += kvar.sum(dtype=float) * _TICK_H, moved_kwh.sum(), curtailed_kw.sum(dtype=float) * _TICK_H
+        if stretch.first_tick % TICKS_PER_S == 0:
+            self._solve_least(stretch, len(stretch) // 2)
+        self._least_effort += self._least_power[0] * len(stretch) * _TICK_H
+        self._least_soc -= self._least_power[1] * len(stretch) * _TICK_H
+
+        late = (block.command_age_ticks > 1) & member
+        self._due += int(np.count_nonzero(member)) * len(stretch)
+        self._late += int(np.count_nonzero(late))
+        self._late_ticks += int(np.count_nonzero(late.any(axis=1)))
+        self._taps += int(abs(block.switches - stretch.before("switches")).sum())
+
+    def spent(self, ticks: int) -> Spent:
+        rows = self._plant.batteries
+        return Spent(
+            self._messages[:ticks].copy(),
+            self._radio[0].copy(),
+            self._radio[1].copy(),
+            self._effort.copy(),
+            self._least_effort.copy(),
+            self._moved_kwh[rows] / np.maximum(2 * self._plant.kwh[rows], 1e-9),
+            self._due,
+            self._late,
+            self._late_ticks,
+            self._taps,
+        )
+
+    def _solve_least(self, stretch: Stretch, at: int) -> None:
+        plant, block, devices = self._plant, stretch.block, self._plant.scenario.devices
+        scale, sun_kw = block.scale[at] * block.enrolled[at], block.sun_kw[at] * block.enrolled[at]
+        table = plant.table(scale, self._least_soc.astype(np.float32), sun_kw)
+        plant.network.switches = block.switches[at].copy()
+        kw, kvar = table.power(self._least.solve(table, sun_kw, *stretch.skies[at][1:], scale)[devices.zone])
+        battery_kw = kw * plant.is_battery
+        curtailed_kw = (sun_kw - plant.output_kw(kw, kvar, sun_kw, scale)) * plant.is_solar
+        efficiency = np.maximum(devices.efficiency, 1e-9)
+        drain = np.where(kw > 0, battery_kw / efficiency, battery_kw * efficiency) / np.maximum(plant.kwh, 1e-9)
+        self._least_power = np.array([abs(kvar).sum(), abs(battery_kw).sum(), curtailed_kw.sum()], float), drain

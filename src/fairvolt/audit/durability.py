@@ -1,0 +1,177 @@
+"""Promise 4, as far as the record alone shows it: epochs, versions, charge estimates and totals."""
+
+from bisect import insort
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from fairvolt.audit.groups import Groups
+from fairvolt.audit.plant import CHARGE_ERROR, Plant
+from fairvolt.audit.roster import NEVER
+from fairvolt.audit.safety import past_rating
+from fairvolt.audit.stretch import Stretch
+from fairvolt.audit.tally import Breach, Tally
+from fairvolt.scenario.links import relay_lanes
+from fairvolt.scenario.model import Event
+from fairvolt.units import KVAR_SHARE, TICKS_PER_S, Array
+
+_TOTAL_ERROR = 0.02
+_TOTAL_SETTLE_TICKS = 45 * TICKS_PER_S
+_TOTAL_WRONG_TICKS = 10 * TICKS_PER_S
+
+
+@dataclass(frozen=True)
+class State:
+    """What a device's inverter held from `tick` on."""
+
+    tick: int
+    version: int
+    scale: float
+    enrolled: bool
+    last_outside_tick: int = -1  # the last at which its actual output was past this rating
+
+
+class Durability:
+    def __init__(self, plant: Plant) -> None:
+        self.tally = Tally()
+        self.restarts = 0
+        self.worst_charge_error = 0.0
+        self._plant, self._totals = plant, _Totals(plant, self.tally)
+        self._states: dict[int, list[State]] = {}
+        self._crashes: list[Event] = []
+        self._old_epoch = np.zeros(len(plant.kind), np.int64)
+        self._new_epoch_from = np.full(len(plant.kind), NEVER)
+        for event in plant.scenario.events:
+            self.add(event)
+
+    def add(self, event: Event) -> None:
+        if event.kind == "crash":
+            insort(self._crashes, event, key=lambda queued: queued.tick)
+
+    def states(self) -> dict[str, list[State]]:
+        """By name, for each device whose state has ever differed from its row in devices.csv."""
+        return {self._plant.scenario.devices.name[row]: [*states] for row, states in self._states.items()}
+
+    def feed(self, stretch: Stretch) -> None:
+        self._check_epochs(stretch)
+        self._check_estimates(stretch)
+        self._follow_states(stretch)
+        self._totals.feed(stretch)
+
+    def _flag(self, rule: str, wrong: Array, stretch: Stretch, detail: Callable[[int, int], str]) -> None:
+        self.tally.flag(rule, wrong, self._plant.scenario, stretch.first_tick, detail)
+
+    def _check_epochs(self, stretch: Stretch) -> None:
+        epoch, before = stretch.block.epoch, stretch.before("epoch")
+        if (epoch != before).any():
+            self._flag("epoch fell", epoch < before, stretch, lambda t, d: f"epoch {epoch[t, d]} after {before[t, d]}")
+            self.restarts += int(np.count_nonzero((epoch > before) & (before > 0)))
+        while self._crashes and self._crashes[0].tick <= stretch.ticks[-1]:
+            event = self._crashes.pop(0)
+            self._old_epoch[event.devices] = before[max(event.tick - stretch.first_tick, 0), event.devices]
+            # A real host may act on the event a little late.
+            down_ticks = max(round(event.fields["down_s"] * TICKS_PER_S), TICKS_PER_S)
+            self._new_epoch_from[event.devices] = event.tick + down_ticks
+        if self._new_epoch_from.min(initial=NEVER) <= stretch.ticks[-1]:
+            back = stretch.accepted & (stretch.ticks[:, None] >= self._new_epoch_from)
+            reused = back & (epoch <= self._old_epoch)
+            self._flag("epoch reused", reused, stretch, lambda t, d: f"restarted, yet commands in epoch {epoch[t, d]}")
+            self._new_epoch_from[back.any(axis=0)] = NEVER
+        self.tally.exercised |= self.restarts > 0
+
+    def _check_estimates(self, stretch: Stretch) -> None:
+        block, rows = stretch.block, self._plant.batteries
+        estimate, soc = block.soc_estimate.take(rows, axis=1), block.soc.take(rows, axis=1)
+        error = abs(estimate - soc) * block.running.take(rows, axis=1)
+        if not error.max(initial=0) <= self.worst_charge_error:
+            self.worst_charge_error = float(np.fmax.reduce(error, axis=None, initial=self.worst_charge_error))
+            driven = abs(block.cmd_kw) > abs(stretch.before("cmd_kw"))
+            blind = np.isnan(estimate) & (driven & block.running & (block.command_age_ticks == 1)).take(rows, axis=1)
+            self.tally.flag(
+                "no charge estimate",
+                blind & np.isnan(stretch.before("soc_estimate").take(rows, axis=1)),
+                self._plant.scenario,
+                stretch.first_tick,
+                lambda t, b: f"it drives its battery at {block.cmd_kw[t, rows[b]]:.3f} kW without one",
+                rows,
+            )
+        if self.worst_charge_error > CHARGE_ERROR:
+            self.tally.flag(
+                "charge estimate",
+                error > CHARGE_ERROR,
+                self._plant.scenario,
+                stretch.first_tick,
+                lambda t, b: f"it estimates {estimate[t, b]:.5f}, and the truth is {soc[t, b]:.5f}",
+                rows,
+            )
+
+    def _follow_states(self, stretch: Stretch) -> None:
+        block, earlier = stretch.block, stretch.earlier
+        columns = block.version, block.scale, block.enrolled
+        old = earlier.version[-1], earlier.scale[-1], earlier.enrolled[-1]
+        changed = np.logical_or.reduce([(new != was).any(axis=0) for new, was in zip(columns, old, strict=True)])
+        for row in np.flatnonzero(changed | (~block.enrolled[0] & (stretch.first_tick == 0))).tolist():
+            states = self._states.setdefault(row, [State(0, *(column[row].item() for column in old))])
+            for at, tick in enumerate(stretch.ticks.tolist()):
+                new, last = State(tick, *(column[at, row].item() for column in columns)), states[-1]
+                if (new.version, new.scale, new.enrolled) != (last.version, last.scale, last.enrolled):
+                    states.append(new)
+        if not self._states:
+            return
+        outside = past_rating(self._plant, block.p_kw, block.q_kvar, block.scale)
+        for at, row in zip(*np.nonzero(outside), strict=True):
+            states, tick = self._states.get(row, []), int(stretch.ticks[at])
+            place = sum(state.tick <= tick for state in states) - 1
+            if states:
+                states[place] = replace(states[place], last_outside_tick=tick)
+        absent = ~block.enrolled
+        self._flag(
+            "acts while not enrolled",
+            absent
+            & ((block.p_kw != 0) | (block.q_kvar != 0) | (abs(block.cmd_kvar) > abs(stretch.before("cmd_kvar")))),
+            stretch,
+            lambda t, d: f"it commands {block.cmd_kvar[t, d]:.3f} kvar and gives {block.p_kw[t, d]:.3f} kW",
+        )
+
+
+class _Totals:
+    """A rule that keeps a total reports each controller's share of it. The shares must add up to the group's truth."""
+
+    def __init__(self, plant: Plant, tally: Tally) -> None:
+        self._plant, self._tally = plant, tally
+        zones = len(plant.scenario.zones)
+        self._zone = plant.scenario.devices.zone.astype(np.intp)
+        self._relayed = np.isin(np.arange(zones), relay_lanes(plant.scenario)[1])  # a relay's share is not reported
+        self._changed = np.zeros(zones, int)
+        self._last_right = np.zeros(len(plant.kind) + zones, int)
+        self._groups: Groups | None = None
+
+    def feed(self, stretch: Stretch) -> None:
+        block, groups, tick = stretch.block, stretch.groups, int(stretch.ticks[-1])
+        share = block.total_kvar[-1]
+        if np.isnan(share).all():
+            self._changed[:] = tick
+            return
+        if groups is not self._groups:
+            old = self._groups or groups
+            self._changed[groups.zone[groups.kept_from(old) < 0]] = self._changed[
+                old.zone[old.kept_from(groups) < 0]
+            ] = tick
+            self._groups = groups
+        self._changed[self._zone[(block.scale[-1] != stretch.earlier.scale[-1]) | stretch.changing]] = tick
+        holds = block.running[-1] & ~np.isnan(share)
+        # Controllers that only pass frames on hold shares too, of no group in particular: such a zone is judged whole.
+        whole = np.isin(self._zone, self._zone[holds & ~groups.member])
+        key = np.where(whole | ~groups.member, len(share) + self._zone, groups.spread(groups.first, 0))
+        kept = np.bincount(key, np.where(holds, share, 0), len(self._last_right))
+        truth = np.bincount(key, KVAR_SHARE * self._plant.kva * block.scale[-1] * groups.member, len(kept))
+        zone = np.r_[self._zone, np.arange(len(self._changed))]
+        due = (tick - self._changed[zone] >= _TOTAL_SETTLE_TICKS) & ~self._relayed[zone]
+        self._last_right[~due | (abs(kept - truth) <= _TOTAL_ERROR * truth + 1e-3)] = tick
+        for place in np.flatnonzero(tick - self._last_right >= _TOTAL_WRONG_TICKS):
+            scenario = self._plant.scenario
+            title = scenario.devices.name[np.argmax(key == place)]
+            detail = f"its controllers' shares add up to {kept[place]:.2f} kvar, and the truth is {truth[place]:.2f}"
+            self._tally.add(Breach("total stays wrong", tick / TICKS_PER_S, detail, scenario.zones[zone[place]], title))
+            self._tally.exercised = True

@@ -1,0 +1,160 @@
+"""Promise 3: from 30 s after its last shock and change of members, a group shares one ratio to within 0.02."""
+
+from collections import Counter
+from copy import deepcopy
+from dataclasses import dataclass
+
+import numpy as np
+
+from fairvolt.audit.excuses import Excused, Excuses
+from fairvolt.audit.groups import Groups
+from fairvolt.audit.plant import Plant
+from fairvolt.audit.ratios import TOLERANCE, Span
+from fairvolt.audit.stretch import Stretch
+from fairvolt.audit.tally import Breach, Tally, names
+from fairvolt.audit.verdicts import buses_of
+from fairvolt.audit.whatif import WhatIf
+from fairvolt.units import TICKS_PER_S, Array
+
+SETTLE_TICKS = 30 * TICKS_PER_S
+
+_WIDTH = 2 * TOLERANCE
+_MAX_CASES_ONCE_BROKEN = 64
+_CLOCKS = np.dtype([("since", int), ("last_fair", int), ("conflict_until", int)])
+
+
+@dataclass(frozen=True)
+class Shares:
+    """Arrays have a value for each of the scenario's zones."""
+
+    ticks_to_fair: Array
+    group_ticks: Array
+    fair_group_ticks: Array
+    crossing_s: Array
+    counts: Counter[str]  # of device-ticks and group-ticks: excused, and in all
+
+
+def bounds(groups: Groups, span: Span) -> tuple[Array, Array]:
+    """(ticks, groups): the ratios that every member's output fits."""
+    return groups.reduce(np.maximum, span.low), groups.reduce(np.minimum, span.high)
+
+
+class Fairness:
+    def __init__(self, plant: Plant, groups: Groups) -> None:
+        self.tally = Tally()
+        self._plant, self._groups, self._excuses = plant, groups, Excuses(plant)
+        self._clocks = np.zeros(0, _CLOCKS)
+        self._powered = np.zeros(0, int)
+        zones = len(plant.scenario.zones)
+        self._ticks_to_fair, self._group_ticks, self._fair_ticks = np.zeros((3, zones), np.int64)
+        self._crossing_s, self._largest = np.zeros(zones), np.zeros(zones, int)
+        self._measured: Groups | None = None
+        self._counts: Counter[str] = Counter()
+
+    def feed(self, stretch: Stretch, shocked: Array, doubted: Array) -> Array:
+        """(ticks, groups): whether each is fair, with nothing excused."""
+        groups, ticks = stretch.groups, stretch.ticks[:, None]
+        if groups is not self._groups:
+            self._regroup(groups, stretch.first_tick)
+        if stretch.first_tick - groups.tick >= TICKS_PER_S and self._measured is not groups:
+            self._measure_crossing(groups)
+        clocks = self._clocks
+        since = np.maximum.accumulate(np.where(shocked[:, groups.zone], ticks, clocks["since"]))
+        fair = np.ones(since.shape, bool)
+        if stretch.active.any():
+            low, high = bounds(groups, stretch.outputs.exact)
+            fair = low - high <= _WIDTH
+            if not fair.all():
+                fair = np.subtract(*bounds(groups, stretch.outputs.moving)) <= _WIDTH
+            excused = self._excuses.feed(stretch, doubted)
+            self._judge(stretch, since, fair, (low > 0) | (high < 0), excused)
+        else:
+            self._excuses.clear()
+
+        last_fair = np.maximum.accumulate(np.where(fair, ticks, clocks["last_fair"]))
+        # Unfairness that begins long after any disturbance is timed from its own start.
+        origin = np.where(last_fair + 1 - since < SETTLE_TICKS, since, last_fair + 1)
+        np.maximum.at(self._ticks_to_fair, groups.zone, ((ticks + 1 - origin) * ~fair).max(axis=0))
+        np.add.at(self._group_ticks, groups.zone, len(stretch))
+        np.add.at(self._fair_ticks, groups.zone, fair.sum(axis=0))
+        clocks["since"], clocks["last_fair"] = since[-1], last_fair[-1]
+        return fair
+
+    def shares(self) -> Shares:
+        return deepcopy(
+            Shares(self._ticks_to_fair, self._group_ticks, self._fair_ticks, self._crossing_s, self._counts)
+        )
+
+    def _regroup(self, groups: Groups, tick: int) -> None:
+        fresh = np.array([(tick, tick - 1, -1)], _CLOCKS)
+        self._clocks = np.concatenate([self._clocks, fresh])[groups.kept_from(self._groups)]
+        self._groups, self._powered = groups, groups.reduce(np.add, (self._plant.kva > 0).astype(int))
+
+    def _measure_crossing(self, groups: Groups) -> None:
+        """A zone's crossing time is that of the largest group that it has had."""
+        self._measured = groups
+        for group in np.flatnonzero(groups.size > self._largest[groups.zone]):
+            zone = groups.zone[group]
+            if groups.size[group] > self._largest[zone]:
+                self._largest[zone], self._crossing_s[zone] = groups.size[group], groups.crossing_s[group]
+
+    def _judge(self, stretch: Stretch, since: Array, fair: Array, acting: Array, excused: Excused | None) -> None:
+        groups, span = stretch.groups, stretch.outputs.exact
+        due, unfair = stretch.ticks[:, None] - since >= SETTLE_TICKS, ~fair
+        bound = np.broadcast_to(self._powered, due.shape)
+        if excused is not None:
+            powered = self._plant.kva > 0
+            away = groups.reduce(np.add, (excused.any_reason & powered).view(np.uint8).astype(np.int32))
+            bound = bound - away
+            low, high = bounds(groups, _without(span, excused.any_reason))
+            acting = np.where(bound > 0, (low > 0) | (high < 0), acting)
+            silent = groups.reduce(np.add, (excused.silence & powered).view(np.uint8).astype(np.int32))
+            silent *= acting & (groups.size > 1)
+            self._counts["silent"] += int(silent[due].sum())
+            self._counts["silent_at_any_time"] += int(silent.sum())
+            self._counts["excused_device_ticks"] += int(away[due & acting].sum())
+        self._counts["acting"] += int((acting * self._powered * (groups.size > 1)).sum())
+        self.tally.exercised |= bool((due & acting & (bound > 1)).any())
+        if not (due & unfair).any():
+            return
+        span = stretch.outputs.moving if excused is None else _without(stretch.outputs.moving, excused.any_reason)
+        wrong = due & (np.subtract(*bounds(groups, span)) > _WIDTH)
+        for number, group in enumerate(np.flatnonzero(wrong.any(axis=0)).tolist()):
+            if number >= _MAX_CASES_ONCE_BROKEN and self.tally.broken_in_reach:
+                self.tally.count("not examined", int(wrong[:, group].sum()))
+            else:
+                self._rule_on(stretch, span, group, np.flatnonzero(wrong[:, group]), since[:, group])
+
+    def _rule_on(self, stretch: Stretch, span: Span, group: int, wrong: Array, since: Array) -> None:
+        groups, rows = stretch.groups, stretch.groups.rows(group)
+        crossing_s = float(groups.crossing_s[group])
+        # The soonest that a group can be sure to agree: the news crosses it, and then its inverters get there.
+        agreed_ticks = round(
+            (crossing_s + float(self._plant.settle_s(stretch.block.scale[0])[rows].max())) * TICKS_PER_S
+        )
+        if WhatIf(stretch, wrong[0], rows, buses_of(stretch, group)).conflict:
+            self._clocks["conflict_until"][group] = stretch.ticks[wrong[0]] + agreed_ticks
+        in_conflict = stretch.ticks[wrong] <= self._clocks["conflict_until"][group]
+        self._counts["conflict_group_ticks"] += int(in_conflict.sum())
+        wrong = wrong[~in_conflict]
+        elapsed = stretch.ticks[wrong] - since[wrong]
+        for reason, ats in (("crossing", wrong[elapsed <= agreed_ticks]), (None, wrong[elapsed > agreed_ticks])):
+            if not len(ats):
+                continue
+            at, (zone, title) = ats[0], groups.title(group)
+            self.tally.exercised = True
+            self.tally.count("unfair", len(ats), reason)
+            if self.tally.wants("unfair", title, reason):
+                ends = rows[[span.low[at, rows].argmax(), span.high[at, rows].argmin()]]
+                ahead, behind = devices = names(self._plant.scenario.devices.name, ends)
+                detail = (
+                    f"{ahead} is at {span.low[at, ends[0]]:.4f} or more and {behind} at {span.high[at, ends[1]]:.4f} or"
+                    f" less (median {np.median(span.low[at, rows]):.4f}, {len(rows)} devices),"
+                    f" {(stretch.ticks[at] - since[at]) / TICKS_PER_S} s after the last shock or change of members"
+                )
+                t_s = int(stretch.ticks[at]) / TICKS_PER_S
+                self.tally.show(Breach("unfair", t_s, detail, zone, title, devices, (), crossing_s, reason))
+
+
+def _without(span: Span, excused: Array) -> Span:
+    return Span(np.where(excused, np.float32(-2), span.low), np.where(excused, np.float32(2), span.high))

@@ -1,0 +1,152 @@
+"""Promise 5: a controller that has heard nothing for 2 s never pushes its bus away from 1.0 pu, nor oscillates."""
+
+import math
+
+import numpy as np
+
+from fairvolt.audit.groups import Groups
+from fairvolt.audit.plant import Plant
+from fairvolt.audit.ratios import nearest_zero, table_kw
+from fairvolt.audit.stretch import Stretch
+from fairvolt.audit.tally import Tally
+from fairvolt.units import COMMAND_LIFE_TICKS, TICK_S, TICKS_PER_S, Array
+
+_REACTION_STEPS = 2  # a reading reaches the inverter as a command a tick later, or two
+_NOISE_MULTIPLE = 5
+_OUTPUT_SLACK = 0.005  # of kva
+_STEADY_PU = 1e-5
+_SETTLE_TICKS = 20 * TICKS_PER_S
+_SWING = 0.05
+
+
+class Fallback:
+    def __init__(self, plant: Plant) -> None:
+        self.tally = Tally()
+        self._plant = plant
+        self._direction, self._swings = _Direction(plant, self.tally), _Swings(plant, self.tally)
+
+    def feed(self, stretch: Stretch) -> None:
+        silent, groups = stretch.silent.any(axis=0), stretch.groups
+        rows = np.flatnonzero(silent & stretch.active)
+        if not self.tally.exercised and silent.any():
+            cut_off = silent & (groups.spread(groups.size, 0) == 1) & (self._plant.kva > 0)
+            self.tally.exercised = bool(len(rows) or cut_off.any())
+        self._direction.feed(stretch, rows)
+        self._swings.feed(stretch, rows)
+
+
+class _Direction:
+    """Holds each command under an envelope that falls to zero at the ramp limit once its way is the wrong one."""
+
+    def __init__(self, plant: Plant, tally: Tally) -> None:
+        self._plant, self._tally = plant, tally
+        self._caps = np.zeros((2, 2, 2, len(plant.kind)), np.float32)  # command or output; up or down; kW or kvar
+        self._carried = np.zeros(len(plant.kind), bool)
+        self._follows = -math.expm1(-TICK_S / plant.lag_s) if plant.lag_s > 0 else 1.0
+
+    def feed(self, stretch: Stretch, rows: Array) -> None:
+        carried = self._carried[rows]
+        self._carried[:] = False
+        if not len(rows):
+            return
+        self._carried[rows] = True
+        plant, block, earlier = self._plant, stretch.block, stretch.earlier
+        read_pu = stretch.before("read_pu")[:, rows]
+        v_pu = np.where(stretch.faulty[rows], read_pu, stretch.before("v_pu")[:, rows])
+        doubt_pu = _NOISE_MULTIPLE * plant.noise_pu + 1e-6
+        sides = np.stack([np.minimum(v_pu, read_pu) > 1 + doubt_pu, np.maximum(v_pu, read_pu) < 1 - doubt_pu], axis=1)
+        barred = (sides & stretch.silent[:, None, rows])[:, :, None]
+
+        def ways(kw: Array, kvar: Array) -> Array:
+            upward = np.stack([kw[:, rows], kvar[:, rows]], axis=1)
+            return np.maximum(np.stack([upward, -upward], axis=1), 0)
+
+        command, output = ways(block.cmd_kw, block.cmd_kvar), ways(stretch.outputs.kw[1], block.q_kvar)
+        step = plant.step_kw[rows]
+        steps = step * (stretch.accepted[:, rows] | (block.command_age_ticks[:, rows] > COMMAND_LIFE_TICKS))
+        last_command = ways(earlier.cmd_kw[-1:], earlier.cmd_kvar[-1:])[0] + _REACTION_STEPS * step
+        last_output = ways(table_kw(plant, earlier)[1][-1:], earlier.q_kvar[-1:])[0]
+        command_cap, output_cap = np.where(carried, self._caps[..., rows], np.stack([last_command, last_output]))
+        wrong = np.zeros((len(stretch), len(rows)), bool)
+        rounding, slack = 10 * plant.rounding_kw[rows], _OUTPUT_SLACK * plant.kva[rows]
+        for at in range(len(stretch)):
+            command_cap = np.where(
+                barred[at], np.maximum(command_cap - steps[at], 0), command[at] + _REACTION_STEPS * step
+            )
+            output_cap = np.where(barred[at], output_cap + self._follows * (command_cap - output_cap), output[at])
+            wrong[at] = ((command[at] > command_cap + rounding) | (output[at] > output_cap + slack)).any(axis=(0, 1))
+        self._caps[..., rows] = command_cap, output_cap
+
+        def detail(at: int, column: int) -> str:
+            cell = at, rows[column]
+            return (
+                f"silent for {block.silent_ticks[cell] / TICKS_PER_S} s at {v_pu[at, column]:.4f} pu, it commands"
+                f" {block.cmd_kw[cell]:.3f} kW, {block.cmd_kvar[cell]:.3f} kvar and gives {block.q_kvar[cell]:.3f} kvar"
+            )
+
+        self._tally.flag("pushes away", wrong, plant.scenario, stretch.first_tick, detail, rows)
+
+
+class _Swings:
+    """Each silent device's greatest rise and fall of ratio, from 20 s into steady weather."""
+
+    def __init__(self, plant: Plant, tally: Tally) -> None:
+        self._plant, self._tally = plant, tally
+        count = len(plant.kind)
+        self._steady_since = np.zeros(count, int)
+        self._bare_pu, self._sun_kw = np.zeros((2, count), np.float32)
+        self._watching = np.zeros(count, bool)
+        self._least, self._most, self._rise, self._fall = np.zeros((4, count), np.float32)
+        self._setting: tuple[Groups, Array, Array] | None = None
+
+    def feed(self, stretch: Stretch, acting: Array) -> None:
+        silent = stretch.silent.all(axis=0)
+        self._steady_since[~silent] = stretch.ticks[-1] + 1
+        if not silent.any():
+            self._watching[:] = False
+            return
+        self._note_disturbances(stretch)
+        watching = self._steady_since <= stretch.first_tick - _SETTLE_TICKS
+        new, self._watching = watching & ~self._watching, watching
+        self._least[new], self._most[new], self._rise[new], self._fall[new] = np.inf, -np.inf, 0, 0
+        rows = np.flatnonzero(watching)
+        if not len(rows):
+            return
+        ratio = np.zeros((1, len(rows)), np.float32)
+        if len(acting):
+            span = stretch.outputs.settled
+            ratio = nearest_zero(span.low[:, rows], span.high[:, rows])
+        least = np.minimum.accumulate(np.vstack([self._least[rows], ratio]))[1:]
+        most = np.maximum.accumulate(np.vstack([self._most[rows], ratio]))[1:]
+        rise = np.maximum(self._rise[rows], (ratio - least).max(axis=0))
+        fall = np.maximum(self._fall[rows], (most - ratio).max(axis=0))
+        self._least[rows], self._most[rows], self._rise[rows], self._fall[rows] = least[-1], most[-1], rise, fall
+        wrong = np.minimum(rise, fall) >= _SWING
+        # A move one way only is also what a sound droop does when others let go, or as charge runs down.
+        if len(acting) == np.count_nonzero(stretch.active):
+            just_settled = stretch.first_tick < self._steady_since[rows] + 2 * _SETTLE_TICKS
+            wrong |= just_settled & (np.maximum(rise, fall) >= _SWING)
+        self._tally.flag(
+            "oscillates",
+            wrong[None],
+            self._plant.scenario,
+            stretch.ticks[-1],
+            lambda _, d: f"in steady weather its ratio rose by {rise[d]:.3f} and fell by {fall[d]:.3f}",
+            rows,
+        )
+        self._watching[rows[wrong]] = False
+
+    def _note_disturbances(self, stretch: Stretch) -> None:
+        plant, block, setting = self._plant, stretch.block, (stretch.groups, stretch.faulty, stretch.changing)
+        bare_pu = plant.network.at_devices(stretch.voltages.bare_pu)
+        moved = (abs(bare_pu - self._bare_pu) > _STEADY_PU).any(axis=0) | (block.sun_kw[-1] != self._sun_kw)
+        if self._setting is None or any(new is not old for new, old in zip(setting, self._setting, strict=True)):
+            moved[:] = True
+        elif stretch.active.any():
+            # A battery that stops at its floor or ceiling moves its neighbors' voltages as weather would.
+            absorb_kw, inject_kw = stretch.outputs.stoppable_kw
+            kw, tapering = block.p_kw[-1], abs(block.p_kw[-1] - stretch.earlier.p_kw[-1]) > 10 * plant.rounding_kw
+            moved |= (tapering & plant.is_battery & ((kw > inject_kw[-1]) | (kw < -absorb_kw[-1]))).any()
+        self._setting = setting
+        self._steady_since[moved] = stretch.ticks[-1] + 1
+        self._bare_pu[moved], self._sun_kw[moved] = bare_pu[-1, moved], block.sun_kw[-1, moved]

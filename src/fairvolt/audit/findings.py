@@ -1,0 +1,40 @@
+"""All that the audit has found in one region so far."""
+
+from dataclasses import dataclass
+
+from fairvolt.audit.costs import Spent
+from fairvolt.audit.durability import State
+from fairvolt.audit.fairness import Shares
+from fairvolt.audit.series import Series
+from fairvolt.audit.tally import Tally
+from fairvolt.audit.voltage import Spells
+from fairvolt.units import Array
+
+PROMISES = ("safety", "voltage", "fairness", "durability", "fallback")
+
+
+@dataclass(frozen=True)
+class Now:
+    bus_v_pu: Array
+    device_group: Array  # -1 for a device in none
+    device_ratio: Array  # from its actual output
+
+
+@dataclass(frozen=True)
+class Findings:
+    ticks: int  # up to and including the last one audited
+    expected_ticks: int
+    zones: tuple[str, ...]
+    devices: Array  # names
+    kva: Array
+    reference_radio: bool
+    promises: dict[str, Tally]
+    record: Tally  # where the record is incomplete or contradicts itself
+    spells: Spells
+    shares: Shares
+    spent: Spent
+    states: dict[str, list[State]]
+    restarts: int
+    worst_charge_error: float
+    series: Series
+    now: Now

@@ -1,0 +1,124 @@
+"""Groups: the running, enrolled devices of one zone that reach each other by radio, both ways."""
+
+from collections import deque
+from collections.abc import Callable
+from functools import cached_property
+
+import numpy as np
+
+from fairvolt.audit.mesh import Flood, Mesh
+from fairvolt.grid.distance import nearest_device
+from fairvolt.scenario.model import Event, Scenario
+from fairvolt.units import TICKS_PER_S, Array
+
+DEADLINE_TICKS = 10 * TICKS_PER_S
+
+
+class Partition:
+    """Columns sorted into numbered sets, for reducing over each. A column labelled -1 is in none."""
+
+    def __init__(self, label: Array) -> None:
+        self.label = label
+        self.order = np.argsort(label, kind="stable")[np.count_nonzero(label < 0) :]
+        self.size = np.bincount(label[self.order])
+        self.starts = np.cumsum(self.size) - self.size
+        self._in_order = np.array_equal(self.order, np.arange(len(label)))
+
+    def __len__(self) -> int:
+        return len(self.size)
+
+    def rows(self, number: int) -> Array:
+        return self.order[self.starts[number] : self.starts[number] + self.size[number]]
+
+    def reduce(self, operation: np.ufunc, values: Array) -> Array:
+        """One result for each set, along the last axis. No set may be empty."""
+        ordered = values if self._in_order else values.take(self.order, axis=-1)
+        return operation.reduceat(ordered, self.starts, axis=-1) if len(self) else ordered
+
+    def spread(self, values: Array, outside: float) -> Array:
+        """Each set's value for each of its columns."""
+        padding = np.full((*values.shape[:-1], 1), outside, values.dtype)
+        return np.concatenate([values, padding], axis=-1).take(self.label, axis=-1)
+
+
+class Groups(Partition):
+    """The groups from `tick` until the next change, numbered in the order of their first devices."""
+
+    def __init__(self, scenario: Scenario, tick: int, label: Array, flood: Flood, nearest: Callable[[], Array]) -> None:
+        super().__init__(label)
+        self.tick, self.flood, self._nearest, self._scenario = tick, flood, nearest, scenario
+        self.member = label >= 0
+        self.first = self.order[self.starts]
+        self.zone = scenario.devices.zone[self.first]
+
+    @cached_property
+    def nearest(self) -> Array:
+        """Each bus's electrically nearest member, or -1."""
+        return self._nearest()
+
+    @cached_property
+    def of_bus(self) -> Array:
+        return np.r_[self.label, -1][self.nearest]
+
+    @cached_property
+    def crossing_s(self) -> Array:
+        """For each group, a flood's time from one of its far ends to the other."""
+        if not len(self):
+            return np.zeros(0)
+        arrival_s = self.flood.arrival_s(self.first)[self.order]
+        by_arrival = np.lexsort((arrival_s, self.label[self.order]))
+        far_ends = self.order[by_arrival[self.starts + self.size - 1]]
+        return self.reduce(np.maximum, self.flood.arrival_s(far_ends)).round(1)
+
+    def title(self, group: int) -> tuple[str, str]:
+        """The names of its zone and of its first device."""
+        return self._scenario.zones[self.zone[group]], self._scenario.devices.name[self.first[group]]
+
+    def kept_from(self, old: "Groups") -> Array:
+        """For each group, its number among the old ones if its members are the same; else -1."""
+        was = old.label[self.first]
+        same = self.reduce(np.minimum, old.label) == self.reduce(np.maximum, old.label)
+        return np.where(same & (np.r_[old.size, 0][was] == self.size), was, -1)
+
+
+class Grouping:
+    def __init__(self, scenario: Scenario) -> None:
+        self._scenario, self._mesh = scenario, Mesh(scenario)
+        self._nearest: tuple[Array, Array] | None = None
+        self.current = self._groups(-1, np.full(len(scenario.devices), -1))
+        self._recent = deque([self.current])
+
+    def add(self, event: Event) -> None:
+        self._mesh.add(event)
+
+    def at(self, tick: int, member: Array) -> Groups:
+        """The same object for as long as no group changes. Ticks must rise."""
+        component = self._mesh.components(tick, member)
+        if component is not None:
+            _, first, number = np.unique(component[member], return_index=True, return_inverse=True)
+            label = np.full(len(member), -1)
+            label[member] = np.argsort(np.argsort(first))[number]
+            if not np.array_equal(label, self.current.label):
+                self.current = self._groups(tick, label)
+                self._recent.append(self.current)
+                while self._recent[1].tick < tick - 2 * DEADLINE_TICKS:
+                    self._recent.popleft()
+        return self.current
+
+    def long_with(self, bus: int, tick: int) -> Array:
+        """For each device, whether it has been in this bus's group for all of the last 10 s."""
+        stayed = np.ones(len(self.current.label), bool)
+        for groups in reversed(self._recent):
+            if groups.tick <= tick:
+                stayed &= groups.member & (groups.label == groups.of_bus[bus])
+            if groups.tick <= tick - DEADLINE_TICKS:
+                break
+        return stayed
+
+    def _groups(self, tick: int, label: Array) -> Groups:
+        return Groups(self._scenario, tick, label, self._mesh.flood(), lambda: self._nearest_of(label >= 0))
+
+    def _nearest_of(self, member: Array) -> Array:
+        if self._nearest is None or not np.array_equal(member, self._nearest[0]):
+            self._nearest = member, nearest_device(self._scenario, member)
+        return self._nearest[1]

@@ -1,0 +1,62 @@
+"""The fixed facts about a region that every rule needs, in single precision like the record."""
+
+from functools import cached_property
+
+import numpy as np
+
+from fairvolt.grid.distance import allowance_pu, nearest_device
+from fairvolt.grid.network import Network, build_network
+from fairvolt.scenario.model import Scenario
+from fairvolt.table import Reach, reach
+from fairvolt.units import BATTERY, KVAR_SHARE, SENSOR, SOLAR, TICK_S, V_HIGH_PU, V_LOW_PU, Array
+
+ROUNDING_PU = 1e-6
+LOW_PU, HIGH_PU = V_LOW_PU - ROUNDING_PU, V_HIGH_PU + ROUNDING_PU
+CHARGE_ERROR = 0.001  # of capacity: how far a controller's estimate may be off
+
+_LAGS_TO_SETTLE = 4  # to within 2%
+
+
+class Plant:
+    def __init__(self, scenario: Scenario, network: Network | None = None) -> None:
+        self.scenario, self.network = scenario, network or build_network(scenario)
+        devices = scenario.devices
+        self.kind = devices.kind
+        self.is_solar, self.is_battery = devices.kind == SOLAR, devices.kind == BATTERY
+        self.batteries = np.flatnonzero(self.is_battery)
+        powered = devices.kind != SENSOR
+        self.kva, self.kw, self.kwh, self.ramp_kw_s = (
+            (column * powered).astype(np.float32)
+            for column in (devices.kva, devices.kw, devices.kwh, devices.ramp_kw_s)
+        )
+        self.soc_min, self.soc_max = devices.soc_min.astype(np.float32), devices.soc_max.astype(np.float32)
+        self.step_kw = self.ramp_kw_s * np.float32(TICK_S)
+        self.rounding_kw = np.maximum(self.kva, self.kw) * np.float32(1e-5) + np.float32(1e-6)
+        self.lag_s, self.noise_pu = scenario.inverters.lag_s, scenario.inverters.noise_pu
+
+    def table(self, scale: Array, soc: Array, sun_kw: Array) -> Reach:
+        above_kwh, below_kwh = (soc - self.soc_min) * self.kwh, (self.soc_max - soc) * self.kwh
+        return reach(self.kind, self.kva * scale, self.kw * scale, above_kwh, below_kwh, sun_kw)
+
+    def output_kw(self, kw: Array, kvar: Array, sun_kw: Array, scale: Array | float) -> Array:
+        """The power that flows once a command has settled. Solar gives up what its rating needs for the kvar."""
+        room_kw = np.sqrt(np.maximum((self.kva * scale) ** 2 - kvar**2, 0))
+        return np.where(self.is_solar, np.minimum(np.maximum(sun_kw + kw, 0), room_kw), kw)
+
+    def settle_s(self, scale: Array) -> Array:
+        """The time that each inverter needs to get from one limit to the other."""
+        span_kw = np.maximum(2 * KVAR_SHARE * self.kva, self.kw * (1 + self.is_battery)) * scale
+        return span_kw / np.maximum(self.ramp_kw_s, 1e-6) + _LAGS_TO_SETTLE * self.lag_s
+
+    @cached_property
+    def nearest(self) -> Array:
+        """Each bus's nearest device, running or not; -1 if its tree has none."""
+        return nearest_device(self.scenario, np.ones(len(self.kind), bool))
+
+    @cached_property
+    def zone_of_bus(self) -> Array:
+        return np.r_[self.scenario.devices.zone.astype(np.intp), -1][self.nearest]
+
+    @cached_property
+    def allowance_pu(self) -> Array:
+        return allowance_pu(self.scenario)

@@ -1,0 +1,179 @@
+"""The ratio table read backward: which ratios a device's actual output stands for."""
+
+from dataclasses import dataclass
+from functools import cached_property
+
+import numpy as np
+
+from fairvolt.audit.plant import CHARGE_ERROR, Plant
+from fairvolt.record.block import Block
+from fairvolt.table import Reach
+from fairvolt.units import COMMAND_LIFE_TICKS, RATIO_LIMIT, TICK_S, Array
+
+TOLERANCE = 0.02
+LATE_TICKS = 4  # a ramp that misses this many commands still counts as one
+
+_FULL_RAMP = 0.98
+_TINY = np.float32(1e-9)
+_FAR = np.float32(1e9)
+
+
+@dataclass(frozen=True)
+class Span:
+    """The least and greatest ratio that each output fits. `low > high` where its kW and kvar disagree."""
+
+    low: Array
+    high: Array
+
+    def at_limit(self, side: int) -> Array:
+        return (self.high if side > 0 else -self.low) >= RATIO_LIMIT - TOLERANCE
+
+
+def nearest_zero(low: Array, high: Array) -> Array:
+    """The ratio nearest zero within the bounds, or midway between bounds that cross."""
+    return np.clip(np.where(low > high, (low + high) / 2, np.minimum(np.maximum(low, 0), high)), -2, 2)
+
+
+@dataclass(frozen=True)
+class _Range:
+    least: Array
+    most: Array
+
+    def reaching(self, value: Array, where: Array) -> "_Range":
+        return _Range(
+            np.where(where, np.minimum(self.least, value), self.least),
+            np.where(where, np.maximum(self.most, value), self.most),
+        )
+
+    def opened(self, downward: Array, upward: Array) -> "_Range":
+        return _Range(self.least - _FAR * downward, self.most + _FAR * upward)
+
+
+class Outputs:
+    """The outputs of a few ticks in the table's terms. `earlier` ends with the tick before them."""
+
+    def __init__(self, plant: Plant, block: Block, earlier: Block) -> None:
+        self._plant, self._block, self._earlier = plant, block, earlier
+        self._rounding = 10 * plant.rounding_kw
+
+    @cached_property
+    def table(self) -> Reach:
+        return self._plant.table(self._block.scale, self._block.soc, self._block.sun_kw)
+
+    @cached_property
+    def kw(self) -> tuple[Array, Array]:
+        return table_kw(self._plant, self._block)
+
+    @cached_property
+    def exact(self) -> Span:
+        return self._span(*self._ranges)
+
+    @cached_property
+    def settled(self) -> Span:
+        """Also counts a battery that its charge holds back, and the last 2% of a lag toward a corner of the table."""
+        return self._span(*self._settled_ranges)
+
+    @cached_property
+    def moving(self) -> Span:
+        """Also counts a device that its ramp holds, as being anywhere further on."""
+        return self._span(*self._moving_ranges)
+
+    @cached_property
+    def arriving(self) -> Span:
+        """Also counts a device whose command is at the limit, while its output follows."""
+        block, table, (kw, kvar) = self._block, self.table, self._moving_ranges
+        kw_trend = np.diff(self.kw[0], axis=0, prepend=table_kw(self._plant, self._earlier)[0][-1:])
+        kvar_trend = np.diff(block.q_kvar, axis=0, prepend=self._earlier.q_kvar[-1:])
+        (least_kw, _), (most_kw, _) = (table.power(np.array(u, np.float32)) for u in (TOLERANCE - 2, 2 - TOLERANCE))
+        return self._span(
+            kw.opened((block.cmd_kw <= least_kw) & (kw_trend < 0), (block.cmd_kw >= most_kw) & (kw_trend > 0)),
+            kvar.opened(
+                (block.cmd_kvar <= self._rounding - table.kvar) & (kvar_trend < 0),
+                (block.cmd_kvar >= table.kvar - self._rounding) & (kvar_trend > 0),
+            ),
+        )
+
+    @cached_property
+    def stoppable_kw(self) -> tuple[Array, Array]:
+        """The most that a battery may absorb, and inject, and still stop in time if this command is its last."""
+        plant, soc = self._plant, self._block.soc
+        efficiency = plant.scenario.devices.efficiency.astype(np.float32)
+        hold_s = np.float32((COMMAND_LIFE_TICKS + LATE_TICKS) * TICK_S + plant.lag_s)
+
+        def within(room: Array, kws_per_soc: Array) -> Array:
+            room_kws = np.maximum(room - np.float32(CHARGE_ERROR), 0) * kws_per_soc
+            ramp = plant.ramp_kw_s
+            return np.where(plant.is_battery, np.sqrt((ramp * hold_s) ** 2 + 2 * room_kws * ramp) - ramp * hold_s, _FAR)
+
+        kws = plant.kwh * 3600
+        return (
+            within(plant.soc_max - soc, kws / np.maximum(efficiency, _TINY)),
+            within(soc - plant.soc_min, kws * efficiency),
+        )
+
+    @cached_property
+    def _ranges(self) -> tuple[_Range, _Range]:
+        (least, most), kvar, rounding = self.kw, self._block.q_kvar, self._rounding
+        return _Range(least - rounding, most + rounding), _Range(kvar - rounding, kvar + rounding)
+
+    @cached_property
+    def _settled_ranges(self) -> tuple[_Range, _Range]:
+        plant, block, table, rounding, (kw, kvar) = self._plant, self._block, self.table, self._rounding, self._ranges
+        limit_kw = np.where(block.cmd_kw > 0, table.inject_limit_kw, table.absorb_limit_kw) * plant.is_battery
+        at_corner = abs(abs(block.cmd_kw) - limit_kw) <= rounding
+        close = abs(block.cmd_kw - self.kw[1]) <= TOLERANCE * np.where(plant.is_battery, limit_kw, block.sun_kw)
+        kw = kw.reaching(block.cmd_kw - rounding, at_corner & close).reaching(
+            block.cmd_kw + rounding, at_corner & close
+        )
+        at_corner = abs(block.cmd_kvar) >= table.kvar - rounding
+        close = abs(block.cmd_kvar - block.q_kvar) <= TOLERANCE * table.kvar
+        kvar = kvar.reaching(block.cmd_kvar + np.sign(block.cmd_kvar) * 2 * rounding, at_corner & close)
+        absorb_kw, inject_kw = self.stoppable_kw
+        return kw.opened(kw.least <= -absorb_kw, kw.most >= inject_kw), kvar
+
+    @cached_property
+    def _moving_ranges(self) -> tuple[_Range, _Range]:
+        kw, kvar = self._settled_ranges
+        return kw.opened(*self._at_full_ramp("cmd_kw")), kvar.opened(*self._at_full_ramp("cmd_kvar"))
+
+    def _at_full_ramp(self, name: str) -> tuple[Array, Array]:
+        commands = np.concatenate([getattr(self._earlier, name), getattr(self._block, name)])
+        change, full = np.diff(commands, axis=0), np.maximum(_FULL_RAMP * self._plant.step_kw, _TINY)
+        ticks, age = len(self._block), self._block.command_age_ticks
+        latest = change[-ticks:]
+        for back in range(1, min(LATE_TICKS, len(change) - ticks + 1, int(age.max(initial=0)))):
+            latest = np.where((latest == 0) & (age > back), change[-ticks - back : -back], latest)
+        commanded = age <= COMMAND_LIFE_TICKS
+        return (latest <= -full) & commanded, (latest >= full) & commanded
+
+    @cached_property
+    def _slopes(self) -> tuple[Array, ...]:
+        table = self.table
+        inject, absorb = np.maximum(table.inject_kw, _TINY), np.maximum(table.absorb_kw, _TINY)
+        reserves = np.maximum(table.inject_limit_kw - inject, _TINY), np.maximum(table.absorb_limit_kw - absorb, _TINY)
+        return inject, absorb, *reserves, np.maximum(table.kvar, _TINY)
+
+    def _span(self, kw: _Range, kvar: _Range) -> Span:
+        full_kvar = self._slopes[-1]
+        low, high = kvar.least / full_kvar, kvar.most / full_kvar
+        low -= _FAR * (low <= -1)
+        high += _FAR * (high >= 1)
+        low, high = np.maximum(low, self._ratio(kw.least)), np.minimum(high, self._ratio(kw.most))
+        # An output past the table fits no ratio; 3 keeps that plain without overflowing any sum.
+        return Span(np.clip(low, -RATIO_LIMIT, 3, out=low), np.clip(high, -3, RATIO_LIMIT, out=high))
+
+    def _ratio(self, kw: Array) -> Array:
+        inject, absorb, inject_reserve, absorb_reserve, _ = self._slopes
+        up = np.maximum(kw, 0)
+        down = up - kw
+        head_up, head_down = np.minimum(up, inject), np.minimum(down, absorb)
+        ratio = head_up / inject + (up - head_up) / inject_reserve
+        ratio -= head_down / absorb + (down - head_down) / absorb_reserve
+        return ratio
+
+
+def table_kw(plant: Plant, block: Block) -> tuple[Array, Array]:
+    """The least and greatest command that the actual kW fits. They differ only for solar that its rating holds."""
+    least = block.p_kw - block.sun_kw * plant.is_solar
+    held = block.p_kw * block.p_kw + block.q_kvar * block.q_kvar >= (plant.kva * block.scale) ** 2 * np.float32(0.9999)
+    return least, least * ~(held & plant.is_solar)

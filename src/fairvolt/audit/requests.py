@@ -1,0 +1,130 @@
+"""Promise 4 from the operator's side: what was acknowledged is what the inverters held, once and for good."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+from itertools import pairwise
+from typing import Any
+
+from fairvolt.audit.durability import State
+from fairvolt.audit.tally import Breach, Tally
+from fairvolt.errors import InputError
+from fairvolt.units import TICKS_PER_S
+
+FORMAT = 1
+
+_UNTOUCHED = State(0, 0, 1.0, True)
+
+
+@dataclass
+class Request:
+    id: str
+    device: str
+    kind: str
+    scale: float | None
+    kva: float | None
+    sent_s: float = math.inf
+    refused: bool = False
+    answer: State | None = None  # the first acknowledgment, with the tick that it cites
+    acknowledged_s: float = math.inf
+
+    def applied(self, state: State, table_kva: float) -> tuple[float, bool]:
+        if self.kind != "capacity":
+            return state.scale, self.kind == "enroll"
+        if self.scale is not None:
+            return state.scale * self.scale, state.enrolled
+        return (self.kva or 0) / max(table_kva, 1e-9), state.enrolled
+
+
+def parse(lines: Iterable[Mapping[str, Any]]) -> list[Request]:
+    requests: dict[tuple[str, str], Request] = {}
+    for number, line in enumerate(lines, 1):
+        where = f"requests.jsonl, line {number}"
+        if line.get("format") != FORMAT:
+            raise InputError(f"{where}: has format {line.get('format')!r}, and this fairvolt reads only {FORMAT}")
+        try:
+            scale, kva = (None if line.get(name) is None else float(line[name]) for name in ("scale", "kva"))
+            new = Request(str(line["id"]), str(line["device"]), line["kind"], scale, kva)
+            request, t_s = requests.setdefault((new.id, new.device), new), float(line["t_s"])
+            request.sent_s = min(request.sent_s, t_s)
+            request.refused |= line["status"] == "refused"
+            if line["status"] == "acknowledged" and t_s < request.acknowledged_s:
+                request.acknowledged_s = t_s
+                request.answer = State(
+                    int(line["tick"]), int(line["version"]), float(line["new_scale"]), line["enrolled"]
+                )
+        except KeyError as error:
+            raise InputError(f"{where}: has no field {error}") from error
+        except (TypeError, ValueError, OverflowError) as error:
+            raise InputError(f"{where}: {error}") from error
+    return list(requests.values())
+
+
+class Ledger:
+    """Holds the requests against the states that the record shows."""
+
+    def __init__(self, every_request_is_logged: bool, recorded_ticks: int) -> None:
+        self.safety, self.durability = Tally(), Tally()
+        self.unlogged_changes = 0
+        self._closed, self._recorded_ticks = every_request_is_logged, recorded_ticks
+
+    def judge(self, requests: list[Request], states: Mapping[str, list[State]], table_kva: Mapping[str, float]) -> None:
+        by_device = defaultdict(list)
+        for request in sorted(requests, key=lambda request: (request.acknowledged_s, request.sent_s)):
+            by_device[request.device].append(request)
+        for device in sorted(by_device.keys() | states.keys()):
+            self._judge_device(device, by_device[device], states.get(device, [_UNTOUCHED]), table_kva.get(device, 0))
+
+    def _judge_device(self, device: str, requests: list[Request], states: list[State], kva: float) -> None:
+        waiting = [request for request in requests if request.answer or not request.refused]
+        done: dict[str, State] = {}
+        for old, new in pairwise(states):
+            change = f"scale {old.scale:.6g} became {new.scale:.6g}, enrolled {old.enrolled} became {new.enrolled}"
+            fitting = [request for request in requests if _same(request.applied(old, kva), new)]
+            cause = next((request for request in waiting if request in fitting), None)
+            if new.version <= old.version:
+                self._broken(
+                    "change undone", new.tick, device, f"{change}, as version {old.version} became {new.version}"
+                )
+            elif cause:
+                waiting.remove(cause)
+                done[cause.id] = new
+            elif _same((old.scale, old.enrolled), new):
+                continue
+            elif repeat := next((request for request in fitting if request.id in done and request.scale), None):
+                self._broken("applied twice", new.tick, device, f"{change}, by request {repeat.id} again")
+            elif self._closed:
+                self._broken("change undone", new.tick, device, f"{change}, which no request asked for")
+            else:
+                self.unlogged_changes += 1
+        for request in requests:
+            if request.answer and request.answer.tick < self._recorded_ticks:
+                self._judge_answer(request, request.answer, done.get(request.id), states, kva)
+
+    def _judge_answer(
+        self, request: Request, answer: State, commit: State | None, states: list[State], kva: float
+    ) -> None:
+        self.durability.exercised = True
+        held = [state for state in states if state.tick <= max(answer.tick, 0)][-1]
+        took_effect = commit.tick <= answer.tick if commit else _same(request.applied(held, kva), held)
+        if not took_effect or held.version < answer.version or not _same((answer.scale, answer.enrolled), held):
+            detail = (
+                f"request {request.id} ({request.kind}) was acknowledged with version {answer.version} and scale"
+                f" {answer.scale:.6g}; its inverter held version {held.version}, scale {held.scale:.6g},"
+                f" enrolled {held.enrolled}"
+            )
+            self._broken("acknowledged but not held", answer.tick, request.device, detail)
+        if request.kind == "capacity" and commit and commit.last_outside_tick >= answer.tick:
+            until_s = commit.last_outside_tick / TICKS_PER_S
+            detail = f"request {request.id} was acknowledged, but the output was past the new rating until {until_s} s"
+            self.safety.add(
+                Breach("cut acknowledged early", answer.tick / TICKS_PER_S, detail, devices=(request.device,))
+            )
+
+    def _broken(self, rule: str, tick: int, device: str, detail: str) -> None:
+        self.durability.add(Breach(rule, tick / TICKS_PER_S, detail, devices=(device,)))
+
+
+def _same(wanted: tuple[float, bool], state: State) -> bool:
+    return math.isclose(wanted[0], state.scale, rel_tol=1e-5, abs_tol=1e-9) and wanted[1] == state.enrolled

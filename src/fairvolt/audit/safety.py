@@ -1,0 +1,134 @@
+"""Promise 1: every command is inside the rating and the ramp limit, and no charge passes its floor or ceiling."""
+
+from collections.abc import Callable
+
+import numpy as np
+
+from fairvolt.audit.plant import Plant
+from fairvolt.audit.ratios import table_kw
+from fairvolt.audit.stretch import Stretch
+from fairvolt.audit.tally import Tally
+from fairvolt.units import COMMAND_LIFE_TICKS, KVAR_SHARE, Array
+
+_SOC_ROUNDING = 2e-7
+
+
+def past_rating(plant: Plant, kw: Array, kvar: Array, scale: Array) -> Array:
+    kva = plant.kva * scale + plant.rounding_kw
+    inside = (abs(kw) <= plant.kw * scale + plant.rounding_kw) | plant.is_solar
+    inside &= abs(kvar) <= KVAR_SHARE * kva + plant.rounding_kw
+    return ~(inside & (kw * kw + kvar * kvar <= kva * kva))
+
+
+class Safety:
+    def __init__(self, plant: Plant) -> None:
+        self.tally = Tally()
+        self._plant = plant
+        rows = plant.batteries
+        soc = plant.scenario.devices.soc[rows].astype(np.float32)
+        self._floor, self._ceiling = np.minimum(plant.soc_min[rows], soc), np.maximum(plant.soc_max[rows], soc)
+        self._last_accepted = np.full(len(plant.kind), -1, np.int32)
+
+    def feed(self, stretch: Stretch) -> None:
+        block = stretch.block
+        self.tally.exercised |= bool(block.cmd_kw.any() or block.cmd_kvar.any())
+        self._check_rating(stretch)
+        self._check_ramp(stretch)
+        self._check_charge(stretch)
+
+    def _flag(self, rule: str, wrong: Array, stretch: Stretch, detail: Callable[[int, int], str]) -> None:
+        self.tally.flag(rule, wrong, self._plant.scenario, stretch.first_tick, detail)
+
+    def _check_rating(self, stretch: Stretch) -> None:
+        plant, block = self._plant, stretch.block
+        kw, kvar = block.cmd_kw, block.cmd_kvar
+        wrong = past_rating(plant, kw * ~plant.is_solar, kvar, block.scale)
+        if kw.any():
+            # Solar's command is what it curtails: never more than its panels can give.
+            most_kw = np.maximum(plant.kw * block.scale, block.sun_kw) + plant.rounding_kw
+            wrong |= plant.is_solar & ((kw > plant.rounding_kw) | (kw < -most_kw))
+
+        def detail(t: int, d: int) -> str:
+            rating = f"{plant.kw[d] * block.scale[t, d]:.4f} kW, {plant.kva[d] * block.scale[t, d]:.4f} kVA"
+            return f"command of {kw[t, d]:.4f} kW, {kvar[t, d]:.4f} kvar on a rating of {rating}"
+
+        self._flag("rating", wrong, stretch, detail)
+
+    def _check_ramp(self, stretch: Stretch) -> None:
+        plant, block = self._plant, stretch.block
+        age, restarted = block.command_age_ticks, block.epoch != stretch.before("epoch")
+        steps: Array | int = 1
+        if age.max(initial=0) > 1 or (self._last_accepted < stretch.first_tick - 1).any():
+            ticks = stretch.ticks.astype(np.int32)[:, None]
+            last = np.maximum.accumulate(np.vstack([self._last_accepted, np.where(stretch.accepted, ticks, -1)]))
+            self._last_accepted = last[-1]
+            # Once a command has expired the set-point moves every tick, so no waiting time is left to count.
+            waited = stretch.accepted & (stretch.before("command_age_ticks") <= COMMAND_LIFE_TICKS)
+            steps = np.where(waited, ticks - last[:-1], 1).astype(np.float32)
+        else:
+            self._last_accepted[:] = stretch.ticks[-1]
+        allowed = plant.step_kw * steps + plant.rounding_kw
+        for name, unit in (("cmd_kw", "kW"), ("cmd_kvar", "kvar")):
+            self._check_axis(stretch, getattr(block, name), stretch.before(name), allowed, restarted, unit)
+        if restarted.any():
+            least_kw, most_kw = (
+                np.concatenate([old[-1:], new[:-1]])
+                for old, new in zip(table_kw(plant, stretch.earlier), stretch.outputs.kw, strict=True)
+            )
+            # A command that curtails more than the sun gives shows as no output at all.
+            least_kw = np.where(plant.is_solar & (stretch.before("p_kw") <= plant.rounding_kw), -np.inf, least_kw)
+            self._check_resumed(stretch, restarted, block.cmd_kw, least_kw, most_kw, "kW")
+            kvar = stretch.before("q_kvar")
+            self._check_resumed(stretch, restarted, block.cmd_kvar, kvar, kvar, "kvar")
+
+    def _check_axis(
+        self, stretch: Stretch, new: Array, old: Array, allowed: Array, restarted: Array, unit: str
+    ) -> None:
+        plant, age = self._plant, stretch.block.command_age_ticks
+
+        def detail(t: int, d: int) -> str:
+            limit = np.broadcast_to(allowed, new.shape)[t, d]
+            return f"command went from {old[t, d]:.4f} to {new[t, d]:.4f} {unit}; the ramp allows {limit:.4f}"
+
+        self._flag("ramp", (abs(new - old) > allowed) & ~restarted, stretch, detail)
+        if age.max(initial=0) > COMMAND_LIFE_TICKS + 1:
+            stuck = abs(new) > np.maximum(abs(old) - plant.step_kw, 0) + plant.rounding_kw
+            self._flag(
+                "expiry",
+                stuck & (age > COMMAND_LIFE_TICKS + 1),
+                stretch,
+                lambda t, d: f"{new[t, d]:.4f} {unit} still held {age[t, d] / 10} s after its measurement",
+            )
+
+    def _check_resumed(
+        self, stretch: Stretch, restarted: Array, command: Array, least: Array, most: Array, unit: str
+    ) -> None:
+        allowed = self._plant.step_kw * np.maximum(stretch.block.command_age_ticks, 1) + self._plant.rounding_kw
+        self._flag(
+            "ramp after restart",
+            restarted & ((command < least - allowed) | (command > most + allowed)),
+            stretch,
+            lambda t, d: (
+                f"first command of {command[t, d]:.4f} {unit} from an output of {most[t, d]:.4f};"
+                f" the ramp allows {allowed[t, d]:.4f}"
+            ),
+        )
+
+    def _check_charge(self, stretch: Stretch) -> None:
+        plant, rows = self._plant, self._plant.batteries
+        soc, soc_min, soc_max = stretch.block.soc.take(rows, axis=1), plant.soc_min[rows], plant.soc_max[rows]
+        if (soc >= soc_min).all() and (soc <= soc_max).all():
+            self._floor, self._ceiling = soc_min, soc_max
+            return
+        # A battery that starts outside its range may not fall back from the best that it has reached.
+        floor = np.minimum(np.fmax.accumulate(np.vstack([self._floor, soc])), soc_min)
+        ceiling = np.maximum(np.fmin.accumulate(np.vstack([self._ceiling, soc])), soc_max)
+        self._floor, self._ceiling = floor[-1], ceiling[-1]
+        self.tally.flag(
+            "charge",
+            ~((soc >= floor[:-1] - _SOC_ROUNDING) & (soc <= ceiling[:-1] + _SOC_ROUNDING)),
+            plant.scenario,
+            stretch.first_tick,
+            lambda t, b: f"charge of {soc[t, b]:.7f} outside {floor[t, b]:.7f} to {ceiling[t, b]:.7f}",
+            rows,
+        )

@@ -1,0 +1,172 @@
+"""A run once a second, for pictures."""
+
+from collections import defaultdict
+from dataclasses import dataclass, fields
+from pathlib import Path
+from typing import Any
+from zipfile import BadZipFile
+
+import numpy as np
+
+from fairvolt.audit.costs import NAIVE_PER_DEVICE_S
+from fairvolt.audit.fairness import bounds
+from fairvolt.audit.groups import Groups, Partition
+from fairvolt.audit.plant import Plant
+from fairvolt.audit.ratios import Span, nearest_zero
+from fairvolt.audit.stretch import Stretch
+from fairvolt.errors import InputError
+from fairvolt.units import TICKS_PER_S, Array
+
+FILE = "series.npz"
+FORMAT = 1
+GROUP = np.dtype(
+    [("t_s", "<f4"), ("zone", "<u4"), ("first_device", "<u4"), ("size", "<u4"), ("ratio", "<f4"), ("spread", "<f4")]
+)
+
+_GROUPS_PER_ZONE = 8
+_MAX_HISTORY = 400
+_BY_ZONE = ("ratio", "spread", "islands", "fair", "soc_min", "soc_mean", "soc_max")
+
+
+@dataclass(frozen=True)
+class Series:
+    """One region. Each row covers the second that starts at its `t_s`: extremes and sums of it, else its last tick."""
+
+    t_s: Array
+    feeders: Array  # names
+    v_min_pu: Array  # (seconds, feeders)
+    v_max_pu: Array
+    zones: Array  # names
+    ratio: Array  # (seconds, zones): of the zone's largest group, from actual outputs
+    spread: Array  # the widest disagreement inside any of its groups; 0.04 or less is fair
+    islands: Array
+    fair: Array  # share of group-ticks
+    soc_min: Array
+    soc_mean: Array
+    soc_max: Array
+    messages: Array  # (seconds,)
+    naive_messages_per_s: int
+    out_of_band_buses: Array
+    groups: Array  # GROUP rows for each zone's largest groups; `zone` indexes `zones`
+    group_history: tuple[Array, Array]  # ticks, and each device's group from then on; thinned when long
+
+
+class SeriesBuilder:
+    _v_min: Array
+    _v_max: Array
+    _fair: Array
+    _group_ticks: Array
+    _messages: int
+    _buses_out: int
+
+    def __init__(self, plant: Plant) -> None:
+        self._plant = plant
+        buses, devices = plant.scenario.buses, plant.scenario.devices
+        self._feeders, feeder = np.unique(buses.feeder[buses.watched].astype(str), return_inverse=True)
+        label = np.full(len(buses), -1)
+        label[buses.watched] = feeder
+        self._by_feeder = Partition(label)
+        self._zones, zone = np.unique(devices.zone, return_inverse=True)
+        self._charged, battery_zone = np.unique(zone[plant.batteries], return_inverse=True)
+        self._by_zone = Partition(battery_zone)
+        self._rows: dict[str, list[Any]] = defaultdict(list)
+        self._history: list[tuple[int, Array]] = []
+        self._shown: Groups | None = None
+        self._begin_second()
+
+    def feed(self, stretch: Stretch, fair: Array, buses_out: int) -> None:
+        groups, voltages = stretch.groups, stretch.voltages
+        zone = np.searchsorted(self._zones, groups.zone)
+        self._v_min = np.minimum(self._v_min, self._by_feeder.reduce(np.minimum, voltages.lowest_pu))
+        self._v_max = np.maximum(self._v_max, self._by_feeder.reduce(np.maximum, voltages.highest_pu))
+        self._fair += np.bincount(zone, fair.sum(axis=0), len(self._zones))
+        self._group_ticks += np.bincount(zone, minlength=len(self._zones)) * len(stretch)
+        self._messages += int(stretch.block.messages.sum(dtype=np.uint32))
+        self._buses_out = max(self._buses_out, buses_out)
+        if (stretch.ticks[-1] + 1) % TICKS_PER_S == 0:
+            self._end_second(stretch, zone)
+            self._begin_second()
+
+    def series(self) -> Series:
+        rows, scenario = self._rows, self._plant.scenario
+        widths = dict.fromkeys(_BY_ZONE, len(self._zones)) | dict.fromkeys(("v_min_pu", "v_max_pu"), len(self._feeders))
+        seconds = len(rows["t_s"])
+        labels = np.array([label for _, label in self._history], np.int32)
+        return Series(
+            t_s=np.array(rows["t_s"], float),
+            feeders=self._feeders,
+            zones=np.array([scenario.zones[zone] for zone in self._zones], str),
+            messages=np.array(rows["messages"], int),
+            naive_messages_per_s=NAIVE_PER_DEVICE_S * len(scenario.devices),
+            out_of_band_buses=np.array(rows["out_of_band_buses"], int),
+            groups=np.frombuffer(b"".join(rows["groups"]), GROUP),
+            group_history=(
+                np.array([tick for tick, _ in self._history], int),
+                labels.reshape(len(self._history), len(scenario.devices)),
+            ),
+            **{name: np.array(rows[name], np.float32).reshape(seconds, width) for name, width in widths.items()},
+        )
+
+    def _begin_second(self) -> None:
+        self._v_min, self._v_max = np.full(len(self._feeders), np.inf), np.full(len(self._feeders), -np.inf)
+        self._fair, self._group_ticks = np.zeros((2, len(self._zones)))
+        self._messages = self._buses_out = 0
+
+    def _end_second(self, stretch: Stretch, zone: Array) -> None:
+        groups, second = stretch.groups, stretch.first_tick // TICKS_PER_S
+        low, high = np.zeros((2, len(groups)))
+        if stretch.active.any():
+            span = stretch.outputs.exact
+            low, high = bounds(groups, Span(span.low[-1], span.high[-1]))
+        table = np.zeros(len(groups), GROUP)
+        table["t_s"], table["zone"], table["size"] = second, zone, groups.size
+        table["first_device"] = self._plant.scenario.devices.id[groups.first]
+        table["ratio"], table["spread"] = nearest_zero(low, high), np.maximum(low - high, 0)
+        table = table[np.lexsort((-groups.size, zone))]
+        rank = np.arange(len(table)) - np.searchsorted(table["zone"], table["zone"])
+
+        by_zone = dict(zip(_BY_ZONE, np.full((len(_BY_ZONE), len(self._zones)), np.nan, np.float32), strict=True))
+        by_zone["ratio"][table["zone"][rank == 0]] = table["ratio"][rank == 0]
+        np.fmax.at(by_zone["spread"], table["zone"], table["spread"])
+        by_zone["islands"][:] = np.bincount(zone, minlength=len(self._zones))
+        np.divide(self._fair, self._group_ticks, out=by_zone["fair"], where=self._group_ticks > 0)
+        soc = stretch.block.soc[-1, self._plant.batteries]
+        by_zone["soc_min"][self._charged] = self._by_zone.reduce(np.minimum, soc)
+        by_zone["soc_mean"][self._charged] = self._by_zone.reduce(np.add, soc) / self._by_zone.size
+        by_zone["soc_max"][self._charged] = self._by_zone.reduce(np.maximum, soc)
+        row = {"t_s": second, "v_min_pu": self._v_min, "v_max_pu": self._v_max, "messages": self._messages}
+        row |= {"out_of_band_buses": self._buses_out, "groups": table[rank < _GROUPS_PER_ZONE].tobytes()}
+        for name, value in (row | by_zone).items():
+            self._rows[name].append(value)
+        if groups is not self._shown:
+            self._shown = groups
+            self._history = self._history[:: 1 + (len(self._history) >= _MAX_HISTORY)]
+            self._history.append((groups.tick, groups.label.astype(np.int32)))
+
+
+def write_series(folder: Path, regions: list[Series]) -> None:
+    arrays: dict[str, Any] = {"format": FORMAT, "regions": len(regions)}
+    for number, series in enumerate(regions):
+        values = vars(series) | dict(zip(("group_history", "group_labels"), series.group_history, strict=True))
+        arrays |= {f"{number}/{name}": value for name, value in values.items()}
+    np.savez_compressed(folder / FILE, **arrays)
+
+
+def read_series(folder: Path | str) -> list[Series]:
+    """One for each of the record's regions, in their order."""
+    path = Path(folder) / FILE
+    try:
+        with np.load(path) as arrays:
+            if arrays["format"] != FORMAT:
+                raise InputError(f"{path}: has format {arrays['format']}, and this fairvolt reads only {FORMAT}")
+            regions = []
+            for number in range(int(arrays["regions"])):
+                values = {column.name: arrays[f"{number}/{column.name}"] for column in fields(Series)}
+                values["group_history"] = values["group_history"], arrays[f"{number}/group_labels"]
+                values["naive_messages_per_s"] = int(values["naive_messages_per_s"])
+                regions.append(Series(**values))
+            return regions
+    except InputError:
+        raise
+    except (OSError, KeyError, ValueError, EOFError, BadZipFile) as error:
+        raise InputError(f"{path}: is missing or damaged; `fairvolt check` writes it") from error

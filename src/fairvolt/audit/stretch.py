@@ -1,0 +1,81 @@
+"""Up to a second of the record in which no group changes, with the voltages worked out again from the outputs."""
+
+from dataclasses import dataclass, fields
+from functools import cached_property
+
+import numpy as np
+
+from fairvolt.audit.groups import Groups
+from fairvolt.audit.plant import Plant
+from fairvolt.audit.ratios import Outputs
+from fairvolt.record.block import Block
+from fairvolt.units import TICKS_PER_S, Array
+
+COLUMNS = [column.name for column in fields(Block) if column.name != "first_tick"]
+SILENT_TICKS = 2 * TICKS_PER_S
+
+Sky = tuple[Array, Array, Array]  # the sun's share, the load multiplier and source_pu
+
+
+def cut(block: Block, start: int, stop: int) -> Block:
+    return Block(block.first_tick + start, **{name: getattr(block, name)[start:stop] for name in COLUMNS})
+
+
+@dataclass(frozen=True)
+class Voltages:
+    """(ticks, buses) unless noted."""
+
+    solved_pu: Array  # from the recorded outputs and the weather
+    judged_pu: Array  # the same, or the recorded voltage where that differs and is worse
+    bare_pu: Array  # without control
+    lowest_pu: Array  # (buses,) of `judged_pu`; 1 where the band does not apply
+    highest_pu: Array
+
+
+@dataclass(frozen=True)
+class Stretch:
+    plant: Plant
+    block: Block
+    earlier: Block  # at least the tick before
+    groups: Groups
+    faulty: Array  # these three as in Roster
+    changing: Array
+    struck: Array
+    skies: list[Sky]
+    voltages: Voltages
+
+    def __len__(self) -> int:
+        return len(self.block)
+
+    @property
+    def first_tick(self) -> int:
+        return self.block.first_tick
+
+    @cached_property
+    def ticks(self) -> Array:
+        return np.arange(self.first_tick, self.first_tick + len(self))
+
+    @cached_property
+    def outputs(self) -> Outputs:
+        return Outputs(self.plant, self.block, self.earlier)
+
+    @cached_property
+    def active(self) -> Array:
+        """For each device, whether it has any command or any output of its own doing in these ticks."""
+        block, rounding = self.block, 10 * self.plant.rounding_kw
+        largest = np.maximum(abs(block.q_kvar), abs(self.outputs.kw[1]))
+        return (largest.max(axis=0) > rounding) | block.cmd_kw.any(axis=0) | block.cmd_kvar.any(axis=0)
+
+    @cached_property
+    def silent(self) -> Array:
+        return (self.block.silent_ticks >= SILENT_TICKS) & self.groups.member
+
+    @cached_property
+    def accepted(self) -> Array:
+        """Whether a new command came into force."""
+        age = self.block.command_age_ticks
+        return (age <= self.before("command_age_ticks")) & (age < 255)
+
+    def before(self, name: str) -> Array:
+        """A column of the record, a tick earlier."""
+        return np.concatenate([getattr(self.earlier, name)[-1:], getattr(self.block, name)[:-1]])

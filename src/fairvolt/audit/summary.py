@@ -1,0 +1,213 @@
+"""The regions' findings and the operator's requests, as the one dictionary that summary.json holds."""
+
+import json
+from collections import Counter
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import asdict
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from fairvolt.audit.costs import NAIVE_PER_DEVICE_S
+from fairvolt.audit.findings import PROMISES, Findings
+from fairvolt.audit.requests import Ledger, parse
+from fairvolt.audit.series import write_series
+from fairvolt.audit.table import headline, print_table
+from fairvolt.audit.tally import Breach, Tally
+from fairvolt.errors import InputError
+from fairvolt.units import TICKS_PER_S
+
+__all__ = ["exit_code", "print_table", "summarize", "write_summary"]
+
+FILE = "summary.json"
+FORMAT = 1
+SILENT_SHARE_LIMIT = 0.001
+
+_MAX_VERDICTS = 400
+_EFFORTS = ("kvarh", "battery_kwh", "curtailed_kwh")
+
+Summary = dict[str, Any]
+
+
+def summarize(findings: Sequence[Findings], requests: Iterable[Mapping[str, Any]], info: Mapping[str, Any]) -> Summary:
+    """`info` is run.json, or has `live` true while the run goes on."""
+    ticks, asked = min(region.ticks for region in findings), parse(requests)
+    ledger = Ledger(info.get("mode") == "simulate" and bool(info.get("complete", True)), ticks)
+    states = {name: states for region in findings for name, states in region.states.items()}
+    if asked or states:
+        kva = {name: kva for region in findings for name, kva in zip(region.devices, region.kva.tolist(), strict=True)}
+        ledger.judge(asked, states, kva)
+    counts = sum((region.shares.counts for region in findings), Counter[str]())
+    extra = {"safety": ledger.safety, "durability": ledger.durability, "fairness": _silence(findings, counts, info)}
+    tallies = {name: _merged([*(r.promises[name] for r in findings), extra.get(name, Tally())]) for name in PROMISES}
+    record = _record(findings, info)
+
+    summary: Summary = {"format": FORMAT}
+    summary |= {name: info.get(name) for name in ("scenario", "mode", "control", "seed", "hosts", "wall_s")}
+    summary |= {"devices": sum(len(region.devices) for region in findings), "duration_s": ticks / TICKS_PER_S}
+    summary["promises"] = {name: _promise(tally, _in_doubt(name, record)) for name, tally in tallies.items()}
+    summary |= _voltage(findings) | _fairness(findings, counts) | _messages(findings, ticks) | _effort(findings)
+    summary["requests"] = {
+        "sent": len(asked),
+        "acknowledged": sum(request.answer is not None for request in asked),
+        "refused": sum(request.refused and request.answer is None for request in asked),
+        "unlogged_changes": ledger.unlogged_changes,
+    }
+    summary["restarts"] = sum(region.restarts for region in findings)
+    summary["worst_charge_error"] = round(max(region.worst_charge_error for region in findings), 7)
+    summary["record"] = {"sound": not record.counts, "counts": dict(record.counts), "problems": _listed(record)}
+    summary["notes"] = list(info.get("notes", []))
+    for name, promise in summary["promises"].items():
+        promise["detail"] = headline(name, summary)
+    return summary
+
+
+def write_summary(folder: Path | str, summary: Summary, findings: Sequence[Findings] | None = None) -> None:
+    """Writes summary.json, and beside it the series of these findings."""
+    folder = Path(folder)
+    try:
+        if findings is not None:
+            write_series(folder, [region.series for region in findings])
+        draft = folder / f".{FILE}.draft"
+        draft.write_text(json.dumps(summary, indent=2) + "\n", encoding="utf-8")
+        draft.replace(folder / FILE)
+    except OSError as error:
+        raise InputError(f"cannot write {folder / FILE}: {error.strerror}") from error
+
+
+def exit_code(summary: Mapping[str, Any]) -> int:
+    """1 if a promise is broken; else 2 if the record cannot show that all were kept; else 0."""
+    states = {promise["state"] for promise in summary["promises"].values()}
+    return 1 if "broken" in states else 2 if "unproven" in states else 0
+
+
+def _merged(tallies: list[Tally]) -> Tally:
+    merged = Tally(any(tally.exercised for tally in tallies))
+    for tally in tallies:
+        merged.counts += tally.counts
+        merged.out_of_reach += tally.out_of_reach
+    for breach in sorted((breach for tally in tallies for breach in tally.breaches), key=lambda breach: breach.t_s):
+        merged.show(breach)
+    return merged
+
+
+def _listed(tally: Tally) -> list[dict[str, Any]]:
+    return [asdict(breach) | {"devices": [*breach.devices], "buses": [*breach.buses]} for breach in tally.breaches]
+
+
+def _record(findings: Sequence[Findings], info: Mapping[str, Any]) -> Tally:
+    record = _merged([region.record for region in findings])
+    shortest = min(findings, key=lambda region: region.ticks)
+    if not info.get("live") and shortest.ticks < shortest.expected_ticks:
+        end_s, expected_s = shortest.ticks / TICKS_PER_S, shortest.expected_ticks / TICKS_PER_S
+        record.add(Breach("ends early", end_s, f"the record ends at {end_s} s of the scenario's {expected_s} s"))
+    return record
+
+
+def _in_doubt(promise: str, record: Tally) -> bool:
+    return any(promise == "voltage" or problem != "voltage disagrees" for problem in record.counts)
+
+
+def _promise(tally: Tally, in_doubt: bool) -> dict[str, Any]:
+    broken = bool(tally.counts)
+    return {
+        "kept": not broken and not in_doubt,
+        "exercised": tally.exercised or broken,
+        "state": "broken" if broken else "unproven" if in_doubt else "kept" if tally.exercised else "not exercised",
+        "out_of_reach": broken and not tally.broken_in_reach,
+        "counts": dict(tally.counts),
+        "out_of_reach_counts": dict(tally.out_of_reach),
+        "breaches": _listed(tally),
+    }
+
+
+def _silence(findings: Sequence[Findings], counts: Counter[str], info: Mapping[str, Any]) -> Tally:
+    tally, share = Tally(), counts["silent"] / max(counts["acting"], 1)
+    if share >= SILENT_SHARE_LIMIT and not info.get("live") and all(region.reference_radio for region in findings):
+        detail = f"{share:.3%} of the device-ticks with a ratio were excused for silence; the limit is 0.1%"
+        tally.add(Breach("too often silent", findings[0].ticks / TICKS_PER_S, detail))
+    return tally
+
+
+def _voltage(findings: Sequence[Findings]) -> Summary:
+    spells = [region.spells for region in findings]
+    rulings = sorted((ruling for part in spells for ruling in part.rulings), key=lambda r: (r.right, r.from_s))
+    return {
+        "recovery_s": max(part.longest_s for part in spells),
+        "recovery_with_capacity_s": max(part.longest_with_capacity_s for part in spells),
+        "time_to_limit_s": max((part.to_limit_s for part in spells if part.to_limit_s is not None), default=None),
+        "out_of_band_bus_s": round(sum(part.out_of_band_bus_s for part in spells), 1),
+        "verdicts": [
+            asdict(ruling) | {"buses": [*ruling.buses], "worst_pu": round(ruling.worst_pu, 5)}
+            for ruling in rulings[:_MAX_VERDICTS]
+        ],
+    }
+
+
+def _fairness(findings: Sequence[Findings], counts: Counter[str]) -> Summary:
+    shares = [region.shares for region in findings]
+    ticks_to_fair = np.max([part.ticks_to_fair for part in shares], axis=0)
+    crossing_s = np.max([part.crossing_s for part in shares], axis=0)
+    fair, all_ticks = np.sum([(part.fair_group_ticks, part.group_ticks) for part in shares], axis=0)
+    cycles = np.concatenate([region.spent.battery_cycles for region in findings])
+    spread = np.quantile(cycles, [0, 0.5, 1]) if len(cycles) else np.zeros(3)
+    return {
+        "time_to_fair_s": int(ticks_to_fair.max(initial=0)) / TICKS_PER_S,
+        "fair_share": float(np.sum(fair) / np.sum(all_ticks)) if np.any(all_ticks) else 1.0,
+        "crossing_s": float(crossing_s.max(initial=0)),
+        "zones": {
+            findings[0].zones[zone]: {
+                "time_to_fair_s": int(ticks_to_fair[zone]) / TICKS_PER_S,
+                "fair_share": round(float(fair[zone] / all_ticks[zone]), 6),
+                "crossing_s": float(crossing_s[zone]),
+            }
+            for zone in np.flatnonzero(all_ticks)
+        },
+        "excused": {
+            "conflict_group_ticks": counts["conflict_group_ticks"],
+            "device_ticks": counts["excused_device_ticks"],
+            "silent_share": counts["silent"] / max(counts["acting"], 1),
+            "silent_share_at_any_time": counts["silent_at_any_time"] / max(counts["acting"], 1),
+        },
+        "battery_cycles": dict(zip(("least", "median", "most"), spread.round(7).tolist(), strict=True)),
+    }
+
+
+def _messages(findings: Sequence[Findings], ticks: int) -> Summary:
+    names = np.concatenate([region.devices for region in findings])
+    per_tick = np.sum([region.spent.messages[:ticks] for region in findings], axis=0)
+    seconds, naive = max(ticks, 1) / TICKS_PER_S, max(NAIVE_PER_DEVICE_S * len(names), 1)
+    mean = float(per_tick.sum() / seconds)
+    peak = int(np.convolve(per_tick, np.ones(TICKS_PER_S, int)).max()) if ticks else 0
+    busiest: Summary = {}
+    for name, unit in (("transmissions", "transmissions"), ("sent_bytes", "bytes")):
+        total, worst = np.concatenate([getattr(region.spent, name) for region in findings], axis=1)
+        busiest |= {"device": names[total.argmax()] if len(names) else None}
+        busiest |= {f"{unit}_per_s": round(int(total.max(initial=0)) / seconds, 2)}
+        busiest |= {f"{unit}_peak_per_s": int(worst.max(initial=0))}
+    due, late = (sum(getattr(region.spent, name) for region in findings) for name in ("commands_due", "commands_late"))
+    return {
+        "messages_mean_per_s": round(mean, 1),
+        "messages_peak_per_s": peak,
+        "messages_naive_per_s": naive,
+        "messages_mean_share": mean / naive,
+        "messages_peak_share": peak / naive,
+        "busiest_device": busiest,
+        "late_ticks": max(region.spent.late_ticks for region in findings),
+        "late_share": late / max(due, 1),
+    }
+
+
+def _effort(findings: Sequence[Findings]) -> Summary:
+    spent, least = (
+        dict(
+            zip(
+                _EFFORTS,
+                (np.sum([getattr(r.spent, name) for r in findings], axis=0).round(6) + 0).tolist(),
+                strict=True,
+            )
+        )
+        for name in ("effort", "least_effort")
+    )
+    return spent | {"least": least, "tap_operations": sum(region.spent.tap_operations for region in findings)}

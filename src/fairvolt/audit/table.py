@@ -1,0 +1,106 @@
+"""The summary as a short table for the terminal."""
+
+from collections.abc import Mapping
+from typing import Any
+
+_SHOWN_PER_RULE = 3
+_VERDICTS_SHOWN = 4
+_REASONS = {
+    "crossing": "the radio cannot cross the group in time",
+    "inverters": "the inverters cannot get there in time",
+    "unseen": "no working sensor can see it",
+}
+
+Summary = Mapping[str, Any]
+
+
+def headline(promise: str, summary: Summary) -> str:
+    """A promise's main figures."""
+    if promise == "voltage":
+        text = f"longest spell {summary['recovery_s']} s"
+        if summary["recovery_with_capacity_s"] != summary["recovery_s"]:
+            text += f" ({summary['recovery_with_capacity_s']} s where capacity suffices)"
+        return f"{text}, {summary['out_of_band_bus_s']:,} bus-seconds out of band"
+    if promise == "fairness":
+        return f"fair after {summary['time_to_fair_s']} s at worst, and in {summary['fair_share']:.2%} of group-seconds"
+    if promise == "durability":
+        requests = summary["requests"]
+        text = f"{requests['acknowledged']:,} of {requests['sent']:,} requests acknowledged"
+        text += f", {summary['restarts']:,} restarts"
+        unlogged = requests["unlogged_changes"]
+        return f"{text}, {unlogged:,} changes by requests that were not logged" if unlogged else text
+    counts = summary["promises"][promise]["counts"]
+    return ", ".join(f"{rule}: {count:,}" for rule, count in counts.items()) or "no breach"
+
+
+def rows(summary: Summary) -> list[tuple[str, str, str]]:
+    """Subject, verdict and figures."""
+    table = [(name, promise["state"], promise["detail"]) for name, promise in summary["promises"].items()]
+    busiest, least, cycles = summary["busiest_device"], summary["least"], summary["battery_cycles"]
+    costs = {
+        "messages": f"mean {summary['messages_mean_per_s']:,.0f}/s ({summary['messages_mean_share']:.1%} of naive),"
+        f" worst second {summary['messages_peak_per_s']:,} ({summary['messages_peak_share']:.1%})",
+        "radio": f"busiest device {busiest['transmissions_per_s']} frames/s, {busiest['bytes_per_s']:,.0f} B/s;"
+        f" crossing time up to {summary['crossing_s']} s",
+        "effort": f"{summary['kvarh']:,.1f} kvarh (least {least['kvarh']:,.1f}), battery {summary['battery_kwh']:,.1f}"
+        f" kWh ({least['battery_kwh']:,.1f}),"
+        f" curtailed {summary['curtailed_kwh']:,.1f} kWh ({least['curtailed_kwh']:,.1f})",
+    }
+    if cycles["most"]:
+        costs["cycles"] = (
+            f"{cycles['least']:.4f} to {cycles['most']:.4f} for each battery, median {cycles['median']:.4f}"
+        )
+    if summary["tap_operations"]:
+        costs["switching"] = f"{summary['tap_operations']:,} tap and capacitor operations"
+    if summary["late_ticks"]:
+        costs["late"] = f"{summary['late_share']:.3%} of commands, in {summary['late_ticks']:,} ticks"
+    return table + [(name, "", text) for name, text in costs.items()]
+
+
+def lines(summary: Summary) -> list[str]:
+    title = f"{summary['scenario']}: {summary['devices']:,} devices, {summary['duration_s']:g} s"
+    text = [title + (f", control {summary['control']}" if summary["control"] else "")]
+    text += [f"  {name:<11}{state.replace('broken', 'BROKEN'):<15}{figures}" for name, state, figures in rows(summary)]
+    right = [verdict for verdict in summary["verdicts"] if verdict["right"]]
+    if right:
+        text += ["", "Out of band for over 10 s, with a verdict that keeps the promise:"]
+        text += [_verdict(verdict) for verdict in right[:_VERDICTS_SHOWN]]
+        if len(right) > _VERDICTS_SHOWN:
+            text.append(f"  and {len(right) - _VERDICTS_SHOWN} more, in summary.json")
+    for name, promise in summary["promises"].items():
+        if promise["counts"]:
+            counts = ", ".join(f"{rule}: {count:,}" for rule, count in promise["counts"].items())
+            reach = " No design could have kept it." if promise["out_of_reach"] else ""
+            text += ["", f"The {name} promise is broken ({counts}).{reach}", *_first_few(promise["breaches"])]
+    if not summary["record"]["sound"]:
+        text += ["", "The record cannot show that the promises were kept:", *_first_few(summary["record"]["problems"])]
+    remarks = [*summary["notes"], *filter(None, [summary.get("source")])]
+    return text + ["", *remarks] * bool(remarks)
+
+
+def print_table(summary: Summary) -> None:
+    for line in lines(summary):
+        # Names come from the user's files, and must not steer the terminal.
+        print("".join(letter if letter.isprintable() else "?" for letter in line))
+
+
+def _verdict(verdict: Summary) -> str:
+    return (
+        f"  {verdict['from_s']} to {verdict['to_s']} s, zone {verdict['zone']}: {verdict['verdict']},"
+        f" {verdict['bus_count']} buses, worst {verdict['buses'][0]} at {verdict['worst_pu']:.4f} pu"
+    )
+
+
+def _first_few(breaches: list[Summary]) -> list[str]:
+    text, seen = [], []
+    for breach in breaches:
+        seen.append((breach["rule"], breach["out_of_reach"]))
+        if seen.count(seen[-1]) > _SHOWN_PER_RULE:
+            continue
+        where = [f"{breach['t_s']} s", *[f"zone {breach['zone']}"] * bool(breach["zone"])]
+        where += [f"bus {name}" for name in breach["buses"][:1]] + breach["devices"][:1]
+        line = f"  {', '.join(where)}: {breach['rule']}: {breach['detail']}"
+        if breach["crossing_s"] is not None:
+            line += f"; crossing time {breach['crossing_s']} s"
+        text.append(line + (f"; out of reach: {_REASONS[breach['out_of_reach']]}" if breach["out_of_reach"] else ""))
+    return text

@@ -1,0 +1,213 @@
+"""Promise 2: every spell that a bus spends out of band ends within 10 s, or has a verdict that is right."""
+
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from fairvolt.audit.groups import DEADLINE_TICKS, Grouping
+from fairvolt.audit.plant import HIGH_PU, LOW_PU, Plant
+from fairvolt.audit.shocks import Shocks
+from fairvolt.audit.stretch import Stretch
+from fairvolt.audit.tally import Breach, Tally, names
+from fairvolt.audit.verdicts import BROKEN, CONFLICT, SHORT, UNCORROBORATED, Judge, Overdue, Verdict, buses_of
+from fairvolt.audit.whatif import WhatIf
+from fairvolt.units import TICKS_PER_S, Array
+
+_STAY_TICKS = 2 * TICKS_PER_S
+_COME_BACK_TICKS = 20 * TICKS_PER_S
+_COMMANDS_KEPT_TICKS = 60 * TICKS_PER_S
+_MAX_RULINGS = 200
+_MAX_CASES_ONCE_BROKEN = 64
+_RULES = {SHORT: "not at limit", CONFLICT: "conflict", UNCORROBORATED: "uncorroborated", BROKEN: "late"}
+
+
+@dataclass(frozen=True)
+class Ruling:
+    """One verdict on one group, for as long as it stood."""
+
+    verdict: str
+    right: bool
+    zone: str
+    group: str
+    from_s: float
+    to_s: float
+    buses: tuple[str, ...]
+    bus_count: int
+    worst_pu: float
+
+
+@dataclass(frozen=True)
+class Spells:
+    longest_s: float
+    longest_with_capacity_s: float
+    to_limit_s: float | None
+    out_of_band_bus_s: float
+    rulings: list[Ruling]
+
+
+class Voltage:
+    def __init__(self, plant: Plant, grouping: Grouping, shocks: Shocks) -> None:
+        self.tally = Tally()
+        self.doubted = np.zeros(len(plant.kind), bool)  # devices that a verdict of this stretch wants at their limit
+        self.buses_out = 0  # the most at any tick of this stretch
+        self._plant, self._shocks, self._judge = plant, shocks, Judge(plant, grouping)
+        buses = len(plant.scenario.buses)
+        self._open = np.zeros(buses, bool)
+        self._side = np.zeros(buses, np.int8)
+        self._start, self._due_from, self._last_out, self._limit_at, self._fixable_at = np.full((5, buses), -1)
+        self._lacking = np.zeros(buses, bool)  # this spell has been short of capacity, or in a conflict beyond fixing
+        self._short = np.zeros(buses, bool)
+        self._commands: dict[int, tuple[Array, Array]] = {}
+        self._longest_ticks = np.full(3, -1)  # of any spell, of one with capacity, and to a short group's limit
+        self._out_ticks = 0
+        self._rulings: list[Ruling] = []
+        self._latest: dict[tuple[str, bool, str], int] = {}
+        self._wrong: dict[tuple[int, int], Verdict] = {}
+
+    def feed(self, stretch: Stretch) -> None:
+        voltages, watched = stretch.voltages, self._plant.scenario.buses.watched
+        self.doubted, self.buses_out, self._wrong = np.zeros_like(self.doubted), 0, {}
+        columns = np.flatnonzero(self._open | (voltages.lowest_pu < LOW_PU) | (voltages.highest_pu > HIGH_PU))
+        if not self.tally.exercised:
+            self.tally.exercised = bool((((voltages.bare_pu < LOW_PU) | (voltages.bare_pu > HIGH_PU)) & watched).any())
+        if not len(columns):
+            return
+        self.tally.exercised = True
+        v_pu = voltages.judged_pu.take(columns, axis=1)
+        sides = (v_pu < LOW_PU).astype(np.int8) - (v_pu > HIGH_PU)
+        for at, tick in enumerate(stretch.ticks.tolist()):
+            out = sides[at] != 0
+            self._advance(stretch, at, columns[out], sides[at, out])
+            self._close(stretch, at, columns[self._open[columns] & (self._last_out[columns] <= tick - _STAY_TICKS)])
+        self._commands = {t: c for t, c in self._commands.items() if t > stretch.first_tick - _COMMANDS_KEPT_TICKS}
+        if stretch.ticks[-1] == self._plant.scenario.ticks - 1:
+            self._never_back(
+                stretch, np.flatnonzero(self._open & (self._fixable_at >= 0)), "had not come back at the end"
+            )
+
+    def spells(self) -> Spells:
+        longest, with_capacity, to_limit = (self._longest_with(np.flatnonzero(self._open)) / TICKS_PER_S).tolist()
+        out_s = self._out_ticks / TICKS_PER_S
+        return Spells(
+            max(longest, 0), max(with_capacity, 0), None if to_limit < 0 else to_limit, out_s, [*self._rulings]
+        )
+
+    def _advance(self, stretch: Stretch, at: int, out: Array, side: Array) -> None:
+        if not len(out):
+            return
+        tick = stretch.first_tick + at
+        self._out_ticks += len(out)
+        self.buses_out = max(self.buses_out, len(out))
+        new = ~self._open[out]
+        # A shock that throws a bus from one side of the band to the other starts a new deadline.
+        thrown = (self._side[out] != side) & (
+            self._shocks.of_bus[out] > np.maximum(self._due_from[out], tick - _STAY_TICKS)
+        )
+        if (new | thrown).any():
+            self._start[out[new]], self._due_from[out[new | thrown]] = tick, tick
+            self._commands[tick] = stretch.block.cmd_kw[at].copy(), stretch.block.cmd_kvar[at].copy()
+        self._open[out], self._side[out], self._last_out[out] = True, side, tick
+        for way in (1, -1):
+            buses = out[side == way]
+            if len(buses):
+                self._note_limit(stretch, at, buses[self._limit_at[buses] < 0], way)
+                self._judge_overdue(stretch, at, buses[self._due_from[buses] <= tick - DEADLINE_TICKS], way)
+
+    def _note_limit(self, stretch: Stretch, at: int, buses: Array, side: int) -> None:
+        if len(buses):
+            groups = stretch.groups
+            there = np.r_[groups.reduce(np.minimum, stretch.outputs.settled.at_limit(side)[at]), False]
+            self._limit_at[buses[there[groups.of_bus[buses]]]] = stretch.first_tick + at
+
+    def _judge_overdue(self, stretch: Stretch, at: int, overdue: Array, side: int) -> None:
+        if not len(overdue):
+            return
+        tick, group_of = stretch.first_tick + at, stretch.groups.of_bus
+        overdue = overdue[np.lexsort((side * stretch.voltages.judged_pu[at, overdue], group_of[overdue]))]
+        for buses in np.split(overdue, np.flatnonzero(np.diff(group_of[overdue])) + 1):
+            group, since = int(group_of[buses[0]]), int(self._due_from[buses].min())
+            case = Overdue(stretch, at, group, side, buses, (tick - since) / TICKS_PER_S, self._commands.get(since))
+            # The promise is broken either way, so a wrong verdict is worked out again only in the next second.
+            verdict = self._wrong.get((group, side))
+            if verdict is None and len(self._wrong) >= _MAX_CASES_ONCE_BROKEN:
+                self.tally.count("not examined")
+                continue
+            verdict = verdict or self._judge.verdict(case)
+            if verdict.right is False and not verdict.out_of_reach:
+                self._wrong[group, side] = verdict
+            self._apply(case, verdict)
+
+    def _apply(self, case: Overdue, verdict: Verdict) -> None:
+        buses, groups, tick = case.buses, case.stretch.groups, case.stretch.first_tick + case.at
+        zone, group = groups.title(case.group) if case.group >= 0 else ("", "")
+        worst_pu, t_s = float(case.v_pu[buses[0]]), tick / TICKS_PER_S
+        bus_names = names(self._plant.scenario.buses.name, buses)
+        self._short[buses] |= verdict.name == SHORT
+        self._lacking[buses] |= verdict.name == SHORT or (verdict.name == CONFLICT and verdict.right is True)
+        if verdict.name == UNCORROBORATED:
+            self.doubted[verdict.devices] = True
+        if verdict.right is None:
+            self._fixable_at[buses[self._fixable_at[buses] < 0]] = tick
+        if verdict.right is False:
+            rule = _RULES[verdict.name]
+            self.tally.count(rule, 1, verdict.out_of_reach)
+            if self.tally.wants(rule, group or bus_names[0], verdict.out_of_reach):
+                state = f"{len(buses)} buses out of band for {case.elapsed_s:.1f} s, the worst at {worst_pu:.4f} pu"
+                devices = () if verdict.devices is None else names(self._plant.scenario.devices.name, verdict.devices)
+                crossing_s = float(groups.crossing_s[case.group]) if group else None
+                detail = f"{state}; {verdict.detail}"
+                self.tally.show(
+                    Breach(rule, t_s, detail, zone, group, devices, bus_names, crossing_s, verdict.out_of_reach)
+                )
+        right = verdict.right is not False
+        self._record(
+            Ruling(verdict.name, right, zone, group, t_s, (tick + 1) / TICKS_PER_S, bus_names, len(buses), worst_pu)
+        )
+
+    def _record(self, new: Ruling) -> None:
+        key = new.verdict, new.right, new.group
+        place = self._latest.get(key)
+        if place is not None and new.from_s - self._rulings[place].to_s < _STAY_TICKS / TICKS_PER_S:
+            old = self._rulings[place]
+            worse = max(old, new, key=lambda ruling: abs(ruling.worst_pu - 1))
+            self._rulings[place] = replace(
+                worse, from_s=old.from_s, to_s=new.to_s, bus_count=max(old.bus_count, new.bus_count)
+            )
+        elif sum(ruling.right == new.right for ruling in self._rulings) < _MAX_RULINGS:
+            self._latest[key] = len(self._rulings)
+            self._rulings.append(new)
+
+    def _close(self, stretch: Stretch, at: int, ended: Array) -> None:
+        if not len(ended):
+            return
+        # Buses that took long to come back from a conflict did so by the weather's doing, unless it still stands.
+        slow = ended[
+            (self._fixable_at[ended] >= 0) & (self._last_out[ended] - self._fixable_at[ended] >= _COME_BACK_TICKS)
+        ]
+        for group in np.unique(stretch.groups.of_bus[slow]) if len(slow) else ():
+            if group < 0 or not WhatIf(stretch, at, stretch.groups.rows(group), buses_of(stretch, group)).conflict:
+                self._never_back(stretch, slow[stretch.groups.of_bus[slow] == group], "came back only when it passed")
+        self._longest_ticks = self._longest_with(ended)
+        self._open[ended] = self._lacking[ended] = self._short[ended] = False
+        self._limit_at[ended] = self._fixable_at[ended] = -1
+
+    def _never_back(self, stretch: Stretch, buses: Array, how: str) -> None:
+        groups = stretch.groups
+        for group in np.unique(groups.of_bus[buses]) if len(buses) else ():
+            own = buses[groups.of_bus[buses] == group]
+            zone, title = groups.title(group) if group >= 0 else ("", "")
+            t_s = int(self._fixable_at[own].min()) / TICKS_PER_S
+            detail = f"{len(own)} buses in a conflict that an unequal dispatch would fix {how}"
+            self.tally.add(Breach(CONFLICT, t_s, detail, zone, title, (), names(self._plant.scenario.buses.name, own)))
+            self._rulings = [
+                replace(ruling, right=False)
+                if (ruling.verdict, ruling.zone) == (CONFLICT, zone) and ruling.to_s > t_s
+                else ruling
+                for ruling in self._rulings
+            ]
+
+    def _longest_with(self, buses: Array) -> Array:
+        ticks = self._last_out[buses] + 1 - self._start[buses]
+        to_limit = np.where(self._limit_at[buses] < 0, ticks, self._limit_at[buses] - self._start[buses])
+        spans = ticks, ticks[~self._lacking[buses]], to_limit[self._short[buses]]
+        return np.maximum(self._longest_ticks, [span.max(initial=-1) for span in spans])

@@ -1,0 +1,100 @@
+"""What a group could do for its buses at one tick, with every other device held at its recorded output."""
+
+from functools import cached_property
+
+import numpy as np
+
+from fairvolt.audit.stretch import Stretch
+from fairvolt.units import V_HIGH_PU, V_LOW_PU, Array
+
+CORNERS = np.arange(-2, 3, dtype=np.float32)
+NOISE_MULTIPLE = 3  # a window narrower than this many deviations of a sensor's noise cannot be found by measuring
+
+_BUSES_ADDED = 6
+_MAX_ROUNDS = 30
+
+
+class WhatIf:
+    def __init__(self, stretch: Stretch, at: int, rows: Array, buses: Array) -> None:
+        self._stretch, self._at, self.rows, self.buses = stretch, at, rows, buses
+        self._margin_pu = NOISE_MULTIPLE * stretch.plant.noise_pu / 2
+
+    def voltages(self, kw: Array, kvar: Array) -> Array:
+        """The buses' voltages once the rows have settled at these commands. Leading axes are batches."""
+        plant, block, at = self._stretch.plant, self._stretch.block, self._at
+        commands = np.zeros((2, *kw.shape[:-1], len(plant.kind)), np.float32)
+        commands[0][..., self.rows], commands[1][..., self.rows] = kw, kvar
+        free = np.zeros(len(plant.kind), bool)
+        free[self.rows] = True
+        p_kw = np.where(
+            free, plant.output_kw(commands[0], commands[1], block.sun_kw[at], block.scale[at]), block.p_kw[at]
+        )
+        plant.network.switches = block.switches[at].copy()
+        solved = plant.network.voltages(
+            p_kw, np.where(free, commands[1], block.q_kvar[at]), *self._stretch.skies[at][1:]
+        )
+        voltages = self._stretch.voltages
+        return solved[..., self.buses] + (voltages.judged_pu[at, self.buses] - voltages.solved_pu[at, self.buses])
+
+    @cached_property
+    def commands(self) -> tuple[Array, Array]:
+        """The rows' kW and kvar at each corner of the table."""
+        outputs, cell = self._stretch.outputs, (self._at, self.rows)
+        table, (absorb_kw, inject_kw) = outputs.table, outputs.stoppable_kw
+        corners = (-table.absorb_limit_kw[cell], -table.absorb_kw[cell], 0 * table.kvar[cell], table.inject_kw[cell])
+        kw = np.clip(np.stack([*corners, table.inject_limit_kw[cell]]), -absorb_kw[cell], inject_kw[cell])
+        return kw, np.clip(CORNERS, -1, 1)[:, None] * table.kvar[cell]
+
+    @cached_property
+    def corners_pu(self) -> Array:
+        return self.voltages(*self.commands)
+
+    def at_limit_pu(self, side: int) -> Array:
+        return self.corners_pu[-1 if side > 0 else 0]
+
+    @cached_property
+    def conflict(self) -> bool:
+        """Whether it has low buses and high ones, and no common ratio that sensors could find suits both."""
+        low, high = V_LOW_PU + self._margin_pu, V_HIGH_PU - self._margin_pu
+        # A bus that no ratio brings in asks for the ratio that does the most for it.
+        floor = np.minimum(self.corners_pu.max(axis=0) - 1e-7, low)
+        ceiling = np.maximum(self.corners_pu.min(axis=0) + 1e-7, high)
+        start, rise = self.corners_pu[:-1], np.diff(self.corners_pu, axis=0)
+        rise = np.where(abs(rise) < 1e-15, 1e-15, rise)
+        to_floor, to_ceiling = (floor - start) / rise, (ceiling - start) / rise
+        least = np.minimum(to_floor, to_ceiling).max(axis=1, initial=0)
+        most = np.maximum(to_floor, to_ceiling).min(axis=1, initial=1)
+        return not (least <= most).any()
+
+    def unequal_dispatch_fixes(self) -> bool:
+        """Whether any commands within the devices' limits put every bus in band: a linear program.
+
+        It maximizes the least distance to the band's edges, and takes in buses as the solution pushes them out.
+        """
+        from scipy.optimize import linprog
+
+        network, count = self._stretch.plant.network, len(self.rows)
+        kw, kvar = self.commands
+        bounds = np.column_stack([np.r_[kw[0], kvar[0], -1], np.r_[kw[-1], kvar[-1], 1]]).astype(float)
+        commands, v_pu = np.zeros(2 * count), self.corners_pu[2]
+        gradients: dict[int, Array] = {}
+        for _ in range(_MAX_ROUNDS):
+            if v_pu.min() >= V_LOW_PU + self._margin_pu and v_pu.max() <= V_HIGH_PU - self._margin_pu:
+                return True
+            by_voltage = np.argsort(v_pu)
+            for place in {*by_voltage[:_BUSES_ADDED], *by_voltage[-_BUSES_ADDED:]} - gradients.keys():
+                gradients[place] = np.concatenate([per[self.rows] for per in network.sensitivity(self.buses[place])])
+            # In thousandths of a per unit, which suits the solver's tolerances.
+            slopes = 1000 * np.array(list(gradients.values()))
+            at_neutral = 1000 * v_pu[list(gradients)] - slopes @ commands
+            best = linprog(
+                np.r_[np.zeros(2 * count), -1],
+                np.column_stack([np.vstack([-slopes, slopes]), np.full(2 * len(slopes), 1000)]),
+                np.r_[at_neutral - 1000 * V_LOW_PU, 1000 * V_HIGH_PU - at_neutral],
+                bounds=bounds,
+            )
+            if best.x is None or best.x[-1] < self._margin_pu:
+                return False
+            commands = best.x[:-1]
+            v_pu = self.voltages(commands[:count], commands[count:])
+        return True

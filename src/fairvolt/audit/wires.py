@@ -1,0 +1,76 @@
+"""Every bus's voltage, worked out again from the recorded outputs and the scenario's weather."""
+
+from itertools import pairwise
+
+import numpy as np
+
+from fairvolt.audit.plant import Plant
+from fairvolt.audit.stretch import Sky, Voltages
+from fairvolt.audit.tally import Tally
+from fairvolt.record.block import Block
+from fairvolt.units import Array
+
+# An unbalanced network is solved by a few fixed-point steps, so two solutions of one state differ a little.
+_BALANCED_AGREEMENT_PU, _UNBALANCED_AGREEMENT_PU = 2e-5, 2e-3
+
+
+class Wires:
+    def __init__(self, plant: Plant, record: Tally) -> None:
+        self._plant, self._network, self._record = plant, plant.network, record
+        self._agreement_pu = _BALANCED_AGREEMENT_PU if plant.scenario.circuit is None else _UNBALANCED_AGREEMENT_PU
+        self._last_bare: tuple[Sky, Array, Array, Array] | None = None
+
+    def solve(self, block: Block, skies: list[Sky]) -> Voltages:
+        switched = np.flatnonzero((block.switches[1:] != block.switches[:-1]).any(axis=1)) + 1
+        solved, bare = np.empty((2, len(block), len(self._plant.scenario.buses)), np.float32)
+        for start, stop in pairwise([0, *switched, len(block)]):
+            ticks = slice(start, stop)
+            self._network.switches = block.switches[start].copy()
+            _, load, source_pu = _stacked(skies[ticks])
+            solved[ticks] = self._network.voltages(block.p_kw[ticks], block.q_kvar[ticks], load, source_pu)
+            bare[ticks] = self._bare(skies[ticks], block.scale[ticks] * block.enrolled[ticks])
+        judged, watched = self._with_recorded(block, solved), self._plant.scenario.buses.watched
+        lowest, highest = (np.where(watched, extreme(axis=0), 1) for extreme in (judged.min, judged.max))
+        return Voltages(solved, judged, bare, lowest, highest)
+
+    def _bare(self, skies: list[Sky], scale: Array) -> Array:
+        plant, last = self._plant, self._last_bare
+        steady = bool((scale == scale[0]).all())
+        if last and steady and np.array_equal(scale[0], last[1]) and np.array_equal(self._network.switches, last[2]):  # noqa: SIM102
+            if all(new is old for sky in skies for new, old in zip(sky, last[0], strict=True)):
+                return last[3]
+        sun, load, source_pu = _stacked(skies)
+        kw = np.minimum(sun.astype(np.float32) * plant.kw, plant.kva) * (scale * plant.is_solar)
+        bare = self._network.voltages(kw, np.zeros_like(kw), load, source_pu)
+        self._last_bare = skies[-1], scale[-1], self._network.switches, bare[-1]
+        return bare
+
+    def _with_recorded(self, block: Block, solved: Array) -> Array:
+        seen = self._network.at_devices(solved)
+        differs = ~(abs(block.v_pu - seen) <= self._agreement_pu)
+        if not differs.any():
+            return solved
+        self._record.flag(
+            "voltage disagrees",
+            differs,
+            self._plant.scenario,
+            block.first_tick,
+            lambda t, d: (
+                f"v_pu is {block.v_pu[t, d]:.5f}, but the recorded outputs and the weather give {seen[t, d]:.5f}"
+            ),
+        )
+        tick, row = np.nonzero(differs)
+        bus, recorded = self._plant.scenario.devices.bus[row], block.v_pu[tick, row]
+        worst_last = np.argsort(abs(recorded - 1))
+        worst_last = worst_last[(abs(recorded - 1) > abs(solved[tick, bus] - 1))[worst_last]]
+        judged = solved.copy()
+        judged[tick[worst_last], bus[worst_last]] = recorded[worst_last]
+        return judged
+
+
+def _stacked(skies: list[Sky]) -> Sky:
+    """Each quantity with a row for each tick, or as one row if it does not move."""
+    sun, load, source_pu = (
+        ticks[0] if all(tick is ticks[0] for tick in ticks) else np.stack(ticks) for ticks in zip(*skies, strict=True)
+    )
+    return sun, load, source_pu
