@@ -3,8 +3,8 @@ from dataclasses import replace
 
 import pandas as pd
 import pytest
-from fairvolt.audit.check import check
 
+from fairvolt.audit.check import check
 from fairvolt.cli import main
 from fairvolt.launch.simulate import simulate
 from fairvolt.record.read import Record
@@ -69,9 +69,9 @@ def test_a_light_record_gives_the_same_verdict_and_says_where_from(scenario, fir
     assert "This record is light" in capsys.readouterr().out
 
 
-@pytest.mark.parametrize(("load", "code"), [(1.0, 0), (30.0, 1)])
-def test_the_command_exits_as_check_does(scenario, tmp_path, load, code):
-    write_scenario(replace(scenario, load=load, solar=0.5, events=()), tmp_path / "given")
+@pytest.mark.parametrize(("source_pu", "code"), [(1.02, 0), (0.9, 1)])
+def test_the_command_exits_as_check_does(scenario, tmp_path, source_pu, code):
+    write_scenario(replace(scenario, source_pu=source_pu, solar=0.5, events=()), tmp_path / "given")
     assert (
         main(["simulate", str(tmp_path / "given"), "--out", str(tmp_path), "--control", "none", "--jobs", "1"]) == code
     )

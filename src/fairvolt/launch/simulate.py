@@ -9,7 +9,8 @@ from typing import Any
 import numpy as np
 
 from fairvolt.audit.auditor import Auditor
-from fairvolt.audit.summary import summarize
+from fairvolt.audit.findings import Findings
+from fairvolt.audit.summary import summarize, write_summary
 from fairvolt.control.rules import DEFAULT_RULE, find_rule
 from fairvolt.errors import InputError
 from fairvolt.launch.operator_log import append_lines
@@ -21,13 +22,13 @@ from fairvolt.record.write import Recorder, finish_record, keep_summary, start_r
 from fairvolt.scenario.limits import MAX_SEED
 from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.regions import split
-from fairvolt.units import Array
+from fairvolt.units import TICKS_PER_S, Array
 from fairvolt.workers import in_parallel, job_count
 
 ControlFactory = Callable[[Scenario, str, Array, int], Control]  # as VirtualCluster
 
 _BLOCK_ROWS = 150_000
-_BLOCK_TICKS = (10, 600)
+_BLOCK_S = 60
 _PIECE_BLOCKS = 10
 
 
@@ -71,17 +72,19 @@ def simulate(
     requests = [line for log in logs for line in log]
     append_lines(out / layout.REQUESTS, requests)
     info = finish_record(out, ticks=scenario.ticks, wall_s=round(time.monotonic() - began_s, 3))
-    summary = summarize(list(findings), requests, info)
+    summary = summarize(findings, requests, info)
+    write_summary(out, summary, findings)
     if record == "light":
         keep_summary(out, summary)
     return summary
 
 
-def _run_region(task: _Task) -> tuple[Any, list[dict[str, Any]]]:
+def _run_region(task: _Task) -> tuple[Findings, list[dict[str, Any]]]:
     region = task.region
-    block_ticks = int(np.clip(_BLOCK_ROWS // max(len(region.devices), 1), *_BLOCK_TICKS))
+    block_ticks = TICKS_PER_S * int(np.clip(_BLOCK_ROWS // (TICKS_PER_S * len(region.devices) + 1), 1, _BLOCK_S))
+    piece_ticks = _PIECE_BLOCKS * block_ticks * (layout.LIGHT_EVERY_TICKS if task.light else 1)
     auditor = Auditor(region)
-    recorder = Recorder(task.out, region, light=task.light, piece_ticks=_PIECE_BLOCKS * block_ticks)
+    recorder = Recorder(task.out, region, light=task.light, piece_ticks=piece_ticks)
 
     def sink(block: Block) -> None:
         recorder(block)

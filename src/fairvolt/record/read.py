@@ -10,12 +10,14 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 
+from fairvolt.control.registry.join import Join
 from fairvolt.errors import InputError
 from fairvolt.grid.network import build_network
 from fairvolt.grid.weather import Weather
 from fairvolt.record import joined, layout, public
 from fairvolt.record.block import Block
 from fairvolt.scenario.events import parse_event
+from fairvolt.scenario.join import with_device
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.regions import split
@@ -48,6 +50,11 @@ class Record:
             raise InputError(f"{self.folder / layout.SCENARIO} is missing")
         scenario = load_scenario(self.folder / layout.SCENARIO)
         tables, first_number = self._lines(layout.EVENTS), len(scenario.events)
+        for entry in sorted(self._lines(layout.JOINS), key=lambda entry: entry.get("id", 0)):
+            try:
+                scenario = with_device(scenario, Join.decode(json.dumps(entry).encode()))
+            except (ValueError, LookupError, TypeError) as error:
+                raise InputError(f"{self.folder / layout.JOINS}: cannot add {entry.get('name')!r}: {error}") from error
         live = [parse_event(table, scenario, number) for number, table in enumerate(tables, first_number)]
         return replace(scenario, events=tuple(sorted([*scenario.events, *live], key=lambda event: event.tick)))
 

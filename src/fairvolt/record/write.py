@@ -105,7 +105,7 @@ class Recorder:
 
     def __call__(self, block: Block) -> None:
         kept = slice(-block.first_tick % self._every_ticks, None, self._every_ticks)
-        ticks = np.arange(block.first_tick, block.first_tick + len(block), dtype=np.int64)[kept]
+        ticks = np.arange(block.first_tick, block.first_tick + len(block), dtype=np.int64)[kept].copy()
         if not len(ticks):
             return
         if self._piece is None:
@@ -122,7 +122,7 @@ class Recorder:
     def widen(self, region: Scenario) -> None:
         """Later blocks have this region's devices."""
         self.close()
-        self._names = pa.array(region.devices.name.tolist(), pa.string())
+        self._names = _strings(region.devices.name)
 
     def close(self) -> None:
         if self._piece is not None:
@@ -170,6 +170,13 @@ class _Piece:
 
 def _column(values: Array) -> pa.Array:
     return pa.Array.from_buffers(pa.from_numpy_dtype(values.dtype), len(values), [None, pa.py_buffer(values)])
+
+
+def _strings(names: Array) -> pa.Array:
+    """As `pa.array`, which would import pandas: a third of a second in each process."""
+    encoded = [name.encode() for name in names]
+    offsets = np.cumsum([0, *map(len, encoded)], dtype=np.int32)
+    return pa.StringArray.from_buffers(len(encoded), pa.py_buffer(offsets), pa.py_buffer(b"".join(encoded)))
 
 
 def _cell(values: Array) -> pa.Array:
