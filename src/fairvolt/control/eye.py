@@ -60,9 +60,7 @@ class Eye(RowState):
         self._before_pu = np.ones(count, np.float32)
         self._last_applied = np.zeros(count, np.float32)
         self._noisy = settings["noise_pu"] > 0
-        self._margin_pu = np.asfortranarray(settings["margin_pu"].reshape(count, -1))
-        self._unloaded_pu, self._rise_pu = settings["unloaded_pu"].copy(), settings["rise_pu"].copy()
-        self._load_per_pu = 1 / np.maximum(settings["sag_pu"], 0.005)
+        self._margins = _Margins(settings)
 
     def step(self, view: View, applied: Array) -> None:
         """`applied` is the ratio that this lane's inverter has reached."""
@@ -80,15 +78,32 @@ class Eye(RowState):
         change = self.v_pu - self.smooth_pu
         self.smooth_pu += change - clip(change, -0.002, 0.002) * np.float32(1 - TICK_S / _SMOOTHING_S)
         self.swing.follow_sun(view.sun)
-        self._add_margins(np.fmax(view.sun, 0), applied)
+        low = (1 - self.smooth_pu) * self.seeing
+        self.strain_pu[:, LOW], self.strain_pu[:, HIGH] = low, -low
+        self._margins.add(self, view.sun, applied)
 
-    def _add_margins(self, sun: Array, applied: Array) -> None:
-        sag = self._unloaded_pu + self._rise_pu * sun + self.swing.voltage_pu(applied) - self.smooth_pu
-        load = clip(sag * self._load_per_pu, 0, _MOST_LOAD)
+
+class _Margins:
+    """For the few lanes with unmetered buses in their care: how much worse off those are. Holds no state."""
+
+    def __init__(self, settings: Array) -> None:
+        self._at = np.flatnonzero(settings["margin_pu"].any(axis=(1, 2)))
+        settings = settings[self._at]
+        self._terms_pu = np.moveaxis(settings["margin_pu"], 0, -1).copy()
+        self._unloaded_pu, self._rise_pu = settings["unloaded_pu"].copy(), settings["rise_pu"].copy()
+        self._load_per_pu = 1 / np.maximum(settings["sag_pu"], 0.005)
+
+    def add(self, eye: Eye, sun: Array, applied: Array) -> None:
+        at = self._at
+        if not len(at):
+            return
+        sun, applied, seeing = np.fmax(sun[at], 0), applied[at], eye.seeing[at]
+        # Whatever sag the sun and the zone's ratio do not explain is put down to load.
+        sag_pu = self._unloaded_pu + self._rise_pu * sun + eye.swing.voltage_pu(applied, at) - eye.smooth_pu[at]
+        load = clip(sag_pu * self._load_per_pu, 0, _MOST_LOAD)
         for side, direction in enumerate(DIRECTION):
-            base, per_load, per_sun, per_head, per_reserve = self._margin_pu.T[5 * side : 5 * side + 5]
-            push = np.maximum(direction * applied, 0)
-            head = np.minimum(push, 1)
-            margin = base + per_load * load + per_sun * sun
-            margin += per_head * head + per_reserve * (push - head)
-            self.strain_pu[:, side] = (direction * (1 - self.smooth_pu) + np.maximum(margin, 0)) * self.seeing
+            base, per_load, per_sun, per_head, per_reserve = self._terms_pu[side]
+            push = direction * applied
+            margin = base + per_load * load + per_sun * sun + per_head * clip(push, -1, 1)
+            margin += per_reserve * np.maximum(push - 1, 0)
+            eye.strain_pu[:, side][at] += np.maximum(margin, 0) * seeing

@@ -21,6 +21,8 @@ _V_STEP_PU = 1e-4
 _NO_RESET = 0xFFFF
 _CUT_OFF_S = 4.0
 _SIDE_WIDTH_PU = 0.03
+_FLIGHTS_TIMED = 16
+_AGE_MASK = 2**30 - 1
 _GOLDEN = 0.6180339887
 
 
@@ -42,8 +44,8 @@ class Schedule(Rule):
         self._period_s = np.maximum(clip(crossing_s / 3, self.tuning.least_period_s, 8), crossing_s / 5)
         self._stagger = settings["zone"] * _GOLDEN % 1  # so that zones do not flood at the same instants
         self._reset_life_ticks = ((2 * crossing_s + 10) * TICKS_PER_S).astype(np.int64)
-        self._measured_hop_s = self._usual_hop_s.copy()
-        self._age_ticks = np.zeros(count, np.int64)
+        self._flown_ticks, self._flights = np.zeros(count, np.int32), np.zeros(count, np.int32)
+        self._age_ticks = np.zeros(count, np.int32)
         self._seen_ticks = np.zeros(count, np.int32)
         self._was_cut_off = np.zeros(count, bool)
         self._leaning = np.zeros(count, np.float32)
@@ -58,12 +60,11 @@ class Schedule(Rule):
 
     def step(self, view: View, heard: Heard) -> Decision:
         bounds, droop, planner = self._bounds, self._droop, self._planner
-        self._age_ticks += 1
-        self._seen_ticks = (self._seen_ticks + 1) * view.member
+        self._age_ticks = (self._age_ticks + 1) & _AGE_MASK
+        self._seen_ticks = np.minimum(self._seen_ticks + 1, 1000) * view.member
         phase, rolled = self._keep_time(view, heard)
         tick = (self._clock.time_s * TICKS_PER_S).astype(np.int64)
         if len(rolled):
-            bounds.settle(rolled)
             planner.open_slot(rolled, bounds)
         self._listen(heard, tick)
         droop.eye.step(view, droop.applied)
@@ -91,7 +92,7 @@ class Schedule(Rule):
         common, planned_step, split = self._common_ratio(phase)
         ratio, why = droop.act(view, common)
         self._common = common
-        self._course.step(droop.eye, self._seen_ticks, common, planned_step, droop.push)
+        self._course.step(droop.eye, self._age_ticks, self._seen_ticks, common, planned_step, droop.push)
         senders, frames = self._speak(view, tick)
         return Decision(ratio, self._explained(why, split), senders, frames)
 
@@ -105,10 +106,10 @@ class Schedule(Rule):
         # A leap renames the instants and keeps the plan, unless the lane slept while its zone went on.
         bounds.levels[leaping[clock.leapt[leaping]]] = 0
         clock.leapt[heard.lane] = False
-        renamed = np.r_[started, leaping]
+        renamed = np.concatenate([started, leaping])
         bounds.slot[renamed] = slot[renamed]
         bounds.changed[leaping] = True
-        return (place - slot).astype(np.float32), np.r_[bounds.advance(slot), renamed]
+        return (place - slot).astype(np.float32), np.concatenate([bounds.advance(slot), renamed])
 
     def _listen(self, heard: Heard, tick: Array) -> None:
         bounds, lane, frames = self._bounds, heard.lane, heard.frames
@@ -145,10 +146,12 @@ class Schedule(Rule):
 
     def _time_hops(self, lane: Array, age_s: Array) -> None:
         """Plans further ahead when frames take longer than the survey said."""
-        slowest_s = np.zeros(len(self._hops), np.float32)
-        np.maximum.at(slowest_s, lane, np.minimum(age_s, 3).astype(np.float32))
-        measured_s = self._measured_hop_s[lane] = 0.9 * self._measured_hop_s[lane] + 0.1 * slowest_s[lane]
-        self._planner.crossing_s[lane] = self._hops[lane] * np.maximum(measured_s - 0.1, self._usual_hop_s[lane])
+        np.add.at(self._flown_ticks, lane, np.rint(np.minimum(age_s, 3) * TICKS_PER_S).astype(np.int32))
+        np.add.at(self._flights, lane, np.int32(1))
+        at = lane[self._flights[lane] >= _FLIGHTS_TIMED]
+        measured_s = self._flown_ticks[at] / self._flights[at] * TICK_S
+        self._planner.crossing_s[at] = self._hops[at] * np.maximum(measured_s - 0.05, self._usual_hop_s[at])
+        self._flown_ticks[at] = self._flights[at] = 0
 
     def _rejoin(self, view: View) -> None:
         """After a spell alone, hand what the fallback was doing back to the group without a gap."""

@@ -4,6 +4,8 @@ Each side has a soft bound, which keeps a guard inside the limit with headroom a
 the reserve. A bound is stored as the push that it needs in its own direction, so every merge is a max.
 """
 
+from functools import reduce
+
 import numpy as np
 
 from fairvolt.control.eye import HIGH, LOW, clip
@@ -42,6 +44,11 @@ def level(push: Array) -> Array:
     return (np.ceil(clip(push, -RATIO_LIMIT, RATIO_LIMIT) * LEVELS_PER_RATIO - 0.01) + ZERO).astype(np.uint8)
 
 
+def _any_in_row(levels: Array) -> Array:
+    """For rows of bytes. NumPy reduces short rows slowly, so this takes eight bytes at a time, by column."""
+    return reduce(np.bitwise_or, levels.view(np.uint64).T) != 0
+
+
 def roll(levels: Array, slot: Array, to_slot: Array) -> None:
     """Moves levels on, in place, from the slot in which they were written."""
     for passed in range(1, int((to_slot - slot).max(initial=0)) + 1):
@@ -61,17 +68,20 @@ class Bounds(RowState):
         self.changed = np.zeros(count, bool)  # since the last `settle`, other than by rolling
         self.plan = np.zeros((count, KNOTS), np.float32, order="F")
         self.split = np.zeros((count, 2), np.float32, order="F")  # half the overlap of the hard bounds, knots 0 and 1
+        self.most = np.zeros((count, 2), np.float32, order="F")  # each side's largest push at any knot
         self.rest = np.zeros(count, np.float32)  # at the last knot
         self.active = np.zeros(count, bool)
 
     def advance(self, slot: Array) -> Array:
         """Rolls on to `slot`, and returns the lanes that did."""
-        at = np.flatnonzero(slot > self.slot)
-        if len(at):
+        rolled = np.flatnonzero(slot > self.slot)
+        if len(rolled):
+            at = rolled[_any_in_row(self.levels.reshape(len(slot), -1).take(rolled, axis=0))]
             levels = self.levels[at]
             roll(levels, self.slot[at], slot[at])
-            self.levels[at], self.slot[at] = levels, slot[at]
-        return at
+            self.levels[at], self.slot[rolled] = levels, slot[rolled]
+            self.settle(at)
+        return rolled
 
     def merge_resets(self, lane: Array, levels: Array, reset_tick: Array) -> Array:
         """Drops the bounds, ours or the frames', that a reset outranks. Returns which sides of ours, by delivery."""
@@ -80,25 +90,25 @@ class Bounds(RowState):
             outranked = lane[newer[:, side]]
             np.maximum.at(self.reset_tick[:, side], outranked, reset_tick[newer[:, side], side])
             self.levels[outranked, side:REST:2] = 0
-            self.changed[outranked] = True
+            self.changed[outranked], self.most[outranked, side] = True, 0
             levels[reset_tick[:, side] < self.reset_tick[lane, side], side:REST:2] = 0
         return newer
 
     def merge(self, lane: Array, levels: Array) -> Array:
         """Takes the max with frames rolled to their lane's slot. Returns the deliveries whose sender is behind."""
-        theirs, ours = levels.reshape(len(lane), -1), self.levels.reshape(len(self.levels), -1)
-        differing = np.flatnonzero((theirs.view(np.uint64) != ours.view(np.uint64)[lane]).any(axis=1))
-        lane, theirs = lane[differing], theirs[differing]
-        mine = ours[lane]
-        delivery, column = np.nonzero(theirs > mine)
+        theirs, ours = levels.reshape(-1, SHAPE[0] * KNOTS), self.levels.reshape(len(self.levels), -1)
+        mine = ours.take(lane, axis=0)
+        differing = np.flatnonzero(_any_in_row(theirs ^ mine))
+        lane, theirs, mine = lane[differing], theirs.take(differing, axis=0), mine.take(differing, axis=0)
+        delivery, column = np.divmod(np.flatnonzero(theirs > mine), ours.shape[1])
         np.maximum.at(ours.reshape(-1), lane[delivery] * ours.shape[1] + column, theirs[delivery, column])
         self.changed[lane[delivery]] = True
-        return differing[(theirs < mine).any(axis=1)]
+        return differing[_any_in_row(theirs < mine)]
 
     def claim(self, at: Array, row: int, wanted: Array) -> Array:
         """Raises a row to `wanted`, a level for each lane and knot. Returns where that changed anything."""
         held = self.levels[at, row]
-        raised = (wanted > held).any(axis=1)
+        raised = _any_in_row(wanted > held)
         if raised.any():
             held = np.maximum(held[raised], wanted[raised])
             for knot in range(1, KNOTS if row != REST else 0):
@@ -110,20 +120,22 @@ class Bounds(RowState):
     def reset(self, at: Array, side: int, tick: Array) -> None:
         self.levels[at, side:REST:2] = 0
         self.reset_tick[at, side] = tick
+        self.most[at, side] = 0
         self.changed[at] = True
 
     def settle(self, at: Array) -> None:
         """Chooses the ratio at each knot: the nearest to rest that the bounds allow, or midway where they cross."""
         levels = self.levels[at]
-        value = VALUE[levels[:, :REST]]
+        value = VALUE.take(levels[:, :REST])
         rest = self._rest(levels[:, REST], self.slot[at])
         low, high = value[:, SOFT + LOW], -value[:, SOFT + HIGH]
         soft = np.where(low <= high, clip(rest, low, high), (low + high) / 2)
         low, high = value[:, HARD + LOW], -value[:, HARD + HIGH]
         plan = clip(np.where(low <= high, clip(soft, low, high), (low + high) / 2), -RATIO_LIMIT, RATIO_LIMIT)
         self.plan[at], self.rest[at] = plan, rest[:, -1]
+        self.most[at] = reduce(np.maximum, np.maximum(value[:, :HARD], value[:, HARD:]).T).T
         self.split[at] = np.maximum(low - high, 0)[:, :2] / 2
-        self.active[at] = ((plan != 0) | (low > high)).any(axis=1)
+        self.active[at] = _any_in_row((plan != 0) | (low > high))
 
     @staticmethod
     def _rest(drift_levels: Array, slot: Array) -> Array:

@@ -7,7 +7,7 @@ from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes
 from fairvolt.units import TICK_S, Array
 
-_SAMPLE_TICKS = 20
+_SAMPLE_TICKS = 16  # a power of two
 _STEEPEST_PU_S = 0.0012  # anything faster is a shock, and gives no hint of what comes next
 _SHOCK_PU = 0.012
 _SHOCK_MEMORY_S = 3.0
@@ -30,18 +30,24 @@ class Course(RowState):
         self._sampled = np.zeros((count, 2), np.float32)  # voltage and settled ratio
         self._slopes_pu_s = np.zeros((count, 3, 2), np.float32)
 
-    def step(self, eye: Eye, seen_ticks: Array, common: Array, planned_step: Array, push: Array) -> None:
+    def step(
+        self, eye: Eye, age_ticks: Array, seen_ticks: Array, common: Array, planned_step: Array, push: Array
+    ) -> None:
         """A planned change happens everywhere at once; any other takes time to spread over the zone."""
         self._spread += clip(common - self._spread, -planned_step, planned_step)
         unspread = common - self._spread
         self._spread += unspread * self._spreading
         self.settled += (self._spread - self.settled) * self._lagging
-        self.calm_ticks = (self.calm_ticks + 1) * ((abs(unspread) < _UPSET_RATIO) & (push == 0))
-        self._slow_pu += (eye.smooth_pu - self._slow_pu) * np.where(seen_ticks > 1, TICK_S / _SHOCK_MEMORY_S, 1)
+        self.calm_ticks = np.minimum(self.calm_ticks + 1, _LONG_AGO_TICKS) * (
+            (abs(unspread) < _UPSET_RATIO) & (push == 0)
+        )
+        self._slow_pu += (eye.smooth_pu - self._slow_pu) * np.maximum(
+            np.float32(TICK_S / _SHOCK_MEMORY_S), seen_ticks <= 1
+        )
         self.jump_pu = eye.smooth_pu - self._slow_pu
-        at = np.flatnonzero(seen_ticks % _SAMPLE_TICKS == 10)
+        at = np.flatnonzero(age_ticks & (_SAMPLE_TICKS - 1) == 10)
         if len(at):
-            self._sample(eye, at, seen_ticks[at] > _SAMPLE_TICKS)
+            self._sample(eye, at, seen_ticks[at] > _SAMPLE_TICKS + 5)
 
     def _sample(self, eye: Eye, at: Array, has_earlier: Array) -> None:
         v_pu, settled = eye.smooth_pu[at], self.settled[at]
@@ -57,7 +63,7 @@ class Course(RowState):
             slope = (np.minimum(0.7 * relief_pu, 2 * relief_pu) - direction * moved_pu) / (_SAMPLE_TICKS * TICK_S)
             slopes[:, 2, side] = np.where(telling, slope, self.trend_pu_s[at, side])
         self._slopes_pu_s[at] = slopes
-        median = clip(slopes[:, 2], slopes[:, :2].min(axis=1), slopes[:, :2].max(axis=1))
+        median = clip(slopes[:, 2], np.minimum(slopes[:, 0], slopes[:, 1]), np.maximum(slopes[:, 0], slopes[:, 1]))
         self.trend_pu_s[at] = np.minimum(median, _STEEPEST_PU_S) * (median > self._noise_pu_s[at, None] * 2)
 
     def restart_from(self, at: Array, ratio: Array) -> None:

@@ -21,6 +21,7 @@ _LOOKOUT_RATIO = 0.25  # a bound this near a plan that pushes the other way is w
 _LONELY_PU = 0.006
 _LONELY_PATIENCE_TICKS = 25
 _RECLAIM_TICKS = 3
+_PLANNING_TICKS = 4  # a power of two
 
 
 @dataclass(frozen=True)
@@ -75,25 +76,30 @@ class Planner(RowState):
     def step(self, now: Situation) -> None:
         eye = now.droop.eye
         able = now.view.member & ~eye.stuck & ((now.view.silent_s <= SILENCE_S) | (now.droop.applied == 0))
-        self.doubted &= (now.age_ticks % 50 != 0) | (eye.strain_pu.max(axis=1) > PRESSED_PU)
+        for side in (LOW, HIGH):
+            pressed = (eye.strain_pu[:, side] > PRESSED_PU) | (DIRECTION[side] * now.droop.push > 0.03)
+            self._pressed_ticks[:, side] = np.minimum(self._pressed_ticks[:, side] + 1, 1000) * pressed
+            if len(at := np.flatnonzero(able & (pressed | (self._reclaim_ticks[:, side] > 0)))):
+                self._claim_now(now, at, side)
+            if self._tuning.resets and len(at := np.flatnonzero(self.leading[:, side] & able)):
+                self._let_go(now, at, side)
+        np.maximum(self._reclaim_ticks - 1, 0, out=self._reclaim_ticks)
+        planning = now.age_ticks & (_PLANNING_TICKS - 1) == 0
+        if planning.any():
+            self._plan(now, planning, able)
+
+    def _plan(self, now: Situation, planning: Array, able: Array) -> None:
+        strain_pu = now.droop.eye.strain_pu
+        self.doubted &= ~planning | (able & (strain_pu.max(axis=1) > PRESSED_PU))
+        able = able & planning
         due = np.flatnonzero((now.phase >= self._turn) & able)
         self._turn[due] = np.inf
         for side in (LOW, HIGH):
-            strain = eye.strain_pu[:, side]
-            pressed = (strain > PRESSED_PU) | (DIRECTION[side] * now.droop.push > 0.03)
-            self._pressed_ticks[:, side] = (self._pressed_ticks[:, side] + 1) * pressed
-            if len(at := np.flatnonzero(able & (pressed | (self._reclaim_ticks[:, side] > 0)))):
-                self._claim_now(now, at, side)
-            if self._tuning.resets and len(at := np.flatnonzero(self.leading[:, side])):
-                self._let_go(now, at[able[at]], side)
             if len(due):
                 self._claim_ahead(now, due, side)
-            reaching = strain + now.course.trend_pu_s[:, side] * (3 * self._period_s) > _TIGHT_PU
-            if self._tuning.rescue and len(
-                at := np.flatnonzero(reaching & able & ~pressed & (now.age_ticks % 10 == 0))
-            ):
+            reaching = strain_pu[:, side] + now.course.trend_pu_s[:, side] * (3 * self._period_s) > _TIGHT_PU
+            if self._tuning.rescue and len(at := np.flatnonzero(reaching & able & (self._pressed_ticks[:, side] == 0))):
                 self._rescue(now, at, side)
-        np.maximum(self._reclaim_ticks - 1, 0, out=self._reclaim_ticks)
         if self._tuning.recharge and len(due):
             self._claim_charge(now, due)
 
@@ -118,8 +124,7 @@ class Planner(RowState):
 
     def _opposed(self, now: Situation, at: Array, side: int) -> Array:
         """How far the zone means to push the other way, as a push in this direction; 0 if it does not."""
-        levels = now.bounds.levels[at, 1 - side : b.REST : 2].max(axis=(1, 2))
-        return np.minimum(np.minimum(-b.VALUE[levels], DIRECTION[side] * now.bounds.rest[at]), 0)
+        return np.minimum(np.minimum(-now.bounds.most[at, 1 - side], DIRECTION[side] * now.bounds.rest[at]), 0)
 
     def _claim_ahead(self, now: Situation, at: Array, side: int) -> None:
         """The regular claim, for an instant so far ahead that the whole group will move together."""
@@ -133,7 +138,7 @@ class Planner(RowState):
             return
         credible = self._credible(now, at[concerned], side)
         unproven, concerned = at[concerned[~credible]], concerned[credible]
-        self._turn[unproven] = now.phase[unproven] + 0.1
+        self._turn[unproven] = now.phase[unproven]
         at, ahead_s, contested, floor = at[concerned], ahead_s[concerned], opposed[concerned] < 0, floor[concerned]
         self._bid_ahead(now, at, side, b.SOFT, self._soft_pu[at], ahead_s)
         hard_pu = np.where(contested, _TIGHT_PU, self._hard_pu[at])
@@ -223,6 +228,8 @@ class Planner(RowState):
         drift = now.view.charge_drift[at]
         told = abs(drift) > b.REST_DEADBAND
         at, drift = at[told], drift[told]
+        if not len(at):
+            return
         # Early in the long period only, so that the claim has crossed the zone well before it is used.
         early = now.bounds.slot[at] % b.REST_SLOTS < 2
         wanted = np.zeros((len(at), b.KNOTS), np.uint8)

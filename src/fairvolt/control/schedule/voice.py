@@ -67,7 +67,7 @@ class Voice(RowState):
         beat_s = np.where(
             active[at], np.where(self._thinness[at] == 2, _THIN_BEAT_S, tuning.beat_s), tuning.idle_beat_s
         )
-        beat_ticks = beat_s * TICKS_PER_S * (0.6 + 0.8 * chance.uniform(self._dice[at], age_ticks[at] + 2**40))
+        beat_ticks = beat_s * TICKS_PER_S * (0.6 + 0.8 * chance.uniform(self._dice[at], age_ticks[at] + 2**30))
         self._wait_ticks[at] = np.where(self._repeats[at] > 0, 2, beat_ticks)
         self._repeats[at] = np.maximum(self._repeats[at] - 1, 0)
         self._quiet_ticks[at] = 0

@@ -7,12 +7,12 @@ from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes
 from fairvolt.units import Array
 
-_MEMORY_TICKS = 50
+_MEMORY_TICKS = 64  # a power of two
 _NO_REPORT = -1.0
 
 
 class Witness(RowState):
-    """Keeps, for each side, the furthest from 1.0 pu that a neighbor has reported in the last 5 to 10 s."""
+    """Keeps, for each side, the furthest from 1.0 pu that a neighbor has reported in the last 6 to 13 s."""
 
     def __init__(self, lanes: Lanes) -> None:
         count = len(lanes.settings)
@@ -21,11 +21,12 @@ class Witness(RowState):
         self._earlier_pu = self._recent_pu.copy(order="F")
 
     def step(self, age_ticks: Array, lane: Array, reported_pu: Array) -> None:
-        turning = np.flatnonzero(age_ticks % _MEMORY_TICKS == 0)
-        self._earlier_pu[turning], self._recent_pu[turning] = self._recent_pu[turning], _NO_REPORT
-        told = reported_pu > 0
+        turning = np.flatnonzero(age_ticks & (_MEMORY_TICKS - 1) == 0)
+        if len(turning):
+            self._earlier_pu[turning], self._recent_pu[turning] = self._recent_pu[turning], _NO_REPORT
+        lane, reported_pu = lane[reported_pu > 0], reported_pu[reported_pu > 0]
         for side, direction in enumerate(DIRECTION):
-            np.maximum.at(self._recent_pu[:, side], lane[told], direction * (1 - reported_pu[told]))
+            np.maximum.at(self._recent_pu[:, side], lane, direction * (1 - reported_pu))
 
     def lead_pu(self, eye: Eye, at: Array, side: int) -> Array:
         """How much nearer the limit a lane reads than any neighbor; over 0.5 without a report."""
