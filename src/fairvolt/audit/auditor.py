@@ -3,6 +3,7 @@
 from copy import deepcopy
 from dataclasses import replace
 from itertools import groupby
+from typing import Any
 
 import numpy as np
 
@@ -157,7 +158,8 @@ class Auditor:
             detail = f"{name} is {values[wrong][0]}"
             tally.flag("not a number", wrong, self._plant.scenario, block.first_tick, lambda *_, text=detail: text)
             plain = self._plant.scenario.devices.soc if name == "soc" else name in ("v_pu", "scale")
-            block = Block(**vars(block) | {name: np.where(wrong, plain, values).astype(np.float32)})
+            mended: dict[str, Any] = {name: np.where(wrong, plain, values).astype(np.float32)}
+            block = replace(block, **mended)
         return block
 
     def _radio_settings(self) -> list[dict]:

@@ -14,6 +14,20 @@ _BUSES_ADDED = 6
 _MAX_ROUNDS = 30
 
 
+def no_common_ratio(corners_pu: Array, margin_pu: float) -> bool:
+    """Whether low buses ask for a higher ratio than high buses allow. `corners_pu` is (CORNERS, buses)."""
+    low, high = V_LOW_PU + margin_pu, V_HIGH_PU - margin_pu
+    # A bus that no ratio brings in asks for the ratio that does the most for it.
+    floor = np.minimum(corners_pu.max(axis=0) - 1e-7, low)
+    ceiling = np.maximum(corners_pu.min(axis=0) + 1e-7, high)
+    start, rise = corners_pu[:-1], np.diff(corners_pu, axis=0)
+    rise = np.where(abs(rise) < 1e-15, 1e-15, rise)
+    to_floor, to_ceiling = (floor - start) / rise, (ceiling - start) / rise
+    least = np.minimum(to_floor, to_ceiling).max(axis=1, initial=0)
+    most = np.maximum(to_floor, to_ceiling).min(axis=1, initial=1)
+    return not (least <= most).any()
+
+
 class WhatIf:
     def __init__(self, stretch: Stretch, at: int, rows: Array, buses: Array) -> None:
         self._stretch, self._at, self.rows, self.buses = stretch, at, rows, buses
@@ -54,17 +68,7 @@ class WhatIf:
 
     @cached_property
     def conflict(self) -> bool:
-        """Whether it has low buses and high ones, and no common ratio that sensors could find suits both."""
-        low, high = V_LOW_PU + self._margin_pu, V_HIGH_PU - self._margin_pu
-        # A bus that no ratio brings in asks for the ratio that does the most for it.
-        floor = np.minimum(self.corners_pu.max(axis=0) - 1e-7, low)
-        ceiling = np.maximum(self.corners_pu.min(axis=0) + 1e-7, high)
-        start, rise = self.corners_pu[:-1], np.diff(self.corners_pu, axis=0)
-        rise = np.where(abs(rise) < 1e-15, 1e-15, rise)
-        to_floor, to_ceiling = (floor - start) / rise, (ceiling - start) / rise
-        least = np.minimum(to_floor, to_ceiling).max(axis=1, initial=0)
-        most = np.maximum(to_floor, to_ceiling).min(axis=1, initial=1)
-        return not (least <= most).any()
+        return no_common_ratio(self.corners_pu, self._margin_pu)
 
     def unequal_dispatch_fixes(self) -> bool:
         """Whether any commands within the devices' limits put every bus in band: a linear program.
