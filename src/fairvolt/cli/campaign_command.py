@@ -64,14 +64,16 @@ def _run(seeds: Sequence[int], control: str, jobs: int | None, results: TextIO) 
     from fairvolt.launch.campaign.run import run_campaign
 
     tried, failed, broken = Counter[str](), Counter[str](), Counter[str]()
-    passed = 0
+    passed = out_of_reach = 0
     for done, outcome in enumerate(run_campaign(seeds, control, jobs), 1):
         print(json.dumps(asdict(outcome)), file=results, flush=True)
         tried.update(outcome.traits)
         broken.update(outcome.broken)
-        passed += not outcome.broken
+        passed += not outcome.broken and not outcome.out_of_reach
+        out_of_reach += not outcome.broken and bool(outcome.out_of_reach)
         if outcome.broken:
             failed.update(outcome.traits)
+        if outcome.broken or outcome.out_of_reach:
             print(_describe(outcome), flush=True)
         if sys.stderr.isatty():
             print(f"{done} of {len(seeds)}", end="\r", file=sys.stderr, flush=True)
@@ -80,14 +82,18 @@ def _run(seeds: Sequence[int], control: str, jobs: int | None, results: TextIO) 
         print("\nfailed, by trait: " + ", ".join(f"{trait} {failed[trait]}/{tried[trait]}" for trait in worst_first))
         print("failed, by promise: " + ", ".join(f"{name} {count}" for name, count in broken.most_common()))
         print("to look into a seed: fairvolt campaign SEED --write DIR, then fairvolt simulate DIR --out RECORD")
+    if out_of_reach:
+        print(f"{out_of_reach} missed only deadlines that the audit shows to be out of reach for any design")
     print(f"{passed} of {len(seeds)} scenarios kept every promise under {control}")
-    return int(passed < len(seeds))
+    return int(bool(broken))
 
 
 def _describe(outcome: "Outcome") -> str:
     if outcome.error:
-        what = f"raised {outcome.error.strip().splitlines()[-1]}"
+        what, details = "raised an error", outcome.error.strip().splitlines()[-1:]
     else:
-        figures = (f"{name}={outcome.summary[name]}" for name in ("recovery_s", "time_to_fair_s"))
-        what = f"broke {', '.join(outcome.broken)} ({' '.join(figures)})"
-    return f"seed {outcome.seed}: {what}; zone of {outcome.largest_zone}; {' '.join(outcome.traits)}"
+        what = f"broke {', '.join(outcome.broken)}" if outcome.broken else "out of reach"
+        promises = outcome.summary["promises"]
+        details = [f"{name}: {promise['detail']}" for name, promise in promises.items() if not promise["kept"]]
+    head = f"seed {outcome.seed}: {what}; zone of {outcome.largest_zone}; {' '.join(outcome.traits)}"
+    return "\n    ".join([head, *details])

@@ -21,6 +21,7 @@ from fairvolt.scenario.problems import Problems, quoted, read_text
 from fairvolt.units import Array
 
 _DELIMITERS = ",;\t|"
+_TOTALS = re.compile(r"(?=.*\|(\||$))\|*(grand )?(totals?|sum):?(\|[-+0-9.,]*)+", re.IGNORECASE)  # cells joined by |
 _HEADER_WITHIN_ROWS = 30
 _HEADER_WITHIN_CHARACTERS = 100_000
 
@@ -68,7 +69,10 @@ def read_cells(path: Path, required: Sequence[str], optional: Sequence[str], max
     if len(filled) < len(table):
         kept = pa.Array.from_buffers(pa.int64(), len(filled), [None, pa.py_buffer(filled)])
         columns = {name: column.take(kept) for name, column in columns.items()}
-    return Cells(columns, filled + header.row + 1, header.delimiter)
+    rows = filled + header.row + 1
+    if len(rows) and _TOTALS.fullmatch("|".join(column[-1].as_py() for column in columns.values())):
+        raise InputError(f"{path}, row {rows[-1]}: looks like a row of totals; delete it")
+    return Cells(columns, rows, header.delimiter)
 
 
 def _parse(body: str, header: _Header, wanted: list[str]) -> pa.Table:

@@ -19,6 +19,9 @@ _WITH_POINT = re.compile(r"[-+]?\d*\.\d+([eE][-+]?\d+)?\s?%?")
 _WITH_COMMA = re.compile(r"[-+]?\d*,\d+([eE][-+]?\d+)?\s?%?")
 _LIKE_THOUSANDS = re.compile(r"[-+]?[1-9]\d{0,2}[.,]\d{3}")
 
+# Thousands that cannot be decimals: set off by a space, or by a mark that repeats or that the other mark follows.
+_GROUPED = re.compile(r"[-+]?[1-9]\d{0,2}(?![.,]\d{3}$)(?P<gap>[.,'\s])\d{3}((?P=gap)\d{3})*((?!(?P=gap))[.,]\d+)?")
+
 
 class Table:
     """Columns of text. The methods that convert them note each bad cell in `problems` and carry on."""
@@ -29,6 +32,7 @@ class Table:
         self.problems = problems
         self._columns = cells.columns
         self._delimiter = cells.delimiter
+        self._textual: set[str] = set()  # a comma in these columns says nothing about the decimal mark
 
     def __len__(self) -> int:
         return len(self.rows)
@@ -46,12 +50,12 @@ class Table:
 
     def text(self, column: str) -> Array:
         """The cells without the space around them; all empty if the column is absent."""
-        words, which = self._distinct(column)
+        words, which = self._words(column)
         return np.array(words, object)[which]
 
     def names(self, column: str) -> Array:
         """Text that must be present and differ from row to row."""
-        words, which = self._distinct(column)
+        words, which = self._words(column)
         names = np.array(words, object)[which]
         self.complain(column, names == "", "is empty")
         if len(words) < len(names):
@@ -62,7 +66,7 @@ class Table:
 
     def lookup(self, column: str, index: Mapping[str, int], what: str, *, optional: bool = False) -> Array:
         """What `index` has for each cell, and -1 for one that is empty or unknown. `what` ends "... is not "."""
-        words, which = self._distinct(column)
+        words, which = self._words(column)
         found = np.fromiter(map(index.get, words, repeat(-1)), np.int64, len(words))[which]
         empty = self._empty(column)
         self.complain(column, empty & (not optional), "is empty")
@@ -74,7 +78,8 @@ class Table:
 
     def choice(self, column: str, options: Sequence[str]) -> Array:
         """Each cell's place among `options`, in any letter case; -1 if it is none of them."""
-        index = {word: options.index(word.lower()) for word in self._distinct(column)[0] if word.lower() in options}
+        spellings = [*self._distinct(column)[0], *options]
+        index = {word: options.index(word.lower()) for word in spellings if word.lower() in options}
         return self.lookup(column, index, f"one of {', '.join(options)}")
 
     def numbers(
@@ -123,6 +128,10 @@ class Table:
     def _empty(self, column: str) -> Array:
         return to_numpy(pc.binary_length(self._columns[column])) == 0 if column in self else np.ones(len(self), bool)
 
+    def _words(self, column: str) -> tuple[list[str], Array]:
+        self._textual.add(column)
+        return self._distinct(column)
+
     def _distinct(self, column: str) -> tuple[list[str], Array]:
         """The different cells, and which of them each row has."""
         if column not in self:
@@ -139,12 +148,15 @@ class Table:
         return bool(commas) and self._delimiter == ";" and not self._cells_like(_WITH_POINT, ".")
 
     def _cells_like(self, pattern: re.Pattern[str], mark: str) -> list[str]:
-        marked = [name for name, cells in self._columns.items() if mark.encode() in bytes(cells.buffers()[2] or b"")]
+        numeric = self._columns.keys() - self._textual
+        marked = [name for name in numeric if mark.encode() in bytes(self._columns[name].buffers()[2] or b"")]
         return [word for name in marked for word in self._distinct(name)[0] if pattern.fullmatch(word)]
 
     def _number(self, word: str, share: bool) -> float:
         word = word.replace("\N{MINUS SIGN}", "-")
-        if self._decimal_comma:
+        if grouped := _GROUPED.fullmatch(word):
+            word = word.replace(grouped["gap"], "").replace(",", ".")
+        elif self._decimal_comma:
             if "." in word and _LIKE_THOUSANDS.fullmatch(word):
                 return math.nan
             word = word.replace(",", ".")
@@ -166,4 +178,4 @@ def read_table(
 def _why_unread(word: str) -> str:
     if _LIKE_THOUSANDS.fullmatch(word.replace("\N{MINUS SIGN}", "-")):
         return f"{quoted(word)} could be decimals or thousands; use one decimal mark and no thousands separator"
-    return f"{quoted(word)} is not a number; write it with no unit and no thousands separator"
+    return f"{quoted(word)} is not a number; write digits only, with no unit"

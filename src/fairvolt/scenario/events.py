@@ -98,7 +98,7 @@ def _parse(
     kind = keys.check_keys({"kind": table["kind"]}, {"kind": _KIND}, where, problems).get("kind")
     if kind is None:
         return None
-    before = len(problems.found)
+    before = problems.count
     checks = {"at_s": keys.SECONDS, "kind": _KIND, **_FIELDS[kind], **SELECTOR_KEYS}
     if kind in keys.LEVELS:
         checks["profile"] = lambda value: _profile(value, keys.LEVELS[kind], folders)
@@ -109,7 +109,7 @@ def _parse(
         needed = []
         if not keys.LINK_KEYS.keys() & table.keys():
             problems.add(f"{where}: a radio event needs one of {', '.join(keys.LINK_KEYS)}")
-    elif "profile" in clean.keys() | (table.keys() & checks.keys()):
+    elif kind in keys.LEVELS and "profile" in table:
         needed, defaults = [], {}
         if table.keys() & {"to", "over_s"}:
             problems.add(f"{where}: give either a profile, or to and over_s")
@@ -121,7 +121,7 @@ def _parse(
     if selector is None:
         return None
     buses, devices = selector.resolve(clean, where, problems)
-    if len(problems.found) > before:
+    if problems.count > before:
         return None
     fields = {key: value for key, value in clean.items() if key not in ("at_s", "kind", *SELECTOR_KEYS)}
     return Event(clean["at_s"], kind, buses, devices, defaults | fields)
@@ -135,7 +135,7 @@ def _profile(value: Any, level: keys.Check, folders: Sequence[Path] | None) -> A
         problems = Problems()
         path = next((path for path in paths if path.is_file()), paths[0])
         table = read_table(path, ("t_s", "value"), max_rows=limits.MAX_PROFILE_ROWS, problems=problems)
-        profile = np.column_stack([table.numbers("t_s"), table.numbers("value", share=False)])
+        profile = np.column_stack([table.numbers("t_s"), table.numbers("value", share=True)])
         problems.raise_any()
     else:
         raise ValueError(f"{quoted(value)} is not {'a file name or ' if folders else ''}a list of [t_s, value]")

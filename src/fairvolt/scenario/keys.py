@@ -3,6 +3,7 @@
 from collections.abc import Callable, Mapping
 from typing import Any
 
+from fairvolt.errors import InputError
 from fairvolt.scenario import limits
 from fairvolt.scenario.problems import Problems, hint, quoted
 
@@ -12,8 +13,9 @@ Check = Callable[[Any], Any]
 def number(low: float, high: float, *, share: bool = False) -> Check:
     def check(value: Any) -> float:
         if isinstance(value, bool) or not isinstance(value, int | float):
-            raise ValueError(f"{quoted(value)} is not a number")
-        if share and 5 < value <= 100 and value > high:
+            advice = "; write it with no quotes and no unit" if isinstance(value, str) else ""
+            raise ValueError(f"{quoted(value)} is not a number{advice}")
+        if share and 2 * high <= value <= 100 * high:
             raise ValueError(f"{value:g} looks like a percentage; write {value / 100:g}")
         if not low <= value <= high:
             raise ValueError(f"{quoted(value)} is outside the limits of {low:,.10g} to {high:,.10g}")
@@ -99,5 +101,6 @@ def check_keys(table: Any, checks: Mapping[str, Check], where: str, problems: Pr
         try:
             clean[key] = checks[key](value)
         except ValueError as error:
-            problems.add(f"{where}, {key}: {error}")
+            for why in error.problems if isinstance(error, InputError) else [error]:
+                problems.add(f"{where}, {key}: {why}")
     return clean

@@ -58,7 +58,7 @@ def each_once(links: Array) -> Array:
 
 
 def hops_across(links: Array, zone: Array) -> Array:
-    """For each zone that has devices, the hops between two far ends of its first piece, over its own links."""
+    """For each zone that has devices, the hops across its first piece by two sweeps: a close lower bound."""
     mesh = graph(links[zone[links[:, 0]] == zone[links[:, 1]]], len(zone))
     members = rows_of_each(zone)
     ends = [rows[0] for rows in members]
@@ -125,7 +125,9 @@ def relay_lanes(scenario: Scenario) -> tuple[Array, Array]:
     rows, zones = [across.ravel()], [zone[across[:, ::-1]].ravel()]
     if len(across):
         mesh = graph(links, len(zone))
-        for label in np.unique(zones[0]):
+        piece = pieces(links[zone[links[:, 0]] == zone[links[:, 1]]], len(zone))
+        in_pieces = np.flatnonzero(np.bincount(zone[np.unique(piece, return_index=True)[1]]) > 1)
+        for label in np.intersect1d(in_pieces, zones[0]):
             carries = zone == label
             carries[rows[0][zones[0] == label]] = True
             rows.append(_bridges(mesh, links, carries))

@@ -1,5 +1,6 @@
 """Reading a scenario folder. Every problem in it is reported at once, in one InputError."""
 
+import re
 import tomllib
 import zipfile
 import zlib
@@ -14,7 +15,7 @@ from fairvolt.scenario import keys, limits
 from fairvolt.scenario.events import parse_events
 from fairvolt.scenario.links import default_links
 from fairvolt.scenario.model import InverterSettings, RadioSettings, Scenario
-from fairvolt.scenario.problems import Problems, read_text
+from fairvolt.scenario.problems import Problems, quoted, read_text
 from fairvolt.scenario.selection import Selector
 from fairvolt.scenario.tables import read_buses, read_devices, read_links
 from fairvolt.units import TICK_S, Array
@@ -27,7 +28,7 @@ _TOP_KEYS: dict[str, keys.Check] = {
     "name": keys.text,
     "duration_s": keys.number(TICK_S, limits.MAX_DURATION_S),
     "seed": keys.whole(0, limits.MAX_SEED),
-    "source_pu": keys.number(0.5, 1.5),
+    "source_pu": keys.number(0.5, 1.5, share=True),
     "solar": keys.LEVELS["solar"],
     "load": keys.LEVELS["load"],
     "tables": keys.text,
@@ -55,7 +56,7 @@ def load_scenario(name_or_folder: str | Path) -> Scenario:
     return embedded_scenario(str(name_or_folder))
 
 
-def read_settings(document: Mapping[str, Any], where: str, problems: Problems) -> dict[str, Any]:
+def _read_settings(document: Mapping[str, Any], where: str, problems: Problems) -> dict[str, Any]:
     """The checked keys of a scenario.toml, with defaults for those left out. Events stay as they were written."""
     top = _DEFAULTS | keys.check_keys(document, _TOP_KEYS, where, problems)
     if top.pop("format", FORMAT) != FORMAT:
@@ -67,13 +68,7 @@ def read_settings(document: Mapping[str, Any], where: str, problems: Problems) -
 
 def _load_folder(path: Path) -> Scenario:
     problems = Problems()
-    try:
-        document = tomllib.loads(read_text(path, limits.MAX_TOML_BYTES))
-    except InputError:
-        raise
-    except (ValueError, RecursionError) as error:
-        raise InputError(f"{path}: not valid TOML: {error}") from None
-    settings = read_settings(document, str(path), problems)
+    settings = _read_settings(_read_toml(path), str(path), problems)
     settings.setdefault("name", path.resolve().parent.name)
     folder = path.parent / settings.pop("tables", "")
     if not folder.is_dir():
@@ -94,8 +89,25 @@ def _load_folder(path: Path) -> Scenario:
     problems.raise_any()
     assert buses is not None and devices is not None
     if links is None:
+        if len(devices) * settings["radio"].neighbors > limits.MAX_LINKS:
+            raise InputError(f"{path}, [radio], neighbors: gives more than the limit of {limits.MAX_LINKS:,} links")
         links = default_links(buses, devices, settings["radio"].neighbors)
     return Scenario(**settings, buses=buses, devices=devices, zones=zones, links=links, events=events, circuit=circuit)
+
+
+def _read_toml(path: Path) -> dict[str, Any]:
+    text = read_text(path, limits.MAX_TOML_BYTES)
+    if text.count("[[event]]") > 2 * limits.MAX_EVENTS:  # parsing comes first otherwise, and takes seconds
+        raise InputError(f"{path}: more than the limit of {limits.MAX_EVENTS:,} events")
+    try:
+        document = tomllib.loads(text)
+    except (ValueError, RecursionError) as error:
+        place = re.search(r"at line (\d+)", str(error))
+        line = ": " + quoted(text.split("\n")[int(place[1]) - 1]) if place else ""
+        raise InputError(f"{path}: not valid TOML: {error}{line}") from None
+    if not document:
+        raise InputError(f"{path}: is empty; give at least duration_s")
+    return document
 
 
 def _file(folder: Path, name: str) -> Path:

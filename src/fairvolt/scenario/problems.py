@@ -3,25 +3,29 @@
 import difflib
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
-from itertools import islice
 from pathlib import Path
 
 from fairvolt.errors import InputError
 
 SHOWN_OF_A_KIND = 5
-_COMPARED_FOR_A_HINT = 2_000
+MOST_SHOWN = 100
+_COMPARED_FOR_A_HINT = 500
 
 
 class Problems:
     def __init__(self) -> None:
         self.found: list[str] = []
+        self.count = 0  # with those past the most that are shown
 
     def add(self, problem: str) -> None:
-        self.found.append(problem)
+        self.count += 1
+        if self.count <= MOST_SHOWN:
+            self.found.append(problem)
 
     def add_each(self, where: str, cases: Sequence[int], describe: Callable[[int], str]) -> None:
         """Problems of one kind: the first few in full, the rest as a count."""
-        self.found += [describe(case) for case in cases[:SHOWN_OF_A_KIND]]
+        for case in cases[:SHOWN_OF_A_KIND]:
+            self.add(describe(case) if self.count < MOST_SHOWN else where)
         if len(cases) > SHOWN_OF_A_KIND:
             self.add(f"{where}: and {len(cases) - SHOWN_OF_A_KIND:,} more like that")
 
@@ -31,9 +35,12 @@ class Problems:
         try:
             yield
         except InputError as error:
-            self.found += error.problems
+            for problem in error.problems:
+                self.add(problem)
 
     def raise_any(self) -> None:
+        if self.count > MOST_SHOWN:
+            raise InputError(*self.found, f"and {self.count - MOST_SHOWN:,} more problems")
         if self.found:
             raise InputError(*self.found)
 
@@ -46,9 +53,13 @@ def quoted(value: object) -> str:
 
 def hint(word: str, known: Iterable[str]) -> str:
     """The tail of a message that suggests what `word` was meant to be, or nothing."""
-    folded = {name.casefold(): name for name in known}
-    word = word.casefold()[:100]
-    close = [word] if word in folded else difflib.get_close_matches(word, islice(folded, _COMPARED_FOR_A_HINT), 1, 0.7)
+    word, names = word.casefold()[:100], list(known)
+    for length in range(1, len(word) + 1):
+        if len(names) <= _COMPARED_FOR_A_HINT:
+            break
+        names = [name for name in names if name[:length].casefold() == word[:length]] or names[:_COMPARED_FOR_A_HINT]
+    folded = {name.casefold(): name for name in names[:_COMPARED_FOR_A_HINT]}
+    close = difflib.get_close_matches(word, folded, 1, 0.7)
     return f"; did you mean {quoted(folded[close[0]])}?" if close else ""
 
 

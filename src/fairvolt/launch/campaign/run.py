@@ -10,6 +10,7 @@ from typing import Any
 
 import numpy as np
 
+from fairvolt.audit.summary import exit_code
 from fairvolt.control.rules import find_rule
 from fairvolt.launch.campaign.draw import draw_case
 from fairvolt.launch.campaign.faults import HOSTS
@@ -22,7 +23,8 @@ class Outcome:
     seed: int
     traits: tuple[str, ...]
     largest_zone: int
-    broken: tuple[str, ...]  # promises, or "error" if the run raised one
+    broken: tuple[str, ...]  # promises; "error" if the run raised one, "record" if the audit could not trust it
+    out_of_reach: tuple[str, ...] = ()  # promises that the audit shows no design could have kept; not in `broken`
     summary: dict[str, Any] = field(default_factory=dict)
     error: str = ""
 
@@ -36,8 +38,11 @@ def run_seed(seed: int, control: str, scratch: str | None = None) -> Outcome:
             summary = simulate(case.scenario, Path(folder) / "run", control, hosts=HOSTS, jobs=1, record="light")
         except Exception:  # a campaign is there to find these, and the other seeds still count
             return Outcome(seed, case.traits, size, ("error",), error=traceback.format_exc())
-    broken = tuple(name for name, promise in summary["promises"].items() if not promise["kept"])
-    return Outcome(seed, case.traits, size, broken, summary)
+    missed = {name: promise["out_of_reach"] for name, promise in summary["promises"].items() if not promise["kept"]}
+    broken = tuple(name for name in missed if not missed[name])
+    if exit_code(summary) == 2:
+        broken += ("record",)
+    return Outcome(seed, case.traits, size, broken, tuple(name for name in missed if missed[name]), summary)
 
 
 def run_campaign(seeds: Sequence[int], control: str, jobs: int | None = None) -> Iterator[Outcome]:

@@ -1,0 +1,79 @@
+"""The moments of a scenario at which its zones are pushed hardest, and what each could do about it then."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from fairvolt.audit.groups import DEADLINE_TICKS, Partition
+from fairvolt.audit.plant import HIGH_PU, LOW_PU, Plant
+from fairvolt.audit.shocks import SHOCK_PU
+from fairvolt.grid.weather import Weather
+from fairvolt.scenario.keys import LEVELS
+from fairvolt.scenario.model import Scenario
+from fairvolt.units import TICKS_PER_S, Array
+
+_MOMENTS = 24, 200
+_BUS_MOMENTS = 700_000  # what is solved at most, so that a large scenario gets fewer moments
+
+
+@dataclass(frozen=True)
+class Moment:
+    plant: Plant
+    tick: int
+    sky: tuple[Array, Array, Array]
+
+    def voltages(self, ratio: Array | float) -> Array:
+        """Each bus's voltage with each device at its ratio, and the batteries as they start. Leading axes batch."""
+        sun, load, source_pu = self.sky
+        sun_kw = sun * self.plant.kw * self.plant.is_solar
+        kw, kvar = self.plant.table(np.ones(1), self.plant.scenario.devices.soc, sun_kw).power(ratio)
+        return self.plant.network.voltages(self.plant.output_kw(kw, kvar, sun_kw, 1.0), kvar, load, source_pu)
+
+
+@dataclass(frozen=True)
+class Strain:
+    """A moment at which some groups are further out of band than at any other, or span more of it."""
+
+    moment: Moment
+    bare_pu: Array  # without control
+    groups: Array
+    sudden: Array  # for each group: the run opens this way, or a shock has just brought it about
+
+
+def hardest_moments(plant: Plant, buses: Partition) -> list[Strain]:
+    """`buses` sorts the buses into groups."""
+    weather = Weather(plant.scenario)
+    moments = [Moment(plant, tick, weather.at(tick)) for tick in _turning_points(plant.scenario)]
+    bare = np.stack([moment.voltages(0.0).astype(np.float32) for moment in moments])
+    lowest, highest = buses.reduce(np.minimum, bare), buses.reduce(np.maximum, bare)
+    out = (lowest < LOW_PU) | (highest > HIGH_PU)
+    chosen = np.zeros_like(out)
+    for badness in (-lowest, highest, highest - lowest):
+        chosen[np.where(out, badness, -np.inf).argmax(axis=0), np.arange(len(buses))] = True
+    strains = []
+    for i in np.flatnonzero((chosen & out).any(axis=1)):
+        recent = moments[i].tick - moments[i - 1].tick <= DEADLINE_TICKS
+        sudden = (i == 0) | (recent & (buses.reduce(np.maximum, abs(bare[i] - bare[i - 1])) > SHOCK_PU))
+        strains.append(Strain(moments[i], bare[i], np.flatnonzero(chosen[i] & out[i]), sudden))
+    return strains
+
+
+def _turning_points(scenario: Scenario) -> list[int]:
+    """The weather is linear between these ticks, so its extremes lie on them. Peaks are the last to be thinned."""
+    peaks, bends = [np.array([0, scenario.ticks - 1])], [np.zeros(1)]
+    for event in scenario.events:
+        if event.kind in LEVELS:
+            t_s, value = np.transpose(event.fields.get("profile", [(event.fields.get("over_s", 0), 0)]))
+            ticks = event.tick + np.r_[-1, np.ceil(t_s * TICKS_PER_S).clip(0)]
+            within = np.flatnonzero(ticks[1:] < scenario.ticks)
+            for knot in within[[value[within].argmin(), value[within].argmax()]] if len(within) else ():
+                peaks.append(ticks[knot : knot + 2])
+            bends.append(np.r_[event.tick, ticks])
+    fewest, most = _MOMENTS
+    room = fewest if scenario.circuit else np.clip(_BUS_MOMENTS // len(scenario.buses), fewest, most)
+    chosen = np.empty(0, int)
+    for parts in (peaks, bends):
+        points = np.setdiff1d(np.concatenate(parts).clip(0, scenario.ticks - 1).astype(int), chosen)
+        evenly = np.linspace(0, len(points) - 1, min(len(points), room - len(chosen))).round().astype(int)
+        chosen = np.union1d(chosen, points[evenly])
+    return chosen.tolist()
