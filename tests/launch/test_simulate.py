@@ -14,16 +14,22 @@ from fairvolt.scenario.regions import split
 from fairvolt.scenario.write import write_scenario
 
 
+@pytest.fixture(scope="module", autouse=True)
+def small_bundles():
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr("fairvolt.launch.simulate.BUNDLE_DEVICES", 80)
+        yield
+
+
 @pytest.fixture(scope="module")
 def scenario():
-    fleet = replace(harrowmere(120, feeders=12), duration_s=14.3)
+    fleet = replace(harrowmere(120, feeders=36), duration_s=14.3, source_pu=0.97)
     names = fleet.devices.name.tolist()
     events = [
         {"at_s": 1, "kind": "solar", "to": 0.1},
         {"at_s": 2, "kind": "crash", "devices": names[::7], "down_s": 3},
         {"at_s": 3, "kind": "capacity", "devices": [names[1], names[-2]], "scale": 0.5},
     ]
-    assert len(split(fleet)) > 1
     return with_events(fleet, events)
 
 
@@ -46,6 +52,8 @@ def test_one_seed_gives_one_result_whatever_the_jobs(scenario, first, tmp_path):
     assert verdict(simulate(scenario, tmp_path, jobs=2)) == verdict(summary)
     assert table(tmp_path).equals(table(out))
     assert Record(tmp_path).requests() == Record(out).requests() != []
+    assert table(out).cmd_kvar.any()
+    assert len(split(scenario)) > len(Record(out).regions()) > 1
     assert len(table(out)) == 143 * 120
 
 

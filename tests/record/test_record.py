@@ -8,11 +8,16 @@ import pyarrow.parquet as pq
 import pytest
 from tiny_grids import Driver, tiny
 
+from fairvolt.control.registry.join import Join
 from fairvolt.errors import InputError
 from fairvolt.record.block import Block
+from fairvolt.record.joined import narrowed
 from fairvolt.record.read import Record
 from fairvolt.record.write import Recorder, append_event, finish_record, keep_summary, start_record
+from fairvolt.scenario.join import with_device
 from fairvolt.scenario.regions import split
+from fairvolt.signals import Action
+from fairvolt.units import BATTERY
 
 NAMES = ["007", "=1+1", "é, <b>", "NA"]
 SCENARIO = tiny(
@@ -179,3 +184,33 @@ def test_a_users_own_file_with_one_of_our_names_is_never_replaced(tmp_path, name
     with pytest.raises(InputError, match="no part of a fairvolt record"):
         start_record(tmp_path, SCENARIO)
     assert (tmp_path / name).read_text() == "mine"
+
+
+def test_a_device_that_joined_is_absent_until_then(tmp_path):
+    scenario = tiny([-1, 0, 1], [{"bus": 1}], duration_s=2)
+    ratings = {"kva": 5, "kw": 5, "kwh": 8, "soc": 0.25, "soc_min": 0.1, "soc_max": 0.9, "ramp_kw_s": 2}
+    join = Join(
+        id=9, name="new", bus="b2", kind=BATTERY, ratings=ratings | {"efficiency": 1}, neighbors=[0], neighbor_hosts=[0]
+    )
+    start_record(tmp_path, scenario)
+    recorder = Recorder(tmp_path, scenario)
+    driver = Driver(scenario, recorder)
+    driver.hold(5, kw=2)
+    (tmp_path / "joins.jsonl").write_bytes(join.encode() + b"\n")
+    driver.grid.grow(with_device(scenario, join))
+    recorder.widen(with_device(scenario, join))
+    driver.step()
+    driver.hold(rows=[1], action=Action.START)
+    driver.hold(11, kw=[2, 1], version=1, scale=1, enrolled=1)
+    driver.grid.close()
+    recorder.close()
+    finish_record(tmp_path, ticks=20)
+
+    for _ in ("as written", "rewritten"):
+        driver.blocks = read(tmp_path)[0]
+        assert driver.column("enrolled")[:, 1].tolist() == [False] * 9 + [True] * 11
+        assert driver.column("v_pu")[:, 1] == pytest.approx([1] * 2 + [1.002] * 7 + [1.004] * 11)
+        assert driver.column("soc")[0, 1] == 0.25
+        if (tmp_path / "devices.parquet").is_dir():
+            rewrite(tmp_path, lambda frame: frame[::-1])
+    assert narrowed(driver.blocks[-1], 1).p_kw.tolist() == [[2]] * 3

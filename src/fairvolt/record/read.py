@@ -16,11 +16,11 @@ from fairvolt.grid.network import build_network
 from fairvolt.grid.weather import Weather
 from fairvolt.record import joined, layout, public
 from fairvolt.record.block import Block
+from fairvolt.record.bundles import bundled_regions
 from fairvolt.scenario.events import parse_event
 from fairvolt.scenario.join import with_device
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.model import Scenario
-from fairvolt.scenario.regions import split
 from fairvolt.units import Array
 
 Columns = dict[str, Array]
@@ -84,7 +84,7 @@ class Record:
 
     @cached_property
     def _regions(self) -> list[Scenario]:
-        return split(self.scenario)
+        return bundled_regions(self.scenario, self.info.get("bundle_devices", 0))
 
     @cached_property
     def _stems(self) -> list[str]:
