@@ -1,0 +1,166 @@
+"""The Python API: load a scenario, simulate it, and read the results as data frames."""
+
+import shutil
+import tempfile
+import weakref
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any, Literal
+
+import numpy as np
+import pandas as pd
+
+from fairvolt.control.rules import DEFAULT_RULE
+from fairvolt.errors import InputError
+from fairvolt.grid.network import build_network
+from fairvolt.grid.weather import Weather
+from fairvolt.launch import compare as comparing
+from fairvolt.launch import simulate as simulating
+from fairvolt.launch.compare_table import table_rows
+from fairvolt.record import layout
+from fairvolt.record.read import Record
+from fairvolt.scenario.load import load_scenario
+from fairvolt.scenario.model import Scenario
+from fairvolt.units import TICKS_PER_S
+from fairvolt.web.audited import audited
+from fairvolt.web.comparison import write_comparison
+from fairvolt.web.report import write_report
+
+__all__ = ["InputError", "Run", "Scenario", "compare", "load", "simulate"]
+
+_VERDICT_COLUMNS = ["verdict", "right", "zone", "from_s", "to_s", "worst_pu", "bus_count", "buses"]
+_BREACH_COLUMNS = ["promise", "rule", "t_s", "zone", "detail", "buses", "devices", "crossing_s", "out_of_reach"]
+
+
+class Run:
+    """The record that `simulate` or the command line left in `folder`, with its audit."""
+
+    def __init__(self, folder: str | Path) -> None:
+        self._record = Record(folder)
+        self.folder: Path = self._record.folder
+        self.scenario: Scenario = self._record.scenario
+        self.summary: dict[str, Any]
+        self.summary, self._series = audited(self._record)
+
+    def __repr__(self) -> str:
+        return f"Run({str(self.folder)!r})"
+
+    @property
+    def kept(self) -> bool:
+        """No promise was broken or left unproven."""
+        return all(promise["kept"] for promise in self.summary["promises"].values())
+
+    def promises(self) -> pd.DataFrame:
+        table = pd.DataFrame.from_dict(self.summary["promises"], orient="index")
+        return table[["state", "kept", "exercised", "detail"]].rename_axis("promise")
+
+    def verdicts(self) -> pd.DataFrame:
+        """A row for each verdict on buses that stayed out of band for over 10 s."""
+        return pd.DataFrame(self.summary["verdicts"], columns=_VERDICT_COLUMNS)
+
+    def breaches(self) -> pd.DataFrame:
+        """The first few breaches of each rule."""
+        promises = self.summary["promises"].items()
+        rows = [{"promise": name, **breach} for name, promise in promises for breach in promise["breaches"]]
+        return pd.DataFrame(rows, columns=_BREACH_COLUMNS)
+
+    def feeders(self) -> pd.DataFrame:
+        """Each feeder's lowest and highest voltage in each second."""
+        table = self._each_second("feeder", ("v_min_pu", "v_max_pu"))
+        return table.groupby(["t_s", "feeder"], as_index=False).agg({"v_min_pu": "min", "v_max_pu": "max"})
+
+    def zones(self) -> pd.DataFrame:
+        """Each zone's ratio, spread, islands, fair share and charge in each second."""
+        return self._each_second("zone", ("ratio", "spread", "islands", "fair", "soc_min", "soc_mean", "soc_max"))
+
+    def devices(
+        self, names: str | Sequence[str] | None = None, from_s: float = 0, to_s: float = np.inf
+    ) -> pd.DataFrame:
+        """The rows of devices.parquet for these devices, or all, from `from_s` up to but not including `to_s`."""
+        filters: list[tuple[str, str, Any]] = [("t_s", ">=", float(from_s)), ("t_s", "<", float(to_s))]
+        if names is not None:
+            names = [names] if isinstance(names, str) else list(names)
+            unknown = set(names) - set(self.scenario.devices.name)
+            if unknown or not names:
+                raise InputError(f"names: no device is named {min(map(repr, unknown))}" if names else "names: is empty")
+            filters.append(("device", "in", names))
+        table = pd.read_parquet(self.folder / layout.DEVICES, filters=filters, read_dictionary=["device"])
+        return table.sort_values("t_s", kind="stable", ignore_index=True)
+
+    def buses(self, t_s: float) -> pd.DataFrame:
+        """The voltage of every bus at one tick."""
+        tick, parts = round(t_s * TICKS_PER_S), []
+        for region in self._record.regions():
+            blocks = (block for block in self._record.blocks(region) if block.first_tick + len(block) > tick)
+            block = next(blocks, None)
+            if block is None or block.first_tick > tick:
+                raise InputError(f"t_s: the record holds no tick at {t_s} s")
+            row, network = tick - block.first_tick, build_network(region)
+            network.switches = block.switches[row].copy()
+            v_pu = network.voltages(block.p_kw[row], block.q_kvar[row], *Weather(region).at(tick)[1:])
+            parts.append(pd.DataFrame({"bus": region.buses.name, "feeder": region.buses.feeder, "v_pu": v_pu}))
+        return pd.concat(parts).set_index("bus").loc[self.scenario.buses.name].reset_index()
+
+    def report(self, out: str | Path | None = None) -> Path:
+        """Writes the HTML report, by default into the run's folder."""
+        return write_report(self.folder, out)
+
+    def _each_second(self, label: str, columns: Sequence[str]) -> pd.DataFrame:
+        parts = []
+        for series in self._series:
+            names = getattr(series, f"{label}s")
+            keys = {"t_s": np.repeat(series.t_s, len(names)), label: np.tile(names, len(series.t_s))}
+            parts.append(pd.DataFrame(keys | {name: getattr(series, name).ravel() for name in columns}))
+        return pd.concat(parts).sort_values("t_s", kind="stable", ignore_index=True)
+
+
+def load(scenario: str | Path) -> Scenario:
+    """A scenario from its folder, or an embedded one by name."""
+    return load_scenario(scenario)
+
+
+def simulate(
+    scenario: Scenario | str | Path,
+    out: str | Path | None = None,
+    *,
+    control: str = DEFAULT_RULE,
+    seed: int | None = None,
+    hosts: int = 3,
+    jobs: int | None = None,
+    record: Literal["full", "light"] = "full",
+) -> Run:
+    """Runs a scenario in virtual time and audits it. Without `out`, the record lasts as long as the returned Run."""
+    if out is not None:
+        simulating.simulate(_loaded(scenario), out, control, seed, hosts, jobs, record)
+        return Run(out)
+    folder = tempfile.mkdtemp(prefix="fairvolt-")
+    try:
+        run = simulate(scenario, folder, control=control, seed=seed, hosts=hosts, jobs=jobs, record=record)
+    except BaseException:
+        shutil.rmtree(folder, ignore_errors=True)
+        raise
+    weakref.finalize(run, shutil.rmtree, folder, ignore_errors=True)
+    return run
+
+
+def compare(
+    scenario: Scenario | str | Path,
+    out: str | Path | None = None,
+    *,
+    rules: Sequence[str] = comparing.USUAL_RULES,
+    seed: int | None = None,
+    jobs: int | None = None,
+) -> pd.DataFrame:
+    """The table of `fairvolt compare`, a row for each rule. With `out`, its files are kept there too."""
+    scenario = _loaded(scenario)
+    if out is None:
+        with tempfile.TemporaryDirectory(prefix="fairvolt-") as folder:
+            summaries = comparing.compare(scenario, Path(folder), rules, seed, jobs)
+    else:
+        summaries = comparing.compare(scenario, Path(out), rules, seed, jobs)
+        write_comparison(scenario, Path(out), summaries)
+    return pd.DataFrame(table_rows(summaries)).set_index("rule")
+
+
+def _loaded(scenario: Scenario | str | Path) -> Scenario:
+    return scenario if isinstance(scenario, Scenario) else load(scenario)

@@ -1,0 +1,40 @@
+"""fairvolt compare"""
+
+import argparse
+import sys
+from pathlib import Path
+
+
+def configure(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("scenario", nargs="?", default="cloud", help="a folder or an embedded name (default: cloud)")
+    parser.add_argument(
+        "--out",
+        type=Path,
+        default=Path("runs/compare"),
+        metavar="DIR",
+        help="for the table, the plot and a light record of each rule (default: runs/compare)",
+    )
+    parser.add_argument(
+        "--rules",
+        type=lambda text: [name.strip() for name in text.split(",")],
+        metavar="A,B",
+        help="the rules to compare (default: none, ieee1547, ratio, the default rule, central)",
+    )
+    parser.add_argument("--seed", type=int, metavar="N", help="for the radio and the noise (default: the scenario's)")
+    parser.add_argument("--jobs", type=int, metavar="N", help="processes to use (default: one for each core)")
+
+
+def main(args: argparse.Namespace) -> int:
+    from fairvolt.launch.compare import USUAL_RULES, compare
+    from fairvolt.launch.compare_table import table_text
+    from fairvolt.scenario.load import load_scenario
+    from fairvolt.web.comparison import write_comparison
+
+    scenario = load_scenario(args.scenario)
+    size = f"{len(scenario.devices):,} devices for {scenario.duration_s:g} s"
+    print(f"Simulating {size} under each rule...", file=sys.stderr)
+    summaries = compare(scenario, args.out, args.rules or USUAL_RULES, args.seed, args.jobs)
+    print(table_text(summaries))
+    page, table = write_comparison(scenario, args.out, summaries)
+    print(f"\nWrote {page} and {table}")
+    return 0

@@ -1,0 +1,44 @@
+"""Several control rules on one scenario, with the same weather, faults and seed."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+from pathlib import Path
+from typing import Any
+
+from fairvolt.control.rules import DEFAULT_RULE, rule_names
+from fairvolt.errors import InputError
+from fairvolt.launch.compare_central import CENTRAL, CentralControl
+from fairvolt.launch.region_run import VirtualCluster
+from fairvolt.launch.simulate import simulate
+from fairvolt.scenario.model import Scenario
+from fairvolt.workers import in_parallel, job_count
+
+USUAL_RULES = ("none", "ieee1547", "ratio", DEFAULT_RULE, CENTRAL)
+
+
+@dataclass(frozen=True)
+class _Task:
+    scenario: Scenario
+    out: Path
+    rule: str
+    jobs: int
+
+
+def compare(
+    scenario: Scenario, out: Path, rules: Sequence[str] = USUAL_RULES, seed: int | None = None, jobs: int | None = None
+) -> dict[str, dict[str, Any]]:
+    """Each rule's summary. Its light record is left in the folder of its name under `out`."""
+    known, rules = [*rule_names(), CENTRAL], list(dict.fromkeys(rules))
+    if not rules or not set(rules) <= set(known):
+        unknown = ", ".join(repr(rule) for rule in rules if rule not in known)
+        raise InputError(f"rules: cannot compare {unknown or 'none at all'}; choose from {', '.join(known)}")
+    if seed is not None:
+        scenario = replace(scenario, seed=seed)
+    jobs = job_count(jobs)
+    tasks = [_Task(scenario, out / rule, rule, max(jobs // len(rules), 1)) for rule in rules]
+    return dict(zip(rules, in_parallel(_simulate, tasks, jobs), strict=True))
+
+
+def _simulate(task: _Task) -> dict[str, Any]:
+    factory = CentralControl if task.rule == CENTRAL else VirtualCluster
+    return simulate(task.scenario, task.out, task.rule, jobs=task.jobs, record="light", node_factory=factory)

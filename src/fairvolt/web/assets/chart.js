@@ -1,0 +1,155 @@
+// Axes, and a chart of lines and areas against time.
+
+const FAIR_LIMIT = { at: 0.04, label: "fair: within ±0.02" };
+
+/** Round values that cover `low` to `high` in at most about `most` steps, and the decimals that they need. */
+function roundTicks(low, high, most) {
+  const rough = (high - low) / Math.max(most, 1);
+  const power = 10 ** Math.floor(Math.log10(rough));
+  const step = power * [1, 2, 5, 10].find((multiple) => multiple * power >= rough * 0.999);
+  const values = [];
+  for (let i = Math.ceil(low / step - 1e-9); i * step <= high + step * 1e-9; i++) values.push(i * step);
+  return { values, digits: Math.max(0, -Math.floor(Math.log10(step) + 1e-9)) };
+}
+
+/** The range `least` widened to hold every finite value of `lists`, with a little room where it grew. */
+function extent(lists, least) {
+  let [low, high] = least;
+  for (const list of lists) {
+    for (const value of list) {
+      if (value < low) low = value;
+      if (value > high) high = value;
+    }
+  }
+  const room = (high - low) * 0.06;
+  return [low < least[0] ? low - room : low, high > least[1] ? high + room : high];
+}
+
+/** Clears a canvas, draws its axes, and clips to the plot. Returns the pen and the two scales. */
+function drawAxes(canvas, { xRange, yRange, xLabel, yLabel, whole = false }) {
+  const { pen, width, height } = freshCanvas(canvas);
+  const box = { left: 52, right: width - 12, top: 7, bottom: height - 20 };
+  const x = (value) => box.left + ((value - xRange[0]) / (xRange[1] - xRange[0])) * (box.right - box.left);
+  const y = (value) => box.bottom - ((value - yRange[0]) / (yRange[1] - yRange[0])) * (box.bottom - box.top);
+  pen.fillStyle = MUTED;
+
+  const rows = roundTicks(...yRange, Math.min((box.bottom - box.top) / 17, whole ? yRange[1] - yRange[0] : 8));
+  Object.assign(pen, { textAlign: "right", textBaseline: "middle" });
+  for (const value of rows.values) {
+    pen.fillText(fixed(value, rows.digits), box.left - 5, y(value));
+    drawLevel(pen, box, y(value), RULE);
+  }
+
+  pen.textBaseline = "alphabetic";
+  pen.fillText(xLabel, width - 2, height - 4);
+  const labelStart = width - 2 - pen.measureText(xLabel).width;
+  const columns = roundTicks(...xRange, (box.right - box.left) / 55);
+  pen.textAlign = "center";
+  for (const value of columns.values) {
+    const text = fixed(value, columns.digits);
+    pen.fillRect(Math.round(x(value)), box.bottom, 1, 3);
+    if (x(value) + pen.measureText(text).width / 2 + 6 < labelStart) pen.fillText(text, x(value), height - 4);
+  }
+  drawLevel(pen, box, box.bottom, MUTED);
+
+  pen.save();
+  pen.translate(10, (box.top + box.bottom) / 2);
+  pen.rotate(-Math.PI / 2);
+  pen.fillText(yLabel, 0, 0);
+  pen.restore();
+
+  pen.beginPath();
+  pen.rect(box.left, box.top - 2, box.right - box.left + 2, box.bottom - box.top + 4);
+  pen.clip();
+  const xAt = (pixel) => xRange[0] + ((pixel - box.left) / (box.right - box.left)) * (xRange[1] - xRange[0]);
+  return { pen, box, x, y, xAt };
+}
+
+function drawStroke(pen, points, color, width = 1, dash = []) {
+  pen.beginPath();
+  let lifted = true;
+  for (const [x, y] of points) {
+    if (Number.isFinite(y)) pen[lifted ? "moveTo" : "lineTo"](x, y);
+    lifted = !Number.isFinite(y);
+  }
+  Object.assign(pen, { strokeStyle: color, lineWidth: width, lineJoin: "round" });
+  pen.setLineDash(dash);
+  pen.stroke();
+  pen.setLineDash([]);
+}
+
+function drawLevel(pen, box, y, color, dash = []) {
+  const crisp = Math.round(y) + 0.5;
+  drawStroke(pen, [[box.left, crisp], [box.right, crisp]], color, 1, dash);
+}
+
+/** Shades what lies outside the voltage band. */
+function drawBand({ pen, box, y }) {
+  pen.fillStyle = "rgba(190, 30, 45, 0.07)";
+  pen.fillRect(box.left, box.top, box.right - box.left, Math.max(y(V_HIGH) - box.top, 0));
+  pen.fillRect(box.left, y(V_LOW), box.right - box.left, Math.max(box.bottom - y(V_LOW), 0));
+  for (const limit of [V_LOW, V_HIGH]) drawLevel(pen, box, y(limit), INK, [4, 3]);
+}
+
+/** The index of the last of the rising `times` that is not after `t`, or 0. */
+function indexAt(times, t) {
+  return Math.max(0, times.findLastIndex((time) => time <= t + 1e-6));
+}
+
+class TimeChart {
+  /** `look`: title, unit (of the axis), least (its smallest range), digits, and optionally band, limit and whole. */
+  constructor(parent, look, onSeek) {
+    this.look = look;
+    this.canvas = element("canvas", { role: "img", ariaLabel: `${look.title} against time` });
+    this.reading = span("reading");
+    this.legend = element("div", { className: "legend" });
+    const heading = element("header", {}, element("h2", {}, look.title), this.reading);
+    parent.append(element("section", { className: "panel chart" }, heading, this.canvas, this.legend));
+    this.canvas.onpointermove = (event) => this.explain(event);
+    this.canvas.onpointerleave = hideTip;
+    if (onSeek) this.canvas.onclick = (event) => this.axes && onSeek(this.axes.xAt(event.offsetX));
+  }
+
+  /** Each of `lines` has `values` at `times` and a color. One with a label is in the legend and the tip. */
+  draw({ times, endS, lines, area, cursorS, events = [], reading = "" }) {
+    const { look } = this;
+    const yRange = extent(lines.map((line) => line.values), look.least);
+    const axes = drawAxes(this.canvas, { xRange: [0, endS], yRange, xLabel: "time, s", yLabel: look.unit, whole: look.whole });
+    const { pen, box, x, y } = axes;
+    const points = (values) => Array.from(values, (value, i) => [x(times[i]), y(value)]);
+    const upright = (t, color, dash) => drawStroke(pen, [[x(t), box.top], [x(t), box.bottom]], color, 1, dash);
+
+    if (look.band) drawBand(axes);
+    if (look.limit) drawLevel(pen, box, y(look.limit.at), INK, [4, 3]);
+    for (const event of events) upright(event.at_s, "#aab2bd", [1, 3]);
+    if (area) {
+      pen.beginPath();
+      const outline = [...points(area.low), ...points(area.high).reverse()];
+      for (const [px, py] of outline) if (Number.isFinite(py)) pen.lineTo(px, py);
+      pen.fillStyle = area.color;
+      pen.fill();
+    }
+    for (const line of lines) drawStroke(pen, points(line.values), line.color, line.width ?? 1.6, line.dash);
+    if (cursorS !== undefined) upright(cursorS, INK);
+
+    const labelled = lines.filter((line) => line.label);
+    const keys = labelled.map((line) => key(line.label, line.color, line.dash ? "dash" : "line"));
+    if (look.band) keys.push(key("band, 0.95 to 1.05", INK, "dash"));
+    if (look.limit) keys.push(key(look.limit.label, INK, "dash"));
+    this.legend.replaceChildren(...keys);
+    this.reading.textContent = reading;
+    Object.assign(this, { axes, times, labelled, events });
+  }
+
+  explain(event) {
+    if (!this.times?.length) return;
+    const i = indexAt(this.times, this.axes.xAt(event.offsetX));
+    const near = this.events.filter(({ at_s }) => Math.abs(this.axes.x(at_s) - event.offsetX) < 5).slice(0, 4);
+    showTip(
+      event,
+      element("b", {}, `${fixed(this.times[i])} s`),
+      ...this.labelled.map((line) => key(`${line.label}: ${fixed(line.values[i], this.look.digits)}`, line.color)),
+      ...near.map(({ at_s, text }) => `At ${fixed(at_s, 1)} s: ${text}`),
+    );
+  }
+}

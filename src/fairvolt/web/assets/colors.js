@@ -1,0 +1,44 @@
+// Colors that stay apart under the common forms of color blindness: blue against orange, and Okabe and Ito's set.
+
+const INK = "#1c2430";
+const MUTED = "#5d6877";
+const RULE = "#e6e9ee";
+const WIRE = "#d5d9df";
+const BLUE = "#0b6bb0";
+const ORANGE = "#d55e00";
+const GREEN = "#00876a";
+const PURPLE = "#a8558a";
+const GOLD = "#e69f00";
+const SKY = "#56b4e9";
+
+const V_LOW = 0.95;
+const V_HIGH = 1.05;
+const BELOW_BAND = "#0a1650";
+const ABOVE_BAND = "#6b0016";
+
+/** `count` colors blended evenly through `stops`. */
+function blend(stops, count) {
+  const channels = stops.map((hex) => [1, 3, 5].map((at) => parseInt(hex.slice(at, at + 2), 16)));
+  return Array.from({ length: count }, (_, i) => {
+    const place = (i / (count - 1)) * (stops.length - 1);
+    const first = Math.min(Math.floor(place), stops.length - 2);
+    const mixed = channels[first].map((from, c) => from + (channels[first + 1][c] - from) * (place - first));
+    return `rgb(${mixed.map(Math.round)})`;
+  });
+}
+
+const DIVERGING = blend(["#1259a8", "#5fa5d9", "#c3c7cc", "#f0a04b", "#c8480a"], 41);
+const SEQUENTIAL = blend(["#e8c62c", "#5ec962", "#21918c", "#3b528b", "#440154"], 21);
+const VOLTAGE_COLORS = [BELOW_BAND, ...DIVERGING, ABOVE_BAND];
+
+function shade(value, low, high, count) {
+  return Math.round(Math.min(Math.max((value - low) / (high - low), 0), 1) * (count - 1));
+}
+
+const outOfBand = (v) => v < V_LOW || v > V_HIGH;
+
+/** An index into VOLTAGE_COLORS. */
+function voltageShade(v) {
+  if (v < V_LOW) return 0;
+  return v > V_HIGH ? VOLTAGE_COLORS.length - 1 : 1 + shade(v, V_LOW, V_HIGH, DIVERGING.length);
+}

@@ -1,0 +1,55 @@
+// Several control rules on one scenario: a table, and their voltages, spreads and messages against time.
+
+const RULE_LOOKS = {
+  none: { color: "#8a929d" },
+  ieee1547: { color: GOLD },
+  ratio: { color: PURPLE },
+  central: { color: INK, dash: [2, 3] },
+};
+const OTHER_COLORS = [BLUE, GREEN, ORANGE, SKY];
+
+function drawComparisonTable({ columns, rules }) {
+  const headings = columns.map(({ title, unit }) => element("th", { className: "number" }, title, element("br"), unit));
+  byId("heading").append(tableRow(["rule", ...headings, "promises broken"], "th"));
+  const largest = columns.map((_, i) => Math.max(...rules.map((rule) => rule.values[i] ?? 0)));
+  for (const rule of rules) {
+    const cells = rule.texts.map((text, i) => {
+      const bar = span("bar");
+      Object.assign(bar.style, { width: `${(100 * rule.values[i]) / largest[i] || 0}%`, background: rule.color });
+      return element("td", { className: "number" }, text, bar);
+    });
+    const name = key(element("b", {}, rule.name), rule.color, rule.dash ? "dash" : "line");
+    const broken = element("td", { className: rule.broken ? "bad" : "quiet" }, rule.broken || "none");
+    byId("rows").append(tableRow([name, ...cells, broken]));
+  }
+}
+
+async function startComparison() {
+  const data = JSON.parse(byId("data").textContent);
+  const rules = await Promise.all(data.rules.map(unpack));
+  let others = 0;
+  for (const rule of rules) Object.assign(rule, RULE_LOOKS[rule.name] ?? { color: OTHER_COLORS[others++ % OTHER_COLORS.length] });
+  byId("name").textContent = data.name;
+  byId("about").textContent = data.about;
+  byId("note").textContent = data.note;
+  drawComparisonTable(data);
+
+  const chart = (look) => new TimeChart(byId("plots"), look);
+  const charts = {
+    v_min_pu: chart({ title: "Lowest bus", unit: "voltage, pu", least: [0.94, 1], digits: 4, band: true }),
+    v_max_pu: chart({ title: "Highest bus", unit: "voltage, pu", least: [1, 1.06], digits: 4, band: true }),
+    spread: chart({ title: "Widest spread within a group", unit: "ratio", least: [0, 0.06], digits: 3, limit: FAIR_LIMIT }),
+    messages: chart({ title: "Radio messages", unit: "% of naive", least: [0, 5], digits: 1 }),
+  };
+  const draw = () => {
+    for (const [name, plot] of Object.entries(charts)) {
+      const lines = rules.filter(({ lines }) => lines[name]).map(({ name: label, color, dash, lines }) => ({ label, color, dash, values: lines[name] }));
+      plot.draw({ times: rules[0].lines.t_s, endS: data.duration_s, events: data.events, lines });
+    }
+    document.body.dataset.drawnAt = data.duration_s;
+  };
+  addEventListener("resize", oncePerRefresh(draw));
+  draw();
+}
+
+startComparison();

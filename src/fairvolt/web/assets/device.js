@@ -1,0 +1,68 @@
+// The chosen device, and why it acts as it does.
+
+function ratioInWords(u) {
+  if (Math.abs(u) < 0.003) return "neutral";
+  const verb = u > 0 ? "injects" : "absorbs";
+  if (Math.abs(u) <= 1) return `${verb} ${percent(Math.abs(u))} of its headroom`;
+  return `${verb} all its headroom and ${percent(Math.abs(u) - 1)} of its reserve`;
+}
+
+function groupInWords(world, frame, device) {
+  const zone = world.devices.zone[device];
+  const sizes = frame.groupSizes[zone];
+  if (frame.island[device] < 0) return `none, in zone ${world.zones[zone]}`;
+  const members = counted(sizes.get(frame.group[device]), "device");
+  return `${members} of zone ${world.zones[zone]}${sizes.size > 1 ? `, one of ${sizes.size} islands` : ""}`;
+}
+
+function deviceFacts(world, frame, device) {
+  const { kind, kva, kw, kwh, soc_min, soc_max } = world.devices;
+  const [v, error] = [frame.v_pu[device], frame.sensor_error_pu[device]];
+  const silentS = frame.silent_s[device];
+  const facts = [
+    ["Voltage", `${fixed(v, 4)} pu${Math.abs(error) > 0.003 ? `, but it reads ${fixed(v + error, 3)}` : ""}`],
+    ["Ratio", frame.running[device] ? `${fixed(frame.ratio[device], 2)}: ${ratioInWords(frame.ratio[device])}` : "–"],
+  ];
+  if (kva[device] > 0) {
+    const [p, q] = [frame.p_of_kva[device] * kva[device], frame.q_of_kva[device] * kva[device]];
+    facts.push(["Output", `${fixed(p, 2)} kW, ${fixed(q, 2)} kvar`]);
+    facts.push(["Nameplate", `${fixed(kw[device], 1)} kW, ±${fixed(kva[device] * KVAR_SHARE, 1)} kvar`]);
+  }
+  if (kind[device] === BATTERY) {
+    const range = `range ${fixed(soc_min[device] * 100)} to ${percent(soc_max[device])}`;
+    facts.push(["Charge", `${percent(frame.soc[device], 1)} of ${fixed(kwh[device], 1)} kWh, ${range}`]);
+  } else if (kva[device] > 0) {
+    facts.push(["Sun", `${fixed(frame.sun_of_kva[device] * kva[device], 2)} kW available`]);
+  }
+  facts.push(["Group", groupInWords(world, frame, device)]);
+  facts.push(["Last heard", silentS < 1 ? "within a second" : `${silentS >= 60 ? "over " : ""}${fixed(silentS)} s ago`]);
+  return facts;
+}
+
+function drawDevice(view) {
+  const { world, frame, shownBus: bus, shownDevice: device } = view;
+  const here = world.busDevices.get(bus) ?? [];
+  const others = here.filter((other) => other !== device).slice(0, 3);
+  const othersKey = `${device}:${others}`;
+  // Buttons that are replaced under the pointer lose their click.
+  if (byId("device-others").dataset.key !== othersKey) {
+    byId("device-others").dataset.key = othersKey;
+    const links = others.map((other) => linkButton(world.devices.name[other], () => view.selectBus(bus, other)));
+    byId("device-others").replaceChildren(...(links.length ? ["also here: ", ...links] : []));
+  }
+  const show = (title, why, facts) => {
+    byId("device-title").textContent = title;
+    byId("device-why").replaceChildren(...why);
+    byId("device-facts").replaceChildren(...facts.flatMap(([name, text]) => [element("dt", {}, name), element("dd", {}, text)]));
+  };
+  const busName = world.buses.name[bus];
+  if (device < 0) {
+    return show(`Bus ${busName}`, ["It has no device."], [["Voltage", `${fixed(frame.bus_v_pu[bus], 4)} pu`]]);
+  }
+  const role = ROLES[roleOf(frame, device)];
+  show(
+    `${world.devices.name[device]}, ${KIND_NAMES[world.devices.kind[device]]} at bus ${busName}`,
+    [key(element("b", {}, role.name), role.color, "dot"), ` ${role.text}`],
+    deviceFacts(world, frame, device),
+  );
+}

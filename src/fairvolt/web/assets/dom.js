@@ -1,0 +1,77 @@
+// Building elements and writing numbers. Text only ever enters the page as text nodes.
+
+const byId = (id) => document.getElementById(id);
+
+function element(tag, properties = {}, ...children) {
+  const made = Object.assign(document.createElement(tag), properties);
+  made.append(...children);
+  return made;
+}
+
+const span = (className, ...children) => element("span", { className }, ...children);
+
+function fixed(value, digits = 0) {
+  if (!Number.isFinite(value)) return "–";
+  const text = Math.abs(value).toLocaleString("en-US", { minimumFractionDigits: digits, maximumFractionDigits: digits });
+  return value < 0 && /[1-9]/.test(text) ? `−${text}` : text;
+}
+
+const withUnit = (value, digits, unit) => (Number.isFinite(value) ? `${fixed(value, digits)}${unit}` : "–");
+const percent = (share, digits = 0) => withUnit(Number.isFinite(share) ? share * 100 : NaN, digits, "%");
+const counted = (count, one, many = `${one}s`) => `${fixed(count)} ${count === 1 ? one : many}`;
+
+function tableRow(cells, tag = "td") {
+  const row = element("tr");
+  for (const cell of cells) row.append(cell instanceof HTMLTableCellElement ? cell : element(tag, {}, cell));
+  return row;
+}
+
+const numberCell = (text, className = "") => element("td", { className: `number ${className}` }, text);
+
+function linkButton(text, onclick) {
+  return element("button", { type: "button", className: "link", onclick }, text);
+}
+
+/** A legend entry. `shape` is a class of the style sheet: line, dash, area or dot. */
+function key(label, color, shape = "line") {
+  const mark = span(`mark ${shape}`);
+  mark.style.color = color;
+  return span("key", mark, label);
+}
+
+function showTip(event, ...lines) {
+  const tip = byId("tip");
+  tip.replaceChildren(...lines.map((line) => element("div", {}, line)));
+  tip.hidden = false;
+  const x = event.clientX + 14 + tip.offsetWidth > innerWidth ? event.clientX - 14 - tip.offsetWidth : event.clientX + 14;
+  tip.style.left = `${Math.max(0, x)}px`;
+  tip.style.top = `${Math.min(event.clientY + 14, innerHeight - tip.offsetHeight - 4)}px`;
+}
+
+function hideTip() {
+  byId("tip").hidden = true;
+}
+
+/** Sizes a canvas to its box at the screen's density, and clears it. */
+function freshCanvas(canvas) {
+  const { clientWidth: width, clientHeight: height } = canvas;
+  canvas.width = Math.round(width * devicePixelRatio);
+  canvas.height = Math.round(height * devicePixelRatio);
+  const pen = canvas.getContext("2d");
+  pen.scale(devicePixelRatio, devicePixelRatio);
+  pen.font = `11px ${getComputedStyle(canvas).fontFamily}`;
+  return { pen, width, height };
+}
+
+/** Wraps `draw` so that any number of calls between two screen refreshes draw once. */
+function oncePerRefresh(draw) {
+  let asked = false;
+  return () => {
+    if (asked) return;
+    asked = true;
+    requestAnimationFrame(() => {
+      asked = false;
+      draw();
+    });
+  };
+}

@@ -1,0 +1,37 @@
+// The offline report: a recorded run with a time slider.
+
+async function startReport() {
+  const { world, film, startFrame, ...run } = await unpack(JSON.parse(byId("data").textContent));
+  const slider = byId("slider");
+  const play = byId("play");
+  const go = (index) => {
+    slider.value = index;
+    view.showFrame(film, slider.valueAsNumber);
+  };
+  const view = new RunView(world, (t) => go(indexAt(film.t_s, t)));
+  slider.max = film.t_s.length - 1;
+  slider.oninput = () => go(slider.valueAsNumber);
+
+  let timer = 0;
+  const pause = () => {
+    clearInterval(timer);
+    timer = 0;
+    play.textContent = "Play";
+  };
+  play.onclick = () => {
+    if (timer) return pause();
+    if (slider.value === slider.max) go(0);
+    timer = setInterval(() => (slider.value === slider.max ? pause() : go(slider.valueAsNumber + 1)), 100);
+    play.textContent = "Pause";
+  };
+
+  byId("save-feeders").onclick = () => saveTrends(view, "feeder");
+  byId("save-zones").onclick = () => saveTrends(view, "zone");
+  byId("save-buses").onclick = () => saveBuses(view);
+  byId("save-devices").onclick = () => saveDevices(view);
+  byId("save-verdicts").onclick = () => saveVerdicts(run.standing.verdicts);
+  view.showRun(run);
+  go(startFrame);
+}
+
+startReport();

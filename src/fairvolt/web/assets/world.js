@@ -1,0 +1,52 @@
+// The wires and devices, indexed for drawing, and one instant of them.
+
+const KIND_NAMES = ["solar", "battery", "sensor"];
+const BATTERY = 1;
+const KVAR_SHARE = 0.44;
+
+function indexWorld(world) {
+  const { buses, devices } = world;
+  world.feederBuses = world.feeders.map(() => []);
+  world.feederZones = world.feeders.map(() => new Set());
+  world.zoneBatteries = world.zones.map(() => 0);
+  world.busDevices = new Map();
+  buses.feeder.forEach((feeder, bus) => world.feederBuses[feeder].push(bus));
+  devices.bus.forEach((bus, device) => {
+    world.feederZones[buses.feeder[bus]].add(devices.zone[device]);
+    world.zoneBatteries[devices.zone[device]] += devices.kind[device] === BATTERY;
+    if (!world.busDevices.has(bus)) world.busDevices.set(bus, []);
+    world.busDevices.get(bus).push(device);
+  });
+  return world;
+}
+
+/** Frame `index` of a film: a value of each quantity for each bus or device, and what follows from them. */
+function frameOf(world, film, index) {
+  const frame = { t_s: film.t_s[index] };
+  for (const [name, sheet] of Object.entries(film.sheets)) frame[name] = sheet.row(index);
+
+  // Groups are numbered within each zone by size, so that 0 is the zone's main group.
+  const zones = world.zones.map(() => new Map());
+  frame.group.forEach((group, device) => {
+    const sizes = zones[world.devices.zone[device]];
+    if (group >= 0) sizes.set(group, (sizes.get(group) ?? 0) + 1);
+  });
+  const ranks = zones.map((sizes) => new Map([...sizes].sort((a, b) => b[1] - a[1]).map(([group], i) => [group, i])));
+  frame.island = frame.group.map((group, device) => ranks[world.devices.zone[device]].get(group) ?? -1);
+  frame.groupSizes = zones;
+
+  frame.feeders = world.feederBuses.map((members) => {
+    const found = { low: Infinity, high: -Infinity, out: 0, worstBus: members[0] };
+    let worst = -1;
+    for (const bus of members) {
+      const v = frame.bus_v_pu[bus];
+      if (!world.buses.watched[bus] || Number.isNaN(v)) continue;
+      found.low = Math.min(found.low, v);
+      found.high = Math.max(found.high, v);
+      found.out += outOfBand(v);
+      if (Math.abs(v - 1) > worst) [worst, found.worstBus] = [Math.abs(v - 1), bus];
+    }
+    return found;
+  });
+  return frame;
+}

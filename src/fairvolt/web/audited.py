@@ -1,0 +1,32 @@
+"""The audit's results for a record: those stored in it, or fresh ones where they are missing or older than it."""
+
+import json
+from typing import Any
+
+from fairvolt.audit import series, summary
+from fairvolt.audit.check import check
+from fairvolt.errors import InputError
+from fairvolt.record import layout
+from fairvolt.record.read import Record
+
+_EVIDENCE = (layout.DEVICES, layout.SIGNALS, layout.SCENARIO, layout.EVENTS, layout.REQUESTS, layout.JOINS)
+
+
+def audited(record: Record, jobs: int | None = None) -> tuple[dict[str, Any], list[series.Series]]:
+    found = _stored(record) or check(record.folder, jobs)
+    regions = series.read_series(record.folder)
+    if len(regions) != len(record.regions()):
+        raise InputError(f"{record.folder / series.FILE}: belongs to another scenario")
+    return found, regions
+
+
+def _stored(record: Record) -> dict[str, Any] | None:
+    evidence = [record.folder / name for name in _EVIDENCE]
+    evidence += [inner for path in evidence if path.is_dir() for inner in path.iterdir()]
+    try:
+        audited_ns = min((record.folder / name).stat().st_mtime_ns for name in (summary.FILE, series.FILE))
+        stored = json.loads((record.folder / summary.FILE).read_bytes())
+    except (OSError, ValueError):
+        return None
+    current = all(path.stat().st_mtime_ns <= audited_ns for path in evidence if path.exists())
+    return stored if current and isinstance(stored, dict) and stored.get("format") == summary.FORMAT else None

@@ -1,0 +1,89 @@
+"""The audit's series of all regions, joined for the charts, and thinned where a run is too long to draw in full."""
+
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+
+from fairvolt.audit.series import Series
+from fairvolt.units import TICK_S, Array
+from fairvolt.web.packing import pack
+from fairvolt.web.world import World
+
+_MOST_POINTS = 1000
+_LEAST_POINTS = 100
+_MOST_CELLS = 40_000  # points times zones
+
+# How each quantity is thinned, so that no extreme is lost. The others keep their last value.
+_KEEP = {
+    **dict.fromkeys(("v_min_pu", "ratio_low", "soc_min"), np.fmin),
+    **dict.fromkeys(("v_max_pu", "ratio_high", "soc_max", "spread", "islands", "messages"), np.fmax),
+}
+_PER_UNIT = 100_000
+
+
+def trends_for_page(world: World, regions: Sequence[Series]) -> dict[str, Any]:
+    seconds = min(len(series.t_s) for series in regions)
+    stride = _stride(seconds, max(len(world.zones), len(world.feeders)))
+
+    def joined(quantity: str, names: Sequence[str], label: str) -> dict[str, Any]:
+        place = {name: column for column, name in enumerate(names)}
+        table = np.full((-(-seconds // stride), len(names)), np.nan)
+        for series in regions:
+            columns = [place[name] for name in getattr(series, label)]
+            part = _thinned(quantity, _values(series, quantity)[:seconds], stride)
+            table[:, columns] = _KEEP.get(quantity, np.fmax)(table[:, columns], part)
+        return pack(table, 1 if quantity == "islands" else _PER_UNIT)
+
+    by_zone = ("ratio", "ratio_low", "ratio_high", "spread", "islands", "soc_min", "soc_mean", "soc_max")
+    return {
+        "t_s": pack(_thinned("t_s", _last_tick_s(regions[0])[:seconds], stride), 10),
+        "feeders": {name: joined(name, world.feeders, "feeders") for name in ("v_min_pu", "v_max_pu")},
+        "zones": {name: joined(name, world.zones, "zones") for name in by_zone},
+        "messages": pack(_thinned("messages", _messages(regions, seconds), stride)),
+        "naive_per_s": sum(series.naive_messages_per_s for series in regions),
+    }
+
+
+def overall_for_page(regions: Sequence[Series]) -> dict[str, Any]:
+    """One line for each quantity, over all feeders and zones. Messages are a percentage of naive."""
+    seconds = min(len(series.t_s) for series in regions)
+    naive_per_s = max(sum(series.naive_messages_per_s for series in regions), 1)
+    lines = {"t_s": _last_tick_s(regions[0])[:seconds], "messages": 100 * _messages(regions, seconds) / naive_per_s}
+    for name in ("v_min_pu", "v_max_pu", "spread"):
+        table = np.hstack([getattr(series, name)[:seconds] for series in regions])
+        lines[name] = _KEEP[name].reduce(table, axis=1, initial=np.nan)
+    stride = _stride(seconds, 1)
+    return {
+        name: pack(_thinned(name, line, stride), 10 if name == "t_s" else _PER_UNIT) for name, line in lines.items()
+    }
+
+
+def _last_tick_s(series: Series) -> Array:
+    return series.t_s + 1 - TICK_S
+
+
+def _messages(regions: Sequence[Series], seconds: int) -> Array:
+    return np.sum([series.messages[:seconds] for series in regions], axis=0)
+
+
+def _values(series: Series, quantity: str) -> Array:
+    if quantity not in ("ratio_low", "ratio_high"):
+        return getattr(series, quantity)
+    table, groups = series.ratio.copy(), series.groups
+    _KEEP[quantity].at(table, (np.searchsorted(series.t_s, groups["t_s"]), groups["zone"]), groups["ratio"])
+    return table
+
+
+def _stride(seconds: int, columns: int) -> int:
+    points = min(max(_MOST_CELLS // max(columns, 1), _LEAST_POINTS), _MOST_POINTS)
+    return max(-(-seconds // points), 1)
+
+
+def _thinned(quantity: str, values: Array, stride: int) -> Array:
+    if stride == 1:
+        return values
+    starts = np.arange(0, len(values), stride)
+    if quantity in _KEEP:
+        return _KEEP[quantity].reduceat(values, starts)
+    return values[np.minimum(starts + stride, len(values)) - 1]
