@@ -8,6 +8,7 @@ from scipy import sparse
 from fairvolt.errors import InputError
 from fairvolt.grid.unbalanced_circuit import CURVE_PU, DEVICE_LOWEST_PU, GROUND, Circuit, across, scatter
 from fairvolt.grid.unbalanced_flow import Flow, as_real
+from fairvolt.grid.unbalanced_reduction import reduce
 from fairvolt.grid.unbalanced_switches import SwitchControls
 from fairvolt.scenario.model import Buses, Scenario
 from fairvolt.units import SOLAR, Array
@@ -29,7 +30,7 @@ class UnbalancedNetwork:
         row_of_bus = circuit_rows(circuit, scenario.buses)
         bus_of_row = np.argsort(row_of_bus)
         wiring = circuit.wiring()[row_of_bus][:, row_of_bus]
-        self._meters = across(circuit.row_nodes, circuit.row_scale, nodes)[row_of_bus].astype(complex)
+        meters = across(circuit.row_nodes, circuit.row_scale, nodes)[row_of_bus]
         self._joint = np.flatnonzero((circuit.row_nodes[row_of_bus] == GROUND).all(axis=1))
         self._joint_wiring = wiring[self._joint]
         self._device_wiring = wiring[devices.bus]
@@ -40,14 +41,19 @@ class UnbalancedNetwork:
         self._load_bus = bus_of_row[loads["row"]]
         self._moving_kva, self._fixed_kva = loads["kva"] * loads["follows"], loads["kva"] * ~loads["follows"]
         self._source_bus = bus_of_row[circuit.source_row]
+        branches = sparse.vstack([across(loads["nodes"], loads["scale"], nodes), meters[fed]], format="csr")
+        kept, self._y, expand = _reduced(circuit, branches)
+        self._meters = meters @ expand
+        self._place = np.full(nodes + 1, GROUND)
+        self._place[kept] = np.arange(len(kept))
+        self._fixed_current = circuit.fixed_current[kept]
         self._flow = Flow(
-            sparse.vstack([across(loads["nodes"], loads["scale"], nodes), self._meters[fed].real], format="csr"),
+            branches[:, kept],
             np.vstack([circuit.curves, np.maximum(CURVE_PU, DEVICE_LOWEST_PU) ** -2]),
             np.concatenate([loads["curve"], np.full(len(fed), len(circuit.curves))]),
-            circuit.node_pu,
+            circuit.node_pu[kept],
         )
-        self._y = sparse.csr_array((circuit.y_kva, tuple(circuit.y_nodes.T)), shape=(nodes, nodes))
-        self._controls = SwitchControls(circuit)
+        self._controls = SwitchControls(circuit, self._place)
         self.switches = circuit.switch_start.astype(np.int16)
         self._wired: Array | None = None
 
@@ -88,15 +94,16 @@ class UnbalancedNetwork:
     def _demand(self, kw: Array, kvar: Array, load: Array, source_pu: Array) -> tuple[Array, Array]:
         """The kVA that each branch draws, and the current into each node."""
         drawn = self._moving_kva * load[self._load_bus] + self._fixed_kva
-        current = self.circuit.fixed_current.copy()
-        np.add.at(current, self.circuit.source_node, self.circuit.source_current * source_pu[self._source_bus])
+        current = self._fixed_current.copy()
+        sourced = self.circuit.source_current * source_pu[self._source_bus]
+        np.add.at(current, self._place[self.circuit.source_node], sourced)
         return np.concatenate([drawn, -(self._feed @ kw) - 1j * (self._feed @ kvar)]), current
 
     def _solve(self, kva: Array, current: Array) -> Array:
         if self._wired is None or not np.array_equal(self._wired, self.switches):
             self._wired = np.array(self.switches)
             blocks = self.circuit.blocks(self._wired)
-            self._flow.rewire(self._y + scatter(self.circuit.switch_nodes, blocks, len(current)))
+            self._flow.rewire(self._y + scatter(self._place[self.circuit.switch_nodes], blocks, len(current)))
         return self._flow.solve(kva, current)
 
     def _settle(self, kva: Array, current: Array) -> None:
@@ -134,6 +141,17 @@ def circuit_rows(circuit: Circuit, buses: Buses) -> Array:
     for bus in np.flatnonzero(np.abs(kva[row_of_bus] - buses.load_kw - 1j * buses.load_kvar) > 0.01)[:1]:
         raise InputError(f"buses.csv: load_kw or load_kvar of bus {buses.name[bus]!r} was changed, but {AGAIN}")
     return row_of_bus
+
+
+def _reduced(circuit: Circuit, branches: sparse.csr_array) -> tuple[Array, sparse.csr_array, sparse.csr_array]:
+    nodes = len(circuit.node_name)
+    needed = np.append(circuit.fixed_current != 0, False)
+    for used in (branches.indices, circuit.source_node, circuit.switch_nodes, circuit.probe_nodes):
+        needed[used] = True
+    for controls in (circuit.regulators, circuit.capacitors):
+        needed[controls["volt_nodes"]] = True
+    _, bus = np.unique(np.char.rpartition(circuit.node_name, ".")[:, 0], return_inverse=True)
+    return reduce(sparse.csr_array((circuit.y_kva, tuple(circuit.y_nodes.T)), shape=(nodes, nodes)), needed[:-1], bus)
 
 
 def _cases(*inputs: Array) -> tuple[tuple[int, ...], Iterator[tuple[Array, ...]]]:

@@ -9,9 +9,15 @@ from fairvolt.units import TICK_S, Array
 class SwitchControls:
     """Arrays have the regulators first, then the capacitors."""
 
-    def __init__(self, circuit: Circuit) -> None:
+    def __init__(self, circuit: Circuit, place: Array) -> None:
+        """`place` says where each of the circuit's nodes is in the solutions that it will be shown."""
         self._circuit = circuit
-        self._regulators, self._capacitors = circuit.regulators, circuit.capacitors
+        self._regulators, self._capacitors = circuit.regulators.copy(), circuit.capacitors.copy()
+        for controls in (self._regulators, self._capacitors):
+            for name in controls.dtype.names or ():
+                if name.endswith("_nodes"):
+                    controls[name] = place[controls[name]]
+        self._switch_nodes, self._probe_nodes = place[circuit.switch_nodes], place[circuit.probe_nodes]
         self._switch = np.concatenate([self._regulators["switch"], self._capacitors["switch"]])
         self._lowest, self._highest = circuit.switch_range[self._switch].T
         self._is_regulator = np.arange(len(self._switch)) < len(self._regulators)
@@ -27,7 +33,7 @@ class SwitchControls:
         waiting = np.where(np.isinf(self._left_s), delay_s, self._left_s - TICK_S)
         self._left_s = np.where(wish != 0, waiting, np.inf)
         self._open_s += TICK_S
-        due = self._left_s < TICK_S / 2
+        due = self._left_s < 1e-6
         if not due.any():
             return positions
         again_s = np.concatenate([self._regulators["tap_delay_s"], np.full(len(self._capacitors), np.inf)])
@@ -62,7 +68,7 @@ class SwitchControls:
         phase = np.where(control["volt_pick"] == LOWEST, np.abs(volts).argmin(axis=1), np.abs(volts).argmax(axis=1))
         switch = control["switch"]
         y = self._circuit.blocks(positions)[switch, control["conductors"][each, phase]]
-        current = (y * v[self._circuit.switch_nodes[switch]]).sum(axis=1)
+        current = (y * v[self._switch_nodes[switch]]).sum(axis=1)
         seen_v = np.abs(volts[each, phase] + control["drop"] * current) - control["drop_abs"] * np.abs(current)
         error_v = control["target_v"] - seen_v
         room_v = control["limit_v"] - np.abs(np.diff(v[control["limit_nodes"]])[:, 0]) * control["limit_scale"]
@@ -73,7 +79,7 @@ class SwitchControls:
     def _capacitor_wishes(self, v: Array) -> tuple[Array, Array]:
         control = self._capacitors
         volts = _pick(np.abs(_sensed(control, v)), control["volt_pick"])
-        current = (self._circuit.probe_y * v[self._circuit.probe_nodes]).sum(axis=1).reshape(-1, 3)
+        current = (self._circuit.probe_y * v[self._probe_nodes]).sum(axis=1).reshape(-1, 3)
         kvar = (v[control["flow_nodes"]] * current.conj()).imag.sum(axis=1)
         amps = _pick(np.abs(current), control["amp_pick"]) * control["amp_scale"]
         by = control["by"]
@@ -81,8 +87,7 @@ class SwitchControls:
         sense = np.where(by == BY_VOLTAGE, -1, 1)
         wish = 1.0 * (sense * (value - control["on"]) > 0) - (sense * (value - control["off"]) < 0)
         wish = np.where(volts < control["low_v"], 1, np.where(volts > control["high_v"], -1, wish))
-        closing_s = np.maximum(control["on_delay_s"], control["dead_s"] + control["on_delay_s"] - self._open_s)
-        closing_s = np.where(self._open_s < control["dead_s"], closing_s, control["on_delay_s"])
+        closing_s = control["on_delay_s"] + np.maximum(control["dead_s"] - self._open_s, 0)
         return wish, np.where(wish > 0, closing_s, control["off_delay_s"])
 
 

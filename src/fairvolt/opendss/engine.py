@@ -13,7 +13,8 @@ from fairvolt.errors import InputError
 from fairvolt.opendss.staging import Stage
 from fairvolt.units import Array
 
-ITERATIONS = 1000
+ITERATIONS = 500
+TOLERANCES_PU = (1e-7, 1e-4, 1e-3)
 CONTROL_ITERATIONS = 200
 COORDINATE_FILE = re.compile(r"coord|busxy|[_-]xy\b", re.I)
 
@@ -65,9 +66,13 @@ class Feeder:
             raise InputError(f"{self.master}: OpenDSS says: {self._stage.as_users(str(error))}") from None
 
     def solve(self) -> None:
-        self.command("solve")
-        if not self.dss.Solution.Converged():
-            raise InputError(f"{self.master}: OpenDSS finds no solution in {ITERATIONS} iterations")
+        """A load that sits on a jump in its curve makes OpenDSS chatter, and then a looser tolerance has to do."""
+        for tolerance_pu in TOLERANCES_PU:
+            self.dss.Solution.Convergence(tolerance_pu)
+            self.command("solve")
+            if self.dss.Solution.Converged():
+                return
+        raise InputError(f"{self.master}: OpenDSS finds no solution in {ITERATIONS} iterations")
 
     def volts(self) -> Array:
         """Complex, for each node."""
@@ -143,7 +148,7 @@ class Feeder:
 
     def _solve_as_shipped(self) -> None:
         self.controls_are_off = self.dss.Solution.ControlMode() < 0
-        self.command(f"set mode=snapshot maxiterations={ITERATIONS} maxcontroliter={CONTROL_ITERATIONS} tolerance=1e-7")
+        self.command(f"set mode=snapshot maxiterations={ITERATIONS} maxcontroliter={CONTROL_ITERATIONS}")
         self.command("makebuslist")
         self._ensure_bases()
         self.command(f"set controlmode={'off' if self.controls_are_off else 'static'}")

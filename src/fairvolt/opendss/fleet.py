@@ -80,7 +80,9 @@ def seeded_units(demand_kw: Array, solar: int, batteries: int, solar_kw: float |
 def as_devices(units: list[Unit], buses: Buses) -> tuple[Devices, tuple[str, ...]]:
     """With a zone for each phase."""
     kinds = {"name": object, "bus": int, "kind": np.int8}
-    columns = {f.name: np.array([getattr(u, f.name) for u in units], kinds.get(f.name, float)) for f in fields(Unit)}
+    columns: dict[str, Array] = {
+        f.name: np.array([getattr(u, f.name) for u in units], kinds.get(f.name, float)) for f in fields(Unit)
+    }
     zones = tuple(dict.fromkeys(buses.feeder[columns["bus"]]))
     zone = np.array([zones.index(phase) for phase in buses.feeder[columns["bus"]]], int)
     return Devices(id=np.arange(len(units), dtype=np.uint32), zone=zone, **columns), zones

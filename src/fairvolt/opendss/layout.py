@@ -35,8 +35,8 @@ def place_rows(feeder: Feeder, bus_of_row: Array, tree: Tree) -> Array:
 
 def _origin_is_stray(points: Array) -> bool:
     """Exports from a GIS put buses of unknown place at 0, 0."""
-    others = points[(points != 0).any(axis=1) & ~np.isnan(points[:, 0])]
-    return len(others) > 1 and bool(np.abs(others).min(axis=0).max() > 5 * np.ptp(others, axis=0).max())
+    others = np.unique(points[(points != 0).any(axis=1) & ~np.isnan(points[:, 0])], axis=0)
+    return len(others) > 2 and bool(np.abs(others).min(axis=0).max() > 5 * np.ptp(others, axis=0).max())
 
 
 def _in_meters(feeder: Feeder, points: Array, tree: Tree) -> Array:

@@ -26,6 +26,12 @@ class Switch:
     winding: int = 0  # the tapped one of a transformer
     step_pu: float = 0.0
 
+    def position(self, feeder: Feeder) -> int:
+        feeder.element(self.element.name)
+        if self.winding:
+            return round((feeder.numbers("taps")[self.winding - 1] - 1) / self.step_pu)
+        return int(sum(feeder.numbers("states")))
+
     def command(self, position: int) -> str:
         """What puts it there in OpenDSS."""
         if self.winding:

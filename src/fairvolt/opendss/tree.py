@@ -62,14 +62,14 @@ def grow_tree(wires: Wires, rows: Rows) -> Tree:
             if parent[rows.of_node[node]] < 0:
                 parent[rows.of_node[node]], z_pu[rows.of_node[node]] = rows.of_node[nodes[0]], 2j * farthest
     root = rows.of_node[sources[0][0]]
-    for index in np.flatnonzero(phase == ""):
-        row = rows.all[index]
+    for index in np.flatnonzero(phase == "").tolist():
+        left = rows.all[index]
         order.append(index)
-        if rows.of_node[row.node] == index:  # fed only by induction, or through a winding of another phase
-            parent[index], z_pu[index], phase[index] = root, 2j * farthest, _letter(row.name)
+        if rows.of_node[left.node] == index:  # fed only by induction, or through a winding of another phase
+            parent[index], z_pu[index], phase[index] = root, 2j * farthest, _letter(left.name)
             continue
-        nodes = [node for member in row.members for node in rows.all[member].pair if node in rows.of_node]
-        parent[index] = rows.of_node[row.node]
+        nodes = [node for member in left.members for node in rows.all[member].pair if node in rows.of_node]
+        parent[index] = rows.of_node[left.node]
         phase[index] = "".join(sorted({phase[rows.of_node[node]] for node in nodes}))
     return Tree(parent, z_pu, phase, length_m, np.array(order))
 

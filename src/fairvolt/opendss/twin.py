@@ -81,11 +81,15 @@ class Twin:
                 self.feeder.command(switch.command(int(positions[index])))
         self._positions = positions.copy()
 
+    def switch_positions(self) -> Array:
+        """Where OpenDSS's own controls have put them, if they are on."""
+        return np.array([switch.position(self.feeder) for switch in self._switches])
+
     def set_weather(self, load: Array, source_pu: Array) -> None:
         most = load.max()
         self.feeder.dss.Solution.LoadMult(self._shipped_load * most)
         shares = load[[bus for _, bus, *_ in self._loads]] / most if most else self._shares
-        for index in np.flatnonzero(shares != self._shares):
+        for index in np.flatnonzero(shares != self._shares).tolist():
             name, _, kw, kvar = self._loads[index]
             self.feeder.command(f"edit {name} kw={kw * shares[index]} kvar={kvar * shares[index]}")
         self._shares = shares

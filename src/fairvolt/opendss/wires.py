@@ -59,8 +59,8 @@ class Wires:
         self.pu = volts[live] / self.base_v
         self.is_phase = np.abs(self.pu) > PHASE_LEAST_PU
         self.parts = [
-            Part(part.name, part.phases, self.nodes(part), self.per_unit(part, siemens), *rest)
-            for part, siemens, *rest in found
+            Part(part.name, part.phases, self.nodes(part), self.per_unit(part, siemens), grounds, length_m)
+            for part, siemens, grounds, length_m in found
             if self._live[part.nodes].any()
         ]
 

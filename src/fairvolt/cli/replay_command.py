@@ -1,0 +1,44 @@
+"""fairvolt replay"""
+
+import argparse
+import json
+from pathlib import Path
+
+from fairvolt.errors import InputError
+
+
+def configure(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("record", type=Path, metavar="DIR", help="the record of a run on an imported feeder")
+    parser.add_argument("--master", type=Path, metavar="MASTER.dss", help="if the feeder has moved since its import")
+    parser.add_argument("--every", type=float, default=1.0, metavar="S", help="seconds between instants (default: 1)")
+
+
+def main(args: argparse.Namespace) -> int:
+    from fairvolt.opendss.accuracy import TOLERANCE_PU
+    from fairvolt.opendss.replay import replay
+    from fairvolt.units import TICK_S, TICKS_PER_S
+
+    if not TICK_S <= args.every <= 86_400:
+        raise InputError(f"--every must be from {TICK_S} to 86,400 seconds")
+    found = replay(args.record, args.master, round(args.every * TICKS_PER_S))
+    print(f"Replayed {found['instants']:,} instants in OpenDSS")
+    for key, label in (("device_error", "the recorded device voltages"), ("customer_error", "any customer")):
+        error = found[key]
+        print(f"  largest error of {label}: {error['pu']:.6f} pu ({error['at']} at {error['t_s']} s)")
+    print(f"  customers in OpenDSS: {found['lowest_pu']:.4f} to {found['highest_pu']:.4f} pu")
+    print(
+        "  customer-seconds out of band: {opendss:,.0f} in OpenDSS, {fairvolt:,.0f} here".format(
+            **found["out_of_band_customer_s"]
+        )
+    )
+    for kinds, label in ((("transformer.", "autotrans."), "tap"), ("capacitor.", "capacitor")):
+        counts = [count for name, count in found["switches"].items() if name.startswith(kinds)]
+        steps, reversals = (sum(count[key] for count in counts) for key in ("steps", "reversals"))
+        if counts:
+            print(f"  {label} operations: {steps:,}, of which {reversals:,} reversed the one before")
+    print(f"OpenDSS {'confirms' if found['confirmed'] else 'does NOT confirm'} the voltages within {TOLERANCE_PU} pu")
+    try:
+        (args.record / "replay.json").write_text(json.dumps(found, indent=2) + "\n", encoding="utf-8")
+    except OSError as error:
+        raise InputError(f"{error.filename}: {error.strerror}") from None
+    return 0 if found["confirmed"] else 1

@@ -1,0 +1,91 @@
+"""A run's recorded outputs and switch positions, played again in OpenDSS."""
+
+from dataclasses import asdict, dataclass
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from fairvolt.errors import InputError
+from fairvolt.grid.unbalanced import UnbalancedNetwork
+from fairvolt.grid.weather import Weather
+from fairvolt.opendss.accuracy import TOLERANCE_PU
+from fairvolt.opendss.twin import Twin
+from fairvolt.record.read import Record
+from fairvolt.units import TICKS_PER_S, V_HIGH_PU, V_LOW_PU, Array
+
+
+@dataclass
+class WorstError:
+    pu: float = 0.0
+    at: str = ""
+    t_s: float = 0.0
+
+    def see(self, errors: Array, names: Array, tick: int) -> None:
+        errors = np.nan_to_num(np.abs(errors), nan=np.inf)
+        if errors.max(initial=0) > self.pu:
+            self.pu, self.at, self.t_s = float(errors.max()), names[errors.argmax()], tick / TICKS_PER_S
+
+
+class SwitchCount:
+    """Steps of each regulator and capacitor, and how often a step undid the one before."""
+
+    def __init__(self, count: int) -> None:
+        self.steps, self.reversals, self._heading = np.zeros((3, count), int)
+        self._last: Array | None = None
+
+    def see(self, positions: Array) -> None:
+        """(ticks, switches)"""
+        moves = np.diff(positions, axis=0, prepend=positions[:1] if self._last is None else self._last)
+        for move in moves[moves.any(axis=1)]:
+            self.steps += np.abs(move)
+            self.reversals += move * self._heading < 0
+            self._heading = np.where(move != 0, np.sign(move), self._heading)
+        self._last = positions[-1:]
+
+
+def replay(folder: Path, master: Path | None = None, every_ticks: int = TICKS_PER_S) -> dict[str, Any]:
+    """Holds OpenDSS's voltages against those in the record, and against the model's at every customer."""
+    record = Record(folder)
+    scenario = record.scenario
+    twin = Twin(scenario, master)
+    network, weather = UnbalancedNetwork(scenario), Weather(scenario)
+    watched = scenario.buses.watched
+    at_devices, at_customers, switching = WorstError(), WorstError(), SwitchCount(len(network.switches))
+    ticks, ours_out, theirs_out, lowest, highest = [], [], [], np.inf, 0.0
+    for block in record.blocks(record.regions()[0]):
+        switching.see(block.switches)
+        for at in range(-block.first_tick % every_ticks, len(block), every_ticks):
+            tick = block.first_tick + at
+            state = block.p_kw[at].astype(float), block.q_kvar[at].astype(float), *weather.at(tick)[1:]
+            network.switches = block.switches[at]
+            ours, theirs = network.voltages(*state), twin.voltages(*state, block.switches[at])
+            at_devices.see(block.v_pu[at] - network.at_devices(theirs), scenario.devices.name, tick)
+            at_customers.see((ours - theirs)[watched], scenario.buses.name[watched], tick)
+            ticks.append(tick)
+            ours_out.append(out_of_band(ours[watched]))
+            theirs_out.append(out_of_band(theirs[watched]))
+            lowest, highest = min(lowest, theirs[watched].min()), max(highest, theirs[watched].max())
+    if not ticks:
+        raise InputError(f"{folder}: the record holds no ticks")
+    lasting_s = np.diff(ticks, append=max(record.info.get("ticks", 0), ticks[-1] + 1)) / TICKS_PER_S
+    return {
+        "format": 1,
+        "confirmed": max(at_devices.pu, at_customers.pu) <= TOLERANCE_PU,
+        "instants": len(ticks),
+        "device_error": asdict(at_devices),
+        "customer_error": asdict(at_customers),
+        "lowest_pu": float(lowest),
+        "highest_pu": float(highest),
+        "out_of_band_customer_s": {"fairvolt": float(lasting_s @ ours_out), "opendss": float(lasting_s @ theirs_out)},
+        "switches": {
+            name: {"steps": int(steps), "reversals": int(reversals)}
+            for name, steps, reversals in zip(
+                twin.circuit.switch_name.tolist(), switching.steps, switching.reversals, strict=True
+            )
+        },
+    }
+
+
+def out_of_band(v_pu: Array) -> int:
+    return int(((v_pu < V_LOW_PU) | (v_pu > V_HIGH_PU)).sum())
