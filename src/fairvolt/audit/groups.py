@@ -111,7 +111,8 @@ class Grouping:
         for groups in reversed(self._recent):
             if groups.tick <= tick:
                 stayed &= groups.member & (groups.label == groups.of_bus[bus])
-            if groups.tick <= tick - DEADLINE_TICKS:
+            # Those that start with the run count as having been there from its first tick.
+            if groups.tick <= max(tick - DEADLINE_TICKS, TICKS_PER_S):
                 break
         return stayed
 

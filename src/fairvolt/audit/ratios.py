@@ -174,6 +174,6 @@ class Outputs:
 
 def table_kw(plant: Plant, block: Block) -> tuple[Array, Array]:
     """The least and greatest command that the actual kW fits. They differ only for solar that its rating holds."""
-    least = block.p_kw - block.sun_kw * plant.is_solar
+    least = block.p_kw - block.sun_kw * (plant.is_solar & block.enrolled)
     held = block.p_kw * block.p_kw + block.q_kvar * block.q_kvar >= (plant.kva * block.scale) ** 2 * np.float32(0.9999)
     return least, least * ~(held & plant.is_solar)

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fairvolt.audit.groups import Grouping
+from fairvolt.audit.groups import DEADLINE_TICKS, Grouping
 from fairvolt.audit.plant import HIGH_PU, LOW_PU, Plant
 from fairvolt.audit.shocks import SHOCK_PU
 from fairvolt.audit.stretch import Stretch
@@ -13,6 +13,8 @@ from fairvolt.units import TICK_S, TICKS_PER_S, V_HIGH_PU, V_LOW_PU, Array
 
 SHORT, CONFLICT, UNCORROBORATED, BROKEN = "short of capacity", "conflict", "uncorroborated", "broken promise"
 NEW_GROUP = "new group"
+
+_BEHIND_THE_BEST_S = 5.0
 
 
 @dataclass(frozen=True)
@@ -30,6 +32,11 @@ class Overdue:
     @property
     def v_pu(self) -> Array:
         return self.stretch.voltages.judged_pu[self.at]
+
+    @property
+    def judged_s(self) -> float:
+        """The time at which to ask what any design could have done: the deadline, or a little before now."""
+        return max(DEADLINE_TICKS / TICKS_PER_S, self.elapsed_s - _BEHIND_THE_BEST_S)
 
     def is_out(self, v_pu: Array) -> Array:
         return v_pu < LOW_PU if self.side > 0 else v_pu > HIGH_PU
@@ -83,9 +90,9 @@ class Judge:
         if lone is not None:
             right = bool(stretch.outputs.arriving.at_limit(side)[at, lone[0]])
             return Verdict(UNCORROBORATED, right, "the only device that sees it is not at its limit", lone)
-        if short.all():
+        if short.any():
             return self._not_at_limit(case, members, behind)
-        best_pu = what_if.at_limit_pu(side)[np.searchsorted(buses, case.buses[~short][0])]
+        best_pu = what_if.at_limit_pu(side)[np.searchsorted(buses, case.buses[0])]
         detail = f"the group's limit would give {best_pu:.4f} pu"
         return Verdict(BROKEN, False, detail, None, self._beyond_any_design(case, members, what_if))
 
@@ -125,7 +132,7 @@ class Judge:
         reason = None
         if self._unseen(case, members):
             reason = "unseen"
-        elif (self._heard_s(case, members)[behind] > case.elapsed_s).all():
+        elif (self._heard_s(case, members)[behind] > case.judged_s).all():
             reason = "crossing"
         detail = (
             f"{len(behind)} of {len(members)} devices are not at their limit, the furthest at {ratio[behind[0]]:.3f}"
@@ -156,7 +163,7 @@ class Judge:
         for reason, heard_s in (("inverters", 2 * TICK_S), ("crossing", self._heard_s(case, members)[what_if.rows])):
             fastest = (
                 self._ramped(
-                    then[what_if.rows], corners[-1 if case.side > 0 else 0], what_if.rows, case.elapsed_s - heard_s
+                    then[what_if.rows], corners[-1 if case.side > 0 else 0], what_if.rows, case.judged_s - heard_s
                 )
                 for then, corners in zip(case.commands_then, what_if.commands, strict=True)
             )

@@ -1,0 +1,119 @@
+"""`fairvolt check` on a real record, as an outside script would doctor it."""
+
+import json
+import shutil
+
+import pandas as pd
+import pytest
+from audit_runs import EVERY_DEVICE, feeder, load, play, steps
+from tiny_grids import event
+
+from fairvolt.cli import main
+from fairvolt.record.write import Recorder, finish_record, start_record
+
+PROMISES = ["safety", "voltage", "fairness", "durability", "fallback"]
+FIGURES = [
+    *("recovery_s", "out_of_band_bus_s", "time_to_fair_s", "fair_share", "messages_mean_per_s"),
+    *("messages_peak_per_s", "kvarh", "battery_kwh", "curtailed_kwh", "wall_s"),
+]
+
+
+@pytest.fixture(scope="module")
+def original(tmp_path_factory):
+    """A sag that is mended, a crash at 40 s, and silence from 50 s."""
+    folder = tmp_path_factory.mktemp("record")
+    faults = event(40, "crash", devices=[0], down_s=4.0, disk="kept"), event(50, "silence", devices=EVERY_DEVICE)
+    scenario = feeder(load(2, 2.4), *faults)
+    script = {"down": steps((40, [1, 0, 0, 0]), (44, 0)), "epoch": steps((44, [1, 0, 0, 0])), "silent": steps((50, 1))}
+    start_record(folder, scenario, mode="simulate", control="script")
+    recorder = Recorder(folder, scenario)
+    recorder(play(scenario, ratio=steps((3, 0.5)), **script))
+    recorder.close()
+    finish_record(folder, ticks=scenario.ticks, wall_s=1.5)
+    return folder
+
+
+@pytest.fixture
+def record(original, tmp_path):
+    return shutil.copytree(original, tmp_path / "record")
+
+
+def check(record):
+    return main(["check", str(record)]), json.loads((record / "summary.json").read_text())
+
+
+def rewrite(record, change):
+    path = record / "devices.parquet"
+    table = change(pd.read_parquet(path))
+    shutil.rmtree(path)
+    table.sample(frac=1, random_state=0).to_parquet(path)
+
+
+def test_a_clean_record_keeps_all_five(record, capsys):
+    code, summary = check(record)
+    assert code == 0
+    assert [(p["kept"], p["exercised"]) for p in map(summary["promises"].get, PROMISES)] == [(True, True)] * 5
+    assert all(isinstance(summary[name], int | float) for name in FIGURES)
+    assert capsys.readouterr().out.count(" kept ") == 5
+    rewrite(record, lambda table: table)
+    assert check(record) == (0, summary)
+
+
+@pytest.mark.parametrize(
+    ("column", "device", "from_s", "to_s", "value", "promise", "rule"),
+    [
+        ("cmd_kvar", "d1", 20, 20, 4.5, "safety", "rating"),
+        ("cmd_kw", "d2", 20, 20, 9, "safety", "rating"),
+        ("cmd_kw", "d2", 20, 20, 2, "safety", "ramp"),
+        ("soc", "d2", 20, 20, 0.09, "safety", "charge"),
+        ("soc", "d2", 20, 20, 0.91, "safety", "charge"),
+        ("v_pu", "d[23]", 10, 21, 0.945, "voltage", "late"),
+        ("v_pu", "d1", 10, 21, 0.8, "voltage", "uncorroborated"),
+        ("q_kvar", "d1", 35, 35, 2.5, "fairness", "unfair"),
+        ("p_kw", "d2", 35, 35, 2, "fairness", "unfair"),
+        ("epoch", "d0", 47, 60, 1, "durability", "epoch fell"),
+        ("epoch", "d0", 40, 60, 1, "durability", "epoch reused"),
+        ("soc", "d0", 45, 60, 0.52, "durability", "charge estimate"),
+        ("cmd_kvar", "d3", 55, 60, -0.2, "fallback", "pushes away"),
+    ],
+)
+def test_a_rewritten_table_fails(record, capsys, column, device, from_s, to_s, value, promise, rule):
+    def change(table):
+        table.loc[table.device.str.fullmatch(device) & table.t_s.between(from_s, to_s), column] = value
+        return table
+
+    rewrite(record, change)
+    code, summary = check(record)
+    assert (code, summary["promises"][promise]["kept"]) == (1, False)
+    assert rule in summary["promises"][promise]["counts"]
+    assert f"The {promise} promise is broken" in capsys.readouterr().out
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        lambda table: table[table.t_s < 30],
+        lambda table: table[table.device != "d2"],
+        lambda table: table.drop(columns="soc"),
+        lambda table: table.assign(v_pu=1.0),
+    ],
+)
+def test_a_cut_or_smoothed_table_is_bad_input(record, change):
+    check(record)
+    rewrite(record, change)
+    assert main(["check", str(record)]) == 2
+    path = record / "summary.json"
+    assert not path.exists() or not json.loads(path.read_text())["promises"]["voltage"]["kept"]
+
+
+def test_a_folder_that_is_no_record_is_bad_input(tmp_path, capsys):
+    assert main(["check", str(tmp_path)]) == 2
+    assert "is not the record of a run" in capsys.readouterr().err
+
+
+def test_check_agrees_with_the_audit_during_a_simulation(tmp_path, capsys):
+    code = main(["simulate", "noon:40", "--control", "none", "--out", str(tmp_path)])
+    during = json.loads((tmp_path / "summary.json").read_text())
+    assert (code, during) == check(tmp_path)
+    assert (code, during["promises"]["safety"]["exercised"]) == (1, False)
+    assert "safety     not exercised" in capsys.readouterr().out

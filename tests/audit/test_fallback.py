@@ -1,0 +1,58 @@
+import math
+
+import pytest
+from audit_runs import EVERY_DEVICE, audit, broken, doctored, feeder, first_breach, judge, load, play, state, steps
+from tiny_grids import event
+
+SILENCE = event(5, "silence", devices=EVERY_DEVICE)
+SILENT = steps((5, 1))
+
+
+def sagging(*events, **options):
+    return feeder(load(0, 2), SILENCE, *events, **options)
+
+
+def test_it_is_not_exercised_while_everyone_hears():
+    assert state(audit(feeder(duration_s=8), ratio=steps((0, -1))), "fallback") == "not exercised"
+
+
+@pytest.mark.parametrize(("turns_at_s", "verdict"), [(6.9, "kept"), (7.3, "broken")])
+def test_it_stops_pushing_away_two_seconds_into_the_silence(turns_at_s, verdict):
+    summary = audit(sagging(duration_s=12), ratio=steps((0, -1), (turns_at_s, 0.2)), silent=SILENT)
+    assert state(summary, "fallback") == verdict
+
+
+def test_a_small_push_away_later_on():
+    summary = audit(sagging(duration_s=12), ratio=steps((10, [0, 0, -0.01, 0])), silent=SILENT)
+    assert first_breach(summary, "fallback").items() >= {"rule": "pushes away", "devices": ["d2"], "t_s": 10.1}.items()
+
+
+def test_an_output_that_pushes_away_against_its_command():
+    line = sagging(duration_s=12)
+    block = doctored(play(line, silent=SILENT), "q_kvar", 10, 12, 1, -1.0)
+    assert broken(judge(line, block), "fallback") == {"pushes away"}
+
+
+def test_a_faulty_sensor_is_judged_by_what_it_read():
+    line = sagging(event(0, "sensor", devices=[3], fault="stuck", pu=1.06, down_s=99.0), duration_s=12)
+    assert state(audit(line, ratio=steps((0, [0, 0, 0, -1])), silent=SILENT), "fallback") == "kept"
+    assert state(audit(line, ratio=steps((0, [0, 0, 0, 0.2])), silent=SILENT), "fallback") == "broken"
+
+
+@pytest.mark.parametrize(("peak_to_peak", "rules"), [(0.045, set()), (0.055, {"oscillates"})])
+def test_oscillation_in_steady_weather(peak_to_peak, rules):
+    def ratio(t_s):
+        return 0.2 + peak_to_peak / 2 * math.sin(t_s)
+
+    assert broken(audit(sagging(duration_s=40), ratio=ratio, silent=SILENT), "fallback") == rules
+
+
+def test_it_has_twenty_seconds_to_settle():
+    line = sagging(duration_s=40)
+    assert state(audit(line, ratio=steps((0, 0.1), (25, 0.2)), silent=SILENT), "fallback") == "kept"
+    assert state(audit(line, ratio=steps((0, 0.1), (30, 0.2)), silent=SILENT), "fallback") == "broken"
+
+
+def test_following_the_weather_is_no_oscillation():
+    line = sagging(load(29, 2.2), load(35, 2), duration_s=40)
+    assert state(audit(line, ratio=steps((0, 0.1), (29, 0.3), (35, 0.1)), silent=SILENT), "fallback") == "kept"
