@@ -52,7 +52,7 @@ def test_nearest_device_matches_a_search_of_all_paths(seed):
     buses, at, path = scenario.buses, scenario.devices.bus, path_matrix(scenario)
     present = np.random.default_rng(seed).random(len(at)) < 0.4
     source = np.array([source_of(scenario, bus) for bus in range(len(buses))])
-    apart = abs(path[:, None] - path[at]) @ (np.hypot(buses.r_ohm, buses.x_ohm) / buses.kv**2)
+    apart = abs(path[:, None] - path[at]) @ np.hypot(buses.r_ohm, buses.x_ohm)
     apart[(source[:, None] != source[at]) | ~present] = np.inf
     expected = np.where(np.isfinite(apart.min(axis=1)), apart.argmin(axis=1), -1)
     assert nearest_device(scenario, present).tolist() == expected.tolist()
@@ -77,3 +77,9 @@ def test_allowance_matches_its_definition(seed):
 def test_a_neighbor_in_another_zone_is_no_witness():
     scenario = tiny([-1, 0, 1], [{"bus": 1}, {"bus": 2, "zone": 1}], links=[(0, 1)])
     assert allowance_pu(scenario).tolist() == [np.inf, np.inf]
+
+
+def test_a_pole_belongs_to_its_own_home_though_a_far_one_has_a_thicker_service():
+    kv, r_ohm = [12.47, 12.47, 0.24, 12.47, 0.24], [0, 3, 0.04, 3, 0.02]
+    scenario = tiny([-1, 0, 1, 0, 3], [{"bus": 2}, {"bus": 4}], kv=kv, r_ohm=r_ohm, x_ohm=0)
+    assert nearest_device(scenario, np.ones(2, bool))[1:].tolist() == [0, 0, 1, 1]

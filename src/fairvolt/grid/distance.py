@@ -12,14 +12,20 @@ from fairvolt.units import KVAR_SHARE, SENSOR, Array
 _LEAST_ALLOWANCE_PU = 0.01
 _LOAD_MULTIPLE = 3
 _WITNESS_RANK = 3
-_LEAST_IMPEDANCE = 1e-15  # a sparse graph has no edge of length 0
+_LEAST_LENGTH = 1e-15  # a sparse graph has no edge of length 0
 
 
 def nearest_device(scenario: Scenario, present: Array) -> Array:
-    """For each bus, the row of the present device with the least per-unit impedance to it; -1 if its tree has none.
+    """For each bus, the row of the electrically nearest present device; -1 if its source feeds none.
 
-    Of several devices on one bus, the first counts.
+    Distance is in ohms along the tree: in per unit, one home's service would outweigh a whole feeder. Of several
+    devices on one bus, the first counts.
     """
+    return nearest_by(scenario, present, np.hypot(scenario.buses.r_ohm, scenario.buses.x_ohm))
+
+
+def nearest_by(scenario: Scenario, present: Array, length: Array) -> Array:
+    """As `nearest_device`, with this length for each bus's branch."""
     buses, rows = scenario.buses, np.flatnonzero(present)
     if not len(rows):
         return np.full(len(buses), -1, np.intp)
@@ -27,8 +33,8 @@ def nearest_device(scenario: Scenario, present: Array) -> Array:
     device = np.full(len(buses) + 1, -1, np.intp)
     device[occupied] = rows[first]
     child = np.flatnonzero(buses.parent >= 0).astype(np.int32)
-    impedance = np.hypot(*branch_pu(buses))[child] + _LEAST_IMPEDANCE
-    wires = csr_array((impedance, (child, buses.parent[child].astype(np.int32))), shape=(len(buses), len(buses)))
+    lengths = length[child] + _LEAST_LENGTH
+    wires = csr_array((lengths, (child, buses.parent[child].astype(np.int32))), shape=(len(buses), len(buses)))
     _, _, origin = dijkstra(wires, directed=False, indices=occupied, min_only=True, return_predecessors=True)
     return device[np.maximum(origin, -1)]
 
@@ -41,7 +47,7 @@ def allowance_pu(scenario: Scenario) -> Array:
     devices, tree = scenario.devices, Tree(scenario.buses.parent)
     allowance = np.full(len(devices), np.inf)
     a, b = scenario.links[devices.zone[scenario.links[:, 0]] == devices.zone[scenario.links[:, 1]]].T
-    from_source = np.r_[tree.above(_largest_drop_pu(scenario, tree)), 0]
+    from_source = np.r_[tree.above(largest_drop_pu(scenario, tree)), 0]
     place_a, place_b = tree.place[devices.bus[a]], tree.place[devices.bus[b]]
     apart = from_source[place_a] + from_source[place_b] - 2 * from_source[_common_ancestor(tree, place_a, place_b)]
     row, apart = np.r_[a, b], np.r_[apart, apart]
@@ -52,7 +58,8 @@ def allowance_pu(scenario: Scenario) -> Array:
     return allowance
 
 
-def _largest_drop_pu(scenario: Scenario, tree: Tree) -> Array:
+def largest_drop_pu(scenario: Scenario, tree: Tree) -> Array:
+    """Over the branch to each place, with the devices below it at their ratings or the loads at three times theirs."""
     buses, devices = scenario.buses, scenario.devices
     place, powered = tree.place[devices.bus], devices.kind != SENSOR
     ratings = (np.minimum(devices.kw, devices.kva), KVAR_SHARE * devices.kva)
