@@ -39,6 +39,7 @@ def main() -> int:
     inbox = messages(sys.stdin.buffer)
     for (brief,) in inbox:
         log = Log(recorder=brief.index)
+        log("ready")
         try:
             _serve(brief, inbox, log)
         except OSError as error:

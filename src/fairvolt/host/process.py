@@ -97,7 +97,13 @@ class HostProcess:
         with self._held:
             while not stop.asked and not self._fenced:
                 self._turn()
-        self._log("stopped" if stop.asked else "fenced", **self._numbers(), dropped=self._endpoint.dropped(), **usage())
+        self._log(
+            "stopped" if stop.asked else "fenced",
+            **self._numbers(),
+            peers=len(self._routes.peers),
+            dropped=self._endpoint.dropped(),
+            **usage(),
+        )
         return 0 if stop.asked else FENCED_EXIT
 
     def _turn(self) -> None:
@@ -188,7 +194,8 @@ class HostProcess:
 
     def _add_event(self, line: bytes) -> None:
         try:
-            self._node.add(entry_event(json.loads(line)))
+            self._node.add(event := entry_event(json.loads(line)))
+            self._log("live_event", kind=event.kind, tick=event.tick)
         except (ValueError, KeyError, TypeError) as error:
             self._log("bad_event", level="warning", file=str(self._folder.live_events_path), problem=repr(error))
 
@@ -206,6 +213,7 @@ class HostProcess:
             "tick": self._inbox.tick,
             "grid_heard": int(self._stepped_s is not None),
             "ticks_total": sum(self._steps.counts),
+            "busiest_second_cpu_seconds": round(self._steps.busiest_second_s, 4),
             "skipped_ticks_total": self._skipped_ticks,
             "stale_measurements_total": self._inbox.stale_rows,
             "datagrams_sent_total": sent["sent"],

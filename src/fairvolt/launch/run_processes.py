@@ -75,7 +75,9 @@ class Processes:
                 host.process, host.start_at_s, host.thaw_at_s = None, now_s + host.backoff_s, math.inf
                 deaths.append(Death(index, code, host.backoff_s))
             if host.process is None and now_s >= host.start_at_s:
-                with self.log_path("host", index).open("ab") as log:
+                with self.log_path("host", index).open("ab", buffering=0) as log:
+                    launched = {"time": round(time.time(), 3), "level": "info", "host": index, "event": "launched"}
+                    log.write(json.dumps(launched).encode() + b"\n")
                     host.process, host.started_s = self._spawn("host", index, [], stdout=log), now_s
             elif host.process and now_s >= host.thaw_at_s:
                 host.process.send_signal(signal.SIGCONT)

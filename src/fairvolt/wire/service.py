@@ -21,7 +21,7 @@ class Log:
     """A JSON object a line on standard output. A reader or disk that stalls costs lines, never a tick."""
 
     def __init__(self, **identity: Any) -> None:
-        self._identity = identity
+        self._identity = identity | {"pid": os.getpid()}
         self._lines: queue.Queue[dict[str, Any] | None] = queue.Queue(1000)
         self._writer = threading.Thread(target=self._write, daemon=True)
         self._writer.start()

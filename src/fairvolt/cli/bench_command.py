@@ -1,0 +1,43 @@
+import argparse
+import json
+import os
+import tempfile
+from pathlib import Path
+
+from fairvolt.control.rules import DEFAULT_RULE, rule_names
+from fairvolt.errors import InputError
+from fairvolt.launch.bench import AUDIT, CASES, Bench
+from fairvolt.launch.bench_figures import figures
+from fairvolt.workers import job_count
+
+
+def configure(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("cases", nargs="*", metavar="CASE", help=f"{', '.join(CASES)} (default: all, 25 minutes)")
+    parser.add_argument("--control", default=DEFAULT_RULE, choices=rule_names(), help="default: %(default)s")
+    parser.add_argument(
+        "--shrink", type=float, default=1, metavar="N", help="a trial, with fleets and time divided by N"
+    )
+    parser.add_argument(
+        "--logs", type=Path, metavar="DIR", help="run nothing; print the figures in a finished run's logs"
+    )
+
+
+def main(args: argparse.Namespace) -> int:
+    if args.logs:
+        print(json.dumps(figures(args.logs), indent=2))
+        return 0
+    if unknown := set(args.cases) - set(CASES):
+        raise InputError(f"there is no case {min(unknown)!r}; choose from {', '.join(CASES)}")
+    if not 1 <= args.shrink <= 1000:
+        raise InputError(f"--shrink must be from 1 to 1000, not {args.shrink:g}")
+    print(f"{job_count(None)} cores, load {os.getloadavg()[0]:.1f} at the start, {args.control} rule")
+    print(f"{'':<54}{'measured':<46}target")
+    broken = False
+    for case in (case for name, case in CASES.items() if name in args.cases or not args.cases):
+        with tempfile.TemporaryDirectory(prefix="fairvolt-bench-") as folder:
+            for row in case(Bench(Path(folder), args.control, args.shrink)):
+                judged = row.met is not None and (args.shrink == 1 or row.what == AUDIT)
+                verdict = f"{row.target}: {'met' if row.met else 'MISSED'}" if judged else ""
+                print(f"{row.what:<53} {row.measured:<45} {verdict}".rstrip(), flush=True)
+                broken |= row.what == AUDIT and not row.met
+    return int(broken)

@@ -1,0 +1,140 @@
+"""Hosts and grid processes started one by one, as on separate machines."""
+
+import json
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+from real_cluster import PATIENCE_S, fairvolt, logged, metrics, scenario_folder, started, summary_of, until
+
+from fairvolt.record.read import Record
+from fairvolt.signals import MEASUREMENT
+from fairvolt.wire.addresses import grid_number, loopback_addresses
+from fairvolt.wire.datagram import Datagram, Kind, Seal
+from fairvolt.wire.folder import ClusterFolder
+
+
+@pytest.fixture
+def start():
+    with started() as starter:
+        yield starter
+
+
+def prepared(tmp_path, scenario, *options):
+    done = fairvolt("prepare", scenario, "--out", tmp_path / "cluster", *options)
+    assert done.returncode == 0, done.stderr
+    return ClusterFolder(tmp_path / "cluster")
+
+
+def status(folder, device):
+    done = fairvolt("status", "--cluster", folder.path, "--json", device)
+    return json.loads(done.stdout)
+
+
+def test_separate_folders_and_two_grid_processes_make_one_record(tmp_path, start):
+    def events(names):
+        return [{"at_s": 1, "kind": "retire", "devices": [names[0], names[-1]]}]
+
+    free = loopback_addresses(3, 2)
+    options = [f"--host=localhost:{port}" for _, port in free.hosts] + [
+        f"--grid=localhost:{port}" for _, port in free.grids
+    ]
+    folder = prepared(tmp_path, scenario_folder(tmp_path / "scenario", 15, events, "cloud:3500"), *options)
+    grids = [
+        start(
+            tmp_path / f"grid{n}.log", "grid", folder.path, "--index", n, "--out", tmp_path / f"out{n}", "--wait-s", 600
+        )
+        for n in range(2)
+    ]
+    for n in range(3):
+        machine = tmp_path / f"machine{n}"
+        (machine / "shares").mkdir(parents=True)
+        for name in ("cluster.json", "addresses.txt", "key", "token", f"shares/host-{n}.npz"):
+            shutil.copy(folder.path / name, machine / name)
+        start(tmp_path / f"host{n}.log", "host", machine, "--index", n)
+    assert [grid.wait(PATIENCE_S) for grid in grids] == [0, 0]
+    for name in ("devices.parquet", "signals"):
+        shutil.copytree(tmp_path / "out1" / name, tmp_path / "out0" / name, dirs_exist_ok=True)
+    done = fairvolt("check", tmp_path / "out0")
+    assert done.returncode == 0, done.stdout + done.stderr
+    assert summary_of(tmp_path / "out0")["requests"]["acknowledged"] == 2
+
+
+@pytest.fixture
+def cluster(tmp_path, start):
+    folder = prepared(tmp_path, scenario_folder(tmp_path / "scenario", 600))
+    for n in range(3):
+        start(tmp_path / f"host{n}.log", "host", folder.path, "--index", n)
+    grid = start(tmp_path / "grid.log", "grid", folder.path, "--out", tmp_path / "out", "--wait-s", 600)
+    until(lambda: all(logged(tmp_path / f"host{n}.log", "stepping") for n in range(3)))
+    return folder, grid
+
+
+def test_a_new_device_and_a_change_outlive_the_grid_process(tmp_path, start, cluster):
+    folder, grid = cluster
+    scenario = Record(tmp_path / "out").scenario
+    old, bus = scenario.devices.name[0], scenario.buses.name[scenario.devices.bus[5]]
+    ratings = ["--bus", bus, "--kind", "solar", "--kva", 5, "--kw", 4, "--ramp-kw-s", 2]
+    for words in (["enroll", "new", *ratings], ["set-capacity", old, "--scale", 0.5]):
+        done = fairvolt(*words, "--cluster", folder.path)
+        assert done.returncode == 0, done.stdout + done.stderr
+    before = [status(folder, name) for name in (old, "new")]
+    grid.kill()
+    until(lambda: all(logged(tmp_path / f"host{n}.log", "waiting_for_grid") for n in range(3)))
+
+    grid = start(tmp_path / "grid.log", "grid", folder.path, "--out", tmp_path / "out")
+    until(lambda: all(len(logged(tmp_path / f"host{n}.log", "stepping")) > 1 for n in range(3)))
+    seconds = len(logged(tmp_path / "grid.log", "progress"))
+    until(lambda: len(logged(tmp_path / "grid.log", "progress")) > seconds + 3)
+    grid.send_signal(signal.SIGTERM)
+    assert grid.wait(PATIENCE_S) == 3
+    record = Record(tmp_path / "out")
+    *_, last = record.blocks(record.regions()[0])
+    assert last.version[-1, [0, -1]].tolist() == [state["version"] for state in before]
+    assert (last.scale[-1, 0], last.enrolled[-1, -1]) == (0.5, True)
+    assert (last.epoch[-1] == 1).all()
+    assert "started again" in record.info["notes"][0]
+
+
+def test_a_flood_of_garbage_and_forgeries_changes_no_command(tmp_path, cluster):
+    folder, grid = cluster
+    address = folder.addresses().hosts[0]
+    lie = np.zeros(20, MEASUREMENT)
+    lie["device"], lie["v_pu"], lie["tick"] = np.arange(20), 0.5, 10**6
+    datagram = Datagram(Kind.MEASUREMENTS, grid_number(0), 0, 1, 1, 10**6, 20, lie.tobytes())
+    junk = [
+        b"",
+        np.random.default_rng(1).bytes(1400),
+        Seal(bytes(32)).close(datagram),
+        Seal(folder.key()).close(datagram),
+    ]
+    first_tick = metrics(address)["tick"]
+    with socket.socket(type=socket.SOCK_DGRAM) as stranger:
+
+        def flooded_for_three_seconds():
+            for data in junk * 2000:
+                stranger.sendto(data, address)
+            return metrics(address)["tick"] > first_tick + 30
+
+        until(flooded_for_three_seconds)
+    counted = metrics(address)
+    assert all(counted[f'datagrams_dropped_total{{reason="{why}"}}'] for why in ("malformed", "forged", "replayed"))
+    assert counted["tick"] < 10**6
+    grid.terminate()
+    grid.wait(PATIENCE_S)
+    record = Record(tmp_path / "out")
+    assert not any(block.cmd_kvar.any() or block.cmd_kw.any() for block in record.blocks(record.regions()[0]))
+
+
+def test_a_second_copy_of_a_host_is_refused(cluster):
+    done = fairvolt("host", cluster[0].path, "--index", 0)
+    assert (done.returncode, "cannot listen" in done.stderr) == (2, True)
+
+
+def test_a_host_imports_nothing_heavy():
+    code = "import sys, fairvolt.host.process; print(*{'scipy', 'pyarrow', 'pandas'} & set(sys.modules))"
+    assert subprocess.run([sys.executable, "-c", code], capture_output=True, text=True, check=True).stdout == "\n"

@@ -1,0 +1,190 @@
+import threading
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from fairvolt.control.rules import find_rule
+from fairvolt.control.settings import NOBODY
+from fairvolt.errors import InputError
+from fairvolt.grid import nameplates
+from fairvolt.grid.process_keeper import Keeper
+from fairvolt.grid.process_pace import Pace
+from fairvolt.grid.process_timing import Timing
+from fairvolt.host.node import Node
+from fairvolt.host.process_inbox import PATIENCE_S, Inbox
+from fairvolt.host.process_routes import LETTER, Routes, mail_of
+from fairvolt.host.share import read_share
+from fairvolt.host.store import VirtualDisk
+from fairvolt.launch.commission import commission
+from fairvolt.launch.prepare import prepare
+from fairvolt.radio.frames import Mail
+from fairvolt.scenario.events import with_events
+from fairvolt.scenario.load import load_scenario
+from fairvolt.signals import MEASUREMENT
+from fairvolt.wire.datagram import Datagram, Kind
+from fairvolt.wire.service import Tail
+
+
+def measurements(grid, tick, devices, total):
+    rows = np.zeros(len(devices), MEASUREMENT)
+    rows["device"], rows["tick"] = devices, tick
+    return Datagram(Kind.MEASUREMENTS, grid, 0, 0, 0, tick, total, rows.tobytes())
+
+
+def taken(inbox):
+    return [(int(row["device"]), int(row["tick"])) for rows in inbox.take().values() for row in rows]
+
+
+def test_a_host_steps_once_the_tick_is_whole_or_its_patience_ends():
+    inbox = Inbox([7])
+    assert not inbox.due(100)
+    inbox.put(measurements(7, 0, [1], 2), 0)
+    assert not inbox.due(0)
+    inbox.put(measurements(7, 0, [2], 2), 0)
+    assert inbox.due(0)
+    assert taken(inbox) == [(1, 0), (2, 0)]
+    inbox.put(measurements(7, 1, [2], 2), 1)
+    assert not inbox.due(1)
+    assert inbox.due(1 + PATIENCE_S)
+
+
+def test_a_host_that_fell_behind_answers_only_the_newest_tick():
+    inbox = Inbox([7])
+    for tick in (3, 4, 9, 5):
+        inbox.put(measurements(7, tick, [1], 1), 0)
+    assert taken(inbox) == [(1, 9)]
+    inbox.put(measurements(7, 9, [1], 1), 0)
+    assert not inbox.due(100)
+    assert inbox.stale_rows == 4
+
+
+def test_a_grid_process_that_lags_is_still_answered():
+    inbox = Inbox([7, 8])
+    for tick in range(10, 13):
+        inbox.put(measurements(8, tick - 5, [2], 1), tick)
+        inbox.put(measurements(7, tick, [1], 1), tick)
+        assert inbox.due(tick + PATIENCE_S)
+        assert taken(inbox) == [(1, tick), (2, tick - 5)]
+
+
+def test_grid_processes_agree_on_the_beat_whatever_their_clocks():
+    first, second = Pace([1]), Pace([0])
+    first.begin(0, 50.0)
+    second.hear(0, float(first.word(52.0)[0]), 3652.01)
+    assert second.due_s(30) == pytest.approx(3653.01)
+    first.hear(1, float(second.word(3655.0)[0]), 55.01)
+    assert first.due_s(0) == 50.0
+
+
+def test_latency_counts_from_the_cited_tick():
+    timing = Timing()
+    timing.tick(0, 0.0, 0.0)
+    timing.answered(0, 98, 0.0049)
+    timing.tick(1, 0.1, 0.17)
+    timing.answered(0, 2, 0.1799)
+    figures = timing.figures()
+    assert (figures["late_ticks"], figures["late_commands"]) == (1, 2)
+    assert figures["latency_ms"] == {"p50": 5.0, "p99": 180.0, "max": 180.0}
+
+
+def test_an_epoch_is_shown_only_once_it_is_on_disk(tmp_path, monkeypatch):
+    disk_is_free, save = threading.Event(), nameplates.save
+    monkeypatch.setattr(nameplates, "save", lambda *what: disk_is_free.wait() and save(*what))
+    plates = np.zeros(2, nameplates.NAMEPLATE)
+    keeper = Keeper(tmp_path / "inverters.npz", plates.copy(), 0, pytest.fail)
+
+    def shown():
+        measured = np.zeros(2, MEASUREMENT)
+        measured["epoch"] = plates["epoch"]
+        keeper.hold_back(measured, 1)
+        return measured["epoch"].tolist()
+
+    plates["epoch"][0] = 1
+    keeper.offer(plates, 1, 5)
+    assert shown() == [0, 0]
+    disk_is_free.set()
+    keeper.close()
+    assert shown() == nameplates.load(tmp_path / "inverters.npz")[0]["epoch"].tolist() == [1, 0]
+
+
+def test_a_tail_gives_each_whole_line_once(tmp_path):
+    path = tmp_path / "lines"
+    tail = Tail(path)
+    assert tail.lines() == []
+    path.write_bytes(b"a\nb")
+    assert (tail.lines(), tail.lines()) == ([b"a"], [])
+    path.write_bytes(b"a\nbc\n")
+    assert tail.lines() == [b"bc"]
+
+
+@pytest.fixture(scope="module")
+def prepared(tmp_path_factory):
+    scenario = load_scenario("small")
+    hit = scenario.devices.name[:30].tolist()
+    events = [
+        {"at_s": 1, "kind": "partition", "devices": hit},
+        {"at_s": 2, "kind": "pause", "down_s": 1, "devices": hit},
+    ]
+    scenario = with_events(scenario, events)
+    return scenario, prepare(scenario, tmp_path_factory.mktemp("prepared") / "cluster", "ratio", hosts=9)
+
+
+def test_the_shares_add_up_to_the_fleet_and_its_faults(prepared):
+    scenario, folder = prepared
+    shares = [read_share(folder.share_path(host)) for host in range(9)]
+    settings = np.concatenate([share.fleet.settings for share in shares])
+    assert (settings[settings["id"].argsort()] == commission(scenario).settings).all()
+    assert sorted(id_ for share in shares for fault in share.faults for id_ in fault.ids) == list(range(30))
+    assert {name: share.host for share in shares for name in share.names} == folder.placement()
+    assert all((folder.path / name).stat().st_mode & 0o777 == 0o600 for name in ("key", "token"))
+
+
+def test_mail_goes_to_exactly_the_hosts_in_range(prepared):
+    share = read_share(prepared[1].share_path(4))
+    routes, hosts = Routes(4, share.fleet, share.placement.neighbor_hosts), share.placement.neighbor_hosts
+    for row, sender in enumerate(share.fleet.settings["id"].tolist()):
+        to_all, to_one = Mail(sender, int(NOBODY), b"a\0"), Mail(sender, int(share.fleet.neighbors[row, 1]), b"")
+        for letter, expected in ((to_all, set(hosts[row])), (to_one, {hosts[row, 1]})):
+            sent = {peer: mail_of(rows.view(LETTER)) for peer, rows in routes.letters([letter])}
+            assert sent == {peer: [letter] for peer in expected - {4, -1}}
+
+
+@given(st.data())
+def test_any_bytes_as_frames_or_mail_leave_commands_within_the_rating(prepared, data):
+    share = read_share(prepared[1].share_path(0))
+    rule = find_rule(data.draw(st.sampled_from(["ratio", "schedule"])))
+    node = Node(share.fleet, share.placement, rule, replace(share.radio, loss=0), [], [], 1, VirtualDisk())
+    own, rng = share.fleet.settings, np.random.default_rng(data.draw(st.integers(0, 2**32)))
+    measured = np.zeros(len(own), MEASUREMENT)
+    measured["device"], measured["v_pu"] = own["id"], 1
+    for tick in range(12):
+        frames, letters = (np.frombuffer(bytearray(rng.bytes(8 * t.itemsize)), t) for t in (node.frame_type, LETTER))
+        for rows in (frames, letters):
+            rows["sender"], rows["to"] = share.fleet.neighbors[0, :8], NOBODY
+        frames["version"], frames["zone"] = 1, own["zone"][0]
+        node.arrive(tick - 1, frames, mail_of(letters))
+        measured["tick"] = tick
+        with np.errstate(all="ignore"):
+            commands = node.step(tick, tick / 10, measured).commands
+        rows = own["id"].searchsorted(commands["device"])
+        assert (np.hypot(commands["kw"], commands["kvar"]) <= own["kva"][rows] * 1.0001).all()
+        for ours, theirs in (("epoch", "epoch"), ("start", "start"), ("cmd_kw", "kw"), ("cmd_kvar", "kvar")):
+            measured[ours][rows] = commands[theirs]
+    assert node.counts()["members"] == len(own)
+
+
+def test_what_cannot_be_prepared_is_refused(prepared, tmp_path):
+    scenario, folder = prepared
+    killing = with_events(scenario, [{"at_s": 1, "kind": "kill", "hosts": [5], "down_s": 1}])
+    for cause, attempt in {
+        "not empty": lambda: prepare(scenario, folder.path, "ratio"),
+        "give 1 to 240": lambda: prepare(scenario, tmp_path, "ratio", hosts=241),
+        "independent regions": lambda: prepare(scenario, tmp_path, "ratio", grids=9),
+        "hits host 5": lambda: prepare(killing, tmp_path, "ratio", hosts=3),
+        "another process": lambda: [folder.claim_data("host", index, tmp_path / "data") for index in (0, 1)],
+    }.items():
+        with pytest.raises(InputError, match=cause):
+            attempt()

@@ -1,0 +1,183 @@
+import socket
+import time
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from fairvolt.errors import InputError
+from fairvolt.wire import datagram as datagram_module
+from fairvolt.wire.addresses import LOOPBACK, loopback_addresses, read_addresses
+from fairvolt.wire.channel import Inbound, Outbound, Verdict
+from fairvolt.wire.datagram import MOST_BYTES, Datagram, Kind, Refused, Seal
+from fairvolt.wire.endpoint import Endpoint, rows_of
+
+KEY = bytes(range(32))
+ROW = np.dtype([("a", "<u4"), ("b", "<f8")])
+SAMPLE = Datagram(Kind.FRAMES, 1, 2, 3, 4, 5, 1, bytes(12))
+
+
+@settings(max_examples=500)
+@given(st.binary(max_size=1500))
+def test_random_bytes_are_refused(data):
+    with pytest.raises(Refused):
+        Seal(KEY).open(data)
+
+
+def test_every_flipped_bit_cut_and_extension_is_refused():
+    seal = Seal(KEY)
+    data = seal.close(SAMPLE)
+    assert seal.open(data) == SAMPLE
+    flips = [(int.from_bytes(data) ^ 1 << bit).to_bytes(len(data)) for bit in range(8 * len(data))]
+    for changed in [*flips, *(data[:size] for size in range(len(data))), data + b"\0", Seal(bytes(32)).close(SAMPLE)]:
+        with pytest.raises(Refused):
+            seal.open(changed)
+
+
+def test_another_version_is_named(monkeypatch):
+    with monkeypatch.context() as later:
+        later.setattr(datagram_module, "WIRE_VERSION", 2)
+        data = Seal(KEY).close(SAMPLE)
+    with pytest.raises(Refused, match="other_version"):
+        Seal(KEY).open(data)
+
+
+@given(st.lists(st.integers(0, 10_000) | st.integers(0, 20), max_size=200))
+def test_no_serial_number_is_taken_twice_and_reordered_ones_are_taken(serials):
+    inbound, taken = Inbound(), set()
+    ticket = inbound.offer
+    for serial in serials:
+        accepted = inbound.judge(ticket, serial) in (Verdict.FRESH, Verdict.OPENED)
+        assert accepted == (serial not in taken and serial > max(taken, default=0) - 4096)
+        if accepted:
+            taken.add(serial)
+
+
+def test_an_offer_is_taken_once_and_only_by_the_process_it_answers():
+    outbound = Outbound()
+    serial = outbound.next_serial()
+    assert not Outbound().take(7, serial)
+    assert outbound.take(7, serial)
+    assert outbound.take(9, outbound.next_serial())
+    assert not outbound.take(7, serial)
+    assert outbound.ticket == 9
+
+
+class Tapped:
+    """Two endpoints on loopback, and a recording of all that they have sent."""
+
+    def __init__(self, monkeypatch):
+        self.addresses = loopback_addresses(2, 0).hosts
+        self.tape = []
+        self.ends = [None, None]
+        close = Seal.close
+
+        def recorded(seal, datagram):
+            self.tape.append((datagram.receiver, close(seal, datagram)))
+            return self.tape[-1][1]
+
+        monkeypatch.setattr(Seal, "close", recorded)
+        self.restart(0, settle=False)
+        self.restart(1)
+
+    def restart(self, number, settle=True):
+        if self.ends[number]:
+            self.ends[number].close()
+        self.ends[number] = Endpoint(number, self.addresses[number], KEY)
+        self.ends[number].add_peer(1 - number, self.addresses[1 - number], {Kind.FRAMES: ROW})
+        if settle:
+            self.talk()
+
+    def talk(self):
+        """Sends both ways until a row of each has arrived. Returns the other rows that came meanwhile."""
+        mark, others, waiting = np.array([(len(self.tape), -1)], ROW), [], {0, 1}
+        deadline = time.monotonic() + 60
+        while waiting:
+            assert time.monotonic() < deadline
+            for number, end in enumerate(self.ends):
+                end.send(1 - number, Kind.FRAMES, 0, mark)
+                rows = rows_of(end.receive(0.01), ROW)
+                others += rows[rows["b"] != -1].tolist()
+                waiting -= {number} if mark[0] in rows else set()
+        return others
+
+    def replay(self, tape):
+        with socket.socket(type=socket.SOCK_DGRAM) as stranger:
+            for _, data in tape:
+                for address in self.addresses:
+                    stranger.sendto(data, address)
+
+
+@pytest.fixture
+def pair(monkeypatch):
+    tapped = Tapped(monkeypatch)
+    yield tapped
+    for end in tapped.ends:
+        end.close()
+
+
+def numbered(count):
+    return np.array([(at, at / 2) for at in range(count)], ROW)
+
+
+def test_many_rows_travel_in_small_datagrams(pair):
+    pair.ends[0].send(1, Kind.FRAMES, 7, numbered(1000))
+    assert pair.talk() == numbered(1000).tolist()
+    assert 1300 < max(len(data) for _, data in pair.tape) <= MOST_BYTES
+
+
+@pytest.mark.parametrize("restarted", [(), (0,), (1,), (0, 1)])
+def test_a_recording_is_never_taken_again(pair, restarted):
+    pair.ends[0].send(1, Kind.FRAMES, 7, numbered(3))
+    assert len(pair.talk()) == 3
+    tape = pair.tape[-30:]
+    for number in restarted:
+        pair.restart(number, settle=False)
+        pair.replay(tape)
+    assert pair.talk() == []
+    pair.replay(tape)
+    assert pair.talk() + pair.talk() == []
+    assert pair.ends[1].counts["replayed"] > 0
+    assert pair.ends[0].counts["misaddressed"] > 0
+
+
+def test_rows_of_the_wrong_size_or_kind_are_dropped(pair):
+    pair.ends[0].send(1, Kind.FRAMES, 1, np.zeros(5, np.uint8))
+    pair.ends[0].send(1, Kind.COMMANDS, 1, numbered(1))
+    assert pair.talk() == []
+    assert pair.ends[1].counts["malformed"] == 2
+
+
+def test_a_flood_loses_no_row_and_is_read_only_in_small_portions(pair):
+    junk = np.random.default_rng(1).bytes(MOST_BYTES)
+    with socket.socket(type=socket.SOCK_DGRAM) as stranger:
+        for _ in range(20_000):  # several times what a socket's buffer holds
+            stranger.sendto(junk, pair.addresses[1])
+    pair.ends[0].send(1, Kind.FRAMES, 7, numbered(1000))
+    rows = rows_of(pair.ends[1].receive(5), ROW)
+    assert 0 < pair.ends[1].counts["forged"] <= 100
+    assert rows[rows["b"] != -1].tolist() + pair.talk() == numbered(1000).tolist()
+
+
+def test_a_peer_that_comes_back_at_another_address_is_followed(pair):
+    pair.addresses[1] = loopback_addresses(1, 0).hosts[0]
+    pair.restart(1)
+    pair.ends[0].send(1, Kind.FRAMES, 7, numbered(2))
+    assert len(pair.talk()) == 2
+
+
+def test_a_port_in_use_is_refused(pair):
+    with pytest.raises(InputError, match="cannot listen"):
+        Endpoint(0, pair.addresses[0], KEY)
+
+
+def test_an_address_file(tmp_path):
+    path = tmp_path / "addresses.txt"
+    path.write_text(f"# ours\ngrid a\n\nhost b:9  # first\nhost {LOOPBACK}\n")
+    addresses = read_addresses(path)
+    assert (addresses.grids, addresses.hosts) == ([("a", 7399)], [("b", 9), (LOOPBACK, 7400)])
+    for text, cause in [("host a:0", "line 1"), ("\nhots a", "line 2"), ("host a\nhost a", "two processes")]:
+        path.write_text(text)
+        with pytest.raises(InputError, match=cause):
+            read_addresses(path)

@@ -1,0 +1,84 @@
+"""Starting fairvolt's real processes from a test, and waiting on what they say rather than on the clock."""
+
+import json
+import os
+import subprocess
+import sys
+import time
+import urllib.request
+from contextlib import ExitStack, contextmanager, suppress
+from dataclasses import replace
+from pathlib import Path
+
+from fairvolt.launch.run_processes import read_log
+from fairvolt.scenario.events import with_events
+from fairvolt.scenario.load import load_scenario
+from fairvolt.scenario.write import write_scenario
+from fairvolt.wire.addresses import url
+
+PATIENCE_S = 120
+FAIRVOLT = [sys.executable, "-m", "fairvolt"]
+
+
+def until(condition):
+    deadline_s = time.monotonic() + PATIENCE_S
+    while not (result := condition()):
+        assert time.monotonic() < deadline_s, "it never happened"
+        time.sleep(0.05)
+    return result
+
+
+def scenario_folder(path, duration_s, events=(), name="noon:60"):
+    scenario = load_scenario(name)
+    tables = events(scenario.devices.name.tolist()) if callable(events) else events
+    write_scenario(replace(with_events(scenario, tables), duration_s=duration_s), path)
+    return path
+
+
+def fairvolt(*words):
+    return subprocess.run([*FAIRVOLT, *map(str, words)], capture_output=True, text=True, timeout=PATIENCE_S)
+
+
+@contextmanager
+def started():
+    """Gives a function that starts a command, with its output appended to a file. All are killed at the end."""
+    with ExitStack() as held:
+
+        def start(log, *words):
+            with log.open("ab") as output:
+                process = subprocess.Popen([*FAIRVOLT, *map(str, words)], stdout=output, stderr=output)
+            held.callback(process.wait)
+            held.callback(process.kill)
+            return process
+
+        yield start
+
+
+def logged(path, event):
+    return [entry for entry in read_log(path) if entry["event"] == event] if path.exists() else []
+
+
+def metrics(address):
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"{url(address)}/metrics") as page:
+        lines = [line.rsplit(" ", 1) for line in page.read().decode().splitlines() if not line.startswith("#")]
+    return {name.removeprefix("fairvolt_"): float(value) for name, value in lines}
+
+
+def pids(logs):
+    """Of every process that has logged in this folder."""
+    return {entry["pid"] for path in logs.glob("*.jsonl") for entry in read_log(path) if "pid" in entry}
+
+
+def is_alive(pid):
+    with suppress(OSError):
+        if Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] == "Z":
+            return False
+    try:
+        os.kill(pid, 0)
+    except ProcessLookupError:
+        return False
+    return True
+
+
+def summary_of(out):
+    return json.loads((out / "summary.json").read_text())
