@@ -179,15 +179,8 @@ class Controllers:
         new = np.flatnonzero(~self._memory.commanding)
         if len(new):
             m = measured[new]
-            unclipped_kw = np.minimum(m["sun_kw"], np.sqrt(np.maximum(own["kva"][new] ** 2 - m["q_kvar"] ** 2, 0)))
-            actual_kw = (
-                m["p_kw"]
-                - np.where(m["cmd_kw"] < 0, m["sun_kw"], np.minimum(unclipped_kw, m["p_kw"])) * self._is_solar[new]
-            )
-            first_kw, kw_fits = guards.resumed(kw[new], m["cmd_kw"], actual_kw, step[new])
-            first_kvar, kvar_fits = guards.resumed(kvar[new], m["cmd_kvar"], m["q_kvar"], step[new])
-            # The first command must not be pulled outward, past what the guards above allowed.
-            inward = abs(first_kw) <= np.maximum(abs(kw[new]), abs(m["cmd_kw"]) - step[new])
-            inward &= abs(first_kvar) <= np.maximum(abs(kvar[new]), abs(m["cmd_kvar"]))
-            kw[new], kvar[new], usable[new] = first_kw, first_kvar, kw_fits & kvar_fits & inward
+            actual_kw = m["p_kw"] - np.where(m["cmd_kw"] < 0, m["sun_kw"], m["p_kw"]) * self._is_solar[new]
+            kw[new], kw_fits = guards.resumed(kw[new], m["cmd_kw"], actual_kw, step[new])
+            kvar[new], kvar_fits = guards.resumed(kvar[new], m["cmd_kvar"], m["q_kvar"], step[new])
+            usable[new] = kw_fits & kvar_fits
         return kw, kvar, usable

@@ -39,15 +39,15 @@ class Droop(RowState):
         self.eye.step(view, self.applied)
         return self.act(view, common)
 
-    def act(self, view: View, common: Array) -> tuple[Array, Array]:
-        """`step` for a rule that has stepped the eye itself."""
+    def act(self, view: View, common: Array, patient: Array | bool = False) -> tuple[Array, Array]:
+        """`step` for a rule that has stepped the eye itself. A patient lane does not start to droop."""
         common = clip(common.astype(np.float32), -RATIO_LIMIT, RATIO_LIMIT)
         low, high = self.eye.strain_pu[:, LOW], self.eye.strain_pu[:, HIGH]
         strain = np.maximum(low, high)
         ratio, why = common.copy(), (common != 0).astype(np.uint8) * np.uint8(Why.FOLLOWING)
         silent = view.silent_s > SILENCE_S
 
-        at = np.flatnonzero((strain > PRESSED_PU) | (self.push != 0))
+        at = np.flatnonzero(((strain > PRESSED_PU) > patient) | (self.push != 0))
         if len(at):
             ratio[at] = self._pressed(at, common[at], strain[at], np.sign(low[at] - high[at]))
             why[at[self.push[at] != 0]] = Why.DROOP

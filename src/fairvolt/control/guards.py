@@ -22,6 +22,11 @@ def ramped(wanted: Array, in_force: Array, step: Array) -> Array:
 
 
 def resumed(wanted: Array, in_force: Array, actual: Array, step: Array) -> tuple[Array, Array]:
-    """A start's first command, within a step of both the set-point and the actual output, and whether there is one."""
-    low, high = np.maximum(in_force, actual) - step, np.minimum(in_force, actual) + step
+    """A start's first command, within a step of both the set-point and the actual output, and whether there is one.
+
+    It must lie between what is wanted and what expiry would do, since only those two are known to be safe.
+    """
+    expired = ramped(np.zeros_like(wanted), in_force, step)
+    low = np.maximum(np.maximum(in_force, actual) - step, np.minimum(wanted, expired))
+    high = np.minimum(np.minimum(in_force, actual) + step, np.maximum(wanted, expired))
     return np.minimum(np.maximum(wanted, low), high), low <= high

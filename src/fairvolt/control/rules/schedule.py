@@ -4,13 +4,16 @@ from typing import ClassVar
 
 import numpy as np
 
-from fairvolt.control.droop import Droop
-from fairvolt.control.eye import HIGH, LOW, clip
+from fairvolt.control.droop import PRESSED_PU, SILENCE_S, Droop
+from fairvolt.control.eye import ALL, HIGH, LOW, clip
 from fairvolt.control.rule import Decision, Heard, Lanes, Rule, View
+from fairvolt.control.schedule.alarm import Alarm
 from fairvolt.control.schedule.bounds import KNOTS, NEVER, SHAPE, Bounds, roll
 from fairvolt.control.schedule.clock import Clock
 from fairvolt.control.schedule.course import Course
-from fairvolt.control.schedule.planner import Planner, Situation
+from fairvolt.control.schedule.horizon import Horizon
+from fairvolt.control.schedule.needs import Aims, Needs
+from fairvolt.control.schedule.planner import Planner
 from fairvolt.control.schedule.tuning import Tuning
 from fairvolt.control.schedule.voice import Voice
 from fairvolt.control.schedule.witness import Witness
@@ -21,9 +24,8 @@ _V_STEP_PU = 1e-4
 _NO_RESET = 0xFFFF
 _CUT_OFF_S = 4.0
 _SIDE_WIDTH_PU = 0.03
-_FLIGHTS_TIMED = 16
+_PLANNING_TICKS = 4  # a power of two
 _AGE_MASK = 2**30 - 1
-_GOLDEN = 0.6180339887
 
 
 class Schedule(Rule):
@@ -38,70 +40,71 @@ class Schedule(Rule):
 
     def __init__(self, lanes: Lanes) -> None:
         super().__init__(lanes)
-        settings, count = lanes.settings, len(lanes.settings)
-        self._hops, self._usual_hop_s = settings["hops"].astype(np.float32), settings["hop_s"].copy()
-        crossing_s = settings["hops"] * settings["hop_s"].astype(np.float64)
-        self._period_s = np.maximum(clip(crossing_s / 3, self.tuning.least_period_s, 8), crossing_s / 5)
-        self._stagger = settings["zone"] * _GOLDEN % 1  # so that zones do not flood at the same instants
-        self._reset_life_ticks = ((2 * crossing_s + 10) * TICKS_PER_S).astype(np.int64)
-        self._flown_ticks, self._flights = np.zeros(count, np.int32), np.zeros(count, np.int32)
+        count = len(lanes.settings)
         self._age_ticks = np.zeros(count, np.int32)
         self._seen_ticks = np.zeros(count, np.int32)
         self._was_cut_off = np.zeros(count, bool)
         self._leaning = np.zeros(count, np.float32)
         self._common = np.zeros(count, np.float32)
         self._clock = Clock(count)
+        self._horizon = Horizon(lanes, self.tuning)
+        self._reset_life_ticks = ((2 * self._horizon.crossing_s + 10) * TICKS_PER_S).astype(np.int64)
         self._bounds = Bounds(count)
         self._droop = Droop(lanes)
         self._witness = Witness(lanes)
-        self._course = Course(lanes, crossing_s)
+        self._course = Course(lanes, self._horizon.crossing_s)
         self._voice = Voice(lanes, self.tuning)
-        self._planner = Planner(lanes, self.tuning, crossing_s, self._period_s)
+        self._aims = Aims(lanes, self.tuning, self._horizon)
+        self._planner = Planner(lanes)
+        self._alarm = Alarm(lanes, self.tuning.patience_s)
 
     def step(self, view: View, heard: Heard) -> Decision:
-        bounds, droop, planner = self._bounds, self._droop, self._planner
+        droop = self._droop
         self._age_ticks = (self._age_ticks + 1) & _AGE_MASK
         self._seen_ticks = np.minimum(self._seen_ticks + 1, 1000) * view.member
         phase, rolled = self._keep_time(view, heard)
         tick = (self._clock.time_s * TICKS_PER_S).astype(np.int64)
-        if len(rolled):
-            planner.open_slot(rolled, bounds)
-        self._listen(heard, tick)
         droop.eye.step(view, droop.applied)
+        able = view.member & ~droop.eye.stuck & ((view.silent_s <= SILENCE_S) | (droop.applied == 0))
+        parts = self._aims, droop, self._course, self._witness, self._voice, self._bounds, self._horizon
+        needs = Needs(self.tuning, *parts, able, self._common, phase, tick)
+        if len(rolled):
+            self._horizon.follow(self._bounds, rolled)
+            self._planner.open_slot(needs, rolled)
+        self._listen(heard, tick)
+        self._spread_news(tick)
         self._rejoin(view)
-        planner.step(
-            Situation(
-                view,
-                droop,
-                self._course,
-                self._witness,
-                self._voice,
-                bounds,
-                self._common,
-                phase,
-                tick,
-                self._age_ticks,
-            )
-        )
-        if len(news := np.flatnonzero(bounds.changed)):
-            present = bounds.plan[news, 1]
-            bounds.settle(news)
-            bounds.changed[news] = False
-            self._voice.tell(news, urgent=bounds.plan[news, 1] != present)
+        self._alarm.step(needs)
+        planning = self._age_ticks & (_PLANNING_TICKS - 1) == 0
+        if planning.any():
+            self._aims.doubted &= ~planning | (able & (droop.eye.strain_pu.max(axis=1) > PRESSED_PU))
+            self._planner.step(needs, planning & able, view.charge_drift)
+        self._spread_news(tick)
 
-        common, planned_step, split = self._common_ratio(phase)
-        ratio, why = droop.act(view, common)
-        self._common = common
-        self._course.step(droop.eye, self._age_ticks, self._seen_ticks, common, planned_step, droop.push)
+        self._common, planned_step, split = self._common_ratio(phase)
+        ratio, why = droop.act(view, self._common, self._alarm.patient)
+        self._course.step(droop.eye, self._age_ticks, self._seen_ticks, self._common, planned_step, droop.push)
         senders, frames = self._speak(view, tick)
         return Decision(ratio, self._explained(why, split), senders, frames)
+
+    def _spread_news(self, tick: Array) -> None:
+        bounds = self._bounds
+        if len(news := np.flatnonzero(bounds.changed)):
+            before = bounds.plan[news, :3]
+            bounds.settle(news)
+            bounds.changed[news] = False
+            moved = bounds.plan[news, :3] != before
+            urgent = moved[:, 0] | moved[:, 1]
+            self._voice.tell(news, urgent)
+            soon = news[urgent | (moved[:, 2] & (self._horizon.far_knot(news) > 2))]
+            self._planner.raised_tick[soon] = tick[soon]
 
     def _keep_time(self, view: View, heard: Heard) -> tuple[Array, Array]:
         """Each lane's phase in its slot, and the lanes that have entered a new slot."""
         clock, bounds = self._clock, self._bounds
         started = clock.tick(view.now_s)
         leaping = clock.follow(heard.lane, heard.frames["stamp_s"])
-        place = clock.time_s / self._period_s + self._stagger
+        place = self._horizon.place(clock.time_s, ALL)
         slot = np.floor(place).astype(np.int64)
         # A leap renames the instants and keeps the plan, unless the lane slept while its zone went on.
         bounds.levels[leaping[clock.leapt[leaping]]] = 0
@@ -119,14 +122,14 @@ class Schedule(Rule):
         asking = np.flatnonzero(frames["answer_odds"])
         self._voice.answer(lane[asking], frames["answer_odds"][asking], self._age_ticks)
         age_s = self._clock.time_s[lane] - frames["stamp_s"]
-        current = (age_s >= -1) & (age_s < KNOTS * self._period_s[lane])
+        current = (age_s >= -1) & (age_s < KNOTS * self._horizon.period_s[lane])
         if not current.all():
             self._voice.correct(lane[~current], 0 * lane[~current], self._age_ticks)
             lane, frames, age_s = lane[current], frames[current], age_s[current]
-        self._time_hops(lane, age_s)
+        self._horizon.time_flights(bounds, lane, age_s)
 
         levels = frames["levels"].copy()
-        sent_slot = np.floor(frames["stamp_s"] / self._period_s[lane] + self._stagger[lane]).astype(np.int64)
+        sent_slot = np.floor(self._horizon.place(frames["stamp_s"], lane)).astype(np.int64)
         roll(levels, sent_slot, bounds.slot[lane])
         levels[sent_slot > bounds.slot[lane]] = 0
         if bounds.reset_tick.any() or (frames["reset_age_ticks"] != _NO_RESET).any():
@@ -142,16 +145,7 @@ class Schedule(Rule):
         reset_tick[(frames["reset_age_ticks"] == _NO_RESET) | (reset_tick <= oldest[lane, None])] = NEVER
         outranked = self._bounds.merge_resets(lane, levels, reset_tick)
         for side in (LOW, HIGH):
-            self._planner.reclaim(lane[outranked[:, side]], side)
-
-    def _time_hops(self, lane: Array, age_s: Array) -> None:
-        """Plans further ahead when frames take longer than the survey said."""
-        np.add.at(self._flown_ticks, lane, np.rint(np.minimum(age_s, 3) * TICKS_PER_S).astype(np.int32))
-        np.add.at(self._flights, lane, np.int32(1))
-        at = lane[self._flights[lane] >= _FLIGHTS_TIMED]
-        measured_s = self._flown_ticks[at] / self._flights[at] * TICK_S
-        self._planner.crossing_s[at] = self._hops[at] * np.maximum(measured_s - 0.05, self._usual_hop_s[at])
-        self._flown_ticks[at] = self._flights[at] = 0
+            self._alarm.reclaim(lane[outranked[:, side]], side)
 
     def _rejoin(self, view: View) -> None:
         """After a spell alone, hand what the fallback was doing back to the group without a gap."""
@@ -161,14 +155,14 @@ class Schedule(Rule):
         if len(back):
             applied = self._droop.applied[back]
             self._course.restart_from(back, self.tuning.droop_share * applied)
-            self._planner.reclaim(back[applied > 0], LOW)
-            self._planner.reclaim(back[applied < 0], HIGH)
+            self._alarm.reclaim(back[applied > 0], LOW)
+            self._alarm.reclaim(back[applied < 0], HIGH)
 
     def _common_ratio(self, phase: Array) -> tuple[Array, Array, Array]:
         """The ratio now, how far the plan moves it in a tick, and how far a conflict pulls the group apart."""
         plan, split = self._bounds.plan, self._bounds.split
         change = plan[:, 1] - plan[:, 0]
-        common, step = plan[:, 0] + change * phase, abs(change) * (TICK_S / self._period_s).astype(np.float32)
+        common, step = plan[:, 0] + change * phase, abs(change) * (TICK_S / self._horizon.period_s).astype(np.float32)
         apart = split[:, 0] + (split[:, 1] - split[:, 0]) * phase
         # In a conflict each controller leans toward the bound of the limit that it is nearer to.
         strain = self._droop.eye.strain_pu
@@ -179,7 +173,7 @@ class Schedule(Rule):
         bounds, eye = self._bounds, self._droop.eye
         acting = (bounds.plan[:, 0] != 0) | (bounds.plan[:, 1] != 0) | (bounds.split[:, 1] > 0)
         lonesome = (view.silent_s > self.tuning.ask_after_s) & (acting | self._droop.would_act_alone())
-        senders, odds = self._voice.step(self._age_ticks, bounds.active, acting, lonesome | self._planner.doubted)
+        senders, odds = self._voice.step(self._age_ticks, bounds.active, acting, lonesome | self._aims.doubted)
         frames = self.blank_frames(senders)
         frames["stamp_s"], frames["levels"] = self._clock.time_s[senders], bounds.levels[senders]
         frames["reset_age_ticks"] = clip(tick[senders, None] - bounds.reset_tick[senders], 0, _NO_RESET)
@@ -189,12 +183,12 @@ class Schedule(Rule):
         return senders, frames
 
     def _explained(self, why: Array, split: Array) -> Array:
-        planner, following = self._planner, why == Why.FOLLOWING
+        aims, following = self._aims, why == Why.FOLLOWING
         why[following & (self._bounds.rest != 0)] = Why.RECHARGING
-        why[following & (planner.leading[:, LOW] | planner.leading[:, HIGH])] = Why.LEADING
+        why[following & (aims.leading[:, LOW] | aims.leading[:, HIGH])] = Why.LEADING
         connected = why != Why.FALLBACK
         why[connected & (split > 0)] = Why.CONFLICT
-        why[connected & planner.doubted] = Why.DOUBTED
+        why[connected & aims.doubted] = Why.DOUBTED
         return why
 
 

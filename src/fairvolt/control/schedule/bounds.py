@@ -1,7 +1,8 @@
 """The state that a zone agrees on: bounds on the ratio at a few shared instants, merged by max.
 
-Each side has a soft bound, which keeps a guard inside the limit with headroom alone, and a hard one, which may spend
-the reserve. A bound is stored as the push that it needs in its own direction, so every merge is a max.
+Each side has three, of rising rank. A soft bound keeps a guard inside the limit with headroom alone. A hard one may
+spend the reserve. A dire one comes from a bus that is at its limit now, against a plan that pushes the other way; only
+dire bounds that cross split the group. A bound is stored as the push that it needs in its own direction, so every merge is a max.
 """
 
 from functools import reduce
@@ -13,8 +14,11 @@ from fairvolt.control.rows import RowState
 from fairvolt.units import RATIO_LIMIT, Array
 
 KNOTS = 8
-SOFT, HARD, REST = 0, 2, 4  # rows of a lane's levels; add LOW or HIGH to the first two
-SHAPE = (5, KNOTS)
+KNOT = np.arange(KNOTS)
+SOFT, HARD, DIRE = 0, 2, 4  # rows of a lane's levels; add LOW or HIGH
+REST = 6
+SLOW = 7  # the ticks that a hop takes where the radio is slower than surveyed
+SHAPE = (8, KNOTS)
 ZERO = 128
 LEVELS_PER_RATIO = 60
 VALUE = ((np.arange(256) - ZERO) / LEVELS_PER_RATIO).astype(np.float32)  # level 0, below -2, is no bound
@@ -33,6 +37,8 @@ def _decayed() -> Array:
     """What a bound becomes one instant later if nobody renews it. Monotone, so it commutes with the merge."""
     push = np.arange(256) - ZERO
     after = np.where(push > 0, np.floor(push * 0.72) - 1, push - 12)
+    # It rests for a slot at the end of the reserve, so that lagging kW and kvar turn that corner together.
+    after = np.where(push > LEVELS_PER_RATIO, np.maximum(after, np.minimum(push - 1, LEVELS_PER_RATIO + 1)), after)
     lapsed = (after < -2 * LEVELS_PER_RATIO) | ((push > 0) & (after <= 0))
     return np.maximum.accumulate(np.where(lapsed, 0, after + ZERO)).astype(np.uint8)
 
@@ -55,6 +61,7 @@ def roll(levels: Array, slot: Array, to_slot: Array) -> None:
         at = np.flatnonzero(slot + passed <= to_slot)
         levels[at, :REST, :-1] = levels[at, :REST, 1:]
         levels[at, :REST, -1] = DECAYED[levels[at, :REST, -1]]
+        levels[at, SLOW, :-1], levels[at, SLOW, -1] = levels[at, SLOW, 1:], 0
         at = at[(slot[at] + passed) % REST_SLOTS == 0]
         levels[at, REST, :-1] = levels[at, REST, 1:]
         levels[at, REST, REST_KNOTS - 1 :: REST_KNOTS] = 0
@@ -67,7 +74,7 @@ class Bounds(RowState):
         self.reset_tick = np.zeros((count, 2), np.int64)  # a side's latest reset outranks all its earlier bounds
         self.changed = np.zeros(count, bool)  # since the last `settle`, other than by rolling
         self.plan = np.zeros((count, KNOTS), np.float32, order="F")
-        self.split = np.zeros((count, 2), np.float32, order="F")  # half the overlap of the hard bounds, knots 0 and 1
+        self.split = np.zeros((count, 2), np.float32, order="F")  # half the overlap of the dire bounds, knots 0 and 1
         self.most = np.zeros((count, 2), np.float32, order="F")  # each side's largest push at any knot
         self.rest = np.zeros(count, np.float32)  # at the last knot
         self.active = np.zeros(count, bool)
@@ -111,7 +118,7 @@ class Bounds(RowState):
         raised = _any_in_row(wanted > held)
         if raised.any():
             held = np.maximum(held[raised], wanted[raised])
-            for knot in range(1, KNOTS if row != REST else 0):
+            for knot in range(1, KNOTS if row < REST else 0):
                 held[:, knot] = np.maximum(held[:, knot], DECAYED[held[:, knot - 1]])
             self.levels[at[raised], row] = held
             self.changed[at[raised]] = True
@@ -127,13 +134,13 @@ class Bounds(RowState):
         """Chooses the ratio at each knot: the nearest to rest that the bounds allow, or midway where they cross."""
         levels = self.levels[at]
         value = VALUE.take(levels[:, :REST])
-        rest = self._rest(levels[:, REST], self.slot[at])
-        low, high = value[:, SOFT + LOW], -value[:, SOFT + HIGH]
-        soft = np.where(low <= high, clip(rest, low, high), (low + high) / 2)
-        low, high = value[:, HARD + LOW], -value[:, HARD + HIGH]
-        plan = clip(np.where(low <= high, clip(soft, low, high), (low + high) / 2), -RATIO_LIMIT, RATIO_LIMIT)
-        self.plan[at], self.rest[at] = plan, rest[:, -1]
-        self.most[at] = reduce(np.maximum, np.maximum(value[:, :HARD], value[:, HARD:]).T).T
+        plan = rest = self._rest(levels[:, REST], self.slot[at])
+        for rank in (SOFT, HARD, DIRE):
+            low, high = value[:, rank + LOW], -value[:, rank + HIGH]
+            plan = np.where(low <= high, clip(plan, low, high), (low + high) / 2)
+        self.plan[at], self.rest[at] = clip(plan, -RATIO_LIMIT, RATIO_LIMIT), rest[:, -1]
+        most = np.maximum(np.maximum(value[:, :HARD], value[:, HARD:DIRE]), value[:, DIRE:])
+        self.most[at] = reduce(np.maximum, most.T).T
         self.split[at] = np.maximum(low - high, 0)[:, :2] / 2
         self.active[at] = _any_in_row((plan != 0) | (low > high))
 
@@ -144,6 +151,6 @@ class Bounds(RowState):
             return np.zeros((len(slot), KNOTS), np.float32)
         drift = (drift_levels[:, :REST_KNOTS].astype(np.float32) - drift_levels[:, REST_KNOTS:]) * DRIFT_PER_LEVEL
         ratio = clip((drift - clip(drift, -REST_DEADBAND, REST_DEADBAND)) * _REST_GAIN, -_MOST_REST, _MOST_REST)
-        place = (((slot % REST_SLOTS)[:, None] + np.arange(KNOTS)) / REST_SLOTS).astype(np.float32)
+        place = (((slot % REST_SLOTS)[:, None] + KNOT) / REST_SLOTS).astype(np.float32)
         first, second, third = ratio[:, :1], ratio[:, 1:2], ratio[:, 2:3]
         return first + (second - first) * np.minimum(place, 1) + (third - second) * np.maximum(place - 1, 0)

@@ -8,10 +8,12 @@ from fairvolt.control.rule import Lanes
 from fairvolt.units import TICK_S, Array
 
 _SAMPLE_TICKS = 16  # a power of two
-_STEEPEST_PU_S = 0.0012  # anything faster is a shock, and gives no hint of what comes next
+_STEEPEST_PU_S = 0.0015  # anything faster is a shock, and gives no hint of what comes next
 _SHOCK_PU = 0.012
 _SHOCK_MEMORY_S = 3.0
 _UPSET_RATIO = 0.04
+_DRIFT_PU = 0.0095  # in 10 s; the promises call anything more a shock
+_SAMPLES_KEPT = 6
 _LONG_AGO_TICKS = 10_000
 
 
@@ -29,6 +31,9 @@ class Course(RowState):
         self._slow_pu = np.ones(count, np.float32)
         self._sampled = np.zeros((count, 2), np.float32)  # voltage and settled ratio
         self._slopes_pu_s = np.zeros((count, 3, 2), np.float32)
+        self._free_pu = np.ones((count, _SAMPLES_KEPT), np.float32, order="F")  # without the zone's doing, oldest first
+        self._placid_ticks = np.zeros(count, np.int32)
+        self._grace_ticks = np.maximum(24 - crossing_s, 8) / TICK_S  # in which a claim on the present can still settle
 
     def step(
         self, eye: Eye, age_ticks: Array, seen_ticks: Array, common: Array, planned_step: Array, push: Array
@@ -61,10 +66,25 @@ class Course(RowState):
             relief_pu = direction * by_zone_pu
             # The swing is uncertain, so count the zone's own doing cautiously: else it is mistaken for weather.
             slope = (np.minimum(0.7 * relief_pu, 2 * relief_pu) - direction * moved_pu) / (_SAMPLE_TICKS * TICK_S)
-            slopes[:, 2, side] = np.where(telling, slope, self.trend_pu_s[at, side])
+            before = self.trend_pu_s[at, side] * (direction * settled >= 0)
+            slopes[:, 2, side] = np.where(telling & (slope < _STEEPEST_PU_S), slope, before)
         self._slopes_pu_s[at] = slopes
         median = clip(slopes[:, 2], np.minimum(slopes[:, 0], slopes[:, 1]), np.maximum(slopes[:, 0], slopes[:, 1]))
-        self.trend_pu_s[at] = np.minimum(median, _STEEPEST_PU_S) * (median > self._noise_pu_s[at, None] * 2)
+        self.trend_pu_s[at] = median * (median > self._noise_pu_s[at, None] * 2)
+        self._placid_ticks[at] = np.minimum(self._placid_ticks[at] + _SAMPLE_TICKS, _LONG_AGO_TICKS) * (
+            telling & self._has_only_drifted(eye, at)
+        )
+        self._free_pu[at, :-1] = self._free_pu[at, 1:]
+        self._free_pu[at, -1] = v_pu - eye.swing.voltage_pu(settled, at)
+
+    def _has_only_drifted(self, eye: Eye, at: Array) -> Array:
+        free_pu = eye.smooth_pu[at] - eye.swing.voltage_pu(self.settled[at], at)
+        return abs(free_pu - self._free_pu[at, 0]) < _DRIFT_PU
+
+    def is_placid(self, eye: Eye, at: Array) -> Array:
+        """It has seen no shock lately, and no claim on the present."""
+        placid = (self._placid_ticks[at] > self._grace_ticks[at]) & (self.calm_ticks[at] > 0)
+        return placid & self._has_only_drifted(eye, at)
 
     def restart_from(self, at: Array, ratio: Array) -> None:
         self.settled[at] = self._spread[at] = ratio

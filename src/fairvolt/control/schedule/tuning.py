@@ -16,6 +16,7 @@ class Tuning:
     spare_ratio: float = 0.02
     rescue: bool = True
     # Shocks
+    patience_s: float = 6.0
     urgent_extra: float = 0.1
     droop_share: float = 0.5  # of a pressed controller's own push, how much its zone is taken to be doing too
     resets: bool = True

@@ -1,0 +1,105 @@
+"""Claims on the present. They leave the group unfair while they cross it, but voltage comes first."""
+
+import numpy as np
+
+from fairvolt.control.droop import PRESSED_PU
+from fairvolt.control.eye import DIRECTION, HIGH, LOW, clip
+from fairvolt.control.rows import RowState
+from fairvolt.control.rule import Lanes
+from fairvolt.control.schedule import bounds as b
+from fairvolt.control.schedule.needs import TIGHT_PU, Needs
+from fairvolt.units import TICKS_PER_S, Array
+
+_LONELY_PU = 0.006
+_LONELY_TICKS = 25
+_RECLAIM_TICKS = 3
+_SPELL_ENDS_TICKS = 25
+_LONGEST_TICKS = 1000
+_SLACK_RATIO = 0.3
+
+
+class Alarm(RowState):
+    def __init__(self, lanes: Lanes, patience_s: float) -> None:
+        settings, count = lanes.settings, len(lanes.settings)
+        self._patience_ticks = (patience_s - 1.5 * settings["lag_s"]) * TICKS_PER_S
+        self._spell_ticks = np.zeros((count, 2), np.int32, order="F")  # since this spell near the limit began
+        self._relieved_ticks = np.zeros((count, 2), np.int32, order="F")
+        self._reclaim_ticks = np.zeros((count, 2), np.int32, order="F")
+        self.patient = np.zeros(count, bool)  # it has drifted out, and waits for the plan to bring it back fairly
+
+    def reclaim(self, at: Array, side: int) -> None:
+        """These lanes' bounds may be gone, so they say at once what they need."""
+        self._reclaim_ticks[at, side] = _RECLAIM_TICKS
+
+    def step(self, needs: Needs) -> None:
+        self.patient[:] = False
+        for side in (LOW, HIGH):
+            pressed = (needs.droop.eye.strain_pu[:, side] > PRESSED_PU) | (DIRECTION[side] * needs.droop.push > 0.03)
+            at = np.flatnonzero(pressed | (self._spell_ticks[:, side] > 0) | (self._reclaim_ticks[:, side] > 0))
+            if len(at):
+                self._watch(needs, at, side, pressed[at])
+            if needs.tuning.resets and len(at := np.flatnonzero(needs.aims.leading[:, side] & needs.able)):
+                self._let_go(needs, at, side)
+
+    def _watch(self, needs: Needs, at: Array, side: int, pressed: Array) -> None:
+        relieved_ticks = self._relieved_ticks[at, side] = (self._relieved_ticks[at, side] + 1) * ~pressed
+        spell_ticks = np.minimum(self._spell_ticks[at, side] + 1, _LONGEST_TICKS)
+        self._spell_ticks[at, side] = spell_ticks * (relieved_ticks < _SPELL_ENDS_TICKS)
+        reclaiming = self._reclaim_ticks[at, side] > 0
+        self._reclaim_ticks[at, side] -= reclaiming
+        # After a shock the promises allow time to become fair again. Without one, a short spell is the lesser harm.
+        patient = (spell_ticks < self._patience_ticks[at]) & needs.course.is_placid(needs.droop.eye, at)
+        patient &= needs.able[at] & ~reclaiming
+        self.patient[at[patient]] = True
+        at = at[((pressed & ~patient) | reclaiming) & needs.able[at]]
+        at = at[needs.credible(at, side)]
+        if needs.tuning.corroborate:
+            at = at[~self._can_cure_itself(needs, at, side)]
+        if len(at):
+            self._claim(needs, at, side)
+
+    def _can_cure_itself(self, needs: Needs, at: Array, side: int) -> Array:
+        """A strain that no neighbor shares may be a bad sensor, so the controller's own droop gets a try first."""
+        eye, early = needs.droop.eye, self._spell_ticks[at, side] < _LONELY_TICKS
+        lonely = (needs.witness.lead_pu(eye, at, side) > _LONELY_PU) & (self._reclaim_ticks[at, side] == 0)
+        needs.aims.doubted[at[lonely & early]] = True
+        return lonely & (early | (eye.strain_pu[at, side] < PRESSED_PU))
+
+    def _claim(self, needs: Needs, at: Array, side: int) -> None:
+        bounds, aims = needs.bounds, needs.aims
+        if needs.tuning.resets:
+            # After a shock, a plan that pushes the other way was made for weather that has passed.
+            stale = at[needs.course.is_shocked(side, at) & (needs.opposed(at, side) < 0) & self._may_reset(needs, at)]
+            stale = stale[needs.droop.eye.strain_pu[stale, side] > PRESSED_PU]
+            bounds.reset(stale, 1 - side, needs.tick[stale])
+        contested = needs.opposed(at, side) < 0
+        soft = np.minimum(needs.push(at, side, aims.soft_pu[at]), 1)
+        hard = needs.push(at, side, np.where(contested, TIGHT_PU, aims.hard_pu[at]))
+        dire = contested & (needs.droop.eye.strain_pu[at, side] > TIGHT_PU)
+        span = needs.horizon.far_knot(at)[:, None] + 1 >= b.KNOT
+        for row, need, told, most in (
+            (b.SOFT, soft, soft > 0, 1),
+            (b.HARD, hard, hard > 1, 2),
+            (b.DIRE, hard, dire, 2),
+        ):
+            # Each raise is a flood, so it is made only when it matters, and then with something to spare.
+            present = bounds.levels[at, row + side, :2]
+            matters = told & (b.level(need) > np.minimum(present[:, 0], present[:, 1]))
+            spare = needs.tuning.urgent_extra * np.where(contested, 0.2, abs(need) + 0.2)
+            raised = at[bounds.claim(at, row + side, (b.level(clip(need + spare, -2, most)) * matters)[:, None] * span)]
+            aims.bid[raised, side] = np.maximum(aims.bid[raised, side], bounds.levels[raised, row + side, 1])
+
+    def _may_reset(self, needs: Needs, at: Array) -> Array:
+        since_ticks = needs.tick[at] - needs.bounds.reset_tick[at].max(axis=1)
+        return since_ticks > (needs.horizon.crossing_s[at] + 4) * TICKS_PER_S
+
+    def _let_go(self, needs: Needs, at: Array, side: int) -> None:
+        """A shock has relieved the bus that set the bound, so the zone need not wind down slowly."""
+        at = at[needs.course.is_shocked(1 - side, at) & (needs.course.calm_ticks[at] > 2 * TICKS_PER_S)]
+        if len(at):
+            held = DIRECTION[side] * needs.bounds.plan[at, 0]
+            slack = np.maximum(needs.push(at, side, needs.aims.soft_pu[at]), 0) < held - _SLACK_RATIO
+            at = at[slack & self._may_reset(needs, at) & needs.credible(at, 1 - side)]
+            needs.bounds.reset(at, side, needs.tick[at])
+            needs.aims.leading[at, side] = False
+            self.reclaim(at, side)

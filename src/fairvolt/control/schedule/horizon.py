@@ -1,0 +1,48 @@
+"""A zone's timetable: how far apart its instants are, and how far ahead a claim must be made to reach everyone."""
+
+import numpy as np
+
+from fairvolt.control.eye import clip
+from fairvolt.control.rows import RowState
+from fairvolt.control.rule import Lanes
+from fairvolt.control.schedule import bounds as b
+from fairvolt.control.schedule.tuning import Tuning
+from fairvolt.units import TICK_S, TICKS_PER_S, Array
+
+_FLIGHTS_TIMED = 24
+_SLOWEST_FLIGHT_S = 3.0
+_GOLDEN = 0.6180339887
+
+
+class Horizon(RowState):
+    def __init__(self, lanes: Lanes, tuning: Tuning) -> None:
+        settings, count = lanes.settings, len(lanes.settings)
+        self._hops, self._usual_hop_s = settings["hops"].astype(np.float32), settings["hop_s"].copy()
+        self.crossing_s = self._hops * self._usual_hop_s
+        usual_s = self.crossing_s.astype(np.float64)
+        self._period_s = np.maximum(clip(usual_s / 3, tuning.least_period_s, 8), usual_s / 4.5)
+        self.period_s = self._period_s.astype(np.float32)
+        self._stagger = settings["zone"] * _GOLDEN % 1  # so that zones do not flood at the same instants
+        self._flown_ticks, self._flights = np.zeros(count, np.int32), np.zeros(count, np.int32)
+
+    def place(self, time_s: Array, at: Array | slice) -> Array:
+        """Zone time in slots."""
+        return time_s / self._period_s[at] + self._stagger[at]
+
+    def far_knot(self, at: Array) -> Array:
+        """The nearest knot that a claim made now reaches everyone before."""
+        return clip(np.ceil(self.crossing_s[at] / self.period_s[at] + 0.85), 2, b.KNOTS - 1).astype(np.intp)
+
+    def time_flights(self, bounds: b.Bounds, lane: Array, age_s: Array) -> None:
+        """A lane whose frames take much longer than the survey said tells its zone."""
+        np.add.at(self._flown_ticks, lane, np.rint(np.minimum(age_s, _SLOWEST_FLIGHT_S) * TICKS_PER_S).astype(np.int32))
+        np.add.at(self._flights, lane, np.int32(1))
+        at = lane[self._flights[lane] >= _FLIGHTS_TIMED]
+        hop_s = self._flown_ticks[at] / self._flights[at] * TICK_S
+        self._flown_ticks[at] = self._flights[at] = 0
+        slow = hop_s > 0.1 + 1.3 * np.maximum(self._usual_hop_s[at], bounds.levels[at, b.SLOW, b.KNOTS // 2] * TICK_S)
+        if slow.any():
+            bounds.claim(at[slow], b.SLOW, np.ceil(hop_s[slow, None] * TICKS_PER_S).astype(np.uint8).repeat(b.KNOTS, 1))
+
+    def follow(self, bounds: b.Bounds, at: Array) -> None:
+        self.crossing_s[at] = self._hops[at] * np.maximum(self._usual_hop_s[at], bounds.levels[at, b.SLOW, 0] * TICK_S)

@@ -1,0 +1,79 @@
+"""What a lane needs of its zone, and whether it should be believed."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from fairvolt.control.droop import Droop
+from fairvolt.control.eye import BAND_PU, DIRECTION
+from fairvolt.control.rows import RowState
+from fairvolt.control.rule import Lanes
+from fairvolt.control.schedule.bounds import Bounds
+from fairvolt.control.schedule.course import Course
+from fairvolt.control.schedule.horizon import Horizon
+from fairvolt.control.schedule.tuning import Tuning
+from fairvolt.control.schedule.voice import Voice
+from fairvolt.control.schedule.witness import Witness
+from fairvolt.units import Array
+
+TIGHT_PU = 0.0487  # the strain aimed for when there is no room for a guard
+
+_LONGEST_FORECAST_S = 30.0
+
+
+class Aims(RowState):
+    """The strains that a lane aims for, and where it stands in its zone's bidding."""
+
+    def __init__(self, lanes: Lanes, tuning: Tuning, horizon: Horizon) -> None:
+        settings, count = lanes.settings, len(lanes.settings)
+        guard_pu = tuning.guard_pu + tuning.guard_pu_per_s * np.minimum(horizon.crossing_s, _LONGEST_FORECAST_S)
+        self.hard_pu = BAND_PU - np.maximum(tuning.reserve_guard_pu, 5 * settings["noise_pu"])
+        # Where the zone hardly moves the voltage, a full guard would cost all its headroom.
+        guard_pu = np.minimum(guard_pu, np.maximum(0.3 * settings["swing_pu"][:, 2], 0.004))
+        self.soft_pu = np.minimum(BAND_PU - guard_pu, self.hard_pu)
+        self.bid = np.zeros((count, 2), np.uint8, order="F")  # the level that it last needed or claimed
+        self.leading = np.zeros((count, 2), bool, order="F")
+        self.doubted = np.zeros(count, bool)
+
+
+@dataclass(frozen=True)
+class Needs:
+    """One tick's reading of a batch. Needs are pushes: ratios counted in the direction that relieves the side."""
+
+    tuning: Tuning
+    aims: Aims
+    droop: Droop
+    course: Course
+    witness: Witness
+    voice: Voice
+    bounds: Bounds
+    horizon: Horizon
+    able: Array  # it has a reading, and the voltage that it reads is not its own fallback's doing
+    common: Array  # the group's ratio at the last tick
+    phase: Array  # how much of the slot has passed, 0 to 1
+    tick: Array  # zone time
+
+    def push(self, at: Array, side: int, target_pu: Array | float, ahead_s: Array | float = 0) -> Array:
+        """The push that would put the strain at `target_pu` in `ahead_s`."""
+        eye, direction = self.droop.eye, DIRECTION[side]
+        base, common = direction * self.course.settled[at], direction * self.common[at]
+        # The other side's raise may have spread further than estimated; fearing more of it would only fight it.
+        base = np.where(common < 0, np.minimum(base, common), base)
+        beyond = np.maximum(direction * self.droop.applied[at] - base, 0) * (direction * self.droop.push[at] > 0)
+        base += self.tuning.droop_share * beyond
+        drift_pu = self.course.trend_pu_s[at, side] * np.minimum(ahead_s, _LONGEST_FORECAST_S)
+        excess_pu = eye.strain_pu[at, side] + self.tuning.trend_share * drift_pu - target_pu
+        return direction * eye.swing.ratio(eye.swing.voltage_pu(direction * base, at) + direction * excess_pu, at)
+
+    def opposed(self, at: Array, side: int) -> Array:
+        """How far the zone means to push the other way, as a negative push; 0 if it does not."""
+        return np.minimum(np.minimum(-self.bounds.most[at, 1 - side], DIRECTION[side] * self.bounds.rest[at]), 0)
+
+    def credible(self, at: Array, side: int) -> Array:
+        """Which of these lanes may claim. The others ask their neighbors for fresh voltages."""
+        if not self.tuning.corroborate:
+            return np.ones(len(at), bool)
+        unchallenged = self.witness.is_absent(at) & self.voice.has_given_up(at)
+        credible = self.witness.bears_out(self.droop.eye, at, side)
+        self.aims.doubted[at] = ~credible
+        return credible | unchallenged
