@@ -67,7 +67,7 @@ class Node:
         self.frame_type = rule.frame_type()
         self._ids = np.ascontiguousarray(fleet.settings["id"])
         self._controllers = Controllers(fleet, rule)
-        self._registry = Registry(fleet, placement, seed ^ nonce)
+        self._registry = Registry(fleet, placement, seed, nonce)
         self.medium = Medium(self._ids, fleet.neighbors, radio, radio_events, seed, self.frame_type)
         self._agenda = Agenda(faults)
         self._rule = rule

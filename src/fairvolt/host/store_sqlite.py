@@ -21,11 +21,12 @@ FILE_NAME = "records.sqlite"
 
 _WAITING_LIMIT = 65_536
 _REST_AFTER_FAILURE_S = 0.5
+_ROWS_PER_STATEMENT = 240
 _CLOSE_S = 2.0
 _DAMAGED = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
 _TABLE = """CREATE TABLE IF NOT EXISTS records (
     holder INTEGER NOT NULL, device INTEGER NOT NULL, version INTEGER NOT NULL, body BLOB NOT NULL,
-    PRIMARY KEY (holder, device, version)) STRICT, WITHOUT ROWID"""
+    PRIMARY KEY (holder, device, version)) WITHOUT ROWID"""
 
 _log = logging.getLogger(__name__)
 
@@ -128,7 +129,7 @@ def _read(path: Path) -> list[Entry] | None:
             if found not in (0, STORE_FORMAT):
                 raise InputError(f"{path} has format {found}; this version of fairvolt reads format {STORE_FORMAT}")
             rows = connection.execute("SELECT holder, device, version, body FROM records") if found else None
-            return None if rows is None else [Entry(*row) for row in rows if isinstance(row[3], bytes)]
+            return None if rows is None else [Entry(*row) for row in rows if _is_sound(row)]
     except sqlite3.Error as error:
         _log.error("cannot read %s: %s", path, error)
         if getattr(error, "sqlite_errorcode", 0) & 0xFF in _DAMAGED:
@@ -136,6 +137,11 @@ def _read(path: Path) -> list[Entry] | None:
                 with contextlib.suppress(OSError):
                     part.replace(part.with_name(f"damaged-{part.name}"))
         return None
+
+
+def _is_sound(row: tuple) -> bool:
+    """A record's own checksum catches other damage."""
+    return isinstance(row[3], bytes) and all(isinstance(key, int) and 0 <= key < 2**32 for key in row[:3])
 
 
 def _open(path: Path) -> sqlite3.Connection:
@@ -156,12 +162,25 @@ def _open(path: Path) -> sqlite3.Connection:
 
 
 def _commit(connection: sqlite3.Connection, batch: Sequence[_Job]) -> None:
-    connection.execute("BEGIN IMMEDIATE")
+    cleared: set[int] = set()
+    bodies: dict[tuple, bytes | None] = {}
     for job in batch:
-        connection.executemany("DELETE FROM records WHERE holder = ?", [(holder,) for holder in job.cleared])
-        for entry in job.entries:
-            if entry.body is None:
-                connection.execute("DELETE FROM records WHERE holder = ? AND device = ? AND version = ?", entry[:3])
-            else:
-                connection.execute("INSERT OR REPLACE INTO records VALUES (?, ?, ?, ?)", entry)
+        if holders := set(job.cleared):
+            cleared |= holders
+            bodies = {key: body for key, body in bodies.items() if key[0] not in holders}
+        bodies.update((entry[:3], entry.body) for entry in job.entries)
+    connection.execute("BEGIN IMMEDIATE")
+    _run(connection, "DELETE FROM records WHERE holder IN (VALUES {})", [(holder,) for holder in cleared])
+    erased = [key for key, body in bodies.items() if body is None]
+    _run(connection, "DELETE FROM records WHERE (holder, device, version) IN (SELECT * FROM (VALUES {}))", erased)
+    kept = [(*key, body) for key, body in bodies.items() if body is not None]
+    _run(connection, "INSERT OR REPLACE INTO records VALUES {}", kept)
     connection.execute("COMMIT")
+
+
+def _run(connection: sqlite3.Connection, statement: str, rows: Sequence[tuple]) -> None:
+    """Many rows to a statement: after each one, this thread may wait 5 ms for a busy loop to yield the interpreter."""
+    for first in range(0, len(rows), _ROWS_PER_STATEMENT):
+        some = rows[first : first + _ROWS_PER_STATEMENT]
+        places = ", ".join([f"({', '.join('?' * len(some[0]))})"] * len(some))
+        connection.execute(statement.format(places), [value for row in some for value in row])

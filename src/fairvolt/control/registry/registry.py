@@ -38,10 +38,10 @@ class _Columns(RowState):
 
 
 class Registry:
-    def __init__(self, fleet: Fleet, placement: Placement, seed: int) -> None:
+    def __init__(self, fleet: Fleet, placement: Placement, seed: int, nonce: int) -> None:
         self.post = Post()
         self.shelf = Shelf(self.post)
-        self._seed = seed
+        self._start_seed = seed ^ nonce
         self._rounds = Rounds(seed)
         self._keepers: dict[int, Keeper] = {}  # by device id, as is all that outlives a change of rows
         self._busy: set[int] = set()
@@ -53,7 +53,7 @@ class Registry:
         settings = self._settings = fleet.settings
         self._placement = placement
         self._ids = np.ascontiguousarray(settings["id"])
-        self.epochs = Epochs(self._ids, self._seed)
+        self.epochs = Epochs(self._ids, self._start_seed)
         self.columns = _Columns(settings)
         per_kwh = (settings["kind"] == BATTERY) / np.maximum(settings["kwh"], 1e-9)
         self._soc_per_kwh_in = per_kwh * settings["efficiency"]

@@ -1,0 +1,44 @@
+"""Seeded fault schedules in virtual time: python benchmarks/fault_schedules.py [--schedules 2000] [--jobs N]"""
+
+import argparse
+import sys
+import time
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
+
+from drill_schedules import Schedule
+
+
+def outcome(seed: int) -> Counter[str] | str:
+    try:
+        return Schedule(seed).run()
+    except Exception as error:
+        where = error.__traceback__.tb_next.tb_next if error.__traceback__ and error.__traceback__.tb_next else None
+        return f"seed {seed}, line {where and where.tb_lineno}: {error!r}"
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--schedules", type=int, default=2000)
+    parser.add_argument("--first", type=int, default=0, help="seed")
+    parser.add_argument("--jobs", type=int)
+    args = parser.parse_args()
+    began_s, failures, totals = time.monotonic(), 0, Counter[str]()
+    with ProcessPoolExecutor(args.jobs) as pool:
+        for result in pool.map(outcome, range(args.first, args.first + args.schedules)):
+            if isinstance(result, str):
+                failures += 1
+                print(result, flush=True)
+            else:
+                totals += result
+    for name, count in sorted(totals.items()):
+        print(f"{count:>10,}  {name}")
+    print(f"{failures} of {args.schedules:,} schedules failed, in {time.monotonic() - began_s:.0f} s")
+    return int(failures > 0)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

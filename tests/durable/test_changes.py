@@ -1,0 +1,147 @@
+"""Changes that meet no fault: what is acknowledged, when, and at what cost."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from drill import Drill, story, village
+
+from fairvolt.control.registry import keeper
+from fairvolt.control.registry.records import REMEMBERED_REQUESTS, Request
+from fairvolt.control.rules import find_rule
+from fairvolt.signals import Why
+from fairvolt.units import BATTERY
+
+WORLD = village()
+BATTERY_ROW = int(np.flatnonzero(WORLD.devices.kind == BATTERY)[0])
+
+
+def started(world=WORLD, **options):
+    drill = Drill(world, **options)
+    drill.run(1)
+    return drill
+
+
+def chain(count):
+    world = village(count)
+    return replace(world, links=np.column_stack([np.arange(count - 1), np.arange(1, count)]))
+
+
+def test_a_cold_start_neither_writes_nor_mails():
+    drill = started()
+    drill.run(20)
+    assert (drill.judge.block.epoch == 1).all()
+    assert drill.mail_sent == 0
+    assert not any(disk.writes for disk in drill.disks.values())
+
+
+@pytest.mark.parametrize("hosts", [1, 2, 3, 5])
+def test_a_change_is_on_three_disks_or_on_all_before_it_is_acknowledged(hosts):
+    drill = started(hosts=hosts)
+    answer = drill.ask(BATTERY_ROW, "capacity", scale=0.5)
+    assert (answer.status, answer.record.scale) == ("acknowledged", 0.5)
+    assert len(drill.copies(BATTERY_ROW)) >= min(hosts, 3)
+    assert drill.host_of[BATTERY_ROW] in drill.copies(BATTERY_ROW)
+
+
+def test_a_scale_is_applied_once_however_often_and_however_late_it_is_asked():
+    drill = started()
+    for _ in range(3):
+        drill.send(Request("halve", 3, "capacity", 0.5))
+    for number in range(REMEMBERED_REQUESTS - 1):
+        while drill.ask(3, "enroll", id=f"later {number}").status == "retry":
+            pass
+    drill.kill(drill.host_of[3], "lost", down_ticks=1)
+    drill.run(8)
+    assert drill.ask(3, "capacity", id="halve", scale=0.5).record.scale == 0.5
+    assert drill.judge.commits[3] == REMEMBERED_REQUESTS
+
+
+def test_an_id_cannot_be_used_for_another_request():
+    drill = started()
+    drill.ask(3, "capacity", id="one", scale=0.5)
+    answer = drill.ask(3, "retire", id="one")
+    assert (answer.status, answer.reason) == ("refused", "this id was already used for a different request")
+    assert drill.status(3)["state"] == "enrolled"
+
+
+def test_a_rating_can_be_set_outright_within_limits():
+    drill = started()
+    drill.ask(3, "capacity", id="a", scale=0.1)
+    assert drill.ask(3, "capacity", id="b", kva=4.0).status == "acknowledged"
+    assert drill.status(3)["kva"] == pytest.approx(4.0)
+    assert drill.ask(3, "capacity", id="c", kva=1e9).status == "refused"
+
+
+def test_a_slow_ramp_delays_the_acknowledgment_of_a_cut():
+    world = replace(WORLD, devices=replace(WORLD.devices, ramp_kw_s=np.full(len(WORLD.devices), 0.4)))
+    drill = started(replace(world, source_pu=1.12), rule=find_rule("ieee1547"))
+    drill.run(15)
+    answer = drill.ask(3, "capacity", scale=0.1)
+    assert (answer.status, answer.reason) == ("retry", "the inverter's output is not yet inside the new rating")
+    drill.run(15)
+    assert drill.ask(3, "capacity", scale=0.1).record.scale == pytest.approx(0.1)
+
+
+def test_a_device_gives_no_power_before_it_is_enrolled_or_after_it_is_retired():
+    drill = started(story(WORLD, (2, "enroll", [3], {}), (6, "retire", [3], {})))
+    seen = []
+    for _ in range(3):
+        block = drill.judge.block
+        seen.append((drill.status(3)["state"], bool(block.q_kvar[0, 3]), block.why[0, 3] == Why.RETIRED))
+        drill.run(4.5)
+    assert seen == [("absent", False, True), ("enrolled", True, False), ("retired", False, True)]
+
+
+def test_an_island_does_not_acknowledge_or_stay_derated_and_writes_its_change_only_once():
+    drill = started(story(WORLD, (0, "silence", [3], {}), (1, "capacity", [3], {"scale": 0.5}), (20, "heal", None, {})))
+    drill.run(18)
+    assert {line.get("reason") for line in drill.operator.log} == {None, "only 0 of 2 other hosts have a copy"}
+    assert abs(drill.judge.block.cmd_kvar[0, 3]) == pytest.approx(0.44 * WORLD.devices.kva[3])
+    assert sum(disk.writes for disk in drill.disks.values()) == 1
+    drill.run_until(lambda: drill.operator.log[-1]["status"] == "acknowledged", 8)
+
+
+@pytest.mark.parametrize("trouble", ["full", "slow"])
+@pytest.mark.parametrize("whose", [0, 1])
+def test_a_bad_disk_stops_acknowledgments_but_not_control(trouble, whose):
+    drill = started()
+    host = (drill.host_of[3] + whose) % 3
+    disk, holders = drill.disks[host], drill.rows_on(host).tolist()
+    disk.full.update(holders) if trouble == "full" else disk.slow_ticks.update(dict.fromkeys(holders, 60))
+    answer = drill.ask(3, "retire")
+    assert answer.status == "retry"
+    assert ("disk has not synced" if whose == 0 else "only 1 of 2") in answer.reason
+    assert (drill.judge.block.command_age_ticks == 1).all()
+    disk.full.clear()
+    drill.run(3)
+    assert drill.ask(3, "retire").status == "acknowledged"
+
+
+@pytest.mark.parametrize("placed", [[0, 1, 2, 0, 1, 2, 0, 1], [0, 0, 0, 1, 2, 2, 2, 2]])
+def test_copies_travel_several_hops_and_come_back_the_same_way(placed):
+    world = story(chain(8), (1, "capacity", [0], {"scale": 0.5}))
+    drill = started(world, placed=placed)
+    drill.step()
+    drill.run_until(lambda: drill.operator.log[-1]["status"] == "acknowledged", 300)
+    assert drill.copies(0) == {0, 1, 2}
+    drill.kill(0, "lost", down_ticks=1)
+    drill.run(0.2)
+    drill.run_until(lambda: drill.status(0).get("scale") == 0.5, 300)
+
+
+def test_a_quiet_time_writes_nothing_and_mails_little():
+    drill = started(story(WORLD, (1, "capacity", range(24), {"scale": 0.9})))
+    drill.run(120)
+    writes, mail = [disk.writes for disk in drill.disks.values()], drill.mail_sent
+    drill.run(120)
+    assert sum(disk.writes for disk in drill.disks.values()) - sum(writes) <= 2
+    assert (drill.mail_sent - mail) / 24 / 120 < 0.15
+
+
+def test_a_controller_takes_a_new_epoch_when_its_versions_run_out(monkeypatch):
+    monkeypatch.setattr(keeper, "VERSIONS_PER_EPOCH", 3)
+    drill = started(story(WORLD, *[(1, "capacity", [3], {"scale": 0.9})] * 7))
+    drill.run_until(lambda: drill.judge.commits[3] == 7, 40)
+    assert drill.judge.block.scale[0, 3] == pytest.approx(0.9**7)
+    assert drill.judge.block.epoch[0, 3] == 4

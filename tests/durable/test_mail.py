@@ -1,0 +1,65 @@
+"""The registry's records and notes as bytes."""
+
+import random
+
+from drill import Drill, village
+from hypothesis import given
+from hypothesis import strategies as st
+
+from fairvolt.control.registry.post import HOPS_LIMIT, Note, Post, Says
+from fairvolt.control.registry.records import REMEMBERED_REQUESTS, Record
+from fairvolt.control.settings import NOBODY
+from fairvolt.radio.frames import MAIL_BODY_LIMIT_BYTES, Mail
+
+records = st.builds(
+    Record,
+    device=st.just(7),
+    version=st.integers(1, 2**32 - 1),
+    scale=st.floats(0, 1000, width=32),
+    enrolled=st.booleans(),
+    anchor_soc=st.floats(0, 1),
+    marks=st.lists(st.binary(min_size=8, max_size=8), max_size=REMEMBERED_REQUESTS).map(tuple),
+)
+
+
+@given(records, st.randoms(use_true_random=False))
+def test_a_record_crosses_the_longest_path_in_any_order(record, shuffler):
+    post = Post()
+    post.send(7, Note(Says.KEEP, 7, record.version, hops=HOPS_LIMIT, body=record.encode()))
+    for relay in range(100, 100 + HOPS_LIMIT):
+        mail = post.collect() * 2
+        shuffler.shuffle(mail)
+        assert max(len(letter.body) for letter in mail) <= MAIL_BODY_LIMIT_BYTES
+        (note,) = filter(None, [post.receive(0, relay, letter) for letter in mail])
+    assert post.collect() == []
+    assert note.path == (100, 101, 102)
+    assert Record.decode(7, record.version, note.body) == record
+
+
+@given(records, st.integers(0, 2**20))
+def test_a_damaged_or_misfiled_record_is_never_read(record, bit):
+    body = bytearray(record.encode())
+    assert Record.decode(8, record.version, bytes(body)) is None
+    assert Record.decode(7, record.version ^ 1, bytes(body)) is None
+    body[bit // 8 % len(body)] ^= 1 << bit % 8
+    assert Record.decode(7, record.version, bytes(body)) is None
+
+
+def test_garbled_mail_changes_no_command_and_no_record():
+    clean, garbled = Drill(village()), Drill(village())
+    post, pick = Post(), random.Random(1)
+    for says in Says:
+        post.send(3, Note(says, 3, 1001, hops=2, body=Record(3, 1001, 0.1, False, 0.5).encode()[:-1] + b"?"))
+    samples = [letter.body for letter in post.collect()]
+    for _ in range(100):
+        for _ in range(20):
+            body = bytearray(pick.choice(samples))
+            body[pick.randrange(len(body))] = pick.randrange(256)
+            body = pick.choice((bytes(body), bytes(body[: pick.randrange(60)]), pick.randbytes(pick.randrange(90))))
+            for process in garbled.processes:
+                process.node.arrive(max(garbled.tick, 0), (), [Mail(pick.randrange(24), int(NOBODY), body)])
+        clean.step()
+        garbled.step()
+        assert (clean.judge.block.cmd_kvar == garbled.judge.block.cmd_kvar).all()
+    assert not garbled.judge.block.version.any()
+    assert sum(process.node.counts()["malformed_mail"] for process in garbled.processes) > 1000
