@@ -164,6 +164,7 @@ def test_a_circuit_may_hold_no_pickle(tmp_path):
     ("limit", "files", "message"),
     [
         ("MAX_DEVICES", {}, "devices.csv: more than the limit of 2 rows"),
+        ("MAX_ZONES", edited("devices.csv", "sensor,", "sensor,west"), "3 zones; the limit is 2"),
         ("MAX_BUSES", {}, "buses.csv: more than the limit of 2 rows"),
         ("MAX_LINKS", {"links.csv": "a,b\n" + '"' + "\n" * 40}, "links.csv: more than the limit of 2 rows"),
         ("MAX_LINKS", {}, "neighbors: gives more than the limit of 2 links"),

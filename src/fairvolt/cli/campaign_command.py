@@ -8,7 +8,7 @@ from collections import Counter
 from collections.abc import Sequence
 from dataclasses import asdict
 from pathlib import Path
-from typing import TYPE_CHECKING, TextIO
+from typing import TYPE_CHECKING, Any, TextIO
 
 from fairvolt.control.rules import DEFAULT_RULE, rule_names
 from fairvolt.errors import InputError
@@ -88,12 +88,17 @@ def _run(seeds: Sequence[int], control: str, jobs: int | None, results: TextIO) 
     return int(bool(broken))
 
 
+def _first_breach(promise: dict[str, Any]) -> str:
+    breaches = sorted(promise["breaches"], key=lambda breach: bool(breach["out_of_reach"]))
+    return "{rule} at {t_s} s in {zone}: {detail}".format_map(breaches[0]) if breaches else promise["detail"]
+
+
 def _describe(outcome: "Outcome") -> str:
     if outcome.error:
         what, details = "raised an error", outcome.error.strip().splitlines()[-1:]
     else:
         what = f"broke {', '.join(outcome.broken)}" if outcome.broken else "out of reach"
         promises = outcome.summary["promises"]
-        details = [f"{name}: {promise['detail']}" for name, promise in promises.items() if not promise["kept"]]
+        details = [f"{name}: {_first_breach(promise)}" for name, promise in promises.items() if not promise["kept"]]
     head = f"seed {outcome.seed}: {what}; zone of {outcome.largest_zone}; {' '.join(outcome.traits)}"
     return "\n    ".join([head, *details])

@@ -130,7 +130,9 @@ class _Study:
                     text = f"{when}, {self._reading(bus, strain.bare_pu)}, and there is no device on its wires"
                     yield self._concern(CAPACITY, "no zone", text, _beyond(strain.bare_pu[bus], side), bus)
                 continue
-            zone, tries = self._zone(self._groups, group), [together[:, buses], *self._alone(strain, group, buses)]
+            zone, tries = self._zone(self._groups, group), [together[:, buses]]
+            if not ((tries[0] >= LOW_PU) & (tries[0] <= HIGH_PU)).all(axis=1).any():
+                tries += self._alone(strain, group, buses)
             for side, bus in out:
                 yield from self._unseen(strain, group, side, bus, when)
                 best_pu = side * np.max([side * corners for corners in tries], axis=(0, 1))

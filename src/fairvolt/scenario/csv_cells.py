@@ -105,7 +105,7 @@ def _evened_out(path: Path, body: str, header: _Header) -> str:
     problems = Problems()
     advice = f"under {width} columns; put quotes around a cell that holds a {delimiter!r}"
     problems.add_each(str(path), list(long), lambda row: f"{path}, row {row}: {long[row]} cells {advice}")
-    problems.add_each(str(path), open_quotes, lambda row: f"{path}, row {row}: a quote is left open")
+    problems.add_each(str(path), open_quotes, lambda row: f"{path}, row {row}: a quote is left open, or a cell is huge")
     problems.raise_any()
     return even.getvalue()
 

@@ -71,7 +71,7 @@ def hops_across(links: Array, zone: Array) -> Array:
 def _zone_meshes(buses: Buses, devices: Devices, choose: Callable[[Array], Array]) -> Array:
     places = np.column_stack([buses.x_m, buses.y_m])[devices.bus]
     found = [np.empty((0, 2), int)]
-    for rows in rows_of_each(devices.zone):
+    for rows in (rows for rows in rows_of_each(devices.zone) if len(rows) > 1):
         points = places[rows] - places[rows].mean(axis=0)
         links = choose(points)
         found.append(rows[links])

@@ -88,6 +88,8 @@ def read_devices(
         bus = table.lookup("bus", rows_by_name(buses.name), "in buses.csv")
         zone = np.where(zone == "", buses.feeder[bus], zone)
     zone_index = {label: i for i, label in enumerate(dict.fromkeys([*zones, *zone]))}
+    if len(zone_index) > limits.MAX_ZONES:
+        raise InputError(f"{path}: {len(zone_index):,} zones; the limit is {limits.MAX_ZONES:,}")
     kind = table.choice("kind", KINDS)
     powered, battery = (kind != SENSOR) & (kind >= 0), kind == BATTERY
     devices = Devices(

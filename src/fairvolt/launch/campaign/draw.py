@@ -31,4 +31,6 @@ def draw_case(seed: int) -> Case:
     world = replace(world, source_pu=story.source_pu, solar=float(story.solar), load=story.load)
     faults = draw_cuts(world, dice("cuts")) + draw_liars(world, dice("liars")) + draw_outages(world, dice("outages"))
     events = [event for event in story.events + faults if event["at_s"] < world.duration_s]
-    return Case(with_events(world, events), tuple(traits))
+    world = with_events(world, events)
+    felt = [event for event in world.events if len(event.devices)]  # a cloud's cell may hold no device
+    return Case(replace(world, events=tuple(replace(e, number=i) for i, e in enumerate(felt))), tuple(traits))
