@@ -12,6 +12,7 @@ from fairvolt.table import Reach, reach
 from fairvolt.units import BATTERY, SOLAR, TICK_S, Array
 
 _MEASUREMENT_LIFE_S = 1.0
+_SOON_ALONE_S = 1.8
 
 
 @dataclass(frozen=True)
@@ -57,6 +58,7 @@ class Controllers:
         self._is_battery = self._own["kind"] == BATTERY
         self._is_solar = self._own["kind"] == SOLAR
         self._batteries = np.flatnonzero(self._is_battery)
+        self._slow = np.flatnonzero((self._own["lag_s"] > guards.QUICK_LAG_S) & rule.hurries)
         self._memory = _Memory(len(fleet))
         self._rule = self._new_rule(np.arange(len(self._lane_row)))
 
@@ -124,6 +126,8 @@ class Controllers:
         decision = self._rule.step(view, self._sorted_into_lanes(heard_rows, frames))
         rows = slice(len(self.fleet))
         kw, kvar = (np.where(standing.member, wanted[rows], 0) for wanted in self._rule.power(view, decision))
+        if len(self._slow):
+            self._hurry(kw, kvar, measured[self._slow])
         kw, kvar, usable = self._guarded(kw, kvar, table, above_kwh, below_kwh, measured)
         usable &= fresh
         memory.commanding |= usable & standing.member
@@ -161,6 +165,18 @@ class Controllers:
         known = (self._lane_zone[lane] == frames["zone"]) & (frames["version"] == FRAME_VERSION)
         return Heard(lane, frames) if known.all() else Heard(lane[known], frames[known])
 
+    def _hurry(self, kw: Array, kvar: Array, measured: Array) -> None:
+        at = self._slow
+        may_reverse = self._memory.silent_s[at] < _SOON_ALONE_S
+        for wanted, actual in ((kw, self._actual_kw(measured, at)), (kvar, measured["q_kvar"])):
+            command = guards.hurried(wanted[at], actual, self._own["ramp_kw_s"][at], self._own["lag_s"][at])
+            wanted[at] = command * (may_reverse | (command * wanted[at] > 0))
+
+    def _actual_kw(self, measured: Array, at: Array) -> Array:
+        """The output as a command would put it. Solar that only its rating holds back is not being curtailed."""
+        uncurtailed_kw = np.where(measured["cmd_kw"] < 0, measured["sun_kw"], measured["p_kw"])
+        return measured["p_kw"] - uncurtailed_kw * self._is_solar[at]
+
     def _guarded(
         self, kw: Array, kvar: Array, table: Reach, above_kwh: Array, below_kwh: Array, measured: Array
     ) -> tuple[Array, Array, Array]:
@@ -179,8 +195,7 @@ class Controllers:
         new = np.flatnonzero(~self._memory.commanding)
         if len(new):
             m = measured[new]
-            actual_kw = m["p_kw"] - np.where(m["cmd_kw"] < 0, m["sun_kw"], m["p_kw"]) * self._is_solar[new]
-            kw[new], kw_fits = guards.resumed(kw[new], m["cmd_kw"], actual_kw, step[new])
+            kw[new], kw_fits = guards.resumed(kw[new], m["cmd_kw"], self._actual_kw(m, new), step[new])
             kvar[new], kvar_fits = guards.resumed(kvar[new], m["cmd_kvar"], m["q_kvar"], step[new])
             usable[new] = kw_fits & kvar_fits
         return kw, kvar, usable

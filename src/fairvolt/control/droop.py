@@ -23,6 +23,7 @@ class Droop(RowState):
         self.eye = Eye(lanes)
         self.applied = np.zeros(count, np.float32)  # the ratio that the ramp limit has let it reach
         self.push = np.zeros(count, np.float32)  # its own ratio less the group's
+        self._common = np.zeros(count, np.float32)
         self._alone = np.zeros(count, np.float32)
         self._steadied = np.zeros(count, np.float32)
         self._was_silent = np.zeros(count, bool)
@@ -55,14 +56,17 @@ class Droop(RowState):
         if len(at):
             ratio[at] = self._fall_back(at, view.v_pu[at], strain[at], np.sign(low[at] - high[at]))
             why[at] = Why.FALLBACK
-        self._was_silent = silent
+        self._was_silent, self._common = silent, common
         self.applied += clip(ratio * view.member - self.applied, -self._slew, self._slew)
         return ratio, why
 
     def _pressed(self, at: Array, common: Array, strain: Array, direction: Array) -> Array:
         share = clip((strain - _RELIEVED_PU) / (_FULL_PU - _RELIEVED_PU), 0, 1)
         wanted = share * (1.1 * RATIO_LIMIT * direction - common)
-        push = self.push[at] + clip((wanted - self.push[at]) * (TICK_S / _DROOP_S), -self._slew[at], self._slew[at])
+        # What the group takes over, the droop need not do as well.
+        push = self.push[at]
+        push = clip(push - (common - self._common[at]), np.minimum(push, 0), np.maximum(push, 0))
+        push += clip((wanted - push) * (TICK_S / _DROOP_S), -self._slew[at], self._slew[at])
         push = clip(push, -RATIO_LIMIT - common, RATIO_LIMIT - common)
         self.push[at] = push * ((abs(push) > 0.01) | (share > 0))
         return common + self.push[at]

@@ -11,7 +11,6 @@ DIRECTION = (1, -1)  # of the ratio that relieves each side
 BAND_PU = 0.05
 ALL = slice(None)
 
-_MOST_LOAD = 4.0
 _SMOOTHING_S = 0.5
 _LEAST_SUN = 0.2
 _GUESSED_SUN = 0.8
@@ -88,22 +87,16 @@ class _Margins:
 
     def __init__(self, settings: Array) -> None:
         self._at = np.flatnonzero(settings["margin_pu"].any(axis=(1, 2)))
-        settings = settings[self._at]
-        self._terms_pu = np.moveaxis(settings["margin_pu"], 0, -1).copy()
-        self._unloaded_pu, self._rise_pu = settings["unloaded_pu"].copy(), settings["rise_pu"].copy()
-        self._load_per_pu = 1 / np.maximum(settings["sag_pu"], 0.005)
+        self._terms_pu = np.moveaxis(settings["margin_pu"][self._at], 0, -1).copy()
 
     def add(self, eye: Eye, sun: Array, applied: Array) -> None:
         at = self._at
         if not len(at):
             return
         sun, applied, seeing = np.fmax(sun[at], 0), applied[at], eye.seeing[at]
-        # Whatever sag the sun and the zone's ratio do not explain is put down to load.
-        sag_pu = self._unloaded_pu + self._rise_pu * sun + eye.swing.voltage_pu(applied, at) - eye.smooth_pu[at]
-        load = clip(sag_pu * self._load_per_pu, 0, _MOST_LOAD)
         for side, direction in enumerate(DIRECTION):
-            base, per_load, per_sun, per_head, per_reserve = self._terms_pu[side]
+            base, per_strain, per_sun, per_head, per_reserve = self._terms_pu[side]
             push = direction * applied
-            margin = base + per_load * load + per_sun * sun + per_head * clip(push, -1, 1)
+            margin = base + per_strain * eye.strain_pu[:, side][at] + per_sun * sun + per_head * clip(push, -1, 1)
             margin += per_reserve * np.maximum(push - 1, 0)
             eye.strain_pu[:, side][at] += np.maximum(margin, 0) * seeing

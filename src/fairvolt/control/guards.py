@@ -4,6 +4,9 @@ import numpy as np
 
 from fairvolt.units import COMMAND_LIFE_TICKS, TICK_S, Array
 
+QUICK_LAG_S = 0.4
+
+_NEAR_ENOUGH_KW = 1e-4
 _HOLD_S = (COMMAND_LIFE_TICKS + 3) * TICK_S
 _CHARGE_SLACK_KWH = 1e-5
 
@@ -15,6 +18,13 @@ def stoppable_kw(room_kwh: Array, flowing_kw: Array, ramp_kw_s: Array, lag_s: Ar
     """
     room_kws = np.maximum((room_kwh - _CHARGE_SLACK_KWH) * 3600 - np.maximum(flowing_kw, 0) * (lag_s + TICK_S), 0)
     return ramp_kw_s * (np.sqrt(_HOLD_S**2 + 2 * room_kws / ramp_kw_s) - _HOLD_S)
+
+
+def hurried(wanted: Array, actual: Array, ramp_kw_s: Array, lag_s: Array) -> Array:
+    """A command past what is wanted, so that a slow inverter follows as a quick one would, without overshooting."""
+    short = wanted - actual
+    size = np.maximum(abs(short) - _NEAR_ENOUGH_KW, 0)
+    return wanted + np.sign(short) * np.minimum(size * (lag_s / QUICK_LAG_S - 1), np.sqrt(size * ramp_kw_s * lag_s))
 
 
 def ramped(wanted: Array, in_force: Array, step: Array) -> Array:

@@ -58,6 +58,8 @@ class Rule(RowState, ABC):
 
     payload: ClassVar[list[tuple]] = []  # the fields of a frame after its header
 
+    hurries: ClassVar[bool] = False  # commands make up for a slow inverter's lag
+
     def __init__(self, lanes: Lanes) -> None:
         self.lanes = lanes
 

@@ -25,11 +25,8 @@ SETTINGS = np.dtype(
         ("lag_s", "<f4"),
         ("noise_pu", "<f4"),
         ("swing_pu", "<f4", 4),  # its voltage's rise over each of -2..-1, -1..0, 0..1 and 1..2, in full sun
-        ("unloaded_pu", "<f4"),  # its voltage with no load and no sun
-        ("sag_pu", "<f4"),  # its fall for each unit of the load multiplier
-        ("rise_pu", "<f4"),  # its rise in full sun
-        # How far the unmetered buses near it lie below [0] and above [1] it: with nothing, and for each unit of load,
-        # of sun, of headroom and of reserve.
+        # How far the unmetered buses near it lie below [0] and above [1] it: a constant, and a term for each of its own
+        # distance from 1.0 pu that way, the sun, and the headroom and the reserve used against it.
         ("margin_pu", "<f4", (2, 5)),
         ("allowance_pu", "<f4"),  # how far the wires let its voltage stray from its neighbors'
         ("hops", "<u2"),  # across its zone

@@ -3,8 +3,6 @@
 It reads the scenario's tables and its opening state, never its weather or faults.
 """
 
-from dataclasses import replace
-
 import numpy as np
 
 from fairvolt.control.settings import NOBODY, SETTINGS, Fleet
@@ -17,7 +15,7 @@ from fairvolt.table import reach
 from fairvolt.units import SOLAR, Array
 
 _LEAST_SWING_PU = 0.003
-_MOST_GUESSWORK_PU = 0.002
+_TELLING_SAG_PU = 0.025
 _CORNERS = np.array([-2.0, -1.0, 0.0, 1.0, 2.0])
 # The terms of a margin (1, load, sun, headroom, reserve) at which the worst bus is sought, for low and high voltage.
 _STRESS = np.array([[1, 2.0, 0.3, 1, 0.3], [1, 0.25, 1, 1, 0.2]])
@@ -67,10 +65,24 @@ def _study_wires(scenario: Scenario, settings: Array) -> None:
     loaded = network.voltages(nothing, nothing, every_bus, scenario.source_pu * every_bus)
     unloaded = network.voltages(nothing, nothing, 0 * every_bus, scenario.source_pu * every_bus)
     sag, rise = unloaded - loaded, network.response(sun_kw, nothing)
-    settings["unloaded_pu"], settings["sag_pu"], settings["rise_pu"] = map(network.at_devices, (unloaded, sag, rise))
     low = np.array([-unloaded, sag, -rise, -segments[2], -segments[3]])
     high = np.array([unloaded, -sag, rise, -segments[1], -segments[0]])
-    settings["margin_pu"] = _margins(scenario, network, np.array([low, high]), settings["enrolled"])
+    terms = np.array([low, high])
+    margins = _margins(scenario, network, terms, settings["enrolled"])
+    settings["margin_pu"] = _by_own_voltage(margins, np.moveaxis(network.at_devices(terms), -1, 0), scenario.load)
+
+
+def _by_own_voltage(margins: Array, own: Array, usual_load: float) -> Array:
+    """A controller cannot see the load, so its margin's load term becomes one in its own strain.
+
+    Near a source its voltage says little about the load, and there the usual load is mostly assumed.
+    """
+    per_load, own_per_load = margins[..., 1], own[..., 1]
+    per_strain = per_load * own_per_load / np.maximum(own_per_load**2, _TELLING_SAG_PU**2)
+    folded = margins - per_strain[..., None] * own
+    folded[..., 0] += folded[..., 1] * max(usual_load, 1) + per_strain * np.array([-1, 1])
+    folded[..., 1] = per_strain
+    return folded
 
 
 def _own_zone_swing(scenario: Scenario, network: Network, kw: Array, kvar: Array) -> Array:
@@ -84,25 +96,13 @@ def _own_zone_swing(scenario: Scenario, network: Network, kw: Array, kvar: Array
 
 
 def _margins(scenario: Scenario, network: Network, terms: Array, enrolled: Array) -> Array:
-    """For each device and side, the terms by which the worst unmetered bus in its care exceeds its own reading.
-
-    Two devices care for a bus: the electrically nearest, which the promises hold to account, and the one on the
-    nearest pole, whose voltage follows it most closely.
-    """
+    """For each device and side, the terms by which the worst unmetered bus in its care exceeds its own reading."""
     devices, buses = scenario.devices, scenario.buses
-    is_service = ~np.isin(np.arange(len(buses)), buses.parent)
-    by_pole = replace(buses, r_ohm=buses.r_ohm * ~is_service, x_ohm=buses.x_ohm * ~is_service)
-    unmetered = np.flatnonzero(
-        buses.watched & (buses.parent >= 0) & ~np.isin(np.arange(len(buses)), devices.bus[enrolled])
-    )
-    guardian = np.array(
-        [nearest_device(view, enrolled)[unmetered] for view in (replace(scenario, buses=by_pole), scenario)]
-    )
-    excess = terms[..., None, unmetered] - network.at_devices(terms)[..., guardian]
-    # The nearest device can be far along a stiff line, where it would only be guessing.
-    guesswork = abs(excess[:, 1:]).max(axis=(0, 1))
-    cares = (guardian >= 0) & (guesswork <= guesswork[0] + _MOST_GUESSWORK_PU)
-    guardian, excess = guardian[cares], excess[..., cares]
+    nearest = nearest_device(scenario, enrolled)
+    unmetered = buses.watched & (buses.parent >= 0) & (nearest >= 0)
+    unmetered[devices.bus[enrolled]] = False
+    guardian = nearest[unmetered]
+    excess = terms[..., unmetered] - network.at_devices(terms)[..., guardian]
     margins = np.zeros((len(buses), *terms.shape[:2]))
     for side, stress in enumerate(_STRESS):
         order = np.argsort(stress @ excess[side])

@@ -36,6 +36,7 @@ class Schedule(Rule):
         ("v", "<u2"),  # in steps of 0.0001 pu; 0 if it has no reading that it trusts
         ("answer_odds", "u1"),  # out of 255; 0 unless it asks
     ]
+    hurries = True
     tuning: ClassVar[Tuning] = Tuning()
 
     def __init__(self, lanes: Lanes) -> None:
@@ -94,10 +95,9 @@ class Schedule(Rule):
             bounds.settle(news)
             bounds.changed[news] = False
             moved = bounds.plan[news, :3] != before
-            urgent = moved[:, 0] | moved[:, 1]
+            urgent = moved[:, 0] | moved[:, 1] | (moved[:, 2] & (self._horizon.far_knot(news) > 2))
             self._voice.tell(news, urgent)
-            soon = news[urgent | (moved[:, 2] & (self._horizon.far_knot(news) > 2))]
-            self._planner.raised_tick[soon] = tick[soon]
+            self._planner.raised_tick[news[urgent]] = tick[news[urgent]]
 
     def _keep_time(self, view: View, heard: Heard) -> tuple[Array, Array]:
         """Each lane's phase in its slot, and the lanes that have entered a new slot."""
@@ -164,9 +164,12 @@ class Schedule(Rule):
         change = plan[:, 1] - plan[:, 0]
         common, step = plan[:, 0] + change * phase, abs(change) * (TICK_S / self._horizon.period_s).astype(np.float32)
         apart = split[:, 0] + (split[:, 1] - split[:, 0]) * phase
-        # In a conflict each controller leans toward the bound of the limit that it is nearer to.
+        # In a conflict each controller leans to the limit that it is nearer to. The side that needs more draws more.
         strain = self._droop.eye.strain_pu
-        self._leaning += (clip((strain[:, LOW] - strain[:, HIGH]) / _SIDE_WIDTH_PU, -1, 1) - self._leaning) * 0.05
+        self._leaning += (
+            clip((strain[:, LOW] - strain[:, HIGH] + 2 * self.tuning.pivot_pu * common) / _SIDE_WIDTH_PU, -1, 1)
+            - self._leaning
+        ) * 0.05
         return common + apart * self._leaning, step, apart
 
     def _speak(self, view: View, tick: Array) -> tuple[Array, Array]:

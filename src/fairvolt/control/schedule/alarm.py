@@ -72,11 +72,10 @@ class Alarm(RowState):
             stale = at[needs.course.is_shocked(side, at) & (needs.opposed(at, side) < 0) & self._may_reset(needs, at)]
             stale = stale[needs.droop.eye.strain_pu[stale, side] > PRESSED_PU]
             bounds.reset(stale, 1 - side, needs.tick[stale])
-        contested = needs.opposed(at, side) < 0
+        contested = needs.contested(at, side)
         soft = np.minimum(needs.push(at, side, aims.soft_pu[at]), 1)
         hard = needs.push(at, side, np.where(contested, TIGHT_PU, aims.hard_pu[at]))
         dire = contested & (needs.droop.eye.strain_pu[at, side] > TIGHT_PU)
-        span = needs.horizon.far_knot(at)[:, None] + 1 >= b.KNOT
         for row, need, told, most in (
             (b.SOFT, soft, soft > 0, 1),
             (b.HARD, hard, hard > 1, 2),
@@ -86,6 +85,7 @@ class Alarm(RowState):
             present = bounds.levels[at, row + side, :2]
             matters = told & (b.level(need) > np.minimum(present[:, 0], present[:, 1]))
             spare = needs.tuning.urgent_extra * np.where(contested, 0.2, abs(need) + 0.2)
+            span = needs.horizon.far_knot(at)[:, None] + (row != b.DIRE) >= b.KNOT
             raised = at[bounds.claim(at, row + side, (b.level(clip(need + spare, -2, most)) * matters)[:, None] * span)]
             aims.bid[raised, side] = np.maximum(aims.bid[raised, side], bounds.levels[raised, row + side, 1])
 

@@ -75,7 +75,7 @@ class Bounds(RowState):
         self.changed = np.zeros(count, bool)  # since the last `settle`, other than by rolling
         self.plan = np.zeros((count, KNOTS), np.float32, order="F")
         self.split = np.zeros((count, 2), np.float32, order="F")  # half the overlap of the dire bounds, knots 0 and 1
-        self.most = np.zeros((count, 2), np.float32, order="F")  # each side's largest push at any knot
+        self.most = np.full((count, 2), VALUE[0], order="F")  # each side's largest push at any knot
         self.rest = np.zeros(count, np.float32)  # at the last knot
         self.active = np.zeros(count, bool)
 
@@ -97,7 +97,7 @@ class Bounds(RowState):
             outranked = lane[newer[:, side]]
             np.maximum.at(self.reset_tick[:, side], outranked, reset_tick[newer[:, side], side])
             self.levels[outranked, side:REST:2] = 0
-            self.changed[outranked], self.most[outranked, side] = True, 0
+            self.changed[outranked], self.most[outranked, side] = True, VALUE[0]
             levels[reset_tick[:, side] < self.reset_tick[lane, side], side:REST:2] = 0
         return newer
 
@@ -127,7 +127,7 @@ class Bounds(RowState):
     def reset(self, at: Array, side: int, tick: Array) -> None:
         self.levels[at, side:REST:2] = 0
         self.reset_tick[at, side] = tick
-        self.most[at, side] = 0
+        self.most[at, side] = VALUE[0]
         self.changed[at] = True
 
     def settle(self, at: Array) -> None:

@@ -20,7 +20,8 @@ class Horizon(RowState):
         self._hops, self._usual_hop_s = settings["hops"].astype(np.float32), settings["hop_s"].copy()
         self.crossing_s = self._hops * self._usual_hop_s
         usual_s = self.crossing_s.astype(np.float64)
-        self._period_s = np.maximum(clip(usual_s / 3, tuning.least_period_s, 8), usual_s / 4.5)
+        self._period_s = np.maximum(clip(usual_s, *tuning.period_s), np.minimum(usual_s / 3, 8))
+        self._period_s = np.maximum(self._period_s, usual_s / 4.5)
         self.period_s = self._period_s.astype(np.float32)
         self._stagger = settings["zone"] * _GOLDEN % 1  # so that zones do not flood at the same instants
         self._flown_ticks, self._flights = np.zeros(count, np.int32), np.zeros(count, np.int32)

@@ -14,7 +14,7 @@ from fairvolt.control.schedule.horizon import Horizon
 from fairvolt.control.schedule.tuning import Tuning
 from fairvolt.control.schedule.voice import Voice
 from fairvolt.control.schedule.witness import Witness
-from fairvolt.units import Array
+from fairvolt.units import RATIO_LIMIT, Array
 
 TIGHT_PU = 0.0487  # the strain aimed for when there is no room for a guard
 
@@ -68,6 +68,10 @@ class Needs:
     def opposed(self, at: Array, side: int) -> Array:
         """How far the zone means to push the other way, as a negative push; 0 if it does not."""
         return np.minimum(np.minimum(-self.bounds.most[at, 1 - side], DIRECTION[side] * self.bounds.rest[at]), 0)
+
+    def contested(self, at: Array, side: int) -> Array:
+        """Whether the other side has a bound, which may stand in the way."""
+        return (self.bounds.most[at, 1 - side] >= -RATIO_LIMIT) | (DIRECTION[side] * self.bounds.rest[at] < 0)
 
     def credible(self, at: Array, side: int) -> Array:
         """Which of these lanes may claim. The others ask their neighbors for fresh voltages."""

@@ -12,7 +12,6 @@ from fairvolt.units import TICK_S, Array
 _LOOKOUT_RATIO = 0.25  # a bound this near a plan that pushes the other way is worth telling
 _DIRE_PU = 0.046
 _FAIR_STEP = 2 / b.LEVELS_PER_RATIO  # a group stays fair while a raise this small crosses it
-_USUAL_SHARE_OF_CROSSING = 0.8  # a flood takes the quickest of several paths; the horizon allows for the slowest
 
 
 class Planner(RowState):
@@ -56,7 +55,7 @@ class Planner(RowState):
         self._turn[at[concerned[~credible]]] = 0
         concerned = concerned[credible]
         at, far, ahead_s, floor = at[concerned], far[concerned], ahead_s[concerned], floor[concerned]
-        contested = floor < 0
+        contested = needs.contested(at, side)
         self._bid(needs, at, side, b.SOFT, aims.soft_pu[at], ahead_s)
         hard_pu = np.where(contested, TIGHT_PU, aims.hard_pu[at])
         binds = needs.push(at, side, hard_pu, ahead_s) > np.where(contested, floor, 1)
@@ -80,14 +79,14 @@ class Planner(RowState):
         # A raise has a little to spare, so that near ties cause no second flood. Letting go takes only part of the
         # slack, so that a wrong swing cannot make the zone ring.
         short = need > last + spare * (need < 1)
-        eased = np.minimum(last, last + tuning.release_share * (ample - last) + 0.005)
+        eased = np.minimum(last, last + (1 if row == b.DIRE else tuning.release_share) * (ample - last) + 0.005)
         bid = b.level(np.where(short, np.minimum(need + spare, most), eased))
         bidding = short | aims.leading[at, side] | ((row != b.SOFT) & (bid == held))
         bidding &= (bid > b.ZERO) | (needs.opposed(at, side) < 0)
         aims.bid[at, side] = np.maximum(aims.bid[at, side], np.where(bidding, bid, b.level(need)))
         # It holds for a knot more than it must, so that a late renewal is harmless, and for two in steady weather.
         bidding &= short | (bid > needs.bounds.levels[at, row + side, np.minimum(far + 1, b.KNOTS - 1)])
-        span = (far[:, None] <= b.KNOT) & ((far + 1 + (bid == held))[:, None] >= b.KNOT)
+        span = (far[:, None] <= b.KNOT) & ((far + 1 + ((bid == held) & (row != b.DIRE)))[:, None] >= b.KNOT)
         needs.bounds.claim(at, row + side, (bid * bidding)[:, None] * span)
 
     def _is_drifting_out(self, needs: Needs, side: int) -> Array:
@@ -99,18 +98,21 @@ class Planner(RowState):
     def _rescue(self, needs: Needs, at: Array, side: int) -> None:
         """The plan would let the voltage out. Raise each knot as far as it can be with the group staying fair."""
         horizon, column = needs.horizon, at[:, None]
-        period_s, crossing_s = horizon.period_s[column], _USUAL_SHARE_OF_CROSSING * horizon.crossing_s[column]
+        period_s, crossing_s = horizon.period_s[column], horizon.crossing_s[column]
         ahead_s = (b.KNOT - needs.phase[column]) * period_s
         planned = DIRECTION[side] * needs.bounds.plan[at]
         forecast_s = np.maximum(ahead_s, period_s / 2) + self._lag_s[column]
         short = needs.push(column, side, TIGHT_PU, forecast_s) > planned + 0.01
+        short |= (needs.droop.eye.strain_pu[column, side] > TIGHT_PU) & (planned <= planned[:, :1] + 2 * _FAIR_STEP)
         short &= b.KNOT <= horizon.far_knot(column)
         short[:, 0] = short[:, 1] & (planned[:, 0] <= planned[:, 1] + _FAIR_STEP)
         # The last to hear of a raise is this far into the slot that leads up to its knot.
         lateness = clip((crossing_s - ahead_s + period_s) / period_s, 1e-3, 1)
         crossed = (needs.tick[column] - self.raised_tick[column]) * TICK_S > crossing_s + 0.7
         most = planned + _FAIR_STEP / lateness * (crossed | (lateness < 0.1))
-        wanted = np.minimum(needs.push(column, side, needs.aims.hard_pu[column], forecast_s), most)
+        soft = np.minimum(needs.push(column, side, needs.aims.soft_pu[column], forecast_s), 1)
+        hard = needs.push(column, side, needs.aims.hard_pu[column], forecast_s)
+        wanted = np.minimum(np.maximum(np.maximum(soft, hard), planned + _FAIR_STEP), most)
         wanted = (np.floor(clip(wanted, -2, 2) * b.LEVELS_PER_RATIO + 0.2) + b.ZERO).astype(np.uint8)
         needs.bounds.claim(at, b.HARD + side, wanted * (short & (b.VALUE[wanted] > planned)))
 

@@ -6,7 +6,8 @@ from dataclasses import dataclass
 @dataclass(frozen=True)
 class Tuning:
     # Planning
-    least_period_s: float = 5.0
+    period_s: tuple[float, float] = (3.0, 5.0)  # in a narrow zone, and in a usual one
+    pivot_pu: float = 0.02
     guard_pu: float = 0.005  # headroom is spent this far inside the limit,
     guard_pu_per_s: float = 0.0003  # and this much further for each second that the zone takes to cross
     reserve_guard_pu: float = 0.0025
