@@ -19,8 +19,8 @@ _HEARTBEAT_TICKS = 10
 class Averaging(Rule):
     payload = [*PEER_FIELDS, ("share", "<c8")]  # noqa: RUF012
 
-    target_pu = 0.044
-    gain_per_s = 2.0
+    target_pu = 0.04
+    gain_per_s = 4.0
     weight = 0.5  # of a difference that one tick evens out, times the link's larger degree plus one
     threshold = 0.004  # of its headroom: how far its share may move before it tells its neighbors
 

@@ -14,12 +14,11 @@ from fairvolt.control.eye import clip
 from fairvolt.control.peers import PEER_FIELDS, Peers
 from fairvolt.control.rule import Decision, Heard, Lanes, Rule, View
 from fairvolt.control.settings import NOBODY
-from fairvolt.units import TICK_S, Array
+from fairvolt.units import Array
 
 _DEAD_TICKS = 120
 _HEARTBEAT_TICKS = 16
 _HEARTBEAT_TICKS_PER_LINK = 2  # a lane with few links hears each more often, or it would fall back by bad luck
-_FORGOTTEN_KVAR = 1e-3
 
 
 class RatioConsensus(Rule):
@@ -31,13 +30,12 @@ class RatioConsensus(Rule):
         ("taken", "<c8"),  # the receiver's `given`, as the sender last heard it
     ]
 
-    target_pu = 0.044
+    target_pu = 0.04
     gain_per_s = 2.0
     weight = 0.75  # of a difference that one gift evens out, times the link's larger degree plus one
     momentum = 0.4  # of a link's last gift that the next one repeats
-    threshold = 0.016  # of ratio between a link's ends, beyond which they talk
+    threshold = 0.004  # of ratio between a link's ends, beyond which they talk
     gap_ticks = 3
-    fade_s = 4.0  # a dead link's flow can be a hundred times a lane's share, so it is not returned at once
 
     def __init__(self, lanes: Lanes) -> None:
         super().__init__(lanes)
@@ -53,7 +51,6 @@ class RatioConsensus(Rule):
         self._their_ratio = np.full(links, np.nan, np.float32)  # NaN unless the link works both ways
         self._last_gift = np.zeros(links, np.complex64)
         self._may_give = np.zeros(links, bool)
-        self._fading = np.zeros(links, bool)
         self._sent_ago = np.zeros(links, np.uint8)
         stagger = chance.bits(chance.keys(0, "heartbeat", lanes.settings["id"])[:, None], lanes.neighbors)
         self._beat_in = (stagger % np.uint64(_HEARTBEAT_TICKS)).astype(np.int8) + np.int8(1)
@@ -65,7 +62,6 @@ class RatioConsensus(Rule):
 
     def step(self, view: View, heard: Heard) -> Decision:
         self._listen(heard)
-        self._fade()
         self._droop.eye.step(view, self._droop.applied)
         self.own = self._demand.step(view, self._droop.eye, self.share)
         common = quotient(self.share)
@@ -83,29 +79,19 @@ class RatioConsensus(Rule):
         if not mutual.all():
             self._drop(links[~mutual])
             links, frames = links[mutual], frames.compress(mutual)
-        # After a restart it takes its own half back from the neighbor, so that no share jumps.
-        given = np.where(np.isnan(self._their_ratio.take(links)), frames["taken"], self._given.take(links))
+        given = self._given.take(links)
         self._set_flows(links, given, frames["given"])
         self._their_share.put(links, frames["share"])
         self._their_ratio.put(links, quotient(frames["share"]))
         # One gift at a time is under way on a link, so a slow radio slows the rule and cannot make it ring.
         self._may_give.put(links, frames["taken"] == given)
-        self._fading.put(links, False)
 
     def _drop(self, links: Array) -> None:
         self._their_ratio.put(links, np.nan)
         self._may_give.put(links, False)
         self._last_gift.put(links, 0)
-        self._fading.put(links, True)
-
-    def _fade(self) -> None:
-        links = np.flatnonzero(self._fading)
-        if len(links):
-            given, taken = self._given.take(links), self._taken.take(links)
-            remains = abs(given) + abs(taken) > _FORGOTTEN_KVAR
-            kept = remains * np.float32(1 - TICK_S / self.fade_s)
-            self._set_flows(links, given * kept, taken * kept)
-            self._fading.put(links, remains)
+        nothing = np.zeros(len(links), np.complex64)
+        self._set_flows(links, nothing, nothing)
 
     def _speak(self, ratio: Array) -> tuple[Array, Array | None]:
         peers = self._peers
@@ -117,7 +103,8 @@ class RatioConsensus(Rule):
             return links, None
         lanes = peers.lane_of(links)
         hears = peers.now[lanes] - peers.heard_at.take(links) < _DEAD_TICKS
-        self._drop(links[~hears])
+        if not hears.all():
+            self._drop(links[~hears])
         self._give(links[self._may_give.take(links)])
         self._sent_ago.put(links, 0)
         fewest = np.minimum(peers.degree[lanes], peers.their_degree.take(links)).astype(np.int16)
