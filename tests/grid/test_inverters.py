@@ -59,7 +59,7 @@ def test_a_trickle_is_not_lost_to_rounding():
     assert driver.column("soc")[-1, 0] == pytest.approx(0.5 - 0.1 / 3600 / 0.95 / 10, abs=4e-8)
 
 
-@pytest.mark.parametrize("bad", [np.nan, np.inf, -np.inf])
+@pytest.mark.parametrize("bad", [np.nan, np.inf, -np.inf, 2.0**120])
 def test_a_command_that_is_no_number_shows_and_harms_nothing_else(bad):
     driver = Driver(tiny([-1, 0, 0], [{"bus": 1}, {"bus": 2}], lag_s=0.2))
     driver.hold(kw=[bad, 2])
@@ -105,4 +105,4 @@ def test_a_region_alone_measures_what_it_does_in_the_whole():
     expected = Driver(whole).hold(3, kw=2)["v_pu"]
     assert len(split(whole)) > 1
     for region in split(whole):
-        assert Driver(region).hold(3, kw=2)["v_pu"] == pytest.approx(expected[region.devices.id], abs=2e-7)
+        assert Driver(region).hold(3, kw=2)["v_pu"].tolist() == expected[region.devices.id].tolist()

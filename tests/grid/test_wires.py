@@ -25,10 +25,17 @@ def test_batches_match_the_dense_formula(seed):
     sources = [source_of(scenario, bus) for bus in range(len(buses))]
 
     network = build_network(scenario)
-    np.testing.assert_allclose(network.response(kw, kvar), response, atol=1e-13)
+    np.testing.assert_allclose(network.response(kw, kvar), response, atol=1e-11)
     np.testing.assert_allclose(network.voltages(kw, kvar, load, source_pu), source_pu[:, sources] - fall + response)
     for bus in range(len(buses)):
         np.testing.assert_allclose(network.sensitivity(bus), (per_kw[bus, at], per_kvar[bus, at]), atol=1e-15)
+
+
+def test_a_source_gives_the_same_bits_alone_and_beside_a_monstrous_one():
+    alone = build_network(tiny([-1, 0, 1], [{"bus": 1}, {"bus": 2}]))
+    beside = build_network(tiny([-1, 0, -1, 2, 3], [{"bus": 1}, {"bus": 3}, {"bus": 4}]))
+    kw = np.array([1e6 / 3, 0.1, 0.7])
+    assert beside.response(kw, -kw)[2:].tolist() == alone.response(kw[1:], -kw[1:]).tolist()
 
 
 def test_a_load_array_changed_in_place_is_seen():

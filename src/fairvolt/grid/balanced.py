@@ -1,10 +1,17 @@
-"""The linear model of a radial, balanced network."""
+"""The linear model of a radial, balanced network.
+
+Sums run in fixed point. Integers add exactly, so a bus's voltage is the same to the last bit whichever other sources
+are solved with it; and a running sum of integers is three times as fast as one of floats.
+"""
 
 import numpy as np
 
-from fairvolt.grid.tree import Tree, paired_prefix_sums
+from fairvolt.grid.tree import Tree, prefix_sums
 from fairvolt.scenario.model import Buses, Scenario
 from fairvolt.units import Array
+
+_STEPS_PER_KW = 2.0**30  # up to 8e9 kW in a branch
+_STEPS_PER_PU = 2.0**48  # up to 32,768 pu
 
 
 def branch_pu(buses: Buses) -> tuple[Array, Array]:
@@ -13,37 +20,52 @@ def branch_pu(buses: Buses) -> tuple[Array, Array]:
     return buses.r_ohm * base, buses.x_ohm * base
 
 
+class _Flows:
+    """For each bus, the sum of what is injected at and below it by things that each sit on one bus."""
+
+    def __init__(self, tree: Tree, bus: Array) -> None:
+        place = tree.place[bus]
+        self._order = np.argsort(place, kind="stable")
+        self._first, self._end = np.searchsorted(place[self._order], [tree.place, tree.end[tree.place]])
+
+    def steps(self, power: Array) -> Array:
+        totals = prefix_sums(power.take(self._order, axis=-1) * _STEPS_PER_KW, np.int64)
+        flow = totals.take(self._end, axis=-1)
+        flow -= totals.take(self._first, axis=-1)
+        return flow
+
+
 class BalancedNetwork:
-    """Implements `network.Network` in double precision. Each bus follows the `source_pu` of its source's row."""
+    """Implements `network.Network` for finite inputs. Each bus follows the `source_pu` of its source's row."""
 
     def __init__(self, scenario: Scenario) -> None:
-        buses = scenario.buses
         self.switches = np.empty(0, np.int16)
+        self._buses = buses = scenario.buses
         self._tree = tree = Tree(buses.parent)
         self._source = tree.bus[tree.root][tree.place]
-        self._per_kw, self._per_kvar = (rise[tree.bus] for rise in branch_pu(buses))
-        self._load = (buses.load_kw + 1j * buses.load_kvar)[tree.bus]
+        self._per_kw_step, self._per_kvar_step = (rise / _STEPS_PER_KW for rise in branch_pu(buses))
         self._device_bus = scenario.devices.bus.astype(np.intp)
-        place = tree.place[self._device_bus]
-        self._devices = np.argsort(place, kind="stable")
-        self._first_device = np.searchsorted(place[self._devices], np.arange(len(buses)))
-        self._end_device = np.searchsorted(place[self._devices], tree.end)
+        self._of_devices, self._of_loads = _Flows(tree, self._device_bus), _Flows(tree, np.arange(len(buses)))
+        # Most buses are homes, with nothing below them. Paths are summed over the rest, the trunk.
+        in_trunk = np.isin(np.arange(len(buses)), buses.parent) | (buses.parent < 0)
+        trunk_row = np.r_[np.cumsum(in_trunk) - 1, -1]
+        self._trunk = Tree(trunk_row[buses.parent[in_trunk]])
+        self._trunk_bus = np.flatnonzero(in_trunk)[self._trunk.bus]
+        self._hung_from = self._trunk.place[trunk_row[np.where(buses.parent < 0, np.arange(len(buses)), buses.parent)]]
         self._unpowered: tuple[Array, Array, Array] | None = None
 
     def voltages(self, kw: Array, kvar: Array, load: Array, source_pu: Array) -> Array:
         return self._without_devices(load, source_pu) + self.response(kw, kvar)
 
     def response(self, kw: Array, kvar: Array) -> Array:
-        totals = paired_prefix_sums(kw.take(self._devices, axis=-1), kvar.take(self._devices, axis=-1))
-        flow = totals.take(self._end_device, axis=-1)
-        flow -= totals.take(self._first_device, axis=-1)
-        return self._rise(flow)
+        return self._rise(self._of_devices, kw, kvar)
 
     def sensitivity(self, bus: int) -> tuple[Array, Array]:
-        tree = self._tree
-        on_path = (np.arange(len(tree.end)) <= tree.place[bus]) & (tree.end > tree.place[bus])
-        shared = tree.above(np.stack([self._per_kw, self._per_kvar]) * on_path)[:, tree.place[self._device_bus]]
-        return shared[0], shared[1]
+        place = self._tree.place
+        on_path = (place <= place[bus]) & (self._tree.end[place] > place[bus])
+        per_mw = np.stack([self._per_kw_step, self._per_kvar_step]) * (1000 * _STEPS_PER_KW * on_path)
+        per_kw, per_kvar = self.at_devices(self._from_source(per_mw)) / 1000
+        return per_kw, per_kvar
 
     def at_devices(self, v_pu: Array) -> Array:
         return v_pu.take(self._device_bus, axis=-1)
@@ -51,18 +73,21 @@ class BalancedNetwork:
     def advance(self) -> None:
         """Nothing switches in a balanced network."""
 
-    def _rise(self, flow: Array) -> Array:
-        """Each bus's rise over its source, from the kW + j kvar injected at and below each place."""
-        over_branch = self._per_kw * flow.real
-        over_branch += self._per_kvar * flow.imag
-        return self._tree.above(over_branch).take(self._tree.place, axis=-1)
+    def _rise(self, flows: _Flows, kw: Array, kvar: Array) -> Array:
+        return self._from_source(self._per_kw_step * flows.steps(kw) + self._per_kvar_step * flows.steps(kvar))
+
+    def _from_source(self, over_branch_pu: Array) -> Array:
+        steps = (over_branch_pu.take(self._trunk_bus, axis=-1) * _STEPS_PER_PU).astype(np.int64)
+        rise = (self._trunk.above(steps) * (1 / _STEPS_PER_PU)).take(self._hung_from, axis=-1)
+        rise += over_branch_pu
+        return rise
 
     def _without_devices(self, load: Array, source_pu: Array) -> Array:
         # Weather hands out the same read-only arrays for as long as nothing moves.
         if self._unpowered is not None and self._unpowered[0] is load and self._unpowered[1] is source_pu:
             return self._unpowered[2]
-        drawn = self._tree.below(load.take(self._tree.bus, axis=-1) * self._load)
-        v_pu = source_pu.take(self._source, axis=-1) - self._rise(drawn)
+        fall = self._rise(self._of_loads, load * self._buses.load_kw, load * self._buses.load_kvar)
+        v_pu = source_pu.take(self._source, axis=-1) - fall
         if all(given.flags.owndata and not given.flags.writeable for given in (load, source_pu)):
             self._unpowered = load, source_pu, v_pu
         return v_pu

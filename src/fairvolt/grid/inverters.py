@@ -7,6 +7,7 @@ import numpy as np
 from fairvolt.scenario.model import Devices
 from fairvolt.units import BATTERY, SENSOR, SOLAR, TICK_S, Array
 
+ABSURD_KW = 1e9
 _TICK_H = np.float64(TICK_S / 3600)
 _SETTLED_KW = 1e-7  # a gap left to decay would end in subnormal numbers, which are slow
 
@@ -33,9 +34,10 @@ class Inverters:
         return self._first_soc + self.in_kwh * self._soc_per_in - self.out_kwh * self._soc_per_out
 
     def step(self, set_point: Array, sun: Array, scale: Array, enrolled: Array) -> None:
-        if not np.isfinite(set_point).all():
+        real = abs(set_point) < ABSURD_KW
+        if not real.all():
             # The record shows the command as it came; the wires and the other devices go on as if it were neutral.
-            set_point = np.nan_to_num(set_point, posinf=0, neginf=0)
+            set_point = np.where(real, set_point, np.float32(0))
         connected = (enrolled & self._powered).astype(np.float32)
         target = set_point * connected
         gap = (self._target - target + self._gap) * (connected * self._decay)

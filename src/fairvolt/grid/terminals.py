@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from fairvolt.grid.inverters import ABSURD_KW
 from fairvolt.signals import Action
 from fairvolt.units import COMMAND_LIFE_TICKS, TICK_S, Array
 
@@ -45,10 +46,10 @@ class Terminals:
         self.enrolled = enrolled.copy()
         self.set_point = np.zeros((2, count), np.float32)  # kW and kvar
         self.set_epoch = np.zeros(count, np.uint32)
-        self.cited_tick = np.full(count, _NEVER, np.int64)
+        self.cited_tick = np.full(count, _NEVER, np.int32)
         self.refused: Counter[str] = Counter()
         self.commits = 0  # rises with each grant and each new version
-        self._echoed_since_tick = np.zeros(count, np.int64)
+        self._echoed_since_tick = np.zeros(count, np.int32)
         self._ramp_step = (ramp_kw_s * TICK_S).astype(np.float32)
 
     def accept(self, commands: Array, now_tick: int) -> None:
@@ -64,7 +65,8 @@ class Terminals:
         age_ticks = tick - self.cited_tick
         if age_ticks.max(initial=0) > COMMAND_LIFE_TICKS:
             rows = np.flatnonzero((age_ticks > COMMAND_LIFE_TICKS) & self.set_point.any(axis=0))
-            held, step = np.nan_to_num(self.set_point[:, rows], posinf=0, neginf=0), self._ramp_step[rows]
+            held, step = self.set_point[:, rows], self._ramp_step[rows]
+            held[~(abs(held) < ABSURD_KW)] = 0
             self.set_point[:, rows] = held - np.clip(held, -step, step)
             self._echoed_since_tick[rows] = tick
         return age_ticks
@@ -81,7 +83,7 @@ class Terminals:
         self.refused += Counter(start=int((~granted).sum()))
 
     def _set(self, rows: Array | slice, commands: Array, wanted: Array, now_tick: int) -> None:
-        cited, epoch = commands["tick"].astype(np.int64), np.ascontiguousarray(commands["epoch"])
+        cited, epoch = commands["tick"].astype(np.int32), np.ascontiguousarray(commands["epoch"])
         newer = commands["version"] > self.version[rows]
         conditions = {
             "fenced": (epoch == self.epoch[rows]) & (commands["start"] == self.start[rows]) & (epoch > 0),
@@ -108,6 +110,6 @@ class Terminals:
             rows = np.arange(len(self.ids))[rows][accepted]
             set_point, cited, epoch = set_point.compress(accepted, axis=1), cited[accepted], epoch[accepted]
         moved = (set_point[0] != self.set_point[0, rows]) | (set_point[1] != self.set_point[1, rows])
-        self._echoed_since_tick[rows] = np.maximum(self._echoed_since_tick[rows], moved * (now_tick + 1))
+        self._echoed_since_tick[rows] = np.maximum(self._echoed_since_tick[rows], moved * np.int32(now_tick + 1))
         self.set_point[0, rows], self.set_point[1, rows] = set_point
         self.cited_tick[rows], self.set_epoch[rows] = cited, epoch

@@ -1,6 +1,7 @@
 """Sums over a forest of buses, each as one prefix sum in depth-first order."""
 
 import numpy as np
+from numpy.typing import DTypeLike
 from scipy.sparse import csr_array
 from scipy.sparse.csgraph import depth_first_order
 
@@ -27,23 +28,20 @@ class Tree:
 
     def below(self, values: Array) -> Array:
         """For each place, the sum of `values` at and below it."""
-        totals = np.insert(np.cumsum(values, axis=-1), 0, 0, axis=-1)
+        totals = prefix_sums(values, np.result_type(values, np.int64))
         return totals.take(self.end, axis=-1) - totals[..., :-1]
 
     def above(self, values: Array) -> Array:
         """For each place, the sum of `values` from its source down to it: all before it, less the finished subtrees."""
-        totals = paired_prefix_sums(values, values.take(self._by_end, axis=-1))
-        return totals.real[..., 1:] - totals.take(self._ended, axis=-1).imag
+        begun = np.add.accumulate(values, axis=-1, dtype=np.result_type(values, np.int64))
+        begun -= prefix_sums(values.take(self._by_end, axis=-1), begun.dtype).take(self._ended, axis=-1)
+        return begun
 
 
-def paired_prefix_sums(first: Array, second: Array) -> Array:
-    """Sums of the first 0, 1, ... n values along the last axis, as the real and the imaginary part.
-
-    Each addition waits for the one before it, so two running sums side by side take the time of one.
-    """
-    *batch, count = np.broadcast(first, second).shape
-    totals = np.empty((*batch, count + 1), np.complex128)
-    totals[..., 0], totals.real[..., 1:], totals.imag[..., 1:] = 0, first, second
+def prefix_sums(values: Array, kind: DTypeLike) -> Array:
+    """Sums of the first 0, 1, ... n values along the last axis. Integers may wrap: their differences stay right."""
+    totals = np.empty((*values.shape[:-1], values.shape[-1] + 1), kind)
+    totals[..., 0], totals[..., 1:] = 0, values
     return np.add.accumulate(totals, axis=-1, out=totals)
 
 

@@ -1,9 +1,7 @@
 """One region in virtual time: its grid, and whatever answers the measurements. No files, no clock."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from typing import Any, Protocol
-
-import numpy as np
 
 from fairvolt.control.rule import Rule
 from fairvolt.control.rules import find_rule
@@ -17,13 +15,12 @@ from fairvolt.launch.operator import Operator
 from fairvolt.radio.links import radio_events
 from fairvolt.record.block import Block
 from fairvolt.scenario.model import Scenario
-from fairvolt.signals import MEASUREMENT
 from fairvolt.units import TICKS_PER_S, Array
 
 
 class Control(Protocol):
     def step(self, tick: int, measurements: Array) -> tuple[Array, Array]:
-        """The commands and reports that answer this tick's measurements: at most one of each a device, in order."""
+        """The commands and reports that answer this tick's measurements."""
 
     def requests(self) -> list[dict[str, Any]]:
         """The operator's log so far."""
@@ -76,36 +73,3 @@ class RegionRun:
         while self.grid.tick + 1 < self.region.ticks:
             self.step()
         self.grid.close()
-
-
-class TeamRun:
-    """Several regions in step, answered by one batch of controllers, which costs less than a batch for each."""
-
-    def __init__(self, team: Scenario, control: Control, grids: Sequence[Grid]) -> None:
-        self._ticks, self._count, self._control = team.ticks, len(team.devices), control
-        self._grids = [(grid, _rows(team.devices.id, grid.nameplates()["device"])) for grid in grids]
-
-    def run(self) -> None:
-        for tick in range(self._ticks):
-            measurements = np.empty(self._count, MEASUREMENT)
-            for grid, rows in self._grids:
-                _whole_rows(measurements)[rows] = _whole_rows(grid.step())
-            commands, reports = self._control.step(tick, measurements)
-            for grid, rows in self._grids:
-                grid.accept(self._share(commands, rows), self._share(reports, rows))
-        for grid, _ in self._grids:
-            grid.close()
-
-    def _share(self, messages: Array, rows: Array | slice) -> Array:
-        """Where some devices are missing, each grid picks out its own."""
-        return _whole_rows(messages)[rows].view(messages.dtype) if len(messages) == self._count else messages
-
-
-def _rows(ids: Array, some: Array) -> Array | slice:
-    rows = np.searchsorted(ids, some)
-    return slice(rows[0], rows[-1] + 1) if len(rows) and rows[-1] - rows[0] == len(rows) - 1 else rows
-
-
-def _whole_rows(table: Array) -> Array:
-    """NumPy copies a structured array field by field, and this view of it row by row."""
-    return table.view(np.dtype((np.void, table.itemsize)))

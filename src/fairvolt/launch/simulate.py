@@ -16,14 +16,14 @@ from fairvolt.audit.findings import Findings
 from fairvolt.audit.summary import summarize, write_summary
 from fairvolt.control.rules import DEFAULT_RULE, find_rule
 from fairvolt.errors import InputError
-from fairvolt.grid.simulator import Grid
 from fairvolt.launch.commission import commission
 from fairvolt.launch.operator_log import append_lines
 from fairvolt.launch.placement import place
-from fairvolt.launch.region_run import Control, TeamRun, VirtualCluster
+from fairvolt.launch.region_run import Control, RegionRun, VirtualCluster
 from fairvolt.record import layout
 from fairvolt.record.block import Block
 from fairvolt.record.bundles import bundled_regions, merged
+from fairvolt.record.joined import share_of
 from fairvolt.record.write import Recorder, finish_record, keep_summary, start_record
 from fairvolt.scenario.limits import MAX_SEED
 from fairvolt.scenario.model import Scenario
@@ -41,13 +41,14 @@ _PIECE_BLOCKS = 10
 
 @dataclass(frozen=True)
 class _Team:
-    """The regions that one process steps together."""
+    """Regions that one process steps as one, since each batch has a fixed cost. Each is recorded and audited alone."""
 
     whole: Scenario
     regions: list[Scenario]
     make_control: Callable[[], Control]
     out: Path
     light: bool
+    block_ticks: int
 
 
 def simulate(
@@ -71,16 +72,18 @@ def simulate(
     host = place(scenario, hosts)
     start_record(out, scenario, record, mode="simulate", control=control, hosts=hosts, bundle_devices=BUNDLE_DEVICES)
 
-    shares = _share_out(bundled_regions(scenario, BUNDLE_DEVICES), jobs)
+    regions = bundled_regions(scenario, BUNDLE_DEVICES)
+    block_s = _BLOCK_ROWS // (TICKS_PER_S * max(len(region.devices) for region in regions) + 1)
+    shares, block_ticks = _share_out(regions, jobs), TICKS_PER_S * min(max(block_s, 1), _LONGEST_BLOCK_S)
     if node_factory is not VirtualCluster:
         shares = [[region] for share in shares for region in share]
     # Commissioned once, so that not even rounding depends on who shares a process.
     fleet, host_count, teams = commission(scenario), len(np.unique(host)), []
-    for whole, regions in zip(merged(scenario, shares), shares, strict=True):
+    for whole, share in zip(merged(scenario, shares), shares, strict=True):
         rows = np.searchsorted(scenario.devices.id, whole.devices.id)
         factory = partial(VirtualCluster, fleet=fleet.take(rows)) if node_factory is VirtualCluster else node_factory
         make_control = partial(factory, whole, control, host[rows], host_count)
-        teams.append(_Team(whole, regions, make_control, out, record == "light"))
+        teams.append(_Team(whole, share, make_control, out, record == "light", block_ticks))
     results = list(in_parallel(_run_team, teams, jobs))
     findings = [found for team_findings, _ in results for found in team_findings]
     requests = sorted((line for _, log in results for line in log), key=itemgetter("t_s", "device"))
@@ -104,28 +107,22 @@ def _share_out(regions: list[Scenario], jobs: int) -> list[list[Scenario]]:
 
 
 def _run_team(team: _Team) -> tuple[list[Findings], list[dict[str, Any]]]:
-    control, watchers = team.make_control(), [_Watcher(region, team.out, team.light) for region in team.regions]
-    grids = [Grid(region, sink, sink.block_ticks) for region, sink in zip(team.regions, watchers, strict=True)]
+    piece_ticks = _PIECE_BLOCKS * team.block_ticks * (layout.LIGHT_EVERY_TICKS if team.light else 1)
+    recorders = [Recorder(team.out, region, light=team.light, piece_ticks=piece_ticks) for region in team.regions]
+    auditors = [Auditor(region) for region in team.regions]
+    shares = [np.searchsorted(team.whole.devices.id, region.devices.id) for region in team.regions]
+
+    def sink(block: Block) -> None:
+        for rows, recorder, auditor in zip(shares, recorders, auditors, strict=True):
+            share = share_of(block, rows)
+            recorder(share)
+            auditor.feed(share)
+
+    control = team.make_control()
     try:
-        TeamRun(team.whole, control, grids).run()
-        return [watcher.finish() for watcher in watchers], control.requests()
+        RegionRun(team.whole, control, sink, team.block_ticks).run()
+        for recorder in recorders:
+            recorder.close()
     except OSError as error:
         raise InputError(f"cannot write the record in {team.out}: {error}") from error
-
-
-class _Watcher:
-    """A sink that records a region and audits the very arrays that it records."""
-
-    def __init__(self, region: Scenario, out: Path, light: bool) -> None:
-        block_s = _BLOCK_ROWS // (TICKS_PER_S * len(region.devices) + 1)
-        self.block_ticks = TICKS_PER_S * min(max(block_s, 1), _LONGEST_BLOCK_S)
-        piece_ticks = _PIECE_BLOCKS * self.block_ticks * (layout.LIGHT_EVERY_TICKS if light else 1)
-        self._recorder, self._auditor = Recorder(out, region, light=light, piece_ticks=piece_ticks), Auditor(region)
-
-    def __call__(self, block: Block) -> None:
-        self._recorder(block)
-        self._auditor.feed(block)
-
-    def finish(self) -> Findings:
-        self._recorder.close()
-        return self._auditor.findings()
+    return [auditor.findings() for auditor in auditors], control.requests()

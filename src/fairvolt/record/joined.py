@@ -1,4 +1,4 @@
-"""Blocks of a region that gained devices during the run. Those are always its last."""
+"""Blocks with fewer or more devices. Those that joined a region during the run are always its last."""
 
 from dataclasses import fields, replace
 
@@ -12,6 +12,15 @@ from fairvolt.units import Array
 def narrowed(block: Block, devices: int) -> Block:
     """The block without the devices that joined after the first `devices`."""
     columns: dict = {name: column[:, :devices] for name, column in _device_columns(block).items()}
+    return replace(block, **columns)
+
+
+def share_of(block: Block, rows: Array) -> Block:
+    """The block of these devices, given in rising order, laid out in memory as if it had been made for them alone."""
+    if len(rows) == block.v_pu.shape[1]:
+        return block
+    chosen = slice(rows[0], rows[-1] + 1) if rows[-1] - rows[0] == len(rows) - 1 else rows
+    columns: dict = {name: np.ascontiguousarray(column[:, chosen]) for name, column in _device_columns(block).items()}
     return replace(block, **columns)
 
 
