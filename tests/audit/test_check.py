@@ -65,6 +65,7 @@ def test_a_clean_record_keeps_all_five(record, capsys):
         ("cmd_kvar", "d1", 20, 20, 4.5, "safety", "rating"),
         ("cmd_kw", "d2", 20, 20, 9, "safety", "rating"),
         ("cmd_kw", "d2", 20, 20, 2, "safety", "ramp"),
+        ("p_kw", "d2", 20, 20, 9, "safety", "output past rating"),
         ("soc", "d2", 20, 20, 0.09, "safety", "charge"),
         ("soc", "d2", 20, 20, 0.91, "safety", "charge"),
         ("v_pu", "d[23]", 10, 21, 0.945, "voltage", "late"),

@@ -35,3 +35,10 @@ def test_crossing_time_counts_delay_and_resends():
 
     assert crossing_s(loss=0, delay_ms=(400, 400)) == 1.2
     assert crossing_s(loss=0.9, delay_ms=(400, 400)) > 2
+    assert crossing_s(loss=0.9, delay_ms=(400, 400), burst_s=30) > 20
+
+
+def test_crossing_time_follows_a_radio_event():
+    storm = event(1, "radio", devices=range(4), loss=0, delay_ms=(2000, 2000))
+    grouping = Grouping(feeder(storm))
+    assert [grouping.at(tick, np.ones(4, bool)).crossing_s[0] for tick in range(12)][10:] == [6, 6]

@@ -194,3 +194,14 @@ def test_controllers_that_never_run_do_not_keep_the_promise():
     line = feeder(event(1, "source", buses=EVERY_BUS, to=0.94), duration_s=14)
     voltage = audit(line, down=steps((0, 1)))["promises"]["voltage"]
     assert (voltage["kept"], voltage["out_of_reach"]) == (False, False)
+
+
+def test_a_lapse_into_silence_excuses_a_device_whose_own_bus_is_in_band():
+    def lapse(row, silent_from_s):
+        alone = np.arange(4) == row
+        ratio = steps((1, 2), (13, 2 - alone / 2), (14, 2))
+        return audit(SHORT, ratio=ratio, silent=steps((silent_from_s, alone), (14, 0)))
+
+    assert state(lapse(0, 11), "voltage") == "kept"
+    assert broken(lapse(3, 11), "voltage") == {"not at limit"}
+    assert broken(lapse(0, 0), "voltage") == {"not at limit"}

@@ -1,12 +1,13 @@
 """Audits a finished record."""
 
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
 from fairvolt.audit.auditor import Auditor
 from fairvolt.audit.findings import Findings
 from fairvolt.audit.requests import parse
-from fairvolt.audit.summary import summarize, write_summary
+from fairvolt.audit.summary import FILE, summarize, write_summary
 from fairvolt.record.read import Record
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import TICKS_PER_S
@@ -16,6 +17,9 @@ from fairvolt.workers import in_parallel, job_count
 def check(folder: Path | str, jobs: int | None = None) -> dict[str, Any]:
     """Writes summary.json and the series into the record, and returns the summary."""
     record = Record(folder)
+    # An earlier verdict must not outlive a record that can no longer be read.
+    with suppress(OSError):
+        (record.folder / FILE).unlink()
     findings = None
     if record.light:
         summary = record.stored_summary()

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from fairvolt.audit.plant import Plant
-from fairvolt.audit.ratios import LATE_TICKS, TOLERANCE
+from fairvolt.audit.ratios import LATE_TICKS, TOLERANCE, Span
 from fairvolt.audit.stretch import Stretch
 from fairvolt.units import TICKS_PER_S, Array
 
@@ -32,14 +32,16 @@ class Excuses:
         """Every output is neutral, so nobody has anywhere to come back from."""
         self._until[:] = -1
 
-    def feed(self, stretch: Stretch, doubted: Array) -> Excused | None:
+    def feed(self, stretch: Stretch, span: Span, doubted: Array) -> Excused | None:
         groups, scale = stretch.groups, stretch.block.scale
         other = (scale != stretch.before("scale")) | stretch.faulty | stretch.changing | doubted
         cause = stretch.silent | other
-        rows = np.flatnonzero(groups.member & (cause.any(axis=0) | (self._until >= stretch.first_tick)))
+        busy = groups.spread(groups.reduce(np.maximum, stretch.active), False)
+        self._until[~busy] = -1
+        rows = np.flatnonzero(busy & (cause.any(axis=0) | (self._until >= stretch.first_tick)))
         if not len(rows):
             return None
-        span, group = stretch.outputs.settled, groups.label[rows]
+        group = groups.label[rows]
         low, high = span.low.copy(), span.high.copy()
         own_low, own_high = low[:, rows], high[:, rows]
         low[:, rows], high[:, rows] = -2, 2

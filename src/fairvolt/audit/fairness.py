@@ -7,9 +7,10 @@ from dataclasses import dataclass
 import numpy as np
 
 from fairvolt.audit.excuses import Excused, Excuses
-from fairvolt.audit.groups import Groups
+from fairvolt.audit.groups import DEADLINE_TICKS, Groups
 from fairvolt.audit.plant import Plant
 from fairvolt.audit.ratios import TOLERANCE, Span
+from fairvolt.audit.roster import NEVER
 from fairvolt.audit.stretch import Stretch
 from fairvolt.audit.tally import Breach, Tally, names
 from fairvolt.audit.verdicts import buses_of
@@ -20,7 +21,7 @@ SETTLE_TICKS = 30 * TICKS_PER_S
 
 _WIDTH = 2 * TOLERANCE
 _MAX_CASES_ONCE_BROKEN = 64
-_CLOCKS = np.dtype([("since", int), ("last_fair", int), ("conflict_until", int)])
+_CLOCKS = np.dtype([("since", int), ("last_fair", int), ("conflict_until", int), ("misled", int)])
 
 
 @dataclass(frozen=True)
@@ -45,6 +46,7 @@ class Fairness:
         self._plant, self._groups, self._excuses = plant, groups, Excuses(plant)
         self._clocks = np.zeros(0, _CLOCKS)
         self._powered = np.zeros(0, int)
+        self._faulty = np.zeros(len(plant.kind), bool)
         zones = len(plant.scenario.zones)
         self._ticks_to_fair, self._group_ticks, self._fair_ticks = np.zeros((3, zones), np.int64)
         self._crossing_s, self._largest = np.zeros(zones), np.zeros(zones, int)
@@ -59,14 +61,18 @@ class Fairness:
         if stretch.first_tick - groups.tick >= TICKS_PER_S and self._measured is not groups:
             self._measure_crossing(groups)
         clocks = self._clocks
+        if stretch.faulty is not self._faulty:
+            clocks["misled"][groups.reduce(np.maximum, stretch.faulty & ~self._faulty)] = stretch.first_tick
+            self._faulty = stretch.faulty
         since = np.maximum.accumulate(np.where(shocked[:, groups.zone], ticks, clocks["since"]))
         fair = np.ones(since.shape, bool)
         if stretch.active.any():
-            low, high = bounds(groups, stretch.outputs.exact)
+            span = stretch.outputs.exact
+            low, high = bounds(groups, span)
             fair = low - high <= _WIDTH
             if not fair.all():
-                fair = np.subtract(*bounds(groups, stretch.outputs.moving)) <= _WIDTH
-            excused = self._excuses.feed(stretch, doubted)
+                span, fair = stretch.outputs.settled, np.subtract(*bounds(groups, stretch.outputs.moving)) <= _WIDTH
+            excused = self._excuses.feed(stretch, span, doubted)
             self._judge(stretch, since, fair, (low > 0) | (high < 0), excused)
         else:
             self._excuses.clear()
@@ -86,7 +92,7 @@ class Fairness:
         )
 
     def _regroup(self, groups: Groups, tick: int) -> None:
-        fresh = np.array([(tick, tick - 1, -1)], _CLOCKS)
+        fresh = np.array([(tick, tick - 1, -1, -NEVER)], _CLOCKS)
         self._clocks = np.concatenate([self._clocks, fresh])[groups.kept_from(self._groups)]
         self._groups, self._powered = groups, groups.reduce(np.add, (self._plant.kva > 0).astype(int))
 
@@ -138,6 +144,9 @@ class Fairness:
         self._counts["conflict_group_ticks"] += int(in_conflict.sum())
         wrong = wrong[~in_conflict]
         elapsed = stretch.ticks[wrong] - since[wrong]
+        if crossing_s * TICKS_PER_S >= DEADLINE_TICKS:
+            # A sensor that goes wrong looks like a shock, and the voltage deadline leaves no time to agree on it first.
+            elapsed = np.minimum(elapsed, stretch.ticks[wrong] - self._clocks["misled"][group])
         for reason, ats in (("crossing", wrong[elapsed <= agreed_ticks]), (None, wrong[elapsed > agreed_ticks])):
             if not len(ats):
                 continue

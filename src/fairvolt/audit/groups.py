@@ -87,18 +87,22 @@ class Grouping:
         self._nearest: tuple[Array, Array] | None = None
         self.current = self._groups(-1, np.full(len(scenario.devices), -1))
         self._recent = deque([self.current])
+        self._retuned = {event.tick for event in scenario.events if event.kind == "radio"}
 
     def add(self, event: Event) -> None:
         self._mesh.add(event)
+        if event.kind == "radio":
+            self._retuned.add(event.tick)
 
     def at(self, tick: int, member: Array) -> Groups:
-        """The same object for as long as no group changes. Ticks must rise."""
+        """The same object for as long as no group and no radio setting changes. Ticks must rise."""
         component = self._mesh.components(tick, member)
-        if component is not None:
+        if component is not None or tick in self._retuned:
+            component = self.current.label if component is None else component
             _, first, number = np.unique(component[member], return_index=True, return_inverse=True)
             label = np.full(len(member), -1)
             label[member] = np.argsort(np.argsort(first))[number]
-            if not np.array_equal(label, self.current.label):
+            if tick in self._retuned or not np.array_equal(label, self.current.label):
                 self.current = self._groups(tick, label)
                 self._recent.append(self.current)
                 while self._recent[1].tick < tick - 2 * DEADLINE_TICKS:

@@ -15,6 +15,7 @@ from fairvolt.units import TICK_S, Array
 
 _RESENDS_DRAWN = 4  # a later resend seldom overtakes all of these
 _MAX_DETOURS = 200
+_SETTINGS = ("loss", "burst_s", "least_delay_ms", "most_delay_ms")
 
 
 @dataclass(frozen=True)
@@ -26,15 +27,18 @@ class Flood:
     src: Array
     dst: Array
     loss: Array | float
+    burst_s: Array | float
     least_delay_ms: Array | float
     most_delay_ms: Array | float
 
     @cached_property
     def _hops_s(self) -> csr_array:
         streams = chance.keys(0, "flood", self.src.astype(np.int64) * self.lanes + self.dst)
-        sent, first = np.full(len(streams), -1.0), np.full(len(streams), np.inf)
+        outage = (chance.uniform(streams, 100) < self.loss) * -np.log1p(-chance.uniform(streams, 101)) * self.burst_s
+        sent, first = np.ceil(outage / TICK_S) - 1, np.full(len(streams), np.inf)
+        loss = np.maximum(self.loss * (np.asarray(self.burst_s) == 0), 1e-12)
         for draw in range(_RESENDS_DRAWN):
-            sent += 1 + np.floor(np.log1p(-chance.uniform(streams, 2 * draw)) / np.log(np.maximum(self.loss, 1e-12)))
+            sent += 1 + np.floor(np.log1p(-chance.uniform(streams, 2 * draw)) / np.log(loss))
             share = chance.uniform(streams, 2 * draw + 1)
             delay_ms = self.least_delay_ms + share * (self.most_delay_ms - self.least_delay_ms)
             first = np.minimum(first, sent + np.maximum(np.ceil(delay_ms / (1000 * TICK_S) - 1e-9), 1))
@@ -70,7 +74,7 @@ class Mesh:
         self._starts = np.searchsorted(self._src, np.arange(len(key) + 1))
 
         self._up: Array | None = None
-        self._loss: Array | float | None = None
+
         self._present = np.zeros(len(devices), bool)
         self._both_present = self._open = np.zeros(len(kept), bool)
         self._label = np.arange(len(key))
@@ -81,15 +85,14 @@ class Mesh:
 
     def components(self, tick: int, present: Array) -> Array | None:
         """A label for each device, equal where they reach each other both ways. None if nothing has changed."""
-        up, loss = self._states.up(tick), self._states.setting("loss", slice(None))
-        same_radios = np.array_equal(present, self._present)
-        if same_radios and up is self._up and np.array_equal(loss, self._loss):  # type: ignore[arg-type]
+        up, same_radios = self._states.up(tick), np.array_equal(present, self._present)
+        if same_radios and up is self._up:
             return None
         if not same_radios:
             on = present[self._row]
             self._both_present = on[self._src] & on[self._dst]
-        self._up, self._loss, self._present = up, loss, present
-        was_open, self._open = self._open, (up & (loss < 1))[self._link] & self._both_present
+        self._up, self._present = up, present
+        was_open, self._open = self._open, up[self._link] & self._both_present
         if same_radios and self._changes_nothing(np.flatnonzero(was_open != self._open)):
             return None
         ends = np.r_[0, np.cumsum(self._open)][self._starts].astype(np.int32)
@@ -100,7 +103,7 @@ class Mesh:
     def flood(self) -> Flood:
         """A flood within each component, as the links stand."""
         inside = np.flatnonzero(self._open & (self._label[self._src] == self._label[self._dst]))
-        settings = (self._states.setting(n, self._link[inside]) for n in ("loss", "least_delay_ms", "most_delay_ms"))
+        settings = (self._states.setting(n, self._link[inside]) for n in _SETTINGS)
         return Flood(len(self._row), len(self._present), self._src[inside], self._dst[inside], *settings)
 
     def _changes_nothing(self, edges: Array) -> bool:

@@ -27,6 +27,7 @@ class Safety:
         rows = plant.batteries
         soc = plant.scenario.devices.soc[rows].astype(np.float32)
         self._floor, self._ceiling = np.minimum(plant.soc_min[rows], soc), np.maximum(plant.soc_max[rows], soc)
+        self._largest_scale = np.ones(len(plant.kind), np.float32)
         self._last_accepted = np.full(len(plant.kind), -1, np.int32)
 
     def feed(self, stretch: Stretch) -> None:
@@ -53,6 +54,14 @@ class Safety:
             return f"command of {kw[t, d]:.4f} kW, {kvar[t, d]:.4f} kvar on a rating of {rating}"
 
         self._flag("rating", wrong, stretch, detail)
+        # After a cut the output may lag behind its command, so it is held only to the largest rating so far.
+        self._largest_scale = np.maximum(self._largest_scale, block.scale.max(axis=0))
+        self._flag(
+            "output past rating",
+            past_rating(plant, block.p_kw, block.q_kvar, self._largest_scale),
+            stretch,
+            lambda t, d: f"output of {block.p_kw[t, d]:.4f} kW, {block.q_kvar[t, d]:.4f} kvar",
+        )
 
     def _check_ramp(self, stretch: Stretch) -> None:
         plant, block = self._plant, stretch.block

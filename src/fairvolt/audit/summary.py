@@ -87,9 +87,13 @@ def _merged(tallies: list[Tally]) -> Tally:
     for tally in tallies:
         merged.counts += tally.counts
         merged.out_of_reach += tally.out_of_reach
-    for breach in sorted((breach for tally in tallies for breach in tally.breaches), key=lambda breach: breach.t_s):
+    for breach in sorted((breach for tally in tallies for breach in tally.breaches), key=_in_reach_first):
         merged.show(breach)
     return merged
+
+
+def _in_reach_first(breach: Breach) -> tuple[bool, float]:
+    return breach.out_of_reach is not None, breach.t_s
 
 
 def _listed(tally: Tally) -> list[dict[str, Any]]:

@@ -7,7 +7,7 @@ import numpy as np
 from fairvolt.audit.groups import DEADLINE_TICKS, Grouping
 from fairvolt.audit.plant import HIGH_PU, LOW_PU, Plant
 from fairvolt.audit.shocks import SHOCK_PU
-from fairvolt.audit.stretch import Stretch
+from fairvolt.audit.stretch import SILENT_TICKS, Stretch
 from fairvolt.audit.whatif import WhatIf
 from fairvolt.units import TICK_S, TICKS_PER_S, V_HIGH_PU, V_LOW_PU, Array
 
@@ -15,6 +15,7 @@ SHORT, CONFLICT, UNCORROBORATED, BROKEN = "short of capacity", "conflict", "unco
 NEW_GROUP = "new group"
 
 _BEHIND_THE_BEST_S = 5.0
+_LONGEST_LAPSE_TICKS = 30 * TICKS_PER_S
 
 
 @dataclass(frozen=True)
@@ -60,6 +61,17 @@ class Judge:
         self._plant, self._grouping = plant, grouping
         self._fixable: dict[int, bool] = {}  # by first device: the linear program is solved once a second
         self._second = -1
+        self._astray_until = np.full(len(plant.kind), -1)
+
+    def note_the_astray(self, stretch: Stretch) -> None:
+        """A silent controller must aim by its own voltage, and a misled one cannot know better.
+
+        Silence counts only as a lapse, so that a rule that never talks gains nothing by it.
+        """
+        plant, silent_ticks, tick = self._plant, stretch.block.silent_ticks.max(axis=0), stretch.ticks[-1]
+        lapse = (silent_ticks >= SILENT_TICKS) & (silent_ticks <= min(_LONGEST_LAPSE_TICKS, stretch.first_tick - 3))
+        astray = stretch.faulty | (lapse & (stretch.groups.spread(stretch.groups.size, 0) > 1))
+        self._astray_until[astray] = tick + plant.settle_s(stretch.block.scale[-1])[astray] * TICKS_PER_S
 
     def verdict(self, case: Overdue) -> Verdict:
         stretch, at, side = case.stretch, case.at, case.side
@@ -69,6 +81,10 @@ class Judge:
         # Each device has 10 s from when it joined the bus's group. One that is changing its rating is held as it is.
         bound = self._grouping.long_with(case.buses[0], stretch.ticks[at]) & ~stretch.changing
         rows = members[bound[members]]
+        if len(rows):
+            knows = case.is_out(stretch.block.v_pu[at, rows]) & ~stretch.faulty[rows]
+            heeding = rows[knows | (self._astray_until[rows] < stretch.ticks[at])]
+            rows = heeding if len(heeding) else rows
         if not len(rows):
             return Verdict(NEW_GROUP, True)
         buses = buses_of(stretch, case.group)

@@ -73,6 +73,7 @@ class Voltage:
         if not len(columns):
             return
         self.tally.exercised = True
+        self._judge.note_the_astray(stretch)
         v_pu = voltages.judged_pu.take(columns, axis=1)
         sides = (v_pu < LOW_PU).astype(np.int8) - (v_pu > HIGH_PU)
         for at, tick in enumerate(stretch.ticks.tolist()):

@@ -10,6 +10,7 @@ from fairvolt.units import V_HIGH_PU, V_LOW_PU, Array
 CORNERS = np.arange(-2, 3, dtype=np.float32)
 NOISE_MULTIPLE = 3  # a window narrower than this many deviations of a sensor's noise cannot be found by measuring
 
+_SOLVER_PU = 1e-5
 _BUSES_ADDED = 6
 _MAX_ROUNDS = 30
 
@@ -18,8 +19,8 @@ def no_common_ratio(corners_pu: Array, margin_pu: float) -> bool:
     """Whether low buses ask for a higher ratio than high buses allow. `corners_pu` is (CORNERS, buses)."""
     low, high = V_LOW_PU + margin_pu, V_HIGH_PU - margin_pu
     # A bus that no ratio brings in asks for the ratio that does the most for it.
-    floor = np.minimum(corners_pu.max(axis=0) - 1e-7, low)
-    ceiling = np.maximum(corners_pu.min(axis=0) + 1e-7, high)
+    floor = np.minimum(corners_pu.max(axis=0) - _SOLVER_PU, low)
+    ceiling = np.maximum(corners_pu.min(axis=0) + _SOLVER_PU, high)
     start, rise = corners_pu[:-1], np.diff(corners_pu, axis=0)
     rise = np.where(abs(rise) < 1e-15, 1e-15, rise)
     to_floor, to_ceiling = (floor - start) / rise, (ceiling - start) / rise

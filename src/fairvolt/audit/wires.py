@@ -41,7 +41,13 @@ class Wires:
                 return last[3]
         sun, load, source_pu = _stacked(skies)
         kw = np.minimum(sun.astype(np.float32) * plant.kw, plant.kva) * (scale * plant.is_solar)
-        bare = self._network.voltages(kw, np.zeros_like(kw), load, source_pu)
+        if len(skies) > 2 and _straight(kw, 1e-5) and _straight(load, 1e-9) and _straight(source_pu, 1e-9):
+            # Voltage is linear in the weather, or within a second as good as linear.
+            ends = [values[[0, -1]] if values.ndim > 1 else values for values in (kw, 0 * kw, load, source_pu)]
+            first, final = self._network.voltages(*ends).astype(np.float32)
+            bare = first + np.linspace(0, 1, len(skies), dtype=np.float32)[:, None] * (final - first)
+        else:
+            bare = self._network.voltages(kw, np.zeros_like(kw), load, source_pu)
         self._last_bare = skies[-1], scale[-1], self._network.switches, bare[-1]
         return bare
 
@@ -74,3 +80,7 @@ def _stacked(skies: list[Sky]) -> Sky:
         ticks[0] if all(tick is ticks[0] for tick in ticks) else np.stack(ticks) for ticks in zip(*skies, strict=True)
     )
     return sun, load, source_pu
+
+
+def _straight(values: Array, rounding: float) -> bool:
+    return values.ndim == 1 or abs(np.diff(values, 2, axis=0)).max(initial=0) <= rounding
