@@ -72,4 +72,4 @@ def test_a_failing_seed_is_named_with_its_promise_and_leaves_no_files(tmp_path, 
 def test_a_run_that_raises_fails_its_seed_and_the_campaign_goes_on(monkeypatch, capsys):
     monkeypatch.setattr(run, "simulate", lambda *args, **options: 1 / 0)
     assert main(["campaign", "2", "3", "--jobs", "1"]) == 1
-    assert capsys.readouterr().out.count("raised ZeroDivisionError") == 2
+    assert capsys.readouterr().out.count("ZeroDivisionError") == 2

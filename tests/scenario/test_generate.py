@@ -7,6 +7,7 @@ from fairvolt.scenario.embedded import EMBEDDED
 from fairvolt.scenario.generate import harrowmere
 from fairvolt.scenario.links import hops_across, pieces
 from fairvolt.scenario.load import load_scenario
+from fairvolt.scenario.starter import write_starter
 
 
 def hardness(world):
@@ -40,3 +41,11 @@ def test_embedded_scenarios_scale(name, devices):
     scenario = load_scenario(f"{name}:{devices}")
     assert len(set(scenario.devices.name)) == len(scenario.devices) == devices
     assert len(scenario.events)
+
+
+def test_the_starter_needs_control_on_both_feeders(tmp_path):
+    write_starter(tmp_path)
+    world = load_scenario(tmp_path)
+    before, after = (uncontrolled_pu(world, sun, world.load, world.source_pu) for sun in (world.solar, 1))
+    assert before.max() < 1.05
+    assert set(world.buses.feeder[after > 1.05]) == {"F01", "F02"}
