@@ -198,4 +198,6 @@ class Controllers:
             kw[new], kw_fits = guards.resumed(kw[new], m["cmd_kw"], self._actual_kw(m, new), step[new])
             kvar[new], kvar_fits = guards.resumed(kvar[new], m["cmd_kvar"], m["q_kvar"], step[new])
             usable[new] = kw_fits & kvar_fits
+        # Where the ramp cannot get back inside, a new command would prolong the last one, which expires safely.
+        usable[b] &= (kw[b] <= most.astype(kw.dtype)) & (kw[b] >= least.astype(kw.dtype))
         return kw, kvar, usable

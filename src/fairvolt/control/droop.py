@@ -12,9 +12,10 @@ SILENCE_S = 1.95
 PRESSED_PU = 0.0497  # the strain at which a connected controller leaves the group's ratio
 
 _RELIEVED_PU = 0.0482
+_GONE_PU = 0.042
 _FULL_PU = 0.0493
 _DROOP_S = 1.0
-_FALLBACK_S = 2.0
+_FALLBACK_S = 2.5
 
 
 class Droop(RowState):
@@ -29,11 +30,11 @@ class Droop(RowState):
         self._was_silent = np.zeros(count, bool)
         self._slew = TICK_S * clip(settings["ramp_kw_s"] / np.maximum(KVAR_SHARE * settings["kva"], 1e-3), 0.02, 2)
         # A stronger zone gets a flatter curve, which bounds the loop gain when all fall back at once.
-        self._width_pu = clip(0.15 * settings["swing_pu"].max(axis=1), 0.01, 0.04)
+        self._width_pu = clip(0.2 * settings["swing_pu"].max(axis=1), 0.01, 0.04)
         self._play = np.minimum(1.2 * settings["noise_pu"] / self._width_pu, 0.2)
 
     def would_act_alone(self) -> Array:
-        return self.eye.strain_pu.max(axis=1) > _FULL_PU - self._width_pu
+        return self.eye.strain_pu.max(axis=1) > _FULL_PU - 1.03 * self._width_pu
 
     def step(self, view: View, common: Array) -> tuple[Array, Array]:
         """Each lane's ratio, and why."""
@@ -66,14 +67,18 @@ class Droop(RowState):
         # What the group takes over, the droop need not do as well.
         push = self.push[at]
         push = clip(push - (common - self._common[at]), np.minimum(push, 0), np.maximum(push, 0))
-        push += clip((wanted - push) * (TICK_S / _DROOP_S), -self._slew[at], self._slew[at])
+        push += clip(
+            (wanted - push) * np.where(strain < _GONE_PU, 1, TICK_S / _DROOP_S), -self._slew[at], self._slew[at]
+        )
         push = clip(push, -RATIO_LIMIT - common, RATIO_LIMIT - common)
         self.push[at] = push * ((abs(push) > 0.01) | (share > 0))
         return common + self.push[at]
 
     def _fall_back(self, at: Array, v_pu: Array, strain: Array, direction: Array) -> Array:
         was = np.where(self._was_silent[at], self._alone[at], self.applied[at])
-        curve = direction * clip(RATIO_LIMIT * (1 + (strain - _FULL_PU) / self._width_pu[at]), 0, 1.5 * RATIO_LIMIT)
+        # The curve is filtered anyway, and a second filter would make the loop ring.
+        strain = strain + direction * (self.eye.smooth_pu[at] - self.eye.v_pu[at])
+        curve = direction * clip(RATIO_LIMIT * (1.03 + (strain - _FULL_PU) / self._width_pu[at]), 0, 1.5 * RATIO_LIMIT)
         alone = was + clip((curve - was) * (TICK_S / _FALLBACK_S), -self._slew[at], self._slew[at])
         reach = RATIO_LIMIT + self._play[at]
         alone = clip(alone, -reach * (v_pu > 1), reach * (v_pu < 1)) * ((abs(alone) > 0.002) | (curve != 0))

@@ -151,6 +151,9 @@ class Schedule(Rule):
         """After a spell alone, hand what the fallback was doing back to the group without a gap."""
         cut_off = view.silent_s > _CUT_OFF_S
         back = np.flatnonzero(self._was_cut_off & ~cut_off & (self._droop.applied != 0))
+        # Its plan may go stale while it is alone, and any neighbor can give it the current one.
+        leaving = np.flatnonzero(cut_off & ~self._was_cut_off & (self._common != 0))
+        self._bounds.levels[leaving], self._bounds.changed[leaving] = 0, True
         self._was_cut_off = cut_off
         if len(back):
             applied = self._droop.applied[back]

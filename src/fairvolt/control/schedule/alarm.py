@@ -11,7 +11,6 @@ from fairvolt.control.schedule.needs import TIGHT_PU, Needs
 from fairvolt.units import TICKS_PER_S, Array
 
 _LONELY_PU = 0.006
-_LONELY_TICKS = 25
 _RECLAIM_TICKS = 3
 _SPELL_ENDS_TICKS = 25
 _LONGEST_TICKS = 1000
@@ -59,8 +58,8 @@ class Alarm(RowState):
             self._claim(needs, at, side)
 
     def _can_cure_itself(self, needs: Needs, at: Array, side: int) -> Array:
-        """A strain that no neighbor shares may be a bad sensor, so the controller's own droop gets a try first."""
-        eye, early = needs.droop.eye, self._spell_ticks[at, side] < _LONELY_TICKS
+        """A strain that no neighbor shares may be a bad sensor, so its own droop and the plan get a try first."""
+        eye, early = needs.droop.eye, self._spell_ticks[at, side] < self._patience_ticks[at]
         lonely = (needs.witness.lead_pu(eye, at, side) > _LONELY_PU) & (self._reclaim_ticks[at, side] == 0)
         needs.aims.doubted[at[lonely & early]] = True
         return lonely & (early | (eye.strain_pu[at, side] < PRESSED_PU))
@@ -69,12 +68,19 @@ class Alarm(RowState):
         bounds, aims = needs.bounds, needs.aims
         if needs.tuning.resets:
             # After a shock, a plan that pushes the other way was made for weather that has passed.
-            stale = at[needs.course.is_shocked(side, at) & (needs.opposed(at, side) < 0) & self._may_reset(needs, at)]
+            stale = at[
+                needs.course.is_shocked(side, at) & (needs.opposed(at, side) < 0) & self._may_reset(needs, at, 1 - side)
+            ]
             stale = stale[needs.droop.eye.strain_pu[stale, side] > PRESSED_PU]
             bounds.reset(stale, 1 - side, needs.tick[stale])
         contested = needs.contested(at, side)
-        soft = np.minimum(needs.push(at, side, aims.soft_pu[at]), 1)
-        hard = needs.push(at, side, np.where(contested, TIGHT_PU, aims.hard_pu[at]))
+        # After a reset the zone has not yet let go, although this lane's own ratio has.
+        settled = DIRECTION[side] * needs.course.settled[at]
+        base = np.where(needs.droop.eye.strain_pu[at, side] < TIGHT_PU, settled, needs.bases(at, side)[0])
+        drooping = DIRECTION[side] * needs.droop.push[at] > 0
+        base += needs.tuning.droop_share * np.maximum(DIRECTION[side] * needs.droop.applied[at] - base, 0) * drooping
+        soft = np.minimum(needs.push(at, side, aims.soft_pu[at], 0, base), 1)
+        hard = needs.push(at, side, np.where(contested, TIGHT_PU, aims.hard_pu[at]), 0, base)
         dire = contested & (needs.droop.eye.strain_pu[at, side] > TIGHT_PU)
         for row, need, told, most in (
             (b.SOFT, soft, soft > 0, 1),
@@ -89,17 +95,19 @@ class Alarm(RowState):
             raised = at[bounds.claim(at, row + side, (b.level(clip(need + spare, -2, most)) * matters)[:, None] * span)]
             aims.bid[raised, side] = np.maximum(aims.bid[raised, side], bounds.levels[raised, row + side, 1])
 
-    def _may_reset(self, needs: Needs, at: Array) -> Array:
-        since_ticks = needs.tick[at] - needs.bounds.reset_tick[at].max(axis=1)
-        return since_ticks > (needs.horizon.crossing_s[at] + 4) * TICKS_PER_S
+    def _may_reset(self, needs: Needs, at: Array, side: int) -> Array:
+        """Not while the last reset is still spreading: its effects look like a shock too."""
+        since_s = (needs.tick[at, None] - needs.bounds.reset_tick[at]) / TICKS_PER_S
+        crossing_s = needs.horizon.crossing_s[at]
+        return (since_s[:, side] > crossing_s + 4) & (since_s[:, 1 - side] > np.minimum(crossing_s + 4, 8))
 
     def _let_go(self, needs: Needs, at: Array, side: int) -> None:
         """A shock has relieved the bus that set the bound, so the zone need not wind down slowly."""
         at = at[needs.course.is_shocked(1 - side, at) & (needs.course.calm_ticks[at] > 2 * TICKS_PER_S)]
         if len(at):
             held = DIRECTION[side] * needs.bounds.plan[at, 0]
-            slack = np.maximum(needs.push(at, side, needs.aims.soft_pu[at]), 0) < held - _SLACK_RATIO
-            at = at[slack & self._may_reset(needs, at) & needs.credible(at, 1 - side)]
+            slack = np.maximum(needs.push(at, side, needs.aims.soft_pu[at], 0, held), 0) < held - _SLACK_RATIO
+            at = at[slack & self._may_reset(needs, at, side) & needs.credible(at, 1 - side)]
             needs.bounds.reset(at, side, needs.tick[at])
             needs.aims.leading[at, side] = False
             self.reclaim(at, side)

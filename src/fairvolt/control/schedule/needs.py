@@ -16,7 +16,7 @@ from fairvolt.control.schedule.voice import Voice
 from fairvolt.control.schedule.witness import Witness
 from fairvolt.units import RATIO_LIMIT, Array
 
-TIGHT_PU = 0.0487  # the strain aimed for when there is no room for a guard
+TIGHT_PU = 0.0492  # the strain aimed for when there is no room for a guard
 
 _LONGEST_FORECAST_S = 30.0
 
@@ -53,17 +53,18 @@ class Needs:
     phase: Array  # how much of the slot has passed, 0 to 1
     tick: Array  # zone time
 
-    def push(self, at: Array, side: int, target_pu: Array | float, ahead_s: Array | float = 0) -> Array:
-        """The push that would put the strain at `target_pu` in `ahead_s`."""
+    def push(self, at: Array, side: int, target_pu: Array | float, ahead_s: Array | float, base: Array) -> Array:
+        """The push that would put the strain at `target_pu` in `ahead_s`, if the zone's push now is `base`."""
         eye, direction = self.droop.eye, DIRECTION[side]
-        base, common = direction * self.course.settled[at], direction * self.common[at]
-        # The other side's raise may have spread further than estimated; fearing more of it would only fight it.
-        base = np.where(common < 0, np.minimum(base, common), base)
-        beyond = np.maximum(direction * self.droop.applied[at] - base, 0) * (direction * self.droop.push[at] > 0)
-        base += self.tuning.droop_share * beyond
         drift_pu = self.course.trend_pu_s[at, side] * np.minimum(ahead_s, _LONGEST_FORECAST_S)
         excess_pu = eye.strain_pu[at, side] + self.tuning.trend_share * drift_pu - target_pu
         return direction * eye.swing.ratio(eye.swing.voltage_pu(direction * base, at) + direction * excess_pu, at)
+
+    def bases(self, at: Array, side: int) -> tuple[Array, Array]:
+        """The least and the most that the zone's push may be by now. They differ while a change spreads."""
+        direction = DIRECTION[side]
+        settled, common = direction * self.course.settled[at], direction * self.common[at]
+        return np.minimum(settled, common), np.maximum(settled, common)
 
     def opposed(self, at: Array, side: int) -> Array:
         """How far the zone means to push the other way, as a negative push; 0 if it does not."""

@@ -11,6 +11,7 @@ from fairvolt.units import TICK_S, Array
 
 _LOOKOUT_RATIO = 0.25  # a bound this near a plan that pushes the other way is worth telling
 _DIRE_PU = 0.046
+_BRINK_PU = 0.0494
 _FAIR_STEP = 2 / b.LEVELS_PER_RATIO  # a group stays fair while a raise this small crosses it
 
 
@@ -45,7 +46,8 @@ class Planner(RowState):
         aims, far = needs.aims, needs.horizon.far_knot(at)
         ahead_s = (far - needs.phase[at]) * needs.horizon.period_s[at] + self._lag_s[at]
         opposed = needs.opposed(at, side)
-        soft = needs.push(at, side, aims.soft_pu[at], ahead_s)
+        base = needs.bases(at, side)[0]
+        soft = needs.push(at, side, aims.soft_pu[at], ahead_s, base)
         aims.bid[at, side] = b.level(np.minimum(soft, 1))
         floor = np.where(opposed < 0, opposed - _LOOKOUT_RATIO, 0)
         concerned = np.flatnonzero((soft > floor) | (aims.leading[at, side] & (opposed == 0)))
@@ -54,11 +56,12 @@ class Planner(RowState):
         credible = needs.credible(at[concerned], side)
         self._turn[at[concerned[~credible]]] = 0
         concerned = concerned[credible]
-        at, far, ahead_s, floor = at[concerned], far[concerned], ahead_s[concerned], floor[concerned]
+        at, far, ahead_s, floor, base = (values[concerned] for values in (at, far, ahead_s, floor, base))
         contested = needs.contested(at, side)
         self._bid(needs, at, side, b.SOFT, aims.soft_pu[at], ahead_s)
         hard_pu = np.where(contested, TIGHT_PU, aims.hard_pu[at])
-        binds = needs.push(at, side, hard_pu, ahead_s) > np.where(contested, floor, 1)
+        binds = needs.push(at, side, hard_pu, ahead_s, base) > np.where(contested, floor, 1)
+        binds |= aims.leading[at, side] & (needs.bounds.levels[at, b.HARD + side, far] > b.level(np.float32(1)))
         if binds.any():
             self._bid(needs, at[binds], side, b.HARD, hard_pu[binds], ahead_s[binds])
         dire = contested & (needs.droop.eye.strain_pu[at, side] > _DIRE_PU)
@@ -67,19 +70,19 @@ class Planner(RowState):
             self._bid(needs, at[dire], side, b.DIRE, hard_pu[dire], 0)
 
     def _bid(self, needs: Needs, at: Array, side: int, row: int, target_pu: Array, ahead_s: Array | float) -> None:
-        tuning, aims, swing, far = needs.tuning, needs.aims, needs.droop.eye.swing, needs.horizon.far_knot(at)
+        tuning, aims, far = needs.tuning, needs.aims, needs.horizon.far_knot(at)
         most, spare = (1, tuning.spare_ratio) if row == b.SOFT else (2, 0)
-        # While a raise is still spreading, the slack that it has already made is no reason to let go.
-        unspread_pu = swing.voltage_pu(needs.common[at], at) - swing.voltage_pu(needs.course.settled[at], at)
-        hold_pu = tuning.hold_pu + np.maximum(DIRECTION[side] * unspread_pu, 0)
-        need = np.minimum(needs.push(at, side, target_pu, ahead_s), most)
-        ample = needs.push(at, side, target_pu - hold_pu, ahead_s)
+        least_base, most_base = needs.bases(at, side)
+        need = np.minimum(needs.push(at, side, target_pu, ahead_s, least_base), most)
+        hold_pu = np.where(target_pu < TIGHT_PU, tuning.hold_pu, tuning.hold_pu / 4)
+        ample = needs.push(at, side, target_pu - hold_pu, ahead_s, most_base)
         held = needs.bounds.levels[at, row + side, far]
         last = b.VALUE[held]
         # A raise has a little to spare, so that near ties cause no second flood. Letting go takes only part of the
         # slack, so that a wrong swing cannot make the zone ring.
         short = need > last + spare * (need < 1)
-        eased = np.minimum(last, last + (1 if row == b.DIRE else tuning.release_share) * (ample - last) + 0.005)
+        share = 1 if row == b.DIRE else tuning.release_share
+        eased = np.minimum(last, np.maximum(most_base + share * (ample - most_base) - 0.008, need))
         bid = b.level(np.where(short, np.minimum(need + spare, most), eased))
         bidding = short | aims.leading[at, side] | ((row != b.SOFT) & (bid == held))
         bidding &= (bid > b.ZERO) | (needs.opposed(at, side) < 0)
@@ -93,7 +96,7 @@ class Planner(RowState):
         eye, plan = needs.droop.eye, needs.bounds.plan
         letting_go = np.maximum(DIRECTION[side] * (needs.common - plan[:, 2]), 0)
         drift_pu = needs.course.trend_pu_s[:, side] * (needs.horizon.crossing_s + 2 * needs.horizon.period_s)
-        return (eye.strain_pu[:, side] + drift_pu + letting_go * eye.swing.inject > TIGHT_PU) & (needs.droop.push == 0)
+        return eye.strain_pu[:, side] + drift_pu + letting_go * eye.swing.inject > _BRINK_PU
 
     def _rescue(self, needs: Needs, at: Array, side: int) -> None:
         """The plan would let the voltage out. Raise each knot as far as it can be with the group staying fair."""
@@ -102,16 +105,21 @@ class Planner(RowState):
         ahead_s = (b.KNOT - needs.phase[column]) * period_s
         planned = DIRECTION[side] * needs.bounds.plan[at]
         forecast_s = np.maximum(ahead_s, period_s / 2) + self._lag_s[column]
-        short = needs.push(column, side, TIGHT_PU, forecast_s) > planned + 0.01
-        short |= (needs.droop.eye.strain_pu[column, side] > TIGHT_PU) & (planned <= planned[:, :1] + 2 * _FAIR_STEP)
+        base = needs.bases(column, side)[0]
+        short = needs.push(column, side, _BRINK_PU, forecast_s, base) > planned + 0.01
+        short |= (needs.droop.eye.strain_pu[column, side] > _BRINK_PU) & (planned <= planned[:, :1] + 2 * _FAIR_STEP)
         short &= b.KNOT <= horizon.far_knot(column)
         short[:, 0] = short[:, 1] & (planned[:, 0] <= planned[:, 1] + _FAIR_STEP)
         # The last to hear of a raise is this far into the slot that leads up to its knot.
         lateness = clip((crossing_s - ahead_s + period_s) / period_s, 1e-3, 1)
+        # Two knots share the slot between them, so a raise of the earlier leaves no room for more at the later.
+        lateness[:, 1:] = np.where(
+            short[:, :-1] & (lateness[:, :-1] == 1) & (lateness[:, 1:] > 0.1), 1, lateness[:, 1:]
+        )
         crossed = (needs.tick[column] - self.raised_tick[column]) * TICK_S > crossing_s + 0.7
         most = planned + _FAIR_STEP / lateness * (crossed | (lateness < 0.1))
-        soft = np.minimum(needs.push(column, side, needs.aims.soft_pu[column], forecast_s), 1)
-        hard = needs.push(column, side, needs.aims.hard_pu[column], forecast_s)
+        soft = np.minimum(needs.push(column, side, needs.aims.soft_pu[column], forecast_s, base), 1)
+        hard = needs.push(column, side, needs.aims.hard_pu[column], forecast_s, base)
         wanted = np.minimum(np.maximum(np.maximum(soft, hard), planned + _FAIR_STEP), most)
         wanted = (np.floor(clip(wanted, -2, 2) * b.LEVELS_PER_RATIO + 0.2) + b.ZERO).astype(np.uint8)
         needs.bounds.claim(at, b.HARD + side, wanted * (short & (b.VALUE[wanted] > planned)))
