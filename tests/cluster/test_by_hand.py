@@ -105,12 +105,12 @@ def test_a_flood_of_garbage_and_forgeries_changes_no_command(tmp_path, cluster):
     address = folder.addresses().hosts[0]
     lie = np.zeros(20, MEASUREMENT)
     lie["device"], lie["v_pu"], lie["tick"] = np.arange(20), 0.5, 10**6
-    datagram = Datagram(Kind.MEASUREMENTS, grid_number(0), 0, 1, 1, 10**6, 20, lie.tobytes())
+    datagram = Datagram(Kind.MEASUREMENTS, grid_number(0), 0, 1, 10**6, 20, 1, lie.tobytes())
     junk = [
         b"",
         np.random.default_rng(1).bytes(1400),
-        Seal(bytes(32)).close(datagram),
-        Seal(folder.key()).close(datagram),
+        *Seal(bytes(32)).close(datagram),
+        *Seal(folder.key()).close(datagram),
     ]
     first_tick = metrics(address)["tick"]
     with socket.socket(type=socket.SOCK_DGRAM) as stranger:

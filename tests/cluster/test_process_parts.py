@@ -31,7 +31,7 @@ from fairvolt.wire.service import Tail
 def measurements(grid, tick, devices, total):
     rows = np.zeros(len(devices), MEASUREMENT)
     rows["device"], rows["tick"] = devices, tick
-    return Datagram(Kind.MEASUREMENTS, grid, 0, 0, 0, tick, total, rows.tobytes())
+    return Datagram(Kind.MEASUREMENTS, grid, 0, 0, tick, total, 0, rows.tobytes())
 
 
 def taken(inbox):

@@ -8,6 +8,7 @@ from hypothesis import strategies as st
 
 from fairvolt.errors import InputError
 from fairvolt.wire import datagram as datagram_module
+from fairvolt.wire import port
 from fairvolt.wire.addresses import LOOPBACK, loopback_addresses, read_addresses
 from fairvolt.wire.channel import Inbound, Outbound, Verdict
 from fairvolt.wire.datagram import MOST_BYTES, Datagram, Kind, Refused, Seal
@@ -18,48 +19,57 @@ ROW = np.dtype([("a", "<u4"), ("b", "<f8")])
 SAMPLE = Datagram(Kind.FRAMES, 1, 2, 3, 4, 5, 1, bytes(12))
 
 
+def opened(data, each_bytes=None):
+    found = Seal(KEY).open(data, len(data) if each_bytes is None else each_bytes)
+    return [str(train) if isinstance(train, Refused) else train for train in found]
+
+
 @settings(max_examples=500)
-@given(st.binary(max_size=1500))
-def test_random_bytes_are_refused(data):
-    with pytest.raises(Refused):
-        Seal(KEY).open(data)
+@given(st.binary(max_size=3000), st.integers(1, 1500))
+def test_random_bytes_are_refused(data, each_bytes):
+    assert {*opened(data), *opened(data, each_bytes)} <= {"malformed", "forged"}
 
 
 def test_every_flipped_bit_cut_and_extension_is_refused():
-    seal = Seal(KEY)
-    data = seal.close(SAMPLE)
-    assert seal.open(data) == SAMPLE
+    (data,) = Seal(KEY).close(SAMPLE)
+    assert opened(data) == [SAMPLE]
     flips = [(int.from_bytes(data) ^ 1 << bit).to_bytes(len(data)) for bit in range(8 * len(data))]
-    for changed in [*flips, *(data[:size] for size in range(len(data))), data + b"\0", Seal(bytes(32)).close(SAMPLE)]:
-        with pytest.raises(Refused):
-            seal.open(changed)
+    for changed in [*flips, *(data[:size] for size in range(len(data))), data + b"\0", *Seal(bytes(32)).close(SAMPLE)]:
+        assert opened(changed) in (["malformed"], ["forged"])
+
+
+def test_a_forgery_in_a_train_costs_only_its_own_rows():
+    a, b, c, d = Seal(KEY).close(SAMPLE._replace(rows=b"aabbccd"), 2)
+    assert opened(a + b + c + d, len(a)) == [SAMPLE._replace(rows=b"aabbccd", length=4)]
+    first, rest = SAMPLE._replace(rows=b"aa"), SAMPLE._replace(rows=b"ccd", serial=SAMPLE.serial + 2, length=2)
+    assert opened(a + b.replace(b"bb", b"xx") + c + d, len(a)) == ["forged", first, rest]
 
 
 def test_another_version_is_named(monkeypatch):
     with monkeypatch.context() as later:
         later.setattr(datagram_module, "WIRE_VERSION", 2)
-        data = Seal(KEY).close(SAMPLE)
-    with pytest.raises(Refused, match="other_version"):
-        Seal(KEY).open(data)
+        (data,) = Seal(KEY).close(SAMPLE)
+    assert opened(data) == ["other_version"]
 
 
-@given(st.lists(st.integers(0, 10_000) | st.integers(0, 20), max_size=200))
-def test_no_serial_number_is_taken_twice_and_reordered_ones_are_taken(serials):
+@given(st.lists(st.tuples(st.integers(0, 10_000) | st.integers(0, 60), st.integers(1, 46)), max_size=200))
+def test_no_serial_number_is_taken_twice_and_reordered_ones_are_taken(trains):
     inbound, taken = Inbound(), set()
     ticket = inbound.offer
-    for serial in serials:
-        accepted = inbound.judge(ticket, serial) in (Verdict.FRESH, Verdict.OPENED)
-        assert accepted == (serial not in taken and serial > max(taken, default=0) - 4096)
+    for serial, length in trains:
+        serials = range(serial, serial + length)
+        accepted = inbound.judge(ticket, serial, length) in (Verdict.FRESH, Verdict.OPENED)
+        assert accepted == (taken.isdisjoint(serials) and serial > max(taken, default=0) - 4096)
         if accepted:
-            taken.add(serial)
+            taken.update(serials)
 
 
 def test_an_offer_is_taken_once_and_only_by_the_process_it_answers():
     outbound = Outbound()
-    serial = outbound.next_serial()
+    serial = outbound.next_serials(1)
     assert not Outbound().take(7, serial)
     assert outbound.take(7, serial)
-    assert outbound.take(9, outbound.next_serial())
+    assert outbound.take(9, outbound.next_serials(1))
     assert not outbound.take(7, serial)
     assert outbound.ticket == 9
 
@@ -73,9 +83,9 @@ class Tapped:
         self.ends = [None, None]
         close = Seal.close
 
-        def recorded(seal, datagram):
-            self.tape.append((datagram.receiver, close(seal, datagram)))
-            return self.tape[-1][1]
+        def recorded(*arguments):
+            self.tape += (closed := close(*arguments))
+            return closed
 
         monkeypatch.setattr(Seal, "close", recorded)
         self.restart(0, settle=False)
@@ -104,13 +114,15 @@ class Tapped:
 
     def replay(self, tape):
         with socket.socket(type=socket.SOCK_DGRAM) as stranger:
-            for _, data in tape:
+            for data in tape:
                 for address in self.addresses:
                     stranger.sendto(data, address)
 
 
-@pytest.fixture
-def pair(monkeypatch):
+@pytest.fixture(params=["trains", "single datagrams"])
+def pair(monkeypatch, request):
+    if request.param != "trains":
+        monkeypatch.setattr(port, "_kernel_splits_trains", lambda: False)
     tapped = Tapped(monkeypatch)
     yield tapped
     for end in tapped.ends:
@@ -124,7 +136,7 @@ def numbered(count):
 def test_many_rows_travel_in_small_datagrams(pair):
     pair.ends[0].send(1, Kind.FRAMES, 7, numbered(1000))
     assert pair.talk() == numbered(1000).tolist()
-    assert 1300 < max(len(data) for _, data in pair.tape) <= MOST_BYTES
+    assert 1300 < max(len(data) for data in pair.tape) <= MOST_BYTES
 
 
 @pytest.mark.parametrize("restarted", [(), (0,), (1,), (0, 1)])
@@ -144,7 +156,7 @@ def test_a_recording_is_never_taken_again(pair, restarted):
 
 def test_rows_of_the_wrong_size_or_kind_are_dropped(pair):
     pair.ends[0].send(1, Kind.FRAMES, 1, np.zeros(5, np.uint8))
-    pair.ends[0].send(1, Kind.COMMANDS, 1, numbered(1))
+    pair.ends[0].send(1, Kind.ANSWERS, 1, numbered(1))
     assert pair.talk() == []
     assert pair.ends[1].counts["malformed"] == 2
 

@@ -31,10 +31,12 @@ def add_cluster_options(parser: argparse.ArgumentParser) -> None:
 
 
 def chosen_scenario(args: argparse.Namespace) -> "Scenario":
+    from fairvolt.launch.preflight import warn
     from fairvolt.scenario.limits import MAX_SEED
     from fairvolt.scenario.load import load_scenario
 
     if args.seed is not None and not 0 <= args.seed <= MAX_SEED:
         raise InputError(f"seed: must be from 0 to {MAX_SEED}, not {args.seed}")
     scenario = load_scenario(args.scenario)
+    warn(scenario)
     return scenario if args.seed is None else replace(scenario, seed=args.seed)

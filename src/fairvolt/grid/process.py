@@ -2,10 +2,12 @@
 
 import json
 import math
+import os
 import subprocess
 import sys
 import time
 from contextlib import ExitStack
+from operator import attrgetter
 from pathlib import Path
 
 import numpy as np
@@ -23,9 +25,9 @@ from fairvolt.launch.install import InstallApi
 from fairvolt.record import layout
 from fairvolt.scenario.events import parse_event
 from fairvolt.scenario.load import load_scenario
-from fairvolt.signals import COMMAND, REPORT
 from fairvolt.units import TICK_S, TICKS_PER_S
 from fairvolt.wire.addresses import grid_number, listening
+from fairvolt.wire.answers import ANSWER
 from fairvolt.wire.datagram import Datagram, Kind
 from fairvolt.wire.endpoint import Endpoint, rows_of
 from fairvolt.wire.folder import ClusterFolder
@@ -34,7 +36,7 @@ from fairvolt.wire.service import Log, Stop, Tail, usage
 CUT_SHORT_EXIT = 3
 _SCRIBE = "from fairvolt.grid.process_scribe import main; raise SystemExit(main())"
 _RECORD_BACKLOG_S = 20  # past this the ticks wait for the disk, since a record with holes proves nothing
-_MOST_ANSWERS_PER_DEVICE = 8  # datagrams between two ticks
+_MOST_ANSWERS_PER_DEVICE = 32  # between two ticks
 _CATCH_UP_GAP_S = TICK_S / 4  # hosts still get to answer while a grid that was held up makes good the time
 _JOINS_PER_TICK = 10
 
@@ -63,20 +65,25 @@ class GridProcess:
             self._start_scribe(watch_fd)
             self._load(folder.claim_data("grid", index, data) / "inverters.npz", watch_fd)
             for host in self._part.host_rows:
-                self._endpoint.add_peer(host, addresses.hosts[host], {Kind.COMMANDS: COMMAND, Kind.REPORTS: REPORT})
+                self._endpoint.add_peer(host, addresses.hosts[host], {Kind.ANSWERS: ANSWER})
             others = {grid_number(other): address for other, address in enumerate(addresses.grids) if other != index}
             for number, address in others.items():
                 self._endpoint.add_peer(number, address, {Kind.PACE: PACE})
+            self._scribe_ready.read()
             self._held = self._held.pop_all()
         self._others = list(others)
         self._pace, self._timing = Pace(self._others), Timing()
         self._live_events, self._event_number = Tail(out / layout.EVENTS), len(self._scenario.events)
-        self._answers: dict[int, list[Datagram]] = {Kind.COMMANDS: [], Kind.REPORTS: []}
+        self._answers: list[Datagram] = []
+        self._answer_rows = 0
         self._heard: set[int] = set()
 
     def _start_scribe(self, watch_fd: int | None) -> None:
-        command = [sys.executable, "-P", "-c", _SCRIBE]
-        self._scribe = subprocess.Popen(command, stdin=subprocess.PIPE, pass_fds=[watch_fd] if watch_fd else [])
+        ready_fd, its_end = os.pipe()
+        self._scribe_ready = self._held.enter_context(os.fdopen(ready_fd, "rb"))
+        command, passed = [sys.executable, "-P", "-c", _SCRIBE, str(its_end)], [its_end, *filter(None, [watch_fd])]
+        self._scribe = subprocess.Popen(command, stdin=subprocess.PIPE, pass_fds=passed)
+        os.close(its_end)
         assert self._scribe.stdin
         self._held.callback(self._scribe.wait)
         self._feed = Feed(self._scribe.stdin, _RECORD_BACKLOG_S * (len(self._numbers) + 1))
@@ -119,7 +126,8 @@ class GridProcess:
             began_s, stepped_s = time.monotonic(), -math.inf
             while self._tick < self._scenario.ticks and not stop.asked and not self._feed.broken:
                 self._listen(stepped_s + _CATCH_UP_GAP_S)
-                self._step(stepped_s := time.monotonic())
+                stepped_s = time.monotonic()
+                self._step()
             wall_s = time.monotonic() - began_s
             self._part.close()
             if self._tick > self._first_tick:
@@ -158,19 +166,20 @@ class GridProcess:
         for datagram in arrived:
             if datagram.kind == Kind.PACE:
                 self._pace.hear(datagram.sender, float(rows_of([datagram], PACE)[0]), now_s)
-            elif len(self._answers[datagram.kind]) < most:
-                self._answers[datagram.kind].append(datagram)
+            elif self._answer_rows < most:
+                self._answers.append(datagram)
+                self._answer_rows += (rows := len(datagram.rows) // ANSWER.itemsize)
                 self._heard.add(datagram.sender)
-                if datagram.kind == Kind.COMMANDS:
-                    self._timing.answered(datagram.tick, len(datagram.rows) // COMMAND.itemsize, now_s)
+                self._timing.answered(datagram.tick, rows, now_s)
 
-    def _step(self, now_s: float) -> None:
+    def _step(self) -> None:
         part, tick = self._part, self._tick
-        self._timing.tick(tick, self._pace.due_s(tick), now_s)
         for line in self._live_events.lines():
             self._add_event(line)
-        answers, self._answers = self._answers, {kind: [] for kind in self._answers}
-        measured = part.step(rows_of(answers[Kind.COMMANDS], COMMAND), rows_of(answers[Kind.REPORTS], REPORT))
+        part.accept(rows_of(sorted(self._answers, key=attrgetter("sender")), ANSWER))
+        self._answers, self._answer_rows = [], 0
+        self._timing.tick(tick, self._pace.due_s(tick), time.monotonic())
+        measured = part.step()
         commits = part.commits
         self._keeper.hold_back(measured, commits)
         for host, rows in part.for_hosts(measured):

@@ -39,6 +39,7 @@ class Part:
         by_id = ids.argsort(kind="stable")
         self._sorted_ids, self._row_of_sorted = ids[by_id], by_id
         self._region_ends = np.cumsum([len(region.devices) for region in self.regions.values()])[:-1]
+        self._last_sorted = ids, np.arange(len(ids)), self._region_ends
         self.host_rows = {int(host[by_id[group[0]]]): by_id[group] for group in rows_of_each(host[by_id])}
 
     def __len__(self) -> int:
@@ -84,10 +85,11 @@ class Part:
         self._index()
         return number
 
-    def step(self, commands: Array, reports: Array) -> Array:
-        answers = zip(self._grids.values(), self._by_region(commands), self._by_region(reports), strict=True)
-        for grid, its_commands, its_reports in answers:
-            grid.accept(its_commands, its_reports)
+    def accept(self, answers: Array) -> None:
+        for grid, rows in zip(self._grids.values(), self._by_region(answers), strict=True):
+            grid.accept(rows["command"], rows["report"])
+
+    def step(self) -> Array:
         return _joined([grid.step() for grid in self._grids.values()])
 
     def for_hosts(self, measured: Array) -> Iterator[tuple[int, Array]]:
@@ -100,9 +102,13 @@ class Part:
 
     def _by_region(self, rows: Array) -> list[Array]:
         """In the order of each region's devices, and of arrival for one device. A Grid ignores those it has not."""
-        place = self._row_of_sorted.take(self._sorted_ids.searchsorted(rows["device"]), mode="clip")
-        order = place.argsort(kind="stable")
-        return np.split(rows.take(order), place[order].searchsorted(self._region_ends))
+        devices = np.ascontiguousarray(rows["report"]["device"])
+        if not np.array_equal(devices, self._last_sorted[0]):  # it seldom differs from tick to tick
+            place = self._row_of_sorted.take(self._sorted_ids.searchsorted(devices), mode="clip")
+            order = place.argsort(kind="stable")
+            self._last_sorted = devices, order, place[order].searchsorted(self._region_ends)
+        _, order, region_ends = self._last_sorted
+        return np.split(rows.take(order), region_ends)
 
 
 def _joined(parts: list[Array]) -> Array:

@@ -40,6 +40,7 @@ def main() -> int:
     for (brief,) in inbox:
         log = Log(recorder=brief.index)
         log("ready")
+        os.close(int(sys.argv[1]))  # the grid process waits for this
         try:
             _serve(brief, inbox, log)
         except OSError as error:

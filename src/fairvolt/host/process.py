@@ -22,6 +22,7 @@ from fairvolt.host.store_sqlite import SqliteDisk
 from fairvolt.signals import MEASUREMENT
 from fairvolt.units import Array
 from fairvolt.wire.addresses import Address, grid_number, listening
+from fairvolt.wire.answers import answers
 from fairvolt.wire.datagram import Datagram, Kind
 from fairvolt.wire.endpoint import Endpoint, rows_of
 from fairvolt.wire.folder import ClusterFolder
@@ -161,11 +162,11 @@ class HostProcess:
         self._fenced = bool(self._node.fenced.all())
 
     def _answer(self, by_grid: dict[int, Array], output: Output) -> None:
+        rows = answers(output.commands, output.reports)
         for grid, measured in by_grid.items():
-            for kind, rows in ((Kind.REPORTS, output.reports), (Kind.COMMANDS, output.commands)):
-                own = rows if len(by_grid) == 1 else rows.compress(np.isin(rows["device"], measured["device"]))
-                if len(own):
-                    self._endpoint.send(grid, kind, int(measured["tick"][0]), own)
+            own = rows if len(by_grid) == 1 else rows.compress(np.isin(output.reports["device"], measured["device"]))
+            if len(own):
+                self._endpoint.send(grid, Kind.ANSWERS, int(measured["tick"][0]), own)
 
     def _broadcast(self, tick: int, output: Output) -> None:
         for peer, frames in self._routes.frames(output.sender_rows, output.frames):

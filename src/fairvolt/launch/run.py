@@ -175,6 +175,8 @@ class _Launcher:
 
     def _publish(self, table: dict[str, Any], happened: bool) -> None:
         """The grid processes follow the record's list of events, and the hosts follow a file that names ids."""
+        if table["kind"] in _HOST_FAULTS:  # the audit knows devices, not hosts
+            table["devices"] = [name for name, host in self._folder.placement().items() if host in table["hosts"]]
         event: Event = parse_event(table, self._scenario, self._events)
         self._events += 1
         append_event(self._out, table)

@@ -26,20 +26,20 @@ class Inbound:
         self._newest = 0
         self._seen = 0  # bit n: the serial number `_newest - n` has arrived
 
-    def judge(self, ticket: int, serial: int) -> Verdict:
+    def judge(self, ticket: int, serial: int, length: int = 1) -> Verdict:
+        """Of a train of `length` datagrams from that serial number on, as a whole."""
+        last, train = serial + length - 1, (1 << length) - 1
         if ticket == self.offer:
             self._ticket, self.offer = ticket, _new_ticket()
-            self._newest, self._seen = serial, 1
+            self._newest, self._seen = last, train
             return Verdict.OPENED
-        ahead = serial - self._newest
-        if ticket != self._ticket or ahead <= -_WINDOW:
+        if ticket != self._ticket or serial <= self._newest - _WINDOW:
             return Verdict.STALE
-        if ahead > 0:
-            self._newest, self._seen = serial, (self._seen << min(ahead, _WINDOW) | 1) & _WINDOW_MASK
-        elif self._seen >> -ahead & 1:
+        newest = max(last, self._newest)
+        seen, train = self._seen << min(newest - self._newest, _WINDOW), train << (newest - last)
+        if seen & train:
             return Verdict.DUPLICATE
-        else:
-            self._seen |= 1 << -ahead
+        self._newest, self._seen = newest, (seen | train) & _WINDOW_MASK
         return Verdict.FRESH
 
 
@@ -49,9 +49,10 @@ class Outbound:
         self._serial = secrets.randbits(62)  # so that an offer made to an earlier process answers nothing of ours
         self._ticketed_at = self._serial
 
-    def next_serial(self) -> int:
-        self._serial += 1
-        return self._serial
+    def next_serials(self, count: int) -> int:
+        """Returns the first of them."""
+        self._serial += count
+        return self._serial - count + 1
 
     def take(self, ticket: int, answered_serial: int) -> bool:
         """Use an offered ticket, if the offer answers something sent since the last one was taken."""

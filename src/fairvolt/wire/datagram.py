@@ -1,7 +1,12 @@
-"""The bytes of one datagram: a header, whole rows of one type, and a keyed MAC over both."""
+"""The bytes of a datagram: a header, a serial number, whole rows of one type, and a keyed MAC over them all.
+
+Rows that need several datagrams go as a train, which differs only in rows and serial numbers. Each datagram of a
+train stands alone, so losing one loses only its own rows.
+"""
 
 import hashlib
 import struct
+from collections.abc import Iterator
 from enum import IntEnum
 from hmac import compare_digest
 from typing import NamedTuple
@@ -10,57 +15,82 @@ WIRE_VERSION = 1
 MOST_BYTES = 1400
 KEY_BYTES = 32
 _MAC_BYTES = 16
-_HEADER = struct.Struct("<BBHHQQII")
-ROOM_BYTES = MOST_BYTES - _HEADER.size - _MAC_BYTES
+_HEADER = struct.Struct("<BBHHQII")
+_SERIAL = struct.Struct("<Q")
+_ROWS_START = _HEADER.size + _SERIAL.size
+ROOM_BYTES = MOST_BYTES - _ROWS_START - _MAC_BYTES
 
 
 class Kind(IntEnum):
     HELLO = 0
     OFFER = 1
     MEASUREMENTS = 2
-    COMMANDS = 3
-    REPORTS = 4
-    FRAMES = 5
-    MAIL = 6
-    PACE = 7
-    JOIN = 8
+    ANSWERS = 3
+    FRAMES = 4
+    MAIL = 5
+    PACE = 6
+    JOIN = 7
 
 
 class Datagram(NamedTuple):
+    """Or a train of them, with its rows joined."""
+
     kind: int
     sender: int
     receiver: int
     ticket: int  # issued by the receiver; in an OFFER, the one that the sender issues
-    serial: int  # rises by one with each datagram to this receiver; in an OFFER, that of the datagram it answers
     tick: int
-    total_rows: int  # in this datagram and the others of its kind and tick
-    rows: bytes
+    total_rows: int  # in all datagrams of its kind and tick
+    serial: int  # rises by one with each datagram to this receiver; in an OFFER, that of the datagram it answers
+    rows: bytes = b""
+    length: int = 1  # of the train
 
 
 class Refused(Exception):
-    """Its argument names the counter: "malformed", "forged" or "other_version"."""
+    """Its argument names the counter, such as "forged"."""
 
 
 class Seal:
     def __init__(self, key: bytes) -> None:
-        self._keyed = hashlib.blake2b(key=key, digest_size=_MAC_BYTES)
+        self._new_mac = hashlib.blake2b(key=key, digest_size=_MAC_BYTES).copy
 
-    def close(self, datagram: Datagram) -> bytes:
-        text = _HEADER.pack(WIRE_VERSION, *datagram[:-1]) + datagram.rows
-        return text + self._mac(text)
+    def close(self, train: Datagram, room_bytes: int = ROOM_BYTES) -> list[bytes]:
+        header, rows, closed = _HEADER.pack(WIRE_VERSION, *train[:6]), train.rows, []
+        for serial, start in enumerate(range(0, len(rows) or 1, room_bytes), train.serial):
+            text = header + _SERIAL.pack(serial) + rows[start : start + room_bytes]
+            mac = self._new_mac()
+            mac.update(text)
+            closed.append(text + mac.digest())
+        return closed
 
-    def open(self, data: bytes) -> Datagram:
-        if not _HEADER.size + _MAC_BYTES <= len(data) <= MOST_BYTES:
-            raise Refused("malformed")
-        text = data[:-_MAC_BYTES]
-        if not compare_digest(self._mac(text), data[-_MAC_BYTES:]):
-            raise Refused("forged")
-        version, kind, sender, receiver, ticket, serial, tick, total_rows = _HEADER.unpack_from(text)
-        if version != WIRE_VERSION:
-            raise Refused("other_version")
-        return Datagram(kind, sender, receiver, ticket, serial, tick, total_rows, text[_HEADER.size :])
+    def open(self, data: bytes, each_bytes: int) -> Iterator[Datagram | Refused]:
+        """`data` is one datagram, or several that the kernel joined: all but the last are `each_bytes` long."""
+        header, next_serial, parts = b"", -1, list[bytes]()
+        for start in range(0, len(data) or 1, each_bytes or 1):
+            end = min(start + each_bytes, len(data)) - _MAC_BYTES
+            if not _ROWS_START <= end - start <= MOST_BYTES - _MAC_BYTES:
+                yield Refused("malformed")
+                continue
+            text, mac = data[start:end], self._new_mac()
+            mac.update(text)
+            if not compare_digest(mac.digest(), data[end : end + _MAC_BYTES]):
+                yield Refused("forged")
+                continue
+            (serial,) = _SERIAL.unpack_from(text, _HEADER.size)
+            if serial != next_serial or not text.startswith(header):
+                if parts:
+                    yield _train(header, next_serial, parts)
+                header, parts = text[: _HEADER.size], []
+            parts.append(text[_ROWS_START:])
+            next_serial = serial + 1
+        if parts:
+            yield _train(header, next_serial, parts)
 
-    def _mac(self, text: bytes) -> bytes:
-        mac = self._keyed.copy()
-        mac.update(text)
-        return mac.digest()
+
+def _train(header: bytes, next_serial: int, parts: list[bytes]) -> Datagram | Refused:
+    version, kind, sender, receiver, ticket, tick, total_rows = _HEADER.unpack(header)
+    if version != WIRE_VERSION:
+        return Refused("other_version")
+    return Datagram(
+        kind, sender, receiver, ticket, tick, total_rows, next_serial - len(parts), b"".join(parts), len(parts)
+    )

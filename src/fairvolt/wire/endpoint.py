@@ -7,7 +7,6 @@ anywhere else fills only the open socket, which gets a small, fixed share of the
 import contextlib
 import selectors
 import socket
-import sys
 import time
 from collections import Counter
 from collections.abc import Mapping
@@ -17,19 +16,17 @@ import numpy as np
 
 from fairvolt.errors import InputError
 from fairvolt.units import Array
-from fairvolt.wire.addresses import Address, listening, resolve
+from fairvolt.wire.addresses import Address, resolve
 from fairvolt.wire.channel import Inbound, Outbound, Verdict
-from fairvolt.wire.datagram import MOST_BYTES, ROOM_BYTES, Datagram, Kind, Refused, Seal
+from fairvolt.wire.datagram import ROOM_BYTES, Datagram, Kind, Refused, Seal
+from fairvolt.wire.port import Port, datagrams_held, read
 
 _DROP_REASONS = ("malformed", "forged", "other_version", "misaddressed", "replayed", "unsent")
-_BUFFER_BYTES = 4 << 20
-_KERNEL_BYTES_PER_DATAGRAM = 2304
-_READS_PER_TURN = 256
+_DATAGRAMS_PER_TURN = 256
 _JUNK_ALLOWANCE = 100  # bad datagrams that a socket may deliver before it is rested
 _REST_S = 0.02
 _OFFER_GAP_S = 0.02
 _GREETING_GAP_S = 0.05
-_SHARE_PORT = socket.SO_REUSEADDR if sys.platform == "linux" else socket.SO_REUSEPORT
 
 
 @dataclass
@@ -55,7 +52,8 @@ class Endpoint:
         self._selector = selectors.DefaultSelector()
         self._junk: Counter[socket.socket] = Counter()
         self._resting: dict[socket.socket, float] = {}
-        self.address = _claim(resolve(address))
+        self._port = Port(resolve(address))
+        self.address = self._port.address
         self._open = self._new_socket()
 
     def add_peer(self, number: int, address: Address, accepts: Mapping[Kind, np.dtype]) -> None:
@@ -74,8 +72,7 @@ class Endpoint:
 
     def burst_rows(self, row_type: np.dtype) -> int:
         """About how many rows one peer can send at once before this machine's kernel drops some."""
-        datagrams = self._open.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) // _KERNEL_BYTES_PER_DATAGRAM
-        return datagrams * (ROOM_BYTES // row_type.itemsize)
+        return datagrams_held(self._open) * (ROOM_BYTES // row_type.itemsize)
 
     def dropped(self) -> dict[str, int]:
         return {reason: self.counts[reason] for reason in _DROP_REASONS}
@@ -92,9 +89,7 @@ class Endpoint:
             self.counts["unsent"] += 1
             self._greet(peer)
             return
-        data, room = rows.tobytes(), ROOM_BYTES - ROOM_BYTES % rows.itemsize
-        for start in range(0, len(data), room):
-            self._send(peer, kind, tick, len(rows), data[start : start + room])
+        self._send(peer, kind, tick, len(rows), rows.tobytes(), ROOM_BYTES - ROOM_BYTES % rows.itemsize)
 
     def receive(self, timeout_s: float) -> list[Datagram]:
         """Wait for datagrams. It may return early, and with none."""
@@ -112,12 +107,7 @@ class Endpoint:
             sock.close()
 
     def _new_socket(self) -> socket.socket:
-        sock = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
-        sock.setsockopt(socket.SOL_SOCKET, _SHARE_PORT, 1)
-        sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _BUFFER_BYTES)
-        sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _BUFFER_BYTES)
-        sock.setblocking(False)
-        sock.bind(self.address)
+        sock = self._port.new_socket()
         self._selector.register(sock, selectors.EVENT_READ, sock)
         return sock
 
@@ -133,30 +123,36 @@ class Endpoint:
             peer.greeted_s = now_s
             self._send(peer, Kind.HELLO)
 
-    def _send(self, peer: _Peer, kind: Kind, tick: int = 0, total_rows: int = 0, rows: bytes = b"") -> None:
-        ticket, serial = peer.outbound.ticket, peer.outbound.next_serial()
-        self._transmit(peer, Datagram(kind, self._number, peer.number, ticket, serial, tick, total_rows, rows))
-
-    def _transmit(self, peer: _Peer, datagram: Datagram, address: Address | None = None) -> None:
-        data = self._seal.close(datagram)
-        try:
-            self.counts["sent_bytes"] += self._open.sendto(data, address) if address else peer.sock.send(data)
-            self.counts["sent"] += 1
-        except OSError:
-            self.counts["unsent"] += 1
+    def _send(
+        self, peer: _Peer, kind: Kind, tick: int = 0, count: int = 0, rows: bytes = b"", room_bytes: int = ROOM_BYTES
+    ) -> None:
+        serial = peer.outbound.next_serials(-(-len(rows) // room_bytes) or 1)
+        train = Datagram(kind, self._number, peer.number, peer.outbound.ticket, tick, count, serial, rows)
+        datagrams = self._seal.close(train, room_bytes)
+        sent = self._port.send(peer.sock, datagrams)
+        self.counts["sent"] += sent
+        self.counts["sent_bytes"] += sum(map(len, datagrams[:sent]))
+        self.counts["unsent"] += len(datagrams) - sent
 
     def _read(self, sock: socket.socket, fresh: list[Datagram]) -> None:
-        for _ in range(_READS_PER_TURN):
+        taken = 0
+        while taken < _DATAGRAMS_PER_TURN:
             try:
-                data, source = sock.recvfrom(MOST_BYTES + 1)
-                self._admit(self._seal.open(data), source, fresh)
-            except Refused as refusal:
-                self.counts[refusal.args[0]] += 1
-                self._junk[sock] += 1
-                if self._junk[sock] >= _JUNK_ALLOWANCE:
-                    self._rest(sock)
-                    return
+                data, each_bytes, source = read(sock)
             except OSError:  # nothing more to read, or word that a peer's port is closed
+                return
+            for train in self._seal.open(data, each_bytes):
+                try:
+                    if isinstance(train, Refused):
+                        raise train
+                    taken += train.length
+                    self._admit(train, source, fresh)
+                except Refused as refusal:
+                    junk = 1 if isinstance(train, Refused) else train.length
+                    self.counts[refusal.args[0]] += junk
+                    self._junk[sock] += junk
+            if self._junk[sock] >= _JUNK_ALLOWANCE:
+                self._rest(sock)
                 return
         self.has_more = True
 
@@ -169,7 +165,7 @@ class Endpoint:
                 raise Refused("replayed")
             self._send(peer, Kind.HELLO)
             return
-        verdict = peer.inbound.judge(datagram.ticket, datagram.serial)
+        verdict = peer.inbound.judge(datagram.ticket, datagram.serial, datagram.length)
         if verdict is Verdict.OPENED:
             self._welcome(peer, source)
         elif verdict is not Verdict.FRESH:
@@ -181,7 +177,7 @@ class Endpoint:
         row_bytes = peer.accepts.get(datagram.kind)
         if not row_bytes or not datagram.rows or len(datagram.rows) % row_bytes:
             raise Refused("malformed")
-        self.counts["received"] += 1
+        self.counts["received"] += datagram.length
         fresh.append(datagram)
 
     def _offer(self, peer: _Peer, stale: Datagram, source: Address) -> bool:
@@ -189,9 +185,9 @@ class Endpoint:
         if now_s - peer.offered_s[elsewhere] < _OFFER_GAP_S:
             return False
         peer.offered_s[elsewhere] = now_s
-        self._transmit(
-            peer, Datagram(Kind.OFFER, self._number, peer.number, peer.inbound.offer, stale.serial, 0, 0, b""), source
-        )
+        offer = Datagram(Kind.OFFER, self._number, peer.number, peer.inbound.offer, 0, 0, stale.serial)
+        with contextlib.suppress(OSError):
+            self._open.sendto(self._seal.close(offer)[0], source)
         return True
 
     def _welcome(self, peer: _Peer, source: Address) -> None:
@@ -212,13 +208,6 @@ class Endpoint:
             del self._resting[sock]
             self._selector.register(sock, selectors.EVENT_READ, sock)
         return min(self._resting.values(), default=np.inf) - now_s
-
-
-def _claim(address: Address) -> Address:
-    """Our own sockets share the port, so ask first, with one that does not share, whether another process has it."""
-    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe, listening(address):
-        probe.bind(address)
-        return probe.getsockname()
 
 
 def rows_of(datagrams: list[Datagram], row_type: np.dtype) -> Array:

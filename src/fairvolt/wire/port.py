@@ -1,0 +1,82 @@
+"""UDP sockets that share one port, and move a whole train of datagrams in one system call where the kernel can."""
+
+import errno
+import functools
+import socket
+import struct
+import sys
+
+from fairvolt.wire.addresses import LOOPBACK, Address, listening
+
+_BUFFER_BYTES = 4 << 20
+_KERNEL_BYTES_PER_DATAGRAM = 2304
+_SHARE_PORT = socket.SO_REUSEADDR if sys.platform == "linux" else socket.SO_REUSEPORT
+_UDP_SEGMENT, _UDP_GRO = 103, 104  # Linux's options to split a buffer into datagrams, and to join them again
+_LONGEST_TRAIN = 46  # datagrams in 64 KiB
+_NO_TRAINS_HERE = (errno.EIO, errno.EINVAL, errno.EMSGSIZE)
+_NOTE_BYTES = socket.CMSG_SPACE(4)
+
+
+class Port:
+    def __init__(self, address: Address) -> None:
+        # Our own sockets share the port, so ask first, with one that does not, whether another process has it.
+        with socket.socket(type=socket.SOCK_DGRAM) as probe, listening(address):
+            probe.bind(address)
+            self.address: Address = probe.getsockname()
+        self._trains = _kernel_splits_trains()
+
+    def new_socket(self) -> socket.socket:
+        sock = socket.socket(type=socket.SOCK_DGRAM)
+        sock.setsockopt(socket.SOL_SOCKET, _SHARE_PORT, 1)
+        sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _BUFFER_BYTES)
+        sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _BUFFER_BYTES)
+        if self._trains:
+            sock.setsockopt(socket.SOL_UDP, _UDP_GRO, 1)
+        sock.setblocking(False)
+        sock.bind(self.address)
+        return sock
+
+    def send(self, sock: socket.socket, datagrams: list[bytes]) -> int:
+        """All but the last have one length. Returns how many went."""
+        sent = 0
+        while sent < len(datagrams):
+            train = datagrams[sent : sent + (_LONGEST_TRAIN if self._trains else 1)]
+            try:
+                sock.sendmsg(train, _split_every(len(train[0])) if len(train) > 1 else [])
+                sent += len(train)
+            except ConnectionRefusedError:  # news of an earlier datagram; this one has not been tried
+                continue
+            except OSError as error:
+                if len(train) == 1 or error.errno not in _NO_TRAINS_HERE:
+                    break
+                self._trains = False
+        return sent
+
+
+def read(sock: socket.socket) -> tuple[bytes, int, Address]:
+    """One or more datagrams, the length of each but the last, and where they came from."""
+    data, notes, _, source = sock.recvmsg(1 << 16, _NOTE_BYTES)
+    return data, int.from_bytes(notes[0][2], sys.byteorder) if notes else len(data), source
+
+
+def datagrams_held(sock: socket.socket) -> int:
+    return sock.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) // _KERNEL_BYTES_PER_DATAGRAM
+
+
+def _split_every(size_bytes: int) -> list[tuple[int, int, bytes]]:
+    return [(socket.SOL_UDP, _UDP_SEGMENT, struct.pack("H", size_bytes))]
+
+
+@functools.cache
+def _kernel_splits_trains() -> bool:
+    """Tried on a socket of our own, since some sandboxes take the option and ignore it."""
+    try:
+        with socket.socket(type=socket.SOCK_DGRAM) as sock:
+            sock.settimeout(0.1)
+            sock.bind((LOOPBACK, 0))
+            sock.sendmsg([b"ab"], _split_every(1), 0, sock.getsockname())
+            splits = sock.recv(2) == b"a"
+            sock.setsockopt(socket.SOL_UDP, _UDP_GRO, 1)
+            return splits and sys.platform == "linux"
+    except OSError:
+        return False
