@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from fairvolt.control.controllers import Controllers, Outcome
-from fairvolt.control.registry.join import Join, joined
+from fairvolt.control.registry.join import joined
 from fairvolt.control.registry.placement import Placement
 from fairvolt.control.registry.records import Answer, Request
 from fairvolt.control.registry.registry import Registry
@@ -20,6 +20,7 @@ from fairvolt.host.node_faults import Agenda, Fault
 from fairvolt.host.store import Disk
 from fairvolt.radio.frames import Mail
 from fairvolt.radio.medium import Medium, RadioEvent
+from fairvolt.scenario.join import Join
 from fairvolt.scenario.model import RadioSettings
 from fairvolt.signals import MEASUREMENT, REPORT, Why
 from fairvolt.units import BATTERY, Array
@@ -123,7 +124,7 @@ class Node:
         return self._registry.answers()
 
     def step(self, tick: int, clock_s: float, measurements: Array) -> Output:
-        """One tick. `measurements` has at most one for each device, and none older than those passed before."""
+        """One tick. `measurements` has at most one for each device, none older than before, and is not reused."""
         self._suffer(tick)
         registry = self._registry
         fresh = self._take(measurements)
@@ -195,9 +196,10 @@ class Node:
 
     def _take(self, measurements: Array) -> Array:
         if np.array_equal(measurements["device"], self._ids):
-            _raw(self._state.measured)[:] = _raw(measurements)
+            self._state.measured = measurements
             return np.ones(len(self._ids), bool)
         rows, here = self._rows(measurements["device"])
+        self._state.measured = _raw(self._state.measured).copy().view(MEASUREMENT)
         _raw(self._state.measured)[rows] = _raw(measurements)[here]
         fresh = np.zeros(len(self._ids), bool)
         fresh[rows] = True

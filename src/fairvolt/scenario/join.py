@@ -1,13 +1,46 @@
 """A device that joins a running cluster is, to the grid and the audit, a last row that was absent until then."""
 
-from dataclasses import fields, replace
+import json
+from dataclasses import asdict, dataclass, fields, replace
 
 import numpy as np
 
-from fairvolt.control.registry.join import Join
+from fairvolt.errors import InputError
 from fairvolt.scenario.model import Devices, Event, Scenario
 
+JOIN_FORMAT = 1
+
 _RADIO_KINDS = ("radio", "partition", "silence", "heal")
+
+
+@dataclass(frozen=True)
+class Join:
+    """The device as its installer describes it to the grid and to the controllers around it."""
+
+    id: int
+    name: str
+    bus: str
+    kind: int
+    ratings: dict[str, float]  # the numbers of a row of devices.csv
+    neighbors: list[int]  # the first is the nearest, and lends its zone, its host and its settings
+    neighbor_hosts: list[int]
+
+    @property
+    def host(self) -> int:
+        return self.neighbor_hosts[0]
+
+    def encode(self) -> bytes:
+        return json.dumps({"format": JOIN_FORMAT, **asdict(self)}, ensure_ascii=False, separators=(",", ":")).encode()
+
+    @classmethod
+    def decode(cls, data: bytes) -> "Join":
+        try:
+            fields = json.loads(data)
+            if (found := fields.pop("format")) != JOIN_FORMAT:
+                raise ValueError(f"it has format {found!r}, and this version of fairvolt reads {JOIN_FORMAT}")
+            return cls(**fields)
+        except (ValueError, TypeError, KeyError, AttributeError) as error:
+            raise InputError(f"cannot read the description of a joined device: {error}") from error
 
 
 def with_device(scenario: Scenario, join: Join) -> Scenario:

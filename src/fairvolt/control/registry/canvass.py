@@ -9,6 +9,7 @@ from fairvolt.control.registry.shelf import Shelf
 _HURRY_TICKS = 20
 _HURRIED_GAP_TICKS = 2
 _CALM_GAP_TICKS = 10
+_CALM_TICKS = 80  # a wide call leaves many copies, so a mere check must not make one by bad luck
 _WIDEST_GAP_TICKS = 300
 
 
@@ -30,7 +31,7 @@ class Canvass:
         self.age_ticks = 0
         self._seat, self._hurried = seat, hurried
         self._next_call = 0
-        self._next_wide_call = _HURRY_TICKS
+        self._next_wide_call = _HURRY_TICKS if hurried else _CALM_TICKS
 
     def call(self, tick: int, note: Note) -> None:
         age = self.age_ticks

@@ -1,43 +1,10 @@
-"""A device that was in no table, as its installer describes it to the controllers around it."""
-
-import json
-from dataclasses import asdict, dataclass
+"""Making room in a batch of controllers for a device that was in no table."""
 
 import numpy as np
 
 from fairvolt.control.registry.placement import Placement
 from fairvolt.control.settings import NOBODY, Fleet
-from fairvolt.errors import InputError
-
-JOIN_FORMAT = 1
-
-
-@dataclass(frozen=True)
-class Join:
-    id: int
-    name: str
-    bus: str
-    kind: int
-    ratings: dict[str, float]  # the numbers of a row of devices.csv
-    neighbors: list[int]  # the first is the nearest, and lends its zone, its host and its settings
-    neighbor_hosts: list[int]
-
-    @property
-    def host(self) -> int:
-        return self.neighbor_hosts[0]
-
-    def encode(self) -> bytes:
-        return json.dumps({"format": JOIN_FORMAT, **asdict(self)}, ensure_ascii=False, separators=(",", ":")).encode()
-
-    @classmethod
-    def decode(cls, data: bytes) -> "Join":
-        try:
-            fields = json.loads(data)
-            if (found := fields.pop("format")) != JOIN_FORMAT:
-                raise ValueError(f"it has format {found!r}, and this version of fairvolt reads {JOIN_FORMAT}")
-            return cls(**fields)
-        except (ValueError, TypeError, KeyError, AttributeError) as error:
-            raise InputError(f"cannot read the description of a joined device: {error}") from error
+from fairvolt.scenario.join import Join
 
 
 def joined(fleet: Fleet, placement: Placement, join: Join) -> tuple[Fleet, Placement, list[int]] | None:

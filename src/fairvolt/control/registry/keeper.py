@@ -18,7 +18,7 @@ from fairvolt.units import BATTERY, KVAR_SHARE, KW_SHARE
 PATIENCE_TICKS = 30  # then a request is answered "try again"
 
 _WAITING_LIMIT = 8
-_CHECK_TICKS = 45
+_CHECK_TICKS = 115
 _RESEED_AFTER_TICKS = 100
 _TRIM = 0.99  # a lagging output only nears its set-point, so aim just inside a new rating
 _ROUNDING = 1e-5

@@ -55,9 +55,9 @@ class Registry:
         self._ids = np.ascontiguousarray(settings["id"])
         self.epochs = Epochs(self._ids, self._start_seed)
         self.columns = _Columns(settings)
-        per_kwh = (settings["kind"] == BATTERY) / np.maximum(settings["kwh"], 1e-9)
-        self._soc_per_kwh_in = per_kwh * settings["efficiency"]
-        self._soc_per_kwh_out = per_kwh / np.maximum(settings["efficiency"], 1e-9)
+        self._batteries = np.flatnonzero(settings["kind"] == BATTERY)
+        kwh, efficiency = settings["kwh"][self._batteries], settings["efficiency"][self._batteries]
+        self._soc_per_kwh_in, self._soc_per_kwh_out = efficiency / kwh, 1 / (efficiency * kwh)
 
     def grow(self, fleet: Fleet, placement: Placement) -> None:
         """Go on with more rows. The new ones have yet to `start`."""
@@ -143,10 +143,9 @@ class Registry:
             row = self._row(device)
             if running[row]:
                 self._step_keeper(row, device, measured[row] if fresh[row] else None)
-        columns = self.columns
-        soc = columns.anchor_soc + measured["in_kwh"] * self._soc_per_kwh_in
-        soc -= measured["out_kwh"] * self._soc_per_kwh_out
-        return Standing(columns.member & running, columns.scale, soc)
+        soc, rows = self.columns.anchor_soc.copy(), self._batteries
+        soc[rows] += measured["in_kwh"][rows] * self._soc_per_kwh_in - measured["out_kwh"][rows] * self._soc_per_kwh_out
+        return Standing(self.columns.member & running, self.columns.scale, soc)
 
     def commands(self, measured: Array, fresh: Array, outcome: Outcome) -> tuple[Array, Array]:
         """Last in a tick: a command for every row, and which of them to send."""

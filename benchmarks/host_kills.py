@@ -1,0 +1,104 @@
+"""Real SIGKILLs and SIGSTOPs of hosts at the cloud's peak, each with changes in flight.
+
+python benchmarks/host_kills.py OUT [--faults 210] [--devices 11400] [--hosts 6]
+"""
+
+import argparse
+import random
+import sys
+from collections import Counter
+from dataclasses import replace
+from pathlib import Path
+
+import numpy as np
+
+from fairvolt.audit.summary import print_table
+from fairvolt.control.rules import DEFAULT_RULE
+from fairvolt.launch.placement import place
+from fairvolt.launch.run import Options, run
+from fairvolt.record.read import Record
+from fairvolt.scenario.events import with_events
+from fairvolt.scenario.load import load_scenario
+from fairvolt.scenario.model import Scenario
+
+PEAK_S, GAP_S, CALM_S = 150, 2.0, 40
+
+
+def stormy(cloud: Scenario, host_of: np.ndarray, faults: int) -> Scenario:
+    """Of ten faults, six are kills, three are freezes, and one is a kill that also erases the host's disk."""
+    pick, tables, victim = random.Random(cloud.seed), [], -1
+    names = cloud.devices.name
+    for number in range(faults):
+        at_s = PEAK_S + GAP_S * number
+        victim = pick.choice([host for host in range(host_of.max() + 1) if host != victim])
+        kind = "wipe" if number % 10 == 9 else "freeze" if number % 3 == 1 else "kill"
+        tables.append({"at_s": at_s, "kind": kind, "hosts": [victim], "down_s": pick.choice((0.2, 0.5, 1.0, 2.5))})
+        owned = pick.sample(np.flatnonzero(host_of == victim).tolist(), 4)
+        neighbors = [int(pick.choice(cloud.links[:, ::-1][cloud.links == row])) for row in owned[:2]]
+        for row in owned + neighbors:
+            change = pick.choice(
+                [{"kind": "capacity", "scale": scale} for scale in (0.5, 0.8, 1.2)] + [{"kind": "retire"}]
+            )
+            tables.append({"at_s": round(at_s - pick.uniform(0, 1.2), 1), "devices": [names[row]], **change})
+    storm = replace(cloud, duration_s=PEAK_S + GAP_S * faults + CALM_S)
+    events = sorted((*cloud.events, *with_events(storm, tables).events), key=lambda event: event.at_s)
+    return replace(storm, events=tuple(replace(event, number=number) for number, event in enumerate(events)))
+
+
+def report_returns(record: Record, host_of: np.ndarray) -> None:
+    """From each restart until all of the host's controllers command, and until they aim for their zone's ratio."""
+    faults = [event for event in record.scenario.events if "hosts" in event.fields]
+    ticks, hosts = record.scenario.ticks, host_of.max() + 1
+    absent, astray, members = np.zeros((3, ticks, hosts), int)
+    for region in record.regions():
+        on_host = np.eye(hosts, dtype=np.float32)[host_of[region.devices.id]]
+        for block in record.blocks(region):
+            span, live = slice(block.first_tick, block.first_tick + len(block)), block.command_age_ticks <= 5
+            off = ~live
+            for zone in np.unique(region.devices.zone):
+                inside = region.devices.zone == zone
+                ratio = block.ratio[:, inside]
+                off[:, inside] |= abs(ratio - np.median(ratio, axis=1, keepdims=True)) > 0.02
+            for total, flags in ((absent, ~live), (astray, off), (members, True)):
+                total[span] += ((flags & block.enrolled) @ on_host).astype(int)
+    for kind in ("kill", "wipe"):
+        waits: dict[str, list[float]] = {"all command": [], "99% are within 0.02 of their zone's ratio": []}
+        for fault in [fault for fault in faults if fault.kind == kind]:
+            (host,), back = fault.fields["hosts"], fault.tick + round(fault.fields["down_s"] * 10)
+            again = min((f.tick for f in faults if f.tick > fault.tick and f.fields["hosts"] == [host]), default=ticks)
+            if again - back >= 50:
+                first = max(back, fault.tick + 7)  # by then its last commands no longer count as live
+                tests = absent[first:, host] == 0, astray[first:, host] <= members[first:, host] / 100
+                for seconds, reached in zip(waits.values(), tests, strict=True):
+                    seconds.append((first - back + np.argmax(np.r_[reached, True])) / 10)
+        for title, seconds in waits.items():
+            median, p90, most = np.percentile(seconds, [50, 90, 100])
+            print(
+                f"after a {kind} ({len(seconds)}), {title}: median {median:.1f} s, p90 {p90:.1f} s, most {most:.1f} s"
+            )
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("out", type=Path)
+    parser.add_argument("--faults", type=int, default=210)
+    parser.add_argument("--devices", type=int, default=11_400)
+    parser.add_argument("--hosts", type=int, default=6)
+    parser.add_argument("--control", default=DEFAULT_RULE)
+    args = parser.parse_args()
+    cloud = load_scenario(f"cloud:{args.devices}")
+    host_of = place(cloud, args.hosts)
+    scenario = stormy(cloud, host_of, args.faults)
+    summary = run(scenario, args.out, Options(args.control, args.hosts, quiet=True))
+    print_table(summary)
+    record = Record(args.out)
+    print("faults:", dict(Counter(event.kind for event in record.scenario.events if "hosts" in event.fields)))
+    answers = Counter(line["status"] for line in record.requests())
+    print("requests:", dict(answers))
+    report_returns(record, host_of)
+    kept = all(summary["promises"][name]["kept"] for name in ("safety", "durability"))
+    return int(not kept or answers["acknowledged"] < answers["sent"])
+
+
+if __name__ == "__main__":
+    sys.exit(main())
