@@ -13,6 +13,7 @@ from fairvolt.units import BATTERY, SOLAR, TICK_S, Array
 
 _MEASUREMENT_LIFE_S = 1.0
 _SOON_ALONE_S = 1.8
+_LONGEST_STEP_S = 1.0
 
 
 @dataclass(frozen=True)
@@ -38,10 +39,29 @@ class Outcome:
 
 class _Memory(RowState):
     def __init__(self, rows: int) -> None:
-        self.last_step_s = np.full(rows, np.nan)
+        self.time_s = np.zeros(rows)
+        self._host_s = np.full(rows, np.nan)
+        self._tick = np.zeros(rows, np.int32)
         self.silent_s = np.zeros(rows, np.float32)
         self.unmeasured_s = np.full(rows, np.inf, np.float32)
         self.commanding = np.zeros(rows, bool)
+
+    def keep_time(self, host_s: Array, tick: Array, fresh: Array) -> Array:
+        """Moves `time_s` on and returns by how much. It starts at the host's clock, and ignores that clock's steps.
+
+        A step forward and a freeze look alike, but only a freeze leaves a gap in the inverter's measurements.
+        """
+        passed_s, tick = host_s - self._host_s, tick.astype(np.int32)
+        odd = np.flatnonzero(~((passed_s >= 0) & (passed_s < _LONGEST_STEP_S)))
+        started = odd[np.isnan(passed_s[odd])]
+        passed_s[odd] = TICK_S
+        missed_s = (tick - self._tick) * np.float32(TICK_S) - self.unmeasured_s
+        slept = np.flatnonzero(fresh & (missed_s > _LONGEST_STEP_S))
+        passed_s[slept] = missed_s[slept]
+        self.time_s = self.time_s + passed_s
+        self.time_s[started] = host_s[started]
+        self._host_s, self._tick = host_s.copy(), np.where(fresh, tick, self._tick)
+        return passed_s.astype(np.float32)
 
 
 class Controllers:
@@ -100,9 +120,7 @@ class Controllers:
         `frames[i]` reached `heard_rows[i]`. `hearing` is True for rows that any frame at all reached.
         """
         own, memory = self._own, self._memory
-        # A clock that jumps can only make things look older: at least a tick has passed.
-        passed_s = np.fmax(now_s - memory.last_step_s, TICK_S).astype(np.float32)
-        memory.last_step_s = now_s.copy()
+        passed_s = memory.keep_time(now_s, measured["tick"], fresh)
         memory.silent_s = (memory.silent_s + passed_s) * ~hearing
         memory.unmeasured_s = np.where(fresh, np.float32(0), memory.unmeasured_s + passed_s)
 
@@ -114,7 +132,7 @@ class Controllers:
         )
         view = self._for_lanes(
             View(
-                now_s=now_s,
+                now_s=memory.time_s,
                 v_pu=np.ascontiguousarray(measured["v_pu"]),
                 member=standing.member & (memory.unmeasured_s < _MEASUREMENT_LIFE_S),
                 silent_s=memory.silent_s,

@@ -9,6 +9,8 @@ from fairvolt.scenario.model import RadioSettings, Scenario
 from fairvolt.units import TICK_S, Array
 
 _BEACONS_HEARD = 2
+_USUAL_LOSS = 0.25  # above it, news is sent twice and there are more beacons
+_FEW_HOPS = 6  # in so small a zone one lapse is a large share, and beacons cost little
 
 
 def survey_radio(scenario: Scenario, settings: Array, ends: Array, relay_rows: Array, relay_zones: Array) -> None:
@@ -35,17 +37,20 @@ def survey_radio(scenario: Scenario, settings: Array, ends: Array, relay_rows: A
     settings["hops"] = widest[family[devices.zone]]
     settings["hop_s"] = _hop_s(scenario.radio)
 
-    np.maximum.at(settings["thinness"], lane_row, _thinness(lanes))
-    settings["beacon"] = _beacons(lanes[:count, :count], devices.id)
+    lossy = scenario.radio.loss > _USUAL_LOSS
+    np.maximum.at(settings["thinness"], lane_row, np.maximum(_thinness(lanes), lossy))
+    settings["beacon"] = _beacons(
+        lanes[:count, :count], devices.id, _BEACONS_HEARD + (lossy | (settings["hops"] < _FEW_HOPS))
+    )
 
 
-def _beacons(links: sp.csr_array, ids: Array) -> Array:
-    """Few radios, such that every radio is in range of two of them: a greedy cover, many choices at a time."""
+def _beacons(links: sp.csr_array, ids: Array, heard: Array) -> Array:
+    """Few radios, such that every radio is in range of `heard` of them: a greedy cover, many choices at a time."""
     degree = links.sum(axis=1)
     sender, hearer = links.nonzero()
     luck = chance.uniform(chance.keys(0, "beacon", ids), 0) * 1e-6
     chosen = np.zeros(len(ids), bool)
-    while (wanting := links @ chosen < np.minimum(degree, _BEACONS_HEARD)).any():
+    while (wanting := links @ chosen < np.minimum(degree, heard)).any():
         served = links @ wanting
         merit = np.where(chosen | (served == 0), 0, served**1.2 / np.maximum(degree, 1) + luck)
         best_offer, best_rival = np.zeros((2, len(ids)))

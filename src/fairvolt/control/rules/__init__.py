@@ -9,7 +9,7 @@ from fairvolt.errors import InputError
 if TYPE_CHECKING:
     from fairvolt.control.rule import Rule
 
-DEFAULT_RULE = "ratio"
+DEFAULT_RULE = "schedule"
 
 
 def rule_names() -> list[str]:

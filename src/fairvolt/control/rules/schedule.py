@@ -24,6 +24,7 @@ _V_STEP_PU = 1e-4
 _NO_RESET = 0xFFFF
 _CUT_OFF_S = 4.0
 _SIDE_WIDTH_PU = 0.03
+_STALE_SLOTS = 2 * KNOTS
 _PLANNING_TICKS = 4  # a power of two
 _AGE_MASK = 2**30 - 1
 
@@ -102,16 +103,16 @@ class Schedule(Rule):
     def _keep_time(self, view: View, heard: Heard) -> tuple[Array, Array]:
         """Each lane's phase in its slot, and the lanes that have entered a new slot."""
         clock, bounds = self._clock, self._bounds
-        started = clock.tick(view.now_s)
+        clock.tick(view.now_s)
+        slept = np.flatnonzero(self._horizon.place(clock.time_s, ALL) >= bounds.slot + _STALE_SLOTS)
         leaping = clock.follow(heard.lane, heard.frames["stamp_s"])
         place = self._horizon.place(clock.time_s, ALL)
         slot = np.floor(place).astype(np.int64)
-        # A leap renames the instants and keeps the plan, unless the lane slept while its zone went on.
-        bounds.levels[leaping[clock.leapt[leaping]]] = 0
-        clock.leapt[heard.lane] = False
-        renamed = np.concatenate([started, leaping])
-        bounds.slot[renamed] = slot[renamed]
-        bounds.changed[leaping] = True
+        # Another clock renames the instants and keeps the plan. A start or a long sleep leaves no plan.
+        renamed = np.concatenate([slept, leaping])
+        if len(renamed):
+            bounds.changed[renamed] = bounds.levels[renamed].any(axis=(1, 2))
+            bounds.levels[slept], bounds.slot[renamed] = 0, slot[renamed]
         return (place - slot).astype(np.float32), np.concatenate([bounds.advance(slot), renamed])
 
     def _listen(self, heard: Heard, tick: Array) -> None:

@@ -11,6 +11,7 @@ from fairvolt.control.schedule.needs import TIGHT_PU, Needs
 from fairvolt.units import TICKS_PER_S, Array
 
 _LONELY_PU = 0.006
+_DROOP_TELLS_TICKS = 50  # droop that lasts this long shows that the group's ratio is too little
 _RECLAIM_TICKS = 3
 _SPELL_ENDS_TICKS = 25
 _LONGEST_TICKS = 1000
@@ -22,6 +23,7 @@ class Alarm(RowState):
         settings, count = lanes.settings, len(lanes.settings)
         self._patience_ticks = (patience_s - 1.5 * settings["lag_s"]) * TICKS_PER_S
         self._spell_ticks = np.zeros((count, 2), np.int32, order="F")  # since this spell near the limit began
+        self._droop_ticks = np.zeros((count, 2), np.int32, order="F")  # of those, with its own droop at work
         self._relieved_ticks = np.zeros((count, 2), np.int32, order="F")
         self._reclaim_ticks = np.zeros((count, 2), np.int32, order="F")
         self.patient = np.zeros(count, bool)  # it has drifted out, and waits for the plan to bring it back fairly
@@ -44,6 +46,8 @@ class Alarm(RowState):
         relieved_ticks = self._relieved_ticks[at, side] = (self._relieved_ticks[at, side] + 1) * ~pressed
         spell_ticks = np.minimum(self._spell_ticks[at, side] + 1, _LONGEST_TICKS)
         self._spell_ticks[at, side] = spell_ticks * (relieved_ticks < _SPELL_ENDS_TICKS)
+        drooping = DIRECTION[side] * needs.droop.push[at] > 0
+        self._droop_ticks[at, side] = (self._droop_ticks[at, side] + drooping) * (self._spell_ticks[at, side] > 0)
         reclaiming = self._reclaim_ticks[at, side] > 0
         self._reclaim_ticks[at, side] -= reclaiming
         # After a shock the promises allow time to become fair again. Without one, a short spell is the lesser harm.
@@ -78,7 +82,8 @@ class Alarm(RowState):
         settled = DIRECTION[side] * needs.course.settled[at]
         base = np.where(needs.droop.eye.strain_pu[at, side] < TIGHT_PU, settled, needs.bases(at, side)[0])
         drooping = DIRECTION[side] * needs.droop.push[at] > 0
-        base += needs.tuning.droop_share * np.maximum(DIRECTION[side] * needs.droop.applied[at] - base, 0) * drooping
+        share = needs.tuning.droop_share * np.minimum(self._droop_ticks[at, side] / _DROOP_TELLS_TICKS, 1)
+        base += share * np.maximum(DIRECTION[side] * needs.droop.applied[at] - base, 0) * drooping
         soft = np.minimum(needs.push(at, side, aims.soft_pu[at], 0, base), 1)
         hard = needs.push(at, side, np.where(contested, TIGHT_PU, aims.hard_pu[at]), 0, base)
         dire = contested & (needs.droop.eye.strain_pu[at, side] > TIGHT_PU)
@@ -93,6 +98,7 @@ class Alarm(RowState):
             spare = needs.tuning.urgent_extra * np.where(contested, 0.2, abs(need) + 0.2)
             span = needs.horizon.far_knot(at)[:, None] + (row != b.DIRE) >= b.KNOT
             raised = at[bounds.claim(at, row + side, (b.level(clip(need + spare, -2, most)) * matters)[:, None] * span)]
+            aims.leading[raised, side] = True
             aims.bid[raised, side] = np.maximum(aims.bid[raised, side], bounds.levels[raised, row + side, 1])
 
     def _may_reset(self, needs: Needs, at: Array, side: int) -> Array:

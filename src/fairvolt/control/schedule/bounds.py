@@ -70,7 +70,7 @@ def roll(levels: Array, slot: Array, to_slot: Array) -> None:
 class Bounds(RowState):
     def __init__(self, count: int) -> None:
         self.levels = np.zeros((count, *SHAPE), np.uint8)
-        self.slot = np.zeros(count, np.int64)  # knot 0 is this slot's start
+        self.slot = np.full(count, -(2**50))  # knot 0 is this slot's start
         self.reset_tick = np.zeros((count, 2), np.int64)  # a side's latest reset outranks all its earlier bounds
         self.changed = np.zeros(count, bool)  # since the last `settle`, other than by rolling
         self.plan = np.zeros((count, KNOTS), np.float32, order="F")

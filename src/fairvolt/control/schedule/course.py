@@ -14,6 +14,7 @@ _SHOCK_MEMORY_S = 3.0
 _UPSET_RATIO = 0.04
 _DRIFT_PU = 0.0095  # in 10 s; the promises call anything more a shock
 _SAMPLES_KEPT = 6
+_LEAST_SWING_SHARE = 0.5
 _LONG_AGO_TICKS = 10_000
 
 
@@ -75,10 +76,10 @@ class Course(RowState):
             telling & self._has_only_drifted(eye, at)
         )
         self._free_pu[at, :-1] = self._free_pu[at, 1:]
-        self._free_pu[at, -1] = v_pu - eye.swing.voltage_pu(settled, at)
+        self._free_pu[at, -1] = v_pu - _LEAST_SWING_SHARE * eye.swing.voltage_pu(settled, at)
 
     def _has_only_drifted(self, eye: Eye, at: Array) -> Array:
-        free_pu = eye.smooth_pu[at] - eye.swing.voltage_pu(self.settled[at], at)
+        free_pu = eye.smooth_pu[at] - _LEAST_SWING_SHARE * eye.swing.voltage_pu(self.settled[at], at)
         return abs(free_pu - self._free_pu[at, 0]) < _DRIFT_PU
 
     def is_placid(self, eye: Eye, at: Array) -> Array:

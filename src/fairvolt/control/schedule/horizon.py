@@ -11,6 +11,7 @@ from fairvolt.units import TICK_S, TICKS_PER_S, Array
 
 _FLIGHTS_TIMED = 24
 _SLOWEST_FLIGHT_S = 3.0
+_RESEND_S = 0.6  # even the narrowest zone may lose a frame
 _GOLDEN = 0.6180339887
 
 
@@ -18,7 +19,7 @@ class Horizon(RowState):
     def __init__(self, lanes: Lanes, tuning: Tuning) -> None:
         settings, count = lanes.settings, len(lanes.settings)
         self._hops, self._usual_hop_s = settings["hops"].astype(np.float32), settings["hop_s"].copy()
-        self.crossing_s = self._hops * self._usual_hop_s
+        self.crossing_s = self._hops * self._usual_hop_s + _RESEND_S
         usual_s = self.crossing_s.astype(np.float64)
         self._period_s = np.maximum(clip(usual_s, *tuning.period_s), np.minimum(usual_s / 3, 8))
         self._period_s = np.maximum(self._period_s, usual_s / 4.5)
@@ -46,4 +47,6 @@ class Horizon(RowState):
             bounds.claim(at[slow], b.SLOW, np.ceil(hop_s[slow, None] * TICKS_PER_S).astype(np.uint8).repeat(b.KNOTS, 1))
 
     def follow(self, bounds: b.Bounds, at: Array) -> None:
-        self.crossing_s[at] = self._hops[at] * np.maximum(self._usual_hop_s[at], bounds.levels[at, b.SLOW, 0] * TICK_S)
+        self.crossing_s[at] = _RESEND_S + self._hops[at] * np.maximum(
+            self._usual_hop_s[at], bounds.levels[at, b.SLOW, 0] * TICK_S
+        )

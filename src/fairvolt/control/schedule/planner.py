@@ -12,7 +12,12 @@ from fairvolt.units import TICK_S, Array
 _LOOKOUT_RATIO = 0.25  # a bound this near a plan that pushes the other way is worth telling
 _DIRE_PU = 0.046
 _BRINK_PU = 0.0494
+_BRINK_STEP = 0.15  # the least raise at the brink, where the swing has evidently been overrated
 _FAIR_STEP = 2 / b.LEVELS_PER_RATIO  # a group stays fair while a raise this small crosses it
+
+
+def _level_below(push: Array) -> Array:
+    return b.level(push - 0.8 / b.LEVELS_PER_RATIO)
 
 
 class Planner(RowState):
@@ -50,7 +55,9 @@ class Planner(RowState):
         soft = needs.push(at, side, aims.soft_pu[at], ahead_s, base)
         aims.bid[at, side] = b.level(np.minimum(soft, 1))
         floor = np.where(opposed < 0, opposed - _LOOKOUT_RATIO, 0)
-        concerned = np.flatnonzero((soft > floor) | (aims.leading[at, side] & (opposed == 0)))
+        concerned = np.flatnonzero(
+            (np.maximum(soft, (soft + base) / 2 - (opposed < 0)) > floor) | (aims.leading[at, side] & (opposed == 0))
+        )
         if not len(concerned):
             return
         credible = needs.credible(at[concerned], side)
@@ -60,7 +67,8 @@ class Planner(RowState):
         contested = needs.contested(at, side)
         self._bid(needs, at, side, b.SOFT, aims.soft_pu[at], ahead_s)
         hard_pu = np.where(contested, TIGHT_PU, aims.hard_pu[at])
-        binds = needs.push(at, side, hard_pu, ahead_s, base) > np.where(contested, floor, 1)
+        hard = needs.push(at, side, hard_pu, ahead_s, base)
+        binds = (hard > np.where(contested, floor, 1)) | (hard + base > 2)
         binds |= aims.leading[at, side] & (needs.bounds.levels[at, b.HARD + side, far] > b.level(np.float32(1)))
         if binds.any():
             self._bid(needs, at[binds], side, b.HARD, hard_pu[binds], ahead_s[binds])
@@ -78,10 +86,11 @@ class Planner(RowState):
         ample = needs.push(at, side, target_pu - hold_pu, ahead_s, most_base)
         held = needs.bounds.levels[at, row + side, far]
         last = b.VALUE[held]
-        # A raise has a little to spare, so that near ties cause no second flood. Letting go takes only part of the
-        # slack, so that a wrong swing cannot make the zone ring.
-        short = need > last + spare * (need < 1)
+        # Letting go takes only part of the slack, so that a wrong swing cannot make the zone ring. A raise has a
+        # little to spare, so that near ties cause no second flood.
         share = 1 if row == b.DIRE else tuning.release_share
+        need = np.maximum(need, np.minimum(least_base + share * (need - least_base), most))
+        short = need > last + spare * (need < 1)
         eased = np.minimum(last, np.maximum(most_base + share * (ample - most_base) - 0.008, need))
         bid = b.level(np.where(short, np.minimum(need + spare, most), eased))
         bidding = short | aims.leading[at, side] | ((row != b.SOFT) & (bid == held))
@@ -90,7 +99,17 @@ class Planner(RowState):
         # It holds for a knot more than it must, so that a late renewal is harmless, and for two in steady weather.
         bidding &= short | (bid > needs.bounds.levels[at, row + side, np.minimum(far + 1, b.KNOTS - 1)])
         span = (far[:, None] <= b.KNOT) & ((far + 1 + ((bid == held) & (row != b.DIRE)))[:, None] >= b.KNOT)
-        needs.bounds.claim(at, row + side, (bid * bidding)[:, None] * span)
+        wanted = (bid * bidding)[:, None] * span
+        if row != b.DIRE:
+            planned = DIRECTION[side] * needs.bounds.plan[at]
+            fair = np.maximum(planned, last[:, None]) + _FAIR_STEP / self._lateness(needs, at[:, None])
+            wanted = np.minimum(wanted, _level_below(fair))
+        needs.bounds.claim(at, row + side, wanted)
+
+    def _lateness(self, needs: Needs, column: Array) -> Array:
+        """For each knot: how far into the slot that leads up to it the last of the group would hear of a raise."""
+        crossing = needs.horizon.crossing_s[column] / needs.horizon.period_s[column]
+        return clip(crossing + needs.phase[column] + 1 - b.KNOT, 1e-3, 1)
 
     def _is_drifting_out(self, needs: Needs, side: int) -> Array:
         eye, plan = needs.droop.eye, needs.bounds.plan
@@ -107,11 +126,11 @@ class Planner(RowState):
         forecast_s = np.maximum(ahead_s, period_s / 2) + self._lag_s[column]
         base = needs.bases(column, side)[0]
         short = needs.push(column, side, _BRINK_PU, forecast_s, base) > planned + 0.01
-        short |= (needs.droop.eye.strain_pu[column, side] > _BRINK_PU) & (planned <= planned[:, :1] + 2 * _FAIR_STEP)
+        at_brink = needs.droop.eye.strain_pu[column, side] > _BRINK_PU
+        short |= at_brink & (planned <= planned[:, :1] + _BRINK_STEP - _FAIR_STEP)
         short &= b.KNOT <= horizon.far_knot(column)
         short[:, 0] = short[:, 1] & (planned[:, 0] <= planned[:, 1] + _FAIR_STEP)
-        # The last to hear of a raise is this far into the slot that leads up to its knot.
-        lateness = clip((crossing_s - ahead_s + period_s) / period_s, 1e-3, 1)
+        lateness = self._lateness(needs, column)
         # Two knots share the slot between them, so a raise of the earlier leaves no room for more at the later.
         lateness[:, 1:] = np.where(
             short[:, :-1] & (lateness[:, :-1] == 1) & (lateness[:, 1:] > 0.1), 1, lateness[:, 1:]
@@ -120,8 +139,9 @@ class Planner(RowState):
         most = planned + _FAIR_STEP / lateness * (crossed | (lateness < 0.1))
         soft = np.minimum(needs.push(column, side, needs.aims.soft_pu[column], forecast_s, base), 1)
         hard = needs.push(column, side, needs.aims.hard_pu[column], forecast_s, base)
-        wanted = np.minimum(np.maximum(np.maximum(soft, hard), planned + _FAIR_STEP), most)
-        wanted = (np.floor(clip(wanted, -2, 2) * b.LEVELS_PER_RATIO + 0.2) + b.ZERO).astype(np.uint8)
+        least = np.where(at_brink, np.maximum(planned[:, :1] + _BRINK_STEP, planned), planned + _FAIR_STEP)
+        wanted = np.minimum(np.maximum(np.maximum(soft, hard), least), most)
+        wanted = _level_below(wanted)
         needs.bounds.claim(at, b.HARD + side, wanted * (short & (b.VALUE[wanted] > planned)))
 
     def _claim_charge(self, bounds: b.Bounds, at: Array, drift: Array) -> None:

@@ -9,7 +9,6 @@ from fairvolt.control.schedule.tuning import Tuning
 from fairvolt.control.settings import NOBODY
 from fairvolt.units import TICKS_PER_S, Array
 
-_THIN_BEAT_S = 1.0
 _LONGEST_WAIT_TICKS = 120
 
 
@@ -64,9 +63,7 @@ class Voice(RowState):
         odds = np.where(self._unanswered[at] > 1, 255, self._answer_odds[at]) * asking[at]
 
         tuning = self._tuning
-        beat_s = np.where(
-            active[at], np.where(self._thinness[at] == 2, _THIN_BEAT_S, tuning.beat_s), tuning.idle_beat_s
-        )
+        beat_s = np.where(active[at], np.take(tuning.beat_s, self._thinness[at]), tuning.idle_beat_s)
         beat_ticks = beat_s * TICKS_PER_S * (0.6 + 0.8 * chance.uniform(self._dice[at], age_ticks[at] + 2**30))
         self._wait_ticks[at] = np.where(self._repeats[at] > 0, 2, beat_ticks)
         self._repeats[at] = np.maximum(self._repeats[at] - 1, 0)
