@@ -203,5 +203,5 @@ def test_a_lapse_into_silence_excuses_a_device_whose_own_bus_is_in_band():
         return audit(SHORT, ratio=ratio, silent=steps((silent_from_s, alone), (14, 0)))
 
     assert state(lapse(0, 11), "voltage") == "kept"
-    assert broken(lapse(3, 11), "voltage") == {"not at limit"}
+    assert broken(lapse(2, 11), "voltage") == {"not at limit"}
     assert broken(lapse(0, 0), "voltage") == {"not at limit"}

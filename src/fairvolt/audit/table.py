@@ -70,7 +70,7 @@ def lines(summary: Summary) -> list[str]:
     for name, promise in summary["promises"].items():
         if promise["counts"]:
             counts = ", ".join(f"{rule}: {count:,}" for rule, count in promise["counts"].items())
-            reach = " No design could have kept it." if promise["out_of_reach"] else ""
+            reach = " Every breach is out of reach." if promise["out_of_reach"] else ""
             text += ["", f"The {name} promise is broken ({counts}).{reach}", *_first_few(promise["breaches"])]
     if not summary["record"]["sound"]:
         text += ["", "The record cannot show that the promises were kept:", *_first_few(summary["record"]["problems"])]

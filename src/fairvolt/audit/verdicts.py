@@ -28,6 +28,7 @@ class Overdue:
     side: int  # the way that the voltage must go: +1 for low buses
     buses: Array  # worst first
     elapsed_s: float  # since the earliest of their deadlines began
+    calm_s: float  # since the last shock at any of them, or the start of the run
     commands_then: tuple[Array, Array] | None  # every device's kW and kvar at that time, if still known
 
     @property
@@ -173,7 +174,9 @@ class Judge:
     def _beyond_any_design(self, case: Overdue, members: Array, what_if: WhatIf) -> str | None:
         if self._unseen(case, members):
             return "unseen"
-        if case.commands_then is None:
+        # A slow drift can be seen coming, so only a shock can leave the radio and the inverters too little time.
+        warning_s = case.calm_s - case.elapsed_s
+        if case.commands_then is None or warning_s > case.stretch.groups.crossing_s[case.group]:
             return None
         places = np.searchsorted(what_if.buses, case.buses)
         for reason, heard_s in (("inverters", 2 * TICK_S), ("crossing", self._heard_s(case, members)[what_if.rows])):

@@ -127,7 +127,11 @@ class Voltage:
         overdue = overdue[np.lexsort((side * stretch.voltages.judged_pu[at, overdue], group_of[overdue]))]
         for buses in np.split(overdue, np.flatnonzero(np.diff(group_of[overdue])) + 1):
             group, since = int(group_of[buses[0]]), int(self._due_from[buses].min())
-            case = Overdue(stretch, at, group, side, buses, (tick - since) / TICKS_PER_S, self._commands.get(since))
+            elapsed_s, calm_s = (
+                (tick - since) / TICKS_PER_S,
+                (tick - self._shocks.of_bus[buses].max(initial=0)) / TICKS_PER_S,
+            )
+            case = Overdue(stretch, at, group, side, buses, elapsed_s, calm_s, self._commands.get(since))
             # The promise is broken either way, so a wrong verdict is worked out again only in the next second.
             verdict = self._wrong.get((group, side))
             if verdict is None and len(self._wrong) >= _MAX_CASES_ONCE_BROKEN:
