@@ -10,9 +10,9 @@ def configure(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--out",
         type=Path,
-        default=Path("runs/compare"),
+        default=Path("out/compare"),
         metavar="DIR",
-        help="for the table, the plot and a light record of each rule (default: runs/compare)",
+        help="for the table, the plot and a light record of each rule (default: out/compare)",
     )
     parser.add_argument(
         "--rules",

@@ -36,9 +36,9 @@ COLUMNS = (
     Column("time_to_fair_s", "time to fair", "s", ",.1f"),
     Column("messages_mean_per_s", "messages", "mean/s", ",.0f"),
     Column("messages_peak_per_s", "messages", "peak/s", ",.0f"),
-    Column("kvarh", "reactive", "kvarh", ",.1f"),
-    Column("battery_kwh", "battery", "kWh", ",.1f"),
-    Column("curtailed_kwh", "curtailed", "kWh", ",.1f"),
+    Column("kvarh", "reactive", "kvarh", ",.2f"),
+    Column("battery_kwh", "battery", "kWh", ",.2f"),
+    Column("curtailed_kwh", "curtailed", "kWh", ",.2f"),
 )
 
 

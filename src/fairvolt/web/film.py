@@ -11,6 +11,7 @@ from fairvolt.grid.network import build_network
 from fairvolt.grid.weather import Weather
 from fairvolt.record.block import Block
 from fairvolt.scenario.model import Event, Scenario
+from fairvolt.signals import Why
 from fairvolt.units import TICKS_PER_S, Array
 from fairvolt.web.packing import pack_counts, whole
 
@@ -65,7 +66,7 @@ class Camera:
             "sun_of_kva": block.sun_kw[row] / self._kva,
             "soc": block.soc[row],
             "ratio": block.ratio[row],
-            "why": block.why[row],
+            "why": np.where((block.epoch[row] == 0) & (block.why[row] == Why.IDLE), Why.WAITING, block.why[row]),
             "running": block.running[row],
             "silent_s": np.minimum(block.silent_ticks[row] // TICKS_PER_S, _LONGEST_SILENCE_S),
             "group": group,

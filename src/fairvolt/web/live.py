@@ -22,7 +22,7 @@ from fairvolt.web.standing import standing_for_page
 from fairvolt.web.trends import trends_for_page
 from fairvolt.web.world import World
 
-_WATCHED_FOR_S = 3.0
+_WATCHED_FOR_S = 10.0
 _TICKS_BETWEEN_FRAMES = 10
 _LAST_LOOK_S = 1.5
 

@@ -81,11 +81,11 @@ class World:
     def _in_words(self, pieces: Sequence[Event]) -> str:
         event = pieces[0]
         words = [event.kind]
-        for name, value in event.fields.items():
+        for name, value in sorted(event.fields.items(), key=lambda field: field[0].endswith("_s")):
             if name == "profile" or value is True:
                 words.append(name.replace("_", " "))
             elif value:
-                text = f"{value:g}" if isinstance(value, float) else str(value)
+                text = value if isinstance(value, str) else ", ".join(f"{number:g}" for number in np.ravel(value))
                 words.append(f"{name.removesuffix('_s')} {text}{' s' if name.endswith('_s') else ''}")
             elif name in ("to", "scale", "loss"):
                 words.append(f"{name} 0")

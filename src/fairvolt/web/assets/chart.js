@@ -102,26 +102,28 @@ class TimeChart {
     this.look = look;
     this.canvas = element("canvas", { role: "img", ariaLabel: `${look.title} against time` });
     this.reading = span("reading");
+    this.cursor = span("cursor");
     this.legend = element("div", { className: "legend" });
     const heading = element("header", {}, element("h2", {}, look.title), this.reading);
-    parent.append(element("section", { className: "panel chart" }, heading, this.canvas, this.legend));
+    parent.append(element("section", { className: "panel chart" }, heading, this.canvas, this.cursor, this.legend));
     this.canvas.onpointermove = (event) => this.explain(event);
     this.canvas.onpointerleave = hideTip;
     if (onSeek) this.canvas.onclick = (event) => this.axes && onSeek(this.axes.xAt(event.offsetX));
   }
 
   /** Each of `lines` has `values` at `times` and a color. One with a label is in the legend and the tip. */
-  draw({ times, endS, lines, area, cursorS, events = [], reading = "" }) {
+  draw({ times, endS, lines, area, events }) {
     const { look } = this;
     const yRange = extent(lines.map((line) => line.values), look.least);
     const axes = drawAxes(this.canvas, { xRange: [0, endS], yRange, xLabel: "time, s", yLabel: look.unit, whole: look.whole });
     const { pen, box, x, y } = axes;
     const points = (values) => Array.from(values, (value, i) => [x(times[i]), y(value)]);
-    const upright = (t, color, dash) => drawStroke(pen, [[x(t), box.top], [x(t), box.bottom]], color, 1, dash);
 
     if (look.band) drawBand(axes);
     if (look.limit) drawLevel(pen, box, y(look.limit.at), INK, [4, 3]);
-    for (const event of events) upright(event.at_s, "#aab2bd", [1, 3]);
+    for (const at of new Set(events.map((event) => Math.round(x(event.at_s)) + 0.5))) {
+      drawStroke(pen, [[at, box.top], [at, box.bottom]], "#8a929d", 1, [1, 3]);
+    }
     if (area) {
       pen.beginPath();
       const outline = [...points(area.low), ...points(area.high).reverse()];
@@ -130,15 +132,22 @@ class TimeChart {
       pen.fill();
     }
     for (const line of lines) drawStroke(pen, points(line.values), line.color, line.width ?? 1.6, line.dash);
-    if (cursorS !== undefined) upright(cursorS, INK);
 
     const labelled = lines.filter((line) => line.label);
-    const keys = labelled.map((line) => key(line.label, line.color, line.dash ? "dash" : "line"));
-    if (look.band) keys.push(key("band, 0.95 to 1.05", INK, "dash"));
-    if (look.limit) keys.push(key(look.limit.label, INK, "dash"));
-    this.legend.replaceChildren(...keys);
-    this.reading.textContent = reading;
+    const limit = look.band ? "band" : look.limit?.label;
+    refill(this.legend, labelled.map((line) => line.label).join(), () => [
+      ...labelled.map((line) => key(line.label, line.color, line.dash ? "dash" : "line")),
+      ...(limit ? [key(limit, INK, "dash")] : []),
+    ]);
     Object.assign(this, { axes, times, labelled, events });
+  }
+
+  /** The cursor lies over the canvas, so that moving it draws nothing. */
+  point(t, reading) {
+    const { box, x } = this.axes;
+    const { left, top } = this.canvas.box;
+    Object.assign(this.cursor.style, { translate: `${left + x(t)}px ${top + box.top}px`, height: `${box.bottom - box.top}px` });
+    this.reading.textContent = reading;
   }
 
   explain(event) {

@@ -13,6 +13,7 @@ const SKY = "#56b4e9";
 
 const V_LOW = 0.95;
 const V_HIGH = 1.05;
+const HALO = "#f9c4cf";
 const BELOW_BAND = "#0a1650";
 const ABOVE_BAND = "#6b0016";
 
@@ -27,7 +28,7 @@ function blend(stops, count) {
   });
 }
 
-const DIVERGING = blend(["#1259a8", "#5fa5d9", "#c3c7cc", "#f0a04b", "#c8480a"], 41);
+const DIVERGING = blend(["#1f77c4", "#7ab8e3", "#c3c7cc", "#f3b264", "#df6410"], 41);
 const SEQUENTIAL = blend(["#e8c62c", "#5ec962", "#21918c", "#3b528b", "#440154"], 21);
 const VOLTAGE_COLORS = [BELOW_BAND, ...DIVERGING, ABOVE_BAND];
 

@@ -4,9 +4,9 @@ const RULE_LOOKS = {
   none: { color: "#8a929d" },
   ieee1547: { color: GOLD },
   ratio: { color: PURPLE },
-  central: { color: INK, dash: [2, 3] },
+  central: { color: GREEN, dash: [5, 3] },
 };
-const OTHER_COLORS = [BLUE, GREEN, ORANGE, SKY];
+const OTHER_COLORS = [BLUE, ORANGE, SKY, INK];
 
 function drawComparisonTable({ columns, rules }) {
   const headings = columns.map(({ title, unit }) => element("th", { className: "number" }, title, element("br"), unit));
@@ -15,7 +15,7 @@ function drawComparisonTable({ columns, rules }) {
   for (const rule of rules) {
     const cells = rule.texts.map((text, i) => {
       const bar = span("bar");
-      Object.assign(bar.style, { width: `${(100 * rule.values[i]) / largest[i] || 0}%`, background: rule.color });
+      Object.assign(bar.style, { width: `${/[1-9]/.test(text) ? (100 * rule.values[i]) / largest[i] : 0}%`, background: rule.color });
       return element("td", { className: "number" }, text, bar);
     });
     const name = key(element("b", {}, rule.name), rule.color, rule.dash ? "dash" : "line");
@@ -48,8 +48,7 @@ async function startComparison() {
     }
     document.body.dataset.drawnAt = data.duration_s;
   };
-  addEventListener("resize", oncePerRefresh(draw));
-  draw();
+  watchCanvases(oncePerRefresh(draw));
 }
 
 startComparison();

@@ -3,8 +3,8 @@
 function ratioInWords(u) {
   if (Math.abs(u) < 0.003) return "neutral";
   const verb = u > 0 ? "injects" : "absorbs";
-  if (Math.abs(u) <= 1) return `${verb} ${percent(Math.abs(u))} of its headroom`;
-  return `${verb} all its headroom and ${percent(Math.abs(u) - 1)} of its reserve`;
+  if (Math.abs(u) <= 1) return `${verb} ${percent(Math.abs(u))} of headroom`;
+  return `${verb} all headroom, ${percent(Math.abs(u) - 1)} of reserve`;
 }
 
 function groupInWords(world, frame, device) {
@@ -19,9 +19,10 @@ function deviceFacts(world, frame, device) {
   const { kind, kva, kw, kwh, soc_min, soc_max } = world.devices;
   const [v, error] = [frame.v_pu[device], frame.sensor_error_pu[device]];
   const silentS = frame.silent_s[device];
+  const misread = Math.abs(error) > 0.003 ? `, but it reads ${fixed(v + error, 3)}` : "";
   const facts = [
-    ["Voltage", `${fixed(v, 4)} pu${Math.abs(error) > 0.003 ? `, but it reads ${fixed(v + error, 3)}` : ""}`],
-    ["Ratio", frame.running[device] ? `${fixed(frame.ratio[device], 2)}: ${ratioInWords(frame.ratio[device])}` : "–"],
+    ["Voltage", `${fixed(v, 4)} pu at bus ${world.buses.name[world.devices.bus[device]]}${misread}`],
+    ["Aims for", frame.running[device] ? `ratio ${fixed(frame.ratio[device], 2)}: ${ratioInWords(frame.ratio[device])}` : "–"],
   ];
   if (kva[device] > 0) {
     const [p, q] = [frame.p_of_kva[device] * kva[device], frame.q_of_kva[device] * kva[device]];
@@ -35,6 +36,7 @@ function deviceFacts(world, frame, device) {
     facts.push(["Sun", `${fixed(frame.sun_of_kva[device] * kva[device], 2)} kW available`]);
   }
   facts.push(["Group", groupInWords(world, frame, device)]);
+  if (!frame.running[device]) return facts;
   facts.push(["Last heard", silentS < 1 ? "within a second" : `${silentS >= 60 ? "over " : ""}${fixed(silentS)} s ago`]);
   return facts;
 }
@@ -43,26 +45,18 @@ function drawDevice(view) {
   const { world, frame, shownBus: bus, shownDevice: device } = view;
   const here = world.busDevices.get(bus) ?? [];
   const others = here.filter((other) => other !== device).slice(0, 3);
-  const othersKey = `${device}:${others}`;
-  // Buttons that are replaced under the pointer lose their click.
-  if (byId("device-others").dataset.key !== othersKey) {
-    byId("device-others").dataset.key = othersKey;
-    const links = others.map((other) => linkButton(world.devices.name[other], () => view.selectBus(bus, other)));
-    byId("device-others").replaceChildren(...(links.length ? ["also here: ", ...links] : []));
-  }
-  const show = (title, why, facts) => {
+  const links = others.map((other) => linkButton(world.devices.name[other], () => view.selectBus(bus, other)));
+  refill(byId("device-others"), others.join(), () => (links.length ? ["Also at this bus: ", ...links] : []));
+  const show = (title, kind, why, facts) => {
     byId("device-title").textContent = title;
+    byId("device-kind").textContent = kind;
     byId("device-why").replaceChildren(...why);
     byId("device-facts").replaceChildren(...facts.flatMap(([name, text]) => [element("dt", {}, name), element("dd", {}, text)]));
   };
-  const busName = world.buses.name[bus];
   if (device < 0) {
-    return show(`Bus ${busName}`, ["It has no device."], [["Voltage", `${fixed(frame.bus_v_pu[bus], 4)} pu`]]);
+    return show(world.buses.name[bus], "bus", ["It has no device."], [["Voltage", `${fixed(frame.bus_v_pu[bus], 4)} pu`]]);
   }
   const role = ROLES[roleOf(frame, device)];
-  show(
-    `${world.devices.name[device]}, ${KIND_NAMES[world.devices.kind[device]]} at bus ${busName}`,
-    [key(element("b", {}, role.name), role.color, "dot"), ` ${role.text}`],
-    deviceFacts(world, frame, device),
-  );
+  const why = [key(element("b", {}, `${role.name}.`), role.color, "dot"), ` ${role.text}`];
+  show(world.devices.name[device], KIND_NAMES[world.devices.kind[device]], why, deviceFacts(world, frame, device));
 }

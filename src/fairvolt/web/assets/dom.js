@@ -10,9 +10,12 @@ function element(tag, properties = {}, ...children) {
 
 const span = (className, ...children) => element("span", { className }, ...children);
 
+const numberFormats = []; // by decimals: making one costs far more than using it
+
 function fixed(value, digits = 0) {
   if (!Number.isFinite(value)) return "–";
-  const text = Math.abs(value).toLocaleString("en-US", { minimumFractionDigits: digits, maximumFractionDigits: digits });
+  numberFormats[digits] ??= new Intl.NumberFormat("en-US", { minimumFractionDigits: digits, maximumFractionDigits: digits });
+  const text = numberFormats[digits].format(Math.abs(value));
   return value < 0 && /[1-9]/.test(text) ? `−${text}` : text;
 }
 
@@ -52,15 +55,38 @@ function hideTip() {
   byId("tip").hidden = true;
 }
 
-/** Sizes a canvas to its box at the screen's density, and clears it. */
+/** Calls `redraw` whenever a canvas's box changes. Asking for its size at each draw would lay the page out each time. */
+function watchCanvases(redraw) {
+  const measure = (canvas) =>
+    (canvas.box = { left: canvas.offsetLeft, top: canvas.offsetTop, width: canvas.clientWidth, height: canvas.clientHeight });
+  const observer = new ResizeObserver((changes) => {
+    for (const { target } of changes) measure(target);
+    redraw();
+  });
+  for (const canvas of document.querySelectorAll("canvas")) {
+    measure(canvas);
+    observer.observe(canvas);
+  }
+}
+
+const CANVAS_FONT = `11px ${getComputedStyle(document.body).fontFamily}`;
+
+/** Clears a watched canvas, and fits it to its box at the screen's density. */
 function freshCanvas(canvas) {
-  const { clientWidth: width, clientHeight: height } = canvas;
+  const { width, height } = canvas.box;
   canvas.width = Math.round(width * devicePixelRatio);
   canvas.height = Math.round(height * devicePixelRatio);
   const pen = canvas.getContext("2d");
   pen.scale(devicePixelRatio, devicePixelRatio);
-  pen.font = `11px ${getComputedStyle(canvas).fontFamily}`;
+  pen.font = CANVAS_FONT;
   return { pen, width, height };
+}
+
+/** Fills `parent` with `make()`, unless it was last filled for the same `subject`. */
+function refill(parent, subject, make) {
+  if (parent.subject === subject) return;
+  parent.subject = subject;
+  parent.replaceChildren(...make());
 }
 
 /** Wraps `draw` so that any number of calls between two screen refreshes draw once. */

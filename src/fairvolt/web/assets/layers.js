@@ -2,8 +2,8 @@
 
 // In the order of signals.Why.
 const WHYS = [
-  { name: "idle", color: "#b4bac3", text: "The voltage has room, so it rests." },
-  { name: "following", color: SKY, text: "It follows the ratio that its group has agreed on." },
+  { name: "idle", color: "#b4bac3", text: "Its rule asks nothing of it." },
+  { name: "following", color: SKY, text: "It follows its group's ratio." },
   { name: "leading", color: ORANGE, text: "Its own bus is the neediest, so it sets the group's ratio." },
   { name: "droop", color: GOLD, text: "Its own voltage is near a limit, so it does more than the group." },
   { name: "fallback", color: PURPLE, text: "It has heard nobody for 2 s, so it acts on its own voltage alone." },
@@ -68,6 +68,7 @@ const LAYERS = {
     colors: ROLES.map((role) => role.color),
     shade: (world, frame, device) => roleOf(frame, device),
     loud: (index) => ROLES[index].name === "leading",
+    listsUsed: true,
     legend: (used) => used.map((index) => key(ROLES[index].name, ROLES[index].color, "dot")),
   },
 };

@@ -1,7 +1,14 @@
 // The live dashboard: it polls the run, and its buttons send requests with the run's token.
 
 const POLL_MS = 500;
+const ANSWER_MS = 6000;
 const runToken = () => new URLSearchParams(location.hash.slice(1)).get("token");
+
+function say(text) {
+  byId("answer").textContent = text;
+  clearTimeout(say.timer);
+  say.timer = setTimeout(() => (byId("answer").textContent = ""), ANSWER_MS);
+}
 
 function showLink(state, text) {
   Object.assign(byId("link"), { className: `pill ${state}`, textContent: text });
@@ -13,9 +20,9 @@ async function press(view, button) {
   const headers = { Authorization: `Bearer ${runToken()}`, "Content-Type": "application/json" };
   try {
     const answer = await fetch("press", { method: "POST", headers, body: JSON.stringify(request) });
-    byId("answer").textContent = (await answer.json()).message;
+    say((await answer.json()).message);
   } catch {
-    byId("answer").textContent = "The run did not answer.";
+    say("The run did not answer.");
   }
 }
 
@@ -23,7 +30,7 @@ async function startDashboard() {
   const view = new RunView(await unpack(await (await fetch("world")).json()));
   byId("host").append(...Array.from({ length: view.world.hosts }, (_, host) => new Option(host)));
   for (const button of byId("actions").querySelectorAll("button")) button.onclick = () => press(view, button);
-  if (!runToken()) byId("answer").textContent = "To use the buttons, open the whole address that the run printed.";
+  if (!runToken()) say("To use the buttons, open the whole address that the run printed.");
 
   let seen = -1;
   for (;;) {

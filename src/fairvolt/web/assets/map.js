@@ -4,7 +4,6 @@ class FeederMap {
   constructor(view) {
     this.view = view;
     this.canvas = byId("map");
-    this.layer = LAYERS.Voltage;
     this.redraw = oncePerRefresh(() => this.draw());
     this.xs = new Float32Array(view.world.buses.name.length);
     this.ys = new Float32Array(view.world.buses.name.length);
@@ -17,7 +16,7 @@ class FeederMap {
     const buttons = Object.keys(LAYERS).map((name) => element("button", { type: "button" }, name));
     const choose = (chosen) => {
       for (const button of buttons) button.ariaPressed = button === chosen;
-      this.layer = LAYERS[chosen.textContent];
+      this.layerName = chosen.textContent;
       this.redraw();
     };
     for (const button of buttons) button.onclick = () => choose(button);
@@ -73,7 +72,7 @@ class FeederMap {
   }
 
   get pixelsPerM() {
-    return this.zoom * 0.93 * Math.min(this.canvas.clientWidth / this.span.x, this.canvas.clientHeight / this.span.y);
+    return this.zoom * 0.93 * Math.min(this.canvas.box.width / this.span.x, this.canvas.box.height / this.span.y);
   }
 
   /** Zooms about the point that lies `dx`, `dy` pixels from the middle. */
@@ -86,13 +85,16 @@ class FeederMap {
   }
 
   busAt(event) {
-    return nearestBus(this.view.world, this.xs.keys(), (bus) => this.xs[bus], (bus) => this.ys[bus], event);
+    const { world, feeder } = this.view;
+    const among = (members) => nearestBus(world, members, (bus) => this.xs[bus], (bus) => this.ys[bus], event);
+    const onChosen = feeder < 0 ? -1 : among(world.feederBuses[feeder]); // the phases of one line lie on each other
+    return onChosen >= 0 ? onChosen : among(this.xs.keys());
   }
 
   draw() {
-    const { world, frame, feeder, bus: chosenBus } = this.view;
+    const { world, feeder, bus: chosenBus } = this.view;
     const { pen, width, height } = freshCanvas(this.canvas);
-    const { xs, ys, layer, pixelsPerM } = this;
+    const { xs, ys, pixelsPerM } = this;
     const { parent, x_m, y_m } = world.buses;
     const visible = [];
     for (let bus = 0; bus < xs.length; bus++) {
@@ -106,22 +108,16 @@ class FeederMap {
     }
     const size = Math.min(Math.max(170 / Math.sqrt(visible.length), 1.6), 7);
 
-    if (feeder >= 0) this.drawMarks(pen, world.feederBuses[feeder], "#fdf0bf", size + 9);
-    this.drawWires(pen, visible, WIRE, size);
-    const bins = layer.colors.map(() => []);
-    if (frame && layer.onBuses) {
-      for (const bus of visible) bins[layer.shade(world, frame, bus)]?.push(bus);
-    } else if (frame) {
-      world.devices.bus.forEach((bus, device) => bins[layer.shade(world, frame, device)]?.push(bus));
+    const chosen = (bus) => feeder < 0 || world.buses.feeder[bus] === feeder;
+    const used = new Set(feeder < 0 ? [] : this.drawLayer(pen, visible, (bus) => !chosen(bus), size));
+    if (feeder >= 0) {
+      pen.fillStyle = "rgba(255, 255, 255, 0.7)";
+      pen.fillRect(0, 0, width, height);
     }
-    const used = [...bins.keys()].filter((index) => bins[index].length);
-    byId("map-legend").replaceChildren(...layer.legend(used), key("source", INK, "square"));
-    // What matters most is drawn last, so that it is never hidden.
-    const rank = layer.rank ?? ((index) => -bins[index].length);
-    for (const index of used.sort((a, b) => rank(a) - rank(b))) {
-      if (layer.onBuses) this.drawWires(pen, bins[index], layer.colors[index], size);
-      this.drawMarks(pen, bins[index], layer.colors[index], layer.loud?.(index) ? size + 2.5 : size);
-    }
+    for (const index of this.drawLayer(pen, visible, chosen, size)) used.add(index);
+    const layer = LAYERS[this.layerName];
+    const listed = layer.listsUsed ? [...used].sort((a, b) => a - b) : [];
+    refill(byId("map-legend"), `${this.layerName} ${listed}`, () => [...layer.legend(listed), key("source", INK, "square")]);
 
     Object.assign(pen, { strokeStyle: INK, fillStyle: "#ffffff", lineWidth: 1.5 });
     for (const bus of visible.filter((bus) => parent[bus] < 0)) {
@@ -130,6 +126,30 @@ class FeederMap {
     }
     if (chosenBus >= 0) drawRing(pen, xs[chosenBus], ys[chosenBus]);
     this.drawRuler(pen, height);
+  }
+
+  /** Draws the `wanted` buses, or their devices. Returns the indexes of the colors that it used. */
+  drawLayer(pen, visible, wanted, size) {
+    const { world, frame } = this.view;
+    const layer = LAYERS[this.layerName];
+    const members = visible.filter(wanted);
+    const bins = layer.colors.map(() => []);
+    const plain = layer.onBuses && frame ? [] : members;
+    if (frame && layer.onBuses) {
+      for (const bus of members) (bins[layer.shade(world, frame, bus)] ?? plain).push(bus);
+    } else if (frame) {
+      world.devices.bus.forEach((bus, device) => wanted(bus) && bins[layer.shade(world, frame, device)]?.push(bus));
+    }
+    this.drawWires(pen, plain, WIRE, size);
+    // What matters most is drawn last, so that it is never hidden.
+    const rank = layer.rank ?? ((index) => -bins[index].length);
+    const used = [...bins.keys()].filter((index) => bins[index].length).sort((a, b) => rank(a) - rank(b));
+    for (const index of used) if (layer.loud?.(index)) this.drawMarks(pen, bins[index], HALO, size + 9);
+    for (const index of used) {
+      if (layer.onBuses) this.drawWires(pen, bins[index], layer.colors[index], size);
+      this.drawMarks(pen, bins[index], layer.colors[index], layer.loud?.(index) ? size + 1.5 : size);
+    }
+    return used;
   }
 
   /** Wires shorter than the marks at their ends would not show, and stroking is the slow part. */
@@ -148,13 +168,19 @@ class FeederMap {
   }
 
   drawMarks(pen, members, color, size) {
+    // On whole pixels a square needs no smoothing, which is both sharper and quicker.
+    const density = devicePixelRatio;
+    const snap = (length) => Math.round(length * density) / density;
+    const side = snap(size);
     pen.fillStyle = color;
-    for (const bus of members) pen.fillRect(this.xs[bus] - size / 2, this.ys[bus] - size / 2, size, size);
+    for (const bus of members) pen.fillRect(snap(this.xs[bus] - side / 2), snap(this.ys[bus] - side / 2), side, side);
   }
 
   drawRuler(pen, height) {
     const metres = roundTicks(0, 110 / this.pixelsPerM, 2.5).values[1];
     const [end, y] = [10 + metres * this.pixelsPerM, height - 8];
+    pen.fillStyle = "rgba(255, 255, 255, 0.85)";
+    pen.fillRect(0, y - 12, end + 48, 20);
     drawStroke(pen, [[10, y - 4], [10, y], [end, y], [end, y - 4]], MUTED);
     pen.fillStyle = MUTED;
     pen.fillText(metres >= 1000 ? `${metres / 1000} km` : `${Number(metres.toPrecision(1))} m`, end + 5, y + 1);

@@ -32,14 +32,10 @@ function verdictRow(view, verdict) {
 
 /** Replaces a table's rows only when they have changed, so that a live table can be clicked and scrolled. */
 function fillRows(id, items, makeRow, emptyText) {
-  const body = byId(id);
-  const shown = JSON.stringify([items.length, items.slice(0, MOST_ROWS)]);
-  if (body.shown === shown) return;
-  body.shown = shown;
-  const rows = items.slice(0, MOST_ROWS).map(makeRow);
+  const shown = items.slice(0, MOST_ROWS);
   const note = items.length > MOST_ROWS ? `and ${fixed(items.length - MOST_ROWS)} more` : items.length ? "" : emptyText;
-  if (note) rows.push(tableRow([element("td", { colSpan: 6, className: "quiet" }, note)]));
-  body.replaceChildren(...rows);
+  const last = note ? [tableRow([element("td", { colSpan: 6, className: "quiet" }, note)])] : [];
+  refill(byId(id), JSON.stringify([shown, note]), () => [...shown.map(makeRow), ...last]);
 }
 
 function drawStanding(view, standing) {

@@ -12,7 +12,6 @@ class Trends {
     this.charge = chart({ title: "Battery charge", unit: "% of capacity", least: [0, 100], digits: 1 });
   }
 
-  /** Works out every line. Moving the cursor does not need it again. */
   prepare() {
     const { world, trends, feeder } = this.view;
     const zones = feeder >= 0 && world.feederZones[feeder].size ? [...world.feederZones[feeder]] : [...world.zones.keys()];
@@ -32,6 +31,7 @@ class Trends {
     const batteries = zones.map((zone) => world.zoneBatteries[zone]);
     const chargeSums = total(ofZones("soc_mean").map((row) => row.map((mean, i) => mean * batteries[i])));
     const naive = `all zones; naive is ${fixed(trends.naive_per_s)} a second`;
+    this.stale = true;
     this.groups = total(islands);
     this.lines = {
       voltage: [
@@ -55,20 +55,27 @@ class Trends {
     };
   }
 
-  draw() {
-    const { world, trends, frame, events } = this.view;
-    const i = indexAt(trends.t_s, frame.t_s);
-    const now = (name, line) => this.lines[name].at(line).values[i];
-    const between = (name, color) => ({ low: this.lines[name].at(-1).values, high: this.lines[name][0].values, color });
-    const draw = (name, reading, area) =>
-      this[name].draw({ times: trends.t_s, endS: world.duration_s, cursorS: frame.t_s, events, lines: this.lines[name], reading, area });
+  drawLines() {
+    const { world, trends, events } = this.view;
+    const areaColors = { voltage: "rgba(93, 104, 119, 0.13)", charge: "rgba(0, 135, 106, 0.09)" };
+    for (const [name, lines] of Object.entries(this.lines)) {
+      const area = areaColors[name] && { low: lines.at(-1).values, high: lines[0].values, color: areaColors[name] };
+      this[name].draw({ times: trends.t_s, endS: world.duration_s, events, lines, area });
+    }
+    this.stale = false;
+  }
 
-    draw("voltage", `${fixed(now("voltage", 1), 3)} to ${fixed(now("voltage", 0), 3)} pu`, between("voltage", "rgba(93, 104, 119, 0.13)"));
-    draw("ratio", `${fixed(now("ratio", -1), 2)} to ${fixed(now("ratio", -2), 2)}`);
-    draw("spread", fixed(now("spread", -1), 3));
-    draw("messages", `${withUnit(now("messages", 0), 1, "%")} of naive`);
-    draw("islands", counted(this.groups[i], "group"));
-    const charge = now("charge", 1);
-    draw("charge", Number.isFinite(charge) ? withUnit(charge, 1, "%") : "no batteries", between("charge", "rgba(0, 135, 106, 0.09)"));
+  draw() {
+    if (this.stale) this.drawLines();
+    const { t_s } = this.view.frame;
+    const i = indexAt(this.view.trends.t_s, t_s);
+    const now = (name, line) => this.lines[name].at(line).values[i];
+    const range = (name, digits) => [...new Set([-1, -2].map((line) => fixed(now(name, line), digits)))].join(" to ");
+    this.voltage.point(t_s, `${range("voltage", 3)} pu`);
+    this.ratio.point(t_s, range("ratio", 2));
+    this.spread.point(t_s, fixed(now("spread", -1), 3));
+    this.messages.point(t_s, `${withUnit(now("messages", 0), 1, "%")} of naive`);
+    this.islands.point(t_s, counted(this.groups[i], "group"));
+    this.charge.point(t_s, withUnit(now("charge", 1), 1, "%"));
   }
 }

@@ -9,7 +9,10 @@ class RunView {
     this.profile = new Profile(this);
     this.table = new FeederTable(this);
     this.redraw = oncePerRefresh(() => this.draw());
-    addEventListener("resize", this.redraw);
+    watchCanvases(() => {
+      this.charts.stale = true;
+      this.redraw();
+    });
     byId("scope").onclick = () => this.selectFeeder(-1);
     byId("find").onchange = (event) => this.find(event.target);
 

@@ -1,0 +1,51 @@
+"""Reading the dashboard and the report in a browser, as a user would."""
+
+import csv
+
+BELOW_BAND, ABOVE_BAND = (10, 22, 80), (107, 0, 22)
+
+_FIND_COLOR = """([id, [r, g, b]]) => {
+  const canvas = document.getElementById(id);
+  const { data } = canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height);
+  const found = [];
+  for (let i = 0; i < data.length; i += 4) {
+    if (data[i] === r && data[i + 1] === g && data[i + 2] === b && data[i + 3] === 255) found.push(i / 4);
+  }
+  return found.map((at) => ({ x: at % canvas.width, y: Math.floor(at / canvas.width) }));
+}"""
+
+
+def settle(page):
+    page.evaluate("() => new Promise((done) => requestAnimationFrame(() => requestAnimationFrame(done)))")
+
+
+def pixels(page, canvas, color):
+    settle(page)
+    return page.evaluate(_FIND_COLOR, [canvas, color])
+
+
+def text(page, selector):
+    settle(page)
+    return page.inner_text(selector)
+
+
+def reading(page, title):
+    return text(page, f".chart:has(h2:text-is('{title}')) .reading")
+
+
+def seek(page, frame):
+    page.fill("#slider", str(frame))
+    settle(page)
+
+
+def find(page, name):
+    page.fill("#find", name)
+    page.press("#find", "Enter")
+    settle(page)
+
+
+def saved(page, table):
+    with page.expect_download() as download:
+        page.click(f"#save-{table}")
+    with open(download.value.path(), encoding="utf-8-sig", newline="") as file:
+        return list(csv.DictReader(file))

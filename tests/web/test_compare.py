@@ -1,0 +1,68 @@
+import json
+from dataclasses import replace
+
+import pandas as pd
+import pytest
+from pages import text
+
+import fairvolt
+from fairvolt.cli import main
+from fairvolt.control.rules import DEFAULT_RULE
+from fairvolt.scenario.events import with_events
+from fairvolt.scenario.write import write_scenario
+
+
+@pytest.fixture(scope="module")
+def compared(stormy, tmp_path_factory):
+    folder = tmp_path_factory.mktemp("compared")
+    return fairvolt.compare(stormy, folder, jobs=2), folder
+
+
+def test_each_row_is_that_rules_own_simulation(compared, stormy):
+    table, folder = compared
+    assert list(table.index) == list(dict.fromkeys(["none", "ieee1547", "ratio", DEFAULT_RULE, "central"]))
+    alone = fairvolt.simulate(stormy, control="ratio", jobs=1).summary
+    figures = table.loc["ratio"].drop("promises_broken").to_dict()
+    assert figures == {key: alone[key] for key in figures}
+    stored = pd.read_csv(folder / "compare.csv", index_col="rule").fillna({"promises_broken": ""})
+    pd.testing.assert_frame_equal(stored, table, check_dtype=False)
+
+
+def test_the_central_controller_keeps_the_promises_at_about_the_least_effort(compared):
+    table, folder = compared
+    central = json.loads((folder / "central" / "summary.json").read_text())
+    assert table.loc["central", "promises_broken"] == "" and "voltage" in table.loc["none", "promises_broken"]
+    assert 0 < central["recovery_s"] < 3, "it knows nothing of the future, and its inverters must ramp"
+    assert central["kvarh"] == pytest.approx(central["least"]["kvarh"], rel=0.1)
+
+
+def test_the_central_controller_makes_up_for_devices_that_are_down_or_gone(stormy, tmp_path):
+    names = list(stormy.devices.name)
+    events = [
+        {"at_s": 0, "kind": "solar", "to": 1.0},
+        {"at_s": 3, "kind": "crash", "devices": names[::5], "down_s": 60},
+        {"at_s": 3, "kind": "retire", "devices": names[1::20]},
+    ]
+    fairvolt.compare(replace(with_events(stormy, events), duration_s=16), tmp_path, rules=["central"], jobs=1)
+    run = fairvolt.Run(tmp_path / "central")
+    assert run.kept and run.summary["requests"]["acknowledged"] == len(names[1::20])
+    assert 1.049 < run.buses(15)["v_pu"].max() <= 1.05
+
+
+def test_the_page_has_the_table_and_the_plots(visit, compared):
+    table, folder = compared
+    page = visit(folder / "compare.html")
+    rows = [row.split() for row in page.locator("#rows tr").all_inner_texts()]
+    assert [(row[0], row[1]) for row in rows] == [(rule, f"{s:.1f}") for rule, s in table["recovery_s"].items()]
+    assert page.locator("canvas").count() == 4
+    page.hover(".chart:has(h2:text-is('Highest bus')) canvas")
+    assert "none: 1.06" in text(page, "#tip") and "central: 1.049" in text(page, "#tip")
+
+
+def test_the_command_prints_the_table_and_refuses_an_unknown_rule(stormy, tmp_path, capsys):
+    write_scenario(replace(stormy, duration_s=2), tmp_path / "scenario")
+    words = ["compare", str(tmp_path / "scenario"), "--out", str(tmp_path / "out"), "--jobs", "1", "--rules"]
+    assert main([*words, "none,magic"]) == 2
+    assert "'magic'; choose from" in capsys.readouterr().err and not (tmp_path / "out").exists()
+    assert main([*words, "none, central"]) == 0
+    assert [line.split()[0] for line in capsys.readouterr().out.splitlines()[1:4]] == ["rule", "none", "central"]
