@@ -3,6 +3,7 @@ import pytest
 from audit_runs import audit, broken, doctored, feeder, judge, play, state, steps
 from tiny_grids import event
 
+from fairvolt.audit.auditor import Auditor
 from fairvolt.errors import InputError
 
 LINE = feeder(duration_s=12)
@@ -113,3 +114,11 @@ def test_a_cut_is_acknowledged_only_once_the_actual_output_is_inside(tick, rules
 def test_a_damaged_request_is_bad_input(changes):
     with pytest.raises(InputError, match=r"requests\.jsonl, line"):
         audit(feeder(duration_s=1), [line | changes for line in halving()])
+
+
+def test_every_controller_of_a_killed_host_needs_a_higher_epoch():
+    line = feeder(event(3, "kill", devices=range(4), hosts=[1], down_s=4.0), duration_s=12)
+    for restarted, rules in (([1, 0, 1, 0], set()), ([1, 0, 0, 0], {"epoch reused"})):
+        auditor = Auditor(line, hosts=np.array([1, 0, 1, 2]))
+        auditor.feed(play(line, down=steps((3, [1, 0, 1, 0]), (7, 0)), epoch=steps((7, restarted))))
+        assert set(auditor.findings().promises["durability"].counts) == rules

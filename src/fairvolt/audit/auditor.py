@@ -26,20 +26,22 @@ from fairvolt.audit.wires import Wires
 from fairvolt.grid.weather import Weather
 from fairvolt.record.block import Block
 from fairvolt.scenario.model import Event, RadioSettings, Scenario
-from fairvolt.units import TICKS_PER_S
+from fairvolt.units import TICKS_PER_S, Array
 
 _MEASURED = ("v_pu", "p_kw", "q_kvar", "soc", "sun_kw", "scale")
 _LARGEST = 1e9
 
 
 class Auditor:
-    def __init__(self, region: Scenario) -> None:
+    """`hosts` has each device's host. Without it, the loss of a whole host is not known to need new epochs."""
+
+    def __init__(self, region: Scenario, hosts: Array | None = None) -> None:
         self._plant = plant = Plant(region)
         self._record = Tally()
         self._weather, self._roster, self._grouping = Weather(region), Roster(region), Grouping(region)
         self._wires, self._shocks = Wires(plant, self._record), Shocks(plant)
         self._safety, self._voltage = Safety(plant), Voltage(plant, self._grouping, self._shocks)
-        self._fairness, self._durability = Fairness(plant, self._grouping.current), Durability(plant)
+        self._fairness, self._durability = Fairness(plant, self._grouping.current), Durability(plant, hosts)
         self._fallback, self._costs, self._series = Fallback(plant), Costs(plant), SeriesBuilder(plant)
         self._events = list(region.events)
         self._ticks = 0

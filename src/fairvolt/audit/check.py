@@ -4,13 +4,18 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
+import numpy as np
+
 from fairvolt.audit.auditor import Auditor
 from fairvolt.audit.findings import Findings
 from fairvolt.audit.requests import parse
 from fairvolt.audit.summary import FILE, summarize, write_summary
+from fairvolt.launch.placement import place
+from fairvolt.record import layout
 from fairvolt.record.read import Record
+from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.model import Scenario
-from fairvolt.units import TICKS_PER_S
+from fairvolt.units import TICKS_PER_S, Array
 from fairvolt.workers import in_parallel, job_count
 
 
@@ -27,7 +32,8 @@ def check(folder: Path | str, jobs: int | None = None) -> dict[str, Any]:
         requests = record.requests()
         # The scenario's own operator is known from its events.
         asked = [(r.device, round(r.sent_s * TICKS_PER_S)) for r in parse(requests) if _by_hand(r.id, r.refused)]
-        tasks = [(record.folder, region, asked) for region in record.regions()]
+        hosts = _hosts(record)
+        tasks = [(record.folder, region, hosts[region.devices.id], asked) for region in record.regions()]
         findings = list(in_parallel(_audit, tasks, job_count(jobs)))
         summary = summarize(findings, requests, record.info)
     write_summary(folder, summary, findings)
@@ -38,9 +44,18 @@ def _by_hand(request_id: str, refused: bool) -> bool:
     return not request_id.startswith("event-") and not refused
 
 
-def _audit(task: tuple[Path, Scenario, list[tuple[str, int]]]) -> Findings:
-    folder, region, asked = task
-    auditor, rows = Auditor(region), {name: row for row, name in enumerate(region.devices.name)}
+def _hosts(record: Record) -> Array:
+    """Each device's host, or -1 where that does not matter or, for one that joined later, is not known."""
+    hosts, count = np.full(len(record.scenario.devices), -1), record.info.get("hosts")
+    if isinstance(count, int) and any(event.kind in ("kill", "wipe") for event in record.scenario.events):
+        placed = place(load_scenario(record.folder / layout.SCENARIO), count)
+        hosts[: len(placed)] = placed
+    return hosts
+
+
+def _audit(task: tuple[Path, Scenario, Array, list[tuple[str, int]]]) -> Findings:
+    folder, region, hosts, asked = task
+    auditor, rows = Auditor(region, hosts), {name: row for row, name in enumerate(region.devices.name)}
     for device, tick in asked:
         if device in rows:
             auditor.add_request(rows[device], tick)

@@ -33,19 +33,23 @@ class State:
 
 
 class Durability:
-    def __init__(self, plant: Plant) -> None:
+    def __init__(self, plant: Plant, hosts: Array | None) -> None:
         self.tally = Tally()
+        self._hosts = hosts
         self.restarts = 0
         self.worst_charge_error = 0.0
         self._plant, self._totals = plant, _Totals(plant, self.tally)
         self._states: dict[int, list[State]] = {}
         self._crashes: list[Event] = []
+        self._kills: list[Event] = []
         self._old_epoch = np.zeros(len(plant.kind), np.int64)
         self._new_epoch_from = np.full(len(plant.kind), NEVER)
         for event in plant.scenario.events:
             self.add(event)
 
     def add(self, event: Event) -> None:
+        if event.kind in ("kill", "wipe") and self._hosts is not None:
+            self._kills.append(replace(event, devices=np.flatnonzero(np.isin(self._hosts, event.fields["hosts"]))))
         if event.kind == "crash":
             insort(self._crashes, event, key=lambda queued: queued.tick)
 
@@ -73,6 +77,13 @@ class Durability:
             # A real host may act on the event a little late.
             down_ticks = max(round(event.fields["down_s"] * TICKS_PER_S), TICKS_PER_S)
             self._new_epoch_from[event.devices] = event.tick + down_ticks
+        # A real kill keeps the wall clock's time, so it counts only where the record shows the controller down.
+        last = stretch.ticks[-1]
+        self._kills = [event for event in self._kills if last <= event.tick + event.fields["down_s"] * TICKS_PER_S]
+        for event in self._kills:
+            if event.tick <= last:
+                down = event.devices[~stretch.block.running[-1, event.devices] & ~stretch.accepted[-1, event.devices]]
+                self._old_epoch[down], self._new_epoch_from[down] = epoch[-1, down], last + 1
         if self._new_epoch_from.min(initial=NEVER) <= stretch.ticks[-1]:
             back = stretch.accepted & (stretch.ticks[:, None] >= self._new_epoch_from)
             reused = back & (epoch <= self._old_epoch)
