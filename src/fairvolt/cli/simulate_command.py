@@ -29,10 +29,8 @@ def main(args: argparse.Namespace) -> int:
     from fairvolt.audit.summary import exit_code, print_table
     from fairvolt.launch.preflight import warn
     from fairvolt.launch.simulate import simulate
-    from fairvolt.memory import keep_freed_memory
     from fairvolt.scenario.load import load_scenario
 
-    keep_freed_memory()
     scenario = load_scenario(args.scenario)
     warn(scenario)
     summary = simulate(scenario, args.out, args.control, args.seed, args.hosts, args.jobs, args.record)
