@@ -167,7 +167,8 @@ def test_an_edited_scenario_runs_without_opendss_and_opendss_confirms_it(master,
     )
     script = "import sys; sys.modules['opendssdirect'] = None; from fairvolt.cli import main; sys.exit(main())"
     done = subprocess.run(
-        [sys.executable, "-c", script, "simulate", out / "noon", "--out", record], capture_output=True
+        [sys.executable, "-c", script, "simulate", out / "noon", "--control", "ieee1547", "--out", record],
+        capture_output=True,
     )
     assert done.returncode in (0, 1) and not done.stderr, done.stderr
 

@@ -32,11 +32,13 @@ class Switch:
             return round((feeder.numbers("taps")[self.winding - 1] - 1) / self.step_pu)
         return int(sum(feeder.numbers("states")))
 
-    def command(self, position: int) -> str:
-        """What puts it there in OpenDSS."""
+    def move(self, feeder: Feeder, position: int) -> None:
+        name = self.element.name
         if self.winding:
-            return f"edit {self.element.name} wdg={self.winding} tap={1 + position * self.step_pu!r}"
-        return f"edit {self.element.name} states={[int(step < position) for step in range(self.highest)]}"
+            feeder.command(f"edit {name} wdg={self.winding} tap={1 + position * self.step_pu!r}")
+            return
+        feeder.command(f"edit {name} states={[int(step < position) for step in range(self.highest)]}")
+        feeder.command(f"{'close' if position else 'open'} {name} 1")  # as a control does
 
 
 class Switches:
@@ -57,13 +59,13 @@ class Switches:
         for step in range(max((switch.highest - switch.lowest + 1 for switch in self.all), default=0)):
             moving = [(s, found) for s, found in zip(self.all, blocks, strict=True) if s.lowest + step <= s.highest]
             for switch, _ in moving:
-                feeder.command(switch.command(switch.lowest + step))
+                switch.move(feeder, switch.lowest + step)
             feeder.dss.Solution.BuildYMatrix(_WHOLE_MATRIX, False)
             for switch, found in moving:
                 y = self._wires.per_unit(feeder.element(switch.element.name), feeder.siemens())
                 found.append(np.pad(y, (0, width - len(y))))
         for switch in self.all:
-            feeder.command(switch.command(switch.start))
+            switch.move(feeder, switch.start)
         wide = max((len(nodes) for nodes, _ in self._probes), default=1)
         return {
             "switch_name": np.array([switch.element.name for switch in self.all], str),
@@ -151,8 +153,6 @@ class Switches:
             self._hold("Held as in the feeder's solution: only control by a branch's volts, amps or kvar acts", control)
             return None
         y = wires.per_unit(watched, feeder.siemens())
-        # A control opens the capacitor's terminal as well; from here on its states alone say where it is.
-        feeder.command(f"close {capacitor.name} 1")
         self.all.append(Switch(capacitor, 0, len(states), int(sum(states))))
 
         nodes, end = wires.nodes(watched), int(own["terminal"]) - 1

@@ -78,7 +78,7 @@ class Twin:
     def set_switches(self, positions: Array) -> None:
         for index, switch in enumerate(self._switches):
             if self._positions is None or positions[index] != self._positions[index]:
-                self.feeder.command(switch.command(int(positions[index])))
+                switch.move(self.feeder, int(positions[index]))
         self._positions = positions.copy()
 
     def switch_positions(self) -> Array:
