@@ -154,9 +154,9 @@ class Auditor:
         """Flags what is not a number and puts a plain one in its place, so that it cannot hide other breaches."""
         for name in (*_MEASURED, "cmd_kw", "cmd_kvar"):
             values = getattr(block, name)
-            if values.min(initial=0) > -_LARGEST and values.max(initial=0) < _LARGEST:
+            if np.vdot(values, values) < _LARGEST**2 or not (wrong := ~(abs(values) < _LARGEST)).any():
                 continue
-            tally, wrong = self._record if name in _MEASURED else self._safety.tally, ~(abs(values) < _LARGEST)
+            tally = self._record if name in _MEASURED else self._safety.tally
             detail = f"{name} is {values[wrong][0]}"
             tally.flag("not a number", wrong, self._plant.scenario, block.first_tick, lambda *_, text=detail: text)
             plain = self._plant.scenario.devices.soc if name == "soc" else name in ("v_pu", "scale")

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from fairvolt.audit.least import LeastRatio
-from fairvolt.audit.plant import Plant
+from fairvolt.audit.plant import HIGH_PU, LOW_PU, Plant
 from fairvolt.audit.stretch import Stretch
 from fairvolt.units import TICK_S, TICKS_PER_S, Array
 
@@ -83,6 +83,10 @@ class Costs:
 
     def _solve_least(self, stretch: Stretch, at: int) -> None:
         plant, block, devices = self._plant, stretch.block, self._plant.scenario.devices
+        bare_pu = stretch.voltages.bare_pu[at]
+        if bare_pu.min() >= LOW_PU and bare_pu.max() <= HIGH_PU:
+            self._least_power = np.zeros(3), np.zeros(len(devices))
+            return
         scale, sun_kw = block.scale[at] * block.enrolled[at], block.sun_kw[at] * block.enrolled[at]
         table = plant.table(scale, self._least_soc.astype(np.float32), sun_kw)
         plant.network.switches = block.switches[at].copy()

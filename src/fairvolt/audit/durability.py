@@ -67,6 +67,8 @@ class Durability:
         self.tally.flag(rule, wrong, self._plant.scenario, stretch.first_tick, detail)
 
     def _check_epochs(self, stretch: Stretch) -> None:
+        if not (self._crashes or self._kills or (self._new_epoch_from < NEVER).any() or stretch.changed("epoch").any()):
+            return
         epoch, before = stretch.block.epoch, stretch.before("epoch")
         if (epoch != before).any():
             self._flag("epoch fell", epoch < before, stretch, lambda t, d: f"epoch {epoch[t, d]} after {before[t, d]}")
@@ -121,7 +123,7 @@ class Durability:
         block, earlier = stretch.block, stretch.earlier
         columns = block.version, block.scale, block.enrolled
         old = earlier.version[-1], earlier.scale[-1], earlier.enrolled[-1]
-        changed = np.logical_or.reduce([(new != was).any(axis=0) for new, was in zip(columns, old, strict=True)])
+        changed = stretch.changed("version") | stretch.changed("scale") | stretch.changed("enrolled")
         for row in np.flatnonzero(changed | (~block.enrolled[0] & (stretch.first_tick == 0))).tolist():
             states = self._states.setdefault(row, [State(0, *(column[row].item() for column in old))])
             for at, tick in enumerate(stretch.ticks.tolist()):

@@ -138,15 +138,19 @@ class _Swings:
 
     def _note_disturbances(self, stretch: Stretch) -> None:
         plant, block, setting = self._plant, stretch.block, (stretch.groups, stretch.faulty, stretch.changing)
-        bare_pu = plant.network.at_devices(stretch.voltages.bare_pu)
-        moved = (abs(bare_pu - self._bare_pu) > _STEADY_PU).any(axis=0) | (block.sun_kw[-1] != self._sun_kw)
+        bare = stretch.voltages.bare_pu
+        lowest_pu, highest_pu, last_pu = plant.network.at_devices(
+            np.stack([bare.min(axis=0), bare.max(axis=0), bare[-1]])
+        )
+        moved = np.maximum(highest_pu - self._bare_pu, self._bare_pu - lowest_pu) > _STEADY_PU
+        moved |= block.sun_kw[-1] != self._sun_kw
         if self._setting is None or any(new is not old for new, old in zip(setting, self._setting, strict=True)):
             moved[:] = True
-        elif stretch.active.any():
+        elif not moved.all() and stretch.active.any():
             # A battery that stops at its floor or ceiling moves its neighbors' voltages as weather would.
             absorb_kw, inject_kw = stretch.outputs.stoppable_kw
             kw, tapering = block.p_kw[-1], abs(block.p_kw[-1] - stretch.earlier.p_kw[-1]) > 10 * plant.rounding_kw
             moved |= (tapering & plant.is_battery & ((kw > inject_kw[-1]) | (kw < -absorb_kw[-1]))).any()
         self._setting = setting
         self._steady_since[moved] = stretch.ticks[-1] + 1
-        self._bare_pu[moved], self._sun_kw[moved] = bare_pu[-1, moved], block.sun_kw[-1, moved]
+        self._bare_pu[moved], self._sun_kw[moved] = last_pu[moved], block.sun_kw[-1, moved]

@@ -58,7 +58,7 @@ class Outputs:
 
     @cached_property
     def table(self) -> Reach:
-        return self._plant.table(self._block.scale, self._block.soc, self._block.sun_kw)
+        return self._plant.table(one_row_if_steady(self._block.scale), self._block.soc, self._block.sun_kw)
 
     @cached_property
     def kw(self) -> tuple[Array, Array]:
@@ -172,8 +172,14 @@ class Outputs:
         return ratio
 
 
+def one_row_if_steady(column: Array) -> Array:
+    """Ratings seldom change, and a single row makes all that is worked out from them ten times cheaper."""
+    return column[:1] if (column == column[0]).all() else column
+
+
 def table_kw(plant: Plant, block: Block) -> tuple[Array, Array]:
     """The least and greatest command that the actual kW fits. They differ only for solar that its rating holds."""
-    least = block.p_kw - block.sun_kw * (plant.is_solar & block.enrolled)
-    held = block.p_kw * block.p_kw + block.q_kvar * block.q_kvar >= (plant.kva * block.scale) ** 2 * np.float32(0.9999)
+    scale, enrolled = one_row_if_steady(block.scale), one_row_if_steady(block.enrolled)
+    least = block.p_kw - block.sun_kw * (plant.is_solar & enrolled).astype(np.float32)
+    held = block.p_kw * block.p_kw + block.q_kvar * block.q_kvar >= (plant.kva * scale) ** 2 * np.float32(0.9999)
     return least, least * ~(held & plant.is_solar)

@@ -31,9 +31,10 @@ class Safety:
         self._last_accepted = np.full(len(plant.kind), -1, np.int32)
 
     def feed(self, stretch: Stretch) -> None:
-        block = stretch.block
-        self.tally.exercised |= bool(block.cmd_kw.any() or block.cmd_kvar.any())
-        self._check_rating(stretch)
+        self.tally.exercised |= stretch.commanded
+        if stretch.commanded:
+            self._check_rating(stretch)
+        self._check_output(stretch)
         self._check_ramp(stretch)
         self._check_charge(stretch)
 
@@ -43,10 +44,10 @@ class Safety:
     def _check_rating(self, stretch: Stretch) -> None:
         plant, block = self._plant, stretch.block
         kw, kvar = block.cmd_kw, block.cmd_kvar
-        wrong = past_rating(plant, kw * ~plant.is_solar, kvar, block.scale)
-        if kw.any():
+        wrong = past_rating(plant, kw * ~plant.is_solar, kvar, stretch.scale)
+        if (kw != 0).any():
             # Solar's command is what it curtails: never more than its panels can give.
-            most_kw = np.maximum(plant.kw * block.scale, block.sun_kw) + plant.rounding_kw
+            most_kw = np.maximum(plant.kw * stretch.scale, block.sun_kw) + plant.rounding_kw
             wrong |= plant.is_solar & ((kw > plant.rounding_kw) | (kw < -most_kw))
 
         def detail(t: int, d: int) -> str:
@@ -54,8 +55,11 @@ class Safety:
             return f"command of {kw[t, d]:.4f} kW, {kvar[t, d]:.4f} kvar on a rating of {rating}"
 
         self._flag("rating", wrong, stretch, detail)
+
+    def _check_output(self, stretch: Stretch) -> None:
+        plant, block = self._plant, stretch.block
         # After a cut the output may lag behind its command, so it is held only to the largest rating so far.
-        self._largest_scale = np.maximum(self._largest_scale, block.scale.max(axis=0))
+        self._largest_scale = np.maximum(self._largest_scale, stretch.scale.max(axis=0))
         self._flag(
             "output past rating",
             past_rating(plant, block.p_kw, block.q_kvar, self._largest_scale),
@@ -77,7 +81,8 @@ class Safety:
         else:
             self._last_accepted[:] = stretch.ticks[-1]
         allowed = plant.step_kw * steps + plant.rounding_kw
-        for name, unit in (("cmd_kw", "kW"), ("cmd_kvar", "kvar")):
+        moving = stretch.commanded or stretch.earlier.cmd_kw[-1].any() or stretch.earlier.cmd_kvar[-1].any()
+        for name, unit in (("cmd_kw", "kW"), ("cmd_kvar", "kvar")) if moving else ():
             self._check_axis(stretch, getattr(block, name), stretch.before(name), allowed, restarted, unit)
         if restarted.any():
             least_kw, most_kw = (

@@ -7,7 +7,7 @@ import numpy as np
 
 from fairvolt.audit.groups import Groups
 from fairvolt.audit.plant import Plant
-from fairvolt.audit.ratios import Outputs
+from fairvolt.audit.ratios import Outputs, one_row_if_steady
 from fairvolt.record.block import Block
 from fairvolt.units import TICKS_PER_S, Array
 
@@ -56,15 +56,25 @@ class Stretch:
         return np.arange(self.first_tick, self.first_tick + len(self))
 
     @cached_property
+    def scale(self) -> Array:
+        return one_row_if_steady(self.block.scale)
+
+    @cached_property
     def outputs(self) -> Outputs:
         return Outputs(self.plant, self.block, self.earlier)
+
+    @cached_property
+    def commanded(self) -> bool:
+        """Whether any command is not neutral."""
+        return bool((self.block.cmd_kvar != 0).any() or (self.block.cmd_kw != 0).any())
 
     @cached_property
     def active(self) -> Array:
         """For each device, whether it has any command or any output of its own doing in these ticks."""
         block, rounding = self.block, 10 * self.plant.rounding_kw
         largest = np.maximum(abs(block.q_kvar), abs(self.outputs.kw[1]))
-        return (largest.max(axis=0) > rounding) | block.cmd_kw.any(axis=0) | block.cmd_kvar.any(axis=0)
+        active = largest.max(axis=0) > rounding
+        return active | ((block.cmd_kw != 0) | (block.cmd_kvar != 0)).any(axis=0) if self.commanded else active
 
     @cached_property
     def silent(self) -> Array:
@@ -75,6 +85,10 @@ class Stretch:
         """Whether a new command came into force."""
         age = self.block.command_age_ticks
         return (age <= self.before("command_age_ticks")) & (age < 255)
+
+    def changed(self, name: str) -> Array:
+        """For each device, whether a column of the record differs from the tick before these."""
+        return (getattr(self.block, name) != getattr(self.earlier, name)[-1]).any(axis=0)
 
     def before(self, name: str) -> Array:
         """A column of the record, a tick earlier."""

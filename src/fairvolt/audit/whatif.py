@@ -56,9 +56,10 @@ class WhatIf:
         """The rows' kW and kvar at each corner of the table."""
         outputs, cell = self._stretch.outputs, (self._at, self.rows)
         table, (absorb_kw, inject_kw) = outputs.table, outputs.stoppable_kw
-        corners = (-table.absorb_limit_kw[cell], -table.absorb_kw[cell], 0 * table.kvar[cell], table.inject_kw[cell])
+        kvar = np.broadcast_to(table.kvar, absorb_kw.shape)[cell]
+        corners = (-table.absorb_limit_kw[cell], -table.absorb_kw[cell], 0 * kvar, table.inject_kw[cell])
         kw = np.clip(np.stack([*corners, table.inject_limit_kw[cell]]), -absorb_kw[cell], inject_kw[cell])
-        return kw, np.clip(CORNERS, -1, 1)[:, None] * table.kvar[cell]
+        return kw, np.clip(CORNERS, -1, 1)[:, None] * kvar
 
     @cached_property
     def corners_pu(self) -> Array:

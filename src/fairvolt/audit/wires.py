@@ -5,6 +5,7 @@ from itertools import pairwise
 import numpy as np
 
 from fairvolt.audit.plant import Plant
+from fairvolt.audit.ratios import one_row_if_steady
 from fairvolt.audit.stretch import Sky, Voltages
 from fairvolt.audit.tally import Tally
 from fairvolt.record.block import Block
@@ -28,14 +29,14 @@ class Wires:
             self._network.switches = block.switches[start].copy()
             _, load, source_pu = _stacked(skies[ticks])
             solved[ticks] = self._network.voltages(block.p_kw[ticks], block.q_kvar[ticks], load, source_pu)
-            bare[ticks] = self._bare(skies[ticks], block.scale[ticks] * block.enrolled[ticks])
+            bare[ticks] = self._bare(skies[ticks], one_row_if_steady(block.scale[ticks] * block.enrolled[ticks]))
         judged, watched = self._with_recorded(block, solved), self._plant.scenario.buses.watched
         lowest, highest = (np.where(watched, extreme(axis=0), 1) for extreme in (judged.min, judged.max))
         return Voltages(solved, judged, bare, lowest, highest)
 
     def _bare(self, skies: list[Sky], scale: Array) -> Array:
         plant, last = self._plant, self._last_bare
-        steady = bool((scale == scale[0]).all())
+        steady = len(scale) == 1
         if last and steady and np.array_equal(scale[0], last[1]) and np.array_equal(self._network.switches, last[2]):  # noqa: SIM102
             if all(new is old for sky in skies for new, old in zip(sky, last[0], strict=True)):
                 return last[3]
@@ -83,4 +84,4 @@ def _stacked(skies: list[Sky]) -> Sky:
 
 
 def _straight(values: Array, rounding: float) -> bool:
-    return values.ndim == 1 or abs(np.diff(values, 2, axis=0)).max(initial=0) <= rounding
+    return values.ndim == 1 or len(values) == 1 or abs(np.diff(values, 2, axis=0)).max(initial=0) <= rounding
