@@ -49,6 +49,10 @@ class Droop(RowState):
         ratio, why = common.copy(), (common != 0).astype(np.uint8) * np.uint8(Why.FOLLOWING)
         silent = view.silent_s > SILENCE_S
 
+        # One that hears again hands over gradually, if its bus needs what it was doing alone.
+        at = np.flatnonzero(self._was_silent & ~silent & (strain > _RELIEVED_PU))
+        beyond = self._alone[at] - common[at]
+        self.push[at], self._common[at] = beyond * (beyond * self._alone[at] > 0), common[at]
         at = np.flatnonzero(((strain > PRESSED_PU) > patient) | (self.push != 0))
         if len(at):
             ratio[at] = self._pressed(at, common[at], strain[at], np.sign(low[at] - high[at]))

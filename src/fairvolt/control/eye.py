@@ -51,6 +51,7 @@ class Eye(RowState):
         settings, count = lanes.settings, len(lanes.settings)
         self.swing = Swing(lanes)
         self.v_pu = np.ones(count, np.float32)
+        self.step_pu = np.zeros(count, np.float32)  # since the last tick
         self.smooth_pu = np.ones(count, np.float32)
         self.strain_pu = np.zeros((count, 2), np.float32, order="F")
         self.stuck = np.zeros(count, bool)
@@ -71,7 +72,8 @@ class Eye(RowState):
         repeated = (read == self._last_pu) & ~opening
         self.stuck = repeated & (self.stuck | self._noisy | (abs(applied - self._last_applied) > 0.01))
         # The median of three readings ignores a spike, and costs one tick.
-        self.v_pu = clip(read, np.minimum(self._last_pu, self._before_pu), np.maximum(self._last_pu, self._before_pu))
+        v_pu = clip(read, np.minimum(self._last_pu, self._before_pu), np.maximum(self._last_pu, self._before_pu))
+        self.v_pu, self.step_pu = v_pu, (v_pu - self.v_pu) * (view.member & ~opening)
         self._before_pu, self._last_pu, self._last_applied = self._last_pu, read, applied.copy()
         # Noise is smoothed; a change too large to be noise passes at once.
         change = self.v_pu - self.smooth_pu

@@ -73,6 +73,8 @@ class Schedule(Rule):
         if len(rolled):
             self._horizon.follow(self._bounds, rolled)
             self._planner.open_slot(needs, rolled)
+        reported_pu = heard.frames["v"] * np.float32(_V_STEP_PU)
+        self._witness.step(droop.eye, self._age_ticks, view.silent_s, heard.lane, reported_pu)
         self._listen(heard, tick)
         self._spread_news(tick)
         self._rejoin(view)
@@ -117,7 +119,6 @@ class Schedule(Rule):
 
     def _listen(self, heard: Heard, tick: Array) -> None:
         bounds, lane, frames = self._bounds, heard.lane, heard.frames
-        self._witness.step(self._age_ticks, lane, frames["v"] * np.float32(_V_STEP_PU))
         if not len(lane):
             return
         asking = np.flatnonzero(frames["answer_odds"])

@@ -8,9 +8,9 @@ from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes
 from fairvolt.control.schedule import bounds as b
 from fairvolt.control.schedule.needs import TIGHT_PU, Needs
+from fairvolt.control.schedule.witness import LONELY_PU
 from fairvolt.units import TICKS_PER_S, Array
 
-_LONELY_PU = 0.006
 _DROOP_TELLS_TICKS = 50  # droop that lasts this long shows that the group's ratio is too little
 _RECLAIM_TICKS = 3
 _SPELL_ENDS_TICKS = 25
@@ -64,18 +64,18 @@ class Alarm(RowState):
     def _can_cure_itself(self, needs: Needs, at: Array, side: int) -> Array:
         """A strain that no neighbor shares may be a bad sensor, so its own droop and the plan get a try first."""
         eye, early = needs.droop.eye, self._spell_ticks[at, side] < self._patience_ticks[at]
-        lonely = (needs.witness.lead_pu(eye, at, side) > _LONELY_PU) & (self._reclaim_ticks[at, side] == 0)
+        lonely = (needs.witness.lead_pu(eye, at, side) > LONELY_PU) & (self._reclaim_ticks[at, side] == 0)
         needs.aims.doubted[at[lonely & early]] = True
         return lonely & (early | (eye.strain_pu[at, side] < PRESSED_PU))
 
     def _claim(self, needs: Needs, at: Array, side: int) -> None:
-        bounds, aims = needs.bounds, needs.aims
+        bounds, aims, trusted = needs.bounds, needs.aims, needs.trusted(at, side)
         if needs.tuning.resets:
             # After a shock, a plan that pushes the other way was made for weather that has passed.
             stale = at[
                 needs.course.is_shocked(side, at) & (needs.opposed(at, side) < 0) & self._may_reset(needs, at, 1 - side)
             ]
-            stale = stale[needs.droop.eye.strain_pu[stale, side] > PRESSED_PU]
+            stale = stale[(needs.droop.eye.strain_pu[stale, side] > PRESSED_PU) & needs.trusted(stale, side)]
             bounds.reset(stale, 1 - side, needs.tick[stale])
         contested = needs.contested(at, side)
         # After a reset the zone has not yet let go, although this lane's own ratio has.
@@ -86,10 +86,10 @@ class Alarm(RowState):
         base += share * np.maximum(DIRECTION[side] * needs.droop.applied[at] - base, 0) * drooping
         soft = np.minimum(needs.push(at, side, aims.soft_pu[at], 0, base), 1)
         hard = needs.push(at, side, np.where(contested, TIGHT_PU, aims.hard_pu[at]), 0, base)
-        dire = contested & (needs.droop.eye.strain_pu[at, side] > TIGHT_PU)
+        dire = trusted & contested & (needs.droop.eye.strain_pu[at, side] > TIGHT_PU)
         for row, need, told, most in (
             (b.SOFT, soft, soft > 0, 1),
-            (b.HARD, hard, hard > 1, 2),
+            (b.HARD, hard, trusted & (hard > 1), 2),
             (b.DIRE, hard, dire, 2),
         ):
             # Each raise is a flood, so it is made only when it matters, and then with something to spare.
@@ -111,9 +111,10 @@ class Alarm(RowState):
         """A shock has relieved the bus that set the bound, so the zone need not wind down slowly."""
         at = at[needs.course.is_shocked(1 - side, at) & (needs.course.calm_ticks[at] > 2 * TICKS_PER_S)]
         if len(at):
+            needs.aims.doubted[at] |= ~needs.trusted(at, 1 - side)
             held = DIRECTION[side] * needs.bounds.plan[at, 0]
             slack = np.maximum(needs.push(at, side, needs.aims.soft_pu[at], 0, held), 0) < held - _SLACK_RATIO
-            at = at[slack & self._may_reset(needs, at, side) & needs.credible(at, 1 - side)]
+            at = at[slack & self._may_reset(needs, at, side) & needs.trusted(at, 1 - side)]
             needs.bounds.reset(at, side, needs.tick[at])
             needs.aims.leading[at, side] = False
             self.reclaim(at, side)

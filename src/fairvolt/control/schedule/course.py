@@ -33,6 +33,7 @@ class Course(RowState):
         self._sampled = np.zeros((count, 2), np.float32)  # voltage and settled ratio
         self._slopes_pu_s = np.zeros((count, 3, 2), np.float32)
         self._free_pu = np.ones((count, _SAMPLES_KEPT), np.float32, order="F")  # without the zone's doing, oldest first
+        self._read_pu = self._free_pu.copy(order="F")
         self._placid_ticks = np.zeros(count, np.int32)
         self._grace_ticks = np.maximum(24 - crossing_s, 8) / TICK_S  # in which a claim on the present can still settle
 
@@ -75,12 +76,16 @@ class Course(RowState):
         self._placid_ticks[at] = np.minimum(self._placid_ticks[at] + _SAMPLE_TICKS, _LONG_AGO_TICKS) * (
             telling & self._has_only_drifted(eye, at)
         )
+        self._read_pu[at, :-1], self._read_pu[at, -1] = self._read_pu[at, 1:], v_pu
         self._free_pu[at, :-1] = self._free_pu[at, 1:]
         self._free_pu[at, -1] = v_pu - _LEAST_SWING_SHARE * eye.swing.voltage_pu(settled, at)
 
     def _has_only_drifted(self, eye: Eye, at: Array) -> Array:
         free_pu = eye.smooth_pu[at] - _LEAST_SWING_SHARE * eye.swing.voltage_pu(self.settled[at], at)
-        return abs(free_pu - self._free_pu[at, 0]) < _DRIFT_PU
+        return (
+            np.minimum(abs(free_pu - self._free_pu[at, 0]), 1.2 * abs(eye.smooth_pu[at] - self._read_pu[at, 0]))
+            < _DRIFT_PU
+        )
 
     def is_placid(self, eye: Eye, at: Array) -> Array:
         """It has seen no shock lately, and no claim on the present."""

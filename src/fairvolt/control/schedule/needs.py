@@ -74,11 +74,15 @@ class Needs:
         """Whether the other side has a bound, which may stand in the way."""
         return (self.bounds.most[at, 1 - side] >= -RATIO_LIMIT) | (DIRECTION[side] * self.bounds.rest[at] < 0)
 
+    def trusted(self, at: Array, side: int) -> Array:
+        """The others may make soft claims only, which cannot take the zone to its limit or another bus out of band."""
+        return ~(self.witness.is_suspect(at, side) & self.tuning.corroborate)
+
     def credible(self, at: Array, side: int) -> Array:
         """Which of these lanes may claim. The others ask their neighbors for fresh voltages."""
         if not self.tuning.corroborate:
             return np.ones(len(at), bool)
-        unchallenged = self.witness.is_absent(at) & self.voice.has_given_up(at)
+        unchallenged = self.witness.is_absent(at) & self.voice.has_given_up(at) & self.trusted(at, side)
         credible = self.witness.bears_out(self.droop.eye, at, side)
         self.aims.doubted[at] = ~credible
         return credible | unchallenged

@@ -70,10 +70,12 @@ class Planner(RowState):
         hard = needs.push(at, side, hard_pu, ahead_s, base)
         binds = (hard > np.where(contested, floor, 1)) | (hard + base > 2)
         binds |= aims.leading[at, side] & (needs.bounds.levels[at, b.HARD + side, far] > b.level(np.float32(1)))
+        binds &= needs.trusted(at, side)
         if binds.any():
             self._bid(needs, at[binds], side, b.HARD, hard_pu[binds], ahead_s[binds])
         dire = contested & (needs.droop.eye.strain_pu[at, side] > _DIRE_PU)
         dire |= contested & aims.leading[at, side] & (needs.bounds.levels[at, b.DIRE + side, far] > 0)
+        dire &= needs.trusted(at, side)
         if dire.any():
             self._bid(needs, at[dire], side, b.DIRE, hard_pu[dire], 0)
 
@@ -141,8 +143,11 @@ class Planner(RowState):
         hard = needs.push(column, side, needs.aims.hard_pu[column], forecast_s, base)
         least = np.where(at_brink, np.maximum(planned[:, :1] + _BRINK_STEP, planned), planned + _FAIR_STEP)
         wanted = np.minimum(np.maximum(np.maximum(soft, hard), least), most)
-        wanted = _level_below(wanted)
-        needs.bounds.claim(at, b.HARD + side, wanted * (short & (b.VALUE[wanted] > planned)))
+        trusted = needs.trusted(column, side)
+        wanted = _level_below(np.minimum(wanted, 1 + trusted))
+        wanted *= short & (b.VALUE[wanted] > planned)
+        needs.bounds.claim(at, b.HARD + side, wanted * trusted)
+        needs.bounds.claim(at, b.SOFT + side, wanted * ~trusted)
 
     def _claim_charge(self, bounds: b.Bounds, at: Array, drift: Array) -> None:
         # Early in the long period only, so that the claim has crossed the zone well before it is used.

@@ -27,9 +27,9 @@ class Tuning:
     rank_s_per_ratio: float = 50.0
     urgent_gap_s: float = 0.6  # between two frames with news of the present
     planned_gap_s: float = 1.2  # or of the future
-    beat_s: tuple[float, float, float] = (7.0, 3.0, 1.0)  # by thinness
+    beat_s: tuple[float, float, float] = (8.0, 5.0, 1.0)  # by thinness
     idle_beat_s: float = 9.5
-    beacon_s: float = 0.9
+    beacon_s: float = 1.0
     ask_after_s: float = 1.3
     answers: float = 2.5  # wanted for a first ask
     repeats: int = 1  # for each step of thinness

@@ -24,6 +24,7 @@ class Voice(RowState):
         self._wait_ticks = (chance.uniform(self._dice, 0) * tuning.idle_beat_s * TICKS_PER_S).astype(np.int32)
         self._quiet_ticks = np.full(count, _LONGEST_WAIT_TICKS, np.int32)
         self._since_news_ticks = self._quiet_ticks.copy()
+        self._last_gap_ticks = self._quiet_ticks.copy()
         self._has_news = np.zeros(count, bool)
         self._is_beacon = settings["beacon"] & lanes.own
         self._repeats = np.zeros(count, np.int32)
@@ -56,6 +57,8 @@ class Voice(RowState):
         asking = curious & (self._ask_wait_ticks == 0) & ~self._has_news
         calling = self._is_beacon & acting & (self._quiet_ticks >= self._tuning.beacon_s * TICKS_PER_S)
         at = np.flatnonzero((self._wait_ticks <= 0) | asking | calling)
+        # Two frames in any second bound the burst that a shock causes. A bridge has no other way across.
+        at = at[(self._quiet_ticks[at] + self._last_gap_ticks[at] >= TICKS_PER_S) | (self._thinness[at] == 2)]
         asks = at[asking[at]]
         # Asking backs off, so that a controller that is cut off, or has a bad sensor, does not fill the air.
         self._ask_wait_ticks[asks] = np.minimum(5 << np.minimum(self._unanswered[asks], 4), 60)
@@ -67,7 +70,7 @@ class Voice(RowState):
         beat_ticks = beat_s * TICKS_PER_S * (0.6 + 0.8 * chance.uniform(self._dice[at], age_ticks[at] + 2**30))
         self._wait_ticks[at] = np.where(self._repeats[at] > 0, 2, beat_ticks)
         self._repeats[at] = np.maximum(self._repeats[at] - 1, 0)
-        self._quiet_ticks[at] = 0
+        self._last_gap_ticks[at], self._quiet_ticks[at] = self._quiet_ticks[at], 0
         self._since_news_ticks[at] *= ~self._has_news[at]
         self._has_news[at] = False
         self._since_news_ticks += 1

@@ -7,8 +7,13 @@ from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes
 from fairvolt.units import Array
 
+LONELY_PU = 0.006  # a lane that reads this much nearer the limit than any neighbor is alone in what it sees
+
 _MEMORY_TICKS = 64  # a power of two
 _NO_REPORT = -1.0
+_JUMP_PU = 0.012
+_SHARED_PART = 0.3  # of a jump, the least that some neighbor sees too if the cause is on the feeder
+_INQUIRY_TICKS = 40
 
 
 class Witness(RowState):
@@ -19,22 +24,54 @@ class Witness(RowState):
         self._allowance_pu = lanes.settings["allowance_pu"] + 4 * lanes.settings["noise_pu"]
         self._recent_pu = np.full((count, 2), _NO_REPORT, np.float32, order="F")
         self._earlier_pu = self._recent_pu.copy(order="F")
+        # Its reading's last jump, for as long as no neighbor has shown it too.
+        self._jump_pu = np.zeros(count, np.float32)
+        self._jumped_to_pu = np.zeros(count, np.float32)
+        self._reported_before_pu = np.zeros(count, np.float32)
+        self._inquiry_ticks = np.zeros(count, np.int32)
 
-    def step(self, age_ticks: Array, lane: Array, reported_pu: Array) -> None:
+    def step(self, eye: Eye, age_ticks: Array, silent_s: Array, lane: Array, reported_pu: Array) -> None:
         turning = np.flatnonzero(age_ticks & (_MEMORY_TICKS - 1) == 0)
         if len(turning):
             self._earlier_pu[turning], self._recent_pu[turning] = self._recent_pu[turning], _NO_REPORT
+        if len(at := np.flatnonzero(abs(eye.step_pu) > _JUMP_PU)):
+            self._note_jump(eye, at)
         lane, reported_pu = lane[reported_pu > 0], reported_pu[reported_pu > 0]
         for side, direction in enumerate(DIRECTION):
             np.maximum.at(self._recent_pu[:, side], lane, direction * (1 - reported_pu))
+        if len(at := np.flatnonzero(self._jump_pu)):
+            self._inquire(at, silent_s[at] < 2)
+
+    def _reported_pu(self, at: Array, side: Array | int) -> Array:
+        return np.maximum(self._recent_pu[at, side], self._earlier_pu[at, side])
+
+    def _note_jump(self, eye: Eye, at: Array) -> None:
+        jump_pu = eye.step_pu[at]
+        undone = abs(jump_pu + self._jump_pu[at]) < abs(jump_pu) / 2
+        self._jump_pu[at], self._inquiry_ticks[at] = jump_pu * ~undone, _INQUIRY_TICKS
+        self._jumped_to_pu[at] = np.sign(jump_pu) * (eye.v_pu[at] - 1)
+        self._reported_before_pu[at] = self._reported_pu(at, (jump_pu > 0).astype(np.intp))
+
+    def _inquire(self, at: Array, hearing: Array) -> None:
+        reported_pu = self._reported_pu(at, (self._jump_pu[at] > 0).astype(np.intp))
+        moved = reported_pu - self._reported_before_pu[at] > _SHARED_PART * abs(self._jump_pu[at])
+        shared = (moved & (self._inquiry_ticks[at] > 0)) | (reported_pu > self._jumped_to_pu[at] - LONELY_PU)
+        self._inquiry_ticks[at] = np.maximum(self._inquiry_ticks[at] - hearing, 0)
+        self._jump_pu[at[shared]] = 0
 
     def lead_pu(self, eye: Eye, at: Array, side: int) -> Array:
         """How much nearer the limit a lane reads than any neighbor; over 0.5 without a report."""
-        reported = np.maximum(self._recent_pu[at, side], self._earlier_pu[at, side])
-        return DIRECTION[side] * (1 - eye.smooth_pu[at]) - reported
+        lead_pu = DIRECTION[side] * (1 - eye.smooth_pu[at]) - self._reported_pu(at, side)
+        # Reports linger while the zone moves, so a suspect is held to the lead that it jumped to.
+        at_jump_pu = self._jumped_to_pu[at] - self._reported_before_pu[at]
+        return np.where(self.is_suspect(at, side), np.maximum(lead_pu, at_jump_pu), lead_pu)
+
+    def is_suspect(self, at: Array, side: int) -> Array:
+        """Its reading jumped toward that limit and nobody else's did: a load at its own house, or a bad sensor."""
+        return DIRECTION[side] * self._jump_pu[at] < 0
 
     def bears_out(self, eye: Eye, at: Array, side: int) -> Array:
         return self.lead_pu(eye, at, side) <= self._allowance_pu[at]
 
     def is_absent(self, at: Array) -> Array:
-        return np.maximum(self._recent_pu[at, 0], self._earlier_pu[at, 0]) == _NO_REPORT
+        return self._reported_pu(at, 0) == _NO_REPORT
