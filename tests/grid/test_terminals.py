@@ -134,6 +134,7 @@ def test_a_restarted_simulator_keeps_epoch_version_and_charge(tmp_path):
     assert after.step()[kept].tolist() == before.measured[kept].tolist()
     assert after.hold(kw=1)["cmd_kw"] == 0
     assert after.hold(kw=1, epoch=2, start=8)["cmd_kw"] == 1
+    assert after.column("epoch")[1:, 0].tolist() == [2, 2, 2]
     assert after.column("soc")[1] == before.column("soc")[-1] < 0.49
 
 
@@ -158,3 +159,12 @@ def test_growing_keeps_every_other_device_as_it_was():
     grown.hold(rows=[2], action=Action.START)
     assert grown.hold(30, rows=[2], kw=3, version=1, scale=1, enrolled=1)["p_kw"][2] == pytest.approx(3, abs=0.01)
     assert [block.v_pu.shape for block in grown.blocks[:2]] == [(7, 2), (10, 3)]
+
+
+def test_a_cloud_sent_live_also_covers_a_device_that_joins_under_it():
+    panel = {"bus": 1, "kind": "solar"}
+    driver = Driver(tiny([-1, 0, 0], [panel]))
+    driver.grid.add(event(0.2, "solar", devices=[0], buses=[1], to=0.5))
+    driver.step(3)
+    driver.grid.grow(tiny([-1, 0, 0], [panel, panel, panel | {"bus": 2}]))
+    assert driver.step()["sun_kw"].tolist() == [5, 5, 10]

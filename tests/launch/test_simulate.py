@@ -28,6 +28,7 @@ def scenario():
     events = [
         {"at_s": 1, "kind": "solar", "to": 0.1},
         {"at_s": 2, "kind": "crash", "devices": names[::7], "down_s": 3},
+        {"at_s": 8, "kind": "kill", "hosts": [1], "down_s": 2},
         {"at_s": 3, "kind": "capacity", "devices": [names[1], names[-2]], "scale": 0.5},
     ]
     return with_events(fleet, events)

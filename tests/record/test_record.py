@@ -8,13 +8,12 @@ import pyarrow.parquet as pq
 import pytest
 from tiny_grids import Driver, tiny
 
-from fairvolt.control.registry.join import Join
 from fairvolt.errors import InputError
 from fairvolt.record.block import Block
 from fairvolt.record.joined import narrowed
 from fairvolt.record.read import Record
 from fairvolt.record.write import Recorder, append_event, finish_record, keep_summary, start_record
-from fairvolt.scenario.join import with_device
+from fairvolt.scenario.join import Join, with_device
 from fairvolt.scenario.regions import split
 from fairvolt.signals import Action
 from fairvolt.units import BATTERY

@@ -34,6 +34,7 @@ class Grid:
         self._block: dict[str, Array] = {}
         self._filled = 0
         self._live_events: list[Event] = []
+        self._table_rows = len(scenario.devices)
         self._build(scenario)
 
     def _build(self, scenario: Scenario) -> None:
@@ -42,6 +43,7 @@ class Grid:
         for event in scenario.events:
             if event.kind == "enroll":
                 enrolled[event.devices] = False
+        self._device_bus = devices.bus
         self._network = build_network(scenario)
         self._weather, self._sensors = Weather(scenario), Sensors(scenario)
         self._terminals = Terminals(devices.id, devices.ramp_kw_s, enrolled)
@@ -60,7 +62,7 @@ class Grid:
 
     def add(self, event: Event) -> None:
         self._live_events.append(event)
-        self._weather.add(event)
+        self._weather.add(self._with_joined(event))
         self._sensors.add(event)
 
     def accept(self, commands: Array, reports: Array) -> None:
@@ -126,17 +128,25 @@ class Grid:
         for rows, turn in addressed(self._terminals.ids, nameplates):
             for name, column in self._durable().items():
                 column[rows] = turn[name]
-            self._terminals.forget(rows, self.tick)
+            self._terminals.resume(rows, self.tick)
 
     def grow(self, wider: Scenario) -> None:
         """Goes on with the devices that were appended to the region. Later blocks include them."""
         self.close()
         before = (self._terminals, self._inverters, self._reports)
         switches = self._network.switches
-        self._build(replace(wider, events=(*wider.events, *self._live_events)))
+        live_events, self._live_events = self._live_events, []
+        self._build(wider)
+        for event in live_events:
+            self.add(event)
         self._network.switches = switches
         for old, new in zip(before, (self._terminals, self._inverters, self._reports), strict=True):
             _carry_over(vars(old), vars(new))
+
+    def _with_joined(self, event: Event) -> Event:
+        """A live event names only devices of the table, but the sun also shines on those added to its buses."""
+        joined = self._table_rows + np.flatnonzero(np.isin(self._device_bus[self._table_rows :], event.buses))
+        return replace(event, devices=np.union1d(event.devices, joined))
 
     def _durable(self) -> dict[str, Array]:
         committed = {name: getattr(self._terminals, name) for name in _COMMITTED}

@@ -71,8 +71,9 @@ class Terminals:
             self._echoed_since_tick[rows] = tick
         return age_ticks
 
-    def forget(self, rows: Array | slice, now_tick: int) -> None:
-        """Measurements up to `now_tick` echoed set-points that these inverters no longer hold."""
+    def resume(self, rows: Array | slice, now_tick: int) -> None:
+        """After a restart. Measurements up to `now_tick` echoed set-points that these inverters no longer hold."""
+        self.set_epoch[rows] = self.epoch[rows]
         self._echoed_since_tick[rows] = now_tick + 1
 
     def _grant(self, rows: Array, commands: Array) -> None:

@@ -45,6 +45,7 @@ class _Team:
 
     whole: Scenario
     regions: list[Scenario]
+    hosts: Array
     make_control: Callable[[], Control]
     out: Path
     light: bool
@@ -83,7 +84,7 @@ def simulate(
         rows = np.searchsorted(scenario.devices.id, whole.devices.id)
         factory = partial(VirtualCluster, fleet=fleet.take(rows)) if node_factory is VirtualCluster else node_factory
         make_control = partial(factory, whole, control, host[rows], host_count)
-        teams.append(_Team(whole, share, make_control, out, record == "light", block_ticks))
+        teams.append(_Team(whole, share, host[rows], make_control, out, record == "light", block_ticks))
     results = list(in_parallel(_run_team, teams, jobs))
     findings = [found for team_findings, _ in results for found in team_findings]
     requests = sorted((line for _, log in results for line in log), key=itemgetter("t_s", "device"))
@@ -109,8 +110,8 @@ def _share_out(regions: list[Scenario], jobs: int) -> list[list[Scenario]]:
 def _run_team(team: _Team) -> tuple[list[Findings], list[dict[str, Any]]]:
     piece_ticks = _PIECE_BLOCKS * team.block_ticks * (layout.LIGHT_EVERY_TICKS if team.light else 1)
     recorders = [Recorder(team.out, region, light=team.light, piece_ticks=piece_ticks) for region in team.regions]
-    auditors = [Auditor(region) for region in team.regions]
     shares = [np.searchsorted(team.whole.devices.id, region.devices.id) for region in team.regions]
+    auditors = [Auditor(region, hosts=team.hosts[rows]) for region, rows in zip(team.regions, shares, strict=True)]
 
     def sink(block: Block) -> None:
         for rows, recorder, auditor in zip(shares, recorders, auditors, strict=True):

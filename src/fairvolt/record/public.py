@@ -49,8 +49,10 @@ class Rearranged:
     """One region's rows from any files in any order, sorted in one pass into arrays that a temporary file backs."""
 
     def __init__(self, path: Path, ticks: Array, names: pa.Array) -> None:
-        self._path, self._ticks, self._names = path, ticks, names
-        size = max(len(ticks) * len(names), 1)
+        self._path, self._names = path, names
+        self._slot = np.full(ticks.max() + 1, -1)
+        self._slot[ticks] = np.arange(len(ticks))
+        self._shape, size = (len(ticks), max(len(names), 1)), len(ticks) * max(len(names), 1)
         self._columns = {name: _scratch(size, kind) for name, kind in layout.PUBLIC_COLUMNS.items()}
         self._found = _scratch(size, np.dtype("u4"))
         for file in table_files(path):
@@ -58,21 +60,24 @@ class Rearranged:
                 self._place(batch)
 
     def read(self, ticks: Array, devices: int) -> dict[str, Array]:
-        places = np.searchsorted(self._ticks, ticks)[:, None] * len(self._names) + np.arange(devices)
-        found = self._found[places]
+        slots = self._slot[ticks]
+        found = self._found.reshape(self._shape)[slots, :devices]
         if (found != 1).any():
             tick, row = np.argwhere(found != 1)[0]
             raise InputError(
                 f"{self._path}: has {found[tick, row]} rows for device {self._names[int(row)].as_py()!r} "
                 f"at t_s = {ticks[tick] / TICKS_PER_S}, and must have one"
             )
-        return {name: column[places] for name, column in self._columns.items()}
+        return {name: column.reshape(self._shape)[slots, :devices] for name, column in self._columns.items()}
 
     def _place(self, batch: pa.RecordBatch) -> None:
-        row, tick = _device_rows(batch["device"], self._names), _numbers(batch["t_s"]) * np.float64(TICKS_PER_S)
-        at = np.minimum(np.searchsorted(self._ticks, tick - _TICK_SLACK), len(self._ticks) - 1)
-        ours = (row >= 0) & (abs(self._ticks[at] - tick) <= _TICK_SLACK)
-        places = (at * len(self._names) + row)[ours]
+        row = _device_rows(batch["device"], self._names)
+        ours = np.flatnonzero(row >= 0)
+        tick = _numbers(batch["t_s"])[ours] * np.float64(TICKS_PER_S)
+        timed = (abs(tick - np.rint(tick)) <= _TICK_SLACK) & (tick > -0.5) & (tick < len(self._slot) - 0.5)
+        slot = self._slot[np.rint(tick[timed]).astype(np.intp)]
+        ours = ours[timed][slot >= 0]
+        places = slot[slot >= 0] * len(self._names) + row[ours]
         np.add.at(self._found, places, np.uint32(1))
         for name, column in self._columns.items():
             column[places] = _typed(batch[name], column.dtype)[ours]

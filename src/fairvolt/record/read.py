@@ -10,7 +10,6 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 
-from fairvolt.control.registry.join import Join
 from fairvolt.errors import InputError
 from fairvolt.grid.network import build_network
 from fairvolt.grid.weather import Weather
@@ -18,7 +17,7 @@ from fairvolt.record import joined, layout, public
 from fairvolt.record.block import Block
 from fairvolt.record.bundles import bundled_regions
 from fairvolt.scenario.events import parse_event
-from fairvolt.scenario.join import with_device
+from fairvolt.scenario.join import Join, with_device
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import Array

@@ -1,0 +1,63 @@
+# The speed of `simulate`
+
+Target: `simulate cloud`, with its record and audit, in 20 s on one core. **It is missed: 27 to 31 s**, which is 6.5 to 7
+times real time. All figures are wall time with the schedule rule, on a 32-thread AMD EPYC that other work kept at a load
+of 10 to 23. The same run varied by up to 40% from minute to minute, so variants were run side by side.
+
+## What moved it
+
+| bottleneck | how it showed | change | before | after |
+|---|---|---|---|---|
+| a fixed cost for each batch | 114 devices cost 2 ms a tick, two thirds of it in the controllers; four regions pay that four times | a process steps up to 12,000 devices of its regions as one batch | 39.6 s | 28.1 s |
+| the same, with a source for each feeder (36 regions) | | the same | 159 s | 39.8 s |
+| auditing and recording 36 small regions | what was left of that | regions are merged up to 2,000 devices, whatever the number of jobs | 39.8 s, 820 MB | 34.0 s, 410 MB |
+| a grid for each region, with sums in floats | 20% of the profile | one grid for the batch, [in fixed point](tree-sums.md) | 30.0 s | 28.3 s |
+| reading the record back to audit it | `check` takes 9 s, and the audit itself 6 | the audit is fed the blocks that go to disk | | 3 s less |
+| Parquet's defaults | 341 ns a row | [other encodings](record-layout.md) | 7.8 s | 1.6 s |
+
+The first row has medians of 3 runs and the fourth of 6; the second and third are single runs. The last two are worked
+out from separate timings.
+The rows overlap: the first was measured with the fourth in place.
+
+I had expected a region of 2,850 devices to be the faster unit, since its arrays fit the core's cache. For the
+controllers and the grid it is the slower one. The audit works on ten ticks at once and gains nothing from a larger
+batch, so it stays with single regions.
+
+Who shares a batch depends on `--jobs`, and the result must not. So the fleet is commissioned once for all, the wires are
+summed exactly, and the length of a block comes from the whole scenario. With 1 and 4 jobs, the records of `cloud` differ
+only in `wall_s`. Tests hold that on a small fleet with crashes, and that the audit in memory equals the audit of the files.
+
+## What did not
+
+Page faults were a third of the grid's time in a loop of its own, so I had glibc keep freed memory (`mallopt`). On the
+whole run that gave 28.1 s against 28.9 s, inside the noise. Removed.
+
+## What is left
+
+A sampled profile of a 31 s run:
+
+| part | s |
+|---|---|
+| controllers, of which the schedule rule 9.7 | 12.1 |
+| audit | 6.0 |
+| grid | 3.9 |
+| record | 3.1 |
+| radio, registry and node | 2.8 |
+| imports, generating the scenario, commissioning, summary | 2.3 |
+
+No single line has more than 5%, and that one is the Parquet writer. The rest is many hundreds of NumPy calls a tick.
+Even a grid and a record that cost nothing would leave 24 s. The next step is a compiled kernel for the controllers' step.
+
+## More cores, more devices
+
+| run | jobs | wall, s | largest process, MB |
+|---|---|---|---|
+| `cloud:1140` | 1 | 8.3 | 170 |
+| `cloud` | 1 | 28.1 | 345 |
+| `cloud:114000` | 1 | 264 | 600 |
+| `cloud` | 2 | 17.5 | 220 |
+| `cloud` | 4 | 13.1 | 160 |
+| `cloud --control ratio` | 1 | 48.8 | 357 |
+
+Time is linear from 11,400 devices up, at 2.3 s for each thousand. Below that the fixed cost shows. It is also why four
+cores give 2.3 times the speed and not four: each pays it again.
