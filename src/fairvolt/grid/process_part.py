@@ -7,10 +7,9 @@ from functools import partial
 
 import numpy as np
 
-from fairvolt.control.registry.join import Join
 from fairvolt.grid.simulator import Grid
 from fairvolt.record.block import Block
-from fairvolt.scenario.join import with_device
+from fairvolt.scenario.join import Join, with_device
 from fairvolt.scenario.links import rows_of_each
 from fairvolt.scenario.model import Event, Scenario
 from fairvolt.scenario.regions import split, subset

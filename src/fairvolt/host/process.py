@@ -9,7 +9,6 @@ from pathlib import Path
 
 import numpy as np
 
-from fairvolt.control.registry.join import Join
 from fairvolt.control.rules import find_rule
 from fairvolt.errors import InputError
 from fairvolt.host.api import HostApi
@@ -19,6 +18,7 @@ from fairvolt.host.process_inbox import Inbox
 from fairvolt.host.process_routes import LETTER, Routes, mail_of
 from fairvolt.host.share import Share, entry_event, read_share
 from fairvolt.host.store_sqlite import SqliteDisk
+from fairvolt.scenario.join import Join
 from fairvolt.signals import MEASUREMENT
 from fairvolt.units import Array
 from fairvolt.wire.addresses import Address, grid_number, listening

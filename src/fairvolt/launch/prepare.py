@@ -37,7 +37,6 @@ def prepare(
     hosts: int | None = None,
     grids: int | None = None,
     addresses: Addresses | None = None,
-    stripe: int = STRIPE,
 ) -> ClusterFolder:
     """Without `addresses`, every process gets a free port on loopback."""
     find_rule(control)
@@ -64,7 +63,7 @@ def prepare(
     grid = np.zeros(len(scenario.devices), int)
     for region, index in zip(regions, region_grids, strict=True):
         grid[scenario.devices.id.searchsorted(region.devices.id)] = index
-    host, folder = place(scenario, hosts, stripe), ClusterFolder(path)
+    host, folder = place(scenario, hosts), ClusterFolder(path)
     try:
         if path.exists() and any(path.iterdir()):
             raise InputError(f"{path}: is not empty, and a new cluster needs a new folder")

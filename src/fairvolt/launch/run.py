@@ -21,7 +21,6 @@ from fairvolt.grid.process_record import open_record
 from fairvolt.host.node_faults import faults
 from fairvolt.host.share import event_entry
 from fairvolt.launch.operator_log import append_lines
-from fairvolt.launch.placement import STRIPE
 from fairvolt.launch.prepare import prepare, process_counts
 from fairvolt.launch.run_processes import Death, Processes
 from fairvolt.launch.run_progress import Progress
@@ -53,7 +52,6 @@ class Options:
     hosts: int | None = None
     grids: int | None = None
     dashboard_port: int | None = None  # 0 for any free one; None for no dashboard
-    stripe: int = STRIPE
     quiet: bool = False
 
 
@@ -82,7 +80,7 @@ def _prepare(scenario: Scenario, out: Path, options: Options) -> ClusterFolder:
     if earlier.plan_path.exists():
         earlier.require_stopped()
         shutil.rmtree(earlier.path)
-    folder = prepare(scenario, out / CLUSTER, options.control, hosts, grids, stripe=options.stripe)
+    folder = prepare(scenario, out / CLUSTER, options.control, hosts, grids)
     open_record(out, scenario, folder.plan())
     return folder
 
