@@ -1,6 +1,6 @@
 """Real SIGKILLs and SIGSTOPs of hosts at the cloud's peak, each with changes in flight.
 
-python benchmarks/host_kills.py OUT [--faults 210] [--devices 11400] [--hosts 6]
+python benchmarks/host_kills.py OUT [--faults 210] [--gap 2] [--devices 11400] [--hosts 6]
 """
 
 import argparse
@@ -21,15 +21,15 @@ from fairvolt.scenario.events import with_events
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.model import Scenario
 
-PEAK_S, GAP_S, CALM_S = 150, 2.0, 40
+PEAK_S, CALM_S = 150, 40
 
 
-def stormy(cloud: Scenario, host_of: np.ndarray, faults: int) -> Scenario:
+def stormy(cloud: Scenario, host_of: np.ndarray, faults: int, gap_s: float) -> Scenario:
     """Of ten faults, six are kills, three are freezes, and one is a kill that also erases the host's disk."""
     pick, tables, victim = random.Random(cloud.seed), [], -1
     names = cloud.devices.name
     for number in range(faults):
-        at_s = PEAK_S + GAP_S * number
+        at_s = PEAK_S + gap_s * number
         victim = pick.choice([host for host in range(host_of.max() + 1) if host != victim])
         kind = "wipe" if number % 10 == 9 else "freeze" if number % 3 == 1 else "kill"
         tables.append({"at_s": at_s, "kind": kind, "hosts": [victim], "down_s": pick.choice((0.2, 0.5, 1.0, 2.5))})
@@ -40,7 +40,7 @@ def stormy(cloud: Scenario, host_of: np.ndarray, faults: int) -> Scenario:
                 [{"kind": "capacity", "scale": scale} for scale in (0.5, 0.8, 1.2)] + [{"kind": "retire"}]
             )
             tables.append({"at_s": round(at_s - pick.uniform(0, 1.2), 1), "devices": [names[row]], **change})
-    storm = replace(cloud, duration_s=PEAK_S + GAP_S * faults + CALM_S)
+    storm = replace(cloud, duration_s=PEAK_S + gap_s * faults + CALM_S)
     events = sorted((*cloud.events, *with_events(storm, tables).events), key=lambda event: event.at_s)
     return replace(storm, events=tuple(replace(event, number=number) for number, event in enumerate(events)))
 
@@ -82,13 +82,14 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("out", type=Path)
     parser.add_argument("--faults", type=int, default=210)
+    parser.add_argument("--gap", type=float, default=2.0, help="seconds between faults")
     parser.add_argument("--devices", type=int, default=11_400)
     parser.add_argument("--hosts", type=int, default=6)
     parser.add_argument("--control", default=DEFAULT_RULE)
     args = parser.parse_args()
     cloud = load_scenario(f"cloud:{args.devices}")
     host_of = place(cloud, args.hosts)
-    scenario = stormy(cloud, host_of, args.faults)
+    scenario = stormy(cloud, host_of, args.faults, args.gap)
     summary = run(scenario, args.out, Options(args.control, args.hosts, quiet=True))
     print_table(summary)
     record = Record(args.out)

@@ -171,6 +171,9 @@ class Drill:
         measured = self.grid.step()
         for action, arguments in self._later.pop(self.tick, ()):
             action(*arguments)
+        for host, process in list(self.serving.items()):
+            if process.node.fenced.all():  # it exits, and its supervisor starts it again
+                self.kill(host, down_ticks=1)
         self.operator.step(self.tick, self)
         traffic, speakers = [], []
         for process in [process for process in self.processes if not process.frozen]:

@@ -142,15 +142,8 @@ class Schedule:
             old = drill.freeze(host, ticks)
             if how == "twin":
                 drill.replace_machine(host)
-                drill.after(ticks + 20, self._resolve_twins, old)
+                drill.after(ticks + 20, drill.processes.remove, old)
         self.done[f"host: {how}"] += 1
-
-    def _resolve_twins(self, old):
-        """One that froze before its first grant may win it afterwards. Then an operator stops it and starts anew."""
-        drill = self.drill
-        drill.processes.remove(old)
-        if old.host in drill.serving and drill.serving[old.host].node.fenced.any():
-            drill.kill(old.host, "kept", 1)
 
     def _repeat_an_old_request(self):
         """As a copy that was delayed in the network would, to whichever process listens."""

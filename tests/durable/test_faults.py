@@ -12,11 +12,12 @@ from fairvolt.control.registry.records import Request
 from fairvolt.control.rules import find_rule
 from fairvolt.grid.simulator import Grid
 from fairvolt.grid.terminals import Terminals
-from fairvolt.host.node_faults import faults
+from fairvolt.host.node_faults import Fault, faults
 from fairvolt.host.store import VirtualDisk
 from fairvolt.signals import Why
 
 WORLD = village()
+ONCE_FAILED = (22, 34, 227, 679, 915, 1600)
 
 
 def with_retired_device(world=WORLD, **options):
@@ -81,6 +82,26 @@ def test_a_twin_that_wakes_falls_silent():
 
 def test_a_twins_late_commands_are_refused():
     deliver_a_twins_last_commands()
+
+
+def test_twins_that_split_a_host_between_them_end_as_one():
+    drill = with_retired_device()
+    twin = drill.freeze(0, 10)
+    successor = drill.replace_machine(0)
+    twin.node.add(Fault(drill.tick + 5, "crash", drill.rows_on(0)[:2].tolist()))
+    drill.run(3)
+    assert (twin.node.fenced != successor.node.fenced).all()
+    assert successor.node.fenced.sum() == 2
+    drill.processes.remove(twin)
+    drill.run_until(lambda: not successor.node.fenced.any(), 21)
+    drill.run(3)
+    assert (drill.judge.block.command_age_ticks == 1).all()
+
+
+def test_a_slow_inverter_is_at_rest_before_it_is_retired():
+    world = replace(WORLD, inverters=replace(WORLD.inverters, lag_s=1.0))
+    drill = Drill(story(world, *[(2 + row / 10, "retire", [row], {}) for row in range(24)]))
+    drill.run_until(lambda: drill.judge.block and not drill.judge.block.enrolled.any(), 12)
 
 
 class UnsyncedDisk(VirtualDisk):
@@ -214,6 +235,6 @@ def test_faults_of_whole_hosts_strike_their_rows_only_in_virtual_time():
     assert faults(world) == []
 
 
-@pytest.mark.parametrize("seed", range(3 * len(STEPS)))
+@pytest.mark.parametrize("seed", [*range(2 * len(STEPS)), *ONCE_FAILED])
 def test_a_seeded_fault_schedule(seed):
     assert Schedule(seed).run()["acknowledged"] >= 3

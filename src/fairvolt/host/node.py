@@ -28,6 +28,7 @@ from fairvolt.units import BATTERY, Array
 __all__ = ["Node", "Output", "Placement"]
 
 _NEVER = np.iinfo(np.int64).max
+_RECLAIM_TICKS = 100
 
 
 class Output(NamedTuple):
@@ -75,11 +76,13 @@ class Node:
         self._state = _Rows(self._ids)
         self._frozen: tuple[Array, Saved] | None = None
         self._next_waking_tick = _NEVER
+        self._split_ticks = 0
+        self._reclaim_after_ticks = _RECLAIM_TICKS + nonce % _RECLAIM_TICKS
         self._start(np.arange(len(fleet)))
 
     @property
     def fenced(self) -> Array:
-        """Rows whose inverter a later start has taken over. They stay silent for good."""
+        """Rows whose inverter a later start has taken over. They are silent."""
         return self._registry.epochs.fenced
 
     def add(self, event: Fault | RadioEvent) -> None:
@@ -125,6 +128,7 @@ class Node:
 
     def step(self, tick: int, clock_s: float, measurements: Array) -> Output:
         """One tick. `measurements` has at most one for each device, none older than before, and is not reused."""
+        self._reclaim(tick)
         self._suffer(tick)
         registry = self._registry
         fresh = self._take(measurements)
@@ -215,6 +219,12 @@ class Node:
             reports["why"][rows] = np.where(columns.ready[rows], Why.RETIRED, Why.WAITING)
             reports["soc_estimate"][rows[~columns.ready[rows]]] = reports["total_kvar"][rows] = np.nan
         self.medium.fill(reports)
+
+    def _reclaim(self, tick: int) -> None:
+        """A successor takes over every row. If only some stay fenced, twins have split them, and one must win all."""
+        self._split_ticks = self._split_ticks + 1 if self.fenced.any() and not self.fenced.all() else 0
+        if self._split_ticks >= self._reclaim_after_ticks:
+            self._agenda.add(Fault(tick, "crash", self._ids[self.fenced].tolist()))
 
     def _suffer(self, tick: int) -> None:
         due = self._agenda.due(tick)

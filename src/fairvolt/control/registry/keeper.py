@@ -75,11 +75,10 @@ class Keeper:
 
     def allowance(self) -> tuple[bool, float]:
         """Whether the controller may act, and with what multiple of its rating."""
-        if self.record is None:
-            return False, 0.0
-        if self._aim is None:
-            return self.record.enrolled, self.record.scale
-        return self.record.enrolled and self._aim.enrolled, min(self.record.scale, self._aim.scale * _TRIM)
+        record, aim = self.record, self._aim
+        if record is None or not record.enrolled or (aim and not aim.enrolled):
+            return False, 0.0  # with no rating, the guards hold its command at exactly 0
+        return True, min(record.scale, aim.scale * _TRIM) if aim else record.scale
 
     def submit(self, tick: int, request: Request) -> None:
         if len(self._waiting) < _WAITING_LIMIT:
