@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from fairvolt.control.eye import HIGH, LOW, Eye, clip
+from fairvolt.control.eye import BAND_PU, HIGH, LOW, Eye, clip
 from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes, View
 from fairvolt.signals import Why
@@ -14,7 +14,10 @@ PRESSED_PU = 0.0497  # the strain at which a connected controller leaves the gro
 _RELIEVED_PU = 0.0482
 _GONE_PU = 0.042
 _FULL_PU = 0.0493
+_DEEPEST_PU = 0.003
 _DROOP_S = 1.0
+_DROOP_PU_S = 0.02
+_LETTING_GO_S = 3.0
 _FALLBACK_S = 2.5
 
 
@@ -24,6 +27,7 @@ class Droop(RowState):
         self.eye = Eye(lanes)
         self.applied = np.zeros(count, np.float32)  # the ratio that the ramp limit has let it reach
         self.push = np.zeros(count, np.float32)  # its own ratio less the group's
+        self.deeper_pu = np.zeros(count, np.float32)  # how much further inside the limit than usual it aims
         self._common = np.zeros(count, np.float32)
         self._alone = np.zeros(count, np.float32)
         self._steadied = np.zeros(count, np.float32)
@@ -31,6 +35,7 @@ class Droop(RowState):
         self._slew = TICK_S * clip(settings["ramp_kw_s"] / np.maximum(KVAR_SHARE * settings["kva"], 1e-3), 0.02, 2)
         # A stronger zone gets a flatter curve, which bounds the loop gain when all fall back at once.
         self._width_pu = clip(0.2 * settings["swing_pu"].max(axis=1), 0.01, 0.04)
+        self._ratio_per_pu = 1 / settings["swing_pu"].max(axis=1)
         self._play = np.minimum(1.2 * settings["noise_pu"] / self._width_pu, 0.2)
 
     def would_act_alone(self) -> Array:
@@ -59,31 +64,38 @@ class Droop(RowState):
             why[at[self.push[at] != 0]] = Why.DROOP
         at = np.flatnonzero(silent)
         if len(at):
-            ratio[at] = self._fall_back(at, view.v_pu[at], strain[at], np.sign(low[at] - high[at]))
+            ratio[at] = self._fall_back(at, view, strain[at], np.sign(low[at] - high[at]))
             why[at] = Why.FALLBACK
         self._was_silent, self._common = silent, common
         self.applied += clip(ratio * view.member - self.applied, -self._slew, self._slew)
         return ratio, why
 
     def _pressed(self, at: Array, common: Array, strain: Array, direction: Array) -> Array:
+        # A bus that keeps crossing the limit is taken further inside it, so that its spell ends.
+        deeper_pu = self.deeper_pu[at] + np.where(strain > BAND_PU, 1e-4, -1e-5)
+        self.deeper_pu[at] = clip(deeper_pu, 0, _DEEPEST_PU) * (self.push[at] != 0)
+        strain = strain + self.deeper_pu[at]
         share = clip((strain - _RELIEVED_PU) / (_FULL_PU - _RELIEVED_PU), 0, 1)
         wanted = share * (1.1 * RATIO_LIMIT * direction - common)
         # What the group takes over, the droop need not do as well.
         push = self.push[at]
         push = clip(push - (common - self._common[at]), np.minimum(push, 0), np.maximum(push, 0))
-        push += clip(
-            (wanted - push) * np.where(strain < _GONE_PU, 1, TICK_S / _DROOP_S), -self._slew[at], self._slew[at]
-        )
+        # Many droop at once, so in a strong zone each must move slowly unless the voltage is far off.
+        slew = np.minimum(self._slew[at], (_DROOP_PU_S + 3 * abs(strain - _FULL_PU)) * self._ratio_per_pu[at] * TICK_S)
+        push += clip((wanted - push) * np.where(strain < _GONE_PU, 1, TICK_S / _DROOP_S), -slew, slew)
         push = clip(push, -RATIO_LIMIT - common, RATIO_LIMIT - common)
         self.push[at] = push * ((abs(push) > 0.01) | (share > 0))
         return common + self.push[at]
 
-    def _fall_back(self, at: Array, v_pu: Array, strain: Array, direction: Array) -> Array:
+    def _fall_back(self, at: Array, view: View, strain: Array, direction: Array) -> Array:
+        v_pu = view.v_pu[at]
         was = np.where(self._was_silent[at], self._alone[at], self.applied[at])
         # The curve is filtered anyway, and a second filter would make the loop ring.
         strain = strain + direction * (self.eye.smooth_pu[at] - self.eye.v_pu[at])
         curve = direction * clip(RATIO_LIMIT * (1.03 + (strain - _FULL_PU) / self._width_pu[at]), 0, 1.5 * RATIO_LIMIT)
-        alone = was + clip((curve - was) * (TICK_S / _FALLBACK_S), -self._slew[at], self._slew[at])
+        # Most silences are bad luck and soon over, so it eases into doing less.
+        eased = np.where(abs(curve) < abs(was), np.minimum((view.silent_s[at] - SILENCE_S) / _LETTING_GO_S, 1) ** 2, 1)
+        alone = was + clip((curve - was) * eased * (TICK_S / _FALLBACK_S), -self._slew[at], self._slew[at])
         reach = RATIO_LIMIT + self._play[at]
         alone = clip(alone, -reach * (v_pu > 1), reach * (v_pu < 1)) * ((abs(alone) > 0.002) | (curve != 0))
         # A little play keeps sensor noise out of the output.

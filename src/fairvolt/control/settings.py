@@ -29,6 +29,7 @@ SETTINGS = np.dtype(
         # distance from 1.0 pu that way, the sun, and the headroom and the reserve used against it.
         ("margin_pu", "<f4", (2, 5)),
         ("allowance_pu", "<f4"),  # how far the wires let its voltage stray from its neighbors'
+        ("regulated", "?"),  # a tap changer on its feeder gives back part of whatever the zone does
         ("hops", "<u2"),  # across its zone
         ("hop_s", "<f4"),  # the radio's usual time for a hop
         ("thinness", "u1"),  # 0 where the mesh is dense, up to 2 at a bridge

@@ -61,6 +61,8 @@ def _study_wires(scenario: Scenario, settings: Array) -> None:
     swing = np.maximum(network.at_devices(segments), _own_zone_swing(scenario, network, kw, kvar))
     settings["swing_pu"] = np.maximum(swing, _LEAST_SWING_PU).T * scenario.inverters.swing_error
 
+    settings["regulated"] = len(network.switches) > 0
+
     every_bus = np.ones(len(scenario.buses))
     loaded = network.voltages(nothing, nothing, every_bus, scenario.source_pu * every_bus)
     unloaded = network.voltages(nothing, nothing, 0 * every_bus, scenario.source_pu * every_bus)

@@ -58,7 +58,7 @@ class Schedule(Rule):
         self._voice = Voice(lanes, self.tuning)
         self._aims = Aims(lanes, self.tuning, self._horizon)
         self._planner = Planner(lanes)
-        self._alarm = Alarm(lanes, self.tuning.patience_s)
+        self._alarm = Alarm(lanes, self.tuning.patience_s, self._horizon.crossing_s)
 
     def step(self, view: View, heard: Heard) -> Decision:
         droop = self._droop
@@ -88,7 +88,7 @@ class Schedule(Rule):
         self._common, planned_step, split = self._common_ratio(phase)
         ratio, why = droop.act(view, self._common, self._alarm.patient)
         self._course.step(droop.eye, self._age_ticks, self._seen_ticks, self._common, planned_step, droop.push)
-        senders, frames = self._speak(view, tick)
+        senders, frames = self._speak(view, tick, phase)
         return Decision(ratio, self._explained(why, split), senders, frames)
 
     def _spread_news(self, tick: Array) -> None:
@@ -119,6 +119,7 @@ class Schedule(Rule):
 
     def _listen(self, heard: Heard, tick: Array) -> None:
         bounds, lane, frames = self._bounds, heard.lane, heard.frames
+        self._voice.count_echoes(lane)
         if not len(lane):
             return
         asking = np.flatnonzero(frames["answer_odds"])
@@ -177,9 +178,10 @@ class Schedule(Rule):
         ) * 0.05
         return common + apart * self._leaning, step, apart
 
-    def _speak(self, view: View, tick: Array) -> tuple[Array, Array]:
+    def _speak(self, view: View, tick: Array, phase: Array) -> tuple[Array, Array]:
         bounds, eye = self._bounds, self._droop.eye
         acting = (bounds.plan[:, 0] != 0) | (bounds.plan[:, 1] != 0) | (bounds.split[:, 1] > 0)
+        acting |= (bounds.plan[:, 2] != 0) & ((1 - phase) * self._horizon.period_s < SILENCE_S)
         lonesome = (view.silent_s > self.tuning.ask_after_s) & (acting | self._droop.would_act_alone())
         senders, odds = self._voice.step(self._age_ticks, bounds.active, acting, lonesome | self._aims.doubted)
         frames = self.blank_frames(senders)

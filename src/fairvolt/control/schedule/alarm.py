@@ -12,6 +12,7 @@ from fairvolt.control.schedule.witness import LONELY_PU
 from fairvolt.units import TICKS_PER_S, Array
 
 _DROOP_TELLS_TICKS = 50  # droop that lasts this long shows that the group's ratio is too little
+_ANSWERED_TICKS = 12
 _RECLAIM_TICKS = 3
 _SPELL_ENDS_TICKS = 25
 _LONGEST_TICKS = 1000
@@ -19,9 +20,9 @@ _SLACK_RATIO = 0.3
 
 
 class Alarm(RowState):
-    def __init__(self, lanes: Lanes, patience_s: float) -> None:
+    def __init__(self, lanes: Lanes, patience_s: float, crossing_s: Array) -> None:
         settings, count = lanes.settings, len(lanes.settings)
-        self._patience_ticks = (patience_s - 1.5 * settings["lag_s"]) * TICKS_PER_S
+        self._patience_ticks = (patience_s - 1.5 * settings["lag_s"] - np.minimum(crossing_s / 6, 3)) * TICKS_PER_S
         self._spell_ticks = np.zeros((count, 2), np.int32, order="F")  # since this spell near the limit began
         self._droop_ticks = np.zeros((count, 2), np.int32, order="F")  # of those, with its own droop at work
         self._relieved_ticks = np.zeros((count, 2), np.int32, order="F")
@@ -33,7 +34,7 @@ class Alarm(RowState):
         self._reclaim_ticks[at, side] = _RECLAIM_TICKS
 
     def step(self, needs: Needs) -> None:
-        self.patient[:] = False
+        self.patient[:] = needs.aims.lonely[:] = False
         for side in (LOW, HIGH):
             pressed = (needs.droop.eye.strain_pu[:, side] > PRESSED_PU) | (DIRECTION[side] * needs.droop.push > 0.03)
             at = np.flatnonzero(pressed | (self._spell_ticks[:, side] > 0) | (self._reclaim_ticks[:, side] > 0))
@@ -66,6 +67,7 @@ class Alarm(RowState):
         eye, early = needs.droop.eye, self._spell_ticks[at, side] < self._patience_ticks[at]
         lonely = (needs.witness.lead_pu(eye, at, side) > LONELY_PU) & (self._reclaim_ticks[at, side] == 0)
         needs.aims.doubted[at[lonely & early]] = True
+        needs.aims.lonely[at[lonely & (self._droop_ticks[at, side] > _ANSWERED_TICKS)]] = True
         return lonely & (early | (eye.strain_pu[at, side] < PRESSED_PU))
 
     def _claim(self, needs: Needs, at: Array, side: int) -> None:
@@ -81,11 +83,11 @@ class Alarm(RowState):
         # After a reset the zone has not yet let go, although this lane's own ratio has.
         settled = DIRECTION[side] * needs.course.settled[at]
         base = np.where(needs.droop.eye.strain_pu[at, side] < TIGHT_PU, settled, needs.bases(at, side)[0])
-        drooping = DIRECTION[side] * needs.droop.push[at] > 0
         share = needs.tuning.droop_share * np.minimum(self._droop_ticks[at, side] / _DROOP_TELLS_TICKS, 1)
-        base += share * np.maximum(DIRECTION[side] * needs.droop.applied[at] - base, 0) * drooping
+        base += share * np.maximum(DIRECTION[side] * needs.droop.push[at], 0)
         soft = np.minimum(needs.push(at, side, aims.soft_pu[at], 0, base), 1)
-        hard = needs.push(at, side, np.where(contested, TIGHT_PU, aims.hard_pu[at]), 0, base)
+        deep_pu = TIGHT_PU - needs.droop.deeper_pu[at] * (needs.droop.push[at] != 0)
+        hard = needs.push(at, side, np.minimum(np.where(contested, TIGHT_PU, aims.hard_pu[at]), deep_pu), 0, base)
         dire = trusted & contested & (needs.droop.eye.strain_pu[at, side] > TIGHT_PU)
         for row, need, told, most in (
             (b.SOFT, soft, soft > 0, 1),

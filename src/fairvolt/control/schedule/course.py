@@ -29,6 +29,8 @@ class Course(RowState):
         self._spreading = (TICK_S / (0.8 + 0.3 * crossing_s)).astype(np.float32)
         self._lagging = TICK_S / (settings["lag_s"] + 2 * TICK_S)
         self._noise_pu_s = 0.2 * settings["noise_pu"]
+        self._least_step_pu = 0.002 + 4 * settings["noise_pu"]
+        self._stepped_pu = np.zeros(count, np.float32)  # taps and switched loads, which are no trend
         self._slow_pu = np.ones(count, np.float32)
         self._sampled = np.zeros((count, 2), np.float32)  # voltage and settled ratio
         self._slopes_pu_s = np.zeros((count, 3, 2), np.float32)
@@ -52,13 +54,15 @@ class Course(RowState):
             np.float32(TICK_S / _SHOCK_MEMORY_S), seen_ticks <= 1
         )
         self.jump_pu = eye.smooth_pu - self._slow_pu
+        self._stepped_pu += eye.step_pu * (abs(eye.step_pu) > self._least_step_pu)
         at = np.flatnonzero(age_ticks & (_SAMPLE_TICKS - 1) == 10)
         if len(at):
             self._sample(eye, at, seen_ticks[at] > _SAMPLE_TICKS + 5)
 
     def _sample(self, eye: Eye, at: Array, has_earlier: Array) -> None:
         v_pu, settled = eye.smooth_pu[at], self.settled[at]
-        moved_pu = v_pu - self._sampled[at, 0]
+        moved_pu = v_pu - self._sampled[at, 0] - self._stepped_pu[at]
+        self._stepped_pu[at] = 0
         by_zone_pu = eye.swing.voltage_pu(settled, at) - eye.swing.voltage_pu(self._sampled[at, 1], at)
         self._sampled[at, 0], self._sampled[at, 1] = v_pu, settled
         slopes = self._slopes_pu_s[at]

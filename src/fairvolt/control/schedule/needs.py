@@ -27,12 +27,15 @@ class Aims(RowState):
     def __init__(self, lanes: Lanes, tuning: Tuning, horizon: Horizon) -> None:
         settings, count = lanes.settings, len(lanes.settings)
         guard_pu = tuning.guard_pu + tuning.guard_pu_per_s * np.minimum(horizon.crossing_s, _LONGEST_FORECAST_S)
+        # A regulator would undo a wide guard tap by tap, until the zone had nothing left.
+        guard_pu = np.where(settings["regulated"], np.float32(tuning.regulated_guard_pu), guard_pu)
         self.hard_pu = BAND_PU - np.maximum(tuning.reserve_guard_pu, 5 * settings["noise_pu"])
         # Where the zone hardly moves the voltage, a full guard would cost all its headroom.
         guard_pu = np.minimum(guard_pu, np.maximum(0.3 * settings["swing_pu"][:, 2], 0.004))
         self.soft_pu = np.minimum(BAND_PU - guard_pu, self.hard_pu)
         self.bid = np.zeros((count, 2), np.uint8, order="F")  # the level that it last needed or claimed
         self.leading = np.zeros((count, 2), bool, order="F")
+        self.lonely = np.zeros(count, bool)  # at its limit, with no neighbor near theirs
         self.doubted = np.zeros(count, bool)
 
 

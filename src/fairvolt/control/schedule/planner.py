@@ -90,8 +90,8 @@ class Planner(RowState):
         last = b.VALUE[held]
         # Letting go takes only part of the slack, so that a wrong swing cannot make the zone ring. A raise has a
         # little to spare, so that near ties cause no second flood.
-        share = 1 if row == b.DIRE else tuning.release_share
-        need = np.maximum(need, np.minimum(least_base + share * (need - least_base), most))
+        share = tuning.split_release_share if row == b.DIRE else tuning.release_share
+        need = np.minimum(np.where(need < least_base, least_base + share * (need - least_base), need), most)
         short = need > last + spare * (need < 1)
         eased = np.minimum(last, np.maximum(most_base + share * (ample - most_base) - 0.008, need))
         bid = b.level(np.where(short, np.minimum(need + spare, most), eased))
@@ -117,7 +117,8 @@ class Planner(RowState):
         eye, plan = needs.droop.eye, needs.bounds.plan
         letting_go = np.maximum(DIRECTION[side] * (needs.common - plan[:, 2]), 0)
         drift_pu = needs.course.trend_pu_s[:, side] * (needs.horizon.crossing_s + 2 * needs.horizon.period_s)
-        return eye.strain_pu[:, side] + drift_pu + letting_go * eye.swing.inject > _BRINK_PU
+        drifting = eye.strain_pu[:, side] + drift_pu + letting_go * eye.swing.inject > _BRINK_PU
+        return drifting & ((needs.course.calm_ticks > 0) | needs.aims.lonely)
 
     def _rescue(self, needs: Needs, at: Array, side: int) -> None:
         """The plan would let the voltage out. Raise each knot as far as it can be with the group staying fair."""

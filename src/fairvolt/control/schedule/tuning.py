@@ -10,9 +10,11 @@ class Tuning:
     pivot_pu: float = 0.02
     guard_pu: float = 0.005  # headroom is spent this far inside the limit,
     guard_pu_per_s: float = 0.0003  # and this much further for each second that the zone takes to cross
+    regulated_guard_pu: float = 0.005
     reserve_guard_pu: float = 0.0025
     trend_share: float = 1.0
     release_share: float = 0.5
+    split_release_share: float = 2.5  # in a split group one side's ratio moves its voltage less than a swing
     hold_pu: float = 0.0012  # slack smaller than this is kept
     spare_ratio: float = 0.02
     rescue: bool = True
@@ -32,4 +34,5 @@ class Tuning:
     beacon_s: float = 1.0
     ask_after_s: float = 1.3
     answers: float = 2.5  # wanted for a first ask
+    echo_share: float = 0.6
     repeats: int = 1  # for each step of thinness

@@ -21,6 +21,8 @@ class Voice(RowState):
         self._flight_ticks = np.ceil(1.5 * settings["hop_s"] * TICKS_PER_S).astype(np.int32)
         links = np.maximum((lanes.neighbors != NOBODY).sum(axis=1), 1)
         self._answer_odds = (255 * np.minimum(tuning.answers / links, 1)).astype(np.uint8)
+        self._echoes_wanted = tuning.echo_share * links
+        self._echoes, self._echo_ticks = np.zeros(count, np.int32), np.zeros(count, np.int32)
         self._wait_ticks = (chance.uniform(self._dice, 0) * tuning.idle_beat_s * TICKS_PER_S).astype(np.int32)
         self._quiet_ticks = np.full(count, _LONGEST_WAIT_TICKS, np.int32)
         self._since_news_ticks = self._quiet_ticks.copy()
@@ -38,7 +40,16 @@ class Voice(RowState):
         gap_ticks = np.where(urgent, self._tuning.urgent_gap_s, self._tuning.planned_gap_s) * TICKS_PER_S
         self._send_within(at, np.maximum(np.rint(gap_ticks).astype(np.int32) - self._since_news_ticks[at], 0))
         self._has_news[at] = True
+        self._echo_ticks[at] = self._wait_ticks[at] + 2 * self._flight_ticks[at] + 2
+        self._echoes[at] = 1
         self._repeats[at] = self._thinness[at] * self._tuning.repeats
+
+    def count_echoes(self, lane: Array) -> None:
+        """Every neighbor passes news on. If few were heard to, the mesh is thinner than surveyed: say it again."""
+        np.add.at(self._echoes, lane[self._echo_ticks[lane] > 0], np.int32(1))
+        at = np.flatnonzero(self._echo_ticks == 1)
+        self._send_within(at[self._echoes[at] < self._echoes_wanted[at]], 0)
+        self._echo_ticks -= self._echo_ticks > 0
 
     def correct(self, at: Array, frame_age_ticks: Array, age_ticks: Array) -> None:
         """A neighbor is behind. That counts only if our last frame had time to reach it before it spoke."""
@@ -61,7 +72,7 @@ class Voice(RowState):
         at = at[(self._quiet_ticks[at] + self._last_gap_ticks[at] >= TICKS_PER_S) | (self._thinness[at] == 2)]
         asks = at[asking[at]]
         # Asking backs off, so that a controller that is cut off, or has a bad sensor, does not fill the air.
-        self._ask_wait_ticks[asks] = np.minimum(5 << np.minimum(self._unanswered[asks], 4), 60)
+        self._ask_wait_ticks[asks] = 5 << np.minimum(self._unanswered[asks] // 3, 3)
         self._unanswered[asks] += 1
         odds = np.where(self._unanswered[at] > 1, 255, self._answer_odds[at]) * asking[at]
 
@@ -79,4 +90,4 @@ class Voice(RowState):
         return at, odds
 
     def has_given_up(self, at: Array) -> Array:
-        return self._unanswered[at] > 2
+        return self._unanswered[at] > 4
