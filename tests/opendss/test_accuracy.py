@@ -37,6 +37,11 @@ FEEDERS = {
         new load.a bus1=d4.1.2 phases=1 conn=delta kv=4.8 kw=300
         new load.b bus1=d4 conn=delta kv=4.8 kw=600 model=2
     """,
+    "a wye inverter behind a delta winding": LOAD
+    + """
+        new transformer.site buses=[end site] conns=[wye delta] kvs=[12.47 .48] kvas=[750 750] xhl=5
+        new storage.bank bus1=site kva=250 kwrated=250
+    """,
     "high leg": """
         new transformer.light phases=1 windings=3 buses=[end.1 x.1.0 x.0.2] kvs=[7.2 .12 .12] kvas=[50 50 50]
         ~ xhl=2 xht=2 xlt=1.4

@@ -72,13 +72,11 @@ def test_what_is_left_out_is_named(imported):
         new indmach012.pump bus1=end kv=12.47 kw=50 kva=80
         new capacitor.c bus1=end kv=12.47 kvar=100
         new capcontrol.clock capacitor=c element=line.tail type=time onsetting=8 offsetting=20
-        new transformer.reg buses=[end out] kvs=[12.47 12.47]
-        new regcontrol.both transformer=reg winding=2 reversible=yes
         new monitor.m element=line.tail
         """.replace("new invc", "new xycurve.vv npts=2 xarray=[.9 1.1] yarray=[.1 -.1]\nnew invc")
     ).notes
     named = "load.shaped line.spur load.dark pvsystem.dark invcontrol.vv fuse.f generator.holds indmach012.pump"
-    for name in [*named.split(), "capcontrol.clock", "regcontrol.both", "monitor.m", "no coordinates"]:
+    for name in [*named.split(), "capcontrol.clock", "monitor.m", "no coordinates"]:
         assert any(name in note for note in notes), name
 
 
@@ -120,6 +118,7 @@ def test_the_fleet_follows_the_seed_and_the_load(imported):
         ("new line.x bus1=end bus2=y linecode=absent\n", [], "absent"),
         ("redirect absent.dss\n", [], "line 6: there is no file 'absent.dss'"),
         ("redirect master.dss\n", [], "redirects to itself"),
+        ("new generator.g bus1=end model=6 usermodel=mine\n", [], "does not load user-written models"),
         ("", [], "no energized load"),
         ("! new circuit\nnew linecode.a r1=1", [], "circuit"),
         (LOADS, ["--solar", "-1"], "--solar must not be negative"),

@@ -32,6 +32,22 @@ def weather(scenario, load=1.0):
     return np.full(len(scenario.buses), load), np.full(len(scenario.buses), scenario.source_pu)
 
 
+def switching(scenario, loads):
+    """The switches' positions at each tick, here and under OpenDSS's own controls."""
+    network, twin, none = build_network(scenario), Twin(scenario), np.zeros(0)
+    twin.feeder.command("set mode=duty stepsize=0.1s number=1 controlmode=time")
+    twin.set_switches(network.switches)
+    ours, theirs = [], []
+    for load in loads:
+        network.voltages(none, none, *weather(scenario, load))
+        network.advance()
+        ours.append(network.switches)
+        twin.feeder.dss.Solution.LoadMult(load)
+        twin.feeder.solve()
+        theirs.append(twin.switch_positions())
+    return np.array(ours), np.array(theirs)
+
+
 def test_voltages_do_not_depend_on_what_was_asked_before(scenario):
     random, kva = np.random.default_rng(1), scenario.devices.kva
     walk = np.cumsum(random.normal(0, 0.01, (2, 300, len(kva))) * random.choice([0, 1, 1, 30], (300, 1)), axis=1)
@@ -85,24 +101,24 @@ def test_a_customer_belongs_to_a_device_of_its_own_phase(scenario):
 )
 def test_regulators_and_capacitors_switch_when_those_of_opendss_do(imported, regulator, capacitor):
     scenario = imported(REGULATED.format(regulator=regulator, capacitor=capacitor)).scenario
-    network, twin, none = build_network(scenario), Twin(scenario), np.zeros(0)
-    twin.feeder.command("set mode=duty stepsize=0.1s number=1 controlmode=time")
-    twin.set_switches(network.switches)
-    dss, ours, theirs = twin.feeder.dss, [], []
-    for tick in range(2200):
-        # A blip shorter than every delay, then heavy load, light load, and heavy again within the dead time.
-        load = np.select([tick < 50, tick < 100, tick < 800, tick < 1200], [2.0, 1.0, 2.0, 0.2], 2.0)
-        network.voltages(none, none, *weather(scenario, load))
-        network.advance()
-        ours.append(network.switches)
-        dss.Solution.LoadMult(load)
-        twin.feeder.solve()
-        theirs.append(twin.switch_positions())
+    # A blip shorter than every delay, then heavy load, light load, and heavy again within the dead time.
+    ours, theirs = switching(scenario, np.repeat([2.0, 1.0, 2.0, 0.2, 2.0], [50, 50, 700, 400, 1000]))
     for mine, reference in zip(np.transpose(ours), np.transpose(theirs), strict=True):
         moves, their_moves = np.flatnonzero(np.diff(mine)), np.flatnonzero(np.diff(reference))
         assert len(moves) >= 2
         assert mine[moves + 1].tolist() == reference[their_moves + 1].tolist()
         assert np.abs(moves - their_moves).max() <= 2
+
+
+@pytest.mark.parametrize("mode", ["reversible=yes", "reversible=yes revneutral=yes", "cogen=yes"])
+def test_a_regulator_turns_with_the_flow_as_in_opendss(imported, mode):
+    regulator = f"{mode} revvreg=119 revband=2 revr=1 revdelay=19.95 revthreshold=50"
+    body = REGULATED.format(regulator=regulator, capacitor="enabled=no")
+    scenario = imported(body + "new generator.g bus1=far.1 phases=1 kv=7.2 kw=350 pf=1").scenario
+    loads = np.repeat([1.0, 1.3, 0.2], 900)
+    ours, theirs = switching(scenario, loads)
+    assert np.ptp(ours[900:1800]) >= 3 and np.ptp(ours[1800:]) >= 3
+    assert (ours != theirs).mean() < 0.02 and np.abs(ours - theirs).max() <= 1
 
 
 def test_edits_that_would_have_no_effect_are_refused(scenario):

@@ -2,6 +2,7 @@
 
 import argparse
 import math
+import sys
 import textwrap
 from pathlib import Path
 
@@ -34,6 +35,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
 
 
 def main(args: argparse.Namespace) -> int:
+    from fairvolt.launch.preflight import warn
     from fairvolt.opendss.accuracy import TOLERANCE_PU, compare_with_opendss
     from fairvolt.opendss.folder import NOTES_FILE, write_folder
     from fairvolt.opendss.importer import FleetOrder, import_feeder, with_links_across_zones
@@ -62,7 +64,8 @@ def main(args: argparse.Namespace) -> int:
     if not len(devices):
         print("note: There are no devices to control; add some with --solar and --batteries, or in devices.csv")
 
-    cases = compare_with_opendss(load_scenario(args.out))
+    scenario = load_scenario(args.out)
+    cases = compare_with_opendss(scenario)
     print("\n sun  vars   customers in OpenDSS   error")
     for case in cases:
         found = f"{case.lowest_pu:.3f} to {case.highest_pu:.3f} pu      {case.error_pu:.6f} pu"
@@ -73,6 +76,8 @@ def main(args: argparse.Namespace) -> int:
         print(f"Largest voltage error against OpenDSS: {worst.error_pu:.6f} pu, at {worst.bus}")
     if not worst or worst.error_pu > TOLERANCE_PU:
         print(f"warning: this import is not shown to be within {TOLERANCE_PU} pu of OpenDSS; the notes may say why")
+    sys.stdout.flush()
+    warn(scenario)
     print(f"\nWrote {args.out} (a cloud) and {args.out / 'noon'} (a noon step)")
     return 0
 

@@ -56,6 +56,7 @@ class UnbalancedNetwork:
         self._controls = SwitchControls(circuit, self._place)
         self.switches = circuit.switch_start.astype(np.int16)
         self._wired: Array | None = None
+        self._weather: tuple[Array, Array] = np.empty(0), np.empty(0)
 
         sun_kw = np.minimum(devices.kw * scenario.solar, devices.kva) * (devices.kind == SOLAR)
         everywhere = np.ones(len(row_of_bus))
@@ -93,11 +94,14 @@ class UnbalancedNetwork:
 
     def _demand(self, kw: Array, kvar: Array, load: Array, source_pu: Array) -> tuple[Array, Array]:
         """The kVA that each branch draws, and the current into each node."""
-        drawn = self._moving_kva * load[self._load_bus] + self._fixed_kva
-        current = self._fixed_current.copy()
-        sourced = self.circuit.source_current * source_pu[self._source_bus]
-        np.add.at(current, self._place[self.circuit.source_node], sourced)
-        return np.concatenate([drawn, -(self._feed @ kw) - 1j * (self._feed @ kvar)]), current
+        if not (np.array_equal(load, self._weather[0]) and np.array_equal(source_pu, self._weather[1])):
+            self._weather = load.copy(), source_pu.copy()
+            self._drawn = self._moving_kva * load[self._load_bus] + self._fixed_kva
+            self._current = self._fixed_current.copy()
+            sourced = self.circuit.source_current * source_pu[self._source_bus]
+            np.add.at(self._current, self._place[self.circuit.source_node], sourced)
+        fed = self._feed @ np.stack([kw, kvar], axis=1, dtype=float)
+        return np.concatenate([self._drawn, -fed.view(complex)[:, 0]]), self._current
 
     def _solve(self, kva: Array, current: Array) -> Array:
         if self._wired is None or not np.array_equal(self._wired, self.switches):

@@ -38,14 +38,22 @@ SENSE = [
     ("volt_pick", "i1"),
 ]
 
+# In reverse flow a regulator may hold the same side as before, hold the other side, or go to its neutral tap.
+SAME_SIDE, OTHER_SIDE, NEUTRAL = range(3)
 REGULATOR = np.dtype(
     [
         *SENSE,
         ("conductors", "<i4", 3),  # of the switch's nodes: where each phase's current is measured
-        ("drop", "<c16"),  # line drop compensation: volts for a unit of current
-        ("drop_abs", "<f8"),  # the same without regard to angle
-        ("target_v", "<f8"),
-        ("band_v", "<f8"),
+        ("terminal", "<i4", 2),  # the range of the switch's nodes that is the sensed winding
+        # Pairs are for forward and for reverse flow.
+        ("drop", "<c16", 2),  # line drop compensation: volts for a unit of current
+        ("drop_abs", "<f8", 2),  # the same without regard to angle
+        ("target_v", "<f8", 2),
+        ("band_v", "<f8", 2),
+        ("in_reverse", "i1"),
+        ("reverse_kw", "<f8"),  # the flow that turns it, either way
+        ("reverse_delay_s", "<f8"),
+        ("step_pu", "<f8"),
         ("step_v", "<f8"),  # for one tap; negative if a higher tap lowers the voltage
         ("limit_v", "<f8"),  # at its own terminals
         ("limit_nodes", "<i4", 2),

@@ -128,7 +128,8 @@ class Flow:
         v = track.guess(kva)
         slopes = track.slopes or self._latest or self._refresh(track, v, kva)
         tolerance_pu = TOLERANCE_PU if _distance(slopes.kva, kva) < NEAR else TOLERANCE_PU / 5
-        reached, misses = [], []
+        reached: list[Array] = []
+        misses: list[Array] = []
         for count in range(1, MOST_STEPS):
             step, across, size = self._step(slopes.factors, v, kva, current)
             if size > LONGEST_STEP_PU:

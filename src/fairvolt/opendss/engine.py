@@ -72,6 +72,7 @@ class Feeder:
             self.command("solve")
             if self.dss.Solution.Converged():
                 return
+            self.dss.Solution.SolveDirect()  # or what it strayed to would spoil the next try
         raise InputError(f"{self.master}: OpenDSS finds no solution in {ITERATIONS} iterations")
 
     def volts(self) -> Array:
@@ -157,7 +158,6 @@ class Feeder:
         except InputError:
             if self.controls_are_off:
                 raise
-            self.dss.Solution.SolveDirect()
             self.command("set controlmode=off")
             self.solve()
             self.notes.append("The feeder's controls do not come to rest in OpenDSS; they may hunt here too")

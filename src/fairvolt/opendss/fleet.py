@@ -34,13 +34,16 @@ class Unit:
 
 
 def own_units(feeder: Feeder, wires: Wires, rows: Rows) -> list[Unit]:
-    units, dead = [], []
+    units, dead, three_wire = [], [], []
     for element in feeder.elements("pvsystem", "storage"):
         conductors, rated_v = branches(feeder, element)
         pairs = [tuple(wires.nodes(element)[0, pair].tolist()) for pair in conductors]
         if not (wires.is_live(element.nodes) and all(map(rows.is_powered, pairs))):
             dead.append(element.name)
             continue
+        if len(pairs) == 3 and rows.floats(pairs[0]):
+            pairs, rated_v = [(pairs[k][0], pairs[(k + 1) % 3][0]) for k in range(3)], rated_v * 3**0.5
+            three_wire.append(element.name)
         row, kva = rows.connect(pairs, rated_v), feeder.number("kva")
         ramp = kva * sum(_RAMP_PER_S) / 2
         if element.kind == "pvsystem":
@@ -52,6 +55,7 @@ def own_units(feeder: Feeder, wires: Wires, rows: Rows) -> list[Unit]:
         efficiency = (feeder.number("%effcharge") * feeder.number("%effdischarge")) ** 0.5 / 100
         units.append(Unit(element.name, row, BATTERY, kva, feeder.number("kwrated"), ramp, kwh, *charge, efficiency))
     feeder.note("Not energized, so left out", dead)
+    feeder.note("Connected in delta, since their system has no neutral", three_wire)
     feeder.note(
         "Devices now, with their ratings and charge but not their irradiance, power factor, curves or dispatch",
         [unit.name for unit in units],

@@ -47,7 +47,7 @@ def import_feeder(master: Path, order: FleetOrder, coordinates: Path | None = No
     loads, curves = read_loads(feeder, wires, rows)
     units = own_units(feeder, wires, rows)
     if not any(row.customer for row in rows.all):
-        raise InputError(f"{master}: the feeder has no energized load or inverter, so the band applies nowhere")
+        raise InputError(f"{master}: at this script's end there is no energized load or inverter to watch")
     source_pu, sources = _sources(feeder, wires, rows)
     switches = Switches(feeder, wires)
     circuit = Circuit(
@@ -134,6 +134,7 @@ def _name_the_rest(feeder: Feeder) -> None:
     idle = [element.name for element in feeder.elements(*(kind for kind in controls if kind not in _MODELLED))]
     feeder.note("These controls do not act; switches stay as they are", idle)
     feeder.note("Meters are left out", [element.name for element in feeder.elements(*feeder.classes("TMeterClass"))])
+    feeder.note("Faults are in place for the whole run", [element.name for element in feeder.elements("fault")])
     kinds = [*feeder.classes("TPDClass"), *feeder.classes("TPCClass"), *controls]
     feeder.note("Disabled, so left out", [element.name for element in feeder.elements(*kinds, enabled=False)])
     if feeder.dss.Solution.Year():

@@ -55,6 +55,10 @@ class Rows:
     def is_powered(self, pair: Pair) -> bool:
         return bool(self._is_phase[list(pair)].any())
 
+    def floats(self, pair: Pair) -> bool:
+        """Whether it runs to the ground from a system that has none."""
+        return pair[1] == GROUND and not self._grounded[pair[0]]
+
     def serve(self, pair: Pair, rated_v: float, customer: bool = True) -> int:
         """Apply the band to a load across `pair`. Returns the row that carries it."""
         a, b = pair

@@ -26,6 +26,7 @@ _SOLVE = re.compile(r"\s*solve(?:all)?\b([^!/]*)", re.I)
 _WRITING_OPTION = re.compile(
     r"\b(?:demand\w*|di_?verbose|tracecontrol|debugtrace|recorder|querylog|log)\s*=\s*\S+", re.I
 )
+_PLUG_IN = re.compile(r"\b(?:userm\w*|shaftm\w*|dynadl\w*)\s*=", re.I)
 _SAVE_ACTION = re.compile(r"\baction\s*=\s*(?:dbl|sng)\w*", re.I)
 
 
@@ -96,6 +97,8 @@ class Stage:
         if "=" not in line:
             return line
         line = _SAVE_ACTION.sub("", _WRITING_OPTION.sub("", re.split(r"\s(?:!|//)", line)[0]))
+        if _PLUG_IN.search(line):
+            raise InputError(f"{path}, line {number}: fairvolt does not load user-written models; use a built-in one")
         return _DATA.sub(lambda match: f"{match[0].split('=')[0]}={self.data(need(match))}", line)
 
 

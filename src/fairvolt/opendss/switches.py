@@ -99,8 +99,6 @@ class Switches:
         transformer = feeder.element(name if feeder.exists(name) else f"autotrans.{own['transformer']}")
         if not self._can_act(control, transformer) or own["maxtapchange"] == "0":
             return None
-        if own["reversible"] == "yes" or own["cogen"] == "yes":
-            self._hold("They keep their forward settings when the flow reverses", control)
         sensed, tapped = int(own["winding"]), int(own["tapwinding"])
         feeder.command(f"edit {transformer.name} wdg={sensed}")
         delta, winding_kv = feeder.text("conn").startswith("d"), feeder.number("kv")
@@ -121,6 +119,9 @@ class Switches:
             remote = self._bus_nodes(own["bus"])
             pairs = np.column_stack([remote[phases], remote[(np.array(phases) + 1) % 3] if delta else [GROUND] * 3])
             scale, per_amp = wires.base_v[remote.max()] / float(own["remoteptratio"]), 0
+        drop = _both(own, "r", "revr") + 1j * _both(own, "x", "revx")
+        turns = "yes" in (own["reversible"], own["cogen"]) and not own["bus"]
+        side = circuit.SAME_SIDE if own["cogen"] == "yes" else circuit.OTHER_SIDE
         winding_v = 1000 * winding_kv / (3**0.5 if transformer.phases > 1 and not delta else 1)
         return {
             "switch": len(self.all) - 1,
@@ -128,10 +129,15 @@ class Switches:
             "volt_scale": scale,
             "volt_pick": _PICKS.get(own["ptphase"], circuit.HIGHEST),
             "conductors": np.array(phases) + (sensed - 1) * len(terminal),
-            "drop": complex(float(own["r"]), float(own["x"])) * per_amp * (float(own["ldc_z"]) == 0),
-            "drop_abs": float(own["ldc_z"]) * per_amp,
-            "target_v": float(own["vreg"]),
-            "band_v": max(float(own["band"]), 1e-6),
+            "terminal": ((sensed - 1) * len(terminal), sensed * len(terminal)),
+            "drop": drop * per_amp * (float(own["ldc_z"]) == 0),
+            "drop_abs": _both(own, "ldc_z", "rev_z") * per_amp * (float(own["ldc_z"]) != 0),
+            "target_v": _both(own, "vreg", "revvreg"),
+            "band_v": np.maximum(_both(own, "band", "revband"), 1e-6),
+            "in_reverse": circuit.NEUTRAL if own["revneutral"] == "yes" else side,
+            "reverse_kw": float(own["revthreshold"]) if turns else np.inf,
+            "reverse_delay_s": float(own["revdelay"]),
+            "step_pu": step_pu,
             "step_v": step_pu * winding_v / ratio * (1 if sensed == tapped else -1),
             "limit_v": float(own["vlimit"]) or np.inf,
             "limit_nodes": local[0],
@@ -189,6 +195,10 @@ class Switches:
         bus, *numbers = spec.split(".")
         names = [f"{bus}.{number}" for number in [*numbers, *"123"[len(numbers) :]][:3]]
         return np.array([next(iter(np.flatnonzero(self._wires.name == name)), GROUND) for name in names])
+
+
+def _both(settings: dict[str, str], forward: str, reverse: str) -> Array:
+    return np.array([float(settings[forward]), float(settings[reverse])])
 
 
 def _phases(setting: str, count: int) -> list[int]:
