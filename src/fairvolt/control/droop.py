@@ -18,7 +18,7 @@ _DEEPEST_PU = 0.003
 _DROOP_S = 1.0
 _DROOP_PU_S = 0.02
 _LETTING_GO_S = 3.0
-_FALLBACK_S = 2.5
+_FALLBACK_S = 2.2
 
 
 class Droop(RowState):

@@ -15,7 +15,7 @@ from fairvolt.table import reach
 from fairvolt.units import SOLAR, Array
 
 _LEAST_SWING_PU = 0.003
-_TELLING_SAG_PU = 0.025
+_TELLING_SAG_PU = 0.018
 _CORNERS = np.array([-2.0, -1.0, 0.0, 1.0, 2.0])
 # The terms of a margin (1, load, sun, headroom, reserve) at which the worst bus is sought, for low and high voltage.
 _STRESS = np.array([[1, 2.0, 0.3, 1, 0.3], [1, 0.25, 1, 1, 0.2]])

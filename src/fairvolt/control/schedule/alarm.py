@@ -3,7 +3,7 @@
 import numpy as np
 
 from fairvolt.control.droop import PRESSED_PU
-from fairvolt.control.eye import DIRECTION, HIGH, LOW, clip
+from fairvolt.control.eye import BAND_PU, DIRECTION, HIGH, LOW, clip
 from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes
 from fairvolt.control.schedule import bounds as b
@@ -13,6 +13,7 @@ from fairvolt.units import TICKS_PER_S, Array
 
 _DROOP_TELLS_TICKS = 50  # droop that lasts this long shows that the group's ratio is too little
 _ANSWERED_TICKS = 12
+_MOST_MULTIPLE = 3
 _RECLAIM_TICKS = 3
 _SPELL_ENDS_TICKS = 25
 _LONGEST_TICKS = 1000
@@ -23,6 +24,7 @@ class Alarm(RowState):
     def __init__(self, lanes: Lanes, patience_s: float, crossing_s: Array) -> None:
         settings, count = lanes.settings, len(lanes.settings)
         self._patience_ticks = (patience_s - 1.5 * settings["lag_s"] - np.minimum(crossing_s / 6, 3)) * TICKS_PER_S
+        self._droop_works_ticks = (1.2 + 0.5 * settings["lag_s"]) * TICKS_PER_S
         self._spell_ticks = np.zeros((count, 2), np.int32, order="F")  # since this spell near the limit began
         self._droop_ticks = np.zeros((count, 2), np.int32, order="F")  # of those, with its own droop at work
         self._relieved_ticks = np.zeros((count, 2), np.int32, order="F")
@@ -48,7 +50,8 @@ class Alarm(RowState):
         spell_ticks = np.minimum(self._spell_ticks[at, side] + 1, _LONGEST_TICKS)
         self._spell_ticks[at, side] = spell_ticks * (relieved_ticks < _SPELL_ENDS_TICKS)
         drooping = DIRECTION[side] * needs.droop.push[at] > 0
-        self._droop_ticks[at, side] = (self._droop_ticks[at, side] + drooping) * (self._spell_ticks[at, side] > 0)
+        going_on = (self._spell_ticks[at, side] > 0) & needs.able[at] & needs.trusted(at, side)
+        self._droop_ticks[at, side] = (self._droop_ticks[at, side] + drooping) * going_on
         reclaiming = self._reclaim_ticks[at, side] > 0
         self._reclaim_ticks[at, side] -= reclaiming
         # After a shock the promises allow time to become fair again. Without one, a short spell is the lesser harm.
@@ -67,7 +70,7 @@ class Alarm(RowState):
         eye, early = needs.droop.eye, self._spell_ticks[at, side] < self._patience_ticks[at]
         lonely = (needs.witness.lead_pu(eye, at, side) > LONELY_PU) & (self._reclaim_ticks[at, side] == 0)
         needs.aims.doubted[at[lonely & early]] = True
-        needs.aims.lonely[at[lonely & (self._droop_ticks[at, side] > _ANSWERED_TICKS)]] = True
+        needs.aims.lonely[at[lonely & (self._spell_ticks[at, side] > _ANSWERED_TICKS)]] = True
         return lonely & (early | (eye.strain_pu[at, side] < PRESSED_PU))
 
     def _claim(self, needs: Needs, at: Array, side: int) -> None:
@@ -85,9 +88,14 @@ class Alarm(RowState):
         base = np.where(needs.droop.eye.strain_pu[at, side] < TIGHT_PU, settled, needs.bases(at, side)[0])
         share = needs.tuning.droop_share * np.minimum(self._droop_ticks[at, side] / _DROOP_TELLS_TICKS, 1)
         base += share * np.maximum(DIRECTION[side] * needs.droop.push[at], 0)
-        soft = np.minimum(needs.push(at, side, aims.soft_pu[at], 0, base), 1)
+        # A bus that stays out although droop has had time shows that the swing is overrated: ask for a multiple.
+        overdue = clip((self._droop_ticks[at, side] - self._droop_works_ticks[at]) / TICKS_PER_S, 0, _MOST_MULTIPLE)
+        extra_pu = overdue * np.maximum(needs.droop.eye.strain_pu[at, side] - BAND_PU, 0) * ~contested
+        soft = np.minimum(needs.push(at, side, aims.soft_pu[at] - extra_pu, 0, base), 1)
         deep_pu = TIGHT_PU - needs.droop.deeper_pu[at] * (needs.droop.push[at] != 0)
-        hard = needs.push(at, side, np.minimum(np.where(contested, TIGHT_PU, aims.hard_pu[at]), deep_pu), 0, base)
+        hard = needs.push(
+            at, side, np.minimum(np.where(contested, TIGHT_PU, aims.hard_pu[at]), deep_pu) - extra_pu, 0, base
+        )
         dire = trusted & contested & (needs.droop.eye.strain_pu[at, side] > TIGHT_PU)
         for row, need, told, most in (
             (b.SOFT, soft, soft > 0, 1),

@@ -103,6 +103,9 @@ class Planner(RowState):
         span = (far[:, None] <= b.KNOT) & ((far + 1 + ((bid == held) & (row != b.DIRE)))[:, None] >= b.KNOT)
         wanted = (bid * bidding)[:, None] * span
         if row != b.DIRE:
+            # When the horizon has grown, the knots in between have had no claim. They must not dip.
+            between = (b.KNOT > 1) & (far[:, None] > b.KNOT) & bidding[:, None]
+            wanted |= between * np.minimum(bid, needs.bounds.levels[at, row + side, 1])[:, None]
             planned = DIRECTION[side] * needs.bounds.plan[at]
             fair = np.maximum(planned, last[:, None]) + _FAIR_STEP / self._lateness(needs, at[:, None])
             wanted = np.minimum(wanted, _level_below(fair))

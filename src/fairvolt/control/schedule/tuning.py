@@ -14,7 +14,7 @@ class Tuning:
     reserve_guard_pu: float = 0.0025
     trend_share: float = 1.0
     release_share: float = 0.5
-    split_release_share: float = 2.5  # in a split group one side's ratio moves its voltage less than a swing
+    split_release_share: float = 1.5  # in a split group one side's ratio moves its voltage less than a swing
     hold_pu: float = 0.0012  # slack smaller than this is kept
     spare_ratio: float = 0.02
     rescue: bool = True
