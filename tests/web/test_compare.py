@@ -66,3 +66,9 @@ def test_the_command_prints_the_table_and_refuses_an_unknown_rule(stormy, tmp_pa
     assert "'magic'; choose from" in capsys.readouterr().err and not (tmp_path / "out").exists()
     assert main([*words, "none, central"]) == 0
     assert [line.split()[0] for line in capsys.readouterr().out.splitlines()[1:4]] == ["rule", "none", "central"]
+
+
+def test_the_central_controller_stays_fair_through_a_step_too_small_to_be_a_shock(stormy):
+    events = [{"at_s": 0, "kind": "solar", "to": 1.0}, {"at_s": 35, "kind": "source", "to": stormy.source_pu + 0.008}]
+    row = fairvolt.compare(replace(with_events(stormy, events), duration_s=38), rules=["central"], jobs=1).iloc[0]
+    assert row["promises_broken"] == ""

@@ -21,16 +21,18 @@ def configure(parser: argparse.ArgumentParser) -> None:
         help="the rules to compare (default: none, ieee1547, ratio, the default rule, central)",
     )
     parser.add_argument("--seed", type=int, metavar="N", help="for the radio and the noise (default: the scenario's)")
-    parser.add_argument("--jobs", type=int, metavar="N", help="processes to use (default: one for each core)")
+    parser.add_argument("--jobs", type=int, metavar="N", help="cores to fill (default: all)")
 
 
 def main(args: argparse.Namespace) -> int:
     from fairvolt.launch.compare import USUAL_RULES, compare
     from fairvolt.launch.compare_table import table_text
+    from fairvolt.launch.preflight import warn
     from fairvolt.scenario.load import load_scenario
     from fairvolt.web.comparison import write_comparison
 
     scenario = load_scenario(args.scenario)
+    warn(scenario)
     size = f"{len(scenario.devices):,} devices for {scenario.duration_s:g} s"
     print(f"Simulating {size} under each rule...", file=sys.stderr)
     summaries = compare(scenario, args.out, args.rules or USUAL_RULES, args.seed, args.jobs)

@@ -1,7 +1,8 @@
 """Several control rules on one scenario, with the same weather, faults and seed."""
 
+import math
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
@@ -21,6 +22,7 @@ class _Task:
     scenario: Scenario
     out: Path
     rule: str
+    seed: int | None
     jobs: int
 
 
@@ -32,13 +34,12 @@ def compare(
     if not rules or not set(rules) <= set(known):
         unknown = ", ".join(repr(rule) for rule in rules if rule not in known)
         raise InputError(f"rules: cannot compare {unknown or 'none at all'}; choose from {', '.join(known)}")
-    if seed is not None:
-        scenario = replace(scenario, seed=seed)
     jobs = job_count(jobs)
-    tasks = [_Task(scenario, out / rule, rule, max(jobs // len(rules), 1)) for rule in rules]
+    jobs_each = math.ceil(jobs / len(rules))  # rounded up, since the cheap rules soon leave their cores to the others
+    tasks = [_Task(scenario, out / rule, rule, seed, jobs_each) for rule in rules]
     return dict(zip(rules, in_parallel(_simulate, tasks, jobs), strict=True))
 
 
 def _simulate(task: _Task) -> dict[str, Any]:
     factory = CentralControl if task.rule == CENTRAL else VirtualCluster
-    return simulate(task.scenario, task.out, task.rule, jobs=task.jobs, record="light", node_factory=factory)
+    return simulate(task.scenario, task.out, task.rule, task.seed, jobs=task.jobs, record="light", node_factory=factory)

@@ -32,7 +32,7 @@ class Column:
 COLUMNS = (
     Column("recovery_s", "longest out", "s", ",.1f"),
     Column("out_of_band_bus_s", "out of band", "bus-s", ",.0f"),
-    Column("fair_share", "fair", "of time", ".1%"),
+    Column("fair_share", "fair", "of time", ".2%"),
     Column("time_to_fair_s", "time to fair", "s", ",.1f"),
     Column("messages_mean_per_s", "messages", "mean/s", ",.0f"),
     Column("messages_peak_per_s", "messages", "peak/s", ",.0f"),

@@ -24,7 +24,8 @@ from fairvolt.web.world import World
 
 _WATCHED_FOR_S = 10.0
 _TICKS_BETWEEN_FRAMES = 10
-_LAST_LOOK_S = 1.5
+_LAST_LOOK_S = 2.0
+_FINAL = "-final"  # ends the serial of the last state
 
 _log = logging.getLogger(__name__)
 
@@ -101,16 +102,16 @@ class Dashboard:
 
     def _answer_state(self, after: str) -> bytes:
         self._asked_s = time.monotonic()
+        if after.endswith(_FINAL):
+            self._end_seen.set()
         with self._building:
             summary = self._summary
             latest = [shot for shot in self._latest if shot]
             finished = summary is not None
             news = {"finished": finished, "broken": self._broken}
-            if finished:
-                self._end_seen.set()
             if len(latest) < len(self._regions):
                 return _json(news)
-            serial = f"{min(frame.tick for frame, _ in latest)}{'-final' * finished}"
+            serial = f"{min(frame.tick for frame, _ in latest)}{_FINAL * finished}"
             if serial == after:
                 return _json(news)
             if serial != self._state[0]:
@@ -122,9 +123,15 @@ class Dashboard:
         return {
             "film": film_for_page([[frame] for frame, _ in latest]),
             "trends": trends_for_page(self._world(), [found.series for found in findings]),
-            "standing": standing_for_page(summary or summarize(findings, [], {**self._info, "live": True})),
+            "standing": standing_for_page(summary or self._summary_so_far(findings)),
             "events": self._world().events_for_page(self._events),
         }
+
+    def _summary_so_far(self, findings: Sequence[Findings]) -> dict[str, Any]:
+        summary = summarize(findings, [], {**self._info, "live": True})
+        detail = f"{summary['restarts']:,} restarts; operator requests are judged when the run ends"
+        summary["promises"]["durability"]["detail"] = detail
+        return summary
 
     def _press(self, request: Any) -> str:
         if self._summary is not None:

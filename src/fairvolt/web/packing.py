@@ -20,12 +20,10 @@ def whole(values: Array, per_unit: float, size: int = 4) -> Array:
 
 def pack_counts(counts: Array, per_unit: float) -> Packed:
     """Packs the result of `whole`, of one or two dimensions."""
-    # Little changes from one row to the next, and the high bytes of those changes hardly ever, so both deflate well.
-    changes = counts.copy()
+    changes = counts.copy()  # from one row to the next: they are small, so they deflate well
     if counts.ndim == 2:
         changes[1:] -= counts[:-1]
-    planes = changes.reshape(-1, 1).view(np.uint8).T.tobytes()
-    packed = base64.b64encode(zlib.compress(planes, 1)).decode()
+    packed = base64.b64encode(zlib.compress(changes.tobytes(), 1)).decode()
     return {"packed": packed, "shape": counts.shape, "per_unit": per_unit, "bytes": counts.itemsize}
 
 

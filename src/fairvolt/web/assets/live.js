@@ -45,7 +45,10 @@ async function startDashboard() {
         view.showFrame(state.film, 0);
       }
       if (state.broken) return showLink("ended", "dashboard stopped; the run goes on");
-      if (state.finished) return showLink("ended", "finished");
+      if (state.finished) {
+        fetch(`state?after=${seen}`).catch(() => null); // tells the run that it may exit
+        return showLink("ended", "finished");
+      }
       if (seen >= 0) showLink("live", "live");
     }
     await new Promise((resume) => setTimeout(resume, POLL_MS));

@@ -25,19 +25,13 @@ async function inflate(base64) {
   const bytes = new Uint8Array(text.length);
   for (let i = 0; i < text.length; i++) bytes[i] = text.charCodeAt(i);
   const stream = new Blob([bytes]).stream().pipeThrough(new DecompressionStream("deflate"));
-  return new Uint8Array(await new Response(stream).arrayBuffer());
+  return new Response(stream).arrayBuffer();
 }
 
 async function unpackArray({ packed, shape, per_unit, bytes }) {
-  const planes = await inflate(packed);
-  const size = planes.length / bytes;
-  const counts = bytes === 2 ? new Int16Array(size) : new Int32Array(size);
-  const raw = new Uint8Array(counts.buffer);
-  for (let plane = 0; plane < bytes; plane++) {
-    for (let i = 0; i < size; i++) raw[i * bytes + plane] = planes[plane * size + i];
-  }
+  const counts = new (bytes === 2 ? Int16Array : Int32Array)(await inflate(packed));
   const columns = shape.at(-1);
-  for (let i = columns; i < size; i++) counts[i] += counts[i - columns];
+  for (let i = columns; i < counts.length; i++) counts[i] += counts[i - columns];
   const sheet = new Sheet(counts, shape.length === 2 ? shape[0] : 1, per_unit, -(2 ** (8 * bytes - 1)));
   return shape.length === 2 ? sheet : sheet.row(0);
 }
