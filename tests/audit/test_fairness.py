@@ -134,3 +134,10 @@ def test_a_radio_too_slow_for_the_deadline_is_shown_beside_the_miss():
     fairness = audit(line, ratio=steps((0, FIRST_BEHIND), (36, 0.5)))["promises"]["fairness"]
     assert (fairness["kept"], fairness["out_of_reach"], fairness["breaches"][0]["crossing_s"]) == (False, True, 36)
     assert not audit(line, ratio=steps((0, FIRST_BEHIND)))["promises"]["fairness"]["out_of_reach"]
+
+
+def test_silence_is_not_counted_while_zero_is_a_ratio_that_fits():
+    assert audit(LINE, ratio=steps((0, [0.015, 0, 0, 0])), silent=steps((0, 1)))["excused"]["silent_share"] == 0
+    assert broken(audit(LINE, ratio=steps((0, [0.05, 0, 0, 0])), silent=steps((0, 1))), "fairness") == {
+        "too often silent"
+    }

@@ -1,5 +1,6 @@
 import math
 
+import numpy as np
 import pytest
 from audit_runs import EVERY_DEVICE, audit, broken, doctored, feeder, first_breach, judge, load, play, state, steps
 from tiny_grids import event
@@ -56,3 +57,16 @@ def test_it_has_twenty_seconds_to_settle():
 def test_following_the_weather_is_no_oscillation():
     line = sagging(load(29, 2.2), load(35, 2), duration_s=40)
     assert state(audit(line, ratio=steps((0, 0.1), (29, 0.3), (35, 0.1)), silent=SILENT), "fallback") == "kept"
+
+
+def test_a_curtailment_that_fades_off_the_table_is_no_swing():
+    line = feeder(load(0, 0), SILENCE, duration_s=40)
+    block = play(line, ratio=steps((0, -0.3)), silent=SILENT)
+    fading = 8 - 0.01 * np.exp(-np.arange(200) / 20)
+    assert broken(judge(line, doctored(block, "p_kw", 20, 40, 1, fading)), "fallback") == set()
+
+
+def test_curtailment_that_a_sudden_cloud_hides_may_fade_with_the_lag():
+    cloud = event(12, "solar", devices=EVERY_DEVICE, to=0.15)
+    line = feeder(load(0, -2), SILENCE, cloud, load(12, 1), duration_s=22, lag_s=2)
+    assert state(audit(line, ratio=steps((0, -2), (12, 0)), silent=SILENT), "fallback") == "kept"

@@ -205,3 +205,12 @@ def test_a_lapse_into_silence_excuses_a_device_whose_own_bus_is_in_band():
     assert state(lapse(0, 11), "voltage") == "kept"
     assert broken(lapse(2, 11), "voltage") == {"not at limit"}
     assert broken(lapse(0, 0), "voltage") == {"not at limit"}
+
+
+def test_of_many_short_islands_the_worst_are_listed_and_all_are_counted():
+    devices = [{"bus": bus} for bus in range(1, 31)]
+    star = tiny([-1] + [0] * 30, devices, duration_s=11, load_kw=np.arange(100, 131))
+    summary = audit(star, ratio=steps((0, 2)))
+    assert summary["verdict_group_ticks"] == {"short of capacity": 300}
+    assert {verdict["buses"][0] for verdict in summary["verdicts"]} == {f"b{bus}" for bus in range(21, 31)}
+    assert first_breach(audit(star, ratio=steps((0, [1.9] + [2] * 29))), "voltage")["devices"] == ["d0"]

@@ -12,6 +12,8 @@ from fairvolt.units import TICK_S, TICKS_PER_S, Array
 NAIVE_PER_DEVICE_S = 80
 
 _TICK_H = TICK_S / 3600
+_STEADY_PU = 1e-5
+_STEADY_TICKS = 10 * TICKS_PER_S  # in steady weather only charge moves the least ratio
 
 
 @dataclass(frozen=True)
@@ -38,6 +40,7 @@ class Costs:
         self._effort, self._least_effort = np.zeros((2, 3))
         self._least_soc = plant.scenario.devices.soc.astype(float)
         self._least_power = np.zeros(3), np.zeros(count)
+        self._solved_until, self._solved_pu = 0, np.zeros(0)
         self._due = self._late = self._late_ticks = self._taps = 0
 
     def feed(self, stretch: Stretch) -> None:
@@ -85,8 +88,11 @@ class Costs:
         plant, block, devices = self._plant, stretch.block, self._plant.scenario.devices
         bare_pu = stretch.voltages.bare_pu[at]
         if bare_pu.min() >= LOW_PU and bare_pu.max() <= HIGH_PU:
-            self._least_power = np.zeros(3), np.zeros(len(devices))
+            self._least_power, self._solved_until = (np.zeros(3), np.zeros(len(devices))), 0
             return
+        if stretch.first_tick < self._solved_until and abs(bare_pu - self._solved_pu).max() < _STEADY_PU:
+            return
+        self._solved_until, self._solved_pu = stretch.first_tick + _STEADY_TICKS, bare_pu
         scale, sun_kw = block.scale[at] * block.enrolled[at], block.sun_kw[at] * block.enrolled[at]
         table = plant.table(scale, self._least_soc.astype(np.float32), sun_kw)
         plant.network.switches = block.switches[at].copy()

@@ -21,7 +21,8 @@ SETTLE_TICKS = 30 * TICKS_PER_S
 
 _WIDTH = 2 * TOLERANCE
 _MAX_CASES_ONCE_BROKEN = 64
-_CLOCKS = np.dtype([("since", int), ("last_fair", int), ("conflict_until", int), ("misled", int)])
+_REEXAMINE_TICKS = 5 * TICKS_PER_S
+_CLOCKS = np.dtype([("since", int), ("last_fair", int), ("conflict_until", int), ("misled", int), ("examine_at", int)])
 
 
 @dataclass(frozen=True)
@@ -73,7 +74,7 @@ class Fairness:
             if not fair.all():
                 span, fair = stretch.outputs.settled, np.subtract(*bounds(groups, stretch.outputs.moving)) <= _WIDTH
             excused = self._excuses.feed(stretch, span, doubted)
-            self._judge(stretch, since, fair, (low > 0) | (high < 0), excused)
+            self._judge(stretch, since, fair, _not_zero(low, high), excused)
         else:
             self._excuses.clear()
 
@@ -92,7 +93,7 @@ class Fairness:
         )
 
     def _regroup(self, groups: Groups, tick: int) -> None:
-        fresh = np.array([(tick, tick - 1, -1, -NEVER)], _CLOCKS)
+        fresh = np.array([(tick, tick - 1, -1, -NEVER, 0)], _CLOCKS)
         self._clocks = np.concatenate([self._clocks, fresh])[groups.kept_from(self._groups)]
         self._groups, self._powered = groups, groups.reduce(np.add, (self._plant.kva > 0).astype(int))
 
@@ -113,7 +114,7 @@ class Fairness:
             away = groups.reduce(np.add, (excused.any_reason & powered).view(np.uint8).astype(np.int32))
             bound = bound - away
             low, high = bounds(groups, _without(span, excused.any_reason))
-            acting = np.where(bound > 0, (low > 0) | (high < 0), acting)
+            acting = np.where(bound > 0, _not_zero(low, high), acting)
             silent = groups.reduce(np.add, (excused.silence & powered).view(np.uint8).astype(np.int32))
             silent *= acting & (groups.size > 1)
             self._counts["silent"] += int(silent[due].sum())
@@ -138,15 +139,19 @@ class Fairness:
         agreed_ticks = round(
             (crossing_s + float(self._plant.settle_s(stretch.block.scale[0])[rows].max())) * TICKS_PER_S
         )
-        if WhatIf(stretch, wrong[0], rows, buses_of(stretch, group)).conflict:
-            self._clocks["conflict_until"][group] = stretch.ticks[wrong[0]] + agreed_ticks
-        in_conflict = stretch.ticks[wrong] <= self._clocks["conflict_until"][group]
+        tick, clocks = stretch.ticks[wrong[0]], self._clocks[group]
+        if tick >= clocks["examine_at"]:
+            if WhatIf(stretch, wrong[0], rows, buses_of(stretch, group)).conflict:
+                clocks["conflict_until"] = tick + agreed_ticks
+            elif self.tally.broken_in_reach:
+                clocks["examine_at"] = tick + _REEXAMINE_TICKS  # only the counts depend on it now
+        in_conflict = stretch.ticks[wrong] <= clocks["conflict_until"]
         self._counts["conflict_group_ticks"] += int(in_conflict.sum())
         wrong = wrong[~in_conflict]
         elapsed = stretch.ticks[wrong] - since[wrong]
         if crossing_s * TICKS_PER_S >= DEADLINE_TICKS:
             # A sensor that goes wrong looks like a shock, and the voltage deadline leaves no time to agree on it first.
-            elapsed = np.minimum(elapsed, stretch.ticks[wrong] - self._clocks["misled"][group])
+            elapsed = np.minimum(elapsed, stretch.ticks[wrong] - clocks["misled"])
         for reason, ats in (("crossing", wrong[elapsed <= agreed_ticks]), (None, wrong[elapsed > agreed_ticks])):
             if not len(ats):
                 continue
@@ -163,6 +168,10 @@ class Fairness:
                 )
                 t_s = int(stretch.ticks[at]) / TICKS_PER_S
                 self.tally.show(Breach("unfair", t_s, detail, zone, title, devices, (), crossing_s, reason))
+
+
+def _not_zero(low: Array, high: Array) -> Array:
+    return (low > TOLERANCE) | (high < -TOLERANCE)
 
 
 def _without(span: Span, excused: Array) -> Span:

@@ -6,7 +6,7 @@ import numpy as np
 
 from fairvolt.audit.groups import Groups
 from fairvolt.audit.plant import Plant
-from fairvolt.audit.ratios import nearest_zero, table_kw
+from fairvolt.audit.ratios import table_kw
 from fairvolt.audit.stretch import Stretch
 from fairvolt.audit.tally import Tally
 from fairvolt.units import COMMAND_LIFE_TICKS, TICK_S, TICKS_PER_S, Array
@@ -17,6 +17,7 @@ _OUTPUT_SLACK = 0.005  # of kva
 _STEADY_PU = 1e-5
 _SETTLE_TICKS = 20 * TICKS_PER_S
 _SWING = 0.05
+_LEAST_SEGMENT = 0.05  # of kw: a narrower part of the table would turn watts into swings
 
 
 class Fallback:
@@ -62,10 +63,12 @@ class _Direction:
             return np.maximum(np.stack([upward, -upward], axis=1), 0)
 
         command, output = ways(block.cmd_kw, block.cmd_kvar), ways(stretch.outputs.kw[1], block.q_kvar)
+        # Panels that give nothing may be curtailed by more than the sun shows, and that fades with the lag too.
+        hidden = ways(-plant.kw * (plant.is_solar & (block.p_kw <= 0)), 0 * block.q_kvar)
         step = plant.step_kw[rows]
         steps = step * (stretch.accepted[:, rows] | (block.command_age_ticks[:, rows] > COMMAND_LIFE_TICKS))
         last_command = ways(earlier.cmd_kw[-1:], earlier.cmd_kvar[-1:])[0] + _REACTION_STEPS * step
-        last_output = ways(table_kw(plant, earlier)[1][-1:], earlier.q_kvar[-1:])[0]
+        last_output = ways(table_kw(plant, earlier)[1][-1:], earlier.q_kvar[-1:])[0] + hidden[0]
         command_cap, output_cap = np.where(carried, self._caps[..., rows], np.stack([last_command, last_output]))
         wrong = np.zeros((len(stretch), len(rows)), bool)
         rounding, slack = 10 * plant.rounding_kw[rows], _OUTPUT_SLACK * plant.kva[rows]
@@ -73,7 +76,9 @@ class _Direction:
             command_cap = np.where(
                 barred[at], np.maximum(command_cap - steps[at], 0), command[at] + _REACTION_STEPS * step
             )
-            output_cap = np.where(barred[at], output_cap + self._follows * (command_cap - output_cap), output[at])
+            output_cap = np.where(
+                barred[at], output_cap + self._follows * (command_cap - output_cap), output[at] + hidden[at]
+            )
             wrong[at] = ((command[at] > command_cap + rounding) | (output[at] > output_cap + slack)).any(axis=(0, 1))
         self._caps[..., rows] = command_cap, output_cap
 
@@ -96,7 +101,7 @@ class _Swings:
         self._steady_since = np.zeros(count, int)
         self._bare_pu, self._sun_kw = np.zeros((2, count), np.float32)
         self._watching = np.zeros(count, bool)
-        self._least, self._most, self._rise, self._fall = np.zeros((4, count), np.float32)
+        self._least, self._most, self._rise, self._fall = np.zeros((4, 2, count), np.float32)
         self._setting: tuple[Groups, Array, Array] | None = None
 
     def feed(self, stretch: Stretch, acting: Array) -> None:
@@ -108,20 +113,17 @@ class _Swings:
         self._note_disturbances(stretch)
         watching = self._steady_since <= stretch.first_tick - _SETTLE_TICKS
         new, self._watching = watching & ~self._watching, watching
-        self._least[new], self._most[new], self._rise[new], self._fall[new] = np.inf, -np.inf, 0, 0
+        self._least[:, new], self._most[:, new], self._rise[:, new], self._fall[:, new] = np.inf, -np.inf, 0, 0
         rows = np.flatnonzero(watching)
         if not len(rows):
             return
-        ratio = np.zeros((1, len(rows)), np.float32)
-        if len(acting):
-            span = stretch.outputs.settled
-            ratio = nearest_zero(span.low[:, rows], span.high[:, rows])
-        least = np.minimum.accumulate(np.vstack([self._least[rows], ratio]))[1:]
-        most = np.maximum.accumulate(np.vstack([self._most[rows], ratio]))[1:]
-        rise = np.maximum(self._rise[rows], (ratio - least).max(axis=0))
-        fall = np.maximum(self._fall[rows], (most - ratio).max(axis=0))
-        self._least[rows], self._most[rows], self._rise[rows], self._fall[rows] = least[-1], most[-1], rise, fall
-        wrong = np.minimum(rise, fall) >= _SWING
+        ratio = _ratios(stretch)[..., rows] if len(acting) else np.zeros((1, 2, len(rows)), np.float32)
+        least = np.minimum(self._least[:, rows], np.minimum.accumulate(ratio))
+        most = np.maximum(self._most[:, rows], np.maximum.accumulate(ratio))
+        self._least[:, rows], self._most[:, rows] = least[-1], most[-1]
+        self._rise[:, rows] = rises = np.maximum(self._rise[:, rows], (ratio - least).max(axis=0))
+        self._fall[:, rows] = falls = np.maximum(self._fall[:, rows], (most - ratio).max(axis=0))
+        wrong, rise, fall = (np.minimum(rises, falls) >= _SWING).any(axis=0), rises.max(axis=0), falls.max(axis=0)
         # A move one way only is also what a sound droop does when others let go, or as charge runs down.
         if len(acting) == np.count_nonzero(stretch.active):
             just_settled = stretch.first_tick < self._steady_since[rows] + 2 * _SETTLE_TICKS
@@ -154,3 +156,15 @@ class _Swings:
         self._setting = setting
         self._steady_since[moved] = stretch.ticks[-1] + 1
         self._bare_pu[moved], self._sun_kw[moved] = last_pu[moved], block.sun_kw[-1, moved]
+
+
+def _ratios(stretch: Stretch) -> Array:
+    """(ticks, 2, devices): the ratio by kvar and reserve, and by a battery's kW. Both are smooth off the table too."""
+    table, kw = stretch.outputs.table, stretch.outputs.kw[1]
+    head_kw = np.where(kw > 0, table.inject_kw, table.absorb_kw)
+    limit_kw = np.where(kw > 0, table.inject_limit_kw, table.absorb_limit_kw)
+    least_kw = _LEAST_SEGMENT * stretch.plant.kw * stretch.scale + np.float32(1e-6)
+    within_kw = np.clip(kw, -head_kw, head_kw)
+    reserve = (kw - within_kw) / np.maximum(limit_kw - head_kw, least_kw)
+    by_kvar = stretch.block.q_kvar / np.maximum(table.kvar, np.float32(1e-6))
+    return np.stack([by_kvar + reserve, within_kw / np.maximum(head_kw, least_kw)], axis=1)

@@ -15,6 +15,7 @@ from fairvolt.units import V_HIGH_PU, V_LOW_PU, Array
 
 _MAX_ROUNDS = 40
 _CLOSE_RATIO = 2e-4
+_LINEAR_RATIO = 0.1
 _MAX_PROBES = 16
 _LEAST_SWING_PU = 1e-7
 
@@ -33,25 +34,39 @@ class LeastRatio:
 
     def solve(self, reach: Reach, sun_kw: Array, load: Array, source_pu: Array, scale: Array | float = 1.0) -> Array:
         """A ratio for each of the scenario's zones. `scale` is each device's rating, 0 if it is not enrolled."""
-        plant, ratio = self._plant, self._ratio.copy()
-        for _ in range(_MAX_ROUNDS):
+        plant, network, ratio = self._plant, self._plant.network, self._ratio.copy()
+
+        def output() -> tuple[Array, Array]:
             kw, kvar = reach.power(ratio[plant.scenario.devices.zone])
-            v_pu = plant.network.voltages(plant.output_kw(kw, kvar, sun_kw, scale), kvar, load, source_pu)[self._buses]
+            return plant.output_kw(kw, kvar, sun_kw, scale), kvar
+
+        # The full solution is dear on an unbalanced feeder, so small steps from it use the linear response.
+        solved_at = ratio
+        for turn in range(_MAX_ROUNDS):
+            kw, kvar = output()
+            if turn == 0 or abs(ratio - solved_at).max() > _LINEAR_RATIO:
+                solved_at, solved_kw, solved_kvar = ratio.copy(), kw, kvar
+                v_pu = solved_pu = network.voltages(kw, kvar, load, source_pu)[self._buses]
+            else:
+                v_pu = solved_pu + network.response(kw - solved_kw, kvar - solved_kvar)[self._buses]
             if not ratio.any() and (v_pu >= self._low_pu).all() and (v_pu <= self._high_pu).all():
                 break
-            below, swing = self._swings
-            here = (np.clip(ratio[self._zone] - CORNERS[:-1, None], 0, 1) * swing).sum(axis=0) - v_pu.astype(np.float32)
-            at_least, at_most = (
-                np.clip((here + np.float32(edge_pu) - below) / swing, 0, 1).sum(axis=0) - 2
-                for edge_pu in (self._low_pu, self._high_pu)
-            )
-            best = nearest_zero(self._by_zone.reduce(np.maximum, at_least), self._by_zone.reduce(np.minimum, at_most))
+            best = self._step(ratio, v_pu.astype(np.float32))
             moved = abs(best - ratio[self._zones]).max(initial=0)
             ratio[self._zones] = best
             if moved < _CLOSE_RATIO:
                 break
         self._ratio = ratio
         return ratio.copy()
+
+    def _step(self, ratio: Array, v_pu: Array) -> Array:
+        below, swing = self._swings
+        here = (np.clip(ratio[self._zone] - CORNERS[:-1, None], 0, 1) * swing).sum(axis=0) - v_pu
+        at_least, at_most = (
+            np.clip((here + np.float32(edge_pu) - below) / swing, 0, 1).sum(axis=0) - 2
+            for edge_pu in (self._low_pu, self._high_pu)
+        )
+        return nearest_zero(self._by_zone.reduce(np.maximum, at_least), self._by_zone.reduce(np.minimum, at_most))
 
     @cached_property
     def _swings(self) -> tuple[Array, Array]:

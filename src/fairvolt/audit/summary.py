@@ -39,7 +39,7 @@ def summarize(findings: Sequence[Findings], requests: Iterable[Mapping[str, Any]
         kva = {name: kva for region in findings for name, kva in zip(region.devices, region.kva.tolist(), strict=True)}
         ledger.judge(asked, states, kva)
     counts = sum((region.shares.counts for region in findings), Counter[str]())
-    extra = {"safety": ledger.safety, "durability": ledger.durability, "fairness": _silence(findings, counts, info)}
+    extra = {"safety": ledger.safety, "durability": ledger.durability, "fairness": _silence(findings, counts)}
     tallies = {name: _merged([*(r.promises[name] for r in findings), extra.get(name, Tally())]) for name in PROMISES}
     record = _record(findings, info)
 
@@ -126,9 +126,10 @@ def _promise(tally: Tally, in_doubt: bool) -> dict[str, Any]:
     }
 
 
-def _silence(findings: Sequence[Findings], counts: Counter[str], info: Mapping[str, Any]) -> Tally:
+def _silence(findings: Sequence[Findings], counts: Counter[str]) -> Tally:
     tally, share = Tally(), counts["silent"] / max(counts["acting"], 1)
-    if share >= SILENT_SHARE_LIMIT and not info.get("live") and all(region.reference_radio for region in findings):
+    # It is a share of the whole run, so part of one cannot break it.
+    if share >= SILENT_SHARE_LIMIT and all(r.reference_radio and r.ticks == r.expected_ticks for r in findings):
         detail = f"{share:.3%} of the device-ticks with a ratio were excused for silence; the limit is 0.1%"
         tally.add(Breach("too often silent", findings[0].ticks / TICKS_PER_S, detail))
     return tally
@@ -142,6 +143,7 @@ def _voltage(findings: Sequence[Findings]) -> Summary:
         "recovery_with_capacity_s": max(part.longest_with_capacity_s for part in spells),
         "time_to_limit_s": max((part.to_limit_s for part in spells if part.to_limit_s is not None), default=None),
         "out_of_band_bus_s": round(sum(part.out_of_band_bus_s for part in spells), 1),
+        "verdict_group_ticks": dict(sum((part.verdicts for part in spells), Counter[str]())),
         "verdicts": [
             asdict(ruling) | {"buses": [*ruling.buses], "worst_pu": round(ruling.worst_pu, 5)}
             for ruling in rulings[:_MAX_VERDICTS]

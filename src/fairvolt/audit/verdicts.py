@@ -60,11 +60,15 @@ def buses_of(stretch: Stretch, group: int) -> Array:
 class Judge:
     def __init__(self, plant: Plant, grouping: Grouping) -> None:
         self._plant, self._grouping = plant, grouping
-        self._fixable: dict[int, bool] = {}  # by first device: the linear program is solved once a second
-        self._second = -1
+        self._fixable: dict[int, bool] = {}  # by group: the linear program is solved once for each stretch
+        self._solved: dict[int, WhatIf] = {}
         self._astray_until = np.full(len(plant.kind), -1)
 
-    def note_the_astray(self, stretch: Stretch) -> None:
+    def begin(self, stretch: Stretch) -> None:
+        self._fixable, self._solved = {}, {}
+        self._note_the_astray(stretch)
+
+    def _note_the_astray(self, stretch: Stretch) -> None:
         """A silent controller must aim by its own voltage, and a misled one cannot know better.
 
         Silence counts only as a lapse, so that a rule that never talks gains nothing by it.
@@ -93,7 +97,7 @@ class Judge:
         if room_pu >= 0 and stretch.outputs.settled.at_limit(side)[at, rows].all():
             return Verdict(SHORT, True)
 
-        what_if = WhatIf(stretch, at, rows, buses)
+        what_if = self._what_if(case, rows, buses)
         behind = rows[~stretch.outputs.arriving.at_limit(side)[at, rows]]
         short = case.is_out(what_if.at_limit_pu(side)[np.searchsorted(buses, case.buses)])
         if what_if.conflict and (room_pu < SHOCK_PU or not short.all()):
@@ -113,6 +117,12 @@ class Judge:
         detail = f"the group's limit would give {best_pu:.4f} pu"
         return Verdict(BROKEN, False, detail, None, self._beyond_any_design(case, members, what_if))
 
+    def _what_if(self, case: Overdue, rows: Array, buses: Array) -> WhatIf:
+        what_if, old = WhatIf(case.stretch, case.at, rows, buses), self._solved.get(case.group)
+        if self._plant.scenario.circuit is not None and not (old and what_if.build_on(old)):
+            self._solved[case.group] = what_if
+        return what_if
+
     def _without_group(self, case: Overdue) -> Verdict:
         nearest = self._plant.nearest[case.buses]
         nearest = nearest[nearest >= 0]
@@ -123,12 +133,9 @@ class Judge:
         return Verdict(BROKEN, False, "no controller is running on its wires", np.unique(nearest), reason)
 
     def _unequal_dispatch_fixes(self, case: Overdue, what_if: WhatIf) -> bool:
-        second, first = case.stretch.first_tick // TICKS_PER_S, case.stretch.groups.first[case.group]
-        if second != self._second:
-            self._second, self._fixable = second, {}
-        if first not in self._fixable:
-            self._fixable[first] = what_if.unequal_dispatch_fixes()
-        return self._fixable[first]
+        if case.group not in self._fixable:
+            self._fixable[case.group] = what_if.unequal_dispatch_fixes()
+        return self._fixable[case.group]
 
     def _witnesses(self, case: Overdue, members: Array) -> Array:
         return members[case.is_out(case.stretch.block.v_pu[case.at, members])]

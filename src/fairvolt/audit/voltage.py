@@ -1,11 +1,13 @@
 """Promise 2: every spell that a bus spends out of band ends within 10 s, or has a verdict that is right."""
 
-from dataclasses import dataclass, replace
+from collections import Counter
+from dataclasses import dataclass
 
 import numpy as np
 
 from fairvolt.audit.groups import DEADLINE_TICKS, Grouping
 from fairvolt.audit.plant import HIGH_PU, LOW_PU, Plant
+from fairvolt.audit.rulings import Ruling, Rulings
 from fairvolt.audit.shocks import Shocks
 from fairvolt.audit.stretch import Stretch
 from fairvolt.audit.tally import Breach, Tally, names
@@ -16,24 +18,10 @@ from fairvolt.units import TICKS_PER_S, Array
 _STAY_TICKS = 2 * TICKS_PER_S
 _COME_BACK_TICKS = 20 * TICKS_PER_S
 _COMMANDS_KEPT_TICKS = 60 * TICKS_PER_S
-_MAX_RULINGS = 200
+_MAX_SHORT_LISTED = 10
+_REEXAMINE_TICKS = 5 * TICKS_PER_S
 _MAX_CASES_ONCE_BROKEN = 64
 _RULES = {SHORT: "not at limit", CONFLICT: "conflict", UNCORROBORATED: "uncorroborated", BROKEN: "late"}
-
-
-@dataclass(frozen=True)
-class Ruling:
-    """One verdict on one group, for as long as it stood."""
-
-    verdict: str
-    right: bool
-    zone: str
-    group: str
-    from_s: float
-    to_s: float
-    buses: tuple[str, ...]
-    bus_count: int
-    worst_pu: float
 
 
 @dataclass(frozen=True)
@@ -43,6 +31,7 @@ class Spells:
     to_limit_s: float | None
     out_of_band_bus_s: float
     rulings: list[Ruling]
+    verdicts: Counter[str]  # group-ticks
 
 
 class Voltage:
@@ -60,20 +49,22 @@ class Voltage:
         self._commands: dict[int, tuple[Array, Array]] = {}
         self._longest_ticks = np.full(3, -1)  # of any spell, of one with capacity, and to a short group's limit
         self._out_ticks = 0
-        self._rulings: list[Ruling] = []
-        self._latest: dict[tuple[str, bool, str], int] = {}
+        self._rulings = Rulings()
+        self._verdicts: Counter[str] = Counter()
         self._wrong: dict[tuple[int, int], Verdict] = {}
 
     def feed(self, stretch: Stretch) -> None:
         voltages, watched = stretch.voltages, self._plant.scenario.buses.watched
-        self.doubted, self.buses_out, self._wrong = np.zeros_like(self.doubted), 0, {}
+        self.doubted, self.buses_out = np.zeros_like(self.doubted), 0
+        if stretch.first_tick % _REEXAMINE_TICKS == 0 or stretch.first_tick == stretch.groups.tick:
+            self._wrong = {}
         columns = np.flatnonzero(self._open | (voltages.lowest_pu < LOW_PU) | (voltages.highest_pu > HIGH_PU))
         if not self.tally.exercised:
             self.tally.exercised = bool((((voltages.bare_pu < LOW_PU) | (voltages.bare_pu > HIGH_PU)) & watched).any())
         if not len(columns):
             return
         self.tally.exercised = True
-        self._judge.note_the_astray(stretch)
+        self._judge.begin(stretch)
         v_pu = voltages.judged_pu.take(columns, axis=1)
         sides = (v_pu < LOW_PU).astype(np.int8) - (v_pu > HIGH_PU)
         for at, tick in enumerate(stretch.ticks.tolist()):
@@ -90,7 +81,12 @@ class Voltage:
         longest, with_capacity, to_limit = (self._longest_with(np.flatnonzero(self._open)) / TICKS_PER_S).tolist()
         out_s = self._out_ticks / TICKS_PER_S
         return Spells(
-            max(longest, 0), max(with_capacity, 0), None if to_limit < 0 else to_limit, out_s, [*self._rulings]
+            max(longest, 0),
+            max(with_capacity, 0),
+            None if to_limit < 0 else to_limit,
+            out_s,
+            [*self._rulings.listed],
+            self._verdicts.copy(),
         )
 
     def _advance(self, stretch: Stretch, at: int, out: Array, side: Array) -> None:
@@ -101,38 +97,43 @@ class Voltage:
         self.buses_out = max(self.buses_out, len(out))
         new = ~self._open[out]
         # A shock that throws a bus from one side of the band to the other starts a new deadline.
-        thrown = (self._side[out] != side) & (
-            self._shocks.of_bus[out] > np.maximum(self._due_from[out], tick - _STAY_TICKS)
-        )
+        shocked = self._shocks.of_bus[out] > np.maximum(self._due_from[out], tick - _STAY_TICKS)
+        thrown = shocked & (self._side[out] != side)
         if (new | thrown).any():
             self._start[out[new]], self._due_from[out[new | thrown]] = tick, tick
             self._commands[tick] = stretch.block.cmd_kw[at].copy(), stretch.block.cmd_kvar[at].copy()
         self._open[out], self._side[out], self._last_out[out] = True, side, tick
         for way in (1, -1):
             buses = out[side == way]
-            if len(buses):
-                self._note_limit(stretch, at, buses[self._limit_at[buses] < 0], way)
-                self._judge_overdue(stretch, at, buses[self._due_from[buses] <= tick - DEADLINE_TICKS], way)
-
-    def _note_limit(self, stretch: Stretch, at: int, buses: Array, side: int) -> None:
-        if len(buses):
+            if not len(buses):
+                continue
             groups = stretch.groups
-            there = np.r_[groups.reduce(np.minimum, stretch.outputs.settled.at_limit(side)[at]), False]
-            self._limit_at[buses[there[groups.of_bus[buses]]]] = stretch.first_tick + at
+            at_limit = np.r_[groups.reduce(np.minimum, stretch.outputs.settled.at_limit(way)[at]), False]
+            self._limit_at[buses[at_limit[groups.of_bus[buses]] & (self._limit_at[buses] < 0)]] = tick
+            overdue = buses[self._due_from[buses] <= tick - DEADLINE_TICKS]
+            if len(overdue):
+                at_limit[groups.of_bus[out[side != way]]] = False
+                self._judge_overdue(stretch, at, self._without_the_plain(stretch, at, overdue, at_limit), way)
+
+    def _without_the_plain(self, stretch: Stretch, at: int, overdue: Array, at_limit: Array) -> Array:
+        """Groups at their limit are short of capacity. A silent zone makes thousands, so only the worst are listed."""
+        group = stretch.groups.of_bus[overdue]
+        plain = at_limit[group]
+        self._short[overdue[plain]] = self._lacking[overdue[plain]] = True
+        worst_first = group[plain][np.argsort(-abs(stretch.voltages.judged_pu[at, overdue[plain]] - 1))]
+        unlisted = worst_first[np.sort(np.unique(worst_first, return_index=True)[1])[_MAX_SHORT_LISTED:]]
+        self._verdicts[SHORT] += len(unlisted)
+        return overdue[~np.isin(group, unlisted)] if len(unlisted) else overdue
 
     def _judge_overdue(self, stretch: Stretch, at: int, overdue: Array, side: int) -> None:
-        if not len(overdue):
-            return
         tick, group_of = stretch.first_tick + at, stretch.groups.of_bus
         overdue = overdue[np.lexsort((side * stretch.voltages.judged_pu[at, overdue], group_of[overdue]))]
         for buses in np.split(overdue, np.flatnonzero(np.diff(group_of[overdue])) + 1):
             group, since = int(group_of[buses[0]]), int(self._due_from[buses].min())
-            elapsed_s, calm_s = (
-                (tick - since) / TICKS_PER_S,
-                (tick - self._shocks.of_bus[buses].max(initial=0)) / TICKS_PER_S,
-            )
+            elapsed_s = (tick - since) / TICKS_PER_S
+            calm_s = (tick - self._shocks.of_bus[buses].max(initial=0)) / TICKS_PER_S
             case = Overdue(stretch, at, group, side, buses, elapsed_s, calm_s, self._commands.get(since))
-            # The promise is broken either way, so a wrong verdict is worked out again only in the next second.
+            # The promise is broken either way, so a wrong verdict is worked out again only every few seconds.
             verdict = self._wrong.get((group, side))
             if verdict is None and len(self._wrong) >= _MAX_CASES_ONCE_BROKEN:
                 self.tally.count("not examined")
@@ -165,22 +166,10 @@ class Voltage:
                     Breach(rule, t_s, detail, zone, group, devices, bus_names, crossing_s, verdict.out_of_reach)
                 )
         right = verdict.right is not False
-        self._record(
+        self._verdicts[verdict.name] += 1
+        self._rulings.add(
             Ruling(verdict.name, right, zone, group, t_s, (tick + 1) / TICKS_PER_S, bus_names, len(buses), worst_pu)
         )
-
-    def _record(self, new: Ruling) -> None:
-        key = new.verdict, new.right, new.group
-        place = self._latest.get(key)
-        if place is not None and new.from_s - self._rulings[place].to_s < _STAY_TICKS / TICKS_PER_S:
-            old = self._rulings[place]
-            worse = max(old, new, key=lambda ruling: abs(ruling.worst_pu - 1))
-            self._rulings[place] = replace(
-                worse, from_s=old.from_s, to_s=new.to_s, bus_count=max(old.bus_count, new.bus_count)
-            )
-        elif sum(ruling.right == new.right for ruling in self._rulings) < _MAX_RULINGS:
-            self._latest[key] = len(self._rulings)
-            self._rulings.append(new)
 
     def _close(self, stretch: Stretch, at: int, ended: Array) -> None:
         if not len(ended):
@@ -204,12 +193,7 @@ class Voltage:
             t_s = int(self._fixable_at[own].min()) / TICKS_PER_S
             detail = f"{len(own)} buses in a conflict that an unequal dispatch would fix {how}"
             self.tally.add(Breach(CONFLICT, t_s, detail, zone, title, (), names(self._plant.scenario.buses.name, own)))
-            self._rulings = [
-                replace(ruling, right=False)
-                if (ruling.verdict, ruling.zone) == (CONFLICT, zone) and ruling.to_s > t_s
-                else ruling
-                for ruling in self._rulings
-            ]
+            self._rulings.overturn_conflicts(zone, t_s)
 
     def _longest_with(self, buses: Array) -> Array:
         ticks = self._last_out[buses] + 1 - self._start[buses]

@@ -11,6 +11,7 @@ CORNERS = np.arange(-2, 3, dtype=np.float32)
 NOISE_MULTIPLE = 3  # a window narrower than this many deviations of a sensor's noise cannot be found by measuring
 
 _SOLVER_PU = 1e-5
+_STILL_PU = 3e-4
 _BUSES_ADDED = 6
 _MAX_ROUNDS = 30
 
@@ -64,6 +65,24 @@ class WhatIf:
     @cached_property
     def corners_pu(self) -> Array:
         return self.voltages(*self.commands)
+
+    def build_on(self, old: "WhatIf") -> bool:
+        """Takes the corners from an earlier tick's, moved as far as the other devices have since moved the buses.
+
+        On an unbalanced feeder that saves five solutions far from the present one. False if too much has changed.
+        """
+        now = self._stretch
+        if not (
+            now is old._stretch
+            and np.array_equal(self.rows, old.rows)
+            and np.array_equal(now.block.switches[self._at], now.block.switches[old._at])
+            and abs(now.voltages.bare_pu[self._at] - now.voltages.bare_pu[old._at]).max() < _STILL_PU
+        ):
+            return False
+        kw, kvar = (column[self._at] - column[old._at] for column in (now.block.p_kw, now.block.q_kvar))
+        kw[self.rows] = kvar[self.rows] = 0
+        self.corners_pu = old.corners_pu + now.plant.network.response(kw, kvar)[self.buses]
+        return True
 
     def at_limit_pu(self, side: int) -> Array:
         return self.corners_pu[-1 if side > 0 else 0]
