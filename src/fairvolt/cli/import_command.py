@@ -69,7 +69,9 @@ def main(args: argparse.Namespace) -> int:
     print("\n sun  vars   customers in OpenDSS   error")
     for case in cases:
         found = f"{case.lowest_pu:.3f} to {case.highest_pu:.3f} pu      {case.error_pu:.6f} pu"
-        print(f"{case.sun:4.0%} {case.vars:+5.0f}   {'no solution' if math.isnan(case.error_pu) else found}")
+        print(
+            f"{case.sun:4.0%} {case.vars:+5.0f}   {'OpenDSS finds no solution' if math.isnan(case.error_pu) else found}"
+        )
     solved = [case for case in cases if not math.isnan(case.error_pu)]
     worst = max(solved, key=lambda case: case.error_pu, default=None)
     if worst:

@@ -22,6 +22,8 @@ def main(args: argparse.Namespace) -> int:
         raise InputError(f"--every must be from {TICK_S} to 86,400 seconds")
     found = replay(args.record, args.master, round(args.every * TICKS_PER_S))
     print(f"Replayed {found['instants']:,} instants in OpenDSS")
+    if found["unsolved_instants"]:
+        print(f"  OpenDSS finds no solution at {found['unsolved_instants']:,} more, so those are unchecked")
     for key, label in (("device_error", "the recorded device voltages"), ("customer_error", "any customer")):
         error = found[key]
         print(f"  largest error of {label}: {error['pu']:.6f} pu ({error['at']} at {error['t_s']} s)")

@@ -5,8 +5,8 @@ from itertools import product
 
 import numpy as np
 
-from fairvolt.errors import InputError
 from fairvolt.grid.unbalanced import UnbalancedNetwork
+from fairvolt.opendss.engine import NoSolution
 from fairvolt.opendss.twin import Twin
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import KVAR_SHARE, SOLAR
@@ -20,7 +20,7 @@ VARS = (-1.0, 0.0, 1.0)
 class Case:
     sun: float
     vars: float  # share of each inverter's limit
-    error_pu: float  # at the worst customer; NaN if there is no solution to compare
+    error_pu: float  # at the worst customer; NaN if OpenDSS finds no solution
     bus: str
     lowest_pu: float
     highest_pu: float
@@ -36,10 +36,10 @@ def compare_with_opendss(scenario: Scenario) -> list[Case]:
         outputs = sun * devices.kw * (devices.kind == SOLAR), share * KVAR_SHARE * devices.kva
         try:
             theirs = twin.voltages(*outputs, load, source_pu, network.switches)[buses.watched]
-            error = np.abs(network.voltages(*outputs, load, source_pu)[buses.watched] - theirs)
-        except InputError:
+        except NoSolution:
             cases.append(Case(sun, share, np.nan, "", np.nan, np.nan))
             continue
+        error = np.abs(network.voltages(*outputs, load, source_pu)[buses.watched] - theirs)
         cases.append(
             Case(sun, share, error.max(), buses.name[buses.watched][error.argmax()], theirs.min(), theirs.max())
         )

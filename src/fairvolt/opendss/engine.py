@@ -19,6 +19,10 @@ CONTROL_ITERATIONS = 200
 COORDINATE_FILE = re.compile(r"coord|busxy|[_-]xy\b", re.I)
 
 
+class NoSolution(InputError):
+    """OpenDSS's own iteration does not converge."""
+
+
 @dataclass(frozen=True)
 class Element:
     """`nodes` is (terminals, conductors), with -1 for the ground."""
@@ -72,8 +76,8 @@ class Feeder:
             self.command("solve")
             if self.dss.Solution.Converged():
                 return
-            self.dss.Solution.SolveDirect()  # or what it strayed to would spoil the next try
-        raise InputError(f"{self.master}: OpenDSS finds no solution in {ITERATIONS} iterations")
+        self.dss.Solution.SolveDirect()  # or what it strayed to would spoil the next case
+        raise NoSolution(f"{self.master}: OpenDSS finds no solution in {ITERATIONS} iterations")
 
     def volts(self) -> Array:
         """Complex, for each node."""
@@ -150,6 +154,9 @@ class Feeder:
     def _solve_as_shipped(self) -> None:
         self.controls_are_off = self.dss.Solution.ControlMode() < 0
         self.command(f"set mode=snapshot maxiterations={ITERATIONS} maxcontroliter={CONTROL_ITERATIONS}")
+        # They become devices anyway, and as impedances they cannot keep OpenDSS from converging.
+        for kind in ("pvsystem", "storage"):
+            self.command(f"batchedit {kind}..* model=2")
         self.command("makebuslist")
         self._ensure_bases()
         self.command(f"set controlmode={'off' if self.controls_are_off else 'static'}")

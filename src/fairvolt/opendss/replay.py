@@ -10,6 +10,7 @@ from fairvolt.errors import InputError
 from fairvolt.grid.unbalanced import UnbalancedNetwork
 from fairvolt.grid.weather import Weather
 from fairvolt.opendss.accuracy import TOLERANCE_PU
+from fairvolt.opendss.engine import NoSolution
 from fairvolt.opendss.twin import Twin
 from fairvolt.record.read import Record
 from fairvolt.units import TICKS_PER_S, V_HIGH_PU, V_LOW_PU, Array
@@ -53,13 +54,19 @@ def replay(folder: Path, master: Path | None = None, every_ticks: int = TICKS_PE
     watched = scenario.buses.watched
     at_devices, at_customers, switching = WorstError(), WorstError(), SwitchCount(len(network.switches))
     ticks, ours_out, theirs_out, lowest, highest = [], [], [], np.inf, 0.0
+    unsolved = 0
     for block in record.blocks(record.regions()[0]):
         switching.see(block.switches)
         for at in range(-block.first_tick % every_ticks, len(block), every_ticks):
             tick = block.first_tick + at
             state = block.p_kw[at].astype(float), block.q_kvar[at].astype(float), *weather.at(tick)[1:]
             network.switches = block.switches[at]
-            ours, theirs = network.voltages(*state), twin.voltages(*state, block.switches[at])
+            ours = network.voltages(*state)
+            try:
+                theirs = twin.voltages(*state, block.switches[at])
+            except NoSolution:
+                unsolved += 1
+                continue
             at_devices.see(block.v_pu[at] - network.at_devices(theirs), scenario.devices.name, tick)
             at_customers.see((ours - theirs)[watched], scenario.buses.name[watched], tick)
             ticks.append(tick)
@@ -67,12 +74,13 @@ def replay(folder: Path, master: Path | None = None, every_ticks: int = TICKS_PE
             theirs_out.append(out_of_band(theirs[watched]))
             lowest, highest = min(lowest, theirs[watched].min()), max(highest, theirs[watched].max())
     if not ticks:
-        raise InputError(f"{folder}: the record holds no ticks")
+        raise InputError(f"{folder}: the record holds no instant that OpenDSS can solve")
     lasting_s = np.diff(ticks, append=max(record.info.get("ticks", 0), ticks[-1] + 1)) / TICKS_PER_S
     return {
         "format": 1,
         "confirmed": max(at_devices.pu, at_customers.pu) <= TOLERANCE_PU,
         "instants": len(ticks),
+        "unsolved_instants": unsolved,
         "device_error": asdict(at_devices),
         "customer_error": asdict(at_customers),
         "lowest_pu": float(lowest),

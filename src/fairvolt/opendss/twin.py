@@ -34,6 +34,7 @@ class Twin:
         self.device_wiring = self._wiring[self._rows[scenario.devices.bus]]
         self._fed = np.unique(self.device_wiring.indices)
         self._place: Array | None = None
+        self._has_generators = False
 
         bus_of_row = np.argsort(self._rows)
         bus_of_node = {node: bus_of_row[row] for nodes, row in circuit.loads[["nodes", "row"]] for node in nodes}
@@ -101,7 +102,8 @@ class Twin:
 
     def _set_outputs(self, kw: Array, kvar: Array) -> None:
         generators = self.feeder.dss.Generators
-        if self._place is None:
+        if not self._has_generators:
+            self._has_generators = True
             for row in self._fed:
                 bus, kv = self.connection(row)
                 limits = f"vminpu={DEVICE_LOWEST_PU} vmaxpu=2 status=fixed"
