@@ -122,3 +122,15 @@ def test_every_controller_of_a_killed_host_needs_a_higher_epoch():
         auditor = Auditor(line, hosts=np.array([1, 0, 1, 2]))
         auditor.feed(play(line, down=steps((3, [1, 0, 1, 0]), (7, 0)), epoch=steps((7, restarted))))
         assert set(auditor.findings().promises["durability"].counts) == rules
+
+
+@pytest.mark.parametrize(
+    ("lost", "also", "rules"),
+    [([0], [], {"record lost"}), ([0, 1, 2], [], set()), ([0], [event(6, "partition", devices=[0])], set())],
+)
+def test_a_controller_that_lost_one_disk_must_come_back_if_it_can_reach_its_copies(lost, also, rules):
+    line = feeder(event(7, "crash", devices=lost, down_s=1.0, disk="lost"), *also, duration_s=40)
+    script = {"commit": steps(HALVED), "down": steps((7, [1, 0, 0, 0])), "epoch": steps((7, [0, 1, 1, 0]))}
+    summary = judge(line, doctored(play(line, **script), "running", 8, 40, 0, True), requests=halving())
+    assert broken(summary, "durability") == rules
+    assert summary["absent_device_s"] >= 33

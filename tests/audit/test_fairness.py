@@ -141,3 +141,8 @@ def test_silence_is_not_counted_while_zero_is_a_ratio_that_fits():
     assert broken(audit(LINE, ratio=steps((0, [0.05, 0, 0, 0])), silent=steps((0, 1))), "fairness") == {
         "too often silent"
     }
+
+
+def test_a_controller_that_commands_is_a_member_whether_or_not_it_reports():
+    block = doctored(play(LINE, ratio=steps((0, FIRST_BEHIND))), "running", 0, 36, 0, False)
+    assert broken(judge(LINE, block), "fairness") == {"unfair"}

@@ -15,6 +15,7 @@ from fairvolt.audit.findings import PROMISES, Findings, Now
 from fairvolt.audit.groups import Grouping
 from fairvolt.audit.plant import Plant
 from fairvolt.audit.ratios import LATE_TICKS, nearest_zero
+from fairvolt.audit.recovery import Recovery
 from fairvolt.audit.roster import Roster
 from fairvolt.audit.safety import Safety
 from fairvolt.audit.series import SeriesBuilder
@@ -43,6 +44,7 @@ class Auditor:
         self._safety, self._voltage = Safety(plant), Voltage(plant, self._grouping, self._shocks)
         self._fairness, self._durability = Fairness(plant, self._grouping.current), Durability(plant, hosts)
         self._fallback, self._costs, self._series = Fallback(plant), Costs(plant), SeriesBuilder(plant)
+        self._recovery = Recovery(plant, hosts, self._durability.tally)
         self._events = list(region.events)
         self._ticks = 0
         self._held: Block | None = None  # the start of an unfinished second
@@ -52,7 +54,7 @@ class Auditor:
     def add(self, event: Event) -> None:
         """An event that was injected into the run. Add it before the block that holds its tick."""
         self._events.append(event)
-        for part in (self._weather, self._roster, self._grouping, self._durability):
+        for part in (self._weather, self._roster, self._grouping, self._durability, self._recovery):
             part.add(event)
 
     def add_request(self, row: int, tick: int) -> None:
@@ -109,12 +111,10 @@ class Auditor:
         if block.first_tick > self._ticks:
             self._skip_to(block.first_tick)
         block = self._with_numbers(block)
-        skies, settings = [], []
+        skies, settings, running = [], [], block.running | (block.command_age_ticks == 1)
         for at, tick in enumerate(range(block.first_tick, block.first_tick + len(block))):
             roster = self._roster
-            member = roster.step(
-                tick, block.running[at], block.enrolled[at], block.command_age_ticks[at], block.version[at]
-            )
+            member = roster.step(tick, running[at], block.enrolled[at], block.command_age_ticks[at], block.version[at])
             settings.append((self._grouping.at(tick, member), roster.faulty, roster.changing, roster.struck))
             skies.append(self._weather.at(tick))
         for _, run in groupby(range(len(block)), key=lambda at: [id(part) for part in settings[at]]):
@@ -132,6 +132,7 @@ class Auditor:
         self._voltage.feed(stretch)
         fair = self._fairness.feed(stretch, shocked, self._voltage.doubted)
         self._durability.feed(stretch)
+        self._recovery.feed(stretch, self._grouping.mesh.every_link_up)
         self._fallback.feed(stretch)
         self._costs.feed(stretch)
         self._series.feed(stretch, fair, self._voltage.buses_out)

@@ -8,6 +8,7 @@ import numpy as np
 
 from fairvolt.audit.auditor import Auditor
 from fairvolt.audit.findings import Findings
+from fairvolt.audit.recovery import loses_disks
 from fairvolt.audit.requests import parse
 from fairvolt.audit.summary import FILE, summarize, write_summary
 from fairvolt.launch.placement import place
@@ -47,7 +48,7 @@ def _by_hand(request_id: str, refused: bool) -> bool:
 def _hosts(record: Record) -> Array:
     """Each device's host, or -1 where that does not matter or, for one that joined later, is not known."""
     hosts, count = np.full(len(record.scenario.devices), -1), record.info.get("hosts")
-    if isinstance(count, int) and any(event.kind in ("kill", "wipe") for event in record.scenario.events):
+    if isinstance(count, int) and any(event.kind == "kill" or loses_disks(event) for event in record.scenario.events):
         placed = place(load_scenario(record.folder / layout.SCENARIO), count)
         hosts[: len(placed)] = placed
     return hosts

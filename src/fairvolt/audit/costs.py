@@ -24,6 +24,7 @@ class Spent:
     effort: Array  # kvarh, battery kWh and curtailed kWh
     least_effort: Array
     battery_cycles: Array
+    absent_device_ticks: int  # enrolled, but down or waiting for a record
     commands_due: int
     commands_late: int
     late_ticks: int  # with any late command
@@ -41,7 +42,7 @@ class Costs:
         self._least_soc = plant.scenario.devices.soc.astype(float)
         self._least_power = np.zeros(3), np.zeros(count)
         self._solved_until, self._solved_pu = 0, np.zeros(0)
-        self._due = self._late = self._late_ticks = self._taps = 0
+        self._absent = self._due = self._late = self._late_ticks = self._taps = 0
 
     def feed(self, stretch: Stretch) -> None:
         plant, block, member = self._plant, stretch.block, stretch.groups.member
@@ -65,6 +66,8 @@ class Costs:
 
         late = (block.command_age_ticks > 1) & member
         self._due += int(np.count_nonzero(member)) * len(stretch)
+        if stretch.first_tick >= TICKS_PER_S:
+            self._absent += int(np.count_nonzero(block.enrolled[0] & ~member)) * len(stretch)
         self._late += int(np.count_nonzero(late))
         self._late_ticks += int(np.count_nonzero(late.any(axis=1)))
         self._taps += int(abs(block.switches - stretch.before("switches")).sum())
@@ -78,6 +81,7 @@ class Costs:
             self._effort.copy(),
             self._least_effort.copy(),
             self._moved_kwh[rows] / np.maximum(2 * self._plant.kwh[rows], 1e-9),
+            self._absent,
             self._due,
             self._late,
             self._late_ticks,

@@ -83,20 +83,20 @@ class Groups(Partition):
 
 class Grouping:
     def __init__(self, scenario: Scenario) -> None:
-        self._scenario, self._mesh = scenario, Mesh(scenario)
+        self._scenario, self.mesh = scenario, Mesh(scenario)
         self._nearest: tuple[Array, Array] | None = None
         self.current = self._groups(-1, np.full(len(scenario.devices), -1))
         self._recent = deque([self.current])
         self._retuned = {event.tick for event in scenario.events if event.kind == "radio"}
 
     def add(self, event: Event) -> None:
-        self._mesh.add(event)
+        self.mesh.add(event)
         if event.kind == "radio":
             self._retuned.add(event.tick)
 
     def at(self, tick: int, member: Array) -> Groups:
         """The same object for as long as no group and no radio setting changes. Ticks must rise."""
-        component = self._mesh.components(tick, member)
+        component = self.mesh.components(tick, member)
         if component is not None or tick in self._retuned:
             component = self.current.label if component is None else component
             _, first, number = np.unique(component[member], return_index=True, return_inverse=True)
@@ -121,7 +121,7 @@ class Grouping:
         return stayed
 
     def _groups(self, tick: int, label: Array) -> Groups:
-        return Groups(self._scenario, tick, label, self._mesh.flood(), lambda: self._nearest_of(label >= 0))
+        return Groups(self._scenario, tick, label, self.mesh.flood(), lambda: self._nearest_of(label >= 0))
 
     def _nearest_of(self, member: Array) -> Array:
         if self._nearest is None or not np.array_equal(member, self._nearest[0]):

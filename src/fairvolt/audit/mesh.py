@@ -100,6 +100,10 @@ class Mesh:
         self._label = connected_components(graph, connection="strong")[1]
         return self._label[: len(present)]
 
+    @property
+    def every_link_up(self) -> bool:
+        return self._states.all_up
+
     def flood(self) -> Flood:
         """A flood within each component, as the links stand."""
         inside = np.flatnonzero(self._open & (self._label[self._src] == self._label[self._dst]))

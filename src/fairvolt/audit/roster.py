@@ -5,6 +5,7 @@ from bisect import insort
 import numpy as np
 
 from fairvolt.audit.groups import DEADLINE_TICKS
+from fairvolt.audit.recovery import loses_disks
 from fairvolt.scenario.model import Event, Scenario
 from fairvolt.units import TICKS_PER_S, Array
 
@@ -79,7 +80,7 @@ class Roster:
         else:
             # Which devices a host held shows only in the record.
             self._struck_until[rows] = np.maximum(self._struck_until[rows], until + DEADLINE_TICKS)
-            self._lost_disk[rows] |= event.kind == "wipe" or event.fields.get("disk", "kept") != "kept"
+            self._lost_disk[rows] |= loses_disks(event)
             if event.kind in ("crash", "pause"):
                 self._down_until[rows] = np.maximum(self._down_until[rows], until)
         self._last_end = max(self._last_end, until)

@@ -201,6 +201,7 @@ def _messages(findings: Sequence[Findings], ticks: int) -> Summary:
         "messages_peak_share": peak / naive,
         "busiest_device": busiest,
         "late_ticks": max(region.spent.late_ticks for region in findings),
+        "absent_device_s": sum(region.spent.absent_device_ticks for region in findings) / TICKS_PER_S,
         "late_share": late / max(due, 1),
     }
 

@@ -52,6 +52,8 @@ def rows(summary: Summary) -> list[tuple[str, str, str]]:
         )
     if summary["tap_operations"]:
         costs["switching"] = f"{summary['tap_operations']:,} tap and capacitor operations"
+    if summary["absent_device_s"]:
+        costs["absent"] = f"{summary['absent_device_s']:,} device-seconds down or waiting for a record, and in no group"
     if summary["late_ticks"]:
         costs["late"] = f"{summary['late_share']:.3%} of commands, in {summary['late_ticks']:,} ticks"
     return table + [(name, "", text) for name, text in costs.items()]
