@@ -20,7 +20,7 @@ from fairvolt.host.share import Share, entry_event, read_share
 from fairvolt.host.store_sqlite import SqliteDisk
 from fairvolt.scenario.join import Join
 from fairvolt.signals import MEASUREMENT
-from fairvolt.units import Array
+from fairvolt.units import TICKS_PER_S, Array
 from fairvolt.wire.addresses import Address, grid_number, listening
 from fairvolt.wire.answers import answers
 from fairvolt.wire.datagram import Datagram, Kind
@@ -158,6 +158,8 @@ class HostProcess:
             self._log("stepping", tick=tick, **usage())
         else:
             self._skipped_ticks += tick - before - 1
+            if tick - before > TICKS_PER_S:
+                self._log("fell_behind", level="warning", tick=tick, skipped_ticks=tick - before - 1, **usage())
         self._stepped_s = self._tended_s = now_s
         self._fenced = bool(self._node.fenced.all())
 

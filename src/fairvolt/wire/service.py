@@ -88,13 +88,14 @@ def die_with_parent() -> None:
 
 
 def usage() -> dict[str, float]:
-    """This process's processor time so far, and the most memory that it has held."""
+    """This process's processor time so far, the most memory that it has held, and how often it waited for a page."""
     used = resource.getrusage(resource.RUSAGE_SELF)
     if sys.platform == "linux":  # where ru_maxrss starts at the size of the parent
         peak_bytes = int(Path("/proc/self/status").read_bytes().partition(b"VmHWM:")[2].split()[0]) * 1024
     else:
         peak_bytes = used.ru_maxrss
-    return {"cpu_s": round(used.ru_utime + used.ru_stime, 3), "peak_mb": round(peak_bytes / 1e6, 1)}
+    cpu_s = round(used.ru_utime + used.ru_stime, 3)
+    return {"cpu_s": cpu_s, "peak_mb": round(peak_bytes / 1e6, 1), "disk_page_faults": used.ru_majflt}
 
 
 @contextlib.contextmanager
