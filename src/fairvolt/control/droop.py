@@ -39,7 +39,7 @@ class Droop(RowState):
         self._play = np.minimum(1.2 * settings["noise_pu"] / self._width_pu, 0.2)
 
     def would_act_alone(self) -> Array:
-        return self.eye.strain_pu.max(axis=1) > _FULL_PU - 1.03 * self._width_pu
+        return self.eye.strain_pu.max(axis=1) > _FULL_PU - 1.2 * self._width_pu
 
     def step(self, view: View, common: Array) -> tuple[Array, Array]:
         """Each lane's ratio, and why."""
@@ -53,6 +53,7 @@ class Droop(RowState):
         strain = np.maximum(low, high)
         ratio, why = common.copy(), (common != 0).astype(np.uint8) * np.uint8(Why.FOLLOWING)
         silent = view.silent_s > SILENCE_S
+        strain *= silent | ~self.eye.stuck  # with a stuck sensor, the group is the better guide
 
         # One that hears again hands over gradually, if its bus needs what it was doing alone.
         at = np.flatnonzero(self._was_silent & ~silent & (strain > _RELIEVED_PU))

@@ -8,7 +8,7 @@ from fairvolt.control.droop import PRESSED_PU, SILENCE_S, Droop
 from fairvolt.control.eye import ALL, HIGH, LOW, clip
 from fairvolt.control.rule import Decision, Heard, Lanes, Rule, View
 from fairvolt.control.schedule.alarm import Alarm
-from fairvolt.control.schedule.bounds import KNOTS, NEVER, SHAPE, Bounds, roll
+from fairvolt.control.schedule.bounds import KNOT, KNOTS, NEVER, SHAPE, Bounds, roll
 from fairvolt.control.schedule.clock import Clock
 from fairvolt.control.schedule.course import Course
 from fairvolt.control.schedule.horizon import Horizon
@@ -23,6 +23,7 @@ from fairvolt.units import TICK_S, TICKS_PER_S, Array
 _V_STEP_PU = 1e-4
 _NO_RESET = 0xFFFF
 _CUT_OFF_S = 4.0
+_MOST_PIVOT_PU = 0.04
 _SIDE_WIDTH_PU = 0.03
 _STALE_SLOTS = 2 * KNOTS
 _PLANNING_TICKS = 4  # a power of two
@@ -94,11 +95,10 @@ class Schedule(Rule):
     def _spread_news(self, tick: Array) -> None:
         bounds = self._bounds
         if len(news := np.flatnonzero(bounds.changed)):
-            before = bounds.plan[news, :3]
+            before = bounds.plan[news]
             bounds.settle(news)
             bounds.changed[news] = False
-            moved = bounds.plan[news, :3] != before
-            urgent = moved[:, 0] | moved[:, 1] | (moved[:, 2] & (self._horizon.far_knot(news) > 2))
+            urgent = ((bounds.plan[news] != before) & (self._horizon.far_knot(news)[:, None] > KNOT)).any(axis=1)
             self._voice.tell(news, urgent)
             self._planner.raised_tick[news[urgent]] = tick[news[urgent]]
 
@@ -173,7 +173,16 @@ class Schedule(Rule):
         # In a conflict each controller leans to the limit that it is nearer to. The side that needs more draws more.
         strain = self._droop.eye.strain_pu
         self._leaning += (
-            clip((strain[:, LOW] - strain[:, HIGH] + 2 * self.tuning.pivot_pu * common) / _SIDE_WIDTH_PU, -1, 1)
+            clip(
+                (
+                    strain[:, LOW]
+                    - strain[:, HIGH]
+                    + 2 * clip(self.tuning.pivot_pu * common, -_MOST_PIVOT_PU, _MOST_PIVOT_PU)
+                )
+                / _SIDE_WIDTH_PU,
+                -1,
+                1,
+            )
             - self._leaning
         ) * 0.05
         return common + apart * self._leaning, step, apart

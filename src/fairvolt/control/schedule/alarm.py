@@ -97,16 +97,18 @@ class Alarm(RowState):
             at, side, np.minimum(np.where(contested, TIGHT_PU, aims.hard_pu[at]), deep_pu) - extra_pu, 0, base
         )
         dire = trusted & contested & (needs.droop.eye.strain_pu[at, side] > TIGHT_PU)
+        far = needs.horizon.far_knot(at)[:, None]
         for row, need, told, most in (
             (b.SOFT, soft, soft > 0, 1),
             (b.HARD, hard, trusted & (hard > 1), 2),
             (b.DIRE, hard, dire, 2),
         ):
             # Each raise is a flood, so it is made only when it matters, and then with something to spare.
-            present = bounds.levels[at, row + side, :2]
-            matters = told & (b.level(need) > np.minimum(present[:, 0], present[:, 1]))
+            matters = told & (
+                (b.level(need)[:, None] > bounds.levels[at, row + side]) & (far >= b.KNOT + (row == b.DIRE))
+            ).any(axis=1)
             spare = needs.tuning.urgent_extra * np.where(contested, 0.2, abs(need) + 0.2)
-            span = needs.horizon.far_knot(at)[:, None] + (row != b.DIRE) >= b.KNOT
+            span = far + (row != b.DIRE) >= b.KNOT
             raised = at[bounds.claim(at, row + side, (b.level(clip(need + spare, -2, most)) * matters)[:, None] * span)]
             aims.leading[raised, side] = True
             aims.bid[raised, side] = np.maximum(aims.bid[raised, side], bounds.levels[raised, row + side, 1])

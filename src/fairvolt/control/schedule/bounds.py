@@ -29,7 +29,8 @@ REST_KNOTS = 4
 REST_SLOTS = 16
 DRIFT_PER_LEVEL = 0.004
 REST_DEADBAND = 0.02
-_REST_GAIN = 10.0
+_DEAD_LEVELS = round(REST_DEADBAND / DRIFT_PER_LEVEL)
+_REST_PER_LEVEL = 0.1
 _MOST_REST = 0.5
 
 
@@ -149,8 +150,8 @@ class Bounds(RowState):
         """The ratio that brings the batteries back toward their starting charge."""
         if not drift_levels.any():
             return np.zeros((len(slot), KNOTS), np.float32)
-        drift = (drift_levels[:, :REST_KNOTS].astype(np.float32) - drift_levels[:, REST_KNOTS:]) * DRIFT_PER_LEVEL
-        ratio = clip((drift - clip(drift, -REST_DEADBAND, REST_DEADBAND)) * _REST_GAIN, -_MOST_REST, _MOST_REST)
+        drift = drift_levels[:, :REST_KNOTS].astype(np.float32) - drift_levels[:, REST_KNOTS:]
+        ratio = clip((drift - clip(drift, -_DEAD_LEVELS, _DEAD_LEVELS)) * _REST_PER_LEVEL, -_MOST_REST, _MOST_REST)
         place = (((slot % REST_SLOTS)[:, None] + KNOT) / REST_SLOTS).astype(np.float32)
         first, second, third = ratio[:, :1], ratio[:, 1:2], ratio[:, 2:3]
         return first + (second - first) * np.minimum(place, 1) + (third - second) * np.maximum(place - 1, 0)

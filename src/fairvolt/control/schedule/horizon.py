@@ -33,7 +33,7 @@ class Horizon(RowState):
 
     def far_knot(self, at: Array) -> Array:
         """The nearest knot that a claim made now reaches everyone before."""
-        return clip(np.ceil(self.crossing_s[at] / self.period_s[at] + 0.85), 2, b.KNOTS - 1).astype(np.intp)
+        return clip(np.ceil(self.crossing_s[at] / self.period_s[at] + 0.85), 2, b.KNOTS - 2).astype(np.intp)
 
     def time_flights(self, bounds: b.Bounds, lane: Array, age_s: Array) -> None:
         """A lane whose frames take much longer than the survey said tells its zone."""
@@ -47,6 +47,5 @@ class Horizon(RowState):
             bounds.claim(at[slow], b.SLOW, np.ceil(hop_s[slow, None] * TICKS_PER_S).astype(np.uint8).repeat(b.KNOTS, 1))
 
     def follow(self, bounds: b.Bounds, at: Array) -> None:
-        self.crossing_s[at] = _RESEND_S + self._hops[at] * np.maximum(
-            self._usual_hop_s[at], bounds.levels[at, b.SLOW, 0] * TICK_S
-        )
+        hop_s = np.maximum(self._usual_hop_s[at], bounds.levels[at, b.SLOW, 0] * TICK_S)
+        self.crossing_s[at] = np.minimum(_RESEND_S + self._hops[at] * hop_s, (b.KNOTS - 3) * self.period_s[at])

@@ -88,4 +88,5 @@ class Needs:
         unchallenged = self.witness.is_absent(at) & self.voice.has_given_up(at) & self.trusted(at, side)
         credible = self.witness.bears_out(self.droop.eye, at, side)
         self.aims.doubted[at] = ~credible
+        self.witness.suspect(self.droop.eye, at[~credible], side)
         return credible | unchallenged

@@ -99,7 +99,7 @@ class Planner(RowState):
         bidding &= (bid > b.ZERO) | (needs.opposed(at, side) < 0)
         aims.bid[at, side] = np.maximum(aims.bid[at, side], np.where(bidding, bid, b.level(need)))
         # It holds for a knot more than it must, so that a late renewal is harmless, and for two in steady weather.
-        bidding &= short | (bid > needs.bounds.levels[at, row + side, np.minimum(far + 1, b.KNOTS - 1)])
+        bidding &= short | (bid > needs.bounds.levels[at, row + side, far + 1])
         span = (far[:, None] <= b.KNOT) & ((far + 1 + ((bid == held) & (row != b.DIRE)))[:, None] >= b.KNOT)
         wanted = (bid * bidding)[:, None] * span
         if row != b.DIRE:
@@ -107,7 +107,7 @@ class Planner(RowState):
             between = (b.KNOT > 1) & (far[:, None] > b.KNOT) & bidding[:, None]
             wanted |= between * np.minimum(bid, needs.bounds.levels[at, row + side, 1])[:, None]
             planned = DIRECTION[side] * needs.bounds.plan[at]
-            fair = np.maximum(planned, last[:, None]) + _FAIR_STEP / self._lateness(needs, at[:, None])
+            fair = planned + _FAIR_STEP / self._lateness(needs, at[:, None])
             wanted = np.minimum(wanted, _level_below(fair))
         needs.bounds.claim(at, row + side, wanted)
 

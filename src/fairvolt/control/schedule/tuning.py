@@ -7,7 +7,7 @@ from dataclasses import dataclass
 class Tuning:
     # Planning
     period_s: tuple[float, float] = (3.0, 5.0)  # in a narrow zone, and in a usual one
-    pivot_pu: float = 0.02
+    pivot_pu: float = 0.035
     guard_pu: float = 0.005  # headroom is spent this far inside the limit,
     guard_pu_per_s: float = 0.0003  # and this much further for each second that the zone takes to cross
     regulated_guard_pu: float = 0.005

@@ -73,5 +73,12 @@ class Witness(RowState):
     def bears_out(self, eye: Eye, at: Array, side: int) -> Array:
         return self.lead_pu(eye, at, side) <= self._allowance_pu[at]
 
+    def suspect(self, eye: Eye, at: Array, side: int) -> None:
+        """A lead that the wires cannot explain counts as a jump, though it crept in or was there at the start."""
+        at = at[~self.is_absent(at) & ~self.is_suspect(at, side)]
+        self._jump_pu[at] = -DIRECTION[side] * self.lead_pu(eye, at, side)
+        self._jumped_to_pu[at] = DIRECTION[side] * (1 - eye.smooth_pu[at])
+        self._reported_before_pu[at], self._inquiry_ticks[at] = self._reported_pu(at, side), _INQUIRY_TICKS
+
     def is_absent(self, at: Array) -> Array:
         return self._reported_pu(at, 0) == _NO_REPORT
