@@ -214,3 +214,10 @@ def test_of_many_short_islands_the_worst_are_listed_and_all_are_counted():
     assert summary["verdict_group_ticks"] == {"short of capacity": 300}
     assert {verdict["buses"][0] for verdict in summary["verdicts"]} == {f"b{bus}" for bus in range(21, 31)}
     assert first_breach(audit(star, ratio=steps((0, [1.9] + [2] * 29))), "voltage")["devices"] == ["d0"]
+
+
+def test_a_device_whose_rating_is_cut_has_the_time_to_reach_its_new_limit():
+    line = feeder(load(1, 4.5), event(12, "capacity", devices=[1], scale=0.5), duration_s=22)
+    cut, commit = (12, [2, 0.4, 2, 2]), steps((14, (1, 1001, 0.5, True)))
+    assert state(audit(line, ratio=steps((1, 2), cut, (15, 2)), commit=commit), "voltage") == "kept"
+    assert broken(audit(line, ratio=steps((1, 2), cut), commit=commit), "voltage") == {"not at limit"}

@@ -62,7 +62,7 @@ class Judge:
         self._plant, self._grouping = plant, grouping
         self._fixable: dict[int, bool] = {}  # by group: the linear program is solved once for each stretch
         self._solved: dict[int, WhatIf] = {}
-        self._astray_until = np.full(len(plant.kind), -1)
+        self._astray_until, self._rerated_until = np.full((2, len(plant.kind)), -1)
 
     def begin(self, stretch: Stretch) -> None:
         self._fixable, self._solved = {}, {}
@@ -76,7 +76,9 @@ class Judge:
         plant, silent_ticks, tick = self._plant, stretch.block.silent_ticks.max(axis=0), stretch.ticks[-1]
         lapse = (silent_ticks >= SILENT_TICKS) & (silent_ticks <= min(_LONGEST_LAPSE_TICKS, stretch.first_tick - 3))
         astray = stretch.faulty | (lapse & (stretch.groups.spread(stretch.groups.size, 0) > 1))
-        self._astray_until[astray] = tick + plant.settle_s(stretch.block.scale[-1])[astray] * TICKS_PER_S
+        back_by = tick + plant.settle_s(stretch.block.scale[-1]) * TICKS_PER_S
+        rerated = stretch.changing | stretch.changed("scale")
+        self._astray_until[astray], self._rerated_until[rerated] = back_by[astray], back_by[rerated]
 
     def verdict(self, case: Overdue) -> Verdict:
         stretch, at, side = case.stretch, case.at, case.side
@@ -84,7 +86,7 @@ class Judge:
             return self._without_group(case)
         members = stretch.groups.rows(case.group)
         # Each device has 10 s from when it joined the bus's group. One that is changing its rating is held as it is.
-        bound = self._grouping.long_with(case.buses[0], stretch.ticks[at]) & ~stretch.changing
+        bound = self._grouping.long_with(case.buses[0], stretch.ticks[at]) & (self._rerated_until < stretch.ticks[at])
         rows = members[bound[members]]
         if len(rows):
             knows = case.is_out(stretch.block.v_pu[at, rows]) & ~stretch.faulty[rows]

@@ -18,6 +18,7 @@ from fairvolt.units import TICKS_PER_S, Array
 _STAY_TICKS = 2 * TICKS_PER_S
 _COME_BACK_TICKS = 20 * TICKS_PER_S
 _COMMANDS_KEPT_TICKS = 60 * TICKS_PER_S
+_EXACT_BREACHES = 200
 _MAX_SHORT_LISTED = 10
 _REEXAMINE_TICKS = 5 * TICKS_PER_S
 _MAX_CASES_ONCE_BROKEN = 64
@@ -133,13 +134,13 @@ class Voltage:
             elapsed_s = (tick - since) / TICKS_PER_S
             calm_s = (tick - self._shocks.of_bus[buses].max(initial=0)) / TICKS_PER_S
             case = Overdue(stretch, at, group, side, buses, elapsed_s, calm_s, self._commands.get(since))
-            # The promise is broken either way, so a wrong verdict is worked out again only every few seconds.
+            # After many breaches only the counts are at stake, so a wrong verdict stands for a few seconds.
             verdict = self._wrong.get((group, side))
             if verdict is None and len(self._wrong) >= _MAX_CASES_ONCE_BROKEN:
                 self.tally.count("not examined")
                 continue
             verdict = verdict or self._judge.verdict(case)
-            if verdict.right is False and not verdict.out_of_reach:
+            if verdict.right is False and not verdict.out_of_reach and self.tally.counts.total() > _EXACT_BREACHES:
                 self._wrong[group, side] = verdict
             self._apply(case, verdict)
 
