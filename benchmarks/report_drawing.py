@@ -1,4 +1,4 @@
-"""How long a report takes to open and to redraw in Chromium, with no GPU: `python benchmarks/report_drawing.py FILE`."""
+"""Times opening and redrawing a report in Chromium, with no GPU: `python benchmarks/report_drawing.py FILE`."""
 
 import shutil
 import sys
@@ -13,7 +13,8 @@ QUIET += ["--disable-component-update", "--disable-sync"]
 
 MOVES = {
     "move the slider": "slider.value = (3 * i) % slider.max; slider.dispatchEvent(new Event('input'))",
-    "zoom the map": "map.dispatchEvent(new WheelEvent('wheel', {deltaY: i < 30 ? -20 : 20, clientX: 200, clientY: 260}))",
+    "zoom the map": "map.dispatchEvent(new WheelEvent('wheel',"
+    " {deltaY: i < 30 ? -20 : 20, clientX: 200, clientY: 260}))",
 }
 TIMED = """async () => {
   const [slider, map] = ["slider", "map"].map((id) => document.getElementById(id));

@@ -177,6 +177,12 @@ def test_a_record_that_changed_after_its_audit_is_audited_again(uncontrolled, tm
     assert '"name":"safety","state":"broken"' in write_report(folder, jobs=1).read_text(encoding="utf-8")
 
 
+def test_a_damaged_summary_is_worked_out_again(uncontrolled, tmp_path):
+    folder = shutil.copytree(uncontrolled, tmp_path / "run")
+    (folder / "summary.json").write_text('{"format": 1}')
+    assert fairvolt.Run(folder).summary == fairvolt.Run(uncontrolled).summary
+
+
 def test_the_command_names_what_is_wrong(uncontrolled, tmp_path, capsys):
     assert main(["report", str(tmp_path)]) == 2
     assert "is not the record of a run" in capsys.readouterr().err

@@ -5,6 +5,7 @@ from typing import Any
 
 from fairvolt.audit import series, summary
 from fairvolt.audit.check import check
+from fairvolt.audit.table import lines
 from fairvolt.errors import InputError
 from fairvolt.record import layout
 from fairvolt.record.read import Record
@@ -26,7 +27,8 @@ def _stored(record: Record) -> dict[str, Any] | None:
     try:
         audited_ns = min((record.folder / name).stat().st_mtime_ns for name in (summary.FILE, series.FILE))
         stored = json.loads((record.folder / summary.FILE).read_bytes())
-    except (OSError, ValueError):
+        lines(stored)  # fails on a damaged summary
+    except (OSError, ValueError, LookupError, TypeError, AttributeError):
         return None
     current = all(path.stat().st_mtime_ns <= audited_ns for path in evidence if path.exists())
-    return stored if current and isinstance(stored, dict) and stored.get("format") == summary.FORMAT else None
+    return stored if current and stored.get("format") == summary.FORMAT else None
