@@ -24,7 +24,7 @@ def test_it_follows_the_run_to_its_end(visit, live, uncontrolled):
     advance(page, live, 19)
     page.wait_for_selector("body[data-drawn-at='19.9']")
     assert pixels(page, "map", ABOVE_BAND) and "Voltage" in text(page, ".promise.broken")
-    assert text(page, "#link") == "live"
+    page.wait_for_selector("#link:text-is('no new data')")
     live.dashboard.finish(json.loads((uncontrolled / "summary.json").read_text()))
     page.wait_for_selector("#link:text-is('finished')")
     assert page.is_disabled("button[value=cloud]")

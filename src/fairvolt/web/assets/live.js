@@ -1,6 +1,7 @@
 // The live dashboard: it polls the run, and its buttons send requests with the run's token.
 
 const POLL_MS = 500;
+const STALE_MS = 5000;
 const ANSWER_MS = 6000;
 const runToken = () => new URLSearchParams(location.hash.slice(1)).get("token");
 
@@ -12,7 +13,7 @@ function say(text) {
 
 function showLink(state, text) {
   Object.assign(byId("link"), { className: `pill ${state}`, textContent: text });
-  byId("actions").disabled = state !== "live" || !runToken();
+  byId("actions").disabled = state === "ended" || !runToken();
 }
 
 async function press(view, button) {
@@ -32,7 +33,7 @@ async function startDashboard() {
   for (const button of byId("actions").querySelectorAll("button")) button.onclick = () => press(view, button);
   if (!runToken()) say("To use the buttons, open the whole address that the run printed.");
 
-  let seen = -1;
+  let [seen, seenAt] = ["", -Infinity];
   for (;;) {
     // A hidden tab asks for nothing, and so costs the run nothing.
     if (!document.hidden) {
@@ -40,7 +41,7 @@ async function startDashboard() {
       if (!state) return showLink("ended", "run ended");
       if (state.film) {
         await unpack(state);
-        seen = state.serial;
+        [seen, seenAt] = [state.serial, Date.now()];
         view.showRun(state);
         view.showFrame(state.film, 0);
       }
@@ -49,7 +50,8 @@ async function startDashboard() {
         fetch(`state?after=${seen}`).catch(() => null); // tells the run that it may exit
         return showLink("ended", "finished");
       }
-      if (seen >= 0) showLink("live", "live");
+      if (Date.now() - seenAt < STALE_MS) showLink("live", "live");
+      else showLink("stale", seen ? "no new data" : "waiting");
     }
     await new Promise((resume) => setTimeout(resume, POLL_MS));
   }
