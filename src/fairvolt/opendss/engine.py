@@ -14,7 +14,7 @@ from fairvolt.opendss.staging import Stage
 from fairvolt.units import Array
 
 ITERATIONS = 500
-TOLERANCES_PU = (1e-7, 1e-4, 1e-3)
+TRIES = ((1e-7, False), (1e-4, False), (1e-4, True), (1e-3, True))  # tolerance, and whether to start anew
 CONTROL_ITERATIONS = 200
 COORDINATE_FILE = re.compile(r"coord|busxy|[_-]xy\b", re.I)
 
@@ -71,7 +71,9 @@ class Feeder:
 
     def solve(self) -> None:
         """A load that sits on a jump in its curve makes OpenDSS chatter, and then a looser tolerance has to do."""
-        for tolerance_pu in TOLERANCES_PU:
+        for tolerance_pu, afresh in TRIES:
+            if afresh:
+                self.dss.Solution.SolveDirect()
             self.dss.Solution.Convergence(tolerance_pu)
             self.command("solve")
             if self.dss.Solution.Converged():
@@ -154,9 +156,6 @@ class Feeder:
     def _solve_as_shipped(self) -> None:
         self.controls_are_off = self.dss.Solution.ControlMode() < 0
         self.command(f"set mode=snapshot maxiterations={ITERATIONS} maxcontroliter={CONTROL_ITERATIONS}")
-        # They become devices anyway, and as impedances they cannot keep OpenDSS from converging.
-        for kind in ("pvsystem", "storage"):
-            self.command(f"batchedit {kind}..* model=2")
         self.command("makebuslist")
         self._ensure_bases()
         self.command(f"set controlmode={'off' if self.controls_are_off else 'static'}")
