@@ -19,11 +19,11 @@ class Reach:
 
     def power(self, u: Array | float) -> tuple[Array, Array]:
         """The command for ratio `u` in -2..2: kW (for solar, minus what is curtailed) and kvar."""
-        head = np.minimum(np.maximum(u, -1), 1)
+        head = np.clip(u, -1, 1)
         reserve = u - head
-        kw = np.maximum(head, 0) * self.inject_kw + np.minimum(head, 0) * self.absorb_kw
-        kw += np.maximum(reserve, 0) * (self.inject_limit_kw - self.inject_kw)
-        kw += np.minimum(reserve, 0) * (self.absorb_limit_kw - self.absorb_kw)
+        kw = head.clip(0, 1) * self.inject_kw + head.clip(-1, 0) * self.absorb_kw
+        kw += reserve.clip(0, np.inf) * (self.inject_limit_kw - self.inject_kw)
+        kw += reserve.clip(-np.inf, 0) * (self.absorb_limit_kw - self.absorb_kw)
         return kw, head * self.kvar
 
 
@@ -32,8 +32,8 @@ def reach(kind: Array, kva: Array, kw: Array, above_floor_kwh: Array, below_ceil
     limit = np.minimum(kw, kva * KW_SHARE) * (kind == BATTERY)
     return Reach(
         kvar=KVAR_SHARE * kva,
-        inject_kw=np.minimum(limit, np.maximum(above_floor_kwh, 0) / HEADROOM_HOURS),
+        inject_kw=np.minimum(limit, above_floor_kwh.clip(0, np.inf) / HEADROOM_HOURS),
         inject_limit_kw=limit * (above_floor_kwh > 0),
-        absorb_kw=np.minimum(limit, np.maximum(below_ceiling_kwh, 0) / HEADROOM_HOURS),
+        absorb_kw=np.minimum(limit, below_ceiling_kwh.clip(0, np.inf) / HEADROOM_HOURS),
         absorb_limit_kw=limit * (below_ceiling_kwh > 0) + sun_kw * (kind == SOLAR),
     )

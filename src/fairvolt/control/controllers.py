@@ -77,7 +77,9 @@ class Controllers:
         self._own = {name: np.ascontiguousarray(fleet.settings[name]) for name in fleet.settings.dtype.names or ()}
         self._is_battery = self._own["kind"] == BATTERY
         self._is_solar = self._own["kind"] == SOLAR
+        self._has_panels = np.where(self._is_solar & (self._own["kw"] > 0), np.float32(1), np.float32("nan"))
         self._batteries = np.flatnonzero(self._is_battery)
+        self._battery_settings = [self._own[name][self._batteries] for name in ("efficiency", "ramp_kw_s", "lag_s")]
         self._slow = np.flatnonzero((self._own["lag_s"] > guards.QUICK_LAG_S) & rule.hurries)
         self._memory = _Memory(len(fleet))
         self._rule = self._new_rule(np.arange(len(self._lane_row)))
@@ -136,7 +138,7 @@ class Controllers:
                 v_pu=np.ascontiguousarray(measured["v_pu"]),
                 member=standing.member & (memory.unmeasured_s < _MEASUREMENT_LIFE_S),
                 silent_s=memory.silent_s,
-                sun=np.where(self._is_solar & (rated_kw > 0), sun_kw / np.maximum(rated_kw, 1e-6), np.float32("nan")),
+                sun=sun_kw / (rated_kw.clip(1e-6, np.inf) * self._has_panels),
                 charge_drift=(standing.soc - own["soc"]).astype(np.float32) * self._is_battery,
                 reach=table,
             )
@@ -202,13 +204,16 @@ class Controllers:
         # fmin and fmax also turn a rule's NaN into a number.
         kw = np.fmin(np.fmax(kw, -table.absorb_limit_kw), table.inject_limit_kw)
         kvar = np.fmin(np.fmax(kvar, -table.kvar), table.kvar)
-        flowing, efficiency, ramp, lag = measured["p_kw"][b], own["efficiency"][b], own["ramp_kw_s"][b], own["lag_s"][b]
+        flowing, (efficiency, ramp, lag) = measured["p_kw"][b], self._battery_settings
         most = guards.stoppable_kw(above_kwh[b] * efficiency, flowing, ramp, lag)
         least = -guards.stoppable_kw(below_kwh[b] / efficiency, -flowing, ramp, lag)
         kw[b] = np.minimum(np.maximum(kw[b], least), most)
 
         step = own["ramp_kw_s"] * np.float32(TICK_S)
-        kw, kvar = guards.ramped(kw, measured["cmd_kw"], step), guards.ramped(kvar, measured["cmd_kvar"], step)
+        kw, kvar = (
+            guards.ramped(kw, measured["cmd_kw"].copy(), step),
+            guards.ramped(kvar, measured["cmd_kvar"].copy(), step),
+        )
         usable = np.ones(len(kw), bool)
         new = np.flatnonzero(~self._memory.commanding)
         if len(new):

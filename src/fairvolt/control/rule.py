@@ -7,6 +7,7 @@ from typing import ClassVar
 import numpy as np
 
 from fairvolt.control.rows import RowState
+from fairvolt.control.settings import NOBODY
 from fairvolt.table import Reach
 from fairvolt.units import Array
 
@@ -62,6 +63,9 @@ class Rule(RowState, ABC):
 
     def __init__(self, lanes: Lanes) -> None:
         self.lanes = lanes
+        self._blank = np.zeros(len(lanes.settings), self.frame_type())
+        self._blank["version"], self._blank["to"] = FRAME_VERSION, NOBODY
+        self._blank["sender"], self._blank["zone"] = lanes.settings["id"], lanes.settings["zone"]
 
     @classmethod
     def frame_type(cls) -> np.dtype:
@@ -69,12 +73,8 @@ class Rule(RowState, ABC):
 
     def blank_frames(self, senders: Array) -> Array:
         """Broadcast frames from these lanes, for the rule to fill in."""
-        frames = np.zeros(len(senders), self.frame_type())
-        frames["version"] = FRAME_VERSION
-        frames["sender"] = self.lanes.settings["id"][senders]
-        frames["zone"] = self.lanes.settings["zone"][senders]
-        frames["to"] = 0xFFFFFFFF
-        return frames
+        whole = np.dtype((np.void, self._blank.itemsize))  # NumPy copies these at once, not field by field
+        return self._blank.view(whole).take(senders).view(self._blank.dtype)
 
     @abstractmethod
     def step(self, view: View, heard: Heard) -> Decision: ...

@@ -65,7 +65,8 @@ class Schedule(Rule):
         droop = self._droop
         self._age_ticks = (self._age_ticks + 1) & _AGE_MASK
         self._seen_ticks = np.minimum(self._seen_ticks + 1, 1000) * view.member
-        phase, rolled = self._keep_time(view, heard)
+        stamp_s = heard.frames["stamp_s"].copy()
+        phase, rolled = self._keep_time(view, heard, stamp_s)
         tick = (self._clock.time_s * TICKS_PER_S).astype(np.int64)
         droop.eye.step(view, droop.applied)
         able = view.member & ~droop.eye.stuck & ((view.silent_s <= SILENCE_S) | (droop.applied == 0))
@@ -76,7 +77,7 @@ class Schedule(Rule):
             self._planner.open_slot(needs, rolled)
         reported_pu = heard.frames["v"] * np.float32(_V_STEP_PU)
         self._witness.step(droop.eye, self._age_ticks, view.silent_s, heard.lane, reported_pu)
-        self._listen(heard, tick)
+        self._listen(heard, stamp_s, tick)
         self._spread_news(tick)
         self._rejoin(view)
         self._alarm.step(needs)
@@ -95,20 +96,23 @@ class Schedule(Rule):
     def _spread_news(self, tick: Array) -> None:
         bounds = self._bounds
         if len(news := np.flatnonzero(bounds.changed)):
-            before = bounds.plan[news]
+            before = bounds.plan.T.take(news, axis=1)
             bounds.settle(news)
             bounds.changed[news] = False
-            urgent = ((bounds.plan[news] != before) & (self._horizon.far_knot(news)[:, None] > KNOT)).any(axis=1)
+            urgent = (
+                (bounds.plan.T.take(news, axis=1) != before) & (self._horizon.far_knot(news) > KNOT[:, None])
+            ).any(axis=0)
             self._voice.tell(news, urgent)
             self._planner.raised_tick[news[urgent]] = tick[news[urgent]]
 
-    def _keep_time(self, view: View, heard: Heard) -> tuple[Array, Array]:
+    def _keep_time(self, view: View, heard: Heard, stamp_s: Array) -> tuple[Array, Array]:
         """Each lane's phase in its slot, and the lanes that have entered a new slot."""
         clock, bounds = self._clock, self._bounds
         clock.tick(view.now_s)
-        slept = np.flatnonzero(self._horizon.place(clock.time_s, ALL) >= bounds.slot + _STALE_SLOTS)
-        leaping = clock.follow(heard.lane, heard.frames["stamp_s"])
         place = self._horizon.place(clock.time_s, ALL)
+        slept = (place - bounds.slot >= _STALE_SLOTS).nonzero()[0]
+        moved, leaping = clock.follow(heard.lane, stamp_s)
+        place[moved] = self._horizon.place(clock.time_s[moved], moved)
         slot = np.floor(place).astype(np.int64)
         # Another clock renames the instants and keeps the plan. A start or a long sleep leaves no plan.
         renamed = np.concatenate([slept, leaping])
@@ -117,25 +121,28 @@ class Schedule(Rule):
             bounds.levels[slept], bounds.slot[renamed] = 0, slot[renamed]
         return (place - slot).astype(np.float32), np.concatenate([bounds.advance(slot), renamed])
 
-    def _listen(self, heard: Heard, tick: Array) -> None:
+    def _listen(self, heard: Heard, stamp_s: Array, tick: Array) -> None:
         bounds, lane, frames = self._bounds, heard.lane, heard.frames
         self._voice.count_echoes(lane)
         if not len(lane):
             return
         asking = np.flatnonzero(frames["answer_odds"])
         self._voice.answer(lane[asking], frames["answer_odds"][asking], self._age_ticks)
-        age_s = self._clock.time_s[lane] - frames["stamp_s"]
+        age_s = self._clock.time_s[lane] - stamp_s
         current = (age_s >= -1) & (age_s < KNOTS * self._horizon.period_s[lane])
         if not current.all():
             self._voice.correct(lane[~current], 0 * lane[~current], self._age_ticks)
-            lane, frames, age_s = lane[current], frames[current], age_s[current]
+            lane, frames, stamp_s, age_s = lane[current], frames[current], stamp_s[current], age_s[current]
         self._horizon.time_flights(bounds, lane, age_s)
 
         levels = frames["levels"].copy()
-        sent_slot = np.floor(self._horizon.place(frames["stamp_s"], lane)).astype(np.int64)
-        roll(levels, sent_slot, bounds.slot[lane])
-        levels[sent_slot > bounds.slot[lane]] = 0
-        if bounds.reset_tick.any() or (frames["reset_age_ticks"] != _NO_RESET).any():
+        sent_slot = np.floor(self._horizon.place(stamp_s, lane)).astype(np.int64)
+        slot = bounds.slot[lane]
+        roll(levels, sent_slot, slot)
+        levels[sent_slot > slot] = 0
+        if np.count_nonzero(bounds.reset_tick) or any(
+            (ages != _NO_RESET).any() for ages in frames["reset_age_ticks"].T
+        ):
             self._heed_resets(lane, frames, levels, tick)
         behind = bounds.merge(lane, levels)
         self._voice.correct(lane[behind], age_s[behind] * TICKS_PER_S, self._age_ticks)
@@ -194,9 +201,14 @@ class Schedule(Rule):
         lonesome = (view.silent_s > self.tuning.ask_after_s) & (acting | self._droop.would_act_alone())
         senders, odds = self._voice.step(self._age_ticks, bounds.active, acting, lonesome | self._aims.doubted)
         frames = self.blank_frames(senders)
-        frames["stamp_s"], frames["levels"] = self._clock.time_s[senders], bounds.levels[senders]
-        frames["reset_age_ticks"] = clip(tick[senders, None] - bounds.reset_tick[senders], 0, _NO_RESET)
-        frames["reset_age_ticks"][bounds.reset_tick[senders] == NEVER] = _NO_RESET
+        if not len(senders):
+            return senders, frames
+        frames["stamp_s"], frames["levels"] = self._clock.time_s[senders], bounds.levels.take(senders, axis=0)
+        for side in (LOW, HIGH):
+            reset_tick = bounds.reset_tick[:, side][senders]
+            frames["reset_age_ticks"][:, side] = np.where(
+                reset_tick == NEVER, _NO_RESET, clip(tick[senders] - reset_tick, 0, _NO_RESET)
+            )
         frames["v"] = np.rint(eye.smooth_pu[senders] / _V_STEP_PU) * (eye.seeing[senders] & ~eye.stuck[senders])
         frames["answer_odds"] = odds
         return senders, frames

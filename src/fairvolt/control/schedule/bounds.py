@@ -2,7 +2,8 @@
 
 Each side has three, of rising rank. A soft bound keeps a guard inside the limit with headroom alone. A hard one may
 spend the reserve. A dire one comes from a bus that is at its limit now, against a plan that pushes the other way; only
-dire bounds that cross split the group. A bound is stored as the push that it needs in its own direction, so every merge is a max.
+dire bounds that cross split the group. A bound is stored as the push that it needs in its own direction, so every
+merge is a max.
 """
 
 from functools import reduce
@@ -59,13 +60,15 @@ def _any_in_row(levels: Array) -> Array:
 def roll(levels: Array, slot: Array, to_slot: Array) -> None:
     """Moves levels on, in place, from the slot in which they were written."""
     for passed in range(1, int((to_slot - slot).max(initial=0)) + 1):
-        at = np.flatnonzero(slot + passed <= to_slot)
-        levels[at, :REST, :-1] = levels[at, :REST, 1:]
-        levels[at, :REST, -1] = DECAYED[levels[at, :REST, -1]]
-        levels[at, SLOW, :-1], levels[at, SLOW, -1] = levels[at, SLOW, 1:], 0
-        at = at[(slot[at] + passed) % REST_SLOTS == 0]
-        levels[at, REST, :-1] = levels[at, REST, 1:]
-        levels[at, REST, REST_KNOTS - 1 :: REST_KNOTS] = 0
+        at = (slot + passed <= to_slot).nonzero()[0]
+        rows = levels.take(at, axis=0)
+        rest, last = rows[:, REST].copy(), DECAYED.take(rows[:, :, -1])
+        rows.reshape(-1)[:-1] = rows.reshape(-1)[1:]
+        rows[:, :, -1], rows[:, SLOW, -1] = last, 0
+        rows[:, REST, REST_KNOTS - 1 :: REST_KNOTS] = 0
+        keeps_rest = (slot[at] + passed) % REST_SLOTS != 0
+        rows[keeps_rest, REST] = rest[keeps_rest]
+        levels[at] = rows
 
 
 class Bounds(RowState):
@@ -85,7 +88,7 @@ class Bounds(RowState):
         rolled = np.flatnonzero(slot > self.slot)
         if len(rolled):
             at = rolled[_any_in_row(self.levels.reshape(len(slot), -1).take(rolled, axis=0))]
-            levels = self.levels[at]
+            levels = self.levels.take(at, axis=0)
             roll(levels, self.slot[at], slot[at])
             self.levels[at], self.slot[rolled] = levels, slot[rolled]
             self.settle(at)
@@ -106,7 +109,9 @@ class Bounds(RowState):
         """Takes the max with frames rolled to their lane's slot. Returns the deliveries whose sender is behind."""
         theirs, ours = levels.reshape(-1, SHAPE[0] * KNOTS), self.levels.reshape(len(self.levels), -1)
         mine = ours.take(lane, axis=0)
-        differing = np.flatnonzero(_any_in_row(theirs ^ mine))
+        differing = _any_in_row(theirs ^ mine).nonzero()[0]
+        if not len(differing):
+            return differing
         lane, theirs, mine = lane[differing], theirs.take(differing, axis=0), mine.take(differing, axis=0)
         delivery, column = np.divmod(np.flatnonzero(theirs > mine), ours.shape[1])
         np.maximum.at(ours.reshape(-1), lane[delivery] * ours.shape[1] + column, theirs[delivery, column])
@@ -133,23 +138,27 @@ class Bounds(RowState):
 
     def settle(self, at: Array) -> None:
         """Chooses the ratio at each knot: the nearest to rest that the bounds allow, or midway where they cross."""
-        levels = self.levels[at]
-        value = VALUE.take(levels[:, :REST])
-        plan = rest = self._rest(levels[:, REST], self.slot[at])
+        if not len(at):
+            return
+        # Lanes go last here, because NumPy is quick only along a long axis.
+        levels = np.ascontiguousarray(self.levels.take(at, axis=0).transpose(1, 2, 0))
+        plan = rest = self._rest(levels[REST].T, self.slot[at]).T
+        overlap = np.zeros_like(plan)
         for rank in (SOFT, HARD, DIRE):
-            low, high = value[:, rank + LOW], -value[:, rank + HIGH]
-            plan = np.where(low <= high, clip(plan, low, high), (low + high) / 2)
-        self.plan[at], self.rest[at] = clip(plan, -RATIO_LIMIT, RATIO_LIMIT), rest[:, -1]
-        most = np.maximum(np.maximum(value[:, :HARD], value[:, HARD:DIRE]), value[:, DIRE:])
-        self.most[at] = reduce(np.maximum, most.T).T
-        self.split[at] = np.maximum(low - high, 0)[:, :2] / 2
-        self.active[at] = _any_in_row((plan != 0) | (low > high))
+            if levels[rank : rank + 2].any():
+                low, high = VALUE.take(levels[rank + LOW]), -VALUE.take(levels[rank + HIGH])
+                plan = np.where(low <= high, clip(plan, low, high), (low + high) / 2)
+                overlap = np.maximum(low - high, 0) if rank == DIRE else overlap
+        self.plan.T[:, at], self.rest[at] = clip(plan, -RATIO_LIMIT, RATIO_LIMIT), rest[-1]
+        self.most.T[:, at] = VALUE.take(levels[:REST].reshape(-1, 2, KNOTS, len(at)).max(axis=(0, 2)))
+        self.split.T[:, at] = overlap[:2] / 2
+        self.active[at] = ((plan != 0) | (overlap > 0)).any(axis=0)
 
     @staticmethod
     def _rest(drift_levels: Array, slot: Array) -> Array:
         """The ratio that brings the batteries back toward their starting charge."""
         if not drift_levels.any():
-            return np.zeros((len(slot), KNOTS), np.float32)
+            return np.zeros((len(slot), KNOTS), np.float32, order="F")
         drift = drift_levels[:, :REST_KNOTS].astype(np.float32) - drift_levels[:, REST_KNOTS:]
         ratio = clip((drift - clip(drift, -_DEAD_LEVELS, _DEAD_LEVELS)) * _REST_PER_LEVEL, -_MOST_REST, _MOST_REST)
         place = (((slot % REST_SLOTS)[:, None] + KNOT) / REST_SLOTS).astype(np.float32)

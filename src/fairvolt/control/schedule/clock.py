@@ -20,15 +20,15 @@ class Clock(RowState):
     def tick(self, host_s: Array) -> None:
         self.time_s = host_s + self._offset_s
 
-    def follow(self, lane: Array, stamp_s: Array) -> Array:
-        """Catches up with frames from the future, and returns the lanes that had to leap."""
+    def follow(self, lane: Array, stamp_s: Array) -> tuple[Array, Array]:
+        """Catches up with frames from the future. Returns the lanes that did, and those of them that had to leap."""
         # A frame is at least a tick old when it is read.
         ahead = np.flatnonzero((stamp_s + TICK_S > self.time_s[lane] + _TOLERANCE_S) & (stamp_s < _LATEST_S))
         if not len(ahead):
-            return ahead
+            return ahead, ahead
         lane, then_s = lane[ahead], stamp_s[ahead] + TICK_S
         leaping = np.unique(lane[then_s > self.time_s[lane] + _LEAP_S])
         before_s = self.time_s[lane]
         np.maximum.at(self.time_s, lane, then_s)
         self._offset_s[lane] += self.time_s[lane] - before_s
-        return leaping
+        return lane, leaping

@@ -46,25 +46,32 @@ class Voice(RowState):
 
     def count_echoes(self, lane: Array) -> None:
         """Every neighbor passes news on. If few were heard to, the mesh is thinner than surveyed: say it again."""
-        np.add.at(self._echoes, lane[self._echo_ticks[lane] > 0], np.int32(1))
+        waiting = self._echo_ticks > 0
+        if not waiting.any():
+            return
+        np.add.at(self._echoes, lane[waiting[lane]], np.int32(1))
         at = np.flatnonzero(self._echo_ticks == 1)
         self._send_within(at[self._echoes[at] < self._echoes_wanted[at]], 0)
-        self._echo_ticks -= self._echo_ticks > 0
+        self._echo_ticks -= waiting
 
     def correct(self, at: Array, frame_age_ticks: Array, age_ticks: Array) -> None:
         """A neighbor is behind. That counts only if our last frame had time to reach it before it spoke."""
         at = at[self._quiet_ticks[at] > frame_age_ticks + self._flight_ticks[at]]
+        if not len(at):
+            return
         luck = chance.uniform(self._dice[at], age_ticks[at])
         self._send_within(at, (luck * np.where(self._thinness[at] > 0, 1, 6)).astype(np.int32))
 
     def answer(self, at: Array, odds: Array, age_ticks: Array) -> None:
+        if not len(at):
+            return
         chosen = chance.uniform(self._dice[at], age_ticks[at]) * 255 < odds
         self._send_within(at[chosen & (self._quiet_ticks[at] > 3)], 0)
 
     def step(self, age_ticks: Array, active: Array, acting: Array, curious: Array) -> tuple[Array, Array]:
         """The lanes that send now, and for each the odds, out of 255, with which its neighbors should answer."""
         self._unanswered *= curious
-        self._ask_wait_ticks = np.maximum(self._ask_wait_ticks - 1, 0)
+        self._ask_wait_ticks = self._ask_wait_ticks - (self._ask_wait_ticks > 0)
         asking = curious & (self._ask_wait_ticks == 0) & ~self._has_news
         calling = self._is_beacon & acting & (self._quiet_ticks >= self._tuning.beacon_s * TICKS_PER_S)
         at = np.flatnonzero((self._wait_ticks <= 0) | asking | calling)
