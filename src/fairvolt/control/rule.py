@@ -55,7 +55,7 @@ class Decision:
 
 
 class Rule(RowState, ABC):
-    """Steps all lanes at once. A lane may depend only on its own settings, its own view and the frames that it hears."""
+    """Steps all lanes at once. A lane depends only on its own settings, its own view and the frames that it hears."""
 
     payload: ClassVar[list[tuple]] = []  # the fields of a frame after its header
 
