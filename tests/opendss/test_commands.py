@@ -138,7 +138,7 @@ def test_the_feeders_folder_is_not_taken_as_the_output(master, capsys):
     assert "holds other files" in capsys.readouterr().err
 
 
-@pytest.mark.parametrize("links", ["phase", "nearest"])
+@pytest.mark.parametrize("links", ["zone", "nearest"])
 def test_import_writes_a_cloud_and_a_noon_step(master, tmp_path, capsys, links):
     out = tmp_path / "out"
     assert fairvolt("import", master(LOADS), "--out", out, "--solar", 24, "--batteries", 6, "--links", links) == 0
@@ -147,6 +147,20 @@ def test_import_writes_a_cloud_and_a_noon_step(master, tmp_path, capsys, links):
     assert sorted(cloud.zones) == ["A", "B", "C"]
     assert (cloud.events[0].fields["to"], noon.events[0].fields["to"], len(noon.devices)) == (0.3, 1.0, 30)
     assert np.diff(cloud.devices.zone[cloud.links]).any() == (links == "nearest")
+
+
+def test_zones_can_end_at_regulators(master, tmp_path):
+    regulator = """
+        new transformer.r2 phases=1 buses=[end.2 out.2] kvs=[7.2 7.2] kvas=[2000 2000] xhl=0.1
+        new regcontrol.r2 transformer=r2 winding=2 vreg=122 ptratio=60
+        new line.far phases=1 bus1=out.2 bus2=far.2 length=1
+        new load.far bus1=far.2 phases=1 kv=7.2 kw=300
+    """
+    out = tmp_path / "out"
+    assert fairvolt("import", master(LOADS + regulator), "--out", out, "--solar", 14, "--zones", "section") == 0
+    table = pd.read_csv(out / "devices.csv")
+    zones = dict(zip(table.bus, table.zone, strict=True))
+    assert (zones["far.2"], zones["end.2"], zones["mid.2"], zones["end.1"]) == ("B/r2", "B", "B", "A")
 
 
 def test_an_edited_scenario_runs_without_opendss_and_opendss_confirms_it(master, tmp_path, capsys):

@@ -27,10 +27,16 @@ def configure(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--seed", type=int, default=1, help="for the placed fleet and the scenario (default: 1)")
     parser.add_argument("--coordinates", type=Path, metavar="FILE", help="a file for OpenDSS's BusCoords command")
     parser.add_argument(
-        "--links",
-        choices=("phase", "nearest"),
+        "--zones",
+        choices=("phase", "section"),
         default="phase",
-        help="radios link to the nearest devices of their own phase (default), or of any phase, and then relay",
+        help="a zone for each phase (default), or for each phase of each section between regulators",
+    )
+    parser.add_argument(
+        "--links",
+        choices=("zone", "nearest"),
+        default="zone",
+        help="radios link to the nearest devices of their own zone (default), or of any zone, and then relay",
     )
 
 
@@ -38,14 +44,19 @@ def main(args: argparse.Namespace) -> int:
     from fairvolt.launch.preflight import warn
     from fairvolt.opendss.accuracy import TOLERANCE_PU, compare_with_opendss
     from fairvolt.opendss.folder import NOTES_FILE, write_folder
-    from fairvolt.opendss.importer import FleetOrder, import_feeder, with_links_across_zones
+    from fairvolt.opendss.importer import FleetOrder, import_feeder
+    from fairvolt.opendss.zoning import with_links_across_zones, with_zones_split_at_regulators
     from fairvolt.scenario.load import load_scenario
     from fairvolt.units import BATTERY, SOLAR
 
     _check(args)
     order = FleetOrder(args.solar, args.batteries, args.solar_kw, args.seed)
     imported = import_feeder(args.master, order, args.coordinates)
-    scenario = with_links_across_zones(imported.scenario) if args.links == "nearest" else imported.scenario
+    scenario = imported.scenario
+    if args.zones == "section":
+        scenario = with_zones_split_at_regulators(scenario)
+    if args.links == "nearest":
+        scenario = with_links_across_zones(scenario)
     try:
         write_folder(scenario, imported.notes, args.out, keep_links=args.links == "nearest")
     except OSError as error:

@@ -1,6 +1,6 @@
 """From an OpenDSS feeder to a scenario that runs without OpenDSS."""
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
@@ -86,12 +86,6 @@ def import_feeder(master: Path, order: FleetOrder, coordinates: Path | None = No
         circuit=circuit.arrays(),
     )
     return Imported(scenario, feeder.notes)
-
-
-def with_links_across_zones(scenario: Scenario) -> Scenario:
-    """Each radio reaches its nearest neighbors whatever their phase, and relays for them."""
-    as_one_zone = replace(scenario.devices, zone=0 * scenario.devices.zone)
-    return replace(scenario, links=default_links(scenario.buses, as_one_zone, scenario.radio.neighbors))
 
 
 def _admittance(wires: Wires, switched: set[str]) -> dict[str, Array]:
