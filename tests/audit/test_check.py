@@ -25,12 +25,16 @@ def original(tmp_path_factory):
     faults = event(40, "crash", devices=[0], down_s=4.0, disk="kept"), event(50, "silence", devices=EVERY_DEVICE)
     scenario = feeder(load(2, 2.4), *faults)
     script = {"down": steps((40, [1, 0, 0, 0]), (44, 0)), "epoch": steps((44, [1, 0, 0, 0])), "silent": steps((50, 1))}
-    start_record(folder, scenario, mode="simulate", control="script")
+    write(folder, scenario, play(scenario, ratio=steps((3, 0.5)), **script), "simulate")
+    return folder
+
+
+def write(folder, scenario, block, mode):
+    start_record(folder, scenario, mode=mode, control="script")
     recorder = Recorder(folder, scenario)
-    recorder(play(scenario, ratio=steps((3, 0.5)), **script))
+    recorder(block)
     recorder.close()
     finish_record(folder, ticks=scenario.ticks, wall_s=1.5)
-    return folder
 
 
 @pytest.fixture
@@ -118,3 +122,10 @@ def test_check_agrees_with_the_audit_during_a_simulation(tmp_path, capsys):
     assert (code, during) == check(tmp_path)
     assert (code, during["promises"]["safety"]["exercised"]) == (1, False)
     assert "safety     not exercised" in capsys.readouterr().out
+
+
+@pytest.mark.parametrize(("retired", "code"), [(0, 0), (2, 1)])
+def test_a_device_may_ramp_down_for_a_retirement_that_nobody_logged(tmp_path, retired, code):
+    line, ratio = feeder(duration_s=40), steps((0, 0.5), (33, [0, 0.5, 0.5, 0.5]))
+    write(tmp_path, line, play(line, ratio=ratio, commit=steps((35, (retired, 1001, 1, False)))), "run")
+    assert check(tmp_path)[0] == code

@@ -134,3 +134,11 @@ def test_a_controller_that_lost_one_disk_must_come_back_if_it_can_reach_its_copi
     summary = judge(line, doctored(play(line, **script), "running", 8, 40, 0, True), requests=halving())
     assert broken(summary, "durability") == rules
     assert summary["absent_device_s"] >= 33
+
+
+@pytest.mark.parametrize(
+    ("at_s", "restarts", "rules"), [(6.5, 0, {"applied twice"}), (9, 1, {"applied twice"}), (9, 0, set())]
+)
+def test_a_live_run_tells_a_repeat_from_a_second_client(at_s, restarts, rules):
+    block = play(LINE, commit=steps(HALVED, (at_s, (0, 2001, 0.25, True))), epoch=steps((8, restarts)))
+    assert broken(judge(LINE, block, requests=halving(), mode="run"), "durability") == rules

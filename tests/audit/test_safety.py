@@ -85,3 +85,9 @@ def test_a_battery_outside_its_range_only_moves_toward_it():
 
 def test_solar_that_is_not_yet_enrolled_is_not_curtailing():
     assert broken(audit(feeder(event(5, "enroll", devices=[1]), duration_s=3)), "safety") == set()
+
+
+def test_a_restarted_grid_simulator_that_forgets_its_set_points_breaks_no_ramp():
+    block = doctored(play(LINE, ratio=steps((0, [0, 1, 0, 0]))), "cmd_kvar", 8, 12, 1, 0)
+    assert broken(judge(LINE, block), "safety") == {"ramp"}
+    assert broken(judge(LINE, doctored(block, "command_age_ticks", 8, 12, 1, 255)), "safety") == set()

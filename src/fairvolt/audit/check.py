@@ -10,7 +10,7 @@ from fairvolt.audit.auditor import Auditor
 from fairvolt.audit.findings import Findings
 from fairvolt.audit.recovery import loses_disks
 from fairvolt.audit.requests import parse
-from fairvolt.audit.summary import FILE, summarize, write_summary
+from fairvolt.audit.summary import FILE, exit_code, summarize, write_summary
 from fairvolt.launch.placement import place
 from fairvolt.record import layout
 from fairvolt.record.read import Record
@@ -19,6 +19,8 @@ from fairvolt.scenario.model import Scenario
 from fairvolt.units import TICKS_PER_S, Array
 from fairvolt.workers import in_parallel, job_count
 
+_ASKED_BEFORE_S = 30
+
 
 def check(folder: Path | str, jobs: int | None = None) -> dict[str, Any]:
     """Writes summary.json and the series into the record, and returns the summary."""
@@ -26,19 +28,29 @@ def check(folder: Path | str, jobs: int | None = None) -> dict[str, Any]:
     # An earlier verdict must not outlive a record that can no longer be read.
     with suppress(OSError):
         (record.folder / FILE).unlink()
-    findings = None
     if record.light:
         summary = record.stored_summary()
-    else:
-        requests = record.requests()
-        # The scenario's own operator is known from its events.
-        asked = [(r.device, round(r.sent_s * TICKS_PER_S)) for r in parse(requests) if _by_hand(r.id, r.refused)]
-        hosts = _hosts(record)
-        tasks = [(record.folder, region, hosts[region.devices.id], asked) for region in record.regions()]
-        findings = list(in_parallel(_audit, tasks, job_count(jobs)))
+        write_summary(folder, summary)
+        return summary
+    requests = record.requests()
+    # The scenario's own operator is known from its events.
+    asked = [(r.device, round(r.sent_s * TICKS_PER_S)) for r in parse(requests) if _by_hand(r.id, r.refused)]
+    findings = _audit_all(record, asked, jobs)
+    summary = summarize(findings, requests, record.info)
+    if summary["requests"]["unlogged"] and exit_code(summary) == 1:
+        # A device ramps before its change is committed, and only the commit shows that another client had asked.
+        for change in summary["requests"]["unlogged"]:
+            asked.append((change["device"], round((change["t_s"] - _ASKED_BEFORE_S) * TICKS_PER_S)))
+        findings = _audit_all(record, asked, jobs)
         summary = summarize(findings, requests, record.info)
     write_summary(folder, summary, findings)
     return summary
+
+
+def _audit_all(record: Record, asked: list[tuple[str, int]], jobs: int | None) -> list[Findings]:
+    hosts = _hosts(record)
+    tasks = [(record.folder, region, hosts[region.devices.id], asked) for region in record.regions()]
+    return list(in_parallel(_audit, tasks, job_count(jobs)))
 
 
 def _by_hand(request_id: str, refused: bool) -> bool:

@@ -29,6 +29,7 @@ class State:
     version: int
     scale: float
     enrolled: bool
+    epoch: int = 0
     last_outside_tick: int = -1  # the last at which its actual output was past this rating
 
 
@@ -121,7 +122,7 @@ class Durability:
 
     def _follow_states(self, stretch: Stretch) -> None:
         block, earlier = stretch.block, stretch.earlier
-        columns = block.version, block.scale, block.enrolled
+        columns = block.version, block.scale, block.enrolled, block.epoch
         old = earlier.version[-1], earlier.scale[-1], earlier.enrolled[-1]
         changed = stretch.changed("version") | stretch.changed("scale") | stretch.changed("enrolled")
         for row in np.flatnonzero(changed | (~block.enrolled[0] & (stretch.first_tick == 0))).tolist():

@@ -14,6 +14,7 @@ from fairvolt.units import TICKS_PER_S
 
 FORMAT = 1
 
+_IN_FLIGHT_S = 1.0
 _UNTOUCHED = State(0, 0, 1.0, True)
 
 
@@ -28,6 +29,7 @@ class Request:
     refused: bool = False
     answer: State | None = None  # the first acknowledgment, with the tick that it cites
     acknowledged_s: float = math.inf
+    last_logged_s: float = -math.inf
 
     def applied(self, state: State, table_kva: float) -> tuple[float, bool]:
         if self.kind != "capacity":
@@ -47,7 +49,7 @@ def parse(lines: Iterable[Mapping[str, Any]]) -> list[Request]:
             scale, kva = (None if line.get(name) is None else float(line[name]) for name in ("scale", "kva"))
             new = Request(str(line["id"]), str(line["device"]), line["kind"], scale, kva)
             request, t_s = requests.setdefault((new.id, new.device), new), float(line["t_s"])
-            request.sent_s = min(request.sent_s, t_s)
+            request.sent_s, request.last_logged_s = min(request.sent_s, t_s), max(request.last_logged_s, t_s)
             request.refused |= line["status"] == "refused"
             if line["status"] == "acknowledged" and t_s < request.acknowledged_s:
                 request.acknowledged_s = t_s
@@ -66,7 +68,7 @@ class Ledger:
 
     def __init__(self, every_request_is_logged: bool, recorded_ticks: int) -> None:
         self.safety, self.durability = Tally(), Tally()
-        self.unlogged_changes = 0
+        self.unlogged: list[tuple[str, int]] = []  # device and tick
         self._closed, self._recorded_ticks = every_request_is_logged, recorded_ticks
 
     def judge(self, requests: list[Request], states: Mapping[str, list[State]], table_kva: Mapping[str, float]) -> None:
@@ -92,15 +94,20 @@ class Ledger:
                 done[cause.id] = new
             elif _same((old.scale, old.enrolled), new):
                 continue
-            elif repeat := next((request for request in fitting if request.id in done and request.scale), None):
+            elif repeat := next((r for r in fitting if r.id in done and self._repeats(r, done[r.id], new)), None):
                 self._broken("applied twice", new.tick, device, f"{change}, by request {repeat.id} again")
             elif self._closed:
                 self._broken("change undone", new.tick, device, f"{change}, which no request asked for")
             else:
-                self.unlogged_changes += 1
+                self.unlogged.append((device, new.tick))
         for request in requests:
             if request.answer and request.answer.tick < self._recorded_ticks:
                 self._judge_answer(request, request.answer, done.get(request.id), states, kva)
+
+    def _repeats(self, request: Request, first: State, second: State) -> bool:
+        """An unlogged client may have asked for the same again, so a live run needs a retry or a restart as a cause."""
+        retried = request.answer is None or second.tick <= (request.last_logged_s + _IN_FLIGHT_S) * TICKS_PER_S
+        return request.scale is not None and (self._closed or retried or second.epoch > first.epoch)
 
     def _judge_answer(
         self, request: Request, answer: State, commit: State | None, states: list[State], kva: float

@@ -6,7 +6,7 @@ import numpy as np
 
 from fairvolt.audit.plant import Plant
 from fairvolt.audit.ratios import table_kw
-from fairvolt.audit.stretch import Stretch
+from fairvolt.audit.stretch import NO_COMMAND_AGE, Stretch
 from fairvolt.audit.tally import Tally
 from fairvolt.units import COMMAND_LIFE_TICKS, KVAR_SHARE, Array
 
@@ -104,7 +104,10 @@ class Safety:
             limit = np.broadcast_to(allowed, new.shape)[t, d]
             return f"command went from {old[t, d]:.4f} to {new[t, d]:.4f} {unit}; the ramp allows {limit:.4f}"
 
-        self._flag("ramp", (abs(new - old) > allowed) & ~restarted, stretch, detail)
+        wrong = abs(new - old) > allowed
+        if wrong.any():
+            # A restarted grid simulator holds no command at all, which is no controller's doing.
+            self._flag("ramp", wrong & ~restarted & ~((age == NO_COMMAND_AGE) & (new == 0)), stretch, detail)
         if age.max(initial=0) > COMMAND_LIFE_TICKS + 1:
             stuck = abs(new) > np.maximum(abs(old) - plant.step_kw, 0) + plant.rounding_kw
             self._flag(

@@ -12,6 +12,7 @@ from fairvolt.record.block import Block
 from fairvolt.units import TICKS_PER_S, Array
 
 COLUMNS = [column.name for column in fields(Block) if column.name != "first_tick"]
+NO_COMMAND_AGE = 255
 SILENT_TICKS = 2 * TICKS_PER_S
 
 Sky = tuple[Array, Array, Array]  # the sun's share, the load multiplier and source_pu
@@ -84,7 +85,7 @@ class Stretch:
     def accepted(self) -> Array:
         """Whether a new command came into force."""
         age = self.block.command_age_ticks
-        return (age <= self.before("command_age_ticks")) & (age < 255)
+        return (age <= self.before("command_age_ticks")) & (age < NO_COMMAND_AGE)
 
     def changed(self, name: str) -> Array:
         """For each device, whether a column of the record differs from the tick before these."""

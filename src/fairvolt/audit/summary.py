@@ -52,7 +52,8 @@ def summarize(findings: Sequence[Findings], requests: Iterable[Mapping[str, Any]
         "sent": len(asked),
         "acknowledged": sum(request.answer is not None for request in asked),
         "refused": sum(request.refused and request.answer is None for request in asked),
-        "unlogged_changes": ledger.unlogged_changes,
+        "unlogged_changes": len(ledger.unlogged),
+        "unlogged": [{"device": device, "t_s": tick / TICKS_PER_S} for device, tick in ledger.unlogged],
     }
     summary["restarts"] = sum(region.restarts for region in findings)
     summary["worst_charge_error"] = round(max(region.worst_charge_error for region in findings), 7)
