@@ -16,11 +16,14 @@ from pathlib import Path
 from typing import Any
 
 from fairvolt.wire.folder import ClusterFolder
+from fairvolt.workers import job_count
 
 _GRID_WAIT_S = 600  # a host that cannot start exits, and that ends the run sooner
 _STOP_S = 10.0
 _LONGEST_BACKOFF_S = 5.0
 _SETTLED_S = 10.0
+_CROWD_PER_CORE = 8
+_CROWD_NICENESS = 12
 
 
 @dataclass
@@ -48,6 +51,8 @@ class Processes:
         self.logs = folder.path / "logs"
         self.logs.mkdir()
         self.hosts = [_Host() for _ in range(plan["hosts"])]
+        # Among hundreds of equals the physics would get too little time, and hosts can skip ticks while it cannot.
+        self._crowded = plan["hosts"] > _CROWD_PER_CORE * job_count(None)
         self.grids: list[subprocess.Popen] = []
         self._leash, self._leash_end = os.pipe()
         self._selector = selectors.DefaultSelector()
@@ -79,6 +84,9 @@ class Processes:
                     launched = {"time": round(time.time(), 3), "level": "info", "host": index, "event": "launched"}
                     log.write(json.dumps(launched).encode() + b"\n")
                     host.process, host.started_s = self._spawn("host", index, [], stdout=log), now_s
+                if self._crowded:
+                    with suppress(OSError):
+                        os.setpriority(os.PRIO_PROCESS, host.process.pid, min(os.nice(0) + _CROWD_NICENESS, 19))
             elif host.process and now_s >= host.thaw_at_s:
                 host.process.send_signal(signal.SIGCONT)
                 host.thaw_at_s = math.inf
