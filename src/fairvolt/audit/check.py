@@ -48,8 +48,8 @@ def check(folder: Path | str, jobs: int | None = None) -> dict[str, Any]:
 
 
 def _audit_all(record: Record, asked: list[tuple[str, int]], jobs: int | None) -> list[Findings]:
-    hosts = _hosts(record)
-    tasks = [(record.folder, region, hosts[region.devices.id], asked) for region in record.regions()]
+    hosts, ids = _hosts(record), record.scenario.devices.id
+    tasks = [(record.folder, region, hosts[ids.searchsorted(region.devices.id)], asked) for region in record.regions()]
     return list(in_parallel(_audit, tasks, job_count(jobs)))
 
 
