@@ -1,0 +1,64 @@
+"""Repeats the whole independent check: `python -m tests.independent`. Exits with 1 if a promise is broken."""
+
+import argparse
+import shutil
+import sys
+import tempfile
+import time
+from concurrent.futures import ProcessPoolExecutor
+from multiprocessing import get_context
+from pathlib import Path
+
+from .drills import drills
+from .judge import judge
+from .runs import SIMULATED, audit_of, examine
+from .verdicts import FIVE_PROMISES, PROMISES, Verdicts
+
+
+def report(name, verdicts, audit):
+    states = ", ".join(
+        f"{promise} {verdicts.state(promise)}" for promise in PROMISES if verdicts.state(promise) != "kept"
+    )
+    print(f"{name}: {states or 'all kept'}")
+    figures = verdicts.most | verdicts.sums
+    print("    " + ", ".join(f"{key} {value:,.6g}" for key, value in figures.items() if value))
+    for line in verdicts.breach_lines():
+        print(f"    BREACH {line}")
+    for promise in FIVE_PROMISES:
+        if audit and (audit[promise]["state"] == "broken") != (verdicts.state(promise) == "BROKEN"):
+            print(
+                f"    DIFFERS on {promise}: `fairvolt check` says {audit[promise]['state']}, {audit[promise]['detail']}"
+            )
+    sys.stdout.flush()
+
+
+def main():
+    parser = argparse.ArgumentParser(prog="python -m tests.independent", description=__doc__)
+    parser.add_argument("names", nargs="*", help=f"some of {', '.join([*drills(0), *SIMULATED])} (default: all)")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--record", type=Path, help="only judge this record")
+    parser.add_argument("--keep", type=Path, help="a new folder for the records (default: a temporary one)")
+    parser.add_argument("--jobs", type=int, default=3, help="simulations at once, beside the drills (default: 3)")
+    options, total, start_s = parser.parse_args(), Verdicts(), time.monotonic()
+    if options.record:
+        report(options.record, total.add(judge(options.record)), audit_of(options.record))
+    else:
+        names, work = options.names or [*SIMULATED, *drills(0)], options.keep or Path(tempfile.mkdtemp())
+        virtual, real = (ProcessPoolExecutor(jobs, get_context("spawn")) for jobs in (options.jobs, len(drills(0))))
+        with virtual, real:
+            runs = {n: (virtual if n in SIMULATED else real).submit(examine, n, work / n, options.seed) for n in names}
+            for name, run in runs.items():
+                report(name, *run.result())
+                total.add(run.result()[0])
+        if total.breaches or options.keep:
+            print(f"The records are in {work}")
+        else:
+            shutil.rmtree(work)
+    print(f"\nVerdicts, after {time.monotonic() - start_s:.0f} s")
+    for promise in PROMISES:
+        print(f"  {promise:12} {total.state(promise):14} {total.count(promise):>14,} cases")
+    return int(bool(total.breaches))
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,203 @@
+"""Real clusters on loopback, started with the `fairvolt` command, and the faults done to their processes."""
+
+import json
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+import time
+from contextlib import suppress
+from pathlib import Path
+
+from .relay import LOOPBACK, Relay
+
+FAIRVOLT = shutil.which("fairvolt", path=f"{Path(sys.executable).parent}{os.pathsep}{os.environ.get('PATH', '')}")
+
+
+def fairvolt(*arguments, check=True):
+    return subprocess.run([FAIRVOLT, *map(str, arguments)], capture_output=True, text=True, check=check)
+
+
+def listed_ports(folder):
+    lines = [
+        line.split() for line in (folder / "addresses.txt").read_text().splitlines() if line[:4] in ("grid", "host")
+    ]
+    grids, hosts = (
+        [int(address.split(":")[1]) for role, address in lines if role == wanted] for wanted in ("grid", "host")
+    )
+    return dict(enumerate(hosts)) | {"grid": grids[0]}
+
+
+class Cluster:
+    """What both ways of starting have in common. A node is a host's number, or "grid"."""
+
+    def __init__(self, work, scenario, hosts):
+        self.work, self.scenario, self.hosts = work, scenario, hosts
+        self.record = work / "record"
+        self.outages, self.cuts, self.ports, self._down = [], [], {}, {}
+
+    def _read_folder(self, folder):
+        self.token = (folder / "token").read_text().strip()
+        self.placement = json.loads((folder / "placement.json").read_text())
+
+    def _spawn(self, log, *arguments):
+        with (self.work / f"{log}.log").open("ab") as output:
+            command = [FAIRVOLT, *map(str, arguments)]
+            return subprocess.Popen(command, stdout=output, stderr=output, start_new_session=True)
+
+    def _went_down(self, node):
+        devices = [name for name, host in list(self.placement.items()) if host == node]
+        self._down[node] = {"node": node, "devices": devices, "down_s": time.monotonic()}
+
+    def _came_up(self, node, restarts):
+        self.outages.append(self._down.pop(node) | {"up_s": time.monotonic(), "restarts": restarts})
+
+    def is_blind(self):
+        return "grid" in self._down or len(self._down) == self.hosts
+
+    def freeze(self, node):
+        os.kill(self.pid(node), signal.SIGSTOP)
+        self._went_down(node)
+
+    def thaw(self, node):
+        self._came_up(node, restarts=False)
+        os.kill(self.pid(node), signal.SIGCONT)
+
+
+class ByHand(Cluster):
+    """`fairvolt prepare`, then `host` and `grid`, with a relay between them."""
+
+    def start(self):
+        self.folder, self.processes, self.twins, self._all = self.work / "cluster", {}, [], []
+        self.relay = Relay([*range(self.hosts), "grid"])
+        fairvolt("prepare", self.scenario, "--out", self.folder, "--hosts", self.hosts)
+        self._read_folder(self.folder)
+        for node, port in listed_ports(self.folder).items():
+            self._launch(node, port)
+
+    def data(self, node):
+        return self.work / f"data-{node}-{self.ports[node]}"
+
+    def pid(self, node):
+        return self.processes[node].pid
+
+    def _launch(self, node, port):
+        self.ports[node] = port
+        if port not in self.relay.private[node]:
+            self.relay.private[node].append(port)
+        addresses = self.work / f"addresses-{port}.txt"
+        ports = {other: self.relay.public_port(other) for other in self.relay.private} | {node: port}
+        lines = (f"{'grid' if other == 'grid' else 'host'} {LOOPBACK}:{ports[other]}\n" for other in ports)
+        addresses.write_text("".join(lines))
+        role = ("grid", self.folder, "--out", self.record) if node == "grid" else ("host", self.folder, "--index", node)
+        self.processes[node] = self._spawn(f"node-{node}", *role, "--data", self.data(node), "--addresses", addresses)
+        self._all.append(self.processes[node])
+
+    def kill(self, node):
+        self.processes[node].kill()
+        self.processes[node].wait()
+        self._went_down(node)
+
+    def restart(self, node, disk="kept"):
+        if disk != "kept":
+            shutil.rmtree(self.data(node))
+        if disk == "old":
+            shutil.copytree(self.work / f"backup-{node}", self.data(node))
+        self._came_up(node, restarts=True)
+        self._launch(node, self.ports[node])
+
+    def _copy_frozen(self, node, source, target):
+        while Path(f"/proc/{self.pid(node)}/stat").read_text().rpartition(")")[2].split()[0] != "T":
+            time.sleep(0.005)
+        shutil.copytree(source, target)
+
+    def back_up(self, node):
+        self.freeze(node)
+        self._copy_frozen(node, self.data(node), self.work / f"backup-{node}")
+        self.thaw(node)
+
+    def start_twin(self, node):
+        """Starts a frozen host again beside itself, on a copy of its disk. Both get what is sent to the host."""
+        self.twins.append((self.processes[node], self.ports[node]))
+        old_data, port = self.data(node), spare_port()
+        self._copy_frozen(node, old_data, self.work / f"data-{node}-{port}")
+        self._down[node]["twin"] = True
+        self._came_up(node, restarts=True)
+        self._launch(node, port)
+
+    def wake_twin(self):
+        self.twins[-1][0].send_signal(signal.SIGCONT)
+
+    def cut_off(self, *hosts):
+        self.relay.cut_off = set(hosts)
+        devices = [name for name, host in list(self.placement.items()) if host in hosts]
+        self.cuts.append((time.monotonic(), {"kind": "partition", "devices": devices} if hosts else {"kind": "heal"}))
+
+    def finish(self, verdicts, timeout_s):
+        self.processes["grid"].wait(timeout_s)
+        for twin, _ in self.twins:
+            verdicts.expect(
+                "epochs", "a twin that wakes exits", twin.poll() is not None, f"process {twin.pid} still runs"
+            )
+
+    def close(self):
+        for process in self._all:
+            if process.poll() is None:
+                os.killpg(process.pid, signal.SIGKILL)
+                process.wait()
+        self.relay.close()
+
+
+class Launched(Cluster):
+    """`fairvolt run`, which restarts a dead host by itself."""
+
+    def start(self):
+        options = ("--out", self.record, "--hosts", self.hosts, "--grids", 1, "--no-dashboard")
+        self.launcher, self._seen = self._spawn("run", "run", self.scenario, *options), set()
+        while not all(map(self._find, range(self.hosts))):
+            if self.launcher.poll() is not None:
+                raise RuntimeError((self.work / "run.log").read_text())
+            time.sleep(0.1)
+        self._read_folder(self.record / "cluster")
+        self.ports = listed_ports(self.record / "cluster")
+
+    def _find(self, node):
+        for children in Path(f"/proc/{self.launcher.pid}/task").glob("*/children"):
+            with suppress(OSError):
+                for pid in map(int, children.read_text().split()):
+                    self._seen.add(pid)
+                    words = Path(f"/proc/{pid}/cmdline").read_text()
+                    if "\0host\0" in words and f"\0--index\0{node}\0" in words:
+                        return pid
+        return None
+
+    def pid(self, node):
+        return self._find(node)
+
+    def kill(self, node):
+        pid, deadline_s = self.pid(node), time.monotonic() + 20
+        os.kill(pid, signal.SIGKILL)
+        self._went_down(node)
+        while self._find(node) in (None, pid) and time.monotonic() < deadline_s:
+            time.sleep(0.02)
+        self._came_up(node, restarts=True)
+
+    def finish(self, verdicts, timeout_s):
+        self._find(None)
+        self.launcher.wait(timeout_s + 120)
+        left = [pid for pid in self._seen if Path(f"/proc/{pid}").exists()]
+        verdicts.expect("operation", "`run` leaves no process behind", not left, f"processes {left}")
+
+    def close(self):
+        if self.launcher.poll() is None:
+            self.launcher.send_signal(signal.SIGINT)
+            self.launcher.wait(120)
+
+
+def spare_port():
+    with socket.socket() as tcp, socket.socket(type=socket.SOCK_DGRAM) as udp:
+        tcp.bind((LOOPBACK, 0))
+        udp.bind(tcp.getsockname())
+        return tcp.getsockname()[1]

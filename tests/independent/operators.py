@@ -1,0 +1,140 @@
+"""Operator clients that use the documented HTTP API side by side, and note every request and answer."""
+
+import json
+import random
+import threading
+import time
+from http.client import HTTPConnection, HTTPException
+from urllib.parse import quote
+
+from .history import SETTLED
+from .relay import LOOPBACK
+from .world import TICK_S
+
+
+class Operators:
+    def __init__(self, cluster, devices, seed):
+        """`devices` is the part of devices.csv that the clients fight over."""
+        self.cluster, self.seed, self.buses = cluster, seed, list(devices.bus)
+        self.kva = dict(zip(devices.device, devices.kva, strict=True))
+        self.calls, self.installed, self.acknowledged = [], [], []
+        self.no_new_work, self.over = threading.Event(), threading.Event()
+        self.tick, self._threads = None, []
+
+    def _http(self, port, path, body=None, token=None, timeout_s=6):
+        connection = HTTPConnection(LOOPBACK, port, timeout=timeout_s)
+        try:
+            headers = {"Authorization": f"Bearer {token or self.cluster.token}"}
+            connection.request("POST" if body else "GET", path, body and json.dumps(body), headers)
+            response = connection.getresponse()
+            return response.status, json.loads(response.read())
+        except (OSError, HTTPException):
+            return 0, {}
+        finally:
+            connection.close()
+
+    def call(self, request, port=None, **options):
+        """One attempt: a change if the request has an id, and otherwise a look at the device."""
+        name, sent_s = request["device"], time.monotonic()
+        target = ("/v1/requests", request) if "id" in request else (f"/v1/devices/{quote(name, safe='')}",)
+        code, answer = self._http(port or self.cluster.ports[self.cluster.placement[name]], *target, **options)
+        times = {"sent_s": sent_s, "answered_s": time.monotonic()}
+        self.calls.append({"request": request, "code": code, "answer": answer} | times)
+        if "tick" in answer:
+            self.tick = max(self.tick or 0, answer["tick"])
+        return code, answer
+
+    def insist(self, request, chance):
+        """Repeats a request until it is settled. Now and then it asks the wrong host, a twin, or hangs up at once."""
+        while not self.over.is_set():
+            ports = [self.cluster.ports[host] for host in range(self.cluster.hosts)]
+            ports += [port for _, port in getattr(self.cluster, "twins", [])]
+            port, timeout_s = chance.choice(ports) if chance.random() < 0.1 else None, chance.choice([0.3, 6, 6, 6])
+            code, _ = self.call(request, port, timeout_s=timeout_s)
+            if code in SETTLED:
+                return code
+            time.sleep(chance.uniform(0.05, 0.3))
+        return 0
+
+    def start(self, clients):
+        names = {host: name for name, host in self.cluster.placement.items() if name not in self.kva}
+        jobs = [(self._watch, name) for name in names.values()] + [(self._work, number) for number in range(clients)]
+        self._threads = [threading.Thread(target=job, args=(argument,), daemon=True) for job, argument in jobs]
+        for thread in self._threads:
+            thread.start()
+
+    def stop(self):
+        self.no_new_work.set()
+        self.over.set()
+        for thread in self._threads:
+            thread.join()
+
+    def _watch(self, name):
+        """Looks at one device of each host, which ties the record's ticks to this machine's clock."""
+        while not self.over.wait(2 * TICK_S):
+            self.call({"device": name}, timeout_s=1)
+
+    def _work(self, number):
+        chance, count = random.Random(f"{self.seed}-{number}"), 0
+        while self.tick is None and not self.over.wait(TICK_S):
+            pass
+        while not self.no_new_work.wait(chance.uniform(0, 0.3)):
+            count += 1
+            name, draw = chance.choice(list(self.kva)), chance.random()
+            request = {"id": f"client {number}, #{count}", "device": name} | self._some_change(name, chance)
+            if draw < 0.15:
+                self.call({"device": name})
+            elif draw < 0.30 and self.acknowledged:
+                self.insist(chance.choice(self.acknowledged), chance)
+            elif draw < 0.34 and self.acknowledged:
+                self.insist(self._other_request_with_the_id(chance.choice(self.acknowledged)), chance)
+            elif draw < 0.36:
+                self._insist_without_the_token(request)
+            elif draw < 0.38 or (number == 0 and count == 1):
+                self._install(f"new {number}/{count}", chance)
+            elif draw < 0.48:
+                other = threading.Thread(target=self.insist, args=(request, random.Random(count)))
+                other.start()
+                self._change(request, chance)
+                other.join()
+            else:
+                self._change(request, chance)
+
+    def _some_change(self, name, chance):
+        draw = chance.random()
+        if draw < 0.4:
+            return {"kind": "retire" if draw < 0.15 else "enroll"}
+        if draw < 0.55:
+            return {"kind": "capacity", "kva": round(self.kva[name] * chance.uniform(0.3, 1.2), 3)}
+        return {"kind": "capacity", "scale": round(chance.uniform(0.5, 1.4), 4)}
+
+    def _change(self, request, chance):
+        if self.insist(request, chance) == 200:
+            self.acknowledged.append(request)
+
+    @staticmethod
+    def _other_request_with_the_id(request):
+        return {"id": request["id"], "device": request["device"], "kind": "capacity", "scale": 0.123}
+
+    def _insist_without_the_token(self, request):
+        while self.call(request, token="not-the-token")[0] == 0 and not self.over.wait(0.2):
+            pass
+
+    def _install(self, name, chance):
+        battery = {
+            "kind": "battery",
+            "kwh": 10,
+            "soc": chance.choice([0.2005, 0.5, 0.8995]),
+            "soc_min": 0.2,
+            "soc_max": 0.9,
+        }
+        new = {"device": name, "bus": chance.choice(self.buses), "kva": 6, "kw": 5, "ramp_kw_s": 2, "efficiency": 0.95}
+        new |= chance.choice([battery, {"kind": "solar"}])
+        while not self.over.wait(0.2):
+            code, answer = self._http(self.cluster.ports["grid"], "/v1/installations", new)
+            if code == 200:
+                self.installed.append(new | {key: answer[key] for key in ("zone", "neighbors")})
+                self.cluster.placement[name] = answer["host"]
+                self._change({"id": "first", "device": name, "kind": "enroll"}, chance)
+                self.kva[name] = new["kva"]
+                return

@@ -1,0 +1,49 @@
+"""Is the record true to the scenario? Voltages, outputs and charge are worked out again from the commands."""
+
+import numpy as np
+from scipy.signal import lfilter
+
+from .recording import before
+from .world import TICK_S, ticks
+
+
+def lagged(stretch, command):
+    lag_s = stretch.world.settings["inverters"]["lag_s"]
+    kept = np.exp(-TICK_S / lag_s) if lag_s else 0
+    command = np.nan_to_num(command)
+    output = lfilter([1 - kept], [1, -kept], command, axis=0).astype(np.float32)
+    some = np.flatnonzero(~stretch.enrolled.all(axis=0))  # an inverter that is not enrolled stays at 0
+    if len(some):
+        state = 0
+        for row, enrolled in enumerate(stretch.enrolled[:, some]):
+            output[row, some] = state = (kept * state + (1 - kept) * command[row, some]) * enrolled
+    return output
+
+
+def judge_physics(s, verdicts):
+    world = s.world
+    own_pu = s.bus_pu[:, world.bus_of]
+    verdicts.forbid("physics", "voltage follows the wires", s, ~(abs(own_pu - s.v_pu) < 2e-6), s.listed, own=own_pu)
+
+    kw, kvar = lagged(s, s.cmd_kw), lagged(s, s.cmd_kvar)
+    room_kw = np.sqrt(np.maximum(s.kva**2 - kvar**2, 0))
+    kw = np.where(s.solar, np.maximum(np.minimum(s.sun_kw + np.minimum(kw, 0), room_kw), 0), kw)
+    off_kw = np.maximum(abs(kw * s.enrolled - s.p_kw), abs(kvar * s.enrolled - s.q_kvar))
+    verdicts.forbid("physics", "output follows the command", s, ~(off_kw <= 10 * s.rounding_kw), off_kw=off_kw)
+
+    efficiency, first = world.column("efficiency"), s.listed.argmax(axis=0)
+    drawn_kwh = np.cumsum(np.where(s.p_kw > 0, s.p_kw / efficiency, s.p_kw * efficiency), 0, float) * TICK_S / 3600
+    opening = world.column("soc") if s.tick[0] == 0 else s.soc[first, np.arange(len(first))]
+    soc = opening - drawn_kwh / np.maximum(world.column("kwh"), 1e-9)
+    verdicts.forbid(
+        "physics", "charge follows the output", s, ~(abs(soc - s.soc) < 1e-6), s.battery & s.listed, own=soc
+    )
+
+    for event in world.of_kind("silence"):
+        start = ticks(event["at_s"])
+        end = min([ticks(heal["at_s"]) for heal in world.of_kind("heal") if heal["at_s"] > event["at_s"]] or [np.inf])
+        silenced = ((s.tick > start + 5) & (s.tick < end))[:, None] & world.selected(event)[1]
+        steady = s.running & before(s.running) & (s.epoch == before(s.epoch)) & s.accepted
+        verdicts.forbid(
+            "physics", "the silenced hear nothing", s, s.silent_ticks < before(s.silent_ticks), silenced & steady
+        )

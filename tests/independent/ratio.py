@@ -1,0 +1,70 @@
+"""The ratio table of the promises, read forwards and backwards."""
+
+from functools import cached_property
+
+import numpy as np
+
+from .world import TICK_S
+
+VAR_SHARE = 0.44
+TOLERANCE = 0.02
+
+
+class Ratios:
+    """For each tick and device, the ratios whose table values are its actual kW and kvar."""
+
+    def __init__(self, s):
+        world, self.s = s.world, s
+        self.most_kvar = np.float32(VAR_SHARE) * s.kva
+        self.rated_kw = s.kva * np.float32(np.sqrt(1 - VAR_SHARE**2))
+        self.limit_kw = np.minimum(s.kw, self.rated_kw) * s.battery
+        self.room_kwh = {
+            +1: np.maximum(s.soc - world.column("soc_min"), 0) * world.column("kwh"),
+            -1: np.maximum(world.column("soc_max") - s.soc, 0) * world.column("kwh"),
+        }
+        self.headroom_kw = {sign: np.minimum(self.limit_kw, room / 2) for sign, room in self.room_kwh.items()}
+        kw_high, kw_low = self._furthest(+1), -self._furthest(-1)
+        kvar_high, kvar_low = (sign * self._furthest_by_kvar(sign) for sign in (+1, -1))
+        self.low, self.high = np.maximum(kw_low, kvar_low), np.minimum(kw_high, kvar_high)
+
+    def _furthest_by_kvar(self, sign):
+        """How far toward `sign` the ratio can be, given the kvar."""
+        share = (sign * self.s.q_kvar + self.s.rounding_kw) / np.maximum(self.most_kvar, 1e-12)
+        return np.where(share >= 1, 2, np.maximum(share, -1))
+
+    def _furthest(self, sign):
+        """How far toward `sign` the ratio can be, given the kW."""
+        s = self.s
+        kw = sign * s.p_kw + s.rounding_kw
+        headroom = np.where(kw >= 0, self.headroom_kw[sign], self.headroom_kw[-sign])
+        reserve = (abs(kw) - headroom) / np.maximum(self.limit_kw - headroom, 1e-12)
+        size = np.where(abs(kw) <= headroom, abs(kw) / np.maximum(headroom, 1e-12), np.minimum(1 + reserve, 2))
+        battery = np.where(self.held_by_charge(sign, kw), 2, np.copysign(size, kw))
+
+        share = (s.p_kw + sign * s.rounding_kw) / np.maximum(s.sun_kw, 1e-12)
+        uncurtailed = np.minimum(s.sun_kw, np.sqrt(np.maximum(s.kva**2 - s.q_kvar**2, 0)))
+        gives_all = s.p_kw + s.rounding_kw >= uncurtailed
+        solar = np.where(gives_all, 2, share - 2) if sign > 0 else 2 - np.clip(share, 0, 1)
+        return np.where(s.battery, battery, np.where(s.solar, solar, 2)).astype(np.float32)
+
+    def held_by_charge(self, sign, kw):
+        """Whether twice this power, once commanded, could not expire and ramp down inside the charge that is left."""
+        s = self.s
+        kw = 2 * np.maximum(kw, s.step_kw)
+        lasts_s = 2 + TICK_S + s.world.settings["inverters"]["lag_s"] + kw / np.maximum(s.step_kw, 1e-12) * TICK_S / 2
+        return (kw * lasts_s / 3600 >= self.room_kwh[sign]) & (sign * s.p_kw >= -s.rounding_kw)
+
+    @cached_property
+    def point(self):
+        """One ratio for each device: its share of kvar, and beyond that the least reserve that explains its kW."""
+        share = self.s.q_kvar / np.maximum(self.most_kvar, 1e-12)
+        return np.where(
+            share > 0.99, np.maximum(share, self.low), np.where(share < -0.99, np.minimum(share, self.high), share)
+        )
+
+    def at_limit(self, rows, sign):
+        """The table's kW and kvar at a ratio of twice `sign`."""
+        s = self.s
+        solar_kw = np.minimum(s.sun_kw[rows], self.rated_kw[rows]) * (sign > 0)
+        battery_kw = np.where(self.held_by_charge(sign, sign * s.p_kw)[rows], s.p_kw[rows], sign * self.limit_kw[rows])
+        return np.where(s.solar, solar_kw, battery_kw), sign * self.most_kvar[rows]

@@ -1,0 +1,118 @@
+"""A record's rows as arrays of ticks by devices, and the physics that follows from them."""
+
+from functools import cached_property
+from itertools import groupby, pairwise
+from pathlib import Path
+
+import numpy as np
+import pyarrow.feather as feather
+import pyarrow.parquet as parquet
+
+from .world import TICK_S, World
+
+PUBLIC = ["v_pu", "cmd_kw", "cmd_kvar", "p_kw", "q_kvar", "soc", "epoch"]
+FLOAT_SIGNALS = ["read_pu", "scale", "soc_estimate", "total_kvar"]
+WHOLE_SIGNALS = ["enrolled", "running", "command_age_ticks", "silent_ticks"]
+BEFORE_JOINING = {"scale": 1, "soc_estimate": np.nan, "total_kvar": np.nan, "command_age_ticks": 255}
+
+
+def read_piece(path: Path):
+    """The ticks, device names and columns of one Parquet file and the file of signals beside it."""
+    table = parquet.read_table(path, read_dictionary=["device"], use_threads=False)
+    signals = feather.read_table(path.parents[1] / "signals" / f"{path.stem}.arrow", use_threads=False)
+    tick = np.unique(np.rint(table["t_s"].to_numpy() / TICK_S).astype(int))
+    names = table["device"].slice(0, len(table) // len(tick)).to_pylist()
+    columns = {name: table[name].to_numpy() for name in PUBLIC}
+    for name in FLOAT_SIGNALS + WHOLE_SIGNALS:
+        raw = b"".join(signals[name].to_pylist())
+        columns[name] = np.frombuffer(raw, "<f4" if name in FLOAT_SIGNALS else f"<u{len(raw) // len(table)}")
+    return tick, names, {name: column.reshape(len(tick), -1) for name, column in columns.items()}
+
+
+def region_files(record: Path):
+    files = sorted((record / "devices.parquet").glob("region*.parquet"))
+    return [list(same) for _, same in groupby(files, key=lambda path: path.name.split("-")[0])]
+
+
+def read_stretches(record: Path, files):
+    """One region's unbroken stretches of ticks. A killed grid simulator leaves more than one."""
+    pieces = [read_piece(path) for path in files]
+    names = pieces[-1][1]
+    world = World.read(record).around(names)
+    tick = np.concatenate([piece[0] for piece in pieces])
+    listed = np.concatenate([np.tile(np.arange(len(names)) < len(some), (len(at), 1)) for at, some, _ in pieces])
+    columns = {"listed": listed}
+    for name in list(pieces[0][2]):
+        columns[name] = np.full(listed.shape, BEFORE_JOINING.get(name, 0), pieces[0][2][name].dtype)
+        columns[name][listed] = np.concatenate([piece[2].pop(name).ravel() for piece in pieces])
+    fresh = (columns["command_age_ticks"] == 255).all(axis=1)
+    edges = [0, *np.flatnonzero((np.diff(tick) != 1) | (fresh[1:] & ~fresh[:-1])) + 1, len(tick)]
+    return [
+        Stretch(world, tick[start:end], {name: column[start:end] for name, column in columns.items()})
+        for start, end in pairwise(edges)
+    ]
+
+
+class Stretch:
+    def __init__(self, world, tick, columns):
+        self.world, self.tick = world, tick
+        self.__dict__.update(columns)
+        self.enrolled, self.running = self.enrolled.astype(bool), self.running.astype(bool)
+        self.battery, self.solar = world.is_kind("battery"), world.is_kind("solar")
+        self.step_kw = world.column("ramp_kw_s") * np.float32(TICK_S)
+        self.rounding_kw = 2e-5 * np.maximum(world.column("kva"), 1)
+
+    @cached_property
+    def kva(self):
+        return self.world.column("kva") * self.scale
+
+    @cached_property
+    def kw(self):
+        return self.world.column("kw") * self.scale
+
+    @cached_property
+    def sun_kw(self):
+        return self.kw * self.world.weather("solar", self.tick) * self.solar
+
+    @cached_property
+    def _dark_pu(self):
+        return self.world.dark_pu(self.tick)
+
+    @cached_property
+    def bus_pu(self):
+        return (self._dark_pu + self.world.rise_pu(self.p_kw, self.q_kvar)).astype(np.float32)
+
+    @cached_property
+    def uncontrolled_pu(self):
+        kw = np.minimum(self.sun_kw, self.kva) * self.enrolled
+        return (self._dark_pu + self.world.rise_pu(kw, np.zeros_like(kw))).astype(np.float32)
+
+    @cached_property
+    def accepted(self):
+        """Whether the inverter took a new command for this tick."""
+        age = self.command_age_ticks
+        return (age <= before(age, 255)) & (age < 255)
+
+    @cached_property
+    def faulty_sensor(self):
+        faulty = np.zeros(self.v_pu.shape, bool)
+        for event in self.world.of_kind("sensor"):
+            gone_s = self.tick * TICK_S - event["at_s"] + 1e-6
+            lasts_s = TICK_S if event["fault"] == "spike" else event.get("down_s", np.inf)
+            faulty |= ((gone_s >= 0) & (gone_s < lasts_s))[:, None] & self.world.selected(event)[1]
+        return faulty
+
+
+def before(values, first=None):
+    """Each tick's row of the tick before."""
+    return np.concatenate([values[:1] if first is None else np.full_like(values[:1], first), values[:-1]])
+
+
+def last_true(mask, never=-1):
+    """For each tick, the row at or before it where `mask` last held."""
+    rows = np.arange(len(mask), dtype=np.int32).reshape(-1, *[1] * (mask.ndim - 1))
+    return np.maximum.accumulate(np.where(mask, rows, np.int32(never)), axis=0)
+
+
+def ticks_since(mask, never=-1):
+    return np.arange(len(mask), dtype=np.int32).reshape(-1, *[1] * (mask.ndim - 1)) - last_true(mask, never)

@@ -1,0 +1,59 @@
+"""Promise 1: rating, ramp, expiry and charge."""
+
+import numpy as np
+
+from .physics import lagged
+from .recording import before, last_true
+
+LIFE_TICKS = 20
+SOC_ROUNDING = 2e-7
+
+
+def outside_rating(s, kw, kvar, scale, as_command):
+    most_kva, most_kw = (s.world.column(name) * scale + s.rounding_kw for name in ("kva", "kw"))
+    inside = (abs(kvar) <= 0.44 * most_kva) & (abs(kw) <= most_kw)
+    if as_command:  # a solar command is minus the kW curtailed
+        return ~(inside & np.where(s.solar, kw <= s.rounding_kw, np.hypot(kw, kvar) <= most_kva))
+    return ~(inside & (np.hypot(kw, kvar) <= most_kva))
+
+
+def judge_safety(s, verdicts):
+    shown = {"cmd_kw": s.cmd_kw, "cmd_kvar": s.cmd_kvar, "scale": s.scale}
+    verdicts.forbid(
+        "safety", "command inside the rating", s, outside_rating(s, s.cmd_kw, s.cmd_kvar, s.scale, True), **shown
+    )
+    judge_ramp(s, verdicts)
+    judge_charge(s, verdicts)
+
+
+def judge_ramp(s, verdicts):
+    rows = np.arange(len(s.tick), dtype=np.int32)[:, None]
+    previous = before(last_true(s.accepted), -1)
+    restarted = s.accepted & (s.epoch != before(s.epoch, 0))
+    waited = np.where(s.accepted & (previous >= 0), rows - previous, 1)
+    row, column = np.nonzero(restarted)
+    age = s.command_age_ticks[row, column].astype(int)
+    for name, command in ("kW", s.cmd_kw), ("kvar", s.cmd_kvar):
+        moved = abs(command - before(command))
+        allowed = s.step_kw * waited + s.rounding_kw
+        verdicts.forbid("safety", "ramp", s, ~(moved <= allowed), ~restarted, **{name: moved}, allowed=allowed)
+
+        # The output may be that of the measurement answered, or any since.
+        output, beyond = lagged(s, command), np.zeros(command.shape, np.float32)
+        seen = [output[np.maximum(row - np.minimum(back, age), 0), column] for back in range(1, LIFE_TICKS + 1)]
+        beyond[row, column] = abs(np.array(seen) - command[row, column]).min(axis=0) - s.step_kw[column]
+        wrong = ~(beyond <= s.rounding_kw)
+        verdicts.forbid("safety", "ramp from the output after a restart", s, wrong, restarted, **{name: beyond})
+
+        expired = (s.command_age_ticks > LIFE_TICKS) & (rows > 0)
+        wrong = abs(command) > np.maximum(abs(before(command)) - s.step_kw, 0) + s.rounding_kw
+        verdicts.forbid("safety", "an expired command ramps to neutral", s, wrong, expired, **{name: command})
+
+
+def judge_charge(s, verdicts):
+    floor, ceiling, opening = (s.world.column(name) for name in ("soc_min", "soc_max", "soc"))
+    soc = np.where(s.listed, s.soc, opening)
+    least = np.minimum(floor, np.maximum(np.maximum.accumulate(soc), opening if s.tick[0] == 0 else 0))
+    most = np.maximum(ceiling, np.minimum(np.minimum.accumulate(soc), opening if s.tick[0] == 0 else 1))
+    inside = (soc >= least - SOC_ROUNDING) & (soc <= most + SOC_ROUNDING)
+    verdicts.forbid("safety", "charge inside its range", s, ~inside, s.battery, soc=soc)

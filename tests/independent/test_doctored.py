@@ -1,0 +1,158 @@
+"""The independent checker can fail: each rule catches a record or a history that was doctored to break it."""
+
+import re
+from copy import deepcopy
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from independent.cluster import fairvolt
+from independent.drills import NOON, SUN, write_scenario
+from independent.history import History
+from independent.judge import judge, judge_region
+from independent.recording import read_stretches, region_files
+from independent.verdicts import FIVE_PROMISES, Verdicts
+from independent.world import World
+
+CUT, RETIRED, CRASHED, SILENCED, PLAIN = "F01h0b", "F01h1s", "F01h10b", "F01h4s", "F01h11b"
+EVENTS = [
+    SUN,
+    {"at_s": 5, "kind": "silence", "devices": [SILENCED]},
+    {"at_s": 10, "kind": "capacity", "devices": [CUT], "scale": 0.5},
+    {"at_s": 10, "kind": "retire", "devices": [RETIRED]},
+    {"at_s": 14, "kind": "crash", "devices": [CRASHED, CUT], "down_s": 4, "disk": "lost"},
+]
+
+
+def simulated(folder, *options, events=EVENTS):
+    write_scenario(folder / "scenario", "small", NOON | {"duration_s": 60}, events)
+    fairvolt("simulate", folder / "scenario", "--out", folder / "record", "--jobs", 1, *options, check=False)
+    return folder / "record"
+
+
+@pytest.fixture(scope="module")
+def record(tmp_path_factory):
+    return simulated(tmp_path_factory.mktemp("honest"))
+
+
+def test_an_honest_record_keeps_and_exercises_every_promise(record):
+    verdicts = judge(record)
+    assert verdicts.breach_lines() == []
+    assert {verdicts.state(promise) for promise in [*FIVE_PROMISES, "epochs", "physics"]} == {"kept"}
+
+
+def put(column, name, rows, value):
+    def doctor(s, history):
+        values, index = getattr(s, column), s.world.devices.index.get_loc(name)
+        values[rows, index] = value(values[rows, index]) if callable(value) else value
+
+    return doctor
+
+
+def answer_early(s, history):
+    history.calls[RETIRED][0]["answer"]["tick"] = 101
+
+
+def apply_again_when_asked_again(s, history):
+    history.calls[CUT].append(history.calls[CUT][0] | {"sent_s": 29.9, "answered_s": 30.5, "answer": {}})
+    put("scale", CUT, slice(300, None), 0.25)(s, history)
+
+
+def accept_another_request_with_the_id(s, history):
+    first = history.calls[CUT][0]
+    history.calls[CUT].append(first | {"request": first["request"] | {"scale": 0.9}, "sent_s": 30})
+
+
+def apply_what_was_refused(s, history):
+    history.calls[CUT][0] |= {"code": 409, "answer": {}}
+
+
+def reuse_a_version(s, history):
+    first = history.calls[CUT][0]
+    history.calls[CUT].append(first | {"answer": first["answer"] | {"new_scale": 0.7}})
+
+
+def let_go(rows):
+    def doctor(s, history):
+        s.q_kvar[rows] = 0
+
+    return doctor
+
+
+def overwhelm_and_idle(s, history):
+    s.world.settings["source_pu"] = 1.2
+
+
+def ring(kvar):
+    return kvar * (1 + 0.5 * np.sin(np.arange(len(kvar))))
+
+
+LATE = slice(550, None)
+DOCTORED = [
+    ("safety", "command inside the rating", put("cmd_kvar", PLAIN, 400, -50)),
+    ("safety", "command inside the rating", put("cmd_kw", PLAIN, 400, np.nan)),
+    ("safety", "ramp", put("cmd_kw", PLAIN, 20, 0.3)),
+    ("safety", "ramp from the output after a restart", put("cmd_kvar", CRASHED, slice(182, 190), -1.0)),
+    ("safety", "an expired command ramps to neutral", put("cmd_kvar", CRASHED, slice(140, 175), -0.5)),
+    ("safety", "charge inside its range", put("soc", PLAIN, 400, 0.19999)),
+    ("safety", "acknowledged only inside the new rating", answer_early),
+    ("voltage", "back in band within 10 s, where capacity suffices", let_go(slice(200, 301))),
+    ("voltage", "back in band within 10 s, where capacity suffices", let_go(np.r_[200:260, 279:310])),
+    ("voltage", "short of capacity, with every device at its limit", overwhelm_and_idle),
+    ("fairness", "fair 30 s after a shock", put("q_kvar", PLAIN, 580, lambda kvar: kvar * 0.85)),
+    ("fairness", "fair 30 s after a shock", put("p_kw", PLAIN, 580, lambda kw: kw * 0.85)),
+    ("fairness", "fair 30 s after a shock", put("p_kw", "F01h5s", 580, lambda kw: kw * 0.9)),
+    ("durability", "acknowledged changes hold", put("scale", CUT, LATE, 1)),
+    ("durability", "acknowledged changes hold", put("enrolled", RETIRED, 400, True)),
+    ("durability", "acknowledged changes hold", apply_what_was_refused),
+    ("durability", "charge estimate within 0.1%", put("soc_estimate", CRASHED, 300, lambda soc: soc + 0.0011)),
+    ("fallback", "never away from 1.0 pu", put("cmd_kvar", SILENCED, LATE, 0.1)),
+    ("fallback", "steady after 20 s", put("q_kvar", SILENCED, LATE, lambda kvar: ring(kvar - 0.5))),
+    ("idempotence", "an id takes effect once", apply_again_when_asked_again),
+    ("idempotence", "an id serves one request", accept_another_request_with_the_id),
+    ("epochs", "higher after a restart", put("epoch", CRASHED, slice(100, None), 1)),
+    ("epochs", "never lower than before", put("epoch", CRASHED, 400, 1)),
+    ("epochs", "a version has one content", reuse_a_version),
+    ("physics", "voltage follows the wires", put("v_pu", PLAIN, 400, lambda pu: pu - 1e-4)),
+    ("physics", "output follows the command", put("q_kvar", PLAIN, 400, lambda kvar: kvar + 0.01)),
+    ("physics", "charge follows the output", put("soc", PLAIN, LATE, lambda soc: soc + 1e-5)),
+    ("physics", "the dead command nothing", put("command_age_ticks", CRASHED, 160, 1)),
+    ("physics", "the silenced hear nothing", put("silent_ticks", SILENCED, 200, 0)),
+    ("physics", "no change unasked", put("scale", PLAIN, LATE, 1.1)),
+]
+
+
+def breaches_after(doctor, record):
+    (files,), verdicts = region_files(record), Verdicts()
+    stretches, history = read_stretches(record, files), deepcopy(History.read(record, World.read(record)))
+    doctor(stretches[0], history)
+    judge_region(stretches, history, verdicts)
+    return verdicts.breaches
+
+
+@pytest.mark.parametrize(("promise", "rule", "doctor"), DOCTORED, ids=[rule for _, rule, _ in DOCTORED])
+def test_a_doctored_record_is_caught(record, promise, rule, doctor):
+    assert (promise, rule) in breaches_after(doctor, record)
+
+
+@pytest.mark.parametrize("rows", [slice(200, 300), np.r_[200:260, 280:340]], ids=["10 s", "2 s apart"])
+def test_a_spell_that_just_meets_the_deadline_is_no_breach(record, rows):
+    assert "voltage" not in {promise for promise, _ in breaches_after(let_go(rows), record)}
+
+
+@pytest.mark.parametrize(
+    ("control", "broken"),
+    [
+        ("none", ("voltage", "back in band within 10 s, where capacity suffices")),
+        ("ieee1547", ("fairness", "under 0.1% excused as silent")),
+        ("average", ("durability", "no total stays wrong")),
+    ],
+)
+def test_a_weaker_rule_is_caught(tmp_path, control, broken):
+    assert broken in judge(simulated(tmp_path, "--control", control)).breaches
+
+
+def test_the_checker_imports_nothing_from_the_package():
+    for module in Path(__file__).parent.glob("*.py"):
+        assert not re.search(r"^\s*(from|import) fairvolt\b", module.read_text(), re.MULTILINE), module.name

@@ -1,0 +1,138 @@
+"""A record's scenario, read from its own files: tables, events, weather and wires."""
+
+import json
+import tomllib
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+
+import numpy as np
+import pandas as pd
+from scipy import sparse
+from scipy.sparse.csgraph import connected_components, dijkstra
+from scipy.sparse.linalg import splu
+
+TICK_S = 0.1
+NAMES = dict.fromkeys(["bus", "parent", "feeder", "device", "kind", "zone", "a", "b"], str)
+
+
+def ticks(seconds):
+    return round(seconds / TICK_S)
+
+
+def json_lines(path):
+    return [json.loads(line) for line in path.read_text().splitlines()] if path.exists() else []
+
+
+def read_table(path):
+    return pd.read_csv(path, dtype=NAMES, keep_default_na=False)
+
+
+@dataclass
+class World:
+    settings: dict
+    events: list
+    buses: pd.DataFrame
+    devices: pd.DataFrame
+    links: pd.DataFrame
+
+    @classmethod
+    def read(cls, record: Path):
+        folder = record / "scenario"
+        settings = tomllib.loads((folder / "scenario.toml").read_text())
+        events = sorted(settings.get("event", []) + json_lines(record / "events.jsonl"), key=lambda e: e["at_s"])
+        buses, devices, links = (read_table(folder / f"{name}.csv") for name in ("buses", "devices", "links"))
+        for new in json_lines(record / "checker-installations.jsonl"):
+            devices = pd.concat([devices, pd.DataFrame([new]).reindex(columns=devices.columns, fill_value=0)])
+            links = pd.concat([links, pd.DataFrame({"a": new["device"], "b": new["neighbors"]})])
+        return cls(settings, events, buses.set_index("bus"), devices.set_index("device"), links)
+
+    def around(self, names):
+        """These devices, in this order, with every bus under the sources that feed them."""
+        devices = self.devices.loc[names]
+        _, tree = connected_components(self.branches, directed=False)
+        kept = np.isin(tree, tree[self.buses.index.get_indexer(devices.bus)])
+        links = self.links[self.links.a.isin(names) & self.links.b.isin(names)]
+        return World(self.settings, self.events, self.buses[kept], devices, links)
+
+    def column(self, name):
+        return self.devices[name].to_numpy(np.float32)
+
+    def is_kind(self, kind):
+        return (self.devices.kind == kind).to_numpy()
+
+    @cached_property
+    def bus_of(self):
+        return self.buses.index.get_indexer(self.devices.bus)
+
+    @cached_property
+    def branches(self):
+        """A one at (parent, child)."""
+        parent = self.buses.index.get_indexer(self.buses.parent)
+        child = np.flatnonzero(parent >= 0)
+        return sparse.csc_array((np.ones(len(child)), (parent[child], child)), shape=(len(parent),) * 2)
+
+    @cached_property
+    def _tree(self):
+        return splu(sparse.eye_array(len(self.buses), format="csc") - self.branches)
+
+    def rise_pu(self, kw, kvar, of="devices"):
+        """What injections, as ticks by devices or by buses, add to every bus's voltage."""
+        if of == "devices":
+            rows = np.arange(len(self.bus_of))
+            at_bus = sparse.csr_array((np.ones(len(rows)), (self.bus_of, rows)), shape=(len(self.buses), len(rows)))
+            kw, kvar = (at_bus @ kw.T).T, (at_bus @ kvar.T).T
+        per_ohm = 1 / (1000 * self.buses.kv.to_numpy() ** 2)
+        drop = sum(
+            self._tree.solve(np.asarray(power.T, float)) * (self.buses[ohms].to_numpy() * per_ohm)[:, None]
+            for power, ohms in ((kw, "r_ohm"), (kvar, "x_ohm"))
+        )
+        return self._tree.solve(drop, trans="T").T
+
+    def nearest_device(self, present):
+        """For each bus, the present device with the least impedance to it, or -1."""
+        ohms = np.hypot(self.buses.r_ohm.to_numpy(), self.buses.x_ohm.to_numpy()) + 1e-12
+        device_at = np.full(len(self.buses), -1)
+        device_at[self.bus_of[present][::-1]] = np.flatnonzero(present)[::-1]
+        starts = np.flatnonzero(device_at >= 0)
+        wires = sparse.csr_matrix(self.branches @ sparse.diags_array(ohms))
+        *_, start = dijkstra(wires, directed=False, indices=starts, min_only=True, return_predecessors=True)
+        return np.where(start >= 0, device_at[np.maximum(start, 0)], -1)
+
+    def selected(self, event):
+        """The buses and the devices that an event hits."""
+        if not event.keys() & {"feeders", "buses", "devices", "box"}:
+            return np.ones(len(self.buses), bool), np.ones(len(self.devices), bool)
+        buses = self.buses.feeder.isin(event.get("feeders", [])) | self.buses.index.isin(event.get("buses", []))
+        if "box" in event:
+            x0, y0, x1, y1 = event["box"]
+            buses |= self.buses.x_m.between(x0, x1) & self.buses.y_m.between(y0, y1)
+        buses, named = buses.to_numpy(copy=True), self.devices.index.isin(event.get("devices", []))
+        devices = buses[self.bus_of] | named
+        buses[self.bus_of[named]] = True
+        return buses, devices
+
+    def of_kind(self, *kinds):
+        return [event for event in self.events if event["kind"] in kinds]
+
+    def weather(self, kind, tick):
+        """The sun's share for each device, or the load multiplier for each bus, at each of these ticks."""
+        side = 1 if kind == "solar" else 0
+        count = len(self.devices if side else self.buses)
+        value = np.full((tick[-1] + 1, count), self.settings[kind], np.float32)
+        for event in self.of_kind(kind):
+            start, hit = ticks(event["at_s"]), self.selected(event)[side]
+            if start < len(value):
+                gone_s = np.arange(len(value) - start)[:, None] * TICK_S
+                done = np.minimum(gone_s / event["over_s"], 1) if event.get("over_s") else np.ones_like(gone_s)
+                value[start:, hit] = value[start, hit] + done * (event["to"] - value[start, hit])
+        return value[tick]
+
+    def dark_pu(self, tick):
+        """Every bus's voltage with no device giving anything."""
+        if self.of_kind("source") or any("profile" in event for event in self.events):
+            raise NotImplementedError("the independent check knows neither source events nor profiles")
+        load = self.weather("load", tick)
+        moves = np.r_[True, (load[1:] != load[:-1]).any(axis=1)]
+        kw, kvar = (load[moves] * self.buses[name].to_numpy() for name in ("load_kw", "load_kvar"))
+        return (self.settings["source_pu"] - self.rise_pu(kw, kvar, of="buses"))[np.cumsum(moves) - 1]
