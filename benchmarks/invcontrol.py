@@ -60,7 +60,7 @@ class Figures:
             "customer-seconds out of band": f"{out.sum():,.0f}",
             "of them, after the first 10 s": f"{out[10:].sum():,.0f}",
             "customers' range, pu": f"{lowest.min():.3f} to {highest.max():.3f}",
-            "inverters within 2 points of their phase's median": f"{near.mean():.1%}",
+            "inverters within 2 points of their zone's median": f"{near.mean():.1%}",
             "seconds in which all are": f"{(near == 1).sum()} of {len(out)}",
             "kvarh": f"{kvar.sum() / 3600:,.1f}",
             "solar kWh curtailed": f"{spilled_kw.sum() / 3600:,.1f}",
