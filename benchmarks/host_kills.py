@@ -46,36 +46,36 @@ def stormy(cloud: Scenario, host_of: np.ndarray, faults: int, gap_s: float) -> S
 
 
 def report_returns(record: Record, host_of: np.ndarray) -> None:
-    """From each restart until all of the host's controllers command, and until they aim for their zone's ratio."""
+    """How soon a restarted host's controllers all command, and whether they then agree with their zones."""
     faults = [event for event in record.scenario.events if "hosts" in event.fields]
     ticks, hosts = record.scenario.ticks, host_of.max() + 1
-    absent, astray, members = np.zeros((3, ticks, hosts), int)
+    absent, astray, acting = np.zeros((3, ticks, hosts), int)
     for region in record.regions():
         on_host = np.eye(hosts, dtype=np.float32)[host_of[region.devices.id]]
         for block in record.blocks(region):
             span, live = slice(block.first_tick, block.first_tick + len(block)), block.command_age_ticks <= 5
-            off = ~live
+            off = np.zeros_like(live)
             for zone in np.unique(region.devices.zone):
                 inside = region.devices.zone == zone
                 ratio = block.ratio[:, inside]
-                off[:, inside] |= abs(ratio - np.median(ratio, axis=1, keepdims=True)) > 0.02
-            for total, flags in ((absent, ~live), (astray, off), (members, True)):
+                off[:, inside] = abs(ratio - np.median(ratio, axis=1, keepdims=True)) > 0.02
+            for total, flags in ((absent, ~live), (astray, off & live), (acting, live)):
                 total[span] += ((flags & block.enrolled) @ on_host).astype(int)
-    for kind in ("kill", "wipe"):
-        waits: dict[str, list[float]] = {"all command": [], "99% are within 0.02 of their zone's ratio": []}
-        for fault in [fault for fault in faults if fault.kind == kind]:
-            (host,), back = fault.fields["hosts"], fault.tick + round(fault.fields["down_s"] * 10)
-            again = min((f.tick for f in faults if f.tick > fault.tick and f.fields["hosts"] == [host]), default=ticks)
-            if again - back >= 50:
-                first = max(back, fault.tick + 7)  # by then its last commands no longer count as live
-                tests = absent[first:, host] == 0, astray[first:, host] <= members[first:, host] / 100
-                for seconds, reached in zip(waits.values(), tests, strict=True):
-                    seconds.append((first - back + np.argmax(np.r_[reached, True])) / 10)
-        for title, seconds in waits.items():
-            median, p90, most = np.percentile(seconds, [50, 90, 100])
-            print(
-                f"after a {kind} ({len(seconds)}), {title}: median {median:.1f} s, p90 {p90:.1f} s, most {most:.1f} s"
-            )
+    waits_s, own, others = [], [], []
+    for fault in [fault for fault in faults if fault.kind != "freeze"]:
+        (host,), back = fault.fields["hosts"], fault.tick + round(fault.fields["down_s"] * 10)
+        again = min((f.tick for f in faults if f.tick > fault.tick and host in f.fields["hosts"]), default=ticks)
+        if again - back > 30:
+            first = max(back, fault.tick + 7)  # by then its last commands no longer count as live
+            waits_s.append((first - back + np.argmax(np.r_[absent[first:, host] == 0, True])) / 10)
+            later, rest = back + 30, np.arange(hosts) != host
+            own.append(astray[later, host] / acting[later, host])
+            others.append(astray[later, rest].sum() / acting[later, rest].sum())
+    median, most = np.percentile(waits_s, [50, 100])
+    print(f"{len(waits_s)} restarts: all of the host's controllers command after {median:.1f} s, at most {most:.1f} s")
+    print(
+        f"after 3 s, over 0.02 from their zone's ratio: {np.mean(own):.1%} of them, {np.mean(others):.1%} of the rest"
+    )
 
 
 def main() -> int:

@@ -98,10 +98,13 @@ def test_twins_that_split_a_host_between_them_end_as_one():
     assert (drill.judge.block.command_age_ticks == 1).all()
 
 
-def test_a_slow_inverter_is_at_rest_before_it_is_retired():
-    world = replace(WORLD, inverters=replace(WORLD.inverters, lag_s=1.0))
-    drill = Drill(story(world, *[(2 + row / 10, "retire", [row], {}) for row in range(24)]))
-    drill.run_until(lambda: drill.judge.block and not drill.judge.block.enrolled.any(), 12)
+def test_lag_compensation_never_moves_a_retiring_device_off_neutral():
+    world = replace(WORLD, inverters=replace(WORLD.inverters, lag_s=1.0), source_pu=1.06)
+    drill, kvar = Drill(story(world, (6, "retire", [3], {})), rule=find_rule("schedule")), []
+    drill.run(6)
+    drill.run_until(lambda: kvar.append(drill.judge.block.cmd_kvar[0, 3]) or not drill.judge.block.enrolled[0, 3], 15)
+    assert kvar[0] < 0 == kvar[-1]
+    assert max(kvar) == 0
 
 
 class UnsyncedDisk(VirtualDisk):
