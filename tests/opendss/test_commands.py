@@ -119,6 +119,7 @@ def test_the_fleet_follows_the_seed_and_the_load(imported):
         ("redirect absent.dss\n", [], "line 6: there is no file 'absent.dss'"),
         ("redirect master.dss\n", [], "redirects to itself"),
         ("new generator.g bus1=end model=6 usermodel=mine\n", [], "does not load user-written models"),
+        ("n\0e\0w\0", [], "not plain text"),
         ("", [], "no energized load"),
         ("! new circuit\nnew linecode.a r1=1", [], "circuit"),
         (LOADS, ["--solar", "-1"], "--solar must not be negative"),

@@ -42,11 +42,14 @@ class Stage:
         """Copy a script and all that it names. Returns the copy."""
         if path in self._reading:
             raise InputError(f"{path}: this file redirects to itself")
+        content = path.read_bytes()
+        if b"\0" in content.rstrip(b"\0"):
+            raise InputError(f"{path}: this is not plain text; save it as UTF-8 or ANSI")
         self._reading.append(path)
         self._searched.insert(0, path.parent)
         lines, commented = [], False
         # Latin-1 keeps every byte as it is, whatever the file's encoding.
-        for number, raw in enumerate(path.read_bytes().removeprefix(b"\xef\xbb\xbf").splitlines(), 1):
+        for number, raw in enumerate(content.removeprefix(b"\xef\xbb\xbf").splitlines(), 1):
             line = raw.decode("latin-1")
             commented = commented or line.startswith("/*")
             lines.append("" if commented else self._line(line, path, number))
@@ -99,7 +102,7 @@ class Stage:
         line = _SAVE_ACTION.sub("", _WRITING_OPTION.sub("", re.split(r"\s(?:!|//)", line)[0]))
         if _PLUG_IN.search(line):
             raise InputError(f"{path}, line {number}: fairvolt does not load user-written models; use a built-in one")
-        return _DATA.sub(lambda match: f"{match[0].split('=')[0]}={self.data(need(match))}", line)
+        return _DATA.sub(lambda match: f"{match[0].split('=')[0]}={self.data(need(match)).name}", line)
 
 
 def _name(match: re.Match[str]) -> str:
