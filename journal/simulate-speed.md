@@ -1,8 +1,9 @@
 # The speed of `simulate`
 
-Target: `simulate cloud`, with its record and audit, in 20 s on one core. **It is missed: 27 to 31 s**, which is 6.5 to 7
-times real time. All figures are wall time with the schedule rule, on a 32-thread AMD EPYC that other work kept at a load
-of 10 to 23. The same run varied by up to 40% from minute to minute, so variants were run side by side.
+Target: `simulate cloud`, with its record and audit, in 20 s on one core. The work was done on a 32-thread AMD EPYC that other
+work kept at a load of 10 to 23, where it ended at 27 to 31 s and we believed it missed. The same code on an idle machine of that
+kind takes 17.9 s (17.8 to 22.6, three runs). Unless marked idle, figures here are wall time on the busy one, with the schedule rule.
+The same run varied by up to 40% from minute to minute, so variants were run side by side.
 
 ## What moved it
 
@@ -46,7 +47,16 @@ A sampled profile of a 31 s run:
 | imports, generating the scenario, commissioning, summary | 2.3 |
 
 No single line has more than 5%, and that one is the Parquet writer. The rest is many hundreds of NumPy calls a tick.
-Even a grid and a record that cost nothing would leave 24 s. The next step is a compiled kernel for the controllers' step.
+
+Two attempts on the controllers, which are the largest part:
+
+| attempt | result |
+|---|---|
+| Fewer passes over memory in NumPy: long axes last, whole-frame copies, early exits. Bit-identical commands. | Idle, alternately: 17.9 s (17.8, 17.9, 22.6) before and 17.4 s (17.2, 17.4, 19.4) after. Kept. |
+| A C kernel for the merge, the one loop over every frame (`benchmarks/merge_kernel.py`) | 0.12 ms a tick against NumPy's 0.18, in a step of 5.0. Not worth a compiler at install. |
+
+I had expected the merge to dominate. Sending a twentieth of the messages had already made it small, and a kernel for the whole
+step would be the rule written a second time.
 
 ## More cores, more devices
 
