@@ -1,0 +1,81 @@
+"""Batteries over hours of virtual time: a hard spell, then mild weather in which they may recover.
+
+python benchmarks/control_recharge.py [STORY ...] [--devices 30] [--no-recharge]
+
+Drift is a battery's charge less its starting charge, in points of its capacity. Room is the share of its starting
+distance from the floor (or, at noon, the ceiling) that it has left when the spell ends.
+"""
+
+from dataclasses import dataclass, replace
+
+import numpy as np
+from control_common import broken, command_line, print_table, zones
+
+from fairvolt.workers import in_parallel
+
+HOUR_S = 3600
+
+
+@dataclass(frozen=True)
+class Story:
+    need: float
+    hard_h: float
+    mild_h: float
+    soc: float | None = None  # of every battery, in place of the generated mix
+
+
+STORIES = {
+    "evening": Story(0.5, 0.5, 1.5),
+    "noon": Story(-0.5, 0.5, 1.5),
+    "long-evening": Story(0.8, 3, 3),
+    "overload": Story(3.0, 2, 3),
+    "noon-reserve": Story(-1.4, 1.5, 2),
+    "full-batteries": Story(0.5, 0.5, 2, soc=0.95),
+}
+
+
+def measure(case: tuple[str, int, bool]) -> dict:
+    name, devices, recharge = case
+    story = STORIES[name]
+    world = zones.zone(devices, battery_share=0.4)
+    if story.soc is not None:
+        world = replace(world, devices=replace(world.devices, soc=story.soc * (world.devices.kwh > 0)))
+    world = zones.needing(min(story.need, 2), world)
+    world = replace(world, load=world.load * max(story.need / 2, 1))
+    hard_s, end_s = story.hard_h * HOUR_S, (story.hard_h + story.mild_h) * HOUR_S
+    run = zones.play(world, end_s, zones.turning_mild(hard_s, 120), zones.tuned(recharge=recharge), every_ticks=10)
+
+    fleet, hard, mild = world.devices, run[:hard_s], run[hard_s + 120 :]
+    soc, kwh = fleet.soc[run.batteries], fleet.kwh[run.batteries]
+    edge = (fleet.soc_min if story.need > 0 else fleet.soc_max)[run.batteries]
+    spent, ended = hard.soc[-1, run.batteries], run.soc[-1, run.batteries]
+    room, moving = (spent - edge) / (soc - edge), np.flatnonzero(mild.common)
+
+    def drift(now: np.ndarray) -> str:
+        points = 100 * (now - soc)
+        return f"{np.average(points, weights=kwh):+.1f} ({points.min():+.0f} to {points.max():+.0f})"
+
+    return {
+        "story": name,
+        "hours, hard + mild": f"{story.hard_h:g} + {story.mild_h:g}",
+        "room left": f"{room.min():.1%} to {room.max():.1%}",
+        "drift after the spell": drift(spent),
+        "at the end": drift(ended),
+        "recharge ends after, min": f"{(mild.t_s[moving[-1]] - hard_s) / 60:.0f}" if len(moving) else "",
+        "ratio then": f"{run.common[-1] + 0:.2f}",
+        "messages, last 10 min": f"{run[end_s - 600 :].message_share:.2%}",
+        "exchanged, kWh": f"{run.exchanged_kw.sum() / HOUR_S:.4f}",
+        "seconds out of band, mild": np.count_nonzero(mild.buses_out),
+        "fair": f"{run.summary['fair_share']:.2%}",
+        "broken": broken([run.summary]),
+    }
+
+
+if __name__ == "__main__":
+    parser = command_line(__doc__)
+    parser.add_argument("stories", nargs="*", default=list(STORIES), help=", ".join(STORIES))
+    parser.add_argument("--devices", type=int, default=30)
+    parser.add_argument("--no-recharge", action="store_true")
+    asked = parser.parse_args()
+    cases = [(name, asked.devices, not asked.no_recharge) for name in asked.stories]
+    print_table(list(in_parallel(measure, cases, asked.jobs)))

@@ -1,0 +1,70 @@
+"""Batteries share by size and charge, stop at floor and ceiling, and recover when the voltage has room.
+
+Charge moves over hours: see benchmarks/control_recharge.py. Here batteries start near an edge, or a drift is given.
+"""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from zone_runs import needing, play, zone
+
+from fairvolt.control.rules.schedule import Schedule
+from fairvolt.signals import Why
+
+
+def after_a_day_that_left(drift):
+    class Drifted(Schedule):
+        def step(self, view, heard):
+            earlier = np.float32(drift) * (self.lanes.settings["kwh"] > 0)
+            return super().step(replace(view, charge_drift=view.charge_drift + earlier), heard)
+
+    return Drifted
+
+
+@pytest.mark.parametrize("need", [0.5, -0.5])
+def test_batteries_of_any_size_and_charge_use_up_the_same_share_of_their_room(need):
+    run = play(needing(need, zone(30, battery_share=0.4)), 60)
+    fleet, batteries = run.world.devices, run.batteries
+    edge = fleet.soc_min if need > 0 else fleet.soc_max
+    used = (fleet.soc - run.soc[-1])[batteries] / (fleet.soc - edge)[batteries]
+    assert np.ptp(fleet.kwh[batteries]) > 10 and np.ptp(fleet.soc[batteries]) > 0.4
+    assert used.min() > 0.004 and np.ptp(used) < 0.05 * used.mean()
+    assert not run.exchanged_kw.any()
+
+
+@pytest.mark.parametrize("need", [1.9, -1.6])
+def test_batteries_that_run_out_in_the_reserve_stop_at_the_edge_and_the_rest_carry_on(need):
+    world = zone(30, battery_share=0.4)
+    fleet, room = world.devices, np.linspace(0, 0.003, 30) * (world.devices.kwh > 0)
+    fleet = replace(fleet, soc=fleet.soc_min + room if need > 0 else fleet.soc_max - room)
+    run = play(needing(need, replace(world, devices=fleet)), 90)
+    left = (run.soc - fleet.soc_min if need > 0 else fleet.soc_max - run.soc)[:, run.batteries]
+    assert not run.broken
+    assert left.min() >= -1e-6 and left[-1].max() < 0.0002
+    assert abs(run.common[-1]) > abs(need)
+    assert run.exchanged_kw.max() < 0.01
+
+
+@pytest.mark.parametrize("drift", [-0.2, 0.2])
+def test_a_zone_with_room_undoes_its_drift_together(drift):
+    run = play(replace(zone(30, battery_share=0.4), source_pu=1.005), 190, rule=after_a_day_that_left(drift))
+    late = run[170:]
+    assert not run.broken and run.in_band
+    assert (late.p_kw[:, run.batteries] * drift > 0).all() and not run.exchanged_kw.any()
+    assert np.median(late.why) == Why.RECHARGING
+
+
+def test_recharging_takes_only_the_room_that_the_voltage_has_and_yields_to_a_shock():
+    world = replace(zone(30, battery_share=0.4), source_pu=0.985)
+    run = play(world, 230, [{"at_s": 195, "kind": "load", "to": 1.0}], after_a_day_that_left(-0.2))
+    assert not run.broken and run[:195].in_band and run[198:].in_band
+    assert -0.4 < run[190:195].common.mean() < -0.05
+    assert run.common[-1] > 0
+
+
+def test_a_zone_whose_drifts_balance_stays_idle():
+    world = zone(100, battery_share=0.4)
+    run = play(world, 250, rule=after_a_day_that_left(0.07 * (-1) ** (world.devices.kwh > 0).cumsum()))
+    assert not run.ratio.any()
+    assert run[90:].message_share < 0.016
