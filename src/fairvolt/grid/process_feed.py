@@ -29,11 +29,11 @@ class Feed:
         """Waits while the feed is full."""
         self._waiting.put(message)
 
-    def close(self) -> None:
-        self._waiting.put(None)
-        self._writer.join()
-        with contextlib.suppress(OSError):
-            self._pipe.close()
+    def close(self, timeout_s: float | None = None) -> None:
+        """Waits for the reader to take what is left."""
+        with contextlib.suppress(queue.Full):
+            self._waiting.put(None, timeout=timeout_s)
+            self._writer.join(timeout_s)
 
     def _write(self) -> None:
         while (message := self._waiting.get()) is not None:
@@ -42,6 +42,8 @@ class Feed:
                 self._pipe.flush()
             except OSError:
                 self.broken = True
+        with contextlib.suppress(OSError):
+            self._pipe.close()
 
 
 def messages(pipe: IO[bytes]) -> Iterator[tuple]:

@@ -21,6 +21,7 @@ from fairvolt.wire.folder import ClusterFolder
 from fairvolt.wire.service import Log, usage
 
 _WATCH_BLOCKS = 15  # of each region: a watcher that is further behind is dropped
+_WATCH_PATIENCE_S = 2.0
 
 
 @dataclass(frozen=True)
@@ -81,4 +82,6 @@ def _serve(brief: Brief, inbox: Iterator[tuple], log: Log) -> None:
                         held.callback(operator.close)
                 case ("event", event) if operator:
                     operator.add(event)
+    if watcher:
+        watcher.close(_WATCH_PATIENCE_S)
     log("stopped", **usage())
