@@ -18,6 +18,7 @@ _DEEPEST_PU = 0.003
 _DROOP_S = 1.0
 _DROOP_PU_S = 0.02
 _LETTING_GO_S = 3.0
+_LASTING_S = 7.0
 _FALLBACK_S = 2.2
 
 
@@ -32,14 +33,17 @@ class Droop(RowState):
         self._alone = np.zeros(count, np.float32)
         self._steadied = np.zeros(count, np.float32)
         self._was_silent = np.zeros(count, bool)
+        self._long_silent = np.zeros(count, bool)
         self._slew = TICK_S * clip(settings["ramp_kw_s"] / np.maximum(KVAR_SHARE * settings["kva"], 1e-3), 0.02, 2)
         # A stronger zone gets a flatter curve, which bounds the loop gain when all fall back at once.
         self._width_pu = clip(0.2 * settings["swing_pu"].max(axis=1), 0.01, 0.04)
         self._ratio_per_pu = 1 / settings["swing_pu"].max(axis=1)
+        self._braking = self._slew * TICK_S / np.maximum(settings["lag_s"], TICK_S)
         self._play = np.minimum(1.2 * settings["noise_pu"] / self._width_pu, 0.2)
 
     def would_act_alone(self) -> Array:
-        return self.eye.strain_pu.max(axis=1) > _FULL_PU - 1.2 * self._width_pu
+        lasting_pu = self.eye.limit_strain_pu * self._long_silent[:, None]
+        return np.maximum(self.eye.strain_pu, lasting_pu).max(axis=1) > _FULL_PU - 1.2 * self._width_pu
 
     def step(self, view: View, common: Array) -> tuple[Array, Array]:
         """Each lane's ratio, and why."""
@@ -52,7 +56,7 @@ class Droop(RowState):
         low, high = self.eye.strain_pu[:, LOW], self.eye.strain_pu[:, HIGH]
         strain = np.maximum(low, high)
         ratio, why = common.copy(), (common != 0).astype(np.uint8) * np.uint8(Why.FOLLOWING)
-        silent = view.silent_s > SILENCE_S
+        silent, self._long_silent = view.silent_s > SILENCE_S, view.silent_s > _LASTING_S - 1.5
         strain *= silent | ~self.eye.stuck  # with a stuck sensor, the group is the better guide
 
         # One that hears again hands over gradually, if its bus needs what it was doing alone.
@@ -65,7 +69,7 @@ class Droop(RowState):
             why[at[self.push[at] != 0]] = Why.DROOP
         at = np.flatnonzero(silent)
         if len(at):
-            ratio[at] = self._fall_back(at, view, strain[at], np.sign(low[at] - high[at]))
+            ratio[at] = self._fall_back(at, view)
             why[at] = Why.FALLBACK
         self._was_silent, self._common = silent, common
         self.applied += clip(ratio * view.member - self.applied, -self._slew, self._slew)
@@ -88,15 +92,23 @@ class Droop(RowState):
         self.push[at] = push * ((abs(push) > 0.01) | (share > 0))
         return common + self.push[at]
 
-    def _fall_back(self, at: Array, view: View, strain: Array, direction: Array) -> Array:
+    def _fall_back(self, at: Array, view: View) -> Array:
+        # A margin that grows with its own push would feed that push for a minute, so a lasting silence fixes it.
+        lasting = clip((view.silent_s[at, None] - _LASTING_S) / _LETTING_GO_S, 0, 1)
+        low, high = (self.eye.strain_pu[at] * (1 - lasting) + self.eye.limit_strain_pu[at] * lasting).T
         v_pu = view.v_pu[at]
+        strain, direction = np.maximum(low, high), np.sign(low - high)
         was = np.where(self._was_silent[at], self._alone[at], self.applied[at])
         # The curve is filtered anyway, and a second filter would make the loop ring.
         strain = strain + direction * (self.eye.smooth_pu[at] - self.eye.v_pu[at])
         curve = direction * clip(RATIO_LIMIT * (1.03 + (strain - _FULL_PU) / self._width_pu[at]), 0, 1.5 * RATIO_LIMIT)
         # Most silences are bad luck and soon over, so it eases into doing less.
         eased = np.where(abs(curve) < abs(was), np.minimum((view.silent_s[at] - SILENCE_S) / _LETTING_GO_S, 1) ** 2, 1)
-        alone = was + clip((curve - was) * eased * (TICK_S / _FALLBACK_S), -self._slew[at], self._slew[at])
+        # If all fall back at once, each has this far to go, and a slow inverter must be able to stop there.
+        left = abs(curve - was) * self._width_pu[at] / RATIO_LIMIT + np.maximum(strain - _FULL_PU, 0)
+        braking = self._braking[at] * np.where(was < -1, np.float32(0.35), 1)  # curtailing takes longer than vars
+        slew = np.minimum(self._slew[at], np.sqrt(braking * left * self._ratio_per_pu[at]))
+        alone = was + clip((curve - was) * eased * (TICK_S / _FALLBACK_S), -slew, slew)
         reach = RATIO_LIMIT + self._play[at]
         alone = clip(alone, -reach * (v_pu > 1), reach * (v_pu < 1)) * ((abs(alone) > 0.002) | (curve != 0))
         # A little play keeps sensor noise out of the output.

@@ -56,6 +56,7 @@ class Eye(RowState):
         self.step_pu = np.zeros(count, np.float32)  # since the last tick
         self.smooth_pu = np.ones(count, np.float32)
         self.strain_pu = np.zeros((count, 2), np.float32, order="F")
+        self.limit_strain_pu = self.strain_pu.copy(order="F")  # with the margin that it would need at its limit
         self.stuck = np.zeros(count, bool)
         self.seeing = np.zeros(count, bool)
         self._last_pu = np.ones(count, np.float32)
@@ -64,8 +65,16 @@ class Eye(RowState):
         self._noisy = settings["noise_pu"] > 0
         self._margins = _Margins(settings)
 
-    def step(self, view: View, applied: Array) -> None:
-        """`applied` is the ratio that this lane's inverter has reached."""
+    @property
+    def guardians(self) -> Array:
+        """The lanes with unmetered buses in their care."""
+        return self._margins.at
+
+    def step(self, view: View, applied: Array, lone_pu: Array | float = 0) -> None:
+        """`applied` is the ratio that this lane's inverter has reached.
+
+        `lone_pu` is the part of each guardian's reading that no neighbor shares, and so tells nothing of the load.
+        """
         read = np.where(view.member & np.isfinite(view.v_pu), clip(view.v_pu, 0, 2), np.float32(1))
         opening = view.member & ~self.seeing
         self.seeing = view.member.copy()
@@ -83,24 +92,27 @@ class Eye(RowState):
         self.swing.follow_sun(view.sun)
         low = (1 - self.smooth_pu) * self.seeing
         self.strain_pu[:, LOW], self.strain_pu[:, HIGH] = low, -low
-        self._margins.add(self, view.sun, applied)
+        self.limit_strain_pu[:] = self.strain_pu
+        self._margins.add(self, view.sun, applied, lone_pu)
 
 
 class _Margins:
     """For the few lanes with unmetered buses in their care: how much worse off those are. Holds no state."""
 
     def __init__(self, settings: Array) -> None:
-        self._at = np.flatnonzero(settings["margin_pu"].any(axis=(1, 2)))
-        self._terms_pu = np.moveaxis(settings["margin_pu"][self._at], 0, -1).copy()
+        self.at = np.flatnonzero(settings["margin_pu"].any(axis=(1, 2)))
+        self._terms_pu = np.moveaxis(settings["margin_pu"][self.at], 0, -1).copy()
 
-    def add(self, eye: Eye, sun: Array, applied: Array) -> None:
-        at = self._at
+    def add(self, eye: Eye, sun: Array, applied: Array, lone_pu: Array | float) -> None:
+        at = self.at
         if not len(at):
             return
         sun, applied, seeing = np.fmax(sun[at], 0), applied[at], eye.seeing[at]
         for side, direction in enumerate(DIRECTION):
             base, per_strain, per_sun, per_head, per_reserve = self._terms_pu[side]
             push = direction * applied
-            margin = base + per_strain * eye.strain_pu[:, side][at] + per_sun * sun + per_head * clip(push, -1, 1)
-            margin += per_reserve * np.maximum(push - 1, 0)
+            shared_pu = eye.strain_pu[:, side][at] - np.maximum(-direction * lone_pu, 0)
+            margin = base + per_strain * shared_pu + per_sun * sun
+            eye.limit_strain_pu[:, side][at] += np.maximum(margin + per_head + per_reserve, 0) * seeing
+            margin += per_head * clip(push, -1, 1) + per_reserve * np.maximum(push - 1, 0)
             eye.strain_pu[:, side][at] += np.maximum(margin, 0) * seeing

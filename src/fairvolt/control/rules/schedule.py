@@ -21,8 +21,11 @@ from fairvolt.signals import Why
 from fairvolt.units import TICK_S, TICKS_PER_S, Array
 
 _V_STEP_PU = 1e-4
+_JUMP_STEP_PU = 1e-3
 _NO_RESET = 0xFFFF
 _CUT_OFF_S = 4.0
+_LAPSE_S = 10.0
+_ROOMY_PU = 0.04
 _MOST_PIVOT_PU = 0.04
 _SIDE_WIDTH_PU = 0.03
 _STALE_SLOTS = 2 * KNOTS
@@ -36,6 +39,7 @@ class Schedule(Rule):
         ("levels", "u1", SHAPE),
         ("reset_age_ticks", "<u2", 2),
         ("v", "<u2"),  # in steps of 0.0001 pu; 0 if it has no reading that it trusts
+        ("v_step", "i1"),  # how its reading has just jumped, in steps of 0.001 pu
         ("answer_odds", "u1"),  # out of 255; 0 unless it asks
     ]
     hurries = True
@@ -46,7 +50,7 @@ class Schedule(Rule):
         count = len(lanes.settings)
         self._age_ticks = np.zeros(count, np.int32)
         self._seen_ticks = np.zeros(count, np.int32)
-        self._was_cut_off = np.zeros(count, bool)
+        self._silent_s = np.zeros(count, np.float32)
         self._leaning = np.zeros(count, np.float32)
         self._common = np.zeros(count, np.float32)
         self._clock = Clock(count)
@@ -59,7 +63,7 @@ class Schedule(Rule):
         self._voice = Voice(lanes, self.tuning)
         self._aims = Aims(lanes, self.tuning, self._horizon)
         self._planner = Planner(lanes)
-        self._alarm = Alarm(lanes, self.tuning.patience_s, self._horizon.crossing_s)
+        self._alarm = Alarm(lanes, self.tuning, self._horizon.crossing_s)
 
     def step(self, view: View, heard: Heard) -> Decision:
         droop = self._droop
@@ -68,7 +72,7 @@ class Schedule(Rule):
         stamp_s = heard.frames["stamp_s"].copy()
         phase, rolled = self._keep_time(view, heard, stamp_s)
         tick = (self._clock.time_s * TICKS_PER_S).astype(np.int64)
-        droop.eye.step(view, droop.applied)
+        droop.eye.step(view, droop.applied, self._witness.lone_jump_pu(droop.eye.guardians))
         able = view.member & ~droop.eye.stuck & ((view.silent_s <= SILENCE_S) | (droop.applied == 0))
         parts = self._aims, droop, self._course, self._witness, self._voice, self._bounds, self._horizon
         needs = Needs(self.tuning, *parts, able, self._common, phase, tick)
@@ -76,7 +80,8 @@ class Schedule(Rule):
             self._horizon.follow(self._bounds, rolled)
             self._planner.open_slot(needs, rolled)
         reported_pu = heard.frames["v"] * np.float32(_V_STEP_PU)
-        self._witness.step(droop.eye, self._age_ticks, view.silent_s, heard.lane, reported_pu)
+        reported_step_pu = heard.frames["v_step"] * np.float32(_JUMP_STEP_PU)
+        self._witness.step(droop.eye, self._age_ticks, view.silent_s, heard.lane, reported_pu, reported_step_pu)
         self._listen(heard, stamp_s, tick)
         self._spread_news(tick)
         self._rejoin(view)
@@ -84,7 +89,8 @@ class Schedule(Rule):
         planning = self._age_ticks & (_PLANNING_TICKS - 1) == 0
         if planning.any():
             self._aims.doubted &= ~planning | (able & (droop.eye.strain_pu.max(axis=1) > PRESSED_PU))
-            self._planner.step(needs, planning & able, view.charge_drift)
+            # Just after a reset, the last tick's ratio is no guide to what the zone is doing.
+            self._planner.step(needs, planning & able & ~self._alarm.is_reclaiming(), view.charge_drift)
         self._spread_news(tick)
 
         self._common, planned_step, split = self._common_ratio(phase)
@@ -159,12 +165,15 @@ class Schedule(Rule):
 
     def _rejoin(self, view: View) -> None:
         """After a spell alone, hand what the fallback was doing back to the group without a gap."""
-        cut_off = view.silent_s > _CUT_OFF_S
-        back = np.flatnonzero(self._was_cut_off & ~cut_off & (self._droop.applied != 0))
+        cut_off, was_cut_off = view.silent_s > _CUT_OFF_S, self._silent_s > _CUT_OFF_S
+        back = np.flatnonzero(was_cut_off & ~cut_off & (self._droop.applied != 0))
+        # A short silence that the zone's plan has outlived, or that left its bus well inside the band, was its own.
+        needless = self._bounds.active[back] | (self._droop.eye.strain_pu[back].max(axis=1) < _ROOMY_PU)
+        back = back[~needless | (self._silent_s[back] > _LAPSE_S)]
         # Its plan may go stale while it is alone, and any neighbor can give it the current one.
-        leaving = np.flatnonzero(cut_off & ~self._was_cut_off & (self._common != 0))
+        leaving = np.flatnonzero(cut_off & ~was_cut_off & (self._common != 0))
         self._bounds.levels[leaving], self._bounds.changed[leaving] = 0, True
-        self._was_cut_off = cut_off
+        self._silent_s = view.silent_s.copy()
         if len(back):
             applied = self._droop.applied[back]
             self._course.restart_from(back, self.tuning.droop_share * applied)
@@ -210,6 +219,7 @@ class Schedule(Rule):
                 reset_tick == NEVER, _NO_RESET, clip(tick[senders] - reset_tick, 0, _NO_RESET)
             )
         frames["v"] = np.rint(eye.smooth_pu[senders] / _V_STEP_PU) * (eye.seeing[senders] & ~eye.stuck[senders])
+        frames["v_step"] = clip(self._witness.recent_step_pu(senders, self._age_ticks) / _JUMP_STEP_PU, -127, 127)
         frames["answer_odds"] = odds
         return senders, frames
 

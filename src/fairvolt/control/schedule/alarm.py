@@ -8,12 +8,14 @@ from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes
 from fairvolt.control.schedule import bounds as b
 from fairvolt.control.schedule.needs import TIGHT_PU, Needs
+from fairvolt.control.schedule.tuning import Tuning
 from fairvolt.control.schedule.witness import LONELY_PU
 from fairvolt.units import TICKS_PER_S, Array
 
 _DROOP_TELLS_TICKS = 50  # droop that lasts this long shows that the group's ratio is too little
 _ANSWERED_TICKS = 12
 _MOST_MULTIPLE = 3
+_FAR_OUT_PU = 0.02
 _RECLAIM_TICKS = 3
 _SPELL_ENDS_TICKS = 25
 _LONGEST_TICKS = 1000
@@ -21,10 +23,13 @@ _SLACK_RATIO = 0.3
 
 
 class Alarm(RowState):
-    def __init__(self, lanes: Lanes, patience_s: float, crossing_s: Array) -> None:
+    def __init__(self, lanes: Lanes, tuning: Tuning, crossing_s: Array) -> None:
         settings, count = lanes.settings, len(lanes.settings)
-        self._patience_ticks = (patience_s - 1.5 * settings["lag_s"] - np.minimum(crossing_s / 6, 3)) * TICKS_PER_S
+        self._patience_ticks = (
+            tuning.patience_s - 1.5 * settings["lag_s"] - np.minimum(crossing_s / 6, 3)
+        ) * TICKS_PER_S
         self._droop_works_ticks = (1.2 + 0.5 * settings["lag_s"]) * TICKS_PER_S
+        self._droop_share = np.where(settings["regulated"], tuning.regulated_droop_share, tuning.droop_share)
         self._spell_ticks = np.zeros((count, 2), np.int32, order="F")  # since this spell near the limit began
         self._droop_ticks = np.zeros((count, 2), np.int32, order="F")  # of those, with its own droop at work
         self._relieved_ticks = np.zeros((count, 2), np.int32, order="F")
@@ -34,6 +39,9 @@ class Alarm(RowState):
     def reclaim(self, at: Array, side: int) -> None:
         """These lanes' bounds may be gone, so they say at once what they need."""
         self._reclaim_ticks[at, side] = _RECLAIM_TICKS
+
+    def is_reclaiming(self) -> Array:
+        return (self._reclaim_ticks[:, LOW] | self._reclaim_ticks[:, HIGH]) > 0
 
     def step(self, needs: Needs) -> None:
         self.patient[:] = needs.aims.lonely[:] = False
@@ -77,20 +85,12 @@ class Alarm(RowState):
         bounds, aims, trusted = needs.bounds, needs.aims, needs.trusted(at, side)
         if needs.tuning.resets:
             # After a shock, a plan that pushes the other way was made for weather that has passed.
-            stale = at[
-                needs.course.is_shocked(side, at) & (needs.opposed(at, side) < 0) & self._may_reset(needs, at, 1 - side)
-            ]
+            stale = at[(needs.opposed(at, side) < 0) & self._may_reset(needs, at, 1 - side)]
+            stale = stale[needs.course.is_relieved(needs.droop.eye, 1 - side, stale)]
             stale = stale[(needs.droop.eye.strain_pu[stale, side] > PRESSED_PU) & needs.trusted(stale, side)]
             bounds.reset(stale, 1 - side, needs.tick[stale])
         contested = needs.contested(at, side)
-        # After a reset the zone has not yet let go, although this lane's own ratio has.
-        settled = DIRECTION[side] * needs.course.settled[at]
-        base = np.where(needs.droop.eye.strain_pu[at, side] < TIGHT_PU, settled, needs.bases(at, side)[0])
-        share = needs.tuning.droop_share * np.minimum(self._droop_ticks[at, side] / _DROOP_TELLS_TICKS, 1)
-        base += share * np.maximum(DIRECTION[side] * needs.droop.push[at], 0)
-        # A bus that stays out although droop has had time shows that the swing is overrated: ask for a multiple.
-        overdue = clip((self._droop_ticks[at, side] - self._droop_works_ticks[at]) / TICKS_PER_S, 0, _MOST_MULTIPLE)
-        extra_pu = overdue * np.maximum(needs.droop.eye.strain_pu[at, side] - BAND_PU, 0) * ~contested
+        base, extra_pu = self._escalated(needs, at, side)
         soft = np.minimum(needs.push(at, side, aims.soft_pu[at] - extra_pu, 0, base), 1)
         deep_pu = TIGHT_PU - needs.droop.deeper_pu[at] * (needs.droop.push[at] != 0)
         hard = needs.push(
@@ -113,16 +113,31 @@ class Alarm(RowState):
             aims.leading[raised, side] = True
             aims.bid[raised, side] = np.maximum(aims.bid[raised, side], bounds.levels[raised, row + side, 1])
 
+    def _escalated(self, needs: Needs, at: Array, side: int) -> tuple[Array, Array]:
+        """The push that the zone is taken to be making, and how much further inside the limit to aim."""
+        strain_pu, droop_ticks = needs.droop.eye.strain_pu[at, side], self._droop_ticks[at, side]
+        # After a reset the zone has not yet let go, although this lane's own ratio has.
+        base = np.where(strain_pu < TIGHT_PU, DIRECTION[side] * needs.course.settled[at], needs.bases(at, side)[0])
+        # A bus that stays out although droop has had time shows that the swing is overrated: ask for a multiple,
+        # and in the end for all that its own droop does.
+        overdue = clip((droop_ticks - self._droop_works_ticks[at]) / TICKS_PER_S, 0, _MOST_MULTIPLE)
+        in_conflict = needs.bounds.levels[at, b.DIRE + 1 - side, 1] > 0
+        extra_pu = overdue * np.maximum(strain_pu - BAND_PU, 0) / (1 + in_conflict)
+        share = self._droop_share[at] * np.minimum(droop_ticks / _DROOP_TELLS_TICKS, 1)
+        share = np.maximum(share, np.minimum(extra_pu / _FAR_OUT_PU, overdue / _MOST_MULTIPLE))
+        return base + share * np.maximum(DIRECTION[side] * needs.droop.push[at], 0), extra_pu
+
     def _may_reset(self, needs: Needs, at: Array, side: int) -> Array:
         """Not while the last reset is still spreading: its effects look like a shock too."""
-        since_s = (needs.tick[at, None] - needs.bounds.reset_tick[at]) / TICKS_PER_S
+        reset_tick = needs.bounds.reset_tick[at]
+        since_s = np.where(reset_tick == b.NEVER, np.inf, (needs.tick[at, None] - reset_tick) / TICKS_PER_S)
         crossing_s = needs.horizon.crossing_s[at]
         return (since_s[:, side] > crossing_s + 4) & (since_s[:, 1 - side] > np.minimum(crossing_s + 4, 8))
 
     def _let_go(self, needs: Needs, at: Array, side: int) -> None:
         """A shock has relieved the bus that set the bound, so the zone need not wind down slowly."""
         at = at[needs.course.is_shocked(1 - side, at) & (needs.course.calm_ticks[at] > 2 * TICKS_PER_S)]
-        if len(at):
+        if len(at) and len(at := at[needs.course.is_relieved(needs.droop.eye, side, at)]):
             needs.aims.doubted[at] |= ~needs.trusted(at, 1 - side)
             held = DIRECTION[side] * needs.bounds.plan[at, 0]
             slack = np.maximum(needs.push(at, side, needs.aims.soft_pu[at], 0, held), 0) < held - _SLACK_RATIO

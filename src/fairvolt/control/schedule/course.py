@@ -14,6 +14,7 @@ _SHOCK_MEMORY_S = 3.0
 _UPSET_RATIO = 0.04
 _DRIFT_PU = 0.0095  # in 10 s; the promises call anything more a shock
 _SAMPLES_KEPT = 6
+_SLOPES_KEPT = 5
 _LEAST_SWING_SHARE = 0.5
 _LONG_AGO_TICKS = 10_000
 
@@ -32,8 +33,9 @@ class Course(RowState):
         self._least_step_pu = 0.002 + 4 * settings["noise_pu"]
         self._stepped_pu = np.zeros(count, np.float32)  # taps and switched loads, which are no trend
         self._slow_pu = np.ones(count, np.float32)
+        self._slow_settled = np.zeros(count, np.float32)
         self._sampled = np.zeros((count, 2), np.float32)  # voltage and settled ratio
-        self._slopes_pu_s = np.zeros((count, 3, 2), np.float32)
+        self._slopes_pu_s = np.zeros((count, _SLOPES_KEPT, 2), np.float32)
         self._free_pu = np.ones((count, _SAMPLES_KEPT), np.float32, order="F")  # without the zone's doing, oldest first
         self._read_pu = self._free_pu.copy(order="F")
         self._placid_ticks = np.zeros(count, np.int32)
@@ -54,6 +56,7 @@ class Course(RowState):
             np.float32(TICK_S / _SHOCK_MEMORY_S), seen_ticks <= 1
         )
         self.jump_pu = eye.smooth_pu - self._slow_pu
+        self._slow_settled += (self.settled - self._slow_settled) * np.float32(TICK_S / _SHOCK_MEMORY_S)
         self._stepped_pu += eye.step_pu * (abs(eye.step_pu) > self._least_step_pu)
         at = np.flatnonzero(age_ticks & (_SAMPLE_TICKS - 1) == 10)
         if len(at):
@@ -64,18 +67,23 @@ class Course(RowState):
         moved_pu = v_pu - self._sampled[at, 0] - self._stepped_pu[at]
         self._stepped_pu[at] = 0
         by_zone_pu = eye.swing.voltage_pu(settled, at) - eye.swing.voltage_pu(self._sampled[at, 1], at)
+        heading = self._spread[at] - self._sampled[at, 1]
         self._sampled[at, 0], self._sampled[at, 1] = v_pu, settled
         slopes = self._slopes_pu_s[at]
-        slopes[:, :2] = slopes[:, 1:]
+        slopes[:, :-1] = slopes[:, 1:]
         telling = has_earlier & (self.calm_ticks[at] > _SAMPLE_TICKS)
         for side, direction in enumerate(DIRECTION):
             relief_pu = direction * by_zone_pu
             # The swing is uncertain, so count the zone's own doing cautiously: else it is mistaken for weather.
             slope = (np.minimum(0.7 * relief_pu, 2 * relief_pu) - direction * moved_pu) / (_SAMPLE_TICKS * TICK_S)
             before = self.trend_pu_s[at, side] * (direction * settled >= 0)
-            slopes[:, 2, side] = np.where(telling & (slope < _STEEPEST_PU_S), slope, before)
+            # No trend starts while the zone lets go, for then a wrong swing or lag would look like one.
+            slope = np.where(direction * heading < -0.01, np.minimum(slope, before), slope)
+            slopes[:, -1, side] = np.where(telling & (slope < _STEEPEST_PU_S), slope, before)
         self._slopes_pu_s[at] = slopes
-        median = clip(slopes[:, 2], np.minimum(slopes[:, 0], slopes[:, 1]), np.maximum(slopes[:, 0], slopes[:, 1]))
+        median = clip(slopes[:, -1], np.minimum(slopes[:, -3], slopes[:, -2]), np.maximum(slopes[:, -3], slopes[:, -2]))
+        # Among thousands, some lane's noise always looks like a trend. It cancels over a longer time.
+        median = np.minimum(median, slopes.sum(axis=1) / 3)
         self.trend_pu_s[at] = median * (median > self._noise_pu_s[at, None] * 2)
         self._placid_ticks[at] = np.minimum(self._placid_ticks[at] + _SAMPLE_TICKS, _LONG_AGO_TICKS) * (
             telling & self._has_only_drifted(eye, at)
@@ -98,6 +106,11 @@ class Course(RowState):
 
     def restart_from(self, at: Array, ratio: Array) -> None:
         self.settled[at] = self._spread[at] = ratio
+
+    def is_relieved(self, eye: Eye, side: int, at: Array) -> Array:
+        """Its voltage has just jumped away from that side's limit, by more than its own zone can have moved it."""
+        by_zone_pu = eye.swing.voltage_pu(self.settled[at], at) - eye.swing.voltage_pu(self._slow_settled[at], at)
+        return DIRECTION[side] * self.jump_pu[at] > _SHOCK_PU + 2.5 * np.maximum(DIRECTION[side] * by_zone_pu, 0)
 
     def is_shocked(self, side: int, at: Array) -> Array:
         """Its voltage has just jumped toward that side's limit."""

@@ -89,4 +89,6 @@ class Needs:
         credible = self.witness.bears_out(self.droop.eye, at, side)
         self.aims.doubted[at] = ~credible
         self.witness.suspect(self.droop.eye, at[~credible], side)
+        # What one device can hold in band by itself asks little of the zone, and sharing it is only fair.
+        credible |= ~self.trusted(at, side) & (self.droop.eye.strain_pu[at, side] < BAND_PU)
         return credible | unchallenged

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from fairvolt.control.eye import DIRECTION, HIGH, LOW, clip
+from fairvolt.control.eye import BAND_PU, DIRECTION, HIGH, LOW, clip
 from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes
 from fairvolt.control.schedule import bounds as b
@@ -69,7 +69,7 @@ class Planner(RowState):
         hard_pu = np.where(contested, TIGHT_PU, aims.hard_pu[at])
         hard = needs.push(at, side, hard_pu, ahead_s, base)
         binds = (hard > np.where(contested, floor, 1)) | (hard + base > 2)
-        binds |= aims.leading[at, side] & (needs.bounds.levels[at, b.HARD + side, far] > b.level(np.float32(1)))
+        binds |= aims.leading[at, side] & (needs.bounds.levels[at, b.HARD + side, far] > b.ZERO + b.LEVELS_PER_RATIO)
         binds &= needs.trusted(at, side)
         if binds.any():
             self._bid(needs, at[binds], side, b.HARD, hard_pu[binds], ahead_s[binds])
@@ -92,6 +92,9 @@ class Planner(RowState):
         # little to spare, so that near ties cause no second flood.
         share = tuning.split_release_share if row == b.DIRE else tuning.release_share
         need = np.minimum(np.where(need < least_base, least_base + share * (need - least_base), need), most)
+        if row != b.DIRE:
+            out = needs.droop.eye.strain_pu[at, side] > BAND_PU  # then the zone is doing too little already
+            need = np.where(out, np.maximum(need, b.VALUE[needs.bounds.levels[at, row + side, 1]]), need)
         short = need > last + spare * (need < 1)
         eased = np.minimum(last, np.maximum(most_base + share * (ample - most_base) - 0.008, need))
         bid = b.level(np.where(short, np.minimum(need + spare, most), eased))
@@ -107,7 +110,8 @@ class Planner(RowState):
             between = (b.KNOT > 1) & (far[:, None] > b.KNOT) & bidding[:, None]
             wanted |= between * np.minimum(bid, needs.bounds.levels[at, row + side, 1])[:, None]
             planned = DIRECTION[side] * needs.bounds.plan[at]
-            fair = planned + _FAIR_STEP / self._lateness(needs, at[:, None])
+            lateness = self._lateness(needs, at[:, None])
+            fair = planned + self._room(needs, at[:, None], lateness, far[:, None] <= b.KNOT)
             wanted = np.minimum(wanted, _level_below(fair))
         needs.bounds.claim(at, row + side, wanted)
 
@@ -115,6 +119,11 @@ class Planner(RowState):
         """For each knot: how far into the slot that leads up to it the last of the group would hear of a raise."""
         crossing = needs.horizon.crossing_s[column] / needs.horizon.period_s[column]
         return clip(crossing + needs.phase[column] + 1 - b.KNOT, 1e-3, 1)
+
+    def _room(self, needs: Needs, column: Array, lateness: Array, ahead: Array | bool = False) -> Array:
+        """How far each knot may rise with the group staying fair. Raises that cross the zone together add up."""
+        crossed = (needs.tick[column] - self.raised_tick[column]) * TICK_S > needs.horizon.crossing_s[column] + 0.7
+        return _FAIR_STEP / lateness * (crossed | ahead | (lateness < 0.1))
 
     def _is_drifting_out(self, needs: Needs, side: int) -> Array:
         eye, plan = needs.droop.eye, needs.bounds.plan
@@ -126,7 +135,7 @@ class Planner(RowState):
     def _rescue(self, needs: Needs, at: Array, side: int) -> None:
         """The plan would let the voltage out. Raise each knot as far as it can be with the group staying fair."""
         horizon, column = needs.horizon, at[:, None]
-        period_s, crossing_s = horizon.period_s[column], horizon.crossing_s[column]
+        period_s = horizon.period_s[column]
         ahead_s = (b.KNOT - needs.phase[column]) * period_s
         planned = DIRECTION[side] * needs.bounds.plan[at]
         forecast_s = np.maximum(ahead_s, period_s / 2) + self._lag_s[column]
@@ -134,15 +143,14 @@ class Planner(RowState):
         short = needs.push(column, side, _BRINK_PU, forecast_s, base) > planned + 0.01
         at_brink = needs.droop.eye.strain_pu[column, side] > _BRINK_PU
         short |= at_brink & (planned <= planned[:, :1] + _BRINK_STEP - _FAIR_STEP)
-        short &= b.KNOT <= horizon.far_knot(column)
+        short &= horizon.far_knot(column) >= b.KNOT
         short[:, 0] = short[:, 1] & (planned[:, 0] <= planned[:, 1] + _FAIR_STEP)
         lateness = self._lateness(needs, column)
         # Two knots share the slot between them, so a raise of the earlier leaves no room for more at the later.
         lateness[:, 1:] = np.where(
             short[:, :-1] & (lateness[:, :-1] == 1) & (lateness[:, 1:] > 0.1), 1, lateness[:, 1:]
         )
-        crossed = (needs.tick[column] - self.raised_tick[column]) * TICK_S > crossing_s + 0.7
-        most = planned + _FAIR_STEP / lateness * (crossed | (lateness < 0.1))
+        most = planned + self._room(needs, column, lateness)
         soft = np.minimum(needs.push(column, side, needs.aims.soft_pu[column], forecast_s, base), 1)
         hard = needs.push(column, side, needs.aims.hard_pu[column], forecast_s, base)
         least = np.where(at_brink, np.maximum(planned[:, :1] + _BRINK_STEP, planned), planned + _FAIR_STEP)
@@ -154,8 +162,12 @@ class Planner(RowState):
         needs.bounds.claim(at, b.SOFT + side, wanted * ~trusted)
 
     def _claim_charge(self, bounds: b.Bounds, at: Array, drift: Array) -> None:
-        # Early in the long period only, so that the claim has crossed the zone well before it is used.
-        told = (abs(drift) > b.REST_DEADBAND) & (bounds.slot[at] % b.REST_SLOTS < 2)
+        # Early in the long period only, so that the claim has crossed the zone well before it is used. Those who
+        # were furthest off last time speak first, so that one flood serves all.
+        slot = bounds.slot[at] % b.REST_SLOTS
+        last = bounds.levels[at, b.REST, np.where(drift > 0, b.REST_KNOTS, b.KNOTS) - 2]
+        furthest = (last > 0) & (abs(drift) >= last * b.DRIFT_PER_LEVEL)
+        told = (abs(drift) > b.REST_DEADBAND) & ((slot == 0) & furthest | (slot == 5) | (slot == 6))
         if told.any():
             wanted = np.zeros((told.sum(), b.KNOTS), np.uint8)
             wanted[:, b.REST_KNOTS - 1] = clip(drift[told] / b.DRIFT_PER_LEVEL, 0, 255)

@@ -10,7 +10,7 @@ class Tuning:
     pivot_pu: float = 0.035
     guard_pu: float = 0.005  # headroom is spent this far inside the limit,
     guard_pu_per_s: float = 0.0003  # and this much further for each second that the zone takes to cross
-    regulated_guard_pu: float = 0.005
+    regulated_guard_pu: float = 0.003
     reserve_guard_pu: float = 0.0025
     trend_share: float = 1.0
     release_share: float = 0.5
@@ -22,6 +22,7 @@ class Tuning:
     patience_s: float = 6.0
     urgent_extra: float = 0.1
     droop_share: float = 0.5  # of a pressed controller's own push, how much its zone is taken to be doing too
+    regulated_droop_share: float = 0.1  # there an overshoot takes the far end out of band
     resets: bool = True
     corroborate: bool = True
     recharge: bool = True
@@ -30,7 +31,7 @@ class Tuning:
     urgent_gap_s: float = 0.6  # between two frames with news of the present
     planned_gap_s: float = 1.2  # or of the future
     beat_s: tuple[float, float, float] = (8.0, 5.0, 1.0)  # by thinness
-    idle_beat_s: float = 9.5
+    idle_beat_s: float = 11.0
     beacon_s: float = 1.0
     ask_after_s: float = 1.3
     answers: float = 2.5  # wanted for a first ask

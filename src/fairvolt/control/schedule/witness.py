@@ -29,13 +29,25 @@ class Witness(RowState):
         self._jumped_to_pu = np.zeros(count, np.float32)
         self._reported_before_pu = np.zeros(count, np.float32)
         self._inquiry_ticks = np.zeros(count, np.int32)
+        self._step_pu, self._step_tick = np.zeros(count, np.float32), np.zeros(count, np.int32)
 
-    def step(self, eye: Eye, age_ticks: Array, silent_s: Array, lane: Array, reported_pu: Array) -> None:
+    def recent_step_pu(self, at: Array, age_ticks: Array) -> Array:
+        """What a lane tells its neighbors: the last step in its reading that could bear out a jump in theirs."""
+        return self._step_pu[at] * (abs(age_ticks[at] - self._step_tick[at]) < _INQUIRY_TICKS)
+
+    def step(
+        self, eye: Eye, age_ticks: Array, silent_s: Array, lane: Array, reported_pu: Array, reported_step_pu: Array
+    ) -> None:
         turning = np.flatnonzero(age_ticks & (_MEMORY_TICKS - 1) == 0)
         if len(turning):
             self._earlier_pu[turning], self._recent_pu[turning] = self._recent_pu[turning], _NO_REPORT
-        if len(at := np.flatnonzero(abs(eye.step_pu) > _JUMP_PU)):
-            self._note_jump(eye, at)
+        if len(at := np.flatnonzero(abs(eye.step_pu) > _SHARED_PART * _JUMP_PU)):
+            self._step_pu[at], self._step_tick[at] = eye.step_pu[at], age_ticks[at]
+            self._note_jump(eye, at[abs(eye.step_pu[at]) > _JUMP_PU])
+        if len(told := np.flatnonzero(reported_step_pu)):
+            at, jump_pu = lane[told], self._jump_pu[lane[told]]
+            shared = reported_step_pu[told] * np.sign(jump_pu) > _SHARED_PART * abs(jump_pu)
+            self._jump_pu[at[shared & (self._inquiry_ticks[at] > 0)]] = 0
         lane, reported_pu = lane[reported_pu > 0], reported_pu[reported_pu > 0]
         for side, direction in enumerate(DIRECTION):
             np.maximum.at(self._recent_pu[:, side], lane, direction * (1 - reported_pu))
@@ -58,6 +70,10 @@ class Witness(RowState):
         shared = (moved & (self._inquiry_ticks[at] > 0)) | (reported_pu > self._jumped_to_pu[at] - LONELY_PU)
         self._inquiry_ticks[at] = np.maximum(self._inquiry_ticks[at] - hearing, 0)
         self._jump_pu[at[shared]] = 0
+
+    def lone_jump_pu(self, at: Array) -> Array:
+        """The jump that its neighbors have had time to bear out, and have not."""
+        return self._jump_pu[at] * (self._inquiry_ticks[at] == 0)
 
     def lead_pu(self, eye: Eye, at: Array, side: int) -> Array:
         """How much nearer the limit a lane reads than any neighbor; over 0.5 without a report."""
