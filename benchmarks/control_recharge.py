@@ -27,9 +27,9 @@ class Story:
 STORIES = {
     "evening": Story(0.5, 0.5, 1.5),
     "noon": Story(-0.5, 0.5, 1.5),
-    "long-evening": Story(0.8, 3, 3),
-    "overload": Story(3.0, 2, 3),
-    "noon-reserve": Story(-1.4, 1.5, 2),
+    "long-evening": Story(0.8, 3, 3.5),
+    "overload": Story(3.0, 2, 4.5),
+    "noon-reserve": Story(-1.4, 1.5, 3.5),
     "full-batteries": Story(0.5, 0.5, 2, soc=0.95),
 }
 
@@ -49,7 +49,7 @@ def measure(case: tuple[str, int, bool]) -> dict:
     soc, kwh = fleet.soc[run.batteries], fleet.kwh[run.batteries]
     edge = (fleet.soc_min if story.need > 0 else fleet.soc_max)[run.batteries]
     spent, ended = hard.soc[-1, run.batteries], run.soc[-1, run.batteries]
-    room, moving = (spent - edge) / (soc - edge), np.flatnonzero(mild.common)
+    room, last_s = (spent - edge) / (soc - edge), run.t_s[np.flatnonzero(run.common)[-1]]
 
     def drift(now: np.ndarray) -> str:
         points = 100 * (now - soc)
@@ -61,8 +61,8 @@ def measure(case: tuple[str, int, bool]) -> dict:
         "room left": f"{room.min():.1%} to {room.max():.1%}",
         "drift after the spell": drift(spent),
         "at the end": drift(ended),
-        "recharge ends after, min": f"{(mild.t_s[moving[-1]] - hard_s) / 60:.0f}" if len(moving) else "",
-        "ratio then": f"{run.common[-1] + 0:.2f}",
+        "range of charge, start and end": f"{100 * np.ptp(soc):.0f}, {100 * np.ptp(ended):.0f}",
+        "recharge ends after, min": "not yet" if run.common[-1] else f"{(last_s - hard_s) / 60:.0f}",
         "messages, last 10 min": f"{run[end_s - 600 :].message_share:.2%}",
         "exchanged, kWh": f"{run.exchanged_kw.sum() / HOUR_S:.4f}",
         "seconds out of band, mild": np.count_nonzero(mild.buses_out),

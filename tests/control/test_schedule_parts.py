@@ -82,13 +82,14 @@ class Stand:
     def __init__(self):
         self.witness, self.age_ticks, self.eye = Witness(lane(allowance_pu=0.02)), np.zeros(1, np.int32), None
 
-    def live(self, seconds, own_pu, neighbor_pu=None):
+    def live(self, seconds, own_pu, neighbor_pu=None, neighbors_step_pu=0.0):
         for _ in range(round(10 * seconds)):
             own = np.float32([own_pu])
             step = own - self.eye.v_pu if self.eye else 0 * own
             self.eye, self.age_ticks = SimpleNamespace(v_pu=own, smooth_pu=own, step_pu=step), self.age_ticks + 1
             reported = np.float32([neighbor_pu] if neighbor_pu else [])
-            self.witness.step(self.eye, self.age_ticks, np.zeros(1), LANE[: len(reported)], reported)
+            heard = LANE[: len(reported)], reported, np.full_like(reported, neighbors_step_pu)
+            self.witness.step(self.eye, self.age_ticks, np.zeros(1), *heard)
         return self
 
     def believed(self, side):
@@ -113,6 +114,11 @@ def test_a_jump_that_a_neighbor_shows_too_is_weather():
     stand = Stand().live(1, 1.03, 1.02).live(0.3, 1.06, 1.02)
     assert stand.suspect(HIGH)
     assert not stand.live(0.1, 1.06, 1.045).suspect(HIGH)
+
+
+def test_a_neighbor_far_from_the_limit_bears_out_a_jump_by_telling_of_its_own():
+    assert not Stand().live(1, 1.03, 1.02).live(0.3, 1.06, 1.02, neighbors_step_pu=0.02).suspect(HIGH)
+    assert Stand().live(1, 1.03, 1.02).live(0.3, 1.06, 1.02, neighbors_step_pu=-0.02).suspect(HIGH)
 
 
 def test_a_jump_that_nobody_shares_is_suspect_until_it_is_undone():
