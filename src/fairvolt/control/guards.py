@@ -17,7 +17,8 @@ def stoppable_kw(room_kwh: Array, flowing_kw: Array, ramp_kw_s: Array, lag_s: Ar
     An inverter's lag also delivers `flowing_kw * lag_s` that was commanded earlier.
     """
     room_kws = np.maximum((room_kwh - _CHARGE_SLACK_KWH) * 3600 - np.maximum(flowing_kw, 0) * (lag_s + TICK_S), 0)
-    return ramp_kw_s * (np.sqrt(_HOLD_S**2 + 2 * room_kws / ramp_kw_s) - _HOLD_S)
+    held_kw = ramp_kw_s.astype(np.float64) * _HOLD_S
+    return np.sqrt(held_kw**2 + 2 * room_kws * ramp_kw_s) - held_kw
 
 
 def hurried(wanted: Array, actual: Array, ramp_kw_s: Array, lag_s: Array) -> Array:

@@ -59,6 +59,8 @@ class Rule(RowState, ABC):
 
     payload: ClassVar[list[tuple]] = []  # the fields of a frame after its header
 
+    remembers_links: ClassVar[bool] = True  # its state follows the order of a lane's links, so a new link voids it
+
     hurries: ClassVar[bool] = False  # commands make up for a slow inverter's lag
 
     def __init__(self, lanes: Lanes) -> None:

@@ -43,6 +43,7 @@ class Schedule(Rule):
         ("answer_odds", "u1"),  # out of 255; 0 unless it asks
     ]
     hurries = True
+    remembers_links = False
     tuning: ClassVar[Tuning] = Tuning()
 
     def __init__(self, lanes: Lanes) -> None:

@@ -16,6 +16,7 @@ _DROOP_TELLS_TICKS = 50  # droop that lasts this long shows that the group's rat
 _ANSWERED_TICKS = 12
 _MOST_MULTIPLE = 3
 _FAR_OUT_PU = 0.02
+_LATE_TICKS = 50
 _RECLAIM_TICKS = 3
 _SPELL_ENDS_TICKS = 25
 _LONGEST_TICKS = 1000
@@ -32,6 +33,7 @@ class Alarm(RowState):
         self._droop_share = np.where(settings["regulated"], tuning.regulated_droop_share, tuning.droop_share)
         self._spell_ticks = np.zeros((count, 2), np.int32, order="F")  # since this spell near the limit began
         self._droop_ticks = np.zeros((count, 2), np.int32, order="F")  # of those, with its own droop at work
+        self._out_ticks = np.zeros((count, 2), np.int32, order="F")  # and with the bus out of band
         self._relieved_ticks = np.zeros((count, 2), np.int32, order="F")
         self._reclaim_ticks = np.zeros((count, 2), np.int32, order="F")
         self.patient = np.zeros(count, bool)  # it has drifted out, and waits for the plan to bring it back fairly
@@ -60,6 +62,8 @@ class Alarm(RowState):
         drooping = DIRECTION[side] * needs.droop.push[at] > 0
         going_on = (self._spell_ticks[at, side] > 0) & needs.able[at] & needs.trusted(at, side)
         self._droop_ticks[at, side] = (self._droop_ticks[at, side] + drooping) * going_on
+        out = needs.droop.eye.strain_pu[at, side] > BAND_PU
+        self._out_ticks[at, side] = (self._out_ticks[at, side] + out) * going_on
         reclaiming = self._reclaim_ticks[at, side] > 0
         self._reclaim_ticks[at, side] -= reclaiming
         # After a shock the promises allow time to become fair again. Without one, a short spell is the lesser harm.
@@ -96,7 +100,9 @@ class Alarm(RowState):
         hard = needs.push(
             at, side, np.minimum(np.where(contested, TIGHT_PU, aims.hard_pu[at]), deep_pu) - extra_pu, 0, base
         )
-        dire = trusted & contested & (needs.droop.eye.strain_pu[at, side] > TIGHT_PU)
+        # A zone that is short of capacity must not be talked down by a forecast from the other side.
+        short = (hard >= 2) & (self._out_ticks[at, side] > _LATE_TICKS)
+        dire = trusted & (contested | short) & (needs.droop.eye.strain_pu[at, side] > TIGHT_PU)
         far = needs.horizon.far_knot(at)[:, None]
         for row, need, told, most in (
             (b.SOFT, soft, soft > 0, 1),
@@ -119,12 +125,13 @@ class Alarm(RowState):
         # After a reset the zone has not yet let go, although this lane's own ratio has.
         base = np.where(strain_pu < TIGHT_PU, DIRECTION[side] * needs.course.settled[at], needs.bases(at, side)[0])
         # A bus that stays out although droop has had time shows that the swing is overrated: ask for a multiple,
-        # and in the end for all that its own droop does.
+        # and for all that its own droop does if it is far out or the deadline is near.
         overdue = clip((droop_ticks - self._droop_works_ticks[at]) / TICKS_PER_S, 0, _MOST_MULTIPLE)
         in_conflict = needs.bounds.levels[at, b.DIRE + 1 - side, 1] > 0
         extra_pu = overdue * np.maximum(strain_pu - BAND_PU, 0) / (1 + in_conflict)
         share = self._droop_share[at] * np.minimum(droop_ticks / _DROOP_TELLS_TICKS, 1)
         share = np.maximum(share, np.minimum(extra_pu / _FAR_OUT_PU, overdue / _MOST_MULTIPLE))
+        share = np.maximum(share, clip(self._out_ticks[at, side] / _LATE_TICKS * 2 - 2, 0, 1) * (strain_pu > BAND_PU))
         return base + share * np.maximum(DIRECTION[side] * needs.droop.push[at], 0), extra_pu
 
     def _may_reset(self, needs: Needs, at: Array, side: int) -> Array:

@@ -90,5 +90,5 @@ class Needs:
         self.aims.doubted[at] = ~credible
         self.witness.suspect(self.droop.eye, at[~credible], side)
         # What one device can hold in band by itself asks little of the zone, and sharing it is only fair.
-        credible |= ~self.trusted(at, side) & (self.droop.eye.strain_pu[at, side] < BAND_PU)
+        credible |= ~self.trusted(at, side) & (abs(self.droop.eye.smooth_pu[at] - 1) < BAND_PU)
         return credible | unchallenged
