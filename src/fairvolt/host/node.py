@@ -102,8 +102,8 @@ class Node:
         rows = self._ids.searchsorted(old_ids)
         self._state, self._controllers = _Rows(self._ids), Controllers(self.fleet, self._rule)
         self._state.restore(rows, state.save(np.arange(len(rows))))
-        # A rule's state may follow the order of a row's links, so those whose links changed begin theirs afresh.
-        kept = np.flatnonzero(~np.isin(old_ids, relinked))
+        # Where a rule's state follows the order of a row's links, those whose links changed begin theirs afresh.
+        kept = np.flatnonzero(~np.isin(old_ids, relinked) | (not self._rule.remembers_links))
         self._controllers.restore(rows[kept], _overlaid(self._controllers.save(rows[kept]), controllers.save(kept)))
         self._registry.grow(self.fleet, self.placement)
         self.medium.relink(self._ids, self.fleet.neighbors)
