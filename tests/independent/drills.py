@@ -5,6 +5,9 @@ import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from itertools import pairwise
+
+import numpy as np
 
 from .cluster import ByHand, Launched, fairvolt
 from .history import clock_of
@@ -31,6 +34,7 @@ class Drill:
     cluster: type = ByHand
     clients: int = 8
     contested: int = 40
+    seconds_of_charge: float | None = None  # the most that a battery starts with, at full power
 
 
 def outage(at_s, node, down_s, disk="kept"):
@@ -98,6 +102,11 @@ def drills(seed):
             [*outage(4.5, 0, 50), *outage(4.5, 3, 50)],
             120,
         ),
+        "drained": Drill(
+            "small", 5, AFTERNOON | {"duration_s": 130, "solar": 0.2, "load": 0.3},
+            [{"at_s": 4, "kind": "load", "to": 3.0}, {"at_s": 85, "kind": "load", "to": 0.8}],
+            storm(chance, 20, 45, 5), 45, seconds_of_charge=40,
+        ),
         "grid": Drill(
             "small", 4, NOON | {"duration_s": 100}, [SUN],
             [*outage(15, "grid", 4), *outage(35, "grid", 0.5), *outage(45, 1, 1, "lost")], 55,
@@ -112,13 +121,23 @@ def write_scenario(folder, like, settings, events):
     (folder / "scenario.toml").write_text("\n[[event]]\n".join(blocks))
 
 
+def drain(devices, most_s):
+    """Spreads the batteries from a little under their floor to `most_s` above it."""
+    batteries = devices[devices.kind == "battery"]
+    seconds = np.linspace(-0.1 * most_s, most_s, len(batteries))
+    devices.loc[batteries.index, "soc"] = batteries.soc_min + batteries.kw * seconds / 3600 / batteries.kwh
+    return devices
+
+
 def perform(drill, work, seed):
     """Runs a drill in the folder `work`, leaves what it saw in the record, and judges that."""
     work.mkdir(parents=True)
     write_scenario(work / "scenario", drill.like, drill.settings | {"seed": seed}, drill.events)
     cluster, verdicts = drill.cluster(work, work / "scenario", drill.hosts), Verdicts()
-    contested = read_table(work / "scenario" / "devices.csv").sample(drill.contested, random_state=seed)
-    operators = Operators(cluster, contested, seed)
+    devices = read_table(work / "scenario" / "devices.csv")
+    if drill.seconds_of_charge:
+        drain(devices, drill.seconds_of_charge).to_csv(work / "scenario" / "devices.csv", index=False)
+    operators = Operators(cluster, devices.sample(drill.contested, random_state=seed), seed)
     try:
         cluster.start()
         operators.start(drill.clients)
@@ -134,6 +153,7 @@ def perform(drill, work, seed):
         operators.stop()
         cluster.close()
     save(cluster, operators)
+    judge_refusals(cluster, operators.calls, verdicts)
     verdicts.sums.update(calls=len(operators.calls), outages=len(cluster.outages), installed=len(operators.installed))
     return verdicts.add(judge(cluster.record))
 
@@ -158,6 +178,21 @@ def wait_until(at_s, cluster, operators):
         time.sleep(0.01)
         if operators.tick != seen:
             seen, seen_s = operators.tick, time.monotonic()
+
+
+def judge_refusals(cluster, calls, verdicts):
+    """What must not be acknowledged: a request without the token, and one in an island of fewer than three hosts."""
+    first_sent_s = {}
+    for call in sorted((call for call in calls if "id" in call["request"]), key=lambda call: call["sent_s"]):
+        name, words = call["request"]["device"], f"{call['request']} got {call['answer']}"
+        sent_s = first_sent_s.setdefault((name, call["request"]["id"]), call["sent_s"])
+        if call["wrong_token"]:
+            verdicts.expect("operation", "a request needs the token", call["code"] in (0, 401), words)
+        for (start_s, cut), (end_s, _) in pairwise(cluster.cuts):
+            if name in cut.get("devices", []) and start_s < sent_s and call["answered_s"] < end_s:
+                island = {cluster.placement[device] for device in cut["devices"]}
+                if len(island) < 3:
+                    verdicts.expect("durability", "a small island does not acknowledge", call["code"] != 200, words)
 
 
 def save(cluster, operators):

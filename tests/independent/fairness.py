@@ -13,7 +13,7 @@ SHOCK_PU, SHOCK_TICKS = 0.01, 100
 GRACE_TICKS, SILENCE_TICKS = 300, 20
 ACTIVE_RATIO = 1e-3
 SILENT_SHARE = 0.001
-LAGS_TO_SETTLE = 12  # past a ratio of 1 the table wants the full kvar, to the rounding
+LAGS_TO_SETTLE = 5
 
 
 def shocks(v_pu):

@@ -34,7 +34,7 @@ def judge_region(stretches, history, verdicts):
         ratios, groups = Ratios(s), eras(s)
         judge_physics(s, verdicts)
         judge_safety(s, verdicts)
-        judge_voltage(s, ratios, groups, verdicts)
+        judge_voltage(s, ratios, groups, history, verdicts)
         judge_fairness(s, ratios, groups, history, verdicts)
         judge_fallback(s, ratios, verdicts)
         judge_restarts(s, history, verdicts)

@@ -39,7 +39,9 @@ class Operators:
         target = ("/v1/requests", request) if "id" in request else (f"/v1/devices/{quote(name, safe='')}",)
         code, answer = self._http(port or self.cluster.ports[self.cluster.placement[name]], *target, **options)
         times = {"sent_s": sent_s, "answered_s": time.monotonic()}
-        self.calls.append({"request": request, "code": code, "answer": answer} | times)
+        self.calls.append(
+            {"request": request, "code": code, "answer": answer, "wrong_token": "token" in options} | times
+        )
         if "tick" in answer:
             self.tick = max(self.tick or 0, answer["tick"])
         return code, answer

@@ -30,7 +30,8 @@ class Ratios:
     def _furthest_by_kvar(self, sign):
         """How far toward `sign` the ratio can be, given the kvar."""
         share = (sign * self.s.q_kvar + self.s.rounding_kw) / np.maximum(self.most_kvar, 1e-12)
-        return np.where(share >= 1, 2, np.maximum(share, -1))
+        commanded = sign * self.s.cmd_kvar + self.s.rounding_kw >= self.most_kvar  # the lag never quite arrives
+        return np.where((share >= 1) | (commanded & (share >= 1 - TOLERANCE)), 2, np.maximum(share, -1))
 
     def _furthest(self, sign):
         """How far toward `sign` the ratio can be, given the kW."""
