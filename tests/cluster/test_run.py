@@ -107,3 +107,24 @@ def test_bench_prints_and_audits():
     done = fairvolt("bench", "simulate", "small-host", "--shrink", 200, "--control", "schedule")
     assert done.returncode == 0, done.stdout + done.stderr
     assert all(text in done.stdout for text in ("times real time", "of a core", "no promise broken"))
+
+
+def test_a_stepping_host_imports_nothing(tmp_path, monkeypatch):
+    """An import reads the disk, so a slow disk would stall the loop."""
+
+    def events(names):
+        return [
+            {"at_s": 0.5, "kind": "solar", "to": 1.0},
+            {"at_s": 1, "kind": "capacity", "devices": names[:9], "scale": 0.5},
+            {"at_s": 2, "kind": "clock", "by_s": 3600, "devices": names[::2]},
+            {"at_s": 2, "kind": "crash", "down_s": 0.5, "disk": "lost", "devices": names[::2]},
+            {"at_s": 5, "kind": "partition", "devices": names[:20]},
+        ]
+
+    monkeypatch.setenv("PYTHONPROFILEIMPORTTIME", "1")
+    fairvolt("run", scenario_folder(tmp_path / "scenario", 8, events), "--out", tmp_path / "out", "--no-dashboard")
+    for host in range(3):
+        before, _, after = (tmp_path / f"out/cluster/logs/host-{host}.jsonl").read_text().partition('"ready"')
+        assert "import time" in before
+        assert '"stopped"' in after
+        assert "import time" not in after

@@ -8,6 +8,7 @@ from functools import cached_property
 from pathlib import Path
 
 import numpy as np
+import numpy.ma
 
 from fairvolt.control.rules import find_rule
 from fairvolt.errors import InputError
