@@ -61,7 +61,9 @@ class _Memory(RowState):
         self.time_s = self.time_s + passed_s
         self.time_s[started] = host_s[started]
         self._host_s, self._tick = host_s.copy(), np.where(fresh, tick, self._tick)
-        return passed_s.astype(np.float32)
+        # Deadlines are judged in the inverter's ticks, which the host's jitter does not move.
+        counted = fresh & (missed_s > TICK_S / 2) & (missed_s < _LONGEST_STEP_S)
+        return np.where(counted, missed_s, passed_s).astype(np.float32)
 
 
 class Controllers:

@@ -28,8 +28,10 @@ class Witness(RowState):
         self._jump_pu = np.zeros(count, np.float32)
         self._jumped_to_pu = np.zeros(count, np.float32)
         self._reported_before_pu = np.zeros(count, np.float32)
+        self._reported_since_pu = np.zeros(count, np.float32)
         self._inquiry_ticks = np.zeros(count, np.int32)
-        self._step_pu, self._step_tick = np.zeros(count, np.float32), np.zeros(count, np.int32)
+        self._step_pu, self._step_tick = np.zeros(count, np.float32), np.full(count, -_MEMORY_TICKS, np.int32)
+        self._out_of_calm = np.zeros(count, bool)  # else a step that a neighbor reports may be an earlier one
 
     def recent_step_pu(self, at: Array, age_ticks: Array) -> Array:
         """What a lane tells its neighbors: the last step in its reading that could bear out a jump in theirs."""
@@ -42,16 +44,20 @@ class Witness(RowState):
         if len(turning):
             self._earlier_pu[turning], self._recent_pu[turning] = self._recent_pu[turning], _NO_REPORT
         if len(at := np.flatnonzero(abs(eye.step_pu) > _SHARED_PART * _JUMP_PU)):
+            jumped = at[abs(eye.step_pu[at]) > _JUMP_PU]
+            self._out_of_calm[jumped] = abs(age_ticks[jumped] - self._step_tick[jumped]) > _INQUIRY_TICKS + 10
             self._step_pu[at], self._step_tick[at] = eye.step_pu[at], age_ticks[at]
-            self._note_jump(eye, at[abs(eye.step_pu[at]) > _JUMP_PU])
+            self._note_jump(eye, jumped)
         if len(told := np.flatnonzero(reported_step_pu)):
             at, jump_pu = lane[told], self._jump_pu[lane[told]]
             shared = reported_step_pu[told] * np.sign(jump_pu) > _SHARED_PART * abs(jump_pu)
-            self._jump_pu[at[shared & (self._inquiry_ticks[at] > 0)]] = 0
+            self._jump_pu[at[shared & self._out_of_calm[at] & (self._inquiry_ticks[at] > 0)]] = 0
         lane, reported_pu = lane[reported_pu > 0], reported_pu[reported_pu > 0]
         for side, direction in enumerate(DIRECTION):
             np.maximum.at(self._recent_pu[:, side], lane, direction * (1 - reported_pu))
         if len(at := np.flatnonzero(self._jump_pu)):
+            toward = np.sign(self._jump_pu[lane])
+            np.maximum.at(self._reported_since_pu, lane, (toward * (reported_pu - 1)).astype(np.float32))
             self._inquire(at, silent_s[at] < 2)
 
     def _reported_pu(self, at: Array, side: Array | int) -> Array:
@@ -63,9 +69,10 @@ class Witness(RowState):
         self._jump_pu[at], self._inquiry_ticks[at] = jump_pu * ~undone, _INQUIRY_TICKS
         self._jumped_to_pu[at] = np.sign(jump_pu) * (eye.v_pu[at] - 1)
         self._reported_before_pu[at] = self._reported_pu(at, (jump_pu > 0).astype(np.intp))
+        self._reported_since_pu[at] = _NO_REPORT
 
     def _inquire(self, at: Array, hearing: Array) -> None:
-        reported_pu = self._reported_pu(at, (self._jump_pu[at] > 0).astype(np.intp))
+        reported_pu = self._reported_since_pu[at]  # a report left over from an earlier shock bears out nothing
         moved = reported_pu - self._reported_before_pu[at] > _SHARED_PART * abs(self._jump_pu[at])
         shared = (moved & (self._inquiry_ticks[at] > 0)) | (reported_pu > self._jumped_to_pu[at] - LONELY_PU)
         self._inquiry_ticks[at] = np.maximum(self._inquiry_ticks[at] - hearing, 0)
@@ -95,6 +102,7 @@ class Witness(RowState):
         self._jump_pu[at] = -DIRECTION[side] * self.lead_pu(eye, at, side)
         self._jumped_to_pu[at] = DIRECTION[side] * (1 - eye.smooth_pu[at])
         self._reported_before_pu[at], self._inquiry_ticks[at] = self._reported_pu(at, side), _INQUIRY_TICKS
+        self._reported_since_pu[at] = _NO_REPORT
 
     def is_absent(self, at: Array) -> Array:
         return self._reported_pu(at, 0) == _NO_REPORT
