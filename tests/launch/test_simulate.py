@@ -92,3 +92,8 @@ def test_a_bad_option_is_refused_before_anything_is_written(tmp_path, option, ca
     assert main(["simulate", "small", "--out", str(tmp_path / "out"), *option]) == 2
     assert option[0][2:] in capsys.readouterr().err
     assert not (tmp_path / "out").exists()
+
+
+def test_a_huge_number_of_hosts_is_refused_at_once(tmp_path, capsys):
+    assert main(["simulate", "small", "--out", str(tmp_path), "--hosts", "100000000"]) == 2
+    assert "hosts: at most 10,000" in capsys.readouterr().err

@@ -73,3 +73,11 @@ def test_a_live_event_reads_no_file(tmp_path):
     scenario = load(tmp_path, {"day.csv": "t_s,value\n0,1\n"})
     with pytest.raises(InputError, match="is not a list"):
         parse_event({"at_s": 1, "kind": "load", "profile": str(tmp_path / "day.csv")}, scenario, 0)
+
+
+def test_never_and_everywhere(tmp_path):
+    toml = "event = [{at_s = 1e9, kind = 'crash', down_s = inf, box = [0, -inf, inf, inf]}]"
+    scenario = load(tmp_path, with_toml(toml))
+    (crash,) = scenario.events
+    assert crash.tick >= scenario.ticks and crash.fields["down_s"] >= scenario.duration_s
+    assert crash.devices.tolist() == [0, 1, 2]

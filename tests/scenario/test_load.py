@@ -195,3 +195,21 @@ def test_a_folder_wins_over_an_embedded_name_only_if_it_is_a_scenario(tmp_path, 
     assert load_scenario("small").name == "small"
     write_folder(tmp_path / "small")
     assert load_scenario("small").name == "tiny"
+
+
+def test_remarks_are_ignored(tmp_path):
+    event = "[[event]]\nat_s = 1\nkind = 'heal'\n"
+    remarked = f"description = 'x'\n[meta]\nwho = 1\n[radio]\nnote = 'x'\n{event}name = 'x'\ncomment = 'x'\n"
+    assert_same(load(tmp_path, with_toml(remarked)), load(tmp_path, with_toml(event)))
+
+
+@pytest.mark.parametrize(("seed", "used"), [(2**40 + 5, 5), (-1, 2**32 - 1)])
+def test_any_whole_number_is_a_seed(tmp_path, seed, used):
+    assert load(tmp_path, with_toml(f"seed = {seed}")).seed == used
+
+
+def test_any_number_of_neighbors_suits_a_small_zone(tmp_path, monkeypatch):
+    everyone = with_toml("[radio]\nneighbors = 1000")
+    assert load(tmp_path, everyone).links.tolist() == [[0, 1], [0, 2], [1, 2]]
+    monkeypatch.setattr(limits, "MAX_LINKS_PER_DEVICE", 1)
+    assert "neighbors: at most 64 in a zone of over 2 devices" in problems_of(tmp_path, everyone)[0]

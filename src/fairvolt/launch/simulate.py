@@ -25,7 +25,7 @@ from fairvolt.record.block import Block
 from fairvolt.record.bundles import bundled_regions, merged
 from fairvolt.record.joined import share_of
 from fairvolt.record.write import Recorder, finish_record, keep_summary, start_record
-from fairvolt.scenario.limits import MAX_SEED
+from fairvolt.scenario.limits import MAX_HOSTS, MAX_SEED
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import TICKS_PER_S, Array
 from fairvolt.workers import in_parallel, job_count
@@ -70,6 +70,8 @@ def simulate(
         scenario = replace(scenario, seed=seed)
     if node_factory is VirtualCluster:
         find_rule(control)
+    if hosts > MAX_HOSTS:
+        raise InputError(f"hosts: at most {MAX_HOSTS:,}, not {hosts:,}")
     host = place(scenario, hosts)
     start_record(out, scenario, record, mode="simulate", control=control, hosts=hosts, bundle_devices=BUNDLE_DEVICES)
 

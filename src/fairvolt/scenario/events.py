@@ -17,7 +17,7 @@ from fairvolt.units import TICK_S, Array
 
 _HOST_FAULT = {"hosts": keys.list_of(keys.whole(0, limits.MAX_HOSTS)), "down_s": keys.SECONDS}
 _FIELDS: dict[str, dict[str, keys.Check]] = {
-    **{kind: {"to": level, "over_s": keys.SECONDS} for kind, level in keys.LEVELS.items()},
+    **{kind: {"to": level, "over_s": keys.RAMP_SECONDS} for kind, level in keys.LEVELS.items()},
     "radio": keys.LINK_KEYS,
     "partition": {"one_way": keys.flag},
     "silence": {},

@@ -9,6 +9,9 @@ from fairvolt.scenario.problems import Problems, hint, quoted
 
 Check = Callable[[Any], Any]
 
+_FAR_M = 1e12
+_REMARKS = {"about", "author", "comment", "description", "label", "meta", "metadata", "name", "note", "notes", "title"}
+
 
 def number(low: float, high: float, *, share: bool = False) -> Check:
     def check(value: Any) -> float:
@@ -20,6 +23,15 @@ def number(low: float, high: float, *, share: bool = False) -> Check:
         if not low <= value <= high:
             raise ValueError(f"{quoted(value)} is outside the limits of {low:,.10g} to {high:,.10g}")
         return float(value)
+
+    return check
+
+
+def capped(low: float, high: float) -> Check:
+    """For a value that means the same anywhere past `high`, infinity included."""
+
+    def check(value: Any) -> float:
+        return float(high) if type(value) in (int, float) and value > high else number(low, high)(value)
 
     return check
 
@@ -68,6 +80,16 @@ def flag(value: Any) -> bool:
     return value
 
 
+def seed(value: Any) -> int:
+    """Any whole number. The draws are keyed by its low 32 bits."""
+    return value % (limits.MAX_SEED + 1) if type(value) is int else whole(0, limits.MAX_SEED)(value)
+
+
+def coordinate(value: Any) -> float:
+    """An edge of a box, which `inf` leaves open."""
+    return -_FAR_M if type(value) in (int, float) and value < -_FAR_M else capped(-_FAR_M, _FAR_M)(value)
+
+
 def delay(value: Any) -> tuple[float, float]:
     pair = value if isinstance(value, list | tuple) else [value, value]
     least, most = list_of(number(0, limits.MAX_DELAY_MS), 2)(pair)
@@ -76,11 +98,12 @@ def delay(value: Any) -> tuple[float, float]:
     return least, most
 
 
-SECONDS = number(0, limits.MAX_DURATION_S)
+SECONDS = capped(0, limits.MAX_DURATION_S)  # no run is longer, so anything more means "never"
+RAMP_SECONDS = number(0, 1e9)
 LEVELS = {"solar": number(0, 2, share=True), "load": number(-20, 20, share=True), "source": number(0, 2, share=True)}
 LINK_KEYS = {
     "loss": number(0, 1, share=True),
-    "burst_s": SECONDS,
+    "burst_s": number(0, limits.MAX_DURATION_S),
     "delay_ms": delay,
     "duplicate": number(0, 1, share=True),
     "churn_per_min": number(0, 2, share=True),
@@ -88,13 +111,15 @@ LINK_KEYS = {
 
 
 def check_keys(table: Any, checks: Mapping[str, Check], where: str, problems: Problems) -> dict[str, Any]:
-    """The keys of `table` that pass their checks. The others, and unknown keys, are noted as problems."""
+    """The keys of `table` that pass their checks. Remarks are dropped; any other key is noted as a problem."""
     if not isinstance(table, Mapping):
         problems.add(f"{where}: {quoted(table)} is not a table of keys")
         return {}
     clean = {}
     for key, value in table.items():
         if key not in checks:
+            if key in _REMARKS:
+                continue
             advice = hint(str(key), checks) or f"; the keys here are {', '.join(checks)}"
             problems.add(f"{where}: unknown key {quoted(key)}{advice}")
             continue

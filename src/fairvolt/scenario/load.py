@@ -14,7 +14,7 @@ from fairvolt.errors import InputError
 from fairvolt.scenario import keys, limits
 from fairvolt.scenario.events import parse_events
 from fairvolt.scenario.links import default_links
-from fairvolt.scenario.model import InverterSettings, RadioSettings, Scenario
+from fairvolt.scenario.model import Devices, InverterSettings, RadioSettings, Scenario
 from fairvolt.scenario.problems import Problems, quoted, read_text
 from fairvolt.scenario.selection import Selector
 from fairvolt.scenario.tables import read_buses, read_devices, read_links
@@ -27,7 +27,7 @@ _TOP_KEYS: dict[str, keys.Check] = {
     "format": keys.whole(1, 10**6),
     "name": keys.text,
     "duration_s": keys.number(TICK_S, limits.MAX_DURATION_S),
-    "seed": keys.whole(0, limits.MAX_SEED),
+    "seed": keys.seed,
     "source_pu": keys.number(0.5, 1.5, share=True),
     "solar": keys.LEVELS["solar"],
     "load": keys.LEVELS["load"],
@@ -35,7 +35,7 @@ _TOP_KEYS: dict[str, keys.Check] = {
     "zones": keys.list_of(keys.text),
     **dict.fromkeys(_SECTIONS, lambda section: section),
 }
-_RADIO_KEYS = {"neighbors": keys.whole(0, limits.MAX_NEIGHBORS), **keys.LINK_KEYS}
+_RADIO_KEYS = {"neighbors": keys.whole(0, limits.MAX_DEVICES), **keys.LINK_KEYS}
 _INVERTER_KEYS = {"lag_s": keys.number(0, 600), "noise_pu": keys.number(0, 0.1), "swing_error": keys.number(0.01, 100)}
 
 
@@ -89,10 +89,21 @@ def _load_folder(path: Path) -> Scenario:
     problems.raise_any()
     assert buses is not None and devices is not None
     if links is None:
-        if len(devices) * settings["radio"].neighbors > limits.MAX_LINKS:
-            raise InputError(f"{path}, [radio], neighbors: gives more than the limit of {limits.MAX_LINKS:,} links")
-        links = default_links(buses, devices, settings["radio"].neighbors)
+        links = default_links(buses, devices, _neighbors(settings["radio"].neighbors, devices, path))
     return Scenario(**settings, buses=buses, devices=devices, zones=zones, links=links, events=events, circuit=circuit)
+
+
+def _neighbors(asked: int, devices: Devices, path: Path) -> int:
+    """A number past the size of every zone only means that everyone hears everyone."""
+    others = int(np.bincount(devices.zone).max(initial=1)) - 1
+    if asked > limits.MAX_NEIGHBORS and others > limits.MAX_LINKS_PER_DEVICE:
+        raise InputError(
+            f"{path}, [radio], neighbors: at most {limits.MAX_NEIGHBORS} in a zone of over "
+            f"{limits.MAX_LINKS_PER_DEVICE + 1} devices"
+        )
+    if len(devices) * min(asked, others) > limits.MAX_LINKS:
+        raise InputError(f"{path}, [radio], neighbors: gives more than the limit of {limits.MAX_LINKS:,} links")
+    return min(asked, others)
 
 
 def _read_toml(path: Path) -> dict[str, Any]:

@@ -16,7 +16,7 @@ SELECTOR_KEYS = {
     "feeders": keys.list_of(keys.text),
     "buses": keys.list_of(keys.text),
     "devices": keys.list_of(keys.text),
-    "box": keys.list_of(keys.number(-1e12, 1e12), 4),
+    "box": keys.list_of(keys.coordinate, 4),
 }
 
 
