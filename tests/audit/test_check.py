@@ -1,7 +1,10 @@
 """`fairvolt check` on a real record, as an outside script would doctor it."""
 
 import json
+import os
 import shutil
+import subprocess
+import sys
 
 import pandas as pd
 import pytest
@@ -129,3 +132,26 @@ def test_a_device_may_ramp_down_for_a_retirement_that_nobody_logged(tmp_path, re
     line, ratio = feeder(duration_s=40), steps((0, 0.5), (33, [0, 0.5, 0.5, 0.5]))
     write(tmp_path, line, play(line, ratio=ratio, commit=steps((35, (retired, 1001, 1, False)))), "run")
     assert check(tmp_path)[0] == code
+
+
+def test_a_record_that_cannot_be_written_to_still_gets_its_verdict(record, capsys):
+    (record / ".summary.json.draft").mkdir()  # unlike a file's mode, this stops root too
+    assert main(["check", str(record)]) == 0
+    assert "This verdict is not saved" in capsys.readouterr().out
+    assert main(["report", str(record)]) == 2
+
+
+def test_the_exit_code_is_the_verdict_when_nobody_reads_the_table(record):
+    unread, pipe = os.pipe()
+    os.close(unread)
+    done = subprocess.run([sys.executable, "-m", "fairvolt", "check", record], stdout=pipe, stderr=subprocess.PIPE)
+    os.close(pipe)
+    assert (done.returncode, done.stderr) == (0, b"")
+
+
+def test_a_name_that_the_terminal_cannot_show(record):
+    info = json.loads((record / "run.json").read_text()) | {"scenario": "Øst"}
+    (record / "run.json").write_text(json.dumps(info))
+    command = [sys.executable, "-m", "fairvolt", "check", record]
+    done = subprocess.run(command, env=os.environ | {"PYTHONIOENCODING": "ascii"}, capture_output=True)
+    assert (done.returncode, done.stdout[:4]) == (0, b"?st:")

@@ -1,3 +1,5 @@
+from dataclasses import replace
+
 import numpy as np
 import pytest
 from audit_runs import audit, broken, doctored, feeder, judge, play, state, steps
@@ -142,3 +144,12 @@ def test_a_controller_that_lost_one_disk_must_come_back_if_it_can_reach_its_copi
 def test_a_live_run_tells_a_repeat_from_a_second_client(at_s, restarts, rules):
     block = play(LINE, commit=steps(HALVED, (at_s, (0, 2001, 0.25, True))), epoch=steps((8, restarts)))
     assert broken(judge(LINE, block, requests=halving(), mode="run"), "durability") == rules
+
+
+def test_an_exact_estimate_of_a_tiny_battery_is_not_wrong_for_being_a_tick_old():
+    line = feeder(duration_s=3, battery={"kwh": 0.02})
+    block = play(line, ratio=steps((0, 2)))
+    assert abs(np.diff(block.soc[:, 0])).max() > 0.002
+    assert broken(judge(line, block), "durability") == set()
+    two_ticks_old = replace(block, soc_estimate=np.vstack([block.soc[:2], block.soc[:-2]]))
+    assert broken(judge(line, two_ticks_old), "durability") == {"charge estimate"}

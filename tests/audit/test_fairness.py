@@ -146,3 +146,8 @@ def test_silence_is_not_counted_while_zero_is_a_ratio_that_fits():
 def test_a_controller_that_commands_is_a_member_whether_or_not_it_reports():
     block = doctored(play(LINE, ratio=steps((0, FIRST_BEHIND))), "running", 0, 36, 0, False)
     assert broken(judge(LINE, block), "fairness") == {"unfair"}
+
+
+def test_slow_inverters_are_not_blamed_on_the_radio():
+    summary = audit(feeder(duration_s=32, battery={"ramp_kw_s": 0.01}), ratio=steps((0, [0, 0.5, 0, 0.5])))
+    assert first_breach(summary, "fairness")["out_of_reach"] == "inverters"

@@ -10,7 +10,8 @@ from fairvolt.audit.auditor import Auditor
 from fairvolt.audit.findings import Findings
 from fairvolt.audit.recovery import loses_disks
 from fairvolt.audit.requests import parse
-from fairvolt.audit.summary import FILE, exit_code, summarize, write_summary
+from fairvolt.audit.summary import FILE, Summary, exit_code, summarize, write_summary
+from fairvolt.errors import InputError
 from fairvolt.launch.placement import place
 from fairvolt.record import layout
 from fairvolt.record.read import Record
@@ -22,16 +23,14 @@ from fairvolt.workers import in_parallel, job_count
 _ASKED_BEFORE_S = 30
 
 
-def check(folder: Path | str, jobs: int | None = None) -> dict[str, Any]:
-    """Writes summary.json and the series into the record, and returns the summary."""
+def check(folder: Path | str, jobs: int | None = None, must_save: bool = False) -> dict[str, Any]:
+    """Returns the summary, and writes it and the series into the record. A read-only one still gets its verdict."""
     record = Record(folder)
     # An earlier verdict must not outlive a record that can no longer be read.
     with suppress(OSError):
         (record.folder / FILE).unlink()
     if record.light:
-        summary = record.stored_summary()
-        write_summary(folder, summary)
-        return summary
+        return _saved(folder, record.stored_summary(), None, must_save)
     requests = record.requests()
     # The scenario's own operator is known from its events.
     asked = [(r.device, round(r.sent_s * TICKS_PER_S)) for r in parse(requests) if _by_hand(r.id, r.refused)]
@@ -43,7 +42,16 @@ def check(folder: Path | str, jobs: int | None = None) -> dict[str, Any]:
             asked.append((change["device"], round((change["t_s"] - _ASKED_BEFORE_S) * TICKS_PER_S)))
         findings = _audit_all(record, asked, jobs)
         summary = summarize(findings, requests, record.info)
-    write_summary(folder, summary, findings)
+    return _saved(folder, summary, findings, must_save)
+
+
+def _saved(folder: Path | str, summary: Summary, findings: list[Findings] | None, must_save: bool) -> Summary:
+    try:
+        write_summary(folder, summary, findings)
+    except InputError as error:
+        if must_save:
+            raise
+        summary["notes"].append(f"This verdict is not saved: {error}")
     return summary
 
 

@@ -97,7 +97,9 @@ class Durability:
     def _check_estimates(self, stretch: Stretch) -> None:
         block, rows = stretch.block, self._plant.batteries
         estimate, soc = block.soc_estimate.take(rows, axis=1), block.soc.take(rows, axis=1)
-        error = abs(estimate - soc) * block.running.take(rows, axis=1)
+        # An estimate answers the tick before its row, and a tiny battery moves by more than the tolerance in one.
+        answered = stretch.before("soc").take(rows, axis=1)
+        error = np.minimum(abs(estimate - soc), abs(estimate - answered)) * block.running.take(rows, axis=1)
         if not error.max(initial=0) <= self.worst_charge_error:
             self.worst_charge_error = float(np.fmax.reduce(error, axis=None, initial=self.worst_charge_error))
             driven = abs(block.cmd_kw) > abs(stretch.before("cmd_kw"))

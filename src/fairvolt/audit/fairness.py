@@ -136,9 +136,8 @@ class Fairness:
         groups, rows = stretch.groups, stretch.groups.rows(group)
         crossing_s = float(groups.crossing_s[group])
         # The soonest that a group can be sure to agree: the news crosses it, and then its inverters get there.
-        agreed_ticks = round(
-            (crossing_s + float(self._plant.settle_s(stretch.block.scale[0])[rows].max())) * TICKS_PER_S
-        )
+        settle_s = float(self._plant.settle_s(stretch.block.scale[0])[rows].max())
+        agreed_ticks = round((crossing_s + settle_s) * TICKS_PER_S)
         tick, clocks = stretch.ticks[wrong[0]], self._clocks[group]
         if tick >= clocks["examine_at"]:
             if WhatIf(stretch, wrong[0], rows, buses_of(stretch, group)).conflict:
@@ -152,7 +151,8 @@ class Fairness:
         if crossing_s * TICKS_PER_S >= DEADLINE_TICKS:
             # A sensor that goes wrong looks like a shock, and the voltage deadline leaves no time to agree on it first.
             elapsed = np.minimum(elapsed, stretch.ticks[wrong] - clocks["misled"])
-        for reason, ats in (("crossing", wrong[elapsed <= agreed_ticks]), (None, wrong[elapsed > agreed_ticks])):
+        slowest = "inverters" if settle_s > crossing_s else "crossing"
+        for reason, ats in ((slowest, wrong[elapsed <= agreed_ticks]), (None, wrong[elapsed > agreed_ticks])):
             if not len(ats):
                 continue
             at, (zone, title) = ats[0], groups.title(group)

@@ -1,5 +1,7 @@
 """The summary as a short table for the terminal."""
 
+import os
+import sys
 from collections.abc import Mapping
 from typing import Any
 
@@ -26,7 +28,7 @@ def headline(promise: str, summary: Summary) -> str:
     if promise == "durability":
         requests = summary["requests"]
         text = f"{requests['acknowledged']:,} of {requests['sent']:,} requests acknowledged"
-        text += f", {summary['restarts']:,} restarts"
+        text += f", {_counted(summary['restarts'], 'restart', 'restarts')}"
         unlogged = requests["unlogged_changes"]
         return f"{text}, {unlogged:,} changes by requests that were not logged" if unlogged else text
     counts = summary["promises"][promise]["counts"]
@@ -60,7 +62,7 @@ def rows(summary: Summary) -> list[tuple[str, str, str]]:
 
 
 def lines(summary: Summary) -> list[str]:
-    title = f"{summary['scenario']}: {summary['devices']:,} devices, {summary['duration_s']:g} s"
+    title = f"{summary['scenario']}: {_counted(summary['devices'], 'device', 'devices')}, {summary['duration_s']:g} s"
     text = [title + (f", control {summary['control']}" if summary["control"] else "")]
     text += [f"  {name:<11}{state.replace('broken', 'BROKEN'):<15}{figures}" for name, state, figures in rows(summary)]
     right = [verdict for verdict in summary["verdicts"] if verdict["right"]]
@@ -81,15 +83,26 @@ def lines(summary: Summary) -> list[str]:
 
 
 def print_table(summary: Summary) -> None:
-    for line in lines(summary):
-        # Names come from the user's files, and must not steer the terminal.
-        print("".join(letter if letter.isprintable() else "?" for letter in line))
+    """Whatever becomes of the text, the caller goes on to exit with the verdict."""
+    # Names come from the user's files, and must not steer the terminal.
+    text = "\n".join("".join(letter if letter.isprintable() else "?" for letter in line) for line in lines(summary))
+    encoding = sys.stdout.encoding or "utf-8"
+    try:
+        print(text.encode(encoding, "replace").decode(encoding), flush=True)
+    except BrokenPipeError:  # as under `| head`; Python would flush again at exit, and exit with 120
+        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
+
+
+def _counted(count: int, one: str, many: str) -> str:
+    return f"{count:,} {one if count == 1 else many}"
 
 
 def _verdict(verdict: Summary) -> str:
+    zone = f", zone {verdict['zone']}" if verdict["zone"] else ""
+    buses = _counted(verdict["bus_count"], "bus", "buses")
     return (
-        f"  {verdict['from_s']} to {verdict['to_s']} s, zone {verdict['zone']}: {verdict['verdict']},"
-        f" {verdict['bus_count']} buses, worst {verdict['buses'][0]} at {verdict['worst_pu']:.4f} pu"
+        f"  {verdict['from_s']} to {verdict['to_s']} s{zone}: {verdict['verdict']},"
+        f" {buses}, worst {verdict['buses'][0]} at {verdict['worst_pu']:.4f} pu"
     )
 
 

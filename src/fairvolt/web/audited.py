@@ -14,7 +14,7 @@ _EVIDENCE = (layout.DEVICES, layout.SIGNALS, layout.SCENARIO, layout.EVENTS, lay
 
 
 def audited(record: Record, jobs: int | None = None) -> tuple[dict[str, Any], list[series.Series]]:
-    found = _stored(record) or check(record.folder, jobs)
+    found = _stored(record) or check(record.folder, jobs, must_save=True)
     regions = series.read_series(record.folder)
     if len(regions) != len(record.regions()):
         raise InputError(f"{record.folder / series.FILE}: belongs to another scenario")
