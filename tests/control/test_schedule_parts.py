@@ -71,9 +71,17 @@ def test_a_radio_that_is_slower_than_surveyed_lengthens_the_horizon():
     horizon, bounds = Horizon(lane(hops=20, hop_s=0.25), Tuning()), Bounds(1)
     horizon.time_flights(bounds, LANE.repeat(30), np.full(30, 0.25))
     assert not bounds.levels.any()
-    horizon.time_flights(bounds, LANE.repeat(30), np.full(30, 1.0))
+    for _ in range(30):
+        horizon.time_flights(bounds, LANE, np.full(1, 1.0))
     horizon.follow(bounds, LANE)
     assert horizon.crossing_s[0] >= 20
+
+
+def test_the_backlog_after_a_stall_is_no_slow_radio():
+    horizon, bounds = Horizon(lane(hops=20, hop_s=0.25), Tuning()), Bounds(1)
+    for age_s in (0.25, 2.0, 0.25):
+        horizon.time_flights(bounds, LANE.repeat(30), np.full(30, age_s))
+    assert not bounds.levels.any()
 
 
 class Stand:

@@ -9,7 +9,7 @@ from fairvolt.control.schedule import bounds as b
 from fairvolt.control.schedule.tuning import Tuning
 from fairvolt.units import TICK_S, TICKS_PER_S, Array
 
-_FLIGHTS_TIMED = 12
+_FLIGHTS_TIMED = 8
 _SLOWEST_FLIGHT_S = 3.0
 _RESEND_S = 0.6  # even the narrowest zone may lose a frame
 _GOLDEN = 0.6180339887

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from fairvolt.control.eye import BAND_PU, DIRECTION, HIGH, LOW, clip
+from fairvolt.control.eye import DIRECTION, HIGH, LOW, clip
 from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes
 from fairvolt.control.schedule import bounds as b
@@ -55,8 +55,9 @@ class Planner(RowState):
         soft = needs.push(at, side, aims.soft_pu[at], ahead_s, base)
         aims.bid[at, side] = b.level(np.minimum(soft, 1))
         floor = np.where(opposed < 0, opposed - _LOOKOUT_RATIO, 0)
+        holding = aims.leading[at, side] | (needs.droop.eye.strain_pu[at, side] > aims.soft_pu[at])
         concerned = np.flatnonzero(
-            (np.maximum(soft, (soft + base) / 2 - (opposed < 0)) > floor) | (aims.leading[at, side] & (opposed == 0))
+            (np.maximum(soft, (soft + base) / 2 - (opposed < 0)) > floor) | (holding & (opposed == 0))
         )
         if not len(concerned):
             return
@@ -93,8 +94,9 @@ class Planner(RowState):
         share = tuning.split_release_share if row == b.DIRE else tuning.release_share
         need = np.minimum(np.where(need < least_base, least_base + share * (need - least_base), need), most)
         if row != b.DIRE:
-            out = needs.droop.eye.strain_pu[at, side] > BAND_PU  # then the zone is doing too little already
-            need = np.where(out, np.maximum(need, b.VALUE[needs.bounds.levels[at, row + side, 1]]), need)
+            # With no slack now it cannot let go, whatever the estimate of a zone that is still settling says.
+            taut = needs.droop.eye.strain_pu[at, side] > target_pu
+            need = np.where(taut, np.maximum(need, b.VALUE[needs.bounds.levels[at, row + side, 1]]), need)
         short = need > last + spare * (need < 1)
         eased = np.minimum(last, np.maximum(most_base + share * (ample - most_base) - 0.008, need))
         bid = b.level(np.where(short, np.minimum(need + spare, most), eased))
