@@ -70,3 +70,11 @@ def test_curtailment_that_a_sudden_cloud_hides_may_fade_with_the_lag():
     cloud = event(12, "solar", devices=EVERY_DEVICE, to=0.15)
     line = feeder(load(0, -2), SILENCE, cloud, load(12, 1), duration_s=22, lag_s=2)
     assert state(audit(line, ratio=steps((0, -2), (12, 0)), silent=SILENT), "fallback") == "kept"
+
+
+@pytest.mark.parametrize(("turns_at_s", "verdict"), [(6.9, "kept"), (7.0, "broken")])
+def test_the_answer_to_the_twentieth_silent_tick_already_turns(turns_at_s, verdict):
+    line = sagging(duration_s=12)
+    block = play(line, ratio=steps((0, -1), (turns_at_s, 0.2)), silent=SILENT)
+    assert block.silent_ticks[70, 0] == 20  # the row of the answer to 6.9 s
+    assert state(judge(line, block), "fallback") == verdict

@@ -221,3 +221,10 @@ def test_a_device_whose_rating_is_cut_has_the_time_to_reach_its_new_limit():
     cut, commit = (12, [2, 0.4, 2, 2]), steps((14, (1, 1001, 0.5, True)))
     assert state(audit(line, ratio=steps((1, 2), cut, (15, 2)), commit=commit), "voltage") == "kept"
     assert broken(audit(line, ratio=steps((1, 2), cut), commit=commit), "voltage") == {"not at limit"}
+
+
+def test_a_sudden_sun_finds_solar_that_curtailed_everything_at_its_limit():
+    sun = [event(at_s, "solar", devices=range(4), to=to) for at_s, to in ((0, 0.4), (15, 1.0))]
+    line = feeder(load(0, -8), *sun, duration_s=20)
+    assert state(audit(line, ratio=steps((0, -2))), "voltage") == "kept"
+    assert broken(audit(line, ratio=steps((0, -2), (15, -1.4))), "voltage") == {"not at limit"}

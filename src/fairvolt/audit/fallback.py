@@ -6,8 +6,8 @@ import numpy as np
 
 from fairvolt.audit.groups import Groups
 from fairvolt.audit.plant import Plant
-from fairvolt.audit.ratios import table_kw
-from fairvolt.audit.stretch import Stretch
+from fairvolt.audit.ratios import FULL_RAMP, table_kw
+from fairvolt.audit.stretch import SILENT_TICKS, Stretch
 from fairvolt.audit.tally import Tally
 from fairvolt.units import COMMAND_LIFE_TICKS, TICK_S, TICKS_PER_S, Array
 
@@ -81,6 +81,11 @@ class _Direction:
             )
             wrong[at] = ((command[at] > command_cap + rounding) | (output[at] > output_cap + slack)).any(axis=(0, 1))
         self._caps[..., rows] = command_cap, output_cap
+        # The envelope leaves time to react, but the command that answers the very tick of the deadline needs none.
+        due = (block.silent_ticks[:, rows] == SILENT_TICKS) & (block.command_age_ticks[:, rows] == 1)
+        if due.any():
+            retreat = np.maximum(ways(stretch.before("cmd_kw"), stretch.before("cmd_kvar")) - FULL_RAMP * step, 0)
+            wrong |= due & (barred & (command > retreat + rounding)).any(axis=(1, 2))
 
         def detail(at: int, column: int) -> str:
             cell = at, rows[column]

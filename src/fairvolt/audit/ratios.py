@@ -12,8 +12,8 @@ from fairvolt.units import COMMAND_LIFE_TICKS, RATIO_LIMIT, TICK_S, Array
 
 TOLERANCE = 0.02
 LATE_TICKS = 4  # a ramp that misses this many commands still counts as one
+FULL_RAMP = 0.98  # of a step
 
-_FULL_RAMP = 0.98
 _TINY = np.float32(1e-9)
 _FAR = np.float32(1e9)
 
@@ -85,8 +85,12 @@ class Outputs:
         kw_trend = np.diff(self.kw[0], axis=0, prepend=table_kw(self._plant, self._earlier)[0][-1:])
         kvar_trend = np.diff(block.q_kvar, axis=0, prepend=self._earlier.q_kvar[-1:])
         (least_kw, _), (most_kw, _) = (table.power(np.array(u, np.float32)) for u in (TOLERANCE - 2, 2 - TOLERANCE))
+        # A command that curtails all of the sun that it answered cannot know that there is more now.
+        known_sun_kw = np.concatenate([self._earlier.sun_kw[-1:], block.sun_kw[:-1]])
+        surprised = (block.sun_kw > known_sun_kw) & (block.cmd_kw <= (TOLERANCE - 1) * known_sun_kw)
+        falling = (block.cmd_kw <= least_kw) & (kw_trend < 0) | surprised
         return self._span(
-            kw.opened((block.cmd_kw <= least_kw) & (kw_trend < 0), (block.cmd_kw >= most_kw) & (kw_trend > 0)),
+            kw.opened(falling, (block.cmd_kw >= most_kw) & (kw_trend > 0)),
             kvar.opened(
                 (block.cmd_kvar <= self._rounding - table.kvar) & (kvar_trend < 0),
                 (block.cmd_kvar >= table.kvar - self._rounding) & (kvar_trend > 0),
@@ -138,7 +142,7 @@ class Outputs:
 
     def _at_full_ramp(self, name: str) -> tuple[Array, Array]:
         commands = np.concatenate([getattr(self._earlier, name), getattr(self._block, name)])
-        change, full = np.diff(commands, axis=0), np.maximum(_FULL_RAMP * self._plant.step_kw, _TINY)
+        change, full = np.diff(commands, axis=0), np.maximum(FULL_RAMP * self._plant.step_kw, _TINY)
         ticks, age = len(self._block), self._block.command_age_ticks
         latest = change[-ticks:]
         for back in range(1, min(LATE_TICKS, len(change) - ticks + 1, int(age.max(initial=0)))):
