@@ -76,7 +76,7 @@ def test_an_operator_changes_a_running_cluster_and_the_audit_agrees(tmp_path, ca
         ("set-capacity", "device,scale\na,half\n", "row 2, scale: 'half' is not a number"),
         ("retire", "device\na\na\n", "duplicate name 'a'"),
         ("enroll a --kva 5", None, "a new device needs a bus"),
-        ("retire a", None, "cannot be read|token"),
+        ("retire a", None, "holds no cluster yet"),
     ],
 )
 def test_bad_input_is_refused_before_anything_is_sent(tmp_path, capsys, words, csv, message):
@@ -85,5 +85,4 @@ def test_bad_input_is_refused_before_anything_is_sent(tmp_path, capsys, words, c
     assert (
         main([*words.split(), *(["--csv", str(tmp_path / "many.csv")] if csv else []), "--cluster", str(tmp_path)]) == 2
     )
-    error = capsys.readouterr().err
-    assert any(part in error for part in message.split("|"))
+    assert message in capsys.readouterr().err

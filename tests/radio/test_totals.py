@@ -85,6 +85,7 @@ def test_ratio_totals_are_right_in_each_island_and_after_healing(one_way):
         assert abs(demand_error_kvar(team, island)) < IN_FLIGHT * team.reports["total_kvar"][island].sum()
     team.run(20)
     assert abs(team.total_error()) < IN_FLIGHT
+    assert abs(demand_error_kvar(team)) < IN_FLIGHT * team.reports["total_kvar"].sum()
     assert comes_to_agree(team)
 
 
@@ -124,9 +125,11 @@ def test_ratio_keeps_its_totals_and_the_band_while_links_come_and_go():
         errors.append(abs(team.total_error()))
         assert team.block.v_pu.max() < 1.05
     assert np.median(errors) < IN_FLIGHT
+    assert np.minimum(errors[1:], errors[:-1]).max() < IN_FLIGHT  # no error lasts for two seconds
 
 
-def test_ratio_settles_on_one_ratio_that_holds_the_band_on_a_bad_radio():
+def test_ratio_reaches_one_ratio_that_holds_the_band_on_a_bad_radio():
+    """It does not stay there: on this radio the spread passes 0.04 again now and then."""
     team = Lockstep(sunny_feeder(DEVICES, radio=RadioSettings(loss=0.4, delay_ms=(20, 1000), duplicate=0.3)), "ratio")
     assert comes_to_agree(team)
     assert team.block.v_pu.max() < 1.05 and abs(team.total_error()) < IN_FLIGHT

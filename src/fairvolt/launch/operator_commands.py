@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import os
 import secrets
 import time
 from collections.abc import Callable, Iterable, Sequence
@@ -71,7 +72,10 @@ def connect(args: argparse.Namespace) -> "Client":
 
     if not 0 <= args.timeout <= 1e6:
         raise InputError(f"--timeout: must be from 0 to 1,000,000 seconds, not {args.timeout}")
-    return Client(ClusterFolder(_cluster_path(args)))
+    folder = ClusterFolder(_cluster_path(args))
+    if not os.path.exists(folder.plan_path):
+        raise InputError(f"{args.cluster}: holds no cluster yet; give the --out folder of `run` or of `prepare`")
+    return Client(folder)
 
 
 def change(args: argparse.Namespace, kind: str, rows: Sequence[Json], installs: Sequence[Json] = ()) -> int:
