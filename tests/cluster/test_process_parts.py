@@ -24,6 +24,7 @@ from fairvolt.radio.frames import Mail
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.load import load_scenario
 from fairvolt.signals import MEASUREMENT
+from fairvolt.wire.addresses import loopback_addresses
 from fairvolt.wire.datagram import Datagram, Kind
 from fairvolt.wire.service import Tail
 
@@ -176,12 +177,16 @@ def test_any_bytes_as_frames_or_mail_leave_commands_within_the_rating(prepared, 
     assert node.counts()["members"] == len(own)
 
 
+def test_hosts_beyond_the_devices_are_left_out(tmp_path):
+    assert prepare(load_scenario("noon:12"), tmp_path, "ratio", hosts=20).plan()["hosts"] == 12
+
+
 def test_what_cannot_be_prepared_is_refused(prepared, tmp_path):
     scenario, folder = prepared
     killing = with_events(scenario, [{"at_s": 1, "kind": "kill", "hosts": [5], "down_s": 1}])
     for cause, attempt in {
         "not empty": lambda: prepare(scenario, folder.path, "ratio"),
-        "give 1 to 240": lambda: prepare(scenario, tmp_path, "ratio", hosts=241),
+        "only 240 devices": lambda: prepare(scenario, tmp_path, "ratio", addresses=loopback_addresses(241, 1)),
         "independent regions": lambda: prepare(scenario, tmp_path, "ratio", grids=9),
         "hits host 5": lambda: prepare(killing, tmp_path, "ratio", hosts=3),
         "another process": lambda: [folder.claim_data("host", index, tmp_path / "data") for index in (0, 1)],

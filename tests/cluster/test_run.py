@@ -103,6 +103,13 @@ def test_the_dashboards_buttons_reach_the_grid_the_hosts_and_the_record(running)
     assert sun_kw[-1].sum() > sun_kw[0].sum()
 
 
+def test_a_refused_run_leaves_its_folder_as_it_was(tmp_path):
+    (tmp_path / "summary.json").write_text("mine")
+    for options in ([], ["--port", 99999]):
+        assert fairvolt("run", "small", "--out", tmp_path, *options).returncode == 2
+        assert [path.name for path in tmp_path.iterdir()] == ["summary.json"]
+
+
 def test_bench_prints_and_audits():
     done = fairvolt("bench", "simulate", "small-host", "--shrink", 200, "--control", "schedule")
     assert done.returncode == 0, done.stdout + done.stderr

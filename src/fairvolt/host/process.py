@@ -8,7 +8,7 @@ from functools import cached_property
 from pathlib import Path
 
 import numpy as np
-import numpy.ma
+import numpy.ma  # np.unique would load it on first use, and a slow disk would then stall that tick
 
 from fairvolt.control.rules import find_rule
 from fairvolt.errors import InputError

@@ -47,6 +47,8 @@ def prepare(
                 raise InputError(f"--{role} is {asked}, but {len(listed)} such addresses are given")
         hosts, grids = len(addresses.hosts), len(addresses.grids)
     hosts, grids = process_counts(scenario, len(regions), hosts, grids)
+    if addresses and hosts < len(addresses.hosts):
+        raise InputError(f"{len(addresses.hosts)} hosts are listed for only {hosts} devices")
     addresses = addresses or loopback_addresses(hosts, grids)
     region_grids = _deal_regions(regions, grids)
     cluster = secrets.token_hex(8)
@@ -85,9 +87,10 @@ def process_counts(scenario: Scenario, regions: int, hosts: int | None, grids: i
         raise InputError("the scenario has no devices, so there is nothing for a host to run")
     named = max((host for event in scenario.events for host in event.fields.get("hosts", ())), default=0)
     if hosts is None:
-        hosts = min(max(STRIPE, math.ceil(devices / _DEVICES_PER_HOST), named + 1), devices)
-    if not 1 <= hosts <= min(devices, MOST_HOSTS):
-        raise InputError(f"{hosts} hosts cannot run {devices} devices: give 1 to {min(devices, MOST_HOSTS)}")
+        hosts = max(STRIPE, math.ceil(devices / _DEVICES_PER_HOST), named + 1)
+    if not 1 <= hosts <= MOST_HOSTS:
+        raise InputError(f"hosts: must be from 1 to {MOST_HOSTS:,}, not {hosts}")
+    hosts = min(hosts, devices)  # the others would have nothing to run
     if named >= hosts:
         raise InputError(f"an event of the scenario hits host {named}, but the hosts are 0 to {hosts - 1}")
     if grids is None:

@@ -59,12 +59,15 @@ def run(scenario: Scenario, out: Path, options: Options) -> dict[str, Any]:
     """Returns the audit's summary. Call it from the main thread."""
     began_s = time.monotonic()
     allow_many_sockets()
-    folder = _prepare(scenario, out, options)
+    hosts, grids = process_counts(scenario, len(split(scenario)), options.hosts, options.grids)
     with ExitStack() as held:
-        launcher = _Launcher(scenario, out, folder, Progress(scenario, options.quiet))
-        if options.dashboard_port is not None:
-            held.callback(launcher.open_dashboard(options.dashboard_port).close)
-        launcher.see_through()
+        # A shell starts background jobs with SIGINT ignored.
+        held.callback(signal.signal, signal.SIGINT, signal.signal(signal.SIGINT, signal.default_int_handler))
+        launcher = _Launcher(scenario, out, hosts, Progress(scenario, options.quiet))
+        if options.dashboard_port is not None:  # before an earlier record goes, since the port may be taken
+            held.callback(launcher.open_dashboard(options.control, options.dashboard_port).close)
+        folder = _prepare(scenario, out, options.control, hosts, grids)
+        launcher.see_through(folder)
         finish_record(out, wall_s=round(time.monotonic() - began_s, 3), notes=launcher.notes())
         launcher.progress.say("Auditing the record.")
         summary = check(out)
@@ -74,22 +77,28 @@ def run(scenario: Scenario, out: Path, options: Options) -> dict[str, Any]:
     return summary
 
 
-def _prepare(scenario: Scenario, out: Path, options: Options) -> ClusterFolder:
-    hosts, grids = process_counts(scenario, len(split(scenario)), options.hosts, options.grids)
+def _prepare(scenario: Scenario, out: Path, control: str, hosts: int, grids: int) -> ClusterFolder:
     earlier = ClusterFolder(out / CLUSTER)
-    if earlier.plan_path.exists():
-        earlier.require_stopped()
-        shutil.rmtree(earlier.path)
-    folder = prepare(scenario, out / CLUSTER, options.control, hosts, grids)
-    open_record(out, scenario, folder.plan())
+    try:
+        if earlier.plan_path.exists():
+            earlier.require_stopped()
+            shutil.rmtree(earlier.path)
+    except OSError as error:
+        raise InputError(f"cannot replace {earlier.path}: {error.strerror}") from error
+    folder = prepare(scenario, out / CLUSTER, control, hosts, grids)
+    try:
+        open_record(out, scenario, folder.plan())
+    except InputError:
+        shutil.rmtree(folder.path, ignore_errors=True)
+        raise
     return folder
 
 
 class _Launcher:
-    def __init__(self, scenario: Scenario, out: Path, folder: ClusterFolder, progress: Progress) -> None:
+    def __init__(self, scenario: Scenario, out: Path, hosts: int, progress: Progress) -> None:
         self.progress = progress
         self.watch: Any = None
-        self._scenario, self._out, self._folder, self._plan = scenario, out, folder, folder.plan()
+        self._scenario, self._out, self._hosts = scenario, out, hosts
         self._origin_s: float | None = None
         self._injected: queue.Queue[dict[str, Any]] = queue.Queue(64)
         self._events = len(scenario.events)
@@ -97,10 +106,10 @@ class _Launcher:
         heapq.heapify(self._agenda)
         self._deaths: Counter[int] = Counter()
 
-    def open_dashboard(self, port: int) -> Any:
+    def open_dashboard(self, control: str, port: int) -> Any:
         from fairvolt.launch.run_watch import Watch
 
-        info = {"mode": "run", "control": self._plan["control"], "hosts": self._plan["hosts"]}
+        info = {"mode": "run", "control": control, "hosts": self._hosts}
         self.watch = Watch(self._scenario, info, self._inject, port)
         return self.watch.dashboard
 
@@ -110,7 +119,8 @@ class _Launcher:
             for host, times in sorted(self._deaths.items())
         ]
 
-    def see_through(self) -> None:
+    def see_through(self, folder: ClusterFolder) -> None:
+        self._folder, self._plan = folder, folder.plan()
         self._introduce()
         with ExitStack() as held:
             before = signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
@@ -165,8 +175,8 @@ class _Launcher:
 
     def _inject(self, table: dict[str, Any]) -> None:
         event = parse_event(table | {"at_s": 0}, self._scenario, 0)
-        if max(event.fields.get("hosts", [0]), default=0) >= self._plan["hosts"]:
-            raise InputError(f"The hosts are 0 to {self._plan['hosts'] - 1}.")
+        if max(event.fields.get("hosts", [0]), default=0) >= self._hosts:
+            raise InputError(f"The hosts are 0 to {self._hosts - 1}.")
         if self._injected.full() or self._events >= MAX_EVENTS:
             raise InputError("This run can take no more events now.")
         self._injected.put(table)

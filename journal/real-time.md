@@ -1,0 +1,56 @@
+# Keeping real time
+
+## Who keeps the beat
+
+A host has no timer. It steps when a tick's measurements are whole, or 40 ms after the first of them. So its clock can be
+anything, it waits safely without a grid, and after a stall it reads on to the newest tick before it answers.
+
+A grid process that is held up makes good the time, at up to four ticks in 100 ms. Letting time slip would be simpler, but
+grid processes would drift apart, and a host with devices in two of them would wait 40 ms on every tick. They tell each other how
+far they are and follow whoever is ahead. Delay can only make another look behind, so that needs no leader and cannot run away.
+
+## Nothing slow on the tick's path
+
+The recorder is a process, not a thread: the tick makes many short system calls, and after each one a busy thread could hold
+the interpreter's lock for 5 ms. It also finishes the record when the grid process is killed. A test once found it still
+importing a second into the run, so the first tick now waits for it.
+
+An inverter's epoch must be on disk before a controller sees it. Waiting for the sync would put the disk in the tick. Instead,
+measurements show the last saved numbers until a thread has saved the new ones, which costs a restart one tick.
+
+## Overload
+
+Two runs had too little processor, by accident, on a 32-thread machine shared with other work.
+
+| | 114,000 controllers, load up to 58 | 1,000 hosts, `noon`, beside a load of 24 |
+|---|---|---|
+| late commands | 23% | 19% |
+| the grid's worst lag | 3.7 s | 208 s |
+| safety, voltage | kept | kept |
+| fairness | broken in 233 group-ticks | broken in 1,992 |
+| fallback | broken in 67 device-ticks | kept |
+
+Overload costs fairness, and it can cost the fallback's 2 s: a late command is refused once the set-point has moved, so the
+ramp is slower. It did not cost safety.
+
+In the second run the grid processes got 7% of a core each, as four among a thousand equals, and the scenario ran four times
+slow. That is the wrong process to starve, since hosts can skip ticks. `run` now lowers the hosts' priority when there are more
+than eight to a core. The hosts used 38 core-seconds for each second of that scenario, so this machine cannot hold it in
+real time in any case.
+
+A second try of the 114,000, at a load of up to 60, ended the same way. On an idle machine with only 8 cores it had no late tick.
+
+## A stall that took five drills to explain
+
+In the first drill on seven machines, the host with the slow disk answered nothing for 3.8 s. I suspected a lazy import, a
+page of NumPy read from the capped disk, and a loop over the hour by which a neighbor's clock was ahead. A hook showed no import
+after start-up, and three shortened drills on the same machines skipped no tick, so I blamed the rented machine, and added a
+`fell_behind` log line.
+
+On fresh machines it came back at the same second: when the host whose clock was an hour ahead restarted. The rule then calls
+`np.unique`, and NumPy imports `numpy.ma` inside that on first use. My hook's scenario had no clock step, and no shortened drill
+had all three of the clock ahead, the capped disk and a cold cache. Hosts now import it at their start. A test fails if a
+stepping host imports anything, and the next drill on fresh machines had no late command at all.
+
+The three full drills also tracked the rule, which was changing. In islands left by a missing host, fairness was broken in 218
+group-ticks, then in 2, then in none. The first also showed in `simulate` under the same faults. The margin is thin.
