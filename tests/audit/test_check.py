@@ -155,3 +155,10 @@ def test_a_name_that_the_terminal_cannot_show(record):
     command = [sys.executable, "-m", "fairvolt", "check", record]
     done = subprocess.run(command, env=os.environ | {"PYTHONIOENCODING": "ascii"}, capture_output=True)
     assert (done.returncode, done.stdout[:4]) == (0, b"?st:")
+
+
+def test_an_earlier_request_that_changed_nothing_does_not_end_that_excuse(tmp_path):
+    line, ratio = feeder(duration_s=40), steps((0, 0.5), (33, [0, 0.5, 0.5, 0.5]))
+    commits = steps((10, (0, 1001, 1, True)), (35, (0, 1002, 1, False)))
+    write(tmp_path, line, play(line, ratio=ratio, commit=commits), "run")
+    assert check(tmp_path)[0] == 0

@@ -57,9 +57,9 @@ class Auditor:
         for part in (self._weather, self._roster, self._grouping, self._durability, self._recovery):
             part.add(event)
 
-    def add_request(self, row: int, tick: int) -> None:
+    def add_request(self, row: int, tick: int, commit_tick: int = 0) -> None:
         """An operator asked for a change to this device, other than through an event."""
-        self._roster.ask(row, tick)
+        self._roster.ask(row, tick, commit_tick)
 
     def feed(self, block: Block) -> None:
         """Blocks come in order of time. Whole seconds are judged, so that their length changes nothing."""

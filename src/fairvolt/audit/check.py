@@ -21,6 +21,7 @@ from fairvolt.units import TICKS_PER_S, Array
 from fairvolt.workers import in_parallel, job_count
 
 _ASKED_BEFORE_S = 30
+_Asked = tuple[str, int, int]  # device, tick of the request, and tick of its commit or 0
 
 
 def check(folder: Path | str, jobs: int | None = None, must_save: bool = False) -> dict[str, Any]:
@@ -33,13 +34,14 @@ def check(folder: Path | str, jobs: int | None = None, must_save: bool = False) 
         return _saved(folder, record.stored_summary(), None, must_save)
     requests = record.requests()
     # The scenario's own operator is known from its events.
-    asked = [(r.device, round(r.sent_s * TICKS_PER_S)) for r in parse(requests) if _by_hand(r.id, r.refused)]
+    asked = [(r.device, round(r.sent_s * TICKS_PER_S), 0) for r in parse(requests) if _by_hand(r.id, r.refused)]
     findings = _audit_all(record, asked, jobs)
     summary = summarize(findings, requests, record.info)
     if summary["requests"]["unlogged"] and exit_code(summary) == 1:
         # A device ramps before its change is committed, and only the commit shows that another client had asked.
         for change in summary["requests"]["unlogged"]:
-            asked.append((change["device"], round((change["t_s"] - _ASKED_BEFORE_S) * TICKS_PER_S)))
+            commit_tick = round(change["t_s"] * TICKS_PER_S)
+            asked.append((change["device"], commit_tick - _ASKED_BEFORE_S * TICKS_PER_S, commit_tick))
         findings = _audit_all(record, asked, jobs)
         summary = summarize(findings, requests, record.info)
     return _saved(folder, summary, findings, must_save)
@@ -55,7 +57,7 @@ def _saved(folder: Path | str, summary: Summary, findings: list[Findings] | None
     return summary
 
 
-def _audit_all(record: Record, asked: list[tuple[str, int]], jobs: int | None) -> list[Findings]:
+def _audit_all(record: Record, asked: list[_Asked], jobs: int | None) -> list[Findings]:
     hosts, ids = _hosts(record), record.scenario.devices.id
     tasks = [(record.folder, region, hosts[ids.searchsorted(region.devices.id)], asked) for region in record.regions()]
     return list(in_parallel(_audit, tasks, job_count(jobs)))
@@ -74,12 +76,12 @@ def _hosts(record: Record) -> Array:
     return hosts
 
 
-def _audit(task: tuple[Path, Scenario, Array, list[tuple[str, int]]]) -> Findings:
+def _audit(task: tuple[Path, Scenario, Array, list[_Asked]]) -> Findings:
     folder, region, hosts, asked = task
     auditor, rows = Auditor(region, hosts), {name: row for row, name in enumerate(region.devices.name)}
-    for device, tick in asked:
+    for device, *ticks in asked:
         if device in rows:
-            auditor.add_request(rows[device], tick)
+            auditor.add_request(rows[device], *ticks)
     for block in Record(folder).blocks(region):
         auditor.feed(block)
     return auditor.findings()

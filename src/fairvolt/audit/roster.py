@@ -22,11 +22,12 @@ class Roster:
         self.changing = np.zeros(count, bool)  # it may be ramping for a request that is not yet committed
         self.struck = np.zeros(count, bool)  # an event stopped it, and it is not yet back
         self._coming: list[Event] = []
-        self._asked: list[tuple[int, int]] = []
+        self._asked: list[tuple[int, int, int]] = []
+        self._changing_until = np.zeros(count, np.int64)
         self._down_until = np.zeros(count, np.int64)
         self._faulty_until = np.zeros(count, np.int64)
         self._struck_until = np.zeros(count, np.int64)
-        self._last_end = 0
+        self._last_end = self._last_commit = 0
         self._down = np.zeros(count, bool)
         self._requests = np.zeros(count, np.int64)
         self._version: Array | None = None
@@ -40,22 +41,25 @@ class Roster:
         if event.kind in _KINDS:
             insort(self._coming, event, key=lambda queued: queued.tick)
 
-    def ask(self, row: int, tick: int) -> None:
-        """An operator's request that is no event of the scenario."""
-        insort(self._asked, (tick, row))
+    def ask(self, row: int, tick: int, commit_tick: int = 0) -> None:
+        """An operator's request that is no event of the scenario. Without its `commit_tick`, any commit ends it."""
+        insort(self._asked, (tick, row, commit_tick))
 
     def step(self, tick: int, running: Array, enrolled: Array, age_ticks: Array, version: Array) -> Array:
         """Which devices are members of a group at this tick."""
         while self._coming and self._coming[0].tick <= tick:
             self._begin(self._coming.pop(0))
         while self._asked and self._asked[0][0] <= tick:
-            self._requests[self._asked.pop(0)[1]] += 1
+            _, row, commit_tick = self._asked.pop(0)
+            self._requests[row] += not commit_tick
+            self._changing_until[row] = max(self._changing_until[row], commit_tick)
+            self._last_commit = max(self._last_commit, commit_tick)
         if tick <= self._last_end:
             self._down = tick < self._down_until
             self.faulty = _kept_if_equal(self.faulty, tick < self._faulty_until)
-        if self._version is not None and self._requests.any():
+        if self._version is not None and (self._requests.any() or tick <= self._last_commit):
             self._requests = np.maximum(self._requests - (version > self._version), 0)
-            self.changing = _kept_if_equal(self.changing, self._requests > 0)
+            self.changing = _kept_if_equal(self.changing, (self._requests > 0) | (tick < self._changing_until))
         self._version = version
 
         up = running & ~self._down
