@@ -1,0 +1,38 @@
+"""Generated scenarios, simulated and audited whole. `fairvolt campaign` runs hundreds more."""
+
+import pytest
+
+from fairvolt.launch.campaign.draw import draw_case
+from fairvolt.launch.campaign.run import run_seed
+
+ONCE_BROKEN = (1, 12, 31, 35, 66, 72, 77, 88, 115, 128, 130, 138, 167, 199, 246, 247, 275, 281, 288)
+STILL_BROKEN = (123, 2011)  # conflicts under cuts or silence; see journal/hardening.md
+SLICE = range(2000, 2012)
+MOST_DEVICES = 200  # larger ones are left to the full campaign
+
+
+def assert_kept(seed):
+    outcome = run_seed(seed, "schedule")
+    assert not outcome.error, outcome.error
+    breaches = [b["detail"] for promise in outcome.summary["promises"].values() for b in promise["breaches"]]
+    assert not outcome.broken, (outcome.traits, breaches[:3])
+
+
+@pytest.mark.parametrize("seed", ONCE_BROKEN)
+def test_a_scenario_that_once_broke_a_promise_keeps_them(seed):
+    assert_kept(seed)
+
+
+@pytest.mark.xfail(strict=True, reason="a known breach of the voltage promise")
+@pytest.mark.parametrize("seed", STILL_BROKEN)
+def test_a_scenario_that_still_breaks_a_promise(seed):
+    assert_kept(seed)
+
+
+def test_a_slice_of_the_campaign_keeps_the_promises():
+    small = [
+        seed for seed in SLICE if seed not in STILL_BROKEN and len(draw_case(seed).scenario.devices) <= MOST_DEVICES
+    ]
+    assert len(small) >= 3
+    for seed in small:
+        assert_kept(seed)
