@@ -64,6 +64,8 @@ def judge_history(stretches, history, verdicts):
     asked = world.devices.index.isin(history.calls)
     for s in stretches:
         verdicts.forbid("physics", "no change unasked", s, (s.scale != 1) | (s.enrolled != opening), ~asked & s.listed)
+        driven = np.maximum(abs(s.cmd_kw), abs(s.cmd_kvar)) > s.rounding_kw
+        verdicts.forbid("durability", "not driven unless enrolled", s, driven, ~s.enrolled & s.listed)
     for earlier, later in pairwise(stretches):
         lower = (later.epoch < earlier.epoch.max(axis=0)) & later.accepted
         verdicts.forbid("epochs", "outlive the grid simulator", later, lower, np.cumsum(later.accepted, 0) == 1)
@@ -161,3 +163,9 @@ def judge_acknowledged_cuts(stretches, column, calls, verdicts):
                 outside = outside_rating(s, s.p_kw[row], s.q_kvar[row], scale, as_command=False)[column]
                 words = f"{s.p_kw[row, column]} kW and {s.q_kvar[row, column]} kvar at {answer}"
                 verdicts.expect("safety", "acknowledged only inside the new rating", not outside, words)
+
+                scales, enrolled = s.scale[row:, column], s.enrolled[row:, column]
+                rows = row + np.flatnonzero(np.cumprod((scales == scales[0]) & (enrolled == enrolled[0])))
+                left = outside_rating(s, s.p_kw[rows], s.q_kvar[rows], scale, as_command=False)[:, column]
+                words = f"at {s.tick[rows[left.argmax()]] / 10} s, after {answer}"
+                verdicts.expect("safety", "stays inside an acknowledged rating", not left.any(), words)

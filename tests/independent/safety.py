@@ -22,6 +22,9 @@ def judge_safety(s, verdicts):
     verdicts.forbid(
         "safety", "command inside the rating", s, outside_rating(s, s.cmd_kw, s.cmd_kvar, s.scale, True), **shown
     )
+    largest = np.maximum(np.maximum.accumulate(s.scale), 1)
+    outside = outside_rating(s, s.p_kw, s.q_kvar, largest, as_command=False)
+    verdicts.forbid("safety", "output inside the largest rating so far", s, outside, p_kw=s.p_kw, q_kvar=s.q_kvar)
     judge_ramp(s, verdicts)
     judge_charge(s, verdicts)
 
