@@ -54,3 +54,17 @@ stepping host imports anything, and the next drill on fresh machines had no late
 
 The three full drills also tracked the rule, which was changing. In islands left by a missing host, fairness was broken in 218
 group-ticks, then in 2, then in none. The first also showed in `simulate` under the same faults. The margin is thin.
+
+## A thousand machines, and a verdict that I could not settle
+
+The run kept real time at the first try, with 55 late commands in 29 million. But the partition took 13 s to reach every machine
+and the heal 17 s, where at 100 machines each took under one. I had decided beforehand to tell the audit the longest possible
+cut, thinking that the safe side: a group that is fair is fair in each of its parts.
+
+That was wrong. Told so, the audit found fairness broken in 1,021 group-ticks from 158.2 s on, inside the heal's window of 149.4
+to 166.3 s. A heal is a change of members, and the islands start to move toward a common ratio; an audit that has not yet heard of
+it allows them no time. Told the shortest possible cut, it found no breach. As a check I simulated a heal at 157.5 s: audited
+with that time it keeps the promise, and with 166.3 s it breaks it in 1,435 group-ticks from 157.8 s on.
+
+So the breach is very likely the timing of the note, but the run cannot prove it, and both verdicts are reported. Hosts would have
+to log when each peer falls silent and returns, which needs a heartbeat between them.
