@@ -151,3 +151,10 @@ def test_a_controller_that_commands_is_a_member_whether_or_not_it_reports():
 def test_slow_inverters_are_not_blamed_on_the_radio():
     summary = audit(feeder(duration_s=32, battery={"ramp_kw_s": 0.01}), ratio=steps((0, [0, 0.5, 0, 0.5])))
     assert first_breach(summary, "fairness")["out_of_reach"] == "inverters"
+
+
+def test_a_restart_too_quick_to_miss_a_report_is_a_change_of_members():
+    line = feeder(duration_s=48)
+    block = play(line, ratio=steps((0, FIRST_BEHIND)))
+    assert first_breach(judge(line, block), "fairness")["t_s"] == 30.2
+    assert first_breach(judge(line, doctored(block, "epoch", 10, 48, 3, 2)), "fairness")["t_s"] == 40.1

@@ -69,7 +69,8 @@ def test_zones_do_not_flood_at_the_same_instants():
 
 def test_a_radio_that_is_slower_than_surveyed_lengthens_the_horizon():
     horizon, bounds = Horizon(lane(hops=20, hop_s=0.25), Tuning()), Bounds(1)
-    horizon.time_flights(bounds, LANE.repeat(30), np.full(30, 0.25))
+    for _ in range(30):
+        horizon.time_flights(bounds, LANE, np.full(1, 0.25))
     assert not bounds.levels.any()
     for _ in range(30):
         horizon.time_flights(bounds, LANE, np.full(1, 1.0))
@@ -79,8 +80,9 @@ def test_a_radio_that_is_slower_than_surveyed_lengthens_the_horizon():
 
 def test_the_backlog_after_a_stall_is_no_slow_radio():
     horizon, bounds = Horizon(lane(hops=20, hop_s=0.25), Tuning()), Bounds(1)
-    for age_s in (0.25, 2.0, 0.25):
-        horizon.time_flights(bounds, LANE.repeat(30), np.full(30, age_s))
+    for lead_in in range(1, 9):
+        for age_s in [0.25] * lead_in + [3.0, 2.0, 2.0, 1.0] + [0.25] * 10:
+            horizon.time_flights(bounds, LANE.repeat(30), np.full(30, age_s))
     assert not bounds.levels.any()
 
 

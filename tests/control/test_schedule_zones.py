@@ -68,3 +68,11 @@ def test_controllers_seldom_fall_back_by_bad_luck():
     late = play(needing(-0.5, zone(300)), 60)[15:]
     assert (late.why == Why.FALLBACK).mean() < 0.001
     assert late.message_share < 0.08
+
+
+def test_a_quick_restart_holds_its_command_until_it_hears_the_plan():
+    world = needing(0.5, zone(100))
+    third = world.devices.name[::3].tolist()
+    run = play(world, 50, [{"at_s": 45, "kind": "crash", "devices": third, "down_s": 0.3}])
+    shares = run[44:].q_kvar / (0.44 * world.devices.kva)
+    assert shares.min() > 0.4 and np.ptp(shares, axis=1).max() < 0.04

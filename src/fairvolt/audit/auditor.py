@@ -114,7 +114,9 @@ class Auditor:
         skies, settings, running = [], [], block.running | (block.command_age_ticks == 1)
         for at, tick in enumerate(range(block.first_tick, block.first_tick + len(block))):
             roster = self._roster
-            member = roster.step(tick, running[at], block.enrolled[at], block.command_age_ticks[at], block.version[at])
+            member = roster.step(
+                tick, running[at], block.enrolled[at], block.command_age_ticks[at], block.version[at], block.epoch[at]
+            )
             settings.append((self._grouping.at(tick, member), roster.faulty, roster.changing, roster.struck))
             skies.append(self._weather.at(tick))
         for _, run in groupby(range(len(block)), key=lambda at: [id(part) for part in settings[at]]):

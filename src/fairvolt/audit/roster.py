@@ -30,6 +30,8 @@ class Roster:
         self._last_end = self._last_commit = 0
         self._down = np.zeros(count, bool)
         self._requests = np.zeros(count, np.int64)
+        self._epoch: Array = np.zeros(count, np.uint32)
+        self._was_member = np.zeros(count, bool)
         self._version: Array | None = None
         self._lost_disk = np.zeros(count, bool)
         self._waiting = np.ones(count, bool)
@@ -45,7 +47,7 @@ class Roster:
         """An operator's request that is no event of the scenario. Without its `commit_tick`, any commit ends it."""
         insort(self._asked, (tick, row, commit_tick))
 
-    def step(self, tick: int, running: Array, enrolled: Array, age_ticks: Array, version: Array) -> Array:
+    def step(self, tick: int, running: Array, enrolled: Array, age_ticks: Array, version: Array, epoch: Array) -> Array:
         """Which devices are members of a group at this tick."""
         while self._coming and self._coming[0].tick <= tick:
             self._begin(self._coming.pop(0))
@@ -71,7 +73,10 @@ class Roster:
             self._lost_disk &= ~(self._waiting & back)
             self._waiting = (self._waiting | ~up) & ~back
             self.struck = _kept_if_equal(self.struck, self._waiting & (self._lost_disk | (tick < self._struck_until)))
-        return enrolled & ~self._waiting
+        # A restart can be too quick to miss a report. It is a change of members all the same.
+        restarted = (epoch > self._epoch) & (self._epoch > 0) & self._was_member
+        self._epoch, self._was_member = epoch, enrolled & ~self._waiting
+        return self._was_member & ~restarted
 
     def _begin(self, event: Event) -> None:
         rows, down_s = event.devices, event.fields.get("down_s")

@@ -2,6 +2,7 @@
 
 import argparse
 import importlib
+import io
 import os
 import sys
 from collections.abc import Sequence
@@ -33,6 +34,8 @@ COMMANDS = {
 def main(argv: Sequence[str] | None = None) -> int:
     # Work is spread over processes; idle BLAS threads would only cost each of them memory and start-up time.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(errors="replace")  # for names that the terminal cannot show
     words = list(sys.argv[1:] if argv is None else argv)
     parser = argparse.ArgumentParser(prog="fairvolt", description="Leaderless voltage control for batteries and solar.")
     commands = parser.add_subparsers(dest="command", required=True, metavar="COMMAND")
@@ -48,6 +51,10 @@ def main(argv: Sequence[str] | None = None) -> int:
     except InputError as error:
         for problem in error.problems:
             print(f"fairvolt: {problem}", file=sys.stderr)
+        return 2
+    except OSError as error:  # uncaught, it would exit with 1, which means a broken promise
+        if not isinstance(error, BrokenPipeError):
+            print(f"fairvolt: {error}", file=sys.stderr)
         return 2
     except KeyboardInterrupt:
         return 130

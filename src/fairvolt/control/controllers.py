@@ -44,6 +44,7 @@ class _Memory(RowState):
         self._tick = np.zeros(rows, np.int32)
         self.silent_s = np.zeros(rows, np.float32)
         self.unmeasured_s = np.full(rows, np.inf, np.float32)
+        self.age_s = np.zeros(rows, np.float32)  # counted only until it has a ratio, or soon would fall back
         self.commanding = np.zeros(rows, bool)
 
     def keep_time(self, host_s: Array, tick: Array, fresh: Array) -> Array:
@@ -150,6 +151,12 @@ class Controllers:
         kw, kvar = (np.where(standing.member, wanted[rows], 0) for wanted in self._rule.power(view, decision))
         if len(self._slow):
             self._hurry(kw, kvar, measured[self._slow])
+        # A quick restart finds its last command still in force. That is a better guess than neutral, until it hears.
+        unbriefed = np.flatnonzero(memory.age_s < _SOON_ALONE_S)
+        if len(unbriefed):
+            memory.age_s[unbriefed] += np.where(decision.ratio[unbriefed] == 0, TICK_S, np.inf)
+            at = unbriefed[(decision.ratio[unbriefed] == 0) & standing.member[unbriefed]]
+            kw[at], kvar[at] = measured["cmd_kw"][at], measured["cmd_kvar"][at]
         kw, kvar, usable = self._guarded(kw, kvar, table, above_kwh, below_kwh, measured)
         usable &= fresh
         memory.commanding |= usable & standing.member

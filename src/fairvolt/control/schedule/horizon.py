@@ -9,7 +9,7 @@ from fairvolt.control.schedule import bounds as b
 from fairvolt.control.schedule.tuning import Tuning
 from fairvolt.units import TICK_S, TICKS_PER_S, Array
 
-_FLIGHTS_TIMED = 8
+_FLIGHTS_TIMED = 5
 _SLOWEST_FLIGHT_S = 3.0
 _RESEND_S = 0.6  # even the narrowest zone may lose a frame
 _GOLDEN = 0.6180339887
@@ -26,7 +26,7 @@ class Horizon(RowState):
         self.period_s = self._period_s.astype(np.float32)
         self._stagger = settings["zone"] * _GOLDEN % 1  # so that zones do not flood at the same instants
         self._flown_ticks, self._flights = np.zeros(count, np.int32), np.zeros(count, np.int32)
-        self._last_hop_s = np.zeros(count, np.float32)
+        self._last_hop_s, self._twice_hop_s = np.zeros(count, np.float32), np.zeros(count, np.float32)
 
     def place(self, time_s: Array, at: Array | slice) -> Array:
         """Zone time in slots."""
@@ -38,12 +38,15 @@ class Horizon(RowState):
 
     def time_flights(self, bounds: b.Bounds, lane: Array, age_s: Array) -> None:
         """A lane whose frames take much longer than the survey said tells its zone."""
-        np.add.at(self._flown_ticks, lane, np.rint(np.minimum(age_s, _SLOWEST_FLIGHT_S) * TICKS_PER_S).astype(np.int32))
-        np.add.at(self._flights, lane, np.int32(1))
+        # One flight a tick, and three slow batches running, so that the backlog after a stall cannot pass for that.
+        youngest_s = np.full(len(self._flights), _SLOWEST_FLIGHT_S)
+        np.minimum.at(youngest_s, lane, age_s)
+        self._flown_ticks[lane] += np.rint(youngest_s[lane] * TICKS_PER_S).astype(np.int32)
+        self._flights[lane] += 1
         at = lane[self._flights[lane] >= _FLIGHTS_TIMED]
         timed_s = self._flown_ticks[at] / self._flights[at] * TICK_S
-        # Twice running, so that the backlog after a host's stall does not pass for a slow radio.
-        hop_s, self._last_hop_s[at] = np.minimum(timed_s, self._last_hop_s[at]), timed_s
+        hop_s = np.minimum(timed_s, self._twice_hop_s[at])
+        self._twice_hop_s[at], self._last_hop_s[at] = np.minimum(timed_s, self._last_hop_s[at]), timed_s
         self._flown_ticks[at] = self._flights[at] = 0
         slow = hop_s > 0.1 + 1.3 * np.maximum(self._usual_hop_s[at], bounds.levels[at, b.SLOW, b.KNOTS // 2] * TICK_S)
         if slow.any():
