@@ -26,6 +26,36 @@ interfaces, and none of `control`, `host` or `audit`. [The manual page](../docs/
 `fairvolt check` saw the first two as well, once a drill had provoked them. At `e0dacd7` the first had shown in two of four runs, the
 second time milder, and the second in three of three.
 
+## The second check
+
+Another model repeated the check from clean clones, again without reading `control`, `host` or `audit`. These are all its runs, at seed 1.
+No rule was loosened. Every breach was of fairness in `full-size`; the installation in `drained` and the late fallback tick did not come back.
+
+| commit | run | load, of 32 cores | unfair group-ticks (audit) | widest spread | cause |
+|---|---|---|---|---|---|
+| `8a0fa8d` | everything | 4 to 13 | 47 (47) | 0.127 | quick restart 38, letting go 9 |
+| `83fb859` | `full-size` | 1 to 4 | 34 (33) | 0.196 | quick restart |
+| `e25f79a` | `full-size` | 1 to 6 | 53 (52) | 0.197 | quick restart |
+| `85b63c5` | everything | 3 to 15 | 72 (70) | 0.055 | letting go |
+| `85b63c5` | `full-size` | 2 to 8 | 0 | 0.036 | |
+| `85b63c5` | `full-size`, beside the last | 2 to 8 | 0 | 0.035 | |
+
+**The quick restart** was new. On a quiet machine `run` had a killed host commanding again in 0.7 s, so `running` never dropped and
+neither judge saw a change of members. The restarted controllers aimed at 0 until they heard their group, and four to six groups were unfair for
+about a second. `85b63c5` holds the command in force through a restart, and its audit counts a new epoch as a change of members.
+That reading is sound, since a killed controller is not running however briefly. The checker did not adopt it, so that it tests the
+hold and not the excuse: the breach went from three runs of three to none of three.
+
+**Letting go** is the first check's breach, and is not cured. The cloud stops deepening at 150 s, and most zones raise their ratio for
+another 15 to 30 s: at `8a0fa8d`, F23 went from 0.53 to 0.98. The guess was that frozen hosts lengthen the horizon, since late frames in two ticks
+in a row took a test's crossing time from 5.6 to 20.6 s. At `85b63c5` five such ticks change nothing, yet in the run that broke F03 still went
+from 0.47 to 1.00, so that was at most part of the cause. F36 went from 0.22 to 0.47. On the way down one part of it fell faster than
+the rest, and stayed up to 0.055 lower for 7 s with its radios hearing normally.
+
+**Coverage.** The manual had three rules that the checker lacked: output inside the largest rating so far, output inside a cut after its
+acknowledgment as well as at it, and no command to a device that is not enrolled. They were added in `e25f79a`, each with a doctored
+record, and have held. The remaining gaps are listed on the manual page.
+
 ## Where the two judges differed
 
 | case | who was right |
@@ -41,7 +71,7 @@ second time milder, and the second in three of three.
 Two more alarms were the checker's own mistakes: an inverter that is enrolled again starts from an output of 0, and a twin that
 wakes before its successor has an epoch may still command.
 
-## Two tests reviewed
+## Tests reviewed
 
 - **`guards.resumed`.** As strict as promise 1: the first command is within one step of the actual output, and of the set-point too. The property held for
   5,000 examples. It caught six of six wrong versions: ramping from the set-point alone, the output alone or zero, a step 5% too long,
@@ -49,3 +79,10 @@ wakes before its successor has an epoch may still command.
 - **Agreement of `ratio` within ten minutes.** Nothing promises a deadline for it, and the tests of the totals ask what they should. But the helper
   returned at the first sample that agreed. On the bad radio that was at 170 s, and the ratios were 0.04 apart again at 570 s, so it did not
   show that they settle. After healing only the headroom total was asserted, and under churn only the median error.
+- **A radio slower than surveyed.** Giving the 30 slow frames one at a time kept the frames and the threshold, and dropped on purpose the
+  demand that one tick's backlog counts. But the 30 frames at the surveyed speed still came in one tick, which by then changed nothing at any
+  age from 0.25 to 10 s, so that assertion could not fail. `85b63c5` gives those one at a time too. The test now depends on its count:
+  with 24 to 40 fast frames first, the crossing time ends at 20.6 s in 11 cases, and at 18.6 or 14.6 s in 6, where 20 s is asserted. It is still there after 600 slow frames.
+- **The backlog after a stall, the quick restart, and a new epoch as a change of members.** Each fails on `e25f79a` and passes on `85b63c5`.
+  The last pins the first breach both with and without the restart; it does not show that other groups get no excuse. On the record
+  from `8a0fa8d`, the new audit drops the quick restart's 38 group-ticks and still finds the other 9.
