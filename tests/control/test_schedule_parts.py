@@ -67,9 +67,10 @@ def test_zones_do_not_flood_at_the_same_instants():
     assert np.histogram(np.mod(places, 1), bins=5, range=(0, 1))[0].max() <= 9
 
 
-def test_a_radio_that_is_slower_than_surveyed_lengthens_the_horizon():
+@pytest.mark.parametrize("usual_frames", range(24, 41))
+def test_a_radio_that_is_slower_than_surveyed_lengthens_the_horizon(usual_frames):
     horizon, bounds = Horizon(lane(hops=20, hop_s=0.25), Tuning()), Bounds(1)
-    for _ in range(30):
+    for _ in range(usual_frames):
         horizon.time_flights(bounds, LANE, np.full(1, 0.25))
     assert not bounds.levels.any()
     for _ in range(30):

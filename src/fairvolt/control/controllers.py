@@ -14,6 +14,7 @@ from fairvolt.units import BATTERY, SOLAR, TICK_S, Array
 _MEASUREMENT_LIFE_S = 1.0
 _SOON_ALONE_S = 1.8
 _LONGEST_STEP_S = 1.0
+_LONGEST_STALL_S = 30.0
 
 
 @dataclass(frozen=True)
@@ -42,28 +43,36 @@ class _Memory(RowState):
         self.time_s = np.zeros(rows)
         self._host_s = np.full(rows, np.nan)
         self._tick = np.zeros(rows, np.int32)
+        self._stalled_s = np.zeros(rows, np.float32)  # already counted, and yet to show as a gap in the measurements
         self.silent_s = np.zeros(rows, np.float32)
         self.unmeasured_s = np.full(rows, np.inf, np.float32)
         self.age_s = np.zeros(rows, np.float32)  # counted only until it has a ratio, or soon would fall back
         self.commanding = np.zeros(rows, bool)
 
     def keep_time(self, host_s: Array, tick: Array, fresh: Array) -> Array:
-        """Moves `time_s` on and returns by how much. It starts at the host's clock, and ignores that clock's steps.
+        """Moves `time_s` on and returns by how much. It starts at the host's clock, and ignores that clock's leaps.
 
-        A step forward and a freeze look alike, but only a freeze leaves a gap in the inverter's measurements.
+        A leap forward and a long freeze look alike, but only a freeze leaves a gap in the inverter's measurements.
+        After a short freeze that gap may show some ticks late, behind a backlog, so the clock is believed at once.
         """
         passed_s, tick = host_s - self._host_s, tick.astype(np.int32)
-        odd = np.flatnonzero(~((passed_s >= 0) & (passed_s < _LONGEST_STEP_S)))
+        odd = np.flatnonzero(~((passed_s >= 0) & (passed_s < _LONGEST_STALL_S)))
         started = odd[np.isnan(passed_s[odd])]
         passed_s[odd] = TICK_S
+        stalled = passed_s > 3 * TICK_S
         missed_s = (tick - self._tick) * np.float32(TICK_S) - self.unmeasured_s
+        if len(at := np.flatnonzero(stalled | (self._stalled_s > 0))):
+            stalled_s = self._stalled_s[at] + (passed_s[at] - TICK_S) * stalled[at]
+            counted_s = np.minimum(stalled_s, np.maximum(missed_s[at] - TICK_S, 0) * fresh[at])
+            missed_s[at] -= counted_s
+            self._stalled_s[at] = np.maximum(stalled_s - counted_s - TICK_S / 10, 0)
         slept = np.flatnonzero(fresh & (missed_s > _LONGEST_STEP_S))
-        passed_s[slept] = missed_s[slept]
+        passed_s[slept] += missed_s[slept] - TICK_S
         self.time_s = self.time_s + passed_s
         self.time_s[started] = host_s[started]
         self._host_s, self._tick = host_s.copy(), np.where(fresh, tick, self._tick)
         # Deadlines are judged in the inverter's ticks, which the host's jitter does not move.
-        counted = fresh & (missed_s > TICK_S / 2) & (missed_s < _LONGEST_STEP_S)
+        counted = fresh & ~stalled & (missed_s > TICK_S / 2) & (missed_s < _LONGEST_STEP_S)
         return np.where(counted, missed_s, passed_s).astype(np.float32)
 
 

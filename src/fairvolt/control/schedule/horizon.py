@@ -50,7 +50,9 @@ class Horizon(RowState):
         self._flown_ticks[at] = self._flights[at] = 0
         slow = hop_s > 0.1 + 1.3 * np.maximum(self._usual_hop_s[at], bounds.levels[at, b.SLOW, b.KNOTS // 2] * TICK_S)
         if slow.any():
-            bounds.claim(at[slow], b.SLOW, np.ceil(hop_s[slow, None] * TICKS_PER_S).astype(np.uint8).repeat(b.KNOTS, 1))
+            bounds.claim(
+                at[slow], b.SLOW, np.ceil(timed_s[slow, None] * TICKS_PER_S).astype(np.uint8).repeat(b.KNOTS, 1)
+            )
 
     def follow(self, bounds: b.Bounds, at: Array) -> None:
         hop_s = np.maximum(self._usual_hop_s[at], bounds.levels[at, b.SLOW, 0] * TICK_S)
