@@ -20,3 +20,16 @@ independent judge was left without it and tests the hold itself.
 Two batches of such frames lengthened the horizon from 6 to 21 s. The cloud's trend was then carried far past its end, the zone
 overshot from 0.45 to 0.98, and it let go too steeply to stay fair. The first fix ignored a backlog in one tick only. Now a tick
 counts one flight, its youngest, and three slow batches running are needed.
+
+That did not end the overshoot, and the drill still broke fairness in one run of three.
+
+**A freeze counted twice.** The record of that run showed the corners of one zone's plan 1.3 s apart. A thawed host can answer an old
+measurement first. Its controllers then took the lost time from their neighbors, and again from the gap in their measurements a tick
+later. A stall of under 30 s is now believed from the host's clock at once, and set against the gap when that shows. I found this by
+reading the code, and tested it on the time-keeping alone.
+
+Three more drills kept every promise, but that is weak evidence against a fault that showed in one of three. In the one that I
+plotted, the corners were still about 0.7 s apart, a zone overshot to 0.8 (1.0 before), and one claim arrived late. **So part of the
+cause remains.** My guess that restarted controllers mistake the plan for a trend was wrong or unprovable: crashes and pauses in
+virtual time cause no overshoot at all, so the cause is in the real-time path. The clock's tolerance of 0.15 s adds up over hops, and
+is where I would look next.
