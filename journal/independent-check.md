@@ -56,6 +56,21 @@ the rest, and stayed up to 0.055 lower for 7 s with its radios hearing normally.
 acknowledgment as well as at it, and no command to a device that is not enrolled. They were added in `e25f79a`, each with a doctored
 record, and have held. The remaining gaps are listed on the manual page.
 
+## The third check
+
+`eff72ce` counts a host's freeze at once and only once, and was aimed at the breach on letting go. A third model ran the unchanged checker
+from a clean clone, without reading `control`, `host` or `audit`. These are all its runs, side by side at seed 1 and a load of 3 to 8.
+
+| run | unfair group-ticks (audit) | widest spread in `full-size` |
+|---|---|---|
+| everything | 0 | 0.031 |
+| `full-size` | 15 (13) | 0.061 |
+| `full-size` | 0 | 0.026 |
+
+**Letting go is still not cured**: one run of three broke, as at `85b63c5`. F12's total output went from 693 kvar at 150 s to 1,219 at 170 s,
+and was down to 918 at 179 s, when the breach began. F03 went from 787 to 1,265 kvar. The breach was shorter than the last (fair after 31.3 s, against 37.0)
+and a little wider, and the two clean runs had more margin. Three runs cannot tell that from chance. Every other verdict was kept.
+
 ## Where the two judges differed
 
 | case | who was right |
@@ -86,3 +101,5 @@ wakes before its successor has an epoch may still command.
 - **The backlog after a stall, the quick restart, and a new epoch as a change of members.** Each fails on `e25f79a` and passes on `85b63c5`.
   The last pins the first breach both with and without the restart; it does not show that other groups get no excuse. On the record
   from `8a0fa8d`, the new audit drops the quick restart's 38 group-ticks and still finds the other 9.
+- **A radio slower than surveyed, again.** `eff72ce` tries every count from 24 to 40 fast frames, with the same assertions. That includes the
+  old 30 and the six counts that fell short, so it is stricter. This review read the test and did not run it.
