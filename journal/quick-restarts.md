@@ -28,7 +28,7 @@ measurement first. Its controllers then took the lost time from their neighbors,
 later. A stall of under 30 s is now believed from the host's clock at once, and set against the gap when that shows. I found this by
 reading the code, and tested it on the time-keeping alone.
 
-Three more drills kept every promise, but that is weak evidence against a fault that showed in one of three. In the one that I
+My three drills then kept every promise, and the independent check broke fairness in one of its three. In one that I
 plotted, the corners were still about 0.7 s apart, a zone overshot to 0.8 (1.0 before), and one claim arrived late. **So part of the
 cause remains.** My guess that restarted controllers mistake the plan for a trend was wrong or unprovable: crashes and pauses in
 virtual time cause no overshoot at all, so the cause is in the real-time path. The clock's tolerance of 0.15 s adds up over hops, and
