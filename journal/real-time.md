@@ -68,3 +68,9 @@ with that time it keeps the promise, and with 166.3 s it breaks it in 1,435 grou
 
 So the breach is very likely the timing of the note, but the run cannot prove it, and both verdicts are reported. Hosts would have
 to log when each peer falls silent and returns, which needs a heartbeat between them.
+
+## 1,000 hosts, idle
+
+With the hosts yielding to the grid processes and nothing else on the machine, `cloud` on 1,000 host processes kept real time: no late
+tick and no broken promise, on 25 of 32 cores. The run differs from the failed one in load, scenario and priority, so it does not show
+which of them mattered.
