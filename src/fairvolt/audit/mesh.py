@@ -8,9 +8,9 @@ from scipy.sparse import csr_array
 from scipy.sparse.csgraph import connected_components, dijkstra
 
 from fairvolt import chance
-from fairvolt.radio.links import RADIO_KINDS, LinkStates, radio_event, radio_events
+from fairvolt.radio.links import LinkStates, radio_event, radio_events
 from fairvolt.scenario.links import relay_lanes
-from fairvolt.scenario.model import Event, Scenario
+from fairvolt.scenario.model import RADIO_KINDS, Event, Scenario
 from fairvolt.units import TICK_S, Array
 
 _RESENDS_DRAWN = 4  # a later resend seldom overtakes all of these

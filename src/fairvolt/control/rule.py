@@ -28,7 +28,7 @@ class Lanes:
 class View:
     """What each lane knows this tick. Real numbers are float32 but for the clock."""
 
-    now_s: Array  # its host's clock, which may be wrong, without that clock's steps
+    now_s: Array  # its host's clock, which may be wrong, without that clock's leaps
     v_pu: Array
     member: Array  # it is enrolled, caught up and measuring; others only pass frames on
     silent_s: Array  # since it last heard any frame, or since it started

@@ -24,11 +24,11 @@ from fairvolt.launch.operator_log import append_lines
 from fairvolt.launch.prepare import prepare, process_counts
 from fairvolt.launch.run_processes import Death, Processes
 from fairvolt.launch.run_progress import Progress
-from fairvolt.radio.links import RADIO_KINDS, radio_event
+from fairvolt.radio.links import radio_event
 from fairvolt.record.write import append_event, finish_record
 from fairvolt.scenario.events import parse_event
 from fairvolt.scenario.limits import MAX_EVENTS
-from fairvolt.scenario.model import Event, Scenario
+from fairvolt.scenario.model import RADIO_KINDS, Event, Scenario
 from fairvolt.scenario.regions import split
 from fairvolt.units import TICK_S, TICKS_PER_S
 from fairvolt.wire.addresses import url

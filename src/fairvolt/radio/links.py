@@ -11,10 +11,9 @@ from typing import Any
 import numpy as np
 
 from fairvolt import chance
-from fairvolt.scenario.model import Event, RadioSettings, Scenario
+from fairvolt.scenario.model import RADIO_KINDS, Event, RadioSettings, Scenario
 from fairvolt.units import TICKS_PER_S, Array
 
-RADIO_KINDS = ("radio", "partition", "silence", "heal")
 CHURN_TICKS = 30 * TICKS_PER_S
 _CHURN_PERIODS_PER_MIN = 60 * TICKS_PER_S / CHURN_TICKS
 _PLAIN_SETTINGS = ("loss", "burst_s", "duplicate", "churn_per_min")

@@ -6,11 +6,9 @@ from dataclasses import asdict, dataclass, fields, replace
 import numpy as np
 
 from fairvolt.errors import InputError
-from fairvolt.scenario.model import Devices, Event, Scenario
+from fairvolt.scenario.model import RADIO_KINDS, Devices, Event, Scenario
 
 JOIN_FORMAT = 1
-
-_RADIO_KINDS = ("radio", "partition", "silence", "heal")
 
 
 @dataclass(frozen=True)
@@ -53,7 +51,7 @@ def with_device(scenario: Scenario, join: Join) -> Scenario:
 
     def extended(event: Event) -> Event:
         """It shares its bus's sun. Hosts know radio events by id, so only those that hit everyone can hit it."""
-        everyone = len(event.devices) == row and event.kind in _RADIO_KINDS
+        everyone = len(event.devices) == row and event.kind in RADIO_KINDS
         hit = everyone or (event.kind == "solar" and bus in event.buses)
         return replace(event, devices=np.append(event.devices, row)) if hit else event
 

@@ -6,6 +6,8 @@ from typing import Any
 
 from fairvolt.units import TICKS_PER_S, Array
 
+RADIO_KINDS = ("radio", "partition", "silence", "heal")  # the events that act on links
+
 
 @dataclass(frozen=True)
 class Buses:
