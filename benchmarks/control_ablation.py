@@ -14,7 +14,7 @@ from unittest import mock
 from control_common import broken, command_line, print_table, zones
 from control_targets import measure
 
-from fairvolt.control.rules.schedule import Schedule
+from fairvolt.control.rules.schedule.rule import Schedule
 from fairvolt.launch.campaign.run import Outcome, run_seed
 from fairvolt.workers import in_parallel
 

@@ -13,8 +13,8 @@ from pathlib import Path
 from control_common import broken, command_line, print_table
 
 from fairvolt.control.rules import DEFAULT_RULE
-from fairvolt.launch.simulate import simulate
 from fairvolt.scenario.load import load_scenario
+from fairvolt.simulation.simulate import simulate
 from fairvolt.workers import in_parallel
 
 SCENARIOS = ("cloud", "noon", "split", "short", "big-zone")

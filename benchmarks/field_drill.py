@@ -9,7 +9,7 @@ import random
 from dataclasses import replace
 from pathlib import Path
 
-from fairvolt.launch.run_processes import read_log
+from fairvolt.cluster.launcher.processes import read_log
 from fairvolt.record.write import append_event
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.load import load_scenario

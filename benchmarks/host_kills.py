@@ -13,9 +13,9 @@ from pathlib import Path
 import numpy as np
 
 from fairvolt.audit.summary import print_table
+from fairvolt.cluster.launcher.run import Options, run
+from fairvolt.commissioning.placement import place
 from fairvolt.control.rules import DEFAULT_RULE
-from fairvolt.launch.placement import place
-from fairvolt.launch.run import Options, run
 from fairvolt.record.read import Record
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.load import load_scenario

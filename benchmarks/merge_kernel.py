@@ -12,11 +12,11 @@ from pathlib import Path
 
 import numpy as np
 
+from fairvolt.commissioning.placement import place
 from fairvolt.control.controllers import Controllers
-from fairvolt.control.schedule.bounds import Bounds
-from fairvolt.launch.placement import place
-from fairvolt.launch.region_run import RegionRun, VirtualCluster
+from fairvolt.control.rules.schedule.bounds import Bounds
 from fairvolt.scenario.load import load_scenario
+from fairvolt.simulation.region_run import RegionRun, VirtualCluster
 
 KERNEL = """
 void merge(long count, const long *lane, const unsigned char *theirs, const unsigned char *before,

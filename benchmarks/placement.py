@@ -10,10 +10,10 @@ from unittest.mock import patch
 
 import numpy as np
 
-from fairvolt.launch import simulate as simulation
-from fairvolt.launch.placement import place
+from fairvolt.commissioning.placement import place
 from fairvolt.scenario.events import parse_event
 from fairvolt.scenario.load import load_scenario
+from fairvolt.simulation import simulate as simulation
 
 STRIPES = {"striped": 3, "contiguous": 1}
 

@@ -10,8 +10,8 @@ from pathlib import Path
 from unittest import mock
 
 from fairvolt.control.rules import find_rule
-from fairvolt.launch.simulate import simulate
 from fairvolt.scenario.load import load_scenario
+from fairvolt.simulation.simulate import simulate
 
 FIGURES = ("recovery_s", "out_of_band_bus_s", "fair_share", "messages_mean_per_s", "kvarh", "curtailed_kwh")
 

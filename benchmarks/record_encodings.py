@@ -8,11 +8,11 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from fairvolt.launch.placement import place
-from fairvolt.launch.region_run import RegionRun, VirtualCluster
+from fairvolt.commissioning.placement import place
 from fairvolt.record.layout import PUBLIC_COLUMNS, SIGNAL_COLUMNS
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.regions import split
+from fairvolt.simulation.region_run import RegionRun, VirtualCluster
 
 
 def parquet(table, **options):

@@ -7,14 +7,14 @@ from dataclasses import replace
 
 import numpy as np
 
+from fairvolt.commissioning.placement import place
 from fairvolt.control.controllers import Controllers
 from fairvolt.control.registry import canvass, keeper
-from fairvolt.launch.placement import place
-from fairvolt.launch.region_run import RegionRun, VirtualCluster
 from fairvolt.radio.medium import Medium
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.model import Scenario
+from fairvolt.simulation.region_run import RegionRun, VirtualCluster
 
 VARIANTS = {
     "as built": {},

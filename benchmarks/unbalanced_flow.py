@@ -13,7 +13,9 @@ import numpy as np
 from scipy import sparse
 from scipy.sparse.linalg import splu
 
-from fairvolt.grid import unbalanced, unbalanced_flow, unbalanced_reduction
+from fairvolt.grid.unbalanced import flow as unbalanced_flow
+from fairvolt.grid.unbalanced import network as unbalanced
+from fairvolt.grid.unbalanced import reduction as unbalanced_reduction
 from fairvolt.scenario.load import load_scenario
 from fairvolt.units import KVAR_SHARE, SOLAR
 

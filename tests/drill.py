@@ -9,15 +9,15 @@ import numpy as np
 from drill_judge import Judge
 
 from fairvolt import chance
+from fairvolt.commissioning.commission import commission
+from fairvolt.commissioning.placement import place
 from fairvolt.control.registry.records import Answer, Request
 from fairvolt.control.rule import Decision, Rule
 from fairvolt.grid.simulator import Grid
 from fairvolt.host.node import Node, Placement
 from fairvolt.host.node_faults import faults
 from fairvolt.host.store import VirtualDisk
-from fairvolt.launch.commission import commission
-from fairvolt.launch.operator import Operator
-from fairvolt.launch.placement import place
+from fairvolt.operator.scripted import Operator
 from fairvolt.radio.links import radio_events
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.generate import harrowmere

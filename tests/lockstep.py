@@ -4,10 +4,10 @@ from dataclasses import replace
 
 import numpy as np
 
+from fairvolt.commissioning.commission import commission
 from fairvolt.control.controllers import Controllers, Standing
 from fairvolt.control.rules import find_rule
 from fairvolt.grid.simulator import Grid
-from fairvolt.launch.commission import commission
 from fairvolt.radio.medium import Medium, radio_events
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.generate import harrowmere

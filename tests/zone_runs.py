@@ -6,14 +6,14 @@ import numpy as np
 
 from fairvolt.audit.auditor import Auditor
 from fairvolt.audit.summary import summarize
-from fairvolt.control.rules.schedule import Schedule
+from fairvolt.commissioning.placement import place
+from fairvolt.control.rules.schedule.rule import Schedule
 from fairvolt.grid.network import build_network
-from fairvolt.launch.placement import place
-from fairvolt.launch.region_run import RegionRun, VirtualCluster
 from fairvolt.scenario.embedded import embedded_scenario
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.generate import Feeder, lay_out
 from fairvolt.scenario.model import InverterSettings
+from fairvolt.simulation.region_run import RegionRun, VirtualCluster
 from fairvolt.table import reach
 from fairvolt.units import BATTERY, SOLAR, TICK_S, V_HIGH_PU, V_LOW_PU
 

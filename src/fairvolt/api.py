@@ -14,16 +14,16 @@ from fairvolt.control.rules import DEFAULT_RULE
 from fairvolt.errors import InputError
 from fairvolt.grid.network import build_network
 from fairvolt.grid.weather import Weather
-from fairvolt.launch import compare as comparing
-from fairvolt.launch import simulate as simulating
-from fairvolt.launch.compare_table import table_rows
+from fairvolt.launch.compare import run as comparing
+from fairvolt.launch.compare.page import write_comparison
+from fairvolt.launch.compare.table import table_rows
 from fairvolt.record import layout
 from fairvolt.record.read import Record
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.model import Scenario
+from fairvolt.simulation import simulate as simulating
 from fairvolt.units import TICKS_PER_S
 from fairvolt.web.audited import audited
-from fairvolt.web.comparison import write_comparison
 from fairvolt.web.report import write_report
 
 __all__ = ["InputError", "Run", "Scenario", "compare", "load", "simulate"]

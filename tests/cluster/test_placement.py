@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from fairvolt.launch.placement import place
+from fairvolt.commissioning.placement import place
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.regions import split
 

@@ -6,21 +6,21 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from fairvolt.cluster.grid_process.keeper import Keeper
+from fairvolt.cluster.grid_process.pace import Pace
+from fairvolt.cluster.grid_process.timing import Timing
+from fairvolt.cluster.prepare import prepare
+from fairvolt.commissioning.commission import commission
+from fairvolt.control.frames import Mail
 from fairvolt.control.rules import find_rule
 from fairvolt.control.settings import NOBODY
 from fairvolt.errors import InputError
 from fairvolt.grid import nameplates
-from fairvolt.grid.process_keeper import Keeper
-from fairvolt.grid.process_pace import Pace
-from fairvolt.grid.process_timing import Timing
+from fairvolt.host.inbox import PATIENCE_S, Inbox
 from fairvolt.host.node import Node
-from fairvolt.host.process_inbox import PATIENCE_S, Inbox
-from fairvolt.host.process_routes import LETTER, Routes, mail_of
+from fairvolt.host.routes import LETTER, Routes, mail_of
 from fairvolt.host.share import read_share
 from fairvolt.host.store import VirtualDisk
-from fairvolt.launch.commission import commission
-from fairvolt.launch.prepare import prepare
-from fairvolt.radio.frames import Mail
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.load import load_scenario
 from fairvolt.signals import MEASUREMENT

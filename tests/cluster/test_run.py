@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 from real_cluster import PATIENCE_S, fairvolt, is_alive, logged, pids, scenario_folder, started, summary_of, until
 
-from fairvolt.launch.bench_figures import figures
+from fairvolt.launch.bench.figures import figures
 from fairvolt.record.read import Record
 
 

@@ -8,10 +8,10 @@ import pytest
 from tiny_grids import tiny
 from zone_runs import EVENING, NOON, voltages_pu, zone
 
-from fairvolt.control.eye import HIGH, LOW, Eye
+from fairvolt.commissioning.commission import commission
+from fairvolt.control.reading import HIGH, LOW, Eye
 from fairvolt.control.rule import Lanes, View
 from fairvolt.control.settings import NOBODY
-from fairvolt.launch.commission import commission
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.links import graph
 from fairvolt.scenario.model import RadioSettings

@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 from zone_runs import needing, play, zone
 
+from fairvolt.commissioning.commission import commission
 from fairvolt.control.droop import Droop
 from fairvolt.control.rule import Lanes, View
-from fairvolt.launch.commission import commission
 from fairvolt.signals import Why
 
 SILENCE = [{"at_s": 0, "kind": "silence"}]

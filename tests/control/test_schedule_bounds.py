@@ -5,9 +5,9 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from fairvolt.control.eye import HIGH, LOW
-from fairvolt.control.rules.schedule import Schedule
-from fairvolt.control.schedule import bounds as b
+from fairvolt.control.reading import HIGH, LOW
+from fairvolt.control.rules.schedule import bounds as b
+from fairvolt.control.rules.schedule.rule import Schedule
 
 LANE = np.array([0])
 

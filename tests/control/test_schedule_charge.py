@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 from zone_runs import needing, play, zone
 
-from fairvolt.control.rules.schedule import Schedule
+from fairvolt.control.rules.schedule.rule import Schedule
 from fairvolt.signals import Why
 
 

@@ -7,13 +7,13 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from fairvolt.control.eye import HIGH, LOW
+from fairvolt.control.reading import HIGH, LOW
 from fairvolt.control.rule import Lanes
-from fairvolt.control.schedule.bounds import KNOTS, Bounds
-from fairvolt.control.schedule.clock import Clock
-from fairvolt.control.schedule.horizon import Horizon
-from fairvolt.control.schedule.tuning import Tuning
-from fairvolt.control.schedule.witness import Witness
+from fairvolt.control.rules.schedule.bounds import KNOTS, Bounds
+from fairvolt.control.rules.schedule.clock import Clock
+from fairvolt.control.rules.schedule.corroboration import Corroboration
+from fairvolt.control.rules.schedule.horizon import Horizon
+from fairvolt.control.rules.schedule.tuning import Tuning
 from fairvolt.control.settings import SETTINGS
 
 LANE = np.array([0])
@@ -91,23 +91,27 @@ class Stand:
     """A witness with an allowance of 0.02 pu, and one neighbor."""
 
     def __init__(self):
-        self.witness, self.age_ticks, self.eye = Witness(lane(allowance_pu=0.02)), np.zeros(1, np.int32), None
+        self.corroboration, self.age_ticks, self.reading = (
+            Corroboration(lane(allowance_pu=0.02)),
+            np.zeros(1, np.int32),
+            None,
+        )
 
     def live(self, seconds, own_pu, neighbor_pu=None, neighbors_step_pu=0.0):
         for _ in range(round(10 * seconds)):
             own = np.float32([own_pu])
-            step = own - self.eye.v_pu if self.eye else 0 * own
-            self.eye, self.age_ticks = SimpleNamespace(v_pu=own, smooth_pu=own, step_pu=step), self.age_ticks + 1
+            step = own - self.reading.v_pu if self.reading else 0 * own
+            self.reading, self.age_ticks = SimpleNamespace(v_pu=own, smooth_pu=own, step_pu=step), self.age_ticks + 1
             reported = np.float32([neighbor_pu] if neighbor_pu else [])
             heard = LANE[: len(reported)], reported, np.full_like(reported, neighbors_step_pu)
-            self.witness.step(self.eye, self.age_ticks, np.zeros(1), *heard)
+            self.corroboration.step(self.reading, self.age_ticks, np.zeros(1), *heard)
         return self
 
     def believed(self, side):
-        return self.witness.bears_out(self.eye, LANE, side)[0]
+        return self.corroboration.bears_out(self.reading, LANE, side)[0]
 
     def suspect(self, side):
-        return self.witness.is_suspect(LANE, side)[0]
+        return self.corroboration.is_suspect(LANE, side)[0]
 
 
 def test_a_reading_is_borne_out_within_the_allowance_of_a_neighbors():
@@ -118,7 +122,7 @@ def test_a_reading_is_borne_out_within_the_allowance_of_a_neighbors():
 def test_an_old_report_bears_out_nothing():
     stand = Stand().live(1, 1.055, 1.05).live(5, 1.055)
     assert stand.believed(HIGH)
-    assert not stand.live(10, 1.055).believed(HIGH) and stand.witness.is_absent(LANE)[0]
+    assert not stand.live(10, 1.055).believed(HIGH) and stand.corroboration.is_absent(LANE)[0]
 
 
 def test_a_jump_that_a_neighbor_shows_too_is_weather():

@@ -13,11 +13,11 @@ from drill import village
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from fairvolt.cluster.grid_process.install import InstallApi
 from fairvolt.grid.simulator import Grid
 from fairvolt.host import api, api_server
 from fairvolt.host.api import HostApi
-from fairvolt.launch.install import InstallApi
-from fairvolt.launch.region_run import VirtualCluster
+from fairvolt.simulation.region_run import VirtualCluster
 
 WORLD = village()
 HOSTS = np.arange(24) % 3

@@ -6,10 +6,10 @@ from drill import Drill, village
 from hypothesis import given
 from hypothesis import strategies as st
 
+from fairvolt.control.frames import MAIL_BODY_LIMIT_BYTES, Mail
 from fairvolt.control.registry.post import HOPS_LIMIT, Note, Post, Says
 from fairvolt.control.registry.records import REMEMBERED_REQUESTS, Record
 from fairvolt.control.settings import NOBODY
-from fairvolt.radio.frames import MAIL_BODY_LIMIT_BYTES, Mail
 
 records = st.builds(
     Record,

@@ -6,12 +6,12 @@ import numpy as np
 import pytest
 from drill import Drill, story, village
 
+from fairvolt.cluster.grid_process.install import plan_join
 from fairvolt.control.registry.records import Request
 from fairvolt.control.rules import find_rule, rule_names
 from fairvolt.errors import InputError
-from fairvolt.launch.install import plan_join
-from fairvolt.launch.region_run import RegionRun, VirtualCluster
 from fairvolt.scenario.join import Join, with_device
+from fairvolt.simulation.region_run import RegionRun, VirtualCluster
 
 WORLD = replace(village(), source_pu=1.05)
 HOSTS = np.arange(24) % 3

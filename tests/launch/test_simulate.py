@@ -6,18 +6,18 @@ import pytest
 
 from fairvolt.audit.check import check
 from fairvolt.cli import main
-from fairvolt.launch.simulate import simulate
 from fairvolt.record.read import Record
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.generate import harrowmere
 from fairvolt.scenario.regions import split
 from fairvolt.scenario.write import write_scenario
+from fairvolt.simulation.simulate import simulate
 
 
 @pytest.fixture(scope="module", autouse=True)
 def small_bundles():
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr("fairvolt.launch.simulate.BUNDLE_DEVICES", 80)
+        patch.setattr("fairvolt.simulation.simulate.BUNDLE_DEVICES", 80)
         yield
 
 

@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 from lockstep import sunny_feeder
 
+from fairvolt.commissioning.commission import commission
 from fairvolt.control.rule import Heard, Lanes, View
 from fairvolt.control.rules.ieee1547 import VoltVarWatt
-from fairvolt.launch.commission import commission
 from fairvolt.table import reach
 from fairvolt.units import SOLAR
 

@@ -5,9 +5,9 @@ from itertools import pairwise
 import numpy as np
 import pytest
 
+from fairvolt.control.frames import MAIL_BODY_LIMIT_BYTES, Mail
 from fairvolt.control.rule import FRAME_HEADER
 from fairvolt.control.settings import NOBODY
-from fairvolt.radio.frames import MAIL_BODY_LIMIT_BYTES, Mail
 from fairvolt.radio.links import LinkStates
 from fairvolt.radio.medium import IN_FLIGHT_PER_LINK, SKEW_LIMIT_TICKS, Medium, RadioEvent
 from fairvolt.scenario.model import RadioSettings

@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 from lockstep import Lockstep, sunny_feeder
 
+from fairvolt.control.frames import FRAME_LIMIT_BYTES
 from fairvolt.control.rules import find_rule, rule_names
-from fairvolt.radio.frames import FRAME_LIMIT_BYTES
 from fairvolt.scenario.model import RadioSettings
 from fairvolt.signals import Action
 from fairvolt.units import BATTERY, KVAR_SHARE, KW_SHARE, SENSOR, TICK_S

@@ -9,7 +9,7 @@ import pytest
 from tiny_grids import Driver, tiny
 
 from fairvolt.errors import InputError
-from fairvolt.record.block import Block
+from fairvolt.grid.block import Block
 from fairvolt.record.joined import narrowed
 from fairvolt.record.read import Record
 from fairvolt.record.write import Recorder, append_event, finish_record, keep_summary, start_record

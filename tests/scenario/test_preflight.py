@@ -4,8 +4,8 @@ import pytest
 from scenario_folders import edited, load, write_folder
 
 from fairvolt.cli import main
-from fairvolt.launch import preflight as found
-from fairvolt.launch.preflight import preflight, warn
+from fairvolt.commissioning.preflight import checks as found
+from fairvolt.commissioning.preflight.checks import preflight, warn
 from fairvolt.scenario.load import load_scenario
 
 BUSES = "bus,parent,feeder,kv,r_ohm,x_ohm,x_m,y_m,load_kw,load_kvar\ngrid,,,1,0,0,0,0,0,0\n"

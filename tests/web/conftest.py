@@ -5,10 +5,10 @@ from types import SimpleNamespace
 import pytest
 
 from fairvolt.audit.auditor import Auditor
-from fairvolt.launch.simulate import simulate
 from fairvolt.record.read import Record
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.load import load_scenario
+from fairvolt.simulation.simulate import simulate
 from fairvolt.web.live import Dashboard
 
 QUIET = ["--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking"]

@@ -11,8 +11,8 @@ from tiny_grids import tiny
 
 import fairvolt
 from fairvolt.cli import main
-from fairvolt.launch.simulate import simulate
 from fairvolt.scenario.events import with_events
+from fairvolt.simulation.simulate import simulate
 from fairvolt.web.report import write_report
 
 

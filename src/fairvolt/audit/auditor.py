@@ -24,8 +24,8 @@ from fairvolt.audit.stretch import COLUMNS, Sky, Stretch, cut
 from fairvolt.audit.tally import Breach, Tally
 from fairvolt.audit.voltage import Voltage
 from fairvolt.audit.wires import Wires
+from fairvolt.grid.block import Block
 from fairvolt.grid.weather import Weather
-from fairvolt.record.block import Block
 from fairvolt.scenario.model import Event, RadioSettings, Scenario
 from fairvolt.units import TICKS_PER_S, Array
 

@@ -11,8 +11,8 @@ from fairvolt.audit.findings import Findings
 from fairvolt.audit.recovery import loses_disks
 from fairvolt.audit.requests import parse
 from fairvolt.audit.summary import FILE, Summary, exit_code, summarize, write_summary
+from fairvolt.commissioning.placement import place
 from fairvolt.errors import InputError
-from fairvolt.launch.placement import place
 from fairvolt.record import layout
 from fairvolt.record.read import Record
 from fairvolt.scenario.load import load_scenario

@@ -6,7 +6,7 @@ from functools import cached_property
 import numpy as np
 
 from fairvolt.audit.plant import CHARGE_ERROR, Plant
-from fairvolt.record.block import Block
+from fairvolt.grid.block import Block
 from fairvolt.table import Reach
 from fairvolt.units import COMMAND_LIFE_TICKS, RATIO_LIMIT, TICK_S, Array
 

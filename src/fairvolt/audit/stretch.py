@@ -8,7 +8,7 @@ import numpy as np
 from fairvolt.audit.groups import Groups
 from fairvolt.audit.plant import Plant
 from fairvolt.audit.ratios import Outputs, one_row_if_steady
-from fairvolt.record.block import Block
+from fairvolt.grid.block import Block
 from fairvolt.units import TICKS_PER_S, Array
 
 COLUMNS = [column.name for column in fields(Block) if column.name != "first_tick"]

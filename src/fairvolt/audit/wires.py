@@ -8,7 +8,7 @@ from fairvolt.audit.plant import Plant
 from fairvolt.audit.ratios import one_row_if_steady
 from fairvolt.audit.stretch import Sky, Voltages
 from fairvolt.audit.tally import Tally
-from fairvolt.record.block import Block
+from fairvolt.grid.block import Block
 from fairvolt.units import Array
 
 # An unbalanced network is solved by a few fixed-point steps, so two solutions of one state differ a little.

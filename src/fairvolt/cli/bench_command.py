@@ -6,8 +6,8 @@ from pathlib import Path
 
 from fairvolt.control.rules import DEFAULT_RULE, rule_names
 from fairvolt.errors import InputError
-from fairvolt.launch.bench import AUDIT, CASES, Bench
-from fairvolt.launch.bench_figures import figures
+from fairvolt.launch.bench.cases import AUDIT, CASES, Bench
+from fairvolt.launch.bench.figures import figures
 from fairvolt.workers import job_count
 
 

@@ -25,11 +25,11 @@ def configure(parser: argparse.ArgumentParser) -> None:
 
 
 def main(args: argparse.Namespace) -> int:
-    from fairvolt.launch.compare import USUAL_RULES, compare
-    from fairvolt.launch.compare_table import table_text
-    from fairvolt.launch.preflight import warn
+    from fairvolt.commissioning.preflight.checks import warn
+    from fairvolt.launch.compare.page import write_comparison
+    from fairvolt.launch.compare.run import USUAL_RULES, compare
+    from fairvolt.launch.compare.table import table_text
     from fairvolt.scenario.load import load_scenario
-    from fairvolt.web.comparison import write_comparison
 
     scenario = load_scenario(args.scenario)
     warn(scenario)

@@ -3,7 +3,7 @@
 import argparse
 
 from fairvolt.errors import InputError
-from fairvolt.launch.operator_commands import add_options, change, read_rows
+from fairvolt.operator.commands import add_options, change, read_rows
 
 _TEXTS = ("bus", "kind", "zone")
 _NUMBERS = ("kva", "kw", "kwh", "soc", "soc_min", "soc_max", "ramp_kw_s", "efficiency")

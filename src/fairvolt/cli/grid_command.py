@@ -18,7 +18,7 @@ def main(args: argparse.Namespace) -> int:
     from fairvolt.wire.service import service
 
     with service(args.die_with_parent, grid=args.index) as (log, stop):
-        from fairvolt.grid.process import GridProcess
+        from fairvolt.cluster.grid_process.main import GridProcess
         from fairvolt.wire.folder import ClusterFolder
 
         folder = ClusterFolder(args.cluster, args.addresses)

@@ -41,7 +41,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
 
 
 def main(args: argparse.Namespace) -> int:
-    from fairvolt.launch.preflight import warn
+    from fairvolt.commissioning.preflight.checks import warn
     from fairvolt.opendss.accuracy import TOLERANCE_PU, compare_with_opendss
     from fairvolt.opendss.folder import NOTES_FILE, write_folder
     from fairvolt.opendss.importer import FleetOrder, import_feeder

@@ -17,7 +17,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
 
 
 def main(args: argparse.Namespace) -> int:
-    from fairvolt.launch.prepare import prepare
+    from fairvolt.cluster.prepare import prepare
 
     addresses = _addresses(args)
     plan = prepare(chosen_scenario(args), args.out, args.control, args.hosts, args.grids, addresses).plan()

@@ -31,7 +31,7 @@ def add_cluster_options(parser: argparse.ArgumentParser) -> None:
 
 
 def chosen_scenario(args: argparse.Namespace) -> "Scenario":
-    from fairvolt.launch.preflight import warn
+    from fairvolt.commissioning.preflight.checks import warn
     from fairvolt.scenario.limits import MAX_SEED
     from fairvolt.scenario.load import load_scenario
 

@@ -2,7 +2,7 @@
 
 import argparse
 
-from fairvolt.launch.operator_commands import add_options, change, read_rows
+from fairvolt.operator.commands import add_options, change, read_rows
 
 
 def configure(parser: argparse.ArgumentParser) -> None:

@@ -24,7 +24,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
 
 def main(args: argparse.Namespace) -> int:
     from fairvolt.audit.summary import exit_code, print_table
-    from fairvolt.launch.run import CutShort, Options, run
+    from fairvolt.cluster.launcher.run import CutShort, Options, run
 
     port = None if args.no_dashboard else args.port
     scenario, options = chosen_scenario(args), Options(args.control, args.hosts, args.grids, port, quiet=args.quiet)

@@ -27,9 +27,9 @@ def configure(parser: argparse.ArgumentParser) -> None:
 
 def main(args: argparse.Namespace) -> int:
     from fairvolt.audit.summary import exit_code, print_table
-    from fairvolt.launch.preflight import warn
-    from fairvolt.launch.simulate import simulate
+    from fairvolt.commissioning.preflight.checks import warn
     from fairvolt.scenario.load import load_scenario
+    from fairvolt.simulation.simulate import simulate
 
     scenario = load_scenario(args.scenario)
     warn(scenario)

@@ -3,8 +3,8 @@
 import argparse
 import time
 
-from fairvolt.launch.operator_commands import add_options, connect, read_rows, report
-from fairvolt.launch.operator_log import Json
+from fairvolt.operator.commands import add_options, connect, read_rows, report
+from fairvolt.operator.log import Json
 
 
 def configure(parser: argparse.ArgumentParser) -> None:
@@ -13,7 +13,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
 
 
 def main(args: argparse.Namespace) -> int:
-    from fairvolt.launch.operator_client import insist
+    from fairvolt.operator.client import insist
 
     client = connect(args)
     rows = [{"device": name} for name in client.names()] if args.all else read_rows(args)

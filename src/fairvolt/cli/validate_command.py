@@ -14,7 +14,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
 
 
 def main(args: argparse.Namespace) -> int:
-    from fairvolt.launch.preflight import describe, preflight
+    from fairvolt.commissioning.preflight.checks import describe, preflight
     from fairvolt.scenario.load import load_scenario
     from fairvolt.units import KINDS
 

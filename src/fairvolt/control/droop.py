@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from fairvolt.control.eye import BAND_PU, HIGH, LOW, Eye, clip
+from fairvolt.control.reading import BAND_PU, HIGH, LOW, Reading, clip
 from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes, View
 from fairvolt.signals import Why
@@ -25,7 +25,7 @@ _FALLBACK_S = 2.2
 class Droop(RowState):
     def __init__(self, lanes: Lanes) -> None:
         settings, count = lanes.settings, len(lanes.settings)
-        self.eye = Eye(lanes)
+        self.reading = Reading(lanes)
         self.applied = np.zeros(count, np.float32)  # the ratio that the ramp limit has let it reach
         self.push = np.zeros(count, np.float32)  # its own ratio less the group's
         self.deeper_pu = np.zeros(count, np.float32)  # how much further inside the limit than usual it aims
@@ -42,22 +42,22 @@ class Droop(RowState):
         self._play = np.minimum(1.2 * settings["noise_pu"] / self._width_pu, 0.2)
 
     def would_act_alone(self) -> Array:
-        lasting_pu = self.eye.limit_strain_pu * self._long_silent[:, None]
-        return np.maximum(self.eye.strain_pu, lasting_pu).max(axis=1) > _FULL_PU - 1.2 * self._width_pu
+        lasting_pu = self.reading.limit_strain_pu * self._long_silent[:, None]
+        return np.maximum(self.reading.strain_pu, lasting_pu).max(axis=1) > _FULL_PU - 1.2 * self._width_pu
 
     def step(self, view: View, common: Array) -> tuple[Array, Array]:
         """Each lane's ratio, and why."""
-        self.eye.step(view, self.applied)
+        self.reading.step(view, self.applied)
         return self.act(view, common)
 
     def act(self, view: View, common: Array, patient: Array | bool = False) -> tuple[Array, Array]:
-        """`step` for a rule that has stepped the eye itself. A patient lane does not start to droop."""
+        """`step` for a rule that has stepped the reading itself. A patient lane does not start to droop."""
         common = clip(common.astype(np.float32), -RATIO_LIMIT, RATIO_LIMIT)
-        low, high = self.eye.strain_pu[:, LOW], self.eye.strain_pu[:, HIGH]
+        low, high = self.reading.strain_pu[:, LOW], self.reading.strain_pu[:, HIGH]
         strain = np.maximum(low, high)
         ratio, why = common.copy(), (common != 0).astype(np.uint8) * np.uint8(Why.FOLLOWING)
         silent, self._long_silent = view.silent_s > SILENCE_S, view.silent_s > _LASTING_S - 1.5
-        strain *= silent | ~self.eye.stuck  # with a stuck sensor, the group is the better guide
+        strain *= silent | ~self.reading.stuck  # with a stuck sensor, the group is the better guide
 
         # One that hears again hands over gradually, if its bus needs what it was doing alone.
         at = np.flatnonzero(self._was_silent & ~silent & (strain > _RELIEVED_PU))
@@ -95,12 +95,12 @@ class Droop(RowState):
     def _fall_back(self, at: Array, view: View) -> Array:
         # A margin that grows with its own push would feed that push for a minute, so a lasting silence fixes it.
         lasting = clip((view.silent_s[at, None] - _LASTING_S) / _LETTING_GO_S, 0, 1)
-        low, high = (self.eye.strain_pu[at] * (1 - lasting) + self.eye.limit_strain_pu[at] * lasting).T
+        low, high = (self.reading.strain_pu[at] * (1 - lasting) + self.reading.limit_strain_pu[at] * lasting).T
         v_pu = view.v_pu[at]
         strain, direction = np.maximum(low, high), np.sign(low - high)
         was = np.where(self._was_silent[at], self._alone[at], self.applied[at])
         # The curve is filtered anyway, and a second filter would make the loop ring.
-        strain = strain + direction * (self.eye.smooth_pu[at] - self.eye.v_pu[at])
+        strain = strain + direction * (self.reading.smooth_pu[at] - self.reading.v_pu[at])
         curve = direction * clip(RATIO_LIMIT * (1.03 + (strain - _FULL_PU) / self._width_pu[at]), 0, 1.5 * RATIO_LIMIT)
         # Most silences are bad luck and soon over, so it eases into doing less.
         eased = np.where(abs(curve) < abs(was), np.minimum((view.silent_s[at] - SILENCE_S) / _LETTING_GO_S, 1) ** 2, 1)

@@ -32,6 +32,6 @@ def build_network(scenario: Scenario) -> Network:
         from fairvolt.grid.balanced import BalancedNetwork
 
         return BalancedNetwork(scenario)
-    from fairvolt.grid.unbalanced import UnbalancedNetwork
+    from fairvolt.grid.unbalanced.network import UnbalancedNetwork
 
     return UnbalancedNetwork(scenario)

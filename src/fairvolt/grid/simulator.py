@@ -6,6 +6,7 @@ from dataclasses import replace
 
 import numpy as np
 
+from fairvolt.grid.block import Block
 from fairvolt.grid.inverters import Inverters
 from fairvolt.grid.nameplates import NAMEPLATE
 from fairvolt.grid.network import build_network
@@ -13,7 +14,6 @@ from fairvolt.grid.reports import Reports
 from fairvolt.grid.sensors import Sensors
 from fairvolt.grid.terminals import Terminals, addressed
 from fairvolt.grid.weather import Weather
-from fairvolt.record.block import Block
 from fairvolt.scenario.model import Event, Scenario
 from fairvolt.signals import MEASUREMENT
 from fairvolt.units import TICKS_PER_S, Array

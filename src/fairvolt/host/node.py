@@ -9,6 +9,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from fairvolt.control.controllers import Controllers, Outcome
+from fairvolt.control.frames import Mail
 from fairvolt.control.registry.join import joined
 from fairvolt.control.registry.placement import Placement
 from fairvolt.control.registry.records import Answer, Request
@@ -18,7 +19,6 @@ from fairvolt.control.rule import Rule
 from fairvolt.control.settings import Fleet
 from fairvolt.host.node_faults import Agenda, Fault
 from fairvolt.host.store import Disk
-from fairvolt.radio.frames import Mail
 from fairvolt.radio.medium import Medium, RadioEvent
 from fairvolt.scenario.join import Join
 from fairvolt.scenario.model import RadioSettings

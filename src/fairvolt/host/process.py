@@ -13,10 +13,10 @@ import numpy.ma  # np.unique would load it on first use, and a slow disk would t
 from fairvolt.control.rules import find_rule
 from fairvolt.errors import InputError
 from fairvolt.host.api import HostApi
+from fairvolt.host.inbox import Inbox
 from fairvolt.host.metrics import StepTimes, exposition
 from fairvolt.host.node import Node, Output
-from fairvolt.host.process_inbox import Inbox
-from fairvolt.host.process_routes import LETTER, Routes, mail_of
+from fairvolt.host.routes import LETTER, Routes, mail_of
 from fairvolt.host.share import Share, entry_event, read_share
 from fairvolt.host.store_sqlite import SqliteDisk
 from fairvolt.scenario.join import Join

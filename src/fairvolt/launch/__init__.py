@@ -1,1 +1,1 @@
-"""Setting a scenario up and running it, in real or virtual time."""
+"""Studies, which launch many runs."""

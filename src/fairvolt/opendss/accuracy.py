@@ -5,7 +5,7 @@ from itertools import product
 
 import numpy as np
 
-from fairvolt.grid.unbalanced import UnbalancedNetwork
+from fairvolt.grid.unbalanced.network import UnbalancedNetwork
 from fairvolt.opendss.engine import NoSolution
 from fairvolt.opendss.twin import Twin
 from fairvolt.scenario.model import Scenario

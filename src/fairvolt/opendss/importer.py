@@ -7,7 +7,7 @@ import numpy as np
 from scipy import sparse
 
 from fairvolt.errors import InputError
-from fairvolt.grid.unbalanced_circuit import GROUND, Circuit
+from fairvolt.grid.unbalanced.circuit import GROUND, Circuit
 from fairvolt.opendss.engine import Feeder
 from fairvolt.opendss.fleet import as_devices, own_units, seeded_units
 from fairvolt.opendss.layout import place_rows

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fairvolt.grid.unbalanced_circuit import CURVE_PU, LOAD
+from fairvolt.grid.unbalanced.circuit import CURVE_PU, LOAD
 from fairvolt.opendss.engine import Element, Feeder
 from fairvolt.opendss.rows import Rows, branches
 from fairvolt.opendss.wires import Wires

@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 
 from fairvolt.errors import InputError
-from fairvolt.grid.unbalanced import UnbalancedNetwork
+from fairvolt.grid.unbalanced.network import UnbalancedNetwork
 from fairvolt.grid.weather import Weather
 from fairvolt.opendss.accuracy import TOLERANCE_PU
 from fairvolt.opendss.engine import NoSolution

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from fairvolt.grid.unbalanced_circuit import GROUND
+from fairvolt.grid.unbalanced.circuit import GROUND
 from fairvolt.opendss.engine import Element, Feeder
 from fairvolt.opendss.wires import Wires
 

@@ -5,8 +5,8 @@ from typing import Any
 
 import numpy as np
 
-from fairvolt.grid import unbalanced_circuit as circuit
-from fairvolt.grid.unbalanced_circuit import GROUND
+from fairvolt.grid.unbalanced import circuit
+from fairvolt.grid.unbalanced.circuit import GROUND
 from fairvolt.opendss.engine import Element, Feeder
 from fairvolt.opendss.wires import Wires
 from fairvolt.units import Array

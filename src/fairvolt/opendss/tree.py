@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fairvolt.grid.unbalanced_circuit import GROUND
+from fairvolt.grid.unbalanced.circuit import GROUND
 from fairvolt.opendss.rows import Rows
 from fairvolt.opendss.wires import Part, Wires
 from fairvolt.units import Array

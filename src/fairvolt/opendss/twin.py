@@ -5,8 +5,8 @@ from pathlib import Path
 import numpy as np
 
 from fairvolt.errors import InputError
-from fairvolt.grid.unbalanced import circuit_rows
-from fairvolt.grid.unbalanced_circuit import DEVICE_LOWEST_PU, GROUND, Circuit, across
+from fairvolt.grid.unbalanced.circuit import DEVICE_LOWEST_PU, GROUND, Circuit, across
+from fairvolt.grid.unbalanced.network import circuit_rows
 from fairvolt.opendss.engine import Feeder
 from fairvolt.opendss.switches import Switches
 from fairvolt.opendss.wires import Wires

@@ -8,7 +8,7 @@ from scipy import sparse
 from scipy.sparse.csgraph import connected_components
 
 from fairvolt.errors import InputError
-from fairvolt.grid.unbalanced_circuit import GROUND
+from fairvolt.grid.unbalanced.circuit import GROUND
 from fairvolt.opendss.engine import Element, Feeder
 from fairvolt.units import Array
 

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from fairvolt.grid.unbalanced_circuit import GROUND, Circuit
+from fairvolt.grid.unbalanced.circuit import GROUND, Circuit
 from fairvolt.scenario.links import default_links
 from fairvolt.scenario.model import Scenario
 

@@ -4,9 +4,9 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from fairvolt.control.frames import Mail
 from fairvolt.control.rows import RowState
 from fairvolt.control.settings import NOBODY
-from fairvolt.radio.frames import Mail
 from fairvolt.signals import REPORT
 from fairvolt.units import Array
 

@@ -11,9 +11,9 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fairvolt.control.frames import MAIL_BODY_LIMIT_BYTES, Mail
 from fairvolt.control.settings import NOBODY
 from fairvolt.radio.fates import Fates
-from fairvolt.radio.frames import MAIL_BODY_LIMIT_BYTES, Mail
 from fairvolt.radio.links import RadioEvent, radio_event, radio_events
 from fairvolt.radio.log import RadioLog
 from fairvolt.scenario.model import RadioSettings

@@ -4,7 +4,7 @@ from dataclasses import fields, replace
 
 import numpy as np
 
-from fairvolt.record.block import Block
+from fairvolt.grid.block import Block
 from fairvolt.scenario.model import Devices
 from fairvolt.units import Array
 

@@ -11,10 +11,10 @@ import numpy as np
 import pyarrow as pa
 
 from fairvolt.errors import InputError
+from fairvolt.grid.block import Block
 from fairvolt.grid.network import build_network
 from fairvolt.grid.weather import Weather
 from fairvolt.record import joined, layout, public
-from fairvolt.record.block import Block
 from fairvolt.record.bundles import bundled_regions
 from fairvolt.scenario.events import parse_event
 from fairvolt.scenario.join import Join, with_device

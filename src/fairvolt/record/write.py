@@ -11,8 +11,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from fairvolt.errors import InputError
+from fairvolt.grid.block import Block
 from fairvolt.record import layout
-from fairvolt.record.block import Block
 from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.write import write_scenario
 from fairvolt.units import TICKS_PER_S, Array

@@ -7,9 +7,9 @@ from typing import Any
 
 import numpy as np
 
+from fairvolt.grid.block import Block
 from fairvolt.grid.network import build_network
 from fairvolt.grid.weather import Weather
-from fairvolt.record.block import Block
 from fairvolt.scenario.model import Event, Scenario
 from fairvolt.signals import Why
 from fairvolt.units import TICKS_PER_S, Array

@@ -12,7 +12,7 @@ from typing import Any
 from fairvolt.audit.findings import Findings
 from fairvolt.audit.summary import summarize
 from fairvolt.errors import InputError
-from fairvolt.record.block import Block
+from fairvolt.grid.block import Block
 from fairvolt.scenario.model import Event, Scenario
 from fairvolt.web.buttons import event_for
 from fairvolt.web.film import Camera, Frame, film_for_page

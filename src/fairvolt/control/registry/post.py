@@ -4,8 +4,8 @@ import struct
 from enum import IntEnum
 from typing import NamedTuple
 
+from fairvolt.control.frames import MAIL_BODY_LIMIT_BYTES, Mail
 from fairvolt.control.settings import NOBODY
-from fairvolt.radio.frames import MAIL_BODY_LIMIT_BYTES, Mail
 
 NOTE_FORMAT = 1
 HOPS_LIMIT = 4

@@ -8,6 +8,7 @@ from collections.abc import Iterable, Sequence
 import numpy as np
 
 from fairvolt.control.controllers import Outcome, Standing
+from fairvolt.control.frames import Mail
 from fairvolt.control.registry.canvass import Seat
 from fairvolt.control.registry.epochs import Epochs
 from fairvolt.control.registry.keeper import Keeper, Rating
@@ -18,7 +19,6 @@ from fairvolt.control.registry.rounds import Rounds
 from fairvolt.control.registry.shelf import Shelf
 from fairvolt.control.rows import RowState
 from fairvolt.control.settings import Fleet
-from fairvolt.radio.frames import Mail
 from fairvolt.signals import COMMAND, Action
 from fairvolt.units import BATTERY, Array
 

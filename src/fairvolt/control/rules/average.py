@@ -7,10 +7,10 @@ both have the same picture, so every lost or late frame leaks some of the totals
 import numpy as np
 
 from fairvolt import chance
-from fairvolt.control.demand import Demand, plausible, quotient
 from fairvolt.control.droop import Droop
-from fairvolt.control.peers import PEER_FIELDS, Peers
 from fairvolt.control.rule import Decision, Heard, Lanes, Rule, View
+from fairvolt.control.rules.ratio.demand import Demand, plausible, quotient
+from fairvolt.control.rules.ratio.peers import PEER_FIELDS, Peers
 
 _DEAD_TICKS = 60
 _HEARTBEAT_TICKS = 10
@@ -46,8 +46,8 @@ class Averaging(Rule):
         for weight, their_share in zip(self._weight.T, self._their_share.T, strict=True):
             self.share += weight * (their_share - self._told)
 
-        self._droop.eye.step(view, self._droop.applied)
-        own = self._demand.step(view, self._droop.eye, self.share)
+        self._droop.reading.step(view, self._droop.applied)
+        own = self._demand.step(view, self._droop.reading, self.share)
         self.share += own - self.own
         self.own = own
 

@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from fairvolt.control.eye import clip
+from fairvolt.control.reading import clip
 from fairvolt.control.rule import Decision, Heard, Lanes, Rule, View
 from fairvolt.signals import Why
 from fairvolt.units import SOLAR, TICK_S, Array

@@ -4,8 +4,8 @@ from typing import Any
 
 import numpy as np
 
+from fairvolt.commissioning.placement import place
 from fairvolt.launch.campaign.dice import Dice
-from fairvolt.launch.placement import place
 from fairvolt.scenario.model import Scenario
 
 HOSTS = 3

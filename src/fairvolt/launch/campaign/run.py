@@ -14,7 +14,7 @@ from fairvolt.audit.summary import exit_code
 from fairvolt.control.rules import find_rule
 from fairvolt.launch.campaign.draw import draw_case
 from fairvolt.launch.campaign.faults import HOSTS
-from fairvolt.launch.simulate import simulate
+from fairvolt.simulation.simulate import simulate
 from fairvolt.workers import in_parallel
 
 

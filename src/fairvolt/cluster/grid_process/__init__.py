@@ -1,0 +1,1 @@
+"""The grid simulator as a real-time process."""

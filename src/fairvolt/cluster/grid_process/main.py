@@ -1,0 +1,232 @@
+"""A grid process: steps its regions in real time, and exchanges measurements and commands with their hosts."""
+
+import json
+import math
+import os
+import subprocess
+import sys
+import time
+from contextlib import ExitStack
+from operator import attrgetter
+from pathlib import Path
+
+import numpy as np
+
+from fairvolt.cluster.grid_process.feed import Feed
+from fairvolt.cluster.grid_process.install import InstallApi
+from fairvolt.cluster.grid_process.keeper import Keeper
+from fairvolt.cluster.grid_process.pace import PACE, Pace
+from fairvolt.cluster.grid_process.part import Part
+from fairvolt.cluster.grid_process.record import close_record, note_restart, open_record
+from fairvolt.cluster.grid_process.recording import Brief
+from fairvolt.cluster.grid_process.timing import Timing
+from fairvolt.errors import InputError
+from fairvolt.grid import nameplates
+from fairvolt.record import layout
+from fairvolt.scenario.events import parse_event
+from fairvolt.scenario.load import load_scenario
+from fairvolt.units import TICK_S, TICKS_PER_S
+from fairvolt.wire.addresses import grid_number, listening
+from fairvolt.wire.answers import ANSWER
+from fairvolt.wire.datagram import Datagram, Kind
+from fairvolt.wire.endpoint import Endpoint, rows_of
+from fairvolt.wire.folder import ClusterFolder
+from fairvolt.wire.service import Log, Stop, Tail, usage
+
+CUT_SHORT_EXIT = 3
+_RECORDER = "from fairvolt.cluster.grid_process.recording import main; raise SystemExit(main())"
+_RECORD_BACKLOG_S = 20  # past this the ticks wait for the disk, since a record with holes proves nothing
+_MOST_ANSWERS_PER_DEVICE = 32  # between two ticks
+_CATCH_UP_GAP_S = TICK_S / 4  # hosts still get to answer while a grid that was held up makes good the time
+_JOINS_PER_TICK = 10
+
+
+class GridProcess:
+    def __init__(
+        self,
+        folder: ClusterFolder,
+        index: int,
+        out: Path,
+        log: Log,
+        data: Path | None = None,
+        listen: str | None = None,
+        watch_fd: int | None = None,
+    ) -> None:
+        self._plan = plan = folder.plan()
+        if not 0 <= index < plan["grids"]:
+            raise InputError(f"there is no grid process {index}: this cluster has 0 to {plan['grids'] - 1}")
+        addresses = folder.addresses()
+        name, port = addresses.grids[index]
+        self._folder, self._index, self._out, self._log = folder, index, out, log
+        self._numbers = [number for number, grid in enumerate(plan["region_grids"]) if grid == index]
+        with ExitStack() as self._held:
+            self._endpoint = Endpoint(grid_number(index), (listen or name, port), folder.key())
+            self._held.callback(self._endpoint.close)
+            self._start_recorder(watch_fd)
+            self._load(folder.claim_data("grid", index, data) / "inverters.npz", watch_fd)
+            for host in self._part.host_rows:
+                self._endpoint.add_peer(host, addresses.hosts[host], {Kind.ANSWERS: ANSWER})
+            others = {grid_number(other): address for other, address in enumerate(addresses.grids) if other != index}
+            for number, address in others.items():
+                self._endpoint.add_peer(number, address, {Kind.PACE: PACE})
+            self._recorder_ready.read()
+            self._held = self._held.pop_all()
+        self._others = list(others)
+        self._pace, self._timing = Pace(self._others), Timing()
+        self._live_events, self._event_number = Tail(out / layout.EVENTS), len(self._scenario.events)
+        self._answers: list[Datagram] = []
+        self._answer_rows = 0
+        self._heard: set[int] = set()
+
+    def _start_recorder(self, watch_fd: int | None) -> None:
+        ready_fd, its_end = os.pipe()
+        self._recorder_ready = self._held.enter_context(os.fdopen(ready_fd, "rb"))
+        command, passed = [sys.executable, "-P", "-c", _RECORDER, str(its_end)], [its_end, *filter(None, [watch_fd])]
+        self._recorder = subprocess.Popen(command, stdin=subprocess.PIPE, pass_fds=passed)
+        os.close(its_end)
+        assert self._recorder.stdin
+        self._held.callback(self._recorder.wait)
+        self._feed = Feed(self._recorder.stdin, _RECORD_BACKLOG_S * (len(self._numbers) + 1))
+        self._held.callback(self._feed.close)
+
+    def _load(self, saved_path: Path, watch_fd: int | None) -> None:
+        folder, index, out = self._folder, self._index, self._out
+        self._scenario = scenario = load_scenario(folder.scenario_path)
+        saved, saved_tick = nameplates.load(saved_path) if saved_path.exists() else (None, -1)
+        self._first_tick = self._tick = math.ceil((saved_tick + 1) / TICKS_PER_S) * TICKS_PER_S
+        if self._tick >= scenario.ticks:
+            raise InputError(f"{folder.path}: this cluster has run its scenario to the end; prepare a new one")
+        open_record(out, scenario, self._plan)
+        placement = folder.placement()
+        host = np.array([placement[name] for name in scenario.devices.name.tolist()])
+        self._part = part = Part(
+            scenario, host, self._numbers, lambda *sunk: self._feed.put("block", *sunk), self._tick
+        )
+        self._feed.put(Brief(index, out, dict(part.regions), watch_fd, (scenario, folder) if index == 0 else None))
+
+        own, address = part.as_scenario(), self._endpoint.address
+        ids = range(len(scenario.devices) + index, 2**31, self._plan["grids"])
+        with listening(address):
+            self._site = InstallApi(
+                address, folder.token(), own, part.hosts_of(own), ids, out / layout.JOINS, placement
+            )
+        self._held.callback(self._site.close)
+        self._install()
+        if saved is not None:
+            part.restore(saved)
+            note_restart(out, index, self._tick)
+        self._offered_commits = part.commits
+        self._keeper = Keeper(saved_path, part.nameplates(), part.commits, self._cannot_save)
+        self._held.callback(self._keeper.close)
+
+    def serve(self, stop: Stop, wait_s: float) -> int:
+        self._log("ready", hosts=len(self._part.host_rows), first_tick=self._tick, **usage())
+        with self._held:
+            self._gather(stop, time.monotonic() + wait_s)
+            began_s, stepped_s = time.monotonic(), -math.inf
+            while self._tick < self._scenario.ticks and not stop.asked and not self._feed.broken:
+                self._listen(stepped_s + _CATCH_UP_GAP_S)
+                stepped_s = time.monotonic()
+                self._step()
+            wall_s = time.monotonic() - began_s
+            self._part.close()
+            if self._tick > self._first_tick:
+                self._keeper.offer(self._part.nameplates(), self._part.commits, self._tick - 1)
+        if whole := self._tick >= self._scenario.ticks and self._recorder.returncode == 0:
+            close_record(self._out, self._tick, wall_s)
+        figures = self._timing.figures() | {"refused": self._part.refused, "dropped": self._endpoint.dropped()}
+        self._log("finished" if whole else "stopped", tick=self._tick, wall_s=round(wall_s, 2), **figures, **usage())
+        return 0 if whole else CUT_SHORT_EXIT
+
+    def _gather(self, stop: Stop, until_s: float) -> None:
+        """Wait for the hosts, and then for the other grid processes, unless one of those has begun."""
+        silent = list(self._part.host_rows)
+        while self._pace.origin_s is None and not stop.asked:
+            self._endpoint.greet_silent()
+            turn_ends_s = time.monotonic() + TICK_S
+            while self._pace.origin_s is None and time.monotonic() < turn_ends_s:
+                self._receive(turn_ends_s)
+            silent = [host for host in silent if not self._endpoint.reaches(host)]
+            if (not silent and self._pace.others_ready) or turn_ends_s >= until_s:
+                self._pace.begin(self._tick, time.monotonic() + TICK_S)
+            if not silent or turn_ends_s >= until_s:
+                self._tell_pace()
+        if (origin_s := self._pace.origin_s) is not None:
+            origin_time = round(time.time() - time.monotonic() + origin_s, 3)
+            self._log("started", origin_time=origin_time, origin_monotonic_s=origin_s, silent_hosts=silent[:100])
+
+    def _listen(self, at_least_until_s: float) -> None:
+        self._receive(0)
+        while time.monotonic() < (until_s := max(self._pace.due_s(self._tick), at_least_until_s)):
+            self._receive(until_s)
+
+    def _receive(self, until_s: float) -> None:
+        arrived = self._endpoint.receive(until_s - time.monotonic())
+        now_s, most = time.monotonic(), _MOST_ANSWERS_PER_DEVICE * len(self._part)
+        for datagram in arrived:
+            if datagram.kind == Kind.PACE:
+                self._pace.hear(datagram.sender, float(rows_of([datagram], PACE)[0]), now_s)
+            elif self._answer_rows < most:
+                self._answers.append(datagram)
+                self._answer_rows += (rows := len(datagram.rows) // ANSWER.itemsize)
+                self._heard.add(datagram.sender)
+                self._timing.answered(datagram.tick, rows, now_s)
+
+    def _step(self) -> None:
+        part, tick = self._part, self._tick
+        for line in self._live_events.lines():
+            self._add_event(line)
+        part.accept(rows_of(sorted(self._answers, key=attrgetter("sender")), ANSWER))
+        self._answers, self._answer_rows = [], 0
+        self._timing.tick(tick, self._pace.due_s(tick), time.monotonic())
+        measured = part.step()
+        commits = part.commits
+        self._keeper.hold_back(measured, commits)
+        for host, rows in part.for_hosts(measured):
+            self._endpoint.send(host, Kind.MEASUREMENTS, tick, rows)
+        self._tick += 1
+        if commits != self._offered_commits or self._tick % TICKS_PER_S == 0:
+            self._keeper.offer(part.nameplates(), commits, tick)
+            self._offered_commits = commits
+        self._install()
+        self._announce_joins()
+        if tick == self._first_tick or self._tick % TICKS_PER_S == 0:
+            self._report()
+
+    def _report(self) -> None:
+        self._tell_pace()
+        self._feed.put("origin", self._pace.origin_s)
+        silent_hosts, self._heard = len(self._part.host_rows) - len(self._heard), set()
+        progress = {"tick": self._tick, "origin_monotonic_s": self._pace.origin_s, "silent_hosts": silent_hosts}
+        self._log("progress", **progress, **self._timing.counts())
+
+    def _tell_pace(self) -> None:
+        for other in self._others:
+            self._endpoint.send(other, Kind.PACE, 0, self._pace.word(time.monotonic()))
+
+    def _install(self) -> None:
+        for join in self._site.poll():
+            number = self._part.grow(join)
+            self._feed.put("widen", number, self._part.regions[number])
+            self._log("installed", device=join.name, host=join.host)
+
+    def _announce_joins(self) -> None:
+        """Over and over, since hosts store nothing of them."""
+        joins = self._site.joins
+        turns = max(TICKS_PER_S, math.ceil(len(joins) / _JOINS_PER_TICK))
+        for join in joins[self._tick % turns :: turns]:
+            for host in set(join.neighbor_hosts):
+                self._endpoint.send(host, Kind.JOIN, self._tick, np.frombuffer(join.encode(), np.uint8))
+
+    def _add_event(self, line: bytes) -> None:
+        self._event_number += 1
+        try:
+            event = parse_event(json.loads(line), self._scenario, self._event_number - 1)
+        except ValueError as error:
+            self._log("bad_event", level="warning", file=str(self._out / layout.EVENTS), problem=str(error))
+            return
+        self._part.add(event)
+        self._feed.put("event", event)
+
+    def _cannot_save(self, error: OSError) -> None:
+        self._log("cannot_save", level="error", problem=str(error))

@@ -1,0 +1,115 @@
+"""The regions that one grid process simulates, as one set of devices that it sorts to and from their hosts."""
+
+from collections import Counter
+from collections.abc import Callable, Iterator
+from dataclasses import replace
+from functools import partial
+
+import numpy as np
+
+from fairvolt.grid.block import Block
+from fairvolt.grid.simulator import Grid
+from fairvolt.scenario.join import Join, with_device
+from fairvolt.scenario.links import rows_of_each
+from fairvolt.scenario.model import Event, Scenario
+from fairvolt.scenario.regions import split, subset
+from fairvolt.units import Array
+
+_PHYSICAL_KINDS = ("solar", "load", "source", "sensor")
+
+
+class Part:
+    """`numbers` are the regions' places in `split(scenario)`. The part's devices stand region after region."""
+
+    def __init__(
+        self, scenario: Scenario, host: Array, numbers: list[int], sink: Callable[[int, Block], None], first_tick: int
+    ) -> None:
+        self._scenario, self._host = scenario, host
+        every_region = split(scenario)
+        self.regions = {number: every_region[number] for number in numbers}
+        self._whole = len(numbers) == len(every_region)
+        self._hosts = {number: self.hosts_of(region) for number, region in self.regions.items()}
+        self._grids = {n: Grid(region, partial(sink, n), first_tick=first_tick) for n, region in self.regions.items()}
+        self._index()
+
+    def _index(self) -> None:
+        ids = np.concatenate([region.devices.id for region in self.regions.values()])
+        host = np.concatenate(list(self._hosts.values()))
+        by_id = ids.argsort(kind="stable")
+        self._sorted_ids, self._row_of_sorted = ids[by_id], by_id
+        self._region_ends = np.cumsum([len(region.devices) for region in self.regions.values()])[:-1]
+        self._last_sorted = ids, np.arange(len(ids)), self._region_ends
+        self.host_rows = {int(host[by_id[group[0]]]): by_id[group] for group in rows_of_each(host[by_id])}
+
+    def __len__(self) -> int:
+        return len(self._sorted_ids)
+
+    def hosts_of(self, some: Scenario) -> Array:
+        return self._host[self._scenario.devices.id.searchsorted(some.devices.id)]
+
+    def as_scenario(self) -> Scenario:
+        if self._whole:
+            return self._scenario
+        names = {name for region in self.regions.values() for name in region.buses.name.tolist()}
+        return subset(self._scenario, np.flatnonzero([name in names for name in self._scenario.buses.name.tolist()]))
+
+    @property
+    def commits(self) -> int:
+        return sum(grid.commits for grid in self._grids.values())
+
+    @property
+    def refused(self) -> Counter[str]:
+        return sum((grid.refused for grid in self._grids.values()), Counter())
+
+    def nameplates(self) -> Array:
+        return _joined([grid.nameplates() for grid in self._grids.values()])
+
+    def restore(self, nameplates: Array) -> None:
+        for grid in self._grids.values():
+            grid.restore(nameplates)
+
+    def add(self, event: Event) -> None:
+        """An event of the whole scenario."""
+        if event.kind in _PHYSICAL_KINDS:
+            every_region = split(replace(self._scenario, events=(event,)))
+            for number, grid in self._grids.items():
+                grid.add(every_region[number].events[0])
+
+    def grow(self, join: Join) -> int:
+        """Returns the number of the region that has gained the device."""
+        number = next(n for n, region in self.regions.items() if join.neighbors[0] in region.devices.id)
+        self.regions[number] = with_device(self.regions[number], join)
+        self._hosts[number] = np.append(self._hosts[number], join.host)
+        self._grids[number].grow(self.regions[number])
+        self._index()
+        return number
+
+    def accept(self, answers: Array) -> None:
+        for grid, rows in zip(self._grids.values(), self._by_region(answers), strict=True):
+            grid.accept(rows["command"], rows["report"])
+
+    def step(self) -> Array:
+        return _joined([grid.step() for grid in self._grids.values()])
+
+    def for_hosts(self, measured: Array) -> Iterator[tuple[int, Array]]:
+        for host, rows in self.host_rows.items():
+            yield host, measured.take(rows)
+
+    def close(self) -> None:
+        for grid in self._grids.values():
+            grid.close()
+
+    def _by_region(self, rows: Array) -> list[Array]:
+        """In the order of each region's devices, and of arrival for one device. A Grid ignores those it has not."""
+        devices = np.ascontiguousarray(rows["report"]["device"])
+        if not np.array_equal(devices, self._last_sorted[0]):  # it seldom differs from tick to tick
+            place = self._row_of_sorted.take(self._sorted_ids.searchsorted(devices), mode="clip")
+            order = place.argsort(kind="stable")
+            self._last_sorted = devices, order, place[order].searchsorted(self._region_ends)
+        _, order, region_ends = self._last_sorted
+        return np.split(rows.take(order), region_ends)
+
+
+def _joined(parts: list[Array]) -> Array:
+    """`np.concatenate` would copy structured rows field by field."""
+    return parts[0] if len(parts) == 1 else np.concatenate([part.view("u1") for part in parts]).view(parts[0].dtype)

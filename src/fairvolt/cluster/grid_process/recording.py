@@ -1,0 +1,87 @@
+"""The grid process's helper: writes its record and plays the scenario's operator, away from the tick.
+
+It ends when its input does, so it finishes the record even if the grid process is killed.
+"""
+
+import os
+import signal
+import sys
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack
+from dataclasses import dataclass
+from pathlib import Path
+
+from fairvolt.cluster.grid_process.feed import Feed, messages
+from fairvolt.operator.scripted import HttpOperator
+from fairvolt.record import layout
+from fairvolt.record.write import Recorder
+from fairvolt.scenario.model import Scenario
+from fairvolt.wire.folder import ClusterFolder
+from fairvolt.wire.service import Log, usage
+
+_WATCH_BLOCKS = 15  # of each region: a watcher that is further behind is dropped
+_WATCH_PATIENCE_S = 2.0
+
+
+@dataclass(frozen=True)
+class Brief:
+    index: int
+    out: Path
+    regions: dict[int, Scenario]
+    watch_fd: int | None
+    operating: tuple[Scenario, ClusterFolder] | None
+
+
+def main() -> int:
+    for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
+        signal.signal(number, signal.SIG_IGN)
+    os.nice(3)
+    inbox = messages(sys.stdin.buffer)
+    for (brief,) in inbox:
+        log = Log(recorder=brief.index)
+        log("ready")
+        os.close(int(sys.argv[1]))  # the grid process waits for this
+        try:
+            _serve(brief, inbox, log)
+        except OSError as error:
+            log("record_failed", level="error", problem=str(error))
+            return 1
+        finally:
+            log.close()
+    return 0
+
+
+def _serve(brief: Brief, inbox: Iterator[tuple], log: Log) -> None:
+    origin_s, operator, watcher = time.monotonic(), None, None
+
+    def now_s() -> float:
+        return time.monotonic() - origin_s
+
+    with ExitStack() as held:
+        recorders = {part: Recorder(brief.out, region) for part, region in brief.regions.items()}
+        for recorder in recorders.values():
+            held.callback(recorder.close)
+        if brief.watch_fd is not None:
+            watcher = Feed(os.fdopen(brief.watch_fd, "wb"), _WATCH_BLOCKS * len(recorders))
+        for message in inbox:
+            match message:
+                case ("block", part, block):
+                    recorders[part](block)
+                    if watcher and watcher.full:
+                        watcher = None
+                        log("dashboard_dropped", level="warning")
+                    if watcher:
+                        watcher.put(part, block)
+                case ("widen", part, region):
+                    recorders[part].widen(region)
+                case ("origin", seconds):
+                    origin_s = seconds
+                    if brief.operating and not operator:
+                        operator = HttpOperator(*brief.operating, brief.out / layout.REQUESTS, now_s)
+                        held.callback(operator.close)
+                case ("event", event) if operator:
+                    operator.add(event)
+    if watcher:
+        watcher.close(_WATCH_PATIENCE_S)
+    log("stopped", **usage())

@@ -1,0 +1,228 @@
+"""A scenario on real processes of this machine, in real time. Control needs nothing from this launcher."""
+
+import heapq
+import math
+import os
+import queue
+import shlex
+import shutil
+import signal
+import sys
+import time
+from collections import Counter
+from contextlib import ExitStack
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from fairvolt.audit.check import check
+from fairvolt.cluster.grid_process.record import open_record
+from fairvolt.cluster.launcher.processes import Death, Processes
+from fairvolt.cluster.launcher.progress import Progress
+from fairvolt.cluster.prepare import prepare, process_counts
+from fairvolt.errors import InputError
+from fairvolt.host.node_faults import faults
+from fairvolt.host.share import event_entry
+from fairvolt.operator.log import append_lines
+from fairvolt.radio.links import radio_event
+from fairvolt.record.write import append_event, finish_record
+from fairvolt.scenario.events import parse_event
+from fairvolt.scenario.limits import MAX_EVENTS
+from fairvolt.scenario.model import RADIO_KINDS, Event, Scenario
+from fairvolt.scenario.regions import split
+from fairvolt.units import TICK_S, TICKS_PER_S
+from fairvolt.wire.addresses import url
+from fairvolt.wire.folder import ClusterFolder
+from fairvolt.wire.service import allow_many_sockets
+
+CLUSTER = "cluster"
+_HOST_FAULTS = ("kill", "freeze", "wipe")
+_NOTICE_TICKS = 4  # a live event is dated ahead, so that every process learns of it in time
+_TURN_S = 0.05
+_SAFE_WAIT_S = 2.5  # until every command has expired and the hosts have noticed
+
+
+class CutShort(Exception):
+    """The run did not reach its end. What was recorded can be audited."""
+
+
+@dataclass(frozen=True)
+class Options:
+    control: str
+    hosts: int | None = None
+    grids: int | None = None
+    dashboard_port: int | None = None  # 0 for any free one; None for no dashboard
+    quiet: bool = False
+
+
+def run(scenario: Scenario, out: Path, options: Options) -> dict[str, Any]:
+    """Returns the audit's summary. Call it from the main thread."""
+    began_s = time.monotonic()
+    allow_many_sockets()
+    hosts, grids = process_counts(scenario, len(split(scenario)), options.hosts, options.grids)
+    with ExitStack() as held:
+        # A shell starts background jobs with SIGINT ignored.
+        held.callback(signal.signal, signal.SIGINT, signal.signal(signal.SIGINT, signal.default_int_handler))
+        launcher = _Launcher(scenario, out, hosts, Progress(scenario, options.quiet))
+        if options.dashboard_port is not None:  # before an earlier record goes, since the port may be taken
+            held.callback(launcher.open_dashboard(options.control, options.dashboard_port).close)
+        folder = _prepare(scenario, out, options.control, hosts, grids)
+        launcher.see_through(folder)
+        finish_record(out, wall_s=round(time.monotonic() - began_s, 3), notes=launcher.notes())
+        launcher.progress.say("Auditing the record.")
+        summary = check(out)
+        if launcher.watch:
+            launcher.watch.drain()
+            launcher.watch.dashboard.finish(summary)
+    return summary
+
+
+def _prepare(scenario: Scenario, out: Path, control: str, hosts: int, grids: int) -> ClusterFolder:
+    earlier = ClusterFolder(out / CLUSTER)
+    try:
+        if earlier.plan_path.exists():
+            earlier.require_stopped()
+            shutil.rmtree(earlier.path)
+    except OSError as error:
+        raise InputError(f"cannot replace {earlier.path}: {error.strerror}") from error
+    folder = prepare(scenario, out / CLUSTER, control, hosts, grids)
+    try:
+        open_record(out, scenario, folder.plan())
+    except InputError:
+        shutil.rmtree(folder.path, ignore_errors=True)
+        raise
+    return folder
+
+
+class _Launcher:
+    def __init__(self, scenario: Scenario, out: Path, hosts: int, progress: Progress) -> None:
+        self.progress = progress
+        self.watch: Any = None
+        self._scenario, self._out, self._hosts = scenario, out, hosts
+        self._origin_s: float | None = None
+        self._injected: queue.Queue[dict[str, Any]] = queue.Queue(64)
+        self._events = len(scenario.events)
+        self._agenda = [(e.at_s, e.number, e) for e in scenario.events if e.kind in _HOST_FAULTS]
+        heapq.heapify(self._agenda)
+        self._deaths: Counter[int] = Counter()
+
+    def open_dashboard(self, control: str, port: int) -> Any:
+        from fairvolt.cluster.launcher.watch import Watch
+
+        info = {"mode": "run", "control": control, "hosts": self._hosts}
+        self.watch = Watch(self._scenario, info, self._inject, port)
+        return self.watch.dashboard
+
+    def notes(self) -> list[str]:
+        return [
+            f"Host {host} died unbidden {times} time(s) and was restarted."
+            for host, times in sorted(self._deaths.items())
+        ]
+
+    def see_through(self, folder: ClusterFolder) -> None:
+        self._folder, self._plan = folder, folder.plan()
+        self._introduce()
+        with ExitStack() as held:
+            before = signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
+            held.callback(signal.signal, signal.SIGTERM, before)
+            processes = Processes(self._folder, self._out)
+            held.callback(processes.close)
+            held.callback(self.progress.end_line)
+            for _ in range(self._plan["grids"]):
+                watch_fd = self.watch.new_pipe() if self.watch else None
+                processes.start_grid(watch_fd)
+                if watch_fd:
+                    os.close(watch_fd)
+            while any(grid.returncode is None for grid in processes.grids):
+                self._turn(processes)
+
+    def _introduce(self) -> None:
+        scenario, plan, say = self._scenario, self._plan, self.progress.say
+        say(
+            f"Running {scenario.name} for {scenario.duration_s:g} s: {len(scenario.devices):,} controllers under the "
+            f"{plan['control']} rule, on {plan['hosts']} host and {plan['grids']} grid process(es)."
+        )
+        if self.watch:
+            say(f"  Dashboard:  {self.watch.dashboard.url}")
+        first_host = url(self._folder.addresses().hosts[0])
+        say(f"  Operator:   fairvolt status --cluster {shlex.quote(str(self._folder.path))} DEVICE")
+        say(f"  Host 0:     {first_host}/metrics (all addresses, the API's token and the logs are in that folder)")
+
+    def _turn(self, processes: Processes) -> None:
+        now_s = time.monotonic()
+        for death in processes.tend_hosts(now_s):
+            self._mourn(death, processes)
+        for entry in processes.grid_news(_TURN_S):
+            self._origin_s = entry.get("origin_monotonic_s", self._origin_s)
+            self.progress.hear(entry)
+        for index, grid in enumerate(processes.grids):
+            if grid.poll():
+                self._lose_grid(index, grid.returncode, processes)
+        if self._origin_s is None:
+            return
+        while not self._injected.empty():
+            self._publish(self._injected.get() | {"at_s": self._at_s(_NOTICE_TICKS)}, happened=False)
+        while self._agenda and self._origin_s + self._agenda[0][0] <= time.monotonic():
+            _, _, event = heapq.heappop(self._agenda)
+            hosts, down_s = list(event.fields["hosts"]), event.fields["down_s"]
+            processes.hurt(event.kind, hosts, self._origin_s + event.at_s + down_s)
+            self.progress.say(f"At {event.at_s:g} s: {event.kind} {len(hosts)} host(s) for {down_s:g} s.")
+        self.progress.show(processes.hosts_up, len(processes.hosts))
+
+    def _at_s(self, ticks_ahead: int = 0) -> float:
+        assert self._origin_s is not None
+        return max(math.floor((time.monotonic() - self._origin_s) / TICK_S) + ticks_ahead, 0) / TICKS_PER_S
+
+    def _inject(self, table: dict[str, Any]) -> None:
+        event = parse_event(table | {"at_s": 0}, self._scenario, 0)
+        if max(event.fields.get("hosts", [0]), default=0) >= self._hosts:
+            raise InputError(f"The hosts are 0 to {self._hosts - 1}.")
+        if self._injected.full() or self._events >= MAX_EVENTS:
+            raise InputError("This run can take no more events now.")
+        self._injected.put(table)
+
+    def _publish(self, table: dict[str, Any], happened: bool) -> None:
+        """The grid processes follow the record's list of events, and the hosts follow a file that names ids."""
+        if table["kind"] in _HOST_FAULTS:  # the audit knows devices, not hosts
+            table["devices"] = [name for name, host in self._folder.placement().items() if host in table["hosts"]]
+        event: Event = parse_event(table, self._scenario, self._events)
+        self._events += 1
+        append_event(self._out, table)
+        for_hosts = [radio_event(event, self._scenario)] if event.kind in RADIO_KINDS else []
+        entries = [*map(event_entry, for_hosts), *map(event_entry, faults(self._scenario, events=[event]))]
+        append_lines(self._folder.live_events_path, entries)
+        if event.kind in _HOST_FAULTS and not happened:
+            heapq.heappush(self._agenda, (event.at_s, event.number, event))
+        if self.watch:
+            self.watch.add(event)
+
+    def _mourn(self, death: Death, processes: Processes) -> None:
+        what = f"Host {death.host} {_ending(death.code)}. {processes.last_words('host', death.host)}".strip()
+        if self._origin_s is None:
+            if death.code >= 0:
+                raise InputError(what)
+            return
+        self._deaths[death.host] += 1
+        self.progress.warn(f"{what} Restarting it.")
+        if self._events < MAX_EVENTS:
+            table = {"at_s": self._at_s(), "kind": "kill", "hosts": [death.host], "down_s": max(death.down_s, TICK_S)}
+            self._publish(table, happened=True)
+
+    def _lose_grid(self, index: int, code: int, processes: Processes) -> None:
+        for entry in processes.grid_news(0):
+            self.progress.hear(entry)
+        what = f"The grid simulator {_ending(code)}. {processes.last_words('grid', index)}".strip()
+        if self._origin_s is None:
+            raise InputError(what)
+        at_s = self._at_s()
+        self.progress.warn(what)
+        time.sleep(_SAFE_WAIT_S)
+        waiting = sum(host.process is not None and host.process.poll() is None for host in processes.hosts)
+        raise CutShort(
+            f"the grid simulator died {at_s:g} s into the run. {waiting} of {len(processes.hosts)} hosts were waiting "
+            "for it safely, since a host commands nothing without a measurement; they have been stopped"
+        )
+
+
+def _ending(code: int) -> str:
+    return f"was killed by {signal.Signals(-code).name}" if code < 0 else f"exited with status {code}"

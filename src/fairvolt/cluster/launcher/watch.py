@@ -1,0 +1,71 @@
+"""Audits a run as it goes, for the dashboard alone. The verdict comes from the record, afterwards."""
+
+import logging
+import os
+import sys
+import threading
+from collections import deque
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import replace
+from typing import Any
+
+from fairvolt.audit.auditor import Auditor
+from fairvolt.cluster.grid_process.feed import messages
+from fairvolt.record.joined import narrowed
+from fairvolt.scenario.limits import MAX_EVENTS
+from fairvolt.scenario.model import Event, Scenario
+from fairvolt.scenario.regions import split
+from fairvolt.web.live import Dashboard
+
+_NICENESS = 10
+
+_log = logging.getLogger(__name__)
+
+
+class Watch:
+    def __init__(
+        self, scenario: Scenario, info: dict[str, Any], inject: Callable[[dict[str, Any]], None], port: int
+    ) -> None:
+        self._scenario, self._regions = scenario, split(scenario)
+        self.dashboard = Dashboard(scenario, self._regions, info, inject, port)
+        self._auditors = [Auditor(region) for region in self._regions]
+        self._events: deque[Event] = deque(maxlen=MAX_EVENTS)
+        self._turn = threading.Lock()
+        self._readers: list[threading.Thread] = []
+
+    def new_pipe(self) -> int:
+        """The end that one grid process's recorder writes its blocks to. The caller closes it."""
+        read_end, write_end = os.pipe()
+        self._readers.append(threading.Thread(target=self._read, args=(read_end,), daemon=True))
+        self._readers[-1].start()
+        return write_end
+
+    def add(self, event: Event) -> None:
+        self._events.append(event)
+
+    def drain(self) -> None:
+        for reader in self._readers:
+            reader.join(timeout=2)
+        self._turn.acquire()  # for good: nothing is shown after the end
+
+    def _read(self, read_end: int) -> None:
+        if sys.platform == "linux":  # where a thread has its own priority
+            with suppress(OSError):
+                os.setpriority(os.PRIO_PROCESS, threading.get_native_id(), _NICENESS)
+        with os.fdopen(read_end, "rb") as pipe:
+            try:
+                for part, block in messages(pipe):
+                    with self._turn:
+                        self._tell_events()
+                        block = narrowed(block, len(self._regions[part].devices))
+                        self._auditors[part].feed(block)
+                        self.dashboard.show(part, block, self._auditors[part].findings)
+            except Exception:
+                _log.exception("the dashboard has stopped; the run goes on, and is audited at its end")
+
+    def _tell_events(self) -> None:
+        while self._events:
+            for part, region in enumerate(split(replace(self._scenario, events=(self._events.popleft(),)))):
+                self._auditors[part].add(region.events[0])
+                self.dashboard.add(part, region.events[0])

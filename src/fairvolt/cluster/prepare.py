@@ -1,0 +1,134 @@
+"""Writes the folder from which the processes of a cluster start."""
+
+import json
+import math
+import secrets
+from dataclasses import replace
+from pathlib import Path
+
+import numpy as np
+
+from fairvolt.commissioning.commission import commission
+from fairvolt.commissioning.placement import STRIPE, place
+from fairvolt.control.rules import find_rule
+from fairvolt.control.settings import NOBODY
+from fairvolt.errors import InputError
+from fairvolt.host.node import Placement
+from fairvolt.host.node_faults import faults
+from fairvolt.host.share import Share, write_share
+from fairvolt.radio.links import radio_events
+from fairvolt.scenario.links import rows_of_each
+from fairvolt.scenario.model import Scenario
+from fairvolt.scenario.regions import split
+from fairvolt.scenario.write import write_scenario
+from fairvolt.units import Array
+from fairvolt.wire.addresses import MOST_HOSTS, Addresses, loopback_addresses
+from fairvolt.wire.folder import FORMAT, ClusterFolder
+
+_DEVICES_PER_HOST = 3_500  # one tick's measurements then fit Linux's default socket buffer
+_DEVICES_PER_GRID = 15_000
+_HOSTS_PER_GRID = 300
+
+
+def prepare(
+    scenario: Scenario,
+    path: Path,
+    control: str,
+    hosts: int | None = None,
+    grids: int | None = None,
+    addresses: Addresses | None = None,
+) -> ClusterFolder:
+    """Without `addresses`, every process gets a free port on loopback."""
+    find_rule(control)
+    regions = split(scenario)
+    if addresses:
+        for role, asked, listed in (("hosts", hosts, addresses.hosts), ("grids", grids, addresses.grids)):
+            if asked not in (None, len(listed)):
+                raise InputError(f"--{role} is {asked}, but {len(listed)} such addresses are given")
+        hosts, grids = len(addresses.hosts), len(addresses.grids)
+    hosts, grids = process_counts(scenario, len(regions), hosts, grids)
+    if addresses and hosts < len(addresses.hosts):
+        raise InputError(f"{len(addresses.hosts)} hosts are listed for only {hosts} devices")
+    addresses = addresses or loopback_addresses(hosts, grids)
+    region_grids = _deal_regions(regions, grids)
+    cluster = secrets.token_hex(8)
+    plan = {
+        "format": FORMAT,
+        "cluster": cluster,
+        "scenario": scenario.name,
+        "control": control,
+        "seed": scenario.seed,
+        "hosts": hosts,
+        "grids": grids,
+        "region_grids": region_grids,
+    }
+    grid = np.zeros(len(scenario.devices), int)
+    for region, index in zip(regions, region_grids, strict=True):
+        grid[scenario.devices.id.searchsorted(region.devices.id)] = index
+    host, folder = place(scenario, hosts), ClusterFolder(path)
+    try:
+        if path.exists() and any(path.iterdir()):
+            raise InputError(f"{path}: is not empty, and a new cluster needs a new folder")
+        folder.share_path(0).parent.mkdir(parents=True)
+        folder.make_secrets()
+        folder.addresses_path.write_text(addresses.text(), encoding="utf-8")
+        folder.write_placement(scenario.devices.name.tolist(), host.tolist())
+        write_scenario(scenario, folder.scenario_path)
+        _write_shares(scenario, folder, cluster, host, grid)
+        folder.plan_path.write_text(json.dumps(plan) + "\n", encoding="utf-8")
+    except OSError as error:
+        raise InputError(f"cannot write a cluster's files in {path}: {error.strerror}") from error
+    return folder
+
+
+def process_counts(scenario: Scenario, regions: int, hosts: int | None, grids: int | None) -> tuple[int, int]:
+    devices = len(scenario.devices)
+    if not devices:
+        raise InputError("the scenario has no devices, so there is nothing for a host to run")
+    named = max((host for event in scenario.events for host in event.fields.get("hosts", ())), default=0)
+    if hosts is None:
+        hosts = max(STRIPE, math.ceil(devices / _DEVICES_PER_HOST), named + 1)
+    if not 1 <= hosts <= MOST_HOSTS:
+        raise InputError(f"hosts: must be from 1 to {MOST_HOSTS:,}, not {hosts}")
+    hosts = min(hosts, devices)  # the others would have nothing to run
+    if named >= hosts:
+        raise InputError(f"an event of the scenario hits host {named}, but the hosts are 0 to {hosts - 1}")
+    if grids is None:
+        grids = min(math.ceil(max(devices / _DEVICES_PER_GRID, hosts / _HOSTS_PER_GRID)), regions)
+    if not 1 <= grids <= regions:
+        raise InputError(f"{grids} grid processes cannot share {regions} independent regions: give 1 to {regions}")
+    return hosts, grids
+
+
+def _deal_regions(regions: list[Scenario], grids: int) -> list[int]:
+    """Runs of regions with about as many devices each. Placement goes in the same order, so most hosts need one."""
+    sizes = np.array([len(region.devices) for region in regions])
+    ideal = ((sizes.cumsum() - sizes / 2) * grids // sizes.sum()).astype(int).tolist()
+    dealt = [0]
+    for region in range(1, len(regions)):
+        needed = grids - (len(regions) - region)  # so that none of the later processes is left without
+        dealt.append(min(max(ideal[region], dealt[-1], needed), dealt[-1] + 1))
+    return dealt
+
+
+def _write_shares(scenario: Scenario, folder: ClusterFolder, cluster: str, host: Array, grid: Array) -> None:
+    fleet = commission(scenario)
+    placement = Placement.of(fleet, host, int(host.max()) + 1)
+    on_air, mishaps = radio_events(scenario), faults(scenario)
+    for rows in rows_of_each(host):
+        own, index = fleet.take(rows), int(host[rows[0]])
+        in_range = np.union1d(own.settings["id"], own.neighbors[own.neighbors != NOBODY])
+        ids = set(own.settings["id"].tolist())
+        own_faults = [replace(fault, ids=[hit for hit in fault.ids if hit in ids]) for fault in mishaps]
+        share = Share(
+            cluster=cluster,
+            host=index,
+            fleet=own,
+            placement=placement.take(rows),
+            names=scenario.devices.name[rows].tolist(),
+            grids=np.unique(grid[rows]).tolist(),
+            radio=scenario.radio,
+            radio_events=[event.among(in_range) for event in on_air],
+            faults=[fault for fault in own_faults if fault.ids],
+        )
+        write_share(share, folder.share_path(index))

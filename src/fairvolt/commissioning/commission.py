@@ -1,0 +1,114 @@
+"""Works out each controller's settings from the feeder model and the radio survey, as an installer would.
+
+It reads the scenario's tables and its opening state, never its weather or faults.
+"""
+
+import numpy as np
+
+from fairvolt.commissioning.radio import survey_radio
+from fairvolt.control.settings import NOBODY, SETTINGS, Fleet
+from fairvolt.grid.distance import allowance_pu, nearest_device
+from fairvolt.grid.network import Network, build_network
+from fairvolt.scenario.links import relay_lanes
+from fairvolt.scenario.model import Scenario
+from fairvolt.table import reach
+from fairvolt.units import SOLAR, Array
+
+_LEAST_SWING_PU = 0.003
+_TELLING_SAG_PU = 0.018
+_CORNERS = np.array([-2.0, -1.0, 0.0, 1.0, 2.0])
+# The terms of a margin (1, load, sun, headroom, reserve) at which the worst bus is sought, for low and high voltage.
+_STRESS = np.array([[1, 2.0, 0.3, 1, 0.3], [1, 0.25, 1, 1, 0.2]])
+
+
+def commission(scenario: Scenario) -> Fleet:
+    devices = scenario.devices
+    settings = np.zeros(len(devices), SETTINGS)
+    for name in ("id", "zone", "kind", "kva", "kw", "kwh", "soc", "soc_min", "soc_max", "efficiency", "ramp_kw_s"):
+        settings[name] = getattr(devices, name)
+    settings["enrolled"] = True
+    for event in scenario.events:
+        if event.kind == "enroll":
+            settings["enrolled"][event.devices] = False
+    settings["lag_s"] = scenario.inverters.lag_s
+    settings["noise_pu"] = scenario.inverters.noise_pu
+    ends = np.r_[scenario.links, scenario.links[:, ::-1]].astype(np.intp)
+    relay_rows, relay_zones = relay_lanes(scenario)
+    if len(devices):
+        settings["allowance_pu"] = allowance_pu(scenario)
+        _study_wires(scenario, settings)
+        survey_radio(scenario, settings, ends, relay_rows, relay_zones)
+    neighbors = _padded(len(devices), ends[:, 0], devices.id[ends[:, 1]])
+    return Fleet(settings, neighbors, _padded(len(devices), relay_rows, relay_zones))
+
+
+def _padded(count: int, rows: Array, values: Array) -> Array:
+    order = np.lexsort((values, rows))
+    rows, values = rows[order].astype(np.intp), values[order]
+    place = np.arange(len(rows)) - np.searchsorted(rows, rows)
+    table = np.full((count, place.max(initial=-1) + 1), NOBODY)
+    table[rows, place] = values
+    return table
+
+
+def _study_wires(scenario: Scenario, settings: Array) -> None:
+    devices, network = scenario.devices, build_network(scenario)
+    sun_kw, nothing = devices.kw * (devices.kind == SOLAR), np.zeros(len(devices))
+    above, below = (devices.soc - devices.soc_min) * devices.kwh, (devices.soc_max - devices.soc) * devices.kwh
+    kw, kvar = reach(devices.kind, devices.kva, devices.kw, above, below, sun_kw).power(_CORNERS[:, None])
+    kw, kvar = np.diff(kw, axis=0), np.diff(kvar, axis=0)
+    segments = network.response(kw, kvar)
+    swing = np.maximum(network.at_devices(segments), _own_zone_swing(scenario, network, kw, kvar))
+    settings["swing_pu"] = np.maximum(swing, _LEAST_SWING_PU).T * scenario.inverters.swing_error
+
+    settings["regulated"] = len(network.switches) > 0
+
+    every_bus = np.ones(len(scenario.buses))
+    loaded = network.voltages(nothing, nothing, every_bus, scenario.source_pu * every_bus)
+    unloaded = network.voltages(nothing, nothing, 0 * every_bus, scenario.source_pu * every_bus)
+    sag, rise = unloaded - loaded, network.response(sun_kw, nothing)
+    low = np.array([-unloaded, sag, -rise, -segments[2], -segments[3]])
+    high = np.array([unloaded, -sag, rise, -segments[1], -segments[0]])
+    terms = np.array([low, high])
+    margins = _margins(scenario, network, terms, settings["enrolled"])
+    settings["margin_pu"] = _by_own_voltage(margins, np.moveaxis(network.at_devices(terms), -1, 0), scenario.load)
+
+
+def _by_own_voltage(margins: Array, own: Array, usual_load: float) -> Array:
+    """A controller cannot see the load, so its margin's load term becomes one in its own strain.
+
+    Near a source its voltage says little about the load, and there the usual load is mostly assumed.
+    """
+    per_load, own_per_load = margins[..., 1], own[..., 1]
+    per_strain = per_load * own_per_load / np.maximum(own_per_load**2, _TELLING_SAG_PU**2)
+    folded = margins - per_strain[..., None] * own
+    folded[..., 0] += folded[..., 1] * max(usual_load, 1) + per_strain * np.array([-1, 1])
+    folded[..., 1] = per_strain
+    return folded
+
+
+def _own_zone_swing(scenario: Scenario, network: Network, kw: Array, kvar: Array) -> Array:
+    """Phases push against each other, so on an unbalanced feeder a zone can swing further alone than with the rest."""
+    swing = np.zeros_like(kw)
+    if scenario.circuit is not None:
+        for zone in np.unique(scenario.devices.zone):
+            inside = scenario.devices.zone == zone
+            swing[:, inside] = network.at_devices(network.response(kw * inside, kvar * inside))[:, inside]
+    return swing
+
+
+def _margins(scenario: Scenario, network: Network, terms: Array, enrolled: Array) -> Array:
+    """For each device and side, the terms by which the worst unmetered bus in its care exceeds its own reading."""
+    devices, buses = scenario.devices, scenario.buses
+    nearest = nearest_device(scenario, enrolled)
+    unmetered = buses.watched & (buses.parent >= 0) & (nearest >= 0)
+    unmetered[devices.bus[enrolled]] = False
+    guardian = nearest[unmetered]
+    excess = terms[..., unmetered] - network.at_devices(terms)[..., guardian]
+    margins = np.zeros((len(buses), *terms.shape[:2]))
+    for side, stress in enumerate(_STRESS):
+        order = np.argsort(stress @ excess[side])
+        margins[devices.bus[guardian[order]], side] = excess[side].T[order]
+    # Only the solar inverter knows the sun that lifts a shared bus.
+    shares_with_solar = np.isin(devices.bus, devices.bus[enrolled & (devices.kind == SOLAR)]) & (devices.kind != SOLAR)
+    return margins[devices.bus] * ~shares_with_solar[:, None, None]

@@ -1,0 +1,1 @@
+"""What cannot work in a scenario, found without running it."""

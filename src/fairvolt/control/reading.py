@@ -1,0 +1,118 @@
+"""What a controller makes of its own voltage: how near the limits it and its unmetered neighbors are."""
+
+import numpy as np
+
+from fairvolt.control.rows import RowState
+from fairvolt.control.rule import Lanes, View
+from fairvolt.units import TICK_S, Array
+
+LOW, HIGH = 0, 1
+DIRECTION = (1, -1)  # of the ratio that relieves each side
+BAND_PU = 0.05
+ALL = slice(None)
+
+_SMOOTHING_S = 0.5
+_LEAST_SUN = 0.2
+_GUESSED_SUN = 0.8
+
+
+def clip(x: Array, low: Array | float, high: Array | float) -> Array:
+    """NumPy's clip is four times quicker than its minimum and maximum for scalar bounds, and the reverse for arrays."""
+    if isinstance(low, np.ndarray) or isinstance(high, np.ndarray):
+        return np.minimum(np.maximum(x, low), high)
+    return x.clip(low, high)
+
+
+class Swing(RowState):
+    """How far a lane's voltage moves when its whole zone applies a ratio: a line with four segments."""
+
+    def __init__(self, lanes: Lanes) -> None:
+        self._curtail_in_full_sun, self._absorb, self.inject, self._discharge = lanes.settings["swing_pu"].T.copy()
+        self._curtail = self._curtail_in_full_sun.copy()
+
+    def follow_sun(self, sun: Array) -> None:
+        self._curtail = self._curtail_in_full_sun * np.where(sun == sun, sun, _GUESSED_SUN).clip(_LEAST_SUN, np.inf)
+
+    def voltage_pu(self, u: Array, at: Array | slice = ALL) -> Array:
+        head = clip(u, -1, 1)
+        up = u > 0
+        headroom = np.where(up, self.inject[at], self._absorb[at])
+        return head * headroom + (u - head) * np.where(up, self._discharge[at], self._curtail[at])
+
+    def ratio(self, moved_pu: Array, at: Array) -> Array:
+        up = moved_pu > 0
+        headroom = np.where(up, self.inject[at], self._absorb[at])
+        head = clip(moved_pu / headroom, -1, 1)
+        return head + (moved_pu - head * headroom) / np.where(up, self._discharge[at], self._curtail[at])
+
+
+class Reading(RowState):
+    """`strain_pu[:, side]` is how far below (LOW) or above (HIGH) 1.0 pu the worst bus in a lane's care is."""
+
+    def __init__(self, lanes: Lanes) -> None:
+        settings, count = lanes.settings, len(lanes.settings)
+        self.swing = Swing(lanes)
+        self.v_pu = np.ones(count, np.float32)
+        self.step_pu = np.zeros(count, np.float32)  # since the last tick
+        self.smooth_pu = np.ones(count, np.float32)
+        self.strain_pu = np.zeros((count, 2), np.float32, order="F")
+        self.limit_strain_pu = self.strain_pu.copy(order="F")  # with the margin that it would need at its limit
+        self.stuck = np.zeros(count, bool)
+        self.seeing = np.zeros(count, bool)
+        self._last_pu = np.ones(count, np.float32)
+        self._before_pu = np.ones(count, np.float32)
+        self._last_applied = np.zeros(count, np.float32)
+        self._noisy = settings["noise_pu"] > 0
+        self._margins = _Margins(settings)
+
+    @property
+    def guardians(self) -> Array:
+        """The lanes with unmetered buses in their care."""
+        return self._margins.at
+
+    def step(self, view: View, applied: Array, lone_pu: Array | float = 0) -> None:
+        """`applied` is the ratio that this lane's inverter has reached.
+
+        `lone_pu` is the part of each guardian's reading that no neighbor shares, and so tells nothing of the load.
+        """
+        read = np.where(view.member & np.isfinite(view.v_pu), clip(view.v_pu, 0, 2), np.float32(1))
+        opening = view.member & ~self.seeing
+        self.seeing = view.member.copy()
+        if opening.any():
+            self._last_pu[opening] = self._before_pu[opening] = self.smooth_pu[opening] = read[opening]
+        repeated = (read == self._last_pu) & ~opening
+        self.stuck = repeated & (self.stuck | self._noisy | (abs(applied - self._last_applied) > 0.01))
+        # The median of three readings ignores a spike, and costs one tick.
+        v_pu = clip(read, np.minimum(self._last_pu, self._before_pu), np.maximum(self._last_pu, self._before_pu))
+        self.v_pu, self.step_pu = v_pu, (v_pu - self.v_pu) * (view.member & ~opening)
+        self._before_pu, self._last_pu, self._last_applied = self._last_pu, read, applied.copy()
+        # Noise is smoothed; a change too large to be noise passes at once.
+        change = self.v_pu - self.smooth_pu
+        self.smooth_pu += change - clip(change, -0.002, 0.002) * np.float32(1 - TICK_S / _SMOOTHING_S)
+        self.swing.follow_sun(view.sun)
+        low = (1 - self.smooth_pu) * self.seeing
+        self.strain_pu[:, LOW], self.strain_pu[:, HIGH] = low, -low
+        self.limit_strain_pu[:] = self.strain_pu
+        self._margins.add(self, view.sun, applied, lone_pu)
+
+
+class _Margins:
+    """For the few lanes with unmetered buses in their care: how much worse off those are. Holds no state."""
+
+    def __init__(self, settings: Array) -> None:
+        self.at = np.flatnonzero(settings["margin_pu"].any(axis=(1, 2)))
+        self._terms_pu = np.moveaxis(settings["margin_pu"][self.at], 0, -1).copy()
+
+    def add(self, reading: Reading, sun: Array, applied: Array, lone_pu: Array | float) -> None:
+        at = self.at
+        if not len(at):
+            return
+        sun, applied, seeing = np.fmax(sun[at], 0), applied[at], reading.seeing[at]
+        for side, direction in enumerate(DIRECTION):
+            base, per_strain, per_sun, per_head, per_reserve = self._terms_pu[side]
+            push = direction * applied
+            shared_pu = reading.strain_pu[:, side][at] - np.maximum(-direction * lone_pu, 0)
+            margin = base + per_strain * shared_pu + per_sun * sun
+            reading.limit_strain_pu[:, side][at] += np.maximum(margin + per_head + per_reserve, 0) * seeing
+            margin += per_head * clip(push, -1, 1) + per_reserve * np.maximum(push - 1, 0)
+            reading.strain_pu[:, side][at] += np.maximum(margin, 0) * seeing

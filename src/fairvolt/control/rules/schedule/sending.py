@@ -1,0 +1,100 @@
+"""When a controller sends: on news, to a neighbor that is behind or asks, and at a heartbeat."""
+
+import numpy as np
+
+from fairvolt import chance
+from fairvolt.control.rows import RowState
+from fairvolt.control.rule import Lanes
+from fairvolt.control.rules.schedule.tuning import Tuning
+from fairvolt.control.settings import NOBODY
+from fairvolt.units import TICKS_PER_S, Array
+
+_LONGEST_WAIT_TICKS = 120
+
+
+class Sending(RowState):
+    def __init__(self, lanes: Lanes, tuning: Tuning) -> None:
+        settings, count = lanes.settings, len(lanes.settings)
+        self._tuning = tuning
+        self._dice = chance.keys(0, "voice", settings["id"].astype(np.uint64) << np.uint64(16) | settings["zone"])
+        self._thinness = settings["thinness"].astype(np.int32)
+        self._flight_ticks = np.ceil(1.5 * settings["hop_s"] * TICKS_PER_S).astype(np.int32)
+        links = np.maximum((lanes.neighbors != NOBODY).sum(axis=1), 1)
+        self._answer_odds = (255 * np.minimum(tuning.answers / links, 1)).astype(np.uint8)
+        self._echoes_wanted = tuning.echo_share * links
+        self._echoes, self._echo_ticks = np.zeros(count, np.int32), np.zeros(count, np.int32)
+        self._wait_ticks = (chance.uniform(self._dice, 0) * tuning.idle_beat_s * TICKS_PER_S).astype(np.int32)
+        self._quiet_ticks = np.full(count, _LONGEST_WAIT_TICKS, np.int32)
+        self._since_news_ticks = self._quiet_ticks.copy()
+        self._last_gap_ticks = self._quiet_ticks.copy()
+        self._has_news = np.zeros(count, bool)
+        self._is_beacon = settings["beacon"] & lanes.own
+        self._repeats = np.zeros(count, np.int32)
+        self._unanswered = np.zeros(count, np.int32)
+        self._ask_wait_ticks = np.zeros(count, np.int32)
+
+    def _send_within(self, at: Array, ticks: Array | int) -> None:
+        np.minimum.at(self._wait_ticks, at, ticks)
+
+    def tell(self, at: Array, urgent: Array) -> None:
+        gap_ticks = np.where(urgent, self._tuning.urgent_gap_s, self._tuning.planned_gap_s) * TICKS_PER_S
+        self._send_within(at, np.maximum(np.rint(gap_ticks).astype(np.int32) - self._since_news_ticks[at], 0))
+        self._has_news[at] = True
+        self._echo_ticks[at] = self._wait_ticks[at] + 2 * self._flight_ticks[at] + 2
+        self._echoes[at] = 1
+        self._repeats[at] = self._thinness[at] * self._tuning.repeats
+
+    def count_echoes(self, lane: Array) -> None:
+        """Every neighbor passes news on. If few were heard to, the mesh is thinner than surveyed: say it again."""
+        waiting = self._echo_ticks > 0
+        if not waiting.any():
+            return
+        np.add.at(self._echoes, lane[waiting[lane]], np.int32(1))
+        at = np.flatnonzero(self._echo_ticks == 1)
+        self._send_within(at[self._echoes[at] < self._echoes_wanted[at]], 0)
+        self._echo_ticks -= waiting
+
+    def correct(self, at: Array, frame_age_ticks: Array, age_ticks: Array) -> None:
+        """A neighbor is behind. That counts only if our last frame had time to reach it before it spoke."""
+        at = at[self._quiet_ticks[at] > frame_age_ticks + self._flight_ticks[at]]
+        if not len(at):
+            return
+        luck = chance.uniform(self._dice[at], age_ticks[at])
+        self._send_within(at, (luck * np.where(self._thinness[at] > 0, 1, 6)).astype(np.int32))
+
+    def answer(self, at: Array, odds: Array, age_ticks: Array) -> None:
+        if not len(at):
+            return
+        chosen = chance.uniform(self._dice[at], age_ticks[at]) * 255 < odds
+        self._send_within(at[chosen & (self._quiet_ticks[at] > 3)], 0)
+
+    def step(self, age_ticks: Array, active: Array, acting: Array, curious: Array) -> tuple[Array, Array]:
+        """The lanes that send now, and for each the odds, out of 255, with which its neighbors should answer."""
+        self._unanswered *= curious
+        self._ask_wait_ticks = self._ask_wait_ticks - (self._ask_wait_ticks > 0)
+        asking = curious & (self._ask_wait_ticks == 0) & ~self._has_news
+        calling = self._is_beacon & acting & (self._quiet_ticks >= self._tuning.beacon_s * TICKS_PER_S)
+        at = np.flatnonzero((self._wait_ticks <= 0) | asking | calling)
+        # Two frames in any second bound the burst that a shock causes. A bridge has no other way across.
+        at = at[(self._quiet_ticks[at] + self._last_gap_ticks[at] >= TICKS_PER_S) | (self._thinness[at] == 2)]
+        asks = at[asking[at]]
+        # Asking backs off, so that a controller that is cut off, or has a bad sensor, does not fill the air.
+        self._ask_wait_ticks[asks] = 5 << np.minimum(self._unanswered[asks] // 3, 3)
+        self._unanswered[asks] += 1
+        odds = np.where(self._unanswered[at] > 1, 255, self._answer_odds[at]) * asking[at]
+
+        tuning = self._tuning
+        beat_s = np.where(active[at], np.take(tuning.beat_s, self._thinness[at]), tuning.idle_beat_s)
+        beat_ticks = beat_s * TICKS_PER_S * (0.6 + 0.8 * chance.uniform(self._dice[at], age_ticks[at] + 2**30))
+        self._wait_ticks[at] = np.where(self._repeats[at] > 0, 2, beat_ticks)
+        self._repeats[at] = np.maximum(self._repeats[at] - 1, 0)
+        self._last_gap_ticks[at], self._quiet_ticks[at] = self._quiet_ticks[at], 0
+        self._since_news_ticks[at] *= ~self._has_news[at]
+        self._has_news[at] = False
+        self._since_news_ticks += 1
+        self._wait_ticks -= 1
+        self._quiet_ticks += 1
+        return at, odds
+
+    def has_given_up(self, at: Array) -> Array:
+        return self._unanswered[at] > 4

@@ -1,1 +1,0 @@
-"""The parts of schedule consensus. `rules/schedule.py` puts them together."""

@@ -1,0 +1,1 @@
+"""Imported feeders, with their phases, regulators and capacitors."""

@@ -1,0 +1,167 @@
+"""An imported feeder with its phases, regulators and capacitors, behind the `Network` interface."""
+
+from collections.abc import Iterator
+
+import numpy as np
+from scipy import sparse
+
+from fairvolt.errors import InputError
+from fairvolt.grid.unbalanced.circuit import CURVE_PU, DEVICE_LOWEST_PU, GROUND, Circuit, across, scatter
+from fairvolt.grid.unbalanced.flow import Flow, as_real
+from fairvolt.grid.unbalanced.reduction import reduce
+from fairvolt.grid.unbalanced.switches import SwitchControls
+from fairvolt.scenario.model import Buses, Scenario
+from fairvolt.units import SOLAR, Array
+
+MOST_SETTLING_ROUNDS = 100
+AGAIN = "an imported scenario takes its wires and loads from circuit.npz; change the feeder and import it again"
+
+
+class UnbalancedNetwork:
+    """Starts with regulators and capacitors at rest in the scenario's first weather, with no control.
+
+    `response` and `sensitivity` are linearized there, and stay the same for the whole run.
+    """
+
+    def __init__(self, scenario: Scenario) -> None:
+        assert scenario.circuit is not None
+        self.circuit = circuit = Circuit.from_arrays(scenario.circuit)
+        nodes, devices = len(circuit.node_name), scenario.devices
+        row_of_bus = circuit_rows(circuit, scenario.buses)
+        bus_of_row = np.argsort(row_of_bus)
+        wiring = circuit.wiring()[row_of_bus][:, row_of_bus]
+        meters = across(circuit.row_nodes, circuit.row_scale, nodes)[row_of_bus]
+        self._joint = np.flatnonzero((circuit.row_nodes[row_of_bus] == GROUND).all(axis=1))
+        self._joint_wiring = wiring[self._joint]
+        self._device_wiring = wiring[devices.bus]
+        fed = np.unique(self._device_wiring.indices)
+        self._feed = self._device_wiring[:, fed].T.tocsr()
+
+        loads = circuit.loads
+        self._load_bus = bus_of_row[loads["row"]]
+        self._moving_kva, self._fixed_kva = loads["kva"] * loads["follows"], loads["kva"] * ~loads["follows"]
+        self._source_bus = bus_of_row[circuit.source_row]
+        branches = sparse.vstack([across(loads["nodes"], loads["scale"], nodes), meters[fed]], format="csr")
+        kept, self._y, expand = _reduced(circuit, branches)
+        self._meters = meters @ expand
+        self._place = np.full(nodes + 1, GROUND)
+        self._place[kept] = np.arange(len(kept))
+        self._fixed_current = circuit.fixed_current[kept]
+        self._flow = Flow(
+            branches[:, kept],
+            np.vstack([circuit.curves, np.maximum(CURVE_PU, DEVICE_LOWEST_PU) ** -2]),
+            np.concatenate([loads["curve"], np.full(len(fed), len(circuit.curves))]),
+            circuit.node_pu[kept],
+        )
+        self._controls = SwitchControls(circuit, self._place)
+        self.switches = circuit.switch_start.astype(np.int16)
+        self._wired: Array | None = None
+        self._weather: tuple[Array, Array] = np.empty(0), np.empty(0)
+
+        sun_kw = np.minimum(devices.kw * scenario.solar, devices.kva) * (devices.kind == SOLAR)
+        everywhere = np.ones(len(row_of_bus))
+        start = self._demand(sun_kw, 0 * sun_kw, scenario.load * everywhere, scenario.source_pu * everywhere)
+        self._settle(*start)
+        self._linearize(start[0], wiring)
+
+    def voltages(self, kw: Array, kvar: Array, load: Array, source_pu: Array) -> Array:
+        shape, cases = _cases(kw, kvar, load, source_pu)
+        v_pu = np.empty((*shape, self._meters.shape[0]))
+        for out, case in zip(v_pu.reshape(-1, v_pu.shape[-1]), cases, strict=True):
+            np.abs(self._meters @ self._solve(*self._demand(*case)), out=out)
+            if len(self._joint):
+                out[self._joint] = self._joint_wiring @ out
+        return v_pu
+
+    def response(self, kw: Array, kvar: Array) -> Array:
+        shape, cases = _cases(kw, kvar)
+        change = np.empty((*shape, self._meters.shape[0]))
+        for out, case in zip(change.reshape(-1, change.shape[-1]), cases, strict=True):
+            out[:] = self._read @ self._factors.solve(self._inject @ np.concatenate(case), "T")
+        return change
+
+    def sensitivity(self, bus: int) -> tuple[Array, Array]:
+        per_kw, per_kvar = (self._inject.T @ self._factors.solve(self._read[[bus]].toarray()[0])).reshape(2, -1)
+        return per_kw, per_kvar
+
+    def at_devices(self, v_pu: Array) -> Array:
+        seen = self._device_wiring @ v_pu.reshape(-1, v_pu.shape[-1]).T
+        return seen.T.reshape(*v_pu.shape[:-1], self._device_wiring.shape[0])
+
+    def advance(self) -> None:
+        if len(self._controls):
+            self.switches = self._controls.advance(self._flow.v, self.switches)
+
+    def _demand(self, kw: Array, kvar: Array, load: Array, source_pu: Array) -> tuple[Array, Array]:
+        """The kVA that each branch draws, and the current into each node."""
+        if not (np.array_equal(load, self._weather[0]) and np.array_equal(source_pu, self._weather[1])):
+            self._weather = load.copy(), source_pu.copy()
+            self._drawn = self._moving_kva * load[self._load_bus] + self._fixed_kva
+            self._current = self._fixed_current.copy()
+            sourced = self.circuit.source_current * source_pu[self._source_bus]
+            np.add.at(self._current, self._place[self.circuit.source_node], sourced)
+        fed = self._feed @ np.stack([kw, kvar], axis=1, dtype=float)
+        return np.concatenate([self._drawn, -fed.view(complex)[:, 0]]), self._current
+
+    def _solve(self, kva: Array, current: Array) -> Array:
+        if self._wired is None or not np.array_equal(self._wired, self.switches):
+            self._wired = np.array(self.switches)
+            blocks = self.circuit.blocks(self._wired)
+            self._flow.rewire(self._y + scatter(self._place[self.circuit.switch_nodes], blocks, len(current)))
+        return self._flow.solve(kva, current)
+
+    def _settle(self, kva: Array, current: Array) -> None:
+        """Controls that never come to rest are left where they first repeat themselves."""
+        tried = set()
+        for _ in range(MOST_SETTLING_ROUNDS):
+            tried.add(self.switches.tobytes())
+            moved = self._controls.settle(self._solve(kva, current), self.switches)
+            if moved.tobytes() in tried:
+                return
+            self.switches = moved
+        self._solve(kva, current)
+
+    def _linearize(self, kva: Array, wiring: sparse.csr_array) -> None:
+        flow = self._flow
+        self._factors = flow.linearize(flow.v, kva)
+        u = flow.branches @ flow.v
+        first = len(self._load_bus)
+        per_kw = flow.branches[first:].T @ sparse.diags_array((flow.curve(np.abs(u))[0] * u)[first:]) @ self._feed
+        self._inject = as_real(sparse.hstack([per_kw, -1j * per_kw]))[:, ::2]
+        turn = sparse.diags_array(np.exp(-1j * np.angle(self._meters @ flow.v)))
+        joint = np.isin(np.arange(wiring.shape[0]), self._joint)
+        mix = sparse.diags_array(1.0 * joint) @ wiring + sparse.diags_array(1.0 * ~joint)
+        self._read = as_real(mix @ turn @ self._meters)[::2]
+
+
+def circuit_rows(circuit: Circuit, buses: Buses) -> Array:
+    """The circuit's row for each bus. Edits of buses.csv that would have no effect are refused."""
+    rows = {name: row for row, name in enumerate(circuit.row_name.tolist())}
+    for name in sorted(rows.keys() ^ set(buses.name))[:1]:
+        raise InputError(f"buses.csv: bus {name!r} was {'removed' if name in rows else 'added'}, but {AGAIN}")
+    row_of_bus = np.array([rows[name] for name in buses.name])
+    kva = np.zeros(len(rows), complex)
+    np.add.at(kva, circuit.loads["row"], circuit.loads["kva"])
+    for bus in np.flatnonzero(np.abs(kva[row_of_bus] - buses.load_kw - 1j * buses.load_kvar) > 0.01)[:1]:
+        raise InputError(f"buses.csv: load_kw or load_kvar of bus {buses.name[bus]!r} was changed, but {AGAIN}")
+    return row_of_bus
+
+
+def _reduced(circuit: Circuit, branches: sparse.csr_array) -> tuple[Array, sparse.csr_array, sparse.csr_array]:
+    nodes = len(circuit.node_name)
+    needed = np.append(circuit.fixed_current != 0, False)
+    for used in (branches.indices, circuit.source_node, circuit.switch_nodes, circuit.probe_nodes):
+        needed[used] = True
+    for controls in (circuit.regulators, circuit.capacitors):
+        needed[controls["volt_nodes"]] = True
+    _, bus = np.unique(np.char.rpartition(circuit.node_name, ".")[:, 0], return_inverse=True)
+    return reduce(sparse.csr_array((circuit.y_kva, tuple(circuit.y_nodes.T)), shape=(nodes, nodes)), needed[:-1], bus)
+
+
+def _cases(*inputs: Array) -> tuple[tuple[int, ...], Iterator[tuple[Array, ...]]]:
+    """The shape of the batch, and its cases in order, so that each solution starts from its neighbor's."""
+    shape = np.broadcast_shapes(*(values.shape[:-1] for values in inputs))
+    if not shape:
+        return shape, iter([inputs])
+    whole = [np.broadcast_to(values, (*shape, values.shape[-1])) for values in inputs]
+    return shape, (tuple(values[index] for values in whole) for index in np.ndindex(shape))

@@ -1,0 +1,47 @@
+"""Which other hosts a frame or a letter must travel to."""
+
+from collections.abc import Iterator, Sequence
+
+import numpy as np
+
+from fairvolt.control.frames import MAIL_BODY_LIMIT_BYTES, Mail
+from fairvolt.control.settings import NOBODY, Fleet
+from fairvolt.units import Array
+
+LETTER = np.dtype([("sender", "<u4"), ("to", "<u4"), ("length", "u1"), ("body", f"V{MAIL_BODY_LIMIT_BYTES}")])
+
+
+class Routes:
+    def __init__(self, host: int, fleet: Fleet, neighbor_hosts: Array) -> None:
+        abroad = (fleet.neighbors != NOBODY) & (neighbor_hosts != host)
+        self._ids = fleet.settings["id"].copy()
+        self._neighbors = fleet.neighbors
+        self._peers, peer = np.unique(neighbor_hosts[abroad], return_inverse=True)
+        self.peers: list[int] = self._peers.tolist()
+        self._in_range = np.zeros((len(self.peers), len(fleet)), bool)
+        self._in_range[peer, np.nonzero(abroad)[0]] = True
+        self._neighbor_hosts = neighbor_hosts
+
+    def frames(self, sender_rows: Array, frames: Array) -> Iterator[tuple[int, Array]]:
+        if len(frames) and self.peers:
+            wanted = self._wanted(sender_rows, frames["to"])
+            raw = frames.view((np.void, frames.itemsize))
+            for peer in np.flatnonzero(wanted.any(axis=1)).tolist():
+                yield self.peers[peer], raw.compress(wanted[peer])
+
+    def letters(self, mail: Sequence[Mail]) -> Iterator[tuple[int, Array]]:
+        if mail:
+            letters = np.array([(sender, to, len(body), body) for sender, to, body in mail], LETTER)
+            yield from self.frames(self._ids.searchsorted(letters["sender"]), letters)
+
+    def _wanted(self, sender_rows: Array, to: Array) -> Array:
+        wanted = self._in_range[:, sender_rows]
+        if len(single := np.flatnonzero(to != NOBODY)):
+            rows = sender_rows[single]
+            slot = (self._neighbors[rows] == to[single, None]).argmax(axis=1)
+            wanted[:, single] &= self._peers[:, None] == self._neighbor_hosts[rows, slot]
+        return wanted
+
+
+def mail_of(letters: Array) -> list[Mail]:
+    return [Mail(sender, to, body[:length]) for sender, to, length, body in letters.tolist()]

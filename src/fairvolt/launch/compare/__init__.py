@@ -1,0 +1,1 @@
+"""Several control rules on one scenario."""

@@ -1,0 +1,100 @@
+"""The bound that `compare` holds the rules against: one controller that knows every wire, load and device.
+
+It needs no radio and no estimate. Its ratios still pass through each device's guards, registry and inverter, so it
+has the same ramp limits, lag and crashes as any rule. It knows the present exactly, and nothing of the future.
+"""
+
+from dataclasses import fields
+
+import numpy as np
+
+from fairvolt.audit.least import LeastRatio
+from fairvolt.audit.plant import Plant
+from fairvolt.audit.shocks import SHOCK_PU
+from fairvolt.control.rule import Decision, Heard, Rule, View
+from fairvolt.grid.weather import Weather
+from fairvolt.scenario.model import Scenario
+from fairvolt.signals import Why
+from fairvolt.simulation.region_run import VirtualCluster
+from fairvolt.table import Reach
+from fairvolt.units import KVAR_SHARE, TICK_S, TICKS_PER_S, V_HIGH_PU, V_LOW_PU, Array
+
+CENTRAL = "central"
+
+# It aims inside the band by what a voltage moving this fast covers while the inverters lag: twice a shock's rate.
+_DRIFT_PU_S = 0.002
+# After a shock it aims this far inside until the zone is back, or the lag would make the voltage creep up to the edge.
+_HURRY_PU = 0.01
+_HURRY_TICKS = 10 * TICKS_PER_S
+# Voltage comes before fairness: however slow one device is, the ratio may reach its limit in 10 s.
+_LEAST_STEP = 0.02
+
+
+class CentralControl(VirtualCluster):
+    def __init__(self, region: Scenario, control: str, hosts: Array, host_count: int) -> None:
+        plant, zones = Plant(region), len(region.zones)
+        self._devices, self._weather, self._network = region.devices, Weather(region), plant.network
+        self._least = LeastRatio(region, plant.network, _DRIFT_PU_S * (plant.lag_s + TICK_S))
+        self._hurried = LeastRatio(region, plant.network, _HURRY_PU)
+        self._buses = np.flatnonzero(region.buses.watched & (plant.zone_of_bus >= 0))
+        self._bus_zone = plant.zone_of_bus[self._buses]
+        self._v_pu = np.ones(len(self._buses))
+        self._fair_step = _fair_step(plant)
+        self._ratio = np.zeros(zones, np.float32)
+        self._hurry_ticks = np.full(zones, _HURRY_TICKS)
+        self._enrolled = np.ones(len(region.devices), bool)
+        self._obeying = np.zeros(len(region.devices), bool)
+        decide = self._decide
+
+        class Told(Rule):
+            def step(self, view: View, heard: Heard) -> Decision:
+                ratio = decide(view)[self.lanes.settings["zone"]]
+                return Decision(ratio, np.where(ratio == 0, Why.IDLE, Why.FOLLOWING).astype(np.uint8))
+
+        super().__init__(region, Told, hosts, host_count)
+
+    def step(self, tick: int, measurements: Array) -> tuple[Array, Array]:
+        self._see(tick, measurements)
+        commands, reports = super().step(tick, measurements)
+        reports["silent_ticks"] = 0  # its line to each device never fails
+        self._count_members(reports[reports["why"] != Why.WAITING])
+        return commands, reports
+
+    def _see(self, tick: int, measurements: Array) -> None:
+        _, self._load, self._source_pu = self._weather.at(tick)
+        self._sun_kw = measurements["sun_kw"]
+        v_pu = self._network.voltages(measurements["p_kw"], measurements["q_kvar"], self._load, self._source_pu)
+        self._network.advance()  # its copy of the regulators moves as the real ones do
+        before_pu, self._v_pu = self._v_pu, v_pu[self._buses]
+        self._hurry_ticks -= 1
+        self._hurry_ticks[self._bus_zone[abs(self._v_pu - before_pu) > SHOCK_PU]] = _HURRY_TICKS
+
+    def _count_members(self, reports: Array) -> None:
+        rows = np.searchsorted(self._devices.id, reports["device"])
+        self._enrolled[rows] = reports["why"] != Why.RETIRED
+        before, self._obeying = self._obeying, np.zeros_like(self._obeying)
+        self._obeying[rows] = self._enrolled[rows]
+        self._hurry_ticks[self._devices.zone[self._obeying != before]] = _HURRY_TICKS
+
+    def _decide(self, view: View) -> Array:
+        """A ratio for each zone."""
+        own = slice(len(self._devices))  # the lanes after these only relay
+        reach = Reach(*(getattr(view.reach, corner.name)[own] * self._obeying for corner in fields(Reach)))
+        scale = view.reach.kvar[own] / np.maximum(KVAR_SHARE * self._devices.kva, 1e-9) * self._enrolled
+        present = reach, self._sun_kw * self._enrolled, self._load, self._source_pu, scale
+        wanted, hurrying = self._least.solve(*present), self._hurry_ticks > 0
+        out = self._bus_zone[(self._v_pu < V_LOW_PU) | (self._v_pu > V_HIGH_PU)]
+        if len(out := out[hurrying[out]]):
+            wanted[out] = self._hurried.solve(*present)[out]
+        paced = wanted.clip(self._ratio - self._fair_step, self._ratio + self._fair_step)
+        self._ratio = np.where(hurrying, wanted, paced)
+        return self._ratio
+
+
+def _fair_step(plant: Plant) -> Array:
+    """The largest change of each zone's ratio in a tick that its slowest device can follow."""
+    powered = plant.kva > 0
+    own_step = plant.step_kw[powered] / np.maximum(KVAR_SHARE * plant.kva, plant.kw)[powered]
+    step = np.ones(len(plant.scenario.zones), np.float32)
+    np.minimum.at(step, plant.scenario.devices.zone[powered], own_step)
+    return np.maximum(step, _LEAST_STEP)

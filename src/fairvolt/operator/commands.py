@@ -1,0 +1,154 @@
+"""What `enroll`, `retire`, `set-capacity` and `status` share: their options, their CSV file and their output."""
+
+import argparse
+import json
+import os
+import secrets
+import time
+from collections.abc import Callable, Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from fairvolt.errors import InputError
+from fairvolt.operator.log import LOG_NAME, Json, append_lines, log_line
+
+if TYPE_CHECKING:
+    from fairvolt.operator.client import Client
+
+ROWS_LIMIT = 200_000
+
+_SHARES = ("soc", "soc_min", "soc_max", "efficiency", "scale")
+_EXIT_CODES = {"refused": 1, "retry": 3}
+
+
+def add_options(parser: argparse.ArgumentParser, columns: str, changes: bool = True) -> None:
+    parser.add_argument("devices", nargs="*", metavar="DEVICE", help="names")
+    parser.add_argument("--csv", type=Path, metavar="FILE", help=f"many devices: a column `device`{columns}")
+    parser.add_argument(
+        "--cluster", type=Path, required=True, metavar="DIR", help="the --out folder of `run` or of `prepare`"
+    )
+    timeout_s = 30 if changes else 2
+    parser.add_argument(
+        "--timeout", type=float, default=timeout_s, metavar="S", help=f"keep trying this long (default: {timeout_s})"
+    )
+    parser.add_argument("--json", action="store_true", help="print a JSON object for each device")
+    if changes:
+        parser.add_argument("--id", metavar="ID", help="repeat the request with this id: it takes effect only once")
+        parser.add_argument(
+            "--reseed", action="store_true", help="if every copy of its record is lost, start again from the table"
+        )
+    parser.epilog = "Exit status: 0 done, 1 refused, 2 bad input, 3 not acknowledged, try again."
+
+
+def read_rows(args: argparse.Namespace, texts: Sequence[str] = (), numbers: Sequence[str] = ()) -> list[Json]:
+    """A row for each device, with the cells that are filled. An option fills those that the file leaves empty."""
+    options = {name: getattr(args, name) for name in (*texts, *numbers) if getattr(args, name) is not None}
+    if bool(args.devices) == bool(args.csv):
+        raise InputError("give either the names of devices or --csv FILE")
+    if args.devices:
+        return [{**options, "device": name} for name in dict.fromkeys(args.devices)]
+    from fairvolt.scenario.csv_table import read_table
+    from fairvolt.scenario.problems import Problems
+
+    problems = Problems()
+    table = read_table(args.csv, ["device"], [*texts, *numbers], max_rows=ROWS_LIMIT, problems=problems)
+    columns = {"device": table.names("device"), **{name: table.text(name) for name in texts}}
+    for name in numbers:
+        high = 1 if name in _SHARES[:-1] else 1e6
+        columns[name] = table.numbers(name, 0, high, needed=False, default=-1, share=name in _SHARES)
+    problems.raise_any()
+    if not len(table):
+        raise InputError(f"{args.csv}: there are no devices")
+    rows = zip(*(column.tolist() for column in columns.values()), strict=True)
+    return [
+        options | {name: cell for name, cell in zip(columns, row, strict=True) if cell not in ("", -1)} for row in rows
+    ]
+
+
+def connect(args: argparse.Namespace) -> "Client":
+    from fairvolt.operator.client import Client
+    from fairvolt.wire.folder import ClusterFolder
+
+    if not 0 <= args.timeout <= 1e6:
+        raise InputError(f"--timeout: must be from 0 to 1,000,000 seconds, not {args.timeout}")
+    folder = ClusterFolder(_cluster_path(args))
+    if not os.path.exists(folder.plan_path):
+        raise InputError(f"{args.cluster}: holds no cluster yet; give the --out folder of `run` or of `prepare`")
+    return Client(folder)
+
+
+def change(args: argparse.Namespace, kind: str, rows: Sequence[Json], installs: Sequence[Json] = ()) -> int:
+    """Send each row as a request of this kind, after installing the devices that are described."""
+    from fairvolt.host.api_messages import parse_request
+    from fairvolt.operator.client import insist
+
+    request_id = secrets.token_hex(8) if args.id is None else args.id
+    requests = [{"id": request_id, "kind": kind, **row, **({"reseed": True} if args.reseed else {})} for row in rows]
+    for request in requests:
+        try:
+            parse_request(request, 0)
+        except InputError as error:
+            raise InputError(f"{request['device']!r}: {error}") from None
+    client, described = connect(args), {device["device"]: device for device in installs}
+    record = _cluster_path(args).absolute().parent
+    log = record / LOG_NAME if (record / "run.json").exists() else None
+
+    def settle(request: Json) -> Json:
+        name, deadline_s = request["device"], time.monotonic() + args.timeout
+        if name in described:
+            answer = insist(lambda: client.install(described[name]), deadline_s)
+            if answer["status"] != "installed":
+                return answer
+        state = insist(lambda: client.status(name), deadline_s)
+        if "status" in state:
+            return state
+        sent_s, began_s = state["tick"] / 10, time.monotonic()
+        if log:
+            append_lines(log, [log_line(request, sent_s)])
+        answer = insist(lambda: client.attempt(request), deadline_s)
+        if log:
+            answered_s = max(sent_s + time.monotonic() - began_s, answer.get("tick", 0) / 10)
+            append_lines(log, [log_line(request, answered_s, answer)])
+        return {**answer, "id": request_id}
+
+    try:
+        return report(args, requests, settle, lambda answer: _describe(answer, request_id))
+    except KeyboardInterrupt:
+        print(f"interrupted: some changes may have been made. Repeat with --id {request_id}")
+        raise
+
+
+def report(
+    args: argparse.Namespace, rows: Sequence[Json], ask: Callable[[Json], Json], describe: Callable[[Json], str]
+) -> int:
+    """Ask about many devices at once, print the answers in order, and return the exit status."""
+    from fairvolt.operator.client import CONCURRENT_REQUESTS
+
+    code, pool = 0, ThreadPoolExecutor(CONCURRENT_REQUESTS)
+    try:
+        for row, answer in zip(rows, pool.map(ask, rows), strict=True):
+            line = f"{row['device']}: {describe(answer)}"
+            print(json.dumps({"device": row["device"], **answer}) if args.json else _harmless(line), flush=True)
+            code = max(code, _EXIT_CODES.get(answer.get("status", ""), 0))
+    finally:
+        pool.shutdown(wait=False, cancel_futures=True)
+    return code
+
+
+def _cluster_path(args: argparse.Namespace) -> Path:
+    return args.cluster / "cluster" if (args.cluster / "cluster").is_dir() else args.cluster
+
+
+def _describe(answer: Json, request_id: str) -> str:
+    if answer["status"] == "acknowledged":
+        state = "enrolled" if answer["enrolled"] else "not enrolled"
+        return f"acknowledged: {state}, at {answer['new_scale']:.6g} of its installed rating"
+    if answer["status"] == "retry":
+        return f"not acknowledged: {answer['reason']}. Try again with --id {request_id}"
+    return f"refused: {answer['reason']}"
+
+
+def _harmless(text: Iterable[str]) -> str:
+    """A name must not be able to drive the terminal."""
+    return "".join(letter if letter.isprintable() else repr(letter)[1:-1] for letter in text)

@@ -1,0 +1,144 @@
+"""The scenario's operator: turns its events into requests, and repeats each until it is settled."""
+
+import heapq
+import itertools
+import threading
+from collections import deque
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import TYPE_CHECKING, NamedTuple
+
+from fairvolt.control.registry.records import Request
+from fairvolt.host.api_messages import answer_message, parse_request
+from fairvolt.operator.client import CONCURRENT_REQUESTS, Client
+from fairvolt.operator.log import Json, append_lines, log_line
+from fairvolt.scenario.model import Event, Scenario
+from fairvolt.units import TICK_S, TICKS_PER_S
+
+if TYPE_CHECKING:
+    from fairvolt.host.node import Node
+    from fairvolt.wire.folder import ClusterFolder
+
+_RETRY_TICKS = 3
+
+
+class _Errand(NamedTuple):
+    device: int
+    message: Json
+    sent_before: bool = False
+
+
+class _Errands:
+    """One request at a time for each device, in the order of the events."""
+
+    def __init__(self, scenario: Scenario) -> None:
+        self._devices = scenario.devices
+        self._order = itertools.count()
+        self._timed: list[tuple[int, int, _Errand]] = []
+        self._queues: dict[int, deque[_Errand]] = {}
+        for event in scenario.events:
+            self.add(event)
+
+    def add(self, event: Event) -> None:
+        if event.kind in ("enroll", "retire", "capacity"):
+            asks = {"scale": float(event.fields["scale"])} if event.kind == "capacity" else {}
+            for row in event.devices:
+                device, name = int(self._devices.id[row]), str(self._devices.name[row])
+                message = {"id": f"event-{event.number}-{device}", "device": name, "kind": event.kind, **asks}
+                self._at(event.tick, _Errand(device, message))
+
+    def due(self, tick: int) -> list[_Errand]:
+        due = []
+        while self._timed and self._timed[0][0] <= tick:
+            errand = heapq.heappop(self._timed)[2]
+            queue = self._queues.setdefault(errand.device, deque())
+            if queue and queue[0].message is errand.message:
+                due.append(errand)
+            else:
+                queue.append(errand)
+                due += [errand] * (len(queue) == 1)
+        return due
+
+    def answered(self, tick: int, errand: _Errand, answer: Json) -> None:
+        queue = self._queues[errand.device]
+        if answer["status"] == "retry":
+            self._at(tick + _RETRY_TICKS, errand._replace(sent_before=True))
+            return
+        queue.popleft()
+        if queue:
+            self._at(tick, queue[0])
+
+    def _at(self, tick: int, errand: _Errand) -> None:
+        heapq.heappush(self._timed, (tick, next(self._order), errand))
+
+
+class Operator:
+    """In virtual time, straight into the node."""
+
+    def __init__(self, scenario: Scenario) -> None:
+        self.log: list[Json] = []
+        self._errands = _Errands(scenario)
+        self._out: dict[Request, _Errand] = {}
+
+    def add(self, event: Event) -> None:
+        self._errands.add(event)
+
+    def step(self, tick: int, node: "Node") -> None:
+        """Call it before the node's step."""
+        for answer in node.answers():
+            errand, message = self._out.pop(answer.request), answer_message(answer)
+            self.log.append(log_line(errand.message, tick / TICKS_PER_S, message))
+            self._errands.answered(tick, errand, message)
+        for errand in self._errands.due(tick):
+            if not errand.sent_before:
+                self.log.append(log_line(errand.message, tick / TICKS_PER_S))
+            request = parse_request(errand.message, errand.device)
+            self._out[request] = errand
+            node.submit(request)
+
+
+class HttpOperator:
+    """In real time, over the hosts' API, from threads of its own."""
+
+    def __init__(self, scenario: Scenario, cluster: "ClusterFolder", log: Path, now_s: Callable[[], float]) -> None:
+        self._errands = _Errands(scenario)
+        self._client, self._log, self._now_s = Client(cluster), log, now_s
+        self._lock = threading.Lock()
+        self._closed = threading.Event()
+        self._senders = ThreadPoolExecutor(CONCURRENT_REQUESTS, "operator")
+        self._thread = threading.Thread(target=self._dispatch, name="operator", daemon=True)
+        self._thread.start()
+
+    def add(self, event: Event) -> None:
+        with self._lock:
+            self._errands.add(event)
+
+    def close(self) -> None:
+        """Answers that come later are not logged."""
+        with self._lock:
+            self._closed.set()
+        self._thread.join()
+        self._senders.shutdown(wait=False, cancel_futures=True)
+
+    def _tick(self) -> int:
+        return int(self._now_s() * TICKS_PER_S // 1)
+
+    def _dispatch(self) -> None:
+        while not self._closed.wait(TICK_S / 2):
+            with self._lock:
+                for errand in self._errands.due(self._tick()):
+                    self._senders.submit(self._send, errand)
+
+    def _send(self, errand: _Errand) -> None:
+        if not errand.sent_before:
+            self._write(errand, None)
+        answer = self._client.attempt(errand.message)
+        self._write(errand, answer)
+        with self._lock:
+            self._errands.answered(self._tick(), errand, answer)
+
+    def _write(self, errand: _Errand, answer: Json | None) -> None:
+        with self._lock:
+            if not self._closed.is_set():
+                append_lines(self._log, [log_line(errand.message, self._now_s(), answer)])
