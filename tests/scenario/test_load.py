@@ -213,3 +213,21 @@ def test_any_number_of_neighbors_suits_a_small_zone(tmp_path, monkeypatch):
     assert load(tmp_path, everyone).links.tolist() == [[0, 1], [0, 2], [1, 2]]
     monkeypatch.setattr(limits, "MAX_LINKS_PER_DEVICE", 1)
     assert "neighbors: at most 64 in a zone of over 2 devices" in problems_of(tmp_path, everyone)[0]
+
+
+def test_band_meters_and_regulators_survive_splitting_and_writing(tmp_path):
+    text = "band_pu = [0.9, 1.1]\n[inverters]\nstep_pu = 0.00042\npoll_s = 1\ndead_s = 0.5\n"
+    text += '[regulators]\ncontrol = "Member"'
+    read = load(tmp_path / "a", with_toml(text))
+    asked = {"band_pu": read.band_pu, "inverters": read.inverters, "regulators": read.regulators}
+    write_scenario(split(replace(load_scenario("noon"), **asked))[1], tmp_path / "b")
+    part = load_scenario(tmp_path / "b")
+    assert (part.band_pu, part.regulators.control) == ((0.9, 1.1), "member")
+    assert (part.inverters.step_pu, part.inverters.poll_s, part.inverters.dead_s) == (0.00042, 1, 0.5)
+
+
+@pytest.mark.parametrize(
+    ("band", "why"), [("[1.05, 0.95]", "comes first"), ("[95, 105]", "percentage"), ("[1, 1.01]", "narrower")]
+)
+def test_a_band_that_cannot_be_meant(tmp_path, band, why):
+    assert why in problems_of(tmp_path, with_toml(f"band_pu = {band}"))[0]

@@ -98,6 +98,15 @@ def delay(value: Any) -> tuple[float, float]:
     return least, most
 
 
+def band(value: Any) -> tuple[float, float]:
+    low, high = list_of(number(0.5, 1.5, share=True), 2)(value)
+    if low > high:
+        raise ValueError(f"the lower limit comes first: [{high:g}, {low:g}]")
+    if high - low < limits.NARROWEST_BAND_PU - 1e-9:
+        raise ValueError(f"{low:g} to {high:g} is narrower than the limit of {limits.NARROWEST_BAND_PU} pu")
+    return low, high
+
+
 SECONDS = capped(0, limits.MAX_DURATION_S)  # no run is longer, so anything more means "never"
 RAMP_SECONDS = number(0, 1e9)
 LEVELS = {"solar": number(0, 2, share=True), "load": number(-20, 20, share=True), "source": number(0, 2, share=True)}

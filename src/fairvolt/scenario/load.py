@@ -14,7 +14,14 @@ from fairvolt.errors import InputError
 from fairvolt.scenario import keys, limits
 from fairvolt.scenario.events import parse_events
 from fairvolt.scenario.links import default_links
-from fairvolt.scenario.model import Devices, InverterSettings, RadioSettings, Scenario
+from fairvolt.scenario.model import (
+    REGULATOR_CONTROLS,
+    Devices,
+    InverterSettings,
+    RadioSettings,
+    RegulatorSettings,
+    Scenario,
+)
 from fairvolt.scenario.problems import Problems, quoted, read_text
 from fairvolt.scenario.selection import Selector
 from fairvolt.scenario.tables import read_buses, read_devices, read_links
@@ -22,7 +29,7 @@ from fairvolt.units import TICK_S, Array
 
 FORMAT = 1
 _DEFAULTS = {"duration_s": 200.0, "seed": 1, "source_pu": 1.0, "solar": 1.0, "load": 1.0}
-_SECTIONS = ("radio", "inverters", "event")
+_SECTIONS = ("radio", "inverters", "regulators", "event")
 _TOP_KEYS: dict[str, keys.Check] = {
     "format": keys.whole(1, 10**6),
     "name": keys.text,
@@ -31,12 +38,21 @@ _TOP_KEYS: dict[str, keys.Check] = {
     "source_pu": keys.number(0.5, 1.5, share=True),
     "solar": keys.LEVELS["solar"],
     "load": keys.LEVELS["load"],
+    "band_pu": keys.band,
     "tables": keys.text,
     "zones": keys.list_of(keys.text),
     **dict.fromkeys(_SECTIONS, lambda section: section),
 }
 _RADIO_KEYS = {"neighbors": keys.whole(0, limits.MAX_DEVICES), **keys.LINK_KEYS}
-_INVERTER_KEYS = {"lag_s": keys.number(0, 600), "noise_pu": keys.number(0, 0.1), "swing_error": keys.number(0.01, 100)}
+_INVERTER_KEYS = {
+    "lag_s": keys.number(0, 600),
+    "noise_pu": keys.number(0, 0.1),
+    "swing_error": keys.number(0.01, 100),
+    "step_pu": keys.number(0, 0.05),
+    "poll_s": keys.number(TICK_S, 600),
+    "dead_s": keys.number(0, 60),
+}
+_REGULATOR_KEYS = {"control": keys.one_of(*REGULATOR_CONTROLS)}
 
 
 def load_scenario(name_or_folder: str | Path) -> Scenario:
@@ -63,7 +79,12 @@ def _read_settings(document: Mapping[str, Any], where: str, problems: Problems) 
         raise InputError(f"{where}: format {document['format']} needs a newer fairvolt; this one reads format {FORMAT}")
     radio = keys.check_keys(top.get("radio", {}), _RADIO_KEYS, f"{where}, [radio]", problems)
     inverters = keys.check_keys(top.get("inverters", {}), _INVERTER_KEYS, f"{where}, [inverters]", problems)
-    return top | {"radio": RadioSettings(**radio), "inverters": InverterSettings(**inverters)}
+    regulators = keys.check_keys(top.get("regulators", {}), _REGULATOR_KEYS, f"{where}, [regulators]", problems)
+    return top | {
+        "radio": RadioSettings(**radio),
+        "inverters": InverterSettings(**inverters),
+        "regulators": RegulatorSettings(**regulators),
+    }
 
 
 def _load_folder(path: Path) -> Scenario:

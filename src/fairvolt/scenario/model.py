@@ -4,9 +4,10 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import Any
 
-from fairvolt.units import TICKS_PER_S, Array
+from fairvolt.units import TICK_S, TICKS_PER_S, V_HIGH_PU, V_LOW_PU, Array
 
 RADIO_KINDS = ("radio", "partition", "silence", "heal")  # the events that act on links
+REGULATOR_CONTROLS = ("own", "member")
 
 
 @dataclass(frozen=True)
@@ -62,6 +63,16 @@ class InverterSettings:
     lag_s: float = 0.2
     noise_pu: float = 0.0002
     swing_error: float = 1.0  # controllers are set up with this multiple of the true swing
+    step_pu: float = 0.0  # readings are rounded to this
+    poll_s: float = TICK_S  # a reading is refreshed, and a command taken, this often
+    dead_s: float = 0.0  # from a command being taken until the output starts to move
+
+
+@dataclass(frozen=True)
+class RegulatorSettings:
+    """For the regulators and switched capacitors of an imported feeder."""
+
+    control: str = "own"  # as in the feeder's files; "member": they join the consensus
 
 
 @dataclass(frozen=True)
@@ -101,6 +112,8 @@ class Scenario:
     inverters: InverterSettings = InverterSettings()
     events: tuple[Event, ...] = ()  # in order of time
     circuit: Mapping[str, Array] | None = None  # an imported unbalanced network: the arrays of circuit.npz
+    band_pu: tuple[float, float] = (V_LOW_PU, V_HIGH_PU)
+    regulators: RegulatorSettings = RegulatorSettings()
 
     @property
     def ticks(self) -> int:

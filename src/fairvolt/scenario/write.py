@@ -50,13 +50,16 @@ def _write_folder(scenario: Scenario, folder: Path) -> None:
     else:
         arrays: dict[str, Any] = dict(scenario.circuit)
         np.savez(folder / "circuit.npz", **arrays)
-    top = {key: getattr(scenario, key) for key in ("name", "duration_s", "seed", "source_pu", "solar", "load")}
+    top = {
+        key: getattr(scenario, key) for key in ("name", "duration_s", "seed", "source_pu", "solar", "load", "band_pu")
+    }
     if list(dict.fromkeys(scenario.devices.zone.tolist())) != list(range(len(scenario.zones))):
         top["zones"] = scenario.zones
     sections = [
         _toml({"format": FORMAT, **top}),
         "[radio]\n" + _toml(asdict(scenario.radio)),
         "[inverters]\n" + _toml(asdict(scenario.inverters)),
+        "[regulators]\n" + _toml(asdict(scenario.regulators)),
     ]
     selector = Selector(scenario.buses, scenario.devices)
     for place, event in enumerate(scenario.events, 1):
