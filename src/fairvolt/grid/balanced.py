@@ -6,6 +6,7 @@ are solved with it; and a running sum of integers is three times as fast as one 
 
 import numpy as np
 
+from fairvolt.grid.network import Rest
 from fairvolt.grid.tree import Tree, prefix_sums
 from fairvolt.scenario.model import Buses, Scenario
 from fairvolt.units import Array
@@ -56,6 +57,9 @@ class BalancedNetwork:
 
     def voltages(self, kw: Array, kvar: Array, load: Array, source_pu: Array) -> Array:
         return self._without_devices(load, source_pu) + self.response(kw, kvar)
+
+    def at_rest(self, kw: Array, kvar: Array, load: Array, source_pu: Array, start: Array | None = None) -> Rest:
+        return Rest(self.voltages(kw, kvar, load, source_pu), self.switches)
 
     def response(self, kw: Array, kvar: Array) -> Array:
         return self._rise(self._of_devices, kw, kvar)

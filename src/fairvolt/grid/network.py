@@ -1,9 +1,17 @@
 """What the simulator, the audit and commissioning ask of the wires."""
 
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import Array
+
+
+class Rest(NamedTuple):
+    """Where regulators and capacitors come to rest under their own controls."""
+
+    v_pu: Array  # each bus's voltage there
+    switches: Array
+    hunts: bool = False  # they never rest, and were left where they first repeated themselves
 
 
 class Network(Protocol):
@@ -13,6 +21,12 @@ class Network(Protocol):
 
     def voltages(self, kw: Array, kvar: Array, load: Array, source_pu: Array) -> Array:
         """Each bus's voltage, with the switches where they are. `load` multiplies the bus's load."""
+
+    def at_rest(self, kw: Array, kvar: Array, load: Array, source_pu: Array, start: Array | None = None) -> Rest:
+        """One case, not a batch, after the switches have moved from `start`, or else from where they are.
+
+        The network itself stays as it was: its switches, their timers and its later answers.
+        """
 
     def response(self, kw: Array, kvar: Array) -> Array:
         """The linear change in each bus's voltage for a change in the devices' output."""

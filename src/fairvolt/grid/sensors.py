@@ -1,4 +1,4 @@
-"""What each device's voltage sensor shows: the truth with noise, and any fault."""
+"""What each device's voltage sensor shows: the truth with noise, in steps, as last polled, and any fault."""
 
 import math
 from bisect import insort
@@ -6,12 +6,16 @@ from bisect import insort
 import numpy as np
 
 from fairvolt import chance
+from fairvolt.grid.polling import Beats, Held
 from fairvolt.scenario.model import Event, Scenario
 from fairvolt.units import TICKS_PER_S, Array
 
 
 def fault_end_tick(event: Event) -> float:
-    """The first tick at which a `sensor` event is over. Without `down_s`, a bias or a stuck reading stays."""
+    """The first tick at which a `sensor` event is over. Without `down_s`, a bias or a stuck reading stays.
+
+    A polled device shows a spike at its next poll, and the end of any fault only at the poll after that end.
+    """
     if event.fields["fault"] == "spike":
         return event.tick + 1
     down_s = event.fields.get("down_s")
@@ -22,6 +26,10 @@ class Sensors:
     def __init__(self, scenario: Scenario) -> None:
         self._noise_pu = np.float32(scenario.inverters.noise_pu)
         self._streams = chance.keys(scenario.seed, "sensor noise", scenario.devices.id)
+        self._step_pu = np.float32(scenario.inverters.step_pu)
+        self._beats = Beats(scenario)
+        self.shown = Held(self._beats, 1)
+        self._spike_wait_ticks = int(self._beats.period_ticks.max(initial=1)) - 1
         self._faults: list[Event] = []
         for event in scenario.events:
             self.add(event)
@@ -32,12 +40,20 @@ class Sensors:
 
     def read(self, tick: int, v_pu: Array) -> Array:
         read_pu = v_pu + self._noise_pu * chance.normal(self._streams, tick)
-        self._faults = [fault for fault in self._faults if fault_end_tick(fault) > tick]
+        self._faults = [fault for fault in self._faults if self._end_tick(fault) > tick]
         for fault in self._faults:
             if fault.tick > tick:
                 break
             if fault.fields["fault"] == "bias":
                 read_pu[fault.devices] += np.float32(fault.fields["pu"])
+            elif fault.fields["fault"] == "spike":
+                unshown = tick - fault.tick < self._beats.period_ticks[fault.devices]
+                read_pu[fault.devices[unshown]] = fault.fields["pu"]
             else:
                 read_pu[fault.devices] = fault.fields["pu"]
-        return read_pu
+        if self._step_pu:
+            read_pu = np.round(read_pu / self._step_pu) * self._step_pu
+        return self.shown.at(tick, read_pu)[0]
+
+    def _end_tick(self, fault: Event) -> float:
+        return fault_end_tick(fault) + self._spike_wait_ticks * (fault.fields["fault"] == "spike")

@@ -10,6 +10,7 @@ from fairvolt.grid.block import Block
 from fairvolt.grid.inverters import Inverters
 from fairvolt.grid.nameplates import NAMEPLATE
 from fairvolt.grid.network import build_network
+from fairvolt.grid.polling import Beats, DeadTime, Held
 from fairvolt.grid.reports import Reports
 from fairvolt.grid.sensors import Sensors
 from fairvolt.grid.terminals import Terminals, addressed
@@ -20,6 +21,7 @@ from fairvolt.units import TICKS_PER_S, Array
 
 _COMMITTED = ("epoch", "start", "version", "scale", "enrolled")
 _COUNTERS = ("in_kwh", "out_kwh")
+_POWERS = ("p_kw", "q_kvar", "sun_kw")
 _OLDEST_TICKS = np.iinfo(np.uint8).max
 
 
@@ -48,6 +50,8 @@ class Grid:
         self._weather, self._sensors = Weather(scenario), Sensors(scenario)
         self._terminals = Terminals(devices.id, devices.ramp_kw_s, enrolled)
         self._inverters = Inverters(devices, scenario.inverters.lag_s)
+        beats = Beats(scenario)
+        self._dead_time, self._shown_power = DeadTime(beats), Held(beats, len(_POWERS))
         self._reports = Reports(devices.id, self.tick + 1)
 
     @property
@@ -76,18 +80,18 @@ class Grid:
         terminals, inverters, network = self._terminals, self._inverters, self._network
         sun, load, source_pu = self._weather.at(self.tick)
         age_ticks = terminals.expire(self.tick)
-        inverters.step(terminals.set_point, sun, terminals.scale, terminals.enrolled)
+        inverters.step(
+            self._dead_time.followed(self.tick, terminals.set_point), sun, terminals.scale, terminals.enrolled
+        )
         v_pu = network.at_devices(network.voltages(inverters.p_kw, inverters.q_kvar, load, source_pu))
         v_pu = v_pu.astype(np.float32)
         read_pu = self._sensors.read(self.tick, v_pu)
         both = {
             "cmd_kw": terminals.set_point[0],
             "cmd_kvar": terminals.set_point[1],
-            "p_kw": inverters.p_kw,
-            "q_kvar": inverters.q_kvar,
-            "sun_kw": inverters.sun_kw,
             "version": terminals.version,
         }
+        powers = {name: getattr(inverters, name) for name in _POWERS}
         self._record(
             v_pu=v_pu,
             read_pu=read_pu,
@@ -98,6 +102,7 @@ class Grid:
             command_age_ticks=np.minimum(age_ticks, _OLDEST_TICKS).astype(np.uint8),
             switches=network.switches,
             **both,
+            **powers,
             **self._reports.take(self.tick),
         )
         network.advance()
@@ -106,7 +111,8 @@ class Grid:
         measured["device"], measured["tick"], measured["v_pu"] = terminals.ids, self.tick, read_pu
         measured["epoch"], measured["start"] = terminals.epoch, terminals.start
         measured["in_kwh"], measured["out_kwh"] = inverters.in_kwh, inverters.out_kwh
-        for name, values in both.items():
+        shown = dict(zip(powers, self._shown_power.at(self.tick, *powers.values()), strict=True))
+        for name, values in (both | shown).items():
             measured[name] = values
         return measured
 
@@ -133,15 +139,18 @@ class Grid:
     def grow(self, wider: Scenario) -> None:
         """Goes on with the devices that were appended to the region. Later blocks include them."""
         self.close()
-        before = (self._terminals, self._inverters, self._reports)
+        before = self._stateful()
         switches = self._network.switches
         live_events, self._live_events = self._live_events, []
         self._build(wider)
         for event in live_events:
             self.add(event)
         self._network.switches = switches
-        for old, new in zip(before, (self._terminals, self._inverters, self._reports), strict=True):
+        for old, new in zip(before, self._stateful(), strict=True):
             _carry_over(vars(old), vars(new))
+
+    def _stateful(self) -> tuple[object, ...]:
+        return self._terminals, self._inverters, self._reports, self._dead_time, self._shown_power, self._sensors.shown
 
     def _with_joined(self, event: Event) -> Event:
         """A live event names only devices of the table, but the sun also shines on those added to its buses."""
@@ -169,5 +178,5 @@ def _carry_over(old: dict, new: dict) -> None:
             new[name] = np.concatenate([value, new[name][..., value.shape[-1] :]], axis=-1)
         elif type(value) is dict:
             _carry_over(value, new[name])
-        else:
+        elif not isinstance(value, Beats):
             new[name] = value

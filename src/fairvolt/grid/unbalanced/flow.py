@@ -3,6 +3,7 @@
 The factors of the Jacobian are kept while they serve, so a tick usually costs one or two sparse substitutions.
 """
 
+from copy import copy
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -89,6 +90,12 @@ class Flow:
         self._first_cell = curve * len(CURVE_PU)
         self._tracks = [Track(np.zeros(len(curve), complex), self.v)]  # the latest last
         self._latest: Slopes | None = None
+
+    def fork(self) -> "Flow":
+        """A solver that starts where this one is, and leaves it alone."""
+        fork = copy(self)
+        fork._tracks = [replace(self._tracks[-1])]
+        return fork
 
     def rewire(self, y: sparse.csr_array) -> None:
         self._y, self._real_y = y, as_real(y)

@@ -1,11 +1,13 @@
 """An imported feeder with its phases, regulators and capacitors, behind the `Network` interface."""
 
 from collections.abc import Iterator
+from copy import copy
 
 import numpy as np
 from scipy import sparse
 
 from fairvolt.errors import InputError
+from fairvolt.grid.network import Rest
 from fairvolt.grid.unbalanced.circuit import CURVE_PU, DEVICE_LOWEST_PU, GROUND, Circuit, across, scatter
 from fairvolt.grid.unbalanced.flow import Flow, as_real
 from fairvolt.grid.unbalanced.reduction import reduce
@@ -56,6 +58,7 @@ class UnbalancedNetwork:
         self._controls = SwitchControls(circuit, self._place)
         self.switches = circuit.switch_start.astype(np.int16)
         self._wired: Array | None = None
+        self._spare: UnbalancedNetwork | None = None  # for `at_rest`
         self._weather: tuple[Array, Array] = np.empty(0), np.empty(0)
 
         sun_kw = np.minimum(devices.kw * scenario.solar, devices.kva) * (devices.kind == SOLAR)
@@ -72,6 +75,16 @@ class UnbalancedNetwork:
             if len(self._joint):
                 out[self._joint] = self._joint_wiring @ out
         return v_pu
+
+    def at_rest(self, kw: Array, kvar: Array, load: Array, source_pu: Array, start: Array | None = None) -> Rest:
+        if self._spare is None:
+            self._spare = copy(self)
+            self._spare._flow = self._flow.fork()
+        spare = self._spare
+        spare._controls = SwitchControls(self.circuit, self._place)
+        spare.switches = np.array(self.switches if start is None else start, np.int16)
+        rested = spare._settle(*spare._demand(kw, kvar, load, source_pu))
+        return Rest(spare.voltages(kw, kvar, load, source_pu), spare.switches, not rested)
 
     def response(self, kw: Array, kvar: Array) -> Array:
         shape, cases = _cases(kw, kvar)
@@ -110,16 +123,17 @@ class UnbalancedNetwork:
             self._flow.rewire(self._y + scatter(self._place[self.circuit.switch_nodes], blocks, len(current)))
         return self._flow.solve(kva, current)
 
-    def _settle(self, kva: Array, current: Array) -> None:
-        """Controls that never come to rest are left where they first repeat themselves."""
+    def _settle(self, kva: Array, current: Array) -> bool:
+        """Whether the controls come to rest. If not, they are left where they first repeat themselves."""
         tried = set()
         for _ in range(MOST_SETTLING_ROUNDS):
             tried.add(self.switches.tobytes())
             moved = self._controls.settle(self._solve(kva, current), self.switches)
             if moved.tobytes() in tried:
-                return
+                return np.array_equal(moved, self.switches)
             self.switches = moved
         self._solve(kva, current)
+        return False
 
     def _linearize(self, kva: Array, wiring: sparse.csr_array) -> None:
         flow = self._flow
