@@ -9,7 +9,7 @@ import numpy as np
 
 from fairvolt.commissioning.placement import place
 from fairvolt.control.controllers import Controllers
-from fairvolt.control.registry import canvass, keeper
+from fairvolt.control.registry import owner, replication
 from fairvolt.radio.medium import Medium
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.load import load_scenario
@@ -18,9 +18,9 @@ from fairvolt.simulation.region_run import RegionRun, VirtualCluster
 
 VARIANTS = {
     "as built": {},
-    "calls 0.5 s apart": {(canvass, "_HURRIED_GAP_TICKS"): 5},
-    "calls 0.1 s apart": {(canvass, "_HURRIED_GAP_TICKS"): 1},
-    "aiming at the new rating itself": {(keeper, "_TRIM"): 1.0},
+    "calls 0.5 s apart": {(replication, "_URGENT_GAP_TICKS"): 5},
+    "calls 0.1 s apart": {(replication, "_URGENT_GAP_TICKS"): 1},
+    "aiming at the new rating itself": {(owner, "_TRIM"): 1.0},
 }
 
 
@@ -32,7 +32,7 @@ class Rig:
         send, degree = self.cluster.node.medium.send, 2 * len(scenario.links) / len(scenario.devices)
 
         def counted(tick, rows, frames, mail):
-            self.messages += sum(degree if letter.to == 0xFFFFFFFF else 1 for letter in mail)
+            self.messages += sum(degree if item.to == 0xFFFFFFFF else 1 for item in mail)
             send(tick, rows, frames, mail)
 
         self.cluster.node.medium.send = counted
@@ -103,8 +103,8 @@ def ticks() -> None:
 
         return call
 
-    for owner, name in ((Controllers, "step"), (Medium, "deliver"), (Medium, "send"), (Medium, "fill")):
-        setattr(owner, name, timed(getattr(owner, name)))
+    for cls, name in ((Controllers, "step"), (Medium, "deliver"), (Medium, "send"), (Medium, "fill")):
+        setattr(cls, name, timed(getattr(cls, name)))
     for devices in (12, 11_400):
         rig, costs_ms = Rig(load_scenario(f"cloud:{devices}"), "none"), []
         for tick in range(300):

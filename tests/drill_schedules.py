@@ -21,15 +21,15 @@ REPAIR_S = 190  # the longest gap between two checks of a record's copies, and o
 def step_reached(drill, device):
     """How far the device's first change has come."""
     process = drill.serving.get(drill.host_of[device])
-    keeper = process and process.node._registry._keepers.get(device)
-    if not keeper or not keeper.record:
+    owner = process and process.node._registry._owners.get(device)
+    if not owner or not owner.record:
         return -1
-    if keeper.record.version:
-        return 5 + (not keeper._waiting)
-    change = keeper._change
+    if owner.record.version:
+        return 5 + (not owner._waiting)
+    change = owner._change
     if not change:
         return -1
-    return 4 if keeper.committing else 3 if change.done else 2 if change.hosts else int(change._synced_here)
+    return 4 if owner.committing else 3 if change.done else 2 if change.hosts else int(change._synced_here)
 
 
 class Schedule:

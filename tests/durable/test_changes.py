@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from drill import Drill, story, village
 
-from fairvolt.control.registry import keeper
+from fairvolt.control.registry import owner
 from fairvolt.control.registry.records import REMEMBERED_REQUESTS, Request
 from fairvolt.control.rules import find_rule
 from fairvolt.signals import Why
@@ -140,7 +140,7 @@ def test_a_quiet_time_writes_nothing_and_mails_little():
 
 
 def test_a_controller_takes_a_new_epoch_when_its_versions_run_out(monkeypatch):
-    monkeypatch.setattr(keeper, "VERSIONS_PER_EPOCH", 3)
+    monkeypatch.setattr(owner, "VERSIONS_PER_EPOCH", 3)
     drill = started(story(WORLD, *[(1, "capacity", [3], {"scale": 0.9})] * 7))
     drill.run_until(lambda: drill.judge.commits[3] == 7, 40)
     assert drill.judge.block.scale[0, 3] == pytest.approx(0.9**7)

@@ -1,4 +1,4 @@
-"""The registry's records and notes as bytes."""
+"""The registry's records and messages as bytes."""
 
 import random
 
@@ -7,8 +7,8 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from fairvolt.control.frames import MAIL_BODY_LIMIT_BYTES, Mail
-from fairvolt.control.registry.post import HOPS_LIMIT, Note, Post, Says
 from fairvolt.control.registry.records import REMEMBERED_REQUESTS, Record
+from fairvolt.control.registry.transport import HOPS_LIMIT, Message, MessageType, Transport
 from fairvolt.control.settings import NOBODY
 
 records = st.builds(
@@ -18,22 +18,22 @@ records = st.builds(
     scale=st.floats(0, 1000, width=32),
     enrolled=st.booleans(),
     anchor_soc=st.floats(0, 1),
-    marks=st.lists(st.binary(min_size=8, max_size=8), max_size=REMEMBERED_REQUESTS).map(tuple),
+    request_hashes=st.lists(st.binary(min_size=8, max_size=8), max_size=REMEMBERED_REQUESTS).map(tuple),
 )
 
 
 @given(records, st.randoms(use_true_random=False))
 def test_a_record_crosses_the_longest_path_in_any_order(record, shuffler):
-    post = Post()
-    post.send(7, Note(Says.KEEP, 7, record.version, hops=HOPS_LIMIT, body=record.encode()))
+    transport = Transport()
+    transport.send(7, Message(MessageType.STORE, 7, record.version, hops=HOPS_LIMIT, body=record.encode()))
     for relay in range(100, 100 + HOPS_LIMIT):
-        mail = post.collect() * 2
+        mail = transport.collect() * 2
         shuffler.shuffle(mail)
-        assert max(len(letter.body) for letter in mail) <= MAIL_BODY_LIMIT_BYTES
-        (note,) = filter(None, [post.receive(0, relay, letter) for letter in mail])
-    assert post.collect() == []
-    assert note.path == (100, 101, 102)
-    assert Record.decode(7, record.version, note.body) == record
+        assert max(len(item.body) for item in mail) <= MAIL_BODY_LIMIT_BYTES
+        (message,) = filter(None, [transport.receive(0, relay, item) for item in mail])
+    assert transport.collect() == []
+    assert message.path == (100, 101, 102)
+    assert Record.decode(7, record.version, message.body) == record
 
 
 @given(records, st.integers(0, 2**20))
@@ -47,10 +47,10 @@ def test_a_damaged_or_misfiled_record_is_never_read(record, bit):
 
 def test_garbled_mail_changes_no_command_and_no_record():
     clean, garbled = Drill(village()), Drill(village())
-    post, pick = Post(), random.Random(1)
-    for says in Says:
-        post.send(3, Note(says, 3, 1001, hops=2, body=Record(3, 1001, 0.1, False, 0.5).encode()[:-1] + b"?"))
-    samples = [letter.body for letter in post.collect()]
+    transport, pick = Transport(), random.Random(1)
+    for kind in MessageType:
+        transport.send(3, Message(kind, 3, 1001, hops=2, body=Record(3, 1001, 0.1, False, 0.5).encode()[:-1] + b"?"))
+    samples = [item.body for item in transport.collect()]
     for _ in range(100):
         for _ in range(20):
             body = bytearray(pick.choice(samples))

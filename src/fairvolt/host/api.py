@@ -7,7 +7,7 @@ from http import HTTPStatus
 from typing import TYPE_CHECKING
 from urllib.parse import unquote
 
-from fairvolt.control.registry.keeper import PATIENCE_TICKS
+from fairvolt.control.registry.owner import REQUEST_TIMEOUT_TICKS
 from fairvolt.control.registry.records import Request
 from fairvolt.host.api_messages import answer_message, name_field, parse_request
 from fairvolt.host.api_server import Json, JsonServer, Reply, refusal, retry
@@ -18,7 +18,7 @@ if TYPE_CHECKING:
 
 REQUESTS_PATH = "/v1/requests"
 DEVICES_PATH = "/v1/devices/"
-WAIT_S = PATIENCE_TICKS * TICK_S + 1
+WAIT_S = REQUEST_TIMEOUT_TICKS * TICK_S + 1
 
 _QUEUE_LIMIT = 256
 _CODES = {"acknowledged": HTTPStatus.OK, "refused": HTTPStatus.CONFLICT, "retry": HTTPStatus.SERVICE_UNAVAILABLE}

@@ -23,20 +23,20 @@ if TYPE_CHECKING:
 _RETRY_TICKS = 3
 
 
-class _Errand(NamedTuple):
+class _Pending(NamedTuple):
     device: int
     message: Json
     sent_before: bool = False
 
 
-class _Errands:
+class _Schedule:
     """One request at a time for each device, in the order of the events."""
 
     def __init__(self, scenario: Scenario) -> None:
         self._devices = scenario.devices
         self._order = itertools.count()
-        self._timed: list[tuple[int, int, _Errand]] = []
-        self._queues: dict[int, deque[_Errand]] = {}
+        self._timed: list[tuple[int, int, _Pending]] = []
+        self._queues: dict[int, deque[_Pending]] = {}
         for event in scenario.events:
             self.add(event)
 
@@ -46,31 +46,31 @@ class _Errands:
             for row in event.devices:
                 device, name = int(self._devices.id[row]), str(self._devices.name[row])
                 message = {"id": f"event-{event.number}-{device}", "device": name, "kind": event.kind, **asks}
-                self._at(event.tick, _Errand(device, message))
+                self._at(event.tick, _Pending(device, message))
 
-    def due(self, tick: int) -> list[_Errand]:
+    def due(self, tick: int) -> list[_Pending]:
         due = []
         while self._timed and self._timed[0][0] <= tick:
-            errand = heapq.heappop(self._timed)[2]
-            queue = self._queues.setdefault(errand.device, deque())
-            if queue and queue[0].message is errand.message:
-                due.append(errand)
+            pending = heapq.heappop(self._timed)[2]
+            queue = self._queues.setdefault(pending.device, deque())
+            if queue and queue[0].message is pending.message:
+                due.append(pending)
             else:
-                queue.append(errand)
-                due += [errand] * (len(queue) == 1)
+                queue.append(pending)
+                due += [pending] * (len(queue) == 1)
         return due
 
-    def answered(self, tick: int, errand: _Errand, answer: Json) -> None:
-        queue = self._queues[errand.device]
+    def answered(self, tick: int, pending: _Pending, answer: Json) -> None:
+        queue = self._queues[pending.device]
         if answer["status"] == "retry":
-            self._at(tick + _RETRY_TICKS, errand._replace(sent_before=True))
+            self._at(tick + _RETRY_TICKS, pending._replace(sent_before=True))
             return
         queue.popleft()
         if queue:
             self._at(tick, queue[0])
 
-    def _at(self, tick: int, errand: _Errand) -> None:
-        heapq.heappush(self._timed, (tick, next(self._order), errand))
+    def _at(self, tick: int, pending: _Pending) -> None:
+        heapq.heappush(self._timed, (tick, next(self._order), pending))
 
 
 class Operator:
@@ -78,23 +78,23 @@ class Operator:
 
     def __init__(self, scenario: Scenario) -> None:
         self.log: list[Json] = []
-        self._errands = _Errands(scenario)
-        self._out: dict[Request, _Errand] = {}
+        self._schedule = _Schedule(scenario)
+        self._out: dict[Request, _Pending] = {}
 
     def add(self, event: Event) -> None:
-        self._errands.add(event)
+        self._schedule.add(event)
 
     def step(self, tick: int, node: "Node") -> None:
         """Call it before the node's step."""
         for answer in node.answers():
-            errand, message = self._out.pop(answer.request), answer_message(answer)
-            self.log.append(log_line(errand.message, tick / TICKS_PER_S, message))
-            self._errands.answered(tick, errand, message)
-        for errand in self._errands.due(tick):
-            if not errand.sent_before:
-                self.log.append(log_line(errand.message, tick / TICKS_PER_S))
-            request = parse_request(errand.message, errand.device)
-            self._out[request] = errand
+            pending, message = self._out.pop(answer.request), answer_message(answer)
+            self.log.append(log_line(pending.message, tick / TICKS_PER_S, message))
+            self._schedule.answered(tick, pending, message)
+        for pending in self._schedule.due(tick):
+            if not pending.sent_before:
+                self.log.append(log_line(pending.message, tick / TICKS_PER_S))
+            request = parse_request(pending.message, pending.device)
+            self._out[request] = pending
             node.submit(request)
 
 
@@ -102,7 +102,7 @@ class HttpOperator:
     """In real time, over the hosts' API, from threads of its own."""
 
     def __init__(self, scenario: Scenario, cluster: "ClusterFolder", log: Path, now_s: Callable[[], float]) -> None:
-        self._errands = _Errands(scenario)
+        self._schedule = _Schedule(scenario)
         self._client, self._log, self._now_s = Client(cluster), log, now_s
         self._lock = threading.Lock()
         self._closed = threading.Event()
@@ -112,7 +112,7 @@ class HttpOperator:
 
     def add(self, event: Event) -> None:
         with self._lock:
-            self._errands.add(event)
+            self._schedule.add(event)
 
     def close(self) -> None:
         """Answers that come later are not logged."""
@@ -127,18 +127,18 @@ class HttpOperator:
     def _dispatch(self) -> None:
         while not self._closed.wait(TICK_S / 2):
             with self._lock:
-                for errand in self._errands.due(self._tick()):
-                    self._senders.submit(self._send, errand)
+                for pending in self._schedule.due(self._tick()):
+                    self._senders.submit(self._send, pending)
 
-    def _send(self, errand: _Errand) -> None:
-        if not errand.sent_before:
-            self._write(errand, None)
-        answer = self._client.attempt(errand.message)
-        self._write(errand, answer)
+    def _send(self, pending: _Pending) -> None:
+        if not pending.sent_before:
+            self._write(pending, None)
+        answer = self._client.attempt(pending.message)
+        self._write(pending, answer)
         with self._lock:
-            self._errands.answered(self._tick(), errand, answer)
+            self._schedule.answered(self._tick(), pending, answer)
 
-    def _write(self, errand: _Errand, answer: Json | None) -> None:
+    def _write(self, pending: _Pending, answer: Json | None) -> None:
         with self._lock:
             if not self._closed.is_set():
-                append_lines(self._log, [log_line(errand.message, self._now_s(), answer)])
+                append_lines(self._log, [log_line(pending.message, self._now_s(), answer)])

@@ -9,7 +9,7 @@ from fairvolt.control.rows import RowState
 from fairvolt.units import Array
 
 
-class News(NamedTuple):
+class EpochChanges(NamedTuple):
     granted: Array  # rows
     lost: Array  # fenced, or forgotten by the inverter
 
@@ -33,7 +33,7 @@ class Epochs(RowState):
         self.epoch[rows] = 0
         self.held[rows] = self.fenced[rows] = False
 
-    def observe(self, measured: Array, fresh: Array) -> News | None:
+    def observe(self, measured: Array, fresh: Array) -> EpochChanges | None:
         """None in the usual case, where every fresh measurement echoes the epoch held."""
         echoed = (measured["epoch"] == self.epoch) & (measured["start"] == self.nonce)
         rows = np.flatnonzero(fresh & ~(echoed & self.held))
@@ -47,4 +47,4 @@ class Epochs(RowState):
         self.held[rows] = granted
         asking = ~granted & (~held | behind)
         self.epoch[rows[asking]] = seen[asking] + 1
-        return News(rows[granted], rows[held])
+        return EpochChanges(rows[granted], rows[held])

@@ -1,13 +1,31 @@
 """Making room in a batch of controllers for a device that was in no table."""
 
+from typing import Protocol
+
 import numpy as np
 
 from fairvolt.control.registry.placement import Placement
 from fairvolt.control.settings import NOBODY, Fleet
-from fairvolt.scenario.join import Join
 
 
-def joined(fleet: Fleet, placement: Placement, join: Join) -> tuple[Fleet, Placement, list[int]] | None:
+class NewDevice(Protocol):
+    """The device as its installer describes it."""
+
+    @property
+    def id(self) -> int: ...
+    @property
+    def kind(self) -> int: ...
+    @property
+    def host(self) -> int: ...
+    @property
+    def ratings(self) -> dict[str, float]: ...
+    @property
+    def neighbors(self) -> list[int]: ...  # the first lends its settings
+    @property
+    def neighbor_hosts(self) -> list[int]: ...
+
+
+def joined(fleet: Fleet, placement: Placement, join: NewDevice) -> tuple[Fleet, Placement, list[int]] | None:
     """The batch with the new row and links, and the ids whose links changed. None if it has all that concerns it."""
     ids = fleet.settings["id"]
     linking = np.flatnonzero(np.isin(ids, join.neighbors))

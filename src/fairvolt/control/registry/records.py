@@ -16,7 +16,7 @@ SCALE_LIMIT = 1000.0
 
 _FIELDS = struct.Struct("<Bf?d")
 _CHECK = struct.Struct("<I")
-_ID_BYTES, _MARK_BYTES = 6, 8
+_ID_BYTES, _HASH_BYTES = 6, 8
 
 Kind = Literal["enroll", "retire", "capacity"]
 Status = Literal["acknowledged", "refused", "retry"]
@@ -34,10 +34,10 @@ class Request:
     reseed: bool = False  # if every copy of the record is lost, start again from the table
 
     @property
-    def mark(self) -> bytes:
+    def hash(self) -> bytes:
         """What a record remembers of it: a hash of its id, then one of what it asks."""
         asks = repr((self.kind, self.scale, self.kva))
-        return _digest(self.id, _ID_BYTES) + _digest(asks, _MARK_BYTES - _ID_BYTES)
+        return _digest(self.id, _ID_BYTES) + _digest(asks, _HASH_BYTES - _ID_BYTES)
 
 
 class Record(NamedTuple):
@@ -46,10 +46,12 @@ class Record(NamedTuple):
     scale: float  # a float32's value, as the inverter holds it
     enrolled: bool
     anchor_soc: float  # its charge when the inverter's lifetime energy counters were both 0
-    marks: tuple[bytes, ...] = ()  # of the latest requests applied, oldest first
+    request_hashes: tuple[bytes, ...] = ()  # of the latest requests applied, oldest first
 
     def encode(self) -> bytes:
-        content = _FIELDS.pack(RECORD_FORMAT, self.scale, self.enrolled, self.anchor_soc) + b"".join(self.marks)
+        content = _FIELDS.pack(RECORD_FORMAT, self.scale, self.enrolled, self.anchor_soc) + b"".join(
+            self.request_hashes
+        )
         return content + _check(self.device, self.version, content)
 
     @classmethod
@@ -58,17 +60,17 @@ class Record(NamedTuple):
         content, check = body[: -_CHECK.size], body[-_CHECK.size :]
         if len(content) < _FIELDS.size or content[0] != RECORD_FORMAT or check != _check(device, version, content):
             return None
-        marks = tuple(content[at : at + _MARK_BYTES] for at in range(_FIELDS.size, len(content), _MARK_BYTES))
+        request_hashes = tuple(content[at : at + _HASH_BYTES] for at in range(_FIELDS.size, len(content), _HASH_BYTES))
         _, scale, enrolled, anchor_soc = _FIELDS.unpack_from(content)
-        return cls(device, version, scale, enrolled, anchor_soc, marks)
+        return cls(device, version, scale, enrolled, anchor_soc, request_hashes)
 
     def has_applied(self, request: Request) -> bool:
-        return request.mark in self.marks
+        return request.hash in self.request_hashes
 
-    def objection(self, request: Request, table_kva: float) -> str | None:
+    def refusal(self, request: Request, table_kva: float) -> str | None:
         """Why a request that it has not applied must be refused."""
-        id_hash = request.mark[:_ID_BYTES]
-        if any(mark.startswith(id_hash) for mark in self.marks):
+        id_hash = request.hash[:_ID_BYTES]
+        if any(hash_.startswith(id_hash) for hash_ in self.request_hashes):
             return "this id was already used for a different request"
         if request.kva is not None and table_kva <= 0:
             return "the device has no rating to set"
@@ -81,7 +83,7 @@ class Record(NamedTuple):
             version=version,
             scale=float(np.float32(self._scale_after(request, table_kva))),
             enrolled=self.enrolled if request.kind == "capacity" else request.kind == "enroll",
-            marks=(*self.marks, request.mark)[-REMEMBERED_REQUESTS:],
+            request_hashes=(*self.request_hashes, request.hash)[-REMEMBERED_REQUESTS:],
         )
 
     def _scale_after(self, request: Request, table_kva: float) -> float:

@@ -9,14 +9,14 @@ import numpy as np
 
 from fairvolt.control.controllers import Outcome, Standing
 from fairvolt.control.frames import Mail
-from fairvolt.control.registry.canvass import Seat
 from fairvolt.control.registry.epochs import Epochs
-from fairvolt.control.registry.keeper import Keeper, Rating
+from fairvolt.control.registry.owner import Rating, RecordOwner
 from fairvolt.control.registry.placement import Placement
-from fairvolt.control.registry.post import Note, Post, Says
 from fairvolt.control.registry.records import Answer, Entry, Record, Request
-from fairvolt.control.registry.rounds import Rounds
-from fairvolt.control.registry.shelf import Shelf
+from fairvolt.control.registry.replicas import ReplicaStore
+from fairvolt.control.registry.replication import OwnerContext
+from fairvolt.control.registry.timers import BackgroundTimers
+from fairvolt.control.registry.transport import Message, MessageType, Transport
 from fairvolt.control.rows import RowState
 from fairvolt.control.settings import Fleet
 from fairvolt.signals import COMMAND, Action
@@ -39,17 +39,18 @@ class _Columns(RowState):
 
 class Registry:
     def __init__(self, fleet: Fleet, placement: Placement, seed: int, nonce: int) -> None:
-        self.post = Post()
-        self.shelf = Shelf(self.post)
+        self.transport = Transport()
+        self.replicas = ReplicaStore(self.transport)
+        self.post, self.shelf = self.transport, self.replicas
         self._start_seed = seed ^ nonce
-        self._rounds = Rounds(seed)
-        self._keepers: dict[int, Keeper] = {}  # by device id, as is all that outlives a change of rows
+        self._timers = BackgroundTimers(seed)
+        self._owners: dict[int, RecordOwner] = {}  # by device id, as is all that outlives a change of rows
         self._busy: set[int] = set()
         self._answers: list[Answer] = []
         self._tick = 0
-        self._seat_rows(fleet, placement)
+        self._allocate_rows(fleet, placement)
 
-    def _seat_rows(self, fleet: Fleet, placement: Placement) -> None:
+    def _allocate_rows(self, fleet: Fleet, placement: Placement) -> None:
         settings = self._settings = fleet.settings
         self._placement = placement
         self._ids = np.ascontiguousarray(settings["id"])
@@ -63,7 +64,7 @@ class Registry:
         """Go on with more rows. The new ones have yet to `start`."""
         before = np.arange(len(self._ids))
         rows, epochs, columns = fleet.settings["id"].searchsorted(self._ids), self.epochs, self.columns
-        self._seat_rows(fleet, placement)
+        self._allocate_rows(fleet, placement)
         self.epochs.restore(rows, epochs.save(before))
         self.columns.restore(rows, columns.save(before))
 
@@ -72,19 +73,19 @@ class Registry:
         self._release(rows, "the controller has stopped")
         self.epochs.ask(rows)
         for device in self._ids[rows].tolist():
-            self._keepers.pop(device, None)
-            self.shelf.forget(device)
-            self.post.forget(device)
+            self._owners.pop(device, None)
+            self.replicas.forget(device)
+            self.transport.forget(device)
 
     def start(self, rows: Array, stored: Iterable[Entry], blank: Array) -> None:
-        self.shelf.load(stored)
+        self.replicas.load(stored)
         self.columns.blank[rows] = blank
 
     def submit(self, row: int, request: Request) -> None:
         if not self.epochs.held[row]:
             self.turn_away(request, "the controller is waiting for its inverter")
             return
-        self._keeper(row).submit(self._tick, request)
+        self._owner(row).submit(self._tick, request)
         self._busy.add(request.device)
 
     def turn_away(self, request: Request, reason: str) -> None:
@@ -95,30 +96,40 @@ class Registry:
         self._answers.clear()
         return answers
 
+    def take_writes(self) -> list[Entry]:
+        return self.replicas.collect()
+
+    def take_mail(self) -> list[Mail]:
+        return self.transport.collect()
+
+    @property
+    def malformed_mail(self) -> int:
+        return self.transport.malformed
+
     def record(self, row: int) -> Record | None:
         """The one in force, if the controller has it."""
         if not self.columns.ready[row]:
             return None
-        keeper = self._keepers.get(int(self._ids[row]))
-        return keeper.record if keeper else self._table_record(row)
+        owner = self._owners.get(int(self._ids[row]))
+        return owner.record if owner else self._table_record(row)
 
     def see(self, tick: int, measured: Array, fresh: Array) -> None:
         """First in a tick. `fresh` is False for rows that are not running."""
         self._tick = tick
-        if news := self.epochs.observe(measured, fresh):
-            self._release(news.lost, "a later start of this controller has taken over")
-            self._begin(news.granted, measured)
+        if changes := self.epochs.observe(measured, fresh):
+            self._release(changes.lost, "a later start of this controller has taken over")
+            self._begin(changes.granted, measured)
         for row in np.flatnonzero((measured["version"] > self.columns.version) & fresh & self.epochs.held).tolist():
             version = int(measured["version"][row])
-            keeper = self._keeper(row)
-            was_starting = keeper.committing is None
-            keeper.see_version(version)
+            owner = self._owner(row)
+            was_starting = owner.committing is None
+            owner.see_version(version)
             self.columns.version[row] = version
             device = int(self._ids[row])
             self._busy.add(device)
-            self._rounds.check_soon(tick, device)
-            if was_starting and keeper.record is None and not self.columns.blank[row]:
-                self._rounds.announce_soon(tick, device)  # its disk is behind, so its copies of others' may be too
+            self._timers.check_soon(tick, device)
+            if was_starting and owner.record is None and not self.columns.blank[row]:
+                self._timers.announce_soon(tick, device)  # its disk is behind, so its copies of others' may be too
 
     def step(
         self,
@@ -128,21 +139,21 @@ class Registry:
         mail: Sequence[tuple[int, Mail]],
         written: Sequence[tuple[Entry, bool]],
     ) -> Standing:
-        """Second in a tick. Afterwards `post` and `shelf` hold what is to be sent and saved."""
+        """Second in a tick. Afterwards `take_writes` and `take_mail` give what is to be saved and sent."""
         for entry, synced in written:
-            self.shelf.finish(entry, synced, bool(running[self._row(entry.holder)]))
-        for row, letter in mail:
-            if running[row] and (note := self.post.receive(self._tick, int(self._ids[row]), letter)):
-                self._hear(row, note)
-        for device in self._rounds.announcements(self._tick):
+            self.replicas.finish(entry, synced, bool(running[self._row(entry.holder)]))
+        for row, item in mail:
+            if running[row] and (message := self.transport.receive(self._tick, int(self._ids[row]), item)):
+                self._hear(row, message)
+        for device in self._timers.announcements(self._tick):
             if running[self._row(device)]:
-                self.post.send(device, Note(Says.WIPED, device, round=self._tick % 256))
-        for device in self._rounds.checks(self._tick):
+                self.transport.send(device, Message(MessageType.COPIES_LOST, device, round=self._tick % 256))
+        for device in self._timers.checks(self._tick):
             self._check_copies(device)
         for device in sorted(self._busy):
             row = self._row(device)
             if running[row]:
-                self._step_keeper(row, device, measured[row] if fresh[row] else None)
+                self._step_owner(row, device, measured[row] if fresh[row] else None)
         soc, rows = self.columns.anchor_soc.copy(), self._batteries
         soc[rows] += measured["in_kwh"][rows] * self._soc_per_kwh_in - measured["out_kwh"][rows] * self._soc_per_kwh_out
         return Standing(self.columns.member & running, self.columns.scale, soc)
@@ -165,8 +176,8 @@ class Registry:
 
     def _release(self, rows: Array, reason: str) -> None:
         self.columns.ready[rows] = self.columns.member[rows] = False
-        for device in self._keepers.keys() & self._ids[rows].tolist():
-            self._keepers[device].stop(reason)
+        for device in self._owners.keys() & self._ids[rows].tolist():
+            self._owners[device].stop(reason)
             self._busy.discard(device)
 
     def _begin(self, rows: Array, measured: Array) -> None:
@@ -178,58 +189,58 @@ class Registry:
         columns.scale[rows] = columns.commands["scale"][rows] = 1
         columns.version[rows] = columns.commands["version"][rows] = 0
         columns.anchor_soc[rows] = settings["soc"][rows]
-        for device in self._keepers.keys() & self._ids[rows].tolist():
+        for device in self._owners.keys() & self._ids[rows].tolist():
             # It has run on since its last epoch, so it still knows its record.
-            record, row = self._keepers.pop(device).record, self._row(device)
-            self._keeper(row).record = record or self._table_record(row)
+            record, row = self._owners.pop(device).record, self._row(device)
+            self._owner(row).record = record or self._table_record(row)
             self._busy.add(device)
         for device in self._ids[rows[columns.blank[rows] & (self.epochs.epoch[rows] > 1)]].tolist():
-            self._rounds.announce_soon(self._tick, device)
+            self._timers.announce_soon(self._tick, device)
 
-    def _hear(self, row: int, note: Note) -> None:
+    def _hear(self, row: int, message: Message) -> None:
         device = int(self._ids[row])
-        if note.says in (Says.KEEP, Says.WANTED):
-            self.shelf.serve(device, int(self._placement.hosts[row]), note)
-        elif note.says == Says.WIPED:
+        if message.kind in (MessageType.STORE, MessageType.FETCH):
+            self.replicas.serve(device, int(self._placement.hosts[row]), message)
+        elif message.kind == MessageType.COPIES_LOST:
             if self.columns.version[row]:
-                self._rounds.check_soon(self._tick, device)
+                self._timers.check_soon(self._tick, device)
         elif device in self._busy:
-            self._keepers[device].hear(note)
+            self._owners[device].hear(message)
 
     def _check_copies(self, device: int) -> None:
-        if device in self._keepers and self.epochs.held[self._row(device)]:
-            self._keepers[device].check_copies()
+        if device in self._owners and self.epochs.held[self._row(device)]:
+            self._owners[device].check_copies()
             self._busy.add(device)
 
-    def _step_keeper(self, row: int, device: int, measurement: np.void | None) -> None:
-        keeper, columns = self._keepers[device], self.columns
-        keeper.step(self._tick, measurement)
-        columns.member[row], columns.scale[row] = keeper.allowance()
-        record = keeper.committing or keeper.record
+    def _step_owner(self, row: int, device: int, measurement: np.void | None) -> None:
+        owner, columns = self._owners[device], self.columns
+        owner.step(self._tick, measurement)
+        columns.member[row], columns.scale[row] = owner.allowance()
+        record = owner.committing or owner.record
         columns.ready[row] = record is not None
         if record:
             command = columns.commands[row]
             command["version"], command["scale"], command["enrolled"] = record.version, record.scale, record.enrolled
             columns.anchor_soc[row] = record.anchor_soc
-        if not keeper.busy:
+        if not owner.busy:
             self._busy.discard(device)
-            if keeper.needs_epoch:
+            if owner.needs_epoch:
                 self._release(np.array([row]), "")
                 self.epochs.ask(np.array([row]))
 
-    def _keeper(self, row: int) -> Keeper:
+    def _owner(self, row: int) -> RecordOwner:
         device = int(self._ids[row])
-        if device not in self._keepers:
+        if device not in self._owners:
             placement, own = self._placement, self._settings[row]
             host, hops = int(placement.hosts[row]), placement.first_hops(row)
-            self._keepers[device] = Keeper(
-                Seat(device, host, placement.other_copies, hops, self.post, self.shelf),
+            self._owners[device] = RecordOwner(
+                OwnerContext(device, host, placement.other_copies, hops, self.transport, self.replicas),
                 Rating(int(own["kind"]), float(own["kva"]), float(own["kw"])),
                 self._table_record(row),
                 int(self.epochs.epoch[row]),
                 self._answers,
             )
-        return self._keepers[device]
+        return self._owners[device]
 
     def _table_record(self, row: int) -> Record:
         own = self._settings[row]

@@ -8,7 +8,7 @@ _LAST_CHECK_TICKS = 1200
 _ANNOUNCE_TICKS = 30
 
 
-class Rounds:
+class BackgroundTimers:
     """Copies are checked soon after a change, a start or a neighbor's loss, then ever more rarely."""
 
     def __init__(self, seed: int) -> None:

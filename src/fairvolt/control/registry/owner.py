@@ -10,12 +10,12 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fairvolt.control.registry.canvass import Canvass, Copying, Seat
-from fairvolt.control.registry.post import Note, Says
 from fairvolt.control.registry.records import VERSIONS_PER_EPOCH, Answer, Record, Request
+from fairvolt.control.registry.replication import OwnerContext, RepeatedBroadcast, Replication
+from fairvolt.control.registry.transport import Message, MessageType
 from fairvolt.units import BATTERY, KVAR_SHARE, KW_SHARE
 
-PATIENCE_TICKS = 30  # then a request is answered "try again"
+REQUEST_TIMEOUT_TICKS = 30  # then a request is answered "try again"
 
 _WAITING_LIMIT = 8
 _CHECK_TICKS = 115
@@ -48,25 +48,25 @@ class _Waiting(NamedTuple):
     until_tick: int
 
 
-class Keeper:
+class RecordOwner:
     """Exists for a controller whose record has a version or a request; it is stepped only while `busy`."""
 
-    def __init__(self, seat: Seat, rating: Rating, table: Record, epoch: int, answers: list[Answer]) -> None:
+    def __init__(self, context: OwnerContext, rating: Rating, table: Record, epoch: int, answers: list[Answer]) -> None:
         self.record: Record | None = table  # the one in force; None until found
         self.committing: Record | None = None  # copied and within reach: every command carries it until the echo
-        self._seat, self._rating, self._table, self._answers = seat, rating, table, answers
+        self._context, self._rating, self._table, self._answers = context, rating, table, answers
         self._epoch, self._proposed = epoch, epoch * VERSIONS_PER_EPOCH
         self._waiting: deque[_Waiting] = deque()
         self._wanted = 0
-        self._search: Canvass | None = None
-        self._change: Copying | None = None
-        self._shelved: Copying | None = None  # a change whose request gave up; it goes on if that is repeated
-        self._check: Copying | None = None
-        self._aim: Record | None = None  # a tighter record that the output must get inside
+        self._search: RepeatedBroadcast | None = None
+        self._change: Replication | None = None
+        self._suspended: Replication | None = None  # a change whose request gave up; it goes on if that is repeated
+        self._check: Replication | None = None
+        self._ramp_target: Record | None = None  # a tighter record that the output must get inside
 
     @property
     def busy(self) -> bool:
-        return bool(self._waiting or self._search or self._change or self._check or self._aim)
+        return bool(self._waiting or self._search or self._change or self._check or self._ramp_target)
 
     @property
     def needs_epoch(self) -> bool:
@@ -75,14 +75,14 @@ class Keeper:
 
     def allowance(self) -> tuple[bool, float]:
         """Whether the controller may act, and with what multiple of its rating."""
-        record, aim = self.record, self._aim
-        if record is None or not record.enrolled or (aim and not aim.enrolled):
+        record, target = self.record, self._ramp_target
+        if record is None or not record.enrolled or (target and not target.enrolled):
             return False, 0.0  # with no rating, the guards hold its command at exactly 0
-        return True, min(record.scale, aim.scale * _TRIM) if aim else record.scale
+        return True, min(record.scale, target.scale * _TRIM) if target else record.scale
 
     def submit(self, tick: int, request: Request) -> None:
         if len(self._waiting) < _WAITING_LIMIT:
-            self._waiting.append(_Waiting(request, tick + PATIENCE_TICKS))
+            self._waiting.append(_Waiting(request, tick + REQUEST_TIMEOUT_TICKS))
         else:
             self._answers.append(Answer(request, "retry", "too many requests wait for this device"))
 
@@ -92,7 +92,7 @@ class Keeper:
 
     def check_copies(self) -> None:
         if self.record and self.record.version and not (self._change or self._check):
-            self._check = Copying(self._seat, self.record, self.record.version, hurried=False)
+            self._check = Replication(self._context, self.record, self.record.version, urgent=False)
 
     def see_version(self, version: int) -> None:
         """The inverter's. A lower one than the record's is raised again by the next command."""
@@ -101,26 +101,26 @@ class Keeper:
         if self.committing and self.committing.version == version:
             self.record = self.committing
         else:
-            body = self._seat.shelf.find(self._seat.device, self._seat.device, version)
-            self.record, self._wanted = Record.decode(self._seat.device, version, body or b""), version
-        self._search = None if self.record else Canvass(self._seat, hurried=True)
-        self.committing = self._change = self._shelved = self._check = None
+            body = self._context.replicas.find(self._context.device, self._context.device, version)
+            self.record, self._wanted = Record.decode(self._context.device, version, body or b""), version
+        self._search = None if self.record else RepeatedBroadcast(self._context, urgent=True)
+        self.committing = self._change = self._suspended = self._check = None
 
-    def hear(self, note: Note) -> None:
-        if note.says == Says.KEPT:
-            for copying in filter(None, (self._change, self._check)):
-                copying.hear(note)
-        elif self._search and (found := Record.decode(self._seat.device, self._wanted, note.body)):
+    def hear(self, message: Message) -> None:
+        if message.kind == MessageType.STORED:
+            for replication in filter(None, (self._change, self._check)):
+                replication.hear(message)
+        elif self._search and (found := Record.decode(self._context.device, self._wanted, message.body)):
             self.record = found
-            self._search = self._change = self._shelved = None  # a reseeding is no longer called for
+            self._search = self._change = self._suspended = None  # a reseeding is no longer called for
             self.check_copies()
 
     def step(self, tick: int, measurement: np.void | None) -> None:
         """`measurement` is this tick's, if there is one."""
-        self._aim = None
+        self._ramp_target = None
         self._give_up(tick)
         if self._search:
-            self._search.call(tick, Note(Says.WANTED, self._seat.device, self._wanted))
+            self._search.call(tick, Message(MessageType.FETCH, self._context.device, self._wanted))
         while self._waiting and not self._change and self._take_up(self._waiting[0].request, measurement):
             self._waiting.popleft()
         if self._change:
@@ -135,13 +135,13 @@ class Keeper:
             self._answers.append(Answer(self._waiting.popleft().request, "retry", self._delay()))
         change = self._change
         if change and not change.done and not any(change.record.has_applied(w.request) for w in self._waiting):
-            self._shelved, self._change = change, None
+            self._suspended, self._change = change, None
 
     def _delay(self) -> str:
         if self._search:
             return "the controller has lost its record, and no neighbor has given it back yet"
         if self._change and not self._change.done:
-            return self._change.lack
+            return self._change.missing
         return "the inverter's output is not yet inside the new rating"
 
     def _take_up(self, request: Request, measurement: np.void | None) -> bool:
@@ -154,17 +154,17 @@ class Keeper:
             return False
         if base.has_applied(request):
             return self._acknowledge(request, base, measurement)
-        if objection := base.objection(request, self._rating.kva):
-            self._answers.append(Answer(request, "refused", objection))
+        if refusal := base.refusal(request, self._rating.kva):
+            self._answers.append(Answer(request, "refused", refusal))
             return True
-        if self._shelved and self._shelved.record == base.after(request, self._rating.kva, self._proposed):
-            self._change = self._shelved
+        if self._suspended and self._suspended.record == base.after(request, self._rating.kva, self._proposed):
+            self._change = self._suspended
             self._change.hosts.clear()  # they may have lost their copies since
         elif not self.needs_epoch:
             self._proposed += 1
             proposal = base.after(request, self._rating.kva, self._proposed)
-            self._change = Copying(self._seat, proposal, base.version, hurried=True)
-        self._shelved = self._check = None
+            self._change = Replication(self._context, proposal, base.version, urgent=True)
+        self._suspended = self._check = None
         return False
 
     def _acknowledge(self, request: Request, record: Record, measurement: np.void | None) -> bool:
@@ -175,16 +175,16 @@ class Keeper:
         ):
             self._answers.append(Answer(request, "acknowledged", "", record, int(measurement["tick"])))
             return True
-        self._aim = record
+        self._ramp_target = record
         return False
 
-    def _advance(self, tick: int, change: Copying, measurement: np.void | None) -> None:
+    def _advance(self, tick: int, change: Replication, measurement: np.void | None) -> None:
         change.step(tick)
         new = change.record
         tighter = self.record is None or new.scale < self.record.scale or not new.enrolled
         # Ramping while the copies are made saves time, but an island must not stay derated for a change it cannot make.
-        if tighter and (change.done or change.age_ticks <= PATIENCE_TICKS):
-            self._aim = new
+        if tighter and (change.done or change.age_ticks <= REQUEST_TIMEOUT_TICKS):
+            self._ramp_target = new
         if not change.done or measurement is None:
             return
         if not tighter or self._rating.holds_command(new, measurement["cmd_kw"], measurement["cmd_kvar"]):

@@ -2,17 +2,17 @@
 
 from collections.abc import Iterable
 
-from fairvolt.control.registry.post import Note, Post, Says
 from fairvolt.control.registry.records import Entry, Record
+from fairvolt.control.registry.transport import Message, MessageType, Transport
 
 
-class Shelf:
+class ReplicaStore:
     """Knows only what the disk has reported as synced, and vouches for nothing else."""
 
-    def __init__(self, post: Post) -> None:
-        self._post = post
+    def __init__(self, transport: Transport) -> None:
+        self._transport = transport
         self._synced: dict[int, dict[int, dict[int, bytes]]] = {}  # holder, device, version
-        self._syncing: dict[int, dict[Entry, Note | None]] = {}  # with the answer to send afterwards
+        self._syncing: dict[int, dict[Entry, Message | None]] = {}  # with the answer to send afterwards
         self._writes: list[Entry] = []
 
     def forget(self, holder: int) -> None:
@@ -27,7 +27,7 @@ class Shelf:
     def find(self, holder: int, device: int, version: int) -> bytes | None:
         return self._versions(holder, device).get(version)
 
-    def keep(self, entry: Entry, committed: int, answer: Note | None = None) -> bool:
+    def keep(self, entry: Entry, committed: int, answer: Message | None = None) -> bool:
         """Whether the entry is synced. If not, it is written, and `answer` is sent once it is."""
         versions = self._versions(entry.holder, entry.device)
         if versions.get(entry.version) == entry.body:
@@ -42,15 +42,17 @@ class Shelf:
         syncing[entry] = answer
         return False
 
-    def serve(self, holder: int, host: int, note: Note) -> None:
-        """Answer another controller's KEEP or WANTED."""
-        if note.says == Says.WANTED:
-            if body := self.find(holder, note.device, note.version):
-                self._post.send(holder, note.answer(Says.FOUND, host, body))
-        elif host not in (note.host, note.served_host) and Record.decode(note.device, note.version, note.body):
-            kept = note.answer(Says.KEPT, host)
-            if self.keep(Entry(holder, note.device, note.version, note.body), note.committed, kept):
-                self._post.send(holder, kept)
+    def serve(self, holder: int, host: int, message: Message) -> None:
+        """Answer another controller's STORE or FETCH."""
+        if message.kind == MessageType.FETCH:
+            if body := self.find(holder, message.device, message.version):
+                self._transport.send(holder, message.answer(MessageType.FOUND, host, body))
+        elif host not in (message.host, message.served_host) and Record.decode(
+            message.device, message.version, message.body
+        ):
+            kept = message.answer(MessageType.STORED, host)
+            if self.keep(Entry(holder, message.device, message.version, message.body), message.committed, kept):
+                self._transport.send(holder, kept)
 
     def finish(self, entry: Entry, synced: bool, running: bool) -> None:
         """The disk is done with a write, one way or the other."""
@@ -61,7 +63,7 @@ class Shelf:
         if synced:
             self.load([entry])
             if answer and running:
-                self._post.send(entry.holder, answer)
+                self._transport.send(entry.holder, answer)
 
     def collect(self) -> list[Entry]:
         writes, self._writes = self._writes, []
