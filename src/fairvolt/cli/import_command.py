@@ -24,6 +24,12 @@ def configure(parser: argparse.ArgumentParser) -> None:
         metavar="KW",
         help="mean size of the placed solar, which batteries scale with (default: 7, or less to stay within the load)",
     )
+    parser.add_argument(
+        "--place-at",
+        choices=("homes", "all"),
+        default="homes",
+        help="the loads that get placed devices: not lumped loads and plants (default), or all",
+    )
     parser.add_argument("--seed", type=int, default=1, help="for the placed fleet and the scenario (default: 1)")
     parser.add_argument("--coordinates", type=Path, metavar="FILE", help="a file for OpenDSS's BusCoords command")
     parser.add_argument(
@@ -50,7 +56,7 @@ def main(args: argparse.Namespace) -> int:
     from fairvolt.units import BATTERY, SOLAR
 
     _check(args)
-    order = FleetOrder(args.solar, args.batteries, args.solar_kw, args.seed)
+    order = FleetOrder(args.solar, args.batteries, args.solar_kw, args.seed, args.place_at == "all")
     imported = import_feeder(args.master, order, args.coordinates)
     scenario = imported.scenario
     if args.zones == "section":
@@ -87,6 +93,11 @@ def main(args: argparse.Namespace) -> int:
     worst = max(solved, key=lambda case: case.error_pu, default=None)
     if worst:
         print(f"Largest voltage error against OpenDSS: {worst.error_pu:.6f} pu, at {worst.bus}")
+    if (second_pu := max(case.second_solution_pu for case in cases)) > TOLERANCE_PU / 5:
+        print(
+            f"note: OpenDSS has a second solution up to {second_pu:.4f} pu away, because loads of model 3, 4, 6 or 7 "
+            "jump at Vminpu and Vmaxpu. Widen those limits for a single one"
+        )
     if not worst or worst.error_pu > TOLERANCE_PU:
         print(f"warning: this import is not shown to be within {TOLERANCE_PU} pu of OpenDSS; the notes may say why")
     sys.stdout.flush()

@@ -9,7 +9,7 @@ from fairvolt.grid.unbalanced.network import UnbalancedNetwork
 from fairvolt.opendss.engine import NoSolution
 from fairvolt.opendss.twin import Twin
 from fairvolt.scenario.model import Scenario
-from fairvolt.units import KVAR_SHARE, SOLAR
+from fairvolt.units import KVAR_SHARE
 
 TOLERANCE_PU = 0.005
 SUNS = (0.3, 0.65, 1.0)
@@ -24,6 +24,7 @@ class Case:
     bus: str
     lowest_pu: float
     highest_pu: float
+    second_solution_pu: float = 0.0  # how far another solution of OpenDSS lies from the one that was compared
 
 
 def compare_with_opendss(scenario: Scenario) -> list[Case]:
@@ -33,14 +34,25 @@ def compare_with_opendss(scenario: Scenario) -> list[Case]:
     load, source_pu = np.full(len(buses), scenario.load), np.full(len(buses), scenario.source_pu)
     cases = []
     for sun, share in product(SUNS, VARS) if len(devices) else [(1.0, 0.0)]:
-        outputs = sun * devices.kw * (devices.kind == SOLAR), share * KVAR_SHARE * devices.kva
+        kvar = np.clip(share * KVAR_SHARE * devices.kva, -devices.kvar_absorb, devices.kvar_inject)
+        outputs = np.minimum(devices.sun_kw(sun), np.sqrt(devices.kva**2 - kvar**2)), kvar
         try:
-            theirs = twin.voltages(*outputs, load, source_pu, network.switches)[buses.watched]
+            first = twin.voltages(*outputs, load, source_pu, network.switches)[buses.watched]
         except NoSolution:
             cases.append(Case(sun, share, np.nan, "", np.nan, np.nan))
             continue
-        error = np.abs(network.voltages(*outputs, load, source_pu)[buses.watched] - theirs)
+        ours = network.voltages(*outputs, load, source_pu)
+        theirs = twin.solution_near(ours)[buses.watched]
+        error, second_pu = np.abs(ours[buses.watched] - theirs), np.abs(first - theirs).max()
         cases.append(
-            Case(sun, share, error.max(), buses.name[buses.watched][error.argmax()], theirs.min(), theirs.max())
+            Case(
+                sun,
+                share,
+                error.max(),
+                buses.name[buses.watched][error.argmax()],
+                theirs.min(),
+                theirs.max(),
+                second_pu,
+            )
         )
     return cases

@@ -85,6 +85,11 @@ class Feeder:
         """Complex, for each node."""
         return np.array(self.dss.Circuit.YNodeVArray()).view(complex)
 
+    def live_volts(self) -> Array:
+        """The engine's own array, from which its next solution starts."""
+        size = 16 * (self.dss.Circuit.NumNodes() + 1)
+        return np.frombuffer(self.dss._api_util.ffi.buffer(self.dss.YMatrix.VVector(), size), complex)[1:]
+
     def node_names(self) -> list[str]:
         return [name.lower() for name in self.dss.Circuit.YNodeOrder()]
 
@@ -145,6 +150,17 @@ class Feeder:
 
     def numbers(self, name: str) -> list[float]:
         return [float(word) for word in re.findall(r"[^\s\[\](),]+", self.text(name))]
+
+    def curve_at(self, name: str, x: float) -> float:
+        """The value of the XYCurve that a property of the active element names; 1 if it names none."""
+        if not (curve := self.text(name)):
+            return 1.0
+        active, curves = self.dss.CktElement.Name(), self.dss.XYCurves
+        curves.Name(curve)
+        curves.X(x)
+        value = curves.Y()
+        self.dss.Circuit.SetActiveElement(active)
+        return value
 
     def flag(self, name: str) -> bool:
         return self.text(name).startswith(("y", "t"))

@@ -1,6 +1,6 @@
 """The devices of an imported scenario: the feeder's own PVSystem and Storage, and a seeded fleet."""
 
-from dataclasses import dataclass, fields
+from dataclasses import dataclass, fields, replace
 
 import numpy as np
 
@@ -9,10 +9,11 @@ from fairvolt.opendss.engine import Feeder
 from fairvolt.opendss.rows import Rows, branches
 from fairvolt.opendss.wires import Wires
 from fairvolt.scenario.model import Buses, Devices
-from fairvolt.units import BATTERY, SOLAR, Array
+from fairvolt.units import BATTERY, KVAR_SHARE, SOLAR, Array
 
 _KVA_PER_KW = 1.12  # enough for the full vars at full power
 _RAMP_PER_S = (0.25, 0.5)  # of the rating
+_MEAN_RAMP_PER_S = sum(_RAMP_PER_S) / 2
 _HOME_SOLAR_KW = 7.0
 _BATTERY_KWH_KW = np.array([(5, 2.5), (10, 5), (13.5, 5), (27, 10), (40, 15)])
 _BATTERY_ODDS = (0.15, 0.3, 0.35, 0.15, 0.05)
@@ -31,6 +32,10 @@ class Unit:
     soc_min: float = 0.0
     soc_max: float = 0.0
     efficiency: float = 0.95
+    kw_min: float = 0.0
+    kw_max: float = np.inf
+    kvar_inject: float = np.inf
+    kvar_absorb: float = np.inf
 
 
 def own_units(feeder: Feeder, wires: Wires, rows: Rows) -> list[Unit]:
@@ -44,23 +49,39 @@ def own_units(feeder: Feeder, wires: Wires, rows: Rows) -> list[Unit]:
         if len(pairs) == 3 and rows.floats(pairs[0]):
             pairs, rated_v = [(pairs[k][0], pairs[(k + 1) % 3][0]) for k in range(3)], rated_v * 3**0.5
             three_wire.append(element.name)
-        row, kva = rows.connect(pairs, rated_v), feeder.number("kva")
-        ramp = kva * sum(_RAMP_PER_S) / 2
-        if element.kind == "pvsystem":
-            kw = min(feeder.number("pmpp") * min(feeder.number("%pmpp") / 100, 1), kva)
-            units.append(Unit(element.name, row, SOLAR, kva, kw, ramp))
-            continue
-        kwh = max(feeder.number("kwhrated"), 1e-3)
-        charge = min(feeder.number("kwhstored") / kwh, 1.0), feeder.number("%reserve") / 100, 1.0
-        efficiency = (feeder.number("%effcharge") * feeder.number("%effdischarge")) ** 0.5 / 100
-        units.append(Unit(element.name, row, BATTERY, kva, feeder.number("kwrated"), ramp, kwh, *charge, efficiency))
+        read = _solar if element.kind == "pvsystem" else _battery
+        units.append(_with_var_limits(feeder, read(feeder, element.name, rows.connect(pairs, rated_v))))
     feeder.note("Not energized, so left out", dead)
     feeder.note("Connected in delta, since their system has no neutral", three_wire)
     feeder.note(
-        "Devices now, with their ratings and charge but not their irradiance, power factor, curves or dispatch",
+        "Devices now, with their ratings, limits and charge but not their irradiance, power factor or dispatch",
         [unit.name for unit in units],
     )
     return units
+
+
+def _solar(feeder: Feeder, name: str, row: int) -> Unit:
+    """`%Pmpp` and the inverter's rating cap the output; they do not scale it."""
+    kva, panel_kw = feeder.number("kva"), feeder.number("pmpp")
+    cap_kw = min(panel_kw * feeder.number("%pmpp") / 100, kva)
+    panel_kw *= feeder.curve_at("p-tcurve", feeder.number("temperature"))
+    efficiency = feeder.curve_at("effcurve", panel_kw / kva)
+    kw, least_kw = panel_kw * efficiency, _rounded(kva * feeder.number("%cutout") / 100 * efficiency)
+    return Unit(name, row, SOLAR, kva, kw, kva * _MEAN_RAMP_PER_S, kw_min=least_kw, kw_max=cap_kw)
+
+
+def _battery(feeder: Feeder, name: str, row: int) -> Unit:
+    kva, kwh = feeder.number("kva"), max(feeder.number("kwhrated"), 1e-3)
+    kw = feeder.number("kwrated") * min(feeder.number("%kwrated") / 100, 1)
+    charge = min(feeder.number("kwhstored") / kwh, 1.0), feeder.number("%reserve") / 100, 1.0
+    efficiency = (feeder.number("%effcharge") * feeder.number("%effdischarge")) ** 0.5 / 100
+    return Unit(name, row, BATTERY, kva, kw, kva * _MEAN_RAMP_PER_S, kwh, *charge, efficiency)
+
+
+def _with_var_limits(feeder: Feeder, unit: Unit) -> Unit:
+    limits = abs(feeder.number("kvarmax")), abs(feeder.number("kvarmaxabs"))
+    inject, absorb = (kvar if kvar < KVAR_SHARE * unit.kva else np.inf for kvar in limits)
+    return replace(unit, kvar_inject=inject, kvar_absorb=absorb)
 
 
 def seeded_units(demand_kw: Array, solar: int, batteries: int, solar_kw: float | None, seed: int) -> list[Unit]:

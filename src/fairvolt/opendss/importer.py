@@ -10,8 +10,9 @@ from fairvolt.errors import InputError
 from fairvolt.grid.unbalanced.circuit import GROUND, Circuit
 from fairvolt.opendss.engine import Feeder
 from fairvolt.opendss.fleet import as_devices, own_units, seeded_units
+from fairvolt.opendss.homes import lumped
 from fairvolt.opendss.layout import place_rows
-from fairvolt.opendss.loads import read_loads
+from fairvolt.opendss.loads import Loads, read_loads
 from fairvolt.opendss.rows import Rows
 from fairvolt.opendss.switches import Switches
 from fairvolt.opendss.tree import grow_tree
@@ -30,6 +31,7 @@ class FleetOrder:
     batteries: int = 0
     solar_kw: float | None = None  # mean size; batteries scale with it
     seed: int = 1
+    at_every_load: bool = False  # and not only at those that stand for homes
 
 
 @dataclass(frozen=True)
@@ -44,7 +46,7 @@ def import_feeder(master: Path, order: FleetOrder, coordinates: Path | None = No
     feeder = Feeder(master, coordinates)
     wires = Wires(feeder)
     rows = Rows(wires)
-    loads, curves = read_loads(feeder, wires, rows)
+    loads = read_loads(feeder, wires, rows)
     units = own_units(feeder, wires, rows)
     if not any(row.customer for row in rows.all):
         raise InputError(f"{master}: at this script's end there is no energized load or inverter to watch")
@@ -62,14 +64,13 @@ def import_feeder(master: Path, order: FleetOrder, coordinates: Path | None = No
         row_nodes=np.array([row.pair for row in rows.all]),
         row_scale=np.array([wires.base_v[row.node] / row.base_v for row in rows.all]),
         wires=np.array([(index, member) for index, row in enumerate(rows.all) for member in row.members]),
-        loads=loads,
-        curves=curves,
+        loads=loads.branches,
+        curves=loads.curves,
         **switches.arrays(),
     )
     _name_the_rest(feeder)
-    buses = _buses(feeder, wires, rows, loads)
-    first_member = np.array([row.members[0] for row in rows.all])  # so that a split-phase service counts once
-    demand_kw = np.bincount(first_member, np.maximum(buses.load_kw, 0) * buses.watched, len(buses))
+    buses = _buses(feeder, wires, rows, loads.branches)
+    demand_kw = _home_demand_kw(feeder, wires, rows, loads, order)
     units += seeded_units(demand_kw, order.solar, order.batteries, order.solar_kw, order.seed)
     devices, zones = as_devices(units, buses)
     scenario = Scenario(
@@ -86,6 +87,22 @@ def import_feeder(master: Path, order: FleetOrder, coordinates: Path | None = No
         circuit=circuit.arrays(),
     )
     return Imported(scenario, feeder.notes)
+
+
+def _home_demand_kw(feeder: Feeder, wires: Wires, rows: Rows, loads: Loads, order: FleetOrder) -> Array:
+    """For each row, the load by which it gets its share of the placed fleet."""
+    is_load = np.char.startswith(loads.element, "load.")
+    branches = loads.branches[is_load]
+    names, first, element = np.unique(loads.element[is_load], return_index=True, return_inverse=True)
+    kw = np.maximum(branches["kva"].real, 0)
+    if order.solar + order.batteries and not order.at_every_load:
+        skipped = lumped(wires, branches["nodes"][first].max(axis=1), np.bincount(element, kw))
+        feeder.note(
+            "Not homes, so they get no placed devices (--place-at all gives them some)", names[skipped].tolist()
+        )
+        kw = kw * ~skipped[element]
+    first_member = np.array([row.members[0] for row in rows.all])  # so that a split-phase service counts once
+    return np.bincount(first_member, np.bincount(branches["row"], kw, len(first_member)).round(4), len(first_member))
 
 
 def _admittance(wires: Wires, switched: set[str]) -> dict[str, Array]:

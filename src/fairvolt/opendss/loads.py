@@ -48,9 +48,15 @@ def _sum(terms: Terms, v: Array | float) -> Array:
 Draw = tuple[complex, Curve, bool]  # kVA, how it follows the voltage, whether it follows the load multiplier
 
 
-def read_loads(feeder: Feeder, wires: Wires, rows: Rows) -> tuple[Array, Array]:
-    """The table of branches, and their curves."""
-    table, dead = [], []
+@dataclass(frozen=True)
+class Loads:
+    branches: Array  # of circuit.LOAD
+    curves: Array
+    element: Array  # the name of each branch's load or generator
+
+
+def read_loads(feeder: Feeder, wires: Wires, rows: Rows) -> Loads:
+    table, dead, elements = [], [], []
     curves: dict[Curve, int] = {}
     named: dict[str, list[str]] = {}
     for element in feeder.elements("load", "generator"):
@@ -65,10 +71,12 @@ def read_loads(feeder: Feeder, wires: Wires, rows: Rows) -> tuple[Array, Array]:
             row, scale = rows.serve(pair, rated_v, customer=is_load), wires.base_v[max(pair)] / rated_v
             for kva, curve, follows in draws:
                 table.append((pair, scale, kva / len(pairs), curves.setdefault(curve, len(curves)), row, follows))
+                elements.append(element.name)
     feeder.note("Not energized on some phase, and left out there", list(dict.fromkeys(dead)))
     for what, names in named.items():
         feeder.note(what, names)
-    return np.array(table, LOAD), np.array([curve.admittance() for curve in curves]).reshape(-1, len(CURVE_PU))
+    admittances = np.array([curve.admittance() for curve in curves]).reshape(-1, len(CURVE_PU))
+    return Loads(np.array(table, LOAD), admittances, np.array(elements, str))
 
 
 def _load_draws(feeder: Feeder, load: Element, named: dict[str, list[str]]) -> list[Draw]:

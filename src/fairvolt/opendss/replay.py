@@ -63,10 +63,11 @@ def replay(folder: Path, master: Path | None = None, every_ticks: int = TICKS_PE
             network.switches = block.switches[at]
             ours = network.voltages(*state)
             try:
-                theirs = twin.voltages(*state, block.switches[at])
+                twin.voltages(*state, block.switches[at])
             except NoSolution:
                 unsolved += 1
                 continue
+            theirs = twin.solution_near(ours)
             at_devices.see(block.v_pu[at] - network.at_devices(theirs), scenario.devices.name, tick)
             at_customers.see((ours - theirs)[watched], scenario.buses.name[watched], tick)
             ticks.append(tick)

@@ -7,11 +7,13 @@ import numpy as np
 from fairvolt.errors import InputError
 from fairvolt.grid.unbalanced.circuit import DEVICE_LOWEST_PU, GROUND, Circuit, across
 from fairvolt.grid.unbalanced.network import circuit_rows
-from fairvolt.opendss.engine import Feeder
+from fairvolt.opendss.engine import Feeder, NoSolution
 from fairvolt.opendss.switches import Switches
 from fairvolt.opendss.wires import Wires
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import Array
+
+_SAME_SOLUTION_PU = 5e-4
 
 
 class Twin:
@@ -68,6 +70,24 @@ class Twin:
         self.set_switches(switches)
         self.feeder.solve()
         return self.read()
+
+    def solution_near(self, v_pu: Array) -> Array:
+        """Of OpenDSS's solutions of the last case, the one near these voltages of the buses.
+
+        Where loads jump at `Vminpu` or `Vmaxpu` it has several, and its start decides in which one it ends.
+        """
+        first = self.read()
+        if np.abs(v_pu - first).max() < _SAME_SOLUTION_PU:
+            return first
+        assert self._place is not None
+        node = self.circuit.row_nodes[self._rows]
+        single = (node[:, 0] != GROUND) & ~np.isin(node[:, 1], node[:, 0][node[:, 0] != GROUND])
+        self.feeder.live_volts()[self._place[node[single, 0]]] *= (v_pu / first)[single]
+        try:
+            self.feeder.solve()
+        except NoSolution:
+            return first
+        return min(first, self.read(), key=lambda solution: np.abs(solution - v_pu).max())
 
     def read(self) -> Array:
         if self._place is None:

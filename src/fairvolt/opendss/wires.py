@@ -88,7 +88,7 @@ class Wires:
         lines = [part for part in self.parts if not part.name.startswith(("transformer.", "vsource."))]
         ends = [self.bus[nodes[nodes != GROUND]] for nodes in (part.nodes.ravel() for part in lines)]
         pairs = np.array([(buses[0], buses[-1]) for buses in ends], int).reshape(-1, 2)
-        area = _pieces(pairs, len(self.bus_name))[self.bus]
+        area = pieces(pairs, len(self.bus_name))[self.bus]
         anchors = np.concatenate([part.nodes[part.grounds].ravel() for part in self.parts])
         return np.isin(area, area[anchors[anchors != GROUND]])
 
@@ -118,11 +118,11 @@ def _energized(count: int, parts: list[tuple[Element, Array]]) -> Array:
     for element, siemens in parts:
         ends = element.nodes.ravel()[np.argwhere(np.abs(siemens) > _OPEN_SIEMENS)]
         pairs.append(ends[(ends >= 0).all(axis=1)])
-    piece = _pieces(np.concatenate(pairs), count)
+    piece = pieces(np.concatenate(pairs), count)
     sources = np.concatenate([element.nodes.ravel() for element, _ in parts if element.kind == "vsource"])
     return np.isin(piece, piece[sources[sources >= 0]])
 
 
-def _pieces(pairs: Array, count: int) -> Array:
+def pieces(pairs: Array, count: int) -> Array:
     graph = sparse.coo_array((np.ones(len(pairs)), tuple(pairs.T)), shape=(count, count))
     return connected_components(graph, directed=False)[1]

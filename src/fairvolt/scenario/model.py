@@ -4,10 +4,22 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import Any
 
-from fairvolt.units import TICK_S, TICKS_PER_S, V_HIGH_PU, V_LOW_PU, Array
+import numpy as np
+
+from fairvolt.units import SOLAR, TICK_S, TICKS_PER_S, V_HIGH_PU, V_LOW_PU, Array
 
 RADIO_KINDS = ("radio", "partition", "silence", "heal")  # the events that act on links
 REGULATOR_CONTROLS = ("own", "member")
+
+# The columns of devices.csv that most fleets leave out, with what an empty cell stands for.
+RARE_DEVICE_NUMBERS = {
+    "kw_min": 0.0,
+    "kw_max": np.inf,
+    "kvar_inject": np.inf,
+    "kvar_absorb": np.inf,
+    "soc_target": np.nan,
+}
+_LEFT_OUT: Any = None
 
 
 @dataclass(frozen=True)
@@ -43,9 +55,24 @@ class Devices:
     soc_max: Array
     ramp_kw_s: Array
     efficiency: Array
+    kw_min: Array = _LEFT_OUT  # solar: it gives nothing while the sun gives less
+    kw_max: Array = _LEFT_OUT  # solar: a cap on what the sun gives
+    kvar_inject: Array = _LEFT_OUT  # the inverter's own limits, as magnitudes; 0.44 kva holds as well
+    kvar_absorb: Array = _LEFT_OUT
+    soc_target: Array = _LEFT_OUT  # batteries: the charge to return to; NaN for none
+
+    def __post_init__(self) -> None:
+        for name, default in RARE_DEVICE_NUMBERS.items():
+            if getattr(self, name) is _LEFT_OUT:
+                object.__setattr__(self, name, np.full(len(self), default))
 
     def __len__(self) -> int:
         return len(self.name)
+
+    def sun_kw(self, sun: Array | float) -> Array:
+        """What each device can give in this share of full sun, before any capacity change."""
+        panel_kw = sun * self.kw * (self.kind == SOLAR)
+        return np.minimum(panel_kw, self.kw_max) * (panel_kw >= self.kw_min)
 
 
 @dataclass(frozen=True)

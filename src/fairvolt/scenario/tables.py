@@ -7,7 +7,7 @@ import numpy as np
 from fairvolt.errors import InputError
 from fairvolt.scenario import limits
 from fairvolt.scenario.csv_table import Table, read_table
-from fairvolt.scenario.model import Buses, Devices
+from fairvolt.scenario.model import RARE_DEVICE_NUMBERS, Buses, Devices
 from fairvolt.scenario.problems import Problems, quoted
 from fairvolt.scenario.tree import tops
 from fairvolt.units import BATTERY, KINDS, SENSOR, Array
@@ -79,7 +79,7 @@ def read_devices(
     path: Path, buses: Buses | None, zones: tuple[str, ...], problems: Problems
 ) -> tuple[Devices, tuple[str, ...]]:
     """The devices, and `zones` with the others that they name. Without `buses`, checks what it can."""
-    optional = ("zone", *DEVICE_NUMBERS, "fleet_row")
+    optional = ("zone", *DEVICE_NUMBERS, *RARE_DEVICE_NUMBERS, "fleet_row")
     table = read_table(path, ("device", "bus", "kind"), optional, max_rows=limits.MAX_DEVICES, problems=problems)
     name = table.names("device")
     zone = table.text("zone")
@@ -106,12 +106,20 @@ def read_devices(
         soc_max=table.numbers("soc_max", 0, 1, needed=battery, share=True),
         ramp_kw_s=table.numbers("ramp_kw_s", 0, needed=powered),
         efficiency=table.numbers("efficiency", 0, 1, needed=False, default=DEFAULT_EFFICIENCY, share=True),
+        **{name: _rare_numbers(table, name) for name in RARE_DEVICE_NUMBERS},
     )
+    outside = (devices.soc_target < devices.soc_min) | (devices.soc_target > devices.soc_max)
+    table.complain("soc_target", battery & outside, "is not between soc_min and soc_max")
     table.complain("kwh", battery & (devices.kwh == 0), "must be above 0 for a battery")
     table.complain("efficiency", battery & (devices.efficiency == 0), "must be above 0 for a battery")
     table.complain("soc_min", battery & (devices.soc_min > devices.soc_max), "is above soc_max")
     devices.efficiency[devices.efficiency == 0] = DEFAULT_EFFICIENCY
     return devices, tuple(zone_index)
+
+
+def _rare_numbers(table: Table, column: str) -> Array:
+    share = column.startswith("soc")
+    return table.numbers(column, 0, 1 if share else 1e6, needed=False, default=RARE_DEVICE_NUMBERS[column], share=share)
 
 
 def _ids(table: Table) -> Array:

@@ -13,7 +13,7 @@ import numpy as np
 from fairvolt.errors import InputError
 from fairvolt.scenario.events import event_table
 from fairvolt.scenario.load import FORMAT
-from fairvolt.scenario.model import Scenario
+from fairvolt.scenario.model import RARE_DEVICE_NUMBERS, Scenario
 from fairvolt.scenario.selection import Selector
 from fairvolt.scenario.tables import BUS_NUMBERS, DEVICE_NUMBERS
 from fairvolt.units import KINDS, Array
@@ -84,6 +84,10 @@ def write_tables(scenario: Scenario, folder: Path) -> None:
     columns = {"device": devices.name, "bus": buses.name[devices.bus], "kind": np.array(KINDS, object)[devices.kind]}
     columns["zone"] = np.array(scenario.zones, object)[devices.zone]
     columns |= {name: getattr(devices, name) for name in DEVICE_NUMBERS}
+    for name, default in RARE_DEVICE_NUMBERS.items():
+        empty = np.isclose(getattr(devices, name), default, rtol=0, atol=0, equal_nan=True)
+        if not empty.all():
+            columns[name] = np.where(empty, "", _cells(getattr(devices, name)))
     if not np.array_equal(devices.id, np.arange(len(devices))):
         columns["fleet_row"] = devices.id
     _write_csv(folder / "devices.csv", columns)
