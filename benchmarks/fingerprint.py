@@ -8,7 +8,7 @@ import json
 import sys
 
 import fairvolt
-from fairvolt.host.node import Node
+from fairvolt.control.node import Node
 
 
 def fingerprint(scenario):

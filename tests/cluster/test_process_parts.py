@@ -17,8 +17,8 @@ from fairvolt.control.settings import NOBODY
 from fairvolt.errors import InputError
 from fairvolt.grid import nameplates
 from fairvolt.host.inbox import PATIENCE_S, Inbox
-from fairvolt.host.node import Node
 from fairvolt.host.routes import LETTER, Routes, mail_of
+from fairvolt.host.scripted_node import ScriptedNode
 from fairvolt.host.share import read_share
 from fairvolt.host.store import VirtualDisk
 from fairvolt.scenario.events import with_events
@@ -157,7 +157,7 @@ def test_mail_goes_to_exactly_the_hosts_in_range(prepared):
 def test_any_bytes_as_frames_or_mail_leave_commands_within_the_rating(prepared, data):
     share = read_share(prepared[1].share_path(0))
     rule = find_rule(data.draw(st.sampled_from(["ratio", "schedule"])))
-    node = Node(share.fleet, share.placement, rule, replace(share.radio, loss=0), [], [], 1, VirtualDisk())
+    node = ScriptedNode(share.fleet, share.placement, rule, replace(share.radio, loss=0), [], [], 1, VirtualDisk())
     own, rng = share.fleet.settings, np.random.default_rng(data.draw(st.integers(0, 2**32)))
     measured = np.zeros(len(own), MEASUREMENT)
     measured["device"], measured["v_pu"] = own["id"], 1

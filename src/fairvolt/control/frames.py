@@ -2,6 +2,10 @@
 
 from typing import NamedTuple
 
+import numpy as np
+
+from fairvolt.units import Array
+
 FRAME_LIMIT_BYTES = 99
 MAIL_HEADER_BYTES = 9  # version, sender and addressee
 MAIL_BODY_LIMIT_BYTES = FRAME_LIMIT_BYTES - MAIL_HEADER_BYTES
@@ -17,3 +21,24 @@ class Mail(NamedTuple):
     @property
     def size_bytes(self) -> int:
         return MAIL_HEADER_BYTES + len(self.body)
+
+
+class Delivery(NamedTuple):
+    """What a radio hands a batch of controllers in one tick."""
+
+    rows: Array  # frames[i] reached rows[i]
+    frames: Array
+    mail: list[tuple[int, Mail]]  # (row, what reached it), sorted
+    hearing: Array  # for each row: a frame or mail reached it
+
+    @classmethod
+    def nothing(cls, rows: int, frame_type: np.dtype) -> "Delivery":
+        return cls(np.empty(0, np.intp), np.empty(0, frame_type), [], np.zeros(rows, bool))
+
+    def to_rows(self, listening: Array) -> "Delivery":
+        """Without what reached the other rows."""
+        if listening.all() or not (self.hearing & ~listening).any():
+            return self
+        kept = listening[self.rows]
+        mail = [(row, letter) for row, letter in self.mail if listening[row]]
+        return Delivery(self.rows[kept], self.frames[kept], mail, self.hearing & listening)

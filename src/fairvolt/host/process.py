@@ -10,13 +10,14 @@ from pathlib import Path
 import numpy as np
 import numpy.ma  # np.unique would load it on first use, and a slow disk would then stall that tick
 
+from fairvolt.control.node import Output
 from fairvolt.control.rules import find_rule
 from fairvolt.errors import InputError
 from fairvolt.host.api import HostApi
 from fairvolt.host.inbox import Inbox
 from fairvolt.host.metrics import StepTimes, exposition
-from fairvolt.host.node import Node, Output
 from fairvolt.host.routes import LETTER, Routes, mail_of
+from fairvolt.host.scripted_node import ScriptedNode
 from fairvolt.host.share import Share, entry_event, read_share
 from fairvolt.host.store_sqlite import SqliteDisk
 from fairvolt.scenario.join import Join
@@ -60,7 +61,7 @@ class HostProcess:
             held.callback(self._endpoint.close)
             disk = SqliteDisk(folder.claim_data("host", index, data))
             held.callback(disk.close)
-            self._node = Node(
+            self._node = ScriptedNode(
                 share.fleet,
                 share.placement,
                 find_rule(plan["control"]),

@@ -8,9 +8,9 @@ from typing import Any
 
 import numpy as np
 
+from fairvolt.control.registry.placement import Placement
 from fairvolt.control.settings import SETTINGS, Fleet
 from fairvolt.errors import InputError
-from fairvolt.host.node import Placement
 from fairvolt.host.node_faults import Fault
 from fairvolt.radio.links import RadioEvent
 from fairvolt.scenario.model import RadioSettings

@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fairvolt.control.frames import MAIL_BODY_LIMIT_BYTES, Mail
+from fairvolt.control.frames import MAIL_BODY_LIMIT_BYTES, Delivery, Mail
 from fairvolt.control.settings import NOBODY
 from fairvolt.radio.fates import Fates
 from fairvolt.radio.links import RadioEvent, radio_event, radio_events
@@ -19,7 +19,7 @@ from fairvolt.radio.log import RadioLog
 from fairvolt.scenario.model import RadioSettings
 from fairvolt.units import Array
 
-__all__ = ["Delivery", "Medium", "RadioEvent", "radio_event", "radio_events"]
+__all__ = ["Medium", "RadioEvent", "radio_event", "radio_events"]
 
 SKEW_LIMIT_TICKS = 50  # traffic sent further than this from the present tick is dropped
 WAITING_PER_LINK = 16
@@ -27,13 +27,6 @@ IN_FLIGHT_PER_LINK = 128
 _SPARE_LINKS = 64  # so that a tiny batch has room too
 _TICK_LIMIT = 2**32
 _MAIL_TAG = 1 << 31
-
-
-class Delivery(NamedTuple):
-    rows: Array  # frames[i] reached rows[i]
-    frames: Array
-    mail: list[tuple[int, Mail]]  # (row, what reached it), sorted
-    hearing: Array  # for each row: a frame or mail reached it
 
 
 class _Flight(NamedTuple):

@@ -4,13 +4,14 @@ from collections.abc import Callable
 from typing import Any, Protocol
 
 from fairvolt.commissioning.commission import commission
+from fairvolt.control.registry.placement import Placement
 from fairvolt.control.rule import Rule
 from fairvolt.control.rules import find_rule
 from fairvolt.control.settings import Fleet
 from fairvolt.grid.block import Block
 from fairvolt.grid.simulator import Grid
-from fairvolt.host.node import Node, Placement
 from fairvolt.host.node_faults import faults
+from fairvolt.host.scripted_node import ScriptedNode
 from fairvolt.host.store import VirtualDisk
 from fairvolt.operator.scripted import Operator
 from fairvolt.radio.links import radio_events
@@ -34,7 +35,7 @@ class VirtualCluster:
     ) -> None:
         fleet = commission(region) if fleet is None else fleet
         self.operator = Operator(region)
-        self.node = Node(
+        self.node = ScriptedNode(
             fleet,
             Placement.of(fleet, hosts, host_count),
             find_rule(control) if isinstance(control, str) else control,

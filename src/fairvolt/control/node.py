@@ -1,0 +1,241 @@
+"""A batch of controllers with their registry, as one pure step. It has no clock, socket, disk or radio of its own."""
+
+from collections.abc import Iterable, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from fairvolt.control.controllers import Controllers, Outcome
+from fairvolt.control.frames import Delivery, Mail
+from fairvolt.control.registry.placement import Placement
+from fairvolt.control.registry.records import Answer, Entry, Request
+from fairvolt.control.registry.registry import Registry
+from fairvolt.control.rows import RowState, Saved
+from fairvolt.control.rule import Rule
+from fairvolt.control.settings import Fleet
+from fairvolt.signals import MEASUREMENT, REPORT, Why
+from fairvolt.units import BATTERY, Array
+
+
+class Inputs(NamedTuple):
+    tick: int
+    clock_s: float | Array  # the host's, or one for each row
+    measurements: Array  # at most one for each device, none older than before; not written to afterwards
+    heard: Delivery | None = None
+    written: Sequence[tuple[Entry, bool]] = ()  # earlier writes that the disk has finished, and whether it synced them
+
+
+class Output(NamedTuple):
+    """Whatever must wait for a write is held back until a later step is told that it was synced.
+
+    So everything here may be sent at once, in any order, or lost.
+    """
+
+    writes: list[Entry]  # to be saved in this order, and reported in `Inputs.written`
+    commands: Array
+    frames: Array
+    sender_rows: Array  # for each frame
+    mail: list[Mail]
+    answers: list[Answer]
+    reports: Array  # from the rows that are running, without the radio's columns
+    running: Array  # for each row
+
+
+class _Rows(RowState):
+    def __init__(self, ids: Array) -> None:
+        self.measured = np.zeros(len(ids), MEASUREMENT)  # the latest
+        self.measured["v_pu"] = 1
+        self.reports = np.zeros(len(ids), REPORT)
+        self.reports["device"], self.reports["total_kvar"] = ids, np.nan
+        self.awake = np.ones(len(ids), bool)
+
+
+class Node:
+    def __init__(
+        self, fleet: Fleet, rule: type[Rule], placement: Placement | None = None, seed: int = 0, nonce: int = 0
+    ) -> None:
+        """Rows begin with nothing stored, unless `load` says otherwise. Without `placement` this is the only host.
+
+        `nonce` tells this process's starts from those of any other that runs the same controllers.
+        """
+        self.fleet = fleet
+        self.placement = placement or Placement(np.zeros(len(fleet), int), np.zeros(fleet.neighbors.shape, int), 1)
+        self.frame_type = rule.frame_type()
+        self.ids = np.ascontiguousarray(fleet.settings["id"])
+        self._rule = rule
+        self._controllers = Controllers(fleet, rule)
+        self._registry = Registry(fleet, self.placement, seed, nonce)
+        self._state = _Rows(self.ids)
+
+    def step(self, inputs: Inputs) -> Output:
+        """One tick."""
+        registry = self._registry
+        fresh = self._take(inputs.measurements)
+        measured = self._state.measured
+        registry.see(inputs.tick, measured, fresh & self.running)
+        running = self.running
+        fresh &= running
+        heard = (inputs.heard or Delivery.nothing(len(self.ids), self.frame_type)).to_rows(running)
+        standing = registry.step(measured, fresh, running, heard.mail, inputs.written)
+        now_s = np.zeros(len(self.ids)) + inputs.clock_s
+        outcome = self._controllers.step(now_s, measured, fresh, standing, heard.rows, heard.frames, heard.hearing)
+        frames, senders = outcome.frames, outcome.sender_rows
+        if not running.all():
+            frames, senders = _chosen(frames, running[senders]), senders[running[senders]]
+        self._report(outcome, standing.soc)
+        return Output(
+            writes=registry.shelf.collect(),
+            commands=_chosen(*registry.commands(measured, fresh, outcome)),
+            frames=frames,
+            sender_rows=senders,
+            mail=registry.post.collect(),
+            answers=registry.answers(),
+            reports=_chosen(self._state.reports, running),
+            running=running,
+        )
+
+    def submit(self, request: Request) -> list[Answer]:
+        """Each request gets one answer: among those returned here, or in a later step's output."""
+        row = self.row(request.device)
+        if self.running[row]:
+            self._registry.submit(row, request)
+        else:
+            self._registry.turn_away(request, "the controller is not running")
+        return self._registry.answers()
+
+    def load(self, rows: Array, stored: Iterable[Entry], blank: Array) -> None:
+        """What these rows find on disk as they start. `blank` is True for each whose disk was empty."""
+        self._registry.start(rows, stored, blank)
+
+    def stop(self, rows: Array) -> None:
+        """These controllers lose all that is not on disk."""
+        self._registry.stop(rows)
+
+    def restart(self, rows: Array, stored: Iterable[Entry], blank: Array) -> None:
+        """Start these controllers again after `stop`."""
+        self._controllers.restart(rows)
+        self.load(rows, stored, blank)
+
+    def grow(self, fleet: Fleet, placement: Placement, relinked: Sequence[int]) -> Array:
+        """Go on with more rows or links; `relinked` has the ids whose links changed. Returns where the old rows are."""
+        old_ids, controllers, state = self.ids, self._controllers, self._state
+        self.fleet, self.placement = fleet, placement
+        self.ids = np.ascontiguousarray(fleet.settings["id"])
+        rows = self.ids.searchsorted(old_ids)
+        self._state, self._controllers = _Rows(self.ids), Controllers(fleet, self._rule)
+        self._state.restore(rows, state.save(np.arange(len(rows))))
+        # Where a rule's state follows the order of a row's links, those whose links changed begin theirs afresh.
+        kept = np.flatnonzero(~np.isin(old_ids, relinked) | (not self._rule.remembers_links))
+        self.restore(rows[kept], _overlaid(self.save(rows[kept]), controllers.save(kept)))
+        self._registry.grow(fleet, placement)
+        return rows
+
+    def save(self, rows: Array) -> Saved:
+        """The control state of these rows."""
+        return self._controllers.save(rows)
+
+    def restore(self, rows: Array, saved: Saved) -> None:
+        self._controllers.restore(rows, saved)
+
+    @property
+    def awake(self) -> Array:
+        """The caller may clear a row's flag. That row then hears, measures and says nothing."""
+        return self._state.awake
+
+    @property
+    def fenced(self) -> Array:
+        """Rows whose inverter a later start has taken over. They are silent."""
+        return self._registry.epochs.fenced
+
+    @property
+    def running(self) -> Array:
+        return self.awake & ~self.fenced
+
+    def status(self, device: int) -> dict[str, Any]:
+        """What one controller knows of itself, as plain values."""
+        row = self.row(device)
+        own, measured, report = self.fleet.settings[row], self._state.measured[row], self._state.reports[row]
+        record = self._registry.record(row)
+        status: dict[str, Any] = {"host": int(self.placement.hosts[row]), "tick": int(measured["tick"])}
+        if self.fenced[row] or not self.awake[row]:
+            return status | {"state": "fenced" if self.fenced[row] else "stopped"}
+        if record is None:
+            return status | {"state": "recovering" if self._registry.epochs.held[row] else "starting"}
+        return status | {
+            "state": "enrolled" if record.enrolled else "retired" if record.version else "absent",
+            "epoch": int(self._registry.epochs.epoch[row]),
+            "version": record.version,
+            "scale": _plain(record.scale),
+            "kva": _plain(own["kva"] * record.scale),
+            "kw": _plain(own["kw"] * record.scale),
+            "soc": _plain(report["soc_estimate"]) if own["kind"] == BATTERY else None,
+            **{name: _plain(measured[name]) for name in ("v_pu", "p_kw", "q_kvar")},
+            "ratio": _plain(report["ratio"]),
+            "why": Why(report["why"]).name.lower(),
+        }
+
+    def counts(self) -> dict[str, int]:
+        columns = self._registry.columns
+        return {
+            "controllers": len(self.fleet),
+            "members": int((columns.member & self.awake).sum()),
+            "waiting": int((~columns.ready & self.awake & ~self.fenced).sum()),
+            "fenced": int(self.fenced.sum()),
+            "malformed_mail": self._registry.post.malformed,
+        }
+
+    def row(self, device: int) -> int:
+        row = int(self.ids.searchsorted(np.uint32(device)))
+        if self.ids[row : row + 1].tolist() != [device]:
+            raise KeyError(device)
+        return row
+
+    def rows(self, ids: Array) -> tuple[Array, Array]:
+        """The rows of those ids that are here, and which those are."""
+        rows = np.minimum(self.ids.searchsorted(ids), len(self.ids) - 1)
+        here = self.ids[rows] == ids if len(self.ids) else np.zeros(len(ids), bool)
+        return rows[here], here
+
+    def _take(self, measurements: Array) -> Array:
+        if np.array_equal(measurements["device"], self.ids):
+            self._state.measured = measurements
+            return np.ones(len(self.ids), bool)
+        rows, here = self.rows(measurements["device"])
+        self._state.measured = _raw(self._state.measured).copy().view(MEASUREMENT)
+        _raw(self._state.measured)[rows] = _raw(measurements)[here]
+        fresh = np.zeros(len(self.ids), bool)
+        fresh[rows] = True
+        return fresh
+
+    def _report(self, outcome: Outcome, soc: Array) -> None:
+        reports, columns = self._state.reports, self._registry.columns
+        reports["ratio"], reports["why"], reports["soc_estimate"] = outcome.ratio, outcome.why, soc
+        if outcome.total_kvar is not None:
+            reports["total_kvar"] = outcome.total_kvar
+        if not columns.member.all():
+            rows = np.flatnonzero(~columns.member)
+            reports["why"][rows] = np.where(columns.ready[rows], Why.RETIRED, Why.WAITING)
+            reports["soc_estimate"][rows[~columns.ready[rows]]] = reports["total_kvar"][rows] = np.nan
+
+
+def _overlaid(fresh: Saved, old: Saved) -> Saved:
+    """The old state in the shapes of the fresh one, whose tables of links may be wider."""
+    for name, value in old.items():
+        if isinstance(value, dict):
+            _overlaid(fresh[name], value)
+        else:
+            fresh[name][tuple(map(slice, value.shape))] = value
+    return fresh
+
+
+def _raw(rows: Array) -> Array:
+    """NumPy copies these whole, not field by field."""
+    return rows.view(np.dtype((np.void, rows.dtype.itemsize)))
+
+
+def _chosen(rows: Array, wanted: Array) -> Array:
+    return (_raw(rows).copy() if wanted.all() else _raw(rows).compress(wanted)).view(rows.dtype)
+
+
+def _plain(value: Any) -> float | None:
+    return float(f"{value:.7g}") if np.isfinite(value) else None

@@ -1,0 +1,117 @@
+"""A node joined to a radio and a disk. This is all that a real host needs around the pure step."""
+
+from collections.abc import Sequence
+from typing import Any, Protocol
+
+import numpy as np
+
+from fairvolt.control.frames import Delivery, Mail
+from fairvolt.control.node import Inputs, Node, Output
+from fairvolt.control.registry.join import joined
+from fairvolt.control.registry.placement import Placement
+from fairvolt.control.registry.records import Answer, Entry, Request
+from fairvolt.control.settings import Fleet
+from fairvolt.host.store import Disk
+from fairvolt.scenario.join import Join
+from fairvolt.units import Array
+
+_RECLAIM_TICKS = 100
+
+
+class Radio(Protocol):
+    """`radio.medium.Medium` models loss and delay; `radio.direct.DirectRadio` passes on whatever really arrives."""
+
+    def arrive(self, sent_tick: int, frames: Array, mail: Sequence[Mail] = ()) -> None: ...
+    def deliver(self, tick: int, listening: Array) -> Delivery: ...
+    def send(self, tick: int, rows: Array, frames: Array, mail: Sequence[Mail] = ()) -> None: ...
+    def fill(self, reports: Array, rows: Array | slice = ...) -> None: ...
+    def restart(self, rows: Array) -> None: ...
+    def relink(self, ids: Array, neighbors: Array) -> None: ...
+
+
+class HostedNode:
+    def __init__(self, core: Node, radio: Radio, disk: Disk, nonce: int = 0) -> None:
+        self.core, self.radio, self.disk = core, radio, disk
+        self.frame_type = core.frame_type
+        self._answers: list[Answer] = []
+        self._split_ticks = 0
+        self._reclaim_after_ticks = _RECLAIM_TICKS + nonce % _RECLAIM_TICKS
+        self._load(np.arange(len(core.ids)))
+
+    @property
+    def fleet(self) -> Fleet:
+        return self.core.fleet
+
+    @property
+    def placement(self) -> Placement:
+        return self.core.placement
+
+    @property
+    def fenced(self) -> Array:
+        return self.core.fenced
+
+    def step(self, tick: int, clock_s: float | Array, measurements: Array) -> Output:
+        """One tick. The caller sends the commands, frames and mail; the writes are begun here."""
+        self._reclaim(tick)
+        heard = self.radio.deliver(tick, self.core.running)
+        output = self.core.step(Inputs(tick, clock_s, measurements, heard, self.disk.poll(tick)))
+        if output.writes:
+            self.disk.write(tick, output.writes)
+        self.radio.send(tick, output.sender_rows, output.frames, output.mail)
+        self.radio.fill(output.reports, slice(None) if len(output.reports) == len(output.running) else output.running)
+        self._answers += output.answers
+        return output
+
+    def arrive(self, sent_tick: int, frames: Array, mail: Sequence[Mail] = ()) -> None:
+        """Radio traffic from any host, this one included."""
+        self.radio.arrive(sent_tick, frames, mail)
+
+    def submit(self, request: Request) -> None:
+        """Each request gets one answer from `answers`."""
+        self._answers += self.core.submit(request)
+
+    def answers(self) -> list[Answer]:
+        answers, self._answers = self._answers, []
+        return answers
+
+    def join(self, join: Join) -> bool:
+        """Take in a newly installed device, or the links to it. False if there was nothing new for this node."""
+        if (grown := joined(self.fleet, self.placement, join)) is None:
+            return False
+        self._grow(*grown)
+        return True
+
+    def status(self, device: int) -> dict[str, Any]:
+        return self.core.status(device)
+
+    def counts(self) -> dict[str, int]:
+        return self.core.counts() | {"disk_writes": self.disk.writes, "disk_failed_writes": self.disk.failed_writes}
+
+    def _grow(self, fleet: Fleet, placement: Placement, relinked: Sequence[int]) -> Array:
+        old_rows = self.core.grow(fleet, placement, relinked)
+        self.radio.relink(self.core.ids, fleet.neighbors)
+        self._load(np.setdiff1d(np.arange(len(fleet)), old_rows))
+        return old_rows
+
+    def _reclaim(self, tick: int) -> None:
+        """A successor takes over every row. If only some stay fenced, twins have split them, and one must win all."""
+        self._split_ticks = self._split_ticks + 1 if self.fenced.any() and not self.fenced.all() else 0
+        if self._split_ticks >= self._reclaim_after_ticks:
+            rows = np.flatnonzero(self.fenced & self.core.awake)
+            self._stop(tick, rows, "kept")
+            self._restart(rows)
+
+    def _stop(self, tick: int, rows: Array, disk_state: str) -> None:
+        self.core.stop(rows)
+        self.disk.crash(tick, set(self.core.ids[rows].tolist()), disk_state)
+
+    def _restart(self, rows: Array) -> None:
+        self.radio.restart(rows)
+        self.core.restart(rows, *self._stored(rows))
+
+    def _load(self, rows: Array) -> None:
+        self.core.load(rows, *self._stored(rows))
+
+    def _stored(self, rows: Array) -> tuple[list[Entry], Array]:
+        ids = self.core.ids[rows].tolist()
+        return self.disk.load(ids), np.array([self.disk.is_blank(id_) for id_ in ids], bool)

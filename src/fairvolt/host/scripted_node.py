@@ -1,0 +1,101 @@
+"""A hosted node in a scenario's world: its radio is the model, and its controllers suffer the scripted faults.
+
+`simulate` drives one for a whole region; a host process drives one for its share.
+"""
+
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+
+from fairvolt.control.node import Node, Output
+from fairvolt.control.registry.placement import Placement
+from fairvolt.control.rows import RowState, Saved
+from fairvolt.control.rule import Rule
+from fairvolt.control.settings import Fleet
+from fairvolt.host.hosted_node import HostedNode
+from fairvolt.host.node_faults import Agenda, Fault
+from fairvolt.host.store import Disk
+from fairvolt.radio.medium import Medium, RadioEvent
+from fairvolt.scenario.model import RadioSettings
+from fairvolt.units import Array
+
+_NEVER = np.iinfo(np.int64).max
+
+
+class _Faulted(RowState):
+    def __init__(self, rows: int) -> None:
+        self.clock_offset_s = np.zeros(rows)
+        self.back_at_tick = np.zeros(rows, np.int64)
+        self.crashed = np.zeros(rows, bool)
+
+
+class ScriptedNode(HostedNode):
+    def __init__(
+        self,
+        fleet: Fleet,
+        placement: Placement,
+        rule: type[Rule],
+        radio: RadioSettings,
+        radio_events: Iterable[RadioEvent],
+        faults: Iterable[Fault],
+        seed: int,
+        disk: Disk,
+        nonce: int = 0,
+    ) -> None:
+        core = Node(fleet, rule, placement, seed, nonce)
+        self.medium = Medium(core.ids, fleet.neighbors, radio, radio_events, seed, core.frame_type)
+        super().__init__(core, self.medium, disk, nonce)
+        self._agenda = Agenda(faults)
+        self._faulted = _Faulted(len(fleet))
+        self._frozen: tuple[Array, Saved] | None = None
+        self._next_waking_tick = _NEVER
+
+    def add(self, event: Fault | RadioEvent) -> None:
+        if isinstance(event, Fault):
+            self._agenda.add(event)
+        else:
+            self.medium.add(event)
+
+    def step(self, tick: int, clock_s: float | Array, measurements: Array) -> Output:
+        self._suffer(tick)
+        return super().step(tick, self._faulted.clock_offset_s + clock_s, measurements)
+
+    def _grow(self, fleet: Fleet, placement: Placement, relinked: Sequence[int]) -> Array:
+        self._thaw()
+        old_rows = super()._grow(fleet, placement, relinked)
+        before, self._faulted = self._faulted, _Faulted(len(fleet))
+        self._faulted.restore(old_rows, before.save(np.arange(len(old_rows))))
+        self._freeze()
+        return old_rows
+
+    def _suffer(self, tick: int) -> None:
+        due = self._agenda.due(tick)
+        if not due and tick < self._next_waking_tick:
+            return
+        self._thaw()
+        faulted, awake = self._faulted, self.core.awake
+        for fault in due:
+            rows, _ = self.core.rows(np.array(fault.ids, np.uint32))
+            if fault.kind == "clock":
+                faulted.clock_offset_s[rows] += fault.by_s
+                continue
+            faulted.back_at_tick[rows] = np.maximum(faulted.back_at_tick[rows], fault.end_tick)
+            if fault.kind == "crash":
+                faulted.crashed[rows] = True
+                self._stop(tick, rows, fault.disk)
+        awake[:] = faulted.back_at_tick <= tick
+        self._next_waking_tick = int(faulted.back_at_tick[~awake].min(initial=_NEVER))
+        if len(rows := np.flatnonzero(faulted.crashed & awake)):
+            faulted.crashed[rows] = False
+            self._restart(rows)
+        self._freeze()
+
+    def _freeze(self) -> None:
+        """Paused rows are stepped with the rest, and what they did is undone by `_thaw`."""
+        if len(rows := np.flatnonzero(~self.core.awake & ~self._faulted.crashed)):
+            self._frozen = rows, self.core.save(rows)
+
+    def _thaw(self) -> None:
+        if self._frozen:
+            self.core.restore(*self._frozen)
+            self._frozen = None
