@@ -84,11 +84,11 @@ class Node:
             frames, senders = _chosen(frames, running[senders]), senders[running[senders]]
         self._report(outcome, standing.soc)
         return Output(
-            writes=registry.shelf.collect(),
+            writes=registry.take_writes(),
             commands=_chosen(*registry.commands(measured, fresh, outcome)),
             frames=frames,
             sender_rows=senders,
-            mail=registry.post.collect(),
+            mail=registry.take_mail(),
             answers=registry.answers(),
             reports=_chosen(self._state.reports, running),
             running=running,
@@ -181,7 +181,7 @@ class Node:
             "members": int((columns.member & self.awake).sum()),
             "waiting": int((~columns.ready & self.awake & ~self.fenced).sum()),
             "fenced": int(self.fenced.sum()),
-            "malformed_mail": self._registry.post.malformed,
+            "malformed_mail": self._registry.malformed_mail,
         }
 
     def row(self, device: int) -> int:

@@ -14,8 +14,10 @@ from fairvolt.errors import InputError
 from fairvolt.host.node_faults import Fault
 from fairvolt.radio.links import RadioEvent
 from fairvolt.scenario.model import RadioSettings
+from fairvolt.units import Array
 
 FORMAT = 1
+SETTING_DEFAULTS: dict[str, Any] = {}  # for a field that an older share lacks, where 0 would be wrong
 
 
 @dataclass(frozen=True)
@@ -57,9 +59,9 @@ def read_share(path: Path) -> Share:
     try:
         with np.load(path) as saved:
             rest = json.loads(saved["rest"].tobytes())
-            if rest["format"] != FORMAT or saved["settings"].dtype != SETTINGS:
+            if rest["format"] != FORMAT:
                 raise ValueError("another version of fairvolt wrote it; prepare the cluster again")
-            fleet = Fleet(saved["settings"], saved["neighbors"], saved["relays"])
+            fleet = Fleet(_current_settings(saved["settings"]), saved["neighbors"], saved["relays"])
             placement = Placement(np.full(len(fleet), rest["host"]), saved["neighbor_hosts"], rest["hosts"])
     except (OSError, ValueError, KeyError, EOFError, zipfile.BadZipFile) as error:
         raise InputError(f"{path}: cannot read this host's share: {error}") from error
@@ -75,6 +77,14 @@ def read_share(path: Path) -> Share:
         radio_events=[event for event in events if isinstance(event, RadioEvent)],
         faults=[event for event in events if isinstance(event, Fault)],
     )
+
+
+def _current_settings(stored: Array) -> Array:
+    """By field name, since settings are added and dropped between versions."""
+    settings = np.zeros(len(stored), SETTINGS)
+    for name in SETTINGS.names or ():
+        settings[name] = stored[name] if name in (stored.dtype.names or ()) else SETTING_DEFAULTS.get(name, 0)
+    return settings
 
 
 def event_entry(event: RadioEvent | Fault) -> dict[str, Any]:
