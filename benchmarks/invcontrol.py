@@ -31,7 +31,7 @@ from fairvolt.units import BATTERY, KVAR_SHARE, SENSOR, SOLAR, TICKS_PER_S
 VOLT_VAR = [1, 1, 0, 0, -1, -1]
 CONTROL = [
     f"new xycurve.volt_var npts=6 xarray=[0.5 0.92 0.98 1.02 1.08 1.5] yarray={VOLT_VAR}",
-    "new xycurve.volt_watt npts=4 xarray=[0.5 1.06 1.10 1.5] yarray=[1 1 0.2 0.2]",
+    "new xycurve.volt_watt npts=4 xarray=[0.5 1.06 1.10 1.5] yarray=[1 1 0 0]",
     # A time constant of 2.17 s makes 90% of a change in the standard's 5 s.
     "new invcontrol.ieee1547 combimode=vv_vw vvc_curve1=volt_var voltwatt_curve=volt_watt voltage_curvex_ref=rated"
     " refreactivepower=varmax rateofchangemode=lpf lpftau=2.17 eventlog=no",

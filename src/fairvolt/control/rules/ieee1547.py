@@ -1,29 +1,54 @@
-"""IEEE 1547-2018 with the category B defaults: volt-var and volt-watt by each inverter's own voltage, and no radio."""
+"""IEEE 1547-2018 volt-var and volt-watt, by each inverter's own voltage and with no radio."""
 
 import math
+from dataclasses import dataclass
+from typing import ClassVar
 
 import numpy as np
 
-from fairvolt.control.reading import clip
 from fairvolt.control.rule import Decision, Heard, Lanes, Rule, View
+from fairvolt.control.rule_options import require_within
 from fairvolt.signals import Why
-from fairvolt.units import SOLAR, TICK_S, Array
+from fairvolt.units import KVAR_SHARE, SOLAR, TICK_S, Array
 
-_VOLT_VAR_PU = (0.92, 0.98, 1.02, 1.08)
-_VOLT_VAR_RATIO = (1.0, 0.0, 0.0, -1.0)  # of 0.44 kva
-_VOLT_VAR_RESPONSE_S = 5.0
-_VOLT_WATT_PU = (1.06, 1.10)
-_VOLT_WATT_RESPONSE_S = 10.0
-_LEAST_POWER_SHARE = 0.2  # of the rating, where the volt-watt curve ends
+_DARK = 1e-6  # a share of full sun
+
+
+@dataclass(frozen=True)
+class Curves:
+    """The standard's category B defaults, under its names. A response time is the time to make 90% of a change."""
+
+    v1: float = 0.92
+    v2: float = 0.98
+    v3: float = 1.02
+    v4: float = 1.08
+    q1: float = KVAR_SHARE  # share of kva injected at and below v1
+    q4: float = KVAR_SHARE  # share of kva absorbed at and above v4
+    var_response_s: float = 5.0
+    watt_v1: float = 1.06
+    watt_v2: float = 1.10
+    p2: float = 0.0  # share of its rating that solar may give at and above watt_v2; 1 turns volt-watt off
+    watt_response_s: float = 10.0
+
+    def __post_init__(self) -> None:
+        require_within(self, 0.5, 1.5, "v1", "v2", "v3", "v4", "watt_v1", "watt_v2")
+        require_within(self, 0, KVAR_SHARE, "q1", "q4")
+        require_within(self, 0, 1, "p2")
+        require_within(self, TICK_S, 600, "var_response_s", "watt_response_s")
+        if not self.v1 < self.v2 <= self.v3 < self.v4:
+            raise ValueError(f"v1 to v4 must rise, and are {self.v1:g}, {self.v2:g}, {self.v3:g} and {self.v4:g}")
+        if not self.watt_v1 < self.watt_v2:
+            raise ValueError(f"watt_v1 is {self.watt_v1:g}, and must be below watt_v2, which is {self.watt_v2:g}")
 
 
 def _share_each_tick(response_s: float) -> float:
-    """The standard's response time is the time to make 90% of a change."""
     return 1 - math.pow(0.1, TICK_S / response_s)
 
 
 class VoltVarWatt(Rule):
     """Batteries give vars only: they export nothing here, so volt-watt has nothing to limit."""
+
+    options: ClassVar[Curves] = Curves()
 
     def __init__(self, lanes: Lanes) -> None:
         super().__init__(lanes)
@@ -32,15 +57,16 @@ class VoltVarWatt(Rule):
         self._is_solar = lanes.settings["kind"] == SOLAR
 
     def step(self, view: View, heard: Heard) -> Decision:
-        v_pu = np.where(view.member & np.isfinite(view.v_pu), view.v_pu, 1)
-        ratio = np.interp(v_pu, _VOLT_VAR_PU, _VOLT_VAR_RATIO)
-        power_share = np.interp(v_pu, _VOLT_WATT_PU, (1, _LEAST_POWER_SHARE))
-        self._ratio += (ratio - self._ratio) * _share_each_tick(_VOLT_VAR_RESPONSE_S)
-        self._power_share += (power_share - self._power_share) * _share_each_tick(_VOLT_WATT_RESPONSE_S)
+        curves, seeing = self.options, view.member & np.isfinite(view.v_pu)
+        corners = (curves.v1, curves.v2, curves.v3, curves.v4), (curves.q1 / KVAR_SHARE, 0, 0, -curves.q4 / KVAR_SHARE)
+        ratio = np.where(seeing, np.interp(view.v_pu, *corners), 0)
+        power_share = np.where(seeing, np.interp(view.v_pu, (curves.watt_v1, curves.watt_v2), (1, curves.p2)), 1)
+        self._ratio += (ratio - self._ratio) * _share_each_tick(curves.var_response_s)
+        self._power_share += (power_share - self._power_share) * _share_each_tick(curves.watt_response_s)
         return Decision(self._ratio.copy(), np.where(ratio != 0, np.uint8(Why.DROOP), np.uint8(Why.IDLE)))
 
     def power(self, view: View, decision: Decision) -> tuple[Array, Array]:
-        curtailed = clip(1 - self._power_share / np.fmax(view.sun, _LEAST_POWER_SHARE), 0, 1) * self._is_solar
+        curtailed = (1 - self._power_share / np.fmax(view.sun, _DARK)).clip(0, 1) * self._is_solar
         return -curtailed * view.reach.absorb_limit_kw, decision.ratio * view.reach.kvar
 
 
