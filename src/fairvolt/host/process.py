@@ -64,7 +64,7 @@ class HostProcess:
             self._node = ScriptedNode(
                 share.fleet,
                 share.placement,
-                find_rule(plan["control"]),
+                find_rule(plan["control"], folder.path),
                 share.radio,
                 share.radio_events,
                 share.faults,

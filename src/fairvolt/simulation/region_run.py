@@ -38,7 +38,7 @@ class VirtualCluster:
         self.node = ScriptedNode(
             fleet,
             Placement.of(fleet, hosts, host_count),
-            find_rule(control) if isinstance(control, str) else control,
+            find_rule(control),
             region.radio,
             radio_events(region),
             faults(region, hosts),
