@@ -15,7 +15,6 @@ from fairvolt.errors import InputError
 from fairvolt.grid.network import build_network
 from fairvolt.grid.weather import Weather
 from fairvolt.launch.compare import run as comparing
-from fairvolt.launch.compare.page import write_comparison
 from fairvolt.launch.compare.table import table_rows
 from fairvolt.record import layout
 from fairvolt.record.read import Record
@@ -158,7 +157,6 @@ def compare(
             summaries = comparing.compare(scenario, Path(folder), rules, seed, jobs)
     else:
         summaries = comparing.compare(scenario, Path(out), rules, seed, jobs)
-        write_comparison(scenario, Path(out), summaries)
     return pd.DataFrame(table_rows(summaries)).set_index("rule")
 
 

@@ -7,10 +7,11 @@ import sys
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures.process import BrokenProcessPool
 from multiprocessing.connection import Connection
 from typing import TypeVar
 
-from fairvolt.errors import InputError
+from fairvolt.errors import CutShort, InputError
 
 Task = TypeVar("Task")
 Result = TypeVar("Result")
@@ -39,6 +40,8 @@ def in_parallel(work: Callable[[Task], Result], tasks: Sequence[Task], jobs: int
             futures = [pool.submit(work, task) for task in tasks][::-1]
             while futures:
                 yield futures.pop().result()
+        except BrokenProcessPool as error:
+            raise CutShort("a worker process was killed, perhaps for lack of memory; fewer --jobs need less") from error
         except BaseException:
             held.close()
             raise

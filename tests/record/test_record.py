@@ -173,6 +173,7 @@ def test_a_new_run_replaces_a_record_and_nothing_else(tmp_path):
     start_record(tmp_path, replace(SCENARIO, name="second"))
     assert (tmp_path / "notes.txt").read_text() == "mine"
     assert not (tmp_path / "summary.json").exists()
+    assert (tmp_path / "earlier-1/summary.json").read_text() == "mine"
     assert read(tmp_path) == [[], []]
 
 
@@ -180,7 +181,7 @@ def test_a_new_run_replaces_a_record_and_nothing_else(tmp_path):
 def test_a_users_own_file_with_one_of_our_names_is_never_replaced(tmp_path, name):
     (tmp_path / name).parent.mkdir(exist_ok=True)
     (tmp_path / name).write_text("mine")
-    with pytest.raises(InputError, match="no part of a fairvolt record"):
+    with pytest.raises(InputError, match="not on this folder's list"):
         start_record(tmp_path, SCENARIO)
     assert (tmp_path / name).read_text() == "mine"
 

@@ -5,9 +5,13 @@ import importlib
 import io
 import os
 import sys
+import traceback
 from collections.abc import Sequence
+from contextlib import suppress
 
-from fairvolt.errors import InputError
+from fairvolt.errors import CutShort, InputError
+
+BAD_INPUT, CUT_SHORT = 2, 3  # 1 is for a broken promise alone
 
 COMMANDS = {
     "run": "run a scenario on real processes in real time, then audit it",
@@ -36,7 +40,33 @@ def main(argv: Sequence[str] | None = None) -> int:
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="replace")  # for names that the terminal cannot show
-    words = list(sys.argv[1:] if argv is None else argv)
+    try:
+        args = _parsed(list(sys.argv[1:] if argv is None else argv))
+        return args.main(args)
+    except InputError as error:
+        return _failed(BAD_INPUT, *error.problems)
+    except BrokenPipeError:
+        return BAD_INPUT
+    except OSError as error:
+        return _failed(BAD_INPUT, str(error))
+    except CutShort as error:
+        return _failed(CUT_SHORT, str(error))
+    except MemoryError:
+        return _failed(CUT_SHORT, "out of memory; a smaller scenario or fewer --jobs need less")
+    except KeyboardInterrupt:
+        return 130
+    except Exception:
+        return _failed(CUT_SHORT, f"crashed, so this is no verdict:\n{traceback.format_exc()}")
+
+
+def _failed(code: int, *problems: str) -> int:
+    with suppress(OSError):
+        for problem in problems:
+            print(f"fairvolt: {problem}", file=sys.stderr)
+    return code
+
+
+def _parsed(words: list[str]) -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="fairvolt", description="Leaderless voltage control for batteries and solar.")
     commands = parser.add_subparsers(dest="command", required=True, metavar="COMMAND")
     for name, summary in COMMANDS.items():
@@ -45,16 +75,4 @@ def main(argv: Sequence[str] | None = None) -> int:
             module = importlib.import_module(f"{__name__}.{name.replace('-', '_')}_command")
             module.configure(command)
             command.set_defaults(main=module.main)
-    args = parser.parse_args(words)
-    try:
-        return args.main(args)
-    except InputError as error:
-        for problem in error.problems:
-            print(f"fairvolt: {problem}", file=sys.stderr)
-        return 2
-    except OSError as error:  # uncaught, it would exit with 1, which means a broken promise
-        if not isinstance(error, BrokenPipeError):
-            print(f"fairvolt: {error}", file=sys.stderr)
-        return 2
-    except KeyboardInterrupt:
-        return 130
+    return parser.parse_args(words)

@@ -12,7 +12,9 @@ def configure(parser: argparse.ArgumentParser) -> None:
 def main(args: argparse.Namespace) -> int:
     from fairvolt.audit.check import check
     from fairvolt.audit.summary import exit_code, print_table
+    from fairvolt.files import Lock
 
-    summary = check(args.dir, args.jobs)
+    with Lock(args.dir):
+        summary = check(args.dir, args.jobs)
     print_table(summary)
     return exit_code(summary)

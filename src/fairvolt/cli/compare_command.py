@@ -26,7 +26,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
 
 def main(args: argparse.Namespace) -> int:
     from fairvolt.commissioning.preflight.checks import warn
-    from fairvolt.launch.compare.page import write_comparison
+    from fairvolt.launch.compare.page import PAGE, TABLE
     from fairvolt.launch.compare.run import USUAL_RULES, compare
     from fairvolt.launch.compare.table import table_text
     from fairvolt.scenario.load import load_scenario
@@ -37,6 +37,5 @@ def main(args: argparse.Namespace) -> int:
     print(f"Simulating {size} under each rule...", file=sys.stderr)
     summaries = compare(scenario, args.out, args.rules or USUAL_RULES, args.seed, args.jobs)
     print(table_text(summaries))
-    page, table = write_comparison(scenario, args.out, summaries)
-    print(f"\nWrote {page} and {table}")
+    print(f"\nWrote {args.out / PAGE} and {args.out / TABLE}")
     return 0

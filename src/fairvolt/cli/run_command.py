@@ -4,8 +4,7 @@ import sys
 from pathlib import Path
 
 from fairvolt.cli.process_options import add_cluster_options, chosen_scenario
-
-_CUT_SHORT = 3
+from fairvolt.errors import CutShort
 
 
 def configure(parser: argparse.ArgumentParser) -> None:
@@ -24,7 +23,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
 
 def main(args: argparse.Namespace) -> int:
     from fairvolt.audit.summary import exit_code, print_table
-    from fairvolt.cluster.launcher.run import CutShort, Options, run
+    from fairvolt.cluster.launcher.run import Options, run
 
     port = None if args.no_dashboard else args.port
     scenario, options = chosen_scenario(args), Options(args.control, args.hosts, args.grids, port, quiet=args.quiet)
@@ -32,8 +31,7 @@ def main(args: argparse.Namespace) -> int:
     try:
         summary = run(scenario, args.out, options)
     except CutShort as error:
-        print(f"fairvolt: {error}. {advice}", file=sys.stderr)
-        return _CUT_SHORT
+        raise CutShort(f"{error}. {advice}") from error
     except KeyboardInterrupt:
         print(f"fairvolt: interrupted. {advice}", file=sys.stderr)
         raise

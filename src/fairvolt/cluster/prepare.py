@@ -8,6 +8,7 @@ from pathlib import Path
 
 import numpy as np
 
+from fairvolt import files
 from fairvolt.commissioning.commission import commission
 from fairvolt.commissioning.placement import STRIPE, place
 from fairvolt.control.rules import find_rule
@@ -38,7 +39,16 @@ def prepare(
     grids: int | None = None,
     addresses: Addresses | None = None,
 ) -> ClusterFolder:
-    """Without `addresses`, every process gets a free port on loopback."""
+    """Fills a new folder, whole or not at all. Without `addresses`, every process gets a free port on loopback."""
+    files.require_new_folder(path)
+    with files.Claim(path, ()) as claim, claim.replacing() as draft:
+        write_cluster(scenario, draft, control, hosts, grids, addresses)
+    return ClusterFolder(path)
+
+
+def write_cluster(
+    scenario: Scenario, path: Path, control: str, hosts: int | None, grids: int | None, addresses: Addresses | None
+) -> ClusterFolder:
     find_rule(control)
     regions = split(scenario)
     if addresses:
@@ -66,18 +76,13 @@ def prepare(
     for region, index in zip(regions, region_grids, strict=True):
         grid[scenario.devices.id.searchsorted(region.devices.id)] = index
     host, folder = place(scenario, hosts), ClusterFolder(path)
-    try:
-        if path.exists() and any(path.iterdir()):
-            raise InputError(f"{path}: is not empty, and a new cluster needs a new folder")
-        folder.share_path(0).parent.mkdir(parents=True)
-        folder.make_secrets()
-        folder.addresses_path.write_text(addresses.text(), encoding="utf-8")
-        folder.write_placement(scenario.devices.name.tolist(), host.tolist())
-        write_scenario(scenario, folder.scenario_path)
-        _write_shares(scenario, folder, cluster, host, grid)
-        folder.plan_path.write_text(json.dumps(plan) + "\n", encoding="utf-8")
-    except OSError as error:
-        raise InputError(f"cannot write a cluster's files in {path}: {error.strerror}") from error
+    folder.share_path(0).parent.mkdir(parents=True)
+    folder.make_secrets()
+    folder.addresses_path.write_text(addresses.text(), encoding="utf-8")
+    folder.write_placement(scenario.devices.name.tolist(), host.tolist())
+    write_scenario(scenario, folder.scenario_path)
+    _write_shares(scenario, folder, cluster, host, grid)
+    folder.plan_path.write_text(json.dumps(plan) + "\n", encoding="utf-8")
     return folder
 
 

@@ -16,20 +16,14 @@ SIGNALS = "signals"
 EVENTS = "events.jsonl"
 REQUESTS = "requests.jsonl"
 JOINS = "joins.jsonl"
+HOSTS = "hosts.json"
 KEPT_SUMMARY = "live-summary.json"
-# What a new run removes of an earlier record: the above, and what was worked out from them.
-OWN_NAMES = (
-    SCENARIO,
-    DEVICES,
-    SIGNALS,
-    EVENTS,
-    REQUESTS,
-    JOINS,
-    KEPT_SUMMARY,
-    "summary.json",
-    "series.npz",
-    "report.html",
-)
+REPORT = "report.html"
+CLUSTER = "cluster"
+
+GROWING = (EVENTS, REQUESTS, JOINS)
+EVIDENCE = (SCENARIO, DEVICES, SIGNALS, HOSTS, *GROWING)
+DERIVED = ("summary.json", "series.npz", "accounts.csv", REPORT, "replay.json")
 
 LIGHT_EVERY_TICKS = TICKS_PER_S
 
@@ -56,8 +50,3 @@ def region_prefix(region: Scenario) -> str:
 def piece_paths(folder: Path, stem: str) -> tuple[Path, Path]:
     """A piece is some seconds of one region: a file of public columns and a file of signals."""
     return folder / DEVICES / f"{stem}.parquet", folder / SIGNALS / f"{stem}.arrow"
-
-
-def draft_of(path: Path) -> Path:
-    """Where a file is written before it is whole. Parquet readers skip names that start with a dot."""
-    return path.with_name(f".{path.name}")

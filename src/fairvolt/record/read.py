@@ -10,6 +10,7 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 
+from fairvolt import files
 from fairvolt.errors import InputError
 from fairvolt.grid.block import Block
 from fairvolt.grid.network import build_network
@@ -56,6 +57,22 @@ class Record:
                 raise InputError(f"{self.folder / layout.JOINS}: cannot add {entry.get('name')!r}: {error}") from error
         live = [parse_event(table, scenario, number) for number, table in enumerate(tables, first_number)]
         return replace(scenario, events=tuple(sorted([*scenario.events, *live], key=lambda event: event.tick)))
+
+    def lock(self) -> files.Lock:
+        """While it is held, no new run replaces this record."""
+        return files.Lock(self.folder)
+
+    def hosts(self) -> Array | None:
+        """The host of each of the scenario's devices, or -1. None for a record from before they were stored."""
+        path = self.folder / layout.HOSTS
+        if not path.exists():
+            return None
+        host = _parsed(path.read_bytes(), str(path))
+        names = self.scenario.devices.name.tolist()
+        host |= {entry["name"]: entry["neighbor_hosts"][0] for entry in self._lines(layout.JOINS)}
+        if not all(type(number) is int and 0 <= number < 2**31 for number in host.values()):
+            raise InputError(f"{path}: a host must be a whole number from 0")
+        return np.array([host.get(name, -1) for name in names], int)
 
     def regions(self) -> list[Scenario]:
         return self._regions

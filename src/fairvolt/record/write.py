@@ -1,8 +1,8 @@
 """Writing a record. Each file appears whole or not at all, so what a killed writer leaves can be read."""
 
 import json
-import shutil
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -10,6 +10,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from fairvolt import files
 from fairvolt.errors import InputError
 from fairvolt.grid.block import Block
 from fairvolt.record import layout
@@ -30,21 +31,55 @@ _SIGNAL_SCHEMA = pa.schema(
 )
 
 
-def start_record(out: Path | str, scenario: Scenario, record: str = "full", **info: Any) -> None:
-    """Makes `out` an empty record of this scenario, in place of any earlier record. `info` goes into run.json."""
+def claim_record(out: Path | str, with_cluster: bool = False) -> files.Claim:
+    """The right to replace the record in `out`, if any, with all that was worked out from it."""
     out = Path(out)
+    names, earlier = [layout.INFO, layout.KEPT_SUMMARY, *layout.EVIDENCE, *layout.DERIVED], _earlier_info(out)
+    if earlier is None or files.is_listed(out, layout.INFO):
+        with_cluster |= files.is_listed(out, f"{layout.CLUSTER}/cluster.json")
+        return files.Claim(out, names + [layout.CLUSTER] * with_cluster, layout.DERIVED if earlier else ())
+    # Without a list nothing shows what its owner has changed, and without a lock only its end shows that it is over.
+    if not earlier.get("complete"):
+        raise InputError(
+            f"{out}: holds an unfinished run of an earlier fairvolt, which may still be running; "
+            "remove it, or choose another folder"
+        )
+    launched = "cluster" in earlier and (out / layout.CLUSTER / "logs" / "grid-0.jsonl").exists()
+    return files.Claim(out, names + [layout.CLUSTER] * (with_cluster or launched), names + [layout.CLUSTER] * launched)
+
+
+@contextmanager
+def starting_record(
+    claim: files.Claim, scenario: Scenario, record: str, placement: Array | None, info: Mapping[str, Any]
+) -> Iterator[Path]:
+    """Yields the draft of an empty record, to add to. `info`, as it is by then, goes into run.json."""
     if record not in ("full", "light"):
         raise InputError(f"a record is 'full' or 'light', not {record!r}")
-    try:
-        out.mkdir(parents=True, exist_ok=True)
-        _clear(out)
+    with claim.replacing() as draft:
+        yield draft
         begun = {"fairvolt_record": True, "format": layout.FORMAT, "scenario": scenario.name, "seed": scenario.seed}
-        _write_json(out / layout.INFO, begun | {"record": record, "complete": False, "notes": []} | info)
-        for name in (layout.SCENARIO, layout.DEVICES, layout.SIGNALS):
-            (out / name).mkdir()
-        write_scenario(scenario, out / layout.SCENARIO)
-    except OSError as error:
-        raise InputError(f"cannot write a record in {out}: {error.strerror}") from error
+        begun |= {"record": record, "complete": False, "notes": [], **info}
+        (draft / layout.INFO).write_text(_as_json(begun), encoding="utf-8")
+        if placement is not None:
+            hosts = dict(zip(scenario.devices.name.tolist(), placement.tolist(), strict=True))
+            (draft / layout.HOSTS).write_text(json.dumps(hosts, indent=0), encoding="utf-8")
+        for name in (layout.DEVICES, layout.SIGNALS):
+            (draft / name).mkdir()
+        write_scenario(scenario, draft / layout.SCENARIO)
+    files.start_growing(claim.folder, layout.GROWING)
+
+
+def start_record(
+    out: Path | str, scenario: Scenario, record: str = "full", placement: Array | None = None, **info: Any
+) -> files.Lock:
+    """Makes `out` an empty record, with each device's host as `placement` says. Keep the lock while writing."""
+    claim = claim_record(out)
+    try:
+        with starting_record(claim, scenario, record, placement, info):
+            return claim
+    except BaseException:
+        claim.close()
+        raise
 
 
 def finish_record(out: Path | str, **info: Any) -> dict[str, Any]:
@@ -52,6 +87,8 @@ def finish_record(out: Path | str, **info: Any) -> dict[str, Any]:
     path = Path(out) / layout.INFO
     finished = json.loads(path.read_bytes()) | {"complete": True} | info
     _write_json(path, finished)
+    if finished["complete"]:
+        files.stop_growing(path.parent, layout.GROWING)
     return finished
 
 
@@ -65,27 +102,20 @@ def append_event(out: Path | str, table: Mapping[str, Any]) -> None:
         file.write(json.dumps(table) + "\n")
 
 
+def _as_json(content: Mapping[str, Any]) -> str:
+    return json.dumps(content, indent=2) + "\n"
+
+
 def _write_json(path: Path, content: Mapping[str, Any]) -> None:
-    layout.draft_of(path).write_text(json.dumps(content, indent=2) + "\n", encoding="utf-8")
-    layout.draft_of(path).replace(path)
+    files.write_text(path, _as_json(content), "", set_aside=True)
 
 
-def _clear(out: Path) -> None:
-    present = [out / name for name in (layout.INFO, *layout.OWN_NAMES) if (out / name).exists()]
-    if present and not _is_record(out):
-        raise InputError(f"{present[0]} exists and is no part of a fairvolt record; choose another folder for --out")
-    for path in present[1:]:
-        if path.is_dir() and not path.is_symlink():
-            shutil.rmtree(path)
-        else:
-            path.unlink()
-
-
-def _is_record(out: Path) -> bool:
+def _earlier_info(out: Path) -> dict[str, Any] | None:
     try:
-        return json.loads((out / layout.INFO).read_bytes())["fairvolt_record"] is True
+        info = json.loads((out / layout.INFO).read_bytes())
+        return info if info["fairvolt_record"] is True else None
     except (OSError, ValueError, KeyError, TypeError):
-        return False
+        return None
 
 
 class Recorder:
@@ -110,7 +140,7 @@ class Recorder:
             return
         if self._piece is None:
             stem = f"{self._prefix}tick{block.first_tick:09}-part{self._part}"
-            self._piece = _Piece(layout.piece_paths(self._out, stem), block.first_tick)
+            self._piece = _Piece(self._out, stem, block.first_tick)
         columns = {
             name: np.ascontiguousarray(getattr(block, name)[kept], kind).ravel()
             for name, kind in (layout.PUBLIC_COLUMNS | layout.SIGNAL_COLUMNS).items()
@@ -131,12 +161,12 @@ class Recorder:
 
 
 class _Piece:
-    def __init__(self, paths: tuple[Path, Path], first_tick: int) -> None:
-        self.first_tick = first_tick
-        self._paths = paths
-        for path in paths:
+    def __init__(self, out: Path, stem: str, first_tick: int) -> None:
+        self.first_tick, self._out, self._paths = first_tick, out, layout.piece_paths(out, stem)
+        for path in self._paths:
             path.parent.mkdir(parents=True, exist_ok=True)
-        public, signals = map(layout.draft_of, self._paths)
+        # Not beside the pieces, where DuckDB and Polars would trip over them.
+        self._drafts = public, signals = files.draft_in(out), files.draft_in(out)
         self._public = pq.ParquetWriter(
             public,
             _PUBLIC_SCHEMA,
@@ -164,8 +194,8 @@ class _Piece:
         self._public.close()
         self._signals.close()
         self._file.close()
-        for path in self._paths:  # the signals last: they say that the piece exists
-            layout.draft_of(path).replace(path)
+        for draft, path in zip(self._drafts, self._paths, strict=True):  # the signals last: they say that it exists
+            files.publish(self._out, draft, path)
 
 
 def _column(values: Array) -> pa.Array:

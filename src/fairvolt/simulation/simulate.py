@@ -73,8 +73,24 @@ def simulate(
     if hosts > MAX_HOSTS:
         raise InputError(f"hosts: at most {MAX_HOSTS:,}, not {hosts:,}")
     host = place(scenario, hosts)
-    start_record(out, scenario, record, mode="simulate", control=control, hosts=hosts, bundle_devices=BUNDLE_DEVICES)
+    info = {"mode": "simulate", "control": control, "hosts": hosts, "bundle_devices": BUNDLE_DEVICES}
+    teams = _teams(scenario, out, control, host, jobs, record == "light", node_factory)
+    with start_record(out, scenario, record, host, **info):
+        results = list(in_parallel(_run_team, teams, jobs))
+        findings = [found for team_findings, _ in results for found in team_findings]
+        requests = sorted((line for _, log in results for line in log), key=itemgetter("t_s", "device"))
+        append_lines(out / layout.REQUESTS, requests)
+        info = finish_record(out, ticks=scenario.ticks, wall_s=round(time.monotonic() - began_s, 3))
+        summary = summarize(findings, requests, info)
+        write_summary(out, summary, findings)
+        if record == "light":
+            keep_summary(out, summary)
+    return summary
 
+
+def _teams(
+    scenario: Scenario, out: Path, control: str, host: Array, jobs: int, light: bool, node_factory: ControlFactory
+) -> list[_Team]:
     regions = bundled_regions(scenario, BUNDLE_DEVICES)
     block_s = _BLOCK_ROWS // (TICKS_PER_S * max(len(region.devices) for region in regions) + 1)
     shares, block_ticks = _share_out(regions, jobs), TICKS_PER_S * min(max(block_s, 1), _LONGEST_BLOCK_S)
@@ -86,17 +102,8 @@ def simulate(
         rows = np.searchsorted(scenario.devices.id, whole.devices.id)
         factory = partial(VirtualCluster, fleet=fleet.take(rows)) if node_factory is VirtualCluster else node_factory
         make_control = partial(factory, whole, control, host[rows], host_count)
-        teams.append(_Team(whole, share, host[rows], make_control, out, record == "light", block_ticks))
-    results = list(in_parallel(_run_team, teams, jobs))
-    findings = [found for team_findings, _ in results for found in team_findings]
-    requests = sorted((line for _, log in results for line in log), key=itemgetter("t_s", "device"))
-    append_lines(out / layout.REQUESTS, requests)
-    info = finish_record(out, ticks=scenario.ticks, wall_s=round(time.monotonic() - began_s, 3))
-    summary = summarize(findings, requests, info)
-    write_summary(out, summary, findings)
-    if record == "light":
-        keep_summary(out, summary)
-    return summary
+        teams.append(_Team(whole, share, host[rows], make_control, out, light, block_ticks))
+    return teams
 
 
 def _share_out(regions: list[Scenario], jobs: int) -> list[list[Scenario]]:

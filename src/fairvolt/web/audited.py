@@ -10,8 +10,6 @@ from fairvolt.errors import InputError
 from fairvolt.record import layout
 from fairvolt.record.read import Record
 
-_EVIDENCE = (layout.DEVICES, layout.SIGNALS, layout.SCENARIO, layout.EVENTS, layout.REQUESTS, layout.JOINS)
-
 
 def audited(record: Record, jobs: int | None = None) -> tuple[dict[str, Any], list[series.Series]]:
     found = _stored(record) or check(record.folder, jobs, must_save=True)
@@ -22,7 +20,7 @@ def audited(record: Record, jobs: int | None = None) -> tuple[dict[str, Any], li
 
 
 def _stored(record: Record) -> dict[str, Any] | None:
-    evidence = [record.folder / name for name in _EVIDENCE]
+    evidence = [record.folder / name for name in layout.EVIDENCE]
     evidence += [inner for path in evidence if path.is_dir() for inner in path.iterdir()]
     try:
         audited_ns = min((record.folder / name).stat().st_mtime_ns for name in (summary.FILE, series.FILE))

@@ -7,11 +7,8 @@ import json
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from importlib.resources import files
-from pathlib import Path
 from string import Template
 from typing import Any
-
-from fairvolt.errors import InputError
 
 _CHARTS = ("unpack", "dom", "colors", "chart")
 _RUN = (*_CHARTS, "world", "layers", "map", "profile", "device", "feeders", "trends", "standing", "view")
@@ -33,14 +30,6 @@ def report_page(name: str, data: Mapping[str, Any]) -> Page:
 
 def comparison_page(name: str, data: Mapping[str, Any]) -> Page:
     return _page(f"{name}, comparison", _asset("comparison.html"), (*_CHARTS, "comparison"), data)
-
-
-def write_text(path: Path, text: str) -> None:
-    try:
-        path.parent.mkdir(parents=True, exist_ok=True)
-        path.write_text(text, encoding="utf-8")
-    except OSError as error:
-        raise InputError(f"cannot write {path}: {error.strerror}") from error
 
 
 def _run_body(controls: str) -> str:

@@ -2,17 +2,20 @@
 
 from collections.abc import Sequence
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
+from fairvolt import files
 from fairvolt.audit.series import Series
 from fairvolt.errors import InputError
+from fairvolt.record import layout
 from fairvolt.record.read import Record
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import TICKS_PER_S
 from fairvolt.web.audited import audited
 from fairvolt.web.film import Camera, Frame, film_for_page
-from fairvolt.web.page import report_page, write_text
+from fairvolt.web.page import report_page
 from fairvolt.web.standing import standing_for_page
 from fairvolt.web.trends import trends_for_page
 from fairvolt.web.world import World
@@ -25,6 +28,16 @@ _MOST_CELLS = 6_000_000  # frames times buses and devices: it bounds the file, a
 
 def write_report(folder: Path | str, out: Path | str | None = None, jobs: int | None = None) -> Path:
     record = Record(folder)
+    path = record.folder / layout.REPORT if out is None else Path(out)
+    if out is not None:
+        files.require_replaceable(path, "report")
+    with record.lock():
+        page = report_page(record.scenario.name, _data(record, jobs))
+        files.write_text(path, page.html, "report", set_aside=out is None)
+    return path
+
+
+def _data(record: Record, jobs: int | None) -> dict[str, Any]:
     summary, series = audited(record, jobs)
     regions = record.regions()
     every_ticks = _every_ticks(record.scenario)
@@ -33,7 +46,7 @@ def write_report(folder: Path | str, out: Path | str | None = None, jobs: int | 
     if not all(frames):
         raise InputError(f"{record.folder}: the record holds no tick to show")
     world = World(regions)
-    data = {
+    return {
         "world": world.for_page(record.info),
         "film": film_for_page(frames, job_count(jobs)),
         "startFrame": _most_stressed(frames),
@@ -41,9 +54,6 @@ def write_report(folder: Path | str, out: Path | str | None = None, jobs: int | 
         "standing": standing_for_page(summary),
         "events": world.events_for_page(region.events for region in regions),
     }
-    path = record.folder / "report.html" if out is None else Path(out)
-    write_text(path, report_page(record.scenario.name, data).html)
-    return path
 
 
 def _every_ticks(scenario: Scenario) -> int:

@@ -5,7 +5,6 @@ import math
 import os
 import queue
 import shlex
-import shutil
 import signal
 import sys
 import time
@@ -16,16 +15,16 @@ from pathlib import Path
 from typing import Any
 
 from fairvolt.audit.check import check
-from fairvolt.cluster.grid_process.record import open_record
+from fairvolt.cluster.launcher.folder import launched_cluster
 from fairvolt.cluster.launcher.processes import Death, Processes
 from fairvolt.cluster.launcher.progress import Progress
-from fairvolt.cluster.prepare import prepare, process_counts
-from fairvolt.errors import InputError
+from fairvolt.cluster.prepare import process_counts
+from fairvolt.errors import CutShort, InputError
 from fairvolt.host.node_faults import faults
 from fairvolt.host.share import event_entry
 from fairvolt.operator.log import append_lines
 from fairvolt.radio.links import radio_event
-from fairvolt.record.write import append_event, finish_record
+from fairvolt.record.write import append_event, claim_record, finish_record
 from fairvolt.scenario.events import parse_event
 from fairvolt.scenario.limits import MAX_EVENTS
 from fairvolt.scenario.model import RADIO_KINDS, Event, Scenario
@@ -35,15 +34,10 @@ from fairvolt.wire.addresses import url
 from fairvolt.wire.folder import ClusterFolder
 from fairvolt.wire.service import allow_many_sockets
 
-CLUSTER = "cluster"
 _HOST_FAULTS = ("kill", "freeze", "wipe")
 _NOTICE_TICKS = 4  # a live event is dated ahead, so that every process learns of it in time
 _TURN_S = 0.05
 _SAFE_WAIT_S = 2.5  # until every command has expired and the hosts have noticed
-
-
-class CutShort(Exception):
-    """The run did not reach its end. What was recorded can be audited."""
 
 
 @dataclass(frozen=True)
@@ -63,11 +57,15 @@ def run(scenario: Scenario, out: Path, options: Options) -> dict[str, Any]:
     with ExitStack() as held:
         # A shell starts background jobs with SIGINT ignored.
         held.callback(signal.signal, signal.SIGINT, signal.signal(signal.SIGINT, signal.default_int_handler))
+        for number in (signal.SIGTERM, signal.SIGHUP):
+            if signal.getsignal(number) != signal.SIG_IGN:  # as under nohup
+                held.callback(signal.signal, number, signal.signal(number, lambda number, _: sys.exit(128 + number)))
+        claim = held.enter_context(claim_record(out, with_cluster=True))
         launcher = _Launcher(scenario, out, hosts, Progress(scenario, options.quiet))
         if options.dashboard_port is not None:  # before an earlier record goes, since the port may be taken
             held.callback(launcher.open_dashboard(options.control, options.dashboard_port).close)
-        folder = _prepare(scenario, out, options.control, hosts, grids)
-        launcher.see_through(folder)
+        with launched_cluster(claim, scenario, options.control, hosts, grids) as folder:
+            launcher.see_through(folder)
         finish_record(out, wall_s=round(time.monotonic() - began_s, 3), notes=launcher.notes())
         launcher.progress.say("Auditing the record.")
         summary = check(out)
@@ -75,23 +73,6 @@ def run(scenario: Scenario, out: Path, options: Options) -> dict[str, Any]:
             launcher.watch.drain()
             launcher.watch.dashboard.finish(summary)
     return summary
-
-
-def _prepare(scenario: Scenario, out: Path, control: str, hosts: int, grids: int) -> ClusterFolder:
-    earlier = ClusterFolder(out / CLUSTER)
-    try:
-        if earlier.plan_path.exists():
-            earlier.require_stopped()
-            shutil.rmtree(earlier.path)
-    except OSError as error:
-        raise InputError(f"cannot replace {earlier.path}: {error.strerror}") from error
-    folder = prepare(scenario, out / CLUSTER, control, hosts, grids)
-    try:
-        open_record(out, scenario, folder.plan())
-    except InputError:
-        shutil.rmtree(folder.path, ignore_errors=True)
-        raise
-    return folder
 
 
 class _Launcher:
@@ -123,8 +104,6 @@ class _Launcher:
         self._folder, self._plan = folder, folder.plan()
         self._introduce()
         with ExitStack() as held:
-            before = signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
-            held.callback(signal.signal, signal.SIGTERM, before)
             processes = Processes(self._folder, self._out)
             held.callback(processes.close)
             held.callback(self.progress.end_line)

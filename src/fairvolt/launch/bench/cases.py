@@ -118,7 +118,8 @@ class Bench:
         self, devices: int, hosts: int | None, cores: int | None, kill: bool = False
     ) -> tuple[Any, dict[str, Any]]:
         # Imported late: a child's peak memory counts from this process's, and `_simulated` reads that peak.
-        from fairvolt.cluster.launcher.run import CLUSTER, Options, run
+        from fairvolt.cluster.launcher.run import Options, run
+        from fairvolt.record.layout import CLUSTER
         from fairvolt.scenario.events import parse_event
         from fairvolt.scenario.load import load_scenario
 

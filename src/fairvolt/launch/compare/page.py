@@ -1,20 +1,21 @@
 """A comparison's files: one HTML page with the table and the plots, and the table as CSV."""
 
 import csv
-import io
 from pathlib import Path
 
 from fairvolt.audit.series import read_series
 from fairvolt.launch.compare.central import CENTRAL
 from fairvolt.launch.compare.table import COLUMNS, NOTE, Summaries, broken_promises, table_rows
 from fairvolt.scenario.model import Scenario
-from fairvolt.web.page import comparison_page, write_text
+from fairvolt.web.page import comparison_page
 from fairvolt.web.trends import overall_for_page
 from fairvolt.web.world import World
 
+PAGE, TABLE = "compare.html", "compare.csv"
 
-def write_comparison(scenario: Scenario, out: Path, summaries: Summaries) -> tuple[Path, Path]:
-    """`out` and `summaries` are those of `launch.compare.compare`."""
+
+def write_comparison(scenario: Scenario, out: Path, summaries: Summaries, draft: Path) -> None:
+    """Writes into `draft`. Each rule's record lies in `out`."""
     rules = []
     for rule, summary in summaries.items():
         lines = overall_for_page(read_series(out / rule))
@@ -35,12 +36,9 @@ def write_comparison(scenario: Scenario, out: Path, summaries: Summaries) -> tup
         "columns": [{"title": column.title, "unit": column.unit} for column in COLUMNS],
         "rules": rules,
     }
-    page, table = out / "compare.html", out / "compare.csv"
-    write_text(page, comparison_page(scenario.name, data).html)
-
-    rows, text = table_rows(summaries), io.StringIO()
-    writer = csv.DictWriter(text, list(rows[0]), lineterminator="\n")
-    writer.writeheader()
-    writer.writerows(rows)
-    write_text(table, text.getvalue())
-    return page, table
+    (draft / PAGE).write_text(comparison_page(scenario.name, data).html, encoding="utf-8")
+    rows = table_rows(summaries)
+    with (draft / TABLE).open("w", encoding="utf-8", newline="") as file:
+        writer = csv.DictWriter(file, list(rows[0]), lineterminator="\n")
+        writer.writeheader()
+        writer.writerows(rows)

@@ -6,9 +6,13 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from fairvolt import files
 from fairvolt.control.rules import DEFAULT_RULE, rule_names
 from fairvolt.errors import InputError
 from fairvolt.launch.compare.central import CENTRAL, CentralControl
+from fairvolt.launch.compare.page import PAGE, TABLE, write_comparison
+from fairvolt.record import layout
+from fairvolt.record.write import claim_record
 from fairvolt.scenario.model import Scenario
 from fairvolt.simulation.region_run import VirtualCluster
 from fairvolt.simulation.simulate import simulate
@@ -29,7 +33,7 @@ class _Task:
 def compare(
     scenario: Scenario, out: Path, rules: Sequence[str] = USUAL_RULES, seed: int | None = None, jobs: int | None = None
 ) -> dict[str, dict[str, Any]]:
-    """Each rule's summary. Its light record is left in the folder of its name under `out`."""
+    """Each rule's summary. `out` gets the page, the table and, under each rule's name, its light record."""
     known, rules = [*rule_names(), CENTRAL], list(dict.fromkeys(rules))
     if not rules or not set(rules) <= set(known):
         unknown = ", ".join(repr(rule) for rule in rules if rule not in known)
@@ -37,7 +41,14 @@ def compare(
     jobs = job_count(jobs)
     jobs_each = math.ceil(jobs / len(rules))  # rounded up, since the cheap rules soon leave their cores to the others
     tasks = [_Task(scenario, out / rule, rule, seed, jobs_each) for rule in rules]
-    return dict(zip(rules, in_parallel(_simulate, tasks, jobs), strict=True))
+    unlisted = any(not files.is_listed(info.parent, layout.INFO) for info in out.glob(f"*/{layout.INFO}"))
+    with files.Claim(out, (PAGE, TABLE), set_aside=(PAGE, TABLE) * unlisted) as claim:
+        for task in tasks:  # all are checked before any is replaced
+            claim_record(task.out).close()
+        summaries = dict(zip(rules, in_parallel(_simulate, tasks, jobs), strict=True))
+        with claim.replacing() as draft:
+            write_comparison(scenario, out, summaries, draft)
+    return summaries
 
 
 def _simulate(task: _Task) -> dict[str, Any]:

@@ -1,0 +1,343 @@
+"""The one rule for users' files: check first, lock a folder in use, replace atomically, and remove only what
+fairvolt wrote and nobody has changed.
+
+A folder's list, `.fairvolt-files`, has a line of JSON for each file written there, with its checksum. Lines are
+appended before the file appears, so the list is also right after a kill. The list is the folder's lock, too.
+"""
+
+import fcntl
+import hashlib
+import itertools
+import json
+import logging
+import os
+import secrets
+import shutil
+import weakref
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from fnmatch import fnmatchcase
+from pathlib import Path
+from typing import Any, Self
+
+from fairvolt.errors import InputError
+
+LIST = ".fairvolt-files"
+_DRAFT = ".fairvolt-draft"
+_BIG_BYTES = 1 << 20  # a larger file is not read again while its size and time are as listed
+_MOST_NAMED = 5
+
+_log = logging.getLogger(__name__)
+
+
+class Lock:
+    """Says that a folder is in use until it is closed, or its process ends. Any number may be held at once."""
+
+    _handle: int | None = None
+
+    def __init__(self, folder: Path | str) -> None:
+        self.folder = Path(folder)
+        with suppress(OSError):  # a folder with no list holds nothing that could be removed
+            self._take(os.O_RDONLY, fcntl.LOCK_SH, "is being replaced by another fairvolt command")
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        if self._handle is not None:
+            self._handle = None
+            self._release()
+
+    def _take(self, flags: int, how: int, refusal: str) -> None:
+        handle = os.open(self.folder / LIST, flags, 0o666)
+        self._release = weakref.finalize(self, os.close, handle)
+        try:
+            fcntl.flock(handle, how | fcntl.LOCK_NB)
+            if not os.fstat(handle).st_nlink:  # its last holder has just removed it
+                raise BlockingIOError
+        except BlockingIOError:
+            self._release()
+            raise InputError(f"{self.folder}: {refusal}") from None
+        self._handle = handle
+
+
+class Claim(Lock):
+    """The sole right to replace `names` (files, folders or glob patterns) in a folder. Nothing changes until then.
+
+    Raises InputError if the folder is in use, or if one of the names holds a file that somebody else wrote or changed.
+    Names that are also in `set_aside` are not refused then, but moved to `earlier-N` in the folder.
+    """
+
+    def __init__(self, folder: Path | str, names: Iterable[str], set_aside: Iterable[str] = ()) -> None:
+        self.folder = Path(folder)
+        self._names, self._aside = list(names), list(set_aside)
+        with writing_to(self.folder):
+            self._made = [path for path in (self.folder, *self.folder.parents) if not path.exists()]
+            self.folder.mkdir(parents=True, exist_ok=True)
+            refusal = "is in use by a fairvolt command that is still running; wait for it, or choose another folder"
+            self._take(os.O_RDWR | os.O_CREAT, fcntl.LOCK_EX, refusal)
+            try:
+                strict = [name for name in self._names if name not in self._aside]
+                _refuse(_List(self.folder), _files_under(self.folder, strict))
+            except BaseException:
+                self.close()
+                raise
+
+    @contextmanager
+    def replacing(self) -> Iterator[Path]:
+        """An empty folder to write in. If all goes well, its files take the place of the claimed names.
+
+        After that the claim is a plain Lock, which other readers and writers of the same work may share.
+        """
+        assert self._handle is not None
+        with writing_to(self.folder):
+            for left in self.folder.glob(f".*{_DRAFT}"):
+                _remove_draft(left)
+            draft = draft_in(self.folder)
+            draft.mkdir()
+            try:
+                yield draft
+                self._move_in(draft)
+            finally:
+                _remove_draft(draft)
+            fcntl.flock(self._handle, fcntl.LOCK_SH)
+
+    def close(self) -> None:
+        """A claim that wrote nothing leaves nothing."""
+        with suppress(OSError):
+            if self._handle is not None and os.fstat(self._handle).st_size == 0:
+                (self.folder / LIST).unlink()
+                for folder in self._made:
+                    folder.rmdir()
+        super().close()
+
+    def _move_in(self, draft: Path) -> None:
+        new = {path: self.folder / path.relative_to(draft) for path in sorted(draft.rglob("*"))}
+        listed = _List(self.folder)
+        aside = [name for name in self._aside if not all(map(listed.has, _files_under(self.folder, [name])))]
+        old = set(_files_under(self.folder, [name for name in self._names if name not in aside]))
+        in_the_way = [target for path, target in new.items() if path.is_file() and os.path.lexists(target)]
+        _refuse(listed, sorted(old.union(in_the_way).difference(_files_under(self.folder, aside))))
+        _set_aside(self.folder, [path for name in aside for path in self.folder.glob(name)])
+        lines = [_line(self.folder, target, path) for path, target in new.items() if path.is_file()]
+        _append(self.folder, lines)
+        for path in old.difference(new.values()):
+            path.unlink()
+            _remove_empty(path.parent, self.folder)
+        for path, target in new.items():
+            if path.is_dir():
+                target.mkdir(exist_ok=True)
+            else:
+                _rename(path, target)
+        gone = {path.relative_to(self.folder).as_posix() for path in old.union(new.values())}
+        kept = [line for line in listed.lines if "file" in line and line["file"] not in gone]
+        (self.folder / LIST).write_bytes(_encoded(kept + lines))  # in place, since it is the lock
+
+
+@contextmanager
+def writing_to(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise InputError(f"{path}: cannot write there: {error.strerror or error}") from error
+
+
+def require_new_folder(folder: Path) -> None:
+    with writing_to(folder):
+        if folder.exists() and (not folder.is_dir() or any(not _is_plumbing(path) for path in folder.iterdir())):
+            raise InputError(f"{folder}: exists and is not an empty folder; choose another name")
+
+
+def require_replaceable(path: Path, kind: str) -> None:
+    """Check first: the file is absent, empty, or a `kind` that fairvolt wrote and nobody has changed."""
+    with writing_to(path):
+        if path.is_dir():
+            raise InputError(f"{path}: is a folder; give the name of a file")
+        if path.is_file() and path.stat().st_size and not _List((real := path.resolve()).parent).has(real, kind):
+            raise InputError(
+                f"{path}: exists, and is not a {kind} just as fairvolt wrote it; remove it, or choose another name"
+            )
+
+
+@contextmanager
+def replacing_file(path: Path, kind: str, set_aside: bool = False) -> Iterator[Path]:
+    """A draft to write, which takes the file's place if all goes well.
+
+    A file that is not replaceable is refused or, where the user cannot choose another name, set aside.
+    """
+    with writing_to(path):
+        if path.exists() and not path.is_file() and not path.is_dir():  # such as /dev/stdout
+            yield path
+            return
+        if not set_aside:
+            require_replaceable(path, kind)
+            path = path.resolve()
+        path.parent.mkdir(parents=True, exist_ok=True)
+        draft = draft_in(path.parent)
+        try:
+            yield draft
+            if set_aside:
+                _set_aside_if_changed(path, kind)
+            else:
+                require_replaceable(path, kind)
+            publish(path.parent, draft, path, kind)
+        finally:
+            _remove_draft(draft)
+
+
+def write_text(path: Path, text: str, kind: str, set_aside: bool = False) -> None:
+    with replacing_file(path, kind, set_aside) as draft:
+        draft.write_text(text, encoding="utf-8", newline="")
+
+
+def withdraw(path: Path, kind: str) -> None:
+    """Removes a file that no longer holds, or sets it aside if it is not just as fairvolt wrote it."""
+    _set_aside_if_changed(path, kind)
+    path.unlink(missing_ok=True)
+
+
+def draft_in(folder: Path) -> Path:
+    """A name that no reader of the folder's tables picks up."""
+    return folder / f".{secrets.token_hex(6)}{_DRAFT}"
+
+
+def publish(folder: Path, draft: Path, path: Path, kind: str = "") -> None:
+    """Lists a finished draft as `path`, which lies in or under a claimed folder, and gives it that name."""
+    _append(folder, [_line(folder, path, draft, kind)])
+    _rename(draft, path)
+
+
+def start_growing(folder: Path, patterns: Iterable[str]) -> None:
+    """Files that match, such as logs, count as fairvolt's whatever they hold, until `stop_growing`."""
+    _append(folder, [{"growing": pattern} for pattern in patterns])
+
+
+def stop_growing(folder: Path, patterns: Sequence[str]) -> None:
+    lines = [_line(folder, path, path) for path in _files_under(folder, patterns)]
+    _append(folder, lines + [{"grown": pattern} for pattern in patterns])
+
+
+def is_listed(folder: Path, name: str) -> bool:
+    return name in _List(folder).files
+
+
+class _List:
+    def __init__(self, folder: Path) -> None:
+        self.folder, self.lines = folder, []
+        with suppress(FileNotFoundError, NotADirectoryError):
+            for text in (folder / LIST).read_bytes().splitlines():
+                with suppress(ValueError):  # a damaged line only makes its file count as somebody else's
+                    self.lines.append(json.loads(text))
+        self.lines = [line for line in self.lines if isinstance(line, dict)]
+        self.files: dict[str, list[dict[str, Any]]] = {}
+        self._growing: set[str] = set()
+        for line in self.lines:
+            if "file" in line:
+                self.files.setdefault(str(line["file"]), []).append(line)
+            elif "growing" in line:
+                self._growing.add(str(line["growing"]))
+            else:
+                self._growing.discard(str(line.get("grown")))
+
+    def has(self, path: Path, kind: str | None = None) -> bool:
+        """The file is just as fairvolt wrote it."""
+        if path.is_symlink() or not path.is_file():
+            return False
+        name, stat = path.relative_to(self.folder).as_posix(), path.stat()
+        if kind is None and any(fnmatchcase(name, pattern) for pattern in self._growing):
+            return True
+        lines = [line for line in self.files.get(name, ()) if kind in (None, line.get("kind"))]
+        lines = [line for line in lines if line.get("bytes") == stat.st_size]
+        if stat.st_size > _BIG_BYTES and any(line.get("time_ns") == stat.st_mtime_ns for line in lines):
+            return True
+        return bool(lines) and _checksum(path) in [line.get("sha256") for line in lines]
+
+
+def _refuse(listed: _List, paths: Iterable[Path]) -> None:
+    theirs = [path for path in paths if not listed.has(path)]
+    problems = [
+        f"{path}: has been changed since fairvolt wrote it"
+        if path.relative_to(listed.folder).as_posix() in listed.files
+        else f"{path}: exists, and is not on this folder's list of what fairvolt wrote"
+        for path in theirs[:_MOST_NAMED]
+    ]
+    if theirs:
+        more = f", like {len(theirs) - _MOST_NAMED:,} more" if len(theirs) > _MOST_NAMED else ""
+        raise InputError(
+            *problems, f"that would be lost{more}, so nothing is written. Move it, or choose another folder"
+        )
+
+
+def _files_under(folder: Path, names: Iterable[str]) -> list[Path]:
+    """Links count as files, and are not followed. Hidden files, which file browsers leave, are passed over."""
+    found, waiting = set(), [path for name in names for path in folder.glob(name)]
+    while waiting:
+        if (path := waiting.pop()).is_dir() and not path.is_symlink():
+            waiting += path.iterdir()
+        elif not path.name.startswith("."):
+            found.add(path)
+    return sorted(found)
+
+
+def _set_aside_if_changed(path: Path, kind: str) -> None:
+    if os.path.lexists(path) and not _List(path.parent).has(path, kind):
+        _set_aside(path.parent, [path])
+
+
+def _set_aside(folder: Path, paths: Sequence[Path]) -> None:
+    if paths:
+        places = (folder / f"earlier-{number}" for number in itertools.count(1))
+        place = next(place for place in places if not os.path.lexists(place))
+        place.mkdir()
+        for path in paths:
+            path.rename(place / path.name)
+        names = ", ".join(path.name for path in paths)
+        _log.warning("Moved to %s, since fairvolt cannot tell that they are as it wrote them: %s", place, names)
+
+
+def _line(folder: Path, path: Path, content: Path, kind: str = "") -> dict[str, Any]:
+    stat = content.stat()
+    line = {"file": path.relative_to(folder).as_posix(), "bytes": stat.st_size, "time_ns": stat.st_mtime_ns}
+    return line | {"sha256": _checksum(content), "kind": kind}
+
+
+def _checksum(path: Path) -> str:
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").hexdigest()
+
+
+def _encoded(lines: Iterable[dict[str, Any]]) -> bytes:
+    return "".join(json.dumps(line) + "\n" for line in lines).encode()
+
+
+def _append(folder: Path, lines: Iterable[dict[str, Any]]) -> None:
+    with open(folder / LIST, "ab") as file:
+        file.write(_encoded(lines))
+
+
+def _rename(draft: Path, path: Path) -> None:
+    if path.exists():  # or a power cut could leave neither the old file nor the new
+        with draft.open("rb") as file:
+            os.fsync(file.fileno())
+    draft.replace(path)
+
+
+def _is_plumbing(path: Path) -> bool:
+    return path.name == LIST or path.name.endswith(_DRAFT)
+
+
+def _remove_draft(path: Path) -> None:
+    if path.is_dir():
+        shutil.rmtree(path, ignore_errors=True)
+    else:
+        path.unlink(missing_ok=True)
+
+
+def _remove_empty(folder: Path, top: Path) -> None:
+    with suppress(OSError):
+        while folder != top:
+            folder.rmdir()
+            folder = folder.parent
