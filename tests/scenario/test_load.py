@@ -10,7 +10,7 @@ from fairvolt.scenario.embedded import EMBEDDED
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.model import InverterSettings, RadioSettings
-from fairvolt.scenario.regions import split
+from fairvolt.scenario.regions import split, subset
 from fairvolt.scenario.write import write_scenario
 from fairvolt.units import BATTERY, SENSOR, SOLAR
 
@@ -231,3 +231,15 @@ def test_band_meters_and_regulators_survive_splitting_and_writing(tmp_path):
 )
 def test_a_band_that_cannot_be_meant(tmp_path, band, why):
     assert why in problems_of(tmp_path, with_toml(f"band_pu = {band}"))[0]
+
+
+def test_what_differs_by_device_survives_splitting_and_writing(tmp_path):
+    rare = ["kw_max,kvar_absorb,soc_target,poll_s,kvar_gain,takes_part,recorded_bus", "7,0,,1,-1,,a2", ",,60%,,,No,"]
+    lines = zip(FILES["devices.csv"].splitlines(), [*rare, ",,,,,yes,b1", ",,,,,,"], strict=True)
+    scenario = load(tmp_path / "a", {"devices.csv": "\n".join(map(",".join, lines))})
+    assert scenario.devices.sun_kw(1.0).tolist() == [7, 0, 0, 10] and scenario.devices.sun_kw(0.4)[0] == 3
+    assert scenario.enrolled_at_start.tolist() == [True, False, True, True]
+    assert scenario.links.tolist() == [[0, 2]]
+    write_scenario(scenario, tmp_path / "b")
+    assert_same(scenario, load_scenario(tmp_path / "b"))
+    assert subset(scenario, np.array([0, 1, 2])).devices.recorded_bus.tolist() == [2, -1, -1]

@@ -8,8 +8,9 @@ from scipy.sparse.csgraph import minimum_spanning_tree
 from scipy.spatial.distance import cdist
 
 from fairvolt.scenario.generate import harrowmere
-from fairvolt.scenario.links import default_links, hops_across, pieces, relay_lanes
+from fairvolt.scenario.links import default_links, hops_across, installed_links, pieces, relay_lanes
 from fairvolt.scenario.load import load_scenario
+from fairvolt.scenario.model import RadioSettings
 from fairvolt.scenario.regions import split
 
 
@@ -84,3 +85,12 @@ def test_a_zone_or_a_link_joins_sources_and_bare_wires_stay(tmp_path, zone, link
     devices = f"device,bus,kind,zone\none,b,sensor,X\ntwo,c,sensor,{zone}\n"
     scenario = load(tmp_path, {"buses.csv": buses, "devices.csv": devices, "links.csv": f"a,b\n{links}"})
     assert [len(region.buses) for region in split(scenario)] == sizes
+
+
+def test_radios_of_a_known_range_stay_within_it_and_need_fewer_hops_with_no_more_links():
+    world = load_scenario("noon")
+    places = (world.buses.x_m + 1j * world.buses.y_m)[world.devices.bus]
+    far, short = (installed_links(world.buses, world.devices, RadioSettings(range_m=m)) for m in (1500, 200))
+    assert abs(np.diff(places[far])).max() <= 1500 and abs(np.diff(places[short])).max() <= 200
+    assert len(far) <= len(world.links)
+    assert hops_across(far, world.devices.zone).mean() < 0.6 * hops_across(world.links, world.devices.zone).mean()

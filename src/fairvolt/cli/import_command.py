@@ -4,9 +4,11 @@ import argparse
 import math
 import sys
 import textwrap
+from dataclasses import replace
 from pathlib import Path
 
 from fairvolt.errors import InputError
+from fairvolt.scenario.model import REGULATOR_CONTROLS, RegulatorSettings
 
 _NOTE_WIDTH = 220
 
@@ -31,6 +33,15 @@ def configure(parser: argparse.ArgumentParser) -> None:
         help="the loads that get placed devices: not lumped loads and plants (default), or all",
     )
     parser.add_argument("--seed", type=int, default=1, help="for the placed fleet and the scenario (default: 1)")
+    parser.add_argument(
+        "--band", type=float, nargs=2, metavar=("LOW", "HIGH"), help="the voltage band in pu (default: 0.95 1.05)"
+    )
+    parser.add_argument(
+        "--regulators",
+        choices=REGULATOR_CONTROLS,
+        default="own",
+        help="regulators and capacitors keep their own settings (default), or join the consensus",
+    )
     parser.add_argument("--coordinates", type=Path, metavar="FILE", help="a file for OpenDSS's BusCoords command")
     parser.add_argument(
         "--zones",
@@ -58,7 +69,9 @@ def main(args: argparse.Namespace) -> int:
     _check(args)
     order = FleetOrder(args.solar, args.batteries, args.solar_kw, args.seed, args.place_at == "all")
     imported = import_feeder(args.master, order, args.coordinates)
-    scenario = imported.scenario
+    scenario = replace(imported.scenario, regulators=RegulatorSettings(args.regulators))
+    if args.band:
+        scenario = replace(scenario, band_pu=tuple(args.band))
     if args.zones == "section":
         scenario = with_zones_split_at_regulators(scenario)
     if args.links == "nearest":
@@ -107,6 +120,7 @@ def main(args: argparse.Namespace) -> int:
 
 
 def _check(args: argparse.Namespace) -> None:
+    from fairvolt.scenario import keys
     from fairvolt.scenario.limits import MAX_SEED
 
     problems = [f"--{name} must not be negative" for name in ("solar", "batteries") if getattr(args, name) < 0]
@@ -114,6 +128,10 @@ def _check(args: argparse.Namespace) -> None:
         problems.append(f"--seed must be from 0 to {MAX_SEED}")
     if args.solar_kw is not None and not 0.01 <= args.solar_kw <= 100_000:
         problems.append("--solar-kw must be from 0.01 to 100,000")
+    try:
+        keys.band(args.band or (0.95, 1.05))
+    except ValueError as error:
+        problems.append(f"--band: {error}")
     if args.out.is_dir() and any(args.out.iterdir()) and not (args.out / "circuit.npz").exists():
         problems.append(f"{args.out}: this folder holds other files; give a new or empty one, or an earlier import")
     if problems:

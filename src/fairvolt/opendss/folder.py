@@ -14,6 +14,7 @@ name = {name}
 duration_s = 200
 seed = {seed}
 source_pu = {source_pu}
+band_pu = {band_pu}
 solar = 1.0
 load = 1.0
 
@@ -21,6 +22,9 @@ load = 1.0
 loss = 0.2
 delay_ms = [20, 400]
 duplicate = 0.05
+
+[regulators]
+control = "{control}"
 
 [[event]]
 at_s = 30
@@ -36,6 +40,7 @@ tables = ".."
 duration_s = 130
 seed = {seed}
 source_pu = {source_pu}
+band_pu = {band_pu}
 solar = 0.4
 load = 0.25
 
@@ -43,6 +48,9 @@ load = 0.25
 loss = 0.2
 delay_ms = [20, 400]
 duplicate = 0.05
+
+[regulators]
+control = "{control}"
 
 [[event]]
 at_s = 30.7
@@ -59,6 +67,12 @@ def write_folder(scenario: Scenario, notes: list[str], out: Path, keep_links: bo
     (out / "noon").mkdir(exist_ok=True)
     for folder, weather, text in ((out, "cloud", _CLOUD), (out / "noon", "noon", _NOON)):
         name = json.dumps(f"{scenario.name}-{weather}")
-        settings = text.format(name=name, seed=scenario.seed, source_pu=scenario.source_pu)
+        settings = text.format(
+            name=name,
+            seed=scenario.seed,
+            source_pu=scenario.source_pu,
+            band_pu=list(scenario.band_pu),
+            control=scenario.regulators.control,
+        )
         (folder / "scenario.toml").write_text(settings, encoding="utf-8")
     (out / NOTES_FILE).write_text("".join(f"{note}\n" for note in notes), encoding="utf-8")

@@ -120,15 +120,18 @@ def _sources(feeder: Feeder, wires: Wires, rows: Rows) -> tuple[float, dict[str,
     parts = {part.name: part for part in wires.parts}
     source_pu, found = 0.0, []
     for source in feeder.elements("vsource"):
-        source_pu = source_pu or feeder.number("pu")
+        own_pu = feeder.number("pu")
+        source_pu = source_pu or own_pu
         nodes = wires.nodes(source).ravel()
         current = parts[source.name].y @ np.append(wires.pu, 0)[nodes] - wires.terminal_currents(source)
         row = next((rows.of_node[node] for node in nodes if node in rows.of_node), 0)
-        found += [(node, row, each / source_pu) for node, each in zip(nodes, current, strict=True) if node != GROUND]
+        entries = zip(nodes, current / source_pu, strict=True)
+        found += [(node, row, each, source.name, own_pu) for node, each in entries if node != GROUND]
     if not 0.5 <= source_pu <= 1.5:
         raise InputError(f"{feeder.master}: the source is at {source_pu} pu; set its basekv so that this is near 1")
     columns = map(np.array, zip(*found, strict=True))
-    return source_pu, dict(zip(("source_node", "source_row", "source_current"), columns, strict=True))
+    names = ("source_node", "source_row", "source_current", "source_name", "source_pu")
+    return source_pu, dict(zip(names, columns, strict=True))
 
 
 def _fixed_currents(feeder: Feeder, wires: Wires) -> Array:

@@ -13,7 +13,7 @@ from fairvolt.opendss.accuracy import TOLERANCE_PU
 from fairvolt.opendss.engine import NoSolution
 from fairvolt.opendss.twin import Twin
 from fairvolt.record.read import Record
-from fairvolt.units import TICKS_PER_S, V_HIGH_PU, V_LOW_PU, Array
+from fairvolt.units import TICKS_PER_S, Array
 
 
 @dataclass
@@ -71,8 +71,8 @@ def replay(folder: Path, master: Path | None = None, every_ticks: int = TICKS_PE
             at_devices.see(block.v_pu[at] - network.at_devices(theirs), scenario.devices.name, tick)
             at_customers.see((ours - theirs)[watched], scenario.buses.name[watched], tick)
             ticks.append(tick)
-            ours_out.append(out_of_band(ours[watched]))
-            theirs_out.append(out_of_band(theirs[watched]))
+            ours_out.append(out_of_band(ours[watched], scenario.band_pu))
+            theirs_out.append(out_of_band(theirs[watched], scenario.band_pu))
             lowest, highest = min(lowest, theirs[watched].min()), max(highest, theirs[watched].max())
     if not ticks:
         raise InputError(f"{folder}: the record holds no instant that OpenDSS can solve")
@@ -96,5 +96,5 @@ def replay(folder: Path, master: Path | None = None, every_ticks: int = TICKS_PE
     }
 
 
-def out_of_band(v_pu: Array) -> int:
-    return int(((v_pu < V_LOW_PU) | (v_pu > V_HIGH_PU)).sum())
+def out_of_band(v_pu: Array, band_pu: tuple[float, float]) -> int:
+    return int(((v_pu < band_pu[0]) | (v_pu > band_pu[1])).sum())

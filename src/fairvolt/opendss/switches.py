@@ -20,6 +20,7 @@ Settings = dict[str, Any]
 @dataclass(frozen=True)
 class Switch:
     element: Element
+    control: str
     lowest: int
     highest: int
     start: int
@@ -69,6 +70,7 @@ class Switches:
         wide = max((len(nodes) for nodes, _ in self._probes), default=1)
         return {
             "switch_name": np.array([switch.element.name for switch in self.all], str),
+            "control_name": np.array([switch.control for switch in self.all], str),
             "switch_nodes": _padded([self._wires.nodes(switch.element).ravel() for switch in self.all], width, GROUND),
             "switch_range": np.array([(switch.lowest, switch.highest) for switch in self.all], int).reshape(-1, 2),
             "switch_start": np.array([switch.start for switch in self.all], np.int16),
@@ -108,7 +110,7 @@ class Switches:
         if step_pu <= 0:
             return None
         low, high, start = (round((value - 1) / step_pu) for value in (lowest, highest, tap))
-        self.all.append(Switch(transformer, low, high, min(max(start, low), high), tapped, step_pu))
+        self.all.append(Switch(transformer, control.name, low, high, min(max(start, low), high), tapped, step_pu))
 
         terminal, phases = wires.nodes(transformer)[sensed - 1], _phases(own["ptphase"], transformer.phases)
         other = [(phase + 1) % 3 if delta and transformer.phases == 3 else -1 for phase in phases]
@@ -140,7 +142,7 @@ class Switches:
             "step_pu": step_pu,
             "step_v": step_pu * winding_v / ratio * (1 if sensed == tapped else -1),
             "limit_v": float(own["vlimit"]) or np.inf,
-            "limit_nodes": local[0],
+            "limit_nodes": (terminal[0], terminal[1 if delta else -1]) if own["bus"] else local[0],
             "limit_scale": base_v / ratio,
             "delay_s": float(own["delay"]),
             "tap_delay_s": float(own["tapdelay"]),
@@ -159,7 +161,7 @@ class Switches:
             self._hold("Held as in the feeder's solution: only control by a branch's volts, amps or kvar acts", control)
             return None
         y = wires.per_unit(watched, feeder.siemens())
-        self.all.append(Switch(capacitor, 0, len(states), int(sum(states))))
+        self.all.append(Switch(capacitor, control.name, 0, len(states), int(sum(states))))
 
         nodes, end = wires.nodes(watched), int(own["terminal"]) - 1
         measured = _phases("all" if own["type"] == "kvar" else own["ctphase"], watched.phases)

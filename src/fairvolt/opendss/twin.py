@@ -48,12 +48,14 @@ class Twin:
                 bus = bus_of_node.get(node_of_name[wires.name[first]], 0)
                 self._loads.append((load.name, bus, feeder.number("kw"), feeder.number("kvar")))
         self._shipped_load, self._shares = feeder.dss.Solution.LoadMult(), np.ones(len(self._loads))
-        self._sources = []
+        self._sources, self._source_pu, overridden_pu = [], [], {}
+        if scenario.overrides and circuit.source_name is not None and circuit.source_pu is not None:
+            overridden_pu = dict(zip(circuit.source_name.tolist(), circuit.source_pu.tolist(), strict=True))
         for source in feeder.elements("vsource"):
             first = node_of_name[wires.name[wires.nodes(source).max()]]
             bus = bus_of_row[circuit.source_row[circuit.source_node == first][0]]
-            self._sources.append((source.name, bus, feeder.number("pu")))
-        self._source_pu = [pu for *_, pu in self._sources]
+            self._source_pu.append(feeder.number("pu"))
+            self._sources.append((source.name, bus, overridden_pu.get(source.name, self._source_pu[-1])))
         for inverter in list(feeder.elements("pvsystem", "storage")):
             feeder.command(f"edit {inverter.name} enabled=no")
 

@@ -6,7 +6,7 @@ from dataclasses import asdict, dataclass, fields, replace
 import numpy as np
 
 from fairvolt.errors import InputError
-from fairvolt.scenario.model import RADIO_KINDS, RARE_DEVICE_NUMBERS, Devices, Event, Scenario
+from fairvolt.scenario.model import DEVICE_DEFAULTS, RADIO_KINDS, Devices, Event, Scenario
 
 JOIN_FORMAT = 1
 
@@ -45,7 +45,7 @@ def with_device(scenario: Scenario, join: Join) -> Scenario:
     devices, row = scenario.devices, len(scenario.devices)
     bus = int(np.flatnonzero(scenario.buses.name == join.bus)[0])
     neighbors = devices.id.searchsorted(join.neighbors)
-    new = {**RARE_DEVICE_NUMBERS, **join.ratings, "id": join.id, "name": join.name, "bus": bus, "kind": join.kind}
+    new = {**DEVICE_DEFAULTS, **join.ratings, "id": join.id, "name": join.name, "bus": bus, "kind": join.kind}
     new["zone"] = devices.zone[neighbors[0]]
     columns = {field.name: getattr(devices, field.name) for field in fields(Devices)}
 

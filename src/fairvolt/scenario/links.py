@@ -1,6 +1,7 @@
 """The radio mesh as a graph: default links, and which radios relay for which zones."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from dataclasses import replace
 from itertools import combinations
 
 import numpy as np
@@ -9,7 +10,7 @@ from scipy.sparse.csgraph import connected_components, dijkstra, minimum_spannin
 from scipy.spatial import Delaunay, KDTree
 
 from fairvolt import chance
-from fairvolt.scenario.model import Buses, Devices, Scenario
+from fairvolt.scenario.model import Buses, Devices, Event, RadioSettings, Scenario, enrolled_later
 from fairvolt.units import Array
 
 _TIE_BREAK_M = 1e-4
@@ -32,6 +33,27 @@ def rows_of_each(labels: Array) -> list[Array]:
     return np.split(order, np.flatnonzero(np.diff(labels[order])) + 1) if len(order) else []
 
 
+def installed_links(buses: Buses, devices: Devices, radio: RadioSettings, events: Iterable[Event] = ()) -> Array:
+    """The links of a scenario that lists none. A member who never takes part has no radio."""
+    rows = np.flatnonzero(devices.takes_part | enrolled_later(events, len(devices)))
+    devices = replace(devices, bus=devices.bus[rows], zone=devices.zone[rows])
+    if radio.range_m:
+        return rows[_links_in_range(buses, devices, radio.neighbors, radio.range_m)]
+    return rows[default_links(buses, devices, radio.neighbors)]
+
+
+def _links_in_range(buses: Buses, devices: Devices, neighbors: int, range_m: float) -> Array:
+    """Half as many to the nearest, and a quarter as many drawn from all in range, which cuts the hops."""
+    rng = np.random.default_rng(0)
+
+    def choose(points: Array) -> Array:
+        return np.r_[_nearest(points, (neighbors + 1) // 2), _drawn_in_range(points, range_m, neighbors // 4, rng)]
+
+    links = _zone_meshes(buses, devices, choose)
+    ends = (buses.x_m + 1j * buses.y_m)[devices.bus[links]]
+    return links[np.abs(ends[:, 0] - ends[:, 1]) <= range_m]
+
+
 def default_links(buses: Buses, devices: Devices, neighbors: int = 8) -> Array:
     """Each device to its nearest `neighbors` in its zone, and the shortest links that make the zone one piece."""
     return _zone_meshes(buses, devices, lambda points: _nearest(points, neighbors))
@@ -39,14 +61,14 @@ def default_links(buses: Buses, devices: Devices, neighbors: int = 8) -> Array:
 
 def long_range_links(buses: Buses, devices: Devices, range_m: float, rng: np.random.Generator, picks: int = 5) -> Array:
     """Each device to a few of its zone, drawn from all within range: as many links as the default, but fewer hops."""
+    return _zone_meshes(buses, devices, lambda points: _drawn_in_range(points, range_m, picks, rng))
 
-    def draw(points: Array) -> Array:
-        tree = KDTree(points)
-        reached = (tree.query_ball_point(point, range_m, return_sorted=True) for point in points)
-        picked = [np.take(near, rng.integers(len(near), size=picks)) for near in reached]
-        return np.column_stack([np.repeat(np.arange(len(points)), picks), np.concatenate(picked)])
 
-    return _zone_meshes(buses, devices, draw)
+def _drawn_in_range(points: Array, range_m: float, picks: int, rng: np.random.Generator) -> Array:
+    tree = KDTree(points)
+    reached = (tree.query_ball_point(point, range_m, return_sorted=True) for point in points)
+    picked = [np.take(near, rng.integers(len(near), size=picks)) for near in reached]
+    return np.column_stack([np.repeat(np.arange(len(points)), picks), np.concatenate(picked)])
 
 
 def each_once(links: Array) -> Array:

@@ -5,6 +5,7 @@ import tomllib
 import zipfile
 import zlib
 from collections.abc import Mapping
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -13,7 +14,7 @@ import numpy as np
 from fairvolt.errors import InputError
 from fairvolt.scenario import keys, limits
 from fairvolt.scenario.events import parse_events
-from fairvolt.scenario.links import default_links
+from fairvolt.scenario.links import installed_links
 from fairvolt.scenario.model import (
     REGULATOR_CONTROLS,
     Devices,
@@ -22,6 +23,7 @@ from fairvolt.scenario.model import (
     RegulatorSettings,
     Scenario,
 )
+from fairvolt.scenario.overrides import apply_overrides
 from fairvolt.scenario.problems import Problems, quoted, read_text
 from fairvolt.scenario.selection import Selector
 from fairvolt.scenario.tables import read_buses, read_devices, read_links
@@ -29,7 +31,7 @@ from fairvolt.units import TICK_S, Array
 
 FORMAT = 1
 _DEFAULTS = {"duration_s": 200.0, "seed": 1, "source_pu": 1.0, "solar": 1.0, "load": 1.0}
-_SECTIONS = ("radio", "inverters", "regulators", "event")
+_SECTIONS = ("radio", "inverters", "regulators", "override", "event")
 _TOP_KEYS: dict[str, keys.Check] = {
     "format": keys.whole(1, 10**6),
     "name": keys.text,
@@ -43,14 +45,16 @@ _TOP_KEYS: dict[str, keys.Check] = {
     "zones": keys.list_of(keys.text),
     **dict.fromkeys(_SECTIONS, lambda section: section),
 }
-_RADIO_KEYS = {"neighbors": keys.whole(0, limits.MAX_DEVICES), **keys.LINK_KEYS}
+_RADIO_KEYS = {"neighbors": keys.whole(0, limits.MAX_DEVICES), "range_m": keys.number(0, 1e6), **keys.LINK_KEYS}
 _INVERTER_KEYS = {
-    "lag_s": keys.number(0, 600),
+    **{key: keys.number(*range_s) for key, range_s in limits.TIMING_RANGES_S.items()},
     "noise_pu": keys.number(0, 0.1),
-    "swing_error": keys.number(0.01, 100),
     "step_pu": keys.number(0, 0.05),
-    "poll_s": keys.number(TICK_S, 600),
-    "dead_s": keys.number(0, 60),
+    "trip_pu": lambda value: 0.0 if value == 0 else keys.number(1, 1.5, share=True)(value),
+    "trip_s": keys.number(0, 600),
+    **dict.fromkeys(("reenter_s", "reenter_ramp_s"), keys.number(0, 3600)),
+    **dict.fromkeys(("cease", "vars_fade"), keys.flag),
+    **dict.fromkeys(("swing_error", "lag_error", "noise_error", "hops_error"), keys.number(0.01, 100)),
 }
 _REGULATOR_KEYS = {"control": keys.one_of(*REGULATOR_CONTROLS)}
 
@@ -104,13 +108,15 @@ def _load_folder(path: Path) -> Scenario:
             links = read_links(_file(folder, "links.csv"), devices, problems)
     with problems.collecting():
         circuit = _read_circuit(_file(folder, "circuit.npz"))
+        circuit, settings["overrides"] = apply_overrides(circuit, settings.pop("override", []), str(path), problems)
     selector = None if buses is None or devices is None else Selector(buses, devices)
     with problems.collecting():
         events = parse_events(settings.pop("event", []), selector, str(path), [path.parent, folder], problems)
     problems.raise_any()
     assert buses is not None and devices is not None
     if links is None:
-        links = default_links(buses, devices, _neighbors(settings["radio"].neighbors, devices, path))
+        radio = replace(settings["radio"], neighbors=_neighbors(settings["radio"].neighbors, devices, path))
+        links = installed_links(buses, devices, radio, events)
     return Scenario(**settings, buses=buses, devices=devices, zones=zones, links=links, events=events, circuit=circuit)
 
 

@@ -1,6 +1,6 @@
 """A checked scenario in memory. Tables are columns of equal length; names are arrays of Python strings."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -14,11 +14,11 @@ REGULATOR_CONTROLS = ("own", "member")
 # The columns of devices.csv that most fleets leave out, with what an empty cell stands for.
 RARE_DEVICE_NUMBERS = {
     "kw_min": 0.0,
-    "kw_max": np.inf,
-    "kvar_inject": np.inf,
-    "kvar_absorb": np.inf,
-    "soc_target": np.nan,
+    **dict.fromkeys(("kw_max", "kvar_inject", "kvar_absorb"), np.inf),
+    **dict.fromkeys(("soc_target", "lag_s", "poll_s", "dead_s"), np.nan),
+    "kvar_gain": 1.0,
 }
+DEVICE_DEFAULTS = {**RARE_DEVICE_NUMBERS, "takes_part": True, "recorded_bus": -1}
 _LEFT_OUT: Any = None
 
 
@@ -60,9 +60,15 @@ class Devices:
     kvar_inject: Array = _LEFT_OUT  # the inverter's own limits, as magnitudes; 0.44 kva holds as well
     kvar_absorb: Array = _LEFT_OUT
     soc_target: Array = _LEFT_OUT  # batteries: the charge to return to; NaN for none
+    lag_s: Array = _LEFT_OUT  # these three are NaN where the value in `InverterSettings` holds
+    poll_s: Array = _LEFT_OUT
+    dead_s: Array = _LEFT_OUT
+    kvar_gain: Array = _LEFT_OUT  # the inverter gives this multiple of the kvar asked
+    takes_part: Array = _LEFT_OUT  # if not, its roof produces while it is not enrolled
+    recorded_bus: Array = _LEFT_OUT  # the row in `buses` at which commissioning believes it to be; -1 for `bus`
 
     def __post_init__(self) -> None:
-        for name, default in RARE_DEVICE_NUMBERS.items():
+        for name, default in DEVICE_DEFAULTS.items():
             if getattr(self, name) is _LEFT_OUT:
                 object.__setattr__(self, name, np.full(len(self), default))
 
@@ -83,6 +89,7 @@ class RadioSettings:
     delay_ms: tuple[float, float] = (20.0, 400.0)
     duplicate: float = 0.05
     churn_per_min: float = 0.0
+    range_m: float = 0.0  # how far a radio reaches, which shapes the default links; 0 for unknown
 
 
 @dataclass(frozen=True)
@@ -93,6 +100,15 @@ class InverterSettings:
     step_pu: float = 0.0  # readings are rounded to this
     poll_s: float = TICK_S  # a reading is refreshed, and a command taken, this often
     dead_s: float = 0.0  # from a command being taken until the output starts to move
+    trip_pu: float = 0.0  # it trips after `trip_s` above this; 0 for never
+    trip_s: float = 2.0
+    cease: bool = False  # its output stops at once above `trip_pu`
+    reenter_s: float = 300.0
+    reenter_ramp_s: float = 300.0
+    vars_fade: bool = False  # solar gives fewer vars in low sun
+    lag_error: float = 1.0  # like `swing_error`, what commissioning believes as multiples of the truth
+    noise_error: float = 1.0
+    hops_error: float = 1.0
 
 
 @dataclass(frozen=True)
@@ -141,7 +157,20 @@ class Scenario:
     circuit: Mapping[str, Array] | None = None  # an imported unbalanced network: the arrays of circuit.npz
     band_pu: tuple[float, float] = (V_LOW_PU, V_HIGH_PU)
     regulators: RegulatorSettings = RegulatorSettings()
+    overrides: tuple[Mapping[str, Any], ...] = ()  # already applied to `circuit`; change them with `with_overrides`
 
     @property
     def ticks(self) -> int:
         return round(self.duration_s * TICKS_PER_S)
+
+    @property
+    def enrolled_at_start(self) -> Array:
+        return self.devices.takes_part & ~enrolled_later(self.events, len(self.devices))
+
+
+def enrolled_later(events: Iterable[Event], devices: int) -> Array:
+    named = np.zeros(devices, bool)
+    for event in events:
+        if event.kind == "enroll":
+            named[event.devices] = True
+    return named

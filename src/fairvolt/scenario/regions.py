@@ -40,7 +40,7 @@ def subset(scenario: Scenario, bus_rows: Array) -> Scenario:
     return replace(
         scenario,
         buses=replace(buses, parent=np.where(buses.parent < 0, -1, new_bus[buses.parent])),
-        devices=replace(devices, bus=new_bus[devices.bus]),
+        devices=replace(devices, bus=new_bus[devices.bus], recorded_bus=np.append(new_bus, -1)[devices.recorded_bus]),
         links=links[links[:, 1] >= 0],
         events=tuple(
             replace(event, buses=_kept(new_bus[event.buses]), devices=_kept(new_device[event.devices]))

@@ -7,7 +7,7 @@ import numpy as np
 from fairvolt.errors import InputError
 from fairvolt.scenario import limits
 from fairvolt.scenario.csv_table import Table, read_table
-from fairvolt.scenario.model import RARE_DEVICE_NUMBERS, Buses, Devices
+from fairvolt.scenario.model import DEVICE_DEFAULTS, RARE_DEVICE_NUMBERS, Buses, Devices
 from fairvolt.scenario.problems import Problems, quoted
 from fairvolt.scenario.tree import tops
 from fairvolt.units import BATTERY, KINDS, SENSOR, Array
@@ -15,6 +15,7 @@ from fairvolt.units import BATTERY, KINDS, SENSOR, Array
 BUS_NUMBERS = ("kv", "r_ohm", "x_ohm", "x_m", "y_m", "load_kw", "load_kvar")
 DEVICE_NUMBERS = ("kva", "kw", "kwh", "soc", "soc_min", "soc_max", "ramp_kw_s", "efficiency")
 DEFAULT_EFFICIENCY = 0.95
+_RARE_RANGES = {"soc_target": (0, 1), "kvar_gain": (-2, 2), **limits.TIMING_RANGES_S}
 _YES = {"1", "1.0", "true", "yes", "y"}
 _NO = {"0", "0.0", "false", "no", "n", ""}
 
@@ -79,13 +80,15 @@ def read_devices(
     path: Path, buses: Buses | None, zones: tuple[str, ...], problems: Problems
 ) -> tuple[Devices, tuple[str, ...]]:
     """The devices, and `zones` with the others that they name. Without `buses`, checks what it can."""
-    optional = ("zone", *DEVICE_NUMBERS, *RARE_DEVICE_NUMBERS, "fleet_row")
+    optional = ("zone", *DEVICE_NUMBERS, *DEVICE_DEFAULTS, "fleet_row")
     table = read_table(path, ("device", "bus", "kind"), optional, max_rows=limits.MAX_DEVICES, problems=problems)
     name = table.names("device")
     zone = table.text("zone")
-    bus = np.zeros(len(table), int)
+    bus, recorded_bus = np.zeros((2, len(table)), int)
     if buses is not None:
-        bus = table.lookup("bus", rows_by_name(buses.name), "in buses.csv")
+        bus_rows = rows_by_name(buses.name)
+        bus = table.lookup("bus", bus_rows, "in buses.csv")
+        recorded_bus = table.lookup("recorded_bus", bus_rows, "in buses.csv", optional=True)
         zone = np.where(zone == "", buses.feeder[bus], zone)
     zone_index = {label: i for i, label in enumerate(dict.fromkeys([*zones, *zone]))}
     if len(zone_index) > limits.MAX_ZONES:
@@ -107,6 +110,8 @@ def read_devices(
         ramp_kw_s=table.numbers("ramp_kw_s", 0, needed=powered),
         efficiency=table.numbers("efficiency", 0, 1, needed=False, default=DEFAULT_EFFICIENCY, share=True),
         **{name: _rare_numbers(table, name) for name in RARE_DEVICE_NUMBERS},
+        takes_part=_takes_part(table),
+        recorded_bus=recorded_bus,
     )
     outside = (devices.soc_target < devices.soc_min) | (devices.soc_target > devices.soc_max)
     table.complain("soc_target", battery & outside, "is not between soc_min and soc_max")
@@ -118,8 +123,14 @@ def read_devices(
 
 
 def _rare_numbers(table: Table, column: str) -> Array:
-    share = column.startswith("soc")
-    return table.numbers(column, 0, 1 if share else 1e6, needed=False, default=RARE_DEVICE_NUMBERS[column], share=share)
+    low, high = _RARE_RANGES.get(column, (0, 1e6))
+    return table.numbers(column, low, high, needed=False, default=RARE_DEVICE_NUMBERS[column], share=high == 1)
+
+
+def _takes_part(table: Table) -> Array:
+    words = table.text("takes_part")
+    meaning = {word: word.lower() in _YES or not word for word in set(words) if word.lower() in _YES | _NO}
+    return table.lookup("takes_part", meaning, "yes or no", optional=True) != 0
 
 
 def _ids(table: Table) -> Array:

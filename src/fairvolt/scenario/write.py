@@ -60,6 +60,7 @@ def _write_folder(scenario: Scenario, folder: Path) -> None:
         "[radio]\n" + _toml(asdict(scenario.radio)),
         "[inverters]\n" + _toml(asdict(scenario.inverters)),
         "[regulators]\n" + _toml(asdict(scenario.regulators)),
+        *("[[override]]\n" + _toml(override) for override in scenario.overrides),
     ]
     selector = Selector(scenario.buses, scenario.devices)
     for place, event in enumerate(scenario.events, 1):
@@ -88,6 +89,10 @@ def write_tables(scenario: Scenario, folder: Path) -> None:
         empty = np.isclose(getattr(devices, name), default, rtol=0, atol=0, equal_nan=True)
         if not empty.all():
             columns[name] = np.where(empty, "", _cells(getattr(devices, name)))
+    if not devices.takes_part.all():
+        columns["takes_part"] = np.where(devices.takes_part, "yes", "no")
+    if (devices.recorded_bus >= 0).any():
+        columns["recorded_bus"] = np.append(buses.name, "")[devices.recorded_bus]
     if not np.array_equal(devices.id, np.arange(len(devices))):
         columns["fleet_row"] = devices.id
     _write_csv(folder / "devices.csv", columns)

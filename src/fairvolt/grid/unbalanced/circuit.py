@@ -5,7 +5,7 @@ A row is a line of buses.csv: a place where voltage is read and a device can con
 """
 
 from collections.abc import Mapping
-from dataclasses import dataclass, fields
+from dataclasses import MISSING, dataclass, fields
 
 import numpy as np
 from scipy import sparse
@@ -110,13 +110,17 @@ class Circuit:
     capacitors: Array
     probe_nodes: Array  # (3 * capacitors, most conductors)
     probe_y: Array
+    # An import by an earlier version lacks these.
+    control_name: Array | None = None  # for each switch
+    source_name: Array | None = None  # for each entry of `source_node`
+    source_pu: Array | None = None  # while the scenario's `source_pu` is the first one's
 
     def arrays(self) -> dict[str, Array]:
-        return {"format": np.array(FORMAT), **{field.name: getattr(self, field.name) for field in fields(self)}}
+        return {"format": np.array(FORMAT), **{name: array for name, array in vars(self).items() if array is not None}}
 
     @classmethod
     def from_arrays(cls, arrays: Mapping[str, Array]) -> "Circuit":
-        names = [field.name for field in fields(cls)]
+        names = [field.name for field in fields(cls) if field.default is MISSING or field.name in arrays]
         if not np.array_equal(arrays.get("format", -1), FORMAT) or any(name not in arrays for name in names):
             raise InputError(
                 f"circuit.npz is not of format {FORMAT}, which this version reads; import the feeder again"
