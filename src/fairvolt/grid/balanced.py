@@ -64,6 +64,12 @@ class BalancedNetwork:
     def response(self, kw: Array, kvar: Array) -> Array:
         return self._rise(self._of_devices, kw, kvar)
 
+    def held_response(self, kw: Array, kvar: Array) -> Array:
+        return self.response(kw, kvar)
+
+    def held_band_pu(self) -> Array:
+        return np.zeros(len(self._buses))
+
     def sensitivity(self, bus: int) -> tuple[Array, Array]:
         place = self._tree.place
         on_path = (place <= place[bus]) & (self._tree.end[place] > place[bus])

@@ -31,6 +31,12 @@ class Network(Protocol):
     def response(self, kw: Array, kvar: Array) -> Array:
         """The linear change in each bus's voltage for a change in the devices' output."""
 
+    def held_response(self, kw: Array, kvar: Array) -> Array:
+        """`response` once ideal regulators, without steps or limits, have undone what they sense of it."""
+
+    def held_band_pu(self) -> Array:
+        """For each bus, the width of the band of its nearest regulator upstream; 0 if it has none."""
+
     def sensitivity(self, bus: int) -> tuple[Array, Array]:
         """One bus's change in voltage for a kW, and for a kvar, of each device."""
 

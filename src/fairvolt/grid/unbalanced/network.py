@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from copy import copy
+from functools import cached_property
 
 import numpy as np
 from scipy import sparse
@@ -10,6 +11,7 @@ from fairvolt.errors import InputError
 from fairvolt.grid.network import Rest
 from fairvolt.grid.unbalanced.circuit import CURVE_PU, DEVICE_LOWEST_PU, GROUND, Circuit, across, scatter
 from fairvolt.grid.unbalanced.flow import Flow, as_real
+from fairvolt.grid.unbalanced.ideal_regulators import IdealRegulators
 from fairvolt.grid.unbalanced.reduction import reduce
 from fairvolt.grid.unbalanced.switches import SwitchControls
 from fairvolt.scenario.model import Buses, Scenario
@@ -87,10 +89,29 @@ class UnbalancedNetwork:
         return Rest(spare.voltages(kw, kvar, load, source_pu), spare.switches, not rested)
 
     def response(self, kw: Array, kvar: Array) -> Array:
+        return self._response(kw, kvar, None)
+
+    def held_response(self, kw: Array, kvar: Array) -> Array:
+        return self._response(kw, kvar, self.ideal_regulators)
+
+    def held_band_pu(self) -> Array:
+        return self.ideal_regulators.band_pu()
+
+    @cached_property
+    def ideal_regulators(self) -> IdealRegulators:
+        def solve(current: Array) -> Array:
+            return self._factors.solve(current.view(float), "T").view(complex)
+
+        return IdealRegulators(self.circuit, self._place, *self._linearized_at, solve, self._read)
+
+    def _response(self, kw: Array, kvar: Array, holding: IdealRegulators | None) -> Array:
         shape, cases = _cases(kw, kvar)
         change = np.empty((*shape, self._meters.shape[0]))
         for out, case in zip(change.reshape(-1, change.shape[-1]), cases, strict=True):
-            out[:] = self._read @ self._factors.solve(self._inject @ np.concatenate(case), "T")
+            at_nodes = self._factors.solve(self._inject @ np.concatenate(case), "T")
+            out[:] = self._read @ at_nodes
+            if holding:
+                out -= holding.pu_per_v @ holding.sensed_change_v(at_nodes.view(complex))
         return change
 
     def sensitivity(self, bus: int) -> tuple[Array, Array]:
@@ -137,6 +158,7 @@ class UnbalancedNetwork:
 
     def _linearize(self, kva: Array, wiring: sparse.csr_array) -> None:
         flow = self._flow
+        self._linearized_at = flow.v, self.switches.copy()
         self._factors = flow.linearize(flow.v, kva)
         u = flow.branches @ flow.v
         first = len(self._load_bus)
