@@ -4,6 +4,8 @@ from enum import IntEnum
 
 import numpy as np
 
+LONG_STILL_TICKS = 2**16 - 1
+
 MEASUREMENT = np.dtype(
     [
         ("in_kwh", "<f8"),  # lifetime energy into a battery, at its terminals
@@ -19,6 +21,8 @@ MEASUREMENT = np.dtype(
         ("epoch", "<u4"),  # the latest one granted; 0 before any
         ("start", "<u4"),  # the nonce of the start that it was granted to
         ("version", "<u4"),  # of the controller's durable record; 0 while that is still the row of devices.csv
+        ("position", "<i2"),  # a switch's tap, or its steps that are closed
+        ("still_ticks", "<u2"),  # since a switch last moved, up to LONG_STILL_TICKS
     ],
     align=True,
 )
@@ -49,6 +53,8 @@ COMMAND = np.dtype(
         ("scale", "<f4"),  # kva and kw as a multiple of the device's row in devices.csv
         ("enrolled", "u1"),  # a device that is not enrolled is disconnected and gives no power
         ("action", "u1"),
+        ("leased", "u1"),  # read only by a switch: its own control is held off while this command lives
+        ("position", "i1"),  # where a leased switch is to go
     ],
     align=True,
 )

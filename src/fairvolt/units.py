@@ -18,4 +18,5 @@ HEADROOM_HOURS = 2.0
 RATIO_LIMIT = 2.0
 
 KINDS = ("solar", "battery", "sensor")
-SOLAR, BATTERY, SENSOR = range(3)
+ROW_KINDS = (*KINDS, "switch")  # a switch is a member regulator or capacitor; those come from the circuit
+SOLAR, BATTERY, SENSOR, SWITCH = range(4)

@@ -17,6 +17,15 @@ from fairvolt.units import TICK_S, Array
 
 _BY_FLOW = ("drop", "drop_abs", "target_v", "band_v")
 _ROUNDING_S = 1e-6
+_QUICKEST_STEP_S = 1.0
+
+
+def step_wait_ticks(circuit: Circuit) -> Array:
+    """(2, switches): how long a switch must have stood still before a step up, and before a step down."""
+    wait_s = np.full((2, len(circuit.switch_name)), _QUICKEST_STEP_S)
+    wait_s[:, circuit.regulators["switch"]] = circuit.regulators["tap_delay_s"]
+    wait_s[0, circuit.capacitors["switch"]] = circuit.capacitors["dead_s"]
+    return np.ceil(np.maximum(wait_s, _QUICKEST_STEP_S) / TICK_S - _ROUNDING_S).astype(np.int32)
 
 
 class SwitchControls:
@@ -32,6 +41,8 @@ class SwitchControls:
         self._is_regulator = np.arange(len(self._switch)) < len(circuit.regulators)
         self._left_s = np.full(len(self._switch), np.inf)  # until it acts; inf while it is content
         self._open_s = np.full(len(circuit.capacitors), np.inf)  # since it last opened
+        self._step_s = step_wait_ticks(circuit)[1, self._switch] * TICK_S
+        self._unready_s = np.zeros(len(self._switch))  # what is left of that, after a step that a controller asked for
         self._reversed, self._turning = np.zeros((2, len(circuit.regulators)), bool)
         self._turning_s = np.zeros(len(circuit.regulators))  # how long the flow has been against its setting
         conductor, (first, end) = np.arange(circuit.switch_nodes.shape[1]), circuit.regulators["terminal"].T
@@ -40,9 +51,15 @@ class SwitchControls:
     def __len__(self) -> int:
         return len(self._switch)
 
-    def advance(self, v: Array, positions: Array) -> Array:
-        """The positions one tick later."""
+    def advance(self, v: Array, positions: Array, leased: Array | None = None, by: Array | None = None) -> Array:
+        """The positions one tick later. Switches that are `leased` move `by` that much, and their controls wait."""
         wish, delay_s = self._wishes(v, positions)
+        if leased is not None and by is not None:
+            wish *= ~leased[self._switch]
+            delay_s = np.maximum(delay_s, self._unready_s)
+            self._unready_s = np.where(by[self._switch] != 0, self._step_s, self._unready_s - TICK_S)
+            self._open_s[by[self._capacitors["switch"]] < 0] = -TICK_S
+            positions = (positions + by).astype(positions.dtype)
         waiting = np.where(np.isinf(self._left_s), delay_s, self._left_s - TICK_S)
         self._left_s = np.where(wish != 0, waiting, np.inf)
         self._open_s += TICK_S

@@ -1,0 +1,135 @@
+"""With `[regulators] control = "member"`, each regulator and switched capacitor is also a row of the devices.
+
+Such a row is named after its element and reads the voltage on the element's source side. It has no power, shares no
+work, and is in a zone that holds only its like.
+"""
+
+from collections.abc import Mapping
+from dataclasses import fields, replace
+
+import numpy as np
+
+from fairvolt.errors import InputError
+from fairvolt.scenario.links import each_once
+from fairvolt.scenario.model import RARE_DEVICE_NUMBERS, REGULATOR_CONTROLS, Buses, Devices, Event, Scenario
+from fairvolt.scenario.tables import rows_by_name
+from fairvolt.scenario.tree import tops
+from fairvolt.units import SWITCH, Array
+
+SWITCH_ZONE = "regulators and capacitors"
+_MOST_POSITION = 127  # what a command can carry
+_LEAST_LINKS = 2
+_AROUND = 3  # the zones of this many times `neighbors` devices count as being at a switch's site
+
+
+def with_regulators(scenario: Scenario, control: str) -> Scenario:
+    """The scenario with its regulators left to their `own` controls, or each a `member`."""
+    if control not in REGULATOR_CONTROLS:
+        raise InputError(f"regulators: must be {' or '.join(REGULATOR_CONTROLS)}, not {control!r}")
+    scenario = replace(scenario, regulators=replace(scenario.regulators, control=control))
+    if control == "own":
+        return _without_switch_rows(scenario)
+    known = len(scenario.devices)
+    devices, zones = with_switch_rows(scenario.buses, scenario.devices, scenario.zones, scenario.circuit)
+
+    def extended(event: Event) -> Event:
+        """An event that hits a whole bus hits a switch there too; one that names its devices does not."""
+        added = np.arange(known, len(devices))
+        named = np.isin(event.buses, devices.bus[event.devices]).all() and len(event.buses) < len(scenario.buses)
+        hit = np.isin(devices.bus[added], event.buses) & (not named)
+        return replace(event, devices=np.append(event.devices, added[hit])) if hit.any() else event
+
+    scenario = replace(scenario, devices=devices, zones=zones, events=tuple(map(extended, scenario.events)))
+    return _with_switch_links(scenario)
+
+
+def with_switch_rows(
+    buses: Buses, devices: Devices, zones: tuple[str, ...], circuit: Mapping[str, Array] | None
+) -> tuple[Devices, tuple[str, ...]]:
+    """The devices and zones, with a row for each of the circuit's switches that has none yet."""
+    names = [] if circuit is None else circuit["switch_name"].tolist()
+    for name, kind in zip(devices.name, devices.kind, strict=True):
+        if (kind == SWITCH) != (name in names):
+            truth = "is not" if kind == SWITCH else "is"
+            raise InputError(f"devices.csv: {name!r} {truth} a regulator or switched capacitor of the imported feeder")
+    if circuit is None or not names:
+        return devices, zones
+    if abs(circuit["switch_range"]).max() > _MOST_POSITION:
+        raise InputError(f"regulators: a member may have at most {_MOST_POSITION} taps either side of neutral")
+    missing = np.flatnonzero(~np.isin(names, devices.name[devices.kind == SWITCH].astype(str)))
+    zones = tuple(dict.fromkeys([*zones, SWITCH_ZONE]))
+    new = {
+        **RARE_DEVICE_NUMBERS,
+        "id": int(devices.id[-1]) + 1 + np.arange(len(missing)) if len(devices) else np.arange(len(missing)),
+        "name": np.array(names, object)[missing],
+        "bus": source_side_buses(buses, circuit)[missing],
+        "kind": SWITCH,
+        "efficiency": 1,
+    }
+    columns = {}
+    for field in fields(Devices):
+        old = getattr(devices, field.name)
+        columns[field.name] = np.append(old, np.full(len(missing), new.get(field.name, 0), old.dtype))
+    columns["zone"][columns["kind"] == SWITCH] = zones.index(SWITCH_ZONE)
+    return Devices(**columns), zones
+
+
+def switch_rows(scenario: Scenario) -> Array:
+    """The row of the devices for each of the circuit's switches; none unless they are members."""
+    if scenario.circuit is None or not (scenario.devices.kind == SWITCH).any():
+        return np.empty(0, np.intp)
+    rows = rows_by_name(scenario.devices.name)
+    return np.array([rows[name] for name in scenario.circuit["switch_name"].tolist()], np.intp)
+
+
+def source_side_buses(buses: Buses, circuit: Mapping[str, Array]) -> Array:
+    """For each switch, its first bus that is not fed through it."""
+    on_switch = _buses_on_switches(buses, circuit)
+    return (on_switch.astype(int) + (on_switch & ~(on_switch[:, buses.parent] & (buses.parent >= 0)))).argmax(axis=1)
+
+
+def _buses_on_switches(buses: Buses, circuit: Mapping[str, Array]) -> Array:
+    """(switches, buses)"""
+    node_of = dict(zip(circuit["row_name"].tolist(), circuit["row_nodes"][:, 0].tolist(), strict=True))
+    node = np.array([node_of.get(name, -1) for name in buses.name])
+    return np.array([np.isin(node, nodes[nodes >= 0]) for nodes in circuit["switch_nodes"]])
+
+
+def _with_switch_links(scenario: Scenario) -> Scenario:
+    """A switch with no link gets them to the nearest devices of each zone that is at its site or that it feeds."""
+    buses, devices = scenario.buses, scenario.devices
+    rows, others = switch_rows(scenario), np.flatnonzero(devices.kind != SWITCH)
+    if scenario.circuit is None or not len(rows) or not len(others):
+        return scenario
+    on_switch = _buses_on_switches(buses, scenario.circuit)
+    fed = on_switch & on_switch[:, buses.parent] & (buses.parent >= 0)
+    head = tops(np.where(fed.any(axis=0), -1, buses.parent))[devices.bus[others]]
+    place = (buses.x_m + 1j * buses.y_m)[devices.bus]
+    count, links = max(scenario.radio.neighbors, _LEAST_LINKS), [np.empty((0, 2), int)]
+    for switch in np.flatnonzero(~np.isin(rows, scenario.links)):
+        nearest = others[np.argsort(abs(place[others] - place[rows[switch]]), kind="stable")]
+        for zone in np.union1d(devices.zone[nearest[: _AROUND * count]], devices.zone[others[fed[switch, head]]]):
+            ends = nearest[devices.zone[nearest] == zone][:count]
+            links.append(np.column_stack([ends, np.full(len(ends), rows[switch])]))
+    return replace(scenario, links=np.concatenate([scenario.links, each_once(np.concatenate(links))]))
+
+
+def _without_switch_rows(scenario: Scenario) -> Scenario:
+    devices = scenario.devices
+    kept = devices.kind != SWITCH
+    if kept.all():
+        return scenario
+    new_row = np.cumsum(kept) - 1
+    events = []
+    for event in scenario.events:
+        hit = event.devices[kept[event.devices]]
+        if len(hit) or not len(event.devices) or event.kind in ("load", "source"):
+            events.append(replace(event, devices=new_row[hit]))
+    last_is_unused = scenario.zones[-1] == SWITCH_ZONE and (devices.zone[kept] < len(scenario.zones) - 1).all()
+    return replace(
+        scenario,
+        devices=Devices(**{field.name: getattr(devices, field.name)[kept] for field in fields(Devices)}),
+        zones=scenario.zones[:-1] if last_is_unused else scenario.zones,
+        links=new_row[scenario.links[kept[scenario.links].all(axis=1)]],
+        events=tuple(events),
+    )
