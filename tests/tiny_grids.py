@@ -1,5 +1,7 @@
 """Scenarios small enough to work out by hand, and random forests, for tests of the grid and the record."""
 
+from dataclasses import replace
+
 import numpy as np
 
 from fairvolt.grid.simulator import Grid
@@ -45,6 +47,12 @@ def tiny(parent, devices=(), *, events=(), links=(), lag_s=0.0, noise_pu=0.0, du
         inverters=InverterSettings(lag_s=lag_s, noise_pu=noise_pu),
         events=tuple(events),
     )
+
+
+def fitted(scenario, columns=(), **inverters):
+    """With these columns of devices.csv and keys of [inverters]."""
+    devices = replace(scenario.devices, **{name: np.array(values) for name, values in dict(columns).items()})
+    return replace(scenario, devices=devices, inverters=replace(scenario.inverters, **inverters))
 
 
 def event(at_s, kind, *, devices=(), buses=(), **fields):

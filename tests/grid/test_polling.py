@@ -1,15 +1,12 @@
-from dataclasses import replace
-
 import numpy as np
 import pytest
-from tiny_grids import Driver, event, tiny
+from tiny_grids import Driver, event, fitted, tiny
 
 from fairvolt.grid.polling import Beats
 
 
 def fleet(count=12, *, events=(), noise_pu=0.0, **inverters):
-    scenario = tiny([-1, 0], [{"bus": 1}] * count, events=events, noise_pu=noise_pu)
-    return replace(scenario, inverters=replace(scenario.inverters, **inverters))
+    return fitted(tiny([-1, 0], [{"bus": 1}] * count, events=events, noise_pu=noise_pu), **inverters)
 
 
 def test_readings_come_in_steps():

@@ -1,8 +1,13 @@
 """Consecutive ticks of one region, as the grid simulator hands them on and as they are read back."""
 
 from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
 
 from fairvolt.units import Array
+
+_ALL_IN_SERVICE: Any = None
 
 
 @dataclass(frozen=True)
@@ -34,6 +39,11 @@ class Block:
     ratio: Array  # for display; the audit does not believe it
     why: Array
     switches: Array  # (ticks, switches)
+    service: Array = _ALL_IN_SERVICE  # uint8: trips.Service
+
+    def __post_init__(self) -> None:
+        if self.service is _ALL_IN_SERVICE:
+            object.__setattr__(self, "service", np.zeros(self.v_pu.shape, np.uint8))
 
     def __len__(self) -> int:
         return len(self.v_pu)

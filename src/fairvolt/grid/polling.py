@@ -3,6 +3,7 @@
 import numpy as np
 
 from fairvolt import chance
+from fairvolt.grid import hardware
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import TICKS_PER_S, Array
 
@@ -12,8 +13,10 @@ class Beats:
 
     def __init__(self, scenario: Scenario) -> None:
         devices = scenario.devices
-        self.period_ticks = np.maximum(_ticks(np.full(len(devices), scenario.inverters.poll_s)), 1)
-        self.dead_ticks = _ticks(np.full(len(devices), scenario.inverters.dead_s))
+        self.period_ticks = np.maximum(_ticks(hardware.poll_s(scenario)), 1)
+        self.dead_ticks = _ticks(hardware.dead_s(scenario))
+        # Counting the common value keeps this the same when a device joins.
+        self.longest_dead_ticks = int(self.dead_ticks.max(initial=round(scenario.inverters.dead_s * TICKS_PER_S)))
         share = chance.uniform(chance.keys(scenario.seed, "poll beat", devices.id), 0)
         self.offset_ticks = (share * self.period_ticks).astype(np.int32)
         self.every_tick = bool((self.period_ticks == 1).all())
@@ -45,7 +48,7 @@ class DeadTime:
     def __init__(self, beats: Beats) -> None:
         self._beats = beats
         self._taken = np.zeros((2, len(beats.period_ticks)), np.float32)
-        self._waiting = np.zeros((beats.dead_ticks.max(initial=0) + 1, *self._taken.shape), np.float32)
+        self._waiting = np.zeros((beats.longest_dead_ticks + 1, *self._taken.shape), np.float32)
 
     def followed(self, tick: int, set_point: Array) -> Array:
         beats, depth = self._beats, len(self._waiting)

@@ -7,6 +7,7 @@ from dataclasses import replace
 import numpy as np
 
 from fairvolt.grid.block import Block
+from fairvolt.grid.hardware import KvarLimits
 from fairvolt.grid.inverters import Inverters
 from fairvolt.grid.nameplates import NAMEPLATE
 from fairvolt.grid.network import build_network
@@ -14,6 +15,7 @@ from fairvolt.grid.polling import Beats, DeadTime, Held
 from fairvolt.grid.reports import Reports
 from fairvolt.grid.sensors import Sensors
 from fairvolt.grid.terminals import Terminals, addressed
+from fairvolt.grid.trips import Trips
 from fairvolt.grid.weather import Weather
 from fairvolt.scenario.model import Event, Scenario
 from fairvolt.signals import MEASUREMENT
@@ -41,15 +43,15 @@ class Grid:
 
     def _build(self, scenario: Scenario) -> None:
         devices = scenario.devices
-        enrolled = np.ones(len(devices), bool)
-        for event in scenario.events:
-            if event.kind == "enroll":
-                enrolled[event.devices] = False
         self._device_bus = devices.bus
         self._network = build_network(scenario)
         self._weather, self._sensors = Weather(scenario), Sensors(scenario)
-        self._terminals = Terminals(devices.id, devices.ramp_kw_s, enrolled)
-        self._inverters = Inverters(devices, scenario.inverters.lag_s)
+        self._terminals = Terminals(devices.id, devices.ramp_kw_s, scenario.enrolled_at_start)
+        self._inverters = Inverters(scenario)
+        self._always_connected, self._trips = ~devices.takes_part, Trips(scenario)
+        self._may_trip = scenario.inverters.trip_pu > 0
+        if self._may_trip:
+            self._inverters.power_share = self._trips.power_share
         beats = Beats(scenario)
         self._dead_time, self._shown_power = DeadTime(beats), Held(beats, len(_POWERS))
         self._reports = Reports(devices.id, self.tick + 1)
@@ -80,9 +82,10 @@ class Grid:
         terminals, inverters, network = self._terminals, self._inverters, self._network
         sun, load, source_pu = self._weather.at(self.tick)
         age_ticks = terminals.expire(self.tick)
-        inverters.step(
-            self._dead_time.followed(self.tick, terminals.set_point), sun, terminals.scale, terminals.enrolled
-        )
+        connected = energized = terminals.enrolled | self._always_connected
+        if self._may_trip:
+            energized, inverters.power_share = connected & self._trips.energized, self._trips.power_share
+        inverters.step(self._dead_time.followed(self.tick, terminals.set_point), sun, terminals.scale, energized)
         v_pu = network.at_devices(network.voltages(inverters.p_kw, inverters.q_kvar, load, source_pu))
         v_pu = v_pu.astype(np.float32)
         read_pu = self._sensors.read(self.tick, v_pu)
@@ -101,11 +104,14 @@ class Grid:
             enrolled=terminals.enrolled,
             command_age_ticks=np.minimum(age_ticks, _OLDEST_TICKS).astype(np.uint8),
             switches=network.switches,
+            service=self._trips.service,
             **both,
             **powers,
             **self._reports.take(self.tick),
         )
         network.advance()
+        if self._may_trip:
+            self._trips.see(v_pu, connected)
 
         measured = np.zeros(len(v_pu), MEASUREMENT)
         measured["device"], measured["tick"], measured["v_pu"] = terminals.ids, self.tick, read_pu
@@ -150,7 +156,8 @@ class Grid:
             _carry_over(vars(old), vars(new))
 
     def _stateful(self) -> tuple[object, ...]:
-        return self._terminals, self._inverters, self._reports, self._dead_time, self._shown_power, self._sensors.shown
+        polled = self._dead_time, self._shown_power, self._sensors.shown
+        return self._terminals, self._inverters, self._trips, self._reports, *polled
 
     def _with_joined(self, event: Event) -> Event:
         """A live event names only devices of the table, but the sun also shines on those added to its buses."""
@@ -178,5 +185,5 @@ def _carry_over(old: dict, new: dict) -> None:
             new[name] = np.concatenate([value, new[name][..., value.shape[-1] :]], axis=-1)
         elif type(value) is dict:
             _carry_over(value, new[name])
-        elif not isinstance(value, Beats):
+        elif not isinstance(value, Beats | KvarLimits):
             new[name] = value

@@ -15,7 +15,7 @@ from fairvolt.grid.unbalanced.ideal_regulators import IdealRegulators
 from fairvolt.grid.unbalanced.reduction import reduce
 from fairvolt.grid.unbalanced.switches import SwitchControls
 from fairvolt.scenario.model import Buses, Scenario
-from fairvolt.units import SOLAR, Array
+from fairvolt.units import Array
 
 MOST_SETTLING_ROUNDS = 100
 AGAIN = "an imported scenario takes its wires and loads from circuit.npz; change the feeder and import it again"
@@ -63,7 +63,7 @@ class UnbalancedNetwork:
         self._spare: UnbalancedNetwork | None = None  # for `at_rest`
         self._weather: tuple[Array, Array] = np.empty(0), np.empty(0)
 
-        sun_kw = np.minimum(devices.kw * scenario.solar, devices.kva) * (devices.kind == SOLAR)
+        sun_kw = np.minimum(devices.sun_kw(scenario.solar), devices.kva)
         everywhere = np.ones(len(row_of_bus))
         start = self._demand(sun_kw, 0 * sun_kw, scenario.load * everywhere, scenario.source_pu * everywhere)
         self._settle(*start)
