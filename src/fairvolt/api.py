@@ -10,6 +10,7 @@ from typing import Any, Literal
 import numpy as np
 import pandas as pd
 
+from fairvolt.control.rule import Rule
 from fairvolt.control.rules import DEFAULT_RULE
 from fairvolt.errors import InputError
 from fairvolt.grid.network import build_network
@@ -122,19 +123,22 @@ def simulate(
     scenario: Scenario | str | Path,
     out: str | Path | None = None,
     *,
-    control: str = DEFAULT_RULE,
+    control: str | type[Rule] = DEFAULT_RULE,
     seed: int | None = None,
     hosts: int = 3,
     jobs: int | None = None,
-    record: Literal["full", "light"] = "full",
+    record: Literal["full", "light"] | None = None,
+    regulators: Literal["own", "member"] | None = None,
 ) -> Run:
     """Runs a scenario in virtual time and audits it. Without `out`, the record lasts as long as the returned Run."""
     if out is not None:
-        simulating.simulate(_loaded(scenario), out, control, seed, hosts, jobs, record)
+        simulating.simulate(_loaded(scenario), out, control, seed, hosts, jobs, record, regulators=regulators)
         return Run(out)
     folder = tempfile.mkdtemp(prefix="fairvolt-")
     try:
-        run = simulate(scenario, folder, control=control, seed=seed, hosts=hosts, jobs=jobs, record=record)
+        run = simulate(
+            scenario, folder, control=control, seed=seed, hosts=hosts, jobs=jobs, record=record, regulators=regulators
+        )
     except BaseException:
         shutil.rmtree(folder, ignore_errors=True)
         raise
@@ -146,17 +150,18 @@ def compare(
     scenario: Scenario | str | Path,
     out: str | Path | None = None,
     *,
-    rules: Sequence[str] = comparing.USUAL_RULES,
+    rules: Sequence[str | type[Rule]] = comparing.USUAL_RULES,
     seed: int | None = None,
     jobs: int | None = None,
+    regulators: Literal["own", "member"] | None = None,
 ) -> pd.DataFrame:
     """The table of `fairvolt compare`, a row for each rule. With `out`, its files are kept there too."""
     scenario = _loaded(scenario)
     if out is None:
         with tempfile.TemporaryDirectory(prefix="fairvolt-") as folder:
-            summaries = comparing.compare(scenario, Path(folder), rules, seed, jobs)
+            summaries = comparing.compare(scenario, Path(folder), rules, seed, jobs, regulators)
     else:
-        summaries = comparing.compare(scenario, Path(out), rules, seed, jobs)
+        summaries = comparing.compare(scenario, Path(out), rules, seed, jobs, regulators)
     return pd.DataFrame(table_rows(summaries)).set_index("rule")
 
 

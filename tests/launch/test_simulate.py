@@ -1,5 +1,6 @@
 import json
 from dataclasses import replace
+from types import SimpleNamespace
 
 import pandas as pd
 import pytest
@@ -48,9 +49,10 @@ def table(out):
     return pd.read_parquet(out / "devices.parquet")
 
 
-def test_one_seed_gives_one_result_whatever_the_jobs(scenario, first, tmp_path):
+@pytest.mark.parametrize("jobs", [2, 5], ids=["side by side", "with the audit on other cores"])
+def test_one_seed_gives_one_result_whatever_the_jobs(scenario, first, tmp_path, jobs):
     out, summary = first
-    assert verdict(simulate(scenario, tmp_path, jobs=2)) == verdict(summary)
+    assert verdict(simulate(scenario, tmp_path, jobs=jobs)) == verdict(summary)
     assert table(tmp_path).equals(table(out))
     assert Record(tmp_path).requests() == Record(out).requests() != []
     assert table(out).cmd_kvar.any()
@@ -92,6 +94,20 @@ def test_a_bad_option_is_refused_before_anything_is_written(tmp_path, option, ca
     assert main(["simulate", "small", "--out", str(tmp_path / "out"), *option]) == 2
     assert option[0][2:] in capsys.readouterr().err
     assert not (tmp_path / "out").exists()
+
+
+def test_a_record_that_will_not_fit_is_refused_beforehand_and_a_long_one_is_light(tmp_path, monkeypatch, capsys):
+    write_scenario(replace(harrowmere(120, feeders=36), duration_s=50_000), tmp_path / "day")
+    monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(free=1e8))
+    for words, size in (
+        (["simulate"], 0.1),
+        (["simulate", "--record", "full"], 1.0),
+        (["run"], 1.0),
+        (["compare"], 0.8),
+    ):
+        assert main([*words, str(tmp_path / "day"), "--out", str(tmp_path / "out")]) == 2
+        assert f"would take about {size} GB" in capsys.readouterr().err
+        assert not (tmp_path / "out").exists()
 
 
 def test_a_huge_number_of_hosts_is_refused_at_once(tmp_path, capsys):

@@ -1,17 +1,49 @@
 import multiprocessing
 import os
+import signal
 import subprocess
 import sys
 import time
 
 import pytest
 
-from fairvolt.errors import InputError
-from fairvolt.workers import in_parallel
+from fairvolt.errors import CutShort, InputError
+from fairvolt.workers import in_parallel, piped
 
 
 def test_results_keep_the_order_of_the_tasks():
     assert list(in_parallel(abs, range(-9, 0), 2)) == list(range(9, 0, -1))
+
+
+def send_much(send):
+    for number in range(40):
+        send(bytes([number]) * 1_000_000)
+    return "sent"
+
+
+def test_a_piped_consumer_gets_every_item_in_order_in_another_process():
+    sent, (pid, firsts) = piped(send_much, lambda items: (os.getpid(), [item[-1] for item in items]))
+    assert (sent, firsts) == ("sent", list(range(40)))
+    assert pid != os.getpid()
+
+
+def refuse(_):
+    raise InputError("refused")
+
+
+@pytest.mark.parametrize(
+    ("produce", "consume", "error"),
+    [
+        (send_much, refuse, InputError),
+        (refuse, list, InputError),
+        (send_much, lambda _: os.kill(os.getpid(), signal.SIGKILL), CutShort),
+    ],
+)
+def test_a_failure_at_either_end_of_a_pipe_reaches_the_caller(produce, consume, error):
+    before = set(multiprocessing.active_children())
+    with pytest.raises(error):
+        piped(produce, consume)
+    assert set(multiprocessing.active_children()) <= before
 
 
 def refuse_or_hang(task):

@@ -20,7 +20,7 @@ def compared(stormy, tmp_path_factory):
 
 def test_each_row_is_that_rules_own_simulation(compared, stormy):
     table, folder = compared
-    assert list(table.index) == list(dict.fromkeys(["none", "ieee1547", "ratio", DEFAULT_RULE, "central"]))
+    assert list(table.index) == list(dict.fromkeys(["none", "ieee1547", "local", "ratio", DEFAULT_RULE, "central"]))
     alone = fairvolt.simulate(stormy, control="ratio", jobs=1).summary
     figures = table.loc["ratio"].drop("promises_broken").to_dict()
     assert figures == {key: alone[key] for key in figures}

@@ -9,6 +9,7 @@ import traceback
 from collections.abc import Sequence
 from contextlib import suppress
 
+from fairvolt import progress
 from fairvolt.errors import CutShort, InputError
 
 BAD_INPUT, CUT_SHORT = 2, 3  # 1 is for a broken promise alone
@@ -42,7 +43,8 @@ def main(argv: Sequence[str] | None = None) -> int:
         sys.stdout.reconfigure(errors="replace")  # for names that the terminal cannot show
     try:
         args = _parsed(list(sys.argv[1:] if argv is None else argv))
-        return args.main(args)
+        with progress.shown():
+            return args.main(args)
     except InputError as error:
         return _failed(BAD_INPUT, *error.problems)
     except BrokenPipeError:

@@ -4,7 +4,8 @@ import os
 import tempfile
 from pathlib import Path
 
-from fairvolt.control.rules import DEFAULT_RULE, rule_names
+from fairvolt.cli.process_options import add_control_option
+from fairvolt.control.rules import find_rule
 from fairvolt.errors import InputError
 from fairvolt.launch.bench.cases import AUDIT, CASES, Bench
 from fairvolt.launch.bench.figures import figures
@@ -13,7 +14,7 @@ from fairvolt.workers import job_count
 
 def configure(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("cases", nargs="*", metavar="CASE", help=f"{', '.join(CASES)} (default: all, 25 minutes)")
-    parser.add_argument("--control", default=DEFAULT_RULE, choices=rule_names(), help="default: %(default)s")
+    add_control_option(parser)
     parser.add_argument(
         "--shrink", type=float, default=1, metavar="N", help="a trial, with fleets and time divided by N"
     )
@@ -30,6 +31,7 @@ def main(args: argparse.Namespace) -> int:
         raise InputError(f"there is no case {min(unknown)!r}; choose from {', '.join(CASES)}")
     if not 1 <= args.shrink <= 1000:
         raise InputError(f"--shrink must be from 1 to 1000, not {args.shrink:g}")
+    find_rule(args.control)
     print(f"{job_count(None)} cores, load {os.getloadavg()[0]:.1f} at the start, {args.control} rule")
     print(f"{'':<54}{'measured':<46}target")
     broken = False

@@ -1,12 +1,10 @@
-"""Options that the commands for real processes share."""
+"""Options that several commands share."""
 
 import argparse
-from dataclasses import replace
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from fairvolt.control.rules import DEFAULT_RULE, rule_names
-from fairvolt.errors import InputError
+from fairvolt.control.rules import DEFAULT_RULE, control_help
 
 if TYPE_CHECKING:
     from fairvolt.scenario.model import Scenario
@@ -23,20 +21,31 @@ def add_process_options(parser: argparse.ArgumentParser) -> None:
 
 
 def add_cluster_options(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("scenario", nargs="?", default="cloud", help="a folder or an embedded name (default: cloud)")
+    add_scenario_options(parser)
+    add_control_option(parser)
     parser.add_argument("--hosts", type=int, metavar="N", help="host processes (default: 3, more for a large fleet)")
     parser.add_argument("--grids", type=int, metavar="N", help="grid processes (default: 1, more for a large fleet)")
-    parser.add_argument("--control", default=DEFAULT_RULE, choices=rule_names(), help="default: %(default)s")
-    parser.add_argument("--seed", type=int, help="in place of the scenario's")
+
+
+def add_scenario_options(parser: argparse.ArgumentParser, usual_regulators: str = "the scenario's") -> None:
+    parser.add_argument("scenario", nargs="?", default="cloud", help="a folder or an embedded name (default: cloud)")
+    parser.add_argument("--seed", type=int, metavar="N", help="for the radio and the noise (default: the scenario's)")
+    parser.add_argument(
+        "--regulators",
+        choices=("own", "member"),
+        help=f"regulators and capacitors keep their own settings, or join the consensus (default: {usual_regulators})",
+    )
+
+
+def add_control_option(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--control", default=DEFAULT_RULE, metavar="NAME", help=control_help())
 
 
 def chosen_scenario(args: argparse.Namespace) -> "Scenario":
     from fairvolt.commissioning.preflight.checks import warn
-    from fairvolt.scenario.limits import MAX_SEED
     from fairvolt.scenario.load import load_scenario
+    from fairvolt.simulation.options import varied
 
-    if args.seed is not None and not 0 <= args.seed <= MAX_SEED:
-        raise InputError(f"seed: must be from 0 to {MAX_SEED}, not {args.seed}")
-    scenario = load_scenario(args.scenario)
+    scenario = varied(load_scenario(args.scenario), args.seed, args.regulators)
     warn(scenario)
-    return scenario if args.seed is None else replace(scenario, seed=args.seed)
+    return scenario

@@ -3,36 +3,28 @@
 import argparse
 from pathlib import Path
 
-from fairvolt.control.rules import DEFAULT_RULE, rule_names
+from fairvolt.cli.process_options import add_control_option, add_scenario_options, chosen_scenario
 
 
 def configure(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("scenario", nargs="?", default="cloud", help="a folder or an embedded name (default: cloud)")
+    add_scenario_options(parser)
+    add_control_option(parser)
     parser.add_argument(
         "--out", type=Path, required=True, metavar="DIR", help="for the record; replaces an earlier one"
     )
-    parser.add_argument(
-        "--control", default=DEFAULT_RULE, metavar="NAME", help=f"{', '.join(rule_names())} (default: {DEFAULT_RULE})"
-    )
-    parser.add_argument("--seed", type=int, metavar="N", help="for the radio and the noise (default: the scenario's)")
     parser.add_argument("--hosts", type=int, default=3, metavar="N", help="virtual machines, a disk each (default: 3)")
-    parser.add_argument("--jobs", type=int, metavar="N", help="regions to run at once (default: one for each core)")
+    parser.add_argument("--jobs", type=int, metavar="N", help="cores to fill (default: all)")
     parser.add_argument(
         "--record",
         choices=("full", "light"),
-        default="full",
-        help="light keeps one tick a second; the audit still sees every tick (default: full)",
+        help="light keeps one tick a second; the audit still sees every tick (default: light for over an hour)",
     )
 
 
 def main(args: argparse.Namespace) -> int:
     from fairvolt.audit.summary import exit_code, print_table
-    from fairvolt.commissioning.preflight.checks import warn
-    from fairvolt.scenario.load import load_scenario
     from fairvolt.simulation.simulate import simulate
 
-    scenario = load_scenario(args.scenario)
-    warn(scenario)
-    summary = simulate(scenario, args.out, args.control, args.seed, args.hosts, args.jobs, args.record)
+    summary = simulate(chosen_scenario(args), args.out, args.control, None, args.hosts, args.jobs, args.record)
     print_table(summary)
     return exit_code(summary)

@@ -11,10 +11,10 @@ import numpy as np
 from fairvolt import files
 from fairvolt.commissioning.commission import commission
 from fairvolt.commissioning.placement import STRIPE, place
+from fairvolt.control.registry.placement import Placement
 from fairvolt.control.rules import find_rule
 from fairvolt.control.settings import NOBODY
 from fairvolt.errors import InputError
-from fairvolt.host.node import Placement
 from fairvolt.host.node_faults import faults
 from fairvolt.host.share import Share, write_share
 from fairvolt.radio.links import radio_events

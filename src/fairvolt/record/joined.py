@@ -37,6 +37,5 @@ def padded(block: Block, devices: Devices, v_pu: Array) -> Block:
 
 
 def _device_columns(block: Block) -> dict:
-    return {
-        item.name: getattr(block, item.name) for item in fields(Block) if item.name not in ("first_tick", "switches")
-    }
+    columns = {item.name: getattr(block, item.name) for item in fields(Block)[1:] if item.name != "switches"}
+    return {name: column for name, column in columns.items() if column is not None}

@@ -39,7 +39,9 @@ SIGNAL_COLUMNS = {
     **dict.fromkeys(("silent_ticks", "messages", "sent_bytes"), np.dtype("u2")),
     "version": np.dtype("u4"),
     "switches": np.dtype("i2"),
+    "service": np.dtype("u1"),
 }
+OPTIONAL_COLUMNS = ("service",)  # None in a Block, and not stored, unless the scenario needs them
 
 
 def region_prefix(region: Scenario) -> str:

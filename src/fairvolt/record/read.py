@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 
-from fairvolt import files
+from fairvolt import files, progress
 from fairvolt.errors import InputError
 from fairvolt.grid.block import Block
 from fairvolt.grid.network import build_network
@@ -61,6 +61,11 @@ class Record:
     def lock(self) -> files.Lock:
         """While it is held, no new run replaces this record."""
         return files.Lock(self.folder)
+
+    def progress(self, label: str) -> progress.Progress:
+        """For one pass through every region's blocks."""
+        ticks = self.scenario.ticks / (layout.LIGHT_EVERY_TICKS if self.light else 1)
+        return progress.Progress(label, ticks * (len(self.scenario.devices) + len(self.regions())))
 
     def hosts(self) -> Array | None:
         """The host of each of the scenario's devices, or -1. None for a record from before they were stored."""
@@ -132,6 +137,7 @@ class Record:
                         rearranged = public.Rearranged(self.folder / layout.DEVICES, np.unique(all_ticks), names)
                     columns = rearranged.read(ticks, devices)
                 yield from _as_blocks(ticks, columns | signals, every_ticks)
+                progress.advance(len(ticks) * (devices + 1))
         expected = len(range(0, self.info.get("ticks", 0), layout.LIGHT_EVERY_TICKS if self.light else 1))
         if self.info.get("complete") and held_ticks < expected:
             raise InputError(f"{self.folder / layout.SIGNALS}: holds {held_ticks} of a region's {expected} ticks")
@@ -164,6 +170,7 @@ def _signals(path: Path) -> Iterator[tuple[Array, Columns]]:
                 columns = {
                     name: np.frombuffer(batch[name][0].as_buffer(), kind).reshape(len(ticks), -1)
                     for name, kind in layout.SIGNAL_COLUMNS.items()
+                    if name in batch.schema.names or name not in layout.OPTIONAL_COLUMNS
                 }
             except (KeyError, ValueError) as error:
                 raise InputError(f"{path}: is damaged: {error}") from error

@@ -14,6 +14,7 @@ from fairvolt import files
 from fairvolt.errors import InputError
 from fairvolt.grid.block import Block
 from fairvolt.record import layout
+from fairvolt.record.size import require_room
 from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.write import write_scenario
 from fairvolt.units import TICKS_PER_S, Array
@@ -24,10 +25,6 @@ _PUBLIC_SCHEMA = pa.schema(
         pa.field("device", pa.dictionary(pa.int32(), pa.string()), nullable=False),
         *(pa.field(name, pa.from_numpy_dtype(kind), nullable=False) for name, kind in layout.PUBLIC_COLUMNS.items()),
     ]
-)
-# One row for each block; a cell holds all of a column's values, tick after tick.
-_SIGNAL_SCHEMA = pa.schema(
-    [("ticks", pa.large_binary()), *((name, pa.large_binary()) for name in layout.SIGNAL_COLUMNS)]
 )
 
 
@@ -55,6 +52,7 @@ def starting_record(
     """Yields the draft of an empty record, to add to. `info`, as it is by then, goes into run.json."""
     if record not in ("full", "light"):
         raise InputError(f"a record is 'full' or 'light', not {record!r}")
+    require_room(claim.folder, scenario, record)
     with claim.replacing() as draft:
         yield draft
         begun = {"fairvolt_record": True, "format": layout.FORMAT, "scenario": scenario.name, "seed": scenario.seed}
@@ -138,12 +136,13 @@ class Recorder:
         ticks = np.arange(block.first_tick, block.first_tick + len(block), dtype=np.int64)[kept].copy()
         if not len(ticks):
             return
+        signals = {name: kind for name, kind in layout.SIGNAL_COLUMNS.items() if getattr(block, name, None) is not None}
         if self._piece is None:
             stem = f"{self._prefix}tick{block.first_tick:09}-part{self._part}"
-            self._piece = _Piece(self._out, stem, block.first_tick)
+            self._piece = _Piece(self._out, stem, block.first_tick, list(signals))
         columns = {
             name: np.ascontiguousarray(getattr(block, name)[kept], kind).ravel()
-            for name, kind in (layout.PUBLIC_COLUMNS | layout.SIGNAL_COLUMNS).items()
+            for name, kind in (layout.PUBLIC_COLUMNS | signals).items()
         }
         self._piece.write(ticks, self._names, columns)
         if block.first_tick + len(block) - self._piece.first_tick >= self._piece_ticks:
@@ -161,7 +160,7 @@ class Recorder:
 
 
 class _Piece:
-    def __init__(self, out: Path, stem: str, first_tick: int) -> None:
+    def __init__(self, out: Path, stem: str, first_tick: int, signal_names: list[str]) -> None:
         self.first_tick, self._out, self._paths = first_tick, out, layout.piece_paths(out, stem)
         for path in self._paths:
             path.parent.mkdir(parents=True, exist_ok=True)
@@ -179,7 +178,9 @@ class _Piece:
         )
         self._file = pa.OSFile(str(signals), "wb")
         options = pa.ipc.IpcWriteOptions(compression="lz4", use_threads=False)
-        self._signals = pa.ipc.new_file(self._file, _SIGNAL_SCHEMA, options=options)
+        # One row for each block; a cell holds all of a column's values, tick after tick.
+        self._schema = pa.schema([(name, pa.large_binary()) for name in ("ticks", *signal_names)])
+        self._signals = pa.ipc.new_file(self._file, self._schema, options=options)
 
     def write(self, ticks: Array, names: pa.Array, columns: dict[str, Array]) -> None:
         t_s = np.repeat(ticks / TICKS_PER_S, len(names))
@@ -187,8 +188,8 @@ class _Piece:
         device = pa.DictionaryArray.from_arrays(_column(rows), names, safe=False)
         public = [_column(t_s), device, *(_column(columns[name]) for name in layout.PUBLIC_COLUMNS)]
         self._public.write_table(pa.Table.from_arrays(public, schema=_PUBLIC_SCHEMA), max(len(t_s), 1))
-        signals = [ticks, *(columns[name] for name in layout.SIGNAL_COLUMNS)]
-        self._signals.write_batch(pa.record_batch([_cell(values) for values in signals], schema=_SIGNAL_SCHEMA))
+        signals = [ticks, *(columns[name] for name in self._schema.names[1:])]
+        self._signals.write_batch(pa.record_batch([_cell(values) for values in signals], schema=self._schema))
 
     def close(self) -> None:
         self._public.close()

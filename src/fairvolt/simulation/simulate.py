@@ -2,8 +2,8 @@
 
 import math
 import time
-from collections.abc import Callable
-from dataclasses import dataclass, replace
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
 from functools import partial
 from operator import itemgetter
 from pathlib import Path
@@ -11,24 +11,28 @@ from typing import Any
 
 import numpy as np
 
+from fairvolt import files, progress
 from fairvolt.audit.auditor import Auditor
 from fairvolt.audit.findings import Findings
 from fairvolt.audit.summary import summarize, write_summary
 from fairvolt.commissioning.commission import commission
 from fairvolt.commissioning.placement import place
-from fairvolt.control.rules import DEFAULT_RULE, find_rule
+from fairvolt.control.rule import Rule
+from fairvolt.control.rules import DEFAULT_RULE, rule_name
 from fairvolt.errors import InputError
 from fairvolt.grid.block import Block
 from fairvolt.operator.log import append_lines
 from fairvolt.record import layout
 from fairvolt.record.bundles import bundled_regions, merged
 from fairvolt.record.joined import share_of
+from fairvolt.record.size import usual_kind
 from fairvolt.record.write import Recorder, finish_record, keep_summary, start_record
-from fairvolt.scenario.limits import MAX_HOSTS, MAX_SEED
+from fairvolt.scenario.limits import MAX_HOSTS
 from fairvolt.scenario.model import Scenario
+from fairvolt.simulation.options import varied
 from fairvolt.simulation.region_run import Control, RegionRun, VirtualCluster
 from fairvolt.units import TICKS_PER_S, Array
-from fairvolt.workers import in_parallel, job_count
+from fairvolt.workers import in_parallel, job_count, piped
 
 ControlFactory = Callable[[Scenario, str, Array, int], Control]  # as VirtualCluster
 
@@ -50,33 +54,32 @@ class _Team:
     out: Path
     light: bool
     block_ticks: int
+    core_to_spare: bool
 
 
 def simulate(
     scenario: Scenario,
     out: Path | str,
-    control: str = DEFAULT_RULE,
+    control: str | type[Rule] = DEFAULT_RULE,
     seed: int | None = None,
     hosts: int = 3,
     jobs: int | None = None,
-    record: str = "full",
+    record: str | None = None,
     node_factory: ControlFactory = VirtualCluster,
+    regulators: str | None = None,
 ) -> dict[str, Any]:
     """Writes the record and summary.json to `out` and returns the summary. Only `wall_s` depends on `jobs`."""
     began_s, out, jobs = time.monotonic(), Path(out), job_count(jobs)
-    if seed is not None:
-        if not 0 <= seed <= MAX_SEED:
-            raise InputError(f"seed: must be from 0 to {MAX_SEED}, not {seed}")
-        scenario = replace(scenario, seed=seed)
-    if node_factory is VirtualCluster:
-        find_rule(control)
+    scenario, record = varied(scenario, seed, regulators), record or usual_kind(scenario)
+    control = rule_name(control) if node_factory is VirtualCluster else str(control)
     if hosts > MAX_HOSTS:
         raise InputError(f"hosts: at most {MAX_HOSTS:,}, not {hosts:,}")
     host = place(scenario, hosts)
     info = {"mode": "simulate", "control": control, "hosts": hosts, "bundle_devices": BUNDLE_DEVICES}
     teams = _teams(scenario, out, control, host, jobs, record == "light", node_factory)
     with start_record(out, scenario, record, host, **info):
-        results = list(in_parallel(_run_team, teams, jobs))
+        with progress.Progress("Simulating", scenario.ticks * sum(len(team.hosts) + 1 for team in teams)):
+            results = list(in_parallel(_run_team, teams, jobs))
         findings = [found for team_findings, _ in results for found in team_findings]
         requests = sorted((line for _, log in results for line in log), key=itemgetter("t_s", "device"))
         append_lines(out / layout.REQUESTS, requests)
@@ -102,7 +105,7 @@ def _teams(
         rows = np.searchsorted(scenario.devices.id, whole.devices.id)
         factory = partial(VirtualCluster, fleet=fleet.take(rows)) if node_factory is VirtualCluster else node_factory
         make_control = partial(factory, whole, control, host[rows], host_count)
-        teams.append(_Team(whole, share, host[rows], make_control, out, light, block_ticks))
+        teams.append(_Team(whole, share, host[rows], make_control, out, light, block_ticks, len(shares) < jobs))
     return teams
 
 
@@ -117,22 +120,47 @@ def _share_out(regions: list[Scenario], jobs: int) -> list[list[Scenario]]:
 
 
 def _run_team(team: _Team) -> tuple[list[Findings], list[dict[str, Any]]]:
-    piece_ticks = _PIECE_BLOCKS * team.block_ticks * (layout.LIGHT_EVERY_TICKS if team.light else 1)
-    recorders = [Recorder(team.out, region, light=team.light, piece_ticks=piece_ticks) for region in team.regions]
-    shares = [np.searchsorted(team.whole.devices.id, region.devices.id) for region in team.regions]
-    auditors = [Auditor(region, hosts=team.hosts[rows]) for region, rows in zip(team.regions, shares, strict=True)]
+    if team.core_to_spare:
+        requests, findings = piped(partial(_step, team), partial(_judge_all, team))
+        return findings, requests
+    judge = _Judge(team)
+    requests = _step(team, judge.take)
+    return judge.findings(), requests
 
-    def sink(block: Block) -> None:
-        for rows, recorder, auditor in zip(shares, recorders, auditors, strict=True):
-            share = share_of(block, rows)
-            recorder(share)
-            auditor.feed(share)
 
+def _step(team: _Team, sink: Callable[[Block], None]) -> list[dict[str, Any]]:
     control = team.make_control()
-    try:
-        RegionRun(team.whole, control, sink, team.block_ticks).run()
-        for recorder in recorders:
-            recorder.close()
-    except OSError as error:
-        raise InputError(f"cannot write the record in {team.out}: {error}") from error
-    return [auditor.findings() for auditor in auditors], control.requests()
+    RegionRun(team.whole, control, sink, team.block_ticks).run()
+    return control.requests()
+
+
+def _judge_all(team: _Team, blocks: Iterator[Block]) -> list[Findings]:
+    judge = _Judge(team)
+    for block in blocks:
+        judge.take(block)
+    return judge.findings()
+
+
+class _Judge:
+    """Records and audits each region's share of a team's blocks."""
+
+    def __init__(self, team: _Team) -> None:
+        self._out, regions = team.out, team.regions
+        piece_ticks = _PIECE_BLOCKS * team.block_ticks * (layout.LIGHT_EVERY_TICKS if team.light else 1)
+        self._recorders = [Recorder(team.out, region, light=team.light, piece_ticks=piece_ticks) for region in regions]
+        self._shares = [np.searchsorted(team.whole.devices.id, region.devices.id) for region in regions]
+        self._auditors = [Auditor(region, team.hosts[rows]) for region, rows in zip(regions, self._shares, strict=True)]
+
+    def take(self, block: Block) -> None:
+        for rows, recorder, auditor in zip(self._shares, self._recorders, self._auditors, strict=True):
+            share = share_of(block, rows)
+            with files.writing_to(self._out):
+                recorder(share)
+            auditor.feed(share)
+        progress.advance(block.v_pu.size + len(block))
+
+    def findings(self) -> list[Findings]:
+        with files.writing_to(self._out):
+            for recorder in self._recorders:
+                recorder.close()
+        return [auditor.findings() for auditor in self._auditors]

@@ -12,7 +12,9 @@ from fairvolt.record.read import Record
 
 
 def audited(record: Record, jobs: int | None = None) -> tuple[dict[str, Any], list[series.Series]]:
-    found = _stored(record) or check(record.folder, jobs, must_save=True)
+    if not (found := _stored(record)):
+        with record.lock(), record.progress("Auditing"):
+            found = check(record.folder, jobs, must_save=True)
     regions = series.read_series(record.folder)
     if len(regions) != len(record.regions()):
         raise InputError(f"{record.folder / series.FILE}: belongs to another scenario")

@@ -42,7 +42,8 @@ def _data(record: Record, jobs: int | None) -> dict[str, Any]:
     regions = record.regions()
     every_ticks = _every_ticks(record.scenario)
     tasks = [(record.folder, region, part, every_ticks) for region, part in zip(regions, series, strict=True)]
-    frames = list(in_parallel(_film, tasks, jobs))
+    with record.progress("Drawing"):
+        frames = list(in_parallel(_film, tasks, jobs))
     if not all(frames):
         raise InputError(f"{record.folder}: the record holds no tick to show")
     world = World(regions)

@@ -5,6 +5,7 @@ import time
 from contextlib import suppress
 from typing import Any
 
+from fairvolt.progress import duration
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import TICKS_PER_S
 
@@ -54,8 +55,9 @@ class Progress:
             sum(grid[name] for grid in grids) for name in ("ticks", "late_ticks", "commands", "late_commands")
         )
         line = (
-            f"  {done_s:>4} of {self._duration_s:g} s   hosts up {hosts_up}/{hosts}   "
-            f"late ticks {late / max(ticks, 1):.1%}   late commands {late_commands / max(commands, 1):.1%}"
+            f"  {done_s:>4} of {self._duration_s:g} s, {duration(self._duration_s - done_s)} left   "
+            f"hosts up {hosts_up}/{hosts}   late: {late / max(ticks, 1):.1%} of ticks, "
+            f"{late_commands / max(commands, 1):.1%} of commands"
         )
         self._line_open = self._redraws
         _write(f"\r{line}\x1b[K" if self._redraws else line + "\n")

@@ -23,7 +23,9 @@ from fairvolt.errors import CutShort, InputError
 from fairvolt.host.node_faults import faults
 from fairvolt.host.share import event_entry
 from fairvolt.operator.log import append_lines
+from fairvolt.progress import shown
 from fairvolt.radio.links import radio_event
+from fairvolt.record.read import Record
 from fairvolt.record.write import append_event, claim_record, finish_record
 from fairvolt.scenario.events import parse_event
 from fairvolt.scenario.limits import MAX_EVENTS
@@ -68,7 +70,8 @@ def run(scenario: Scenario, out: Path, options: Options) -> dict[str, Any]:
             launcher.see_through(folder)
         finish_record(out, wall_s=round(time.monotonic() - began_s, 3), notes=launcher.notes())
         launcher.progress.say("Auditing the record.")
-        summary = check(out)
+        with shown(not options.quiet), Record(out).progress("Auditing"):
+            summary = check(out)
         if launcher.watch:
             launcher.watch.drain()
             launcher.watch.dashboard.finish(summary)

@@ -14,11 +14,15 @@ from fairvolt.web.world import World
 PAGE, TABLE = "compare.html", "compare.csv"
 
 
+def record_folder(out: Path, row: str) -> Path:
+    return out / row.replace(":", "-")
+
+
 def write_comparison(scenario: Scenario, out: Path, summaries: Summaries, draft: Path) -> None:
     """Writes into `draft`. Each rule's record lies in `out`."""
     rules = []
     for rule, summary in summaries.items():
-        lines = overall_for_page(read_series(out / rule))
+        lines = overall_for_page(read_series(record_folder(out, rule)))
         if rule == CENTRAL:
             del lines["messages"]
         values = [column.value(rule, summary) for column in COLUMNS]

@@ -1,0 +1,30 @@
+"""How much a record keeps, and whether that will fit the disk."""
+
+import shutil
+from pathlib import Path
+
+from fairvolt.errors import InputError
+from fairvolt.record import layout
+from fairvolt.scenario.model import Scenario
+from fairvolt.units import TICKS_PER_S
+
+LONGEST_FULL_S = 3600
+_BYTES_PER_DEVICE_S = {"full": 16 * TICKS_PER_S, "light": 21}  # as measured on Harrowmere's cloud
+
+
+def usual_kind(scenario: Scenario) -> str:
+    return "full" if scenario.duration_s <= LONGEST_FULL_S else "light"
+
+
+def require_room(out: Path, scenario: Scenario, kind: str, records: int = 1) -> None:
+    """The room that an earlier record takes in `out`, or in a folder in it, counts as free."""
+    needed = records * _BYTES_PER_DEVICE_S[kind] * len(scenario.devices) * scenario.duration_s
+    depth = "" if records == 1 else "*/"
+    pieces = (piece for name in (layout.DEVICES, layout.SIGNALS) for piece in out.glob(f"{depth}{name}/region*"))
+    free = shutil.disk_usage(out).free + sum(piece.stat().st_size for piece in pieces)
+    if needed > free:
+        advice = "; `fairvolt simulate --record light` needs an eighth of that" if kind == "full" else ""
+        raise InputError(
+            f"{out}: the record would take about {needed / 1e9:,.1f} GB, "
+            f"and the disk has {free / 1e9:,.1f} GB free{advice}"
+        )
