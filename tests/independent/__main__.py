@@ -9,10 +9,11 @@ from concurrent.futures import ProcessPoolExecutor
 from multiprocessing import get_context
 from pathlib import Path
 
+from .compare import differences
 from .drills import drills
 from .judge import judge
 from .runs import SIMULATED, audit_of, examine
-from .verdicts import FIVE_PROMISES, PROMISES, Verdicts
+from .verdicts import PROMISES, Verdicts
 
 
 def report(name, verdicts, audit):
@@ -20,15 +21,12 @@ def report(name, verdicts, audit):
         f"{promise} {verdicts.state(promise)}" for promise in PROMISES if verdicts.state(promise) != "kept"
     )
     print(f"{name}: {states or 'all kept'}")
-    figures = verdicts.most | verdicts.sums
+    figures = verdicts.most | verdicts.sums | verdicts.excused
     print("    " + ", ".join(f"{key} {value:,.6g}" for key, value in figures.items() if value))
     for line in verdicts.breach_lines():
         print(f"    BREACH {line}")
-    for promise in FIVE_PROMISES:
-        if audit and (audit[promise]["state"] == "broken") != (verdicts.state(promise) == "BROKEN"):
-            print(
-                f"    DIFFERS on {promise}: `fairvolt check` says {audit[promise]['state']}, {audit[promise]['detail']}"
-            )
+    for line in differences(verdicts, audit) if audit else []:
+        print(f"    DIFFERS {line}")
     sys.stdout.flush()
 
 
@@ -39,12 +37,13 @@ def main():
     parser.add_argument("--record", type=Path, help="only judge this record")
     parser.add_argument("--keep", type=Path, help="a new folder for the records (default: a temporary one)")
     parser.add_argument("--jobs", type=int, default=3, help="simulations at once, beside the drills (default: 3)")
+    parser.add_argument("--drills", type=int, default=5, help="drills at once (default: 5)")
     options, total, start_s = parser.parse_args(), Verdicts(), time.monotonic()
     if options.record:
         report(options.record, total.add(judge(options.record)), audit_of(options.record))
     else:
         names, work = options.names or [*SIMULATED, *drills(0)], options.keep or Path(tempfile.mkdtemp())
-        virtual, real = (ProcessPoolExecutor(jobs, get_context("spawn")) for jobs in (options.jobs, len(drills(0))))
+        virtual, real = (ProcessPoolExecutor(jobs, get_context("spawn")) for jobs in (options.jobs, options.drills))
         with virtual, real:
             runs = {n: (virtual if n in SIMULATED else real).submit(examine, n, work / n, options.seed) for n in names}
             for name, run in runs.items():

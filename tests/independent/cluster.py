@@ -10,7 +10,9 @@ import sys
 import time
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
+from .damage import DAMAGE, damage
 from .relay import LOOPBACK, Relay
 
 FAIRVOLT = shutil.which("fairvolt", path=f"{Path(sys.executable).parent}{os.pathsep}{os.environ.get('PATH', '')}")
@@ -30,6 +32,12 @@ def listed_ports(folder):
     return dict(enumerate(hosts)) | {"grid": grids[0]}
 
 
+class Twin(NamedTuple):
+    node: int
+    process: subprocess.Popen
+    port: int
+
+
 class Cluster:
     """What both ways of starting have in common. A node is a host's number, or "grid"."""
 
@@ -37,6 +45,7 @@ class Cluster:
         self.work, self.scenario, self.hosts = work, scenario, hosts
         self.record = work / "record"
         self.outages, self.cuts, self.ports, self._down = [], [], {}, {}
+        self.twins, self.gone = [], set()
 
     def _read_folder(self, folder):
         self.token = (folder / "token").read_text().strip()
@@ -51,8 +60,8 @@ class Cluster:
         devices = [name for name, host in list(self.placement.items()) if host == node]
         self._down[node] = {"node": node, "devices": devices, "down_s": time.monotonic()}
 
-    def _came_up(self, node, restarts):
-        self.outages.append(self._down.pop(node) | {"up_s": time.monotonic(), "restarts": restarts})
+    def _came_up(self, node, **how):
+        self.outages.append(self._down.pop(node) | {"up_s": time.monotonic()} | how)
 
     def is_blind(self):
         return "grid" in self._down or len(self._down) == self.hosts
@@ -67,14 +76,14 @@ class Cluster:
 
 
 class ByHand(Cluster):
-    """`fairvolt prepare`, then `host` and `grid`, with a relay between them."""
+    """`fairvolt prepare`, then `host` and `grid`, which talk to each other's real addresses."""
 
     def start(self):
-        self.folder, self.processes, self.twins, self._all = self.work / "cluster", {}, [], []
-        self.relay = Relay([*range(self.hosts), "grid"])
+        self.folder, self.processes, self._all = self.work / "cluster", {}, []
         fairvolt("prepare", self.scenario, "--out", self.folder, "--hosts", self.hosts)
         self._read_folder(self.folder)
-        for node, port in listed_ports(self.folder).items():
+        self.prepared_ports = listed_ports(self.folder)
+        for node, port in self.prepared_ports.items():
             self._launch(node, port)
 
     def data(self, node):
@@ -83,12 +92,13 @@ class ByHand(Cluster):
     def pid(self, node):
         return self.processes[node].pid
 
+    def _ports_told_to(self, node, port):
+        """Nobody is told that another has moved."""
+        return self.prepared_ports | {node: port}
+
     def _launch(self, node, port):
         self.ports[node] = port
-        if port not in self.relay.private[node]:
-            self.relay.private[node].append(port)
-        addresses = self.work / f"addresses-{port}.txt"
-        ports = {other: self.relay.public_port(other) for other in self.relay.private} | {node: port}
+        addresses, ports = self.work / f"addresses-{port}.txt", self._ports_told_to(node, port)
         lines = (f"{'grid' if other == 'grid' else 'host'} {LOOPBACK}:{ports[other]}\n" for other in ports)
         addresses.write_text("".join(lines))
         role = ("grid", self.folder, "--out", self.record) if node == "grid" else ("host", self.folder, "--index", node)
@@ -100,13 +110,25 @@ class ByHand(Cluster):
         self.processes[node].wait()
         self._went_down(node)
 
+    def lose_for_good(self, node):
+        self.gone.add(node)
+        self.kill(node)
+
     def restart(self, node, disk="kept"):
-        if disk != "kept":
+        """`disk` is kept, lost, old, or one of the kinds of damage."""
+        if disk in ("lost", "old"):
             shutil.rmtree(self.data(node))
         if disk == "old":
             shutil.copytree(self.work / f"backup-{node}", self.data(node))
-        self._came_up(node, restarts=True)
+        if disk in DAMAGE:
+            damage(self.data(node) / "records.sqlite", disk)
+        self._came_up(node, restarts=True, disk=disk)
         self._launch(node, self.ports[node])
+
+    def move(self, node):
+        """Replaces a dead host's machine: a new port and an empty disk."""
+        self._came_up(node, restarts=True, disk="lost")
+        self._launch(node, spare_port())
 
     def _copy_frozen(self, node, source, target):
         while Path(f"/proc/{self.pid(node)}/stat").read_text().rpartition(")")[2].split()[0] != "T":
@@ -118,35 +140,55 @@ class ByHand(Cluster):
         self._copy_frozen(node, self.data(node), self.work / f"backup-{node}")
         self.thaw(node)
 
-    def start_twin(self, node):
-        """Starts a frozen host again beside itself, on a copy of its disk. Both get what is sent to the host."""
-        self.twins.append((self.processes[node], self.ports[node]))
-        old_data, port = self.data(node), spare_port()
-        self._copy_frozen(node, old_data, self.work / f"data-{node}-{port}")
-        self._down[node]["twin"] = True
-        self._came_up(node, restarts=True)
+    def start_twin(self, node, disk="kept"):
+        """Starts a frozen host again beside itself at a new port, on a copy of its disk or on an empty one."""
+        self.twins.append(Twin(node, self.processes[node], self.ports[node]))
+        port = spare_port()
+        if disk == "kept":
+            self._copy_frozen(node, self.data(node), self.work / f"data-{node}-{port}")
+        self._came_up(node, restarts=True, disk=disk, twin=True)
         self._launch(node, port)
 
     def wake_twin(self):
-        self.twins[-1][0].send_signal(signal.SIGCONT)
-
-    def cut_off(self, *hosts):
-        self.relay.cut_off = set(hosts)
-        devices = [name for name, host in list(self.placement.items()) if host in hosts]
-        self.cuts.append((time.monotonic(), {"kind": "partition", "devices": devices} if hosts else {"kind": "heal"}))
+        self.twins[-1].process.send_signal(signal.SIGCONT)
 
     def finish(self, verdicts, timeout_s):
+        for node in set(range(self.hosts)) - self.gone:
+            code = self.processes[node].poll()
+            verdicts.expect("operation", "a host runs until it is stopped", code is None, f"host {node} exited {code}")
         self.processes["grid"].wait(timeout_s)
-        for twin, _ in self.twins:
-            verdicts.expect(
-                "epochs", "a twin that wakes exits", twin.poll() is not None, f"process {twin.pid} still runs"
-            )
+        for twin in self.twins:
+            words = f"that of host {twin.node} still runs"
+            verdicts.expect("epochs", "a twin that wakes exits", twin.process.poll() is not None, words)
+        for node in self.gone:
+            self._came_up(node, restarts=False)
 
     def close(self):
         for process in self._all:
             if process.poll() is None:
                 os.killpg(process.pid, signal.SIGKILL)
                 process.wait()
+
+
+class Relayed(ByHand):
+    """With a relay between the processes, which can cut hosts off. Twins then share one address."""
+
+    def start(self):
+        self.relay = Relay([*range(self.hosts), "grid"])
+        super().start()
+
+    def _ports_told_to(self, node, port):
+        if port not in self.relay.private[node]:
+            self.relay.private[node].append(port)
+        return {other: self.relay.public_port(other) for other in self.relay.private} | {node: port}
+
+    def cut_off(self, *hosts):
+        self.relay.cut_off = set(hosts)
+        devices = [name for name, host in list(self.placement.items()) if host in hosts]
+        self.cuts.append((time.monotonic(), {"kind": "partition", "devices": devices} if hosts else {"kind": "heal"}))
+
+    def close(self):
+        super().close()
         self.relay.close()
 
 
@@ -176,13 +218,15 @@ class Launched(Cluster):
     def pid(self, node):
         return self._find(node)
 
-    def kill(self, node):
-        pid, deadline_s = self.pid(node), time.monotonic() + 20
-        os.kill(pid, signal.SIGKILL)
-        self._went_down(node)
-        while self._find(node) in (None, pid) and time.monotonic() < deadline_s:
-            time.sleep(0.02)
-        self._came_up(node, restarts=True)
+    def kill(self, *nodes):
+        pids, deadline_s = {node: self.pid(node) for node in nodes}, time.monotonic() + 20
+        for node, pid in pids.items():
+            os.kill(pid, signal.SIGKILL)
+            self._went_down(node)
+        for node, pid in pids.items():
+            while self._find(node) in (None, pid) and time.monotonic() < deadline_s:
+                time.sleep(0.02)
+            self._came_up(node, restarts=True)
 
     def finish(self, verdicts, timeout_s):
         self._find(None)

@@ -1,26 +1,20 @@
 """Drills: a real cluster under load, operators at work, and faults on a timetable."""
 
-import json
 import random
-import time
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable
 from dataclasses import dataclass
-from itertools import pairwise
 
 import numpy as np
 
-from .cluster import ByHand, Launched, fairvolt
-from .history import clock_of
-from .judge import judge
-from .operators import Operators
-from .verdicts import Verdicts
-from .world import TICK_S, read_table
+from .cluster import ByHand, Launched, Relayed
+from .damage import DAMAGE
+from .world import read_table
 
 NOON = {"source_pu": 1.03, "solar": 0.4, "load": 0.25}
 AFTERNOON = {"source_pu": 1.01, "solar": 1.0, "load": 1.3}
 SUN = {"at_s": 4, "kind": "solar", "to": 1.0}
 CLOUD = {"at_s": 2, "kind": "solar", "to": 0.3, "over_s": 40}
-START_TIMEOUT_S = 120
+PAIR, LONER = ["F01h0s", "F01h0b"], "F01h1s"
 
 
 @dataclass
@@ -29,12 +23,13 @@ class Drill:
     hosts: int
     settings: dict
     events: list
-    faults: list  # (at_s on the grid's clock, a method of the cluster, its arguments)
+    faults: list  # (at_s on the grid's clock, a method of the cluster or of Errands, its arguments)
     work_until_s: float
     cluster: type = ByHand
     clients: int = 8
     contested: int = 40
-    seconds_of_charge: float | None = None  # the most that a battery starts with, at full power
+    edit: Callable | None = None  # changes the scenario's folder
+    steady_between_s: tuple | None = None  # when the rate of acknowledgments must hold up
 
 
 def outage(at_s, node, down_s, disk="kept"):
@@ -55,6 +50,24 @@ def storm(chance, start_s, end_s, hosts):
             faults += chance.choice([outage, pause])(at_s, host, down_s)
             at_s += down_s + chance.uniform(3, 9)
     return faults
+
+
+def drain(scenario, most_s=40):
+    """Spreads the batteries from a little under their floor to `most_s` above it, at full power."""
+    devices = read_table(scenario / "devices.csv")
+    batteries = devices[devices.kind == "battery"]
+    seconds = np.linspace(-0.1 * most_s, most_s, len(batteries))
+    devices.loc[batteries.index, "soc"] = batteries.soc_min + batteries.kw * seconds / 3600 / batteries.kwh
+    devices.to_csv(scenario / "devices.csv", index=False)
+
+
+def add_tiny_zones(scenario):
+    """A zone of two and a zone of one, with no radio link to any other."""
+    devices = read_table(scenario / "devices.csv")
+    devices.loc[devices.device.isin(PAIR), "zone"] = "pair"
+    devices.loc[devices.device == LONER, "zone"] = "alone"
+    devices.to_csv(scenario / "devices.csv", index=False)
+    (scenario / "links.csv").unlink()
 
 
 def drills(seed):
@@ -85,7 +98,7 @@ def drills(seed):
                 (62, "cut_off", 3, 4), *outage(66, 3, 1), (76, "cut_off", 2), *outage(80, 2, 1, "lost"),
                 (90, "cut_off"),
             ],
-            95,
+            95, Relayed,
         ),
         "islands": Drill(
             "small", 6, NOON | {"duration_s": 170},
@@ -105,105 +118,58 @@ def drills(seed):
         "drained": Drill(
             "small", 5, AFTERNOON | {"duration_s": 130, "solar": 0.2, "load": 0.3},
             [{"at_s": 4, "kind": "load", "to": 3.0}, {"at_s": 85, "kind": "load", "to": 0.8}],
-            storm(chance, 20, 45, 5), 45, seconds_of_charge=40,
+            storm(chance, 20, 45, 5), 45, edit=drain,
         ),
         "grid": Drill(
             "small", 4, NOON | {"duration_s": 100}, [SUN],
             [*outage(15, "grid", 4), *outage(35, "grid", 0.5), *outage(45, 1, 1, "lost")], 55,
         ),
+        "frozen-installs": Drill(
+            "cloud", 4, AFTERNOON | {"duration_s": 190}, [CLOUD | {"at_s": 30, "over_s": 120}],
+            [*pause(90, 1, 3), (90.5, "install_beside", 1)], 0, Launched, clients=0,
+        ),
+        "restarts": Drill(
+            "cloud:2280", 3, AFTERNOON | {"duration_s": 180}, [CLOUD],
+            [(80, "kill", 0), (95, "kill", 1, 2), (110, "kill", 0, 2), (125, "kill", 0, 1), (140, "kill", 0, 1, 2)],
+            0, Launched, clients=0,
+        ),
+        "new-port": Drill(
+            "small", 5, NOON | {"duration_s": 120}, [SUN],
+            [
+                (12, "freeze", 0), (14, "start_twin", 0), (24, "wake_twin"), (24, "pester_twin", 10),
+                (40, "freeze", 1), (42, "start_twin", 1, "lost"), (52, "wake_twin"), (52, "pester_twin", 10),
+                (66, "freeze", 3), (66.5, "start_twin", 3), (67, "wake_twin"),
+            ],
+            80,
+        ),
+        "moved": Drill(
+            "small", 5, NOON | {"duration_s": 130}, [SUN],
+            [(12, "kill", 1), (14, "move", 1), *outage(30, "grid", 8), *outage(60, 2, 1), *pause(75, "grid", 8)], 90,
+        ),
+        "damaged": Drill(
+            "small", 5, NOON | {"duration_s": 150}, [SUN],
+            [fault for n, kind in enumerate(DAMAGE) for fault in outage(20 + 16 * n, n % 5, 1, kind)], 110,
+        ),
+        "gone": Drill(
+            "small", 6, NOON | {"duration_s": 250}, [SUN],
+            [
+                (3, "change_once", 1, 2), (20, "lose_for_good", 0),
+                *outage(200, 1, 1, "lost"), *outage(200, 2, 1, "lost"),
+            ],
+            170,
+        ),
+        "corners": Drill(
+            "small", 4, NOON | {"duration_s": 170}, [SUN],
+            [
+                (3, "repeat_after_others", "F02h1s", 70),
+                (6, "retire_and_enroll", *PAIR, LONER), *((8, "install_beside", host) for host in range(4)),
+                *(fault for host in range(4) for fault in outage(30 + 16 * host, host, 1, ["kept", "lost"][host % 2])),
+                *((30 + 16 * host, "pester_installed", 6) for host in range(4)),
+            ],
+            0, clients=0, edit=add_tiny_zones,
+        ),
+        "many-changes": Drill(
+            "", 3, NOON | {"duration_s": 170}, [SUN], [(3, "change_all_without_pause")], 138,
+            Launched, clients=0, contested=0, steady_between_s=(3, 138),
+        ),
     }  # fmt: skip
-
-
-def write_scenario(folder, like, settings, events):
-    fairvolt("new", folder, "--like", like)
-    tables = [settings, *events]
-    blocks = ["".join(f"{key} = {json.dumps(value)}\n" for key, value in table.items()) for table in tables]
-    (folder / "scenario.toml").write_text("\n[[event]]\n".join(blocks))
-
-
-def drain(devices, most_s):
-    """Spreads the batteries from a little under their floor to `most_s` above it."""
-    batteries = devices[devices.kind == "battery"]
-    seconds = np.linspace(-0.1 * most_s, most_s, len(batteries))
-    devices.loc[batteries.index, "soc"] = batteries.soc_min + batteries.kw * seconds / 3600 / batteries.kwh
-    return devices
-
-
-def perform(drill, work, seed):
-    """Runs a drill in the folder `work`, leaves what it saw in the record, and judges that."""
-    work.mkdir(parents=True)
-    write_scenario(work / "scenario", drill.like, drill.settings | {"seed": seed}, drill.events)
-    cluster, verdicts = drill.cluster(work, work / "scenario", drill.hosts), Verdicts()
-    devices = read_table(work / "scenario" / "devices.csv")
-    if drill.seconds_of_charge:
-        drain(devices, drill.seconds_of_charge).to_csv(work / "scenario" / "devices.csv", index=False)
-    operators = Operators(cluster, devices.sample(drill.contested, random_state=seed), seed)
-    try:
-        cluster.start()
-        operators.start(drill.clients)
-        follow_timetable(drill, cluster, operators)
-        with ThreadPoolExecutor(16) as pool:
-            looks = list(pool.map(operators.call, [{"device": name} for name in operators.kva]))
-        for code, answer in looks:
-            verdicts.expect(
-                "operation", "every device has its record in the end", "version" in answer, f"{code} {answer}"
-            )
-        cluster.finish(verdicts, timeout_s=60)
-    finally:
-        operators.stop()
-        cluster.close()
-    save(cluster, operators)
-    judge_refusals(cluster, operators.calls, verdicts)
-    verdicts.sums.update(calls=len(operators.calls), outages=len(cluster.outages), installed=len(operators.installed))
-    return verdicts.add(judge(cluster.record))
-
-
-def follow_timetable(drill, cluster, operators):
-    last = [(drill.work_until_s, "rest"), (drill.settings["duration_s"] - 8, "end")]
-    for at_s, action, *arguments in sorted(drill.faults + last, key=lambda fault: fault[0]):
-        wait_until(at_s, cluster, operators)
-        if action == "rest":
-            operators.no_new_work.set()
-        elif action != "end":
-            getattr(cluster, action)(*arguments)
-
-
-def wait_until(at_s, cluster, operators):
-    """Follows the grid's clock, or this machine's while the grid or every host is down."""
-    deadline_s = time.monotonic() + at_s + START_TIMEOUT_S
-    seen, seen_s = operators.tick, time.monotonic()
-    while seen is None or seen * TICK_S + (time.monotonic() - seen_s) * cluster.is_blind() < at_s:
-        if time.monotonic() > deadline_s:
-            raise TimeoutError(f"the cluster in {cluster.work} never reached {at_s} s")
-        time.sleep(0.01)
-        if operators.tick != seen:
-            seen, seen_s = operators.tick, time.monotonic()
-
-
-def judge_refusals(cluster, calls, verdicts):
-    """What must not be acknowledged: a request without the token, and one in an island of fewer than three hosts."""
-    first_sent_s = {}
-    for call in sorted((call for call in calls if "id" in call["request"]), key=lambda call: call["sent_s"]):
-        name, words = call["request"]["device"], f"{call['request']} got {call['answer']}"
-        sent_s = first_sent_s.setdefault((name, call["request"]["id"]), call["sent_s"])
-        if call["wrong_token"]:
-            verdicts.expect("operation", "a request needs the token", call["code"] in (0, 401), words)
-        for (start_s, cut), (end_s, _) in pairwise(cluster.cuts):
-            if name in cut.get("devices", []) and start_s < sent_s and call["answered_s"] < end_s:
-                island = {cluster.placement[device] for device in cut["devices"]}
-                if len(island) < 3:
-                    verdicts.expect("durability", "a small island does not acknowledge", call["code"] != 200, words)
-
-
-def save(cluster, operators):
-    """Partitions made in the relay go into events.jsonl, so that `fairvolt check` knows them too."""
-    clock = clock_of(operators.calls, cluster.outages)
-    files = {
-        "checker-calls": operators.calls,
-        "checker-outages": cluster.outages,
-        "checker-installations": operators.installed,
-        "events": [{"at_s": clock.tick_at(at_s) / 10} | event for at_s, event in cluster.cuts],
-    }
-    for name, lines in files.items():
-        with (cluster.record / f"{name}.jsonl").open("a") as file:
-            file.writelines(json.dumps(line) + "\n" for line in lines)

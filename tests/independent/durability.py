@@ -12,6 +12,7 @@ from .safety import outside_rating
 
 IN_FLIGHT_S = 0.5
 ESTIMATE_TOLERANCE = 0.001
+REMEMBERED_IDS = 64
 
 
 def judge_restarts(s, history, verdicts):
@@ -92,8 +93,10 @@ def changes_of(name, calls, installed_kva, verdicts):
             verdicts.expect("idempotence", "an id serves one request", other["code"] != 200, words)
         attempts = [call for call in attempts if call["request"] == request]
         acknowledged_s = min((call["answered_s"] for call in attempts if call["code"] == 200), default=inf)
-        refused = any(call["code"] == 409 for call in attempts)
-        if refused:
+        refused_s = min((call["sent_s"] for call in attempts if call["code"] == 409), default=inf)
+        since = {c["request"]["id"] for c in calls if "new_scale" in c["answer"] and acknowledged_s < c["answered_s"]}
+        forgotten = acknowledged_s < refused_s and len(since) >= REMEMBERED_IDS
+        if refused_s < inf and not forgotten:
             verdicts.expect("idempotence", "refused is final", acknowledged_s == inf, f"{name}, id {request_id}")
             continue
         kind, number = request["kind"], 0

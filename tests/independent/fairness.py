@@ -1,4 +1,6 @@
-"""Promise 3. Ticks in conflict are not excused here."""
+"""Promise 3, and the shocks and excuses that other promises share."""
+
+from itertools import takewhile
 
 import numpy as np
 import pandas as pd
@@ -6,14 +8,14 @@ from scipy.ndimage import maximum_filter1d, minimum_filter1d
 
 from .history import SETTLED
 from .ratio import TOLERANCE
-from .recording import last_true
-from .world import TICK_S
+from .recording import before, last_true, ticks_since
+from .whatif import WhatIf
 
 SHOCK_PU, SHOCK_TICKS = 0.01, 100
 GRACE_TICKS, SILENCE_TICKS = 300, 20
 ACTIVE_RATIO = 1e-3
 SILENT_SHARE = 0.001
-LAGS_TO_SETTLE = 5
+EXCUSE_TICKS = 30
 
 
 def shocks(v_pu):
@@ -28,16 +30,24 @@ def shocks(v_pu):
     return shocked
 
 
-def last_shock_by_zone(s):
-    world = s.world
+def last_shock_by_zone(world, bus_pu, never):
+    """Each device's zone, each bus's, and for each zone and tick the row of its last shock."""
     zone, names = pd.factorize(world.devices.zone)
     bus_zone = zone[world.nearest_device(np.ones(len(zone), bool))]
-    return zone, [last_true(shocks(s.uncontrolled_pu[:, bus_zone == index]), 0) for index in range(len(names))]
+    shocked = [shocks(bus_pu[:, (bus_zone == index) & world.customer]) for index in range(len(names))]
+    return zone, bus_zone, [last_true(each, never) for each in shocked]
+
+
+def excuse_ticks(s):
+    """The longest that anything excuses each device: 3 s, and its ramp from neutral to its limit, and its lag."""
+    full_kw = np.maximum(0.44 * s.world.column("kva"), s.world.column("kw")) * np.maximum(s.scale.max(axis=0), 1)
+    return EXCUSE_TICKS + full_kw / np.maximum(s.step_kw, 1e-9) + s.settling_ticks
 
 
 def being_changed(s, history):
-    """A retirement or a new rating has to be ramped into. Safety comes before fairness, so that time is excused."""
-    changing = np.zeros(s.v_pu.shape, bool)
+    """A retirement or a new rating has to be ramped into. Safety comes before fairness, so that time is excused:
+    just after the request was first sent, and just before it took effect, however long it stays open."""
+    changing, longest = np.zeros(s.v_pu.shape, bool), excuse_ticks(s)
     earliest_s, latest_s = history.clock.earliest_s(s.tick), history.clock.latest_s(s.tick)
     for column in np.flatnonzero(s.world.devices.index.isin(history.calls)):
         sent_s, settled_s = {}, {}
@@ -46,14 +56,19 @@ def being_changed(s, history):
                 sent_s.setdefault(call["request"]["id"], call["sent_s"])
                 if call["code"] in SETTLED:
                     settled_s.setdefault(call["request"]["id"], call["answered_s"])
+        took_effect = (s.scale[:, column] != before(s.scale[:, column])) | (
+            s.enrolled[:, column] < before(s.enrolled[:, column])
+        )
+        near_effect = ticks_since(took_effect[::-1], never=-(10**6))[::-1] <= longest[column]
+        near_effect |= ticks_since(took_effect, never=-(10**6)) <= longest[column]
         for key in sent_s:
-            changing[(latest_s >= sent_s[key]) & (earliest_s <= settled_s.get(key, np.inf)), column] = True
+            open_ = (latest_s >= sent_s[key]) & (earliest_s <= settled_s.get(key, np.inf))
+            changing[open_ & (near_effect | (open_.cumsum() <= longest[column])), column] = True
     return changing
 
 
 def until_back(s, ratios, group_ratio, apart):
     """While `apart`, and then until the device is back at the group's ratio or out of time to ramp there."""
-    lag_s = s.world.settings["inverters"]["lag_s"]
     away = (ratios.low > group_ratio + TOLERANCE / 2) | (ratios.high < group_ratio - TOLERANCE / 2)
     ramp_ticks = (
         abs(group_ratio - ratios.point) * np.maximum(ratios.most_kvar, ratios.limit_kw) / np.maximum(s.step_kw, 1e-9)
@@ -61,10 +76,24 @@ def until_back(s, ratios, group_ratio, apart):
     excused, deadline = apart.copy(), np.zeros(apart.shape[1])
     for row in range(1, len(apart)):
         deadline = np.where(
-            apart[row - 1] & ~apart[row], row + ramp_ticks[row] + LAGS_TO_SETTLE * lag_s / TICK_S + 2, deadline
+            apart[row - 1] & ~apart[row], row + ramp_ticks[row] + s.settling_ticks + EXCUSE_TICKS, deadline
         )
         excused[row] |= excused[row - 1] & away[row] & (row <= deadline)
     return excused
+
+
+def holding_through_restart(s, ratios, group_ratio):
+    """A dead controller cannot follow its group. It is excused from its last command until 3 s after it is back,
+    but only while it stays between the ratio that it had and the group's."""
+    holding, longest = np.zeros(s.v_pu.shape, bool), excuse_ticks(s)
+    last_command = last_true(s.accepted, 0)
+    for row, column in np.argwhere((s.epoch != before(s.epoch)) & (before(s.epoch) > 0)):
+        start = last_command[row - 1, column]
+        rows = slice(start, row + int(longest[column]))
+        ends = np.broadcast_arrays(ratios.point[start, column], group_ratio[rows, column])
+        least, most = np.minimum(*ends) - TOLERANCE, np.maximum(*ends) + TOLERANCE
+        holding[rows, column] = (ratios.high[rows, column] >= least) & (ratios.low[rows, column] <= most)
+    return holding
 
 
 def spread(ratios, rows, members, counted=True):
@@ -72,8 +101,14 @@ def spread(ratios, rows, members, counted=True):
     return low - np.where(counted, ratios.high[rows][:, members], 2).min(axis=1)
 
 
+def excused_by_conflict(s, group, rows):
+    """Those of the rows that are in a conflict or just after one, up to the first that is not."""
+    longest = int(2 * excuse_ticks(s)[group.members].max()) - EXCUSE_TICKS  # it may ramp from one limit to the other
+    return list(takewhile(lambda row: any(map(group.in_conflict, range(row, max(row - longest, 0), -10))), rows))
+
+
 def judge_fairness(s, ratios, eras, history, verdicts):
-    zone, last_shock = last_shock_by_zone(s)
+    zone, _, last_shock = last_shock_by_zone(s.world, s.uncontrolled_pu, never=0)
     groups = [(era, slice(era.start, era.end), members) for era in eras for members in era.groups() if len(members) > 1]
     group_ratio, grouped = ratios.point.copy(), np.zeros(s.v_pu.shape, bool)
     for _, rows, members in groups:
@@ -81,6 +116,7 @@ def judge_fairness(s, ratios, eras, history, verdicts):
         grouped[rows, members] = True
     silent = until_back(s, ratios, group_ratio, s.silent_ticks >= SILENCE_TICKS)
     changing = until_back(s, ratios, group_ratio, being_changed(s, history))
+    holding = holding_through_restart(s, ratios, group_ratio)
     counted, active = ~(silent | changing | s.faulty_sensor), grouped & (abs(group_ratio) > ACTIVE_RATIO)
     verdicts.sums["active_device_ticks"] += int(active.sum())
     verdicts.sums["silent"] += int((active & (s.silent_ticks >= SILENCE_TICKS)).sum())
@@ -93,6 +129,15 @@ def judge_fairness(s, ratios, eras, history, verdicts):
         calm = np.arange(era.start, era.end) - np.maximum(last_shock[zone[first]][rows], era.formed[first])
         apart[rows, first] = spread(ratios, rows, members, counted[rows][:, members])
         due[rows, first] = (calm >= GRACE_TICKS) & (active[rows, first] | (apart[rows, first] > 2 * TOLERANCE))
+        unexcused = due[rows, first] & (apart[rows, first] > 2 * TOLERANCE)
+        apart[rows, first] = spread(ratios, rows, members, (counted[rows] & ~holding[rows])[:, members])
+        verdicts.sums["fair only as restarts are excused"] += int(
+            (unexcused & (apart[rows, first] <= 2 * TOLERANCE)).sum()
+        )
+        unfair_rows = era.start + np.flatnonzero(due[rows, first] & (apart[rows, first] > 2 * TOLERANCE))
+        in_conflict = excused_by_conflict(s, WhatIf(s, ratios, era, members), unfair_rows) if len(unfair_rows) else []
+        due[in_conflict, first] = False
+        verdicts.sums["excused as in conflict"] += len(in_conflict)
         verdicts.sums["excused as silent"] += int(
             (active[rows, members] & silent[rows, members])[calm >= GRACE_TICKS].sum()
         )

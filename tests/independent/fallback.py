@@ -7,9 +7,12 @@ from .recording import before, ticks_since
 
 SETTLE_TICKS = 200
 PEAK_TO_PEAK = 0.05
+STEADY_PU_PER_S = 0.001 / 60
 
 
 def judge_fallback(s, ratios, verdicts):
+    if not s.messages.any():  # a rule that has no radio
+        return
     alone = (s.silent_ticks >= SILENCE_TICKS) & s.running & s.enrolled
     answered = np.maximum(np.arange(len(s.tick))[:, None] - s.command_age_ticks, 0)
     error_pu = np.take_along_axis(np.where(s.faulty_sensor, s.read_pu, s.v_pu), answered, axis=0) - 1
@@ -21,7 +24,7 @@ def judge_fallback(s, ratios, verdicts):
         verdicts.forbid("fallback", "never away from 1.0 pu", s, pushes & ~retreats, alone & s.accepted, **shown)
 
     own_bus_pu = s.uncontrolled_pu[:, s.world.bus_of]
-    steady = abs(own_bus_pu - before(own_bus_pu)) < 3e-7
+    steady = abs(own_bus_pu - own_bus_pu[np.maximum(np.arange(len(s.tick)) - 10, 0)]) < STEADY_PU_PER_S
     settled = ticks_since(~(alone & steady)) > SETTLE_TICKS
     swing, least, most = np.zeros(settled.shape, np.float32), np.inf, -np.inf
     for row in np.flatnonzero(settled.any(axis=1) | before(settled).any(axis=1)):

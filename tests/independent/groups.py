@@ -18,6 +18,12 @@ class Era:
     end: int
     label: np.ndarray  # of each device's group; -1 outside any
     formed: np.ndarray  # the row since which each device's group has had these members
+    _nearest: np.ndarray | None = None
+
+    def nearest_member(self, world):
+        if self._nearest is None:
+            self._nearest = world.nearest_device(self.label >= 0)
+        return self._nearest
 
     def groups(self):
         members = np.flatnonzero(self.label >= 0)

@@ -1,7 +1,7 @@
 """What the operators sent and got back, and when each node was down, on one clock with the record's ticks."""
 
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 
@@ -38,6 +38,7 @@ class History:
     outages: list  # devices, down_s, up_s, restarts
     installed: list
     clock: Clock
+    grid_outages: list = field(default_factory=list)
 
     @classmethod
     def read(cls, record, world):
@@ -45,7 +46,8 @@ class History:
             return cls.of_simulation(record, world)
         calls, outages = json_lines(record / "checker-calls.jsonl"), json_lines(record / "checker-outages.jsonl")
         installed = [new["device"] for new in json_lines(record / "checker-installations.jsonl")]
-        return cls(by_device(calls), [o for o in outages if o["devices"]], installed, clock_of(calls, outages))
+        of_hosts, of_grid = [o for o in outages if o["devices"]], [o for o in outages if o["node"] == "grid"]
+        return cls(by_device(calls), of_hosts, installed, clock_of(calls, outages), of_grid)
 
     @classmethod
     def of_simulation(cls, record, world):

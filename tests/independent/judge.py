@@ -6,11 +6,13 @@ from .durability import judge_history, judge_restarts, judge_totals
 from .fairness import judge_fairness, judge_silent_share
 from .fallback import judge_fallback
 from .groups import eras
-from .history import SETTLED, History
+from .harm import judge_harm
+from .history import History
 from .physics import judge_physics
 from .ratio import Ratios
 from .recording import read_stretches, region_files
 from .safety import judge_safety
+from .service import judge_driven, judge_messages
 from .verdicts import Verdicts
 from .voltage import judge_voltage
 from .world import World
@@ -37,17 +39,17 @@ def judge_region(stretches, history, verdicts):
         judge_voltage(s, ratios, groups, history, verdicts)
         judge_fairness(s, ratios, groups, history, verdicts)
         judge_fallback(s, ratios, verdicts)
+        judge_harm(s, ratios, groups, verdicts)
         judge_restarts(s, history, verdicts)
+        judge_driven(s, history, verdicts)
+        judge_messages(s, verdicts)
         judge_totals(s, groups, verdicts)
     judge_history(stretches, history, verdicts)
 
 
 def judge_answers(world, history, verdicts):
-    """Every request is settled in the end, and the scenario's operator made each of its own."""
-    for name, calls in history.calls.items():
-        settled = {call["request"].get("id") for call in calls if call["code"] in SETTLED}
-        for request_id in {call["request"]["id"] for call in calls if "id" in call["request"]}:
-            verdicts.expect("operation", "every request is settled", request_id in settled, f"{name}, id {request_id}")
+    """The scenario's operator made each of its requests."""
+    for calls in history.calls.values():
         verdicts.sums["acknowledged"] += len({c["request"]["id"] for c in calls if "new_scale" in c["answer"]})
     for event in world.of_kind("enroll", "retire", "capacity"):
         for name in world.devices.index[world.selected(event)[1]]:

@@ -37,10 +37,13 @@ class Operators:
         """One attempt: a change if the request has an id, and otherwise a look at the device."""
         name, sent_s = request["device"], time.monotonic()
         target = ("/v1/requests", request) if "id" in request else (f"/v1/devices/{quote(name, safe='')}",)
-        code, answer = self._http(port or self.cluster.ports[self.cluster.placement[name]], *target, **options)
+        host = self.cluster.placement[name]
+        own_port = self.cluster.ports[host]
+        code, answer = self._http(port or own_port, *target, **options)
         times = {"sent_s": sent_s, "answered_s": time.monotonic()}
+        where = {"host": host, "port": port or own_port, "own_host": port in (None, own_port)}
         self.calls.append(
-            {"request": request, "code": code, "answer": answer, "wrong_token": "token" in options} | times
+            {"request": request, "code": code, "answer": answer, "wrong_token": "token" in options} | times | where
         )
         if "tick" in answer:
             self.tick = max(self.tick or 0, answer["tick"])
@@ -48,9 +51,9 @@ class Operators:
 
     def insist(self, request, chance):
         """Repeats a request until it is settled. Now and then it asks the wrong host, a twin, or hangs up at once."""
-        while not self.over.is_set():
+        while not self.over.is_set() and not self.is_gone(request["device"]):
             ports = [self.cluster.ports[host] for host in range(self.cluster.hosts)]
-            ports += [port for _, port in getattr(self.cluster, "twins", [])]
+            ports += [twin.port for twin in self.cluster.twins]
             port, timeout_s = chance.choice(ports) if chance.random() < 0.1 else None, chance.choice([0.3, 6, 6, 6])
             code, _ = self.call(request, port, timeout_s=timeout_s)
             if code in SETTLED:
@@ -58,12 +61,23 @@ class Operators:
             time.sleep(chance.uniform(0.05, 0.3))
         return 0
 
+    def is_gone(self, name):
+        return self.cluster.placement[name] in self.cluster.gone
+
+    def changed(self):
+        return {*self.kva, *(request["device"] for request in self.acknowledged)}
+
+    def in_background(self, job, *arguments):
+        thread = threading.Thread(target=job, args=arguments, daemon=True)
+        thread.start()
+        self._threads.append(thread)
+
     def start(self, clients):
         names = {host: name for name, host in self.cluster.placement.items() if name not in self.kva}
-        jobs = [(self._watch, name) for name in names.values()] + [(self._work, number) for number in range(clients)]
-        self._threads = [threading.Thread(target=job, args=(argument,), daemon=True) for job, argument in jobs]
-        for thread in self._threads:
-            thread.start()
+        for name in names.values():
+            self.in_background(self._watch, name)
+        for number in range(clients):
+            self.in_background(self._work, number)
 
     def stop(self):
         self.no_new_work.set()
@@ -93,14 +107,14 @@ class Operators:
             elif draw < 0.36:
                 self._insist_without_the_token(request)
             elif draw < 0.38 or (number == 0 and count == 1):
-                self._install(f"new {number}/{count}", chance)
+                self.install(f"new {number}/{count}", chance.choice(self.buses), chance)
             elif draw < 0.48:
                 other = threading.Thread(target=self.insist, args=(request, random.Random(count)))
                 other.start()
-                self._change(request, chance)
+                self.change(request, chance)
                 other.join()
             else:
-                self._change(request, chance)
+                self.change(request, chance)
 
     def _some_change(self, name, chance):
         draw = chance.random()
@@ -110,7 +124,7 @@ class Operators:
             return {"kind": "capacity", "kva": round(self.kva[name] * chance.uniform(0.3, 1.2), 3)}
         return {"kind": "capacity", "scale": round(chance.uniform(0.5, 1.4), 4)}
 
-    def _change(self, request, chance):
+    def change(self, request, chance):
         if self.insist(request, chance) == 200:
             self.acknowledged.append(request)
 
@@ -119,10 +133,11 @@ class Operators:
         return {"id": request["id"], "device": request["device"], "kind": "capacity", "scale": 0.123}
 
     def _insist_without_the_token(self, request):
-        while self.call(request, token="not-the-token")[0] == 0 and not self.over.wait(0.2):
-            pass
+        while self.call(request, token="not-the-token")[0] == 0:
+            if self.over.wait(0.2) or self.is_gone(request["device"]):
+                return
 
-    def _install(self, name, chance):
+    def install(self, name, bus, chance):
         battery = {
             "kind": "battery",
             "kwh": 10,
@@ -130,13 +145,13 @@ class Operators:
             "soc_min": 0.2,
             "soc_max": 0.9,
         }
-        new = {"device": name, "bus": chance.choice(self.buses), "kva": 6, "kw": 5, "ramp_kw_s": 2, "efficiency": 0.95}
+        new = {"device": name, "bus": bus, "kva": 6, "kw": 5, "ramp_kw_s": 2, "efficiency": 0.95}
         new |= chance.choice([battery, {"kind": "solar"}])
         while not self.over.wait(0.2):
             code, answer = self._http(self.cluster.ports["grid"], "/v1/installations", new)
             if code == 200:
                 self.installed.append(new | {key: answer[key] for key in ("zone", "neighbors")})
                 self.cluster.placement[name] = answer["host"]
-                self._change({"id": "first", "device": name, "kind": "enroll"}, chance)
+                self.change({"id": "first", "device": name, "kind": "enroll"}, chance)
                 self.kva[name] = new["kva"]
                 return

@@ -22,10 +22,12 @@ def lagged(stretch, command):
 
 def judge_physics(s, verdicts):
     world = s.world
-    own_pu = s.bus_pu[:, world.bus_of]
-    verdicts.forbid("physics", "voltage follows the wires", s, ~(abs(own_pu - s.v_pu) < 2e-6), s.listed, own=own_pu)
+    error_pu = abs(s.device_pu - s.v_pu)
+    verdicts.note_most("voltage_error_pu", float(error_pu[s.listed].max()))
+    wrong = ~(error_pu < s.wires.error_pu)
+    verdicts.forbid("physics", "voltage follows the wires", s, wrong, s.listed, own=s.device_pu, recorded=s.v_pu)
 
-    kw, kvar = lagged(s, s.cmd_kw), lagged(s, s.cmd_kvar)
+    kw, kvar = lagged(s, s.cmd_kw), np.clip(lagged(s, s.cmd_kvar), -s.own_kvar[-1], s.own_kvar[+1])
     room_kw = np.sqrt(np.maximum(s.kva**2 - kvar**2, 0))
     kw = np.where(s.solar, np.maximum(np.minimum(s.sun_kw + np.minimum(kw, 0), room_kw), 0), kw)
     off_kw = np.maximum(abs(kw * s.enrolled - s.p_kw), abs(kvar * s.enrolled - s.q_kvar))

@@ -31,7 +31,8 @@ class Ratios:
         """How far toward `sign` the ratio can be, given the kvar."""
         share = (sign * self.s.q_kvar + self.s.rounding_kw) / np.maximum(self.most_kvar, 1e-12)
         commanded = sign * self.s.cmd_kvar + self.s.rounding_kw >= self.most_kvar  # the lag never quite arrives
-        return np.where((share >= 1) | (commanded & (share >= 1 - TOLERANCE)), 2, np.maximum(share, -1))
+        clipped = sign * self.s.q_kvar + self.s.rounding_kw >= self.s.own_kvar[sign]
+        return np.where((share >= 1) | clipped | (commanded & (share >= 1 - TOLERANCE)), 2, np.maximum(share, -1))
 
     def _furthest(self, sign):
         """How far toward `sign` the ratio can be, given the kW."""
@@ -68,4 +69,15 @@ class Ratios:
         s = self.s
         solar_kw = np.minimum(s.sun_kw[rows], self.rated_kw[rows]) * (sign > 0)
         battery_kw = np.where(self.held_by_charge(sign, sign * s.p_kw)[rows], s.p_kw[rows], sign * self.limit_kw[rows])
-        return np.where(s.solar, solar_kw, battery_kw), sign * self.most_kvar[rows]
+        kvar = sign * np.minimum(self.most_kvar[rows], s.own_kvar[sign][rows])
+        return np.where(s.solar, solar_kw, battery_kw), kvar
+
+    def table(self, row, ratio):
+        """The table's kW and kvar at one tick."""
+        s, sign, size = self.s, 1 if ratio > 0 else -1, abs(ratio)
+        kvar = sign * np.minimum(min(size, 1) * self.most_kvar[row], s.own_kvar[sign][row])
+        headroom_kw, reserve = self.headroom_kw[sign][row], max(size - 1, 0)
+        limit_kw = self.limit_kw[row] * (self.room_kwh[sign][row] > 0)
+        battery_kw = sign * (min(size, 1) * headroom_kw + reserve * (limit_kw - headroom_kw))
+        solar_kw = np.minimum(s.sun_kw[row] * (1 - reserve * (sign < 0)), np.sqrt(s.kva[row] ** 2 - kvar**2))
+        return np.where(s.solar, solar_kw, battery_kw), kvar

@@ -8,12 +8,14 @@ import numpy as np
 import pyarrow.feather as feather
 import pyarrow.parquet as parquet
 
+from .wires import BalancedWires
 from .world import TICK_S, World
 
 PUBLIC = ["v_pu", "cmd_kw", "cmd_kvar", "p_kw", "q_kvar", "soc", "epoch"]
 FLOAT_SIGNALS = ["read_pu", "scale", "soc_estimate", "total_kvar"]
-WHOLE_SIGNALS = ["enrolled", "running", "command_age_ticks", "silent_ticks"]
+WHOLE_SIGNALS = ["enrolled", "running", "command_age_ticks", "silent_ticks", "messages"]
 BEFORE_JOINING = {"scale": 1, "soc_estimate": np.nan, "total_kvar": np.nan, "command_age_ticks": 255}
+LAGS_TO_SETTLE = 5
 
 
 def read_piece(path: Path):
@@ -26,7 +28,8 @@ def read_piece(path: Path):
     for name in FLOAT_SIGNALS + WHOLE_SIGNALS:
         raw = b"".join(signals[name].to_pylist())
         columns[name] = np.frombuffer(raw, "<f4" if name in FLOAT_SIGNALS else f"<u{len(raw) // len(table)}")
-    return tick, names, {name: column.reshape(len(tick), -1) for name, column in columns.items()}
+    columns["switches"] = np.frombuffer(b"".join(signals["switches"].to_pylist()), "<i2")
+    return tick, names, {name: column.reshape(len(tick), len(column) // len(tick)) for name, column in columns.items()}
 
 
 def region_files(record: Path):
@@ -41,7 +44,7 @@ def read_stretches(record: Path, files):
     world = World.read(record).around(names)
     tick = np.concatenate([piece[0] for piece in pieces])
     listed = np.concatenate([np.tile(np.arange(len(names)) < len(some), (len(at), 1)) for at, some, _ in pieces])
-    columns = {"listed": listed}
+    columns = {"listed": listed, "switches": np.concatenate([piece[2].pop("switches") for piece in pieces])}
     for name in list(pieces[0][2]):
         columns[name] = np.full(listed.shape, BEFORE_JOINING.get(name, 0), pieces[0][2][name].dtype)
         columns[name][listed] = np.concatenate([piece[2].pop(name).ravel() for piece in pieces])
@@ -72,20 +75,54 @@ class Stretch:
 
     @cached_property
     def sun_kw(self):
-        return self.kw * self.world.weather("solar", self.tick) * self.solar
+        column = self.world.column
+        panels_kw = column("kw") * self.world.weather("solar", self.tick) * self.solar
+        return np.minimum(panels_kw, column("kw_max")) * (panels_kw >= column("kw_min")) * self.scale
 
     @cached_property
-    def _dark_pu(self):
-        return self.world.dark_pu(self.tick)
+    def own_kvar(self):
+        """By sign: the inverter's own limit, beside its share of the rating."""
+        limits = {+1: self.world.column("kvar_inject"), -1: self.world.column("kvar_absorb")}
+        return {
+            sign: np.minimum(most, 1e9) * self.scale
+            if np.isfinite(most).any()
+            else np.broadcast_to(most, self.scale.shape)
+            for sign, most in limits.items()
+        }
 
     @cached_property
-    def bus_pu(self):
-        return (self._dark_pu + self.world.rise_pu(self.p_kw, self.q_kvar)).astype(np.float32)
+    def settling_ticks(self):
+        """What each inverter's poll, dead time and lag need to follow a command."""
+        inverters = self.world.inverters
+        return (inverters("poll_s") + inverters("dead_s") + LAGS_TO_SETTLE * inverters("lag_s")) / TICK_S
+
+    @cached_property
+    def wires(self):
+        if not self.world.is_imported:
+            return BalancedWires(self)
+        from .feeder import FeederWires  # OpenDSS is an extra
+
+        return FeederWires(self)
+
+    @cached_property
+    def _solved(self):
+        return self.wires.as_recorded(self)
+
+    bus_pu = property(lambda self: self._solved[0])
+    device_pu = property(lambda self: self._solved[1])
+
+    @cached_property
+    def neutral_kw(self):
+        return np.minimum(self.sun_kw, self.kva) * self.enrolled
 
     @cached_property
     def uncontrolled_pu(self):
-        kw = np.minimum(self.sun_kw, self.kva) * self.enrolled
-        return (self._dark_pu + self.world.rise_pu(kw, np.zeros_like(kw))).astype(np.float32)
+        return self.wires.voltages(slice(None), self.neutral_kw, np.zeros_like(self.neutral_kw))
+
+    def outside(self, bus_pu, by_pu=0):
+        """+1 for a customer over the band, -1 for one under it."""
+        (low_pu, high_pu), by_pu = self.world.band_pu, by_pu + self.wires.edge_pu
+        return ((bus_pu > high_pu + by_pu).astype(np.int8) - (bus_pu < low_pu - by_pu)) * self.world.customer
 
     @cached_property
     def accepted(self):

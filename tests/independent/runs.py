@@ -5,8 +5,9 @@ import traceback
 from pathlib import Path
 
 from .cluster import fairvolt
-from .drills import drills, perform
+from .drills import drills
 from .judge import judge
+from .perform import perform
 from .verdicts import Verdicts
 
 SHARED = Path(__file__).parents[3] / "shared" / "scenarios"
@@ -39,4 +40,4 @@ def examine(name, work, seed):
 def audit_of(record):
     if not (record / "summary.json").exists():
         fairvolt("check", record, "--jobs", 1, check=False)
-    return json.loads((record / "summary.json").read_text())["promises"]
+    return json.loads((record / "summary.json").read_text())

@@ -8,11 +8,12 @@ import numpy as np
 import pytest
 
 from independent.cluster import fairvolt
-from independent.drills import NOON, SUN, write_scenario
+from independent.drills import NOON, SUN
 from independent.history import History
 from independent.judge import judge, judge_region
+from independent.perform import write_scenario
 from independent.recording import read_stretches, region_files
-from independent.verdicts import FIVE_PROMISES, Verdicts
+from independent.verdicts import SIX_PROMISES, Verdicts
 from independent.world import World
 
 CUT, RETIRED, CRASHED, SILENCED, PLAIN = "F01h0b", "F01h1s", "F01h10b", "F01h4s", "F01h11b"
@@ -39,7 +40,7 @@ def record(tmp_path_factory):
 def test_an_honest_record_keeps_and_exercises_every_promise(record):
     verdicts = judge(record)
     assert verdicts.breach_lines() == []
-    assert {verdicts.state(promise) for promise in [*FIVE_PROMISES, "epochs", "physics"]} == {"kept"}
+    assert {verdicts.state(promise) for promise in [*SIX_PROMISES, "epochs", "physics"]} == {"kept"}
 
 
 def put(column, name, rows, value):

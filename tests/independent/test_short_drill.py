@@ -1,6 +1,7 @@
 """A short drill on real processes. A starved machine may miss deadlines, so only promises without one are asserted."""
 
-from independent.drills import NOON, SUN, Drill, outage, pause, perform
+from independent.drills import NOON, SUN, Drill, outage, pause
+from independent.perform import perform
 
 TIMELESS = ["safety", "durability", "idempotence", "epochs", "physics"]
 

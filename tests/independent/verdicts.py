@@ -5,8 +5,8 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-FIVE_PROMISES = ["safety", "voltage", "fairness", "durability", "fallback"]
-PROMISES = [*FIVE_PROMISES, "idempotence", "epochs", "physics", "operation"]
+SIX_PROMISES = ["safety", "voltage", "fairness", "durability", "fallback", "harm"]
+PROMISES = [*SIX_PROMISES, "idempotence", "epochs", "physics", "operation"]
 
 
 @dataclass
@@ -15,11 +15,12 @@ class Verdicts:
     breaches: dict = field(default_factory=dict)  # (promise, rule) -> [count, the first in words]
     most: dict = field(default_factory=dict)
     sums: Counter = field(default_factory=Counter)
+    excused: Counter = field(default_factory=Counter)  # group-ticks out of band, by their right verdict
 
     def expect(self, promise, rule, holds, words=""):
         self.cases[promise, rule] += 1
         if not holds:
-            self._breach(promise, rule, 1, words)
+            self.breach(promise, rule, 1, words)
 
     def forbid(self, promise, rule, stretch, wrong, among=True, names=None, **shown):
         """Judges arrays of ticks by devices, or by `names`. Only the places in `among` count."""
@@ -30,9 +31,9 @@ class Verdicts:
             row, column = np.unravel_index(wrong.argmax(), wrong.shape)
             name = (stretch.world.devices.index if names is None else names)[column]
             values = "".join(f", {k} {np.broadcast_to(v, wrong.shape)[row, column]:.6g}" for k, v in shown.items())
-            self._breach(promise, rule, int(wrong.sum()), f"{name} at {stretch.tick[row] / 10} s{values}")
+            self.breach(promise, rule, int(wrong.sum()), f"{name} at {stretch.tick[row] / 10} s{values}")
 
-    def _breach(self, promise, rule, count, words):
+    def breach(self, promise, rule, count, words):
         self.breaches.setdefault((promise, rule), [0, words])[0] += count
 
     def note_most(self, name, value):
@@ -41,8 +42,9 @@ class Verdicts:
     def add(self, other):
         self.cases.update(other.cases)
         self.sums.update(other.sums)
+        self.excused.update(other.excused)
         for key, (count, words) in other.breaches.items():
-            self._breach(*key, count, words)
+            self.breach(*key, count, words)
         for name, value in other.most.items():
             self.note_most(name, value)
         return self
@@ -50,6 +52,8 @@ class Verdicts:
     def state(self, promise):
         if any(key[0] == promise for key in self.breaches):
             return "BROKEN"
+        if promise == "voltage" and self.excused.total():
+            return "excused"
         return "kept" if self.count(promise) else "not exercised"
 
     def count(self, promise):

@@ -1,76 +1,126 @@
-"""Promise 2. A late tick is excused only as short of capacity: conflict and uncorroborated count as broken here."""
+"""Promise 2. No verdict of uncorroborated is given here, so such a tick counts as broken."""
 
 from itertools import pairwise
 
 import numpy as np
 
-from .fairness import SILENCE_TICKS, being_changed
+from .fairness import SILENCE_TICKS, being_changed, excuse_ticks
 from .ratio import TOLERANCE
 from .recording import before, last_true, ticks_since
+from .whatif import WhatIf
 from .world import TICK_S
 
-LOW_PU, HIGH_PU = 0.95, 1.05
-DEADLINE_TICKS, STAY_TICKS = 100, 20
+DEADLINE_TICKS, STAY_TICKS, COME_BACK_TICKS = 100, 20, 200
+PROGRAM_EVERY_TICKS = 50
+NEAR_EDGE_PU = 0.005
+IN_TIME = "back in band within 10 s, where capacity suffices"
+AT_LIMIT = "short of capacity, with every device at its limit"
+BEST = "in conflict, as near the band as any dispatch"
+NO_RESERVE = "held upstream, with no reserve spent on it"
 
 
 def judge_voltage(s, ratios, eras, history, verdicts):
-    strained = (s.uncontrolled_pu < LOW_PU) | (s.uncontrolled_pu > HIGH_PU)
-    verdicts.cases["voltage", "bus-ticks that needed control"] += int(strained.sum())
-    out = (s.bus_pu < LOW_PU) | (s.bus_pu > HIGH_PU)
-    verdicts.sums["out_of_band_bus_s"] += out.sum() * TICK_S
-    buses = np.flatnonzero(out.any(axis=0))
-    out = out[:, buses]
+    verdicts.cases["voltage", "bus-ticks that needed control"] += int(np.count_nonzero(s.outside(s.uncontrolled_pu)))
+    side, customer_pu = s.outside(s.bus_pu), s.bus_pu[:, s.world.customer]
+    verdicts.note_most("v_max_pu", float(customer_pu.max()))
+    verdicts.note_most("v_under_1_pu", float(1 - customer_pu.min()))
+    verdicts.sums["out_of_band_bus_s"] += np.count_nonzero(side) * TICK_S
+    verdicts.cases["voltage", IN_TIME] += int(np.count_nonzero(side))
+    buses = np.flatnonzero(side.any(axis=0))
+    out = side[:, buses] != 0
     begins = out & (before(ticks_since(out, never=-1000), 1000) >= STAY_TICKS)
     lasted = np.where(out, np.arange(1, len(out) + 1)[:, None] - last_true(begins), 0)
     verdicts.note_most("recovery_s", round(lasted.max(initial=0) * TICK_S, 1))
-    late = lasted > DEADLINE_TICKS
-    fixable, idle = np.zeros_like(late), np.zeros(s.v_pu.shape, bool)
-    bound = had_their_time(s, eras, history) if late.any() else None
-    for label, owner, sign, needy in late_groups(s, eras, late, buses):
-        rows, members = np.flatnonzero(needy.any(axis=1)), label == owner
-        short = is_short(s, ratios, rows, members & bound[rows], sign, buses, needy[rows])[:, None]
-        fixable[rows] |= needy[rows] & ~short
-        idle[rows] |= short & members & bound[rows] & ~at_limit(s, ratios, rows, sign)
-    shown = {"names": s.world.buses.index[buses], "v_pu": s.bus_pu[:, buses]}
-    verdicts.forbid("voltage", "back in band within 10 s, where capacity suffices", s, fixable, out, **shown)
-    rule, any_late = "short of capacity, with every device at its limit", late.any(axis=1)[:, None]
-    verdicts.forbid("voltage", rule, s, idle, any_late, ratio=ratios.point)
+    late = np.zeros(side.shape, np.int8)
+    late[:, buses] = side[:, buses] * (lasted > DEADLINE_TICKS)
+    if not late.any():
+        return
+    bound = had_their_time(s, eras, history)
+    for era in (era for era in eras if late[era.start : era.end].any()):
+        for members in era.groups():
+            LateGroup(s, ratios, era, members).judge(side, late, bound, verdicts)
 
 
 def had_their_time(s, eras, history):
-    """Each device gets the 10 s too: from its return, from a change to it, and from joining a larger group."""
+    """A device that returns or is changed has its excuse. One that joins a larger group has the 10 s."""
     fresh = ~(s.running & s.enrolled) | (s.epoch != before(s.epoch)) | being_changed(s, history)
     fresh |= s.command_age_ticks > SILENCE_TICKS
+    joins = np.zeros_like(fresh)
     for earlier, era in pairwise(eras):
         for members in era.groups():
             old = earlier.label[members]
-            fresh[era.start, members] |= old != np.bincount(old + 1).argmax() - 1
-    return ticks_since(fresh, never=-DEADLINE_TICKS - 1) > DEADLINE_TICKS
+            joins[era.start, members] = (old >= 0) & (old != np.bincount(old + 1).argmax() - 1)
+    return (ticks_since(fresh, never=-(10**6)) > excuse_ticks(s)) & (
+        ticks_since(joins, never=-(10**6)) > DEADLINE_TICKS
+    )
 
 
-def late_groups(s, eras, late, buses):
-    """For each era, group and side of the band: all labels, the group's, the way to push, and its late buses."""
-    for era in eras:
-        if not late[era.start : era.end].any() or era.label.max() < 0:
-            continue
-        owner = np.r_[era.label, -1][s.world.nearest_device(era.label >= 0)[buses]]
-        for sign in +1, -1:
-            needy = late & (sign * (s.bus_pu[:, buses] - 1) < 0)
-            needy[: era.start] = needy[era.end :] = False
-            for label in np.unique(owner[needy.any(axis=0) & (owner >= 0)]):
-                yield era.label, label, sign, needy & (owner == label)
+class LateGroup(WhatIf):
+    """Gives each late tick of a group its verdict, until one is wrong."""
 
+    def judge(self, side, late, bound, verdicts):
+        self.side, self.bound, self._best, self._reserve_since = side, bound, {}, None
+        rows = self.era.start + np.flatnonzero(late[self.era.start : self.era.end, self.buses].any(axis=1))
+        stride = self.s.wires.stride_ticks
+        for done, row in enumerate(rows[::stride]):
+            needy = late[row] * self.buses
+            verdict, rule, right = self.verdict(row, needy)
+            verdicts.cases["voltage", rule] += 1
+            if not right:
+                verdicts.breach("voltage", rule, len(rows) - done * stride, self._describe(row, needy, rule))
+                return
+            verdicts.excused[verdict] += stride
 
-def is_short(s, ratios, rows, members, sign, buses, needy):
-    """Whether one of the group's late buses stays out with the group at its limit and the others as recorded."""
-    kw, kvar = ratios.at_limit(rows, sign)
-    rise_pu = s.world.rise_pu((kw - s.p_kw[rows]) * members, (kvar - s.q_kvar[rows]) * members)
-    best_pu = (s.bus_pu[rows] + rise_pu)[:, buses]
-    return (needy & (best_pu < LOW_PU if sign > 0 else best_pu > HIGH_PU)).any(axis=1)
+    def verdict(self, row, needy):
+        held = self.held(row) & (needy > 0)
+        if not (needy * ~held).any():
+            return "held upstream", NO_RESERVE, not self.spends_reserve_in_vain(row)
+        needy = needy * ~held
+        sides = np.unique(needy[needy != 0]).tolist()
+        short = len(sides) == 1 and self.is_short(row, -sides[0], needy != 0)
+        if short and self.are_at_limit(row, -sides[0]).all():
+            return "short of capacity", AT_LIMIT, True
+        if self.in_conflict(row):
+            return "conflict", BEST, self.come_back(row, needy != 0) or self.best_possible(row)
+        return "broken promise", AT_LIMIT if short else IN_TIME, False
 
+    def is_short(self, row, sign, needy):
+        """Whether a late bus stays out with the group at its limit, but for those that still have time."""
+        s, moved, (kw, kvar) = self.s, self.inside & self.bound[row], self.ratios.at_limit(row, sign)
+        kw, kvar = np.where(moved, kw, s.p_kw[row]), np.where(moved, kvar, s.q_kvar[row])
+        return (s.outside(s.wires.voltages([row], kw[None], kvar[None])[0])[needy] == -sign).any()
 
-def at_limit(s, ratios, rows, sign):
-    reach = (ratios.high if sign > 0 else -ratios.low)[rows]
-    moves = (sign * (command[rows] - command[rows - 1]) for command in (s.cmd_kw, s.cmd_kvar))
-    held_by_ramp = np.maximum(*moves) >= s.step_kw - s.rounding_kw
-    return (reach >= 2 - TOLERANCE) | held_by_ramp
+    def are_at_limit(self, row, sign):
+        s = self.s
+        reach = sign * (self.ratios.high if sign > 0 else self.ratios.low)[row]
+        moves = (sign * (command[row] - command[row - 1]) for command in (s.cmd_kw, s.cmd_kvar))
+        held_by_ramp = np.maximum(*moves) >= s.step_kw - s.rounding_kw
+        return (reach >= 2 - TOLERANCE) | held_by_ramp | ~(self.inside & self.bound[row])
+
+    def _describe(self, row, needy, rule):
+        s, ratio = self.s, self.ratios.point[row]
+        worst = np.argmax(abs(s.bus_pu[row] - 1) * (needy != 0))
+        where = f"{s.world.buses.index[worst]} at {s.tick[row] / 10} s, {s.bus_pu[row, worst]:.4f} pu"
+        if rule != AT_LIMIT:
+            return f"{where}, its group at {np.median(ratio[self.members]):.3f}"
+        device = self.are_at_limit(row, -int(needy[worst])).argmin()
+        return f"{where}, {s.world.devices.index[device]} at {ratio[device]:.3f}"
+
+    def come_back(self, row, needy):
+        """Within 20 s, or later while the conflict still stands."""
+        back = np.flatnonzero(ticks_since(self.side[row:, needy].any(axis=1)) >= STAY_TICKS) - STAY_TICKS
+        return len(back) > 0 and (back[0] <= COME_BACK_TICKS or self.in_conflict(row + back[0]))
+
+    def best_possible(self, row):
+        if row // PROGRAM_EVERY_TICKS not in self._best:
+            self._best[row // PROGRAM_EVERY_TICKS] = self.is_best_possible(row)
+        return self._best[row // PROGRAM_EVERY_TICKS]
+
+    def spends_reserve_in_vain(self, row):
+        """For over 10 s, although with headroom alone no bus but the held ones would be near the top of the band."""
+        spends = np.median(self.ratios.high[row, self.members]) < -1 - TOLERANCE
+        if spends:
+            others = self.buses & ~self.held(row, surely=True)
+            spends = not (self.s.outside(self.at_ratio(row, -1), -NEAR_EDGE_PU)[others] > 0).any()
+        self._reserve_since = (self._reserve_since or row) if spends else None
+        return spends and row - self._reserve_since > DEADLINE_TICKS

@@ -14,6 +14,7 @@ from scipy.sparse.linalg import splu
 
 TICK_S = 0.1
 NAMES = dict.fromkeys(["bus", "parent", "feeder", "device", "kind", "zone", "a", "b"], str)
+OPTIONAL = {"kw_min": 0, "kw_max": np.inf, "kvar_inject": np.inf, "kvar_absorb": np.inf}
 
 
 def ticks(seconds):
@@ -35,6 +36,7 @@ class World:
     buses: pd.DataFrame
     devices: pd.DataFrame
     links: pd.DataFrame
+    folder: Path
 
     @classmethod
     def read(cls, record: Path):
@@ -43,9 +45,10 @@ class World:
         events = sorted(settings.get("event", []) + json_lines(record / "events.jsonl"), key=lambda e: e["at_s"])
         buses, devices, links = (read_table(folder / f"{name}.csv") for name in ("buses", "devices", "links"))
         for new in json_lines(record / "checker-installations.jsonl"):
-            devices = pd.concat([devices, pd.DataFrame([new]).reindex(columns=devices.columns, fill_value=0)])
+            row = pd.DataFrame([OPTIONAL | new]).reindex(columns=devices.columns, fill_value=0)
+            devices = pd.concat([devices, row])
             links = pd.concat([links, pd.DataFrame({"a": new["device"], "b": new["neighbors"]})])
-        return cls(settings, events, buses.set_index("bus"), devices.set_index("device"), links)
+        return cls(settings, events, buses.set_index("bus"), devices.set_index("device"), links, folder)
 
     def around(self, names):
         """These devices, in this order, with every bus under the sources that feed them."""
@@ -53,10 +56,40 @@ class World:
         _, tree = connected_components(self.branches, directed=False)
         kept = np.isin(tree, tree[self.buses.index.get_indexer(devices.bus)])
         links = self.links[self.links.a.isin(names) & self.links.b.isin(names)]
-        return World(self.settings, self.events, self.buses[kept], devices, links)
+        return World(self.settings, self.events, self.buses[kept], devices, links, self.folder)
 
     def column(self, name):
+        if name in OPTIONAL:
+            cells = self.devices.get(name, pd.Series("", self.devices.index))
+            return pd.to_numeric(cells, errors="coerce").fillna(OPTIONAL[name]).to_numpy(np.float32)
         return self.devices[name].to_numpy(np.float32)
+
+    def inverters(self, name):
+        return self.settings["inverters"].get(name, {"step_pu": 0, "poll_s": TICK_S, "dead_s": 0}.get(name))
+
+    @property
+    def band_pu(self):
+        return self.settings.get("band_pu", (0.95, 1.05))
+
+    @cached_property
+    def customer(self):
+        return self.buses.customer.to_numpy(bool) if "customer" in self.buses else np.ones(len(self.buses), bool)
+
+    @property
+    def is_imported(self):
+        return (self.folder / "circuit.npz").exists()
+
+    @property
+    def has_members(self):
+        return self.settings.get("regulators", {}).get("control") == "member"
+
+    @cached_property
+    def master(self):
+        return Path(str(np.load(self.folder / "circuit.npz")["master"]))
+
+    @cached_property
+    def switch_names(self):
+        return np.load(self.folder / "circuit.npz")["switch_name"].tolist()
 
     def is_kind(self, kind):
         return (self.devices.kind == kind).to_numpy()
@@ -118,21 +151,28 @@ class World:
     def weather(self, kind, tick):
         """The sun's share for each device, or the load multiplier for each bus, at each of these ticks."""
         side = 1 if kind == "solar" else 0
-        count = len(self.devices if side else self.buses)
-        value = np.full((tick[-1] + 1, count), self.settings[kind], np.float32)
+        value = np.full((tick[-1] + 1, len(self.devices if side else self.buses)), self.settings[kind], np.float32)
         for event in self.of_kind(kind):
-            start, hit = ticks(event["at_s"]), self.selected(event)[side]
-            if start < len(value):
-                gone_s = np.arange(len(value) - start)[:, None] * TICK_S
-                done = np.minimum(gone_s / event["over_s"], 1) if event.get("over_s") else np.ones_like(gone_s)
-                value[start:, hit] = value[start, hit] + done * (event["to"] - value[start, hit])
+            self._move(value, event, self.selected(event)[side])
         return value[tick]
 
-    def dark_pu(self, tick):
-        """Every bus's voltage with no device giving anything."""
-        if self.of_kind("source") or any("profile" in event for event in self.events):
-            raise NotImplementedError("the independent check knows neither source events nor profiles")
-        load = self.weather("load", tick)
-        moves = np.r_[True, (load[1:] != load[:-1]).any(axis=1)]
-        kw, kvar = (load[moves] * self.buses[name].to_numpy() for name in ("load_kw", "load_kvar"))
-        return (self.settings["source_pu"] - self.rise_pu(kw, kvar, of="buses"))[np.cumsum(moves) - 1]
+    def source_pu(self, tick):
+        value = np.full((tick[-1] + 1, 1), float(self.settings["source_pu"]))
+        for event in self.of_kind("source"):
+            if not self.selected(event)[0].all():
+                raise NotImplementedError("the independent check moves all sources together")
+            self._move(value, event, [0])
+        return value[tick, 0]
+
+    def _move(self, value, event, hit):
+        start = ticks(event["at_s"])
+        if start >= len(value):
+            return
+        gone_s = np.arange(len(value) - start)[:, None] * TICK_S
+        if "profile" in event:
+            points = event["profile"]
+            points = pd.read_csv(self.folder / points)[["t_s", "value"]] if isinstance(points, str) else points
+            value[start:, hit] = np.interp(gone_s, *np.array(points, float).T)
+        else:
+            done = np.minimum(gone_s / event["over_s"], 1) if event.get("over_s") else np.ones_like(gone_s)
+            value[start:, hit] = value[start, hit] + done * (event["to"] - value[start, hit])

@@ -1,0 +1,255 @@
+"""An imported feeder, solved in OpenDSS from its own files. Of `circuit.npz` only the master's path and the names
+of the switches are read."""
+
+import shutil
+import tempfile
+from contextlib import chdir, suppress
+from functools import cached_property
+from pathlib import Path
+
+import numpy as np
+import opendssdirect
+from dss import DSSException
+
+FINE = 16  # an ideal regulator has this many times the taps
+PROBE_KW = 1.0
+
+
+def branches_of(name):
+    """The bus and the pairs of nodes that a name in buses.csv stands for; node 0 is the neutral."""
+    bus, _, nodes = name.partition(".")
+    return bus, [(*map(int, part.split(".")), 0)[:2] for part in nodes.split("+")]
+
+
+class Circuit:
+    """One instance of OpenDSS, with a load of constant power wherever devices connect."""
+
+    def __init__(self, world):
+        self.world, self.dss = world, opendssdirect.NewContext()
+        self._compile(world.master)
+        self.load_multiplier = self.dss.Solution.LoadMult()
+        self.sources_pu = {source.Name(): source.PU() for source in self.dss.Vsources}
+        self._find_nodes()
+        self._connect_devices()
+        self._set = {}
+
+    def run(self, command):
+        self.dss.Text.Command(command)
+
+    def _compile(self, master):
+        self.dss.Basic.AllowEditor(False)
+        self.dss.Basic.AllowForms(False)
+        with tempfile.TemporaryDirectory() as folder, chdir(folder):
+            shutil.copytree(master.parent, "feeder")
+            with suppress(DSSException):  # a script's own solution may fail within its own limits
+                self.run(f'Compile "{Path(folder) / "feeder" / master.name}"')
+        self.run("Set Mode=Snapshot MaxIterations=200 MaxControlIter=300 Tolerance=1e-7 ControlMode=Off")
+        self.run("Solve")
+        for element in self.dss.Circuit.AllElementNames():
+            if element.partition(".")[0].lower() in ("pvsystem", "storage", "invcontrol", "capcontrol", "monitor"):
+                self.run(f"Disable {element}")
+
+    def _volts(self):
+        return np.append(np.array(self.dss.Circuit.AllBusVolts()).view(complex), 0)
+
+    def _find_nodes(self):
+        self.run("Solve")
+        self.node = {name: index for index, name in enumerate(self.dss.Circuit.AllNodeNames())}
+        self.neutral = {}
+        for load in self.dss.Loads:
+            bus, nodes = self.dss.CktElement.BusNames()[0].partition(".")[0], self.dss.CktElement.NodeOrder()
+            if not load.IsDelta() and nodes[-1] > 3:
+                self.neutral[bus] = nodes[-1]
+        self.opening_v = self._volts()
+        self.customers = np.flatnonzero(self.world.customer)
+        self.read_at = self._pairs([branches_of(name) for name in self.world.buses.index[self.customers]])
+
+    def _pairs(self, places):
+        """For the places' pairs of nodes, all in a row: the place and the two nodes."""
+        pairs = [(place, bus, a, b) for place, (bus, some) in enumerate(places) for a, b in some]
+        return np.array(
+            [
+                (place, self.node[f"{bus}.{a}"], self.node.get(f"{bus}.{b or self.neutral.get(bus)}", -1))
+                for place, bus, a, b in pairs
+            ]
+        ).T
+
+    def _is_split_phase(self, bus):
+        if f"{bus}.1" not in self.node or f"{bus}.2" not in self.node:
+            return False
+        return abs(np.angle(-self.opening_v[self.node[f"{bus}.1"]] / self.opening_v[self.node[f"{bus}.2"]])) < 0.2
+
+    def _connect_devices(self):
+        names, self.place_of = np.unique(self.world.devices.bus, return_inverse=True)
+        self.loads, read = [], []
+        for place, name in enumerate(names):
+            bus, pairs = branches_of(name)
+            split = self._is_split_phase(bus)
+            read.append((bus, [(1, 0), (2, 0)] if split else pairs))
+            for a, b in [(1, 2)] if split else pairs:
+                b = b or self.neutral.get(bus, 0)
+                kv = (
+                    abs(self.opening_v[self.node[f"{bus}.{a}"]] - self.opening_v[self.node.get(f"{bus}.{b}", -1)]) / 1e3
+                )
+                self.run(
+                    f"New Load.checker{len(self.loads)} phases=1 bus1={bus}.{a}.{b} kv={kv} kw=0 kvar=0 model=1 "
+                    "status=fixed vminpu=0.3 vlowpu=0.2 vmaxpu=3"
+                )
+                self.loads.append((self.dss.Loads.Count(), place, 1 if split else 1 / len(pairs)))
+        self.run("Solve")
+        assert list(self.node) == self.dss.Circuit.AllNodeNames()
+        self.sensors = self._pairs(read)
+        self.load_index, self.load_place, self.load_share = map(np.array, zip(*self.loads, strict=True))
+        self._power = np.zeros(len(self.loads), complex)
+
+    @cached_property
+    def tap_changers(self):
+        """By element name: the winding with the taps, the tap in the middle, and one step."""
+        found = {}
+        for control in self.dss.RegControls:
+            transformer = self.dss.Transformers
+            transformer.Name(control.Transformer())
+            transformer.Wdg(control.TapWinding())
+            low, high = transformer.MinTap(), transformer.MaxTap()
+            found[f"transformer.{transformer.Name()}"] = (
+                transformer.Wdg(),
+                (low + high) / 2,
+                (high - low) / transformer.NumTaps(),
+            )
+        return found
+
+    def _changed(self, key, value):
+        changed, self._set[key] = self._set.get(key) != value, value
+        return changed
+
+    def set_switches(self, positions):
+        for name, position in zip(self.world.switch_names, positions.tolist(), strict=True):
+            if not self._changed(name, position):
+                continue
+            if name in self.tap_changers:
+                winding, middle, step = self.tap_changers[name]
+                self.run(f"Edit {name} wdg={winding} tap={middle + position * step}")
+            else:
+                self.dss.Capacitors.Name(name.partition(".")[2])
+                self.dss.Capacitors.States([int(step < position) for step in range(self.dss.Capacitors.NumSteps())])
+                self.run(f"Close {name} term=1")
+
+    def set_weather(self, load, source_pu):
+        if self._changed("load", load):
+            self.dss.Solution.LoadMult(load * self.load_multiplier)
+        if self._changed("source", source_pu):
+            first_pu = next(iter(self.sources_pu.values()))
+            for name, pu in self.sources_pu.items():
+                self.run(f"Edit Vsource.{name} pu={pu * source_pu / first_pu}")
+
+    def set_outputs(self, kw, kvar):
+        at_place = np.bincount(self.place_of, kw) + 1j * np.bincount(self.place_of, kvar)
+        power, loads = -at_place[self.load_place] * self.load_share, self.dss.Loads
+        for index in np.flatnonzero(power != self._power):
+            loads.Idx(int(self.load_index[index]))
+            loads.kW(power[index].real)
+            loads.kvar(power[index].imag)
+        self._power = power
+
+    def _mean_volts(self, pairs):
+        volts, (place, a, b) = self._volts(), pairs
+        return np.bincount(place, abs(volts[a] - volts[b])) / np.bincount(place)
+
+    def solve(self):
+        """Each customer's voltage. Other buses are given 1."""
+        self.dss.Solution.Solve()
+        pu = np.ones(len(self.world.buses), np.float32)
+        pu[self.customers] = self._mean_volts(self.read_at) / (1e3 * self.world.buses.kv.to_numpy()[self.customers])
+        return pu
+
+    def sensors_pu(self):
+        kv = self.world.buses.kv.to_numpy()[self.world.bus_of]
+        return self._mean_volts(self.sensors)[self.place_of] / (1e3 * kv)
+
+    def make_regulators_ideal(self):
+        """No dead band to speak of, and fine steps."""
+        for name, (winding, _, step) in self.tap_changers.items():
+            self.run(f"Edit {name} wdg={winding}")
+            self.dss.Transformers.Name(name.partition(".")[2])
+            self.dss.Transformers.NumTaps(self.dss.Transformers.NumTaps() * FINE)
+            for control in self.dss.RegControls:
+                if f"transformer.{control.Transformer()}" == name:
+                    control.ForwardBand(2 * step / FINE * control.ForwardVreg())
+                    control.MaxTapChange(32 * FINE)
+
+    def come_to_rest(self):
+        self.run("Set ControlMode=Static")
+        with suppress(DSSException):  # regulators that hunt stay where they are
+            self.dss.Solution.Solve()
+        self.run("Set ControlMode=Off")
+        self._set = {key: value for key, value in self._set.items() if key not in self.tap_changers}
+        return self.solve()
+
+
+class FeederWires:
+    """The same questions as `BalancedWires` answers, with the switches as recorded."""
+
+    error_pu, edge_pu, stride_ticks = 5e-4, 5e-5, 10
+
+    def __init__(self, s):
+        self.s, self.circuit, self._probed = s, Circuit(s.world), {}
+        load = s.world.weather("load", s.tick)
+        if np.ptp(load, axis=1).any():
+            raise NotImplementedError("on an imported feeder the independent check moves all loads together")
+        self.load, self.source_pu = load[:, 0].tolist(), s.world.source_pu(s.tick).tolist()
+
+    def _put(self, circuit, row, kw, kvar, switches_row=None):
+        circuit.set_weather(self.load[row], self.source_pu[row])
+        circuit.set_switches(self.s.switches[row if switches_row is None else switches_row])
+        circuit.set_outputs(kw, kvar)
+        return circuit
+
+    def voltages(self, rows, kw, kvar):
+        rows = np.arange(len(self.load))[rows]
+        return np.array([self._put(self.circuit, *each).solve() for each in zip(rows, kw, kvar, strict=True)])
+
+    def as_recorded(self, s):
+        """Every tick's voltages at the buses, and at the devices."""
+        solved = []
+        for row, outputs in enumerate(zip(s.p_kw, s.q_kvar, strict=True)):
+            solved.append((self._put(self.circuit, row, *outputs).solve(), self.circuit.sensors_pu()))
+        return tuple(map(np.array, zip(*solved, strict=True)))
+
+    def weather_pu(self, uncontrolled_pu, kw):
+        """The voltage without control, less the steps that the switches made."""
+        steps_pu = np.zeros_like(uncontrolled_pu)
+        for row in np.flatnonzero((self.s.switches[1:] != self.s.switches[:-1]).any(axis=1)) + 1:
+            steps_pu[row] = uncontrolled_pu[row] - self._put(self.circuit, row, kw[row], 0 * kw[row], row - 1).solve()
+        return uncontrolled_pu - steps_pu.cumsum(axis=0)
+
+    def sensitivities(self, row, members):
+        """By trying each place once, at the first tick that asks."""
+        s, place_of = self.s, self.circuit.place_of
+        base_pu = self._put(self.circuit, row, s.p_kw[row], s.q_kvar[row]).solve()
+        for device in members:
+            if place_of[device] not in self._probed:
+                more = PROBE_KW * (np.arange(len(place_of)) == device)
+                tries = (s.p_kw[row] + more, s.q_kvar[row]), (s.p_kw[row], s.q_kvar[row] + more)
+                moved = [self._put(self.circuit, row, *outputs).solve() - base_pu for outputs in tries]
+                self._probed[place_of[device]] = np.array(moved) / PROBE_KW
+        return np.stack([self._probed[place] for place in place_of[members]], axis=1)
+
+    @cached_property
+    def _ideal(self):
+        circuit = Circuit(self.s.world)
+        circuit.make_regulators_ideal()
+        return circuit
+
+    def moves_at_rest(self, row, curtailed):
+        """How far all the sun of these devices moves each bus once the regulators rest: with their dead bands, and
+        without. Members have no settings that hold a bus, so they stay as recorded."""
+        s = self.s
+        outputs = [np.where(curtailed, kw, s.p_kw[row]) for kw in (s.neutral_kw[row], 0)]
+        if s.world.has_members:
+            return abs(np.diff(self.voltages([row, row], outputs, [s.q_kvar[row]] * 2), axis=0))
+        moves = []
+        for circuit in self.circuit, self._ideal:
+            before_pu = self._put(circuit, row, outputs[0], s.q_kvar[row]).come_to_rest()
+            circuit.set_outputs(outputs[1], s.q_kvar[row])
+            moves.append(abs(circuit.come_to_rest() - before_pu))
+        return np.array(moves)

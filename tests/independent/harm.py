@@ -1,0 +1,48 @@
+"""Promise 6: each tick against the same tick with every inverter neutral and the switches as recorded."""
+
+import numpy as np
+
+from .fairness import SHOCK_TICKS, last_shock_by_zone
+from .whatif import WhatIf
+
+HARM_PU = 0.01
+CURTAILED_SHARE, CURTAILED_TICKS = 0.05, 300
+
+
+def judge_harm(s, ratios, eras, verdicts):
+    side = s.outside(s.bus_pu, HARM_PU)
+    harmed = (side != 0) & (s.outside(s.uncontrolled_pu, -2 * s.wires.edge_pu) != side)
+    if harmed.any():
+        weather_pu = s.wires.weather_pu(s.uncontrolled_pu, s.neutral_kw)
+        _, bus_zone, last_shock = last_shock_by_zone(s.world, weather_pu, never=-2 * SHOCK_TICKS)
+        harmed &= (np.arange(len(s.tick)) - np.array(last_shock) > SHOCK_TICKS).T[:, bus_zone]
+    acts = (np.maximum(abs(s.cmd_kw), abs(s.cmd_kvar)) > s.rounding_kw).any(axis=1)[:, None] & s.world.customer
+    shown = {"names": s.world.buses.index, "v_pu": s.bus_pu, "without": s.uncontrolled_pu}
+    verdicts.forbid("harm", "no bus is put out of band", s, harmed, acts, **shown)
+    judge_curtailment(s, ratios, eras, verdicts)
+
+
+def judge_curtailment(s, ratios, eras, verdicts):
+    """The 30 s are counted for each device, so that a change of members does not start them again."""
+    curtailed_kw, in_vain_ticks = (s.neutral_kw - s.p_kw) * s.solar, np.zeros(len(s.world.devices), int)
+    verdicts.sums["curtailed_kwh"] += float(curtailed_kw.sum()) / 36000
+    rule, stride = "no sun is spilled in vain", 10
+    for era in eras:
+        rows = np.arange(era.start + -era.start % stride, era.end, stride)
+        for members in era.groups():
+            group = WhatIf(s, ratios, era, members)
+            spilled_kw, sun_kw = (kw[rows][:, members].sum(axis=1) for kw in (curtailed_kw, s.sun_kw))
+            for row, spilled, sun in zip(rows, spilled_kw, sun_kw, strict=True):
+                if not spilled > CURTAILED_SHARE * sun + s.rounding_kw[members].sum():
+                    in_vain_ticks[members] = 0
+                    continue
+                in_vain_ticks[members] = 0 if is_needed(s, group, row) else in_vain_ticks[members] + stride
+                words = f"the group of {s.world.devices.index[members[0]]} at {s.tick[row] / 10} s, {spilled / sun:.0%}"
+                verdicts.expect("harm", rule, in_vain_ticks[members].max() <= CURTAILED_TICKS, words)
+
+
+def is_needed(s, group, row):
+    kw = np.where(group.inside & s.solar, s.neutral_kw[row], s.p_kw[row])
+    side = s.outside(s.wires.voltages([row], kw[None], s.q_kvar[[row]])[0], -2 * s.wires.edge_pu)
+    worse = (side > 0) | ((side < 0) & (s.outside(s.bus_pu[row]) == 0))  # one phase's sun can lower another phase
+    return worse.any() and (worse & ~group.held(row, surely=True)).any()

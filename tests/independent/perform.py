@@ -1,0 +1,92 @@
+"""Performs one drill: starts its cluster and clients, follows its timetable, and judges what was seen."""
+
+import json
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from .cluster import fairvolt
+from .errands import Errands
+from .history import clock_of
+from .judge import judge
+from .operators import Operators
+from .service import judge_service, judge_steady_rate
+from .verdicts import Verdicts
+from .world import TICK_S, read_table
+
+START_TIMEOUT_S = 120
+
+
+def write_scenario(folder, like, settings, events):
+    fairvolt("new", folder, *(["--like", like] if like else []))
+    tables = [settings, *events]
+    blocks = ["".join(f"{key} = {json.dumps(value)}\n" for key, value in table.items()) for table in tables]
+    (folder / "scenario.toml").write_text("\n[[event]]\n".join(blocks))
+
+
+def perform(drill, work, seed):
+    """Runs a drill in the folder `work`, leaves what it saw in the record, and judges that."""
+    work.mkdir(parents=True)
+    write_scenario(work / "scenario", drill.like, drill.settings | {"seed": seed}, drill.events)
+    cluster, verdicts = drill.cluster(work, work / "scenario", drill.hosts), Verdicts()
+    if drill.edit:
+        drill.edit(work / "scenario")
+    devices = read_table(work / "scenario" / "devices.csv")
+    operators = Operators(cluster, devices.sample(drill.contested, random_state=seed), seed)
+    try:
+        cluster.start()
+        operators.start(drill.clients)
+        follow_timetable(drill, cluster, Errands(operators, devices))
+        names = [name for name in operators.changed() if not operators.is_gone(name)]
+        with ThreadPoolExecutor(16) as pool:
+            looks = list(pool.map(operators.call, [{"device": name} for name in names]))
+        for code, answer in looks:
+            verdicts.expect(
+                "operation", "every device has its record in the end", "version" in answer, f"{code} {answer}"
+            )
+        cluster.finish(verdicts, timeout_s=60)
+    finally:
+        operators.stop()
+        cluster.close()
+    save(cluster, operators)
+    judge_service(cluster, operators.calls, verdicts)
+    if drill.steady_between_s:
+        judge_steady_rate(operators.calls, drill.steady_between_s, verdicts)
+    verdicts.sums.update(calls=len(operators.calls), outages=len(cluster.outages), installed=len(operators.installed))
+    return verdicts.add(judge(cluster.record))
+
+
+def follow_timetable(drill, cluster, errands):
+    operators = errands.operators
+    last = [(drill.work_until_s, "rest"), (drill.settings["duration_s"] - 8, "end")]
+    for at_s, action, *arguments in sorted(drill.faults + last, key=lambda fault: fault[0]):
+        wait_until(at_s, cluster, operators)
+        if action == "rest":
+            operators.no_new_work.set()
+        elif action != "end":
+            getattr(errands if hasattr(errands, action) else cluster, action)(*arguments)
+
+
+def wait_until(at_s, cluster, operators):
+    """Follows the grid's clock, or this machine's while the grid or every host is down."""
+    deadline_s = time.monotonic() + at_s + START_TIMEOUT_S
+    seen, seen_s = operators.tick, time.monotonic()
+    while seen is None or seen * TICK_S + (time.monotonic() - seen_s) * cluster.is_blind() < at_s:
+        if time.monotonic() > deadline_s:
+            raise TimeoutError(f"the cluster in {cluster.work} never reached {at_s} s")
+        time.sleep(0.01)
+        if operators.tick != seen:
+            seen, seen_s = operators.tick, time.monotonic()
+
+
+def save(cluster, operators):
+    """Partitions made in the relay go into events.jsonl, so that `fairvolt check` knows them too."""
+    clock = clock_of(operators.calls, cluster.outages)
+    files = {
+        "checker-calls": operators.calls,
+        "checker-outages": cluster.outages,
+        "checker-installations": operators.installed,
+        "events": [{"at_s": clock.tick_at(at_s) / 10} | event for at_s, event in cluster.cuts],
+    }
+    for name, lines in files.items():
+        with (cluster.record / f"{name}.jsonl").open("a") as file:
+            file.writelines(json.dumps(line) + "\n" for line in lines)
