@@ -11,7 +11,7 @@ from scipy.spatial import Delaunay, KDTree
 
 from fairvolt import chance
 from fairvolt.scenario.model import Buses, Devices, Event, RadioSettings, Scenario, enrolled_later
-from fairvolt.units import Array
+from fairvolt.units import SWITCH, Array
 
 _TIE_BREAK_M = 1e-4
 
@@ -93,7 +93,7 @@ def hops_across(links: Array, zone: Array) -> Array:
 def _zone_meshes(buses: Buses, devices: Devices, choose: Callable[[Array], Array]) -> Array:
     places = np.column_stack([buses.x_m, buses.y_m])[devices.bus]
     found = [np.empty((0, 2), int)]
-    for rows in (rows for rows in rows_of_each(devices.zone) if len(rows) > 1):
+    for rows in (rows for rows in rows_of_each(devices.zone) if len(rows) > 1 and devices.kind[rows[0]] != SWITCH):
         points = places[rows] - places[rows].mean(axis=0)
         links = choose(points)
         found.append(rows[links])
@@ -143,6 +143,7 @@ def relay_lanes(scenario: Scenario) -> tuple[Array, Array]:
     A radio relays for its neighbors' zones, and for a zone if it lies on a shortest path that joins two pieces of it.
     """
     zone, links = scenario.devices.zone.astype(int), scenario.links
+    links = links[(scenario.devices.kind[links] != SWITCH).all(axis=1)]  # those carry only the sections' frames
     across = links[zone[links[:, 0]] != zone[links[:, 1]]]
     rows, zones = [across.ravel()], [zone[across[:, ::-1]].ravel()]
     if len(across):

@@ -15,6 +15,7 @@ from fairvolt.errors import InputError
 from fairvolt.scenario import keys, limits
 from fairvolt.scenario.events import parse_events
 from fairvolt.scenario.links import installed_links
+from fairvolt.scenario.members import with_regulators, with_switch_rows
 from fairvolt.scenario.model import (
     REGULATOR_CONTROLS,
     Devices,
@@ -56,7 +57,7 @@ _INVERTER_KEYS = {
     **dict.fromkeys(("cease", "vars_fade"), keys.flag),
     **dict.fromkeys(("swing_error", "lag_error", "noise_error", "hops_error"), keys.number(0.01, 100)),
 }
-_REGULATOR_KEYS = {"control": keys.one_of(*REGULATOR_CONTROLS)}
+_REGULATOR_KEYS = {"control": keys.one_of(*REGULATOR_CONTROLS), "patience_s": keys.number(0, 3600)}
 
 
 def load_scenario(name_or_folder: str | Path) -> Scenario:
@@ -109,6 +110,8 @@ def _load_folder(path: Path) -> Scenario:
     with problems.collecting():
         circuit = _read_circuit(_file(folder, "circuit.npz"))
         circuit, settings["overrides"] = apply_overrides(circuit, settings.pop("override", []), str(path), problems)
+        if buses is not None and devices is not None and settings["regulators"].control == "member":
+            devices, zones = with_switch_rows(buses, devices, zones, circuit)
     selector = None if buses is None or devices is None else Selector(buses, devices)
     with problems.collecting():
         events = parse_events(settings.pop("event", []), selector, str(path), [path.parent, folder], problems)
@@ -117,7 +120,10 @@ def _load_folder(path: Path) -> Scenario:
     if links is None:
         radio = replace(settings["radio"], neighbors=_neighbors(settings["radio"].neighbors, devices, path))
         links = installed_links(buses, devices, radio, events)
-    return Scenario(**settings, buses=buses, devices=devices, zones=zones, links=links, events=events, circuit=circuit)
+    scenario = Scenario(
+        **settings, buses=buses, devices=devices, zones=zones, links=links, events=events, circuit=circuit
+    )
+    return with_regulators(scenario, scenario.regulators.control)
 
 
 def _neighbors(asked: int, devices: Devices, path: Path) -> int:

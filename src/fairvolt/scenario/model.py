@@ -45,7 +45,7 @@ class Devices:
     id: Array  # uint32, ascending: the row in the whole scenario, kept when it is split
     name: Array
     bus: Array  # row in `buses`
-    kind: Array  # units.SOLAR, BATTERY or SENSOR
+    kind: Array  # units.SOLAR, BATTERY, SENSOR or SWITCH
     zone: Array  # index into `Scenario.zones`, kept when it is split
     kva: Array
     kw: Array
@@ -116,6 +116,7 @@ class RegulatorSettings:
     """For the regulators and switched capacitors of an imported feeder."""
 
     control: str = "own"  # as in the feeder's files; "member": they join the consensus
+    patience_s: float = 20.0  # members: how long the inverters cover for one tap before it is made
 
 
 @dataclass(frozen=True)

@@ -10,7 +10,7 @@ from fairvolt.scenario.csv_table import Table, read_table
 from fairvolt.scenario.model import DEVICE_DEFAULTS, RARE_DEVICE_NUMBERS, Buses, Devices
 from fairvolt.scenario.problems import Problems, quoted
 from fairvolt.scenario.tree import tops
-from fairvolt.units import BATTERY, KINDS, SENSOR, Array
+from fairvolt.units import BATTERY, ROW_KINDS, SENSOR, Array
 
 BUS_NUMBERS = ("kv", "r_ohm", "x_ohm", "x_m", "y_m", "load_kw", "load_kvar")
 DEVICE_NUMBERS = ("kva", "kw", "kwh", "soc", "soc_min", "soc_max", "ramp_kw_s", "efficiency")
@@ -93,8 +93,8 @@ def read_devices(
     zone_index = {label: i for i, label in enumerate(dict.fromkeys([*zones, *zone]))}
     if len(zone_index) > limits.MAX_ZONES:
         raise InputError(f"{path}: {len(zone_index):,} zones; the limit is {limits.MAX_ZONES:,}")
-    kind = table.choice("kind", KINDS)
-    powered, battery = (kind != SENSOR) & (kind >= 0), kind == BATTERY
+    kind = table.choice("kind", ROW_KINDS)
+    powered, battery = (kind < SENSOR) & (kind >= 0), kind == BATTERY
     devices = Devices(
         id=_ids(table),
         name=name,

@@ -16,7 +16,7 @@ from fairvolt.scenario.load import FORMAT
 from fairvolt.scenario.model import RARE_DEVICE_NUMBERS, Scenario
 from fairvolt.scenario.selection import Selector
 from fairvolt.scenario.tables import BUS_NUMBERS, DEVICE_NUMBERS
-from fairvolt.units import KINDS, Array
+from fairvolt.units import ROW_KINDS, Array
 
 
 def refuse_to_overwrite(folder: Path) -> None:
@@ -82,7 +82,11 @@ def write_tables(scenario: Scenario, folder: Path) -> None:
     if not buses.watched.all():
         columns["customer"] = buses.watched.astype(int)
     _write_csv(folder / "buses.csv", columns)
-    columns = {"device": devices.name, "bus": buses.name[devices.bus], "kind": np.array(KINDS, object)[devices.kind]}
+    columns = {
+        "device": devices.name,
+        "bus": buses.name[devices.bus],
+        "kind": np.array(ROW_KINDS, object)[devices.kind],
+    }
     columns["zone"] = np.array(scenario.zones, object)[devices.zone]
     columns |= {name: getattr(devices, name) for name in DEVICE_NUMBERS}
     for name, default in RARE_DEVICE_NUMBERS.items():
