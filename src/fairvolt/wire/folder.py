@@ -3,7 +3,6 @@
 import json
 import os
 import secrets
-import socket
 from pathlib import Path
 from typing import Any
 
@@ -88,15 +87,6 @@ class ClusterFolder:
         except OSError as error:
             raise InputError(f"{folder}: cannot keep data here: {error.strerror}") from error
         return folder
-
-    def require_stopped(self) -> None:
-        """For a cluster on this machine."""
-        for address in self.addresses().grids:
-            with socket.socket(type=socket.SOCK_DGRAM) as probe:
-                try:
-                    probe.bind(address)
-                except OSError as error:
-                    raise InputError(f"{self.path}: belongs to a cluster that is still running") from error
 
     def _secret(self, name: str) -> str:
         try:

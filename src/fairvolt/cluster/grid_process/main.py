@@ -96,9 +96,9 @@ class GridProcess:
         self._first_tick = self._tick = math.ceil((saved_tick + 1) / TICKS_PER_S) * TICKS_PER_S
         if self._tick >= scenario.ticks:
             raise InputError(f"{folder.path}: this cluster has run its scenario to the end; prepare a new one")
-        open_record(out, scenario, self._plan)
         placement = folder.placement()
         host = np.array([placement[name] for name in scenario.devices.name.tolist()])
+        self._held.enter_context(open_record(out, scenario, self._plan, host))
         self._part = part = Part(
             scenario, host, self._numbers, lambda *sunk: self._feed.put("block", *sunk), self._tick
         )

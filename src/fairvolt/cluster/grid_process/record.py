@@ -8,19 +8,21 @@ from pathlib import Path
 from typing import Any
 
 from fairvolt.errors import InputError
+from fairvolt.files import Lock
 from fairvolt.record.read import Record
 from fairvolt.record.write import finish_record, start_record
 from fairvolt.scenario.model import Scenario
-from fairvolt.units import TICKS_PER_S
+from fairvolt.units import TICKS_PER_S, Array
 
 
-def open_record(out: Path, scenario: Scenario, plan: dict[str, Any]) -> None:
-    """Start the record, unless a process of this cluster has."""
+def open_record(out: Path, scenario: Scenario, plan: dict[str, Any], host: Array) -> Lock:
+    """Start the record, unless a process of this cluster has. Hold the result while writing."""
     with _locked(out):
         with suppress(InputError):
             if Record(out).info.get("cluster") == plan["cluster"]:
-                return
-        start_record(out, scenario, mode="run", **{key: plan[key] for key in ("control", "hosts", "grids", "cluster")})
+                return Lock(out)
+        about = {key: plan[key] for key in ("control", "hosts", "grids", "cluster")}
+        return start_record(out, scenario, placement=host, mode="run", **about)
 
 
 def note_restart(out: Path, index: int, tick: int) -> None:
