@@ -7,6 +7,7 @@ import sys
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+from fairvolt.control.rule_options import SEPARATOR, with_options
 from fairvolt.errors import InputError
 
 if TYPE_CHECKING:
@@ -43,16 +44,17 @@ def find_rule(control: "str | type[Rule]", folder: Path | None = None) -> "type[
     """A user's module is looked for on Python's path, then in the current folder and in `folder`."""
     if not isinstance(control, str):
         return _checked(control, repr(control))
-    if control in _given:
-        return _given[control]
-    if ":" in control:
-        return _checked(_imported(control, folder), control)
-    if control not in rule_names():
+    name, *options = control.split(SEPARATOR)
+    if name in rule_names():
+        rule = importlib.import_module(f"{__name__}.{name}").RULE
+    elif options and "=" not in options[0]:
+        name = f"{name}:{options.pop(0)}"
+        rule = _given.get(name) or _checked(_imported(name, folder), name)
+    else:
         raise InputError(
-            f"there is no control rule {control!r}; choose from {', '.join(rule_names())}, "
-            "or name your own as module:Name"
+            f"there is no control rule {name!r}; choose from {', '.join(rule_names())}, or name your own as module:Name"
         )
-    return importlib.import_module(f"{__name__}.{control}").RULE
+    return with_options(rule, name, SEPARATOR.join(options)) if options else rule
 
 
 def _imported(name: str, folder: Path | None) -> Any:
