@@ -26,8 +26,8 @@ def time_tick(rows: int, senders: int, radio: RadioSettings, ticks: int = 300) -
         frames["sender"], frames["to"] = sending, NOBODY
         start_s = time.perf_counter()
         deliveries += len(medium.deliver(tick, listening).rows)
-        medium.send(tick, sending, frames)
-        medium.fill(reports)
+        medium.log.count(sending, frames)
+        medium.log.fill(reports)
         medium.arrive(tick, frames)
         spent_s.append(time.perf_counter() - start_s)
     return f"{rows:6} rows {deliveries // ticks:7} deliveries {np.median(spent_s) * 1000:7.3f} ms"

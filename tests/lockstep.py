@@ -52,7 +52,7 @@ class Lockstep:
         for own, controllers, medium in self.hosts:
             if len(hit := np.flatnonzero(np.isin(own, rows))):
                 controllers.restart(hit)
-                medium.restart(hit)
+                medium.log.restart(hit)
 
     def step(self):
         self.measured = measured = self.grid.step()
@@ -69,9 +69,9 @@ class Lockstep:
             )
             speaks = running[outcome.sender_rows]
             sent.append(outcome.frames[speaks])
-            medium.send(tick, outcome.sender_rows[speaks], sent[-1])
+            medium.log.count(outcome.sender_rows[speaks], sent[-1])
             reports = self.reports[rows]
-            medium.fill(reports)
+            medium.log.fill(reports)
             reports["ratio"], reports["why"] = outcome.ratio, outcome.why
             reports["total_kvar"] = np.nan if outcome.total_kvar is None else outcome.total_kvar
             self.reports[rows] = reports

@@ -8,6 +8,7 @@ import pytest
 from fairvolt.control.frames import MAIL_BODY_LIMIT_BYTES, Mail
 from fairvolt.control.rule import FRAME_HEADER
 from fairvolt.control.settings import NOBODY
+from fairvolt.radio.direct import DirectRadio
 from fairvolt.radio.links import LinkStates
 from fairvolt.radio.medium import IN_FLIGHT_PER_LINK, SKEW_LIMIT_TICKS, Medium, RadioEvent
 from fairvolt.scenario.model import RadioSettings
@@ -211,7 +212,7 @@ def test_mail_obeys_cuts_and_the_size_limit():
     assert delivery.mail == [(3, Mail(0, EVERYONE, b"hello"))] and delivery.hearing[3]
     assert air.dropped == {"oversize": 1}
     with pytest.raises(ValueError, match="90 bytes"):
-        air.send(1, np.empty(0, int), frames_from([]), [long])
+        air.log.count(np.empty(0, int), frames_from([]), [long])
 
 
 def test_the_log_counts_a_message_for_each_link_and_the_ticks_of_silence():
@@ -220,15 +221,16 @@ def test_the_log_counts_a_message_for_each_link_and_the_ticks_of_silence():
     air.arrive(902, frames_from([0], to=1))
     deliver(air, 903)
     deliver(air, 905)
-    air.restart(np.array([3]))
-    air.send(905, np.array([0, 0]), frames_from([0, 0], to=[NOBODY, 1]), [Mail(2, EVERYONE, b"abc")])
-    air.fill(reports)
+    air.log.restart(np.array([3]))
+    air.log.begin_tick(905)
+    air.log.count(np.array([0, 0]), frames_from([0, 0], to=[NOBODY, 1]), [Mail(2, EVERYONE, b"abc")])
+    air.log.fill(reports)
     assert reports["silent_ticks"].tolist() == [5, 2, 5, 0]
     assert reports["messages"].tolist() == [3, 0, 2, 0]
     assert reports["transmissions"].tolist() == [2, 0, 1, 0]
     assert reports["sent_bytes"].tolist() == [2 * FRAME.itemsize, 0, 12, 0]
     deliver(air, 10**6)
-    air.fill(reports)
+    air.log.fill(reports)
     assert not reports["messages"].any() and (reports["silent_ticks"] == 65535).all()
 
 
@@ -277,6 +279,25 @@ def test_a_new_device_gains_links_while_frames_are_in_flight():
 
 def test_a_batch_without_links_hears_nothing():
     air = Medium(np.array([7], np.uint32), np.empty((1, 0), np.uint32), HARSH, [], 1, FRAME)
-    air.send(0, np.array([0]), frames_from([7]))
+    air.log.count(np.array([0]), frames_from([7]))
     air.arrive(0, frames_from([7, 8]))
     assert not deliver(air, 1).hearing.any() and air.dropped == {"stranger": 2}
+
+
+def test_the_direct_radio_delivers_what_a_perfect_medium_does():
+    rng, ids = np.random.default_rng(1), np.arange(0, 20, 2, dtype=np.uint32)
+    neighbors = np.sort(np.array([rng.choice(20, 4, replace=False) for _ in ids], np.uint32), axis=1)
+    neighbors[::3, -1] = NOBODY
+    perfect = RadioSettings(loss=0, duplicate=0, delay_ms=(1, 1))
+    radios, listening = (Medium(ids, neighbors, perfect, [], 1, FRAME), DirectRadio(ids, neighbors, FRAME)), ids != 4
+    for tick in range(20):
+        frames = frames_from(rng.integers(0, 22, 6), to=rng.choice([NOBODY, NOBODY, *ids], 6))
+        mail = [Mail(int(rng.integers(20)), int(rng.choice([NOBODY, 2])), b"x")]
+        heard = []
+        for radio in radios:
+            radio.arrive(tick, frames, mail)
+            got = radio.deliver(tick + 1, listening)
+            copies = sorted(zip(got.rows.tolist(), got.frames[["sender", "to"]].tolist(), strict=True))
+            heard.append((copies, got.mail, got.hearing.tolist(), radio.log.silent_ticks.tolist()))
+        assert heard[0] == heard[1]
+    assert not radios[1].log.silent_ticks.all()

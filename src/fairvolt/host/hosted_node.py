@@ -7,12 +7,12 @@ import numpy as np
 
 from fairvolt.control.frames import Delivery, Mail
 from fairvolt.control.node import Inputs, Node, Output
-from fairvolt.control.registry.join import joined
+from fairvolt.control.registry.join import NewDevice, joined
 from fairvolt.control.registry.placement import Placement
 from fairvolt.control.registry.records import Answer, Entry, Request
 from fairvolt.control.settings import Fleet
 from fairvolt.host.store import Disk
-from fairvolt.scenario.join import Join
+from fairvolt.radio.log import RadioLog
 from fairvolt.units import Array
 
 _RECLAIM_TICKS = 100
@@ -21,11 +21,10 @@ _RECLAIM_TICKS = 100
 class Radio(Protocol):
     """`radio.medium.Medium` models loss and delay; `radio.direct.DirectRadio` passes on whatever really arrives."""
 
+    log: RadioLog
+
     def arrive(self, sent_tick: int, frames: Array, mail: Sequence[Mail] = ()) -> None: ...
     def deliver(self, tick: int, listening: Array) -> Delivery: ...
-    def send(self, tick: int, rows: Array, frames: Array, mail: Sequence[Mail] = ()) -> None: ...
-    def fill(self, reports: Array, rows: Array | slice = ...) -> None: ...
-    def restart(self, rows: Array) -> None: ...
     def relink(self, ids: Array, neighbors: Array) -> None: ...
 
 
@@ -50,15 +49,16 @@ class HostedNode:
     def fenced(self) -> Array:
         return self.core.fenced
 
-    def step(self, tick: int, clock_s: float | Array, measurements: Array) -> Output:
+    def step(self, tick: int, clock_s: float, measurements: Array) -> Output:
         """One tick. The caller sends the commands, frames and mail; the writes are begun here."""
         self._reclaim(tick)
         heard = self.radio.deliver(tick, self.core.running)
         output = self.core.step(Inputs(tick, clock_s, measurements, heard, self.disk.poll(tick)))
         if output.writes:
             self.disk.write(tick, output.writes)
-        self.radio.send(tick, output.sender_rows, output.frames, output.mail)
-        self.radio.fill(output.reports, slice(None) if len(output.reports) == len(output.running) else output.running)
+        self.radio.log.count(output.sender_rows, output.frames, output.mail)
+        running = slice(None) if len(output.reports) == len(output.running) else output.running
+        self.radio.log.fill(output.reports, running)
         self._answers += output.answers
         return output
 
@@ -74,7 +74,7 @@ class HostedNode:
         answers, self._answers = self._answers, []
         return answers
 
-    def join(self, join: Join) -> bool:
+    def join(self, join: NewDevice) -> bool:
         """Take in a newly installed device, or the links to it. False if there was nothing new for this node."""
         if (grown := joined(self.fleet, self.placement, join)) is None:
             return False
@@ -106,7 +106,7 @@ class HostedNode:
         self.disk.crash(tick, set(self.core.ids[rows].tolist()), disk_state)
 
     def _restart(self, rows: Array) -> None:
-        self.radio.restart(rows)
+        self.radio.log.restart(rows)
         self.core.restart(rows, *self._stored(rows))
 
     def _load(self, rows: Array) -> None:

@@ -4,40 +4,60 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from fairvolt.control.frames import Mail
-from fairvolt.control.rows import RowState
+from fairvolt.control.frames import MAIL_BODY_LIMIT_BYTES, Mail
 from fairvolt.control.settings import NOBODY
 from fairvolt.signals import REPORT
 from fairvolt.units import Array
 
-_COLUMNS = ("silent_ticks", "messages", "sent_bytes", "transmissions")
-_MOST = {name: np.iinfo(REPORT[name]).max for name in _COLUMNS}
+_COSTS = ("messages", "sent_bytes", "transmissions")
+_MOST = {name: np.iinfo(REPORT[name]).max for name in ("silent_ticks", *_COSTS)}
 
 
-class RadioLog(RowState):
-    def __init__(self, rows: int) -> None:
-        self.silent_ticks = np.zeros(rows, np.int32)
-        self.messages = np.zeros(rows, np.int32)
-        self.sent_bytes = np.zeros(rows, np.int32)
-        self.transmissions = np.zeros(rows, np.int32)
+class RadioLog:
+    def __init__(self, ids: Array, neighbors: Array) -> None:
+        self.silent_ticks = np.zeros(len(ids), np.int32)
+        self._costs = np.zeros((len(_COSTS), len(ids)), np.int32)
+        self.messages, self.sent_bytes, self.transmissions = self._costs
+        self._ids, self._degree = ids, (neighbors != NOBODY).sum(axis=1, dtype=np.int32)
+        self._tick: int | None = None
 
-    def begin_tick(self, passed_ticks: int) -> None:
-        self.silent_ticks += min(passed_ticks, _MOST["silent_ticks"])
-        for cost in self.messages, self.sent_bytes, self.transmissions:
-            cost.fill(0)
+    def relinked(self, ids: Array, neighbors: Array) -> "RadioLog":
+        log = RadioLog(ids, neighbors)
+        _, old_rows, rows = np.intersect1d(self._ids, ids, return_indices=True)
+        log.silent_ticks[rows], log._costs[:, rows] = self.silent_ticks[old_rows], self._costs[:, old_rows]
+        log._tick = self._tick
+        return log
 
-    def count_frames(self, rows: Array, frames: Array, degree: Array) -> None:
-        # Values of the column's own type keep `add.at` on its fast path.
-        np.add.at(self.messages, rows, np.where(frames["to"] == NOBODY, degree[rows], np.int32(1)))
-        np.add.at(self.sent_bytes, rows, np.int32(frames.itemsize))
-        np.add.at(self.transmissions, rows, np.int32(1))
+    def restart(self, rows: Array) -> None:
+        """These rows have just started, so their silence counts from now."""
+        self.silent_ticks[rows] = 0
 
-    def count_mail(self, rows: Array, mail: Sequence[Mail], degree: Array) -> None:
-        for row, letter in zip(rows.tolist(), mail, strict=True):
-            self.messages[row] += degree[row] if letter.to == NOBODY else 1
+    def begin_tick(self, tick: int) -> None:
+        if tick != self._tick:
+            self.silent_ticks += 0 if self._tick is None else min(max(tick - self._tick, 0), _MOST["silent_ticks"])
+            self._costs.fill(0)
+            self._tick = tick
+
+    def hear(self, hearing: Array) -> None:
+        self.silent_ticks[hearing] = 0
+
+    def count(self, rows: Array, frames: Array, mail: Sequence[Mail] = ()) -> None:
+        """What `rows[i]` sending `frames[i]` costs, and the mail."""
+        if len(frames):
+            # Values of the column's own type keep `add.at` on its fast path.
+            np.add.at(self.messages, rows, np.where(frames["to"] == NOBODY, self._degree[rows], np.int32(1)))
+            np.add.at(self.sent_bytes, rows, np.int32(frames.itemsize))
+            np.add.at(self.transmissions, rows, np.int32(1))
+        if not mail:
+            return
+        if any(len(letter.body) > MAIL_BODY_LIMIT_BYTES for letter in mail):
+            raise ValueError(f"a mail's body holds at most {MAIL_BODY_LIMIT_BYTES} bytes")
+        for row, letter in zip(self._ids.searchsorted([letter.sender for letter in mail]).tolist(), mail, strict=True):
+            self.messages[row] += self._degree[row] if letter.to == NOBODY else 1
             self.sent_bytes[row] += letter.size_bytes
             self.transmissions[row] += 1
 
-    def fill(self, reports: Array, rows: Array | slice) -> None:
-        for name in _COLUMNS:
-            reports[name] = np.minimum(getattr(self, name)[rows], _MOST[name])
+    def fill(self, reports: Array, rows: Array | slice = slice(None)) -> None:
+        """Write the radio's columns into `reports`, which has a REPORT for each of `rows`."""
+        for name, most in _MOST.items():
+            reports[name] = np.minimum(getattr(self, name)[rows], most)

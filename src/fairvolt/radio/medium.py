@@ -1,7 +1,7 @@
 """The air around one batch of controllers. Pure: the caller carries frames between hosts and says what tick it is.
 
 Loss and delay happen at the receiver, so a broadcast travels once to a host however many of its rows hear it.
-Each tick: `deliver`, step the controllers, `send`, `fill`; and `arrive` whenever traffic comes, this host's own too.
+Call `deliver` each tick, and `arrive` whenever traffic comes, this host's own too.
 """
 
 import zlib
@@ -49,7 +49,7 @@ class Medium:
     ) -> None:
         """`ids` ascend; `neighbors` has a row of ids for each, padded with NOBODY."""
         self.dropped: Counter[str] = Counter()  # "stranger", "tick", "oversize", "overflow"; not the modelled losses
-        self.log = RadioLog(len(ids))
+        self.log = RadioLog(ids, neighbors)
         self._radio, self._seed, self._frame_type = radio, seed, frame_type
         self._raw_type = np.dtype((np.void, frame_type.itemsize))  # NumPy copies these whole, not field by field
         self._tick: int | None = None
@@ -61,37 +61,17 @@ class Medium:
     def add(self, event: RadioEvent) -> None:
         self._fates.states.add(event)
 
-    def restart(self, rows: Array) -> None:
-        """These rows have just started, so their silence counts from now."""
-        self.log.silent_ticks[rows] = 0
-
     def relink(self, ids: Array, neighbors: Array) -> None:
         """Replace the rows and their links. What is in flight on a link that remains still arrives."""
-        old_ids, old_names, old_log = self._ids, self._fates.names, self.log
+        old_names = self._fates.names
         self._connect(ids, neighbors, self._fates.states.events)
-        self.log = RadioLog(len(ids))
-        _, old_rows, rows = np.intersect1d(old_ids, ids, return_indices=True)
-        self.log.restore(rows, old_log.save(old_rows))
+        self.log = self.log.relinked(ids, neighbors)
         remains, moved = np.isin(old_names, self._fates.names), self._fates.names.searchsorted(old_names)
         for flights in self._flights.values():
             for index, (link, message, cargo) in enumerate(flights):
                 kept = remains[link]
                 flights[index] = _Flight(moved[link[kept]], message[kept], cargo)
                 self._flight_count -= int((~kept).sum())
-
-    def send(self, tick: int, rows: Array, frames: Array, mail: Sequence[Mail] = ()) -> None:
-        """Count what `rows[i]` sending `frames[i]` costs, and the mail. Only `arrive` puts them on their way."""
-        self._begin(tick)
-        if len(frames):
-            self.log.count_frames(rows, frames, self._degree)
-        if mail:
-            if any(len(letter.body) > MAIL_BODY_LIMIT_BYTES for letter in mail):
-                raise ValueError(f"a mail's body holds at most {MAIL_BODY_LIMIT_BYTES} bytes")
-            self.log.count_mail(self._ids.searchsorted([letter.sender for letter in mail]), mail, self._degree)
-
-    def fill(self, reports: Array, rows: Array | slice = slice(None)) -> None:
-        """Write the radio's columns into `reports`, which has a REPORT for each of `rows`."""
-        self.log.fill(reports, rows)
 
     def arrive(self, sent_tick: int, frames: Array, mail: Sequence[Mail] = ()) -> None:
         """Take traffic from any host. `frames` must not be written to afterwards."""
@@ -135,19 +115,18 @@ class Medium:
         hearing[rows] = True
         for row, _ in mail:
             hearing[row] = True
-        self.log.silent_ticks *= ~hearing
+        self.log.hear(hearing)
         return Delivery(rows, raw.view(self._frame_type), sorted(mail), hearing)
 
     def _connect(self, ids: Array, neighbors: Array, events: Iterable[RadioEvent]) -> None:
         self._ids = ids
-        self._degree = (neighbors != NOBODY).sum(axis=1, dtype=np.int32)
         self._fates = Fates(ids, neighbors, self._radio, events, self._seed)
         self._room = len(self._fates.names) + _SPARE_LINKS
 
     def _begin(self, tick: int) -> None:
         if tick == self._tick:
             return
-        self.log.begin_tick(0 if self._tick is None else max(tick - self._tick, 0))
+        self.log.begin_tick(tick)
         if self._tick is not None and tick < self._tick - SKEW_LIMIT_TICKS:  # the simulator began again
             self._flights.clear()
             self._flight_count = 0
