@@ -5,6 +5,7 @@ from dataclasses import dataclass, fields
 import numpy as np
 
 from fairvolt.control import guards
+from fairvolt.control.resumption import Resumption
 from fairvolt.control.rows import RowState, Saved
 from fairvolt.control.rule import FRAME_VERSION, Heard, Lanes, Rule, View
 from fairvolt.control.settings import NOBODY, Fleet
@@ -13,8 +14,6 @@ from fairvolt.units import BATTERY, SOLAR, TICK_S, Array
 
 _MEASUREMENT_LIFE_S = 1.0
 _SOON_ALONE_S = 1.8
-_LONGEST_STEP_S = 1.0
-_LONGEST_STALL_S = 30.0
 
 
 @dataclass(frozen=True)
@@ -40,40 +39,11 @@ class Outcome:
 
 class _Memory(RowState):
     def __init__(self, rows: int) -> None:
-        self.time_s = np.zeros(rows)
-        self._host_s = np.full(rows, np.nan)
-        self._tick = np.zeros(rows, np.int32)
-        self._stalled_s = np.zeros(rows, np.float32)  # already counted, and yet to show as a gap in the measurements
+        self.counted_s = np.full(rows, np.nan)  # at its last step
         self.silent_s = np.zeros(rows, np.float32)
         self.unmeasured_s = np.full(rows, np.inf, np.float32)
-        self.age_s = np.zeros(rows, np.float32)  # counted only until it has a ratio, or soon would fall back
         self.commanding = np.zeros(rows, bool)
-
-    def keep_time(self, host_s: Array, tick: Array, fresh: Array) -> Array:
-        """Moves `time_s` on and returns by how much. It starts at the host's clock, and ignores that clock's leaps.
-
-        A leap forward and a long freeze look alike, but only a freeze leaves a gap in the inverter's measurements.
-        After a short freeze that gap may show some ticks late, behind a backlog, so the clock is believed at once.
-        """
-        passed_s, tick = host_s - self._host_s, tick.astype(np.int32)
-        odd = np.flatnonzero(~((passed_s >= 0) & (passed_s < _LONGEST_STALL_S)))
-        started = odd[np.isnan(passed_s[odd])]
-        passed_s[odd] = TICK_S
-        stalled = passed_s > 3 * TICK_S
-        missed_s = (tick - self._tick) * np.float32(TICK_S) - self.unmeasured_s
-        if len(at := np.flatnonzero(stalled | (self._stalled_s > 0))):
-            stalled_s = self._stalled_s[at] + (passed_s[at] - TICK_S) * stalled[at]
-            counted_s = np.minimum(stalled_s, np.maximum(missed_s[at] - TICK_S, 0) * fresh[at])
-            missed_s[at] -= counted_s
-            self._stalled_s[at] = np.maximum(stalled_s - counted_s - TICK_S / 10, 0)
-        slept = np.flatnonzero(fresh & (missed_s > _LONGEST_STEP_S))
-        passed_s[slept] += missed_s[slept] - TICK_S
-        self.time_s = self.time_s + passed_s
-        self.time_s[started] = host_s[started]
-        self._host_s, self._tick = host_s.copy(), np.where(fresh, tick, self._tick)
-        # Deadlines are judged in the inverter's ticks, which the host's jitter does not move.
-        counted = fresh & ~stalled & (missed_s > TICK_S / 2) & (missed_s < _LONGEST_STEP_S)
-        return np.where(counted, missed_s, passed_s).astype(np.float32)
+        self.resumption = Resumption(rows)
 
 
 class Controllers:
@@ -128,13 +98,18 @@ class Controllers:
         heard_rows: Array,
         frames: Array,
         hearing: Array,
+        counted_s: float | None = None,
     ) -> Outcome:
         """One tick. `measured` is each row's latest measurement, new where `fresh`.
 
         `frames[i]` reached `heard_rows[i]`. `hearing` is True for rows that any frame at all reached.
+        `now_s` and `counted_s` are a `HostTime`'s; a clock that is never wrong can stand for both.
         """
         own, memory = self._own, self._memory
-        passed_s = memory.keep_time(now_s, measured["tick"], fresh)
+        counted = now_s if counted_s is None else counted_s
+        passed_s = (counted - memory.counted_s).astype(np.float32)
+        passed_s[np.isnan(passed_s)] = TICK_S
+        memory.counted_s[:] = counted
         memory.silent_s = (memory.silent_s + passed_s) * ~hearing
         memory.unmeasured_s = np.where(fresh, np.float32(0), memory.unmeasured_s + passed_s)
 
@@ -146,13 +121,14 @@ class Controllers:
         )
         view = self._for_lanes(
             View(
-                now_s=memory.time_s,
+                now_s=now_s,
                 v_pu=np.ascontiguousarray(measured["v_pu"]),
                 member=standing.member & (memory.unmeasured_s < _MEASUREMENT_LIFE_S),
                 silent_s=memory.silent_s,
                 sun=sun_kw / (rated_kw.clip(1e-6, np.inf) * self._has_panels),
                 charge_drift=(standing.soc - own["soc"]).astype(np.float32) * self._is_battery,
                 reach=table,
+                resuming=memory.resumption.holding,
             )
         )
         decision = self._rule.step(view, self._sorted_into_lanes(heard_rows, frames))
@@ -160,12 +136,7 @@ class Controllers:
         kw, kvar = (np.where(standing.member, wanted[rows], 0) for wanted in self._rule.power(view, decision))
         if len(self._slow):
             self._hurry(kw, kvar, measured[self._slow])
-        # A quick restart finds its last command still in force. That is a better guess than neutral, until it hears.
-        unbriefed = np.flatnonzero(memory.age_s < _SOON_ALONE_S)
-        if len(unbriefed):
-            memory.age_s[unbriefed] += np.where(decision.ratio[unbriefed] == 0, TICK_S, np.inf)
-            at = unbriefed[(decision.ratio[unbriefed] == 0) & standing.member[unbriefed]]
-            kw[at], kvar[at] = measured["cmd_kw"][at], measured["cmd_kvar"][at]
+        memory.resumption.hold(kw, kvar, decision.ratio, decision.why, standing.member, measured, passed_s)
         kw, kvar, usable = self._guarded(kw, kvar, table, above_kwh, below_kwh, measured)
         usable &= fresh
         memory.commanding |= usable & standing.member
@@ -192,6 +163,7 @@ class Controllers:
             sun=view.sun[row],
             charge_drift=view.charge_drift[row],
             reach=Reach(*(getattr(view.reach, corner.name)[row] for corner in fields(Reach))),
+            resuming=self._memory.resumption.holding[row] & self._rule.lanes.own,
         )
 
     def _sorted_into_lanes(self, rows: Array, frames: Array) -> Heard:

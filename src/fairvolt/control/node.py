@@ -7,6 +7,7 @@ import numpy as np
 
 from fairvolt.control.controllers import Controllers, Outcome
 from fairvolt.control.frames import Delivery, Mail
+from fairvolt.control.host_time import HostTime
 from fairvolt.control.registry.placement import Placement
 from fairvolt.control.registry.records import Answer, Entry, Request
 from fairvolt.control.registry.registry import Registry
@@ -18,8 +19,8 @@ from fairvolt.units import BATTERY, Array
 
 
 class Inputs(NamedTuple):
-    tick: int
-    clock_s: float | Array  # the host's, or one for each row
+    tick: int  # of the newest measurement
+    clock_s: float  # the host's
     measurements: Array  # at most one for each device, none older than before; not written to afterwards
     heard: Delivery | None = None
     written: Sequence[tuple[Entry, bool]] = ()  # earlier writes that the disk has finished, and whether it synced them
@@ -48,6 +49,7 @@ class _Rows(RowState):
         self.reports = np.zeros(len(ids), REPORT)
         self.reports["device"], self.reports["total_kvar"] = ids, np.nan
         self.awake = np.ones(len(ids), bool)
+        self.clock_error_s = np.zeros(len(ids))
 
 
 class Node:
@@ -66,6 +68,7 @@ class Node:
         self._controllers = Controllers(fleet, rule)
         self._registry = Registry(fleet, self.placement, seed, nonce)
         self._state = _Rows(self.ids)
+        self._time = HostTime()
 
     def step(self, inputs: Inputs) -> Output:
         """One tick."""
@@ -77,8 +80,11 @@ class Node:
         fresh &= running
         heard = (inputs.heard or Delivery.nothing(len(self.ids), self.frame_type)).to_rows(running)
         standing = registry.step(measured, fresh, running, heard.mail, inputs.written)
-        now_s = np.zeros(len(self.ids)) + inputs.clock_s
-        outcome = self._controllers.step(now_s, measured, fresh, standing, heard.rows, heard.frames, heard.hearing)
+        self._time.step(inputs.clock_s, inputs.tick if len(inputs.measurements) else None)
+        now_s, counted_s = self._state.clock_error_s + self._time.now_s, self._time.counted_s
+        outcome = self._controllers.step(
+            now_s, measured, fresh, standing, heard.rows, heard.frames, heard.hearing, counted_s
+        )
         frames, senders = outcome.frames, outcome.sender_rows
         if not running.all():
             frames, senders = _chosen(frames, running[senders]), senders[running[senders]]
@@ -141,6 +147,11 @@ class Node:
     def awake(self) -> Array:
         """The caller may clear a row's flag. That row then hears, measures and says nothing."""
         return self._state.awake
+
+    @property
+    def clock_error_s(self) -> Array:
+        """How far each row's time is from the host's. A simulator of many hosts may set it when a row starts."""
+        return self._state.clock_error_s
 
     @property
     def fenced(self) -> Array:

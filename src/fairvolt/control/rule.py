@@ -35,6 +35,7 @@ class View:
     sun: Array  # share of its panels' full output; NaN without panels
     charge_drift: Array  # a battery's charge less its starting charge, as a share of its capacity
     reach: Reach
+    resuming: Array | bool = False  # it has restarted, and holds its last command until the rule gives it a ratio
 
 
 @dataclass(frozen=True)

@@ -49,6 +49,7 @@ class ScriptedNode(HostedNode):
         self._faulted = _Faulted(len(fleet))
         self._frozen: tuple[Array, Saved] | None = None
         self._next_waking_tick = _NEVER
+        self._begun = False
 
     def add(self, event: Fault | RadioEvent) -> None:
         if isinstance(event, Fault):
@@ -56,9 +57,10 @@ class ScriptedNode(HostedNode):
         else:
             self.medium.add(event)
 
-    def step(self, tick: int, clock_s: float | Array, measurements: Array) -> Output:
+    def step(self, tick: int, clock_s: float, measurements: Array) -> Output:
         self._suffer(tick)
-        return super().step(tick, self._faulted.clock_offset_s + clock_s, measurements)
+        self._begun = True
+        return super().step(tick, clock_s, measurements)
 
     def _grow(self, fleet: Fleet, placement: Placement, relinked: Sequence[int]) -> Array:
         self._thaw()
@@ -78,6 +80,8 @@ class ScriptedNode(HostedNode):
             rows, _ = self.core.rows(np.array(fault.ids, np.uint32))
             if fault.kind == "clock":
                 faulted.clock_offset_s[rows] += fault.by_s
+                if not self._begun:
+                    self._read_clock(rows)
                 continue
             faulted.back_at_tick[rows] = np.maximum(faulted.back_at_tick[rows], fault.end_tick)
             if fault.kind == "crash":
@@ -88,7 +92,12 @@ class ScriptedNode(HostedNode):
         if len(rows := np.flatnonzero(faulted.crashed & awake)):
             faulted.crashed[rows] = False
             self._restart(rows)
+            self._read_clock(rows)
         self._freeze()
+
+    def _read_clock(self, rows: Array) -> None:
+        """As in a host process, the wall clock is read once, at the start."""
+        self.core.clock_error_s[rows] = self._faulted.clock_offset_s[rows]
 
     def _freeze(self) -> None:
         """Paused rows are stepped with the rest, and what they did is undone by `_thaw`."""

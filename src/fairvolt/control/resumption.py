@@ -1,0 +1,31 @@
+"""A quick restart finds its last command still in force. That is a better guess than neutral, until it hears a plan."""
+
+import numpy as np
+
+from fairvolt.control.rows import RowState
+from fairvolt.signals import Why
+from fairvolt.units import Array
+
+HOLD_S = 5.0
+
+
+class Resumption(RowState):
+    def __init__(self, rows: int) -> None:
+        self._left_s = np.full(rows, HOLD_S, np.float32)
+        self.holding = np.zeros(rows, bool)
+
+    def hold(
+        self, kw: Array, kvar: Array, ratio: Array, why: Array, member: Array, measured: Array, passed_s: Array
+    ) -> None:
+        """Puts the command in force in place of what the rule wants, for rows that know no better yet."""
+        if not len(at := self._left_s.nonzero()[0]):
+            return
+        held_kw, held_kvar = measured["cmd_kw"][at], measured["cmd_kvar"][at]
+        on_its_own = (why[at] == Why.FALLBACK) | (why[at] == Why.DROOP)
+        # What it does by its own voltage starts from nothing, so that counts only once it is more, or the other way.
+        overtaken = (kvar[at] * held_kvar < 0) | (abs(kvar[at]) > abs(held_kvar))
+        harmful = (why[at] == Why.FALLBACK) & (held_kvar * (1 - measured["v_pu"][at]) <= 0)
+        over = np.where(on_its_own, overtaken | harmful, ratio[at] != 0) | ((held_kw == 0) & (held_kvar == 0))
+        self._left_s[at] = np.maximum(self._left_s[at] - passed_s[at], 0) * ~(over & member[at])
+        self.holding[at] = holding = (self._left_s[at] > 0) & member[at]
+        kw[at[holding]], kvar[at[holding]] = held_kw[holding], held_kvar[holding]
