@@ -80,7 +80,7 @@ class BalancedNetwork:
     def at_devices(self, v_pu: Array) -> Array:
         return v_pu.take(self._device_bus, axis=-1)
 
-    def advance(self) -> None:
+    def advance(self, leased: Array | None = None, by: Array | None = None) -> None:
         """Nothing switches in a balanced network."""
 
     def _rise(self, flows: _Flows, kw: Array, kvar: Array) -> Array:

@@ -7,7 +7,7 @@ from scipy.sparse.csgraph import dijkstra
 from fairvolt.grid.balanced import branch_pu
 from fairvolt.grid.tree import Tree
 from fairvolt.scenario.model import Scenario
-from fairvolt.units import KVAR_SHARE, SENSOR, Array
+from fairvolt.units import KVAR_SHARE, SENSOR, SWITCH, Array
 
 _LEAST_ALLOWANCE_PU = 0.01
 _LOAD_MULTIPLE = 3
@@ -26,7 +26,7 @@ def nearest_device(scenario: Scenario, present: Array) -> Array:
 
 def nearest_by(scenario: Scenario, present: Array, length: Array) -> Array:
     """As `nearest_device`, with this length for each bus's branch."""
-    buses, rows = scenario.buses, np.flatnonzero(present)
+    buses, rows = scenario.buses, np.flatnonzero(present & (scenario.devices.kind != SWITCH))
     if not len(rows):
         return np.full(len(buses), -1, np.intp)
     occupied, first = np.unique(scenario.devices.bus[rows], return_index=True)
@@ -61,7 +61,7 @@ def allowance_pu(scenario: Scenario) -> Array:
 def largest_drop_pu(scenario: Scenario, tree: Tree) -> Array:
     """Over the branch to each place, with the devices below it at their ratings or the loads at three times theirs."""
     buses, devices = scenario.buses, scenario.devices
-    place, powered = tree.place[devices.bus], devices.kind != SENSOR
+    place, powered = tree.place[devices.bus], devices.kind < SENSOR
     ratings = (np.minimum(devices.kw, devices.kva), KVAR_SHARE * devices.kva)
     drop = np.zeros(len(buses))
     for per_unit, rating, load in zip(branch_pu(buses), ratings, (buses.load_kw, buses.load_kvar), strict=True):

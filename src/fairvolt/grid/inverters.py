@@ -23,7 +23,7 @@ class Inverters:
         self._gain = np.array([np.ones(count), devices.kvar_gain], np.float32)
         self._kvar_limits = hardware.KvarLimits(scenario)
         self._target, self._gap = np.zeros((2, 2, count), np.float32)
-        self._powered = devices.kind != SENSOR
+        self._powered = devices.kind < SENSOR
         self._is_battery = (devices.kind == BATTERY).astype(np.float32)
         self._panel_kw = (devices.kw * (devices.kind == SOLAR)).astype(np.float32)
         self._kw_min, self._kw_max = devices.kw_min.astype(np.float32), devices.kw_max.astype(np.float32)

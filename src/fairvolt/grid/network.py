@@ -43,8 +43,8 @@ class Network(Protocol):
     def at_devices(self, v_pu: Array) -> Array:
         """The voltage that each device sees, from those of the buses."""
 
-    def advance(self) -> None:
-        """Let regulators and capacitors act for one tick on the last solution."""
+    def advance(self, leased: Array | None = None, by: Array | None = None) -> None:
+        """Let regulators and capacitors act for one tick on the last solution. Those `leased` move `by` that much."""
 
 
 def build_network(scenario: Scenario) -> Network:

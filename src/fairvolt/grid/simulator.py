@@ -9,6 +9,7 @@ import numpy as np
 from fairvolt.grid.block import Block
 from fairvolt.grid.hardware import KvarLimits
 from fairvolt.grid.inverters import Inverters
+from fairvolt.grid.leases import Leases
 from fairvolt.grid.nameplates import NAMEPLATE
 from fairvolt.grid.network import build_network
 from fairvolt.grid.polling import Beats, DeadTime, Held
@@ -39,6 +40,7 @@ class Grid:
         self._filled = 0
         self._live_events: list[Event] = []
         self._table_rows = len(scenario.devices)
+        self._leases = Leases(scenario, resumed=first_tick > 0)
         self._build(scenario)
 
     def _build(self, scenario: Scenario) -> None:
@@ -109,7 +111,7 @@ class Grid:
             **powers,
             **self._reports.take(self.tick),
         )
-        network.advance()
+        self._leases.advance(network, terminals, age_ticks)
         if self._may_trip:
             self._trips.see(v_pu, connected)
 
@@ -120,6 +122,7 @@ class Grid:
         shown = dict(zip(powers, self._shown_power.at(self.tick, *powers.values()), strict=True))
         for name, values in (both | shown).items():
             measured[name] = values
+        self._leases.show(network, measured)
         return measured
 
     def close(self) -> None:

@@ -45,6 +45,7 @@ class Terminals:
         self.scale = np.ones(count, np.float32)
         self.enrolled = enrolled.copy()
         self.set_point = np.zeros((2, count), np.float32)  # kW and kvar
+        self.leased, self.position = np.zeros(count, bool), np.zeros(count, np.int8)  # for switches
         self.set_epoch = np.zeros(count, np.uint32)
         self.cited_tick = np.full(count, _NEVER, np.int32)
         self.refused: Counter[str] = Counter()
@@ -107,6 +108,8 @@ class Terminals:
                 getattr(self, name)[committed] = commands[name][chosen]
             self.commits += len(committed)
         set_point = np.array([commands["kw"], commands["kvar"]])
+        self.leased[rows] = np.where(accepted, commands["leased"] != 0, self.leased[rows])
+        self.position[rows] = np.where(accepted, commands["position"], self.position[rows])
         if not accepted.all():
             rows = np.arange(len(self.ids))[rows][accepted]
             set_point, cited, epoch = set_point.compress(accepted, axis=1), cited[accepted], epoch[accepted]

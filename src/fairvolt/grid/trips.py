@@ -27,7 +27,7 @@ class Trips:
         self.power_share = np.ones(count, np.float32)  # of its rating, that it may give
         self._settings = scenario.inverters
         self._highest_to_reenter_pu = min(scenario.band_pu[1], scenario.inverters.trip_pu)
-        self._powered = scenario.devices.kind != SENSOR
+        self._powered = scenario.devices.kind < SENSOR
         self._high_ticks, self._severe_ticks, self._normal_ticks = np.zeros((3, count), np.int32)
 
     @property

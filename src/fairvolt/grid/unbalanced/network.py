@@ -13,7 +13,9 @@ from fairvolt.grid.unbalanced.circuit import CURVE_PU, DEVICE_LOWEST_PU, GROUND,
 from fairvolt.grid.unbalanced.flow import Flow, as_real
 from fairvolt.grid.unbalanced.ideal_regulators import IdealRegulators
 from fairvolt.grid.unbalanced.reduction import reduce
+from fairvolt.grid.unbalanced.sections import Sections, centered, find_sections, tap_margin_pu
 from fairvolt.grid.unbalanced.switches import SwitchControls
+from fairvolt.scenario.members import source_side_buses
 from fairvolt.scenario.model import Buses, Scenario
 from fairvolt.units import Array
 
@@ -65,8 +67,12 @@ class UnbalancedNetwork:
 
         sun_kw = np.minimum(devices.sun_kw(scenario.solar), devices.kva)
         everywhere = np.ones(len(row_of_bus))
-        start = self._demand(sun_kw, 0 * sun_kw, scenario.load * everywhere, scenario.source_pu * everywhere)
+        case = sun_kw, 0 * sun_kw, scenario.load * everywhere, scenario.source_pu * everywhere
+        start = self._demand(*case)
         self._settle(*start)
+        self.sections: Sections | None = None  # only for members
+        if scenario.regulators.control == "member" and len(self.switches):
+            self._start_as_members(scenario, case)
         self._linearize(start[0], wiring)
 
     def voltages(self, kw: Array, kvar: Array, load: Array, source_pu: Array) -> Array:
@@ -122,9 +128,9 @@ class UnbalancedNetwork:
         seen = self._device_wiring @ v_pu.reshape(-1, v_pu.shape[-1]).T
         return seen.T.reshape(*v_pu.shape[:-1], self._device_wiring.shape[0])
 
-    def advance(self) -> None:
+    def advance(self, leased: Array | None = None, by: Array | None = None) -> None:
         if len(self._controls):
-            self.switches = self._controls.advance(self._flow.v, self.switches)
+            self.switches = self._controls.advance(self._flow.v, self.switches, leased, by)
 
     def _demand(self, kw: Array, kvar: Array, load: Array, source_pu: Array) -> tuple[Array, Array]:
         """The kVA that each branch draws, and the current into each node."""
@@ -155,6 +161,20 @@ class UnbalancedNetwork:
             self.switches = moved
         self._solve(kva, current)
         return False
+
+    def _start_as_members(self, scenario: Scenario, case: tuple[Array, Array, Array, Array]) -> None:
+        """Members' taps start where their controllers would have brought them, as the others do under theirs."""
+
+        def voltages_at(positions: Array) -> Array:
+            self.switches = positions.astype(np.int16)
+            return self.voltages(*case)
+
+        circuit, start, watched = self.circuit, self.switches, scenario.buses.watched
+        source_side = source_side_buses(scenario.buses, circuit.arrays())
+        self.sections = find_sections(circuit, voltages_at, start, watched, source_side)
+        margin_pu = tap_margin_pu(scenario.regulators.patience_s)
+        aim_pu = scenario.band_pu[0] + margin_pu, scenario.band_pu[1] - margin_pu
+        voltages_at(centered(circuit, voltages_at, start, self.sections, watched, aim_pu))
 
     def _linearize(self, kva: Array, wiring: sparse.csr_array) -> None:
         flow = self._flow
