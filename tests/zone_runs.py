@@ -80,7 +80,9 @@ def device_at(world, place):
 
 def tuned(**changes):
     """The schedule rule with other gains or switches."""
-    return type("Tuned", (Schedule,), {"tuning": replace(Schedule.tuning, **changes)})
+    sending = Schedule.tuning.sending
+    sending = replace(sending, **{name: changes.pop(name) for name in list(changes) if hasattr(sending, name)})
+    return type("Tuned", (Schedule,), {"tuning": replace(Schedule.tuning, sending=sending, **changes)})
 
 
 @dataclass(frozen=True)

@@ -10,17 +10,17 @@ from hypothesis import strategies as st
 from fairvolt.control.reading import HIGH, LOW
 from fairvolt.control.rule import Lanes
 from fairvolt.control.rules.schedule.bounds import KNOTS, Bounds
-from fairvolt.control.rules.schedule.clock import Clock
 from fairvolt.control.rules.schedule.corroboration import Corroboration
 from fairvolt.control.rules.schedule.horizon import Horizon
 from fairvolt.control.rules.schedule.tuning import Tuning
-from fairvolt.control.settings import SETTINGS
+from fairvolt.control.settings import blank_settings
+from fairvolt.control.zone_clock import Clock
 
 LANE = np.array([0])
 
 
 def lane(**values):
-    settings = np.zeros(1, SETTINGS)
+    settings = blank_settings(1)
     for name, value in values.items():
         settings[name] = value
     return Lanes(settings, np.ones((1, 1), np.uint32), np.ones(1, bool))

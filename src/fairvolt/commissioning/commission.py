@@ -6,7 +6,7 @@ It reads the scenario's tables and its opening state, never its weather or fault
 import numpy as np
 
 from fairvolt.commissioning.radio import survey_radio
-from fairvolt.control.settings import NOBODY, SETTINGS, Fleet
+from fairvolt.control.settings import NOBODY, Fleet, blank_settings
 from fairvolt.grid.distance import allowance_pu, nearest_device
 from fairvolt.grid.network import Network, build_network
 from fairvolt.scenario.links import relay_lanes
@@ -19,19 +19,24 @@ _TELLING_SAG_PU = 0.018
 _CORNERS = np.array([-2.0, -1.0, 0.0, 1.0, 2.0])
 # The terms of a margin (1, load, sun, headroom, reserve) at which the worst bus is sought, for low and high voltage.
 _STRESS = np.array([[1, 2.0, 0.3, 1, 0.3], [1, 0.25, 1, 1, 0.2]])
+# The same terms, for the days on which a device reads furthest from its neighbors.
+_HARD_DAYS = np.array([[[1, 3, 0, 0, 0], [1, 3, 0.3, 1, 1]], [[1, 0, 1, 0, 0], [1, 0.5, 1, 1, 0]]])
+_WITNESSES = 3  # so that two may be down
 
 
 def commission(scenario: Scenario) -> Fleet:
     devices = scenario.devices
-    settings = np.zeros(len(devices), SETTINGS)
+    settings = blank_settings(len(devices))
     for name in ("id", "zone", "kind", "kva", "kw", "kwh", "soc", "soc_min", "soc_max", "efficiency", "ramp_kw_s"):
         settings[name] = getattr(devices, name)
     settings["enrolled"] = True
     for event in scenario.events:
         if event.kind == "enroll":
             settings["enrolled"][event.devices] = False
-    settings["lag_s"] = scenario.inverters.lag_s
-    settings["noise_pu"] = scenario.inverters.noise_pu
+    for name in ("lag_s", "dead_s", "poll_s", "step_pu", "noise_pu"):
+        settings[name] = getattr(scenario.inverters, name)
+    settings["band_pu"], settings["soc_target"] = scenario.band_pu, devices.soc_target
+    settings["most_kvar"] = np.c_[devices.kvar_inject, devices.kvar_absorb]
     ends = np.r_[scenario.links, scenario.links[:, ::-1]].astype(np.intp)
     relay_rows, relay_zones = relay_lanes(scenario)
     if len(devices):
@@ -53,13 +58,16 @@ def _padded(count: int, rows: Array, values: Array) -> Array:
 
 def _study_wires(scenario: Scenario, settings: Array) -> None:
     devices, network = scenario.devices, build_network(scenario)
-    sun_kw, nothing = devices.kw * (devices.kind == SOLAR), np.zeros(len(devices))
+    sun_kw, nothing = devices.sun_kw(1.0), np.zeros(len(devices))
     above, below = (devices.soc - devices.soc_min) * devices.kwh, (devices.soc_max - devices.soc) * devices.kwh
     kw, kvar = reach(devices.kind, devices.kva, devices.kw, above, below, sun_kw).power(_CORNERS[:, None])
-    kw, kvar = np.diff(kw, axis=0), np.diff(kvar, axis=0)
+    kw, kvar = np.diff(kw, axis=0), np.diff(kvar.clip(-devices.kvar_absorb, devices.kvar_inject), axis=0)
     segments = network.response(kw, kvar)
     swing = np.maximum(network.at_devices(segments), _own_zone_swing(scenario, network, kw, kvar))
     settings["swing_pu"] = np.maximum(swing, _LEAST_SWING_PU).T * scenario.inverters.swing_error
+    widest = np.zeros(len(scenario.zones))
+    np.maximum.at(widest, devices.zone, settings["swing_pu"][:, 1:3].max(axis=1))
+    settings["zone_swing_pu"] = widest[devices.zone]
 
     settings["regulated"] = len(network.switches) > 0
 
@@ -71,7 +79,24 @@ def _study_wires(scenario: Scenario, settings: Array) -> None:
     high = np.array([unloaded, -sag, rise, -segments[1], -segments[0]])
     terms = np.array([low, high])
     margins = _margins(scenario, network, terms, settings["enrolled"])
-    settings["margin_pu"] = _by_own_voltage(margins, np.moveaxis(network.at_devices(terms), -1, 0), scenario.load)
+    own = np.moveaxis(network.at_devices(terms), -1, 0)
+    settings["margin_pu"] = _by_own_voltage(margins, own, scenario.load)
+    settings["lead_pu"] = _leads(scenario, own)
+
+
+def _leads(scenario: Scenario, own: Array) -> Array:
+    """For each device and side, the most by which it leads its third-nearest neighbor in voltage, on the hard days."""
+    zone = scenario.devices.zone
+    links = scenario.links[zone[scenario.links[:, 0]] == zone[scenario.links[:, 1]]]
+    row, other = np.r_[links, links[:, ::-1]].T
+    count = np.bincount(row, minlength=len(zone))
+    chosen = (np.cumsum(count) - count + np.minimum(count, _WITNESSES) - 1)[count > 0]
+    leads = np.zeros((len(zone), 2))
+    for side, days in enumerate(_HARD_DAYS):
+        for strain in days @ own[:, side].T:
+            lead = strain[row] - strain[other]
+            leads[count > 0, side] = np.maximum(leads[count > 0, side], lead[np.lexsort((lead, row))][chosen])
+    return leads
 
 
 def _by_own_voltage(margins: Array, own: Array, usual_load: float) -> Array:

@@ -42,6 +42,8 @@ def survey_radio(scenario: Scenario, settings: Array, ends: Array, relay_rows: A
     settings["beacon"] = _beacons(
         lanes[:count, :count], devices.id, _BEACONS_HEARD + (lossy | (settings["hops"] < _FEW_HOPS))
     )
+    own_zone = lanes[:count, :count]
+    settings["sole_link"] = own_zone @ (own_zone.sum(axis=1) == 1) > 0
 
 
 def _beacons(links: sp.csr_array, ids: Array, heard: Array) -> Array:

@@ -14,6 +14,8 @@ ALL = slice(None)
 _SMOOTHING_S = 0.5
 _LEAST_SUN = 0.2
 _GUESSED_SUN = 0.8
+_SLOWEST_POLL_S = 10.0
+_COARSEST_STEP_PU = 0.0045  # a volt in 230
 
 
 def clip(x: Array, low: Array | float, high: Array | float) -> Array:
@@ -46,12 +48,46 @@ class Swing(RowState):
         return head + (moved_pu - head * headroom) / np.where(up, self._discharge[at], self._curtail[at])
 
 
+class Meter(RowState):
+    """How often and how finely a lane's meter reports: as commissioned, or worse if that is all that it has shown."""
+
+    def __init__(self, settings: Array) -> None:
+        count = len(settings)
+        self._told_poll_s, self._told_step_pu = np.maximum(settings["poll_s"], TICK_S), settings["step_pu"].copy()
+        # A coarse meter repeats itself however often it is polled.
+        self._least_gap_s = np.where(self._told_step_pu > 0, self._told_poll_s, np.float32(_SLOWEST_POLL_S))
+        self._least_step_pu = np.full(count, _COARSEST_STEP_PU, np.float32)
+        self._unchanged_s, self._age_s = np.zeros((2, count), np.float32)
+        self._has_changed = np.zeros(count, bool)
+        self.poll_s, self.step_pu = self._told_poll_s.copy(), self._told_step_pu.copy()
+        self.fresh = np.ones(count, bool)  # this tick's reading is a new one
+
+    def step(self, change_pu: Array) -> None:
+        changed = change_pu != 0
+        self._unchanged_s += TICK_S
+        timed = changed & self._has_changed
+        self._least_gap_s = np.where(timed, np.minimum(self._least_gap_s, self._unchanged_s), self._least_gap_s)
+        self._least_step_pu = np.where(changed, np.minimum(self._least_step_pu, abs(change_pu)), self._least_step_pu)
+        self._has_changed |= changed
+        self.poll_s = np.minimum(self._least_gap_s, np.maximum(self.poll_s, self._unchanged_s))
+        self.poll_s = np.maximum(self.poll_s, self._told_poll_s)
+        self.step_pu = np.maximum(self._told_step_pu, self._least_step_pu * self._has_changed)
+        self._unchanged_s *= ~changed
+        self._age_s += TICK_S
+        self.fresh = changed | (self._age_s > self.poll_s - TICK_S / 2)
+        self._age_s *= ~self.fresh
+
+
 class Reading(RowState):
-    """`strain_pu[:, side]` is how far below (LOW) or above (HIGH) 1.0 pu the worst bus in a lane's care is."""
+    """`strain_pu[:, side]` is how far below (LOW) or above (HIGH) 1.0 pu the worst bus in a lane's care is.
+
+    In a band of another width it is shifted, so that the limit is always at `BAND_PU`.
+    """
 
     def __init__(self, lanes: Lanes) -> None:
         settings, count = lanes.settings, len(lanes.settings)
         self.swing = Swing(lanes)
+        self.meter = Meter(settings)
         self.v_pu = np.ones(count, np.float32)
         self.step_pu = np.zeros(count, np.float32)  # since the last tick
         self.smooth_pu = np.ones(count, np.float32)
@@ -64,6 +100,7 @@ class Reading(RowState):
         self._last_applied = np.zeros(count, np.float32)
         self._noisy = settings["noise_pu"] > 0
         self._margins = _Margins(settings)
+        self._shift_pu = np.asfortranarray(np.round(BAND_PU - abs(settings["band_pu"] - 1), 6))
 
     @property
     def guardians(self) -> Array:
@@ -80,7 +117,9 @@ class Reading(RowState):
         self.seeing = view.member.copy()
         if opening.any():
             self._last_pu[opening] = self._before_pu[opening] = self.smooth_pu[opening] = read[opening]
-        repeated = (read == self._last_pu) & ~opening
+        self.meter.step(read - self._last_pu)
+        # Only a meter that is quick and fine has no honest reason to repeat itself.
+        repeated = (read == self._last_pu) & ~opening & (self.meter.poll_s < 1.5 * TICK_S) & (self.meter.step_pu < 1e-4)
         self.stuck = repeated & (self.stuck | self._noisy | (abs(applied - self._last_applied) > 0.01))
         # The median of three readings ignores a spike, and costs one tick.
         v_pu = clip(read, np.minimum(self._last_pu, self._before_pu), np.maximum(self._last_pu, self._before_pu))
@@ -94,6 +133,8 @@ class Reading(RowState):
         self.strain_pu[:, LOW], self.strain_pu[:, HIGH] = low, -low
         self.limit_strain_pu[:] = self.strain_pu
         self._margins.add(self, view.sun, applied, lone_pu)
+        self.strain_pu += self._shift_pu
+        self.limit_strain_pu += self._shift_pu
 
 
 class _Margins:

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fairvolt.units import Array
+from fairvolt.units import V_HIGH_PU, V_LOW_PU, Array
 
 NOBODY = np.uint32(0xFFFFFFFF)
 
@@ -21,21 +21,39 @@ SETTINGS = np.dtype(
         ("soc_min", "<f8"),
         ("soc_max", "<f8"),
         ("efficiency", "<f8"),
+        ("soc_target", "<f8"),  # the charge that a battery returns to; NaN for its starting charge
+        ("most_kvar", "<f4", 2),  # its own limits for injecting and absorbing, beside 0.44 kva
         ("ramp_kw_s", "<f4"),
         ("lag_s", "<f4"),
+        ("dead_s", "<f4"),
+        ("poll_s", "<f4"),
+        ("step_pu", "<f4"),
         ("noise_pu", "<f4"),
+        ("band_pu", "<f4", 2),
         ("swing_pu", "<f4", 4),  # its voltage's rise over each of -2..-1, -1..0, 0..1 and 1..2, in full sun
+        ("zone_swing_pu", "<f4"),  # the largest swing over the headroom of any device in its zone
+        ("lasting_swing_pu", "<f4", 4),  # what is left of its swing once regulators that are no members have answered
+        ("regulator_band_pu", "<f4"),  # how far it can move before such a regulator answers; 0 if none is upstream
         # How far the unmetered buses near it lie below [0] and above [1] it: a constant, and a term for each of its own
         # distance from 1.0 pu that way, the sun, and the headroom and the reserve used against it.
         ("margin_pu", "<f4", (2, 5)),
         ("allowance_pu", "<f4"),  # how far the wires let its voltage stray from its neighbors'
+        ("lead_pu", "<f4", 2),  # how much lower [0] and higher [1] than its neighbors it reads on a hard day
         ("regulated", "?"),  # a tap changer on its feeder gives back part of whatever the zone does
         ("hops", "<u2"),  # across its zone
         ("hop_s", "<f4"),  # the radio's usual time for a hop
         ("thinness", "u1"),  # 0 where the mesh is dense, up to 2 at a bridge
         ("beacon", "?"),  # it speaks often while its zone acts, so that its neighbors need not fall back
+        ("sole_link", "?"),  # some neighbor hears nobody else
     ]
 )
+
+
+def blank_settings(count: int) -> Array:
+    """All zero, but for the fields where that would be wrong."""
+    settings = np.zeros(count, SETTINGS)
+    settings["soc_target"], settings["most_kvar"], settings["band_pu"] = np.nan, np.inf, (V_LOW_PU, V_HIGH_PU)
+    return settings
 
 
 @dataclass(frozen=True)

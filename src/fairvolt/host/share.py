@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 
 from fairvolt.control.registry.placement import Placement
-from fairvolt.control.settings import SETTINGS, Fleet
+from fairvolt.control.settings import SETTINGS, Fleet, blank_settings
 from fairvolt.errors import InputError
 from fairvolt.host.node_faults import Fault
 from fairvolt.radio.links import RadioEvent
@@ -17,7 +17,6 @@ from fairvolt.scenario.model import RadioSettings
 from fairvolt.units import Array
 
 FORMAT = 1
-SETTING_DEFAULTS: dict[str, Any] = {}  # for a field that an older share lacks, where 0 would be wrong
 
 
 @dataclass(frozen=True)
@@ -81,9 +80,9 @@ def read_share(path: Path) -> Share:
 
 def _current_settings(stored: Array) -> Array:
     """By field name, since settings are added and dropped between versions."""
-    settings = np.zeros(len(stored), SETTINGS)
-    for name in SETTINGS.names or ():
-        settings[name] = stored[name] if name in (stored.dtype.names or ()) else SETTING_DEFAULTS.get(name, 0)
+    settings = blank_settings(len(stored))
+    for name in set(SETTINGS.names or ()) & set(stored.dtype.names or ()):
+        settings[name] = stored[name]
     return settings
 
 

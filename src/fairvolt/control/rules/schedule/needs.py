@@ -11,9 +11,9 @@ from fairvolt.control.rule import Lanes
 from fairvolt.control.rules.schedule.bounds import Bounds
 from fairvolt.control.rules.schedule.corroboration import Corroboration
 from fairvolt.control.rules.schedule.horizon import Horizon
-from fairvolt.control.rules.schedule.sending import Sending
 from fairvolt.control.rules.schedule.trend import Trend
 from fairvolt.control.rules.schedule.tuning import Tuning
+from fairvolt.control.sending import Sending
 from fairvolt.units import RATIO_LIMIT, Array
 
 TIGHT_PU = 0.0492  # the strain aimed for when there is no room for a guard

@@ -8,15 +8,15 @@ from fairvolt.control.droop import PRESSED_PU, SILENCE_S, Droop
 from fairvolt.control.reading import ALL, HIGH, LOW, clip
 from fairvolt.control.rule import Decision, Heard, Lanes, Rule, View
 from fairvolt.control.rules.schedule.bounds import KNOT, KNOTS, NEVER, SHAPE, Bounds, roll
-from fairvolt.control.rules.schedule.clock import Clock
 from fairvolt.control.rules.schedule.corroboration import Corroboration
 from fairvolt.control.rules.schedule.horizon import Horizon
 from fairvolt.control.rules.schedule.needs import Aims, Needs
 from fairvolt.control.rules.schedule.planner import Planner
-from fairvolt.control.rules.schedule.sending import Sending
 from fairvolt.control.rules.schedule.trend import Trend
 from fairvolt.control.rules.schedule.tuning import Tuning
 from fairvolt.control.rules.schedule.urgent_claims import UrgentClaims
+from fairvolt.control.sending import Sending
+from fairvolt.control.zone_clock import Clock
 from fairvolt.signals import Why
 from fairvolt.units import TICK_S, TICKS_PER_S, Array
 
@@ -61,7 +61,7 @@ class Schedule(Rule):
         self._droop = Droop(lanes)
         self._corroboration = Corroboration(lanes)
         self._trend = Trend(lanes, self._horizon.crossing_s)
-        self._sending = Sending(lanes, self.tuning)
+        self._sending = Sending(lanes, self.tuning.sending)
         self._aims = Aims(lanes, self.tuning, self._horizon)
         self._planner = Planner(lanes)
         self._urgent = UrgentClaims(lanes, self.tuning, self._horizon.crossing_s)
@@ -210,7 +210,7 @@ class Schedule(Rule):
         bounds, reading = self._bounds, self._droop.reading
         acting = (bounds.plan[:, 0] != 0) | (bounds.plan[:, 1] != 0) | (bounds.split[:, 1] > 0)
         acting |= (bounds.plan[:, 2] != 0) & ((1 - phase) * self._horizon.period_s < SILENCE_S)
-        lonesome = (view.silent_s > self.tuning.ask_after_s) & (acting | self._droop.would_act_alone())
+        lonesome = (view.silent_s > self.tuning.sending.ask_after_s) & (acting | self._droop.would_act_alone())
         senders, odds = self._sending.step(self._age_ticks, bounds.active, acting, lonesome | self._aims.doubted)
         frames = self.blank_frames(senders)
         if not len(senders):

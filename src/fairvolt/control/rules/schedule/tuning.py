@@ -1,6 +1,8 @@
 """The one set of gains, for every zone. The switches exist so that a benchmark can show what each part buys."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+
+from fairvolt.control.sending import SendingTuning
 
 
 @dataclass(frozen=True)
@@ -28,12 +30,4 @@ class Tuning:
     recharge: bool = True
     # Talking
     rank_s_per_ratio: float = 50.0
-    urgent_gap_s: float = 0.6  # between two frames with news of the present
-    planned_gap_s: float = 1.2  # or of the future
-    beat_s: tuple[float, float, float] = (8.0, 5.0, 1.0)  # by thinness
-    idle_beat_s: float = 11.0
-    beacon_s: float = 1.0
-    ask_after_s: float = 1.3
-    answers: float = 2.5  # wanted for a first ask
-    echo_share: float = 0.6
-    repeats: int = 1  # for each step of thinness
+    sending: SendingTuning = field(default_factory=SendingTuning)

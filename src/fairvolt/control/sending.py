@@ -1,19 +1,34 @@
 """When a controller sends: on news, to a neighbor that is behind or asks, and at a heartbeat."""
 
+from dataclasses import dataclass
+
 import numpy as np
 
 from fairvolt import chance
 from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes
-from fairvolt.control.rules.schedule.tuning import Tuning
 from fairvolt.control.settings import NOBODY
 from fairvolt.units import TICKS_PER_S, Array
 
 _LONGEST_WAIT_TICKS = 120
 
 
+@dataclass(frozen=True)
+class SendingTuning:
+    urgent_gap_s: float = 0.6  # between two frames with news of the present
+    planned_gap_s: float = 1.2  # or of the future
+    beat_s: tuple[float, float, float] = (8.0, 5.0, 1.0)  # by thinness
+    idle_beat_s: float = 11.0
+    beacon_s: float = 1.0
+    sole_beacon_s: float = 0.3  # for a neighbor's only link: six losses running must be rare
+    ask_after_s: float = 1.3
+    answers: float = 2.5  # wanted for a first ask
+    echo_share: float = 0.6
+    repeats: int = 1  # for each step of thinness
+
+
 class Sending(RowState):
-    def __init__(self, lanes: Lanes, tuning: Tuning) -> None:
+    def __init__(self, lanes: Lanes, tuning: SendingTuning) -> None:
         settings, count = lanes.settings, len(lanes.settings)
         self._tuning = tuning
         self._dice = chance.keys(0, "voice", settings["id"].astype(np.uint64) << np.uint64(16) | settings["zone"])
@@ -28,7 +43,8 @@ class Sending(RowState):
         self._since_news_ticks = self._quiet_ticks.copy()
         self._last_gap_ticks = self._quiet_ticks.copy()
         self._has_news = np.zeros(count, bool)
-        self._is_beacon = settings["beacon"] & lanes.own
+        beacon_s = np.where(settings["sole_link"], tuning.sole_beacon_s, tuning.beacon_s)
+        self._beacon_ticks = np.where(settings["beacon"] & lanes.own, beacon_s * TICKS_PER_S, np.inf).astype(np.float32)
         self._repeats = np.zeros(count, np.int32)
         self._unanswered = np.zeros(count, np.int32)
         self._ask_wait_ticks = np.zeros(count, np.int32)
@@ -73,7 +89,7 @@ class Sending(RowState):
         self._unanswered *= curious
         self._ask_wait_ticks = self._ask_wait_ticks - (self._ask_wait_ticks > 0)
         asking = curious & (self._ask_wait_ticks == 0) & ~self._has_news
-        calling = self._is_beacon & acting & (self._quiet_ticks >= self._tuning.beacon_s * TICKS_PER_S)
+        calling = acting & (self._quiet_ticks >= self._beacon_ticks)
         at = np.flatnonzero((self._wait_ticks <= 0) | asking | calling)
         # Two frames in any second bound the burst that a shock causes. A bridge has no other way across.
         at = at[(self._quiet_ticks[at] + self._last_gap_ticks[at] >= TICKS_PER_S) | (self._thinness[at] == 2)]
