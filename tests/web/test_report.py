@@ -187,4 +187,4 @@ def test_the_command_names_what_is_wrong(uncontrolled, tmp_path, capsys):
     assert main(["report", str(tmp_path)]) == 2
     assert "is not the record of a run" in capsys.readouterr().err
     assert main(["report", str(uncontrolled), "--out", str(tmp_path)]) == 2
-    assert f"cannot write {tmp_path}" in capsys.readouterr().err
+    assert f"{tmp_path}: is a folder" in capsys.readouterr().err

@@ -37,5 +37,4 @@ def padded(block: Block, devices: Devices, v_pu: Array) -> Block:
 
 
 def _device_columns(block: Block) -> dict:
-    columns = {item.name: getattr(block, item.name) for item in fields(Block)[1:] if item.name != "switches"}
-    return {name: column for name, column in columns.items() if column is not None}
+    return {item.name: getattr(block, item.name) for item in fields(Block)[1:] if item.name != "switches"}

@@ -41,7 +41,7 @@ SIGNAL_COLUMNS = {
     "switches": np.dtype("i2"),
     "service": np.dtype("u1"),
 }
-OPTIONAL_COLUMNS = ("service",)  # None in a Block, and not stored, unless the scenario needs them
+OPTIONAL_COLUMNS = ("service",)  # earlier records lack these
 
 
 def region_prefix(region: Scenario) -> str:

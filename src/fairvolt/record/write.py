@@ -26,6 +26,8 @@ _PUBLIC_SCHEMA = pa.schema(
         *(pa.field(name, pa.from_numpy_dtype(kind), nullable=False) for name, kind in layout.PUBLIC_COLUMNS.items()),
     ]
 )
+# One row for each block; a cell holds all of a column's values, tick after tick.
+_SIGNAL_SCHEMA = pa.schema([(name, pa.large_binary()) for name in ("ticks", *layout.SIGNAL_COLUMNS)])
 
 
 def claim_record(out: Path | str, with_cluster: bool = False) -> files.Claim:
@@ -136,13 +138,12 @@ class Recorder:
         ticks = np.arange(block.first_tick, block.first_tick + len(block), dtype=np.int64)[kept].copy()
         if not len(ticks):
             return
-        signals = {name: kind for name, kind in layout.SIGNAL_COLUMNS.items() if getattr(block, name, None) is not None}
         if self._piece is None:
             stem = f"{self._prefix}tick{block.first_tick:09}-part{self._part}"
-            self._piece = _Piece(self._out, stem, block.first_tick, list(signals))
+            self._piece = _Piece(self._out, stem, block.first_tick)
         columns = {
             name: np.ascontiguousarray(getattr(block, name)[kept], kind).ravel()
-            for name, kind in (layout.PUBLIC_COLUMNS | signals).items()
+            for name, kind in (layout.PUBLIC_COLUMNS | layout.SIGNAL_COLUMNS).items()
         }
         self._piece.write(ticks, self._names, columns)
         if block.first_tick + len(block) - self._piece.first_tick >= self._piece_ticks:
@@ -160,7 +161,7 @@ class Recorder:
 
 
 class _Piece:
-    def __init__(self, out: Path, stem: str, first_tick: int, signal_names: list[str]) -> None:
+    def __init__(self, out: Path, stem: str, first_tick: int) -> None:
         self.first_tick, self._out, self._paths = first_tick, out, layout.piece_paths(out, stem)
         for path in self._paths:
             path.parent.mkdir(parents=True, exist_ok=True)
@@ -178,9 +179,7 @@ class _Piece:
         )
         self._file = pa.OSFile(str(signals), "wb")
         options = pa.ipc.IpcWriteOptions(compression="lz4", use_threads=False)
-        # One row for each block; a cell holds all of a column's values, tick after tick.
-        self._schema = pa.schema([(name, pa.large_binary()) for name in ("ticks", *signal_names)])
-        self._signals = pa.ipc.new_file(self._file, self._schema, options=options)
+        self._signals = pa.ipc.new_file(self._file, _SIGNAL_SCHEMA, options=options)
 
     def write(self, ticks: Array, names: pa.Array, columns: dict[str, Array]) -> None:
         t_s = np.repeat(ticks / TICKS_PER_S, len(names))
@@ -188,8 +187,8 @@ class _Piece:
         device = pa.DictionaryArray.from_arrays(_column(rows), names, safe=False)
         public = [_column(t_s), device, *(_column(columns[name]) for name in layout.PUBLIC_COLUMNS)]
         self._public.write_table(pa.Table.from_arrays(public, schema=_PUBLIC_SCHEMA), max(len(t_s), 1))
-        signals = [ticks, *(columns[name] for name in self._schema.names[1:])]
-        self._signals.write_batch(pa.record_batch([_cell(values) for values in signals], schema=self._schema))
+        signals = [ticks, *(columns[name] for name in layout.SIGNAL_COLUMNS)]
+        self._signals.write_batch(pa.record_batch([_cell(values) for values in signals], schema=_SIGNAL_SCHEMA))
 
     def close(self) -> None:
         self._public.close()

@@ -4,7 +4,8 @@ from dataclasses import replace
 
 from fairvolt.errors import InputError
 from fairvolt.scenario.limits import MAX_SEED
-from fairvolt.scenario.model import REGULATOR_CONTROLS, Scenario
+from fairvolt.scenario.members import with_regulators
+from fairvolt.scenario.model import Scenario
 
 
 def varied(scenario: Scenario, seed: int | None = None, regulators: str | None = None) -> Scenario:
@@ -13,7 +14,5 @@ def varied(scenario: Scenario, seed: int | None = None, regulators: str | None =
             raise InputError(f"seed: must be from 0 to {MAX_SEED}, not {seed}")
         scenario = replace(scenario, seed=seed)
     if regulators is not None:
-        if regulators not in REGULATOR_CONTROLS:
-            raise InputError(f"regulators: must be {' or '.join(REGULATOR_CONTROLS)}, not {regulators!r}")
-        scenario = replace(scenario, regulators=replace(scenario.regulators, control=regulators))
+        scenario = with_regulators(scenario, regulators)
     return scenario
