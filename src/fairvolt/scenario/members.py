@@ -11,7 +11,7 @@ import numpy as np
 
 from fairvolt.errors import InputError
 from fairvolt.scenario.links import each_once
-from fairvolt.scenario.model import RARE_DEVICE_NUMBERS, REGULATOR_CONTROLS, Buses, Devices, Event, Scenario
+from fairvolt.scenario.model import DEVICE_DEFAULTS, REGULATOR_CONTROLS, Buses, Devices, Event, Scenario
 from fairvolt.scenario.tables import rows_by_name
 from fairvolt.scenario.tree import tops
 from fairvolt.units import SWITCH, Array
@@ -59,7 +59,7 @@ def with_switch_rows(
     missing = np.flatnonzero(~np.isin(names, devices.name[devices.kind == SWITCH].astype(str)))
     zones = tuple(dict.fromkeys([*zones, SWITCH_ZONE]))
     new = {
-        **RARE_DEVICE_NUMBERS,
+        **DEVICE_DEFAULTS,
         "id": int(devices.id[-1]) + 1 + np.arange(len(missing)) if len(devices) else np.arange(len(missing)),
         "name": np.array(names, object)[missing],
         "bus": source_side_buses(buses, circuit)[missing],

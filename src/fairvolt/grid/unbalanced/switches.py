@@ -112,7 +112,11 @@ class SwitchControls:
         seen_v = np.abs(volts[each, phase] + drop * current) - drop_abs * np.abs(current)
         facing_back = self._reversed & (control["in_reverse"] == OTHER_SIDE)
         error_v = target_v - seen_v / (1 + facing_back * positions[switch] * control["step_pu"])
-        room_v = control["limit_v"] - np.abs(np.diff(v[control["limit_nodes"]])[:, 0]) * control["limit_scale"]
+        own_bus = (control["limit_nodes"] == control["volt_nodes"][:, 0]).all(
+            axis=1
+        )  # then it watches the chosen phase
+        terminal_v = np.abs(np.diff(v[control["limit_nodes"]])[:, 0]) * control["limit_scale"]
+        room_v = control["limit_v"] - np.where(own_bus, np.abs(volts[each, phase]), terminal_v)
         boost_v = np.where(room_v < 0, room_v, error_v * (np.abs(error_v) > band_v / 2))
         wish = np.round(boost_v / control["step_v"]) * np.where(facing_back, -1, 1)
         haste = np.where(control["inverse_time"], np.clip(2 * np.abs(error_v) / band_v, 1, 10), 1)
@@ -131,7 +135,8 @@ class SwitchControls:
         sense = np.where(by == BY_VOLTAGE, -1, 1)
         wish = 1.0 * (sense * (value - control["on"]) > 0) - (sense * (value - control["off"]) < 0)
         wish = np.where(volts < control["low_v"], 1, np.where(volts > control["high_v"], -1, wish))
-        closing_s = control["on_delay_s"] + np.maximum(control["dead_s"] - self._open_s, 0)
+        dead_s = control["dead_s"] * (self._highest[~self._is_regulator] == 1)  # OpenDSS gives a bank of steps none
+        closing_s = control["on_delay_s"] + np.maximum(dead_s - self._open_s, 0)
         return wish, np.where(wish > 0, closing_s, control["off_delay_s"])
 
 
