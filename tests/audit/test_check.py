@@ -11,6 +11,7 @@ import pytest
 from audit_runs import EVERY_DEVICE, feeder, load, play, steps
 from tiny_grids import event
 
+from fairvolt import files
 from fairvolt.cli import main
 from fairvolt.record.write import Recorder, finish_record, start_record
 
@@ -56,12 +57,12 @@ def rewrite(record, change):
     table.sample(frac=1, random_state=0).to_parquet(path)
 
 
-def test_a_clean_record_keeps_all_five(record, capsys):
+def test_a_clean_record_keeps_all_six(record, capsys):
     code, summary = check(record)
     assert code == 0
     assert [(p["kept"], p["exercised"]) for p in map(summary["promises"].get, PROMISES)] == [(True, True)] * 5
     assert all(isinstance(summary[name], int | float) for name in FIGURES)
-    assert capsys.readouterr().out.count(" kept ") == 5
+    assert capsys.readouterr().out.count(" kept ") == 6
     rewrite(record, lambda table: table)
     assert check(record) == (0, summary)
 
@@ -135,7 +136,8 @@ def test_a_device_may_ramp_down_for_a_retirement_that_nobody_logged(tmp_path, re
 
 
 def test_a_record_that_cannot_be_written_to_still_gets_its_verdict(record, capsys):
-    (record / ".summary.json.draft").mkdir()  # unlike a file's mode, this stops root too
+    (record / files.LIST).unlink()
+    (record / files.LIST).mkdir()  # unlike a file's mode, this stops root too
     assert main(["check", str(record)]) == 0
     assert "This verdict is not saved" in capsys.readouterr().out
     assert main(["report", str(record)]) == 2

@@ -57,7 +57,8 @@ def test_it_is_not_exercised_by_an_idle_or_a_short_run():
         (load(10, 1.33), 30.2),
         (load(5, 1.7, over_s=12), 47),
         (load(5, 1.7, over_s=22), 30.2),
-        (event(10, "pause", devices=[3], down_s=0.3), 40.3),
+        (event(10, "pause", devices=[3], down_s=0.3), 30.2),
+        (event(10, "pause", devices=[3], down_s=1.0), 41),
     ],
 )
 def test_it_is_due_thirty_seconds_after_the_last_shock_or_change(disturbance, due_s):
@@ -103,7 +104,7 @@ def test_a_device_held_by_its_ramp_is_fair_only_while_it_moves_toward_the_group(
 def test_a_faulty_sensor_is_excused_until_it_could_have_ramped_back():
     line = feeder(event(31, "sensor", devices=[0], fault="bias", pu=0.02, down_s=2.0), duration_s=45)
     assert state(audit(line, ratio=steps((0, 0.5), (31, FIRST_BEHIND), (33, 0.5))), "fairness") == "kept"
-    assert 33 < first_breach(audit(line, ratio=steps((0, 0.5), (31, FIRST_BEHIND))), "fairness")["t_s"] < 39
+    assert 33 < first_breach(audit(line, ratio=steps((0, 0.5), (31, FIRST_BEHIND))), "fairness")["t_s"] <= 33 + 3 + 4
 
 
 def silent_for_a_while(line, strays_at_s):
@@ -153,8 +154,9 @@ def test_slow_inverters_are_not_blamed_on_the_radio():
     assert first_breach(summary, "fairness")["out_of_reach"] == "inverters"
 
 
-def test_a_restart_too_quick_to_miss_a_report_is_a_change_of_members():
+def test_a_restart_too_quick_to_miss_a_report_is_no_change_of_members():
     line = feeder(duration_s=48)
     block = play(line, ratio=steps((0, FIRST_BEHIND)))
     assert first_breach(judge(line, block), "fairness")["t_s"] == 30.2
-    assert first_breach(judge(line, doctored(block, "epoch", 10, 48, 3, 2)), "fairness")["t_s"] == 40.1
+    assert first_breach(judge(line, doctored(block, "epoch", 10, 48, 3, 2)), "fairness")["t_s"] == 30.2
+    assert first_breach(judge(line, doctored(block, "epoch", 29, 48, 0, 2)), "fairness")["t_s"] == 29 + 3 + 4.1

@@ -67,7 +67,7 @@ def test_a_record_that_contradicts_itself_does_not_prove_the_voltage(block, colu
 
 def test_wires_without_devices_are_short_of_capacity():
     summary = audit(tiny([-1, 0], load_kw=60, duration_s=12))
-    assert (state(summary, "voltage"), summary["verdicts"][0]["verdict"]) == ("kept", "short of capacity")
+    assert (state(summary, "voltage"), summary["verdicts"][0]["verdict"]) == ("excused", "short of capacity")
 
 
 def test_messages_and_effort(block):

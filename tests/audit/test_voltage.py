@@ -15,8 +15,11 @@ from audit_runs import (
     state,
     steps,
 )
+from scipy.optimize import OptimizeResult
 from tiny_grids import event, tiny
 
+from fairvolt.audit.summary import exit_code
+from fairvolt.audit.table import lines
 from fairvolt.scenario.model import RadioSettings
 
 
@@ -71,7 +74,7 @@ SHORT = feeder(load(1, 4.5), duration_s=16)
 
 def test_short_of_capacity_is_right_with_every_device_at_its_limit():
     summary = audit(SHORT, ratio=steps((3, 1.985)))
-    assert (state(summary, "voltage"), verdicts(summary)) == ("kept", {("short of capacity", True)})
+    assert (state(summary, "voltage"), verdicts(summary)) == ("excused", {("short of capacity", True)})
     assert summary["verdicts"][0]["buses"][0] == "b5"
     assert (summary["recovery_s"], summary["time_to_limit_s"]) == (15, pytest.approx(4.2, abs=0.3))
     assert summary["recovery_with_capacity_s"] < 10
@@ -86,24 +89,26 @@ def test_short_of_capacity_is_wrong_with_one_device_behind(ratio, behind):
 
 def test_a_device_held_by_its_ramp_counts_only_while_it_moves_toward_the_limit():
     slow = feeder(load(1, 4.5), duration_s=16, battery={"ramp_kw_s": 0.2})
-    assert state(audit(slow, ratio=steps((1, 2))), "voltage") == "kept"
+    assert state(audit(slow, ratio=steps((1, 2))), "voltage") == "excused"
     assert broken(audit(slow, ratio=steps((1, 2), (13, [0, 2, 2, 2]))), "voltage") == {"not at limit"}
 
 
 def test_a_command_at_the_limit_counts_while_a_slow_inverter_follows():
-    assert state(audit(feeder(load(1, 4.5), duration_s=16, lag_s=4), ratio=steps((1, 2))), "voltage") == "kept"
+    assert state(audit(feeder(load(1, 4.5), duration_s=16, lag_s=4), ratio=steps((1, 2))), "voltage") == "excused"
 
 
 def test_a_battery_held_by_its_floor_counts_as_at_its_limit():
     ratio = steps((1, [1, 2, 1, 2]))
-    assert state(audit(feeder(load(1, 4.5), duration_s=16, battery={"soc": 0.1005}), ratio=ratio), "voltage") == "kept"
+    assert (
+        state(audit(feeder(load(1, 4.5), duration_s=16, battery={"soc": 0.1005}), ratio=ratio), "voltage") == "excused"
+    )
     assert state(audit(feeder(load(1, 4.5), duration_s=16, battery={"soc": 0.11}), ratio=ratio), "voltage") == "broken"
 
 
 def test_a_restarted_controller_has_ten_seconds_of_its_own():
     line = feeder(load(1, 4.5), event(12, "crash", devices=[0], down_s=4.0), duration_s=30)
     script = {"down": steps((12, [1, 0, 0, 0]), (16, 0)), "epoch": steps((16, [1, 0, 0, 0]))}
-    assert state(audit(line, ratio=steps((1, 2), (16, [0, 2, 2, 2]), (23, 2)), **script), "voltage") == "kept"
+    assert state(audit(line, ratio=steps((1, 2), (16, [0, 2, 2, 2]), (23, 2)), **script), "voltage") == "excused"
     assert broken(audit(line, ratio=steps((1, 2), (16, [0, 2, 2, 2])), **script), "voltage") == {"not at limit"}
 
 
@@ -117,7 +122,7 @@ def test_capacity_that_a_heal_brings_is_due_ten_seconds_later():
 
 def test_a_shock_that_throws_a_bus_across_the_band_starts_a_new_deadline():
     line = feeder(load(1, 4.5), load(15, -0.5), duration_s=30)
-    assert state(audit(line, ratio=steps((1, 2), (17, 0))), "voltage") == "kept"
+    assert state(audit(line, ratio=steps((1, 2), (17, 0))), "voltage") == "excused"
     assert first_breach(audit(line, ratio=steps((1, 2))), "voltage")["t_s"] == 25
 
 
@@ -127,20 +132,28 @@ def fork(*events, load_kw=55, duration_s=20):
     return tiny([-1, 0, 0], devices, events=events, links=[(0, 1)], duration_s=duration_s, load_kw=loads)
 
 
-def test_a_conflict_that_no_dispatch_fixes_is_right():
-    summary = audit(fork(load_kw=80), ratio=steps((0, [0.5, -0.5])))
-    assert (state(summary, "voltage"), verdicts(summary)) == ("kept", {("conflict", True)})
+@pytest.mark.parametrize(("ratio", "verdict"), [(2, "excused"), (1.4, "excused"), (1.2, "broken"), (0, "broken")])
+def test_a_conflict_that_no_dispatch_fixes_is_right_only_near_the_best_dispatch(ratio, verdict):
+    summary = audit(fork(load_kw=80), ratio=steps((0, [ratio, -ratio])))
+    assert (state(summary, "voltage"), verdicts(summary)) == (verdict, {("conflict", verdict == "excused")})
+
+
+def test_a_linear_program_that_fails_proves_nothing(monkeypatch):
+    monkeypatch.setattr("scipy.optimize.linprog", lambda *_, **__: OptimizeResult(success=False, x=None))
+    summary = audit(fork(load_kw=80), ratio=steps((0, [2, -2])))
+    assert (state(summary, "voltage"), exit_code(summary)) == ("unproven", 2)
+    assert "cannot decide the voltage promise" in "".join(lines(summary))
 
 
 def test_a_conflict_that_an_unequal_dispatch_fixes_needs_the_buses_back():
-    assert state(audit(fork(), ratio=steps((14, [1, -1]))), "voltage") == "kept"
+    assert state(audit(fork(), ratio=steps((14, [1, -1]))), "voltage") == "excused"
     summary = audit(fork())
     assert (broken(summary, "voltage"), verdicts(summary)) == ({"conflict"}, {("conflict", False)})
 
 
 def test_buses_that_the_weather_brings_back_late_do_not_make_a_conflict_right():
     assert broken(audit(fork(load(35, 0.5, buses=[1, 2]), duration_s=40)), "voltage") == {"conflict"}
-    assert state(audit(fork(duration_s=40), ratio=steps((35, [1, -1]))), "voltage") == "kept"
+    assert state(audit(fork(duration_s=40), ratio=steps((35, [1, -1]))), "voltage") == "excused"
 
 
 def test_a_conflict_excuses_fairness_only_while_it_stands():
@@ -159,7 +172,7 @@ def test_a_lone_witness_far_from_its_neighbors_must_be_at_its_limit():
         return audit(tiny([-1, 0, 1], devices, events=events, links=links, duration_s=14, **columns), ratio=ratio)
 
     summary = run(steps((1, [0, 0, 2])))
-    assert (state(summary, "voltage"), verdicts(summary)) == ("kept", {("uncorroborated", True)})
+    assert (state(summary, "voltage"), verdicts(summary)) == ("excused", {("uncorroborated", True)})
     assert broken(run(steps()), "voltage") == {"uncorroborated"}
 
 
@@ -202,7 +215,7 @@ def test_a_lapse_into_silence_excuses_a_device_whose_own_bus_is_in_band():
         ratio = steps((1, 2), (13, 2 - alone / 2), (14, 2))
         return audit(SHORT, ratio=ratio, silent=steps((silent_from_s, alone), (14, 0)))
 
-    assert state(lapse(0, 11), "voltage") == "kept"
+    assert state(lapse(0, 11), "voltage") == "excused"
     assert broken(lapse(2, 11), "voltage") == {"not at limit"}
     assert broken(lapse(0, 0), "voltage") == {"not at limit"}
 
@@ -219,12 +232,12 @@ def test_of_many_short_islands_the_worst_are_listed_and_all_are_counted():
 def test_a_device_whose_rating_is_cut_has_the_time_to_reach_its_new_limit():
     line = feeder(load(1, 4.5), event(12, "capacity", devices=[1], scale=0.5), duration_s=22)
     cut, commit = (12, [2, 0.4, 2, 2]), steps((14, (1, 1001, 0.5, True)))
-    assert state(audit(line, ratio=steps((1, 2), cut, (15, 2)), commit=commit), "voltage") == "kept"
+    assert state(audit(line, ratio=steps((1, 2), cut, (15, 2)), commit=commit), "voltage") == "excused"
     assert broken(audit(line, ratio=steps((1, 2), cut), commit=commit), "voltage") == {"not at limit"}
 
 
 def test_a_sudden_sun_finds_solar_that_curtailed_everything_at_its_limit():
     sun = [event(at_s, "solar", devices=range(4), to=to) for at_s, to in ((0, 0.4), (15, 1.0))]
     line = feeder(load(0, -8), *sun, duration_s=20)
-    assert state(audit(line, ratio=steps((0, -2))), "voltage") == "kept"
+    assert state(audit(line, ratio=steps((0, -2))), "voltage") == "excused"
     assert broken(audit(line, ratio=steps((0, -2), (15, -1.4))), "voltage") == {"not at limit"}

@@ -13,6 +13,7 @@ from fairvolt.audit.fairness import Fairness
 from fairvolt.audit.fallback import Fallback
 from fairvolt.audit.findings import PROMISES, Findings, Now
 from fairvolt.audit.groups import Grouping
+from fairvolt.audit.harm import Harm
 from fairvolt.audit.plant import Plant
 from fairvolt.audit.ratios import LATE_TICKS, nearest_zero
 from fairvolt.audit.recovery import Recovery
@@ -45,6 +46,7 @@ class Auditor:
         self._fairness, self._durability = Fairness(plant, self._grouping.current), Durability(plant, hosts)
         self._fallback, self._costs, self._series = Fallback(plant), Costs(plant), SeriesBuilder(plant)
         self._recovery = Recovery(plant, hosts, self._durability.tally)
+        self._harm, self._weather_shocks = Harm(plant), Shocks(plant)
         self._events = list(region.events)
         self._ticks = 0
         self._held: Block | None = None  # the start of an unfinished second
@@ -84,6 +86,7 @@ class Auditor:
             self._fairness.tally,
             self._durability.tally,
             self._fallback.tally,
+            self._harm.tally,
         )
         return Findings(
             ticks=self._ticks,
@@ -111,13 +114,9 @@ class Auditor:
         if block.first_tick > self._ticks:
             self._skip_to(block.first_tick)
         block = self._with_numbers(block)
-        skies, settings, running = [], [], block.running | (block.command_age_ticks == 1)
+        skies, settings = [], []
         for at, tick in enumerate(range(block.first_tick, block.first_tick + len(block))):
-            roster = self._roster
-            member = roster.step(
-                tick, running[at], block.enrolled[at], block.command_age_ticks[at], block.version[at], block.epoch[at]
-            )
-            settings.append((self._grouping.at(tick, member), roster.faulty, roster.changing, roster.struck))
+            settings.append((self._grouping.at(tick, self._roster.step(block, at)), self._roster.standing))
             skies.append(self._weather.at(tick))
         for _, run in groupby(range(len(block)), key=lambda at: [id(part) for part in settings[at]]):
             ats = list(run)
@@ -126,11 +125,14 @@ class Auditor:
 
     def _judge(self, block: Block, setting: tuple, skies: list[Sky]) -> None:
         earlier = self._earlier if self._earlier is not None else self._before_the_first(block)
-        groups, faulty, changing, struck = setting
+        groups, standing = setting
         voltages = self._wires.solve(block, skies)
-        self._last = stretch = Stretch(self._plant, block, earlier, groups, faulty, changing, struck, skies, voltages)
+        self._last = stretch = Stretch(self._plant, block, earlier, groups, standing, skies, voltages)
         self._safety.feed(stretch)
-        shocked = self._shocks.feed(stretch)
+        shocked = weather_shocked = self._shocks.feed(stretch, voltages.bare_pu)
+        if voltages.weather_pu is not voltages.bare_pu:
+            weather_shocked = self._weather_shocks.feed(stretch, voltages.weather_pu)
+        self._harm.feed(stretch, weather_shocked)
         self._voltage.feed(stretch)
         fair = self._fairness.feed(stretch, shocked, self._voltage.doubted)
         self._durability.feed(stretch)

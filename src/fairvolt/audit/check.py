@@ -6,10 +6,11 @@ from typing import Any
 
 import numpy as np
 
+from fairvolt import files
 from fairvolt.audit.auditor import Auditor
 from fairvolt.audit.findings import Findings
-from fairvolt.audit.recovery import loses_disks
 from fairvolt.audit.requests import parse
+from fairvolt.audit.roster import loses_disks
 from fairvolt.audit.summary import FILE, Summary, exit_code, summarize, write_summary
 from fairvolt.commissioning.placement import place
 from fairvolt.errors import InputError
@@ -29,7 +30,7 @@ def check(folder: Path | str, jobs: int | None = None, must_save: bool = False) 
     record = Record(folder)
     # An earlier verdict must not outlive a record that can no longer be read.
     with suppress(OSError):
-        (record.folder / FILE).unlink()
+        files.withdraw(record.folder / FILE, "summary")
     if record.light:
         return _saved(folder, record.stored_summary(), None, must_save)
     requests = record.requests()

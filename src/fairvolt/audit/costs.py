@@ -1,18 +1,19 @@
 """What a run cost: messages, effort, late commands and switching."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
 from fairvolt.audit.least import LeastRatio
-from fairvolt.audit.plant import HIGH_PU, LOW_PU, Plant
+from fairvolt.audit.plant import Plant, Point
 from fairvolt.audit.stretch import Stretch
+from fairvolt.audit.upstream import Resting, Upstream
 from fairvolt.units import TICK_S, TICKS_PER_S, Array
 
 NAIVE_PER_DEVICE_S = 80
 
 _TICK_H = TICK_S / 3600
-_STEADY_PU = 1e-5
+_STEADY_PU, _STEADY_IMPORTED_PU = 1e-5, 1e-3
 _STEADY_TICKS = 10 * TICKS_PER_S  # in steady weather only charge moves the least ratio
 
 
@@ -23,6 +24,7 @@ class Spent:
     sent_bytes: Array
     effort: Array  # kvarh, battery kWh and curtailed kWh
     least_effort: Array
+    sun_kwh: float
     battery_cycles: Array
     absent_device_ticks: int  # enrolled, but down or waiting for a record
     commands_due: int
@@ -42,6 +44,8 @@ class Costs:
         self._least_soc = plant.scenario.devices.soc.astype(float)
         self._least_power = np.zeros(3), np.zeros(count)
         self._solved_until, self._solved_pu = 0, np.zeros(0)
+        self._resting, self._upstream, self._switches = Resting(plant), Upstream(plant), plant.network.switches.copy()
+        self._sun_kwh = 0.0
         self._absent = self._due = self._late = self._late_ticks = self._taps = 0
 
     def feed(self, stretch: Stretch) -> None:
@@ -57,6 +61,7 @@ class Costs:
         moved_kwh = abs(block.p_kw).sum(axis=0) * plant.is_battery * _TICK_H
         self._moved_kwh += moved_kwh
         curtailed_kw = ((block.sun_kw - block.p_kw) * block.enrolled).sum(axis=0) * plant.is_solar
+        self._sun_kwh += float((block.sun_kw * block.enrolled).sum(dtype=float)) * _TICK_H
         kvar = abs(block.q_kvar).sum(axis=0)
         self._effort += kvar.sum(dtype=float) * _TICK_H, moved_kwh.sum(), curtailed_kw.sum(dtype=float) * _TICK_H
         if stretch.first_tick % TICKS_PER_S == 0:
@@ -80,6 +85,7 @@ class Costs:
             self._radio[1].copy(),
             self._effort.copy(),
             self._least_effort.copy(),
+            self._sun_kwh,
             self._moved_kwh[rows] / np.maximum(2 * self._plant.kwh[rows], 1e-9),
             self._absent,
             self._due,
@@ -90,17 +96,26 @@ class Costs:
 
     def _solve_least(self, stretch: Stretch, at: int) -> None:
         plant, block, devices = self._plant, stretch.block, self._plant.scenario.devices
-        bare_pu = stretch.voltages.bare_pu[at]
-        if bare_pu.min() >= LOW_PU and bare_pu.max() <= HIGH_PU:
-            self._least_power, self._solved_until = (np.zeros(3), np.zeros(len(devices))), 0
-            return
-        if stretch.first_tick < self._solved_until and abs(bare_pu - self._solved_pu).max() < _STEADY_PU:
+        bare_pu, watched = stretch.voltages.weather_pu[at], plant.scenario.buses.watched
+        still_pu = _STEADY_PU if plant.scenario.circuit is None else _STEADY_IMPORTED_PU
+        if stretch.first_tick < self._solved_until and abs(bare_pu - self._solved_pu).max() < still_pu:
             return
         self._solved_until, self._solved_pu = stretch.first_tick + _STEADY_TICKS, bare_pu
         scale, sun_kw = block.scale[at] * block.enrolled[at], block.sun_kw[at] * block.enrolled[at]
+        if self._upstream.applies:
+            # Taps that the run's own fight wound up would excuse that fight, so these follow the weather alone.
+            kw = plant.output_kw(0 * sun_kw, 0 * sun_kw, sun_kw, scale)
+            neutral = Point(kw, 0 * kw, *stretch.skies[at][1:], self._switches)
+            bare_pu, self._switches, _ = self._resting.at(neutral)
+            if (plant.side_of(bare_pu) * watched).any():
+                held = self._upstream.held(replace(neutral, switches=self._switches), np.arange(len(devices)))
+                watched = watched & (held.side == 0)
+        if not (plant.side_of(bare_pu) * watched).any():
+            self._least_power = np.zeros(3), np.zeros(len(devices))
+            return
         table = plant.table(scale, self._least_soc.astype(np.float32), sun_kw)
-        plant.network.switches = block.switches[at].copy()
-        kw, kvar = table.power(self._least.solve(table, sun_kw, *stretch.skies[at][1:], scale)[devices.zone])
+        plant.network.switches = self._switches.copy()
+        kw, kvar = table.power(self._least.solve(table, sun_kw, *stretch.skies[at][1:], scale, watched)[devices.zone])
         battery_kw = kw * plant.is_battery
         curtailed_kw = (sun_kw - plant.output_kw(kw, kvar, sun_kw, scale)) * plant.is_solar
         efficiency = np.maximum(devices.efficiency, 1e-9)

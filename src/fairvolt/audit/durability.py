@@ -175,7 +175,8 @@ class _Totals:
                 old.zone[old.kept_from(groups) < 0]
             ] = tick
             self._groups = groups
-        self._changed[self._zone[(block.scale[-1] != stretch.earlier.scale[-1]) | stretch.changing]] = tick
+        newly_asked = stretch.standing.asked_at >= stretch.first_tick
+        self._changed[self._zone[(block.scale[-1] != stretch.earlier.scale[-1]) | newly_asked]] = tick
         holds = block.running[-1] & ~np.isnan(share)
         # Controllers that only pass frames on hold shares too, of no group in particular: such a zone is judged whole.
         whole = np.isin(self._zone, self._zone[holds & ~groups.member])

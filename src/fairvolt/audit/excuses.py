@@ -1,4 +1,4 @@
-"""Which devices the fairness promise excuses: the silent, the misled and the re-rated, until they have ramped back."""
+"""Which devices the fairness promise excuses: silent, misled, restarted or re-rated, until they are back."""
 
 from dataclasses import dataclass
 
@@ -6,6 +6,7 @@ import numpy as np
 
 from fairvolt.audit.plant import Plant
 from fairvolt.audit.ratios import LATE_TICKS, TOLERANCE, Span
+from fairvolt.audit.roster import RequestExcuse
 from fairvolt.audit.stretch import Stretch
 from fairvolt.units import TICKS_PER_S, Array
 
@@ -25,6 +26,7 @@ class Excuses:
         self._until = np.full(count, -1)  # the latest that its ramp could take to bring it back
         self._last_away = np.full(count, -1)
         self._by_silence = np.zeros(count, bool)
+        self._requests = RequestExcuse(count)
         # A device that looks back may still be drifting out, through its inverter's lag.
         self._stay_ticks = LATE_TICKS + round(2 * plant.lag_s * TICKS_PER_S)
 
@@ -33,12 +35,15 @@ class Excuses:
         self._until[:] = -1
 
     def feed(self, stretch: Stretch, span: Span, doubted: Array) -> Excused | None:
-        groups, scale = stretch.groups, stretch.block.scale
-        other = (scale != stretch.before("scale")) | stretch.faulty | stretch.changing | doubted
-        cause = stretch.silent | other
+        groups, scale, standing = stretch.groups, stretch.block.scale, stretch.standing
+        cause = stretch.silent | (scale != stretch.before("scale")) | standing.faulty | doubted
+        excuse_ticks = self._plant.excuse_ticks(scale[-1])
+        asked = self._requests.pending(standing) & (self._requests.used_ticks < excuse_ticks)
+        restart_until = standing.back_at + excuse_ticks
         busy = groups.spread(groups.reduce(np.maximum, stretch.active), False)
         self._until[~busy] = -1
-        rows = np.flatnonzero(busy & (cause.any(axis=0) | (self._until >= stretch.first_tick)))
+        running_on = np.maximum(self._until, restart_until) >= stretch.first_tick
+        rows = np.flatnonzero(busy & (cause.any(axis=0) | asked | running_on))
         if not len(rows):
             return None
         group = groups.label[rows]
@@ -50,17 +55,21 @@ class Excuses:
         # Where all are excused there is no ratio to compare with, so each gets the time that its ramp needs.
         apart |= (others_low == -2) & (others_high == 2) & ((own_low > 0) | (own_high < 0))
 
-        settle_ticks = LATE_TICKS + np.ceil(self._plant.settle_s(np.maximum(scale[-1], 1))[rows] * TICKS_PER_S)
+        excuse_ticks, used_ticks = excuse_ticks[rows], self._requests.used_ticks[rows]
         until, last_away, by_silence = self._until[rows], self._last_away[rows], self._by_silence[rows]
         cause, silent = cause[:, rows], stretch.silent[:, rows]
         excused, for_silence = np.zeros((2, len(stretch), len(rows)), bool)
         for at, tick in enumerate(stretch.ticks):
-            until = np.where(cause[at], tick + settle_ticks, np.where(tick - last_away > self._stay_ticks, -1, until))
+            until = np.where(cause[at], tick + excuse_ticks, np.where(tick - last_away > self._stay_ticks, -1, until))
             excused[at] = tick <= until
             away = cause[at] | (excused[at] & apart[at])
             last_away = np.where(away, tick, last_away)
             by_silence = np.where(cause[at], silent[at], by_silence)
             for_silence[at] = away & by_silence
+            requested = asked[rows] & (used_ticks < excuse_ticks)
+            used_ticks += requested & apart[at] & ~excused[at]
+            excused[at] |= requested | (tick <= restart_until[rows])
+        self._requests.used_ticks[rows] = used_ticks
         self._until[rows], self._last_away[rows], self._by_silence[rows] = until, last_away, by_silence
         result = Excused(*np.zeros((2, *cause.shape[:1], len(groups.label)), bool))
         result.any_reason[:, rows], result.silence[:, rows] = excused, for_silence

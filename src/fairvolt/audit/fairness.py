@@ -22,7 +22,9 @@ SETTLE_TICKS = 30 * TICKS_PER_S
 _WIDTH = 2 * TOLERANCE
 _MAX_CASES_ONCE_BROKEN = 64
 _REEXAMINE_TICKS = 5 * TICKS_PER_S
-_CLOCKS = np.dtype([("since", int), ("last_fair", int), ("conflict_until", int), ("misled", int), ("examine_at", int)])
+_FEW = 0.1  # of a group's members
+_FRESH = dict.fromkeys(("conflict_until", "misled", "first_churn", "last_churn"), -NEVER) | {"examine_at": 0}
+_CLOCKS = np.dtype([(name, int) for name in ("since", "last_fair", *_FRESH)])
 
 
 @dataclass(frozen=True)
@@ -33,6 +35,7 @@ class Shares:
     group_ticks: Array
     fair_group_ticks: Array
     crossing_s: Array
+    unfair_now: Array  # a group of the zone was unfair at the last tick
     counts: Counter[str]  # of device-ticks and group-ticks: excused, and in all
 
 
@@ -51,6 +54,7 @@ class Fairness:
         zones = len(plant.scenario.zones)
         self._ticks_to_fair, self._group_ticks, self._fair_ticks = np.zeros((3, zones), np.int64)
         self._crossing_s, self._largest = np.zeros(zones), np.zeros(zones, int)
+        self._unfair_now = np.zeros(zones, bool)
         self._measured: Groups | None = None
         self._counts: Counter[str] = Counter()
 
@@ -62,9 +66,9 @@ class Fairness:
         if stretch.first_tick - groups.tick >= TICKS_PER_S and self._measured is not groups:
             self._measure_crossing(groups)
         clocks = self._clocks
-        if stretch.faulty is not self._faulty:
-            clocks["misled"][groups.reduce(np.maximum, stretch.faulty & ~self._faulty)] = stretch.first_tick
-            self._faulty = stretch.faulty
+        if (faulty := stretch.standing.faulty) is not self._faulty:
+            clocks["misled"][groups.reduce(np.maximum, faulty & ~self._faulty)] = stretch.first_tick
+            self._faulty = faulty
         since = np.maximum.accumulate(np.where(shocked[:, groups.zone], ticks, clocks["since"]))
         fair = np.ones(since.shape, bool)
         if stretch.active.any():
@@ -85,16 +89,24 @@ class Fairness:
         np.add.at(self._group_ticks, groups.zone, len(stretch))
         np.add.at(self._fair_ticks, groups.zone, fair.sum(axis=0))
         clocks["since"], clocks["last_fair"] = since[-1], last_fair[-1]
+        self._unfair_now = np.bincount(groups.zone, ~fair[-1], len(self._unfair_now)) > 0
         return fair
 
     def shares(self) -> Shares:
-        return deepcopy(
-            Shares(self._ticks_to_fair, self._group_ticks, self._fair_ticks, self._crossing_s, self._counts)
-        )
+        ticks = self._ticks_to_fair, self._group_ticks, self._fair_ticks
+        return deepcopy(Shares(*ticks, self._crossing_s, self._unfair_now, self._counts))
 
     def _regroup(self, groups: Groups, tick: int) -> None:
-        fresh = np.array([(tick, tick - 1, -1, -NEVER, 0)], _CLOCKS)
-        self._clocks = np.concatenate([self._clocks, fresh])[groups.kept_from(self._groups)]
+        """A few devices that keep coming and going put the deadline off for 30 s in all, and no more."""
+        fresh = np.array([(tick, tick - 1, *_FRESH.values())], _CLOCKS)
+        was, moved = groups.likest(self._groups)
+        was[moved > np.maximum(_FEW * groups.size, 1)] = -1
+        self._clocks = clocks = np.concatenate([self._clocks, fresh])[was]
+        churned = (was >= 0) & (moved > 0)
+        clocks["first_churn"][churned & (tick - clocks["last_churn"] > 2 * SETTLE_TICKS)] = tick
+        clocks["last_churn"][churned] = tick
+        put_off = churned & (tick - clocks["first_churn"] <= SETTLE_TICKS)
+        clocks["since"][put_off], clocks["last_fair"][put_off] = tick, tick - 1
         self._groups, self._powered = groups, groups.reduce(np.add, (self._plant.kva > 0).astype(int))
 
     def _measure_crossing(self, groups: Groups) -> None:

@@ -53,7 +53,7 @@ class _Direction:
         self._carried[rows] = True
         plant, block, earlier = self._plant, stretch.block, stretch.earlier
         read_pu = stretch.before("read_pu")[:, rows]
-        v_pu = np.where(stretch.faulty[rows], read_pu, stretch.before("v_pu")[:, rows])
+        v_pu = np.where(stretch.standing.faulty[rows], read_pu, stretch.before("v_pu")[:, rows])
         doubt_pu = _NOISE_MULTIPLE * plant.noise_pu + 1e-6
         sides = np.stack([np.minimum(v_pu, read_pu) > 1 + doubt_pu, np.maximum(v_pu, read_pu) < 1 - doubt_pu], axis=1)
         barred = (sides & stretch.silent[:, None, rows])[:, :, None]
@@ -144,7 +144,11 @@ class _Swings:
         self._watching[rows[wrong]] = False
 
     def _note_disturbances(self, stretch: Stretch) -> None:
-        plant, block, setting = self._plant, stretch.block, (stretch.groups, stretch.faulty, stretch.changing)
+        plant, block, setting = (
+            self._plant,
+            stretch.block,
+            (stretch.groups, stretch.standing.faulty, stretch.standing.asked_at),
+        )
         bare = stretch.voltages.bare_pu
         lowest_pu, highest_pu, last_pu = plant.network.at_devices(
             np.stack([bare.min(axis=0), bare.max(axis=0), bare[-1]])

@@ -10,7 +10,7 @@ from fairvolt.audit.tally import Tally
 from fairvolt.audit.voltage import Spells
 from fairvolt.units import Array
 
-PROMISES = ("safety", "voltage", "fairness", "durability", "fallback")
+PROMISES = ("safety", "voltage", "fairness", "durability", "fallback", "harm")
 
 
 @dataclass(frozen=True)

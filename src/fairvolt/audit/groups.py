@@ -80,6 +80,16 @@ class Groups(Partition):
         same = self.reduce(np.minimum, old.label) == self.reduce(np.maximum, old.label)
         return np.where(same & (np.r_[old.size, 0][was] == self.size), was, -1)
 
+    def likest(self, old: "Groups") -> tuple[Array, Array]:
+        """For each group, the old one that most of it comes from, or -1; and how many devices have come or gone."""
+        stayed = self.member & old.member
+        pairs, count = np.unique(self.label[stayed] * len(old) + old.label[stayed], return_counts=True)
+        most_last = np.argsort(count, kind="stable")
+        new_number, old_number = np.divmod(pairs[most_last], max(len(old), 1))
+        was, shared = np.full(len(self), -1), np.zeros(len(self), int)
+        was[new_number], shared[new_number] = old_number, count[most_last]
+        return was, self.size + np.r_[old.size, 0][was] - 2 * shared
+
 
 class Grouping:
     def __init__(self, scenario: Scenario) -> None:
@@ -109,12 +119,20 @@ class Grouping:
                     self._recent.popleft()
         return self.current
 
-    def long_with(self, bus: int, tick: int) -> Array:
-        """For each device, whether it has been in this bus's group for all of the last 10 s."""
-        stayed = np.ones(len(self.current.label), bool)
+    def long_with(self, bus: int, tick: int, excuse_ticks: Array) -> Array:
+        """For each device, whether it has been in this bus's group for long enough to be bound by its verdict.
+
+        Where groups have merged the news must cross, and that has 10 s. One that comes back alone has its excuse.
+        """
+        stayed, until = np.ones(len(self.current.label), bool), tick
         for groups in reversed(self._recent):
             if groups.tick <= tick:
-                stayed &= groups.member & (groups.label == groups.of_bus[bus])
+                group = groups.of_bus[bus]
+                had_time = np.zeros_like(stayed)
+                if group >= 0 and groups.size[group] > 1:
+                    had_time = (groups.spread(groups.size, 0) <= 1) & (tick - until >= excuse_ticks)
+                stayed &= groups.member & (groups.label == group) | had_time
+                until = groups.tick
             # Those that start with the run count as having been there from its first tick.
             if groups.tick <= max(tick - DEADLINE_TICKS, TICKS_PER_S):
                 break

@@ -11,7 +11,7 @@ from fairvolt.audit.whatif import CORNERS
 from fairvolt.grid.network import Network
 from fairvolt.scenario.model import Scenario
 from fairvolt.table import Reach
-from fairvolt.units import V_HIGH_PU, V_LOW_PU, Array
+from fairvolt.units import Array
 
 _MAX_ROUNDS = 40
 _CLOSE_RATIO = 2e-4
@@ -25,16 +25,29 @@ class LeastRatio:
 
     def __init__(self, scenario: Scenario, network: Network | None = None, margin_pu: float = 0.0) -> None:
         self._plant = plant = Plant(scenario, network)
-        self._low_pu, self._high_pu = V_LOW_PU + margin_pu, V_HIGH_PU - margin_pu
+        self._low_pu, self._high_pu = scenario.band_pu[0] + margin_pu, scenario.band_pu[1] - margin_pu
         self._buses = np.flatnonzero(scenario.buses.watched & (plant.zone_of_bus >= 0))
         self._zone = plant.zone_of_bus[self._buses]
         self._zones, number = np.unique(self._zone, return_inverse=True)
         self._by_zone = Partition(number)
         self._ratio = np.zeros(len(scenario.zones), np.float32)
 
-    def solve(self, reach: Reach, sun_kw: Array, load: Array, source_pu: Array, scale: Array | float = 1.0) -> Array:
-        """A ratio for each of the scenario's zones. `scale` is each device's rating, 0 if it is not enrolled."""
+    def solve(
+        self,
+        reach: Reach,
+        sun_kw: Array,
+        load: Array,
+        source_pu: Array,
+        scale: Array | float = 1.0,
+        heeded: Array | None = None,
+    ) -> Array:
+        """A ratio for each of the scenario's zones. `scale` is each device's rating, 0 if it is not enrolled.
+
+        With `heeded`, only those buses ask for anything.
+        """
         plant, network, ratio = self._plant, self._plant.network, self._ratio.copy()
+
+        heeded = np.ones(len(self._buses), bool) if heeded is None else heeded[self._buses]
 
         def output() -> tuple[Array, Array]:
             kw, kvar = reach.power(ratio[plant.scenario.devices.zone])
@@ -49,9 +62,9 @@ class LeastRatio:
                 v_pu = solved_pu = network.voltages(kw, kvar, load, source_pu)[self._buses]
             else:
                 v_pu = solved_pu + network.response(kw - solved_kw, kvar - solved_kvar)[self._buses]
-            if not ratio.any() and (v_pu >= self._low_pu).all() and (v_pu <= self._high_pu).all():
+            if not ratio.any() and ((v_pu >= self._low_pu) & (v_pu <= self._high_pu))[heeded].all():
                 break
-            best = self._step(ratio, v_pu.astype(np.float32))
+            best = self._step(ratio, v_pu.astype(np.float32), heeded)
             moved = abs(best - ratio[self._zones]).max(initial=0)
             ratio[self._zones] = best
             if moved < _CLOSE_RATIO:
@@ -59,13 +72,14 @@ class LeastRatio:
         self._ratio = ratio
         return ratio.copy()
 
-    def _step(self, ratio: Array, v_pu: Array) -> Array:
+    def _step(self, ratio: Array, v_pu: Array, heeded: Array) -> Array:
         below, swing = self._swings
         here = (np.clip(ratio[self._zone] - CORNERS[:-1, None], 0, 1) * swing).sum(axis=0) - v_pu
         at_least, at_most = (
             np.clip((here + np.float32(edge_pu) - below) / swing, 0, 1).sum(axis=0) - 2
             for edge_pu in (self._low_pu, self._high_pu)
         )
+        at_least[~heeded], at_most[~heeded] = -2, 2
         return nearest_zero(self._by_zone.reduce(np.maximum, at_least), self._by_zone.reduce(np.minimum, at_most))
 
     @cached_property

@@ -1,5 +1,6 @@
 """The fixed facts about a region that every rule needs, in single precision like the record."""
 
+from dataclasses import dataclass
 from functools import cached_property
 
 import numpy as np
@@ -8,13 +9,25 @@ from fairvolt.grid.distance import allowance_pu, nearest_device
 from fairvolt.grid.network import Network, build_network
 from fairvolt.scenario.model import Scenario
 from fairvolt.table import Reach, reach
-from fairvolt.units import BATTERY, KVAR_SHARE, SENSOR, SOLAR, TICK_S, V_HIGH_PU, V_LOW_PU, Array
+from fairvolt.units import BATTERY, KVAR_SHARE, SENSOR, SOLAR, TICK_S, TICKS_PER_S, V_HIGH_PU, V_LOW_PU, Array
 
 ROUNDING_PU = 1e-6
 LOW_PU, HIGH_PU = V_LOW_PU - ROUNDING_PU, V_HIGH_PU + ROUNDING_PU
 CHARGE_ERROR = 0.001  # of capacity: how far a controller's estimate may be off
+EXCUSE_TICKS = 3 * TICKS_PER_S  # and the time that a device's ramp and lag need
 
 _LAGS_TO_SETTLE = 4  # to within 2%
+
+
+@dataclass(frozen=True)
+class Point:
+    """All that the buses' voltages depend on."""
+
+    kw: Array
+    kvar: Array
+    load: Array
+    source_pu: Array
+    switches: Array
 
 
 class Plant:
@@ -33,6 +46,19 @@ class Plant:
         self.step_kw = self.ramp_kw_s * np.float32(TICK_S)
         self.rounding_kw = np.maximum(self.kva, self.kw) * np.float32(1e-5) + np.float32(1e-6)
         self.lag_s, self.noise_pu = scenario.inverters.lag_s, scenario.inverters.noise_pu
+        self.low_pu, self.high_pu = scenario.band_pu[0] - ROUNDING_PU, scenario.band_pu[1] + ROUNDING_PU
+
+    def voltages(self, point: Point) -> Array:
+        self.network.switches = point.switches.copy()
+        return self.network.voltages(point.kw, point.kvar, point.load, point.source_pu)
+
+    def side_of(self, v_pu: Array) -> Array:
+        """The way that each voltage must go to be in band."""
+        return (v_pu < self.low_pu).astype(np.int8) - (v_pu > self.high_pu)
+
+    def excess_pu(self, v_pu: Array) -> float:
+        """How far the worst of these lies outside the band; negative if all are inside."""
+        return float(max(self.low_pu - v_pu.min(), v_pu.max() - self.high_pu))
 
     def table(self, scale: Array, soc: Array, sun_kw: Array) -> Reach:
         above_kwh, below_kwh = (soc - self.soc_min) * self.kwh, (self.soc_max - soc) * self.kwh
@@ -47,6 +73,10 @@ class Plant:
         """The time that each inverter needs to get from one limit to the other."""
         span_kw = np.maximum(2 * KVAR_SHARE * self.kva, self.kw * (1 + self.is_battery)) * scale
         return span_kw / np.maximum(self.ramp_kw_s, 1e-6) + _LAGS_TO_SETTLE * self.lag_s
+
+    def excuse_ticks(self, scale: Array) -> Array:
+        """The longest that a request, a restart or a silence that is over excuses each device."""
+        return EXCUSE_TICKS + np.ceil(self.settle_s(np.maximum(scale, 1)) * TICKS_PER_S).astype(np.int64)
 
     @cached_property
     def nearest(self) -> Array:

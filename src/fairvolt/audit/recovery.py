@@ -3,6 +3,7 @@
 import numpy as np
 
 from fairvolt.audit.plant import Plant
+from fairvolt.audit.roster import loses_disks
 from fairvolt.audit.stretch import Stretch
 from fairvolt.audit.tally import Tally
 from fairvolt.scenario.model import Event
@@ -10,10 +11,6 @@ from fairvolt.units import TICKS_PER_S, Array
 
 _DEADLINE_TICKS = 30 * TICKS_PER_S
 _RECOPIED_TICKS = 60 * TICKS_PER_S  # losses further apart than this are separate ones
-
-
-def loses_disks(event: Event) -> bool:
-    return event.kind == "wipe" or (event.kind == "crash" and event.fields.get("disk", "kept") != "kept")
 
 
 class Recovery:

@@ -20,6 +20,8 @@ class Ruling:
     buses: tuple[str, ...]
     bus_count: int
     worst_pu: float
+    worst_s: float
+    held_by: str  # the source or regulator, if the verdict is "held upstream"
 
 
 class Rulings:

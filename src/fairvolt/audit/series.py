@@ -8,6 +8,7 @@ from zipfile import BadZipFile
 
 import numpy as np
 
+from fairvolt import files
 from fairvolt.audit.costs import NAIVE_PER_DEVICE_S
 from fairvolt.audit.fairness import bounds
 from fairvolt.audit.groups import Groups, Partition
@@ -149,7 +150,8 @@ def write_series(folder: Path, regions: list[Series]) -> None:
     for number, series in enumerate(regions):
         values = vars(series) | dict(zip(("group_history", "group_labels"), series.group_history, strict=True))
         arrays |= {f"{number}/{name}": value for name, value in values.items()}
-    np.savez_compressed(folder / FILE, **arrays)
+    with files.replacing_file(folder / FILE, "series", set_aside=True) as draft, draft.open("wb") as file:
+        np.savez_compressed(file, **arrays)
 
 
 def read_series(folder: Path | str) -> list[Series]:

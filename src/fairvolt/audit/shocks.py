@@ -26,9 +26,9 @@ class Shocks:
         devices, has_zone = plant.scenario.devices, np.flatnonzero(plant.zone_of_bus >= 0)
         self._bus, self._zone = np.r_[has_zone, devices.bus], np.r_[plant.zone_of_bus[has_zone], devices.zone]
 
-    def feed(self, stretch: Stretch) -> Array:
-        """(ticks, zones): whether the zone has a shock."""
-        bare, slots = stretch.voltages.bare_pu, stretch.ticks % _KEPT_TICKS
+    def feed(self, stretch: Stretch, bare: Array) -> Array:
+        """(ticks, zones): whether the zone has a shock in these voltages without control."""
+        slots = stretch.ticks % _KEPT_TICKS
         if stretch.first_tick == 0:
             self._history[:] = bare[0]
         moves = abs(np.diff(bare, axis=0, prepend=self._history[None, slots[0] - 1]))

@@ -6,8 +6,9 @@ from functools import cached_property
 import numpy as np
 
 from fairvolt.audit.groups import Groups
-from fairvolt.audit.plant import Plant
+from fairvolt.audit.plant import Plant, Point
 from fairvolt.audit.ratios import Outputs, one_row_if_steady
+from fairvolt.audit.roster import Standing
 from fairvolt.grid.block import Block
 from fairvolt.units import TICKS_PER_S, Array
 
@@ -28,7 +29,8 @@ class Voltages:
 
     solved_pu: Array  # from the recorded outputs and the weather
     judged_pu: Array  # the same, or the recorded voltage where that differs and is worse
-    bare_pu: Array  # without control
+    bare_pu: Array  # with every inverter neutral, and the switches as recorded
+    weather_pu: Array  # the same, less every step that a switch has made
     lowest_pu: Array  # (buses,) of `judged_pu`; 1 where the band does not apply
     highest_pu: Array
 
@@ -39,9 +41,7 @@ class Stretch:
     block: Block
     earlier: Block  # at least the tick before
     groups: Groups
-    faulty: Array  # these three as in Roster
-    changing: Array
-    struck: Array
+    standing: Standing
     skies: list[Sky]
     voltages: Voltages
 
@@ -86,6 +86,11 @@ class Stretch:
         """Whether a new command came into force."""
         age = self.block.command_age_ticks
         return (age <= self.before("command_age_ticks")) & (age < NO_COMMAND_AGE)
+
+    def point(self, at: int) -> Point:
+        """One tick as recorded. The outputs are copies, for a what-if to change."""
+        block = self.block
+        return Point(block.p_kw[at].copy(), block.q_kvar[at].copy(), *self.skies[at][1:], block.switches[at])
 
     def changed(self, name: str) -> Array:
         """For each device, whether a column of the record differs from the tick before these."""

@@ -9,13 +9,14 @@ from typing import Any
 
 import numpy as np
 
+from fairvolt import files
 from fairvolt.audit.costs import NAIVE_PER_DEVICE_S
 from fairvolt.audit.findings import PROMISES, Findings
 from fairvolt.audit.requests import Ledger, parse
 from fairvolt.audit.series import write_series
 from fairvolt.audit.table import headline, print_table
 from fairvolt.audit.tally import Breach, Tally
-from fairvolt.errors import InputError
+from fairvolt.audit.voltage import Extreme
 from fairvolt.units import TICKS_PER_S
 
 __all__ = ["exit_code", "print_table", "summarize", "write_summary"]
@@ -47,6 +48,8 @@ def summarize(findings: Sequence[Findings], requests: Iterable[Mapping[str, Any]
     summary |= {name: info.get(name) for name in ("scenario", "mode", "control", "seed", "hosts", "wall_s")}
     summary |= {"devices": sum(len(region.devices) for region in findings), "duration_s": ticks / TICKS_PER_S}
     summary["promises"] = {name: _promise(tally, _in_doubt(name, record)) for name, tally in tallies.items()}
+    if summary["promises"]["voltage"]["state"] == "kept" and any(region.spells.verdicts for region in findings):
+        summary["promises"]["voltage"]["state"] = "excused"
     summary |= _voltage(findings) | _fairness(findings, counts) | _messages(findings, ticks) | _effort(findings)
     summary["requests"] = {
         "sent": len(asked),
@@ -57,7 +60,11 @@ def summarize(findings: Sequence[Findings], requests: Iterable[Mapping[str, Any]
     }
     summary["restarts"] = sum(region.restarts for region in findings)
     summary["worst_charge_error"] = round(max(region.worst_charge_error for region in findings), 7)
-    summary["record"] = {"sound": not record.counts, "counts": dict(record.counts), "problems": _listed(record)}
+    summary["record"] = {
+        "sound": not record.counts,
+        "counts": dict(record.counts),
+        "problems": _listed(record.breaches),
+    }
     summary["notes"] = list(info.get("notes", []))
     for name, promise in summary["promises"].items():
         promise["detail"] = headline(name, summary)
@@ -66,15 +73,9 @@ def summarize(findings: Sequence[Findings], requests: Iterable[Mapping[str, Any]
 
 def write_summary(folder: Path | str, summary: Summary, findings: Sequence[Findings] | None = None) -> None:
     """Writes summary.json, and beside it the series of these findings."""
-    folder = Path(folder)
-    try:
-        if findings is not None:
-            write_series(folder, [region.series for region in findings])
-        draft = folder / f".{FILE}.draft"
-        draft.write_text(json.dumps(summary, indent=2) + "\n", encoding="utf-8")
-        draft.replace(folder / FILE)
-    except OSError as error:
-        raise InputError(f"cannot write {folder / FILE}: {error.strerror}") from error
+    if findings is not None:
+        write_series(Path(folder), [region.series for region in findings])
+    files.write_text(Path(folder) / FILE, json.dumps(summary, indent=2) + "\n", "summary", set_aside=True)
 
 
 def exit_code(summary: Mapping[str, Any]) -> int:
@@ -88,6 +89,8 @@ def _merged(tallies: list[Tally]) -> Tally:
     for tally in tallies:
         merged.counts += tally.counts
         merged.out_of_reach += tally.out_of_reach
+        for case in tally.undecided:
+            merged.doubt(case)
     for breach in sorted((breach for tally in tallies for breach in tally.breaches), key=_in_reach_first):
         merged.show(breach)
     return merged
@@ -97,8 +100,8 @@ def _in_reach_first(breach: Breach) -> tuple[bool, float]:
     return breach.out_of_reach is not None, breach.t_s
 
 
-def _listed(tally: Tally) -> list[dict[str, Any]]:
-    return [asdict(breach) | {"devices": [*breach.devices], "buses": [*breach.buses]} for breach in tally.breaches]
+def _listed(breaches: list[Breach]) -> list[dict[str, Any]]:
+    return [asdict(breach) | {"devices": [*breach.devices], "buses": [*breach.buses]} for breach in breaches]
 
 
 def _record(findings: Sequence[Findings], info: Mapping[str, Any]) -> Tally:
@@ -111,11 +114,11 @@ def _record(findings: Sequence[Findings], info: Mapping[str, Any]) -> Tally:
 
 
 def _in_doubt(promise: str, record: Tally) -> bool:
-    return any(promise == "voltage" or problem != "voltage disagrees" for problem in record.counts)
+    return any(promise in ("voltage", "harm") or problem != "voltage disagrees" for problem in record.counts)
 
 
 def _promise(tally: Tally, in_doubt: bool) -> dict[str, Any]:
-    broken = bool(tally.counts)
+    broken, in_doubt = bool(tally.counts), in_doubt or bool(tally.undecided)
     return {
         "kept": not broken and not in_doubt,
         "exercised": tally.exercised or broken,
@@ -123,7 +126,8 @@ def _promise(tally: Tally, in_doubt: bool) -> dict[str, Any]:
         "out_of_reach": broken and not tally.broken_in_reach,
         "counts": dict(tally.counts),
         "out_of_reach_counts": dict(tally.out_of_reach),
-        "breaches": _listed(tally),
+        "breaches": _listed(tally.breaches),
+        "undecided": _listed(tally.undecided),
     }
 
 
@@ -144,6 +148,8 @@ def _voltage(findings: Sequence[Findings]) -> Summary:
         "recovery_with_capacity_s": max(part.longest_with_capacity_s for part in spells),
         "time_to_limit_s": max((part.to_limit_s for part in spells if part.to_limit_s is not None), default=None),
         "out_of_band_bus_s": round(sum(part.out_of_band_bus_s for part in spells), 1),
+        **_extreme("v_min", min((part.lowest for part in spells), key=lambda extreme: extreme.v_pu)),
+        **_extreme("v_max", max((part.highest for part in spells), key=lambda extreme: extreme.v_pu)),
         "verdict_group_ticks": dict(sum((part.verdicts for part in spells), Counter[str]())),
         "verdicts": [
             asdict(ruling) | {"buses": [*ruling.buses], "worst_pu": round(ruling.worst_pu, 5)}
@@ -152,15 +158,22 @@ def _voltage(findings: Sequence[Findings]) -> Summary:
     }
 
 
+def _extreme(name: str, extreme: Extreme) -> Summary:
+    v_pu = round(extreme.v_pu, 5) if extreme.bus else None
+    return {f"{name}_pu": v_pu, f"{name}_bus": extreme.bus, f"{name}_s": extreme.t_s}
+
+
 def _fairness(findings: Sequence[Findings], counts: Counter[str]) -> Summary:
     shares = [region.shares for region in findings]
     ticks_to_fair = np.max([part.ticks_to_fair for part in shares], axis=0)
     crossing_s = np.max([part.crossing_s for part in shares], axis=0)
     fair, all_ticks = np.sum([(part.fair_group_ticks, part.group_ticks) for part in shares], axis=0)
+    unfair_now = np.any([part.unfair_now for part in shares], axis=0)
     cycles = np.concatenate([region.spent.battery_cycles for region in findings])
     spread = np.quantile(cycles, [0, 0.5, 1]) if len(cycles) else np.zeros(3)
     return {
         "time_to_fair_s": int(ticks_to_fair.max(initial=0)) / TICKS_PER_S,
+        "never_fair": [findings[0].zones[zone] for zone in np.flatnonzero(unfair_now)],
         "fair_share": float(np.sum(fair) / np.sum(all_ticks)) if np.any(all_ticks) else 1.0,
         "crossing_s": float(crossing_s.max(initial=0)),
         "zones": {
@@ -218,4 +231,8 @@ def _effort(findings: Sequence[Findings]) -> Summary:
         )
         for name in ("effort", "least_effort")
     )
-    return spent | {"least": least, "tap_operations": sum(region.spent.tap_operations for region in findings)}
+    return spent | {
+        "sun_kwh": round(sum(region.spent.sun_kwh for region in findings), 6),
+        "least": least,
+        "tap_operations": sum(region.spent.tap_operations for region in findings),
+    }

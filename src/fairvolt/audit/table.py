@@ -22,9 +22,17 @@ def headline(promise: str, summary: Summary) -> str:
         text = f"longest spell {summary['recovery_s']} s"
         if summary["recovery_with_capacity_s"] != summary["recovery_s"]:
             text += f" ({summary['recovery_with_capacity_s']} s where capacity suffices)"
-        return f"{text}, {summary['out_of_band_bus_s']:,} bus-seconds out of band"
+        text += f", {summary['out_of_band_bus_s']:,} bus-seconds out of band"
+        if summary.get("v_min_pu") is not None:
+            text += f", {summary['v_min_pu']:.4f} to {summary['v_max_pu']:.4f} pu"
+        excused = summary["promises"]["voltage"]["state"] == "excused"
+        return f"{', '.join(summary['verdict_group_ticks'])}: {text}" if excused else text
     if promise == "fairness":
-        return f"fair after {summary['time_to_fair_s']} s at worst, and in {summary['fair_share']:.2%} of group-seconds"
+        share = f"in {summary['fair_share']:.2%} of group-seconds"
+        if summary.get("never_fair"):
+            zones = _counted(len(summary["never_fair"]), "zone", "zones")
+            return f"time to fair: never, in {zones} still unfair at the last tick; fair {share}"
+        return f"fair after {summary['time_to_fair_s']} s at worst, and {share}"
     if promise == "durability":
         requests = summary["requests"]
         text = f"{requests['acknowledged']:,} of {requests['sent']:,} requests acknowledged"
@@ -46,7 +54,8 @@ def rows(summary: Summary) -> list[tuple[str, str, str]]:
         f" crossing time up to {summary['crossing_s']} s",
         "effort": f"{summary['kvarh']:,.1f} kvarh (least {least['kvarh']:,.1f}), battery {summary['battery_kwh']:,.1f}"
         f" kWh ({least['battery_kwh']:,.1f}),"
-        f" curtailed {summary['curtailed_kwh']:,.1f} kWh ({least['curtailed_kwh']:,.1f})",
+        f" curtailed {summary['curtailed_kwh']:,.1f} kWh ({least['curtailed_kwh']:,.1f})"
+        + (f" of {summary['sun_kwh']:,.1f}" if summary.get("sun_kwh") else ""),
     }
     if cycles["most"]:
         costs["cycles"] = (
@@ -67,7 +76,7 @@ def lines(summary: Summary) -> list[str]:
     text += [f"  {name:<11}{state.replace('broken', 'BROKEN'):<15}{figures}" for name, state, figures in rows(summary)]
     right = [verdict for verdict in summary["verdicts"] if verdict["right"]]
     if right:
-        text += ["", "Out of band for over 10 s, with a verdict that keeps the promise:"]
+        text += ["", "Out of band for over 10 s, with a verdict that excuses it:"]
         text += [_verdict(verdict) for verdict in right[:_VERDICTS_SHOWN]]
         if len(right) > _VERDICTS_SHOWN:
             text.append(f"  and {len(right) - _VERDICTS_SHOWN} more, in summary.json")
@@ -76,6 +85,8 @@ def lines(summary: Summary) -> list[str]:
             counts = ", ".join(f"{rule}: {count:,}" for rule, count in promise["counts"].items())
             reach = " Every breach is out of reach." if promise["out_of_reach"] else ""
             text += ["", f"The {name} promise is broken ({counts}).{reach}", *_first_few(promise["breaches"])]
+        elif promise.get("undecided"):
+            text += ["", f"The audit cannot decide the {name} promise:", *_first_few(promise["undecided"])]
     if not summary["record"]["sound"]:
         text += ["", "The record cannot show that the promises were kept:", *_first_few(summary["record"]["problems"])]
     remarks = [*summary["notes"], *filter(None, [summary.get("source")])]
@@ -100,8 +111,9 @@ def _counted(count: int, one: str, many: str) -> str:
 def _verdict(verdict: Summary) -> str:
     zone = f", zone {verdict['zone']}" if verdict["zone"] else ""
     buses = _counted(verdict["bus_count"], "bus", "buses")
+    holder = f" by {verdict['held_by']}" if verdict.get("held_by") else ""
     return (
-        f"  {verdict['from_s']} to {verdict['to_s']} s{zone}: {verdict['verdict']},"
+        f"  {verdict['from_s']} to {verdict['to_s']} s{zone}: {verdict['verdict']}{holder},"
         f" {buses}, worst {verdict['buses'][0]} at {verdict['worst_pu']:.4f} pu"
     )
 

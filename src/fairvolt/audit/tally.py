@@ -32,6 +32,7 @@ class Tally:
     counts: Counter[str] = field(default_factory=Counter)
     out_of_reach: Counter[str] = field(default_factory=Counter)  # of those counts, by reason
     breaches: list[Breach] = field(default_factory=list)
+    undecided: list[Breach] = field(default_factory=list)  # the first few cases that the audit could not decide
 
     @property
     def broken_in_reach(self) -> bool:
@@ -50,6 +51,10 @@ class Tally:
     def add(self, breach: Breach, times: int = 1) -> None:
         self.count(breach.rule, times, breach.out_of_reach)
         self.show(breach)
+
+    def doubt(self, case: Breach) -> None:
+        if len(self.undecided) < EXAMPLES_PER_RULE:
+            self.undecided.append(case)
 
     def show(self, breach: Breach) -> None:
         if self.wants(breach.rule, _culprit(breach), breach.out_of_reach):

@@ -1,18 +1,22 @@
 """The verdict on a group whose buses are still out of band after 10 s."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
+from fairvolt.audit.dispatch import CLOSE_TO_BEST_PU, BestDispatch
 from fairvolt.audit.groups import DEADLINE_TICKS, Grouping
-from fairvolt.audit.plant import HIGH_PU, LOW_PU, Plant
+from fairvolt.audit.plant import Plant
+from fairvolt.audit.ratios import TOLERANCE
+from fairvolt.audit.roster import NEVER, RequestExcuse
 from fairvolt.audit.shocks import SHOCK_PU
 from fairvolt.audit.stretch import SILENT_TICKS, Stretch
+from fairvolt.audit.upstream import HELD_PU, Held, Upstream
 from fairvolt.audit.whatif import WhatIf
-from fairvolt.units import TICK_S, TICKS_PER_S, V_HIGH_PU, V_LOW_PU, Array
+from fairvolt.units import TICK_S, TICKS_PER_S, Array
 
 SHORT, CONFLICT, UNCORROBORATED, BROKEN = "short of capacity", "conflict", "uncorroborated", "broken promise"
-NEW_GROUP = "new group"
+HELD, NEW_GROUP, UNDECIDED = "held upstream", "new group", "undecided"
 
 _BEHIND_THE_BEST_S = 5.0
 _LONGEST_LAPSE_TICKS = 30 * TICKS_PER_S
@@ -36,12 +40,16 @@ class Overdue:
         return self.stretch.voltages.judged_pu[self.at]
 
     @property
+    def tick(self) -> int:
+        return self.stretch.first_tick + self.at
+
+    @property
     def judged_s(self) -> float:
         """The time at which to ask what any design could have done: the deadline, or a little before now."""
         return max(DEADLINE_TICKS / TICKS_PER_S, self.elapsed_s - _BEHIND_THE_BEST_S)
 
     def is_out(self, v_pu: Array) -> Array:
-        return v_pu < LOW_PU if self.side > 0 else v_pu > HIGH_PU
+        return v_pu < self.stretch.plant.low_pu if self.side > 0 else v_pu > self.stretch.plant.high_pu
 
 
 @dataclass(frozen=True)
@@ -51,6 +59,7 @@ class Verdict:
     detail: str = ""
     devices: Array | None = None
     out_of_reach: str | None = None
+    holder: str = ""  # the source or regulator, if it is held upstream
 
 
 def buses_of(stretch: Stretch, group: int) -> Array:
@@ -59,43 +68,115 @@ def buses_of(stretch: Stretch, group: int) -> Array:
 
 class Judge:
     def __init__(self, plant: Plant, grouping: Grouping) -> None:
-        self._plant, self._grouping = plant, grouping
-        self._fixable: dict[int, bool] = {}  # by group: the linear program is solved once for each stretch
+        self._plant, self._grouping, self._upstream = plant, grouping, Upstream(plant)
+        # By group, for one stretch.
+        self._best: dict[int, BestDispatch] = {}
         self._solved: dict[int, WhatIf] = {}
+        self._held: dict[int, Held] = {}
         self._astray_until, self._rerated_until = np.full((2, len(plant.kind)), -1)
+        self._requests = RequestExcuse(len(plant.kind))
+        self._excuse_ticks = np.zeros(len(plant.kind), np.int64)
+        self._reserve_needed_at = np.full(len(plant.kind), -NEVER)
+        self._last_judged = np.full(len(plant.scenario.buses), -1)
 
-    def begin(self, stretch: Stretch) -> None:
-        self._fixable, self._solved = {}, {}
-        self._note_the_astray(stretch)
+    def begin(self, stretch: Stretch, in_spell: Array) -> None:
+        self._best, self._solved, self._held = {}, {}, {}
+        self._note_excuses(stretch, in_spell)
 
-    def _note_the_astray(self, stretch: Stretch) -> None:
+    def _note_excuses(self, stretch: Stretch, in_spell: Array) -> None:
         """A silent controller must aim by its own voltage, and a misled one cannot know better.
 
         Silence counts only as a lapse, so that a rule that never talks gains nothing by it.
         """
-        plant, silent_ticks, tick = self._plant, stretch.block.silent_ticks.max(axis=0), stretch.ticks[-1]
+        groups, standing, tick = stretch.groups, stretch.standing, stretch.ticks[-1]
+        silent_ticks = stretch.block.silent_ticks.max(axis=0)
+        self._excuse_ticks = excuse_ticks = self._plant.excuse_ticks(stretch.block.scale[-1])
         lapse = (silent_ticks >= SILENT_TICKS) & (silent_ticks <= min(_LONGEST_LAPSE_TICKS, stretch.first_tick - 3))
-        astray = stretch.faulty | (lapse & (stretch.groups.spread(stretch.groups.size, 0) > 1))
-        back_by = tick + plant.settle_s(stretch.block.scale[-1]) * TICKS_PER_S
-        rerated = stretch.changing | stretch.changed("scale")
+        astray = standing.faulty | (lapse & (groups.spread(groups.size, 0) > 1))
+        rerated = stretch.changed("scale")
+        # A stretch is up to a second, and the cause may have ended at its start.
+        back_by = stretch.first_tick + excuse_ticks
         self._astray_until[astray], self._rerated_until[rerated] = back_by[astray], back_by[rerated]
+        asked = self._requests.pending(standing) & (self._requests.used_ticks < excuse_ticks)
+        if asked.any():
+            self._rerated_until[asked] = np.maximum(self._rerated_until[asked], tick)
+            span = stretch.outputs.settled
+            lagging = asked & np.isin(groups.label, groups.of_bus[in_spell]) & ~(span.at_limit(1) | span.at_limit(-1))
+            self._requests.used_ticks += lagging.sum(axis=0)
 
-    def verdict(self, case: Overdue) -> Verdict:
-        stretch, at, side = case.stretch, case.at, case.side
+    def verdicts(self, case: Overdue) -> list[tuple[Overdue, Verdict]]:
+        """One for the buses that are held upstream, and one for the others."""
         if case.group < 0:
-            return self._without_group(case)
-        members = stretch.groups.rows(case.group)
-        # Each device has 10 s from when it joined the bus's group. One that is changing its rating is held as it is.
-        bound = self._grouping.long_with(case.buses[0], stretch.ticks[at]) & (self._rerated_until < stretch.ticks[at])
-        rows = members[bound[members]]
+            return [(case, self._without_group(case))]
+        buses = buses_of(case.stretch, case.group)
+        if not self._upstream.applies:
+            return [(case, self._verdict(case, buses))]
+        held = self._held_of(case)
+        free = buses[held.side[buses] == 0]
+        is_held, found = held.side[case.buses] == case.side, []
+        if is_held.any():
+            part = replace(case, buses=case.buses[is_held])
+            holder = self._upstream.holders.name(held.terminal[part.buses[0]])
+            found.append((part, replace(self._spares_reserve(part, free), holder=holder)))
+        if not is_held.all():
+            part = replace(case, buses=case.buses[~is_held])
+            # One that is held only without control, and is now in band, still limits what the group may do.
+            judged = buses[(held.side[buses] == 0) | (held.side[buses] != self._plant.side_of(case.v_pu[buses]))]
+            found.append((part, self._verdict(part, judged)))
+        return found
+
+    def _held_of(self, case: Overdue) -> Held:
+        if case.group not in self._held:
+            plant, block, at = self._plant, case.stretch.block, case.at
+            point, rows = case.stretch.point(at), case.stretch.groups.rows(case.group)
+            solar = rows[plant.is_solar[rows]]
+            point.kw[solar] = plant.output_kw(0 * point.kw, point.kvar, block.sun_kw[at], block.scale[at])[solar]
+            self._held[case.group] = self._upstream.held(point, rows)
+        return self._held[case.group]
+
+    def _spares_reserve(self, case: Overdue, free: Array) -> Verdict:
+        """Reserve is spent on a held bus if no other has needed it for 10 s."""
+        stretch, at, side = case.stretch, case.at, case.side
+        rows, span = stretch.groups.rows(case.group), stretch.outputs.exact
+        ratio = (span.low if side > 0 else -span.high)[at, rows]
+        # Where kW and kvar disagree, the kW decides.
+        headroom_kw = (stretch.outputs.table.inject_kw if side > 0 else stretch.outputs.table.absorb_kw)[at, rows]
+        beyond_kw = side * stretch.outputs.kw[side < 0][at, rows] - headroom_kw
+        spending = (ratio > 1 + TOLERANCE) & (beyond_kw > 0) & ~stretch.standing.faulty[rows]
+        if not spending.any() or case.tick - self._reserve_needed_at[rows].max() < DEADLINE_TICKS:
+            return Verdict(HELD, True)
+        kw = np.zeros(len(self._plant.kind))
+        kw[rows] = -side * np.maximum(beyond_kw, 0)
+        without_pu = case.v_pu[free] + self._plant.network.response(kw, 0 * kw)[free]
+        if case.is_out(without_pu - side * HELD_PU).any():
+            self._reserve_needed_at[rows] = case.tick
+            return Verdict(HELD, True)
+        detail = f"{np.count_nonzero(spending)} of {len(rows)} devices spend reserve that no other bus needs"
+        return Verdict(HELD, False, detail, rows[spending][np.argsort(-ratio[spending])])
+
+    def _bound(self, case: Overdue, members: Array) -> Array:
+        """The members that nothing excuses. The others are held as they are, like another group."""
+        stretch, tick = case.stretch, case.tick
+        bound = self._grouping.long_with(case.buses[0], tick, self._excuse_ticks) & (self._rerated_until < tick)
+        rows = members[(bound & (stretch.standing.back_at + self._excuse_ticks < tick))[members]]
+        knows = case.is_out(stretch.block.v_pu[case.at, rows]) & ~stretch.standing.faulty[rows]
+        heeding = rows[knows | (self._astray_until[rows] < tick)]
         if len(rows):
-            knows = case.is_out(stretch.block.v_pu[at, rows]) & ~stretch.faulty[rows]
-            heeding = rows[knows | (self._astray_until[rows] < stretch.ticks[at])]
-            rows = heeding if len(heeding) else rows
+            self._last_judged[case.buses] = tick
+            return heeding if len(heeding) else rows
+        # Excuses that follow each other must not leave a bus with nobody to answer for it.
+        overdue_since = tick - round(case.elapsed_s * TICKS_PER_S) + DEADLINE_TICKS
+        unjudged_ticks = tick - max(self._last_judged[case.buses].min(), overdue_since)
+        return members if unjudged_ticks > max(DEADLINE_TICKS, self._excuse_ticks[members].max()) else rows
+
+    def _verdict(self, case: Overdue, buses: Array) -> Verdict:
+        stretch, at, side = case.stretch, case.at, case.side
+        members = stretch.groups.rows(case.group)
+        rows = self._bound(case, members)
         if not len(rows):
             return Verdict(NEW_GROUP, True)
-        buses = buses_of(stretch, case.group)
-        room_pu = V_HIGH_PU - case.v_pu[buses].max() if side > 0 else case.v_pu[buses].min() - V_LOW_PU
+        v_pu = case.v_pu[buses]
+        room_pu = self._plant.high_pu - v_pu.max() if side > 0 else v_pu.min() - self._plant.low_pu
         if room_pu >= 0 and stretch.outputs.settled.at_limit(side)[at, rows].all():
             return Verdict(SHORT, True)
 
@@ -103,9 +184,7 @@ class Judge:
         behind = rows[~stretch.outputs.arriving.at_limit(side)[at, rows]]
         short = case.is_out(what_if.at_limit_pu(side)[np.searchsorted(buses, case.buses)])
         if what_if.conflict and (room_pu < SHOCK_PU or not short.all()):
-            if not self._unequal_dispatch_fixes(case, what_if):
-                return Verdict(CONFLICT, True)
-            return Verdict(CONFLICT, None, "no common ratio fixes it, but an unequal dispatch would")
+            return self._in_conflict(case, what_if)
         # A bus that the limit itself would bring in waits only for devices that a worse bus has sent there.
         if short.any() and not len(behind):
             return Verdict(SHORT, True)
@@ -131,13 +210,17 @@ class Judge:
         nearest = nearest[case.stretch.block.enrolled[case.at, nearest]]
         if not len(nearest):
             return Verdict(SHORT, True)
-        reason = "unseen" if case.stretch.struck[nearest].all() else None
+        reason = "unseen" if case.stretch.standing.struck[nearest].all() else None
         return Verdict(BROKEN, False, "no controller is running on its wires", np.unique(nearest), reason)
 
-    def _unequal_dispatch_fixes(self, case: Overdue, what_if: WhatIf) -> bool:
-        if case.group not in self._fixable:
-            self._fixable[case.group] = what_if.unequal_dispatch_fixes()
-        return self._fixable[case.group]
+    def _in_conflict(self, case: Overdue, what_if: WhatIf) -> Verdict:
+        if case.group not in self._best:
+            self._best[case.group] = BestDispatch(what_if)
+        best, excess_pu = self._best[case.group], self._plant.excess_pu(case.v_pu[what_if.buses])
+        better = best.reaches(max(-what_if.margin_pu, excess_pu - CLOSE_TO_BEST_PU))
+        if better is None:
+            return Verdict(UNDECIDED, True, "the linear program for its conflict has no solution")
+        return Verdict(CONFLICT, None if better else True)
 
     def _witnesses(self, case: Overdue, members: Array) -> Array:
         return members[case.is_out(case.stretch.block.v_pu[case.at, members])]
@@ -173,12 +256,12 @@ class Judge:
     def _unseen(self, case: Overdue, members: Array) -> bool:
         """No sound sensor of the group is out of band, and the feeder's model could not have told either."""
         stretch, nearest = case.stretch, self._plant.nearest
-        if not stretch.faulty[self._witnesses(case, members)].all():
+        if not stretch.standing.faulty[self._witnesses(case, members)].all():
             return False
         load, watchers = stretch.skies[case.at][1], nearest[case.buses]
-        uneven = np.zeros(len(stretch.faulty), bool)
+        uneven = np.zeros(len(self._plant.kind), bool)
         uneven[nearest[(load != load[self._plant.scenario.devices.bus[nearest]]) & (nearest >= 0)]] = True
-        return bool((stretch.faulty | stretch.struck | uneven)[watchers].all())
+        return bool((stretch.standing.faulty | stretch.standing.struck | uneven)[watchers].all())
 
     def _beyond_any_design(self, case: Overdue, members: Array, what_if: WhatIf) -> str | None:
         if self._unseen(case, members):

@@ -6,12 +6,23 @@ from dataclasses import dataclass
 import numpy as np
 
 from fairvolt.audit.groups import DEADLINE_TICKS, Grouping
-from fairvolt.audit.plant import HIGH_PU, LOW_PU, Plant
+from fairvolt.audit.plant import Plant
 from fairvolt.audit.rulings import Ruling, Rulings
 from fairvolt.audit.shocks import Shocks
 from fairvolt.audit.stretch import Stretch
 from fairvolt.audit.tally import Breach, Tally, names
-from fairvolt.audit.verdicts import BROKEN, CONFLICT, SHORT, UNCORROBORATED, Judge, Overdue, Verdict, buses_of
+from fairvolt.audit.verdicts import (
+    BROKEN,
+    CONFLICT,
+    HELD,
+    SHORT,
+    UNCORROBORATED,
+    UNDECIDED,
+    Judge,
+    Overdue,
+    Verdict,
+    buses_of,
+)
 from fairvolt.audit.whatif import WhatIf
 from fairvolt.units import TICKS_PER_S, Array
 
@@ -22,7 +33,14 @@ _EXACT_BREACHES = 200
 _MAX_SHORT_LISTED = 10
 _REEXAMINE_TICKS = 5 * TICKS_PER_S
 _MAX_CASES_ONCE_BROKEN = 64
-_RULES = {SHORT: "not at limit", CONFLICT: "conflict", UNCORROBORATED: "uncorroborated", BROKEN: "late"}
+_RULES = {SHORT: "not at limit", HELD: "reserve spent in vain", UNCORROBORATED: "uncorroborated", BROKEN: "late"}
+
+
+@dataclass(frozen=True)
+class Extreme:
+    v_pu: float
+    bus: str | None = None
+    t_s: float | None = None
 
 
 @dataclass(frozen=True)
@@ -31,6 +49,8 @@ class Spells:
     longest_with_capacity_s: float
     to_limit_s: float | None
     out_of_band_bus_s: float
+    lowest: Extreme
+    highest: Extreme
     rulings: list[Ruling]
     verdicts: Counter[str]  # group-ticks
 
@@ -50,24 +70,29 @@ class Voltage:
         self._commands: dict[int, tuple[Array, Array]] = {}
         self._longest_ticks = np.full(3, -1)  # of any spell, of one with capacity, and to a short group's limit
         self._out_ticks = 0
+        self._watched = np.flatnonzero(plant.scenario.buses.watched)
+        self._lowest, self._highest = Extreme(np.inf), Extreme(-np.inf)
         self._rulings = Rulings()
         self._verdicts: Counter[str] = Counter()
         self._wrong: dict[tuple[int, int], Verdict] = {}
 
     def feed(self, stretch: Stretch) -> None:
-        voltages, watched = stretch.voltages, self._plant.scenario.buses.watched
+        plant, voltages = self._plant, stretch.voltages
+        self._lowest = self._further(self._lowest, stretch, voltages.lowest_pu, -1)
+        self._highest = self._further(self._highest, stretch, voltages.highest_pu, 1)
         self.doubted, self.buses_out = np.zeros_like(self.doubted), 0
         if stretch.first_tick % _REEXAMINE_TICKS == 0 or stretch.first_tick == stretch.groups.tick:
             self._wrong = {}
-        columns = np.flatnonzero(self._open | (voltages.lowest_pu < LOW_PU) | (voltages.highest_pu > HIGH_PU))
+        columns = np.flatnonzero(
+            self._open | (voltages.lowest_pu < plant.low_pu) | (voltages.highest_pu > plant.high_pu)
+        )
         if not self.tally.exercised:
-            self.tally.exercised = bool((((voltages.bare_pu < LOW_PU) | (voltages.bare_pu > HIGH_PU)) & watched).any())
+            self.tally.exercised = bool((plant.side_of(voltages.bare_pu) * plant.scenario.buses.watched).any())
         if not len(columns):
             return
         self.tally.exercised = True
-        self._judge.begin(stretch)
-        v_pu = voltages.judged_pu.take(columns, axis=1)
-        sides = (v_pu < LOW_PU).astype(np.int8) - (v_pu > HIGH_PU)
+        self._judge.begin(stretch, columns)
+        sides = plant.side_of(voltages.judged_pu.take(columns, axis=1))
         for at, tick in enumerate(stretch.ticks.tolist()):
             out = sides[at] != 0
             self._advance(stretch, at, columns[out], sides[at, out])
@@ -86,9 +111,20 @@ class Voltage:
             max(with_capacity, 0),
             None if to_limit < 0 else to_limit,
             out_s,
+            self._lowest,
+            self._highest,
             [*self._rulings.listed],
             self._verdicts.copy(),
         )
+
+    def _further(self, old: Extreme, stretch: Stretch, extremes_pu: Array, way: int) -> Extreme:
+        if not len(self._watched):
+            return old
+        bus = self._watched[(way * extremes_pu[self._watched]).argmax()]
+        if way * extremes_pu[bus] <= way * old.v_pu:
+            return old
+        tick = stretch.first_tick + int((way * stretch.voltages.judged_pu[:, bus]).argmax())
+        return Extreme(float(extremes_pu[bus]), self._plant.scenario.buses.name[bus], tick / TICKS_PER_S)
 
     def _advance(self, stretch: Stretch, at: int, out: Array, side: Array) -> None:
         if not len(out):
@@ -139,10 +175,10 @@ class Voltage:
             if verdict is None and len(self._wrong) >= _MAX_CASES_ONCE_BROKEN:
                 self.tally.count("not examined")
                 continue
-            verdict = verdict or self._judge.verdict(case)
-            if verdict.right is False and not verdict.out_of_reach and self.tally.counts.total() > _EXACT_BREACHES:
-                self._wrong[group, side] = verdict
-            self._apply(case, verdict)
+            for part, found in [(case, verdict)] if verdict else self._judge.verdicts(case):
+                if found.right is False and not found.out_of_reach and self.tally.counts.total() > _EXACT_BREACHES:
+                    self._wrong[group, side] = found
+                self._apply(part, found)
 
     def _apply(self, case: Overdue, verdict: Verdict) -> None:
         buses, groups, tick = case.buses, case.stretch.groups, case.stretch.first_tick + case.at
@@ -150,9 +186,12 @@ class Voltage:
         worst_pu, t_s = float(case.v_pu[buses[0]]), tick / TICKS_PER_S
         bus_names = names(self._plant.scenario.buses.name, buses)
         self._short[buses] |= verdict.name == SHORT
-        self._lacking[buses] |= verdict.name == SHORT or (verdict.name == CONFLICT and verdict.right is True)
+        self._lacking[buses] |= verdict.name == SHORT or (verdict.name in (CONFLICT, HELD) and verdict.right is True)
         if verdict.name == UNCORROBORATED:
             self.doubted[verdict.devices] = True
+        if verdict.name == UNDECIDED:
+            self.tally.doubt(Breach(UNDECIDED, t_s, verdict.detail, zone, group, (), bus_names))
+            return
         if verdict.right is None:
             self._fixable_at[buses[self._fixable_at[buses] < 0]] = tick
         if verdict.right is False:
@@ -162,15 +201,14 @@ class Voltage:
                 state = f"{len(buses)} buses out of band for {case.elapsed_s:.1f} s, the worst at {worst_pu:.4f} pu"
                 devices = () if verdict.devices is None else names(self._plant.scenario.devices.name, verdict.devices)
                 crossing_s = float(groups.crossing_s[case.group]) if group else None
-                detail = f"{state}; {verdict.detail}"
+                detail = f"{state}{f', held by {verdict.holder}' * bool(verdict.holder)}; {verdict.detail}"
                 self.tally.show(
                     Breach(rule, t_s, detail, zone, group, devices, bus_names, crossing_s, verdict.out_of_reach)
                 )
         right = verdict.right is not False
         self._verdicts[verdict.name] += 1
-        self._rulings.add(
-            Ruling(verdict.name, right, zone, group, t_s, (tick + 1) / TICKS_PER_S, bus_names, len(buses), worst_pu)
-        )
+        where = zone, group, t_s, (tick + 1) / TICKS_PER_S, bus_names, len(buses)
+        self._rulings.add(Ruling(verdict.name, right, *where, worst_pu, t_s, verdict.holder))
 
     def _close(self, stretch: Stretch, at: int, ended: Array) -> None:
         if not len(ended):
@@ -192,7 +230,7 @@ class Voltage:
             own = buses[groups.of_bus[buses] == group]
             zone, title = groups.title(group) if group >= 0 else ("", "")
             t_s = int(self._fixable_at[own].min()) / TICKS_PER_S
-            detail = f"{len(own)} buses in a conflict that an unequal dispatch would fix {how}"
+            detail = f"{len(own)} buses in a conflict that an unequal dispatch would fix or ease {how}"
             self.tally.add(Breach(CONFLICT, t_s, detail, zone, title, (), names(self._plant.scenario.buses.name, own)))
             self._rulings.overturn_conflicts(zone, t_s)
 

@@ -12,13 +12,11 @@ NOISE_MULTIPLE = 3  # a window narrower than this many deviations of a sensor's 
 
 _SOLVER_PU = 1e-5
 _STILL_PU = 3e-4
-_BUSES_ADDED = 6
-_MAX_ROUNDS = 30
 
 
-def no_common_ratio(corners_pu: Array, margin_pu: float) -> bool:
+def no_common_ratio(corners_pu: Array, margin_pu: float, band_pu: tuple[float, float] = (V_LOW_PU, V_HIGH_PU)) -> bool:
     """Whether low buses ask for a higher ratio than high buses allow. `corners_pu` is (CORNERS, buses)."""
-    low, high = V_LOW_PU + margin_pu, V_HIGH_PU - margin_pu
+    low, high = band_pu[0] + margin_pu, band_pu[1] - margin_pu
     # A bus that no ratio brings in asks for the ratio that does the most for it.
     floor = np.minimum(corners_pu.max(axis=0) - _SOLVER_PU, low)
     ceiling = np.maximum(corners_pu.min(axis=0) + _SOLVER_PU, high)
@@ -33,7 +31,7 @@ def no_common_ratio(corners_pu: Array, margin_pu: float) -> bool:
 class WhatIf:
     def __init__(self, stretch: Stretch, at: int, rows: Array, buses: Array) -> None:
         self._stretch, self._at, self.rows, self.buses = stretch, at, rows, buses
-        self._margin_pu = NOISE_MULTIPLE * stretch.plant.noise_pu / 2
+        self.plant, self.margin_pu = stretch.plant, NOISE_MULTIPLE * stretch.plant.noise_pu / 2
 
     def voltages(self, kw: Array, kvar: Array) -> Array:
         """The buses' voltages once the rows have settled at these commands. Leading axes are batches."""
@@ -75,6 +73,7 @@ class WhatIf:
         if not (
             now is old._stretch
             and np.array_equal(self.rows, old.rows)
+            and np.array_equal(self.buses, old.buses)
             and np.array_equal(now.block.switches[self._at], now.block.switches[old._at])
             and abs(now.voltages.bare_pu[self._at] - now.voltages.bare_pu[old._at]).max() < _STILL_PU
         ):
@@ -89,37 +88,4 @@ class WhatIf:
 
     @cached_property
     def conflict(self) -> bool:
-        return no_common_ratio(self.corners_pu, self._margin_pu)
-
-    def unequal_dispatch_fixes(self) -> bool:
-        """Whether any commands within the devices' limits put every bus in band: a linear program.
-
-        It maximizes the least distance to the band's edges, and takes in buses as the solution pushes them out.
-        """
-        from scipy.optimize import linprog
-
-        network, count = self._stretch.plant.network, len(self.rows)
-        kw, kvar = self.commands
-        bounds = np.column_stack([np.r_[kw[0], kvar[0], -1], np.r_[kw[-1], kvar[-1], 1]]).astype(float)
-        commands, v_pu = np.zeros(2 * count), self.corners_pu[2]
-        gradients: dict[int, Array] = {}
-        for _ in range(_MAX_ROUNDS):
-            if v_pu.min() >= V_LOW_PU + self._margin_pu and v_pu.max() <= V_HIGH_PU - self._margin_pu:
-                return True
-            by_voltage = np.argsort(v_pu)
-            for place in {*by_voltage[:_BUSES_ADDED], *by_voltage[-_BUSES_ADDED:]} - gradients.keys():
-                gradients[place] = np.concatenate([per[self.rows] for per in network.sensitivity(self.buses[place])])
-            # In thousandths of a per unit, which suits the solver's tolerances.
-            slopes = 1000 * np.array(list(gradients.values()))
-            at_neutral = 1000 * v_pu[list(gradients)] - slopes @ commands
-            best = linprog(
-                np.r_[np.zeros(2 * count), -1],
-                np.column_stack([np.vstack([-slopes, slopes]), np.full(2 * len(slopes), 1000)]),
-                np.r_[at_neutral - 1000 * V_LOW_PU, 1000 * V_HIGH_PU - at_neutral],
-                bounds=bounds,
-            )
-            if best.x is None or best.x[-1] < self._margin_pu:
-                return False
-            commands = best.x[:-1]
-            v_pu = self.voltages(commands[:count], commands[count:])
-        return True
+        return no_common_ratio(self.corners_pu, self.margin_pu, self.plant.scenario.band_pu)

@@ -20,19 +20,29 @@ class Wires:
         self._plant, self._network, self._record = plant, plant.network, record
         self._agreement_pu = _BALANCED_AGREEMENT_PU if plant.scenario.circuit is None else _UNBALANCED_AGREEMENT_PU
         self._last_bare: tuple[Sky, Array, Array, Array] | None = None
+        self._switched_pu = np.zeros(len(plant.scenario.buses), np.float32)  # the sum of the switches' steps
 
     def solve(self, block: Block, skies: list[Sky]) -> Voltages:
         switched = np.flatnonzero((block.switches[1:] != block.switches[:-1]).any(axis=1)) + 1
         solved, bare = np.empty((2, len(block), len(self._plant.scenario.buses)), np.float32)
+        weather = np.empty_like(bare) if block.switches.size else bare
         for start, stop in pairwise([0, *switched, len(block)]):
-            ticks = slice(start, stop)
+            ticks, scale = slice(start, stop), one_row_if_steady(block.scale[start:stop] * block.enrolled[start:stop])
+            unswitched_pu = None
+            if self._last_bare and not np.array_equal(self._last_bare[2], block.switches[start]):
+                self._network.switches = self._last_bare[2]
+                unswitched_pu = self._bare(skies[start : start + 1], scale[:1]).reshape(-1)
             self._network.switches = block.switches[start].copy()
             _, load, source_pu = _stacked(skies[ticks])
             solved[ticks] = self._network.voltages(block.p_kw[ticks], block.q_kvar[ticks], load, source_pu)
-            bare[ticks] = self._bare(skies[ticks], one_row_if_steady(block.scale[ticks] * block.enrolled[ticks]))
+            bare[ticks] = self._bare(skies[ticks], scale)
+            if unswitched_pu is not None:
+                self._switched_pu += bare[start] - unswitched_pu
+            if weather is not bare:
+                weather[ticks] = bare[ticks] - self._switched_pu
         judged, watched = self._with_recorded(block, solved), self._plant.scenario.buses.watched
         lowest, highest = (np.where(watched, extreme(axis=0), 1) for extreme in (judged.min, judged.max))
-        return Voltages(solved, judged, bare, lowest, highest)
+        return Voltages(solved, judged, bare, weather, lowest, highest)
 
     def _bare(self, skies: list[Sky], scale: Array) -> Array:
         plant, last = self._plant, self._last_bare
@@ -49,7 +59,7 @@ class Wires:
             bare = first + np.linspace(0, 1, len(skies), dtype=np.float32)[:, None] * (final - first)
         else:
             bare = self._network.voltages(kw, np.zeros_like(kw), load, source_pu)
-        self._last_bare = skies[-1], scale[-1], self._network.switches, bare[-1]
+        self._last_bare = skies[-1], scale[-1], self._network.switches, bare.reshape(-1, bare.shape[-1])[-1]
         return bare
 
     def _with_recorded(self, block: Block, solved: Array) -> Array:

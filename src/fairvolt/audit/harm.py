@@ -1,0 +1,136 @@
+"""Promise 6: control puts no bus out of band, and spills no sun that no bus needs spilled."""
+
+from collections import deque
+from dataclasses import replace
+
+import numpy as np
+
+from fairvolt.audit.groups import DEADLINE_TICKS
+from fairvolt.audit.plant import Plant, Point
+from fairvolt.audit.roster import NEVER
+from fairvolt.audit.stretch import Stretch
+from fairvolt.audit.tally import Breach, Tally, names
+from fairvolt.audit.upstream import Upstream
+from fairvolt.units import TICKS_PER_S, Array
+
+PUSHED_PU = 0.01
+SPILLED_SHARE = 0.05
+SPILLED_TICKS = 30 * TICKS_PER_S
+
+_HELPED_PU = 1e-6
+
+
+class Harm:
+    def __init__(self, plant: Plant) -> None:
+        self.tally = Tally()
+        self._plant, self._spills = plant, _Spills(plant, self.tally)
+        self._last_shock = np.full(len(plant.scenario.zones) + 1, -NEVER)  # the last is for buses of no zone
+
+    def feed(self, stretch: Stretch, weather_shocked: Array) -> None:
+        self.tally.exercised |= stretch.commanded
+        shocks = np.where(np.pad(weather_shocked, ((0, 0), (0, 1))), stretch.ticks[:, None], self._last_shock)
+        shocks = np.maximum.accumulate(shocks)
+        self._last_shock = shocks[-1]
+        self._check_pushed(stretch, shocks)
+        self._spills.feed(stretch)
+
+    def _check_pushed(self, stretch: Stretch, last_shock: Array) -> None:
+        plant, voltages = self._plant, stretch.voltages
+        low_pu, high_pu = plant.low_pu - PUSHED_PU, plant.high_pu + PUSHED_PU
+        buses = np.flatnonzero((voltages.lowest_pu < low_pu) | (voltages.highest_pu > high_pu))
+        if not len(buses):
+            return
+        v_pu, bare_pu, zone = voltages.solved_pu[:, buses], voltages.bare_pu[:, buses], plant.zone_of_bus[buses]
+        wrong = (v_pu < low_pu) & (bare_pu >= plant.low_pu) | (v_pu > high_pu) & (bare_pu <= plant.high_pu)
+        wrong &= stretch.ticks[:, None] - last_shock[:, zone] >= DEADLINE_TICKS
+        for number in np.unique(zone[wrong.any(axis=0)]).tolist():
+            own = wrong & (zone == number)
+            at = int(own.any(axis=1).argmax())
+            worst_first = np.flatnonzero(own[at])[np.argsort(-abs(v_pu[at, own[at]] - 1))]
+            worst = worst_first[0]
+            detail = f"it is at {v_pu[at, worst]:.4f} pu, and would be at {bare_pu[at, worst]:.4f} without control"
+            title = plant.scenario.zones[number] if number >= 0 else ""
+            bus_names = names(plant.scenario.buses.name, buses[worst_first])
+            breach = Breach("pushed out of band", stretch.ticks[at].item() / TICKS_PER_S, detail, title, title)
+            self.tally.add(replace(breach, buses=bus_names), int(own.sum()))
+
+
+class _Spills:
+    """Looks back from the 30th second of a group's curtailing for a tick that needed it, which is mostly the latest."""
+
+    def __init__(self, plant: Plant, tally: Tally) -> None:
+        self._plant, self._tally, self._upstream = plant, tally, Upstream(plant)
+        self._last_right = np.full(len(plant.kind), -1)  # for each device, so that a change of groups hides nothing
+        self._recent: deque[Stretch] = deque()
+
+    def feed(self, stretch: Stretch) -> None:
+        groups, last_tick = stretch.groups, stretch.ticks[-1]
+        spilling = np.zeros((1, len(groups)), bool)
+        if stretch.active.any():
+            could_kw = self._could_kw(stretch)
+            spilled_kw = groups.reduce(np.add, (could_kw - stretch.block.p_kw) * self._plant.is_solar)
+            spilling = spilled_kw > SPILLED_SHARE * groups.reduce(np.add, could_kw) + 1e-3
+        if not spilling.any():
+            self._last_right[:] = last_tick
+            self._recent.clear()
+            return
+        self._recent.append(replace(stretch))  # a copy has none of the arrays that other rules worked out
+        while self._recent[0].first_tick + len(self._recent[0]) <= stretch.first_tick - SPILLED_TICKS:
+            self._recent.popleft()
+        last_right = np.maximum.accumulate(
+            np.where(spilling, groups.reduce(np.minimum, self._last_right), stretch.ticks[:, None])
+        )
+        overdue = stretch.ticks[:, None] - last_right >= SPILLED_TICKS
+        for group in np.flatnonzero(overdue.any(axis=0)).tolist():
+            for at in np.flatnonzero(overdue[:, group]).tolist():
+                if stretch.ticks[at] - last_right[at, group] >= SPILLED_TICKS:
+                    right = self._judge(stretch, at, group)
+                    last_right[:, group] = np.maximum(last_right[:, group], right)
+        self._last_right = np.maximum(self._last_right, groups.spread(last_right[-1], last_tick))
+
+    def _judge(self, now: Stretch, at: int, group: int) -> int:
+        """The tick from which the next 30 s count."""
+        rows, tick = now.groups.rows(group), int(now.ticks[at])
+        # Once the promise is broken only the count is at stake.
+        step = TICKS_PER_S if self._tally.counts else 1
+        for stretch in reversed(self._recent):
+            ats = np.flatnonzero((stretch.ticks <= tick) & (stretch.ticks > tick - SPILLED_TICKS))
+            for earlier in ats[::-step].tolist():
+                if not self._needless(stretch, earlier, rows):
+                    return stretch.first_tick + earlier
+        could_kw = self._could_kw(now)[at, rows]
+        share = float(((could_kw - now.block.p_kw[at, rows]) * self._plant.is_solar[rows]).sum() / could_kw.sum())
+        detail = f"for 30 s it has curtailed sun that no bus needed curtailed, now {share:.0%} of it"
+        self._tally.add(Breach("needless curtailment", tick / TICKS_PER_S, detail, *now.groups.title(group)))
+        return tick
+
+    def _could_kw(self, stretch: Stretch) -> Array:
+        """What each solar inverter would give if it were neutral."""
+        plant, block = self._plant, stretch.block
+        return np.minimum(block.sun_kw, plant.kva * stretch.scale) * (plant.is_solar & block.enrolled)
+
+    def _needless(self, stretch: Stretch, at: int, rows: Array) -> bool:
+        """Solar curtails when told to, and when its rating needs room for kvar. Either may be needless."""
+        plant, block = self._plant, stretch.block
+        solar = rows[plant.is_solar[rows]]
+        could_kw, kva = self._could_kw(stretch)[at, solar], (plant.kva * block.scale[at])[solar]
+        given_kw, kvar = block.p_kw[at, solar], block.q_kvar[at, solar]
+        beside_kvar_kw = np.minimum(could_kw, np.sqrt(np.maximum(kva**2 - kvar**2, 0)))
+        room_kvar = np.sqrt(np.maximum(kva**2 - could_kw**2, 0))
+        cases = [(beside_kvar_kw, kvar), (could_kw, np.clip(kvar, -room_kvar, room_kvar))]
+        for kw, new_kvar in cases[: 1 + bool((beside_kvar_kw < could_kw).any())]:
+            if (kw - given_kw).sum() > SPILLED_SHARE * could_kw.sum():
+                point = stretch.point(at)
+                point.kw[solar], point.kvar[solar] = kw, new_kvar
+                if not self._helps_a_bus(stretch, at, point, rows):
+                    return True
+        return False
+
+    def _helps_a_bus(self, stretch: Stretch, at: int, uncurtailed: Point, rows: Array) -> bool:
+        plant = self._plant
+        v_pu = plant.voltages(uncurtailed)
+        side = plant.side_of(v_pu) * plant.scenario.buses.watched
+        helped = side * (stretch.voltages.solved_pu[at] - v_pu) > _HELPED_PU
+        if helped.any() and self._upstream.applies:
+            helped &= self._upstream.held(uncurtailed, rows).side != side
+        return bool(helped.any())
