@@ -48,7 +48,7 @@ def play(scenario, ratio=steps(), silent=steps(), down=steps(), commit=steps(), 
     for tick in range(scenario.ticks):
         t_s, measured = tick / 10, grid.step()
         moved_kwh = measured["in_kwh"] * devices.efficiency - measured["out_kwh"] / devices.efficiency
-        soc = devices.soc + moved_kwh / devices.kwh
+        soc = devices.soc + moved_kwh / np.maximum(devices.kwh, 1e-9)
         room_kwh = (soc - devices.soc_min) * devices.kwh, (devices.soc_max - soc) * devices.kwh
         table = reach(devices.kind, devices.kva * scale, devices.kw * scale, *room_kwh, measured["sun_kw"])
         commands, reports = np.zeros(count, COMMAND), np.zeros(count, REPORT)

@@ -105,7 +105,7 @@ def test_a_battery_held_by_its_floor_counts_as_at_its_limit():
     assert state(audit(feeder(load(1, 4.5), duration_s=16, battery={"soc": 0.11}), ratio=ratio), "voltage") == "broken"
 
 
-def test_a_restarted_controller_has_ten_seconds_of_its_own():
+def test_a_restarted_controller_has_three_seconds_and_its_ramp():
     line = feeder(load(1, 4.5), event(12, "crash", devices=[0], down_s=4.0), duration_s=30)
     script = {"down": steps((12, [1, 0, 0, 0]), (16, 0)), "epoch": steps((16, [1, 0, 0, 0]))}
     assert state(audit(line, ratio=steps((1, 2), (16, [0, 2, 2, 2]), (23, 2)), **script), "voltage") == "excused"

@@ -4,9 +4,9 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fairvolt.audit.plant import Plant
+from fairvolt.audit.plant import EXCUSE_TICKS, Plant
 from fairvolt.audit.ratios import LATE_TICKS, TOLERANCE, Span
-from fairvolt.audit.roster import RequestExcuse
+from fairvolt.audit.roster import NEVER, RequestExcuse
 from fairvolt.audit.stretch import Stretch
 from fairvolt.units import TICKS_PER_S, Array
 
@@ -27,8 +27,12 @@ class Excuses:
         self._last_away = np.full(count, -1)
         self._by_silence = np.zeros(count, bool)
         self._requests = RequestExcuse(count)
+        self._joined_at = np.full(count, -NEVER)
         # A device that looks back may still be drifting out, through its inverter's lag.
         self._stay_ticks = LATE_TICKS + round(2 * plant.lag_s * TICKS_PER_S)
+
+    def note_joined(self, joined: Array, tick: int) -> None:
+        self._joined_at[joined] = tick
 
     def clear(self) -> None:
         """Every output is neutral, so nobody has anywhere to come back from."""
@@ -39,7 +43,9 @@ class Excuses:
         cause = stretch.silent | (scale != stretch.before("scale")) | standing.faulty | doubted
         excuse_ticks = self._plant.excuse_ticks(scale[-1])
         asked = self._requests.pending(standing) & (self._requests.used_ticks < excuse_ticks)
-        restart_until = standing.back_at + excuse_ticks
+        # A restarted device joins with its first command, but its excuse runs from its start.
+        restarted = self._joined_at - standing.back_at <= EXCUSE_TICKS + 1
+        restart_until = np.where(restarted, standing.back_at, self._joined_at) + excuse_ticks
         busy = groups.spread(groups.reduce(np.maximum, stretch.active), False)
         self._until[~busy] = -1
         running_on = np.maximum(self._until, restart_until) >= stretch.first_tick

@@ -103,8 +103,9 @@ class Fairness:
         was[moved > np.maximum(_FEW * groups.size, 1)] = -1
         self._clocks = clocks = np.concatenate([self._clocks, fresh])[was]
         churned = (was >= 0) & (moved > 0)
-        clocks["first_churn"][churned & (tick - clocks["last_churn"] > 2 * SETTLE_TICKS)] = tick
+        clocks["first_churn"][churned & (tick - clocks["last_churn"] > SETTLE_TICKS)] = tick
         clocks["last_churn"][churned] = tick
+        self._excuses.note_joined(groups.spread(churned, False) & (self._groups.label != groups.spread(was, -1)), tick)
         put_off = churned & (tick - clocks["first_churn"] <= SETTLE_TICKS)
         clocks["since"][put_off], clocks["last_fair"][put_off] = tick, tick - 1
         self._groups, self._powered = groups, groups.reduce(np.add, (self._plant.kva > 0).astype(int))

@@ -52,7 +52,8 @@ class Harm:
             title = plant.scenario.zones[number] if number >= 0 else ""
             bus_names = names(plant.scenario.buses.name, buses[worst_first])
             breach = Breach("pushed out of band", stretch.ticks[at].item() / TICKS_PER_S, detail, title, title)
-            self.tally.add(replace(breach, buses=bus_names), int(own.sum()))
+            unseen = stretch.standing.faulty[plant.nearest[buses[own.any(axis=0)]]].all() and number >= 0
+            self.tally.add(replace(breach, buses=bus_names, out_of_reach="unseen" if unseen else None), int(own.sum()))
 
 
 class _Spills:
@@ -67,8 +68,9 @@ class _Spills:
         groups, last_tick = stretch.groups, stretch.ticks[-1]
         spilling = np.zeros((1, len(groups)), bool)
         if stretch.active.any():
-            could_kw = self._could_kw(stretch)
-            spilled_kw = groups.reduce(np.add, (could_kw - stretch.block.p_kw) * self._plant.is_solar)
+            # A misled device must do what the voltage promise asks of one that alone sees a high bus.
+            could_kw, sound_solar = self._could_kw(stretch), self._plant.is_solar & ~stretch.standing.faulty
+            spilled_kw = groups.reduce(np.add, (could_kw - stretch.block.p_kw) * sound_solar)
             spilling = spilled_kw > SPILLED_SHARE * groups.reduce(np.add, could_kw) + 1e-3
         if not spilling.any():
             self._last_right[:] = last_tick
@@ -112,25 +114,33 @@ class _Spills:
     def _needless(self, stretch: Stretch, at: int, rows: Array) -> bool:
         """Solar curtails when told to, and when its rating needs room for kvar. Either may be needless."""
         plant, block = self._plant, stretch.block
-        solar = rows[plant.is_solar[rows]]
-        could_kw, kva = self._could_kw(stretch)[at, solar], (plant.kva * block.scale[at])[solar]
-        given_kw, kvar = block.p_kw[at, solar], block.q_kvar[at, solar]
+        solar = plant.is_solar & block.enrolled[at] & ~stretch.standing.faulty
+        could_kw, kva, kvar = self._could_kw(stretch)[at], plant.kva * block.scale[at], block.q_kvar[at]
         beside_kvar_kw = np.minimum(could_kw, np.sqrt(np.maximum(kva**2 - kvar**2, 0)))
         room_kvar = np.sqrt(np.maximum(kva**2 - could_kw**2, 0))
         cases = [(beside_kvar_kw, kvar), (could_kw, np.clip(kvar, -room_kvar, room_kvar))]
-        for kw, new_kvar in cases[: 1 + bool((beside_kvar_kw < could_kw).any())]:
-            if (kw - given_kw).sum() > SPILLED_SHARE * could_kw.sum():
-                point = stretch.point(at)
-                point.kw[solar], point.kvar[solar] = kw, new_kvar
-                if not self._helps_a_bus(stretch, at, point, rows):
-                    return True
+        own = rows[solar[rows]]
+        for kw, new_kvar in cases[: 1 + bool((beside_kvar_kw < could_kw)[own].any())]:
+            if (kw - block.p_kw[at])[own].sum() <= SPILLED_SHARE * could_kw[rows].sum():
+                continue
+            point = stretch.point(at)
+            point.kw[own], point.kvar[own] = kw[own], new_kvar[own]
+            if self._helped(stretch, at, point, rows).any():
+                continue
+            # Islands that hold a bus together could each be spared alone, and cannot know it.
+            others = np.flatnonzero(solar & (kw > point.kw + 10 * plant.rounding_kw))
+            point = replace(point, kw=np.where(solar, kw, point.kw), kvar=np.where(solar, new_kvar, point.kvar))
+            own_buses = plant.zone_of_bus == plant.scenario.devices.zone[rows[0]]
+            if not (len(others) and self._helped(stretch, at, point, np.r_[rows, others])[own_buses].any()):
+                return True
         return False
 
-    def _helps_a_bus(self, stretch: Stretch, at: int, uncurtailed: Point, rows: Array) -> bool:
+    def _helped(self, stretch: Stretch, at: int, uncurtailed: Point, rows: Array) -> Array:
+        """The buses that would be out of band without the curtailment of these rows, and are not held upstream."""
         plant = self._plant
         v_pu = plant.voltages(uncurtailed)
         side = plant.side_of(v_pu) * plant.scenario.buses.watched
         helped = side * (stretch.voltages.solved_pu[at] - v_pu) > _HELPED_PU
         if helped.any() and self._upstream.applies:
             helped &= self._upstream.held(uncurtailed, rows).side != side
-        return bool(helped.any())
+        return helped

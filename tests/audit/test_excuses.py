@@ -1,0 +1,49 @@
+"""Whatever excuses a device does so for 3 s and the 4 s that these inverters need, and no longer."""
+
+import pytest
+from audit_runs import EVERY_DEVICE, audit, broken, feeder, first_breach, load, state, steps
+from tiny_grids import event
+
+from fairvolt.audit.table import lines
+
+FIRST_BEHIND = [0.3, 0.5, 0.5, 0.5]
+
+
+@pytest.mark.parametrize("kind", ["capacity", "retire"])
+def test_a_request_that_is_never_answered(kind):
+    asked = [event(at_s, kind, devices=EVERY_DEVICE, scale=0.99) for at_s in range(2, 40, 5)]
+    assert first_breach(audit(feeder(load(1, 2.4), *asked, duration_s=14)), "voltage")["t_s"] == 11
+    summary = audit(feeder(*asked, duration_s=40), ratio=steps((0, FIRST_BEHIND)))
+    assert first_breach(summary, "fairness")["t_s"] == 30.2
+
+
+def test_a_request_that_arrives_late_still_has_its_excuse():
+    line = feeder(event(5, "capacity", devices=[0], scale=0.5), duration_s=45)
+    assert first_breach(audit(line, ratio=steps((0, 0.5), (35, FIRST_BEHIND))), "fairness")["t_s"] == pytest.approx(
+        35 + 7, abs=0.5
+    )
+
+
+@pytest.mark.parametrize(("down_s", "due_s"), [(0.2, 30.2), (3, 77.9)])
+def test_a_device_that_keeps_restarting_does_not_keep_fairness_from_being_due(down_s, due_s):
+    times_s = range(20, 100, 25)
+    line = feeder(*(event(at_s, "crash", devices=[3], down_s=down_s) for at_s in times_s), duration_s=100)
+    script = {
+        "down": lambda t_s: [0, 0, 0, any(at_s <= t_s < at_s + down_s for at_s in times_s)],
+        "epoch": lambda t_s: [0, 0, 0, sum(at_s <= t_s for at_s in times_s)],
+    }
+    summary = audit(line, ratio=steps((0, FIRST_BEHIND)), **script)
+    assert first_breach(summary, "fairness")["t_s"] == pytest.approx(due_s, abs=0.4)
+    assert state(audit(line, ratio=steps((0, 0.5)), **script), "fairness") == "kept"
+
+
+def test_a_fleet_that_keeps_restarting_still_answers_for_its_buses():
+    summary = audit(feeder(load(1, 2.4), duration_s=30), epoch=lambda t_s: int(t_s // 4))
+    assert broken(summary, "voltage") == {"late"}
+
+
+def test_a_zone_that_stays_unfair_is_never_fair():
+    summary = audit(feeder(duration_s=20), ratio=steps((0, FIRST_BEHIND)))
+    assert summary["never_fair"] == ["z0"]
+    assert "time to fair: never" in "".join(lines(summary))
+    assert audit(feeder(duration_s=20), ratio=steps((0, FIRST_BEHIND), (9, 0.5)))["never_fair"] == []

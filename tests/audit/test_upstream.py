@@ -1,0 +1,79 @@
+from dataclasses import replace
+
+import pytest
+from audit_runs import audit, broken, first_breach, state, steps
+from tiny_grids import event
+
+from fairvolt.audit.table import lines
+from fairvolt.opendss.importer import FleetOrder, import_feeder
+
+FEEDER = """
+new circuit.test basekv=12.47 pu={source_pu} mvasc3=2000 mvasc1=2100
+new line.trunk bus1=sourcebus bus2=mid r1=0.6 x1=0.5 r0=1.1 x0=1.5 length={trunk}
+new transformer.reg phases=1 buses=[mid.1 out.1] kvs=[7.2 7.2] kvas=[3000 3000] xhl=0.1
+{control}
+new line.far phases=1 bus1=out.1 bus2=far.1 r1=1 x1=1 r0=1 x0=1 length={far}
+new load.home bus1=far.1 phases=1 kv=7.2 kw=100 pf=.95
+set voltagebases=[12.47]
+calcvoltagebases
+"""
+REGULATOR = "new regcontrol.reg transformer=reg winding=2 vreg={} band=2 ptratio=60 delay=5 tapdelay=1"
+
+TAPS_UP_THEN_PUSH = steps((1, -0.6), (25, 0.6))
+
+
+@pytest.fixture
+def feeder(tmp_path):
+    pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
+
+    def build(source_pu=1.0, set_v=None, trunk=0.1, far=0.1, events=(), duration_s=14, solar=1.0):
+        control = REGULATOR.format(set_v) if set_v else ""
+        (tmp_path / "master.dss").write_text(FEEDER.format(source_pu=source_pu, control=control, trunk=trunk, far=far))
+        scenario = import_feeder(tmp_path / "master.dss", FleetOrder(solar=2, batteries=0, solar_kw=100)).scenario
+        return replace(scenario, events=tuple(events), duration_s=duration_s, solar=solar)
+
+    return build
+
+
+def holders(summary):
+    return {(verdict["verdict"], verdict["held_by"], verdict["right"]) for verdict in summary["verdicts"]}
+
+
+@pytest.mark.parametrize(
+    ("settings", "holder"),
+    [({"source_pu": 1.056}, "source sourcebus.1"), ({"set_v": 128.5, "trunk": 5}, "regulator reg")],
+)
+def test_a_held_bus_is_excused_only_while_no_reserve_is_spent_on_it(feeder, settings, holder):
+    scenario = feeder(**settings)
+    summary = audit(scenario, ratio=steps((0, -0.3)))
+    assert (state(summary, "voltage"), holders(summary)) == ("excused", {("held upstream", holder, True)})
+    assert f"held upstream by {holder}" in "".join(lines(summary))
+    assert summary["least"]["curtailed_kwh"] == summary["least"]["kvarh"] == 0
+    assert broken(audit(scenario, ratio=steps((0, -1.3))), "voltage") == {"reserve spent in vain"}
+
+
+def test_curtailing_for_a_held_bus_is_harm(feeder):
+    assert broken(audit(feeder(1.056, duration_s=35), ratio=steps((0, -2))), "harm") == {"needless curtailment"}
+
+
+def test_a_bus_that_the_sun_lifts_is_not_held(feeder):
+    assert broken(audit(feeder(1.045, far=5)), "voltage") == {"late"}
+
+
+def test_the_night_does_not_make_a_far_bus_held(feeder):
+    assert broken(audit(feeder(0.96, far=8, solar=0.0)), "voltage") == {"late"}
+
+
+def test_taps_that_control_winds_up_are_no_weather_and_do_not_raise_the_least(feeder):
+    scenario = feeder(set_v=122, trunk=60, duration_s=40)
+    summary = audit(scenario, ratio=TAPS_UP_THEN_PUSH)
+    assert summary["tap_operations"] > 3
+    assert 25 < first_breach(summary, "harm")["t_s"] < 35
+    assert summary["least"] == audit(scenario)["least"]
+
+
+def test_a_shock_of_the_weather_still_counts_beside_a_regulator(feeder):
+    scenario = feeder(set_v=122, trunk=60, duration_s=30)
+    every = {"buses": range(len(scenario.buses)), "devices": range(2)}
+    shocked = replace(scenario, events=(event(24, "solar", to=0.5, **every),))
+    assert state(audit(shocked, ratio=TAPS_UP_THEN_PUSH), "harm") == "kept"
