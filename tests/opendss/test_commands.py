@@ -201,3 +201,19 @@ def test_an_edited_scenario_runs_without_opendss_and_opendss_confirms_it(master,
     capsys.readouterr()
     assert fairvolt("replay", record, "--master", moved) == 1
     assert "extra at 7.0 s" in capsys.readouterr().out
+
+
+@pytest.mark.parametrize("name", ["devices.csv", "scenario.toml", "noon/scenario.toml", "links.csv"])
+def test_a_second_import_replaces_only_what_nobody_has_touched(master, tmp_path, capsys, name):
+    path, out = master(LOADS), tmp_path / "out"
+    assert fairvolt("import", path, "--out", out, "--solar", 6, "--links", "nearest") == 0
+    (out / "notes.txt").write_text("mine")
+    assert fairvolt("import", path, "--out", out, "--solar", 9, "--band", 0.9, 1.1, "--regulators", "member") == 0
+    noon = load_scenario(out / "noon")
+    assert (len(noon.devices), noon.band_pu, noon.regulators.control) == (9, (0.9, 1.1), "member")
+    with (out / name).open("a") as file:
+        file.write("\n")
+    before = contents(out)
+    assert fairvolt("import", path, "--out", out, "--solar", 12) == 2
+    assert name in capsys.readouterr().err
+    assert contents(out) == before and before[out / "notes.txt"] == b"mine"

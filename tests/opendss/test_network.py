@@ -140,3 +140,33 @@ def test_a_collapsing_feeder_still_has_voltages(scenario):
     kva = scenario.devices.kva
     v_pu = build_network(scenario).voltages(-8 * kva, -4 * kva, *weather(scenario, 5))
     assert 0.05 < v_pu.min() < 0.7
+
+
+def assert_same_moves(ours, theirs):
+    moves, their_moves = np.flatnonzero(np.diff(ours)), np.flatnonzero(np.diff(theirs))
+    assert len(moves) >= 2
+    assert ours[moves + 1].tolist() == theirs[their_moves + 1].tolist()
+    assert np.abs(moves - their_moves).max() <= 2
+
+
+def test_a_capacitor_of_several_steps_has_no_dead_time(imported):
+    body = REGULATED.format(regulator="enabled=no", capacitor="type=kvar onsetting=700 offsetting=200")
+    scenario = imported(body.replace("kvar=600 states=[0]", "numsteps=2 kvar=[300 300] states=[0 0]")).scenario
+    ours, theirs = switching(scenario, np.repeat([1.0, 2.0, 0.2, 2.0], [50, 700, 200, 1000]))
+    assert_same_moves(ours[:, 0], theirs[:, 0])
+
+
+@pytest.mark.parametrize("sensing", ["ptphase=max", "ptphase=min", "ptphase=3", "ptphase=3 bus=far"])
+def test_a_ganged_regulators_voltage_limit_watches_the_phase_that_opendss_does(imported, sensing):
+    scenario = imported(f"""
+        new transformer.reg buses=[end out] kvs=[12.47 12.47] kvas=[5000 5000] xhl=0.1
+        new regcontrol.reg transformer=reg winding=2 vreg=124 band=2 ptratio=60 ctprim=30 r=12 x=3 vlimit=125
+        ~ delay=4.95 tapdelay=0.95 {sensing}
+        new line.far bus1=out bus2=far linecode=wire length=6 units=km
+        new load.a bus1=far.1 phases=1 kv=7.2 kw=260 vminpu=.7
+        new load.b bus1=far.2 phases=1 kv=7.2 kw=50 vminpu=.7
+        new load.c bus1=far.3 phases=1 kv=7.2 kw=120 vminpu=.7
+    """).scenario
+    ours, theirs = switching(scenario, np.repeat([1.0, 0.8], [300, 300]))
+    for settled in (slice(200, 300), slice(500, 600)):  # both hunt at the limit, each to its own beat
+        assert set(ours[settled, 0]) == set(theirs[settled, 0])

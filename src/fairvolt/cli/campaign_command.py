@@ -3,16 +3,20 @@
 import argparse
 import json
 import os
-import sys
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import asdict
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TextIO
 
+from fairvolt import files
 from fairvolt.control.rules import DEFAULT_RULE, rule_names
 from fairvolt.errors import InputError
+from fairvolt.launch.campaign import FAMILIES
+from fairvolt.progress import Progress
 from fairvolt.scenario.limits import MAX_SEED
+from fairvolt.scenario.model import REGULATOR_CONTROLS
 
 if TYPE_CHECKING:
     from fairvolt.launch.campaign.run import Outcome
@@ -27,6 +31,8 @@ def configure(parser: argparse.ArgumentParser) -> None:
     add("--count", type=int, default=20, metavar="N", help="how many seeds (default: 20)")
     add("--jobs", type=int, metavar="N", help="scenarios to run at once (default: one for each core)")
     add("--control", default=DEFAULT_RULE, metavar="NAME", help=f"{', '.join(rule_names())} (default: {DEFAULT_RULE})")
+    add("--family", choices=FAMILIES, default=FAMILIES[0], help=f"the kind of scenario (default: {FAMILIES[0]})")
+    add("--regulators", choices=REGULATOR_CONTROLS, help="on feeders (default: own for even seeds, member for odd)")
     add("--results", type=Path, metavar="FILE", help="write each seed's traits and summary, a line of JSON each")
     add("--list", action="store_true", help="only print each seed's traits")
     add("--write", type=Path, metavar="DIR", help="only write the first seed's scenario to this new folder")
@@ -34,7 +40,6 @@ def configure(parser: argparse.ArgumentParser) -> None:
 
 def main(args: argparse.Namespace) -> int:
     from fairvolt.launch.campaign.draw import draw_case
-    from fairvolt.scenario.write import refuse_to_overwrite, write_scenario
 
     if not 1 <= args.count <= _MOST_SEEDS:
         raise InputError(f"--count: must be from 1 to {_MOST_SEEDS:,}, not {args.count}")
@@ -42,49 +47,78 @@ def main(args: argparse.Namespace) -> int:
     if min(seeds) < 0 or max(seeds) > MAX_SEED:
         raise InputError(f"seeds must be from 0 to {MAX_SEED}")
     if args.write:
-        refuse_to_overwrite(args.write)
-        case = draw_case(seeds[0])
-        write_scenario(case.scenario, args.write)
-        print(f"wrote seed {seeds[0]} to {args.write}: {' '.join(case.traits)}")
+        _write(seeds[0], args)
         return 0
     if args.list:
         for seed in seeds:
-            case = draw_case(seed)
+            case = draw_case(seed, args.family, args.regulators)
             print(f"seed {seed}: {len(case.scenario.devices)} devices; {' '.join(case.traits)}")
         return 0
-    try:
-        results = open(args.results or os.devnull, "w", encoding="utf-8")  # noqa: SIM115
-    except OSError as error:
-        raise InputError(f"{args.results}: {error.strerror}") from None
-    with results:
-        return _run(seeds, args.control, args.jobs, results)
+    with _results_file(args.results) as results:
+        return _run(seeds, args, results)
 
 
-def _run(seeds: Sequence[int], control: str, jobs: int | None, results: TextIO) -> int:
+def _write(seed: int, args: argparse.Namespace) -> None:
+    from fairvolt.launch.campaign.draw import draw_case
+    from fairvolt.launch.campaign.feeders import SCRIPT_FILE, with_master
+    from fairvolt.scenario.write import new_folder, write_scenario
+
+    with new_folder(args.write) as draft:
+        case = draw_case(seed, args.family, args.regulators)
+        scenario = case.scenario
+        if case.script:
+            (draft / SCRIPT_FILE).write_text(case.script, encoding="utf-8")
+            scenario = with_master(scenario, args.write.resolve() / SCRIPT_FILE)
+        write_scenario(scenario, draft)
+    print(f"wrote seed {seed} to {args.write}: {' '.join(case.traits)}")
+
+
+@contextmanager
+def _results_file(path: Path | None) -> Iterator[TextIO]:
+    """The seeds that were finished are kept, however the campaign ends."""
+    failure = None
+    with (
+        files.replacing_file(path or Path(os.devnull), "campaign result") as draft,
+        draft.open("w", encoding="utf-8") as results,
+    ):
+        try:
+            yield results
+        except BaseException as error:
+            if path is None or not results.seekable() or not results.tell():
+                raise
+            failure = error
+    if failure:
+        raise failure
+
+
+def _run(seeds: Sequence[int], args: argparse.Namespace, results: TextIO) -> int:
     from fairvolt.launch.campaign.run import run_campaign
 
     tried, failed, broken = Counter[str](), Counter[str](), Counter[str]()
     passed = out_of_reach = 0
-    for done, outcome in enumerate(run_campaign(seeds, control, jobs), 1):
-        print(json.dumps(asdict(outcome)), file=results, flush=True)
-        tried.update(outcome.traits)
-        broken.update(outcome.broken)
-        passed += not outcome.broken and not outcome.out_of_reach
-        out_of_reach += not outcome.broken and bool(outcome.out_of_reach)
-        if outcome.broken:
-            failed.update(outcome.traits)
-        if outcome.broken or outcome.out_of_reach:
-            print(_describe(outcome), flush=True)
-        if sys.stderr.isatty():
-            print(f"{done} of {len(seeds)}", end="\r", file=sys.stderr, flush=True)
+    with Progress("Campaign", len(seeds)) as progress:
+        for outcome in run_campaign(seeds, args.control, args.jobs, args.family, args.regulators):
+            print(json.dumps({"family": args.family, **asdict(outcome)}), file=results, flush=True)
+            tried.update(outcome.traits)
+            broken.update(outcome.broken)
+            passed += not outcome.broken and not outcome.out_of_reach
+            out_of_reach += not outcome.broken and bool(outcome.out_of_reach)
+            if outcome.broken:
+                failed.update(outcome.traits)
+            if outcome.broken or outcome.out_of_reach:
+                progress.clear()
+                print(_describe(outcome), flush=True)
+            progress.advance()
     if failed:
         worst_first = sorted(failed, key=lambda trait: -failed[trait] / tried[trait])
         print("\nfailed, by trait: " + ", ".join(f"{trait} {failed[trait]}/{tried[trait]}" for trait in worst_first))
         print("failed, by promise: " + ", ".join(f"{name} {count}" for name, count in broken.most_common()))
-        print("to look into a seed: fairvolt campaign SEED --write DIR, then fairvolt simulate DIR --out RECORD")
+        options = f" --family {args.family}" * (args.family != FAMILIES[0])
+        options += f" --regulators {args.regulators}" * bool(args.regulators)
+        print(f"to look into a seed: fairvolt campaign SEED{options} --write DIR, then simulate DIR --out RECORD")
     if out_of_reach:
         print(f"{out_of_reach} missed only deadlines that the audit shows to be out of reach for any design")
-    print(f"{passed} of {len(seeds)} scenarios kept every promise under {control}")
+    print(f"{passed} of {len(seeds)} scenarios kept every promise under {args.control}")
     return int(bool(broken))
 
 

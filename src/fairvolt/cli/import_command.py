@@ -8,6 +8,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from fairvolt.errors import InputError
+from fairvolt.files import Claim
 from fairvolt.scenario.model import REGULATOR_CONTROLS, RegulatorSettings
 
 _NOTE_WIDTH = 220
@@ -60,7 +61,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
 def main(args: argparse.Namespace) -> int:
     from fairvolt.commissioning.preflight.checks import warn
     from fairvolt.opendss.accuracy import TOLERANCE_PU, compare_with_opendss
-    from fairvolt.opendss.folder import NOTES_FILE, write_folder
+    from fairvolt.opendss.folder import FILES, NOTES_FILE, write_folder
     from fairvolt.opendss.importer import FleetOrder, import_feeder
     from fairvolt.opendss.zoning import with_links_across_zones, with_zones_split_at_regulators
     from fairvolt.scenario.load import load_scenario
@@ -68,18 +69,17 @@ def main(args: argparse.Namespace) -> int:
 
     _check(args)
     order = FleetOrder(args.solar, args.batteries, args.solar_kw, args.seed, args.place_at == "all")
-    imported = import_feeder(args.master, order, args.coordinates)
-    scenario = replace(imported.scenario, regulators=RegulatorSettings(args.regulators))
-    if args.band:
-        scenario = replace(scenario, band_pu=tuple(args.band))
-    if args.zones == "section":
-        scenario = with_zones_split_at_regulators(scenario)
-    if args.links == "nearest":
-        scenario = with_links_across_zones(scenario)
-    try:
-        write_folder(scenario, imported.notes, args.out, keep_links=args.links == "nearest")
-    except OSError as error:
-        raise InputError(f"{error.filename or args.out}: {error.strerror}") from None
+    with Claim(args.out, FILES) as claim:
+        imported = import_feeder(args.master, order, args.coordinates)
+        scenario = replace(imported.scenario, regulators=RegulatorSettings(args.regulators))
+        if args.band:
+            scenario = replace(scenario, band_pu=tuple(args.band))
+        if args.zones == "section":
+            scenario = with_zones_split_at_regulators(scenario)
+        if args.links == "nearest":
+            scenario = with_links_across_zones(scenario)
+        with claim.replacing() as draft:
+            write_folder(scenario, imported.notes, draft, keep_links=args.links == "nearest")
     buses, devices = scenario.buses, scenario.devices
     assert scenario.circuit is not None
     print(
@@ -132,7 +132,7 @@ def _check(args: argparse.Namespace) -> None:
         keys.band(args.band or (0.95, 1.05))
     except ValueError as error:
         problems.append(f"--band: {error}")
-    if args.out.is_dir() and any(args.out.iterdir()) and not (args.out / "circuit.npz").exists():
+    if args.out.is_dir() and any(args.out.glob("[!.]*")) and not (args.out / "circuit.npz").exists():
         problems.append(f"{args.out}: this folder holds other files; give a new or empty one, or an earlier import")
     if problems:
         raise InputError(*problems)

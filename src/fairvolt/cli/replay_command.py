@@ -3,7 +3,9 @@
 import argparse
 import json
 from pathlib import Path
+from typing import Any
 
+from fairvolt import files
 from fairvolt.errors import InputError
 
 
@@ -14,13 +16,23 @@ def configure(parser: argparse.ArgumentParser) -> None:
 
 
 def main(args: argparse.Namespace) -> int:
-    from fairvolt.opendss.accuracy import TOLERANCE_PU
     from fairvolt.opendss.replay import replay
+    from fairvolt.record.read import Record
     from fairvolt.units import TICK_S, TICKS_PER_S
 
     if not TICK_S <= args.every <= 86_400:
         raise InputError(f"--every must be from {TICK_S} to 86,400 seconds")
-    found = replay(args.record, args.master, round(args.every * TICKS_PER_S))
+    record = Record(args.record)
+    with record.lock(), record.progress("Replaying"):
+        found = replay(args.record, args.master, round(args.every * TICKS_PER_S))
+        _print(found)
+        files.write_text(args.record / "replay.json", json.dumps(found, indent=2) + "\n", "replay", set_aside=True)
+    return 0 if found["confirmed"] else 1
+
+
+def _print(found: dict[str, Any]) -> None:
+    from fairvolt.opendss.accuracy import TOLERANCE_PU
+
     print(f"Replayed {found['instants']:,} instants in OpenDSS")
     if found["unsolved_instants"]:
         print(f"  OpenDSS finds no solution at {found['unsolved_instants']:,} more, so those are unchecked")
@@ -39,8 +51,3 @@ def main(args: argparse.Namespace) -> int:
         if counts:
             print(f"  {label} operations: {steps:,}, of which {reversals:,} reversed the one before")
     print(f"OpenDSS {'confirms' if found['confirmed'] else 'does NOT confirm'} the voltages within {TOLERANCE_PU} pu")
-    try:
-        (args.record / "replay.json").write_text(json.dumps(found, indent=2) + "\n", encoding="utf-8")
-    except OSError as error:
-        raise InputError(f"{error.filename}: {error.strerror}") from None
-    return 0 if found["confirmed"] else 1

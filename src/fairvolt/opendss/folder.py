@@ -7,6 +7,7 @@ from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.write import write_scenario
 
 NOTES_FILE = "import-notes.txt"
+FILES = ("scenario.toml", "buses.csv", "devices.csv", "links.csv", "circuit.npz", "noon/scenario.toml", NOTES_FILE)
 
 _CLOUD = """\
 # The feeder's full load, and a cloud that takes 70% of the sun in two minutes.

@@ -5,8 +5,9 @@ from pathlib import Path
 
 import numpy as np
 
+from fairvolt.files import writing_to
 from fairvolt.scenario.generate import Feeder, lay_out
-from fairvolt.scenario.write import write_tables, writing_to
+from fairvolt.scenario.write import write_tables
 
 
 def write_starter(folder: Path) -> None:

@@ -10,7 +10,7 @@ from typing import Any
 
 import numpy as np
 
-from fairvolt.errors import InputError
+from fairvolt.files import Claim, require_new_folder, writing_to
 from fairvolt.scenario.events import event_table
 from fairvolt.scenario.load import FORMAT
 from fairvolt.scenario.model import RARE_DEVICE_NUMBERS, Scenario
@@ -18,20 +18,15 @@ from fairvolt.scenario.selection import Selector
 from fairvolt.scenario.tables import BUS_NUMBERS, DEVICE_NUMBERS
 from fairvolt.units import ROW_KINDS, Array
 
-
-def refuse_to_overwrite(folder: Path) -> None:
-    """For commands that write where the user says: what is there may be their own work."""
-    with writing_to(folder):
-        if folder.exists() and (not folder.is_dir() or any(folder.iterdir())):
-            raise InputError(f"{folder}: exists and is not an empty folder; choose another name")
+refuse_to_overwrite = require_new_folder
 
 
 @contextmanager
-def writing_to(folder: Path) -> Iterator[None]:
-    try:
-        yield
-    except OSError as error:
-        raise InputError(f"{folder}: cannot write there: {error.strerror}") from None
+def new_folder(folder: Path) -> Iterator[Path]:
+    """A draft to write in, whose files appear in a new or empty folder if all goes well."""
+    require_new_folder(folder)
+    with Claim(folder, ()) as claim, claim.replacing() as draft:
+        yield draft
 
 
 def write_scenario(scenario: Scenario, folder: str | Path) -> None:

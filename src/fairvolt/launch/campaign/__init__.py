@@ -1,1 +1,3 @@
 """Many generated scenarios, each from one seed, simulated and audited."""
+
+FAMILIES = ("balanced", "hardware", "feeders", "feeders+hardware")

@@ -1,36 +1,76 @@
-"""One seed, one scenario."""
+"""One seed, one scenario of each family."""
 
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 
+from fairvolt.errors import InputError
+from fairvolt.launch.campaign import FAMILIES
 from fairvolt.launch.campaign.dice import Dice
-from fairvolt.launch.campaign.faults import draw_cuts, draw_liars, draw_outages
-from fairvolt.launch.campaign.stories import STORIES
-from fairvolt.launch.campaign.world import draw_grid, draw_inverters, draw_radio
+from fairvolt.launch.campaign.faults import Events, draw_cuts, draw_liars, draw_outages
+from fairvolt.launch.campaign.feeders import PLOTS, draw_feeder, draw_member_faults, feeder_story
+from fairvolt.launch.campaign.hardware import draw_hardware
+from fairvolt.launch.campaign.stories import STORIES, Story
+from fairvolt.launch.campaign.world import draw_charge, draw_grid, draw_inverters, draw_radio
 from fairvolt.scenario.events import with_events
+from fairvolt.scenario.members import with_regulators
 from fairvolt.scenario.model import Scenario
+
+DiceFor = Callable[[str], Dice]
 
 
 @dataclass(frozen=True)
 class Case:
     scenario: Scenario
     traits: tuple[str, ...]  # its weather first, then each way in which it departs from the reference conditions
+    script: str = ""  # the OpenDSS feeder from which it was imported
 
 
-def draw_case(seed: int) -> Case:
+def draw_case(seed: int, family: str = FAMILIES[0], regulators: str | None = None) -> Case:
+    """A seed has the same wires, weather and faults with and without hardware, and with either kind of regulators."""
+    if family not in FAMILIES:
+        raise InputError(f"family: must be one of {', '.join(FAMILIES)}, not {family!r}")
+    if regulators and "feeders" not in family:
+        raise InputError("regulators: only the families of feeders have them")
     traits: list[str] = []
 
     def dice(aspect: str) -> Dice:
         return Dice(seed, aspect, traits)
 
+    world, story, script = _draw_unbalanced(dice) if "feeders" in family else _draw_balanced(dice)
+    world = replace(world, name=f"campaign-{seed}", seed=seed)
+    world = replace(world, source_pu=story.source_pu, solar=float(story.solar), load=story.load)
+    faults = draw_cuts(world, dice("cuts")) + draw_liars(world, dice("liars")) + draw_outages(world, dice("outages"))
+    world = _with_felt_events(world, story.events + faults)
+    if "hardware" in family:
+        world = draw_hardware(world, dice("hardware"))
+    if script:
+        regulators = regulators or ("own", "member")[seed % 2]
+        traits.append(f"{regulators}-regulators")
+        world = with_regulators(world, regulators)
+        world = _with_felt_events(world, story.events + faults + draw_member_faults(world, dice("members")))
+    return Case(world, tuple(traits), script)
+
+
+def _draw_balanced(dice: DiceFor) -> tuple[Scenario, Story, str]:
     weather = dice("weather")
     plot = weather.one_of({name: chance for name, (_, chance) in STORIES.items()})
     world = draw_grid(dice("grid"), forked=plot == "opposed-branches")
     world = draw_inverters(draw_radio(world, dice("radio")), dice("inverters"))
-    world = replace(world, name=f"campaign-{seed}", seed=seed, duration_s=float(weather.rng.integers(60, 151)))
-    story = STORIES[plot][0](world, weather)
-    world = replace(world, source_pu=story.source_pu, solar=float(story.solar), load=story.load)
-    faults = draw_cuts(world, dice("cuts")) + draw_liars(world, dice("liars")) + draw_outages(world, dice("outages"))
-    events = [event for event in story.events + faults if event["at_s"] < world.duration_s]
-    world = with_events(world, events)
+    world = replace(world, duration_s=float(weather.rng.integers(60, 151)))
+    return world, STORIES[plot][0](world, weather), ""
+
+
+def _draw_unbalanced(dice: DiceFor) -> tuple[Scenario, Story, str]:
+    weather = dice("feeder weather")
+    plot = weather.one_of(PLOTS)
+    world, script = draw_feeder(dice)
+    world = draw_charge(world, dice("charge"))
+    world = draw_inverters(draw_radio(world, dice("radio")), dice("inverters"))
+    world = replace(world, duration_s=float(weather.rng.integers(150, 301)))
+    return world, feeder_story(world, plot, weather), script
+
+
+def _with_felt_events(world: Scenario, events: Events) -> Scenario:
+    world = with_events(world, [event for event in events if event["at_s"] < world.duration_s])
     felt = [event for event in world.events if len(event.devices)]  # a cloud's cell may hold no device
-    return Case(replace(world, events=tuple(replace(e, number=i) for i, e in enumerate(felt))), tuple(traits))
+    return replace(world, events=tuple(replace(event, number=i) for i, event in enumerate(felt)))

@@ -16,7 +16,7 @@ def draw_cuts(world: Scenario, dice: Dice) -> Events:
     events: Events = []
     cut = dice.one_of({"cut": 0.12, "one-way-cut": 0.1, "flapping-cut": 0.1, "silent-zone": 0.12})
     if cut:
-        start_s = _some_time_s(world, dice)
+        start_s = some_time_s(world, dice)
         event: dict[str, Any] = {"kind": "silence", "devices": world.devices.name[world.devices.zone == 0].tolist()}
         if cut != "silent-zone":
             one_way = cut == "one-way-cut" or (cut == "flapping-cut" and dice.sign() > 0)
@@ -28,7 +28,7 @@ def draw_cuts(world: Scenario, dice: Dice) -> Events:
             events.append({"at_s": round(float(at_s), 1)} | ({"kind": "heal"} if i % 2 else event))
     if dice.has("radio-storm", 0.1):
         storm = {"loss": 0.4, "delay_ms": [dice.between(20, 500), 1000], "devices": _one_side(world, dice)}
-        events.append({"at_s": _some_time_s(world, dice), "kind": "radio", **storm})
+        events.append({"at_s": some_time_s(world, dice), "kind": "radio", **storm})
     return events
 
 
@@ -37,7 +37,7 @@ def draw_liars(world: Scenario, dice: Dice) -> Events:
     events: Events = []
     if fault := dice.one_of({"stuck-sensor": 0.06, "biased-sensor": 0.06, "spiking-sensor": 0.04}):
         sensor = {"kind": "sensor", "devices": _some_devices(world, dice, 1)}
-        at_s, lasting = _some_time_s(world, dice), {"down_s": dice.between(10, world.duration_s)}
+        at_s, lasting = some_time_s(world, dice), {"down_s": dice.between(10, world.duration_s)}
         if fault == "stuck-sensor":
             events.append(sensor | lasting | {"at_s": at_s, "fault": "stuck", "pu": dice.between(0.85, 1.15)})
         elif fault == "biased-sensor":
@@ -49,7 +49,7 @@ def draw_liars(world: Scenario, dice: Dice) -> Events:
                 events.append(sensor | {"at_s": at_s + float(later_s), "fault": "spike", "pu": spike_pu})
     if dice.has("clock-off", 0.12):
         hosted = world.devices.name[place(world, HOSTS) == dice.rng.integers(HOSTS)].tolist()
-        at_s = _some_time_s(world, dice) if dice.sign() > 0 else 0
+        at_s = some_time_s(world, dice) if dice.sign() > 0 else 0
         events.append({"at_s": at_s, "kind": "clock", "by_s": 3600 * dice.sign(), "devices": hosted})
     return events
 
@@ -58,7 +58,7 @@ def draw_outages(world: Scenario, dice: Dice) -> Events:
     events: Events = []
     if outage := dice.one_of({"crash": 0.08, "pause": 0.04}):
         down = {"down_s": dice.between(1, 10), "devices": _one_side(world, dice)}
-        events.append({"at_s": _some_time_s(world, dice), "kind": outage, **down})
+        events.append({"at_s": some_time_s(world, dice), "kind": outage, **down})
     if dice.has("fleet-changes", 0.08):
         names = _some_devices(world, dice, 3)
         changes: Events = [
@@ -67,11 +67,11 @@ def draw_outages(world: Scenario, dice: Dice) -> Events:
             {"kind": "capacity", "scale": dice.between(0.2, 0.9)},
         ]
         for name, change in zip(names, changes, strict=True):
-            events.append(change | {"at_s": _some_time_s(world, dice), "devices": [name]})
+            events.append(change | {"at_s": some_time_s(world, dice), "devices": [name]})
     return events
 
 
-def _some_time_s(world: Scenario, dice: Dice) -> float:
+def some_time_s(world: Scenario, dice: Dice) -> float:
     return round(dice.between(2, 0.55 * world.duration_s), 1)
 
 

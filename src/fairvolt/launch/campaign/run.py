@@ -12,6 +12,7 @@ import numpy as np
 
 from fairvolt.audit.summary import exit_code
 from fairvolt.control.rules import find_rule
+from fairvolt.launch.campaign import FAMILIES
 from fairvolt.launch.campaign.draw import draw_case
 from fairvolt.launch.campaign.faults import HOSTS
 from fairvolt.simulation.simulate import simulate
@@ -29,9 +30,11 @@ class Outcome:
     error: str = ""
 
 
-def run_seed(seed: int, control: str, scratch: str | None = None) -> Outcome:
+def run_seed(
+    seed: int, control: str, family: str = FAMILIES[0], regulators: str | None = None, scratch: str | None = None
+) -> Outcome:
     """Simulate one generated scenario. Its record is removed."""
-    case = draw_case(seed)
+    case = draw_case(seed, family, regulators)
     size = int(np.bincount(case.scenario.devices.zone).max())
     with tempfile.TemporaryDirectory(prefix="fairvolt-", dir=scratch) as folder:
         try:
@@ -45,9 +48,16 @@ def run_seed(seed: int, control: str, scratch: str | None = None) -> Outcome:
     return Outcome(seed, case.traits, size, broken, tuple(name for name in missed if missed[name]), summary)
 
 
-def run_campaign(seeds: Sequence[int], control: str, jobs: int | None = None) -> Iterator[Outcome]:
+def run_campaign(
+    seeds: Sequence[int],
+    control: str,
+    jobs: int | None = None,
+    family: str = FAMILIES[0],
+    regulators: str | None = None,
+) -> Iterator[Outcome]:
     """Outcomes in the order of the seeds."""
     find_rule(control)
     # Workers that are interrupted leave their folders behind, so those lie inside one of the parent's.
     with tempfile.TemporaryDirectory(prefix="fairvolt-campaign-", ignore_cleanup_errors=True) as scratch:
-        yield from in_parallel(partial(run_seed, control=control, scratch=scratch), seeds, jobs)
+        run = partial(run_seed, control=control, family=family, regulators=regulators, scratch=scratch)
+        yield from in_parallel(run, seeds, jobs)

@@ -23,7 +23,7 @@ class Story:
     events: list[dict[str, Any]]
 
 
-def _event(at_s: float, kind: str, to: float, **rest: Any) -> dict[str, Any]:
+def level_event(at_s: float, kind: str, to: float, **rest: Any) -> dict[str, Any]:
     return {"at_s": round(float(at_s), 1), "kind": kind, "to": round(float(to), 3), **rest}
 
 
@@ -46,29 +46,29 @@ def _onset_s(world: Scenario, dice: Dice) -> float:
 
 def _sun_step(world: Scenario, dice: Dice) -> Story:
     load = dice.between(0.1, 0.4)
-    step = _event(_onset_s(world, dice), "solar", 1, over_s=float(dice.rng.choice([0, 0, 2, 10, 40])))
+    step = level_event(_onset_s(world, dice), "solar", 1, over_s=float(dice.rng.choice([0, 0, 2, 10, 40])))
     return Story(_source_that_overshoots(world, dice, load), dice.between(0.1, 0.5), load, [step])
 
 
 def _cloud(world: Scenario, dice: Dice) -> Story:
     source_pu, shade, at_s = dice.between(0.99, 1.02), dice.between(0.1, 0.4), _onset_s(world, dice)
-    cloud = _event(at_s, "solar", shade, over_s=dice.between(0.3, 1) * (world.duration_s - at_s - 10))
+    cloud = level_event(at_s, "solar", shade, over_s=dice.between(0.3, 1) * (world.duration_s - at_s - 10))
     return Story(source_pu, 1, _load_that_sags(world, shade, source_pu, dice.up_to(0.005, 0.03)), [cloud])
 
 
 def _load_step(world: Scenario, dice: Dice) -> Story:
     source_pu, sun = dice.between(0.99, 1.02), float(dice.rng.choice([0, 0, 0.2]))
     peak = _load_that_sags(world, sun, source_pu, dice.up_to(0.005, 0.03))
-    return Story(source_pu, sun, peak * dice.between(0.3, 0.6), [_event(_onset_s(world, dice), "load", peak)])
+    return Story(source_pu, sun, peak * dice.between(0.3, 0.6), [level_event(_onset_s(world, dice), "load", peak)])
 
 
 def _source_step(world: Scenario, dice: Dice) -> Story:
     step_pu, at_s = dice.up_to(0.008, 0.03), _onset_s(world, dice)
     if dice.sign() > 0:
         after_pu = _source_that_overshoots(world, dice, 0.3)
-        return Story(after_pu - step_pu, 1, 0.3, [_event(at_s, "source", after_pu)])
+        return Story(after_pu - step_pu, 1, 0.3, [level_event(at_s, "source", after_pu)])
     load = _load_that_sags(world, 0.3, 1.01 - step_pu, dice.between(0.3, 1) * step_pu)
-    return Story(1.01, 0.3, load, [_event(at_s, "source", 1.01 - step_pu)])
+    return Story(1.01, 0.3, load, [level_event(at_s, "source", 1.01 - step_pu)])
 
 
 def _steady(world: Scenario, dice: Dice) -> Story:
@@ -84,7 +84,7 @@ def _reversals(world: Scenario, dice: Dice) -> Story:
     at_s = dice.between(5, 10)
     while len(events) < 4 or at_s < world.duration_s - _SETTLING_S:
         sun, load = extremes[len(events) // 2 % 2]
-        events += [_event(at_s, "solar", sun), _event(at_s, "load", load)]
+        events += [level_event(at_s, "solar", sun), level_event(at_s, "load", load)]
         at_s += dice.between(6, min(50, world.duration_s - _SETTLING_S - 10))
     return Story(source_pu, 0.5, 0.6, events)
 
@@ -95,7 +95,7 @@ def _overload(world: Scenario, dice: Dice) -> Story:
     until_s = at_s + dice.between(12, min(50, world.duration_s - at_s - 30))
     usual = _load_that_sags(world, 0.3, 1.01, dice.between(-0.02, 0.01))
     peak = _load_that_sags(world, 0.3, 1.01, dice.between(0.06, 0.13), world.buses.feeder == "F01")
-    events = [_event(at_s, "load", peak, feeders=["F01"]), _event(until_s, "load", usual, feeders=["F01"])]
+    events = [level_event(at_s, "load", peak, feeders=["F01"]), level_event(until_s, "load", usual, feeders=["F01"])]
     return Story(1.01, 0.3, usual, events)
 
 
@@ -111,16 +111,22 @@ def _opposed_branches(world: Scenario, dice: Dice) -> Story:
         heavy += float(((source_pu + rise[shaded] - lowest_pu) / sag).min())
     at_s, over_s = _onset_s(world, dice), float(dice.rng.choice([0, 10, 30]))
     moves = [("solar", 1, "F01"), ("load", 0.1, "F01"), ("solar", 0.1, "F02"), ("load", heavy, "F02")]
-    return Story(source_pu, 0.4, 0.7, [_event(at_s, kind, to, over_s=over_s, feeders=[f]) for kind, to, f in moves])
+    return Story(
+        source_pu, 0.4, 0.7, [level_event(at_s, kind, to, over_s=over_s, feeders=[f]) for kind, to, f in moves]
+    )
 
 
 def _patchy_clouds(world: Scenario, dice: Dice) -> Story:
-    """Round shadows drift over the map with the wind. Each cell of the map gets the sun that they leave it."""
-    rng, buses = dice.rng, world.buses
     if dice.sign() > 0:
         source_pu, load = _source_that_overshoots(world, dice, 0.25), 0.25
     else:
         source_pu, load = 1.01, _load_that_sags(world, 0.4, 1.01, dice.up_to(0.01, 0.03))
+    return Story(source_pu, 1, load, drifting_shadows(world, dice))
+
+
+def drifting_shadows(world: Scenario, dice: Dice) -> list[dict[str, Any]]:
+    """Round shadows drift over the map with the wind. Each cell of the map gets the sun that they leave it."""
+    rng, buses = dice.rng, world.buses
     xs, ys = (np.linspace(axis.min() - 1, axis.max() + 1, _CLOUD_CELLS + 1).round() for axis in (buses.x_m, buses.y_m))
     span_m = max(np.ptp(xs), np.ptp(ys))
     # Shadows move faster than real wind on a long feeder, so that a run of two minutes sees several pass.
@@ -136,7 +142,7 @@ def _patchy_clouds(world: Scenario, dice: Dice) -> Story:
         distance_m = abs(centers - complex(box[0] + box[2], box[1] + box[3]) / 2)
         sun = 1 - (depth * np.clip(2 - 1.5 * distance_m / radius_m, 0, 1)).max(axis=1)
         events.append({"at_s": 0, "kind": "solar", "box": box, "profile": np.c_[t_s, sun.round(3)].tolist()})
-    return Story(source_pu, 1, load, events)
+    return events
 
 
 STORIES: dict[str, tuple[Callable[[Scenario, Dice], Story], float]] = {

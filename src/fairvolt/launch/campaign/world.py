@@ -53,7 +53,7 @@ def draw_grid(dice: Dice, forked: bool) -> Scenario:
         rise_pu = rng.uniform(0.005, 0.018, len(plans))
         stressed = 1 + forked + (others > 3)
         rise_pu[:stressed] = rng.uniform(0.04, 0.065, stressed)
-    return _charge(_size_wires(world, rise_pu, dice.between(0.6, 1.8)), dice)
+    return draw_charge(_size_wires(world, rise_pu, dice.between(0.6, 1.8)), dice)
 
 
 def draw_radio(world: Scenario, dice: Dice) -> Scenario:
@@ -145,7 +145,7 @@ def _size_wires(world: Scenario, rise_pu: Array, reactance: float) -> Scenario:
     return replace(world, buses=replace(buses, r_ohm=r_ohm.round(5), x_ohm=x_ohm.round(5)))
 
 
-def _charge(world: Scenario, dice: Dice) -> Scenario:
+def draw_charge(world: Scenario, dice: Dice) -> Scenario:
     """Some batteries start outside their range, some on its edge, and some reach the edge during the run."""
     devices = world.devices
     state = dice.one_of({"full-batteries": 0.1, "empty-batteries": 0.1, "full-and-empty-batteries": 0.1})
