@@ -1,0 +1,118 @@
+"""A section's extremes, as every radio on its way holds them.
+
+An entry is a value with an age and a generation. Of two entries the later generation wins, and within one the higher
+value, less a slow decay with age. That is a total order, so neither the order of frames nor repeats matter. A maximum
+cannot fall by itself: the device that set it starts a new generation when its own value has fallen.
+"""
+
+import numpy as np
+
+from fairvolt.control.rows import RowState
+from fairvolt.units import TICK_S, Array
+
+# Each has a low and a high side. The first two say how far beyond the band the worst bus is; negative is inside.
+READ = slice(0, 2)
+FREE = slice(2, 4)  # without what the inverters do
+COMING = slice(4, 6)  # the size of a step toward that side that a switch would like to take
+ENTRIES = 6
+NOTHING_PU = np.float32(-0.3)
+
+FIELDS = [("value", "<i2", (ENTRIES,)), ("age_ticks", "<u2", (ENTRIES,)), ("generation", "<u4", (ENTRIES,))]
+UNIT_PU = np.float32(2e-5)
+
+_DECAY_PU_S = np.float32(2e-4)
+_LIFE_S = 60.0
+_SHORTEST_GENERATION_S = 3.0
+_FALLEN_STEPS = 1.5
+
+
+def resolution_pu(value_pu: Array) -> Array:
+    """The least change that is worth sending. Far inside the band it is coarse, so an easy section says little."""
+    return (0.0002 - 0.15 * value_pu).clip(0.002, 0.008)
+
+
+class Envelope(RowState):
+    """Arrays are (lanes, ENTRIES)."""
+
+    def __init__(self, lanes: int) -> None:
+        self.value_pu = np.full((lanes, ENTRIES), NOTHING_PU)
+        self.age_s = np.zeros((lanes, ENTRIES), np.float32)
+        self._generation = np.zeros((lanes, ENTRIES), np.uint32)
+        self._mine = np.zeros((lanes, ENTRIES), bool)
+        self._sent_pu = self.value_pu.copy()  # decayed, and NOTHING_PU again in a new generation
+        self.has_news = np.zeros(lanes, bool)
+
+    def grow_older(self, passed_s: Array) -> None:
+        self.age_s += passed_s[:, None]
+        self._sent_pu -= _DECAY_PU_S * passed_s[:, None]
+        if (lapsed := self.age_s > _LIFE_S).any():
+            self.value_pu[lapsed] = self._sent_pu[lapsed] = NOTHING_PU
+            self.age_s[lapsed], self._mine[lapsed] = 0, False
+
+    def merge(self, lane: Array, frames: Array, flight_s: Array) -> Array:
+        """Takes in `frames[i]`, heard by `lane[i]`. Returns for each whether its sender lacks something of note."""
+        value_pu, generation = frames["value"] * UNIT_PU, frames["generation"]
+        age_s = (frames["age_ticks"] * TICK_S + flight_s[:, None]).astype(np.float32)
+        value_pu[age_s > _LIFE_S] = NOTHING_PU
+        at, place = np.unique(lane, return_inverse=True)
+        offered, held = _order(value_pu, age_s, generation), self._held_order(at)
+        best = held.copy()
+        np.maximum.at(best, place, offered)
+        frame, entry = np.nonzero((offered == best[place]) & (offered > held[place]))
+        taken = lane[frame], entry
+        renewed = generation[frame, entry] > self._generation[taken]
+        self._sent_pu[lane[frame[renewed]], entry[renewed]] = 2 * NOTHING_PU
+        self.value_pu[taken], self.age_s[taken] = value_pu[frame, entry], age_s[frame, entry]
+        self._generation[taken], self._mine[taken] = generation[frame, entry], False
+        self._note_news(at)
+        lacking: Array = best[place] - offered > 1.5 * resolution_pu(self.value_pu[lane])
+        return lacking.sum(axis=1) > 0
+
+    def would_tell(self, at: Array, entries: slice, own_pu: Array) -> Array:
+        return own_pu - self._decayed_pu(at)[:, entries] > resolution_pu(own_pu)
+
+    def offer(self, at: Array, own_pu: Array) -> None:
+        """These lanes' own values for every entry; NOTHING_PU where they have none."""
+        value_pu, above_pu = self.value_pu[at], own_pu - self._decayed_pu(at)
+        fallen = self._mine[at] & (value_pu - own_pu > _FALLEN_STEPS * resolution_pu(value_pu))
+        fallen &= self.age_s[at] > _SHORTEST_GENERATION_S
+        higher = (own_pu > NOTHING_PU) & (above_pu > 0)
+        speaking = (fallen | (higher & (above_pu > resolution_pu(own_pu)))).sum(axis=1) > 0
+        if not speaking.any():
+            return
+        # Whatever else it could add goes along in the same frame.
+        row, entry = np.nonzero((fallen | higher) & speaking[:, None])
+        taken = at[row], entry
+        self.value_pu[taken], self.age_s[taken] = own_pu[row, entry], 0
+        self._mine[taken] = own_pu[row, entry] > NOTHING_PU
+        self._generation[taken] += fallen[row, entry]
+        self.has_news[at[speaking]] = True
+
+    def write(self, senders: Array, frames: Array) -> None:
+        frames["value"] = np.rint(self.value_pu[senders].clip(NOTHING_PU, -NOTHING_PU) / UNIT_PU)
+        frames["age_ticks"] = np.ceil(self.age_s[senders] / TICK_S - 0.01)
+        frames["generation"] = self._generation[senders]
+        self._sent_pu[senders], self.has_news[senders] = self._decayed_pu(senders), False
+
+    def _decayed_pu(self, at: Array) -> Array:
+        return _decayed_pu(self.value_pu[at], self.age_s[at])
+
+    def _held_order(self, at: Array) -> Array:
+        return _order(self.value_pu[at], self.age_s[at], self._generation[at])
+
+    def _note_news(self, at: Array) -> None:
+        decayed_pu, sent_pu = self._decayed_pu(at), self._sent_pu[at]
+        news = (decayed_pu - sent_pu > 0.6 * resolution_pu(decayed_pu)) & (is_known(decayed_pu) | (sent_pu < -0.5))
+        self.has_news[at] |= news.any(axis=1)
+
+
+def is_known(value_pu: Array) -> Array:
+    return value_pu > NOTHING_PU + 0.001
+
+
+def _decayed_pu(value_pu: Array, age_s: Array) -> Array:
+    return np.maximum(value_pu - _DECAY_PU_S * age_s, NOTHING_PU)
+
+
+def _order(value_pu: Array, age_s: Array, generation: Array) -> Array:
+    return generation + _decayed_pu(value_pu, age_s).astype(np.float64)

@@ -1,0 +1,62 @@
+"""When a radio sends a section's frame: on news, to a neighbor that is behind, and to ask or answer."""
+
+import numpy as np
+
+from fairvolt import chance
+from fairvolt.control.rows import RowState
+from fairvolt.units import TICKS_PER_S, Array
+
+_NEVER = 2**30
+_BURST = 2.0
+_FRAMES_PER_S = 0.7  # in the long run
+_SETTLED_TICKS = 15  # since its own last frame; an earlier frame of a neighbor may simply have crossed it
+_FIRST_FRAME_S = 2.0
+_REPEAT_TICKS = 2
+_ANSWERS = 2.5  # that an asker hopes for
+
+
+class Sending(RowState):
+    def __init__(self, names: Array, repeats: Array, links: Array) -> None:
+        count = len(names)
+        self._dice = chance.keys(0, "section frames", names)
+        self._repeats = repeats.astype(np.int32)
+        self._odds = np.minimum(_ANSWERS / np.maximum(links, 1), 1)
+        self._draws = np.ones(count, np.int64)
+        self._budget = (1 - chance.uniform(self._dice, 0) * _FIRST_FRAME_S * _FRAMES_PER_S).astype(np.float32)
+        self._due_ticks = np.full(count, _NEVER, np.int32)
+        self._repeats_left = np.zeros(count, np.int32)
+        self._quiet_ticks = np.full(count, _SETTLED_TICKS, np.int32)
+        self._ask_in_ticks, self._unanswered = np.zeros((2, count), np.int32)
+
+    def correct(self, at: Array) -> None:
+        """A neighbor of each of these lanes is behind."""
+        at = at[self._quiet_ticks[at] >= _SETTLED_TICKS]
+        self._perhaps(at, np.where(self._repeats[at] > 0, 1, self._odds[at]))
+
+    def answer(self, at: Array, insisting: Array) -> None:
+        ready = self._quiet_ticks[at] > _REPEAT_TICKS
+        self._perhaps(at[ready], np.where(insisting, 1, self._odds[at])[ready])
+
+    def step(self, has_news: Array, curious: Array) -> tuple[Array, Array]:
+        """The lanes that send now, and how many times in a row each has now asked; 0 if it does not ask."""
+        self._budget = np.minimum(self._budget + np.float32(_FRAMES_PER_S / TICKS_PER_S), np.float32(_BURST))
+        self._unanswered *= curious
+        self._ask_in_ticks = (self._ask_in_ticks - 1) * (self._unanswered > 0)
+        asking = curious & (self._ask_in_ticks <= 0) & (self._budget > -1)
+        telling = has_news & (self._budget >= 1)
+        at = np.flatnonzero(telling | asking | (self._due_ticks <= 0))
+        asks = at[asking[at]]
+        # Asking backs off, so that a radio that is cut off, or has a bad sensor, does not fill the air.
+        self._ask_in_ticks[asks] = 4 << (self._unanswered[asks] - 2).clip(0, 5)
+        self._unanswered[asks] += 1
+        self._budget[at] -= has_news[at]
+        self._repeats_left[at] = np.where(has_news[at], self._repeats[at], np.maximum(self._repeats_left[at] - 1, 0))
+        self._due_ticks[at] = np.where(self._repeats_left[at] > 0, _REPEAT_TICKS, _NEVER)
+        self._quiet_ticks[at] = 0
+        self._due_ticks -= self._due_ticks < _NEVER
+        self._quiet_ticks += self._quiet_ticks < _SETTLED_TICKS
+        return at, np.minimum(self._unanswered[at], 255) * asking[at]
+
+    def _perhaps(self, at: Array, odds: Array) -> None:
+        self._due_ticks[at[chance.uniform(self._dice[at], self._draws[at]) < odds]] = 0
+        self._draws[at] += 1

@@ -1,0 +1,43 @@
+"""What a controller is told about sections and switches when it is installed.
+
+A section is the devices of one zone that have the same nearest regulators upstream.
+"""
+
+import numpy as np
+
+NO_SECTION = 0xFFFF
+
+# A radio's part in one section. Most radios have one; those on the way to a switch have more.
+SECTION_LANE = np.dtype(
+    [
+        ("section", "<u2"),
+        ("inside", "?"),  # its own reading counts
+        ("repeats", "u1"),  # extra copies of its news, where the mesh is thin
+        # The rest is for a switch.
+        ("heeded", "?"),  # it moves this section
+        ("served", "?"),  # it is a nearest regulator of this section
+        ("step_pu", "<f4", 2),  # the least and the most that a position up raises the section
+        ("shared_step_pu", "<f4"),  # a step of all the section's nearest regulators together
+        ("follows_terminal", "?"),  # whatever moves the switch's source side moves the section alike
+    ]
+)
+
+
+def switching_type(most_lanes: int) -> np.dtype:
+    return np.dtype(
+        [
+            ("lanes", SECTION_LANE, (most_lanes,)),  # padded with NO_SECTION
+            ("allowance_pu", "<f4"),  # how far its voltage can lie beyond those of its section's radios in range
+            ("reading_lag_s", "<f4"),  # how old a reading may be when it is new
+            # The rest is for a switch.
+            ("takes_lease", "?"),  # False if no device measures its customers: its own control then does better
+            ("is_capacitor", "?"),
+            ("range", "<i2", 2),
+            ("wait_ticks", "<i4", 2),  # before a step up, and before a step down
+            ("terminal_step_pu", "<f4"),  # what a position up does to its own reading
+            ("patience_s", "<f4"),
+            ("margin_pu", "<f4"),  # how far inside the band it tries to keep its sections
+            ("crossing_s", "<f4"),  # for news from its farthest device
+            ("turn", "<u2", 2),  # capacitors switch one at a time: its place, and their number
+        ]
+    )
