@@ -13,6 +13,7 @@ from drill import village
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from fairvolt import serving
 from fairvolt.cluster.grid_process.install import InstallApi
 from fairvolt.grid.simulator import Grid
 from fairvolt.host import api, api_server
@@ -162,13 +163,13 @@ def test_fuzzed_bytes_without_the_token_change_nothing_and_break_nothing(port, a
 
 
 def test_idle_connections_are_dropped_and_cannot_hold_the_server(port, monkeypatch):
-    monkeypatch.setattr(api_server, "_READ_LIMIT_S", 0.5)
+    monkeypatch.setattr(serving, "_READ_LIMIT_S", 0.5)
     threads = threading.active_count()
     with ExitStack() as held:
-        for _ in range(api_server.CONNECTIONS_LIMIT + 20):
+        for _ in range(serving.CONNECTIONS_LIMIT + 20):
             held.enter_context(socket.create_connection(("127.0.0.1", port))).sendall(b"GET /")
         time.sleep(0.2)
-        assert threading.active_count() <= threads + api_server.CONNECTIONS_LIMIT + 20 // 2
+        assert threading.active_count() <= threads + serving.CONNECTIONS_LIMIT + 20 // 2
         assert call(port, f"/v1/devices/{OTHER}")[0] == 200
 
 

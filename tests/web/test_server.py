@@ -61,7 +61,7 @@ def test_a_button_needs_the_token(live, headers):
 )
 def test_a_bad_request_is_refused_with_its_cause(live, body, cause):
     status, answer, _ = ask(live, "/press", body, Authorization=bearer(live))
-    assert status == 400 and cause in json.loads(answer)["message"]
+    assert status == (413 if "bytes" in cause else 400) and cause in json.loads(answer)["message"]
     assert not live.injected
 
 

@@ -17,10 +17,10 @@ def configure(parser: argparse.ArgumentParser) -> None:
 def main(args: argparse.Namespace) -> int:
     from fairvolt.wire.service import service
 
-    with service(args.die_with_parent, grid=args.index) as (log, stop):
+    with service(args.die_with_parent, grid=args.index) as stop:
         from fairvolt.cluster.grid_process.main import GridProcess
         from fairvolt.wire.folder import ClusterFolder
 
         folder = ClusterFolder(args.cluster, args.addresses)
-        process = GridProcess(folder, args.index, args.out, log, args.data, args.listen, args.watch_fd)
+        process = GridProcess(folder, args.index, args.out, args.data, args.listen, args.watch_fd)
         return process.serve(stop, args.wait_s)

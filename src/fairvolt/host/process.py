@@ -10,16 +10,21 @@ from pathlib import Path
 import numpy as np
 import numpy.ma  # np.unique would load it on first use, and a slow disk would then stall that tick
 
-from fairvolt.control.node import Output
+from fairvolt.control.node import Node, Output
+from fairvolt.control.rule import Rule
 from fairvolt.control.rules import find_rule
 from fairvolt.errors import InputError
 from fairvolt.host.api import HostApi
+from fairvolt.host.hosted_node import HostedNode
 from fairvolt.host.inbox import Inbox
 from fairvolt.host.metrics import StepTimes, exposition
 from fairvolt.host.routes import LETTER, Routes, mail_of
 from fairvolt.host.scripted_node import ScriptedNode
 from fairvolt.host.share import Share, entry_event, read_share
+from fairvolt.host.store import Disk
 from fairvolt.host.store_sqlite import SqliteDisk
+from fairvolt.logs import log
+from fairvolt.radio.direct import DirectRadio
 from fairvolt.scenario.join import Join
 from fairvolt.signals import MEASUREMENT
 from fairvolt.units import TICKS_PER_S, Array
@@ -28,7 +33,7 @@ from fairvolt.wire.answers import answers
 from fairvolt.wire.datagram import Datagram, Kind
 from fairvolt.wire.endpoint import Endpoint, rows_of
 from fairvolt.wire.folder import ClusterFolder
-from fairvolt.wire.service import Log, Stop, Tail, usage
+from fairvolt.wire.service import Stop, Tail, usage
 
 FENCED_EXIT = 3
 _IDLE_WAKE_S = 0.25
@@ -42,9 +47,9 @@ class HostProcess:
         self,
         folder: ClusterFolder,
         index: int,
-        log: Log,
         data: Path | None = None,
         listen: str | None = None,
+        direct: bool = False,
     ) -> None:
         plan = folder.plan()
         if not 0 <= index < plan["hosts"]:
@@ -52,7 +57,7 @@ class HostProcess:
         share = read_share(folder.share_path(index))
         if (share.cluster, share.host) != (plan["cluster"], index):
             raise InputError(f"{folder.share_path(index)}: belongs to another host or cluster")
-        self._folder, self._index, self._log = folder, index, log
+        self._folder, self._index = folder, index
         self._addresses = folder.addresses()
         name, port = self._addresses.hosts[index]
         with ExitStack() as held:
@@ -61,17 +66,7 @@ class HostProcess:
             held.callback(self._endpoint.close)
             disk = SqliteDisk(folder.claim_data("host", index, data))
             held.callback(disk.close)
-            self._node = ScriptedNode(
-                share.fleet,
-                share.placement,
-                find_rule(plan["control"], folder.path),
-                share.radio,
-                share.radio_events,
-                share.faults,
-                plan["seed"],
-                disk,
-                nonce=secrets.randbits(32),
-            )
+            self._node = _new_node(share, find_rule(plan["control"], folder.path), plan["seed"], disk, direct)
             names = dict(zip(share.names, share.fleet.settings["id"].tolist(), strict=True))
             for grid in share.grids:
                 self._endpoint.add_peer(grid_number(grid), self._addresses.grids[grid], _FROM_GRID)
@@ -94,13 +89,13 @@ class HostProcess:
         self._fenced = False
 
     def serve(self, stop: Stop) -> int:
-        self._log("ready", devices=len(self._node.fleet), peers=len(self._routes.peers), **usage())
+        log("ready", devices=len(self._node.fleet), peers=len(self._routes.peers), **usage())
         if (room := self._endpoint.burst_rows(MEASUREMENT)) < len(self._node.fleet):
-            self._log("small_buffers", level="warning", advice=f"only {room} measurements fit: raise net.core.rmem_max")
+            log("small_buffers", level="warning", advice=f"only {room} measurements fit: raise net.core.rmem_max")
         with self._held:
             while not stop.asked and not self._fenced:
                 self._turn()
-        self._log(
+        log(
             "stopped" if stop.asked else "fenced",
             **self._numbers(),
             peers=len(self._routes.peers),
@@ -142,13 +137,14 @@ class HostProcess:
         self._api.exchange(self._node)
         if self._stepped_s is not None and now_s - self._stepped_s > _GRID_SILENCE_S:
             self._stepped_s = None
-            self._log("waiting_for_grid", level="warning", tick=self._inbox.tick)
+            log("waiting_for_grid", level="warning", tick=self._inbox.tick)
 
     def _step(self, now_s: float) -> None:
         before, by_grid = self._inbox.tick, self._inbox.take()
         tick = self._inbox.tick
-        for line in self._live_events.lines():
-            self._add_event(line)
+        if isinstance(self._node, ScriptedNode):
+            for line in self._live_events.lines():
+                self._add_event(self._node, line)
         parts = list(by_grid.values())
         measured = parts[0] if len(parts) == 1 else _by_device(parts)
         output = self._node.step(tick, now_s + self._clock_offset_s, measured)
@@ -157,11 +153,11 @@ class HostProcess:
         self._api.exchange(self._node)
         self._steps.add(time.monotonic() - now_s)
         if self._stepped_s is None:
-            self._log("stepping", tick=tick, **usage())
+            log("stepping", tick=tick, **usage())
         else:
             self._skipped_ticks += tick - before - 1
             if tick - before > TICKS_PER_S:
-                self._log("fell_behind", level="warning", tick=tick, skipped_ticks=tick - before - 1, **usage())
+                log("fell_behind", level="warning", tick=tick, skipped_ticks=tick - before - 1, **usage())
         self._stepped_s = self._tended_s = now_s
         self._fenced = bool(self._node.fenced.all())
 
@@ -197,12 +193,12 @@ class HostProcess:
             if join.host == self._index:
                 self._api.learn(join.name, join.id)
 
-    def _add_event(self, line: bytes) -> None:
+    def _add_event(self, node: ScriptedNode, line: bytes) -> None:
         try:
-            self._node.add(event := entry_event(json.loads(line)))
-            self._log("live_event", kind=event.kind, tick=event.tick)
+            node.add(event := entry_event(json.loads(line)))
+            log("live_event", kind=event.kind, tick=event.tick)
         except (ValueError, KeyError, TypeError) as error:
-            self._log("bad_event", level="warning", file=str(self._folder.live_events_path), problem=repr(error))
+            log("bad_event", level="warning", file=str(self._folder.live_events_path), problem=repr(error))
 
     def _locate(self, name: str) -> Address | None:
         host = self._directory.get(name)
@@ -231,6 +227,15 @@ class HostProcess:
         used = usage()
         process = {"cpu_seconds_total": used["cpu_s"], "peak_memory_bytes": round(used["peak_mb"] * 1e6)}
         return exposition(self._numbers() | process, self._endpoint.dropped(), self._steps)
+
+
+def _new_node(share: Share, rule: type[Rule], seed: int, disk: Disk, direct: bool) -> HostedNode:
+    fleet, nonce = share.fleet, secrets.randbits(32)
+    if not direct:
+        script = share.radio, share.radio_events, share.faults
+        return ScriptedNode(fleet, share.placement, rule, *script, seed, disk, nonce)
+    core = Node(fleet, rule, share.placement, seed, nonce)
+    return HostedNode(core, DirectRadio(core.ids, fleet.neighbors, core.frame_type), disk, nonce)
 
 
 def _by_device(parts: list[Array]) -> Array:

@@ -2,45 +2,17 @@
 
 import contextlib
 import ctypes
-import json
 import os
-import queue
 import resource
 import signal
 import sys
 import threading
-import time
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
+
+from fairvolt.logs import json_log
 
 _PR_SET_PDEATHSIG = 1
-
-
-class Log:
-    """A JSON object a line on standard output. A reader or disk that stalls costs lines, never a tick."""
-
-    def __init__(self, **identity: Any) -> None:
-        self._identity = identity | {"pid": os.getpid()}
-        self._lines: queue.Queue[dict[str, Any] | None] = queue.Queue(1000)
-        self._writer = threading.Thread(target=self._write, daemon=True)
-        self._writer.start()
-
-    def __call__(self, event: str, /, **fields: Any) -> None:
-        with contextlib.suppress(queue.Full):
-            self._lines.put_nowait(
-                {"time": round(time.time(), 3), "level": "info", **self._identity, "event": event, **fields}
-            )
-
-    def close(self) -> None:
-        with contextlib.suppress(queue.Full):
-            self._lines.put_nowait(None)
-        self._writer.join(timeout=2)
-
-    def _write(self) -> None:
-        while (line := self._lines.get()) is not None:
-            with contextlib.suppress(OSError):
-                os.write(sys.stdout.fileno(), (json.dumps(line) + "\n").encode())
 
 
 class Tail:
@@ -99,15 +71,12 @@ def usage() -> dict[str, float]:
 
 
 @contextlib.contextmanager
-def service(leashed: bool, **identity: int) -> Iterator[tuple[Log, Stop]]:
+def service(leashed: bool, **identity: int) -> Iterator[Stop]:
     if leashed:
         die_with_parent()
-    log, stop = Log(**identity), Stop()
     allow_many_sockets()
-    try:
-        yield log, stop
-    finally:
-        log.close()
+    with json_log(**identity):
+        yield Stop()
 
 
 def allow_many_sockets() -> None:

@@ -22,6 +22,7 @@ from fairvolt.cluster.grid_process.recording import Brief
 from fairvolt.cluster.grid_process.timing import Timing
 from fairvolt.errors import InputError
 from fairvolt.grid import nameplates
+from fairvolt.logs import log
 from fairvolt.record import layout
 from fairvolt.scenario.events import parse_event
 from fairvolt.scenario.load import load_scenario
@@ -31,7 +32,7 @@ from fairvolt.wire.answers import ANSWER
 from fairvolt.wire.datagram import Datagram, Kind
 from fairvolt.wire.endpoint import Endpoint, rows_of
 from fairvolt.wire.folder import ClusterFolder
-from fairvolt.wire.service import Log, Stop, Tail, usage
+from fairvolt.wire.service import Stop, Tail, usage
 
 CUT_SHORT_EXIT = 3
 _RECORDER = "from fairvolt.cluster.grid_process.recording import main; raise SystemExit(main())"
@@ -47,7 +48,6 @@ class GridProcess:
         folder: ClusterFolder,
         index: int,
         out: Path,
-        log: Log,
         data: Path | None = None,
         listen: str | None = None,
         watch_fd: int | None = None,
@@ -57,7 +57,7 @@ class GridProcess:
             raise InputError(f"there is no grid process {index}: this cluster has 0 to {plan['grids'] - 1}")
         addresses = folder.addresses()
         name, port = addresses.grids[index]
-        self._folder, self._index, self._out, self._log = folder, index, out, log
+        self._folder, self._index, self._out = folder, index, out
         self._numbers = [number for number, grid in enumerate(plan["region_grids"]) if grid == index]
         with ExitStack() as self._held:
             self._endpoint = Endpoint(grid_number(index), (listen or name, port), folder.key())
@@ -120,7 +120,7 @@ class GridProcess:
         self._held.callback(self._keeper.close)
 
     def serve(self, stop: Stop, wait_s: float) -> int:
-        self._log("ready", hosts=len(self._part.host_rows), first_tick=self._tick, **usage())
+        log("ready", hosts=len(self._part.host_rows), first_tick=self._tick, **usage())
         with self._held:
             self._gather(stop, time.monotonic() + wait_s)
             began_s, stepped_s = time.monotonic(), -math.inf
@@ -135,7 +135,7 @@ class GridProcess:
         if whole := self._tick >= self._scenario.ticks and self._recorder.returncode == 0:
             close_record(self._out, self._tick, wall_s)
         figures = self._timing.figures() | {"refused": self._part.refused, "dropped": self._endpoint.dropped()}
-        self._log("finished" if whole else "stopped", tick=self._tick, wall_s=round(wall_s, 2), **figures, **usage())
+        log("finished" if whole else "stopped", tick=self._tick, wall_s=round(wall_s, 2), **figures, **usage())
         return 0 if whole else CUT_SHORT_EXIT
 
     def _gather(self, stop: Stop, until_s: float) -> None:
@@ -153,7 +153,7 @@ class GridProcess:
                 self._tell_pace()
         if (origin_s := self._pace.origin_s) is not None:
             origin_time = round(time.time() - time.monotonic() + origin_s, 3)
-            self._log("started", origin_time=origin_time, origin_monotonic_s=origin_s, silent_hosts=silent[:100])
+            log("started", origin_time=origin_time, origin_monotonic_s=origin_s, silent_hosts=silent[:100])
 
     def _listen(self, at_least_until_s: float) -> None:
         self._receive(0)
@@ -198,7 +198,7 @@ class GridProcess:
         self._feed.put("origin", self._pace.origin_s)
         silent_hosts, self._heard = len(self._part.host_rows) - len(self._heard), set()
         progress = {"tick": self._tick, "origin_monotonic_s": self._pace.origin_s, "silent_hosts": silent_hosts}
-        self._log("progress", **progress, **self._timing.counts())
+        log("progress", **progress, **self._timing.counts())
 
     def _tell_pace(self) -> None:
         for other in self._others:
@@ -208,7 +208,7 @@ class GridProcess:
         for join in self._site.poll():
             number = self._part.grow(join)
             self._feed.put("widen", number, self._part.regions[number])
-            self._log("installed", device=join.name, host=join.host)
+            log("installed", device=join.name, host=join.host)
 
     def _announce_joins(self) -> None:
         """Over and over, since hosts store nothing of them."""
@@ -223,10 +223,10 @@ class GridProcess:
         try:
             event = parse_event(json.loads(line), self._scenario, self._event_number - 1)
         except ValueError as error:
-            self._log("bad_event", level="warning", file=str(self._out / layout.EVENTS), problem=str(error))
+            log("bad_event", level="warning", file=str(self._out / layout.EVENTS), problem=str(error))
             return
         self._part.add(event)
         self._feed.put("event", event)
 
     def _cannot_save(self, error: OSError) -> None:
-        self._log("cannot_save", level="error", problem=str(error))
+        log("cannot_save", level="error", problem=str(error))

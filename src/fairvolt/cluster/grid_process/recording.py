@@ -13,12 +13,13 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from fairvolt.cluster.grid_process.feed import Feed, messages
+from fairvolt.logs import json_log, log
 from fairvolt.operator.scripted import HttpOperator
 from fairvolt.record import layout
 from fairvolt.record.write import Recorder
 from fairvolt.scenario.model import Scenario
 from fairvolt.wire.folder import ClusterFolder
-from fairvolt.wire.service import Log, usage
+from fairvolt.wire.service import usage
 
 _WATCH_BLOCKS = 15  # of each region: a watcher that is further behind is dropped
 _WATCH_PATIENCE_S = 2.0
@@ -39,20 +40,18 @@ def main() -> int:
     os.nice(3)
     inbox = messages(sys.stdin.buffer)
     for (brief,) in inbox:
-        log = Log(recorder=brief.index)
-        log("ready")
-        os.close(int(sys.argv[1]))  # the grid process waits for this
-        try:
-            _serve(brief, inbox, log)
-        except OSError as error:
-            log("record_failed", level="error", problem=str(error))
-            return 1
-        finally:
-            log.close()
+        with json_log(recorder=brief.index):
+            log("ready")
+            os.close(int(sys.argv[1]))  # the grid process waits for this
+            try:
+                _serve(brief, inbox)
+            except OSError as error:
+                log("record_failed", level="error", problem=str(error))
+                return 1
     return 0
 
 
-def _serve(brief: Brief, inbox: Iterator[tuple], log: Log) -> None:
+def _serve(brief: Brief, inbox: Iterator[tuple]) -> None:
     origin_s, operator, watcher = time.monotonic(), None, None
 
     def now_s() -> float:

@@ -1,0 +1,179 @@
+"""The one HTTP server: the standard library's, with a bound on connections, sizes and time."""
+
+import contextlib
+import hmac
+import json
+import logging
+import socket
+import socketserver
+import threading
+import time
+from abc import ABC, abstractmethod
+from collections.abc import Mapping
+from email.message import Message
+from http import HTTPStatus
+from http.server import BaseHTTPRequestHandler
+from typing import Any, ClassVar, NamedTuple
+
+from fairvolt.errors import InputError
+
+CONNECTIONS_LIMIT = 128
+
+_REQUEST_LIMIT_BYTES = 16_384
+_READ_LIMIT_S = 3.0
+
+_log = logging.getLogger(__name__)
+
+
+class HttpRequest(NamedTuple):
+    path: str
+    headers: Message
+    body: bytes | None  # None for a GET
+
+    def carries(self, token: str) -> bool:
+        return hmac.compare_digest(self.headers.get("Authorization", "").encode("latin-1"), f"Bearer {token}".encode())
+
+    def json_object(self) -> dict[str, Any]:
+        try:
+            message = json.loads((self.body or b"").decode())
+        except (ValueError, RecursionError):
+            raise InputError("the body is not JSON in UTF-8") from None
+        if not isinstance(message, dict):
+            raise InputError("the body must be a JSON object")
+        return message
+
+
+class HttpResponse(NamedTuple):
+    code: int
+    body: bytes
+    content_type: str = "application/json"
+    headers: Mapping[str, str] = {}
+
+
+class HttpServer(socketserver.ThreadingTCPServer, ABC):
+    """It serves from the moment that it is made, each connection on a thread of its own."""
+
+    body_limit_bytes: ClassVar[int]
+    allow_reuse_address = daemon_threads = True
+    request_queue_size = CONNECTIONS_LIMIT
+
+    def __init__(self, address: tuple[str, int]) -> None:
+        self._room = threading.BoundedSemaphore(CONNECTIONS_LIMIT)
+        super().__init__(address, _Handler)
+        self.port = self.server_address[1]
+        self._closed = False
+        threading.Thread(target=self._accept, name="http", daemon=True).start()
+
+    @abstractmethod
+    def respond(self, request: HttpRequest) -> HttpResponse:
+        """An InputError is refused with code 400."""
+
+    @abstractmethod
+    def refuse(self, code: int, reason: str) -> HttpResponse: ...
+
+    def close(self) -> None:
+        self._closed = True
+        with contextlib.suppress(OSError):
+            self.socket.shutdown(socket.SHUT_RDWR)
+        self.server_close()
+
+    def shutdown_request(self, request: Any) -> None:
+        super().shutdown_request(request)
+        self._room.release()
+
+    def handle_error(self, request: Any, client_address: Any) -> None:
+        _log.exception("cannot answer an HTTP request")
+
+    def _accept(self) -> None:
+        # Not serve_forever, which wakes to poll: an idle host should use no CPU here.
+        while self._room.acquire() and not self._closed:
+            try:
+                self.process_request(*self.get_request())
+            except (OSError, RuntimeError):
+                self._room.release()
+                time.sleep(0.05)
+
+
+class _Intake:
+    """Reads a request within one deadline and one size, however it trickles in."""
+
+    def __init__(self, connection: socket.socket) -> None:
+        self._connection = connection
+        self._deadline_s = time.monotonic() + _READ_LIMIT_S
+        self._unread = b""
+        self._room_bytes = _REQUEST_LIMIT_BYTES
+
+    def readline(self, limit: int = -1) -> bytes:
+        while b"\n" not in self._unread and self._fetch():
+            pass
+        return self.read(self._unread.find(b"\n") + 1 or len(self._unread))
+
+    def read(self, size: int) -> bytes:
+        while len(self._unread) < size and self._fetch():
+            pass
+        data, self._unread = self._unread[:size], self._unread[size:]
+        return data
+
+    def close(self) -> None:
+        pass
+
+    def _fetch(self) -> bool:
+        left_s = self._deadline_s - time.monotonic()
+        if left_s <= 0 or not self._room_bytes:
+            raise TimeoutError
+        self._connection.settimeout(left_s)
+        data = self._connection.recv(self._room_bytes)
+        self._room_bytes -= len(data)
+        self._unread += data
+        return bool(data)
+
+
+class _Handler(BaseHTTPRequestHandler):
+    server: HttpServer
+    server_version, sys_version = "fairvolt", ""
+    disable_nagle_algorithm = True
+
+    def handle(self) -> None:
+        self.rfile.close()
+        self.rfile = _Intake(self.connection)  # type: ignore[assignment]
+        with contextlib.suppress(OSError):
+            self.handle_one_request()
+
+    def do_GET(self) -> None:
+        self._respond(None)
+
+    def do_POST(self) -> None:
+        length, most = self.headers.get("Content-Length", ""), self.server.body_limit_bytes
+        if not (length.isascii() and length.isdigit()):
+            self._send(self.server.refuse(HTTPStatus.LENGTH_REQUIRED, "a POST needs a Content-Length"))
+        elif len(length) > 9 or int(length) > most:
+            self._send(self.server.refuse(HTTPStatus.REQUEST_ENTITY_TOO_LARGE, f"a body has {most} bytes at most"))
+        else:
+            self._respond(self.rfile.read(int(length)))
+
+    def send_error(self, code: int, message: str | None = None, explain: str | None = None) -> None:
+        self._send(self.server.refuse(code, HTTPStatus(code).phrase.lower()))
+
+    def log_message(self, format: str, *args: Any) -> None:
+        """Requests are not logged."""
+
+    def _respond(self, body: bytes | None) -> None:
+        try:
+            response = self.server.respond(HttpRequest(self.path, self.headers, body))
+        except InputError as error:
+            response = self.server.refuse(HTTPStatus.BAD_REQUEST, str(error))
+        self._send(response)
+
+    def _send(self, response: HttpResponse) -> None:
+        headers = {"Content-Type": response.content_type, "Content-Length": str(len(response.body)), **response.headers}
+        headers["X-Content-Type-Options"] = "nosniff"
+        if response.code == HTTPStatus.UNAUTHORIZED:
+            headers["WWW-Authenticate"] = "Bearer"
+        self.connection.settimeout(_READ_LIMIT_S)
+        self.send_response(response.code)
+        for name, value in headers.items():
+            self.send_header(name, value)
+        self.end_headers()
+        unsent = memoryview(response.body)
+        while unsent:  # the time limit is for a stall, not for the whole of a large body
+            unsent = unsent[self.connection.send(unsent) :]
