@@ -10,8 +10,6 @@ import time
 from unittest import mock
 
 import numpy as np
-from scipy import sparse
-from scipy.sparse.linalg import splu
 
 from fairvolt.grid.unbalanced import flow as unbalanced_flow
 from fairvolt.grid.unbalanced import network as unbalanced
@@ -29,19 +27,15 @@ def impedance_steps(steps, warm):
     """The usual method: loads sit in the admittance matrix as impedances, and each step corrects their currents."""
 
     def prepare(network, first):
-        flow, nominal = network._flow, network._demand(0 * first[0], *first[1:])[0].conj()
-        factors = splu((flow._y + flow.branches.T @ sparse.diags_array(nominal) @ flow.branches).T.tocsc())
-        last = [flow.v]
+        equations, y, last = network._equations, network._admittance(), [network._flow.v]
+        factors = equations.factors(y, last[0], network._demand(0 * first[0], *first[1:])[0], as_impedances=True)
 
         def solve(*case):
             (kva, current), v = network._demand(*case), last[0]
             for _ in range(steps):
-                u = flow.branches @ v
-                v = factors.solve(
-                    current - flow._collect @ ((kva.conj() * flow.curve(np.abs(u))[0] - nominal) * u), "T"
-                )
+                v = v - factors.solve(equations.mismatch(y, v, kva, current))
             last[0] = v if warm else last[0]
-            return np.abs(network._meters @ v)
+            return np.abs(network._meters.times(v))
 
         return solve
 

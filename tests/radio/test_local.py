@@ -1,6 +1,7 @@
 """The steep local curve."""
 
 import math
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -36,3 +37,9 @@ def test_the_curve(v_pu, ratio):
 def test_it_follows_in_two_seconds_and_returns_to_neutral():
     assert ratio_after((1.05, 2)) == pytest.approx(math.exp(-1) - 1, abs=1e-4)
     assert not ratio_after((1.05, 2), (1.0, 30)).any()
+
+
+def test_the_curve_follows_the_band():
+    wide = replace(sunny_feeder(10), band_pu=(0.9, 1.1))
+    assert not ratio_after((1.07, 5), (0.93, 5), scenario=wide).any()
+    assert ratio_after((1.09, 30), scenario=wide) == pytest.approx(-0.5, abs=1e-4)

@@ -9,7 +9,7 @@ import numpy as np
 from fairvolt.control.rule import Decision, Heard, Lanes, Rule, View
 from fairvolt.control.rule_options import require_within
 from fairvolt.signals import Why
-from fairvolt.units import RATIO_LIMIT, TICK_S, V_HIGH_PU, V_LOW_PU
+from fairvolt.units import RATIO_LIMIT, TICK_S
 
 _NEGLIGIBLE_RATIO = 1e-4  # a filter left to decay never reaches neutral
 
@@ -32,11 +32,12 @@ class SteepCurve(Rule):
     def __init__(self, lanes: Lanes) -> None:
         super().__init__(lanes)
         self._ratio = np.zeros(len(lanes.settings), np.float32)
+        self._low_pu, self._high_pu = lanes.settings["band_pu"].T.copy()
 
     def step(self, view: View, heard: Heard) -> Decision:
         curve = self.options
-        low = (1 + (V_LOW_PU - view.v_pu) / curve.width_pu).clip(0, curve.most_ratio)
-        high = (1 + (view.v_pu - V_HIGH_PU) / curve.width_pu).clip(0, curve.most_ratio)
+        low = (1 + (self._low_pu - view.v_pu) / curve.width_pu).clip(0, curve.most_ratio)
+        high = (1 + (view.v_pu - self._high_pu) / curve.width_pu).clip(0, curve.most_ratio)
         wanted = np.where(view.member & np.isfinite(view.v_pu), low - high, np.float32(0))
         self._ratio += (wanted - self._ratio) * (1 - math.exp(-TICK_S / curve.filter_s))
         self._ratio *= (abs(self._ratio) > _NEGLIGIBLE_RATIO) | (wanted != 0)

@@ -1,197 +1,136 @@
-"""Power flow as a linear sensitivity model, refined by fixed-point steps until the currents balance.
+"""Newton's method on the feeder's equations, with the Jacobian's factors kept while they serve.
 
-The factors of the Jacobian are kept while they serve, so a tick usually costs one or two sparse substitutions.
+A tick usually costs one or two sparse substitutions, and a case that was just solved costs none.
 """
 
 from copy import copy
 from dataclasses import dataclass, replace
 
 import numpy as np
-from scipy import sparse
-from scipy.sparse.linalg import SuperLU, splu
 
 from fairvolt.errors import InputError
-from fairvolt.grid.unbalanced.circuit import CURVE_PU, CURVE_STEP_PU
+from fairvolt.grid.unbalanced.block_lu import Factors
+from fairvolt.grid.unbalanced.equations import Equations, Rows
 from fairvolt.units import Array
 
 TOLERANCE_PU = 5e-5  # of the last step; the error that is left is a fraction of it
 NEAR = 0.15  # a relative change of demand over which the sensitivities hardly change
-FACTORING_STEPS = 14  # new factors cost about as much as this many steps
+SLOW = 0.1  # a step that is more than this share of the one before it calls for new factors
 MOST_TRACKS = 24
 LONGEST_STEP_PU = 0.15
-MOST_STEPS = 42
+MOST_STEPS = 16
 MOST_CREEPING_STEPS = 1000
 
 
-def as_real(matrix: sparse.sparray) -> sparse.csr_array:
-    """A complex matrix as one that acts on interleaved real and imaginary parts."""
-    matrix = sparse.csr_array(matrix, dtype=complex)
-    shape = (2 * matrix.shape[0], 2 * matrix.shape[1])
-    return sparse.bsr_array((_real_blocks(matrix.data, 0j), matrix.indices, matrix.indptr), shape=shape).tocsr()
+@dataclass(frozen=True)
+class Case:
+    y: Rows
+    kva: Array  # drawn by each branch
+    current: Array  # into each node
 
-
-def _real_blocks(a: Array, b: Array | complex) -> Array:
-    """The 2 by 2 matrices of z -> a * z + b * conj(z)."""
-    return np.stack([(a + b).real, (b - a).imag, (a + b).imag, (a - b).real], axis=-1).reshape(-1, 2, 2)
-
-
-def _distance(a: Array, b: Array) -> float:
-    apart = a - b
-    return float(np.sqrt(np.vdot(apart, apart).real / (np.vdot(b, b).real + 1e-12)))
-
-
-def _blend(reached: list[Array], misses: list[Array]) -> Array:
-    """The mix of the last few points whose misses cancel best."""
-    if len(reached) == 1:
-        return reached[0]
-    changes = np.array(misses[-7:-1]) - misses[-1]
-    weights = np.linalg.lstsq(changes @ changes.T, -changes @ misses[-1], rcond=1e-12)[0]
-    return (np.append(weights, 1 - weights.sum()) @ np.array(reached[-7:]).view(float)).view(complex)
+    def equals(self, other: "Case") -> bool:
+        same_sources = self.current is other.current or np.array_equal(self.current, other.current)
+        return self.y is other.y and same_sources and np.array_equal(self.kva, other.kva)
 
 
 @dataclass(frozen=True)
 class Slopes:
-    kva: Array  # where they were taken
-    factors: SuperLU
+    case: Case  # where they were taken
+    factors: Factors
 
 
 @dataclass
 class Track:
     """A series of nearby solutions. The audit interleaves several: what happened, no control, each group's limits."""
 
-    kva: Array
+    case: Case
     v: Array
-    before: tuple[Array, Array] | None = None
+    went: tuple[Array, Array] | None = None  # the latest change of demand, and of voltage
     slopes: Slopes | None = None
-    is_current: bool = False  # `v` solves `kva` with the switches as they are now
-    spare_steps: int = 0  # taken beyond each solution's first, since the slopes were new
 
-    def guess(self, kva: Array) -> Array:
+    def guess(self, change_kva: Array) -> Array:
         """The voltages go on as they went, as far as the demand does."""
-        if self.before is None:
+        if self.went is None:
             return self.v
-        went = self.kva - self.before[0]
-        share = np.vdot(went, kva - self.kva).real / max(np.vdot(went, went).real, 1e-12)
-        return self.v + min(max(share, -1), 1.5) * (self.v - self.before[1])
+        kva, v = self.went
+        share = float(np.vdot(kva, change_kva).real / (np.vdot(kva, kva).real + 1e-12))
+        return self.v + min(max(share, -1), 1.5) * v
 
 
 class Flow:
-    """Solves `y @ v + branches.T @ (conj(kva) * curve(|u|) * u) = current`, where `u = branches @ v`."""
-
-    def __init__(self, branches: sparse.csr_array, curves: Array, curve: Array, guess: Array) -> None:
+    def __init__(self, equations: Equations, guess: Array) -> None:
         self.v = guess.astype(complex)
-        self.branches = branches.astype(complex)
-        self._collect = self.branches.T.tocsr()
-        self._real_branches = as_real(branches)
-        self._real_collect = self._real_branches.T.tocsr()
-        slope = np.diff(curves, append=curves[:, -1:]) / CURVE_STEP_PU
-        self._slope = slope.ravel()
-        self._offset = (curves - slope * CURVE_PU).ravel()
-        self._first_cell = curve * len(CURVE_PU)
-        self._tracks = [Track(np.zeros(len(curve), complex), self.v)]  # the latest last
-        self._latest: Slopes | None = None
+        self._equations = equations
+        self._tracks: list[Track] = []  # the latest last
 
     def fork(self) -> "Flow":
         """A solver that starts where this one is, and leaves it alone."""
         fork = copy(self)
-        fork._tracks = [replace(self._tracks[-1])]
+        fork._tracks = [replace(track) for track in self._tracks[-1:]]
         return fork
 
-    def rewire(self, y: sparse.csr_array) -> None:
-        self._y, self._real_y = y, as_real(y)
-        self._latest = None
-        for track in self._tracks:
-            track.slopes, track.before, track.spare_steps, track.is_current = None, None, 0, False
-
-    def solve(self, kva: Array, current: Array) -> Array:
-        """The node voltages with `kva` drawn by each branch."""
-        track = self._track_for(kva)
-        v = self._follow(track, kva, current)
-        self.v = self._creep(track.v, kva, current) if v is None else v
-        track.before = (track.kva, track.v) if track.is_current else None
-        track.kva, track.v, track.is_current = kva, self.v, True
-        if track.spare_steps > FACTORING_STEPS:
-            self._refresh(track, self.v, kva)
+    def solve(self, case: Case) -> Array:
+        """The node voltages. Neither they nor the case's arrays may be changed afterward."""
+        track = self._track_for(case) if self._tracks else Track(case, self.v)
+        if not (self._tracks and track.case.equals(case)):
+            change_kva = case.kva - track.case.kva
+            v = self._follow(track, track.guess(change_kva), case)
+            v = self._creep(track.v, case) if v is None else v
+            track.went = (change_kva, v - track.v) if track.case.y is case.y else None
+            track.case, track.v = case, v
+        self._tracks = [*(other for other in self._tracks if other is not track), track][-MOST_TRACKS:]
+        self.v = track.v
         return self.v
 
-    def _track_for(self, kva: Array) -> Track:
-        """The one that ended nearest to this demand, or a branch off it if that is far."""
-        tracks = self._tracks
-        apart = [_distance(tracks[-1].kva, kva)]
-        if apart[0] > NEAR / 10:
-            apart += [_distance(track.kva, kva) for track in tracks[-2::-1]]
-        nearest = len(tracks) - 1 - int(np.argmin(apart))
-        track = tracks.pop(nearest) if min(apart) < NEAR else replace(tracks[nearest], before=None, spare_steps=0)
-        self._tracks = [*tracks[1 - MOST_TRACKS :], track]
-        return track
+    def _track_for(self, case: Case) -> Track:
+        """The one that ended nearest to this case, or a branch off it if that is far."""
+        nearest, least = self._tracks[-1], np.inf
+        for track in reversed(self._tracks):
+            apart = _distance(track.case.kva, case.kva) + NEAR / 2 * (track.case.y is not case.y)
+            if apart < least:
+                nearest, least = track, apart
+            if apart < NEAR / 10:
+                break
+        return nearest if least < NEAR else replace(nearest, went=None)
 
-    def _refresh(self, track: Track, v: Array, kva: Array) -> Slopes:
-        self._latest = track.slopes = Slopes(kva, self.linearize(v, kva))
-        track.spare_steps = 0
-        return self._latest
-
-    def _follow(self, track: Track, kva: Array, current: Array) -> Array | None:
-        """Steps along kept sensitivities, each improved by those before it (Anderson); None if they do not close in."""
-        v = track.guess(kva)
-        slopes = track.slopes or self._latest or self._refresh(track, v, kva)
-        tolerance_pu = TOLERANCE_PU if _distance(slopes.kva, kva) < NEAR else TOLERANCE_PU / 5
-        reached: list[Array] = []
-        misses: list[Array] = []
-        for count in range(1, MOST_STEPS):
-            step, across, size = self._step(slopes.factors, v, kva, current)
-            if size > LONGEST_STEP_PU:
-                v, reached, misses = v - step * (LONGEST_STEP_PU / size), [], []
-            else:
-                reached.append(v - step)
-                misses.append(across.view(float))
-                v = _blend(reached, misses)
-            if size < tolerance_pu:
+    def _follow(self, track: Track, v: Array, case: Case) -> Array | None:
+        """None if the steps do not close in."""
+        kept, last_pu = track.slopes, np.inf
+        serves = kept is not None and kept.case.y is case.y and _distance(kept.case.kva, case.kva) < NEAR
+        for _ in range(MOST_STEPS):
+            if track.slopes is None or not serves:
+                track.slopes = Slopes(case, self._equations.factors(case.y, v, case.kva))
+            step, size_pu = self._step(track.slopes.factors, v, case)
+            v = v - (step if size_pu < LONGEST_STEP_PU else step * (LONGEST_STEP_PU / size_pu))
+            if size_pu < TOLERANCE_PU and size_pu < last_pu / 3:
                 return v
-            track.spare_steps += 1
-            if count % FACTORING_STEPS == 0:
-                slopes, reached, misses = self._refresh(track, v, kva), [], []
-        self._latest = track.slopes = None
+            serves, last_pu = size_pu < SLOW * last_pu, size_pu
+        track.slopes = None
         return None
 
-    def _creep(self, v: Array, kva: Array, current: Array) -> Array:
+    def _creep(self, v: Array, case: Case) -> Array:
         """Slow but sure, at a jump in a load's curve or past the point of collapse: each load acts as an impedance."""
-        share, last = 0.5, np.zeros(len(kva))
+        share, last = 0.5, np.zeros(len(case.kva))
         for count in range(MOST_CREEPING_STEPS):
             if count % 5 == 0:
-                factors = self.linearize(v, kva, slopes=False)
-            step, across, size = self._step(factors, v, kva, current)
-            if size < TOLERANCE_PU / 10:
+                factors = self._equations.factors(case.y, v, case.kva, as_impedances=True)
+            step, size_pu = self._step(factors, v, case)
+            if size_pu < TOLERANCE_PU / 10:
                 return v
+            across = self._equations.across(step)
             share = share / 2 if np.vdot(across, last).real < 0 else min(1.2 * share, 1)
-            v, last = v - min(share, LONGEST_STEP_PU / size) * step, across
+            v, last = v - min(share, LONGEST_STEP_PU / size_pu) * step, across
         raise InputError("the feeder's power flow has no solution at this load and output: its voltage collapses")
 
-    def _step(self, factors: SuperLU, v: Array, kva: Array, current: Array) -> tuple[Array, Array, float]:
-        """What to take from the nodes' voltages and from the branches', and its size."""
-        u = self.branches @ v
-        mismatch = self._y @ v + self._collect @ (kva.conj() * self.curve(np.abs(u))[0] * u) - current
-        step = factors.solve(mismatch.view(float), "T").view(complex)
-        # Only the branches are nonlinear, and they do not see the rounding noise of a floating neutral.
-        across = self.branches @ step
-        size = np.abs(across.view(float)).max(initial=0)
-        if not np.isfinite(size):
+    def _step(self, factors: Factors, v: Array, case: Case) -> tuple[Array, float]:
+        """What to take from the nodes' voltages, and its size."""
+        step = factors.solve(self._equations.mismatch(case.y, v, case.kva, case.current))
+        size_pu = self._equations.largest_across(step)
+        if not np.isfinite(size_pu):
             raise InputError("the feeder's power flow cannot be solved: a load or an output is not a finite number")
-        return step, across, size
+        return step, size_pu
 
-    def curve(self, magnitude: Array) -> tuple[Array, Array]:
-        """Each branch's admittance for a kVA, and its slope."""
-        cell = np.fmin(magnitude * (1 / CURVE_STEP_PU), len(CURVE_PU) - 1).astype(np.intp) + self._first_cell
-        slope = self._slope[cell]
-        return self._offset[cell] + slope * magnitude, slope
 
-    def linearize(self, v: Array, kva: Array, slopes: bool = True) -> SuperLU:
-        """The factors of the transposed Jacobian, since SuperLU's transposed substitution is twice as fast."""
-        u = self.branches @ v
-        magnitude = np.maximum(np.abs(u), 1e-9)
-        value, slope = self.curve(magnitude)
-        bend = kva.conj() * slope * (slopes / 2)
-        blocks = _real_blocks(kva.conj() * value + bend * magnitude, bend * u * u / magnitude)
-        index = np.arange(len(u) + 1)
-        own = sparse.bsr_array((blocks, index[:-1], index), shape=(2 * len(u),) * 2).tocsr()
-        jacobian = self._real_y + self._real_collect @ own @ self._real_branches
-        return splu(jacobian.T, "MMD_AT_PLUS_A", 0.01, relax=1, panel_size=1, options={"SymmetricMode": True})
+def _distance(a: Array, b: Array) -> float:
+    apart = a - b
+    return float(np.sqrt(np.vdot(apart, apart).real / (np.vdot(b, b).real + 1e-12)))

@@ -3,14 +3,16 @@
 from collections.abc import Iterator
 from copy import copy
 from functools import cached_property
+from typing import TypeAlias
 
 import numpy as np
 from scipy import sparse
 
 from fairvolt.errors import InputError
 from fairvolt.grid.network import Rest
-from fairvolt.grid.unbalanced.circuit import CURVE_PU, DEVICE_LOWEST_PU, GROUND, Circuit, across, scatter
-from fairvolt.grid.unbalanced.flow import Flow, as_real
+from fairvolt.grid.unbalanced.circuit import CURVE_PU, DEVICE_LOWEST_PU, GROUND, Circuit, across
+from fairvolt.grid.unbalanced.equations import Equations, Rows
+from fairvolt.grid.unbalanced.flow import Case, Flow
 from fairvolt.grid.unbalanced.ideal_regulators import IdealRegulators
 from fairvolt.grid.unbalanced.reduction import reduce
 from fairvolt.grid.unbalanced.sections import Sections, centered, find_sections, tap_margin_pu
@@ -19,7 +21,10 @@ from fairvolt.scenario.members import source_side_buses
 from fairvolt.scenario.model import Buses, Scenario
 from fairvolt.units import Array
 
+Matrix: TypeAlias = sparse.csr_array
+
 MOST_SETTLING_ROUNDS = 100
+_KEPT_ADMITTANCES = 16
 AGAIN = "an imported scenario takes its wires and loads from circuit.npz; change the feeder and import it again"
 
 
@@ -41,27 +46,31 @@ class UnbalancedNetwork:
         self._joint_wiring = wiring[self._joint]
         self._device_wiring = wiring[devices.bus]
         fed = np.unique(self._device_wiring.indices)
-        self._feed = self._device_wiring[:, fed].T.tocsr()
+        feed = self._device_wiring[:, fed].T.tocsr()
+        self._feed = Rows.of(-feed)
 
         loads = circuit.loads
         self._load_bus = bus_of_row[loads["row"]]
         self._moving_kva, self._fixed_kva = loads["kva"] * loads["follows"], loads["kva"] * ~loads["follows"]
         self._source_bus = bus_of_row[circuit.source_row]
         branches = sparse.vstack([across(loads["nodes"], loads["scale"], nodes), meters[fed]], format="csr")
-        kept, self._y, expand = _reduced(circuit, branches)
-        self._meters = meters @ expand
+        kept, y, expand = _reduced(circuit, branches)
+        meters = meters @ expand
+        self._meters, self._bus_count = Rows.of(meters), meters.shape[0]
         self._place = np.full(nodes + 1, GROUND)
         self._place[kept] = np.arange(len(kept))
         self._fixed_current = circuit.fixed_current[kept]
-        self._flow = Flow(
+        self._equations = Equations(
+            y,
+            self._place[circuit.switch_nodes],
             branches[:, kept],
             np.vstack([circuit.curves, np.maximum(CURVE_PU, DEVICE_LOWEST_PU) ** -2]),
             np.concatenate([loads["curve"], np.full(len(fed), len(circuit.curves))]),
-            circuit.node_pu[kept],
         )
+        self._flow = Flow(self._equations, circuit.node_pu[kept])
         self._controls = SwitchControls(circuit, self._place)
         self.switches = circuit.switch_start.astype(np.int16)
-        self._wired: Array | None = None
+        self._admittances: dict[bytes, Rows] = {}
         self._spare: UnbalancedNetwork | None = None  # for `at_rest`
         self._weather: tuple[Array, Array] = np.empty(0), np.empty(0)
 
@@ -73,13 +82,13 @@ class UnbalancedNetwork:
         self.sections: Sections | None = None  # only for members
         if scenario.regulators.control == "member" and len(self.switches):
             self._start_as_members(scenario, case)
-        self._linearize(start[0], wiring)
+        self._linearize(start[0], wiring, meters, branches[len(loads) :][:, kept], feed)
 
     def voltages(self, kw: Array, kvar: Array, load: Array, source_pu: Array) -> Array:
         shape, cases = _cases(kw, kvar, load, source_pu)
-        v_pu = np.empty((*shape, self._meters.shape[0]))
+        v_pu = np.empty((*shape, self._bus_count))
         for out, case in zip(v_pu.reshape(-1, v_pu.shape[-1]), cases, strict=True):
-            np.abs(self._meters @ self._solve(*self._demand(*case)), out=out)
+            self._meters.magnitudes(self._solve(*self._demand(*case)), out)
             if len(self._joint):
                 out[self._joint] = self._joint_wiring @ out
         return v_pu
@@ -87,7 +96,7 @@ class UnbalancedNetwork:
     def at_rest(self, kw: Array, kvar: Array, load: Array, source_pu: Array, start: Array | None = None) -> Rest:
         if self._spare is None:
             self._spare = copy(self)
-            self._spare._flow = self._flow.fork()
+            self._spare._flow, self._spare._admittances = self._flow.fork(), dict(self._admittances)
         spare = self._spare
         spare._controls = SwitchControls(self.circuit, self._place)
         spare.switches = np.array(self.switches if start is None else start, np.int16)
@@ -105,23 +114,21 @@ class UnbalancedNetwork:
 
     @cached_property
     def ideal_regulators(self) -> IdealRegulators:
-        def solve(current: Array) -> Array:
-            return self._factors.solve(current.view(float), "T").view(complex)
-
-        return IdealRegulators(self.circuit, self._place, *self._linearized_at, solve, self._read)
+        return IdealRegulators(self.circuit, self._place, *self._linearized_at, self._factors.solve, self._read)
 
     def _response(self, kw: Array, kvar: Array, holding: IdealRegulators | None) -> Array:
         shape, cases = _cases(kw, kvar)
-        change = np.empty((*shape, self._meters.shape[0]))
+        change = np.empty((*shape, self._bus_count))
         for out, case in zip(change.reshape(-1, change.shape[-1]), cases, strict=True):
-            at_nodes = self._factors.solve(self._inject @ np.concatenate(case), "T")
-            out[:] = self._read @ at_nodes
+            at_nodes = self._factors.solve((self._inject @ np.concatenate(case)).view(complex))
+            out[:] = self._read @ at_nodes.view(float)
             if holding:
-                out -= holding.pu_per_v @ holding.sensed_change_v(at_nodes.view(complex))
+                out -= holding.pu_per_v @ holding.sensed_change_v(at_nodes)
         return change
 
     def sensitivity(self, bus: int) -> tuple[Array, Array]:
-        per_kw, per_kvar = (self._inject.T @ self._factors.solve(self._read[[bus]].toarray()[0])).reshape(2, -1)
+        at_nodes = self._factors.solve_transposed(self._read[[bus]].toarray()[0].view(complex))
+        per_kw, per_kvar = (self._inject.T @ at_nodes.view(float)).reshape(2, -1)
         return per_kw, per_kvar
 
     def at_devices(self, v_pu: Array) -> Array:
@@ -140,15 +147,21 @@ class UnbalancedNetwork:
             self._current = self._fixed_current.copy()
             sourced = self.circuit.source_current * source_pu[self._source_bus]
             np.add.at(self._current, self._place[self.circuit.source_node], sourced)
-        fed = self._feed @ np.stack([kw, kvar], axis=1, dtype=float)
-        return np.concatenate([self._drawn, -fed.view(complex)[:, 0]]), self._current
+        kva = np.empty(len(kw), complex)
+        kva.real, kva.imag = kw, kvar
+        return np.concatenate([self._drawn, self._feed.times(kva)]), self._current
 
     def _solve(self, kva: Array, current: Array) -> Array:
-        if self._wired is None or not np.array_equal(self._wired, self.switches):
-            self._wired = np.array(self.switches)
-            blocks = self.circuit.blocks(self._wired)
-            self._flow.rewire(self._y + scatter(self._place[self.circuit.switch_nodes], blocks, len(current)))
-        return self._flow.solve(kva, current)
+        return self._flow.solve(Case(self._admittance(), kva, current))
+
+    def _admittance(self) -> Rows:
+        """With the switches where they are. The last few are kept, since the audit goes back and forth."""
+        positions = np.asarray(self.switches, np.int16)
+        y = self._admittances.pop(positions.tobytes(), None)
+        if len(self._admittances) >= _KEPT_ADMITTANCES:
+            del self._admittances[next(iter(self._admittances))]
+        y = self._admittances[positions.tobytes()] = y or self._equations.admittance(self.circuit.blocks(positions))
+        return y
 
     def _settle(self, kva: Array, current: Array) -> bool:
         """Whether the controls come to rest. If not, they are left where they first repeat themselves."""
@@ -176,18 +189,16 @@ class UnbalancedNetwork:
         aim_pu = scenario.band_pu[0] + margin_pu, scenario.band_pu[1] - margin_pu
         voltages_at(centered(circuit, voltages_at, start, self.sections, watched, aim_pu))
 
-    def _linearize(self, kva: Array, wiring: sparse.csr_array) -> None:
-        flow = self._flow
-        self._linearized_at = flow.v, self.switches.copy()
-        self._factors = flow.linearize(flow.v, kva)
-        u = flow.branches @ flow.v
-        first = len(self._load_bus)
-        per_kw = flow.branches[first:].T @ sparse.diags_array((flow.curve(np.abs(u))[0] * u)[first:]) @ self._feed
-        self._inject = as_real(sparse.hstack([per_kw, -1j * per_kw]))[:, ::2]
-        turn = sparse.diags_array(np.exp(-1j * np.angle(self._meters @ flow.v)))
+    def _linearize(self, kva: Array, wiring: Matrix, meters: Matrix, fed_branches: Matrix, feed: Matrix) -> None:
+        v = self._flow.v
+        self._linearized_at = v, self.switches.copy()
+        self._factors = self._equations.factors(self._admittance(), v, kva)
+        per_kw = fed_branches.T @ sparse.diags_array(self._equations.current_per_kva(v)[len(self._load_bus) :]) @ feed
+        self._inject = _as_real(sparse.hstack([per_kw, -1j * per_kw]))[:, ::2]
+        turn = sparse.diags_array(np.exp(-1j * np.angle(meters @ v)))
         joint = np.isin(np.arange(wiring.shape[0]), self._joint)
         mix = sparse.diags_array(1.0 * joint) @ wiring + sparse.diags_array(1.0 * ~joint)
-        self._read = as_real(mix @ turn @ self._meters)[::2]
+        self._read = _as_real(mix @ turn @ meters)[::2]
 
 
 def circuit_rows(circuit: Circuit, buses: Buses) -> Array:
@@ -212,6 +223,15 @@ def _reduced(circuit: Circuit, branches: sparse.csr_array) -> tuple[Array, spars
         needed[controls["volt_nodes"]] = True
     _, bus = np.unique(np.char.rpartition(circuit.node_name, ".")[:, 0], return_inverse=True)
     return reduce(sparse.csr_array((circuit.y_kva, tuple(circuit.y_nodes.T)), shape=(nodes, nodes)), needed[:-1], bus)
+
+
+def _as_real(matrix: sparse.sparray) -> Matrix:
+    """A complex matrix as one that acts on interleaved real and imaginary parts."""
+    matrix = sparse.csr_array(matrix, dtype=complex)
+    real, imaginary = matrix.data.real, matrix.data.imag
+    blocks = np.stack([real, -imaginary, imaginary, real], axis=-1).reshape(-1, 2, 2)
+    shape = (2 * matrix.shape[0], 2 * matrix.shape[1])
+    return sparse.bsr_array((blocks, matrix.indices, matrix.indptr), shape=shape).tocsr()
 
 
 def _cases(*inputs: Array) -> tuple[tuple[int, ...], Iterator[tuple[Array, ...]]]:
