@@ -4,11 +4,11 @@ import numpy as np
 
 from fairvolt.control.node import Inputs, Node
 from fairvolt.control.rules import find_rule
-from fairvolt.control.settings import SETTINGS, Fleet
+from fairvolt.control.settings import Fleet, blank_settings
 from fairvolt.signals import MEASUREMENT, Action
 from fairvolt.units import SOLAR
 
-settings = np.zeros(1, SETTINGS)
+settings = blank_settings(1)
 settings[["kind", "enrolled", "kva", "kw", "ramp_kw_s", "lag_s"]] = (SOLAR, True, 7.6, 7.0, 2.0, 0.2)
 settings["swing_pu"], settings["hops"], settings["hop_s"] = 0.02, 1, 0.2
 nobody = np.empty((1, 0), np.uint32)

@@ -73,6 +73,7 @@ class Why(IntEnum):
     RECHARGING = 7  # the group returns its batteries to their starting charge
     WAITING = 8  # for its epoch or its record
     RETIRED = 9  # not enrolled
+    DISOBEYED = 10  # its inverter gave no vars, or the opposite ones, so it is left at neutral
 
 
 # For the record only: nothing in a report reaches the physics or another controller.

@@ -5,8 +5,10 @@ It reads the scenario's tables and its opening state, never its weather or fault
 
 import numpy as np
 
+from fairvolt.commissioning.mistakes import as_recorded, miscount_hops
 from fairvolt.commissioning.radio import survey_radio
 from fairvolt.control.settings import NOBODY, Fleet, blank_settings
+from fairvolt.grid import hardware
 from fairvolt.grid.distance import allowance_pu, nearest_device
 from fairvolt.grid.network import Network, build_network
 from fairvolt.scenario.links import relay_lanes
@@ -25,16 +27,15 @@ _WITNESSES = 3  # so that two may be down
 
 
 def commission(scenario: Scenario) -> Fleet:
+    scenario = as_recorded(scenario)
     devices = scenario.devices
     settings = blank_settings(len(devices))
     for name in ("id", "zone", "kind", "kva", "kw", "kwh", "soc", "soc_min", "soc_max", "efficiency", "ramp_kw_s"):
         settings[name] = getattr(devices, name)
-    settings["enrolled"] = True
-    for event in scenario.events:
-        if event.kind == "enroll":
-            settings["enrolled"][event.devices] = False
-    for name in ("lag_s", "dead_s", "poll_s", "step_pu", "noise_pu"):
-        settings[name] = getattr(scenario.inverters, name)
+    settings["enrolled"] = scenario.enrolled_at_start
+    settings["lag_s"], settings["poll_s"] = hardware.lag_s(scenario), hardware.poll_s(scenario)
+    settings["dead_s"] = hardware.dead_s(scenario)
+    settings["step_pu"], settings["noise_pu"] = scenario.inverters.step_pu, scenario.inverters.noise_pu
     settings["band_pu"], settings["soc_target"] = scenario.band_pu, devices.soc_target
     settings["most_kvar"] = np.c_[devices.kvar_inject, devices.kvar_absorb]
     ends = np.r_[scenario.links, scenario.links[:, ::-1]].astype(np.intp)
@@ -43,6 +44,7 @@ def commission(scenario: Scenario) -> Fleet:
         settings["allowance_pu"] = allowance_pu(scenario)
         _study_wires(scenario, settings)
         survey_radio(scenario, settings, ends, relay_rows, relay_zones)
+        miscount_hops(scenario, settings)
     neighbors = _padded(len(devices), ends[:, 0], devices.id[ends[:, 1]])
     return Fleet(settings, neighbors, _padded(len(devices), relay_rows, relay_zones))
 
@@ -70,6 +72,10 @@ def _study_wires(scenario: Scenario, settings: Array) -> None:
     settings["zone_swing_pu"] = widest[devices.zone]
 
     settings["regulated"] = len(network.switches) > 0
+    settings["lasting_swing_pu"] = settings["swing_pu"]
+    if len(network.switches) and scenario.regulators.control == "own":
+        settings["lasting_swing_pu"] = network.at_devices(network.held_response(kw, kvar)).T
+        settings["regulator_band_pu"] = network.at_devices(network.held_band_pu())
 
     every_bus = np.ones(len(scenario.buses))
     loaded = network.voltages(nothing, nothing, every_bus, scenario.source_pu * every_bus)

@@ -5,10 +5,12 @@ from dataclasses import dataclass, fields
 import numpy as np
 
 from fairvolt.control import guards
+from fairvolt.control.inverter_model import Hurry, Obedience, Stopping
 from fairvolt.control.resumption import Resumption
 from fairvolt.control.rows import RowState, Saved
 from fairvolt.control.rule import FRAME_VERSION, Heard, Lanes, Rule, View
 from fairvolt.control.settings import NOBODY, Fleet
+from fairvolt.signals import Why
 from fairvolt.table import Reach, reach
 from fairvolt.units import BATTERY, SOLAR, TICK_S, Array
 
@@ -38,12 +40,14 @@ class Outcome:
 
 
 class _Memory(RowState):
-    def __init__(self, rows: int) -> None:
+    def __init__(self, settings: Array) -> None:
+        rows = len(settings)
         self.counted_s = np.full(rows, np.nan)  # at its last step
         self.silent_s = np.zeros(rows, np.float32)
         self.unmeasured_s = np.full(rows, np.inf, np.float32)
         self.commanding = np.zeros(rows, bool)
         self.resumption = Resumption(rows)
+        self.hurry, self.stopping, self.obedience = Hurry(settings), Stopping(settings), Obedience(settings)
 
 
 class Controllers:
@@ -60,10 +64,8 @@ class Controllers:
         self._is_battery = self._own["kind"] == BATTERY
         self._is_solar = self._own["kind"] == SOLAR
         self._has_panels = np.where(self._is_solar & (self._own["kw"] > 0), np.float32(1), np.float32("nan"))
-        self._batteries = np.flatnonzero(self._is_battery)
-        self._battery_settings = [self._own[name][self._batteries] for name in ("efficiency", "ramp_kw_s", "lag_s")]
-        self._slow = np.flatnonzero((self._own["lag_s"] > guards.QUICK_LAG_S) & rule.hurries)
-        self._memory = _Memory(len(fleet))
+        self._soc_target = np.where(np.isnan(self._own["soc_target"]), self._own["soc"], self._own["soc_target"])
+        self._memory = _Memory(fleet.settings)
         self._rule = self._new_rule(np.arange(len(self._lane_row)))
 
     def _new_rule(self, lanes: Array) -> Rule:
@@ -79,7 +81,7 @@ class Controllers:
         """These controllers forget everything."""
         lanes = self._lanes_of(rows)
         self._rule.restore(lanes, self._new_rule(lanes).save(np.arange(len(lanes))))
-        self._memory.restore(rows, _Memory(len(rows)).save(np.arange(len(rows))))
+        self._memory.restore(rows, _Memory(self.fleet.settings[rows]).save(np.arange(len(rows))))
 
     def save(self, rows: Array) -> Saved:
         """A pause is `save`, then steps whose outcome for these rows is thrown away, then `restore`."""
@@ -126,7 +128,7 @@ class Controllers:
                 member=standing.member & (memory.unmeasured_s < _MEASUREMENT_LIFE_S),
                 silent_s=memory.silent_s,
                 sun=sun_kw / (rated_kw.clip(1e-6, np.inf) * self._has_panels),
-                charge_drift=(standing.soc - own["soc"]).astype(np.float32) * self._is_battery,
+                charge_drift=(standing.soc - self._soc_target).astype(np.float32) * self._is_battery,
                 reach=table,
                 resuming=memory.resumption.holding,
             )
@@ -134,9 +136,13 @@ class Controllers:
         decision = self._rule.step(view, self._sorted_into_lanes(heard_rows, frames))
         rows = slice(len(self.fleet))
         kw, kvar = (np.where(standing.member, wanted[rows], 0) for wanted in self._rule.power(view, decision))
-        if len(self._slow):
-            self._hurry(kw, kvar, measured[self._slow])
+        if self._rule.hurries:
+            memory.hurry.step(kw, kvar, measured, memory.silent_s < _SOON_ALONE_S)
         memory.resumption.hold(kw, kvar, decision.ratio, decision.why, standing.member, measured, passed_s)
+        disobeying = memory.obedience.step(measured)
+        kw[disobeying] = kvar[disobeying] = 0
+        ratio, why = decision.ratio[rows] * standing.member, decision.why[rows].copy()
+        ratio[disobeying], why[disobeying] = 0, Why.DISOBEYED
         kw, kvar, usable = self._guarded(kw, kvar, table, above_kwh, below_kwh, measured)
         usable &= fresh
         memory.commanding |= usable & standing.member
@@ -144,8 +150,8 @@ class Controllers:
             kw=kw,
             kvar=kvar,
             usable=usable,
-            ratio=decision.ratio[rows] * standing.member,
-            why=decision.why[rows],
+            ratio=ratio,
+            why=why,
             total_kvar=None if decision.total_kvar is None else decision.total_kvar[rows],
             sender_rows=self._lane_row[decision.senders],
             frames=np.empty(0, self.frame_type) if decision.frames is None else decision.frames,
@@ -175,13 +181,6 @@ class Controllers:
         known = (self._lane_zone[lane] == frames["zone"]) & (frames["version"] == FRAME_VERSION)
         return Heard(lane, frames) if known.all() else Heard(lane[known], frames[known])
 
-    def _hurry(self, kw: Array, kvar: Array, measured: Array) -> None:
-        at = self._slow
-        may_reverse = self._memory.silent_s[at] < _SOON_ALONE_S
-        for wanted, actual in ((kw, self._actual_kw(measured, at)), (kvar, measured["q_kvar"])):
-            command = guards.hurried(wanted[at], actual, self._own["ramp_kw_s"][at], self._own["lag_s"][at])
-            wanted[at] = command * (may_reverse | (command * wanted[at] > 0))
-
     def _actual_kw(self, measured: Array, at: Array) -> Array:
         """The output as a command would put it. Solar that only its rating holds back is not being curtailed."""
         uncurtailed_kw = np.where(measured["cmd_kw"] < 0, measured["sun_kw"], measured["p_kw"])
@@ -190,13 +189,11 @@ class Controllers:
     def _guarded(
         self, kw: Array, kvar: Array, table: Reach, above_kwh: Array, below_kwh: Array, measured: Array
     ) -> tuple[Array, Array, Array]:
-        own, b = self._own, self._batteries
+        own = self._own
         # fmin and fmax also turn a rule's NaN into a number.
         kw = np.fmin(np.fmax(kw, -table.absorb_limit_kw), table.inject_limit_kw)
         kvar = np.fmin(np.fmax(kvar, -table.kvar), table.kvar)
-        flowing, (efficiency, ramp, lag) = measured["p_kw"][b], self._battery_settings
-        most = guards.stoppable_kw(above_kwh[b] * efficiency, flowing, ramp, lag)
-        least = -guards.stoppable_kw(below_kwh[b] / efficiency, -flowing, ramp, lag)
+        b, least, most = self._memory.stopping.limits_kw(above_kwh, below_kwh, measured)
         kw[b] = np.minimum(np.maximum(kw[b], least), most)
 
         step = own["ramp_kw_s"] * np.float32(TICK_S)

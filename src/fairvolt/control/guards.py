@@ -11,21 +11,25 @@ _HOLD_S = (COMMAND_LIFE_TICKS + 3) * TICK_S
 _CHARGE_SLACK_KWH = 1e-5
 
 
-def stoppable_kw(room_kwh: Array, flowing_kw: Array, ramp_kw_s: Array, lag_s: Array) -> Array:
+def stoppable_kw(
+    room_kwh: Array, flowing_kw: Array, ramp_kw_s: Array, lag_s: Array, delay_s: Array | float = 0
+) -> Array:
     """The most power that fits in `room_kwh` if it is the last command: held until it expires, then ramped down.
 
     An inverter's lag also delivers `flowing_kw * lag_s` that was commanded earlier.
     """
     room_kws = np.maximum((room_kwh - _CHARGE_SLACK_KWH) * 3600 - np.maximum(flowing_kw, 0) * (lag_s + TICK_S), 0)
-    held_kw = ramp_kw_s.astype(np.float64) * _HOLD_S
+    held_kw = ramp_kw_s.astype(np.float64) * (_HOLD_S + delay_s)
     return np.sqrt(held_kw**2 + 2 * room_kws * ramp_kw_s) - held_kw
 
 
-def hurried(wanted: Array, actual: Array, ramp_kw_s: Array, lag_s: Array) -> Array:
+def hurried(
+    wanted: Array, actual: Array, ramp_kw_s: Array, lag_s: Array, quick_s: Array | float = QUICK_LAG_S
+) -> Array:
     """A command past what is wanted, so that a slow inverter follows as a quick one would, without overshooting."""
     short = wanted - actual
     size = np.maximum(abs(short) - _NEAR_ENOUGH_KW, 0)
-    return wanted + np.sign(short) * np.minimum(size * (lag_s / QUICK_LAG_S - 1), np.sqrt(size * ramp_kw_s * lag_s))
+    return wanted + np.sign(short) * np.minimum(size * (lag_s / quick_s - 1), np.sqrt(size * ramp_kw_s * lag_s))
 
 
 def ramped(wanted: Array, in_force: Array, step: Array) -> Array:

@@ -211,7 +211,9 @@ class Schedule(Rule):
         acting = (bounds.plan[:, 0] != 0) | (bounds.plan[:, 1] != 0) | (bounds.split[:, 1] > 0)
         acting |= (bounds.plan[:, 2] != 0) & ((1 - phase) * self._horizon.period_s < SILENCE_S)
         lonesome = (view.silent_s > self.tuning.sending.ask_after_s) & (acting | self._droop.would_act_alone())
-        senders, odds = self._sending.step(self._age_ticks, bounds.active, acting, lonesome | self._aims.doubted)
+        senders, odds = self._sending.step(
+            self._age_ticks, bounds.active, acting, lonesome | self._aims.doubted | view.resuming
+        )
         frames = self.blank_frames(senders)
         if not len(senders):
             return senders, frames

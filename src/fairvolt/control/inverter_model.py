@@ -1,0 +1,108 @@
+"""What a controller expects of its inverter: how soon it follows, and that it follows at all."""
+
+import numpy as np
+
+from fairvolt.control import guards
+from fairvolt.control.rows import RowState
+from fairvolt.units import BATTERY, KVAR_SHARE, TICK_S, Array
+
+_POLLS_TO_FOLLOW = 1.2  # hurried any more, the output would depend on when the inverter happens to take its command
+_TELLING_SHARE = 0.1  # of its vars: a smaller command is lost in a real meter's error
+_OBEYED_SHARE = 0.2
+_LOW_SUN = 0.2  # of its rating, under which solar may rightly give fewer vars
+_GRACE_S = 3.0
+_RETRY_S = 600.0
+
+
+def _delay_s(settings: Array) -> Array:
+    """The longest that a command takes to start moving the output, beyond a tick."""
+    return np.maximum(settings["poll_s"] - np.float32(TICK_S), 0) + settings["dead_s"]
+
+
+def _hurried_lag_s(settings: Array) -> Array:
+    return np.minimum(settings["lag_s"], np.maximum(guards.QUICK_LAG_S, _POLLS_TO_FOLLOW * settings["poll_s"]))
+
+
+def response_s(settings: Array) -> Array:
+    """The mean time from a hurried command to its effect."""
+    return np.maximum(settings["poll_s"], TICK_S) / 2 + settings["dead_s"] + _hurried_lag_s(settings)
+
+
+class Hurry(RowState):
+    """Commands past what is wanted, so that a slow inverter follows as a quicker one would.
+
+    It goes by a model of the output, since a polled reading is too old to steer by.
+    """
+
+    def __init__(self, settings: Array) -> None:
+        self._lag_s, self._quick_s = settings["lag_s"].copy(), _hurried_lag_s(settings)
+        self._ramp_kw_s = settings["ramp_kw_s"].copy()
+        self._expected = np.full((len(settings), 2), np.nan, np.float32)
+
+    def step(self, kw: Array, kvar: Array, measured: Array, may_reverse: Array) -> None:
+        if not len(at := np.flatnonzero(self._lag_s > self._quick_s)):
+            return
+        lag_s = self._lag_s[at]
+        for column, (wanted, in_force) in enumerate(((kw, measured["cmd_kw"][at]), (kvar, measured["cmd_kvar"][at]))):
+            gap = np.nan_to_num(self._expected[at, column] - in_force) * np.exp(-np.float32(TICK_S) / lag_s)
+            expected = self._expected[at, column] = in_force + gap * (abs(gap) > 1e-7)
+            command = guards.hurried(wanted[at], expected, self._ramp_kw_s[at], lag_s, self._quick_s[at])
+            wanted[at] = command * (may_reverse[at] | (command * wanted[at] > 0))
+
+
+class Stopping(RowState):
+    """The most that each battery may give and take, if this command is its last."""
+
+    def __init__(self, settings: Array) -> None:
+        self._efficiency, self._ramp_kw_s = settings["efficiency"].copy(), settings["ramp_kw_s"].copy()
+        self._lag_s, self._delay_s = settings["lag_s"].copy(), _delay_s(settings)
+        self._is_battery = settings["kind"] == BATTERY
+        self._recent_kw = np.zeros((len(settings), 2), np.float32)
+
+    def limits_kw(self, above_kwh: Array, below_kwh: Array, measured: Array) -> tuple[Array, Array, Array]:
+        """The batteries' rows, and the least and the most for each."""
+        at = np.flatnonzero(self._is_battery)
+        efficiency, ramp_kw_s, lag_s, delay_s = (
+            column[at] for column in (self._efficiency, self._ramp_kw_s, self._lag_s, self._delay_s)
+        )
+        limits = []
+        for column, (way, room_kwh) in enumerate(((-1, below_kwh[at] / efficiency), (1, above_kwh[at] * efficiency))):
+            flowing_kw = way * measured["p_kw"][at]
+            if delay_s.any():
+                # The commands of the last two delays may not show in the reading yet. This bounds them all.
+                faded_kw = self._recent_kw[at, column] * (1 - TICK_S / (8 * delay_s + TICK_S))
+                recent_kw = self._recent_kw[at, column] = np.maximum(faded_kw, way * measured["cmd_kw"][at])
+                flowing_kw = np.maximum(flowing_kw, np.exp(2 / 8) * recent_kw * (delay_s > 0))
+            limits.append(way * guards.stoppable_kw(room_kwh, flowing_kw, ramp_kw_s, lag_s + delay_s, delay_s))
+        return at, limits[0], limits[1]
+
+
+class Obedience(RowState):
+    """Notices an inverter that gives no vars, or the opposite ones. It is left at neutral, and tried again later."""
+
+    def __init__(self, settings: Array) -> None:
+        self._telling_kvar = _TELLING_SHARE * KVAR_SHARE * settings["kva"]
+        self._most_kvar = settings["most_kvar"].copy()
+        self._least_sun_kw = np.where(settings["kind"] == BATTERY, -1, _LOW_SUN * settings["kva"])
+        self._patience_s = _GRACE_S + 3 * settings["lag_s"] + 2 * _delay_s(settings)
+        self._ignored_s, self._retry_in_s = np.zeros((2, len(settings)), np.float32)
+
+    def step(self, measured: Array) -> Array:
+        """The rows that are not to be driven."""
+        asked_kvar, given_kvar = measured["cmd_kvar"], measured["q_kvar"]
+        short = given_kvar * asked_kvar < np.float32(_OBEYED_SHARE) * asked_kvar * asked_kvar
+        self._ignored_s *= short
+        if len(at := np.flatnonzero(short)):
+            asked = np.clip(asked_kvar[at], -self._most_kvar[at, 1], self._most_kvar[at, 0])
+            telling = (abs(asked) > self._telling_kvar[at]) & (given_kvar[at] * asked < _OBEYED_SHARE * asked**2)
+            tripped = (
+                (measured["p_kw"][at] == 0)
+                & (given_kvar[at] == 0)
+                & (measured["sun_kw"][at] + abs(measured["cmd_kw"][at]) > 0)
+            )
+            telling &= (measured["sun_kw"][at] > self._least_sun_kw[at]) & ~tripped
+            self._ignored_s[at] = (self._ignored_s[at] + TICK_S) * telling
+            self._retry_in_s[at[self._ignored_s[at] > self._patience_s[at]]] = _RETRY_S
+        stopped = np.flatnonzero(self._retry_in_s > 0)
+        self._retry_in_s[stopped] -= TICK_S
+        return stopped

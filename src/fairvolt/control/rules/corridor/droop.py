@@ -1,0 +1,76 @@
+"""What a controller adds by its own voltage: to the group's ratio at the edge of the band, or to 0 when it is alone."""
+
+import numpy as np
+
+from fairvolt.control.droop import SILENCE_S
+from fairvolt.control.inverter_model import response_s
+from fairvolt.control.reading import DIRECTION, HIGH, LOW, Reading, clip
+from fairvolt.control.rows import RowState
+from fairvolt.control.rule import Lanes, View
+from fairvolt.control.rules.corridor.tuning import Tuning
+from fairvolt.units import KVAR_SHARE, RATIO_LIMIT, TICK_S, Array
+
+
+class Droop(RowState):
+    """It pushes on while its bus is past one strain, lets go while it is inside another, and holds between them.
+
+    Whether all push at once or it pushes alone changes the effect a hundredfold, and it cannot tell which. So it starts
+    at a pace that is safe for all at once, and quickens for as long as that has not been enough.
+    """
+
+    def __init__(self, lanes: Lanes, tuning: Tuning) -> None:
+        settings, count = lanes.settings, len(lanes.settings)
+        self._tuning = tuning
+        self.applied = np.zeros(count, np.float32)  # the ratio that the ramp limit has let it reach
+        self.push = np.zeros(count, np.float32)  # its own ratio less the base
+        self._base = np.zeros(count, np.float32)
+        self._moving_s = np.zeros(count, np.float32)  # how long it has pushed on, or if negative let go
+        self._response_s = response_s(settings)
+        self._swing_pu = settings["swing_pu"][:, 1:3].max(axis=1)
+        self._slew = TICK_S * clip(settings["ramp_kw_s"] / np.maximum(KVAR_SHARE * settings["kva"], 1e-3), 0.02, 2)
+        # No reserve is spent on a bus that a source or a regulator holds.
+        held = (settings["regulated"]) & (settings["lasting_swing_pu"][:, 0] < tuning.held_upstream_pu)
+        self._most_absorbed = np.where(held, np.float32(1), np.float32(RATIO_LIMIT))
+        self._silent_s = np.zeros(count, np.float32)
+
+    def step(self, view: View, reading: Reading, common: Array, recruit_pu: Array, patient: Array) -> Array:
+        """`recruit_pu` is how far inside each limit a conflict asks everyone to stay."""
+        tuning, alone = self._tuning, view.silent_s > SILENCE_S
+        base = common * ~alone
+        past_pu = reading.strain_pu + recruit_pu * ~alone[:, None] - tuning.pressed_pu
+        pressed = np.maximum(past_pu[:, LOW], past_pu[:, HIGH]) > 0
+        at = np.flatnonzero((pressed & ~patient) | (self.push != 0) | alone)
+        if len(at):
+            self._move(at, view, reading, base[at], past_pu[at], patient[at])
+        self._base, self._silent_s = base, view.silent_s.copy()
+        ratio = base + self.push
+        self.applied += clip(ratio * view.member - self.applied, -self._slew, self._slew)
+        return ratio
+
+    def _move(self, at: Array, view: View, reading: Reading, base: Array, past_pu: Array, patient: Array) -> None:
+        tuning, silent_s, was_silent_s = self._tuning, view.silent_s[at], self._silent_s[at]
+        alone, push = silent_s > SILENCE_S, self.push[at]
+        # What the group takes over, the droop need not do as well. Alone, it starts from what the group was doing.
+        taken = push - (base - self._base[at])
+        push = np.where(alone, taken, clip(taken, np.minimum(push, 0), np.maximum(push, 0)))
+        side = np.where(push == 0, past_pu[:, HIGH] > past_pu[:, LOW], push < 0).astype(np.intp)
+        direction, past_pu = np.take(DIRECTION, side), past_pu[np.arange(len(at)), side]
+        # A lapse of the radio that its bus has not needed leaves nothing behind.
+        push = abs(push) * (alone | (was_silent_s <= SILENCE_S) | (was_silent_s > tuning.lapse_s) | (past_pu > 0))
+
+        # Alone, it first moves well inside what it will later tolerate, so that noise cannot set it off again.
+        settling = alone & (silent_s < tuning.alone_settles_s)
+        band_pu = np.where(alone, tuning.alone_band_pu, tuning.droop_band_pu) + reading.meter.step_pu[at]
+        inset_pu = settling * tuning.droop_band_pu
+        excess_pu = np.maximum(past_pu + inset_pu, 0) * ~patient
+        excess_pu += np.minimum(past_pu + band_pu - 3 * inset_pu, 0) * (~alone | (silent_s > tuning.lapse_s))
+        way = np.sign(excess_pu)
+        moving_s = self._moving_s[at] = self._moving_s[at] * (self._moving_s[at] * way > 0) + way * TICK_S
+        delay_s = tuning.droop_delays * (self._response_s[at] + reading.meter.poll_s[at] / 2)
+        pace = (way * tuning.droop_floor_pu * (1 + (moving_s / delay_s) ** 2) + excess_pu) / delay_s
+        push += clip(pace * TICK_S / self._swing_pu[at], -self._slew[at], self._slew[at])
+
+        most = np.where(side == HIGH, self._most_absorbed[at], RATIO_LIMIT) - direction * base
+        most *= ~alone | (direction * (1 - view.v_pu[at]) > 0)
+        self.push[at] = direction * clip(push, 0, np.maximum(most, 0)) * view.member[at]
+        self._moving_s[at] *= self.push[at] != 0

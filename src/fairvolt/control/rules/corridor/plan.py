@@ -1,0 +1,130 @@
+"""What a zone agrees on. Every part merges by max, so order, repeats and healed cuts change nothing.
+
+A *need* is the push that one side's worst bus asks for at a shared instant, a *knot*: a ratio, counted in the direction
+that relieves that side. A negative need says how much of the opposite push that bus can bear. Each side has two: one to
+keep a GUARD inside the limit, and one to stay just inside the LIMIT.
+
+A *mark* is a tick of zone time. It stands for a reset, or for a quantity that fades at a known rate and ends then.
+"""
+
+from functools import reduce
+
+import numpy as np
+
+from fairvolt.control.reading import HIGH, LOW, clip
+from fairvolt.control.rows import RowState
+from fairvolt.control.rules.corridor.tuning import Tuning
+from fairvolt.units import RATIO_LIMIT, Array
+
+KNOTS = 12
+KNOT = np.arange(KNOTS)
+GUARD, LIMIT = 0, 1
+SHAPE = (2, 2, KNOTS)  # side, rank, knot
+RESET, RECRUIT, CHARGE, SLOW = 0, 2, 4, 6  # columns of marks; add a side to all but the last
+MARKS = 7
+NEVER = -(2**60)
+
+# A byte for each need: finest near 0, where a strong zone works. Level 0 is no need.
+_PUSHES = np.r_[np.arange(40) / 200, 0.2 + np.arange(48) / 60, 1 + np.arange(40) / 39]
+VALUE = np.r_[-2 * RATIO_LIMIT, -_PUSHES[:0:-1], _PUSHES].astype(np.float32)
+_LEAST_GIVE = np.float32(0.005)
+
+
+def level(push: Array) -> Array:
+    """The least level that meets the push."""
+    return VALUE.searchsorted(clip(push, -RATIO_LIMIT, RATIO_LIMIT).astype(np.float32) - 1e-5).astype(np.uint8)
+
+
+def _any_in_row(levels: Array) -> Array:
+    """NumPy reduces short rows slowly, so this takes eight bytes at a time, by column."""
+    return reduce(np.bitwise_or, levels.reshape(len(levels), np.prod(SHAPE)).view(np.uint64).T) != 0
+
+
+def choose_ratio(guard: Array, limit: Array) -> Array:
+    """The ratio for these needs, which have the side on their first axis.
+
+    It is the one nearest 0 that keeps both guards. If there is none, both sides give up the same share of theirs.
+    If not even the limits can both be kept, it is the nearest to 0 between them: no bus is pushed out to help another.
+    """
+    give = np.maximum(guard - limit, _LEAST_GIVE)
+    kept = guard - give * (np.maximum(guard[LOW] + guard[HIGH], 0) / (give[LOW] + give[HIGH]))
+    floor, ceiling = np.minimum(limit[LOW], -limit[HIGH]), np.maximum(limit[LOW], -limit[HIGH])
+    wanted = np.minimum(np.maximum(kept[LOW], 0), -kept[HIGH]) * (limit[LOW] + limit[HIGH] <= 0)
+    return clip(clip(wanted, floor, ceiling), -RATIO_LIMIT, RATIO_LIMIT)
+
+
+class Plan(RowState):
+    def __init__(self, count: int, tuning: Tuning) -> None:
+        self.levels = np.zeros((count, *SHAPE), np.uint8)
+        self.slot = np.full(count, NEVER)  # knot 0 is this slot's start
+        self.marks = np.full((count, MARKS), NEVER)
+        self.changed = np.zeros(count, bool)  # since the last `choose`, other than by rolling on
+        self.ratio = np.zeros((count, KNOTS), np.float32)
+        self.active = np.zeros(count, bool)
+        # What a need that nobody renews is one knot later. Monotone, so it commutes with the merge.
+        faded = VALUE * tuning.fade - tuning.spare_ratio
+        faded = np.where(VALUE > 1, np.maximum(faded, 1), faded)
+        self._faded = (level(faded) * (faded > 0)).tobytes()
+
+    def roll(self, levels: Array, slots: Array) -> None:
+        """Moves each row of `levels` on by its number of slots, in place."""
+        for passed in range(int(min(slots.max(initial=0), 2 * KNOTS))):
+            at = np.flatnonzero(slots > passed)
+            rows = levels.take(at, axis=0)
+            last = self._fade(rows[..., -1])
+            rows.reshape(-1)[:-1] = rows.reshape(-1)[1:]
+            rows[..., -1] = last
+            levels[at] = rows
+
+    def advance(self, slot: Array) -> Array:
+        """Rolls on to `slot`, and returns the lanes that did."""
+        rolled = np.flatnonzero(slot > self.slot)
+        if len(rolled):
+            at = rolled[_any_in_row(self.levels.take(rolled, axis=0))]
+            levels = self.levels.take(at, axis=0)
+            self.roll(levels, slot[at] - self.slot[at])
+            self.levels[at], self.slot[rolled] = levels, slot[rolled]
+            self.choose(at)
+        return rolled
+
+    def merge(self, lane: Array, levels: Array, marks: Array | None) -> Array:
+        """Takes the max with frames rolled to their lane's slot. Returns the deliveries whose sender is behind."""
+        if marks is not None:
+            for column in np.flatnonzero((marks > self.marks[lane]).any(axis=0)).tolist():
+                self.mark(lane, column, marks[:, column])
+            levels[marks[:, :RECRUIT] < self.marks[lane, :RECRUIT]] = 0
+        mine = self.levels.take(lane, axis=0)
+        differing = np.flatnonzero(_any_in_row(levels ^ mine))
+        lane, theirs, mine = lane[differing], levels.take(differing, axis=0), mine.take(differing, axis=0)
+        delivery, cell = np.divmod(higher := np.flatnonzero(theirs > mine), size := np.prod(SHAPE))
+        np.maximum.at(self.levels.reshape(-1), lane[delivery] * size + cell, theirs.take(higher))
+        self.changed[lane[delivery]] = True
+        return differing[_any_in_row(theirs < mine)]
+
+    def mark(self, at: Array, column: int, tick: Array) -> None:
+        """A later reset voids that side's needs."""
+        later = at[tick > self.marks[at, column]]
+        np.maximum.at(self.marks[:, column], at, tick)
+        self.changed[later] = True
+        if column < RECRUIT:
+            self.levels[later, column] = 0
+
+    def claim(self, at: Array, side: int, wanted: Array) -> None:
+        """Raises a side to `wanted`, a level for each lane, rank and knot."""
+        held = self.levels[at, side]
+        raised = (wanted > held).any(axis=(1, 2))
+        if raised.any():
+            held = np.maximum(held[raised], wanted[raised])
+            for knot in range(1, KNOTS):
+                held[..., knot] = np.maximum(held[..., knot], self._fade(held[..., knot - 1]))
+            assert (held[:, GUARD] >= held[:, LIMIT]).all(), "a guard lies inside its limit"
+            self.levels[at[raised], side], self.changed[at[raised]] = held, True
+
+    def choose(self, at: Array) -> None:
+        # Lanes go last here, because NumPy is quick only along a long axis.
+        needs = VALUE.take(np.ascontiguousarray(self.levels.take(at, axis=0).transpose(2, 1, 3, 0)))
+        ratio = choose_ratio(needs[GUARD], needs[LIMIT])
+        self.ratio[at], self.active[at] = ratio.T, ratio.any(axis=0)
+
+    def _fade(self, levels: Array) -> Array:
+        return np.frombuffer(self._faded, np.uint8).take(levels)

@@ -1,0 +1,70 @@
+"""Where a lane stands in its zone's time, and how far ahead a claim must be made to reach everyone."""
+
+import numpy as np
+
+from fairvolt.control.reading import clip
+from fairvolt.control.rows import RowState
+from fairvolt.control.rule import Lanes
+from fairvolt.control.rules.corridor.plan import KNOTS, NEVER, SLOW, Plan
+from fairvolt.control.rules.corridor.tuning import Tuning
+from fairvolt.control.zone_clock import Clock
+from fairvolt.units import TICK_S, TICKS_PER_S, Array
+
+_GOLDEN = 0.6180339887
+_HOP_FADE = 0.002  # seconds of a hop's extra time that are forgotten each second
+
+
+class Timetable(RowState):
+    def __init__(self, lanes: Lanes, tuning: Tuning) -> None:
+        settings, count = lanes.settings, len(lanes.settings)
+        self._tuning, self.clock = tuning, Clock(count)
+        self._hops, self._usual_hop_s = settings["hops"].astype(np.float32), settings["hop_s"].copy()
+        self._timed_hop_s = self._usual_hop_s.copy()
+        self.crossing_s = self._hops * self._usual_hop_s + tuning.resend_s
+        self.period_s = np.maximum(
+            clip(self.crossing_s, tuning.shortest_period_s, tuning.usual_period_s),
+            self.crossing_s / tuning.slots_per_crossing,
+        ).astype(np.float64)
+        self._stagger = settings["zone"] * _GOLDEN % 1  # so that zones do not flood at the same instants
+        self.tick = np.zeros(count, np.int64)
+        self.phase = np.zeros(count, np.float32)  # the share of the slot that has passed
+
+    def place(self, time_s: Array, at: Array | slice) -> Array:
+        """Zone time in slots."""
+        return time_s / self.period_s[at] + self._stagger[at]
+
+    def step(self, plan: Plan, now_s: Array, lane: Array, stamp_s: Array) -> None:
+        self.clock.tick(now_s)
+        plan.advance(np.floor(self.place(self.clock.time_s, slice(None))).astype(np.int64))
+        _, leaping = self.clock.follow(lane, stamp_s)
+        place = self.place(self.clock.time_s, slice(None))
+        slot = np.floor(place).astype(np.int64)
+        # Another clock renames the instants and keeps the plan.
+        plan.slot[leaping], plan.marks[leaping] = slot[leaping], NEVER
+        plan.advance(slot)
+        self.tick, self.phase = (self.clock.time_s * TICKS_PER_S).astype(np.int64), (place - slot).astype(np.float32)
+
+    def left(self, plan: Plan, at: Array, column: int, fade_per_s: float) -> Array:
+        """What a fading mark stands for now."""
+        return np.maximum(plan.marks[at, column] - self.tick[at], 0) * (fade_per_s * TICK_S)
+
+    def raise_to(self, plan: Plan, at: Array, column: int, fade_per_s: float, value: Array) -> None:
+        plan.mark(at, column, self.tick[at] + (value / (fade_per_s * TICK_S)).astype(np.int64))
+
+    def time_flights(self, lane: Array, age_s: Array) -> None:
+        """One flight a tick and no long ones, so that the backlog after a stall cannot pass for a slow radio."""
+        youngest_s = np.full(len(self.tick), np.inf)
+        np.minimum.at(youngest_s, lane, age_s)
+        timed_s = self._timed_hop_s[lane]
+        self._timed_hop_s[lane] += (np.minimum(youngest_s[lane], 3 * timed_s) - timed_s) * self._tuning.flight_memory
+
+    def follow_radio(self, plan: Plan, at: Array) -> None:
+        """A lane whose frames take much longer than its zone allows for says so, and all look further ahead."""
+        hop_s = self._usual_hop_s[at] + self.left(plan, at, SLOW, _HOP_FADE)
+        self.crossing_s[at] = self._tuning.resend_s + self._hops[at] * hop_s
+        slow = at[self._timed_hop_s[at] > self._tuning.slower_by * hop_s + TICK_S / 2]
+        self.raise_to(plan, slow, SLOW, _HOP_FADE, self._timed_hop_s[slow] - self._usual_hop_s[slow])
+
+    def reachable(self, at: Array) -> Array:
+        """In knots from the slot's start: the first instant that news can move with nobody starting late."""
+        return np.minimum(self.phase[at] + self.crossing_s[at] / self.period_s[at] + 1, KNOTS - 2.01)

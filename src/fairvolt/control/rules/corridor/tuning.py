@@ -1,0 +1,71 @@
+"""Every number of the rule, with its reason. One set serves all zones. A strain is a distance from 1.0 pu."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class Tuning:
+    # What it aims for
+    pressed_pu: float = 0.0497
+    limit_pu: float = 0.049
+    reserve_pu: float = 0.0475
+    guard_pu: float = 0.004
+    guard_pu_per_s: float = 0.0003
+    least_guard_pu: float = 0.003
+    guard_per_swing: float = 0.15
+    regulated_guard_pu: float = 0.004
+    free_curtailment: float = 0.03
+    weakest_swing_share: float = 0.25
+    held_share: float = 0.3
+    held_upstream_pu: float = 0.007
+    held_push: float = 1.0
+    # Timetable
+    shortest_period_s: float = 3.0
+    usual_period_s: float = 5.0
+    slots_per_crossing: float = 4.0
+    resend_s: float = 0.6
+    slower_by: float = 1.25
+    flight_memory: float = 0.08
+    # Forecast
+    trend_share: float = 1.0
+    trend_window_s: int = 4
+    shock_pu: float = 0.01
+    most_forecast_pu: float = 0.02
+    least_swing_share: float = 0.7
+    most_swing_share: float = 2.0
+    spread_share: float = 0.3
+    # Claims
+    release_share: float = 0.6
+    spare_ratio: float = 0.02
+    keep_pu: float = 0.001
+    fade: float = 0.72
+    lookout_ratio: float = 0.25
+    turn_s_per_ratio: float = 50.0
+    fair_step: float = 0.03
+    urgent_extra: float = 0.12
+    droop_share: float = 0.6
+    droop_tells_s: float = 5.0
+    patience_s: float = 6.5
+    far_out_pu: float = 0.054
+    settle_s: float = 24.0
+    relief_pu: float = 0.015
+    # Conflicts
+    recruit_after_s: float = 3.0
+    recruit_pu_s: float = 0.004
+    recruit_fade_pu_s: float = 0.0005
+    most_recruit_pu: float = 0.05
+    # Droop and fallback
+    droop_floor_pu: float = 0.002
+    droop_delays: float = 1.3
+    droop_band_pu: float = 0.0012
+    alone_band_pu: float = 0.02
+    alone_settles_s: float = 12.0
+    lapse_s: float = 4.0
+    # Neighbors
+    lead_pu: float = 0.004
+    report_life_s: float = 6.4
+    # Recharge
+    recharge_deadband: float = 0.02
+    recharge_gain: float = 25.0
+    most_recharge: float = 0.5
+    charge_fade_per_s: float = 0.00005
