@@ -56,71 +56,90 @@ class Claims(RowState):
         self._spell_s, self._relieved_s, self._droop_s = (np.zeros((count, 2), np.float32, order="F") for _ in range(3))
         self._known_reset = np.full((count, 2), NEVER, order="F")
 
-    def _needs(self, at: Array, side: int, ahead_s: Array | float, release: float, extra: Array | float = 0) -> Array:
-        """(lanes, rank): the pushes that its bus will need. `extra` is what droop is taken to add to the zone's push."""
+    def _needs(self, at: Array, side: int, ahead_s: Array | float, extra: Array | float = 0) -> tuple[Array, Array]:
+        """(lanes, rank): the pushes that its bus will need, and the same with only part of any slack given up.
+
+        `extra` is what droop is taken to add to the zone's push.
+        """
         tuning, parts, direction = self._tuning, self._parts, DIRECTION[side]
         swing, step_pu = parts.reading.swing, parts.reading.meter.step_pu[at]
         base_pu = direction * swing.voltage_pu(parts.forecast.reached[at] + direction * extra, at)
-
-        def push(excess_pu: Array) -> Array:
-            # Letting go takes only part of the slack, so that a wrong swing cannot make the zone ring.
-            slack_pu = np.minimum(excess_pu + tuning.keep_pu + step_pu, 0)
-            excess_pu = np.maximum(excess_pu, 0) * self._caution[at, side] + release * slack_pu
-            return direction * swing.ratio(direction * (base_pu + excess_pu), at)
-
         unusual_pu, dismissed_pu = parts.neighbors.doubt_pu(parts.reading, at, side)
         drift_pu = np.minimum(
             tuning.trend_share * parts.forecast.trend_pu_s[at, side] * ahead_s, tuning.most_forecast_pu
         )
-        now_pu = parts.reading.strain_pu[at, side] + step_pu / 2
+        coming_pu = parts.reading.strain_pu[at, side] + step_pu / 2 + drift_pu
         guard_pu = tuning.guard_pu + tuning.guard_pu_per_s * (parts.timetable.crossing_s[at] + self._response_s[at])
-        guard_pu = np.minimum(np.maximum(guard_pu - drift_pu, tuning.least_guard_pu), self._most_guard_pu[at, side])
-        coming_pu = now_pu + drift_pu - unusual_pu
-        limit = push(coming_pu - np.maximum(tuning.limit_pu, BAND_PU - guard_pu))
-        reserve = push(coming_pu - np.maximum(tuning.reserve_pu, BAND_PU - guard_pu))
-        guard = np.minimum(push(now_pu + drift_pu - dismissed_pu + guard_pu - BAND_PU), np.maximum(reserve, 1))
+        guard_pu = np.maximum(guard_pu - tuning.drift_guard_share * drift_pu, tuning.least_guard_pu)
+        aim_pu = BAND_PU - np.minimum(guard_pu, self._most_guard_pu[at, side])
+        self.doubted[at] |= (unusual_pu > 0) & (coming_pu > aim_pu)
+        borne_out_pu = coming_pu - unusual_pu
+        excess_pu = np.stack(
+            [
+                coming_pu - dismissed_pu - aim_pu,
+                borne_out_pu - np.maximum(aim_pu, tuning.reserve_pu),
+                borne_out_pu - np.maximum(aim_pu, tuning.limit_pu),
+            ]
+        )
+        short_pu, slack_pu = np.maximum(excess_pu, 0) * self._caution[at, side], np.minimum(excess_pu, 0)
+        # Letting go takes only part of the slack, so that a wrong swing cannot make the zone ring.
+        eased_pu = tuning.release_share * np.minimum(slack_pu + tuning.keep_pu + step_pu, 0)
+        moved_pu = base_pu + short_pu + np.stack([slack_pu, eased_pu], axis=1).swapaxes(0, 1)
+        guard, reserve, limit = direction * swing.ratio(direction * moved_pu, at).swapaxes(0, 1)
         most = self._most[at, side]
         if side == HIGH:
             # No solar is spilled for a bus that would be in band without that.
-            uncurtailed_pu = coming_pu + base_pu + swing.voltage_pu(-np.ones(len(at), np.float32), at)
-            most = np.minimum(
-                most, np.where(uncurtailed_pu > tuning.pressed_pu, RATIO_LIMIT, 1 + tuning.free_curtailment)
-            )
-        self.doubted[at] |= (unusual_pu > 0) & (now_pu + drift_pu + guard_pu > BAND_PU)
-        return np.minimum(np.stack([np.maximum(guard, limit), limit], axis=1), most[:, None])
+            uncurtailed_pu = borne_out_pu + base_pu + swing.voltage_pu(-np.ones(len(at), np.float32), at)
+            most = np.minimum(most, np.where(uncurtailed_pu > tuning.pressed_pu, 2, 1 + tuning.free_curtailment))
+        guard = np.maximum(np.minimum(guard, np.maximum(reserve, 1)), limit)
+        exact, eased = np.minimum(np.stack([guard, limit], axis=-1), most[:, None])
+        return exact, eased
 
     def plan_ahead(self, at: Array, charge_drift: Array) -> None:
         """Claims for the first knot that the whole group can move toward together."""
-        tuning, parts, plan, timetable = self._tuning, self._parts, self._parts.plan, self._parts.timetable
+        plan, timetable = self._parts.plan, self._parts.timetable
         self.doubted[at] = False
         reachable = timetable.reachable(at)
         far, period_s = np.ceil(reachable).astype(np.intp), timetable.period_s[at]
-        ahead_s, waited_s = (
-            (far - timetable.phase[at]) * period_s + self._response_s[at],
-            (reachable + 1 - far) * period_s,
-        )
+        ahead_s = (far - timetable.phase[at]) * period_s + self._response_s[at]
+        waited_s = (reachable + 1 - far) * period_s
         for side, direction in enumerate(DIRECTION):
-            needs = self._needs(at, side, ahead_s, tuning.release_share)
-            planned, held = direction * plan.ratio[at, far], VALUE.take(plan.levels[at, side, :, far])
-            needs[:, GUARD] = np.maximum(needs[:, GUARD], self._recharge(at, side, charge_drift[at], planned, far))
+            exact, eased = self._needs(at, side, ahead_s)
+            planned = direction * plan.ratio[at, far]
+            recharge = self._recharge(at, side, charge_drift[at], far)
+            exact[:, GUARD], eased[:, GUARD] = (
+                np.maximum(exact[:, GUARD], recharge),
+                np.maximum(eased[:, GUARD], recharge),
+            )
             # A bus that can bear the other side's push stays quiet until that push comes near what it can bear.
             floor = np.where(planned < 0, planned - tuning.lookout_ratio, 0)
-            self.leading[at, side] = needs[:, GUARD] > np.maximum(held[:, GUARD] - 2 * tuning.spare_ratio, floor)
-            rows = np.flatnonzero(needs[:, GUARD] > floor)
-            lanes, needs, held, knot = at[rows], needs[rows], held[rows], far[rows]
-            binds = np.c_[np.ones(len(rows), bool), plan.levels[lanes, 1 - side, GUARD, knot] > 0]
-            short = (binds & (needs > held + 1e-4)).any(axis=1)
-            # Whoever needs most renews first, so that the others find their need met.
-            renews = (binds & (needs > VALUE.take(plan.levels[lanes, side, :, knot + 1]) + 1e-4)).any(axis=1)
-            renews &= waited_s[rows] > tuning.turn_s_per_ratio * (
-                held[:, GUARD] - needs[:, GUARD] - 1.5 * tuning.spare_ratio
-            )
-            spare = np.minimum(tuning.spare_ratio, tuning.keep_pu / parts.reading.swing.inject[lanes])
-            needs += (spare * short)[:, None] * (needs < 1 - spare[:, None])
-            span = (knot[:, None] <= KNOT) & (knot[:, None] + 1 >= KNOT) & (short | renews)[:, None]
-            plan.claim(lanes, side, level(needs)[..., None] * span[:, None])
+            self.leading[at, side] = False
+            rows = np.flatnonzero(np.where(planned < 0, exact[:, GUARD], eased[:, GUARD]) > floor)
+            self._bid(at[rows], side, exact[rows], eased[rows], far[rows], waited_s[rows])
 
-    def _recharge(self, at: Array, side: int, charge_drift: Array, planned: Array, far: Array) -> Array:
+    def _bid(self, at: Array, side: int, exact: Array, eased: Array, far: Array, waited_s: Array) -> None:
+        tuning, plan = self._tuning, self._parts.plan
+        held, after = (VALUE.take(plan.levels[at, side, :, knot]) for knot in (far, far + 1))
+        binds = np.c_[np.ones(len(at), bool), plan.levels[at, 1 - side, GUARD, far] > 0]
+        short = (binds & (exact > held + 1e-4)).any(axis=1)
+        # A raise has a little to spare, so that near ties cause no second flood.
+        spare = np.minimum(tuning.spare_ratio, tuning.keep_pu / self._parts.reading.swing.inject[at])[:, None]
+        needs = np.where(short[:, None], np.minimum(eased + spare, np.maximum(eased, 1)), np.minimum(eased, held))
+        needs[:, GUARD] = needs.max(axis=1)
+        # Whoever needs most renews first, so that the others find their need met.
+        gap = held[:, GUARD] - exact[:, GUARD]
+        self.leading[at, side] = held[:, GUARD] - eased[:, GUARD] < 2 * tuning.spare_ratio
+        renews = (binds & (needs > after + 1e-4)).any(axis=1) & (
+            waited_s
+            > tuning.turn_s_per_ratio * gap * tuning.turn_by_gap
+            + tuning.turn_s_per_ratio * (held[:, GUARD] - needs[:, GUARD])
+        )
+        # It holds for a knot more than it must, so that a late renewal is harmless, and for two in steady weather.
+        last = far + 1 + (~short & (needs[:, GUARD] >= held[:, GUARD]))
+        span = (far[:, None] <= KNOT) & (last[:, None] >= KNOT) & (short | renews)[:, None]
+        plan.claim(at, side, level(needs)[..., None] * span[:, None])
+
+    def _recharge(self, at: Array, side: int, charge_drift: Array, far: Array) -> Array:
         """The battery furthest from its target asks for a gentle push, while the opposite ones are nearer theirs."""
         tuning, plan, timetable = self._tuning, self._parts.plan, self._parts.timetable
         wanted = np.full(len(at), -np.inf, np.float32)
@@ -151,7 +170,7 @@ class Claims(RowState):
             at = np.flatnonzero((reset > self._known_reset[:, side]) & able)
             self._known_reset[:, side] = reset
             if len(at):
-                self._claim_now(at, side, self._needs(at, side, 0, (1 + tuning.release_share) / 2), np.inf)
+                self._claim_now(at, side, np.mean(self._needs(at, side, 0), axis=0), np.inf)
 
     def _watch(self, at: Array, side: int, busy: Array, able: Array) -> None:
         tuning, parts, direction = self._tuning, self._parts, DIRECTION[side]
@@ -173,7 +192,7 @@ class Claims(RowState):
         step = np.where(patient, tuning.fair_step * (parts.forecast.calm_s[at] > crossing_s), np.inf)
         rows = np.flatnonzero(busy & able & (step > 0))
         at, strain_pu = at[rows], strain_pu[rows]
-        self._claim_now(at, side, self._needs(at, side, 0, 1, extra[rows] * self._caution[at, side]), step[rows])
+        self._claim_now(at, side, self._needs(at, side, 0, extra[rows] * self._caution[at, side])[0], step[rows])
         # A bus that the other side's bound leaves out of band gets help from those whose voltage is nearest its own.
         opposed = parts.plan.levels[at, 1 - side, LIMIT, 0] > 0
         stuck = opposed & (strain_pu > BAND_PU) & (droop_s[rows] > tuning.recruit_after_s + response_s[rows])
@@ -200,9 +219,14 @@ class Claims(RowState):
             * ~opposed[:, None]
             * (self._most[at, side] > 1)[:, None]
         )
-        needs = np.minimum(needs + spare, np.where(needs > 1, RATIO_LIMIT, 1))
-        wanted = np.minimum(needs[..., None], (planned + np.reshape(step, (-1, 1)))[:, None])
-        plan.claim(at, side, level(wanted) * ((far + 1 >= KNOT) & short[:, None])[:, None])
+        needs = np.minimum(needs + spare, np.where((needs > 1) & (side == LOW), RATIO_LIMIT, np.maximum(needs, 1)))
+        most = VALUE.searchsorted(planned + np.reshape(step, (-1, 1)), "right").astype(np.int16) - 1
+        plan.claim(
+            at,
+            side,
+            np.minimum(level(needs)[..., None], most[:, None]).astype(np.uint8)
+            * ((far + 1 >= KNOT) & short[:, None])[:, None],
+        )
         self.leading[at[short], side] = True
 
     def _reset(self, at: Array, side: int) -> None:

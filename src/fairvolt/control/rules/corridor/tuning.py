@@ -11,6 +11,8 @@ class Tuning:
     reserve_pu: float = 0.0475
     guard_pu: float = 0.004
     guard_pu_per_s: float = 0.0003
+    drift_guard_share: float = 0.5
+    turn_by_gap: float = 0.3
     least_guard_pu: float = 0.003
     guard_per_swing: float = 0.15
     regulated_guard_pu: float = 0.004
@@ -29,6 +31,7 @@ class Tuning:
     # Forecast
     trend_share: float = 1.0
     trend_window_s: int = 4
+    noise_multiple: float = 2.0
     shock_pu: float = 0.01
     most_forecast_pu: float = 0.02
     least_swing_share: float = 0.7
@@ -40,8 +43,8 @@ class Tuning:
     keep_pu: float = 0.001
     fade: float = 0.72
     lookout_ratio: float = 0.25
-    turn_s_per_ratio: float = 50.0
-    fair_step: float = 0.03
+    turn_s_per_ratio: float = 30.0
+    fair_step: float = 0.035
     urgent_extra: float = 0.12
     droop_share: float = 0.6
     droop_tells_s: float = 5.0
