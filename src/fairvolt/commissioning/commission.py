@@ -7,6 +7,7 @@ import numpy as np
 
 from fairvolt.commissioning.mistakes import as_recorded, miscount_hops
 from fairvolt.commissioning.radio import survey_radio
+from fairvolt.commissioning.sections import commission_sections
 from fairvolt.control.settings import NOBODY, Fleet, blank_settings
 from fairvolt.grid import hardware
 from fairvolt.grid.distance import allowance_pu, nearest_device
@@ -40,13 +41,16 @@ def commission(scenario: Scenario) -> Fleet:
     settings["most_kvar"] = np.c_[devices.kvar_inject, devices.kvar_absorb]
     ends = np.r_[scenario.links, scenario.links[:, ::-1]].astype(np.intp)
     relay_rows, relay_zones = relay_lanes(scenario)
+    switching = None
     if len(devices):
+        network = build_network(scenario)
         settings["allowance_pu"] = allowance_pu(scenario)
-        _study_wires(scenario, settings)
+        _study_wires(scenario, network, settings)
+        switching = commission_sections(scenario, network)
         survey_radio(scenario, settings, ends, relay_rows, relay_zones)
         miscount_hops(scenario, settings)
     neighbors = _padded(len(devices), ends[:, 0], devices.id[ends[:, 1]])
-    return Fleet(settings, neighbors, _padded(len(devices), relay_rows, relay_zones))
+    return Fleet(settings, neighbors, _padded(len(devices), relay_rows, relay_zones), switching)
 
 
 def _padded(count: int, rows: Array, values: Array) -> Array:
@@ -58,8 +62,8 @@ def _padded(count: int, rows: Array, values: Array) -> Array:
     return table
 
 
-def _study_wires(scenario: Scenario, settings: Array) -> None:
-    devices, network = scenario.devices, build_network(scenario)
+def _study_wires(scenario: Scenario, network: Network, settings: Array) -> None:
+    devices = scenario.devices
     sun_kw, nothing = devices.sun_kw(1.0), np.zeros(len(devices))
     above, below = (devices.soc - devices.soc_min) * devices.kwh, (devices.soc_max - devices.soc) * devices.kwh
     kw, kvar = reach(devices.kind, devices.kva, devices.kw, above, below, sun_kw).power(_CORNERS[:, None])
