@@ -112,7 +112,7 @@ class Claims(RowState):
                 np.maximum(eased[:, GUARD], recharge),
             )
             # A bus that can bear the other side's push stays quiet until that push comes near what it can bear.
-            floor = np.where(planned < 0, planned - tuning.lookout_ratio, 0)
+            floor = np.where(planned < 0, planned - self._tuning.lookout_ratio, 0)
             self.leading[at, side] = False
             rows = np.flatnonzero(np.where(planned < 0, exact[:, GUARD], eased[:, GUARD]) > floor)
             self._bid(at[rows], side, exact[rows], eased[rows], far[rows], waited_s[rows])
