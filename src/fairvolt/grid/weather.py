@@ -1,7 +1,8 @@
 """Sun, load and source voltage over time, as the scenario's events move them."""
 
-from bisect import insort
-from dataclasses import dataclass
+from bisect import bisect_right, insort
+from operator import itemgetter
+from typing import NamedTuple
 
 import numpy as np
 
@@ -9,51 +10,89 @@ from fairvolt.scenario.model import Event, Scenario
 from fairvolt.units import TICKS_PER_S, Array
 
 
-@dataclass
-class _Move:
-    """An event in progress, on the rows that no later event has taken over."""
+class _Line(NamedTuple):
+    """A straight stretch of an event: its level is `first + slope * ((elapsed_s - from_s) / span_s)`."""
 
-    event: Event
-    rows: Array
-    start: Array
+    event_tick: float
+    from_s: float
+    until_s: float
+    first: float
+    slope: float
+    span_s: float = 1.0
 
-    def at(self, tick: int) -> tuple[Array | float, bool]:
-        """The rows' values, and whether they are final."""
-        fields, elapsed_s = self.event.fields, (tick - self.event.tick) / TICKS_PER_S
-        if fields.get("profile") is not None:
-            times_s, values = np.asarray(fields["profile"]).T
-            return float(np.interp(elapsed_s, times_s, values)), elapsed_s >= times_s[-1]
-        over_s = fields.get("over_s", 0)
-        if elapsed_s >= over_s:
-            return fields["to"], True
-        return self.start + (fields["to"] - self.start) * (elapsed_s / over_s), False
+
+_STILL = _Line(0, 0, np.inf, 0, 0)
+
+
+def _line_at(event: Event, tick: int) -> _Line:
+    """A profile's level is its value, and a ramp's is the share of it that is done. The last line never ends."""
+    elapsed_s = (tick - event.tick) / TICKS_PER_S
+    if event.fields.get("profile") is None:
+        over_s = event.fields.get("over_s", 0)
+        return _STILL._replace(first=1) if elapsed_s >= over_s else _Line(event.tick, 0, over_s, 0, 1, over_s)
+    profile = event.fields["profile"]
+    passed = bisect_right(profile, elapsed_s, key=itemgetter(0))
+    if passed == len(profile):
+        return _STILL._replace(first=profile[-1][1])
+    if passed == 0:
+        return _Line(event.tick, 0, profile[0][0], profile[0][1], 0)
+    (from_s, first), (until_s, last) = profile[passed - 1], profile[passed]
+    return _Line(event.tick, from_s, until_s, first, (last - first) / (until_s - from_s))
 
 
 class _Quantity:
+    """Each row is `base + gain * level`, with the level of the latest event that selected it.
+
+    Events are looked at only where their lines bend, so a hundred profiles cost a tick no more than one.
+    """
+
     def __init__(self, rows: int, value: float) -> None:
-        self._values = np.full(rows, value, np.float64)
+        self._base, self._gain = np.full(rows, value, np.float64), np.zeros(rows)
+        self._event_of_row = np.full(rows, -1)
+        self._events: list[Event] = []  # in progress
+        self._lines = np.array([_STILL])  # one for each of them, and the last for rows that have none
+        self._tick, self._values = 0, self._base.copy()
         self._values.flags.writeable = False
-        self._moves: list[_Move] = []
 
     def at(self, tick: int) -> Array:
-        if self._moves:
-            values, unfinished = self._values.copy(), []
-            for move in self._moves:
-                values[move.rows], final = move.at(tick)
-                if not final:
-                    unfinished.append(move)
-            values.flags.writeable = False
-            self._values, self._moves = values, unfinished
+        if not self._events:
+            return self._values
+        event_tick, from_s, until_s, first, slope, span_s = self._lines.T
+        gone_back, self._tick = tick < self._tick, tick  # for an event that comes late
+        bent = np.flatnonzero(((tick - event_tick[:-1]) / TICKS_PER_S >= until_s[:-1]) | gone_back)
+        if len(bent):
+            self._bend(bent, tick)
+            event_tick, from_s, until_s, first, slope, span_s = self._lines.T
+        elif not slope.any():
+            return self._values
+        level = first + slope * (((tick - event_tick) / TICKS_PER_S - from_s) / span_s)
+        self._values = self._base + self._gain * level[self._event_of_row]
+        self._values.flags.writeable = False
         return self._values
 
     def begin(self, event: Event, rows: Array) -> None:
-        present = self.at(event.tick)
-        untouched = np.ones(len(present), bool)
-        untouched[rows] = False
-        for move in self._moves:
-            kept = untouched[move.rows]
-            move.rows, move.start = move.rows[kept], move.start[kept]
-        self._moves = [move for move in [*self._moves, _Move(event, rows, present[rows])] if len(move.rows)]
+        if event.fields.get("profile") is None:
+            present = self.at(event.tick)[rows]
+            self._base[rows], self._gain[rows] = present, event.fields["to"] - present
+        else:
+            self._base[rows], self._gain[rows] = 0, 1
+        self._event_of_row[rows] = len(self._events)
+        self._events.append(event)
+        self._lines = np.vstack([self._lines[:-1], _STILL._replace(until_s=-np.inf), _STILL])
+
+    def _bend(self, bent: Array, tick: int) -> None:
+        self._lines[bent] = [_line_at(self._events[number], tick) for number in bent]
+        _, _, until_s, first, *_ = self._lines.T
+        ended = bent[np.isinf(until_s[bent])]
+        if not len(ended):
+            return
+        for number in ended:
+            rows, fields = self._event_of_row == number, self._events[number].fields
+            self._base[rows] = fields["to"] if fields.get("profile") is None else first[number]
+            self._gain[rows], self._event_of_row[rows] = 0, -1
+        going_on = np.flatnonzero(np.bincount(self._event_of_row + 1)[1:])
+        self._event_of_row = np.where(self._event_of_row < 0, -1, np.searchsorted(going_on, self._event_of_row))
+        self._events, self._lines = [self._events[number] for number in going_on], self._lines[[*going_on, -1]]
 
 
 class Weather:

@@ -72,7 +72,7 @@ class UnbalancedNetwork:
         self.switches = circuit.switch_start.astype(np.int16)
         self._admittances: dict[bytes, Rows] = {}
         self._spare: UnbalancedNetwork | None = None  # for `at_rest`
-        self._weather: tuple[Array, Array] = np.empty(0), np.empty(0)
+        self._sources_pu = np.empty(0)
 
         sun_kw = np.minimum(devices.sun_kw(scenario.solar), devices.kva)
         everywhere = np.ones(len(row_of_bus))
@@ -141,15 +141,13 @@ class UnbalancedNetwork:
 
     def _demand(self, kw: Array, kvar: Array, load: Array, source_pu: Array) -> tuple[Array, Array]:
         """The kVA that each branch draws, and the current into each node."""
-        if not (np.array_equal(load, self._weather[0]) and np.array_equal(source_pu, self._weather[1])):
-            self._weather = load.copy(), source_pu.copy()
-            self._drawn = self._moving_kva * load[self._load_bus] + self._fixed_kva
-            self._current = self._fixed_current.copy()
-            sourced = self.circuit.source_current * source_pu[self._source_bus]
-            np.add.at(self._current, self._place[self.circuit.source_node], sourced)
+        if not np.array_equal(sources_pu := source_pu[self._source_bus], self._sources_pu):
+            self._sources_pu, self._current = sources_pu, self._fixed_current.copy()
+            np.add.at(self._current, self._place[self.circuit.source_node], self.circuit.source_current * sources_pu)
+        drawn = self._moving_kva * load[self._load_bus] + self._fixed_kva
         kva = np.empty(len(kw), complex)
         kva.real, kva.imag = kw, kvar
-        return np.concatenate([self._drawn, self._feed.times(kva)]), self._current
+        return np.concatenate([drawn, self._feed.times(kva)]), self._current
 
     def _solve(self, kva: Array, current: Array) -> Array:
         return self._flow.solve(Case(self._admittance(), kva, current))
