@@ -8,6 +8,7 @@ import numpy as np
 
 from .cluster import ByHand, Launched, Relayed
 from .damage import DAMAGE
+from .scenarios import Feeder
 from .world import read_table
 
 NOON = {"source_pu": 1.03, "solar": 0.4, "load": 0.25}
@@ -19,7 +20,7 @@ PAIR, LONER = ["F01h0s", "F01h0b"], "F01h1s"
 
 @dataclass
 class Drill:
-    like: str
+    like: str | Feeder
     hosts: int
     settings: dict
     events: list

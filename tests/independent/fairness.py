@@ -108,7 +108,8 @@ def excused_by_conflict(s, group, rows):
 
 
 def judge_fairness(s, ratios, eras, history, verdicts):
-    zone, _, last_shock = last_shock_by_zone(s.world, s.uncontrolled_pu, never=0)
+    without_pu = s.weather_pu if s.world.has_members else s.uncontrolled_pu  # members' steps are control
+    zone, _, last_shock = last_shock_by_zone(s.world, without_pu, never=0)
     groups = [(era, slice(era.start, era.end), members) for era in eras for members in era.groups() if len(members) > 1]
     group_ratio, grouped = ratios.point.copy(), np.zeros(s.v_pu.shape, bool)
     for _, rows, members in groups:

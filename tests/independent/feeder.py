@@ -40,7 +40,7 @@ class Circuit:
         self.dss.Basic.AllowEditor(False)
         self.dss.Basic.AllowForms(False)
         with tempfile.TemporaryDirectory() as folder, chdir(folder):
-            shutil.copytree(master.parent, "feeder")
+            shutil.copytree(master.parent, "feeder", copy_function=shutil.copyfile)
             with suppress(DSSException):  # a script's own solution may fail within its own limits
                 self.run(f'Compile "{Path(folder) / "feeder" / master.name}"')
         self.run("Set Mode=Snapshot MaxIterations=200 MaxControlIter=300 Tolerance=1e-7 ControlMode=Off")
@@ -189,10 +189,13 @@ class Circuit:
 class FeederWires:
     """The same questions as `BalancedWires` answers, with the switches as recorded."""
 
-    error_pu, edge_pu, stride_ticks = 5e-4, 5e-5, 10
+    stride_ticks = 10
 
     def __init__(self, s):
         self.s, self.circuit, self._probed = s, Circuit(s.world), {}
+        # Some load models jump at their voltage limits. The product spreads that jump, and promises only 0.005 pu.
+        jumps = any(load.Model() in (3, 4, 6, 7) for load in self.circuit.dss.Loads)
+        self.error_pu, self.edge_pu = (5e-3, 2e-4) if jumps else (2e-4, 5e-5)
         load = s.world.weather("load", s.tick)
         if np.ptp(load, axis=1).any():
             raise NotImplementedError("on an imported feeder the independent check moves all loads together")

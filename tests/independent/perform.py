@@ -4,23 +4,16 @@ import json
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from .cluster import fairvolt
 from .errands import Errands
 from .history import clock_of
 from .judge import judge
 from .operators import Operators
+from .scenarios import write_scenario
 from .service import judge_service, judge_steady_rate
 from .verdicts import Verdicts
 from .world import TICK_S, read_table
 
 START_TIMEOUT_S = 120
-
-
-def write_scenario(folder, like, settings, events):
-    fairvolt("new", folder, *(["--like", like] if like else []))
-    tables = [settings, *events]
-    blocks = ["".join(f"{key} = {json.dumps(value)}\n" for key, value in table.items()) for table in tables]
-    (folder / "scenario.toml").write_text("\n[[event]]\n".join(blocks))
 
 
 def perform(drill, work, seed):
@@ -62,8 +55,10 @@ def follow_timetable(drill, cluster, errands):
         wait_until(at_s, cluster, operators)
         if action == "rest":
             operators.no_new_work.set()
-        elif action != "end":
-            getattr(errands if hasattr(errands, action) else cluster, action)(*arguments)
+        elif hasattr(errands, action):
+            getattr(errands, action)(*arguments)
+        elif action != "end":  # a device's name stands for its host
+            getattr(cluster, action)(*(cluster.placement.get(argument, argument) for argument in arguments))
 
 
 def wait_until(at_s, cluster, operators):

@@ -119,6 +119,10 @@ class Stretch:
     def uncontrolled_pu(self):
         return self.wires.voltages(slice(None), self.neutral_kw, np.zeros_like(self.neutral_kw))
 
+    @cached_property
+    def weather_pu(self):
+        return self.wires.weather_pu(self.uncontrolled_pu, self.neutral_kw)
+
     def outside(self, bus_pu, by_pu=0):
         """+1 for a customer over the band, -1 for one under it."""
         (low_pu, high_pu), by_pu = self.world.band_pu, by_pu + self.wires.edge_pu

@@ -2,27 +2,40 @@
 
 import json
 import traceback
-from pathlib import Path
 
 from .cluster import fairvolt
 from .drills import drills
 from .judge import judge
 from .perform import perform
+from .scenarios import FEEDERS, MEMBERS, SHARED, SLOW_METERS, create, read_settings, write_settings
 from .verdicts import Verdicts
 
-SHARED = Path(__file__).parents[3] / "shared" / "scenarios"
-SIMULATED = ["crashes", "short", "cloud", "split", "split-no-churn", "noon", "big-zone"]
+REFERENCE = ["crashes", "short", "cloud", "split", "noon", "big-zone"]
+ON_FEEDERS = [f"{feeder}-{weather}" for feeder in FEEDERS for weather in ("cloud", "noon")]
+SIMULATED = [
+    *REFERENCE,
+    "split+no-churn",
+    *ON_FEEDERS,
+    *(f"{name}+members" for name in ON_FEEDERS),
+    *(f"{name}+slow" for name in REFERENCE),
+    *(f"{name}+members+slow" for name in ON_FEEDERS if name.startswith(("j1", "ieee8500"))),
+]
+CHANGES = {"no-churn": {"radio": {"churn_per_min": 0.0}}, "members": MEMBERS, "slow": SLOW_METERS}
 
 
 def simulate(name, work, seed):
-    """The reference scenario if it lies beside the checkout, and otherwise the embedded one."""
-    base = name.removesuffix("-no-churn")
-    scenario = SHARED / base if SHARED.is_dir() else base
-    if base != name:
-        fairvolt("new", work / "scenario", "--like", scenario)
-        scenario, settings = work / "scenario", work / "scenario" / "scenario.toml"
-        settings.write_text(settings.read_text().replace("churn_per_min = 0.02", "churn_per_min = 0.0"))
-    fairvolt("simulate", scenario, "--out", work / "record", "--seed", seed, "--jobs", 1, check=False)
+    """A reference scenario is the one beside the checkout if it is there, and otherwise the embedded one."""
+    (base, *changes), folder = name.split("+"), work / "scenario"
+    if base in REFERENCE:
+        settings, events = create(folder, SHARED / "scenarios" / base if SHARED.is_dir() else base)
+    else:
+        feeder, weather = base.split("-")
+        create(folder, FEEDERS[feeder])
+        settings, events = read_settings(folder / "noon" if weather == "noon" else folder)
+    for change in changes:
+        settings |= {table: settings.get(table, {}) | values for table, values in CHANGES[change].items()}
+    write_settings(folder, settings, events)
+    fairvolt("simulate", folder, "--out", work / "record", "--seed", seed, "--jobs", 1, check=False)
     return judge(work / "record")
 
 

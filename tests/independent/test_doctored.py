@@ -11,8 +11,8 @@ from independent.cluster import fairvolt
 from independent.drills import NOON, SUN
 from independent.history import History
 from independent.judge import judge, judge_region
-from independent.perform import write_scenario
 from independent.recording import read_stretches, region_files
+from independent.scenarios import write_scenario
 from independent.verdicts import SIX_PROMISES, Verdicts
 from independent.world import World
 

@@ -24,7 +24,7 @@ def judge_voltage(s, ratios, eras, history, verdicts):
     side, customer_pu = s.outside(s.bus_pu), s.bus_pu[:, s.world.customer]
     verdicts.note_most("v_max_pu", float(customer_pu.max()))
     verdicts.note_most("v_under_1_pu", float(1 - customer_pu.min()))
-    verdicts.sums["out_of_band_bus_s"] += np.count_nonzero(side) * TICK_S
+    verdicts.sums["out_of_band_bus_s"] += np.count_nonzero(s.outside(s.bus_pu, -s.wires.edge_pu)) * TICK_S
     verdicts.cases["voltage", IN_TIME] += int(np.count_nonzero(side))
     buses = np.flatnonzero(side.any(axis=0))
     out = side[:, buses] != 0
