@@ -14,7 +14,7 @@ from fairvolt.errors import InputError
 from fairvolt.grid.distance import nearest_device
 from fairvolt.host.api_messages import INSTALL_PATH, number_field, refuse_unknown_fields, text_field
 from fairvolt.host.api_server import Json, JsonServer, Reply, refusal, retry
-from fairvolt.host.store_sqlite import sync_folder
+from fairvolt.host.store_file import sync_folder
 from fairvolt.scenario.join import Join, with_device
 from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.tables import DEFAULT_EFFICIENCY, DEVICE_NUMBERS

@@ -1,0 +1,149 @@
+"""The SQLite file of a host's records: its format, and what is done when it is damaged."""
+
+import contextlib
+import itertools
+import os
+import re
+import sqlite3
+from collections.abc import Iterable
+from pathlib import Path
+from typing import NamedTuple
+
+from fairvolt.control.registry.records import Entry, Record
+from fairvolt.errors import InputError
+from fairvolt.logs import log
+
+STORE_FORMAT = 1
+FILE_NAME = "records.sqlite"
+
+_TABLE = """CREATE TABLE records (
+    holder INTEGER NOT NULL, device INTEGER NOT NULL, version INTEGER NOT NULL, body BLOB NOT NULL,
+    PRIMARY KEY (holder, device, version)) WITHOUT ROWID"""
+# No query needs this. It repeats each key, so that SQLite's own check finds a changed or missing one.
+_INDEX = "CREATE INDEX repeated_keys ON records (version, device, holder)"
+_LATER_FORMATS = range(STORE_FORMAT + 1, 256)
+_WRITE_VERSION_AT = 18  # in SQLite's header; a wrong one makes the file read-only, which no check reports
+_PARTS = ("-shm", "-wal", "-journal", "")
+_NOT_THE_FILES_FAULT = (
+    sqlite3.SQLITE_BUSY,
+    sqlite3.SQLITE_LOCKED,
+    sqlite3.SQLITE_PROTOCOL,
+    sqlite3.SQLITE_FULL,
+    sqlite3.SQLITE_CANTOPEN,
+    sqlite3.SQLITE_PERM,
+    sqlite3.SQLITE_IOERR,
+)
+# A damaged length or name can fail inside Python's binding, with no code of SQLite's.
+FAILURES = (sqlite3.Error, OSError, UnicodeError, MemoryError)
+
+
+class Found(NamedTuple):
+    entries: list[Entry]
+    whole: bool  # False if anything that was stored may be missing
+
+
+def read_store(path: Path) -> Found:
+    """A damaged file is set aside, and a new one gets the records that still pass their own checksums."""
+    if not path.exists():
+        return Found([], False)
+    entries: list[Entry] = []
+    try:
+        with path.open("rb") as file:  # first, since closing any descriptor of the file drops SQLite's locks
+            writable = file.read(_WRITE_VERSION_AT + 1)[_WRITE_VERSION_AT:] in (b"\1", b"\2")
+        # Read-only, or closing would copy the log into the file and sync both: a start must not wait for a slow disk.
+        address = f"{path.absolute().as_uri()}?mode=ro"
+        with contextlib.closing(sqlite3.connect(address, timeout=0.2, uri=True)) as connection:
+            whole = _read_checked(connection, path, writable, entries)
+        return Found(entries, whole)
+    except FAILURES as error:
+        if not is_damage(error):
+            log("store_unreadable", level="error", file=str(path), problem=str(error))
+            return Found([], False)
+        try:
+            replace_damaged(path, error, entries)
+        except FAILURES as failure:
+            log("store_write_failed", level="error", file=str(path), problem=str(failure))
+            return Found([], False)
+        return Found(entries, False)
+
+
+def open_store(path: Path) -> sqlite3.Connection:
+    """For writing. It is created if need be."""
+    path.parent.mkdir(parents=True, exist_ok=True)
+    connection = sqlite3.connect(path, timeout=1.0, isolation_level=None)
+    try:
+        connection.execute("PRAGMA synchronous = FULL")
+        connection.execute("PRAGMA fullfsync = ON")
+        connection.execute("PRAGMA journal_mode = WAL")
+        if missing := [statement for statement in (_TABLE, _INDEX) if statement not in _schema(connection)]:
+            statements = "; ".join(re.sub("TABLE|INDEX", r"\g<0> IF NOT EXISTS", statement) for statement in missing)
+            connection.executescript(f"BEGIN IMMEDIATE; {statements}; PRAGMA user_version = {STORE_FORMAT}; COMMIT")
+        for folder in path.absolute().parents[:2]:
+            sync_folder(folder)
+    except BaseException:
+        connection.close()
+        raise
+    return connection
+
+
+def is_damage(error: BaseException) -> bool:
+    if isinstance(error, OSError):
+        return False
+    code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT)
+    if code in (sqlite3.SQLITE_IOERR_READ, sqlite3.SQLITE_IOERR_SHORT_READ):
+        return True
+    return code & 0xFF not in (*_NOT_THE_FILES_FAULT, sqlite3.SQLITE_READONLY)
+
+
+def replace_damaged(path: Path, error: BaseException, saved: Iterable[Entry] = ()) -> None:
+    """Nothing is deleted: the file and its log keep a name of their own beside the new one."""
+    names = (f"damaged-{f'{count}-' * (count > 1)}{path.name}" for count in itertools.count(1))
+    aside = next(name for name in names if not any(path.parent.glob(f"{name}*")))
+    for part in _PARTS:
+        with contextlib.suppress(FileNotFoundError):
+            path.with_name(path.name + part).rename(path.with_name(aside + part))
+    log("store_damaged", level="error", file=str(path), problem=str(error)[:200], kept_as=aside)
+    with contextlib.closing(open_store(path)) as connection:
+        connection.execute("BEGIN IMMEDIATE")
+        connection.executemany("INSERT OR REPLACE INTO records VALUES (?, ?, ?, ?)", saved)
+        connection.execute("COMMIT")
+
+
+def sync_folder(folder: Path) -> None:
+    """A new file outlives a power cut only once the folder that names it is synced."""
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def _read_checked(connection: sqlite3.Connection, path: Path, writable: bool, entries: list[Entry]) -> bool:
+    """Adds to `entries` as it reads, and raises on any damage. False for a file that was only just created."""
+    connection.execute("BEGIN")
+    (found,), schema = connection.execute("PRAGMA user_version").fetchone(), _schema(connection)
+    if not found and not schema:
+        return False
+    rows = 0
+    if _TABLE in schema:
+        for row in connection.execute("SELECT holder, device, version, body FROM records NOT INDEXED"):
+            rows += 1
+            entries += [Entry(*row)] if _is_sound(row) else []
+    (verdict,) = connection.execute("PRAGMA integrity_check(1)").fetchone()
+    looks_ours = schema in ({_TABLE}, {_TABLE, _INDEX}) and rows == len(entries)
+    if found in _LATER_FORMATS and verdict == "ok" and not looks_ours:
+        raise InputError(f"{path} has format {found}; this version of fairvolt reads format {STORE_FORMAT}")
+    if verdict != "ok":
+        raise sqlite3.DatabaseError(verdict)
+    if found != STORE_FORMAT or not looks_ours or not writable:
+        raise sqlite3.DatabaseError("its header, its table or a record is not as it was written")
+    return True
+
+
+def _schema(connection: sqlite3.Connection) -> set[str]:
+    return {sql for (sql,) in connection.execute("SELECT sql FROM sqlite_master")}
+
+
+def _is_sound(row: tuple) -> bool:
+    typed = isinstance(row[3], bytes) and all(isinstance(key, int) and 0 <= key < 2**32 for key in row[:3])
+    return typed and Record.decode(*row[1:]) is not None
