@@ -8,7 +8,7 @@ from hypothesis import strategies as st
 
 from fairvolt.errors import InputError
 from fairvolt.wire import datagram as datagram_module
-from fairvolt.wire import port
+from fairvolt.wire import endpoint, port
 from fairvolt.wire.addresses import LOOPBACK, loopback_addresses, read_addresses
 from fairvolt.wire.channel import Inbound, Outbound, Verdict
 from fairvolt.wire.datagram import MOST_BYTES, Datagram, Kind, Refused, Seal
@@ -177,6 +177,47 @@ def test_a_peer_that_comes_back_at_another_address_is_followed(pair):
     pair.restart(1)
     pair.ends[0].send(1, Kind.FRAMES, 7, numbered(2))
     assert len(pair.talk()) == 2
+
+
+def turns(ends, seconds, until=lambda: False):
+    """Each end greets, and all but the first keep sending. Returns the rows that the first took."""
+    taken, deadline_s = [], time.monotonic() + seconds
+    while time.monotonic() < deadline_s and not until():
+        for mark, end in enumerate(ends):
+            end.greet_silent()
+            if mark:
+                end.send(0, Kind.FRAMES, 0, np.array([(end.address[1], 0)], ROW))
+            rows = rows_of(end.receive(0.002), ROW)
+            taken += [] if mark else rows["a"][rows["b"] == 0].tolist()
+    return taken
+
+
+def test_a_twin_that_wakes_is_told_so_and_gets_the_place_only_once_it_is_free(pair, monkeypatch):
+    grid, twin = pair.ends
+    pair.addresses[1], pair.ends[1] = loopback_addresses(1, 0).hosts[0], None
+    pair.restart(1)
+    monkeypatch.setattr(endpoint, "_SILENCE_S", 60)
+    taken = turns([grid, pair.ends[1], twin], 60, lambda: twin.displaced_for_s(0) > 0.2)
+    assert set(taken) == {pair.addresses[1][1]}
+    assert twin.displaced_for_s(0) > 0.2 > pair.ends[1].displaced_for_s(0)
+    monkeypatch.setattr(endpoint, "_SILENCE_S", 0.05)
+    turns([grid, twin], 60, lambda: not twin.displaced_for_s(0))
+    assert twin.address[1] in turns([grid, twin], 0.2)
+    twin.close()
+
+
+def test_a_peer_that_has_moved_calls_on_one_that_restarts_with_its_old_address(pair):
+    listed = pair.addresses[1]
+    pair.addresses[1] = loopback_addresses(1, 0).hosts[0]
+    pair.restart(1)
+    pair.addresses[1] = listed
+    pair.restart(0, settle=False)
+    deadline_s = time.monotonic() + 60
+    while not pair.ends[0].reaches(1):
+        assert time.monotonic() < deadline_s
+        for end in pair.ends:
+            end.greet_silent()
+            end.receive(0.01)
 
 
 def test_a_port_in_use_is_refused(pair):

@@ -54,6 +54,9 @@ class Outbound:
         self._serial += count
         return self._serial - count + 1
 
+    def sent_lately(self, serial: int) -> bool:
+        return max(self._ticketed_at, self._serial - _WINDOW) < serial <= self._serial
+
     def take(self, ticket: int, answered_serial: int) -> bool:
         """Use an offered ticket, if the offer answers something sent since the last one was taken."""
         if not self._ticketed_at < answered_serial <= self._serial:

@@ -30,6 +30,7 @@ class Kind(IntEnum):
     MAIL = 5
     PACE = 6
     JOIN = 7
+    DISPLACED = 8  # in place of an OFFER: a live process at another address has your number
 
 
 class Datagram(NamedTuple):
@@ -41,7 +42,7 @@ class Datagram(NamedTuple):
     ticket: int  # issued by the receiver; in an OFFER, the one that the sender issues
     tick: int
     total_rows: int  # in all datagrams of its kind and tick
-    serial: int  # rises by one with each datagram to this receiver; in an OFFER, that of the datagram it answers
+    serial: int  # rises by one with each datagram to this receiver; an OFFER or DISPLACED repeats the one it answers
     rows: bytes = b""
     length: int = 1  # of the train
 

@@ -27,6 +27,8 @@ _JUNK_ALLOWANCE = 100  # bad datagrams that a socket may deliver before it is re
 _REST_S = 0.02
 _OFFER_GAP_S = 0.02
 _GREETING_GAP_S = 0.05
+_SILENCE_S = 1.0
+_REMINDER_GAP_S = 0.5
 
 
 @dataclass
@@ -38,6 +40,8 @@ class _Peer:
     inbound: Inbound = field(default_factory=Inbound)
     outbound: Outbound = field(default_factory=Outbound)
     greeted_s: float = -np.inf
+    heard_s: float = -np.inf
+    displaced_s: tuple[float, float] | None = None  # the first and last word of it since the peer was heard
     # Apart for its own socket and the open one, or replays from elsewhere could use up a restarted peer's offers.
     offered_s: dict[bool, float] = field(default_factory=lambda: {False: -np.inf, True: -np.inf})
 
@@ -78,9 +82,17 @@ class Endpoint:
         return {reason: self.counts[reason] for reason in _DROP_REASONS}
 
     def greet_silent(self) -> None:
+        """Call it often. A peer that has restarted may know only an old address of ours, and cannot call first."""
+        now_s = time.monotonic()
         for peer in self._peers.values():
-            if not peer.outbound.ticket:
+            quiet = now_s - peer.heard_s > _SILENCE_S and now_s - peer.greeted_s > _REMINDER_GAP_S
+            if quiet or not peer.outbound.ticket:
                 self._greet(peer)
+
+    def displaced_for_s(self, number: int) -> float:
+        """For how long that peer has kept saying that it talks to another process in our place."""
+        first_s, last_s = self._peers[number].displaced_s or (0, 0)
+        return last_s - first_s
 
     def send(self, number: int, kind: Kind, tick: int, rows: Array) -> None:
         """Never waits. What cannot go at once is lost, as on any network."""
@@ -165,6 +177,12 @@ class Endpoint:
                 raise Refused("replayed")
             self._send(peer, Kind.HELLO)
             return
+        if datagram.kind == Kind.DISPLACED:
+            if not peer.outbound.sent_lately(datagram.serial):
+                raise Refused("replayed")
+            now_s = time.monotonic()
+            peer.displaced_s = (peer.displaced_s or (now_s,))[0], now_s
+            return
         verdict = peer.inbound.judge(datagram.ticket, datagram.serial, datagram.length)
         if verdict is Verdict.OPENED:
             self._welcome(peer, source)
@@ -172,6 +190,7 @@ class Endpoint:
             if verdict is Verdict.STALE and self._offer(peer, datagram, source) and not datagram.ticket:
                 return  # an ordinary first greeting
             raise Refused("replayed")
+        peer.heard_s, peer.displaced_s = time.monotonic(), None
         if datagram.kind == Kind.HELLO:
             return
         row_bytes = peer.accepts.get(datagram.kind)
@@ -185,7 +204,10 @@ class Endpoint:
         if now_s - peer.offered_s[elsewhere] < _OFFER_GAP_S:
             return False
         peer.offered_s[elsewhere] = now_s
-        offer = Datagram(Kind.OFFER, self._number, peer.number, peer.inbound.offer, 0, 0, stale.serial)
+        # A process that has just started takes over. One that has had a ticket before waits until the place is free.
+        taken = elsewhere and stale.ticket and now_s - peer.heard_s < _SILENCE_S
+        kind, ticket = (Kind.DISPLACED, 0) if taken else (Kind.OFFER, peer.inbound.offer)
+        offer = Datagram(kind, self._number, peer.number, ticket, 0, 0, stale.serial)
         with contextlib.suppress(OSError):
             self._open.sendto(self._seal.close(offer)[0], source)
         return True
