@@ -58,9 +58,13 @@ def logged(path, event):
     return [entry for entry in read_log(path) if entry["event"] == event] if path.exists() else []
 
 
-def metrics(address):
+def metrics_page(address):
     with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"{url(address)}/metrics") as page:
-        lines = [line.rsplit(" ", 1) for line in page.read().decode().splitlines() if not line.startswith("#")]
+        return page.read().decode()
+
+
+def metrics(address):
+    lines = [line.rsplit(" ", 1) for line in metrics_page(address).splitlines() if not line.startswith("#")]
     return {name.removeprefix("fairvolt_"): float(value) for name, value in lines}
 
 

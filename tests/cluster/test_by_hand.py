@@ -1,6 +1,7 @@
 """Hosts and grid processes started one by one, as on separate machines."""
 
 import json
+import re
 import shutil
 import signal
 import socket
@@ -9,7 +10,17 @@ import sys
 
 import numpy as np
 import pytest
-from real_cluster import PATIENCE_S, fairvolt, logged, metrics, scenario_folder, started, summary_of, until
+from real_cluster import (
+    PATIENCE_S,
+    fairvolt,
+    logged,
+    metrics,
+    metrics_page,
+    scenario_folder,
+    started,
+    summary_of,
+    until,
+)
 
 from fairvolt.record.read import Record
 from fairvolt.signals import MEASUREMENT
@@ -65,10 +76,14 @@ def test_separate_folders_and_two_grid_processes_make_one_record(tmp_path, start
 
 
 @pytest.fixture
-def cluster(tmp_path, start):
+def hosts():
+    return []
+
+
+@pytest.fixture
+def cluster(tmp_path, start, hosts):
     folder = prepared(tmp_path, scenario_folder(tmp_path / "scenario", 600))
-    for n in range(3):
-        start(tmp_path / f"host{n}.log", "host", folder.path, "--index", n)
+    hosts += [start(tmp_path / f"host{n}.log", "host", folder.path, "--index", n) for n in range(3)]
     grid = start(tmp_path / "grid.log", "grid", folder.path, "--out", tmp_path / "out", "--wait-s", 600)
     until(lambda: all(logged(tmp_path / f"host{n}.log", "stepping") for n in range(3)))
     return folder, grid
@@ -85,6 +100,9 @@ def test_a_new_device_and_a_change_outlive_the_grid_process(tmp_path, start, clu
     before = [status(folder, name) for name in (old, "new")]
     grid.kill()
     until(lambda: all(logged(tmp_path / f"host{n}.log", "waiting_for_grid") for n in range(3)))
+
+    assert status(folder, old).keys() == {"device", "host", "tick", "state"}
+    assert status(folder, old)["state"] == "unmeasured"
 
     grid = start(tmp_path / "grid.log", "grid", folder.path, "--out", tmp_path / "out")
     until(lambda: all(len(logged(tmp_path / f"host{n}.log", "stepping")) > 1 for n in range(3)))
@@ -128,6 +146,40 @@ def test_a_flood_of_garbage_and_forgeries_changes_no_command(tmp_path, cluster):
     grid.wait(PATIENCE_S)
     record = Record(tmp_path / "out")
     assert not any(block.cmd_kvar.any() or block.cmd_kw.any() for block in record.blocks(record.regions()[0]))
+
+
+def test_a_successor_at_a_new_port_outlasts_its_twin_and_a_restart_of_the_grid(tmp_path, start, cluster, hosts):
+    folder, grid = cluster
+    addresses, log = folder.addresses(), tmp_path / "successor.log"
+    addresses.hosts[0] = loopback_addresses(1, 0).hosts[0]
+    (tmp_path / "moved.txt").write_text(addresses.text())
+    hosts[0].send_signal(signal.SIGSTOP)
+    options = "--addresses", tmp_path / "moved.txt", "--data", tmp_path / "new-disk", "--direct"
+    start(log, "host", folder.path, "--index", 0, *options)
+    until(lambda: logged(log, "stepping") and metrics(addresses.hosts[0])["members"] == 20)
+    hosts[0].send_signal(signal.SIGCONT)
+    assert hosts[0].wait(PATIENCE_S) == 3
+    grid.kill()
+    until(lambda: logged(log, "waiting_for_grid"))
+    start(tmp_path / "grid.log", "grid", folder.path, "--out", tmp_path / "out", "--wait-s", 600)
+    until(lambda: len(logged(log, "stepping")) > 1)
+
+
+def test_every_metric_has_a_meaning_and_only_counts_are_counters(cluster):
+    page = metrics_page(cluster[0].addresses().hosts[0])
+    types = dict(re.findall(r"# HELP fairvolt_(\w+) \S.*\n# TYPE fairvolt_\1 (\w+)", page))
+    assert {re.sub(r"_(bucket|sum|count)$", "", name) for name in re.findall(r"(?m)^fairvolt_(\w+)", page)} == {*types}
+    counts = {name for name in types if name.endswith(("_total", "_writes", "_mail"))}
+    assert counts == {name for name, kind in types.items() if kind == "counter"}
+
+
+def test_a_damaged_store_is_told_of_in_the_json_log(tmp_path, start):
+    folder = prepared(tmp_path, scenario_folder(tmp_path / "scenario", 600))
+    (folder.claim_data("host", 0, None) / "records.sqlite").write_bytes(b"SQLite format 3\0" * 100)
+    start(tmp_path / "host.log", "host", folder.path, "--index", 0)
+    until(lambda: logged(tmp_path / "host.log", "ready"))
+    damaged, _ = map(json.loads, (tmp_path / "host.log").read_text().splitlines())
+    assert (damaged["event"], damaged["level"], damaged["host"]) == ("store_damaged", "error", 0)
 
 
 def test_a_second_copy_of_a_host_is_refused(cluster):

@@ -16,7 +16,7 @@ from fairvolt.control.rules import find_rule
 from fairvolt.control.settings import NOBODY
 from fairvolt.errors import InputError
 from fairvolt.grid import nameplates
-from fairvolt.host.inbox import PATIENCE_S, Inbox
+from fairvolt.host.inbox import PATIENCE_S, Freshness, Inbox
 from fairvolt.host.routes import LETTER, Routes, mail_of
 from fairvolt.host.scripted_node import ScriptedNode
 from fairvolt.host.share import read_share
@@ -137,7 +137,9 @@ def test_the_shares_add_up_to_the_fleet_and_its_faults(prepared):
     scenario, folder = prepared
     shares = [read_share(folder.share_path(host)) for host in range(9)]
     settings = np.concatenate([share.fleet.settings for share in shares])
-    assert (settings[settings["id"].argsort()] == commission(scenario).settings).all()
+    expected = commission(scenario).settings
+    for name in expected.dtype.names:
+        np.testing.assert_array_equal(settings[settings["id"].argsort()][name], expected[name])
     assert sorted(id_ for share in shares for fault in share.faults for id_ in fault.ids) == list(range(30))
     assert {name: share.host for share in shares for name in share.names} == folder.placement()
     assert all((folder.path / name).stat().st_mode & 0o777 == 0o600 for name in ("key", "token"))
@@ -185,7 +187,7 @@ def test_what_cannot_be_prepared_is_refused(prepared, tmp_path):
     scenario, folder = prepared
     killing = with_events(scenario, [{"at_s": 1, "kind": "kill", "hosts": [5], "down_s": 1}])
     for cause, attempt in {
-        "not empty": lambda: prepare(scenario, folder.path, "ratio"),
+        "not an empty folder": lambda: prepare(scenario, folder.path, "ratio"),
         "only 240 devices": lambda: prepare(scenario, tmp_path, "ratio", addresses=loopback_addresses(241, 1)),
         "independent regions": lambda: prepare(scenario, tmp_path, "ratio", grids=9),
         "hits host 5": lambda: prepare(killing, tmp_path, "ratio", hosts=3),
@@ -193,3 +195,14 @@ def test_what_cannot_be_prepared_is_refused(prepared, tmp_path):
     }.items():
         with pytest.raises(InputError, match=cause):
             attempt()
+
+
+def test_measurements_are_current_only_while_they_keep_coming():
+    freshness = Freshness()
+    assert not freshness.is_current(0)
+    freshness.step(0)
+    assert freshness.is_current(0.5) and not freshness.is_current(1.5)
+    freshness.step(540)  # a backlog, read on waking
+    assert not freshness.is_current(540) and not freshness.is_current(540.5)
+    freshness.step(540.5)
+    assert freshness.is_current(540.5)

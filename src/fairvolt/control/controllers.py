@@ -14,7 +14,7 @@ from fairvolt.signals import Why
 from fairvolt.table import Reach, reach
 from fairvolt.units import BATTERY, SOLAR, TICK_S, Array
 
-_MEASUREMENT_LIFE_S = 1.0
+MEASUREMENT_LIFE_S = 1.0
 _SOON_ALONE_S = 1.8
 
 
@@ -125,7 +125,7 @@ class Controllers:
             View(
                 now_s=now_s,
                 v_pu=np.ascontiguousarray(measured["v_pu"]),
-                member=standing.member & (memory.unmeasured_s < _MEASUREMENT_LIFE_S),
+                member=standing.member & (memory.unmeasured_s < MEASUREMENT_LIFE_S),
                 silent_s=memory.silent_s,
                 sun=sun_kw / (rated_kw.clip(1e-6, np.inf) * self._has_panels),
                 charge_drift=(standing.soc - self._soc_target).astype(np.float32) * self._is_battery,

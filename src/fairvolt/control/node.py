@@ -5,7 +5,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from fairvolt.control.controllers import Controllers, Outcome
+from fairvolt.control.controllers import MEASUREMENT_LIFE_S, Controllers, Outcome
 from fairvolt.control.frames import Delivery, Mail
 from fairvolt.control.host_time import HostTime
 from fairvolt.control.registry.placement import Placement
@@ -15,7 +15,9 @@ from fairvolt.control.rows import RowState, Saved
 from fairvolt.control.rule import Rule
 from fairvolt.control.settings import Fleet
 from fairvolt.signals import MEASUREMENT, REPORT, Why
-from fairvolt.units import BATTERY, Array
+from fairvolt.units import BATTERY, TICKS_PER_S, Array
+
+_LIFE_TICKS = MEASUREMENT_LIFE_S * TICKS_PER_S
 
 
 class Inputs(NamedTuple):
@@ -68,11 +70,11 @@ class Node:
         self._controllers = Controllers(fleet, rule)
         self._registry = Registry(fleet, self.placement, seed, nonce)
         self._state = _Rows(self.ids)
-        self._time = HostTime()
+        self._time, self._tick = HostTime(), 0
 
     def step(self, inputs: Inputs) -> Output:
         """One tick."""
-        registry = self._registry
+        registry, self._tick = self._registry, inputs.tick
         fresh = self._take(inputs.measurements)
         measured = self._state.measured
         registry.see(inputs.tick, measured, fresh & self.running)
@@ -162,14 +164,16 @@ class Node:
     def running(self) -> Array:
         return self.awake & ~self.fenced
 
-    def status(self, device: int) -> dict[str, Any]:
-        """What one controller knows of itself, as plain values."""
+    def status(self, device: int, up_to_date: bool = True) -> dict[str, Any]:
+        """What one controller knows of itself, as plain values. Without current measurements it knows nothing."""
         row = self.row(device)
         own, measured, report = self.fleet.settings[row], self._state.measured[row], self._state.reports[row]
         record = self._registry.record(row)
         status: dict[str, Any] = {"host": int(self.placement.hosts[row]), "tick": int(measured["tick"])}
         if self.fenced[row] or not self.awake[row]:
             return status | {"state": "fenced" if self.fenced[row] else "stopped"}
+        if self._registry.epochs.held[row] and (not up_to_date or self._tick - status["tick"] > _LIFE_TICKS):
+            return status | {"state": "unmeasured"}
         if record is None:
             return status | {"state": "recovering" if self._registry.epochs.held[row] else "starting"}
         return status | {

@@ -32,6 +32,7 @@ class HostedNode:
     def __init__(self, core: Node, radio: Radio, disk: Disk, nonce: int = 0) -> None:
         self.core, self.radio, self.disk = core, radio, disk
         self.frame_type = core.frame_type
+        self.up_to_date = True  # whoever has a real clock clears this when the last measurements are old
         self._answers: list[Answer] = []
         self._split_ticks = 0
         self._reclaim_after_ticks = _RECLAIM_TICKS + nonce % _RECLAIM_TICKS
@@ -68,7 +69,10 @@ class HostedNode:
 
     def submit(self, request: Request) -> None:
         """Each request gets one answer from `answers`."""
-        self._answers += self.core.submit(request)
+        if self.up_to_date:
+            self._answers += self.core.submit(request)
+        else:
+            self._answers.append(Answer(request, "retry", "its host has no current measurements of the inverter"))
 
     def answers(self) -> list[Answer]:
         answers, self._answers = self._answers, []
@@ -82,7 +86,7 @@ class HostedNode:
         return True
 
     def status(self, device: int) -> dict[str, Any]:
-        return self.core.status(device)
+        return self.core.status(device, self.up_to_date)
 
     def counts(self) -> dict[str, int]:
         return self.core.counts() | {"disk_writes": self.disk.writes, "disk_failed_writes": self.disk.failed_writes}

@@ -1,13 +1,16 @@
-"""Decides when a host steps, and on which measurements."""
+"""Decides when a host steps, on which measurements, and whether those are current."""
 
+import math
 from dataclasses import dataclass, field
 
+from fairvolt.control.controllers import MEASUREMENT_LIFE_S
 from fairvolt.signals import MEASUREMENT
 from fairvolt.units import Array
 from fairvolt.wire.datagram import Datagram
 from fairvolt.wire.endpoint import rows_of
 
 PATIENCE_S = 0.04  # for the rest of a tick's measurements, once some have come
+_BACKLOG_S = 0.3
 
 
 @dataclass
@@ -54,3 +57,20 @@ class Inbox:
         for batch in self._batches.values():
             batch.datagrams = []
         return taken
+
+
+class Freshness:
+    """Whether the last measurements show the present. Those read just after a freeze may have waited for any time."""
+
+    def __init__(self) -> None:
+        self._stepped_s: float | None = None
+        self._doubted_until_s = -math.inf
+
+    def step(self, now_s: float) -> None:
+        if self._stepped_s is not None and now_s - self._stepped_s > MEASUREMENT_LIFE_S:
+            self._doubted_until_s = now_s + _BACKLOG_S
+        self._stepped_s = now_s
+
+    def is_current(self, now_s: float) -> bool:
+        stepped_s = self._stepped_s
+        return stepped_s is not None and stepped_s >= self._doubted_until_s and now_s - stepped_s <= MEASUREMENT_LIFE_S

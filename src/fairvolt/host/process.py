@@ -16,7 +16,7 @@ from fairvolt.control.rules import find_rule
 from fairvolt.errors import InputError
 from fairvolt.host.api import HostApi
 from fairvolt.host.hosted_node import HostedNode
-from fairvolt.host.inbox import Inbox
+from fairvolt.host.inbox import Freshness, Inbox
 from fairvolt.host.metrics import StepTimes, exposition
 from fairvolt.host.routes import LETTER, Routes, mail_of
 from fairvolt.host.scripted_node import ScriptedNode
@@ -39,6 +39,7 @@ FENCED_EXIT = 3
 _IDLE_WAKE_S = 0.25
 _GRID_SILENCE_S = 2.0
 _CATCH_UP_S = 0.05
+_DISPLACED_S = 2.5  # a twin that took our place wrongly has found itself fenced by then, and has gone
 _FROM_GRID = {Kind.MEASUREMENTS: MEASUREMENT, Kind.JOIN: np.dtype(np.uint8)}
 
 
@@ -80,12 +81,13 @@ class HostProcess:
             self._held = held.pop_all()
 
     def _begin(self, share: Share) -> None:
-        self._inbox = Inbox([grid_number(grid) for grid in share.grids])
+        self._grids = [grid_number(grid) for grid in share.grids]
+        self._inbox, self._freshness = Inbox(self._grids), Freshness()
         self._live_events = Tail(self._folder.live_events_path)
         self._clock_offset_s = time.time() - time.monotonic()
         self._steps, self._skipped_ticks = StepTimes(), 0
         self._stepped_s: float | None = None  # None while it waits for the grid
-        self._tended_s = 0.0
+        self._tended_s = self._greeted_s = 0.0
         self._fenced = False
 
     def serve(self, stop: Stop) -> int:
@@ -115,6 +117,9 @@ class HostProcess:
             self._step(time.monotonic())
         elif now_s - self._tended_s >= _IDLE_WAKE_S:
             self._idle(now_s)
+        if now_s - self._greeted_s >= _IDLE_WAKE_S:
+            self._greeted_s = now_s
+            self._endpoint.greet_silent()
 
     def _sort(self, arrived: list[Datagram], now_s: float) -> None:
         frames: dict[int, list[Datagram]] = {}
@@ -133,8 +138,8 @@ class HostProcess:
 
     def _idle(self, now_s: float) -> None:
         self._tended_s = now_s
-        self._endpoint.greet_silent()
-        self._api.exchange(self._node)
+        self._exchange()
+        self._fenced = any(self._endpoint.displaced_for_s(grid) >= _DISPLACED_S for grid in self._grids)
         if self._stepped_s is not None and now_s - self._stepped_s > _GRID_SILENCE_S:
             self._stepped_s = None
             log("waiting_for_grid", level="warning", tick=self._inbox.tick)
@@ -150,7 +155,8 @@ class HostProcess:
         output = self._node.step(tick, now_s + self._clock_offset_s, measured)
         self._answer(by_grid, output)
         self._broadcast(tick, output)
-        self._api.exchange(self._node)
+        self._freshness.step(now_s)
+        self._exchange()
         self._steps.add(time.monotonic() - now_s)
         if self._stepped_s is None:
             log("stepping", tick=tick, **usage())
@@ -160,6 +166,10 @@ class HostProcess:
                 log("fell_behind", level="warning", tick=tick, skipped_ticks=tick - before - 1, **usage())
         self._stepped_s = self._tended_s = now_s
         self._fenced = bool(self._node.fenced.all())
+
+    def _exchange(self) -> None:
+        self._node.up_to_date = self._freshness.is_current(time.monotonic())
+        self._api.exchange(self._node)
 
     def _answer(self, by_grid: dict[int, Array], output: Output) -> None:
         rows = answers(output.commands, output.reports)
