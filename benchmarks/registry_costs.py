@@ -10,6 +10,7 @@ import numpy as np
 from fairvolt.commissioning.placement import place
 from fairvolt.control.controllers import Controllers
 from fairvolt.control.registry import owner, replication
+from fairvolt.radio.log import RadioLog
 from fairvolt.radio.medium import Medium
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.load import load_scenario
@@ -29,13 +30,13 @@ class Rig:
         self.cluster = VirtualCluster(scenario, rule, place(scenario, hosts), hosts)
         self.run = RegionRun(scenario, self.cluster, lambda block: None)
         self.messages = 0
-        send, degree = self.cluster.node.medium.send, 2 * len(scenario.links) / len(scenario.devices)
+        count, degree = self.cluster.node.medium.log.count, 2 * len(scenario.links) / len(scenario.devices)
 
-        def counted(tick, rows, frames, mail):
+        def counted(rows, frames, mail):
             self.messages += sum(degree if item.to == 0xFFFFFFFF else 1 for item in mail)
-            send(tick, rows, frames, mail)
+            count(rows, frames, mail)
 
-        self.cluster.node.medium.send = counted
+        self.cluster.node.medium.log.count = counted
 
     def advance(self, seconds: float) -> None:
         for _ in range(round(seconds * 10)):
@@ -103,7 +104,7 @@ def ticks() -> None:
 
         return call
 
-    for cls, name in ((Controllers, "step"), (Medium, "deliver"), (Medium, "send"), (Medium, "fill")):
+    for cls, name in ((Controllers, "step"), (Medium, "deliver"), (RadioLog, "count"), (RadioLog, "fill")):
         setattr(cls, name, timed(getattr(cls, name)))
     for devices in (12, 11_400):
         rig, costs_ms = Rig(load_scenario(f"cloud:{devices}"), "none"), []

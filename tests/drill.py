@@ -11,11 +11,12 @@ from drill_judge import Judge
 from fairvolt import chance
 from fairvolt.commissioning.commission import commission
 from fairvolt.commissioning.placement import place
+from fairvolt.control.registry.placement import Placement, backup_holder
 from fairvolt.control.registry.records import Answer, Request
 from fairvolt.control.rule import Decision, Rule
 from fairvolt.grid.simulator import Grid
-from fairvolt.host.node import Node, Placement
 from fairvolt.host.node_faults import faults
+from fairvolt.host.scripted_node import ScriptedNode
 from fairvolt.host.store import VirtualDisk
 from fairvolt.operator.scripted import Operator
 from fairvolt.radio.links import radio_events
@@ -56,20 +57,20 @@ def story(world, *events):
 @dataclass(eq=False)
 class Process:
     host: int
-    node: Node
+    node: ScriptedNode
     frozen: bool = False
     open_requests: list = field(default_factory=list)
     unsent: list = field(default_factory=list)  # commands that it had made when it froze
 
 
 class Drill:
-    def __init__(self, scenario, hosts=3, rule=Slam, disk=VirtualDisk, placed=None, wire_faults=0.0):
+    def __init__(self, scenario, hosts=3, rule=Slam, disk=VirtualDisk, placed=None, wire_faults=0.0, **placing):
         """`wire_faults` is the share of measurements and commands that are lost, and of commands that come late."""
         self.scenario, self.rule, self.new_disk, self.wire_faults = scenario, rule, disk, wire_faults
         self.random = random.Random(scenario.seed)
         self.host_of = place(scenario, hosts) if placed is None else np.array(placed)
         self.fleet = commission(scenario)
-        self.placement = Placement.of(self.fleet, self.host_of, len(set(self.host_of.tolist())))
+        self.placement = replace(Placement.of(self.fleet, self.host_of, len(set(self.host_of.tolist()))), **placing)
         self.judge = Judge(scenario)
         self.grid = Grid(scenario, self.judge.see_block, block_ticks=1)
         self.operator = Operator(scenario)
@@ -90,6 +91,9 @@ class Drill:
     def rows_on(self, host):
         return np.flatnonzero(self.host_of == host)
 
+    def holders_on(self, host):
+        return [*self.rows_on(host).tolist(), backup_holder(host)]
+
     def after(self, ticks, action, *arguments):
         self._later[self.tick + max(ticks, 1)].append((action, arguments))
 
@@ -98,7 +102,7 @@ class Drill:
         radio = scenario.radio, radio_events(scenario)
         share = self.fleet.take(rows), self.placement.take(rows)
         nonce = self.random.getrandbits(32)
-        node = Node(*share, self.rule, *radio, faults(scenario), scenario.seed, self.disks[host], nonce)
+        node = ScriptedNode(*share, self.rule, *radio, faults(scenario), scenario.seed, self.disks[host], nonce)
         self.serving[host] = Process(host, node)
         self.processes.append(self.serving[host])
         return self.serving[host]
@@ -108,7 +112,7 @@ class Drill:
         if process := self.serving.pop(host, None):
             self.processes.remove(process)
             self._hang_up(process)
-        self.disks[host].crash(self.tick, set(self.rows_on(host).tolist()), disk)
+        self.disks[host].crash(self.tick, set(self.holders_on(host)), disk)
         if down_ticks is not None:
             self.after(down_ticks, lambda: host in self.serving or self.start(host))
 
@@ -130,7 +134,7 @@ class Drill:
     def copies(self, device):
         """The hosts whose disks hold the record that is in force."""
         version = int(self.judge.block.version[0, device])
-        held = {host: disk.load(self.rows_on(host).tolist()) for host, disk in self.disks.items()}
+        held = {host: disk.load(self.holders_on(host)) for host, disk in self.disks.items()}
         return {host for host, entries in held.items() if any(e[1:3] == (device, version) for e in entries)}
 
     def send(self, request, process=None):
@@ -204,8 +208,10 @@ class Drill:
         self.judge.see_speakers(speakers)
         frames = np.concatenate([output.frames for output in traffic]) if traffic else ()
         mail = [letter for output in traffic for letter in output.mail]
+        host_mail = [item for output in traffic for item in output.host_mail if not self._wire_fails()]
         for process in self.processes:
             process.node.arrive(self.tick, frames, mail)
+            process.node.arrive_from_hosts([item for item in host_mail if item.to_host == process.host])
 
     def _accept(self, commands, process):
         self.judge.see_commands(commands, process)

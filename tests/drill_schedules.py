@@ -15,13 +15,13 @@ from fairvolt.units import BATTERY
 STEPS = ("proposed", "synced here", "one copy", "copied", "committing", "echoed", "acknowledged")
 STORM_S = 15
 SETTLE_S = 60
-REPAIR_S = 190  # the longest gap between two checks of a record's copies, and one check
+REPAIR_S = 100  # the longest gap between two checks of a record's copies, and one check
 
 
 def step_reached(drill, device):
     """How far the device's first change has come."""
     process = drill.serving.get(drill.host_of[device])
-    owner = process and process.node._registry._owners.get(device)
+    owner = process and process.node.core._registry._owners.get(device)
     if not owner or not owner.record:
         return -1
     if owner.record.version:
@@ -123,7 +123,7 @@ class Schedule:
 
     def _strike(self, host, how):
         drill, pick = self.drill, self.random
-        ticks, disk, holders = pick.choice((1, 5, 20, 50)), drill.disks[host], drill.rows_on(host).tolist()
+        ticks, disk, holders = pick.choice((1, 5, 20, 50)), drill.disks[host], drill.holders_on(host)
         if host not in drill.serving or drill.serving[host].frozen:
             return
         if how == "twin" and host not in self.fragile:

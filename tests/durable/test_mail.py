@@ -7,7 +7,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from fairvolt.control.frames import MAIL_BODY_LIMIT_BYTES, Mail
-from fairvolt.control.registry.records import REMEMBERED_REQUESTS, Record
+from fairvolt.control.registry.records import REMEMBERED_REQUESTS, Record, Request, completed
 from fairvolt.control.registry.transport import HOPS_LIMIT, Message, MessageType, Transport
 from fairvolt.control.settings import NOBODY
 
@@ -19,6 +19,9 @@ records = st.builds(
     enrolled=st.booleans(),
     anchor_soc=st.floats(0, 1),
     request_hashes=st.lists(st.binary(min_size=8, max_size=8), max_size=REMEMBERED_REQUESTS).map(tuple),
+    page_fill=st.integers(1, REMEMBERED_REQUESTS),
+    previous_page=st.integers(0, 2**32 - 1),
+    format=st.just(2),
 )
 
 
@@ -43,6 +46,17 @@ def test_a_damaged_or_misfiled_record_is_never_read(record, bit):
     assert Record.decode(7, record.version ^ 1, bytes(body)) is None
     body[bit // 8 % len(body)] ^= 1 << bit % 8
     assert Record.decode(7, record.version, bytes(body)) is None
+
+
+@given(records, st.integers(1, 6))
+def test_a_summary_fits_one_part_and_completes_a_record_up_to_four_changes_old(old, changes):
+    new = old
+    for number in range(changes):
+        new = new.after(Request(str(number), 7, "retire"), 5.0, 99)
+    transport = Transport()
+    transport.send(7, Message(MessageType.STORE, 7, 99, body=new.summary()))
+    assert len(transport.collect()) == 1
+    assert completed(7, 99, new.summary(), [old.encode()]) == (new.encode() if changes <= 4 else None)
 
 
 def test_garbled_mail_changes_no_command_and_no_record():

@@ -11,6 +11,7 @@ from fairvolt.control.host_time import HostTime
 from fairvolt.control.registry.placement import Placement
 from fairvolt.control.registry.records import Answer, Entry, Request
 from fairvolt.control.registry.registry import Registry
+from fairvolt.control.registry.transport import HostMail
 from fairvolt.control.rows import RowState, Saved
 from fairvolt.control.rule import Rule
 from fairvolt.control.settings import Fleet
@@ -26,6 +27,7 @@ class Inputs(NamedTuple):
     measurements: Array  # at most one for each device, none older than before; not written to afterwards
     heard: Delivery | None = None
     written: Sequence[tuple[Entry, bool]] = ()  # earlier writes that the disk has finished, and whether it synced them
+    host_mail: Sequence[HostMail] = ()
 
 
 class Output(NamedTuple):
@@ -39,6 +41,7 @@ class Output(NamedTuple):
     frames: Array
     sender_rows: Array  # for each frame
     mail: list[Mail]
+    host_mail: list[HostMail]  # copies of records for which the radio reaches too few hosts, and their answers
     answers: list[Answer]
     reports: Array  # from the rows that are running, without the radio's columns
     running: Array  # for each row
@@ -81,7 +84,7 @@ class Node:
         running = self.running
         fresh &= running
         heard = (inputs.heard or Delivery.nothing(len(self.ids), self.frame_type)).to_rows(running)
-        standing = registry.step(measured, fresh, running, heard.mail, inputs.written)
+        standing = registry.step(measured, fresh, running, heard.mail, inputs.written, inputs.host_mail)
         self._time.step(inputs.clock_s, inputs.tick if len(inputs.measurements) else None)
         now_s, counted_s = self._state.clock_error_s + self._time.now_s, self._time.counted_s
         outcome = self._controllers.step(
@@ -97,6 +100,7 @@ class Node:
             frames=frames,
             sender_rows=senders,
             mail=registry.take_mail(),
+            host_mail=registry.take_host_mail(),
             answers=registry.answers(),
             reports=_chosen(self._state.reports, running),
             running=running,
@@ -114,6 +118,10 @@ class Node:
     def load(self, rows: Array, stored: Iterable[Entry], blank: Array) -> None:
         """What these rows find on disk as they start. `blank` is True for each whose disk was empty."""
         self._registry.start(rows, stored, blank)
+
+    def load_backup(self, host: int, stored: Iterable[Entry]) -> None:
+        """What `host` finds on disk of the copies that it holds as a backup host."""
+        self._registry.start_backup(host, stored)
 
     def stop(self, rows: Array) -> None:
         """These controllers lose all that is not on disk."""

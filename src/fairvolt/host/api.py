@@ -14,7 +14,7 @@ from fairvolt.host.api_server import Json, JsonServer, Reply, refusal, retry
 from fairvolt.units import TICK_S
 
 if TYPE_CHECKING:
-    from fairvolt.host.node import Node
+    from fairvolt.host.hosted_node import HostedNode
 
 REQUESTS_PATH = "/v1/requests"
 DEVICES_PATH = "/v1/devices/"
@@ -44,7 +44,7 @@ class HostApi:
         """A device has joined this host."""
         self._names[name] = device
 
-    def exchange(self, node: "Node") -> None:
+    def exchange(self, node: "HostedNode") -> None:
         """Hand the node what was asked and take its answers. It never waits."""
         for _ in range(self._asked.qsize()):
             question, future = self._asked.get_nowait()

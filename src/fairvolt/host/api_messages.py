@@ -10,7 +10,7 @@ from fairvolt.errors import InputError
 ID_LIMIT = 128
 INSTALL_PATH = "/v1/installations"
 
-_FIELDS = {"id", "device", "kind", "scale", "kva", "reseed"}
+_FIELDS = {"id", "device", "kind", "scale", "kva", "reseed", "seen_version"}
 
 
 def text_field(message: Mapping[str, Any], name: str, limit: int = 256) -> str:
@@ -51,7 +51,8 @@ def parse_request(message: Mapping[str, Any], device: int) -> Request:
         raise InputError("a capacity request needs either `scale` or `kva`, and the other kinds take neither")
     if not isinstance(reseed, bool):
         raise InputError("`reseed` must be true or false")
-    return Request(text_field(message, "id", ID_LIMIT), device, message["kind"], scale, kva, reseed)
+    seen_version = int(number_field(message, "seen_version", 2**32 - 1) or 0)
+    return Request(text_field(message, "id", ID_LIMIT), device, message["kind"], scale, kva, reseed, seen_version)
 
 
 def answer_message(answer: Answer) -> dict[str, Any]:

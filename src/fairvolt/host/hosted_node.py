@@ -8,14 +8,16 @@ import numpy as np
 from fairvolt.control.frames import Delivery, Mail
 from fairvolt.control.node import Inputs, Node, Output
 from fairvolt.control.registry.join import NewDevice, joined
-from fairvolt.control.registry.placement import Placement
+from fairvolt.control.registry.placement import Placement, backup_holder
 from fairvolt.control.registry.records import Answer, Entry, Request
+from fairvolt.control.registry.transport import HostMail
 from fairvolt.control.settings import Fleet
 from fairvolt.host.store import Disk
 from fairvolt.radio.log import RadioLog
 from fairvolt.units import Array
 
 _RECLAIM_TICKS = 100
+_HOST_MAIL_LIMIT = 2000  # for one tick; calls are repeated
 
 
 class Radio(Protocol):
@@ -34,9 +36,12 @@ class HostedNode:
         self.frame_type = core.frame_type
         self.up_to_date = True  # whoever has a real clock clears this when the last measurements are old
         self._answers: list[Answer] = []
+        self._host_mail: list[HostMail] = []
         self._split_ticks = 0
         self._reclaim_after_ticks = _RECLAIM_TICKS + nonce % _RECLAIM_TICKS
         self._load(np.arange(len(core.ids)))
+        for host in range(core.placement.count):
+            self._load_backup(host)
 
     @property
     def fleet(self) -> Fleet:
@@ -54,7 +59,8 @@ class HostedNode:
         """One tick. The caller sends the commands, frames and mail; the writes are begun here."""
         self._reclaim(tick)
         heard = self.radio.deliver(tick, self.core.running)
-        output = self.core.step(Inputs(tick, clock_s, measurements, heard, self.disk.poll(tick)))
+        host_mail, self._host_mail = self._host_mail, []
+        output = self.core.step(Inputs(tick, clock_s, measurements, heard, self.disk.poll(tick), host_mail))
         if output.writes:
             self.disk.write(tick, output.writes)
         self.radio.log.count(output.sender_rows, output.frames, output.mail)
@@ -66,6 +72,10 @@ class HostedNode:
     def arrive(self, sent_tick: int, frames: Array, mail: Sequence[Mail] = ()) -> None:
         """Radio traffic from any host, this one included."""
         self.radio.arrive(sent_tick, frames, mail)
+
+    def arrive_from_hosts(self, mail: Sequence[HostMail]) -> None:
+        """Host mail that is addressed to a host which this node stands for."""
+        self._host_mail += mail[: _HOST_MAIL_LIMIT - len(self._host_mail)]
 
     def submit(self, request: Request) -> None:
         """Each request gets one answer from `answers`."""
@@ -115,6 +125,9 @@ class HostedNode:
 
     def _load(self, rows: Array) -> None:
         self.core.load(rows, *self._stored(rows))
+
+    def _load_backup(self, host: int) -> None:
+        self.core.load_backup(host, self.disk.load([backup_holder(host)]))
 
     def _stored(self, rows: Array) -> tuple[list[Entry], Array]:
         ids = self.core.ids[rows].tolist()

@@ -22,6 +22,7 @@ class Fault:
     down_ticks: int = 0
     disk: str = "kept"
     by_s: float = 0.0
+    hosts: Sequence[int] = ()  # that it strikes whole, with the copies that they hold as backup hosts
 
     @property
     def end_tick(self) -> int:
@@ -40,7 +41,8 @@ def faults(scenario: Scenario, hosts: Array | None = None, events: Iterable[Even
             continue
         down_ticks = round(min(event.fields.get("down_s", _FOREVER_S), _FOREVER_S) * TICKS_PER_S)
         by_s = float(event.fields.get("by_s", 0))
-        found.append(Fault(event.tick, kind, scenario.devices.id[rows].tolist(), down_ticks, disk, by_s))
+        ids, whole = scenario.devices.id[rows].tolist(), tuple(event.fields.get("hosts", ()))
+        found.append(Fault(event.tick, kind, ids, down_ticks, disk, by_s, whole))
     return found
 
 

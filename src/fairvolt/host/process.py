@@ -18,7 +18,7 @@ from fairvolt.host.api import HostApi
 from fairvolt.host.hosted_node import HostedNode
 from fairvolt.host.inbox import Freshness, Inbox
 from fairvolt.host.metrics import StepTimes, exposition
-from fairvolt.host.routes import LETTER, Routes, mail_of
+from fairvolt.host.routes import HOST_LETTER, LETTER, Routes, host_letters, host_mail_of, mail_of
 from fairvolt.host.scripted_node import ScriptedNode
 from fairvolt.host.share import Share, entry_event, read_share
 from fairvolt.host.store import Disk
@@ -130,6 +130,8 @@ class HostProcess:
                 frames.setdefault(datagram.tick, []).append(datagram)
             elif datagram.kind == Kind.JOIN:
                 self._join(datagram.rows)
+            elif datagram.kind == Kind.HOST_MAIL:
+                self._node.arrive_from_hosts(host_mail_of(self._index, rows_of([datagram], HOST_LETTER)))
             else:
                 no_frames = np.empty(0, self._node.frame_type)
                 self._node.arrive(datagram.tick, no_frames, mail_of(rows_of([datagram], LETTER)))
@@ -183,12 +185,16 @@ class HostProcess:
             self._endpoint.send(peer, Kind.FRAMES, tick, frames)
         for peer, letters in self._routes.letters(output.mail):
             self._endpoint.send(peer, Kind.MAIL, tick, letters)
+        for peer, letters in host_letters(output.host_mail):
+            if self._endpoint.knows(peer):
+                self._endpoint.send(peer, Kind.HOST_MAIL, tick, letters)
         self._node.arrive(tick, output.frames, output.mail)
 
     def _link(self) -> None:
         self._routes = Routes(self._index, self._node.fleet, self._node.placement.neighbor_hosts)
-        accepts = {Kind.FRAMES: self._node.frame_type, Kind.MAIL: LETTER}
-        for peer in self._routes.peers:
+        accepts = {Kind.FRAMES: self._node.frame_type, Kind.MAIL: LETTER, Kind.HOST_MAIL: HOST_LETTER}
+        backups = self._node.placement.backup_hosts(self._index) + self._node.placement.backed_up_hosts(self._index)
+        for peer in (*self._routes.peers, *backups):
             if not self._endpoint.knows(peer):
                 self._endpoint.add_peer(peer, self._addresses.hosts[peer], accepts)
 

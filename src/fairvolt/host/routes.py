@@ -5,10 +5,12 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 
 from fairvolt.control.frames import MAIL_BODY_LIMIT_BYTES, Mail
+from fairvolt.control.registry.transport import HOST_MAIL_LIMIT_BYTES, HostMail
 from fairvolt.control.settings import NOBODY, Fleet
 from fairvolt.units import Array
 
 LETTER = np.dtype([("sender", "<u4"), ("to", "<u4"), ("length", "u1"), ("body", f"V{MAIL_BODY_LIMIT_BYTES}")])
+HOST_LETTER = np.dtype([("length", "<u2"), ("body", f"V{HOST_MAIL_LIMIT_BYTES}")])
 
 
 class Routes:
@@ -41,6 +43,18 @@ class Routes:
             slot = (self._neighbors[rows] == to[single, None]).argmax(axis=1)
             wanted[:, single] &= self._peers[:, None] == self._neighbor_hosts[rows, slot]
         return wanted
+
+
+def host_letters(mail: Sequence[HostMail]) -> Iterator[tuple[int, Array]]:
+    bodies: dict[int, list[bytes]] = {}
+    for item in mail:
+        bodies.setdefault(item.to_host, []).append(item.encode())
+    for host, own in bodies.items():
+        yield host, np.array([(len(body), body) for body in own], HOST_LETTER)
+
+
+def host_mail_of(host: int, letters: Array) -> list[HostMail]:
+    return [item for length, body in letters.tolist() if (item := HostMail.decode(host, body[:length]))]
 
 
 def mail_of(letters: Array) -> list[Mail]:

@@ -8,12 +8,13 @@ from collections.abc import Iterable, Sequence
 import numpy as np
 
 from fairvolt.control.node import Node, Output
-from fairvolt.control.registry.placement import Placement
+from fairvolt.control.registry.placement import Placement, backup_holder
 from fairvolt.control.rows import RowState, Saved
 from fairvolt.control.rule import Rule
 from fairvolt.control.settings import Fleet
 from fairvolt.host.hosted_node import HostedNode
 from fairvolt.host.node_faults import Agenda, Fault
+from fairvolt.host.scripted_network import ScriptedNetwork
 from fairvolt.host.store import Disk
 from fairvolt.radio.medium import Medium, RadioEvent
 from fairvolt.scenario.model import RadioSettings
@@ -36,7 +37,7 @@ class ScriptedNode(HostedNode):
         placement: Placement,
         rule: type[Rule],
         radio: RadioSettings,
-        radio_events: Iterable[RadioEvent],
+        radio_events: Sequence[RadioEvent],
         faults: Iterable[Fault],
         seed: int,
         disk: Disk,
@@ -46,6 +47,7 @@ class ScriptedNode(HostedNode):
         self.medium = Medium(core.ids, fleet.neighbors, radio, radio_events, seed, core.frame_type)
         super().__init__(core, self.medium, disk, nonce)
         self._agenda = Agenda(faults)
+        self._network = ScriptedNetwork(radio_events)
         self._faulted = _Faulted(len(fleet))
         self._frozen: tuple[Array, Saved] | None = None
         self._next_waking_tick = _NEVER
@@ -56,11 +58,13 @@ class ScriptedNode(HostedNode):
             self._agenda.add(event)
         else:
             self.medium.add(event)
+            self._network.add(event)
 
     def step(self, tick: int, clock_s: float, measurements: Array) -> Output:
         self._suffer(tick)
         self._begun = True
-        return super().step(tick, clock_s, measurements)
+        output = super().step(tick, clock_s, measurements)
+        return output._replace(host_mail=self._network.passing(tick, output.host_mail)) if output.host_mail else output
 
     def _grow(self, fleet: Fleet, placement: Placement, relinked: Sequence[int]) -> Array:
         self._thaw()
@@ -84,9 +88,13 @@ class ScriptedNode(HostedNode):
                     self._read_clock(rows)
                 continue
             faulted.back_at_tick[rows] = np.maximum(faulted.back_at_tick[rows], fault.end_tick)
+            self._network.take_down(fault)
             if fault.kind == "crash":
                 faulted.crashed[rows] = True
                 self._stop(tick, rows, fault.disk)
+                for host in fault.hosts:
+                    self.disk.crash(tick, {backup_holder(host)}, fault.disk)
+                    self._load_backup(host)
         awake[:] = faulted.back_at_tick <= tick
         self._next_waking_tick = int(faulted.back_at_tick[~awake].min(initial=_NEVER))
         if len(rows := np.flatnonzero(faulted.crashed & awake)):

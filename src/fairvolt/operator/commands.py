@@ -103,6 +103,8 @@ def change(args: argparse.Namespace, kind: str, rows: Sequence[Json], installs: 
         state = insist(lambda: client.status(name), deadline_s)
         if "status" in state:
             return state
+        if args.id is None and "version" in state:  # only an id that was made here is known to be new
+            request["seen_version"] = state["version"]
         sent_s, began_s = state["tick"] / 10, time.monotonic()
         if log:
             append_lines(log, [log_line(request, sent_s)])

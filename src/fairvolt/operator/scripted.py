@@ -17,7 +17,7 @@ from fairvolt.scenario.model import Event, Scenario
 from fairvolt.units import TICK_S, TICKS_PER_S
 
 if TYPE_CHECKING:
-    from fairvolt.host.node import Node
+    from fairvolt.host.hosted_node import HostedNode
     from fairvolt.wire.folder import ClusterFolder
 
 _RETRY_TICKS = 3
@@ -37,6 +37,7 @@ class _Schedule:
         self._order = itertools.count()
         self._timed: list[tuple[int, int, _Pending]] = []
         self._queues: dict[int, deque[_Pending]] = {}
+        self._versions: dict[int, int] = {}  # the latest that each device acknowledged
         for event in scenario.events:
             self.add(event)
 
@@ -58,6 +59,9 @@ class _Schedule:
             else:
                 queue.append(pending)
                 due += [pending] * (len(queue) == 1)
+        for pending in due:
+            if not pending.sent_before and (version := self._versions.get(pending.device)):
+                pending.message["seen_version"] = version
         return due
 
     def answered(self, tick: int, pending: _Pending, answer: Json) -> None:
@@ -66,6 +70,7 @@ class _Schedule:
             self._at(tick + _RETRY_TICKS, pending._replace(sent_before=True))
             return
         queue.popleft()
+        self._versions[pending.device] = answer.get("version", self._versions.get(pending.device, 0))
         if queue:
             self._at(tick, queue[0])
 
@@ -84,7 +89,7 @@ class Operator:
     def add(self, event: Event) -> None:
         self._schedule.add(event)
 
-    def step(self, tick: int, node: "Node") -> None:
+    def step(self, tick: int, node: "HostedNode") -> None:
         """Call it before the node's step."""
         for answer in node.answers():
             pending, message = self._out.pop(answer.request), answer_message(answer)

@@ -50,6 +50,7 @@ class VirtualCluster:
         self.operator.step(tick, self.node)
         output = self.node.step(tick, tick / TICKS_PER_S, measurements)
         self.node.arrive(tick, output.frames, output.mail)
+        self.node.arrive_from_hosts(output.host_mail)
         return output.commands, output.reports
 
     def requests(self) -> list[dict[str, Any]]:

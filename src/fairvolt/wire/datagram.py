@@ -31,6 +31,7 @@ class Kind(IntEnum):
     PACE = 6
     JOIN = 7
     DISPLACED = 8  # in place of an OFFER: a live process at another address has your number
+    HOST_MAIL = 9
 
 
 class Datagram(NamedTuple):

@@ -1,5 +1,6 @@
 """Making room in a batch of controllers for a device that was in no table."""
 
+from dataclasses import replace
 from typing import Protocol
 
 import numpy as np
@@ -52,7 +53,7 @@ def joined(fleet: Fleet, placement: Placement, join: NewDevice) -> tuple[Fleet, 
         row = fleet.settings["id"].searchsorted(device)
         neighbors[row], hosts[row] = NOBODY, -1
         neighbors[row, : len(ends)], hosts[row, : len(ends)] = zip(*sorted(ends), strict=True)
-    return Fleet(fleet.settings, neighbors, fleet.relays), Placement(placement.hosts, hosts, placement.count), [*links]
+    return Fleet(fleet.settings, neighbors, fleet.relays), replace(placement, neighbor_hosts=hosts), [*links]
 
 
 def _links(fleet: Fleet, placement: Placement, row: int) -> list[tuple[int, int]]:

@@ -10,18 +10,25 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fairvolt.control.registry.records import VERSIONS_PER_EPOCH, Answer, Record, Request
-from fairvolt.control.registry.replication import OwnerContext, RepeatedBroadcast, Replication
+from fairvolt.control.registry.history import History
+from fairvolt.control.registry.records import VERSIONS_PER_EPOCH, Answer, Record, Request, Status
+from fairvolt.control.registry.replication import OwnerContext, Replication, Search
 from fairvolt.control.registry.transport import Message, MessageType
 from fairvolt.units import BATTERY, KVAR_SHARE, KW_SHARE
 
 REQUEST_TIMEOUT_TICKS = 30  # then a request is answered "try again"
 
 _WAITING_LIMIT = 8
+_ROOM_WAIT_TICKS = 10  # a request that would wait longer for its radio is told at once to try again
 _CHECK_TICKS = 115
 _RESEED_AFTER_TICKS = 100
 _TRIM = 0.99  # a lagging output only nears its set-point, so aim just inside a new rating
 _ROUNDING = 1e-5
+_RADIO_BUSY = "the device's radio is busy with earlier changes"
+_CANNOT_TELL = (
+    "the device no longer knows the ids of its oldest changes, and this may be one of them; "
+    "if it is new, send it with `seen_version`, or from the command line without --id"
+)
 
 
 class Rating(NamedTuple):
@@ -58,15 +65,18 @@ class RecordOwner:
         self._epoch, self._proposed = epoch, epoch * VERSIONS_PER_EPOCH
         self._waiting: deque[_Waiting] = deque()
         self._wanted = 0
-        self._search: RepeatedBroadcast | None = None
+        self._search: Search | None = None
         self._change: Replication | None = None
         self._suspended: Replication | None = None  # a change whose request gave up; it goes on if that is repeated
-        self._check: Replication | None = None
+        self._checks: list[Replication] = []  # of the record, and of one of its pages
+        self._history = History(context)
         self._ramp_target: Record | None = None  # a tighter record that the output must get inside
 
     @property
     def busy(self) -> bool:
-        return bool(self._waiting or self._search or self._change or self._check or self._ramp_target)
+        return bool(
+            self._waiting or self._search or self._change or self._checks or self._ramp_target or self._history.search
+        )
 
     @property
     def needs_epoch(self) -> bool:
@@ -91,8 +101,10 @@ class RecordOwner:
         self._waiting.clear()
 
     def check_copies(self) -> None:
-        if self.record and self.record.version and not (self._change or self._check):
-            self._check = Replication(self._context, self.record, self.record.version, urgent=False)
+        if self.record and self.record.version and not (self._change or self._checks):
+            records = filter(None, (self.record, self._history.next_page()))
+            self._checks = [Replication(self._context, record, self.record.version, urgent=False) for record in records]
+            self._history.search_again()
 
     def see_version(self, version: int) -> None:
         """The inverter's. A lower one than the record's is raised again by the next command."""
@@ -101,34 +113,40 @@ class RecordOwner:
         if self.committing and self.committing.version == version:
             self.record = self.committing
         else:
-            body = self._context.replicas.find(self._context.device, self._context.device, version)
-            self.record, self._wanted = Record.decode(self._context.device, version, body or b""), version
-        self._search = None if self.record else RepeatedBroadcast(self._context, urgent=True)
-        self.committing = self._change = self._suspended = self._check = None
+            self.record, self._wanted = self._context.stored(version), version
+        self._search = None if self.record else Search(self._context, version, urgent=True)
+        self.committing = self._change = self._suspended = None
+        self._checks = []
 
     def hear(self, message: Message) -> None:
-        if message.kind == MessageType.STORED:
-            for replication in filter(None, (self._change, self._check)):
+        if message.kind != MessageType.FOUND:
+            for replication in filter(None, (self._change, *self._checks)):
                 replication.hear(message)
-        elif self._search and (found := Record.decode(self._context.device, self._wanted, message.body)):
-            self.record = found
-            self._search = self._change = self._suspended = None  # a reseeding is no longer called for
-            self.check_copies()
+        elif not self._search:
+            self._history.hear(message)
+        else:
+            self._search.hear(message)
+            if found := self._search.record:
+                self.record = found
+                self._search = self._change = self._suspended = None  # a reseeding is no longer called for
+                self.check_copies()
 
     def step(self, tick: int, measurement: np.void | None) -> None:
         """`measurement` is this tick's, if there is one."""
-        self._ramp_target = None
         self._give_up(tick)
+        self._ramp_target = None
         if self._search:
-            self._search.call(tick, Message(MessageType.FETCH, self._context.device, self._wanted))
+            self._search.step(tick)
+        if self.record:
+            self._history.follow(self.record)
+            self._history.step(tick)
         while self._waiting and not self._change and self._take_up(self._waiting[0].request, measurement):
             self._waiting.popleft()
         if self._change:
             self._advance(tick, self._change, measurement)
-        if self._check:
-            self._check.step(tick)
-            if self._check.done or self._check.age_ticks > _CHECK_TICKS:
-                self._check = None
+        for check in self._checks:
+            check.step(tick)
+        self._checks = [check for check in self._checks if not check.done and check.age_ticks <= _CHECK_TICKS]
 
     def _give_up(self, tick: int) -> None:
         while self._waiting and self._waiting[0].until_tick <= tick:
@@ -142,30 +160,42 @@ class RecordOwner:
             return "the controller has lost its record, and no neighbor has given it back yet"
         if self._change and not self._change.done:
             return self._change.missing
-        return "the inverter's output is not yet inside the new rating"
+        if self._change or self._ramp_target:
+            return "the inverter's output is not yet inside the new rating"
+        return "the controller is fetching the ids of its earlier changes" if self._history.search else _RADIO_BUSY
 
     def _take_up(self, request: Request, measurement: np.void | None) -> bool:
         """Answer the request, and say so, or begin its change."""
         if self._search and request.reseed and self._search.age_ticks >= _RESEED_AFTER_TICKS:
             base = self._table._replace(version=self._wanted)
+            self._history.follow(base)
         elif self.record:
             base = self.record
         else:
             return False
-        if base.has_applied(request):
+        if (known := self._history.hash_with_id_of(request, base)) == request.hash:
             return self._acknowledge(request, base, measurement)
+        if known:
+            return self._answer(request, "refused", "this id was already used for a different request")
+        if request.seen_version < self._history.unknown_up_to:
+            return not self._history.search and self._answer(request, "refused", _CANNOT_TELL)
         if refusal := base.refusal(request, self._rating.kva):
-            self._answers.append(Answer(request, "refused", refusal))
-            return True
+            return self._answer(request, "refused", refusal)
         if self._suspended and self._suspended.record == base.after(request, self._rating.kva, self._proposed):
             self._change = self._suspended
             self._change.hosts.clear()  # they may have lost their copies since
+        elif wait_ticks := self._context.transport.ticks_until_room_for_change(self._context.device):
+            return wait_ticks > _ROOM_WAIT_TICKS and self._answer(request, "retry", _RADIO_BUSY)
         elif not self.needs_epoch:
             self._proposed += 1
             proposal = base.after(request, self._rating.kva, self._proposed)
             self._change = Replication(self._context, proposal, base.version, urgent=True)
-        self._suspended = self._check = None
+        self._suspended, self._checks = None, []
         return False
+
+    def _answer(self, request: Request, status: Status, reason: str) -> bool:
+        self._answers.append(Answer(request, status, reason))
+        return True
 
     def _acknowledge(self, request: Request, record: Record, measurement: np.void | None) -> bool:
         if (

@@ -1,6 +1,6 @@
 """Which host each controller and each of its neighbors runs on."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -8,6 +8,14 @@ from fairvolt.control.settings import NOBODY, Fleet
 from fairvolt.units import Array
 
 OTHER_COPIES = 2
+BACKUP_HOSTS = 4  # a team has three, so at least two of the next four are outside it
+
+_FIRST_BACKUP_HOLDER = 0xFFFF0000
+
+
+def backup_holder(host: int) -> int:
+    """The id under which a host stores the copies that came over the hosts' network. No device has it."""
+    return _FIRST_BACKUP_HOLDER + int(host)
 
 
 @dataclass(frozen=True)
@@ -15,6 +23,7 @@ class Placement:
     hosts: Array  # for each row
     neighbor_hosts: Array  # shaped like `Fleet.neighbors`, with -1 in the padding
     count: int  # of hosts with devices, in the whole cluster
+    backups: int = BACKUP_HOSTS  # 0 where the radio is all that joins the hosts
 
     @classmethod
     def of(cls, fleet: Fleet, hosts: Array, count: int) -> "Placement":
@@ -25,12 +34,20 @@ class Placement:
         return cls(hosts, neighbor_hosts, count)
 
     def take(self, rows: Array) -> "Placement":
-        return Placement(self.hosts[rows], self.neighbor_hosts[rows], self.count)
+        return replace(self, hosts=self.hosts[rows], neighbor_hosts=self.neighbor_hosts[rows])
 
     @property
     def other_copies(self) -> int:
         """On how many hosts besides its own a record must be synced."""
         return min(OTHER_COPIES, self.count - 1)
+
+    def backup_hosts(self, host: int) -> list[int]:
+        """Those that hold copies for `host` when the radio does not reach enough."""
+        return [(host + step) % self.count for step in range(1, min(self.backups + 1, self.count))]
+
+    def backed_up_hosts(self, host: int) -> list[int]:
+        """Those that have `host` among their backup hosts."""
+        return [(host - step) % self.count for step in range(1, min(self.backups + 1, self.count))]
 
     def first_hops(self, row: int) -> int:
         """How far this row must flood, at the least, to reach that many."""

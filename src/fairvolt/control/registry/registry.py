@@ -11,12 +11,12 @@ from fairvolt.control.controllers import Outcome, Standing
 from fairvolt.control.frames import Mail
 from fairvolt.control.registry.epochs import Epochs
 from fairvolt.control.registry.owner import Rating, RecordOwner
-from fairvolt.control.registry.placement import Placement
+from fairvolt.control.registry.placement import Placement, backup_holder
 from fairvolt.control.registry.records import Answer, Entry, Record, Request
 from fairvolt.control.registry.replicas import ReplicaStore
 from fairvolt.control.registry.replication import OwnerContext
 from fairvolt.control.registry.timers import BackgroundTimers
-from fairvolt.control.registry.transport import Message, MessageType, Transport
+from fairvolt.control.registry.transport import HostMail, Message, MessageType, Transport
 from fairvolt.control.rows import RowState
 from fairvolt.control.settings import Fleet
 from fairvolt.signals import COMMAND, Action
@@ -40,12 +40,12 @@ class _Columns(RowState):
 class Registry:
     def __init__(self, fleet: Fleet, placement: Placement, seed: int, nonce: int) -> None:
         self.transport = Transport()
-        self.replicas = ReplicaStore(self.transport)
-        self.post, self.shelf = self.transport, self.replicas
+        self.replicas = ReplicaStore(self._answer_as_holder)
         self._start_seed = seed ^ nonce
         self._timers = BackgroundTimers(seed)
         self._owners: dict[int, RecordOwner] = {}  # by device id, as is all that outlives a change of rows
         self._busy: set[int] = set()
+        self._backed_up: set[int] = set()  # devices that have had a copy stored by a backup host
         self._answers: list[Answer] = []
         self._tick = 0
         self._allocate_rows(fleet, placement)
@@ -81,6 +81,11 @@ class Registry:
         self.replicas.load(stored)
         self.columns.blank[rows] = blank
 
+    def start_backup(self, host: int, stored: Iterable[Entry]) -> None:
+        """What this host finds on disk of the copies that it holds for other hosts."""
+        self.replicas.forget(backup_holder(host))
+        self.replicas.load(stored)
+
     def submit(self, row: int, request: Request) -> None:
         if not self.epochs.held[row]:
             self.turn_away(request, "the controller is waiting for its inverter")
@@ -101,6 +106,9 @@ class Registry:
 
     def take_mail(self) -> list[Mail]:
         return self.transport.collect()
+
+    def take_host_mail(self) -> list[HostMail]:
+        return self.transport.collect_host_mail()
 
     @property
     def malformed_mail(self) -> int:
@@ -138,16 +146,18 @@ class Registry:
         running: Array,
         mail: Sequence[tuple[int, Mail]],
         written: Sequence[tuple[Entry, bool]],
+        host_mail: Sequence[HostMail] = (),
     ) -> Standing:
         """Second in a tick. Afterwards `take_writes` and `take_mail` give what is to be saved and sent."""
+        self.transport.refill()
         for entry, synced in written:
-            self.replicas.finish(entry, synced, bool(running[self._row(entry.holder)]))
+            self.replicas.finish(entry, synced, entry.holder >= backup_holder(0) or running[self._row(entry.holder)])
+        for to_host, whole in host_mail:
+            self._hear_from_host(to_host, whole, running)
         for row, item in mail:
             if running[row] and (message := self.transport.receive(self._tick, int(self._ids[row]), item)):
                 self._hear(row, message)
-        for device in self._timers.announcements(self._tick):
-            if running[self._row(device)]:
-                self.transport.send(device, Message(MessageType.COPIES_LOST, device, round=self._tick % 256))
+        self._announce_lost_copies(running)
         for device in self._timers.checks(self._tick):
             self._check_copies(device)
         for device in sorted(self._busy):
@@ -207,6 +217,34 @@ class Registry:
         elif device in self._busy:
             self._owners[device].hear(message)
 
+    def _hear_from_host(self, to_host: int, message: Message, running: Array) -> None:
+        if message.kind in (MessageType.STORE, MessageType.FETCH):
+            self.replicas.serve(backup_holder(to_host), to_host, message)
+        elif message.kind == MessageType.COPIES_LOST:
+            for device in sorted(self._backed_up):
+                if self._placement.hosts[self._row(device)] == to_host:
+                    self._timers.check_soon(self._tick, device)
+        elif message.device in self._owners and running[row := self._row(message.device)]:
+            self._backed_up.add(message.device)
+            self._hear(row, message)
+
+    def _answer_as_holder(self, holder: int, answer: Message, asking_host: int) -> None:
+        if holder >= backup_holder(0):
+            self.transport.send_to_host(asking_host, answer)
+        else:
+            self.transport.send(holder, answer)
+
+    def _announce_lost_copies(self, running: Array) -> None:
+        hosts = {}
+        for device in self._timers.announcements(self._tick):
+            if running[row := self._row(device)]:
+                lost = Message(MessageType.COPIES_LOST, device, round=self._tick % 256)
+                self.transport.send(device, lost)
+                hosts[int(self._placement.hosts[row])] = lost
+        for host, lost in hosts.items():
+            for other in self._placement.backed_up_hosts(host):
+                self.transport.send_to_host(other, lost._replace(host=host))
+
     def _check_copies(self, device: int) -> None:
         if device in self._owners and self.epochs.held[self._row(device)]:
             self._owners[device].check_copies()
@@ -233,8 +271,9 @@ class Registry:
         if device not in self._owners:
             placement, own = self._placement, self._settings[row]
             host, hops = int(placement.hosts[row]), placement.first_hops(row)
+            backups = placement.backup_hosts(host)
             self._owners[device] = RecordOwner(
-                OwnerContext(device, host, placement.other_copies, hops, self.transport, self.replicas),
+                OwnerContext(device, host, placement.other_copies, hops, backups, self.transport, self.replicas),
                 Rating(int(own["kind"]), float(own["kva"]), float(own["kw"])),
                 self._table_record(row),
                 int(self.epochs.epoch[row]),

@@ -1,18 +1,22 @@
 """What each controller has on its disk: its own record and the copies that it holds for others."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
-from fairvolt.control.registry.records import Entry, Record
-from fairvolt.control.registry.transport import Message, MessageType, Transport
+from fairvolt.control.registry.records import PAGES_LIMIT, Entry, Record, completed, is_page
+from fairvolt.control.registry.transport import Message, MessageType
+
+_PAGES_KEPT = PAGES_LIMIT + 64  # some were proposed and never came into force
+_SUMMARY_BASES = 3
 
 
 class ReplicaStore:
     """Knows only what the disk has reported as synced, and vouches for nothing else."""
 
-    def __init__(self, transport: Transport) -> None:
-        self._transport = transport
+    def __init__(self, send: Callable[[int, Message, int], None]) -> None:
+        """`send(holder, answer, asking_host)`"""
+        self._send = send
         self._synced: dict[int, dict[int, dict[int, bytes]]] = {}  # holder, device, version
-        self._syncing: dict[int, dict[Entry, Message | None]] = {}  # with the answer to send afterwards
+        self._syncing: dict[int, dict[Entry, tuple[Message, int] | None]] = {}  # with the answer to send afterwards
         self._writes: list[Entry] = []
 
     def forget(self, holder: int) -> None:
@@ -27,7 +31,7 @@ class ReplicaStore:
     def find(self, holder: int, device: int, version: int) -> bytes | None:
         return self._versions(holder, device).get(version)
 
-    def keep(self, entry: Entry, committed: int, answer: Message | None = None) -> bool:
+    def keep(self, entry: Entry, committed: int, answer: tuple[Message, int] | None = None) -> bool:
         """Whether the entry is synced. If not, it is written, and `answer` is sent once it is."""
         versions = self._versions(entry.holder, entry.device)
         if versions.get(entry.version) == entry.body:
@@ -36,7 +40,9 @@ class ReplicaStore:
         if entry not in syncing:
             self._writes.append(entry)
             # Whatever else is older was superseded, abandoned or fenced: it can never be in force again.
-            for version in [version for version in versions if version < entry.version and version != committed]:
+            pages = sorted(version for version, body in versions.items() if is_page(body))
+            kept = {committed, *pages[-_PAGES_KEPT:]}
+            for version in [version for version in versions if version < entry.version and version not in kept]:
                 del versions[version]
                 self._writes.append(entry._replace(version=version, body=None))
         syncing[entry] = answer
@@ -44,15 +50,17 @@ class ReplicaStore:
 
     def serve(self, holder: int, host: int, message: Message) -> None:
         """Answer another controller's STORE or FETCH."""
+        device, version = message.device, message.version
         if message.kind == MessageType.FETCH:
-            if body := self.find(holder, message.device, message.version):
-                self._transport.send(holder, message.answer(MessageType.FOUND, host, body))
-        elif host not in (message.host, message.served_host) and Record.decode(
-            message.device, message.version, message.body
-        ):
-            kept = message.answer(MessageType.STORED, host)
-            if self.keep(Entry(holder, message.device, message.version, message.body), message.committed, kept):
-                self._transport.send(holder, kept)
+            if body := self.find(holder, device, version):
+                self._send(holder, message.answer(MessageType.FOUND, host, body), message.host)
+        elif host not in (message.host, message.served_host):
+            if not (body := self._whole(holder, message)):
+                self._send(holder, message.answer(MessageType.NEEDS_WHOLE, host), message.host)
+                return
+            answer = message.answer(MessageType.STORED, host), message.host
+            if self.keep(Entry(holder, device, version, body), message.committed, answer):
+                self._send(holder, *answer)
 
     def finish(self, entry: Entry, synced: bool, running: bool) -> None:
         """The disk is done with a write, one way or the other."""
@@ -63,11 +71,18 @@ class ReplicaStore:
         if synced:
             self.load([entry])
             if answer and running:
-                self._transport.send(entry.holder, answer)
+                self._send(entry.holder, *answer)
 
     def collect(self) -> list[Entry]:
         writes, self._writes = self._writes, []
         return writes
+
+    def _whole(self, holder: int, store: Message) -> bytes | None:
+        device, version, versions = store.device, store.version, self._versions(holder, store.device)
+        if Record.decode(device, version, store.body):
+            return store.body
+        earlier = [versions[known] for known in sorted(versions)[-_SUMMARY_BASES:]]
+        return versions.get(version) or completed(device, version, store.body, earlier)
 
     def _versions(self, holder: int, device: int) -> dict[int, bytes]:
         return self._synced.get(holder, {}).get(device, {})

@@ -4,7 +4,7 @@ import heapq
 import zlib
 
 _FIRST_CHECK_TICKS = 30
-_LAST_CHECK_TICKS = 1200
+_LAST_CHECK_TICKS = 600
 _ANNOUNCE_TICKS = 30
 
 

@@ -1,10 +1,15 @@
-"""The registry's messages cross the radio in parts: flooded a few hops out, and answered along the way back."""
+"""The registry's messages cross the radio in parts: flooded a few hops out, and answered along the way back.
+
+Between hosts they travel whole.
+"""
 
 import struct
 from enum import IntEnum
 from typing import NamedTuple
 
 from fairvolt.control.frames import MAIL_BODY_LIMIT_BYTES, Mail
+from fairvolt.control.registry.budget import BROADCAST_COST, Budget
+from fairvolt.control.registry.records import RECORD_LIMIT_BYTES
 from fairvolt.control.settings import NOBODY
 
 MESSAGE_FORMAT = 1
@@ -14,19 +19,26 @@ _HEADER = struct.Struct("<BBIIIHHBBBBB")
 _ID_BYTES = 4
 _PART_BYTES = MAIL_BODY_LIMIT_BYTES - _HEADER.size - (HOPS_LIMIT - 1) * _ID_BYTES
 _PARTS_LIMIT = 16
+HOST_MAIL_LIMIT_BYTES = _HEADER.size + RECORD_LIMIT_BYTES
 _MEMORY_TICKS = 50
 _MEMORY_PER_ROW = 512
+# Messages a tick, and saved up at most. Apart, so that serving many neighbors never starves a radio's own changes.
+_OWN_BUDGET = 2.4, 96
+_SERVING_BUDGET = 1.6, 112
+_NEW_CHANGE_RESERVE = 48
+_RELAY_RESERVE = 24  # answers finish work, while floods make more
 
 
 class MessageType(IntEnum):
-    STORE = 1  # flooded: store this record
+    STORE = 1  # flooded: store this record, which is whole or a summary
     STORED = 2  # its answer: it is synced on `host`
     FETCH = 3  # flooded: who has this version?
     FOUND = 4  # its answer, with the record
     COPIES_LOST = 5  # to the neighbors: `device` has lost the copies that it held
+    NEEDS_WHOLE = 6  # the other answer to a summary
 
 
-_ANSWERS = (MessageType.STORED, MessageType.FOUND)
+_ANSWERS = (MessageType.STORED, MessageType.FOUND, MessageType.NEEDS_WHOLE)
 
 
 class Message(NamedTuple):
@@ -37,12 +49,28 @@ class Message(NamedTuple):
     host: int = 0  # of whoever wrote the message
     served_host: int = 0  # STORE: another host that needs no copy
     round: int = 0  # tells a repeat from an echo
-    hops: int = 1
+    hops: int = 1  # still to go; in NEEDS_WHOLE, how far its writer is
     path: tuple[int, ...] = ()  # the relays between `device` and here
     body: bytes = b""
 
     def answer(self, kind: MessageType, host: int, body: bytes = b"") -> "Message":
-        return Message(kind, self.device, self.version, host=host, round=self.round, path=self.path, body=body)
+        hops = len(self.path) + 1 if kind == MessageType.NEEDS_WHOLE else 1
+        return Message(kind, self.device, self.version, 0, host, 0, self.round, hops, self.path, body)
+
+
+class HostMail(NamedTuple):
+    """A message that takes the hosts' network, and not the radio."""
+
+    to_host: int
+    message: Message
+
+    def encode(self) -> bytes:
+        return _pack(self.message, 0, 1)
+
+    @classmethod
+    def decode(cls, to_host: int, data: bytes) -> "HostMail | None":
+        parsed = _parse(data, RECORD_LIMIT_BYTES)
+        return parsed and cls(to_host, parsed[0])
 
 
 class Transport:
@@ -51,26 +79,44 @@ class Transport:
     def __init__(self) -> None:
         self.malformed = 0
         self._outgoing: list[Mail] = []
+        self._to_hosts: list[HostMail] = []
+        self._own, self._serving = Budget(*_OWN_BUDGET), Budget(*_SERVING_BUDGET)
         # Parts heard lately, in two generations so that forgetting is one swap.
         self._recent: dict[int, dict[tuple, bytes]] = {}
         self._older: dict[int, dict[tuple, bytes]] = {}
         self._generation = 0
 
-    def send(self, sender: int, message: Message) -> None:
+    def refill(self) -> None:
+        """Once a tick."""
+        self._own.refill()
+        self._serving.refill()
+
+    def ticks_until_room_for_change(self, sender: int) -> float:
+        return self._own.ticks_until(sender, _NEW_CHANGE_RESERVE)
+
+    def send(self, sender: int, message: Message) -> bool:
+        """False if the sender's budget is spent."""
         parts = [message.body[at : at + _PART_BYTES] for at in range(0, len(message.body), _PART_BYTES)] or [b""]
+        budget, cost = (self._serving, 1) if message.kind in _ANSWERS else (self._own, BROADCAST_COST)
+        if not budget.spend(sender, cost * len(parts)):
+            return False
         for index, part in enumerate(parts):
             self._emit(sender, message._replace(body=part), index, len(parts))
+        return True
+
+    def send_to_host(self, host: int, message: Message) -> None:
+        self._to_hosts.append(HostMail(host, message))
 
     def receive(self, tick: int, receiver: int, mail: Mail) -> Message | None:
         """Pass the mail on if it must go further, and return the message that it completes for `receiver`, if any."""
-        parsed = _parse(mail.body)
+        parsed = _parse(mail.body, _PART_BYTES)
         if parsed is None:
             self.malformed += 1
             return None
         message, index, count = parsed
         is_answer, is_home = message.kind in _ANSWERS, message.device == receiver
         if is_answer and not is_home:
-            if message.path[-1:] == (receiver,):
+            if message.path[-1:] == (receiver,) and self._serving.spend(receiver, 1):
                 self._emit(receiver, message._replace(path=message.path[:-1]), index, count)
             return None
         if is_answer != is_home:
@@ -83,7 +129,7 @@ class Transport:
             if echo in recent or echo in older:
                 return None
             recent[echo] = b""
-            if message.hops > 1:
+            if message.hops > 1 and self._serving.spend(receiver, BROADCAST_COST, _RELAY_RESERVE):
                 self._emit(
                     receiver, message._replace(hops=message.hops - 1, path=(*message.path, receiver)), index, count
                 )
@@ -103,6 +149,10 @@ class Transport:
         outgoing, self._outgoing = self._outgoing, []
         return outgoing
 
+    def collect_host_mail(self) -> list[HostMail]:
+        outgoing, self._to_hosts = self._to_hosts, []
+        return outgoing
+
     def _memory(self, tick: int, receiver: int) -> tuple[dict[tuple, bytes], dict[tuple, bytes]]:
         generation = tick // _MEMORY_TICKS
         if generation != self._generation:
@@ -112,26 +162,24 @@ class Transport:
 
     def _emit(self, sender: int, message: Message, index: int, count: int) -> None:
         to = (message.device, *message.path)[-1] if message.kind in _ANSWERS else int(NOBODY)
-        *header, path, body = message
-        route = struct.pack(f"<{len(path)}I", *path)
-        self._outgoing.append(
-            Mail(sender, to, _HEADER.pack(MESSAGE_FORMAT, *header, index, count, len(path)) + route + body)
-        )
+        self._outgoing.append(Mail(sender, to, _pack(message, index, count)))
 
 
-def _parse(data: bytes) -> tuple[Message, int, int] | None:
+def _pack(message: Message, index: int, count: int) -> bytes:
+    *header, path, body = message
+    return _HEADER.pack(MESSAGE_FORMAT, *header, index, count, len(path)) + struct.pack(f"<{len(path)}I", *path) + body
+
+
+def _parse(data: bytes, most_body_bytes: int) -> tuple[Message, int, int] | None:
     """One part of a message, its index and the number of parts."""
     if len(data) < _HEADER.size:
         return None
     form, kind, device, version, committed, host, served, round_, hops, index, count, relays = _HEADER.unpack_from(data)
     body_at = _HEADER.size + relays * _ID_BYTES
-    if (
-        form != MESSAGE_FORMAT
-        or not MessageType.STORE <= kind <= MessageType.COPIES_LOST
-        or not index < count <= _PARTS_LIMIT
-    ):
+    if form != MESSAGE_FORMAT or not MessageType.STORE <= kind <= max(MessageType) or not index < count <= _PARTS_LIMIT:
         return None
-    if not 1 <= hops <= HOPS_LIMIT - relays or not body_at <= len(data) <= body_at + _PART_BYTES:
+    most_hops = HOPS_LIMIT if kind in _ANSWERS and relays < HOPS_LIMIT else HOPS_LIMIT - relays
+    if not 1 <= hops <= most_hops or not body_at <= len(data) <= body_at + most_body_bytes:
         return None
     path = struct.unpack_from(f"<{relays}I", data, _HEADER.size)
     return (
