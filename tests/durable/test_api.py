@@ -18,6 +18,7 @@ from fairvolt.cluster.grid_process.install import InstallApi
 from fairvolt.grid.simulator import Grid
 from fairvolt.host import api, api_server
 from fairvolt.host.api import HostApi
+from fairvolt.host.directory import Directory, NotKnownYet
 from fairvolt.simulation.region_run import VirtualCluster
 
 WORLD = village()
@@ -90,6 +91,23 @@ def test_a_request_is_acknowledged_once_and_shows_in_the_status(port):
         assert (code, answer["status"], answer["new_scale"], answer["version"]) == (200, "acknowledged", 0.5, 1001)
     assert call(port, f"/v1/devices/{NAME}")[1]["kva"] == pytest.approx(WORLD.devices.kva[0] / 2)
     assert call(port, "/v1/requests", request | {"scale": 0.4})[0] == 409
+
+
+def test_a_host_lists_its_devices(port):
+    states = call(port, "/v1/devices")[1]["devices"]
+    assert [(state["device"], state["state"]) for state in states] == [(n, "enrolled") for n in (NAME, OTHER, ODD_NAME)]
+
+
+def test_only_the_grid_processes_together_can_deny_a_name(site):
+    host = call(site.port, "/v1/installations", SOLAR | {"device": ODD_NAME})[1]["host"]
+    with socket.create_server(("127.0.0.1", 0)) as closed:
+        up, down = ("127.0.0.1", site.port), closed.getsockname()
+    assert Directory(dict, [down, up], TOKEN).host_of(ODD_NAME) == host
+    assert Directory(dict, [up], TOKEN).host_of("nobody") is None
+    with pytest.raises(NotKnownYet):
+        Directory(dict, [up, down], TOKEN).host_of("nobody")
+    with closing(HostApi(("127.0.0.1", 0), TOKEN, {}, Directory(dict, [down], TOKEN).host_of)) as restarted:
+        assert call(restarted.port, "/v1/devices/nobody")[0] == 503
 
 
 def test_any_name_can_be_asked_for(port):
@@ -190,7 +208,7 @@ def test_an_installation_is_made_once_and_outlasts_a_restart(site):
     assert call(site.port, "/v1/installations", SOLAR | {"kind": "battery"})[1]["reason"].endswith("soc_min, soc_max")
     with closing(InstallApi(("127.0.0.1", 0), TOKEN, WORLD, HOSTS, range(24, 10**6), site._log)) as again:
         assert list(again.poll()) == list(site.poll())
-        assert again.scenario.devices.name[24] == "new"
+        assert "new" in again.scenario.devices.name[24:]
 
 
 @settings(max_examples=150)

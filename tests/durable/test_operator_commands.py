@@ -10,6 +10,7 @@ import pytest
 from drill import story
 
 from fairvolt.cli import main
+from fairvolt.cluster.prepare import prepare
 from fairvolt.scenario.generate import harrowmere
 from fairvolt.scenario.write import write_scenario
 
@@ -55,6 +56,7 @@ def test_an_operator_changes_a_running_cluster_and_the_audit_agrees(tmp_path, ca
             assert (states[0]["scale"], states[1]["kva"], states[3]["kw"]) == (0.5, 2.5, 5)
             assert main(["status", "<new>", "--cluster", str(out)]) == 0
             assert capsys.readouterr().out.startswith("<new>: enrolled, 6 kVA, 5 kW; ")
+            assert [state["device"] for state in operate("status", "--all")[1]] == [*NAMES, "<new>"]
             run.wait(120)
         finally:
             run.terminate()
@@ -63,6 +65,14 @@ def test_an_operator_changes_a_running_cluster_and_the_audit_agrees(tmp_path, ca
     assert promises["durability"]["kept"]
     assert promises["durability"]["exercised"]
 
+    assert main(["retire", NAMES[3], "--cluster", str(out)]) == 2
+    assert "that run has ended" in capsys.readouterr().err
+
+
+def test_a_cluster_that_is_down_never_denies_a_device(tmp_path, capsys):
+    prepare(WORLD, out := tmp_path / "cluster", "none")
+    for name in ("--all", "perhaps installed"):
+        assert main(["status", name, "--cluster", str(out), "--timeout", "0"]) == 3
     assert main(["retire", NAMES[3], "--cluster", str(out), "--timeout", "0", "--id", "late"]) == 3
     assert capsys.readouterr().out.endswith("Try again with --id late\n")
 

@@ -3,25 +3,26 @@
 import argparse
 import time
 
-from fairvolt.operator.commands import add_options, connect, read_rows, report
+from fairvolt.operator.commands import add_options, connect, read_rows, report, show
 from fairvolt.operator.log import Json
 
 
 def configure(parser: argparse.ArgumentParser) -> None:
     add_options(parser, "", changes=False)
-    parser.add_argument("--all", action="store_true", help="every device of the table")
+    parser.add_argument("--all", action="store_true", help="every device")
 
 
 def main(args: argparse.Namespace) -> int:
     from fairvolt.operator.client import insist
 
     client = connect(args)
-    rows = [{"device": name} for name in client.names()] if args.all else read_rows(args)
+    if args.all:
+        return show(args, client.all_statuses(time.monotonic() + args.timeout).items(), _describe)
 
     def ask(row: Json) -> Json:
         return insist(lambda: client.status(row["device"]), time.monotonic() + args.timeout)
 
-    return report(args, rows, ask, _describe)
+    return report(args, read_rows(args), ask, _describe)
 
 
 def _describe(state: Json) -> str:

@@ -1,27 +1,36 @@
 """The operator's API on one host. HTTP threads only queue work; the control loop takes it up between ticks."""
 
 import queue
+import time
+from collections import deque
 from collections.abc import Callable, Mapping
 from concurrent.futures import Future
 from http import HTTPStatus
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NamedTuple
 from urllib.parse import unquote
 
 from fairvolt.control.registry.owner import REQUEST_TIMEOUT_TICKS
 from fairvolt.control.registry.records import Request
-from fairvolt.host.api_messages import answer_message, name_field, parse_request
+from fairvolt.host.api_messages import DEVICES_PATH, REQUESTS_PATH, answer_message, name_field, parse_request
 from fairvolt.host.api_server import Json, JsonServer, Reply, refusal, retry
+from fairvolt.host.directory import NotKnownYet
 from fairvolt.units import TICK_S
 
 if TYPE_CHECKING:
     from fairvolt.host.hosted_node import HostedNode
 
-REQUESTS_PATH = "/v1/requests"
-DEVICES_PATH = "/v1/devices/"
 WAIT_S = REQUEST_TIMEOUT_TICKS * TICK_S + 1
 
 _QUEUE_LIMIT = 256
+_LISTINGS_LIMIT = 4
+_LISTING_SLICE_S = 0.025  # of each tick
 _CODES = {"acknowledged": HTTPStatus.OK, "refused": HTTPStatus.CONFLICT, "retry": HTTPStatus.SERVICE_UNAVAILABLE}
+
+
+class _Listing(NamedTuple):
+    left: list[tuple[str, int]]
+    states: list[Json]
+    future: Future[Json]
 
 
 class HostApi:
@@ -33,9 +42,13 @@ class HostApi:
         locate: Callable[[str], tuple[str, int] | None],
         pages: Mapping[str, Callable[[], str]] | None = None,
     ) -> None:
-        """`names` gives the ids of this host's devices; `locate` gives the address of any other device's host."""
+        """`names` gives the ids of this host's devices; `locate` gives the address of any other device's host.
+
+        It returns None only if there is surely no such device, and may raise `NotKnownYet`.
+        """
         self._names, self._locate = dict(names), locate
         self._asked: queue.Queue[tuple[Request | int, Future[Json]]] = queue.Queue(_QUEUE_LIMIT)
+        self._listings: deque[_Listing] = deque()
         self._submitted: dict[Request, Future[Json]] = {}
         self._server = JsonServer(address, token, self._route, pages)
         self.port = self._server.port
@@ -57,22 +70,49 @@ class HostApi:
                 future.set_result(node.status(question))
         for answer in node.answers():
             self._submitted.pop(answer.request).set_result(answer_message(answer))
+        self._list_some(node)
 
     def close(self) -> None:
         self._server.close()
 
+    def _list_some(self, node: "HostedNode") -> None:
+        until_s = time.monotonic() + _LISTING_SLICE_S
+        while self._listings and time.monotonic() < until_s:
+            left, states, future = self._listings[0]
+            if left:
+                name, device = left.pop()
+                states.append({"device": name, **node.status(device)})
+            else:
+                self._listings.popleft()
+                future.set_result({"devices": states})
+
+    def _list(self) -> Reply:
+        if len(self._listings) >= _LISTINGS_LIMIT:
+            return retry("the host is listing its devices for others")
+        self._listings.append(listing := _Listing([*self._names.copy().items()][::-1], [], Future()))
+        try:
+            return Reply(HTTPStatus.OK, listing.future.result(WAIT_S))
+        except TimeoutError:
+            return retry("the host has no time to list its devices")
+
     def _route(self, path: str, message: Json | None) -> Reply:
+        if message is None and path == DEVICES_PATH:
+            return self._list()
         if message is not None and path == REQUESTS_PATH:
             name = name_field(message)
             request = parse_request(message, self._names.get(name, -1))
-        elif message is None and path.startswith(DEVICES_PATH) and path.isascii() and path.isprintable():
-            name, request = unquote(path.removeprefix(DEVICES_PATH)), None
+        elif message is None and path.startswith(f"{DEVICES_PATH}/") and path.isascii() and path.isprintable():
+            name, request = unquote(path.removeprefix(f"{DEVICES_PATH}/")), None
         else:
-            return refusal(HTTPStatus.NOT_FOUND, f"there are only POST {REQUESTS_PATH} and GET {DEVICES_PATH}NAME")
+            return refusal(HTTPStatus.NOT_FOUND, f"there are only POST {REQUESTS_PATH} and GET {DEVICES_PATH}[/NAME]")
         device = request.device if request else self._names.get(name, -1)
         if device >= 0:
             return self._ask(request or device, name)
-        if address := self._locate(name):
+        try:
+            address = self._locate(name)
+        except NotKnownYet as reason:
+            return retry(str(reason))
+        if address:
             url = "http://{}:{}".format(*address)
             return Reply(HTTPStatus.TEMPORARY_REDIRECT, {"status": "elsewhere", "host": url}, url + path)
         return refusal(HTTPStatus.NOT_FOUND, f"there is no device {name!r}")

@@ -8,6 +8,9 @@ from fairvolt.control.registry.records import SCALE_LIMIT, Answer, Kind, Request
 from fairvolt.errors import InputError
 
 ID_LIMIT = 128
+NAME_LIMIT = 64  # of a device that is installed while the cluster runs
+REQUESTS_PATH = "/v1/requests"
+DEVICES_PATH = "/v1/devices"
 INSTALL_PATH = "/v1/installations"
 
 _FIELDS = {"id", "device", "kind", "scale", "kva", "reseed", "seen_version"}

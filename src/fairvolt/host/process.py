@@ -4,7 +4,6 @@ import json
 import secrets
 import time
 from contextlib import ExitStack
-from functools import cached_property
 from pathlib import Path
 
 import numpy as np
@@ -15,6 +14,7 @@ from fairvolt.control.rule import Rule
 from fairvolt.control.rules import find_rule
 from fairvolt.errors import InputError
 from fairvolt.host.api import HostApi
+from fairvolt.host.directory import Directory, NotKnownYet
 from fairvolt.host.hosted_node import HostedNode
 from fairvolt.host.inbox import Freshness, Inbox
 from fairvolt.host.metrics import StepTimes, exposition
@@ -60,6 +60,7 @@ class HostProcess:
             raise InputError(f"{folder.share_path(index)}: belongs to another host or cluster")
         self._folder, self._index = folder, index
         self._addresses = folder.addresses()
+        self._directory = Directory(self._table_hosts, self._addresses.grids, folder.token())
         name, port = self._addresses.hosts[index]
         with ExitStack() as held:
             # The port comes first: a second copy of this host must not touch the first one's store.
@@ -217,11 +218,11 @@ class HostProcess:
             log("bad_event", level="warning", file=str(self._folder.live_events_path), problem=repr(error))
 
     def _locate(self, name: str) -> Address | None:
-        host = self._directory.get(name)
+        if (host := self._directory.host_of(name)) == self._index:
+            raise NotKnownYet("its host has not heard of the device yet")
         return None if host is None else self._addresses.hosts[host]
 
-    @cached_property
-    def _directory(self) -> dict[str, int]:
+    def _table_hosts(self) -> dict[str, int]:
         return self._folder.placement() if self._folder.placement_path.exists() else {}
 
     def _numbers(self) -> dict[str, float]:

@@ -1,7 +1,5 @@
 """The operator's side of the API."""
 
-import http.client
-import json
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -9,8 +7,10 @@ from http import HTTPStatus
 from typing import TYPE_CHECKING
 from urllib.parse import quote
 
-from fairvolt.host.api import DEVICES_PATH, REQUESTS_PATH, WAIT_S
-from fairvolt.host.api_messages import INSTALL_PATH
+from fairvolt.host.api import WAIT_S
+from fairvolt.host.api_client import call
+from fairvolt.host.api_messages import DEVICES_PATH, INSTALL_PATH, REQUESTS_PATH
+from fairvolt.host.directory import Directory, NotKnownYet
 from fairvolt.operator.log import Json
 
 if TYPE_CHECKING:
@@ -26,29 +26,29 @@ class Client:
 
     def __init__(self, cluster: "ClusterFolder") -> None:
         self._token, self._addresses = cluster.token(), cluster.addresses()
-        self._host_of = dict(cluster.placement())
+        self._directory = Directory(cluster.placement, self._addresses.grids, self._token)
+        self._host_of = self._directory.hosts
 
     def names(self) -> list[str]:
         return list(self._host_of)
 
     def status(self, name: str) -> Json:
-        path = DEVICES_PATH + quote(name, safe="")
-        if name in self._host_of:
-            return self._call_host(name, path)
-        # It may have joined since the folder was written.
-        with ThreadPoolExecutor(min(len(self._addresses.hosts), 32)) as pool:
-            replies = list(pool.map(lambda address: self._call(address, path), self._addresses.hosts))
-        for host, (code, answer) in enumerate(replies):
-            if code == HTTPStatus.OK:
-                self._host_of[name] = host
-                return answer
-        return min(replies, key=lambda reply: reply[0] == HTTPStatus.NOT_FOUND)[1]
+        return self.call_host(name, f"{DEVICES_PATH}/{quote(name, safe='', errors='replace')}")
+
+    def all_statuses(self, deadline_s: float) -> dict[str, Json]:
+        """Of the table's devices in its order, then of those installed since. It insists until the deadline."""
+
+        def listing(address: tuple[str, int]) -> Json:
+            return insist(lambda: self._call(address, DEVICES_PATH)[1], deadline_s)
+
+        with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:
+            listings = list(pool.map(listing, self._addresses.hosts))
+        outdated = {"status": "refused", "reason": "the cluster's folder is outdated: its host does not have it"}
+        states = {name: outdated if "devices" in listings[at] else listings[at] for name, at in self._host_of.items()}
+        return states | {state["device"]: state for each in listings for state in each.get("devices", ())}
 
     def attempt(self, request: Json) -> Json:
-        name = request["device"]
-        if name not in self._host_of and "status" in (failure := self.status(name)):
-            return failure
-        return self._call_host(name, REQUESTS_PATH, request)
+        return self.call_host(request["device"], REQUESTS_PATH, request)
 
     def install(self, device: Json) -> Json:
         """Have a device that is in no table wired to its bus. The grid process that has the bus does it."""
@@ -59,26 +59,22 @@ class Client:
                 self._host_of[device["device"]] = answer["host"]
                 return answer
             replies.append((code, answer))
+        if not replies:
+            return {"status": "refused", "reason": "a pilot's devices are those that `prepare` was given"}
         return min(replies, key=lambda reply: reply[0] == HTTPStatus.NOT_FOUND)[1]
 
-    def _call_host(self, name: str, path: str, message: Json | None = None) -> Json:
-        code, answer = self._call(self._addresses.hosts[self._host_of[name]], path, message)
-        if code == HTTPStatus.NOT_FOUND:
-            return {"status": "retry", "reason": "its host has not heard of the device yet"}
-        return answer
+    def call_host(self, name: str, path: str, message: Json | None = None) -> Json:
+        """The host that has this device."""
+        try:
+            host = self._directory.host_of(name)
+        except NotKnownYet as reason:
+            return {"status": "retry", "reason": str(reason)}
+        if host is None:
+            return {"status": "refused", "reason": f"there is no device {name!r}"}
+        return self._call(self._addresses.hosts[host], path, message)[1]
 
     def _call(self, address: tuple[str, int], path: str, message: Json | None = None) -> tuple[int, Json]:
-        connection = http.client.HTTPConnection(*address, timeout=WAIT_S + 1)
-        headers = {"Authorization": f"Bearer {self._token}", "Content-Type": "application/json"}
-        try:
-            body = None if message is None else json.dumps(message).encode()
-            connection.request("GET" if body is None else "POST", path, body, headers)
-            response = connection.getresponse()
-            code, answer = response.status, json.loads(response.read(65_536))
-        except (OSError, http.client.HTTPException, ValueError) as error:
-            return 0, {"status": "retry", "reason": "no answer from {}:{}: {}".format(*address, error)}
-        finally:
-            connection.close()
+        code, answer = call(address, self._token, path, message, WAIT_S + 1)
         if code == HTTPStatus.TEMPORARY_REDIRECT:
             answer = {"status": "refused", "reason": f"the cluster's folder is outdated: see {answer['host']}"}
         return code, answer

@@ -75,6 +75,8 @@ def connect(args: argparse.Namespace) -> "Client":
     folder = ClusterFolder(_cluster_path(args))
     if not os.path.exists(folder.plan_path):
         raise InputError(f"{args.cluster}: holds no cluster yet; give the --out folder of `run` or of `prepare`")
+    if not (folder.path / "token").exists() and (folder.path.parent / "run.json").exists():
+        raise InputError(f"{args.cluster}: that run has ended")
     return Client(folder)
 
 
@@ -127,14 +129,20 @@ def report(
     """Ask about many devices at once, print the answers in order, and return the exit status."""
     from fairvolt.operator.client import CONCURRENT_REQUESTS
 
-    code, pool = 0, ThreadPoolExecutor(CONCURRENT_REQUESTS)
+    pool = ThreadPoolExecutor(CONCURRENT_REQUESTS)
     try:
-        for row, answer in zip(rows, pool.map(ask, rows), strict=True):
-            line = f"{row['device']}: {describe(answer)}"
-            print(json.dumps({"device": row["device"], **answer}) if args.json else _harmless(line), flush=True)
-            code = max(code, _EXIT_CODES.get(answer.get("status", ""), 0))
+        return show(args, zip((row["device"] for row in rows), pool.map(ask, rows), strict=True), describe)
     finally:
         pool.shutdown(wait=False, cancel_futures=True)
+
+
+def show(args: argparse.Namespace, answers: Iterable[tuple[str, Json]], describe: Callable[[Json], str]) -> int:
+    """Print each device's answer, and return the exit status."""
+    code = 0
+    for name, answer in answers:
+        line = json.dumps({"device": name, **answer}) if args.json else _harmless(f"{name}: {describe(answer)}")
+        print(line, flush=True)
+        code = max(code, _EXIT_CODES.get(answer.get("status", ""), 0))
     return code
 
 
@@ -151,6 +159,10 @@ def _describe(answer: Json, request_id: str) -> str:
     return f"refused: {answer['reason']}"
 
 
-def _harmless(text: Iterable[str]) -> str:
+def _harmless(text: str) -> str:
     """A name must not be able to drive the terminal."""
-    return "".join(letter if letter.isprintable() else repr(letter)[1:-1] for letter in text)
+    return (
+        text
+        if text.isprintable()
+        else "".join(letter if letter.isprintable() else repr(letter)[1:-1] for letter in text)
+    )

@@ -7,12 +7,13 @@ from collections import deque
 from collections.abc import Container, Iterator
 from http import HTTPStatus
 from pathlib import Path
+from urllib.parse import unquote
 
 import numpy as np
 
 from fairvolt.errors import InputError
 from fairvolt.grid.distance import nearest_device
-from fairvolt.host.api_messages import INSTALL_PATH, number_field, refuse_unknown_fields, text_field
+from fairvolt.host.api_messages import INSTALL_PATH, NAME_LIMIT, number_field, refuse_unknown_fields, text_field
 from fairvolt.host.api_server import Json, JsonServer, Reply, refusal, retry
 from fairvolt.host.store_file import sync_folder
 from fairvolt.scenario.join import Join, with_device
@@ -24,7 +25,6 @@ from fairvolt.units import BATTERY, KINDS, SENSOR, Array
 JOINS_LIMIT = 1000
 
 _LINKS_LIMIT = 16
-_NAME_LIMIT = 64
 _SHARES = ("soc", "soc_min", "soc_max", "efficiency")
 _NEEDED = {"solar": ("kva", "kw", "ramp_kw_s"), "battery": DEVICE_NUMBERS[:-1], "sensor": ()}
 
@@ -52,7 +52,7 @@ def read_ratings(message: Json) -> tuple[int, dict[str, float]]:
 def plan_join(scenario: Scenario, hosts: Array, device_id: int, message: Json) -> Join:
     """It takes the zone of the electrically nearest device, and links to that one and the nearest on the map."""
     buses, devices = scenario.buses, scenario.devices
-    name, bus_name = text_field(message, "device", _NAME_LIMIT), text_field(message, "bus", _NAME_LIMIT)
+    name, bus_name = text_field(message, "device", NAME_LIMIT), text_field(message, "bus", NAME_LIMIT)
     kind, ratings = read_ratings(message)
     bus = int(np.flatnonzero(buses.name == bus_name)[0])
     source = tops(buses.parent)
@@ -116,8 +116,10 @@ class InstallApi:
         self._news.append((join, self._planned))
 
     def _route(self, path: str, message: Json | None) -> Reply:
+        if message is None and path.startswith(f"{INSTALL_PATH}/"):
+            return self._find(unquote(path.removeprefix(f"{INSTALL_PATH}/")))
         if message is None or path != INSTALL_PATH:
-            return refusal(HTTPStatus.NOT_FOUND, f"there is only POST {INSTALL_PATH}")
+            return refusal(HTTPStatus.NOT_FOUND, f"there are only POST {INSTALL_PATH} and GET {INSTALL_PATH}/NAME")
         name, bus = text_field(message, "device"), text_field(message, "bus")
         with self._lock:
             if bus not in self._planned.buses.name:
@@ -134,6 +136,13 @@ class InstallApi:
                     return retry(f"cannot store the installation: {error.strerror}")
                 self._add(join)
             return self._describe(name, bus, message)
+
+    def _find(self, name: str) -> Reply:
+        with self._lock:
+            hosts = self._hosts[self._planned.devices.name == name].tolist()
+        if not hosts:
+            return refusal(HTTPStatus.NOT_FOUND, f"there is no device {name!r}")
+        return Reply(HTTPStatus.OK, {"device": name, "status": "installed", "host": hosts[0]})
 
     def _describe(self, name: str, bus: str, message: Json) -> Reply:
         devices, links = self._planned.devices, self._planned.links
