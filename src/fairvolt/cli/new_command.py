@@ -13,14 +13,14 @@ def configure(parser: argparse.ArgumentParser) -> None:
 def main(args: argparse.Namespace) -> int:
     from fairvolt.scenario.load import load_scenario
     from fairvolt.scenario.starter import write_starter
-    from fairvolt.scenario.write import refuse_to_overwrite, write_scenario
+    from fairvolt.scenario.write import new_folder, write_scenario
 
-    refuse_to_overwrite(args.folder)
-    if args.like:
-        write_scenario(load_scenario(args.like), args.folder)
-    else:
-        write_starter(args.folder)
+    with new_folder(args.folder) as draft:
+        if args.like:
+            write_scenario(load_scenario(args.like), draft)
+        else:
+            write_starter(draft)
     folder = shlex.quote(str(args.folder))
-    print(f"wrote {', '.join(sorted(path.name for path in args.folder.iterdir()))} in {folder}. Edit them, then:")
+    print(f"wrote {', '.join(sorted(path.name for path in args.folder.glob('[!.]*')))} in {folder}. Edit them, then:")
     print(f"  fairvolt validate {folder}\n  fairvolt simulate {folder} --out result")
     return 0
