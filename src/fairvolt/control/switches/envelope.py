@@ -20,15 +20,15 @@ NOTHING_PU = np.float32(-0.3)
 FIELDS = [("value", "<i2", (ENTRIES,)), ("age_ticks", "<u2", (ENTRIES,)), ("generation", "<u4", (ENTRIES,))]
 UNIT_PU = np.float32(2e-5)
 
-_DECAY_PU_S = np.float32(2e-4)
-_LIFE_S = 60.0
+_DECAY_PU_S = np.float32(1.5e-4)
+_LIFE_S = 100.0
 _SHORTEST_GENERATION_S = 3.0
 _FALLEN_STEPS = 1.5
 
 
 def resolution_pu(value_pu: Array) -> Array:
     """The least change that is worth sending. Far inside the band it is coarse, so an easy section says little."""
-    return (0.0002 - 0.15 * value_pu).clip(0.002, 0.008)
+    return (-0.2 * value_pu).clip(0.002, 0.012)
 
 
 class Envelope(RowState):
@@ -58,7 +58,7 @@ class Envelope(RowState):
         offered, held = _order(value_pu, age_s, generation), self._held_order(at)
         best = held.copy()
         np.maximum.at(best, place, offered)
-        frame, entry = np.nonzero((offered == best[place]) & (offered > held[place]))
+        frame, entry = np.nonzero((offered == best[place]) & (offered > held[place] + UNIT_PU))
         taken = lane[frame], entry
         renewed = generation[frame, entry] > self._generation[taken]
         self._sent_pu[lane[frame[renewed]], entry[renewed]] = 2 * NOTHING_PU

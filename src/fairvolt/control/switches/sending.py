@@ -42,7 +42,7 @@ class Sending(RowState):
         self._budget = np.minimum(self._budget + np.float32(_FRAMES_PER_S / TICKS_PER_S), np.float32(_BURST))
         self._unanswered *= curious
         self._ask_in_ticks = (self._ask_in_ticks - 1) * (self._unanswered > 0)
-        asking = curious & (self._ask_in_ticks <= 0) & (self._budget > -1)
+        asking = curious & (self._ask_in_ticks <= 0) & ((self._budget >= 1) | (self._unanswered > 0))
         telling = has_news & (self._budget >= 1)
         at = np.flatnonzero(telling | asking | (self._due_ticks <= 0))
         asks = at[asking[at]]

@@ -17,7 +17,7 @@ from fairvolt.units import TICK_S, TICKS_PER_S, Array
 SILENCE_S = 1.95
 
 _RAISES = np.array([-1, 1], np.float32)  # what a rise does to the low and to the high side
-_HISTORY_TICKS = 640
+_HISTORY_TICKS = 1024
 _AT_LIMIT_PU = -0.0015
 _ROOM_PU = -0.003  # no step that can wait takes a bus nearer to a limit
 _BALANCE_STEPS = 1.5
