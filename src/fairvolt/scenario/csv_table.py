@@ -53,6 +53,9 @@ class Table:
         words, which = self._words(column)
         return np.array(words, object)[which]
 
+    def first(self, column: str) -> str:
+        return self._columns[column][0].as_py() if column in self and len(self) else ""
+
     def names(self, column: str) -> Array:
         """Text that must be present and differ from row to row."""
         words, which = self._words(column)
@@ -91,10 +94,11 @@ class Table:
         needed: Array | bool = True,
         default: float = 0.0,
         share: bool = False,
+        advice: str = "",
     ) -> Array:
         """Numbers from `low` to `high`, and NaN for a bad one. Cells may be empty where not `needed`.
 
-        A `share` may be written as a percentage with its sign.
+        A `share` may be written as a percentage with its sign. `advice` ends the message for a number that is too high.
         """
         needed = np.broadcast_to(needed, len(self))
         if column not in self:
@@ -104,7 +108,7 @@ class Table:
         cells, empty = self._columns[column], self._empty(column)
         try:
             values = to_numpy(cells.cast(pa.float64())).astype(float)
-            plain = not self._decimal_comma
+            plain = self._decimal_mark == "."
         except pa.ArrowInvalid:
             plain = False
         if not plain:
@@ -116,7 +120,7 @@ class Table:
         def why_outside(i: int) -> str:
             if share and high < values[i] <= 100:
                 return f"{values[i]:g} looks like a percentage; write {values[i] / 100:g} or {values[i]:g}%"
-            return f"{values[i]:g} is below {low:g}" if values[i] < low else f"{values[i]:g} is above {high:g}"
+            return f"{values[i]:g} is below {low:g}" if values[i] < low else f"{values[i]:g} is above {high:g}{advice}"
 
         self.complain(column, empty & needed, "is empty")
         self.complain(column, unread, lambda i: _why_unread(cells[i].as_py()))
@@ -140,12 +144,13 @@ class Table:
         return encoded.dictionary.to_pylist(), to_numpy(encoded.indices)
 
     @cached_property
-    def _decimal_comma(self) -> bool:
-        """Whether a comma in a number can only be, or in a semicolon file is most likely, the decimal mark."""
-        commas = self._cells_like(_WITH_COMMA, ",")
-        if not all(map(_LIKE_THOUSANDS.fullmatch, commas)):
-            return True
-        return bool(commas) and self._delimiter == ";" and not self._cells_like(_WITH_POINT, ".")
+    def _decimal_mark(self) -> str:
+        """The mark that some number shows to be decimal. Between commas a point always is. Empty if nothing tells."""
+        if not all(map(_LIKE_THOUSANDS.fullmatch, self._cells_like(_WITH_COMMA, ","))):
+            return ","
+        if self._delimiter == "," or not all(map(_LIKE_THOUSANDS.fullmatch, self._cells_like(_WITH_POINT, "."))):
+            return "."
+        return ""
 
     def _cells_like(self, pattern: re.Pattern[str], mark: str) -> list[str]:
         numeric = self._columns.keys() - self._textual
@@ -156,9 +161,9 @@ class Table:
         word = word.replace("\N{MINUS SIGN}", "-")
         if grouped := _GROUPED.fullmatch(word):
             word = word.replace(grouped["gap"], "").replace(",", ".")
-        elif self._decimal_comma:
-            if "." in word and _LIKE_THOUSANDS.fullmatch(word):
-                return math.nan
+        elif _LIKE_THOUSANDS.fullmatch(word) and word[-4] != self._decimal_mark:
+            return math.nan
+        elif self._decimal_mark == ",":
             word = word.replace(",", ".")
         if share and word.endswith("%"):
             word = f"{word[:-1].rstrip()}e-2"  # exact, which a division is not
@@ -177,5 +182,5 @@ def read_table(
 
 def _why_unread(word: str) -> str:
     if _LIKE_THOUSANDS.fullmatch(word.replace("\N{MINUS SIGN}", "-")):
-        return f"{quoted(word)} could be decimals or thousands; use one decimal mark and no thousands separator"
+        return f"{quoted(word)} could be decimals or thousands; drop the separator, or add a fourth decimal"
     return f"{quoted(word)} is not a number; write digits only, with no unit"

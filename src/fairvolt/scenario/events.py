@@ -9,11 +9,13 @@ import numpy as np
 
 from fairvolt.errors import InputError
 from fairvolt.scenario import keys, limits
-from fairvolt.scenario.csv_table import read_table
 from fairvolt.scenario.model import Event, Scenario
-from fairvolt.scenario.problems import Problems, quoted
+from fairvolt.scenario.problems import Problems
+from fairvolt.scenario.profiles import moment, read_profile
 from fairvolt.scenario.selection import SELECTOR_KEYS, Selector
-from fairvolt.units import TICK_S, Array
+from fairvolt.units import TICK_S
+
+Origins = dict[str, float]  # for each scale of timestamps, the one that falls on the start of the run
 
 _HOST_FAULT = {"hosts": keys.list_of(keys.whole(0, limits.MAX_HOSTS)), "down_s": keys.SECONDS}
 _FIELDS: dict[str, dict[str, keys.Check]] = {
@@ -46,7 +48,7 @@ _KIND = keys.one_of(*_FIELDS)
 def parse_event(table: Mapping[str, Any], scenario: Scenario, number: int) -> Event:
     """One event for a run that has begun. Its profile, if any, is a list of [t_s, value]: it may name no file."""
     problems = Problems()
-    event = _parse(table, Selector(scenario.buses, scenario.devices), "event", None, problems)
+    event = _parse(table, Selector(scenario.buses, scenario.devices), "event", None, {}, problems)
     problems.raise_any()
     assert event is not None
     return replace(event, number=number)
@@ -70,8 +72,9 @@ def parse_events(
     if len(tables) > limits.MAX_EVENTS:
         raise InputError(f"{where}: more than the limit of {limits.MAX_EVENTS:,} events")
     events, selected = [], 0
+    origins: Origins = {}
     for place, table in enumerate(tables, 1):
-        event = _parse(table, selector, f"{where}, event {place}", folders, problems)
+        event = _parse(table, selector, f"{where}, event {place}", folders, origins, problems)
         if event is None:
             continue
         events.append(event)
@@ -90,7 +93,12 @@ def event_table(event: Event, selector: Selector) -> dict[str, Any]:
 
 
 def _parse(
-    table: Any, selector: Selector | None, where: str, folders: Sequence[Path] | None, problems: Problems
+    table: Any,
+    selector: Selector | None,
+    where: str,
+    folders: Sequence[Path] | None,
+    origins: Origins,
+    problems: Problems,
 ) -> Event | None:
     if not isinstance(table, Mapping) or "kind" not in table:
         problems.add(f"{where}: needs a kind, one of {', '.join(_FIELDS)}")
@@ -101,8 +109,12 @@ def _parse(
     before = problems.count
     checks = {"at_s": keys.SECONDS, "kind": _KIND, **_FIELDS[kind], **SELECTOR_KEYS}
     if kind in keys.LEVELS:
-        checks["profile"] = lambda value: _profile(value, keys.LEVELS[kind], folders)
+        checks["profile"] = lambda value: read_profile(value, kind, folders)
+        if "profile" in table:
+            checks["profile_start"] = moment
     clean = keys.check_keys(table, checks, where, problems)
+    if "profile" in clean:
+        _count_profile(clean, where, origins, problems)
     defaults = _DEFAULTS.get(kind, {})
     needed = [key for key in _FIELDS[kind] if key not in defaults]
     if kind == "radio":
@@ -127,20 +139,17 @@ def _parse(
     return Event(clean["at_s"], kind, buses, devices, defaults | fields)
 
 
-def _profile(value: Any, level: keys.Check, folders: Sequence[Path] | None) -> Array:
-    if isinstance(value, list) and len(value) <= limits.MAX_PROFILE_ROWS:
-        profile = np.array(keys.list_of(keys.list_of(keys.number(-1e9, 1e9), 2))(value)).reshape(-1, 2)
-    elif isinstance(value, str) and folders:
-        paths = [folder / value for folder in folders]
-        problems = Problems()
-        path = next((path for path in paths if path.is_file()), paths[0])
-        table = read_table(path, ("t_s", "value"), max_rows=limits.MAX_PROFILE_ROWS, problems=problems)
-        profile = np.column_stack([table.numbers("t_s"), table.numbers("value", share=True)])
-        problems.raise_any()
-    else:
-        raise ValueError(f"{quoted(value)} is not {'a file name or ' if folders else ''}a list of [t_s, value]")
-    if not len(profile):
-        raise ValueError("has no rows")
-    level(float(profile[:, 1].min()))
-    level(float(profile[:, 1].max()))
-    return profile[np.argsort(profile[:, 0], kind="stable")]
+def _count_profile(clean: dict[str, Any], where: str, origins: Origins, problems: Problems) -> None:
+    """Turns the profile's times into seconds from `at_s`."""
+    profile, start = clean["profile"], clean.pop("profile_start", None)
+    try:
+        clean["profile"] = profile.counted_from(start)
+    except ValueError as error:
+        problems.add(f"{where}, profile_start: {error}")
+    if profile.scale and start is None:
+        origin_s = profile.rows[0, 0] - clean.get("at_s", 0)
+        if abs(origins.setdefault(profile.scale, origin_s) - origin_s) > TICK_S:
+            problems.add(
+                f"{where}: its profile's first timestamp is out of step with an earlier event's; "
+                "give each a profile_start, the timestamp that falls on its at_s"
+            )

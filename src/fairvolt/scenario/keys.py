@@ -109,7 +109,8 @@ def band(value: Any) -> tuple[float, float]:
 
 SECONDS = capped(0, limits.MAX_DURATION_S)  # no run is longer, so anything more means "never"
 RAMP_SECONDS = number(0, 1e9)
-LEVELS = {"solar": number(0, 2, share=True), "load": number(-20, 20, share=True), "source": number(0, 2, share=True)}
+LEVEL_RANGES = {"solar": (0, 2), "load": (-20, 20), "source": (0, 2)}
+LEVELS = {kind: number(low, high, share=True) for kind, (low, high) in LEVEL_RANGES.items()}
 LINK_KEYS = {
     "loss": number(0, 1, share=True),
     "burst_s": number(0, limits.MAX_DURATION_S),

@@ -25,6 +25,7 @@ from fairvolt.scenario.model import (
     Scenario,
 )
 from fairvolt.scenario.overrides import apply_overrides
+from fairvolt.scenario.plausibility import check_units
 from fairvolt.scenario.problems import Problems, quoted, read_text
 from fairvolt.scenario.selection import Selector
 from fairvolt.scenario.tables import read_buses, read_devices, read_links
@@ -60,14 +61,17 @@ _INVERTER_KEYS = {
 _REGULATOR_KEYS = {"control": keys.one_of(*REGULATOR_CONTROLS), "patience_s": keys.number(0, 3600)}
 
 
-def load_scenario(name_or_folder: str | Path) -> Scenario:
-    """The scenario in a folder (or beside a .toml file), or else the embedded one of that name."""
+def load_scenario(name_or_folder: str | Path, *, any_units: bool = False) -> Scenario:
+    """The scenario in a folder (or beside a .toml file), or else the embedded one of that name.
+
+    `any_units` is for one that has already run: it opens even if its numbers cannot be meant.
+    """
     path = Path(name_or_folder)
     try:
         if path.suffix.lower() == ".toml" and path.is_file():
-            return _load_folder(path)
+            return _load_folder(path, any_units)
         if path.is_dir() and _file(path, "scenario.toml").exists():
-            return _load_folder(_file(path, "scenario.toml"))
+            return _load_folder(_file(path, "scenario.toml"), any_units)
         from fairvolt.scenario.embedded import embedded_scenario, is_embedded
 
         if path.is_dir() and not is_embedded(str(name_or_folder)):
@@ -92,7 +96,7 @@ def _read_settings(document: Mapping[str, Any], where: str, problems: Problems) 
     }
 
 
-def _load_folder(path: Path) -> Scenario:
+def _load_folder(path: Path, any_units: bool) -> Scenario:
     problems = Problems()
     settings = _read_settings(_read_toml(path), str(path), problems)
     settings.setdefault("name", path.resolve().parent.name)
@@ -123,6 +127,9 @@ def _load_folder(path: Path) -> Scenario:
     scenario = Scenario(
         **settings, buses=buses, devices=devices, zones=zones, links=links, events=events, circuit=circuit
     )
+    if not any_units:
+        check_units(scenario, path, folder, problems)
+        problems.raise_any()
     return with_regulators(scenario, scenario.regulators.control)
 
 

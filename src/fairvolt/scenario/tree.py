@@ -1,5 +1,7 @@
 """Walks along the buses' parents, in a number of array steps that grows with the logarithm of the depth."""
 
+from collections.abc import Iterator
+
 import numpy as np
 
 from fairvolt.units import Array
@@ -13,3 +15,28 @@ def tops(parent: Array) -> Array:
         if np.array_equal(top, before):
             break
     return top
+
+
+def sums_below(parent: Array, values: Array) -> Array:
+    """Each bus's value with those of all that hang on it."""
+    sums = np.array(values, float)
+    for rows, above in _doubling_steps(parent):
+        sums += np.bincount(above, sums[rows], len(sums))
+    return sums
+
+
+def sums_along(parent: Array, values: Array) -> Array:
+    """Each bus's value with those of all on its way to the source."""
+    sums = np.array(values, float)
+    for rows, above in _doubling_steps(parent):
+        sums[rows] += sums[above]
+    return sums
+
+
+def _doubling_steps(parent: Array) -> Iterator[tuple[Array, Array]]:
+    """The buses that have an ancestor 1, 2, 4, ... steps up, and that ancestor."""
+    above, rows = parent.copy(), np.flatnonzero(parent >= 0)
+    while len(rows):
+        yield rows, above[rows]
+        above[rows] = above[above[rows]]
+        rows = rows[above[rows] >= 0]
