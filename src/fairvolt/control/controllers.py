@@ -1,6 +1,6 @@
 """A batch of controllers: measurements and frames in, commands and frames out."""
 
-from dataclasses import dataclass, fields
+from dataclasses import dataclass, fields, replace
 
 import numpy as np
 
@@ -10,9 +10,11 @@ from fairvolt.control.resumption import Resumption
 from fairvolt.control.rows import RowState, Saved
 from fairvolt.control.rule import FRAME_VERSION, Heard, Lanes, Rule, View
 from fairvolt.control.settings import NOBODY, Fleet
+from fairvolt.control.switches import frames as carried
+from fairvolt.control.switches.layer import Switching, SwitchLayer
 from fairvolt.signals import Why
 from fairvolt.table import Reach, reach
-from fairvolt.units import BATTERY, SOLAR, TICK_S, Array
+from fairvolt.units import BATTERY, SOLAR, SWITCH, TICK_S, Array
 
 MEASUREMENT_LIFE_S = 1.0
 _SOON_ALONE_S = 1.8
@@ -37,6 +39,7 @@ class Outcome:
     total_kvar: Array | None
     sender_rows: Array  # a row for each frame
     frames: Array
+    switching: Switching | None = None  # what member regulators and capacitors want
 
 
 class _Memory(RowState):
@@ -53,7 +56,9 @@ class _Memory(RowState):
 class Controllers:
     def __init__(self, fleet: Fleet, rule: type[Rule]) -> None:
         self.fleet = fleet
-        self.frame_type = rule.frame_type()
+        self.frame_type = carried.frame_type(fleet, rule)
+        self._rule_frame_type = rule.frame_type()
+        self._switches = None if fleet.switching is None else SwitchLayer(fleet)
         self._rule_type = rule
         relay_row, slot = np.nonzero(fleet.relays != NOBODY)
         self._lane_row = np.r_[np.arange(len(fleet)), relay_row]
@@ -82,14 +87,19 @@ class Controllers:
         lanes = self._lanes_of(rows)
         self._rule.restore(lanes, self._new_rule(lanes).save(np.arange(len(lanes))))
         self._memory.restore(rows, _Memory(self.fleet.settings[rows]).save(np.arange(len(rows))))
+        if self._switches:
+            self._switches.restart(rows)
 
     def save(self, rows: Array) -> Saved:
         """A pause is `save`, then steps whose outcome for these rows is thrown away, then `restore`."""
-        return {"rule": self._rule.save(self._lanes_of(rows)), "memory": self._memory.save(rows)}
+        saved = {"rule": self._rule.save(self._lanes_of(rows)), "memory": self._memory.save(rows)}
+        return saved | {"switches": self._switches.save(rows)} if self._switches else saved
 
     def restore(self, rows: Array, saved: Saved) -> None:
         self._rule.restore(self._lanes_of(rows), saved["rule"])
         self._memory.restore(rows, saved["memory"])
+        if self._switches:
+            self._switches.restore(rows, saved["switches"])
 
     def step(
         self,
@@ -121,18 +131,20 @@ class Controllers:
         table = reach(
             own["kind"], own["kva"] * standing.scale, rated_kw, above_kwh, below_kwh, np.minimum(sun_kw, rated_kw)
         )
-        view = self._for_lanes(
-            View(
-                now_s=now_s,
-                v_pu=np.ascontiguousarray(measured["v_pu"]),
-                member=standing.member & (memory.unmeasured_s < MEASUREMENT_LIFE_S),
-                silent_s=memory.silent_s,
-                sun=sun_kw / (rated_kw.clip(1e-6, np.inf) * self._has_panels),
-                charge_drift=(standing.soc - self._soc_target).astype(np.float32) * self._is_battery,
-                reach=table,
-                resuming=memory.resumption.holding,
-            )
+        own_view = View(
+            now_s=now_s,
+            v_pu=np.ascontiguousarray(measured["v_pu"]),
+            member=standing.member & (memory.unmeasured_s < MEASUREMENT_LIFE_S),
+            silent_s=memory.silent_s,
+            sun=sun_kw / (rated_kw.clip(1e-6, np.inf) * self._has_panels),
+            charge_drift=(standing.soc - self._soc_target).astype(np.float32) * self._is_battery,
+            reach=table,
+            resuming=memory.resumption.holding,
         )
+        view = self._for_lanes(own_view)
+        if self._switches:
+            (heard_rows, frames), heard_of_sections = carried.sorted_apart(heard_rows, frames, self._rule_frame_type)
+            view = self._for_lanes(replace(own_view, member=own_view.member & (own["kind"] != SWITCH)))
         decision = self._rule.step(view, self._sorted_into_lanes(heard_rows, frames))
         rows = slice(len(self.fleet))
         kw, kvar = (np.where(standing.member, wanted[rows], 0) for wanted in self._rule.power(view, decision))
@@ -146,7 +158,7 @@ class Controllers:
         kw, kvar, usable = self._guarded(kw, kvar, table, above_kwh, below_kwh, measured)
         usable &= fresh
         memory.commanding |= usable & standing.member
-        return Outcome(
+        outcome = Outcome(
             kw=kw,
             kvar=kvar,
             usable=usable,
@@ -154,7 +166,23 @@ class Controllers:
             why=why,
             total_kvar=None if decision.total_kvar is None else decision.total_kvar[rows],
             sender_rows=self._lane_row[decision.senders],
-            frames=np.empty(0, self.frame_type) if decision.frames is None else decision.frames,
+            frames=np.empty(0, self._rule_frame_type) if decision.frames is None else decision.frames,
+        )
+        if not self._switches:
+            return outcome
+        return self._with_switching(outcome, self._switches.step(own_view, measured, outcome.ratio, *heard_of_sections))
+
+    def _with_switching(self, outcome: Outcome, switching: Switching) -> Outcome:
+        """A switch takes no part in the rule."""
+        is_switch = self._own["kind"] == SWITCH
+        spoken = ~is_switch[outcome.sender_rows]
+        return replace(
+            outcome,
+            ratio=outcome.ratio * ~is_switch,
+            why=np.where(is_switch, np.where(switching.leased, Why.FOLLOWING, Why.FALLBACK), outcome.why),
+            sender_rows=np.concatenate([outcome.sender_rows[spoken], switching.sender_rows]),
+            frames=carried.joined(outcome.frames[spoken], switching.frames, self.frame_type),
+            switching=switching,
         )
 
     def _for_lanes(self, view: View) -> View:

@@ -16,7 +16,7 @@ from fairvolt.control.rows import RowState, Saved
 from fairvolt.control.rule import Rule
 from fairvolt.control.settings import Fleet
 from fairvolt.signals import MEASUREMENT, REPORT, Why
-from fairvolt.units import BATTERY, TICKS_PER_S, Array
+from fairvolt.units import BATTERY, SWITCH, TICKS_PER_S, Array
 
 _LIFE_TICKS = MEASUREMENT_LIFE_S * TICKS_PER_S
 
@@ -67,10 +67,10 @@ class Node:
         """
         self.fleet = fleet
         self.placement = placement or Placement(np.zeros(len(fleet), int), np.zeros(fleet.neighbors.shape, int), 1)
-        self.frame_type = rule.frame_type()
         self.ids = np.ascontiguousarray(fleet.settings["id"])
         self._rule = rule
         self._controllers = Controllers(fleet, rule)
+        self.frame_type = self._controllers.frame_type
         self._registry = Registry(fleet, self.placement, seed, nonce)
         self._state = _Rows(self.ids)
         self._time, self._tick = HostTime(), 0
@@ -94,9 +94,12 @@ class Node:
         if not running.all():
             frames, senders = _chosen(frames, running[senders]), senders[running[senders]]
         self._report(outcome, standing.soc)
+        commands, commanding = registry.commands(measured, fresh, outcome)
+        if outcome.switching:
+            commands["leased"], commands["position"] = outcome.switching.leased, outcome.switching.position
         return Output(
             writes=registry.take_writes(),
-            commands=_chosen(*registry.commands(measured, fresh, outcome)),
+            commands=_chosen(commands, commanding),
             frames=frames,
             sender_rows=senders,
             mail=registry.take_mail(),
@@ -193,6 +196,7 @@ class Node:
             "kw": _plain(own["kw"] * record.scale),
             "soc": _plain(report["soc_estimate"]) if own["kind"] == BATTERY else None,
             **{name: _plain(measured[name]) for name in ("v_pu", "p_kw", "q_kvar")},
+            **({"position": int(measured["position"])} if own["kind"] == SWITCH else {}),
             "ratio": _plain(report["ratio"]),
             "why": Why(report["why"]).name.lower(),
         }

@@ -44,6 +44,7 @@ def write_share(share: Share, path: Path) -> None:
         "radio": asdict(share.radio),
         "events": [*map(event_entry, share.radio_events), *map(event_entry, share.faults)],
     }
+    switching: dict[str, Any] = {} if fleet.switching is None else {"switching": fleet.switching}
     np.savez_compressed(
         path,
         rest=np.frombuffer(json.dumps(rest).encode(), np.uint8),
@@ -51,6 +52,7 @@ def write_share(share: Share, path: Path) -> None:
         neighbors=fleet.neighbors,
         relays=fleet.relays,
         neighbor_hosts=placement.neighbor_hosts,
+        **switching,
     )
 
 
@@ -60,7 +62,9 @@ def read_share(path: Path) -> Share:
             rest = json.loads(saved["rest"].tobytes())
             if rest["format"] != FORMAT:
                 raise ValueError("another version of fairvolt wrote it; prepare the cluster again")
-            fleet = Fleet(_current_settings(saved["settings"]), saved["neighbors"], saved["relays"])
+            fleet = Fleet(
+                _current_settings(saved["settings"]), saved["neighbors"], saved["relays"], saved.get("switching")
+            )
             placement = Placement(np.full(len(fleet), rest["host"]), saved["neighbor_hosts"], rest["hosts"])
     except (OSError, ValueError, KeyError, EOFError, zipfile.BadZipFile) as error:
         raise InputError(f"{path}: cannot read this host's share: {error}") from error

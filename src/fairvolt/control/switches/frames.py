@@ -1,0 +1,34 @@
+"""A rule's frames and the sections' share one radio, so both are padded to one size and told apart by their version."""
+
+import numpy as np
+
+from fairvolt.control.rule import FRAME_HEADER, Rule
+from fairvolt.control.settings import Fleet
+from fairvolt.control.switches.layer import FRAME, FRAME_VERSION
+from fairvolt.units import Array
+
+
+def frame_type(fleet: Fleet, rule: type[Rule]) -> np.dtype:
+    """What the radio carries."""
+    if fleet.switching is None:
+        return rule.frame_type()
+    body_bytes = max(rule.frame_type().itemsize, FRAME.itemsize) - np.dtype(FRAME_HEADER).itemsize
+    return np.dtype([*FRAME_HEADER, ("body", "u1", (body_bytes,))])
+
+
+def sorted_apart(rows: Array, frames: Array, rule_type: np.dtype) -> tuple[tuple[Array, Array], tuple[Array, Array]]:
+    """The rule's deliveries and the sections', each as rows and frames."""
+    theirs, data = frames["version"] == FRAME_VERSION, _bytes(frames)
+    rule_frames = data[~theirs, : rule_type.itemsize].ravel().view(rule_type)
+    return (rows[~theirs], rule_frames), (rows[theirs], data[theirs, : FRAME.itemsize].ravel().view(FRAME))
+
+
+def joined(rule_frames: Array, section_frames: Array, carried_type: np.dtype) -> Array:
+    data = np.zeros((len(rule_frames) + len(section_frames), carried_type.itemsize), np.uint8)
+    data[: len(rule_frames), : rule_frames.itemsize] = _bytes(rule_frames)
+    data[len(rule_frames) :, : FRAME.itemsize] = _bytes(section_frames)
+    return data.ravel().view(carried_type)
+
+
+def _bytes(frames: Array) -> Array:
+    return np.ascontiguousarray(frames).view(np.uint8).reshape(len(frames), frames.itemsize)

@@ -1,0 +1,182 @@
+"""The members' layer for a batch of controllers: readings and frames in; frames, leases and positions out."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from fairvolt.control.reading import BAND_PU, Reading
+from fairvolt.control.rows import RowState, Saved
+from fairvolt.control.rule import FRAME_HEADER, Lanes, View
+from fairvolt.control.settings import NOBODY, Fleet
+from fairvolt.control.switches import envelope
+from fairvolt.control.switches.envelope import COMING, ENTRIES, FREE, NOTHING_PU, READ, UNIT_PU, Envelope
+from fairvolt.control.switches.sending import Sending
+from fairvolt.control.switches.settings import NO_SECTION
+from fairvolt.control.switches.stepping import SILENCE_S, Known, Stepping
+from fairvolt.control.zone_clock import Clock
+from fairvolt.units import SWITCH, TICK_S, Array
+
+FRAME_VERSION = 0x81  # apart from the rules'
+# Its `zone` counts sections down from the top, so that the radio does not give two frames one fate.
+FRAME = np.dtype(
+    [
+        *FRAME_HEADER,
+        ("stamp_s", "<f8"),  # by the fastest clock that the section has heard of
+        *envelope.FIELDS,
+        ("own", "<i2", (2,)),  # how far below and above 1.0 pu the sender's own reading is
+        ("asks", "u1"),  # how often in a row; 0 if it wants no answer
+    ]
+)
+
+_ASK_AFTER_S = 0.8
+_WITNESS_DECAY_PU_S = np.float32(2e-4)
+_LONGEST_FLIGHT_S = 600.0
+
+
+@dataclass(frozen=True)
+class Switching:
+    leased: Array  # for each row
+    position: Array
+    sender_rows: Array
+    frames: Array
+
+
+class _Rows(RowState):
+    def __init__(self, fleet: Fleet) -> None:
+        self.reading = Reading(Lanes(fleet.settings, fleet.neighbors, np.ones(len(fleet), bool)))
+        self.last_s = np.full(len(fleet), np.nan)
+        self.clock = Clock(len(fleet))
+        self.witnessed_pu = np.full((len(fleet), 2), NOTHING_PU)  # as a frame's `own`: the most of its section's radios
+
+
+class _Lanes(RowState):
+    def __init__(self, ids: Array, lanes: Array, links: Array) -> None:
+        self.envelope = Envelope(len(ids))
+        self.sending = Sending(ids.astype(np.uint64) << np.uint64(16) | lanes["section"], lanes["repeats"], links)
+
+
+class SwitchLayer:
+    def __init__(self, fleet: Fleet) -> None:
+        assert fleet.switching is not None
+        self._fleet, self._own = fleet, fleet.switching
+        table = self._own["lanes"]
+        self._lane_row, slot = np.nonzero(table["section"] != NO_SECTION)
+        lanes, self._ids = table[self._lane_row, slot], fleet.settings["id"][self._lane_row]
+        self._section, self._inside = lanes["section"].astype(np.int64), np.flatnonzero(lanes["inside"])
+        self._is_inside = lanes["inside"].copy()
+        self._names = self._lane_row << 16 | self._section  # ascending
+        self.switches = np.flatnonzero(fleet.settings["kind"] == SWITCH)
+        lane_at = np.zeros(table.shape, np.intp)
+        lane_at[self._lane_row, slot] = np.arange(len(slot))
+        self._switch_lanes, self._heeded = lane_at[self.switches], table["heeded"][self.switches]
+        self._rows = _Rows(fleet)
+        self._lanes = _Lanes(self._ids, lanes, (fleet.neighbors != NOBODY).sum(axis=1)[self._lane_row])
+        self._stepping = Stepping(self._own[self.switches])
+
+    def save(self, rows: Array) -> Saved:
+        return {name: part.save(at) for name, (part, at) in self._parts(rows).items()}
+
+    def restore(self, rows: Array, saved: Saved) -> None:
+        for name, (part, at) in self._parts(rows).items():
+            part.restore(at, saved[name])
+
+    def restart(self, rows: Array) -> None:
+        self.restore(rows, SwitchLayer(self._fleet.take(rows)).save(np.arange(len(rows))))
+
+    def step(self, view: View, measured: Array, ratio: Array, heard_rows: Array, frames: Array) -> Switching:
+        """`view` and the rule's `ratio` have a value for each row. `frames[i]` reached `heard_rows[i]`."""
+        rows, held = self._rows, self._lanes.envelope
+        passed_s = np.nan_to_num(view.now_s - rows.last_s, nan=TICK_S).astype(np.float32)
+        rows.last_s = view.now_s.copy()
+        rows.clock.tick(view.now_s)
+        rows.witnessed_pu = np.maximum(rows.witnessed_pu - _WITNESS_DECAY_PU_S * passed_s[:, None], NOTHING_PU)
+        held.grow_older(passed_s[self._lane_row])
+        if len(frames) and len(self._names):
+            self._listen(heard_rows, frames)
+        curious = np.zeros(len(self._lane_row), bool)
+        own_pu, curious[self._inside] = self._report(view, measured, ratio)
+        leased, position = np.zeros(len(self._fleet), bool), np.zeros(len(self._fleet), np.int8)
+        if len(at := self.switches) and len(self._names):
+            leased[at], position[at] = self._step_switches(view, measured, passed_s)
+            lonely = (view.silent_s[at] > _ASK_AFTER_S) & self._own["takes_lease"][at]
+            curious[self._switch_lanes[np.arange(len(at)), self._asks_in()][lonely]] = True
+        return Switching(leased, position, *self._speak(own_pu, curious))
+
+    def _asks_in(self) -> Array:
+        """For each switch, the slot of the section that it moves most."""
+        lanes = self._own["lanes"][self.switches]
+        return (lanes["served"] + abs(lanes["step_pu"]).max(axis=2)).argmax(axis=1)
+
+    def _parts(self, rows: Array) -> dict[str, tuple[RowState, Array]]:
+        return {
+            "rows": (self._rows, rows),
+            "lanes": (self._lanes, np.flatnonzero(np.isin(self._lane_row, rows))),
+            "stepping": (self._stepping, np.flatnonzero(np.isin(self.switches, rows))),
+        }
+
+    def _listen(self, heard_rows: Array, frames: Array) -> None:
+        rows, lanes = self._rows, self._lanes
+        names = heard_rows << 16 | (NO_SECTION - frames["zone"].astype(np.int64))
+        lane = np.minimum(self._names.searchsorted(names), len(self._names) - 1)
+        carried = (self._names[lane] == names) & np.isfinite(frames["stamp_s"])
+        lane, row, frames = lane[carried], heard_rows[carried], frames[carried]
+        rows.clock.follow(row, frames["stamp_s"])
+        flight_s = (rows.clock.time_s[row] - frames["stamp_s"]).clip(TICK_S, _LONGEST_FLIGHT_S)
+        lanes.sending.correct(lane[lanes.envelope.merge(lane, frames, flight_s)])
+        inside = self._is_inside[lane]
+        np.maximum.at(rows.witnessed_pu, row[inside], frames["own"][inside] * UNIT_PU)
+        asked = np.flatnonzero(frames["asks"])
+        lanes.sending.answer(lane[asked], frames["asks"][asked] > 1)
+
+    def _report(self, view: View, measured: Array, ratio: Array) -> tuple[Array, Array]:
+        """Offers each reading to its section. Returns the readings, and who wants to hear its neighbors' first."""
+        rows, held, lane = self._rows, self._lanes.envelope, self._inside
+        reading, row = rows.reading, self._lane_row[lane]
+        # What its inverter has reached, whatever the rule. One without an inverter can only take the rule's word.
+        head = np.divide(measured["q_kvar"], view.reach.kvar, out=ratio.clip(-1, 1), where=view.reach.kvar > 0)
+        applied = (head.clip(-1, 1) + ratio - ratio.clip(-1, 1)).astype(np.float32)
+        reading.step(view, applied)
+        trusted = (reading.seeing & ~reading.stuck)[:, None]
+        own_pu = np.where(trusted, (reading.smooth_pu[:, None] - 1) * np.array([-1, 1], np.float32), NOTHING_PU)
+        # One sensor counts only as far as the wires let it differ from its neighbors.
+        doubted_pu = np.maximum(own_pu - rows.witnessed_pu - self._own["allowance_pu"][:, None], 0)[row]
+        claimed_pu = (reading.strain_pu - np.float32(BAND_PU))[row]
+        lift_pu = reading.swing.voltage_pu(applied)[row, None] * np.array([1, -1], np.float32)
+        offered_pu = np.full((len(lane), ENTRIES), NOTHING_PU)
+        offered_pu[:, READ] = claimed_pu - doubted_pu
+        offered_pu[:, FREE] = offered_pu[:, READ] + lift_pu
+        offered_pu[~trusted[row, 0] | (doubted_pu > 0.1).any(axis=1)] = NOTHING_PU
+        held.offer(lane, offered_pu)
+        curious = (held.would_tell(lane, READ, claimed_pu) & (doubted_pu > 0.001)).any(axis=1)
+        return own_pu, curious
+
+    def _step_switches(self, view: View, measured: Array, passed_s: Array) -> tuple[Array, Array]:
+        at, held, reading = self.switches, self._lanes.envelope, self._rows.reading
+        leased, position, coming_pu = self._stepping.step(
+            Known(
+                now_s=self._rows.clock.time_s[at],
+                passed_s=passed_s[at],
+                able=view.member[at] & (view.silent_s[at] <= SILENCE_S),
+                terminal_pu=reading.v_pu[at],
+                position=measured["position"][at],
+                still_ticks=measured["still_ticks"][at],
+                value_pu=held.value_pu[self._switch_lanes],
+                age_s=held.age_s[self._switch_lanes],
+            )
+        )
+        offered_pu = np.full((self._heeded.sum(), ENTRIES), NOTHING_PU)
+        offered_pu[:, COMING] = coming_pu[self._heeded]
+        held.offer(self._switch_lanes[self._heeded], offered_pu)
+        return leased, position
+
+    def _speak(self, own_pu: Array, curious: Array) -> tuple[Array, Array]:
+        lanes = self._lanes
+        senders, asks = lanes.sending.step(lanes.envelope.has_news, curious)
+        row, frames = self._lane_row[senders], np.zeros(len(senders), FRAME)
+        frames["version"], frames["sender"], frames["to"] = FRAME_VERSION, self._ids[senders], NOBODY
+        frames["zone"], frames["asks"] = NO_SECTION - self._section[senders], asks
+        frames["stamp_s"] = self._rows.clock.time_s[row]
+        shown_pu = np.where(self._is_inside[senders, None], own_pu[row].clip(NOTHING_PU, -NOTHING_PU), NOTHING_PU)
+        frames["own"] = np.rint(shown_pu / UNIT_PU)
+        lanes.envelope.write(senders, frames)
+        return row, frames
