@@ -6,6 +6,7 @@ from zone_runs import needing, play, zone
 
 from fairvolt.control.resumption import HOLD_S, Resumption
 from fairvolt.signals import MEASUREMENT, Why
+from fairvolt.table import Reach
 
 
 def test_it_keeps_its_share_while_no_plan_reaches_it():
@@ -48,3 +49,13 @@ def commanded_kvar(steps, ratio, why, v_pu=0.97):
 )
 def test_what_ends_the_hold(steps, ratio, why, v_pu, kvar):
     assert commanded_kvar(steps, ratio, why, v_pu) == pytest.approx(kvar)
+
+
+@pytest.mark.parametrize("ratio", [-2, -1.4, -1, -0.3, 0.5, 1, 1.7])
+def test_a_rule_is_told_the_ratio_that_is_held(ratio):
+    table, measured = Reach(*np.float32([[2], [1], [4], [0.5], [3]])), np.zeros(1, MEASUREMENT)
+    measured["cmd_kw"], measured["cmd_kvar"] = table.power(ratio)
+    resumption = Resumption(1)
+    assert resumption.held_ratio(table, measured) is None
+    resumption.holding[:] = True
+    assert resumption.held_ratio(table, measured) == pytest.approx([ratio])

@@ -140,6 +140,7 @@ class Controllers:
             charge_drift=(standing.soc - self._soc_target).astype(np.float32) * self._is_battery,
             reach=table,
             resuming=memory.resumption.holding,
+            held_ratio=memory.resumption.held_ratio(table, measured),
         )
         view = self._for_lanes(own_view)
         if self._switches:
@@ -198,6 +199,7 @@ class Controllers:
             charge_drift=view.charge_drift[row],
             reach=Reach(*(getattr(view.reach, corner.name)[row] for corner in fields(Reach))),
             resuming=self._memory.resumption.holding[row] & self._rule.lanes.own,
+            held_ratio=None if view.held_ratio is None else view.held_ratio[row] * self._rule.lanes.own,
         )
 
     def _sorted_into_lanes(self, rows: Array, frames: Array) -> Heard:

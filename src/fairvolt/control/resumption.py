@@ -4,15 +4,28 @@ import numpy as np
 
 from fairvolt.control.rows import RowState
 from fairvolt.signals import Why
+from fairvolt.table import Reach
 from fairvolt.units import Array
 
 HOLD_S = 5.0
+
+_TINY = 1e-3  # kW or kvar
 
 
 class Resumption(RowState):
     def __init__(self, rows: int) -> None:
         self._left_s = np.full(rows, HOLD_S, np.float32)
         self.holding = np.zeros(rows, bool)
+
+    def held_ratio(self, table: Reach, measured: Array) -> Array | None:
+        """The ratio table, read backward."""
+        if not self.holding.any():
+            return None
+        head = (measured["cmd_kvar"] / np.maximum(table.kvar, _TINY)).clip(-1, 1)
+        first_kw = np.where(head > 0, table.inject_kw, table.absorb_kw)
+        span_kw = np.where(head > 0, table.inject_limit_kw, table.absorb_limit_kw) - first_kw
+        reserve = ((measured["cmd_kw"] * np.sign(head) - first_kw) / np.maximum(span_kw, _TINY)).clip(0, 1)
+        return (head * (1 + reserve * (abs(head) > 0.99) * (span_kw > _TINY)) * self.holding).astype(np.float32)
 
     def hold(
         self, kw: Array, kvar: Array, ratio: Array, why: Array, member: Array, measured: Array, passed_s: Array

@@ -36,6 +36,7 @@ class View:
     charge_drift: Array  # a battery's charge less its starting charge, as a share of its capacity
     reach: Reach
     resuming: Array | bool = False  # it has restarted, and holds its last command until the rule gives it a ratio
+    held_ratio: Array | None = None  # what that command stands for, and 0 in other lanes; None while none resumes
 
 
 @dataclass(frozen=True)
