@@ -59,6 +59,7 @@ class HttpServer(socketserver.ThreadingTCPServer, ABC):
 
     def __init__(self, address: tuple[str, int]) -> None:
         self._room = threading.BoundedSemaphore(CONNECTIONS_LIMIT)
+        self.address_family = socket.AF_INET6 if ":" in address[0] else socket.AF_INET
         super().__init__(address, _Handler)
         self.port = self.server_address[1]
         self._closed = False

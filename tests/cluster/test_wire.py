@@ -5,8 +5,10 @@ import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from real_cluster import metrics_page
 
 from fairvolt.errors import InputError
+from fairvolt.host.api_server import JsonServer
 from fairvolt.wire import datagram as datagram_module
 from fairvolt.wire import endpoint, port
 from fairvolt.wire.addresses import LOOPBACK, loopback_addresses, read_addresses
@@ -220,6 +222,22 @@ def test_a_peer_that_has_moved_calls_on_one_that_restarts_with_its_old_address(p
             end.receive(0.01)
 
 
+def test_ipv6_carries_rows_and_http():
+    try:
+        ends = [Endpoint(number, ("::1", 0), KEY) for number in (0, 1)]
+    except InputError:
+        pytest.skip("this machine has no IPv6 loopback")
+    for number, end in enumerate(ends):
+        end.add_peer(1 - number, ends[1 - number].address, {Kind.FRAMES: ROW})
+    assert set(turns(ends, 0.5)) == {ends[1].address[1]}
+    server = JsonServer(ends[0].address, "token", None, {"/metrics": lambda: "up 1"})
+    assert metrics_page(ends[0].address) == "up 1"
+    with pytest.raises(InputError, match="IPv6 address of '127"):
+        ends[0].add_peer(2, (LOOPBACK, 9), {})
+    for opened_ in (server, *ends):
+        opened_.close()
+
+
 def test_a_port_in_use_is_refused(pair):
     with pytest.raises(InputError, match="cannot listen"):
         Endpoint(0, pair.addresses[0], KEY)
@@ -230,7 +248,14 @@ def test_an_address_file(tmp_path):
     path.write_text(f"# ours\ngrid a\n\nhost b:9  # first\nhost {LOOPBACK}\n")
     addresses = read_addresses(path)
     assert (addresses.grids, addresses.hosts) == ([("a", 7399)], [("b", 9), (LOOPBACK, 7400)])
-    for text, cause in [("host a:0", "line 1"), ("\nhots a", "line 2"), ("host a\nhost a", "two processes")]:
+    path.write_text("grid [::1]\nhost [fd00::2]:9\n")
+    assert read_addresses(path).text() == "grid [::1]:7399\nhost [fd00::2]:9\n"
+    for text, cause in [
+        ("host ::1", "IPv6"),
+        ("host a:0", "line 1"),
+        ("\nhots a", "line 2"),
+        ("host a\nhost a", "two processes"),
+    ]:
         path.write_text(text)
         with pytest.raises(InputError, match=cause):
             read_addresses(path)

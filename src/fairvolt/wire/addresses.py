@@ -1,6 +1,7 @@
 """Where each process of a cluster listens."""
 
 import random
+import re
 import socket
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -27,12 +28,12 @@ class Addresses:
         seen = set()
         for address in self.hosts + self.grids:
             if address in seen:
-                raise InputError(f"address {address[0]}:{address[1]} is given to two processes; give each its own port")
+                raise InputError(f"address {address_text(address)} is given to two processes; give each its own port")
             seen.add(address)
 
     def text(self) -> str:
         roles = (("grid", self.grids), ("host", self.hosts))
-        return "".join(f"{role} {name}:{port}\n" for role, addresses in roles for name, port in addresses)
+        return "".join(f"{role} {address_text(address)}\n" for role, addresses in roles for address in addresses)
 
 
 def grid_number(index: int) -> int:
@@ -40,9 +41,14 @@ def grid_number(index: int) -> int:
     return MOST_HOSTS + index
 
 
+def address_text(address: Address) -> str:
+    name, port = address
+    return f"[{name}]:{port}" if ":" in name else f"{name}:{port}"
+
+
 def url(address: Address) -> str:
     """A process serves HTTP on the TCP port with the number of its UDP port."""
-    return f"http://{address[0]}:{address[1]}"
+    return f"http://{address_text(address)}"
 
 
 @contextmanager
@@ -50,14 +56,14 @@ def listening(address: Address) -> Iterator[None]:
     try:
         yield
     except OSError as error:
-        raise InputError(f"cannot listen on {address[0]}:{address[1]}: {error.strerror}") from error
+        raise InputError(f"cannot listen on {address_text(address)}: {error.strerror}") from error
 
 
 def parse_address(text: str, default_port: int, where: str) -> Address:
-    name, colon, port = text.strip().partition(":")
-    if not name or (colon and not (port.isdecimal() and len(port) <= 5 and 0 < int(port) < 65536)):
-        raise InputError(f"{where}: {text!r} is not NAME or NAME:PORT, with a port from 1 to 65535")
-    return name, int(port) if colon else default_port
+    parts = re.fullmatch(r"(?:\[([^][]+)\]|([^][:]+))(?::([0-9]{1,5}))?", text.strip())
+    if not parts or not 0 < int(parts[3] or default_port) < 65536:
+        raise InputError(f"{where}: {text!r} is not NAME, NAME:PORT or [IPv6]:PORT, with a port from 1 to 65535")
+    return parts[1] or parts[2], int(parts[3] or default_port)
 
 
 def read_addresses(path: Path) -> Addresses:
@@ -79,11 +85,19 @@ def read_addresses(path: Path) -> Addresses:
     return Addresses(found["host"], found["grid"])
 
 
-def resolve(address: Address) -> Address:
+def family(address: Address) -> socket.AddressFamily:
+    """Of a resolved address."""
+    return socket.AF_INET6 if ":" in address[0] else socket.AF_INET
+
+
+def resolve(address: Address, wanted: socket.AddressFamily = socket.AF_UNSPEC) -> Address:
+    """A name that has both kinds of address gives its IPv4 one, unless the other is wanted."""
     try:
-        return socket.gethostbyname(address[0]), address[1]
+        found = socket.getaddrinfo(address[0], None, wanted, socket.SOCK_DGRAM)
     except (OSError, UnicodeError) as error:
-        raise InputError(f"cannot find the IPv4 address of {address[0]!r}: {error}") from error
+        kind = {socket.AF_INET: "IPv4 ", socket.AF_INET6: "IPv6 "}.get(wanted, "")
+        raise InputError(f"cannot find the {kind}address of {address[0]!r}: {error}") from error
+    return str(min(found, key=lambda one: one[0] != socket.AF_INET)[4][0]), address[1]
 
 
 def loopback_addresses(hosts: int, grids: int) -> Addresses:

@@ -32,6 +32,7 @@ class Kind(IntEnum):
     JOIN = 7
     DISPLACED = 8  # in place of an OFFER: a live process at another address has your number
     HOST_MAIL = 9
+    HELD_VERSIONS = 10
 
 
 class Datagram(NamedTuple):

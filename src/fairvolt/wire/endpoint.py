@@ -16,7 +16,7 @@ import numpy as np
 
 from fairvolt.errors import InputError
 from fairvolt.units import Array
-from fairvolt.wire.addresses import Address, resolve
+from fairvolt.wire.addresses import Address, family, resolve
 from fairvolt.wire.channel import Inbound, Outbound, Verdict
 from fairvolt.wire.datagram import ROOM_BYTES, Datagram, Kind, Refused, Seal
 from fairvolt.wire.port import Port, datagrams_held, read
@@ -61,7 +61,7 @@ class Endpoint:
         self._open = self._new_socket()
 
     def add_peer(self, number: int, address: Address, accepts: Mapping[Kind, np.dtype]) -> None:
-        address = resolve(address)
+        address = resolve(address, family(self.address))
         row_bytes = {int(kind): dtype.itemsize for kind, dtype in accepts.items()}
         self._peers[number] = _Peer(number, self._new_socket(), address, row_bytes)
         self._connect(self._peers[number], address)

@@ -6,7 +6,7 @@ import socket
 import struct
 import sys
 
-from fairvolt.wire.addresses import LOOPBACK, Address, listening
+from fairvolt.wire.addresses import LOOPBACK, Address, family, listening
 
 _BUFFER_BYTES = 4 << 20
 _KERNEL_BYTES_PER_DATAGRAM = 2304
@@ -20,13 +20,13 @@ _NOTE_BYTES = socket.CMSG_SPACE(4)
 class Port:
     def __init__(self, address: Address) -> None:
         # Our own sockets share the port, so ask first, with one that does not, whether another process has it.
-        with socket.socket(type=socket.SOCK_DGRAM) as probe, listening(address):
+        with listening(address), socket.socket(family(address), socket.SOCK_DGRAM) as probe:
             probe.bind(address)
-            self.address: Address = probe.getsockname()
+            self.address: Address = probe.getsockname()[:2]
         self._trains = _kernel_splits_trains()
 
     def new_socket(self) -> socket.socket:
-        sock = socket.socket(type=socket.SOCK_DGRAM)
+        sock = socket.socket(family(self.address), socket.SOCK_DGRAM)
         sock.setsockopt(socket.SOL_SOCKET, _SHARE_PORT, 1)
         sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _BUFFER_BYTES)
         sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _BUFFER_BYTES)
@@ -56,7 +56,7 @@ class Port:
 def read(sock: socket.socket) -> tuple[bytes, int, Address]:
     """One or more datagrams, the length of each but the last, and where they came from."""
     data, notes, _, source = sock.recvmsg(1 << 16, _NOTE_BYTES)
-    return data, int.from_bytes(notes[0][2], sys.byteorder) if notes else len(data), source
+    return data, int.from_bytes(notes[0][2], sys.byteorder) if notes else len(data), source[:2]
 
 
 def datagrams_held(sock: socket.socket) -> int:
