@@ -53,7 +53,7 @@ def joined(fleet: Fleet, placement: Placement, join: NewDevice) -> tuple[Fleet, 
         row = fleet.settings["id"].searchsorted(device)
         neighbors[row], hosts[row] = NOBODY, -1
         neighbors[row, : len(ends)], hosts[row, : len(ends)] = zip(*sorted(ends), strict=True)
-    return Fleet(fleet.settings, neighbors, fleet.relays), replace(placement, neighbor_hosts=hosts), [*links]
+    return replace(fleet, neighbors=neighbors), replace(placement, neighbor_hosts=hosts), [*links]
 
 
 def _links(fleet: Fleet, placement: Placement, row: int) -> list[tuple[int, int]]:
