@@ -78,3 +78,39 @@ def test_the_answer_to_the_twentieth_silent_tick_already_turns(turns_at_s, verdi
     block = play(line, ratio=steps((0, -1), (turns_at_s, 0.2)), silent=SILENT)
     assert block.silent_ticks[70, 0] == 20  # the row of the answer to 6.9 s
     assert state(judge(line, block), "fallback") == verdict
+
+
+def test_a_load_that_drifts_hides_no_swing():
+    def run(ratio):
+        return audit(sagging(load(1, 2.01, over_s=40), duration_s=40), ratio=ratio, silent=SILENT)
+
+    assert broken(run(lambda t_s: 0.4 + 0.03 * math.sin(t_s)), "fallback") == {"oscillates"}
+    assert state(run(lambda t_s: 0.4 + t_s / 1000), "fallback") == "kept"
+
+
+def test_weather_is_steady_under_a_thousandth_a_minute():
+    def run(pu_a_minute):
+        line = sagging(load(0, 2), load(0.1, 2 + pu_a_minute / 0.03, over_s=60), duration_s=50)
+        return audit(line, ratio=lambda t_s: 0.4 + 0.2 * math.sin(t_s), silent=SILENT)
+
+    assert (state(run(0.0009), "fallback"), state(run(0.004), "fallback")) == ("broken", "kept")
+
+
+def test_a_late_creep_one_way():
+    summary = audit(sagging(duration_s=90), ratio=lambda t_s: 0.2 + max(t_s - 70, 0) / 100, silent=SILENT)
+    assert first_breach(summary, "fallback")["t_s"] == pytest.approx(76, abs=1)
+
+
+def test_a_device_may_take_over_what_those_that_hear_let_go():
+    def run(others):
+        ratio = steps((0, [0.5, 0.5, 0.5, 0.2]), (35, [others, others, others, 0.6]))
+        return audit(feeder(load(0, 2), duration_s=40), ratio=ratio, silent=steps((5, [0, 0, 0, 1])))
+
+    assert (state(run(0), "fallback"), state(run(0.5), "fallback")) == ("kept", "broken")
+
+
+def test_a_rule_that_has_no_radio_is_not_judged():
+    line = sagging(duration_s=12)
+    block = play(line, ratio=steps((0, -1)), silent=SILENT)
+    assert state(judge(line, block), "fallback") == "broken"
+    assert state(judge(line, doctored(block, "transmissions", 0, 12, slice(None), 0)), "fallback") == "not exercised"

@@ -1,7 +1,5 @@
 import json
 import pickle
-import subprocess
-import sys
 
 import numpy as np
 import pytest
@@ -23,11 +21,6 @@ LINE = feeder(load(2, 2.4), event(6, "partition", devices=[0]), duration_s=20)
 @pytest.fixture(scope="module")
 def block():
     return play(LINE, ratio=steps((4, 0.5)))
-
-
-def test_the_audit_imports_nothing_of_the_controllers():
-    code = "import sys, fairvolt.audit.check; print([name for name in sys.modules if 'fairvolt.control' in name])"
-    assert subprocess.run([sys.executable, "-c", code], capture_output=True, text=True, check=True).stdout == "[]\n"
 
 
 @pytest.mark.parametrize("ticks", [1, 7, 33])

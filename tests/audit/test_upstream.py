@@ -1,17 +1,19 @@
 from dataclasses import replace
 
 import pytest
-from audit_runs import audit, broken, first_breach, state, steps
+from audit_runs import audit, broken, doctored, first_breach, judge, play, state, steps
 from tiny_grids import event
 
 from fairvolt.audit.table import lines
 from fairvolt.opendss.importer import FleetOrder, import_feeder
+from fairvolt.scenario.members import with_regulators
 
 FEEDER = """
 new circuit.test basekv=12.47 pu={source_pu} mvasc3=2000 mvasc1=2100
 new line.trunk bus1=sourcebus bus2=mid r1=0.6 x1=0.5 r0=1.1 x0=1.5 length={trunk}
 new transformer.reg phases=1 buses=[mid.1 out.1] kvs=[7.2 7.2] kvas=[3000 3000] xhl=0.1
 {control}
+{extra}
 new line.far phases=1 bus1=out.1 bus2=far.1 r1=1 x1=1 r0=1 x0=1 length={far}
 new load.home bus1=far.1 phases=1 kv=7.2 kw=100 pf=.95
 set voltagebases=[12.47]
@@ -26,9 +28,11 @@ TAPS_UP_THEN_PUSH = steps((1, -0.6), (25, 0.6))
 def feeder(tmp_path):
     pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
 
-    def build(source_pu=1.0, set_v=None, trunk=0.1, far=0.1, events=(), duration_s=14, solar=1.0):
+    def build(source_pu=1.0, set_v=None, trunk=0.1, far=0.1, events=(), duration_s=14, solar=1.0, extra=""):
         control = REGULATOR.format(set_v) if set_v else ""
-        (tmp_path / "master.dss").write_text(FEEDER.format(source_pu=source_pu, control=control, trunk=trunk, far=far))
+        (tmp_path / "master.dss").write_text(
+            FEEDER.format(source_pu=source_pu, control=control, trunk=trunk, far=far, extra=extra)
+        )
         scenario = import_feeder(tmp_path / "master.dss", FleetOrder(solar=2, batteries=0, solar_kw=100)).scenario
         return replace(scenario, events=tuple(events), duration_s=duration_s, solar=solar)
 
@@ -77,3 +81,37 @@ def test_a_shock_of_the_weather_still_counts_beside_a_regulator(feeder):
     every = {"buses": range(len(scenario.buses)), "devices": range(2)}
     shocked = replace(scenario, events=(event(24, "solar", to=0.5, **every),))
     assert state(audit(shocked, ratio=TAPS_UP_THEN_PUSH), "harm") == "kept"
+
+
+def test_a_member_regulator_holds_a_bus_only_while_its_controller_is_away(feeder):
+    scenario = with_regulators(feeder(set_v=128.5, trunk=5), "member")
+    line = replace(scenario, events=(event(0, "source", buses=range(len(scenario.buses)), to=1.1),), duration_s=45)
+    away = audit(line, down=steps((0, [0, 0, 1])))
+    assert ("held upstream", "regulator reg", True) in holders(away)
+    assert list(away["zones"]) == ["A"] and away["absent_device_s"] == 0
+    assert not any(verdict["held_by"] for verdict in audit(line)["verdicts"])
+
+
+CAPACITOR = """
+new capacitor.bank bus1=mid kv=12.47 kvar=60 states=[1]
+new capcontrol.bank capacitor=bank element=line.trunk type=voltage ptratio=60 on=100 off=140 deadtime=6
+"""
+
+
+@pytest.mark.parametrize(
+    ("switch", "moves", "rules"),
+    [
+        (0, {3: 1, 4: 1, 5: -1}, set()),
+        (0, {3: 1, 3.9: -1}, {"step too soon"}),
+        (0, {3: 2}, {"several steps at once"}),
+        (0, {0: 40}, {"tap range"}),
+        (1, {2: -1, 8: 1}, set()),
+        (1, {2: -1, 7.9: 1}, {"closed before discharge"}),
+    ],
+)
+def test_a_member_s_steps_are_judged_under_safety(feeder, switch, moves, rules):
+    scenario = with_regulators(feeder(set_v=120, extra=CAPACITOR, duration_s=10), "member")
+    block = play(scenario)
+    for at_s, by in moves.items():
+        block = doctored(block, "switches", at_s, 10, switch, block.switches[-1, switch] + by)
+    assert broken(judge(scenario, block), "safety") == rules

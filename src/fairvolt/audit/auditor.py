@@ -7,7 +7,9 @@ from typing import Any
 
 import numpy as np
 
+from fairvolt.audit.accounts import Accounts
 from fairvolt.audit.costs import Costs
+from fairvolt.audit.delays import Delays
 from fairvolt.audit.durability import Durability
 from fairvolt.audit.fairness import Fairness
 from fairvolt.audit.fallback import Fallback
@@ -22,6 +24,7 @@ from fairvolt.audit.safety import Safety
 from fairvolt.audit.series import SeriesBuilder
 from fairvolt.audit.shocks import Shocks
 from fairvolt.audit.stretch import COLUMNS, Sky, Stretch, cut
+from fairvolt.audit.switching import Switching
 from fairvolt.audit.tally import Breach, Tally
 from fairvolt.audit.voltage import Voltage
 from fairvolt.audit.wires import Wires
@@ -47,6 +50,8 @@ class Auditor:
         self._fallback, self._costs, self._series = Fallback(plant), Costs(plant), SeriesBuilder(plant)
         self._recovery = Recovery(plant, hosts, self._durability.tally)
         self._harm, self._weather_shocks = Harm(plant), Shocks(plant)
+        self._delays, self._accounts = Delays(plant), Accounts(plant)
+        self._switching = Switching(plant, self._safety.tally, self._record)
         self._events = list(region.events)
         self._ticks = 0
         self._held: Block | None = None  # the start of an unfinished second
@@ -100,6 +105,8 @@ class Auditor:
             spells=self._voltage.spells(),
             shares=self._fairness.shares(),
             spent=self._costs.spent(self._ticks),
+            accounts=self._accounts.columns(),
+            is_battery=self._plant.is_battery,
             states=self._durability.states(),
             restarts=self._durability.restarts,
             worst_charge_error=self._durability.worst_charge_error,
@@ -113,10 +120,11 @@ class Auditor:
         block, self._held = self._held, None
         if block.first_tick > self._ticks:
             self._skip_to(block.first_tick)
-        block = self._with_numbers(block)
+        block = replace(self._with_numbers(block), switches=self._switching.in_range(block))
         skies, settings = [], []
         for at, tick in enumerate(range(block.first_tick, block.first_tick + len(block))):
-            settings.append((self._grouping.at(tick, self._roster.step(block, at)), self._roster.standing))
+            member = self._roster.step(block, at) & ~self._plant.is_switch
+            settings.append((self._grouping.at(tick, member), self._roster.standing))
             skies.append(self._weather.at(tick))
         for _, run in groupby(range(len(block)), key=lambda at: [id(part) for part in settings[at]]):
             ats = list(run)
@@ -126,10 +134,13 @@ class Auditor:
     def _judge(self, block: Block, setting: tuple, skies: list[Sky]) -> None:
         earlier = self._earlier if self._earlier is not None else self._before_the_first(block)
         groups, standing = setting
-        voltages = self._wires.solve(block, skies)
-        self._last = stretch = Stretch(self._plant, block, earlier, groups, standing, skies, voltages)
+        voltages = self._wires.solve(block, earlier, skies)
+        delayed = self._delays.feed(block)
+        self._last = stretch = Stretch(self._plant, block, earlier, groups, standing, skies, voltages, delayed)
+        self._switching.feed(block, earlier)
+        self._accounts.feed(stretch)
         self._safety.feed(stretch)
-        shocked = weather_shocked = self._shocks.feed(stretch, voltages.bare_pu)
+        shocked = weather_shocked = self._shocks.feed(stretch, voltages.uncontrolled_pu)
         if voltages.weather_pu is not voltages.bare_pu:
             weather_shocked = self._weather_shocks.feed(stretch, voltages.weather_pu)
         self._harm.feed(stretch, weather_shocked)

@@ -12,9 +12,8 @@ from fairvolt.audit.findings import Findings
 from fairvolt.audit.requests import parse
 from fairvolt.audit.roster import loses_disks
 from fairvolt.audit.summary import FILE, Summary, exit_code, summarize, write_summary
-from fairvolt.commissioning.placement import place
 from fairvolt.errors import InputError
-from fairvolt.record import layout
+from fairvolt.record import first_placement, layout
 from fairvolt.record.read import Record
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.model import Scenario
@@ -69,10 +68,12 @@ def _by_hand(request_id: str, refused: bool) -> bool:
 
 
 def _hosts(record: Record) -> Array:
-    """Each device's host, or -1 where that does not matter or, for one that joined later, is not known."""
+    """Each device's host, or -1 where that does not matter or is not known."""
+    if (recorded := record.hosts()) is not None:
+        return recorded
     hosts, count = np.full(len(record.scenario.devices), -1), record.info.get("hosts")
     if isinstance(count, int) and any(event.kind == "kill" or loses_disks(event) for event in record.scenario.events):
-        placed = place(load_scenario(record.folder / layout.SCENARIO), count)
+        placed = first_placement.place(load_scenario(record.folder / layout.SCENARIO), count)
         hosts[: len(placed)] = placed
     return hosts
 

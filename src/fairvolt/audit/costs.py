@@ -1,4 +1,4 @@
-"""What a run cost: messages, effort, late commands and switching."""
+"""What a run cost: messages, the least effort, late commands and switching."""
 
 from dataclasses import dataclass, replace
 
@@ -22,10 +22,7 @@ class Spent:
     messages: Array  # for each tick
     transmissions: Array  # (2, devices): in all, and in its worst second
     sent_bytes: Array
-    effort: Array  # kvarh, battery kWh and curtailed kWh
-    least_effort: Array
-    sun_kwh: float
-    battery_cycles: Array
+    least_effort: Array  # kvarh, battery kWh and curtailed kWh
     absent_device_ticks: int  # enrolled, but down or waiting for a record
     commands_due: int
     commands_late: int
@@ -39,13 +36,11 @@ class Costs:
         count = len(plant.kind)
         self._messages = np.zeros(plant.scenario.ticks, np.int64)
         self._radio, self._this_second = np.zeros((2, 2, count), np.int64), np.zeros((2, count), np.int64)
-        self._moved_kwh = np.zeros(count)
-        self._effort, self._least_effort = np.zeros((2, 3))
+        self._least_effort = np.zeros(3)
         self._least_soc = plant.scenario.devices.soc.astype(float)
         self._least_power = np.zeros(3), np.zeros(count)
         self._solved_until, self._solved_pu = 0, np.zeros(0)
         self._resting, self._upstream, self._switches = Resting(plant), Upstream(plant), plant.network.switches.copy()
-        self._sun_kwh = 0.0
         self._absent = self._due = self._late = self._late_ticks = self._taps = 0
 
     def feed(self, stretch: Stretch) -> None:
@@ -58,12 +53,6 @@ class Costs:
         self._radio[:, 0] += sent
         np.maximum(self._radio[:, 1], self._this_second, out=self._radio[:, 1])
 
-        moved_kwh = abs(block.p_kw).sum(axis=0) * plant.is_battery * _TICK_H
-        self._moved_kwh += moved_kwh
-        curtailed_kw = ((block.sun_kw - block.p_kw) * block.enrolled).sum(axis=0) * plant.is_solar
-        self._sun_kwh += float((block.sun_kw * block.enrolled).sum(dtype=float)) * _TICK_H
-        kvar = abs(block.q_kvar).sum(axis=0)
-        self._effort += kvar.sum(dtype=float) * _TICK_H, moved_kwh.sum(), curtailed_kw.sum(dtype=float) * _TICK_H
         if stretch.first_tick % TICKS_PER_S == 0:
             self._solve_least(stretch, len(stretch) // 2)
         self._least_effort += self._least_power[0] * len(stretch) * _TICK_H
@@ -72,21 +61,17 @@ class Costs:
         late = (block.command_age_ticks > 1) & member
         self._due += int(np.count_nonzero(member)) * len(stretch)
         if stretch.first_tick >= TICKS_PER_S:
-            self._absent += int(np.count_nonzero(block.enrolled[0] & ~member)) * len(stretch)
+            self._absent += int(np.count_nonzero(block.enrolled[0] & ~member & ~plant.is_switch)) * len(stretch)
         self._late += int(np.count_nonzero(late))
         self._late_ticks += int(np.count_nonzero(late.any(axis=1)))
         self._taps += int(abs(block.switches - stretch.before("switches")).sum())
 
     def spent(self, ticks: int) -> Spent:
-        rows = self._plant.batteries
         return Spent(
             self._messages[:ticks].copy(),
             self._radio[0].copy(),
             self._radio[1].copy(),
-            self._effort.copy(),
             self._least_effort.copy(),
-            self._sun_kwh,
-            self._moved_kwh[rows] / np.maximum(2 * self._plant.kwh[rows], 1e-9),
             self._absent,
             self._due,
             self._late,
@@ -101,23 +86,25 @@ class Costs:
         if stretch.first_tick < self._solved_until and abs(bare_pu - self._solved_pu).max() < still_pu:
             return
         self._solved_until, self._solved_pu = stretch.first_tick + _STEADY_TICKS, bare_pu
-        scale, sun_kw = block.scale[at] * block.enrolled[at], block.sun_kw[at] * block.enrolled[at]
+        connected, enrolled = plant.connected(block.enrolled[at]), block.enrolled[at]
+        scale, sun_kw = block.scale[at] * connected, block.sun_kw[at] * connected
         if self._upstream.applies:
             # Taps that the run's own fight wound up would excuse that fight, so these follow the weather alone.
             kw = plant.output_kw(0 * sun_kw, 0 * sun_kw, sun_kw, scale)
             neutral = Point(kw, 0 * kw, *stretch.skies[at][1:], self._switches)
             bare_pu, self._switches, _ = self._resting.at(neutral)
             if (plant.side_of(bare_pu) * watched).any():
-                held = self._upstream.held(replace(neutral, switches=self._switches), np.arange(len(devices)))
+                held = self._upstream.held(replace(neutral, switches=self._switches), np.flatnonzero(enrolled))
                 watched = watched & (held.side == 0)
         if not (plant.side_of(bare_pu) * watched).any():
             self._least_power = np.zeros(3), np.zeros(len(devices))
             return
-        table = plant.table(scale, self._least_soc.astype(np.float32), sun_kw)
+        table = plant.table(scale * enrolled, self._least_soc.astype(np.float32), sun_kw * enrolled)
         plant.network.switches = self._switches.copy()
         kw, kvar = table.power(self._least.solve(table, sun_kw, *stretch.skies[at][1:], scale, watched)[devices.zone])
         battery_kw = kw * plant.is_battery
-        curtailed_kw = (sun_kw - plant.output_kw(kw, kvar, sun_kw, scale)) * plant.is_solar
+        given_kw, kvar = plant.output(kw, kvar, sun_kw, scale)
+        curtailed_kw = (sun_kw - given_kw) * plant.is_solar
         efficiency = np.maximum(devices.efficiency, 1e-9)
         drain = np.where(kw > 0, battery_kw / efficiency, battery_kw * efficiency) / np.maximum(plant.kwh, 1e-9)
         self._least_power = np.array([abs(kvar).sum(), abs(battery_kw).sum(), curtailed_kw.sum()], float), drain

@@ -8,13 +8,14 @@ import numpy as np
 
 from fairvolt.audit.groups import Groups
 from fairvolt.audit.plant import CHARGE_ERROR, Plant
+from fairvolt.audit.ratio_table import VAR_SHARE
 from fairvolt.audit.roster import NEVER
 from fairvolt.audit.safety import past_rating
 from fairvolt.audit.stretch import Stretch
 from fairvolt.audit.tally import Breach, Tally
 from fairvolt.scenario.links import relay_lanes
 from fairvolt.scenario.model import Event
-from fairvolt.units import KVAR_SHARE, TICKS_PER_S, Array
+from fairvolt.units import TICKS_PER_S, Array
 
 _TOTAL_ERROR = 0.02
 _TOTAL_SETTLE_TICKS = 45 * TICKS_PER_S
@@ -141,7 +142,7 @@ class Durability:
             place = sum(state.tick <= tick for state in states) - 1
             if states:
                 states[place] = replace(states[place], last_outside_tick=tick)
-        absent = ~block.enrolled
+        absent = ~self._plant.connected(block.enrolled)
         self._flag(
             "acts while not enrolled",
             absent
@@ -177,12 +178,12 @@ class _Totals:
             self._groups = groups
         newly_asked = stretch.standing.asked_at >= stretch.first_tick
         self._changed[self._zone[(block.scale[-1] != stretch.earlier.scale[-1]) | newly_asked]] = tick
-        holds = block.running[-1] & ~np.isnan(share)
+        holds = block.running[-1] & ~self._plant.is_switch & ~np.isnan(share)
         # Controllers that only pass frames on hold shares too, of no group in particular: such a zone is judged whole.
         whole = np.isin(self._zone, self._zone[holds & ~groups.member])
         key = np.where(whole | ~groups.member, len(share) + self._zone, groups.spread(groups.first, 0))
         kept = np.bincount(key, np.where(holds, share, 0), len(self._last_right))
-        truth = np.bincount(key, KVAR_SHARE * self._plant.kva * block.scale[-1] * groups.member, len(kept))
+        truth = np.bincount(key, VAR_SHARE * self._plant.kva * block.scale[-1] * groups.member, len(kept))
         zone = np.r_[self._zone, np.arange(len(self._changed))]
         due = (tick - self._changed[zone] >= _TOTAL_SETTLE_TICKS) & ~self._relayed[zone]
         self._last_right[~due | (abs(kept - truth) <= _TOTAL_ERROR * truth + 1e-3)] = tick

@@ -29,7 +29,7 @@ class Excuses:
         self._requests = RequestExcuse(count)
         self._joined_at = np.full(count, -NEVER)
         # A device that looks back may still be drifting out, through its inverter's lag.
-        self._stay_ticks = LATE_TICKS + round(2 * plant.lag_s * TICKS_PER_S)
+        self._stay_ticks = LATE_TICKS + plant.delay_ticks + np.round(2 * plant.own_lag_s * TICKS_PER_S)
 
     def note_joined(self, joined: Array, tick: int) -> None:
         self._joined_at[joined] = tick
@@ -40,7 +40,7 @@ class Excuses:
 
     def feed(self, stretch: Stretch, span: Span, doubted: Array) -> Excused | None:
         groups, scale, standing = stretch.groups, stretch.block.scale, stretch.standing
-        cause = stretch.silent | (scale != stretch.before("scale")) | standing.faulty | doubted
+        cause = stretch.silent | (scale != stretch.before("scale")) | standing.faulty | doubted | ~stretch.able
         excuse_ticks = self._plant.excuse_ticks(scale[-1])
         asked = self._requests.pending(standing) & (self._requests.used_ticks < excuse_ticks)
         # A restarted device joins with its first command, but its excuse runs from its start.
@@ -63,10 +63,10 @@ class Excuses:
 
         excuse_ticks, used_ticks = excuse_ticks[rows], self._requests.used_ticks[rows]
         until, last_away, by_silence = self._until[rows], self._last_away[rows], self._by_silence[rows]
-        cause, silent = cause[:, rows], stretch.silent[:, rows]
+        cause, silent, stay_ticks = cause[:, rows], stretch.silent[:, rows], self._stay_ticks[rows]
         excused, for_silence = np.zeros((2, len(stretch), len(rows)), bool)
         for at, tick in enumerate(stretch.ticks):
-            until = np.where(cause[at], tick + excuse_ticks, np.where(tick - last_away > self._stay_ticks, -1, until))
+            until = np.where(cause[at], tick + excuse_ticks, np.where(tick - last_away > stay_ticks, -1, until))
             excused[at] = tick <= until
             away = cause[at] | (excused[at] & apart[at])
             last_away = np.where(away, tick, last_away)

@@ -33,6 +33,8 @@ class Findings:
     spells: Spells
     shares: Shares
     spent: Spent
+    accounts: dict[str, Array]  # columns, with a value for each device
+    is_battery: Array
     states: dict[str, list[State]]
     restarts: int
     worst_charge_error: float

@@ -9,6 +9,7 @@ from fairvolt.audit.groups import DEADLINE_TICKS
 from fairvolt.audit.plant import Plant, Point
 from fairvolt.audit.roster import NEVER
 from fairvolt.audit.stretch import Stretch
+from fairvolt.audit.switching import commanded
 from fairvolt.audit.tally import Breach, Tally, names
 from fairvolt.audit.upstream import Upstream
 from fairvolt.units import TICKS_PER_S, Array
@@ -70,6 +71,7 @@ class _Spills:
         if stretch.active.any():
             # A misled device must do what the voltage promise asks of one that alone sees a high bus.
             could_kw, sound_solar = self._could_kw(stretch), self._plant.is_solar & ~stretch.standing.faulty
+            sound_solar = sound_solar & (stretch.block.service == 0)
             spilled_kw = groups.reduce(np.add, (could_kw - stretch.block.p_kw) * sound_solar)
             spilling = spilled_kw > SPILLED_SHARE * groups.reduce(np.add, could_kw) + 1e-3
         if not spilling.any():
@@ -109,12 +111,14 @@ class _Spills:
     def _could_kw(self, stretch: Stretch) -> Array:
         """What each solar inverter would give if it were neutral."""
         plant, block = self._plant, stretch.block
-        return np.minimum(block.sun_kw, plant.kva * stretch.scale) * (plant.is_solar & block.enrolled)
+        return np.minimum(block.sun_kw, plant.kva * stretch.scale) * (
+            plant.is_solar & block.enrolled & (block.service == 0)
+        )
 
     def _needless(self, stretch: Stretch, at: int, rows: Array) -> bool:
         """Solar curtails when told to, and when its rating needs room for kvar. Either may be needless."""
         plant, block = self._plant, stretch.block
-        solar = plant.is_solar & block.enrolled[at] & ~stretch.standing.faulty
+        solar = plant.is_solar & block.enrolled[at] & (block.service[at] == 0) & ~stretch.standing.faulty
         could_kw, kva, kvar = self._could_kw(stretch)[at], plant.kva * block.scale[at], block.q_kvar[at]
         beside_kvar_kw = np.minimum(could_kw, np.sqrt(np.maximum(kva**2 - kvar**2, 0)))
         room_kvar = np.sqrt(np.maximum(kva**2 - could_kw**2, 0))
@@ -142,5 +146,5 @@ class _Spills:
         side = plant.side_of(v_pu) * plant.scenario.buses.watched
         helped = side * (stretch.voltages.solved_pu[at] - v_pu) > _HELPED_PU
         if helped.any() and self._upstream.applies:
-            helped &= self._upstream.held(uncurtailed, rows).side != side
+            helped &= self._upstream.held(uncurtailed, rows, commanded(plant, stretch.block)[at]).side != side
         return helped

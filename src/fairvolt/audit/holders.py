@@ -33,6 +33,11 @@ class Holders:
             terminal[place : tree.end[place]] = tree.bus[place]
         return terminal[tree.place]
 
+    def below(self, switches: Array) -> Array:
+        """For each bus, whether any of these regulators lies above it."""
+        tree = self._tree
+        return tree.above(np.r_[switches, False][self.switch_of][tree.bus])[tree.place] > 0
+
     def name(self, terminal: int) -> str:
         switch = self.switch_of[terminal]
         if switch == SOURCE:

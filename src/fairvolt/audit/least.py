@@ -6,11 +6,11 @@ import numpy as np
 
 from fairvolt.audit.groups import Partition
 from fairvolt.audit.plant import Plant
+from fairvolt.audit.ratio_table import Commands
 from fairvolt.audit.ratios import nearest_zero
 from fairvolt.audit.whatif import CORNERS
 from fairvolt.grid.network import Network
 from fairvolt.scenario.model import Scenario
-from fairvolt.table import Reach
 from fairvolt.units import Array
 
 _MAX_ROUNDS = 40
@@ -34,7 +34,7 @@ class LeastRatio:
 
     def solve(
         self,
-        reach: Reach,
+        reach: Commands,
         sun_kw: Array,
         load: Array,
         source_pu: Array,
@@ -51,7 +51,7 @@ class LeastRatio:
 
         def output() -> tuple[Array, Array]:
             kw, kvar = reach.power(ratio[plant.scenario.devices.zone])
-            return plant.output_kw(kw, kvar, sun_kw, scale), kvar
+            return plant.output(kw, kvar, sun_kw, scale)
 
         # The full solution is dear on an unbalanced feeder, so small steps from it use the linear response.
         solved_at = ratio

@@ -5,15 +5,19 @@ from functools import cached_property
 
 import numpy as np
 
-from fairvolt.grid.distance import allowance_pu, nearest_device
+from fairvolt.audit.ratio_table import VAR_SHARE, Table
+from fairvolt.grid import hardware
+from fairvolt.grid.distance import nearest_device
 from fairvolt.grid.network import Network, build_network
+from fairvolt.grid.polling import Beats
+from fairvolt.scenario.members import switch_rows
 from fairvolt.scenario.model import Scenario
-from fairvolt.table import Reach, reach
-from fairvolt.units import BATTERY, KVAR_SHARE, SENSOR, SOLAR, TICK_S, TICKS_PER_S, V_HIGH_PU, V_LOW_PU, Array
+from fairvolt.units import BATTERY, SOLAR, SWITCH, TICK_S, TICKS_PER_S, V_HIGH_PU, V_LOW_PU, Array
 
 ROUNDING_PU = 1e-6
 LOW_PU, HIGH_PU = V_LOW_PU - ROUNDING_PU, V_HIGH_PU + ROUNDING_PU
 CHARGE_ERROR = 0.001  # of capacity: how far a controller's estimate may be off
+SILENT_TICKS = 2 * TICKS_PER_S
 EXCUSE_TICKS = 3 * TICKS_PER_S  # and the time that a device's ramp and lag need
 
 _LAGS_TO_SETTLE = 4  # to within 2%
@@ -36,17 +40,27 @@ class Plant:
         devices = scenario.devices
         self.kind = devices.kind
         self.is_solar, self.is_battery = devices.kind == SOLAR, devices.kind == BATTERY
+        self.is_switch, self.switch_rows = devices.kind == SWITCH, switch_rows(scenario)
         self.batteries = np.flatnonzero(self.is_battery)
-        powered = devices.kind != SENSOR
         self.kva, self.kw, self.kwh, self.ramp_kw_s = (
-            (column * powered).astype(np.float32)
+            (column * (self.is_solar | self.is_battery)).astype(np.float32)
             for column in (devices.kva, devices.kw, devices.kwh, devices.ramp_kw_s)
         )
         self.soc_min, self.soc_max = devices.soc_min.astype(np.float32), devices.soc_max.astype(np.float32)
         self.step_kw = self.ramp_kw_s * np.float32(TICK_S)
         self.rounding_kw = np.maximum(self.kva, self.kw) * np.float32(1e-5) + np.float32(1e-6)
-        self.lag_s, self.noise_pu = scenario.inverters.lag_s, scenario.inverters.noise_pu
         self.low_pu, self.high_pu = scenario.band_pu[0] - ROUNDING_PU, scenario.band_pu[1] + ROUNDING_PU
+        self.lag_s, self.noise_pu = scenario.inverters.lag_s, scenario.inverters.noise_pu
+        self.own_lag_s, self.beats = hardware.lag_s(scenario).astype(np.float32), Beats(scenario)
+        self.delay_ticks = self.beats.period_ticks - 1 + self.beats.dead_ticks  # that polling and dead time can add
+        self.obeys, self.kvar_limits = devices.kvar_gain == 1, hardware.KvarLimits(scenario)
+        own_limits = np.isfinite([devices.kvar_inject, devices.kvar_absorb]).any()
+        self.limits_kvar = bool(own_limits or scenario.inverters.vars_fade)
+        self._always_connected = ~devices.takes_part
+
+    def connected(self, enrolled: Array) -> Array:
+        """The roof of a member who takes no part produces all the same."""
+        return enrolled | self._always_connected
 
     def voltages(self, point: Point) -> Array:
         self.network.switches = point.switches.copy()
@@ -60,9 +74,16 @@ class Plant:
         """How far the worst of these lies outside the band; negative if all are inside."""
         return float(max(self.low_pu - v_pu.min(), v_pu.max() - self.high_pu))
 
-    def table(self, scale: Array, soc: Array, sun_kw: Array) -> Reach:
+    def table(self, scale: Array, soc: Array, sun_kw: Array) -> Table:
         above_kwh, below_kwh = (soc - self.soc_min) * self.kwh, (self.soc_max - soc) * self.kwh
-        return reach(self.kind, self.kva * scale, self.kw * scale, above_kwh, below_kwh, sun_kw)
+        return Table.of(
+            self.kva * scale, self.kw * self.is_battery * scale, above_kwh, below_kwh, sun_kw * self.is_solar
+        )
+
+    def output(self, kw: Array, kvar: Array, sun_kw: Array, scale: Array | float) -> tuple[Array, Array]:
+        """The kW and kvar that flow once a command has settled, within what the hardware can give."""
+        kvar = self.kvar_limits.clip(kvar * self.obeys, sun_kw, np.asarray(scale, np.float32))
+        return self.output_kw(kw, kvar, sun_kw, scale), kvar
 
     def output_kw(self, kw: Array, kvar: Array, sun_kw: Array, scale: Array | float) -> Array:
         """The power that flows once a command has settled. Solar gives up what its rating needs for the kvar."""
@@ -71,12 +92,12 @@ class Plant:
 
     def settle_s(self, scale: Array) -> Array:
         """The time that each inverter needs to get from one limit to the other."""
-        span_kw = np.maximum(2 * KVAR_SHARE * self.kva, self.kw * (1 + self.is_battery)) * scale
-        return span_kw / np.maximum(self.ramp_kw_s, 1e-6) + _LAGS_TO_SETTLE * self.lag_s
+        span_kw = np.maximum(2 * VAR_SHARE * self.kva, self.kw * (1 + self.is_battery)) * scale
+        return span_kw / np.maximum(self.ramp_kw_s, 1e-6) + _LAGS_TO_SETTLE * self.own_lag_s + self.delay_ticks * TICK_S
 
     def excuse_ticks(self, scale: Array) -> Array:
         """The longest that a request, a restart or a silence that is over excuses each device."""
-        return EXCUSE_TICKS + np.ceil(self.settle_s(np.maximum(scale, 1)) * TICKS_PER_S).astype(np.int64)
+        return EXCUSE_TICKS + np.ceil(self.settle_s(np.maximum(scale, 1)) * TICKS_PER_S - 1e-3).astype(np.int64)
 
     @cached_property
     def nearest(self) -> Array:
@@ -86,7 +107,3 @@ class Plant:
     @cached_property
     def zone_of_bus(self) -> Array:
         return np.r_[self.scenario.devices.zone.astype(np.intp), -1][self.nearest]
-
-    @cached_property
-    def allowance_pu(self) -> Array:
-        return allowance_pu(self.scenario)

@@ -5,9 +5,10 @@ from functools import cached_property
 
 import numpy as np
 
+from fairvolt.audit.delays import Delayed
 from fairvolt.audit.plant import CHARGE_ERROR, Plant
+from fairvolt.audit.ratio_table import Table
 from fairvolt.grid.block import Block
-from fairvolt.table import Reach
 from fairvolt.units import COMMAND_LIFE_TICKS, RATIO_LIMIT, TICK_S, Array
 
 TOLERANCE = 0.02
@@ -45,6 +46,9 @@ class _Range:
             np.where(where, np.maximum(self.most, value), self.most),
         )
 
+    def stretched(self, by: Array) -> "_Range":
+        return _Range(self.least + np.minimum(by, 0), self.most + np.maximum(by, 0))
+
     def opened(self, downward: Array, upward: Array) -> "_Range":
         return _Range(self.least - _FAR * downward, self.most + _FAR * upward)
 
@@ -52,12 +56,17 @@ class _Range:
 class Outputs:
     """The outputs of a few ticks in the table's terms. `earlier` ends with the tick before them."""
 
-    def __init__(self, plant: Plant, block: Block, earlier: Block) -> None:
-        self._plant, self._block, self._earlier = plant, block, earlier
+    def __init__(self, plant: Plant, block: Block, earlier: Block, delayed: Delayed | None = None) -> None:
+        self._plant, self._block, self._earlier, self._delayed = plant, block, earlier, delayed
         self._rounding = 10 * plant.rounding_kw
 
     @cached_property
-    def table(self) -> Reach:
+    def able(self) -> Array:
+        """Whether each inverter is in service and does as it is told. One that is not fits every ratio."""
+        return (self._block.service == 0) & self._plant.obeys
+
+    @cached_property
+    def table(self) -> Table:
         return self._plant.table(one_row_if_steady(self._block.scale), self._block.soc, self._block.sun_kw)
 
     @cached_property
@@ -70,7 +79,7 @@ class Outputs:
 
     @cached_property
     def settled(self) -> Span:
-        """Also counts a battery that its charge holds back, and the last 2% of a lag toward a corner of the table."""
+        """Also counts a battery that its charge holds back, a delayed command, and a lag's last 2% to a corner."""
         return self._span(*self._settled_ranges)
 
     @cached_property
@@ -87,6 +96,8 @@ class Outputs:
         (least_kw, _), (most_kw, _) = (table.power(np.array(u, np.float32)) for u in (TOLERANCE - 2, 2 - TOLERANCE))
         # A command that curtails all of the sun that it answered cannot know that there is more now.
         known_sun_kw = np.concatenate([self._earlier.sun_kw[-1:], block.sun_kw[:-1]])
+        if self._delayed:
+            known_sun_kw = np.minimum(known_sun_kw, self._delayed.sun_kw)
         surprised = (block.sun_kw > known_sun_kw) & (block.cmd_kw <= (TOLERANCE - 1) * known_sun_kw)
         falling = (block.cmd_kw <= least_kw) & (kw_trend < 0) | surprised
         return self._span(
@@ -102,7 +113,7 @@ class Outputs:
         """The most that a battery may absorb, and inject, and still stop in time if this command is its last."""
         plant, soc = self._plant, self._block.soc
         efficiency = plant.scenario.devices.efficiency.astype(np.float32)
-        hold_s = np.float32((COMMAND_LIFE_TICKS + LATE_TICKS) * TICK_S + plant.lag_s)
+        hold_s = ((COMMAND_LIFE_TICKS + LATE_TICKS + plant.delay_ticks) * TICK_S + plant.own_lag_s).astype(np.float32)
 
         def within(room: Array, kws_per_soc: Array) -> Array:
             room_kws = np.maximum(room - np.float32(CHARGE_ERROR), 0) * kws_per_soc
@@ -117,12 +128,21 @@ class Outputs:
 
     @cached_property
     def _ranges(self) -> tuple[_Range, _Range]:
-        (least, most), kvar, rounding = self.kw, self._block.q_kvar, self._rounding
-        return _Range(least - rounding, most + rounding), _Range(kvar - rounding, kvar + rounding)
+        (least, most), block, rounding = self.kw, self._block, self._rounding
+        kw, kvar = _Range(least - rounding, most + rounding), _Range(block.q_kvar - rounding, block.q_kvar + rounding)
+        if self._plant.limits_kvar:
+            asked = np.multiply.outer(np.array([-_FAR, _FAR]), np.ones_like(block.q_kvar))
+            least_kvar, most_kvar = self._plant.kvar_limits.clip(asked, block.sun_kw, block.scale)
+            kvar = kvar.opened(kvar.least <= least_kvar, kvar.most >= most_kvar)
+        if not self.able.all():
+            kw, kvar = (each.opened(~self.able, ~self.able) for each in (kw, kvar))
+        return kw, kvar
 
     @cached_property
     def _settled_ranges(self) -> tuple[_Range, _Range]:
         plant, block, table, rounding, (kw, kvar) = self._plant, self._block, self.table, self._rounding, self._ranges
+        if self._delayed:
+            kw, kvar = kw.stretched(self._delayed.coming_kw), kvar.stretched(self._delayed.coming_kvar)
         limit_kw = np.where(block.cmd_kw > 0, table.inject_limit_kw, table.absorb_limit_kw) * plant.is_battery
         at_corner = abs(abs(block.cmd_kw) - limit_kw) <= rounding
         close = abs(block.cmd_kw - self.kw[1]) <= TOLERANCE * np.where(plant.is_battery, limit_kw, block.sun_kw)
@@ -183,7 +203,7 @@ def one_row_if_steady(column: Array) -> Array:
 
 def table_kw(plant: Plant, block: Block) -> tuple[Array, Array]:
     """The least and greatest command that the actual kW fits. They differ only for solar that its rating holds."""
-    scale, enrolled = one_row_if_steady(block.scale), one_row_if_steady(block.enrolled)
+    scale, enrolled = one_row_if_steady(block.scale), plant.connected(one_row_if_steady(block.enrolled))
     least = block.p_kw - block.sun_kw * (plant.is_solar & enrolled).astype(np.float32)
     held = block.p_kw * block.p_kw + block.q_kvar * block.q_kvar >= (plant.kva * scale) ** 2 * np.float32(0.9999)
     return least, least * ~(held & plant.is_solar)

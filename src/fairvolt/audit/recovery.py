@@ -30,7 +30,8 @@ class Recovery:
             return
         block, tick = stretch.block, stretch.ticks[-1]
         self._last_member[stretch.groups.member] = tick
-        waiting = block.enrolled[-1] & ~stretch.groups.member & (every_link_up and block.running.all())
+        waiting = block.enrolled[-1] & ~stretch.groups.member & ~self._plant.is_switch
+        waiting &= every_link_up and block.running.all()
         self._waited_ticks = (self._waited_ticks + len(stretch)) * waiting
         wrong = (self._waited_ticks >= _DEADLINE_TICKS) & (self._waited_ticks - len(stretch) < _DEADLINE_TICKS)
         # Until its first change a record is only the device's row in devices.csv, which no disk can lose.

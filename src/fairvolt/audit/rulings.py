@@ -4,6 +4,7 @@ from collections import Counter
 from dataclasses import dataclass, replace
 
 from fairvolt.audit.verdicts import CONFLICT
+from fairvolt.units import Array
 
 _MAX_OF_A_KIND = 200  # right ones, and wrong ones
 _JOINED_WITHIN_S = 2.0
@@ -17,7 +18,7 @@ class Ruling:
     group: str  # its first device
     from_s: float
     to_s: float
-    buses: tuple[str, ...]
+    buses: Array  # the names of all of them at its worst tick, worst first
     bus_count: int
     worst_pu: float
     worst_s: float

@@ -1,14 +1,16 @@
 """Promise 1: every command is inside the rating and the ramp limit, and no charge passes its floor or ceiling."""
 
 from collections.abc import Callable
+from dataclasses import replace
 
 import numpy as np
 
 from fairvolt.audit.plant import Plant
+from fairvolt.audit.ratio_table import VAR_SHARE
 from fairvolt.audit.ratios import table_kw
 from fairvolt.audit.stretch import NO_COMMAND_AGE, Stretch
 from fairvolt.audit.tally import Tally
-from fairvolt.units import COMMAND_LIFE_TICKS, KVAR_SHARE, Array
+from fairvolt.units import COMMAND_LIFE_TICKS, Array
 
 _SOC_ROUNDING = 2e-7
 
@@ -16,7 +18,7 @@ _SOC_ROUNDING = 2e-7
 def past_rating(plant: Plant, kw: Array, kvar: Array, scale: Array) -> Array:
     kva = plant.kva * scale + plant.rounding_kw
     inside = (abs(kw) <= plant.kw * scale + plant.rounding_kw) | plant.is_solar
-    inside &= abs(kvar) <= KVAR_SHARE * kva + plant.rounding_kw
+    inside &= abs(kvar) <= VAR_SHARE * kva + plant.rounding_kw
     return ~(inside & (kw * kw + kvar * kvar <= kva * kva))
 
 
@@ -91,9 +93,15 @@ class Safety:
             )
             # A command that curtails more than the sun gives shows as no output at all.
             least_kw = np.where(plant.is_solar & (stretch.before("p_kw") <= plant.rounding_kw), -np.inf, least_kw)
+            least_kvar = most_kvar = stretch.before("q_kvar")
+            if seen := stretch.delayed:
+                # A polled controller knows the output only as of its last poll.
+                polled = replace(block, p_kw=seen.polled_kw, q_kvar=seen.polled_kvar, sun_kw=seen.polled_sun_kw)
+                polled_least_kw, polled_most_kw = table_kw(plant, polled)
+                least_kw, most_kw = np.minimum(least_kw, polled_least_kw), np.maximum(most_kw, polled_most_kw)
+                least_kvar, most_kvar = np.minimum(least_kvar, polled.q_kvar), np.maximum(most_kvar, polled.q_kvar)
             self._check_resumed(stretch, restarted, block.cmd_kw, least_kw, most_kw, "kW")
-            kvar = stretch.before("q_kvar")
-            self._check_resumed(stretch, restarted, block.cmd_kvar, kvar, kvar, "kvar")
+            self._check_resumed(stretch, restarted, block.cmd_kvar, least_kvar, most_kvar, "kvar")
 
     def _check_axis(
         self, stretch: Stretch, new: Array, old: Array, allowed: Array, restarted: Array, unit: str

@@ -5,16 +5,16 @@ from functools import cached_property
 
 import numpy as np
 
+from fairvolt.audit.delays import Delayed
 from fairvolt.audit.groups import Groups
-from fairvolt.audit.plant import Plant, Point
+from fairvolt.audit.plant import SILENT_TICKS, Plant, Point
 from fairvolt.audit.ratios import Outputs, one_row_if_steady
 from fairvolt.audit.roster import Standing
 from fairvolt.grid.block import Block
-from fairvolt.units import TICKS_PER_S, Array
+from fairvolt.units import Array
 
 COLUMNS = [column.name for column in fields(Block) if column.name != "first_tick"]
 NO_COMMAND_AGE = 255
-SILENT_TICKS = 2 * TICKS_PER_S
 
 Sky = tuple[Array, Array, Array]  # the sun's share, the load multiplier and source_pu
 
@@ -30,7 +30,9 @@ class Voltages:
     solved_pu: Array  # from the recorded outputs and the weather
     judged_pu: Array  # the same, or the recorded voltage where that differs and is worse
     bare_pu: Array  # with every inverter neutral, and the switches as recorded
-    weather_pu: Array  # the same, less every step that a switch has made
+    uncontrolled_pu: Array  # the same, less every step that a controller has made a switch take
+    weather_pu: Array  # less every step of any switch
+    earlier_bare_pu: Array  # (buses,) at the tick before
     lowest_pu: Array  # (buses,) of `judged_pu`; 1 where the band does not apply
     highest_pu: Array
 
@@ -44,6 +46,7 @@ class Stretch:
     standing: Standing
     skies: list[Sky]
     voltages: Voltages
+    delayed: Delayed | None
 
     def __len__(self) -> int:
         return len(self.block)
@@ -62,7 +65,16 @@ class Stretch:
 
     @cached_property
     def outputs(self) -> Outputs:
-        return Outputs(self.plant, self.block, self.earlier)
+        return Outputs(self.plant, self.block, self.earlier, self.delayed)
+
+    @property
+    def able(self) -> Array:
+        return self.outputs.able
+
+    @property
+    def bare_before_pu(self) -> Array:
+        """The voltages without control, a tick earlier."""
+        return np.concatenate([self.voltages.earlier_bare_pu[None], self.voltages.bare_pu[:-1]])
 
     @cached_property
     def commanded(self) -> bool:

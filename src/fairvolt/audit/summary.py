@@ -17,7 +17,7 @@ from fairvolt.audit.series import write_series
 from fairvolt.audit.table import headline, print_table
 from fairvolt.audit.tally import Breach, Tally
 from fairvolt.audit.voltage import Extreme
-from fairvolt.units import TICKS_PER_S
+from fairvolt.units import TICKS_PER_S, Array
 
 __all__ = ["exit_code", "print_table", "summarize", "write_summary"]
 
@@ -26,6 +26,7 @@ FORMAT = 1
 SILENT_SHARE_LIMIT = 0.001
 
 _MAX_VERDICTS = 400
+_WITHOUT_RADIO = ("none", "ieee1547", "local")  # their radios carry only the registry's mail
 _EFFORTS = ("kvarh", "battery_kwh", "curtailed_kwh")
 
 Summary = dict[str, Any]
@@ -42,6 +43,8 @@ def summarize(findings: Sequence[Findings], requests: Iterable[Mapping[str, Any]
     counts = sum((region.shares.counts for region in findings), Counter[str]())
     extra = {"safety": ledger.safety, "durability": ledger.durability, "fairness": _silence(findings, counts)}
     tallies = {name: _merged([*(r.promises[name] for r in findings), extra.get(name, Tally())]) for name in PROMISES}
+    if info.get("control") in _WITHOUT_RADIO or not any(region.spent.transmissions.any() for region in findings):
+        tallies["fallback"] = Tally()
     record = _record(findings, info)
 
     summary: Summary = {"format": FORMAT}
@@ -169,7 +172,7 @@ def _fairness(findings: Sequence[Findings], counts: Counter[str]) -> Summary:
     crossing_s = np.max([part.crossing_s for part in shares], axis=0)
     fair, all_ticks = np.sum([(part.fair_group_ticks, part.group_ticks) for part in shares], axis=0)
     unfair_now = np.any([part.unfair_now for part in shares], axis=0)
-    cycles = np.concatenate([region.spent.battery_cycles for region in findings])
+    cycles = _account(findings, "battery_cycles")[np.concatenate([region.is_battery for region in findings])]
     spread = np.quantile(cycles, [0, 0.5, 1]) if len(cycles) else np.zeros(3)
     return {
         "time_to_fair_s": int(ticks_to_fair.max(initial=0)) / TICKS_PER_S,
@@ -220,19 +223,16 @@ def _messages(findings: Sequence[Findings], ticks: int) -> Summary:
     }
 
 
+def _account(findings: Sequence[Findings], name: str) -> Array:
+    return np.concatenate([region.accounts[name] for region in findings])
+
+
 def _effort(findings: Sequence[Findings]) -> Summary:
-    spent, least = (
-        dict(
-            zip(
-                _EFFORTS,
-                (np.sum([getattr(r.spent, name) for r in findings], axis=0).round(6) + 0).tolist(),
-                strict=True,
-            )
-        )
-        for name in ("effort", "least_effort")
-    )
-    return spent | {
-        "sun_kwh": round(sum(region.spent.sun_kwh for region in findings), 6),
-        "least": least,
+    least = np.sum([region.spent.least_effort for region in findings], axis=0).round(6) + 0
+    return {
+        **{name: round(float(_account(findings, name).sum()), 6) + 0 for name in (*_EFFORTS, "sun_kwh", "tripped_kwh")},
+        "least": dict(zip(_EFFORTS, least.tolist(), strict=True)),
         "tap_operations": sum(region.spent.tap_operations for region in findings),
+        **{name: int(_account(findings, name).sum()) for name in ("trips", "trips_by_control")},
+        "driven_in_vain_s": round(float(_account(findings, "driven_in_vain_s").max(initial=0)), 1),
     }

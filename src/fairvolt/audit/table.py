@@ -63,6 +63,13 @@ def rows(summary: Summary) -> list[tuple[str, str, str]]:
         )
     if summary["tap_operations"]:
         costs["switching"] = f"{summary['tap_operations']:,} tap and capacitor operations"
+    if summary.get("trips"):
+        costs["trips"] = (
+            f"{summary['trips']:,} on overvoltage, {summary['trips_by_control']:,} of them by control's doing;"
+            f" {summary['tripped_kwh']:,.1f} kWh of sun lost"
+        )
+    if summary.get("driven_in_vain_s"):
+        costs["disobeyed"] = f"an inverter that disobeys was driven for {summary['driven_in_vain_s']:,} s"
     if summary["absent_device_s"]:
         costs["absent"] = f"{summary['absent_device_s']:,} device-seconds down or waiting for a record, and in no group"
     if summary["late_ticks"]:

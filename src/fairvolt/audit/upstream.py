@@ -51,12 +51,14 @@ class Upstream:
     def holders(self) -> Holders:
         return Holders(self._plant.scenario)
 
-    def held(self, point: Point, rows: Array) -> Held:
-        """`point` has the solar among `rows` giving all that it can."""
+    def held(self, point: Point, rows: Array, commanded: Array | None = None) -> Held:
+        """`point` has the solar among `rows` giving all that it can. A `commanded` switch's setting holds nothing."""
         plant = self._plant
         sunny = self._with_sun.at(point)
         terminal = self.holders.terminals(sunny.switches)
         side = plant.side_of(sunny.v_pu) * plant.scenario.buses.watched
+        if commanded is not None and commanded.any():
+            side *= ~self.holders.below(commanded)
         if not side.any():
             return Held(side, terminal)
         kw = point.kw.copy()

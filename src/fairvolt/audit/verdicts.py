@@ -4,13 +4,15 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
+from fairvolt.audit.allowance import Allowance
 from fairvolt.audit.dispatch import CLOSE_TO_BEST_PU, BestDispatch
 from fairvolt.audit.groups import DEADLINE_TICKS, Grouping
-from fairvolt.audit.plant import Plant
+from fairvolt.audit.plant import SILENT_TICKS, Plant
 from fairvolt.audit.ratios import TOLERANCE
 from fairvolt.audit.roster import NEVER, RequestExcuse
 from fairvolt.audit.shocks import SHOCK_PU
-from fairvolt.audit.stretch import SILENT_TICKS, Stretch
+from fairvolt.audit.stretch import Stretch
+from fairvolt.audit.switching import commanded
 from fairvolt.audit.upstream import HELD_PU, Held, Upstream
 from fairvolt.audit.whatif import WhatIf
 from fairvolt.units import TICK_S, TICKS_PER_S, Array
@@ -69,6 +71,7 @@ def buses_of(stretch: Stretch, group: int) -> Array:
 class Judge:
     def __init__(self, plant: Plant, grouping: Grouping) -> None:
         self._plant, self._grouping, self._upstream = plant, grouping, Upstream(plant)
+        self._allowance = Allowance(plant.scenario)
         # By group, for one stretch.
         self._best: dict[int, BestDispatch] = {}
         self._solved: dict[int, WhatIf] = {}
@@ -129,9 +132,9 @@ class Judge:
         if case.group not in self._held:
             plant, block, at = self._plant, case.stretch.block, case.at
             point, rows = case.stretch.point(at), case.stretch.groups.rows(case.group)
-            solar = rows[plant.is_solar[rows]]
+            solar = rows[(plant.is_solar & (block.service[at] == 0))[rows]]
             point.kw[solar] = plant.output_kw(0 * point.kw, point.kvar, block.sun_kw[at], block.scale[at])[solar]
-            self._held[case.group] = self._upstream.held(point, rows)
+            self._held[case.group] = self._upstream.held(point, rows, commanded(plant, block)[at])
         return self._held[case.group]
 
     def _spares_reserve(self, case: Overdue, free: Array) -> Verdict:
@@ -231,7 +234,7 @@ class Judge:
             return None
         (row,), v_pu = witnesses, case.stretch.block.v_pu[case.at]
         neighbors = np.intersect1d(links[links[:, ::-1] == row], members)
-        apart = len(neighbors) and abs(v_pu[neighbors] - v_pu[row]).min() > self._plant.allowance_pu[row]
+        apart = len(neighbors) and abs(v_pu[neighbors] - v_pu[row]).min() > self._allowance.of(row)
         return witnesses if apart else None
 
     def _not_at_limit(self, case: Overdue, members: Array, behind: Array) -> Verdict:
@@ -284,7 +287,8 @@ class Judge:
 
     def _ramped(self, start: Array, limit: Array, rows: Array, time_s: Array | float) -> Array:
         """The output after a command has run toward its limit at full ramp, through the inverter's lag."""
-        ramp, lag_s = np.maximum(self._plant.ramp_kw_s[rows], 1e-9), max(self._plant.lag_s, 1e-6)
+        ramp, lag_s = np.maximum(self._plant.ramp_kw_s[rows], 1e-9), np.maximum(self._plant.own_lag_s[rows], 1e-6)
+        time_s = time_s - self._plant.delay_ticks[rows] * TICK_S
 
         def endless(since_s: Array | float) -> Array:
             since_s = np.maximum(since_s, 0)

@@ -207,7 +207,7 @@ class Voltage:
                 )
         right = verdict.right is not False
         self._verdicts[verdict.name] += 1
-        where = zone, group, t_s, (tick + 1) / TICKS_PER_S, bus_names, len(buses)
+        where = zone, group, t_s, (tick + 1) / TICKS_PER_S, self._plant.scenario.buses.name[buses], len(buses)
         self._rulings.add(Ruling(verdict.name, right, *where, worst_pu, t_s, verdict.holder))
 
     def _close(self, stretch: Stretch, at: int, ended: Array) -> None:

@@ -31,7 +31,8 @@ def no_common_ratio(corners_pu: Array, margin_pu: float, band_pu: tuple[float, f
 class WhatIf:
     def __init__(self, stretch: Stretch, at: int, rows: Array, buses: Array) -> None:
         self._stretch, self._at, self.rows, self.buses = stretch, at, rows, buses
-        self.plant, self.margin_pu = stretch.plant, NOISE_MULTIPLE * stretch.plant.noise_pu / 2
+        inverters = stretch.plant.scenario.inverters
+        self.plant, self.margin_pu = stretch.plant, (NOISE_MULTIPLE * inverters.noise_pu + inverters.step_pu) / 2
 
     def voltages(self, kw: Array, kvar: Array) -> Array:
         """The buses' voltages once the rows have settled at these commands. Leading axes are batches."""
@@ -39,13 +40,11 @@ class WhatIf:
         commands = np.zeros((2, *kw.shape[:-1], len(plant.kind)), np.float32)
         commands[0][..., self.rows], commands[1][..., self.rows] = kw, kvar
         free = np.zeros(len(plant.kind), bool)
-        free[self.rows] = True
-        p_kw = np.where(
-            free, plant.output_kw(commands[0], commands[1], block.sun_kw[at], block.scale[at]), block.p_kw[at]
-        )
+        free[self.rows] = self._stretch.able[at, self.rows]
+        p_kw, q_kvar = plant.output(commands[0], commands[1], block.sun_kw[at], block.scale[at])
         plant.network.switches = block.switches[at].copy()
         solved = plant.network.voltages(
-            p_kw, np.where(free, commands[1], block.q_kvar[at]), *self._stretch.skies[at][1:]
+            np.where(free, p_kw, block.p_kw[at]), np.where(free, q_kvar, block.q_kvar[at]), *self._stretch.skies[at][1:]
         )
         voltages = self._stretch.voltages
         return solved[..., self.buses] + (voltages.judged_pu[at, self.buses] - voltages.solved_pu[at, self.buses])
@@ -58,7 +57,11 @@ class WhatIf:
         kvar = np.broadcast_to(table.kvar, absorb_kw.shape)[cell]
         corners = (-table.absorb_limit_kw[cell], -table.absorb_kw[cell], 0 * kvar, table.inject_kw[cell])
         kw = np.clip(np.stack([*corners, table.inject_limit_kw[cell]]), -absorb_kw[cell], inject_kw[cell])
-        return kw, np.clip(CORNERS, -1, 1)[:, None] * kvar
+        block, able = self._stretch.block, self._stretch.able[cell]
+        every_kvar = np.zeros((len(CORNERS), len(self.plant.kind)), np.float32)
+        every_kvar[:, self.rows] = np.clip(CORNERS, -1, 1)[:, None] * kvar
+        every_kvar = self.plant.kvar_limits.clip(every_kvar, block.sun_kw[self._at], block.scale[self._at])
+        return kw * able, every_kvar[:, self.rows] * able
 
     @cached_property
     def corners_pu(self) -> Array:

@@ -6,7 +6,8 @@ import numpy as np
 
 from fairvolt.audit.plant import Plant
 from fairvolt.audit.ratios import one_row_if_steady
-from fairvolt.audit.stretch import Sky, Voltages
+from fairvolt.audit.stretch import Sky, Voltages, cut
+from fairvolt.audit.switching import commanded
 from fairvolt.audit.tally import Tally
 from fairvolt.grid.block import Block
 from fairvolt.units import Array
@@ -20,38 +21,52 @@ class Wires:
         self._plant, self._network, self._record = plant, plant.network, record
         self._agreement_pu = _BALANCED_AGREEMENT_PU if plant.scenario.circuit is None else _UNBALANCED_AGREEMENT_PU
         self._last_bare: tuple[Sky, Array, Array, Array] | None = None
-        self._switched_pu = np.zeros(len(plant.scenario.buses), np.float32)  # the sum of the switches' steps
+        # The sums of the steps that switches have made: for their controllers, and in all.
+        self._stepped_pu = np.zeros((2, len(plant.scenario.buses)), np.float32)
 
-    def solve(self, block: Block, skies: list[Sky]) -> Voltages:
+    def solve(self, block: Block, earlier: Block, skies: list[Sky]) -> Voltages:
+        plant, earlier_bare = self._plant, self._last_bare[3] if self._last_bare else None
         switched = np.flatnonzero((block.switches[1:] != block.switches[:-1]).any(axis=1)) + 1
-        solved, bare = np.empty((2, len(block), len(self._plant.scenario.buses)), np.float32)
+        solved, bare = np.empty((2, len(block), len(plant.scenario.buses)), np.float32)
         weather = np.empty_like(bare) if block.switches.size else bare
+        uncontrolled = np.empty_like(bare) if len(plant.switch_rows) else bare
+        by_controller = np.concatenate([commanded(plant, earlier)[-1:], commanded(plant, block)])
         for start, stop in pairwise([0, *switched, len(block)]):
-            ticks, scale = slice(start, stop), one_row_if_steady(block.scale[start:stop] * block.enrolled[start:stop])
-            unswitched_pu = None
-            if self._last_bare and not np.array_equal(self._last_bare[2], block.switches[start]):
-                self._network.switches = self._last_bare[2]
-                unswitched_pu = self._bare(skies[start : start + 1], scale[:1]).reshape(-1)
+            ticks = slice(start, stop)
+            self._note_steps(cut(block, start, start + 1), skies[start], by_controller[start])
             self._network.switches = block.switches[start].copy()
             _, load, source_pu = _stacked(skies[ticks])
             solved[ticks] = self._network.voltages(block.p_kw[ticks], block.q_kvar[ticks], load, source_pu)
-            bare[ticks] = self._bare(skies[ticks], scale)
-            if unswitched_pu is not None:
-                self._switched_pu += bare[start] - unswitched_pu
-            if weather is not bare:
-                weather[ticks] = bare[ticks] - self._switched_pu
-        judged, watched = self._with_recorded(block, solved), self._plant.scenario.buses.watched
+            bare[ticks] = self._bare(cut(block, start, stop), skies[ticks])
+            for less_steps, stepped_pu in zip((uncontrolled, weather), self._stepped_pu, strict=True):
+                if less_steps is not bare:
+                    less_steps[ticks] = bare[ticks] - stepped_pu
+        judged, watched = self._with_recorded(block, solved), plant.scenario.buses.watched
         lowest, highest = (np.where(watched, extreme(axis=0), 1) for extreme in (judged.min, judged.max))
-        return Voltages(solved, judged, bare, weather, lowest, highest)
+        earlier_bare = bare[0] if earlier_bare is None else earlier_bare
+        return Voltages(solved, judged, bare, uncontrolled, weather, earlier_bare, lowest, highest)
 
-    def _bare(self, skies: list[Sky], scale: Array) -> Array:
-        plant, last = self._plant, self._last_bare
-        steady = len(scale) == 1
+    def _note_steps(self, tick: Block, sky: Sky, by_controller: Array) -> None:
+        if self._last_bare is None or np.array_equal(self._last_bare[2], tick.switches[0]):
+            return
+        old, new, bare_pu = self._last_bare[2], tick.switches[0], []
+        for switches in (old, np.where(by_controller, new, old), new):
+            self._network.switches = switches.copy()
+            bare_pu.append(self._bare(tick, [sky]).reshape(-1))
+        self._stepped_pu += np.array(bare_pu[1:]) - bare_pu[0]
+
+    def _bare(self, block: Block, skies: list[Sky]) -> Array:
+        """An inverter that is out of service stays so, as the switches stay where they are."""
+        plant, last, in_service = self._plant, self._last_bare, not block.service.any()
+        scale = one_row_if_steady(block.scale * plant.connected(block.enrolled) * (block.service == 0))
+        steady = len(scale) == 1 and in_service
         if last and steady and np.array_equal(scale[0], last[1]) and np.array_equal(self._network.switches, last[2]):  # noqa: SIM102
             if all(new is old for sky in skies for new, old in zip(sky, last[0], strict=True)):
                 return last[3]
         sun, load, source_pu = _stacked(skies)
-        kw = np.minimum(sun.astype(np.float32) * plant.kw, plant.kva) * (scale * plant.is_solar)
+        kw = np.minimum(plant.scenario.devices.sun_kw(sun).astype(np.float32), plant.kva) * scale
+        if not in_service:
+            kw = kw + block.p_kw * (plant.is_solar & (block.service != 0))
         if len(skies) > 2 and _straight(kw, 1e-5) and _straight(load, 1e-9) and _straight(source_pu, 1e-9):
             # Voltage is linear in the weather, or within a second as good as linear.
             ends = [values[[0, -1]] if values.ndim > 1 else values for values in (kw, 0 * kw, load, source_pu)]
@@ -59,7 +74,7 @@ class Wires:
             bare = first + np.linspace(0, 1, len(skies), dtype=np.float32)[:, None] * (final - first)
         else:
             bare = self._network.voltages(kw, np.zeros_like(kw), load, source_pu)
-        self._last_bare = skies[-1], scale[-1], self._network.switches, bare.reshape(-1, bare.shape[-1])[-1]
+        self._last_bare = skies[-1], scale[-1], self._network.switches, bare[-1]
         return bare
 
     def _with_recorded(self, block: Block, solved: Array) -> Array:

@@ -1,0 +1,53 @@
+"""Each member's account: what control cost it, how long its voltage was out of band, and its trips."""
+
+import numpy as np
+
+from fairvolt.audit.plant import Plant
+from fairvolt.audit.stretch import Stretch
+from fairvolt.grid.trips import Service
+from fairvolt.units import TICK_S, Array
+
+_TICK_H = TICK_S / 3600
+_SUMS = ("sun_kwh", "curtailed_kwh", "tripped_kwh", "kvarh", "battery_kwh", "out_of_band_s", "driven_in_vain_s")
+
+
+class Accounts:
+    def __init__(self, plant: Plant) -> None:
+        self._plant = plant
+        self._sums = {name: np.zeros(len(plant.kind)) for name in _SUMS}
+        self._trips, self._trips_by_control = np.zeros((2, len(plant.kind)), int)
+
+    def feed(self, stretch: Stretch) -> None:
+        plant, block, sums = self._plant, stretch.block, self._sums
+        sun_kw = block.sun_kw * plant.connected(block.enrolled)
+        lost_kw = (sun_kw - block.p_kw) * plant.is_solar
+        if block.service.any():
+            sums["tripped_kwh"] += (lost_kw * (block.service != Service.IN_SERVICE)).sum(axis=0) * _TICK_H
+            lost_kw *= block.service == Service.IN_SERVICE
+            self._count_trips(stretch)
+        sums["sun_kwh"] += sun_kw.sum(axis=0) * _TICK_H
+        sums["curtailed_kwh"] += lost_kw.sum(axis=0) * _TICK_H
+        sums["kvarh"] += abs(block.q_kvar).sum(axis=0) * _TICK_H
+        sums["battery_kwh"] += abs(block.p_kw).sum(axis=0) * plant.is_battery * _TICK_H
+        if block.v_pu.min(initial=1) < plant.low_pu or block.v_pu.max(initial=1) > plant.high_pu:
+            sums["out_of_band_s"] += np.count_nonzero(plant.side_of(block.v_pu), axis=0) * TICK_S
+        if not plant.obeys.all():
+            sums["driven_in_vain_s"] += np.count_nonzero(block.cmd_kvar, axis=0) * ~plant.obeys * TICK_S
+
+    def columns(self) -> dict[str, Array]:
+        """A value for each of the region's devices."""
+        cycles = self._sums["battery_kwh"] / np.maximum(2 * self._plant.kwh, 1e-9)
+        columns = self._sums | {
+            "battery_cycles": cycles,
+            "trips": self._trips,
+            "trips_by_control": self._trips_by_control,
+        }
+        return {name: column.copy() for name, column in columns.items()}
+
+    def _count_trips(self, stretch: Stretch) -> None:
+        """A trip is control's doing if the inverter would have been under its setting with every inverter neutral."""
+        tripped = (stretch.block.service == Service.TRIPPED) & (stretch.before("service") != Service.TRIPPED)
+        if tripped.any():
+            self._trips += tripped.sum(axis=0)
+            bare_pu = self._plant.network.at_devices(stretch.bare_before_pu)
+            self._trips_by_control += (tripped & (bare_pu <= self._plant.scenario.inverters.trip_pu)).sum(axis=0)

@@ -1,0 +1,122 @@
+"""Promise 5's second half: in steady weather a silent device's ratio stays within 0.05, from 20 s on."""
+
+import numpy as np
+
+from fairvolt.audit.plant import Plant
+from fairvolt.audit.ratios import table_kw
+from fairvolt.audit.stretch import Stretch
+from fairvolt.audit.tally import Tally
+from fairvolt.units import TICKS_PER_S, Array
+
+_STEADY_PU, _STEADY_S = 0.001, 60
+_SETTLE_TICKS = 20 * TICKS_PER_S
+_SWING = 0.05
+_RATIO_PER_PU = 200  # what it takes to hold a bus at the band's edge, if a ratio of 1 moves it by 0.005 pu
+_WINDOW_TICKS = 300 * TICKS_PER_S  # over longer, falling charge would move a sound controller by a swing
+_SUN_STEP = 0.01  # of kw; the lag then shows as a change in the share that is curtailed
+_LEAST_SEGMENT = 0.05  # of kw: a narrower part of the table would turn watts into swings
+
+
+class _Excursions:
+    """The greatest rise and the greatest fall of each column, since it was last reset."""
+
+    def __init__(self, *shape: int) -> None:
+        self._least, self._most, self.rise, self.fall = np.zeros((4, *shape), np.float32)
+
+    def reset(self, rows: Array) -> None:
+        self._least[..., rows], self._most[..., rows], self.rise[..., rows], self.fall[..., rows] = (
+            np.inf,
+            -np.inf,
+            0,
+            0,
+        )
+
+    def feed(self, rows: Array, values: Array) -> None:
+        least = np.minimum(self._least[..., rows], np.minimum.accumulate(values))
+        most = np.maximum(self._most[..., rows], np.maximum.accumulate(values))
+        self._least[..., rows], self._most[..., rows] = least[-1], most[-1]
+        self.rise[..., rows] = np.maximum(self.rise[..., rows], (values - least).max(axis=0))
+        self.fall[..., rows] = np.maximum(self.fall[..., rows], (most - values).max(axis=0))
+
+
+class Swings:
+    """A ratio may follow what the weather and the devices that are not being watched do to its voltage, no more."""
+
+    def __init__(self, plant: Plant, tally: Tally) -> None:
+        self._plant, self._tally = plant, tally
+        count = len(plant.kind)
+        self._steady_since, self._watched_since = np.zeros((2, count), int)
+        self._bare_pu = np.full((2, _STEADY_S, count), np.nan, np.float32)  # least and most, by second
+        self._watching, self._faulty = np.zeros((2, count), bool)
+        self._ratio, self._outside = _Excursions(2, count), _Excursions(count)
+        self._by_others_pu = np.zeros(count)
+
+    def feed(self, stretch: Stretch) -> None:
+        plant, silent, faulty = self._plant, stretch.silent.all(axis=0), stretch.standing.faulty
+        disturbed, self._faulty = ~silent | (faulty != self._faulty), faulty
+        if not silent.any():
+            self._steady_since[:], self._watching[:] = stretch.ticks[-1] + 1, False
+            return
+        bare_pu = plant.network.at_devices(stretch.voltages.bare_pu)
+        self._steady_since[disturbed | self._disturbed(stretch, bare_pu)] = stretch.ticks[-1] + 1
+        watching = self._steady_since + plant.delay_ticks <= stretch.first_tick - _SETTLE_TICKS
+        new = watching & (~self._watching | (self._watched_since <= stretch.first_tick - _WINDOW_TICKS))
+        self._watching, self._watched_since[new], self._by_others_pu[new] = watching, stretch.first_tick, 0
+        rows = np.flatnonzero(watching)
+        if not len(rows):
+            return
+        self._ratio.reset(new)
+        self._outside.reset(new)
+        earlier_pu = self._by_others_pu[rows]
+        self._by_others_pu += self._moved_by_others_pu(stretch)
+        self._outside.feed(rows, bare_pu[:, rows] + np.linspace(earlier_pu, self._by_others_pu[rows], len(stretch)))
+        self._ratio.feed(rows, _ratios(stretch)[..., rows] if stretch.active.any() else np.zeros((1, 2, len(rows))))
+        rise, fall = self._ratio.rise[:, rows].max(axis=0), self._ratio.fall[:, rows].max(axis=0)
+        wrong = rise >= _SWING + _RATIO_PER_PU * self._outside.fall[rows]
+        wrong |= fall >= _SWING + _RATIO_PER_PU * self._outside.rise[rows]
+        self._tally.flag(
+            "oscillates",
+            wrong[None],
+            plant.scenario,
+            stretch.ticks[-1],
+            lambda _, d: f"in steady weather its ratio rose by {rise[d]:.3f} and fell by {fall[d]:.3f}",
+            rows,
+        )
+        self._watching[rows[wrong]] = False
+
+    def _disturbed(self, stretch: Stretch, bare_pu: Array) -> Array:
+        """The weather is not steady, or the device's own sun, rating or charge limit has moved it."""
+        plant, block, earlier, ring = self._plant, stretch.block, stretch.earlier, self._bare_pu
+        slot = stretch.first_tick // TICKS_PER_S % _STEADY_S
+        ring[..., self._steady_since >= stretch.first_tick] = np.nan
+        if stretch.first_tick % TICKS_PER_S == 0:
+            ring[:, slot] = np.nan
+        ring[:, slot] = np.fmin(ring[0, slot], bare_pu.min(axis=0)), np.fmax(ring[1, slot], bare_pu.max(axis=0))
+        disturbed = np.fmax.reduce(ring[1]) - np.fmin.reduce(ring[0]) >= _STEADY_PU
+        disturbed |= abs(plant.network.at_devices(stretch.bare_before_pu[0]) - bare_pu[0]) >= _STEADY_PU
+        disturbed |= abs(block.sun_kw[-1] - earlier.sun_kw[-1]) > _SUN_STEP * plant.kw
+        disturbed |= stretch.changed("scale") | ~stretch.able.all(axis=0)
+        disturbed |= np.maximum(stretch.standing.asked_at, stretch.standing.back_at) >= stretch.first_tick
+        if stretch.active.any():
+            absorb_kw, inject_kw = stretch.outputs.stoppable_kw
+            kw, tapering = block.p_kw[-1], abs(block.p_kw[-1] - earlier.p_kw[-1]) > 10 * plant.rounding_kw
+            disturbed |= tapering & plant.is_battery & ((kw > inject_kw[-1]) | (kw < -absorb_kw[-1]))
+        return disturbed
+
+    def _moved_by_others_pu(self, stretch: Stretch) -> Array | float:
+        plant, others = self._plant, ~self._watching
+        kw = (stretch.outputs.kw[1][-1] - table_kw(plant, stretch.earlier)[1][-1]) * others
+        kvar = (stretch.block.q_kvar[-1] - stretch.earlier.q_kvar[-1]) * others
+        return plant.network.at_devices(plant.network.response(kw, kvar)) if kw.any() or kvar.any() else 0.0
+
+
+def _ratios(stretch: Stretch) -> Array:
+    """(ticks, 2, devices): the ratio by kvar and reserve, and by a battery's kW. Both are smooth off the table too."""
+    table, kw = stretch.outputs.table, stretch.outputs.kw[1]
+    head_kw = np.where(kw > 0, table.inject_kw, table.absorb_kw)
+    limit_kw = np.where(kw > 0, table.inject_limit_kw, table.absorb_limit_kw)
+    least_kw = _LEAST_SEGMENT * stretch.plant.kw * stretch.scale + np.float32(1e-6)
+    within_kw = np.clip(kw, -head_kw, head_kw)
+    reserve = (kw - within_kw) / np.maximum(limit_kw - head_kw, least_kw)
+    by_kvar = stretch.block.q_kvar / np.maximum(table.kvar, np.float32(1e-6))
+    return np.stack([by_kvar + reserve, within_kw / np.maximum(head_kw, least_kw)], axis=1)

@@ -1,0 +1,73 @@
+"""Member regulators and capacitors: when a controller has them, and promise 1 for the steps that it makes."""
+
+import numpy as np
+
+from fairvolt.audit.plant import SILENT_TICKS, Plant
+from fairvolt.audit.roster import NEVER
+from fairvolt.audit.tally import Breach, Tally
+from fairvolt.grid.block import Block
+from fairvolt.grid.unbalanced.circuit import Circuit
+from fairvolt.units import COMMAND_LIFE_TICKS, TICKS_PER_S, Array
+
+
+def commanded(plant: Plant, block: Block) -> Array:
+    """(ticks, switches): whether each is a member whose command lives and whose controller hears."""
+    rows = plant.switch_rows
+    if not len(rows):
+        return np.zeros(block.switches.shape, bool)
+    lives = block.enrolled[:, rows] & (block.command_age_ticks[:, rows] <= COMMAND_LIFE_TICKS)
+    return lives & (block.silent_ticks[:, rows] < SILENT_TICKS)
+
+
+class Switching:
+    def __init__(self, plant: Plant, safety: Tally, record: Tally) -> None:
+        self._plant, self._safety, self._record = plant, safety, record
+        self._range = np.zeros((2, 0), int)
+        if plant.scenario.circuit is not None:
+            circuit = Circuit.from_arrays(plant.scenario.circuit)
+            self._range = circuit.switch_range.T
+            # A regulator waits after any step. A capacitor must discharge before it closes again.
+            self._after_step_s, self._after_opening_s = np.zeros((2, len(circuit.switch_name)))
+            self._after_step_s[circuit.regulators["switch"]] = circuit.regulators["tap_delay_s"]
+            self._after_opening_s[circuit.capacitors["switch"]] = circuit.capacitors["dead_s"]
+        self._stepped_at, self._opened_at = np.full((2, self._range.shape[1]), -NEVER)
+
+    def in_range(self, block: Block) -> Array:
+        """The positions, with any that does not exist flagged and put at the end of its range."""
+        positions = np.clip(block.switches, *self._range).astype(block.switches.dtype)
+        for at, switch in np.argwhere(positions != block.switches)[:1]:
+            tally = self._safety if len(self._plant.switch_rows) else self._record
+            self._flag(tally, "tap range", block.first_tick + at, switch, f"it is at {block.switches[at, switch]}")
+        return positions
+
+    def feed(self, block: Block, earlier: Block) -> None:
+        if not len(self._plant.switch_rows):
+            return
+        steps = np.diff(block.switches, axis=0, prepend=earlier.switches[-1:])
+        if not steps.any():
+            return
+        by_controller = np.concatenate([commanded(self._plant, earlier)[-1:], commanded(self._plant, block)])
+        for at, switch in np.argwhere(steps).tolist():
+            tick, step = block.first_tick + at, int(steps[at, switch])
+            if by_controller[at, switch]:
+                self._safety.exercised = True
+                self._check(tick, switch, step)
+            self._stepped_at[switch] = tick
+            if step < 0:
+                self._opened_at[switch] = tick
+
+    def _check(self, tick: int, switch: int, step: int) -> None:
+        still_s, open_s = ((tick - since[switch]) / TICKS_PER_S for since in (self._stepped_at, self._opened_at))
+        if abs(step) > 1:
+            self._flag(self._safety, "several steps at once", tick, switch, f"it moved by {step}")
+        if still_s < self._after_step_s[switch] - 1e-6:
+            detail = f"it stepped again after {still_s} s, and needs {self._after_step_s[switch]:g}"
+            self._flag(self._safety, "step too soon", tick, switch, detail)
+        if step > 0 and open_s < self._after_opening_s[switch] - 1e-6:
+            detail = f"it closed {open_s} s after opening, and needs {self._after_opening_s[switch]:g}"
+            self._flag(self._safety, "closed before discharge", tick, switch, detail)
+
+    def _flag(self, tally: Tally, rule: str, tick: int, switch: int, detail: str) -> None:
+        assert self._plant.scenario.circuit is not None
+        name = str(self._plant.scenario.circuit["switch_name"][switch])
+        tally.add(Breach(rule, int(tick) / TICKS_PER_S, detail, devices=(name,)))
