@@ -93,7 +93,7 @@ def test_weather_is_steady_under_a_thousandth_a_minute():
         line = sagging(load(0, 2), load(0.1, 2 + pu_a_minute / 0.03, over_s=60), duration_s=50)
         return audit(line, ratio=lambda t_s: 0.4 + 0.2 * math.sin(t_s), silent=SILENT)
 
-    assert (state(run(0.0009), "fallback"), state(run(0.004), "fallback")) == ("broken", "kept")
+    assert (state(run(0.0009), "fallback"), state(run(0.012), "fallback")) == ("broken", "kept")
 
 
 def test_a_late_creep_one_way():

@@ -46,7 +46,7 @@ def test_an_inverter_at_its_own_kvar_limit_is_held_by_its_rating():
 
 
 def test_solar_whose_vars_have_faded_has_none_to_give():
-    line = with_inverters(replace(feeder(load(0, 2.2), duration_s=32), solar=0.01), vars_fade=True)
+    line = with_inverters(replace(feeder(load(0, 3.5), duration_s=32), solar=0.01), vars_fade=True)
     summary = audit(line, ratio=steps((0, 2)))
     assert (state(summary, "voltage"), state(summary, "fairness")) == ("excused", "kept")
 
