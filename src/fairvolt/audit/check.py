@@ -73,7 +73,7 @@ def _hosts(record: Record) -> Array:
         return recorded
     hosts, count = np.full(len(record.scenario.devices), -1), record.info.get("hosts")
     if isinstance(count, int) and any(event.kind == "kill" or loses_disks(event) for event in record.scenario.events):
-        placed = first_placement.place(load_scenario(record.folder / layout.SCENARIO), count)
+        placed = first_placement.place(load_scenario(record.folder / layout.SCENARIO, any_units=True), count)
         hosts[: len(placed)] = placed
     return hosts
 
