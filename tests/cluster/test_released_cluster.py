@@ -1,0 +1,80 @@
+"""A cluster's folder, its hosts' databases, and datagrams, as commit 870f34c wrote them."""
+
+import json
+import shutil
+from functools import reduce
+from operator import getitem
+from pathlib import Path
+
+import numpy as np
+import pytest
+from real_cluster import fairvolt, logged, started, until
+
+from fairvolt.control.rules import find_rule
+from fairvolt.host.routes import LETTER
+from fairvolt.host.share import read_share
+from fairvolt.host.store_file import read_store
+from fairvolt.signals import MEASUREMENT
+from fairvolt.wire.addresses import loopback_addresses
+from fairvolt.wire.answers import ANSWER
+from fairvolt.wire.datagram import Datagram, Kind, Seal
+from fairvolt.wire.folder import ClusterFolder
+
+SAMPLES = Path(__file__).with_name("written_by_870f34c")
+DATAGRAMS = json.loads((SAMPLES / "datagrams.json").read_text())
+
+
+@pytest.fixture
+def folder(tmp_path):
+    folder = ClusterFolder(shutil.copytree(SAMPLES / "cluster", tmp_path / "cluster"))
+    folder.make_secrets()
+    folder.addresses_path.write_text(loopback_addresses(3, 1).text())
+    return folder
+
+
+def test_a_share_opens_with_every_setting_and_event(folder):
+    share = read_share(folder.share_path(0))
+    with np.load(folder.share_path(0)) as saved:
+        for name in saved["settings"].dtype.names:
+            np.testing.assert_array_equal(share.fleet.settings[name], saved["settings"][name])
+    assert share.fleet.settings["band_pu"][0] == pytest.approx([0.95, 1.05])
+    assert [(fault.tick, fault.kind, fault.disk) for fault in share.faults] == [(5000, "crash", "old")]
+    assert [(event.kind, event.fields["one_way"]) for event in share.radio_events] == [("partition", True)]
+
+
+def test_each_hosts_database_is_whole(folder):
+    for host in range(3):
+        entries, whole = read_store(folder.data_path("host", host) / "records.sqlite")
+        assert whole
+        assert {(entry.device, entry.version) for entry in entries} == {(0, 1001), (1, 1001)}
+
+
+def test_the_cluster_goes_on_where_it_was_stopped(folder, tmp_path):
+    retired, halved = list(folder.placement())[:2]
+
+    def status(name):
+        return json.loads(fairvolt("status", "--cluster", folder.path, "--json", name).stdout)
+
+    with started() as start:
+        for host in range(3):
+            start(tmp_path / "hosts.log", "host", folder.path, "--index", host)
+        start(tmp_path / "grid.log", "grid", folder.path, "--out", tmp_path / "out", "--wait-s", 600)
+        until(lambda: len(logged(tmp_path / "hosts.log", "stepping")) >= 3)
+        until(lambda: status(retired)["state"] == "retired")
+        assert fairvolt("set-capacity", halved, "--scale", 0.5, "--cluster", folder.path).returncode == 0
+        assert (status(halved)["scale"], status(halved)["epoch"]) == (0.25, 2)
+    assert not logged(tmp_path / "hosts.log", "store_damaged")
+
+
+@pytest.mark.parametrize("name", DATAGRAMS)
+def test_a_datagram_reads_and_is_written_as_it_was(name):
+    kind, *rule = name.split()
+    row_type = {"MEASUREMENTS": MEASUREMENT, "ANSWERS": ANSWER, "MAIL": LETTER}.get(kind)
+    seal, data = Seal(bytes(range(32))), bytes.fromhex(DATAGRAMS[name]["hex"])
+    (datagram,) = seal.open(data, len(data))
+    assert datagram == Datagram(Kind[kind], 1, 2, 3, 4, 2, 5, datagram.rows)
+    assert seal.close(datagram) == [data]
+    rows = np.frombuffer(datagram.rows, row_type or find_rule(*rule).frame_type())
+    assert len(rows) == 2
+    for path, value in DATAGRAMS[name]["values"].items():
+        assert (reduce(getitem, path.split("."), rows) == value).all(), path
