@@ -39,7 +39,7 @@ def test_rest_is_where_time_would_take_the_taps_and_disturbs_nothing(imported):
 
 def test_a_capacitor_that_overshoots_its_own_band_hunts(imported):
     scenario = imported(REGULATED + HUNTING_BANK).scenario
-    assert build_network(scenario).at_rest(*case(scenario, 1)).hunts
+    assert 1 in build_network(scenario).at_rest(*case(scenario, 1)).hunts
 
 
 @pytest.mark.parametrize("compensation", ["", "ctprim=100 r=3 x=6"])

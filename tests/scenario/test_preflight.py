@@ -4,7 +4,8 @@ import pytest
 from scenario_folders import edited, load, write_folder
 
 from fairvolt.cli import main
-from fairvolt.commissioning.preflight import checks as found
+from fairvolt.commissioning.preflight import concern as found
+from fairvolt.commissioning.preflight.airtime import airtime
 from fairvolt.commissioning.preflight.checks import preflight, warn
 from fairvolt.scenario.load import load_scenario
 
@@ -117,3 +118,27 @@ def test_validate_exit_codes(tmp_path, capsys):
     assert len(capsys.readouterr().err.splitlines()) == 2
     assert main(["validate", "short:1140"]) == 0
     assert main(["validate", "short:1140", "--strict"]) == 1
+
+
+def test_the_band_is_the_scenarios(tmp_path):
+    buses, devices = bus("a", "grid", 72), solar("d", "a", 25)
+    assert not concerns(tmp_path, buses, devices, f"band_pu = [0.9, 1.1]\n{STEP}")
+    assert found.CAPACITY in concerns(tmp_path, bus("a", "grid", 40), devices, f"band_pu = [0.98, 1.1]\n{STEP}")
+
+
+def test_members_who_do_not_take_part_lend_no_capacity(tmp_path):
+    files = {"devices.csv": DEVICES.strip() + ",takes_part\nd,a,solar,,30,0,,,,,100,yes\ne,a,solar,,30,0,,,,,100,no\n"}
+    assert list(concerns(tmp_path, bus("a", "grid", 72), "", **files)) == [found.CAPACITY]
+
+
+def test_airtime_is_counted_where_most_radios_are_in_range(tmp_path, capsys):
+    (buses, devices, toml), links = chain(5, 100, 20, 0)
+    write_folder(
+        tmp_path, {"buses.csv": BUSES + buses, "devices.csv": DEVICES + devices, "scenario.toml": toml} | links
+    )
+    assert airtime(load_scenario(tmp_path), 48, 60).share == pytest.approx(3 * 2 * 800 / 48_000)
+    assert main(["validate", str(tmp_path), "--strict", "--kbit-s", "250"]) == 0
+    assert "3 radios" in capsys.readouterr().out
+    assert main(["validate", str(tmp_path), "--strict", "--kbit-s", "5"]) == 1
+    assert "warning: busy radio: device 'd1'" in capsys.readouterr().out
+    assert main(["validate", str(tmp_path), "--kbit-s", "250000"]) == 2

@@ -1,6 +1,10 @@
 """fairvolt validate"""
 
 import argparse
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from fairvolt.scenario.model import Scenario
 
 _SHOWN_OF_A_TOPIC = 5
 
@@ -11,21 +15,52 @@ def configure(parser: argparse.ArgumentParser) -> None:
         "--all", action="store_true", help=f"every warning, not the worst {_SHOWN_OF_A_TOPIC} of a kind"
     )
     parser.add_argument("--strict", action="store_true", help="exit with 1 if there is a warning")
+    parser.add_argument("--kbit-s", type=float, metavar="RATE", help="the radios' bit rate, to work out their airtime")
 
 
 def main(args: argparse.Namespace) -> int:
+    from fairvolt.commissioning.preflight.airtime import airtime
     from fairvolt.commissioning.preflight.checks import describe, preflight
+    from fairvolt.commissioning.preflight.concern import SETTING
+    from fairvolt.control.rules import DEFAULT_RULE, find_rule
     from fairvolt.scenario.load import load_scenario
     from fairvolt.units import KINDS
 
     scenario = load_scenario(args.scenario)
+    air = None if args.kbit_s is None else airtime(scenario, args.kbit_s, find_rule(DEFAULT_RULE).frame_type().itemsize)
     concerns = preflight(scenario)
     kinds = ", ".join(f"{(scenario.devices.kind == kind).sum():,} {name}" for kind, name in enumerate(KINDS))
     print(f"{scenario.name}: valid, {scenario.duration_s:g} s long")
     print(f"  devices {len(scenario.devices):,} ({kinds}), zones {len(scenario.zones):,}")
     print(f"  buses {len(scenario.buses):,}, radio links {len(scenario.links):,}, events {len(scenario.events):,}")
+    if air:
+        print(f"  {air}")
+        concerns += air.concerns()
     for line in describe(concerns, len(concerns) if args.all else _SHOWN_OF_A_TOPIC):
         print(f"warning: {line}")
     if not concerns:
         print("no warnings")
+    if any(concern.topic == SETTING for concern in concerns):
+        _print_advice(scenario)
     return int(args.strict and bool(concerns))
+
+
+def _print_advice(scenario: "Scenario") -> None:
+    from fairvolt.audit.plant import Plant
+    from fairvolt.commissioning.preflight.advice import advise
+    from fairvolt.commissioning.preflight.held import AtRest
+
+    advice = advise(AtRest(Plant(scenario)))
+    if advice is None:
+        print("\nNo change of the source, the set-points or the capacitors was found to do better.")
+        return
+    spare_pu = advice.after.spare_pu
+    if advice.after.holds:
+        print(
+            f"\nWith these lines in scenario.toml the fleet can hold every customer, with {spare_pu:.3f} pu to spare:"
+        )
+    else:
+        left = f"a customer {-spare_pu:.3f} pu out of band" if spare_pu < 0 else "too little to spare"
+        left = "switches that never rest" if advice.after.hunts else left
+        print(f"\nNo settings were found that hold every customer. These do best, and can leave {left}:")
+    print("", *advice.lines(), sep="\n")

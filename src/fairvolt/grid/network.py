@@ -11,7 +11,7 @@ class Rest(NamedTuple):
 
     v_pu: Array  # each bus's voltage there
     switches: Array
-    hunts: bool = False  # they never rest, and were left where they first repeated themselves
+    hunts: tuple[int, ...] = ()  # switches that never rest; all were left where they first repeated themselves
 
 
 class Network(Protocol):

@@ -3,21 +3,32 @@
 import sys
 from collections import Counter
 from collections.abc import Iterator
-from dataclasses import dataclass, replace
+from dataclasses import replace
 
 import numpy as np
 
 from fairvolt.audit.groups import DEADLINE_TICKS, Grouping, Groups, Partition
-from fairvolt.audit.plant import HIGH_PU, LOW_PU, Plant
+from fairvolt.audit.plant import Plant
 from fairvolt.audit.whatif import CORNERS, no_common_ratio
-from fairvolt.commissioning.preflight.weather import Strain, hardest_moments
+from fairvolt.commissioning.preflight.concern import (
+    CAPACITY,
+    CONFLICT,
+    DOUBTFUL_UNIT,
+    IDLE_EVENT,
+    ISLANDS,
+    SETTING,
+    SLOW_INVERTERS,
+    SLOW_RADIO,
+    TOPICS,
+    UNSEEN,
+    Concern,
+)
+from fairvolt.commissioning.preflight.weather import Strain, hardest_moments, will_take_part
+from fairvolt.grid import hardware
 from fairvolt.scenario.model import Scenario
+from fairvolt.scenario.plausibility import doubts
 from fairvolt.scenario.problems import quoted
-from fairvolt.units import KVAR_SHARE, TICK_S, Array
-
-CAPACITY, CONFLICT, UNSEEN = "too little capacity", "high and low together", "unseen bus"
-SLOW_RADIO, SLOW_INVERTERS, ISLANDS, IDLE_EVENT = "slow radio", "slow inverters", "radio islands", "idle event"
-TOPICS = (CAPACITY, CONFLICT, SLOW_RADIO, SLOW_INVERTERS, UNSEEN, ISLANDS, IDLE_EVENT)
+from fairvolt.units import KVAR_SHARE, SWITCH, TICK_S, Array
 
 _VOLTAGE_DEADLINE_S = DEADLINE_TICKS * TICK_S
 _FAIRNESS_DEADLINE_S = 30
@@ -27,21 +38,15 @@ _MOST_GROUPS_TRIED_ALONE = 12
 _MOST_RADIO_CHANGES = 3
 
 
-@dataclass(frozen=True)
-class Concern:
-    topic: str
-    about: str  # a zone or an event
-    text: str
-    severity: float = 0.0  # ranks the concerns of one topic
-    bus: str | None = None
-
-    def __str__(self) -> str:
-        return f"{self.topic}: {self.about}: {self.text}"
-
-
 def preflight(scenario: Scenario) -> list[Concern]:
     """The worst concern of each topic in each zone, by topic and then worst first."""
-    found = [*_idle_events(scenario), *_Study(scenario).concerns()]
+    plant = Plant(scenario)
+    found = [Concern(DOUBTFUL_UNIT, *doubt) for doubt in doubts(scenario)]
+    found += [*_idle_events(scenario), *_Study(plant).concerns()]
+    if scenario.circuit is not None:
+        from fairvolt.commissioning.preflight.held import AtRest  # loads the compiled power flow
+
+        found += AtRest(plant).concerns()
     found.sort(key=lambda concern: (TOPICS.index(concern.topic), -concern.severity))
     worst: dict[tuple[str, str, str | None], Concern] = {}
     for concern in found:
@@ -63,7 +68,8 @@ def describe(concerns: list[Concern], most_of_a_topic: int) -> Iterator[str]:
 def warn(scenario: Scenario) -> None:
     """Before a run: a line on stderr for the worst concern of each topic."""
     for line in describe(preflight(scenario), 1):
-        print(f"warning: {line}", file=sys.stderr)
+        advice = "; `fairvolt validate` looks for settings that work" * line.startswith(SETTING)
+        print(f"warning: {line}{advice}", file=sys.stderr)
 
 
 def _idle_events(scenario: Scenario) -> Iterator[Concern]:
@@ -78,8 +84,9 @@ def _idle_events(scenario: Scenario) -> Iterator[Concern]:
 class _Study:
     """Judges the whole fleet, enrolled and running, on its radio mesh with no cut in it."""
 
-    def __init__(self, scenario: Scenario) -> None:
-        self._scenario, self._plant = scenario, Plant(scenario)
+    def __init__(self, plant: Plant) -> None:
+        scenario = self._scenario = plant.scenario
+        self._plant = plant
         self._groups = self._groups_at(0)
         # Buses with no device on their wires form one more set, which has no group.
         group = np.where(self._groups.of_bus < 0, len(self._groups), self._groups.of_bus)
@@ -101,7 +108,7 @@ class _Study:
         scenario = self._scenario
         changes = tuple(replace(e, at_s=0) for e in scenario.events if e.kind == "radio" and e.tick <= tick)
         uncut = replace(scenario, events=changes, radio=replace(scenario.radio, churn_per_min=0))
-        return Grouping(uncut).at(0, np.ones(len(scenario.devices), bool))
+        return Grouping(uncut).at(0, will_take_part(scenario) & (scenario.devices.kind != SWITCH))
 
     def _zone(self, groups: Groups, group: int) -> str:
         return f"zone {quoted(groups.title(group)[0])}"
@@ -124,25 +131,25 @@ class _Study:
         for number in strain.groups:
             group, buses = int(self._group_of_set[number]), self._sets.rows(number)
             low, high = buses[strain.bare_pu[buses].argmin()], buses[strain.bare_pu[buses].argmax()]
-            out = [(side, bus) for side, bus in ((1, low), (-1, high)) if _beyond(strain.bare_pu[bus], side) > 0]
+            out = [(side, bus) for side, bus in ((1, low), (-1, high)) if self._beyond(strain.bare_pu[bus], side) > 0]
             if group == len(self._groups):
                 for side, bus in out:
                     text = f"{when}, {self._reading(bus, strain.bare_pu)}, and there is no device on its wires"
-                    yield self._concern(CAPACITY, "no zone", text, _beyond(strain.bare_pu[bus], side), bus)
+                    yield self._concern(CAPACITY, "no zone", text, self._beyond(strain.bare_pu[bus], side), bus)
                 continue
             zone, tries = self._zone(self._groups, group), [together[:, buses]]
-            if not ((tries[0] >= LOW_PU) & (tries[0] <= HIGH_PU)).all(axis=1).any():
+            if not (self._plant.side_of(tries[0]) == 0).all(axis=1).any():
                 tries += self._alone(strain, group, buses)
             for side, bus in out:
                 yield from self._unseen(strain, group, side, bus, when)
                 best_pu = side * np.max([side * corners for corners in tries], axis=(0, 1))
                 worst = (side * best_pu).argmin()
-                if _beyond(best_pu[worst], side) > 0:
+                if self._beyond(best_pu[worst], side) > 0:
                     yield self._short(strain, zone, side, buses[worst], best_pu[worst], when)
                     yield from self._far_from_limit(group, zone, buses[worst])
                 elif strain.sudden[number]:
                     able[group] = side, bus
-            if all(no_common_ratio(corners, 0.0) for corners in tries):
+            if all(no_common_ratio(corners, 0.0, self._scenario.band_pu) for corners in tries):
                 text = f"{when}, {self._reading(low, strain.bare_pu)} and {self._reading(high, strain.bare_pu)} "
                 text += "without control, and no common ratio suits both; split the zone between them"
                 yield self._concern(CONFLICT, zone, text, strain.bare_pu[high] - strain.bare_pu[low], low)
@@ -158,11 +165,11 @@ class _Study:
         text = f"{when}, {self._reading(bus, strain.bare_pu)}, and {best_pu:.3f} with every device at its limit"
         gained_pu = side * (best_pu - strain.bare_pu[bus])
         if gained_pu > 1e-4:
-            multiple = np.ceil(10 * _beyond(strain.bare_pu[bus], side) / gained_pu) / 10
+            multiple = np.ceil(10 * self._beyond(strain.bare_pu[bus], side) / gained_pu) / 10
             text += f"; it takes about {multiple:g} times the capacity"
         if len(self._plant.network.switches):
             text += " (regulators and capacitors as they start)"
-        return self._concern(CAPACITY, zone, text, _beyond(best_pu, side), bus)
+        return self._concern(CAPACITY, zone, text, self._beyond(best_pu, side), bus)
 
     def _unseen(self, strain: Strain, group: int, side: int, bus: int, when: str) -> Iterator[Concern]:
         seen_pu = self._plant.network.at_devices(strain.bare_pu)[self._groups.rows(group)]
@@ -190,7 +197,7 @@ class _Study:
         v_pu = strain.moment.voltages(CORNERS[-1] * sides[groups.label] * reached)
         for group, (side, bus) in able.items():
             heard = reached[groups.rows(group)]
-            if not heard.all() and _beyond(v_pu[bus], side) > 0:
+            if not heard.all() and self._beyond(v_pu[bus], side) > 0:
                 text = f"{when}, {self._reading(bus, strain.bare_pu)}; only {heard.sum()} of {len(heard)} devices can "
                 text += f"hear of it in {_VOLTAGE_DEADLINE_S:g} s, and they bring it to {v_pu[bus]:.3f} at best"
                 yield self._concern(SLOW_RADIO, self._zone(groups, group), text, groups.crossing_s[group], bus)
@@ -213,7 +220,10 @@ class _Study:
                 )
                 text += f"is due in {_FAIRNESS_DEADLINE_S} s; split the zone or add long links"
                 yield Concern(SLOW_RADIO, self._zone(groups, group), text, groups.crossing_s[group])
-        arrival_s = KVAR_SHARE * plant.kva / np.maximum(plant.ramp_kw_s, 1e-6) + _LAGS_TO_ARRIVE * plant.lag_s
+        arrival_s = KVAR_SHARE * plant.kva / np.maximum(plant.ramp_kw_s, 1e-6) + _LAGS_TO_ARRIVE * hardware.lag_s(
+            self._scenario
+        )
+        arrival_s += hardware.dead_s(self._scenario) + hardware.poll_s(self._scenario) - TICK_S
         for group in strained:
             slow = arrival_s[self._groups.rows(group)] > _VOLTAGE_DEADLINE_S
             if slow.mean() > 0.5:
@@ -226,7 +236,6 @@ class _Study:
     def _concern(self, topic: str, about: str, text: str, severity: float, bus: int) -> Concern:
         return Concern(topic, about, text, float(severity), self._scenario.buses.name[bus])
 
-
-def _beyond(v_pu: float, side: int) -> float:
-    """How far a voltage is below the band (side +1) or above it (side -1)."""
-    return LOW_PU - v_pu if side > 0 else v_pu - HIGH_PU
+    def _beyond(self, v_pu: float, side: int) -> float:
+        """How far a voltage is below the band (side +1) or above it (side -1)."""
+        return self._plant.low_pu - v_pu if side > 0 else v_pu - self._plant.high_pu

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from fairvolt.audit.groups import DEADLINE_TICKS, Partition
-from fairvolt.audit.plant import HIGH_PU, LOW_PU, Plant
+from fairvolt.audit.plant import Plant
 from fairvolt.audit.shocks import SHOCK_PU
 from fairvolt.grid.weather import Weather
 from fairvolt.scenario.keys import LEVELS
@@ -22,12 +22,31 @@ class Moment:
     tick: int
     sky: tuple[Array, Array, Array]
 
+    def case(self, ratio: Array | float) -> tuple[Array, Array, Array, Array]:
+        """What the network is asked with each device at its ratio, and the batteries as they start."""
+        scenario, (sun, load, source_pu), whole = self.plant.scenario, self.sky, np.ones(1)
+        sun_kw = scenario.devices.sun_kw(sun)
+        kw, kvar = self.plant.table(whole, scenario.devices.soc, sun_kw).power(ratio * will_take_part(scenario))
+        kw, kvar = self.plant.output(kw, kvar, sun_kw, whole)
+        return kw, kvar, load, source_pu
+
     def voltages(self, ratio: Array | float) -> Array:
-        """Each bus's voltage with each device at its ratio, and the batteries as they start. Leading axes batch."""
-        sun, load, source_pu = self.sky
-        sun_kw = sun * self.plant.kw * self.plant.is_solar
-        kw, kvar = self.plant.table(np.ones(1), self.plant.scenario.devices.soc, sun_kw).power(ratio)
-        return self.plant.network.voltages(self.plant.output_kw(kw, kvar, sun_kw, 1.0), kvar, load, source_pu)
+        """Leading axes of `ratio` batch."""
+        return self.plant.network.voltages(*self.case(ratio))
+
+
+def will_take_part(scenario: Scenario) -> Array:
+    taking_part = scenario.devices.takes_part.copy()
+    for event in scenario.events:
+        if event.kind == "enroll":
+            taking_part[event.devices] = True
+    return taking_part
+
+
+def moments_of(plant: Plant, ticks: list[int] | None = None) -> list[Moment]:
+    """At these rising ticks, or else wherever the weather turns."""
+    weather = Weather(plant.scenario)
+    return [Moment(plant, tick, weather.at(tick)) for tick in ticks or _turning_points(plant.scenario)]
 
 
 @dataclass(frozen=True)
@@ -42,11 +61,10 @@ class Strain:
 
 def hardest_moments(plant: Plant, buses: Partition) -> list[Strain]:
     """`buses` sorts the buses into groups."""
-    weather = Weather(plant.scenario)
-    moments = [Moment(plant, tick, weather.at(tick)) for tick in _turning_points(plant.scenario)]
+    moments = moments_of(plant)
     bare = np.stack([moment.voltages(0.0).astype(np.float32) for moment in moments])
     lowest, highest = buses.reduce(np.minimum, bare), buses.reduce(np.maximum, bare)
-    out = (lowest < LOW_PU) | (highest > HIGH_PU)
+    out = (lowest < plant.low_pu) | (highest > plant.high_pu)
     chosen = np.zeros_like(out)
     for badness in (-lowest, highest, highest - lowest):
         chosen[np.where(out, badness, -np.inf).argmax(axis=0), np.arange(len(buses))] = True

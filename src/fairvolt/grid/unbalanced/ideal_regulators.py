@@ -51,6 +51,12 @@ class IdealRegulators:
         )
         return (above - below) / (2 * _NUDGE)
 
+    def off_center_v(self, v: Array, blocks: Array) -> Array:
+        """How far above its set-point each one rests in another solution; 0 where it cannot keep that set-point."""
+        control = self._control
+        off_v = self._sensed_v(np.append(v, 0), blocks[control["switch"]]) - control["target_v"][:, 0]
+        return off_v * (abs(off_v) <= (control["band_v"][:, 0] + abs(control["step_v"])) / 2)
+
     def holder(self) -> Array:
         """For each bus, the row of its nearest regulator upstream; -1 if it has none."""
         hold = np.abs(self.pu_per_v) * self._control["target_v"][:, 0]

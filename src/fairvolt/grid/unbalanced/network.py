@@ -100,14 +100,28 @@ class UnbalancedNetwork:
         spare = self._spare
         spare._controls = SwitchControls(self.circuit, self._place)
         spare.switches = np.array(self.switches if start is None else start, np.int16)
-        rested = spare._settle(*spare._demand(kw, kvar, load, source_pu))
-        return Rest(spare.voltages(kw, kvar, load, source_pu), spare.switches, not rested)
+        hunts = spare._settle(*spare._demand(kw, kvar, load, source_pu))
+        return Rest(spare.voltages(kw, kvar, load, source_pu), spare.switches, hunts)
+
+    def at_set_points(self, kw: Array, kvar: Array, load: Array, source_pu: Array) -> Rest:
+        """`at_rest`, with the voltages as they would be if each regulator rested in the very middle of its band."""
+        rest = self.at_rest(kw, kvar, load, source_pu)
+        assert self._spare is not None
+        ideal = self.ideal_regulators
+        off_center_v = ideal.off_center_v(self._spare._flow.v, self.circuit.blocks(rest.switches))
+        return rest._replace(v_pu=rest.v_pu - ideal.pu_per_v @ off_center_v)
 
     def response(self, kw: Array, kvar: Array) -> Array:
         return self._response(kw, kvar, None)
 
     def held_response(self, kw: Array, kvar: Array) -> Array:
         return self._response(kw, kvar, self.ideal_regulators)
+
+    def held_source_response(self) -> Array:
+        """Each bus's change for 1 pu more at every source, with ideal regulators."""
+        current = np.zeros_like(self._fixed_current)
+        np.add.at(current, self._place[self.circuit.source_node], self.circuit.source_current)
+        return self._answer(current, self.ideal_regulators)
 
     def held_band_pu(self) -> Array:
         return self.ideal_regulators.band_pu()
@@ -120,11 +134,13 @@ class UnbalancedNetwork:
         shape, cases = _cases(kw, kvar)
         change = np.empty((*shape, self._bus_count))
         for out, case in zip(change.reshape(-1, change.shape[-1]), cases, strict=True):
-            at_nodes = self._factors.solve((self._inject @ np.concatenate(case)).view(complex))
-            out[:] = self._read @ at_nodes.view(float)
-            if holding:
-                out -= holding.pu_per_v @ holding.sensed_change_v(at_nodes)
+            out[:] = self._answer((self._inject @ np.concatenate(case)).view(complex), holding)
         return change
+
+    def _answer(self, current: Array, holding: IdealRegulators | None) -> Array:
+        at_nodes = self._factors.solve(current)
+        change_pu = self._read @ at_nodes.view(float)
+        return change_pu - holding.pu_per_v @ holding.sensed_change_v(at_nodes) if holding else change_pu
 
     def sensitivity(self, bus: int) -> tuple[Array, Array]:
         at_nodes = self._factors.solve_transposed(self._read[[bus]].toarray()[0].view(complex))
@@ -161,17 +177,16 @@ class UnbalancedNetwork:
         y = self._admittances[positions.tobytes()] = y or self._equations.admittance(self.circuit.blocks(positions))
         return y
 
-    def _settle(self, kva: Array, current: Array) -> bool:
-        """Whether the controls come to rest. If not, they are left where they first repeat themselves."""
-        tried = set()
-        for _ in range(MOST_SETTLING_ROUNDS):
-            tried.add(self.switches.tobytes())
+    def _settle(self, kva: Array, current: Array) -> tuple[int, ...]:
+        """Returns the switches that never rest. All are left where they first repeat themselves."""
+        tried: list[list[int]] = []
+        while True:
+            tried.append(self.switches.tolist())
             moved = self._controls.settle(self._solve(kva, current), self.switches)
-            if moved.tobytes() in tried:
-                return np.array_equal(moved, self.switches)
+            if moved.tolist() in tried or len(tried) == MOST_SETTLING_ROUNDS:
+                cycle = tried[tried.index(moved.tolist()) :] if moved.tolist() in tried else tried[-2:]
+                return tuple(np.flatnonzero(np.ptp(cycle, axis=0)).tolist())
             self.switches = moved
-        self._solve(kva, current)
-        return False
 
     def _start_as_members(self, scenario: Scenario, case: tuple[Array, Array, Array, Array]) -> None:
         """Members' taps start where their controllers would have brought them, as the others do under theirs."""

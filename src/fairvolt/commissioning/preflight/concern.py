@@ -1,0 +1,32 @@
+"""A warning about a scenario, and the topics in the order in which they are shown."""
+
+from dataclasses import dataclass
+
+DOUBTFUL_UNIT, SETTING = "doubtful unit", "feeder setting"
+CAPACITY, CONFLICT = "too little capacity", "high and low together"
+SLOW_RADIO, BUSY_RADIO, SLOW_INVERTERS = "slow radio", "busy radio", "slow inverters"
+UNSEEN, ISLANDS, IDLE_EVENT = "unseen bus", "radio islands", "idle event"
+TOPICS = (
+    DOUBTFUL_UNIT,
+    SETTING,
+    CAPACITY,
+    CONFLICT,
+    SLOW_RADIO,
+    BUSY_RADIO,
+    SLOW_INVERTERS,
+    UNSEEN,
+    ISLANDS,
+    IDLE_EVENT,
+)
+
+
+@dataclass(frozen=True)
+class Concern:
+    topic: str
+    about: str  # a zone, an event or a piece of equipment
+    text: str
+    severity: float = 0.0  # ranks the concerns of one topic
+    bus: str | None = None
+
+    def __str__(self) -> str:
+        return f"{self.topic}: {self.about}: {self.text}"

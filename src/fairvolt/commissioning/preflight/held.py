@@ -1,0 +1,97 @@
+"""Whether the fleet's headroom can hold an imported feeder once its regulators and capacitors have come to rest."""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from fairvolt.audit.plant import Plant
+from fairvolt.commissioning.preflight.concern import SETTING, Concern
+from fairvolt.commissioning.preflight.weather import Moment, moments_of
+from fairvolt.grid.unbalanced.network import UnbalancedNetwork
+from fairvolt.scenario.problems import quoted
+from fairvolt.units import TICK_S, Array
+
+RATIOS = np.linspace(-1, 1, 5)  # no reserve: a setting must not be paid for in solar
+
+_LEAST_MARGIN_PU = 0.002  # controllers act before a bus reaches the limit
+_FINER = np.linspace(0, len(RATIOS) - 1, 21)
+
+
+class AtRest:
+    """The customers' voltages at the hardest moments and at each of RATIOS, with every regulator at its set-point.
+
+    A regulator may rest anywhere in its band, so half of that band counts against the buses that it holds.
+    Member regulators do not keep their set-points; with them, only buses that no regulator holds are judged.
+    """
+
+    def __init__(self, plant: Plant, ticks: list[int] | None = None) -> None:
+        assert isinstance(plant.network, UnbalancedNetwork)
+        self.scenario, self.network = plant.scenario, plant.network
+        holder = self.network.ideal_regulators.holder()
+        own = self.scenario.regulators.control == "own"
+        self.buses = np.flatnonzero(self.scenario.buses.watched & (own | (holder < 0)))
+        self.holder, self.zone = holder[self.buses], plant.zone_of_bus[self.buses]
+        self.half_band_pu = self.network.held_band_pu()[self.buses] / 2
+        self.margin_pu = np.maximum(self.half_band_pu, _LEAST_MARGIN_PU)
+        self.moments = moments_of(plant, ticks) if ticks else _hardest(plant)
+        rests = [[self.network.at_set_points(*moment.case(ratio)) for ratio in RATIOS] for moment in self.moments]
+        self.v_pu = np.array([[rest.v_pu[self.buses] for rest in row] for row in rests])  # moment, ratio, bus
+        used = [row[ratio] for row, v_pu in zip(rests, self.v_pu, strict=True) for ratio in self._likely_ratios(v_pu)]
+        self.hunts = sorted({switch for rest in used for switch in rest.hunts if own})
+        self.best_pu = np.array([self._at_best_ratios(v_pu) for v_pu in self.v_pu])  # moment, bus
+
+    @property
+    def spare_pu(self) -> float:
+        return -float(self.excess_pu(self.best_pu).max(initial=-1))
+
+    @property
+    def holds(self) -> bool:
+        return self.spare_pu >= 0 and not self.hunts
+
+    def excess_pu(self, v_pu: Array) -> Array:
+        low_pu, high_pu = self.scenario.band_pu
+        return np.maximum(low_pu - v_pu, v_pu - high_pu) + self.margin_pu
+
+    def concerns(self) -> Iterator[Concern]:
+        for name in self.network.circuit.switch_name[self.hunts].tolist():
+            yield Concern(SETTING, quoted(name), "in steady weather its control keeps switching it back and forth")
+        excess_pu = self.excess_pu(self.best_pu)
+        for holder in np.unique(self.holder[excess_pu.max(axis=0) > 0]):
+            moment, at = np.unravel_index(np.where(self.holder == holder, excess_pu, -1).argmax(), excess_pu.shape)
+            v_pu, name = self.best_pu[moment, at], self.scenario.buses.name[self.buses[at]]
+            v_pu += np.copysign(self.half_band_pu[at], v_pu - np.mean(self.scenario.band_pu))
+            text = f"at {self.moments[moment].tick * TICK_S:g} s it can leave {quoted(name)} at {v_pu:.3f} pu, "
+            text += "with the zone at its best ratio within ±1"
+            yield Concern(SETTING, self._title(holder), text, 1 + float(excess_pu[moment, at]), name)
+
+    def _title(self, holder: int) -> str:
+        if holder < 0:
+            return f"the source at {self.scenario.source_pu:g} pu"
+        circuit = self.network.circuit
+        control = circuit.regulators[holder]
+        name = quoted(str(circuit.switch_name[control["switch"]]))
+        compensated = ", with line drop compensation" * bool(control["drop"][0] or control["drop_abs"][0])
+        return f"regulator {name} at {control['target_v'][0]:g} ± {control['band_v'][0] / 2:g} V{compensated}"
+
+    def _likely_ratios(self, v_pu: Array) -> tuple[int, int]:
+        """Neutral, and the least that does as well as any."""
+        by_size = np.argsort(abs(RATIOS))
+        return int(by_size[0]), int(by_size[self.excess_pu(v_pu[by_size]).max(axis=1, initial=0).argmin()])
+
+    def _at_best_ratios(self, v_pu: Array) -> Array:
+        below = np.minimum(_FINER.astype(int), len(RATIOS) - 2)
+        finer_pu = v_pu[below] + (_FINER - below)[:, None] * (v_pu[below + 1] - v_pu[below])
+        excess_pu, best_pu = self.excess_pu(finer_pu), np.empty(len(self.buses))
+        for zone in np.unique(self.zone):
+            inside = self.zone == zone
+            best_pu[inside] = finer_pu[excess_pu[:, inside].max(axis=1).argmin(), inside]
+        return best_pu
+
+
+def _hardest(plant: Plant) -> list[Moment]:
+    """Those with the highest and the lowest voltage, and the widest spread, while the taps stand still."""
+    moments = moments_of(plant)
+    bare_pu = np.array([moment.voltages(0.0)[plant.scenario.buses.watched] for moment in moments])
+    lowest, highest = bare_pu.min(axis=1), bare_pu.max(axis=1)
+    chosen = {int(badness.argmax()) for badness in (-lowest, highest, highest - lowest, bare_pu.mean(axis=1))}
+    return [moments[index] for index in sorted(chosen)]

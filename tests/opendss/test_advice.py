@@ -1,0 +1,78 @@
+"""`validate` names the setting that makes a feeder unholdable, and its lines work when they are pasted."""
+
+from dataclasses import replace
+
+import pytest
+
+import fairvolt
+from fairvolt.cli import main
+from fairvolt.scenario.members import with_regulators
+from fairvolt.scenario.write import write_scenario
+
+FEEDER = """
+edit vsource.source pu={source_pu}
+new load.near bus1=sourcebus.2 phases=1 kv=7.2 kw=5
+new transformer.reg phases=1 buses=[end.1 out.1] kvs=[7.2 7.2] kvas=[3000 3000] xhl=0.1
+new regcontrol.reg transformer=reg winding=2 vreg={target_v} band=2 ptratio=60 delay=1 tapdelay=0.5
+new load.out bus1=out.1 phases=1 kv=7.2 kw=40 pf=.95
+new load.town bus1=end kv=12.47 kw={town_kw} pf=.9
+new pvsystem.roof bus1=out.1 phases=1 kv=7.2 kva=10 pmpp=8
+"""
+BANK = """
+new capacitor.bank bus1=mid kv=12.47 kvar={kvar} states=[0]
+new capcontrol.bank capacitor=bank element=line.tail ptratio=60 delay=1 delayoff=1 deadtime=1 {control}
+"""
+HUNTING = BANK.format(kvar=1800, control="type=voltage onsetting=121 offsetting=122")
+STUCK_ON = BANK.format(kvar=4500, control="type=kvar onsetting=10 offsetting=-10")
+
+
+@pytest.fixture
+def validated(imported, tmp_path, capsys):
+    def validate(more="", *, source_pu=1.02, target_v=122, town_kw=300, regulators="own", **changes):
+        scenario = imported(FEEDER.format(source_pu=source_pu, target_v=target_v, town_kw=town_kw) + more).scenario
+        write_scenario(with_regulators(replace(scenario, duration_s=15, **changes), regulators), tmp_path / "scenario")
+        main(["validate", str(tmp_path / "scenario")])
+        return capsys.readouterr().out
+
+    return validate
+
+
+def pasted(folder, said):
+    path, lines = folder / "scenario.toml", said.partition("to spare:\n")[2].splitlines()
+    top = [line for line in lines if line.startswith("source_pu")]
+    own = [line for line in path.read_text().splitlines() if not (top and line.startswith("source_pu"))]
+    path.write_text("\n".join([*top, *own, *(line for line in lines if line not in top)]))
+    return folder
+
+
+@pytest.mark.parametrize(
+    ("feeder", "culprit", "cure"),
+    [
+        ({"source_pu": 1.06}, "the source at 1.06 pu", "\nsource_pu = 1.0"),
+        ({"target_v": 127}, "regulator 'transformer.reg' at 127 ± 1 V", 'element = "transformer.reg"\ntarget_v = 12'),
+        ({"target_v": 113}, "regulator 'transformer.reg' at 113 ± 1 V", 'element = "transformer.reg"\ntarget_v = 11'),
+        ({"more": HUNTING, "town_kw": 600}, "'capacitor.bank': in steady weather", 'element = "capacitor.bank"'),
+        ({"more": STUCK_ON + "new load.b bus1=mid kv=12.47 kw=9"}, "feeder setting", 'element = "capacitor.bank"'),
+    ],
+)
+def test_the_advice_holds_the_feeder(validated, tmp_path, feeder, culprit, cure):
+    said = validated(**feeder)
+    assert culprit in said and cure in said
+    before = fairvolt.simulate(tmp_path / "scenario", jobs=1).summary
+    after = fairvolt.simulate(pasted(tmp_path / "scenario", said), jobs=1).summary
+    assert before["out_of_band_bus_s"] + before["tap_operations"] > 5
+    assert after["out_of_band_bus_s"] == after["tap_operations"] == after["curtailed_kwh"] == 0
+    assert main(["validate", str(tmp_path / "scenario"), "--strict"]) == 0
+
+
+def test_a_wider_band_needs_no_other_settings(validated):
+    assert "no warnings" in validated(source_pu=1.06, target_v=127, band_pu=(0.9, 1.1))
+
+
+def test_a_feeder_that_no_setting_holds_is_not_promised_one(validated):
+    said = validated(town_kw=9000)
+    assert "feeder setting" in said and "the fleet can hold" not in said
+
+
+def test_members_set_points_do_not_matter(validated):
+    assert "no warnings" in validated(target_v=127, regulators="member")
