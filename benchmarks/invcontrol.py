@@ -111,6 +111,10 @@ def run_invcontrol(scenario):
         raise SystemExit("this benchmark needs the same sun on every device")
     feeder, is_solar = twin.feeder, scenario.devices.kind == SOLAR
     feeder.command(f"new loadshape.sun npts={len(skies)} sinterval=1 mult={[float(sun[0]) for sun, *_ in skies]}")
+    if scenario.overrides:
+        raise SystemExit("OpenDSS's own controls act here, so make the overrides in the feeder's files")
+    for name in twin.inverters.own:
+        feeder.command(f"disable {name}")
     names = declare_inverters(twin, scenario)
     for command in CONTROL:
         feeder.command(command)

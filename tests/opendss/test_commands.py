@@ -75,7 +75,7 @@ def test_what_is_left_out_is_named(imported):
         new monitor.m element=line.tail
         """.replace("new invc", "new xycurve.vv npts=2 xarray=[.9 1.1] yarray=[.1 -.1]\nnew invc")
     ).notes
-    named = "load.shaped line.spur load.dark pvsystem.dark invcontrol.vv fuse.f generator.holds indmach012.pump"
+    named = "line.spur load.dark pvsystem.dark invcontrol.vv fuse.f generator.holds indmach012.pump"
     for name in [*named.split(), "capcontrol.clock", "monitor.m", "no coordinates"]:
         assert any(name in note for note in notes), name
 
@@ -119,7 +119,7 @@ def test_the_fleet_follows_the_seed_and_the_load(imported):
         ("redirect absent.dss\n", [], "line 6: there is no file 'absent.dss'"),
         ("redirect master.dss\n", [], "redirects to itself"),
         ("new generator.g bus1=end model=6 usermodel=mine\n", [], "does not load user-written models"),
-        ("n\0e\0w\0", [], "not plain text"),
+        ("n\0e\0w\0" * 99, [], "not plain text"),
         ("", [], "no energized load"),
         ("! new circuit\nnew linecode.a r1=1", [], "circuit"),
         (LOADS, ["--solar", "-1"], "--solar must not be negative"),

@@ -33,6 +33,20 @@ def configure(parser: argparse.ArgumentParser) -> None:
         default="homes",
         help="the loads that get placed devices: not lumped loads and plants (default), or all",
     )
+    parser.add_argument(
+        "--as-solar",
+        nargs="+",
+        default=(),
+        metavar="NAME",
+        help="treat these generators or negative loads as solar inverters; * matches anything",
+    )
+    parser.add_argument(
+        "--day",
+        type=int,
+        default=172,
+        metavar="N",
+        help="the day of yearly load shapes that day/ follows (default: 172)",
+    )
     parser.add_argument("--seed", type=int, default=1, help="for the placed fleet and the scenario (default: 1)")
     parser.add_argument(
         "--band", type=float, nargs=2, metavar=("LOW", "HIGH"), help="the voltage band in pu (default: 0.95 1.05)"
@@ -70,7 +84,7 @@ def main(args: argparse.Namespace) -> int:
     _check(args)
     order = FleetOrder(args.solar, args.batteries, args.solar_kw, args.seed, args.place_at == "all")
     with Claim(args.out, FILES) as claim:
-        imported = import_feeder(args.master, order, args.coordinates)
+        imported = import_feeder(args.master, order, args.coordinates, args.as_solar, args.day)
         scenario = replace(imported.scenario, regulators=RegulatorSettings(args.regulators))
         if args.band:
             scenario = replace(scenario, band_pu=tuple(args.band))
@@ -79,18 +93,24 @@ def main(args: argparse.Namespace) -> int:
         if args.links == "nearest":
             scenario = with_links_across_zones(scenario)
         with claim.replacing() as draft:
-            write_folder(scenario, imported.notes, draft, keep_links=args.links == "nearest")
+            write_folder(scenario, imported, draft, keep_links=args.links == "nearest")
     buses, devices = scenario.buses, scenario.devices
     assert scenario.circuit is not None
+    load = f"{imported.load_kw:,.0f} kW of load"
+    if abs(imported.drawn_kw - imported.load_kw) > imported.load_kw / 4:
+        load = f"{imported.drawn_kw:,.4f} kW of load (rated {imported.load_kw:,.0f})"
+    if imported.generated_kw:
+        load += f", {imported.generated_kw:,.0f} kW of fixed generation"
     print(
         f"{scenario.name}: {len(scenario.circuit['node_name']):,} nodes, {buses.watched.sum():,} of them at customers, "
-        f"{buses.load_kw.sum():,.0f} kW of load, {len(scenario.circuit['regulators'])} regulators, "
+        f"{load}, {len(scenario.circuit['regulators'])} regulators, "
         f"{len(scenario.circuit['capacitors'])} switched capacitors"
     )
     for kind, label in ((SOLAR, "solar inverters"), (BATTERY, "batteries")):
         print(f"{(devices.kind == kind).sum():,} {label}, {devices.kw[devices.kind == kind].sum():,.0f} kW")
-    for note in imported.notes:
-        print("note:", textwrap.shorten(note, _NOTE_WIDTH, placeholder=f" ... (all in {NOTES_FILE})"))
+    for label, lines in (("note:", imported.notes), ("warning:", imported.warnings)):
+        for line in lines:
+            print(label, textwrap.shorten(line, _NOTE_WIDTH, placeholder=f" ... (all in {NOTES_FILE})"))
     if not len(devices):
         print("note: There are no devices to control; add some with --solar and --batteries, or in devices.csv")
 
@@ -115,7 +135,7 @@ def main(args: argparse.Namespace) -> int:
         print(f"warning: this import is not shown to be within {TOLERANCE_PU} pu of OpenDSS; the notes may say why")
     sys.stdout.flush()
     warn(scenario)
-    print(f"\nWrote {args.out} (a cloud) and {args.out / 'noon'} (a noon step)")
+    print(f"\nWrote {args.out} (a cloud), {args.out / 'noon'} (a noon step) and {args.out / 'day'} (broken cloud)")
     return 0
 
 
@@ -124,6 +144,8 @@ def _check(args: argparse.Namespace) -> None:
     from fairvolt.scenario.limits import MAX_SEED
 
     problems = [f"--{name} must not be negative" for name in ("solar", "batteries") if getattr(args, name) < 0]
+    if not 1 <= args.day <= 366:
+        problems.append("--day must be from 1 to 366")
     if not 0 <= args.seed <= MAX_SEED:
         problems.append(f"--seed must be from 0 to {MAX_SEED}")
     if args.solar_kw is not None and not 0.01 <= args.solar_kw <= 100_000:

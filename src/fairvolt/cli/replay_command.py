@@ -36,6 +36,9 @@ def _print(found: dict[str, Any]) -> None:
     print(f"Replayed {found['instants']:,} instants in OpenDSS")
     if found["unsolved_instants"]:
         print(f"  OpenDSS finds no solution at {found['unsolved_instants']:,} more, so those are unchecked")
+    own, replaced = found["inverters"].values()
+    if own or replaced:
+        print(f"  OpenDSS drove {len(own):,} of the feeder's own inverters; {len(replaced):,} differ from its files")
     for key, label in (("device_error", "the recorded device voltages"), ("customer_error", "any customer")):
         error = found[key]
         print(f"  largest error of {label}: {error['pu']:.6f} pu ({error['at']} at {error['t_s']} s)")

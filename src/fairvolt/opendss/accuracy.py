@@ -37,7 +37,7 @@ def compare_with_opendss(scenario: Scenario) -> list[Case]:
         kvar = np.clip(share * KVAR_SHARE * devices.kva, -devices.kvar_absorb, devices.kvar_inject)
         outputs = np.minimum(devices.sun_kw(sun), np.sqrt(devices.kva**2 - kvar**2)), kvar
         try:
-            first = twin.voltages(*outputs, load, source_pu, network.switches)[buses.watched]
+            first = twin.voltages(*outputs, load, source_pu, network.switches, sun)[buses.watched]
         except NoSolution:
             cases.append(Case(sun, share, np.nan, "", np.nan, np.nan))
             continue

@@ -2,8 +2,9 @@
 
 import re
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from fnmatch import fnmatchcase
 from pathlib import Path
 from typing import Any
 
@@ -11,7 +12,7 @@ import numpy as np
 
 from fairvolt.errors import InputError
 from fairvolt.opendss.staging import Stage
-from fairvolt.units import Array
+from fairvolt.units import KW_SHARE, Array
 
 ITERATIONS = 500
 TRIES = ((1e-7, False), (1e-4, False), (1e-4, True), (1e-3, True))  # tolerance, and whether to start anew
@@ -37,9 +38,12 @@ class Element:
 
 
 class Feeder:
-    """`notes` collects, as sentences, whatever the import changes or leaves out."""
+    """`notes` collects, as sentences, whatever the import changes or leaves out, and `warnings` likely mistakes.
 
-    def __init__(self, master: Path, coordinates: Path | None = None) -> None:
+    Generators and negative loads whose names match a pattern of `as_solar` become PVSystems.
+    """
+
+    def __init__(self, master: Path, coordinates: Path | None = None, as_solar: Sequence[str] = ()) -> None:
         try:
             import opendssdirect
         except ImportError:
@@ -49,6 +53,9 @@ class Feeder:
                 raise InputError(f"{path}: there is no such file")
         self.master = master.resolve()
         self.notes: list[str] = []
+        self.warnings: list[str] = []
+        self.buses_without_base: set[str] = set()
+        self.as_solar: list[str] = []
         self._errors = opendssdirect.DSSException
         opendssdirect.dss.Basic.AllowChangeDir(False)
         self.dss = opendssdirect.dss.NewContext()
@@ -60,13 +67,24 @@ class Feeder:
         self.command(f'redirect "{self._stage.script(self.master)}"')
         if not self.dss.Basic.NumCircuits():
             raise InputError(f"{master}: this file defines no circuit; give the feeder's master file")
+        self.command("makebuslist")
+        try:
+            self.dss.Circuit.AllBusNames(), self.dss.Circuit.AllElementNames()
+        except UnicodeDecodeError:
+            raise self._stage.not_utf8() from None
+        self.note("Files of shapes that were not found, and are not needed", self._stage.missing_shapes)
+        for pattern in as_solar:
+            self._turn_into_solar(pattern.lower())
         self._solve_as_shipped()
         self._load_coordinates(coordinates)
 
     def command(self, text: str) -> None:
         try:
             self.dss.Text.Command(text)
-        except (self._errors, UnicodeDecodeError) as error:
+        except UnicodeDecodeError as error:
+            said = error.object.decode(errors="replace")
+            raise InputError(f"{self.master}: OpenDSS says: {self._stage.as_users(said)}") from None
+        except self._errors as error:
             raise InputError(f"{self.master}: OpenDSS says: {self._stage.as_users(str(error))}") from None
 
     def solve(self) -> None:
@@ -137,7 +155,10 @@ class Feeder:
 
     def text(self, name: str) -> str:
         """A property of the active element."""
-        return self.dss.Properties.Value(name).lower()
+        try:
+            return self.dss.Properties.Value(name).lower()
+        except UnicodeDecodeError:
+            raise self._stage.not_utf8() from None
 
     def properties(self) -> dict[str, str]:
         return {name.lower(): self.text(name) for name in self.dss.CktElement.AllPropertyNames()}
@@ -169,6 +190,23 @@ class Feeder:
         if names:
             self.notes.append(f"{what} ({len(names)}): {', '.join(names)}")
 
+    def _turn_into_solar(self, pattern: str) -> None:
+        found = {}
+        for element in self.elements("generator", "load"):
+            if any(fnmatchcase(name, pattern) for name in (element.name, element.name.partition(".")[2])):
+                kw = self.number("kw") * (1 if element.kind == "generator" else -1)
+                if kw > 0:
+                    kva = max(self.number("kva"), kw) if element.kind == "generator" else kw / KW_SHARE
+                    wiring = " ".join(f'{key}="{self.text(key)}"' for key in ("phases", "bus1", "kv", "conn"))
+                    found[element.name] = f"{wiring} kva={kva} pmpp={kw} %cutin=0 %cutout=0"
+        if not found and not any(fnmatchcase(name, f"*{pattern}") for name in self.as_solar):
+            raise InputError(f"--as-solar: {self.master} has no generator or negative load named {pattern!r}")
+        for name, settings in found.items():
+            self.command(f'disable "{name}"')
+            self.command(f'new "pvsystem.{name.replace(".", "_")}" {settings}')
+        self.command("makebuslist")
+        self.as_solar += found
+
     def _solve_as_shipped(self) -> None:
         self.controls_are_off = self.dss.Solution.ControlMode() < 0
         self.command(f"set mode=snapshot maxiterations={ITERATIONS} maxcontroliter={CONTROL_ITERATIONS}")
@@ -187,7 +225,8 @@ class Feeder:
 
     def _ensure_bases(self) -> None:
         """Buses that were defined after the feeder worked out its voltage bases have none, or it never did."""
-        if all(bus.kVBase() for bus in self.buses()):
+        self.buses_without_base = {bus.Name().lower() for bus in self.buses() if not bus.kVBase()}
+        if not self.buses_without_base:
             return
         levels = {self.number("basekv") * (1 if source.phases > 1 else 3**0.5) for source in self.elements("vsource")}
         for transformer in self.elements("transformer", "autotrans"):

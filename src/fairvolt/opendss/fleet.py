@@ -6,6 +6,7 @@ import numpy as np
 
 from fairvolt.errors import InputError
 from fairvolt.opendss.engine import Feeder
+from fairvolt.opendss.loads import RATED_RANGE_PU
 from fairvolt.opendss.rows import Rows, branches
 from fairvolt.opendss.wires import Wires
 from fairvolt.scenario.model import Buses, Devices
@@ -38,14 +39,20 @@ class Unit:
     kvar_absorb: float = np.inf
 
 
-def own_units(feeder: Feeder, wires: Wires, rows: Rows) -> list[Unit]:
-    units, dead, three_wire = [], [], []
+def own_units(feeder: Feeder, wires: Wires, rows: Rows) -> tuple[list[Unit], list[str]]:
+    """The units, and the names of those that are wired otherwise than in the feeder."""
+    units, dead, three_wire, misrated, unmodelled = [], [], [], [], []
     for element in feeder.elements("pvsystem", "storage"):
         conductors, rated_v = branches(feeder, element)
         pairs = [tuple(wires.nodes(element)[0, pair].tolist()) for pair in conductors]
         if not (wires.is_live(element.nodes) and all(map(rows.is_powered, pairs))):
             dead.append(element.name)
             continue
+        a, b = np.append(wires.pu * wires.base_v, 0)[list(pairs[0])]
+        if not RATED_RANGE_PU[0] < abs(a - b) / rated_v < RATED_RANGE_PU[1]:
+            misrated.append(element.name)
+        if feeder.flag("varfollowinverter") or max(feeder.number("%pminnovars"), feeder.number("%pminkvarmax")) > 0:
+            unmodelled.append(element.name)
         if len(pairs) == 3 and rows.floats(pairs[0]):
             pairs, rated_v = [(pairs[k][0], pairs[(k + 1) % 3][0]) for k in range(3)], rated_v * 3**0.5
             three_wire.append(element.name)
@@ -57,7 +64,15 @@ def own_units(feeder: Feeder, wires: Wires, rows: Rows) -> list[Unit]:
         "Devices now, with their ratings, limits and charge but not their irradiance, power factor or dispatch",
         [unit.name for unit in units],
     )
-    return units
+    feeder.note(
+        "They give vars at any output, whatever VarFollowInverter, %PminNoVars and %PminkvarMax say", unmodelled
+    )
+    if misrated:
+        feeder.warnings.append(
+            "Their kv is missing or does not fit their bus, so OpenDSS does not give their rated output, but fairvolt "
+            f"does ({len(misrated)}): {', '.join(misrated)}"
+        )
+    return units, three_wire
 
 
 def _solar(feeder: Feeder, name: str, row: int) -> Unit:

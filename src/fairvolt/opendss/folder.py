@@ -1,32 +1,33 @@
-"""The folder that `fairvolt import` writes: the tables once, the cloud beside them, and the noon step in `noon/`."""
+"""The folder that `fairvolt import` writes: the tables once, the cloud beside them, and `noon/` and `day/`."""
 
-import json
 from pathlib import Path
 
+from fairvolt.opendss.importer import Imported
+from fairvolt.opendss.shapes import LoadProfile
 from fairvolt.scenario.model import Scenario
-from fairvolt.scenario.write import write_scenario
+from fairvolt.scenario.write import toml_keys, write_scenario
 
 NOTES_FILE = "import-notes.txt"
-FILES = ("scenario.toml", "buses.csv", "devices.csv", "links.csv", "circuit.npz", "noon/scenario.toml", NOTES_FILE)
+FILES = (
+    *("buses.csv", "devices.csv", "links.csv", "circuit.npz", NOTES_FILE),
+    *("scenario.toml", "noon/scenario.toml", "day/scenario.toml", "day/load-*.csv"),
+)
 
-_CLOUD = """\
-# The feeder's full load, and a cloud that takes 70% of the sun in two minutes.
-name = {name}
-duration_s = 200
-seed = {seed}
-source_pu = {source_pu}
-band_pu = {band_pu}
-solar = 1.0
-load = 1.0
-
+_SETTINGS = """
 [radio]
 loss = 0.2
 delay_ms = [20, 400]
 duplicate = 0.05
 
 [regulators]
-control = "{control}"
+"""
 
+_CLOUD = """\
+# The feeder's full load, and a cloud that takes 70% of the sun in two minutes.
+duration_s = 200
+solar = 1.0
+load = 1.0
+{settings}
 [[event]]
 at_s = 30
 kind = "solar"
@@ -36,44 +37,48 @@ over_s = 120
 
 _NOON = """\
 # A quarter of the feeder's load, and the sun breaks through at once.
-name = {name}
 tables = ".."
 duration_s = 130
-seed = {seed}
-source_pu = {source_pu}
-band_pu = {band_pu}
 solar = 0.4
 load = 0.25
-
-[radio]
-loss = 0.2
-delay_ms = [20, 400]
-duplicate = 0.05
-
-[regulators]
-control = "{control}"
-
+{settings}
 [[event]]
 at_s = 30.7
 kind = "solar"
 to = 1.0
 """
 
+_DAY = """\
+# A day of drifting cloud. Loads follow their own shapes, listed below if they have any, or else a day of homes.
+tables = ".."
+{settings}
+[day]
+from_h = 6
+to_h = 20
+sky = "broken"
+"""
 
-def write_folder(scenario: Scenario, notes: list[str], out: Path, keep_links: bool) -> None:
+
+def write_folder(scenario: Scenario, imported: Imported, out: Path, keep_links: bool) -> None:
     """Without links.csv the radio links follow devices.csv, so that this can be edited freely."""
     write_scenario(scenario, out)
     if not keep_links:
         (out / "links.csv").unlink()
-    (out / "noon").mkdir(exist_ok=True)
-    for folder, weather, text in ((out, "cloud", _CLOUD), (out / "noon", "noon", _NOON)):
-        name = json.dumps(f"{scenario.name}-{weather}")
-        settings = text.format(
-            name=name,
-            seed=scenario.seed,
-            source_pu=scenario.source_pu,
-            band_pu=list(scenario.band_pu),
-            control=scenario.regulators.control,
-        )
-        (folder / "scenario.toml").write_text(settings, encoding="utf-8")
-    (out / NOTES_FILE).write_text("".join(f"{note}\n" for note in notes), encoding="utf-8")
+    shared = {key: getattr(scenario, key) for key in ("seed", "source_pu", "band_pu")}
+    for folder, weather, text in ((out, "cloud", _CLOUD), (out / "noon", "noon", _NOON), (out / "day", "day", _DAY)):
+        folder.mkdir(exist_ok=True)
+        settings = toml_keys({"name": f"{scenario.name}-{weather}", **shared}) + _SETTINGS
+        text = text.format(settings=settings + toml_keys({"control": scenario.regulators.control}))
+        for number, profile in enumerate(imported.load_profiles if weather == "day" else (), 1):
+            text += _load_event(scenario, profile, folder / f"load-{number}.csv")
+        (folder / "scenario.toml").write_text(text, encoding="utf-8")
+    (out / NOTES_FILE).write_text("".join(f"{note}\n" for note in imported.warnings + imported.notes), encoding="utf-8")
+
+
+def _load_event(scenario: Scenario, profile: LoadProfile, path: Path) -> str:
+    rows = zip(profile.clock_s.astype(int).tolist(), profile.value.tolist(), strict=True)
+    path.write_text(
+        "time,value\n" + "".join(f"{s // 3600:02}:{s // 60 % 60:02}:{s % 60:02},{v:.5g}\n" for s, v in rows)
+    )
+    event = {"at_s": 0, "kind": "load", "profile": path.name, "buses": scenario.buses.name[profile.rows]}
+    return "\n[[event]]\n" + toml_keys(event)

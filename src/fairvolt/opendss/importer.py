@@ -1,5 +1,6 @@
 """From an OpenDSS feeder to a scenario that runs without OpenDSS."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -14,6 +15,7 @@ from fairvolt.opendss.homes import lumped
 from fairvolt.opendss.layout import place_rows
 from fairvolt.opendss.loads import Loads, read_loads
 from fairvolt.opendss.rows import Rows
+from fairvolt.opendss.shapes import MIDSUMMER, LoadProfile, read_load_profiles
 from fairvolt.opendss.switches import Switches
 from fairvolt.opendss.tree import grow_tree
 from fairvolt.opendss.wires import Wires
@@ -38,16 +40,31 @@ class FleetOrder:
 class Imported:
     scenario: Scenario  # in steady weather
     notes: list[str]
+    warnings: list[str]
+    load_profiles: list[LoadProfile]
+    load_kw: float  # as rated
+    drawn_kw: float  # by those loads, in the feeder's solution
+    generated_kw: float  # by generators and negative loads
 
 
-def import_feeder(master: Path, order: FleetOrder, coordinates: Path | None = None) -> Imported:
+def import_feeder(
+    master: Path,
+    order: FleetOrder,
+    coordinates: Path | None = None,
+    as_solar: Sequence[str] = (),
+    day_of_year: int = MIDSUMMER,
+) -> Imported:
     if order.solar + order.batteries > limits.MAX_DEVICES:
         raise InputError(f"--solar and --batteries add up to more than the limit of {limits.MAX_DEVICES:,} devices")
-    feeder = Feeder(master, coordinates)
+    feeder = Feeder(master, coordinates, as_solar)
     wires = Wires(feeder)
     rows = Rows(wires)
     loads = read_loads(feeder, wires, rows)
-    units = own_units(feeder, wires, rows)
+    units, _ = own_units(feeder, wires, rows)
+    feeder.note("Per unit is of their loads' rated voltage, not of their bus's base", rows.rebased)
+    feeder.note(
+        "Per unit is of their bus's base, though their loads are rated a little otherwise", rows.rated_otherwise
+    )
     if not any(row.customer for row in rows.all):
         raise InputError(f"{master}: at this script's end there is no energized load or inverter to watch")
     source_pu, sources = _sources(feeder, wires, rows)
@@ -67,6 +84,7 @@ def import_feeder(master: Path, order: FleetOrder, coordinates: Path | None = No
         loads=loads.branches,
         curves=loads.curves,
         **switches.arrays(),
+        as_solar=np.array(feeder.as_solar, str),
     )
     _name_the_rest(feeder)
     buses = _buses(feeder, wires, rows, loads.branches)
@@ -86,7 +104,17 @@ def import_feeder(master: Path, order: FleetOrder, coordinates: Path | None = No
         links=default_links(buses, devices),
         circuit=circuit.arrays(),
     )
-    return Imported(scenario, feeder.notes)
+    _, drawn_kw = loads.drawn_kw(wires.pu)
+    profiles, load_kw = read_load_profiles(feeder, loads, day_of_year), loads.branches["kva"].real.clip(min=0).sum()
+    return Imported(
+        scenario,
+        feeder.notes,
+        feeder.warnings,
+        profiles,
+        load_kw,
+        drawn_kw.clip(min=0).sum(),
+        -drawn_kw.clip(max=0).sum(),
+    )
 
 
 def _home_demand_kw(feeder: Feeder, wires: Wires, rows: Rows, loads: Loads, order: FleetOrder) -> Array:
@@ -150,7 +178,8 @@ def _name_the_rest(feeder: Feeder) -> None:
     feeder.note("Meters are left out", [element.name for element in feeder.elements(*feeder.classes("TMeterClass"))])
     feeder.note("Faults are in place for the whole run", [element.name for element in feeder.elements("fault")])
     kinds = [*feeder.classes("TPDClass"), *feeder.classes("TPCClass"), *controls]
-    feeder.note("Disabled, so left out", [element.name for element in feeder.elements(*kinds, enabled=False)])
+    disabled = [element.name for element in feeder.elements(*kinds, enabled=False)]
+    feeder.note("Disabled, so left out", [name for name in disabled if name not in feeder.as_solar])
     if feeder.dss.Solution.Year():
         feeder.notes.append("Load growth is left out")
 

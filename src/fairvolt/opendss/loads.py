@@ -4,13 +4,16 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fairvolt.grid.unbalanced.circuit import CURVE_PU, LOAD
+from fairvolt.grid.unbalanced.circuit import CURVE_PU, CURVE_STEP_PU, LOAD
 from fairvolt.opendss.engine import Element, Feeder
 from fairvolt.opendss.rows import Rows, branches
 from fairvolt.opendss.wires import Wires
 from fairvolt.units import Array
 
+RATED_RANGE_PU = (0.7, 1.3)  # outside it, the rating is wrong, not the voltage
+
 Terms = tuple[tuple[float, float], ...]
+_NOT_SOLAR = "These generate but {}, whatever the sun does; if they are solar, name them after --as-solar"
 _POWER: Terms = ((1, 0),)
 _CURRENT: Terms = ((1, 1),)
 _IMPEDANCE: Terms = ((1, 2),)
@@ -53,16 +56,29 @@ class Loads:
     branches: Array  # of circuit.LOAD
     curves: Array
     element: Array  # the name of each branch's load or generator
+    shape: dict[str, str]  # for each load that has one: `daily NAME` or `yearly NAME`
+
+    def drawn_kw(self, node_pu: Array) -> tuple[Array, Array]:
+        """Each branch's voltage, per unit of its own rating, and what it draws there."""
+        branches, cells = self.branches, len(CURVE_PU)
+        v = np.abs(np.diff(np.append(node_pu, 0)[branches["nodes"]])[:, 0]) * branches["scale"]
+        place = branches["curve"] * cells + np.minimum(v / CURVE_STEP_PU, cells - 1)
+        admittance = np.interp(place, np.arange(self.curves.size), self.curves.ravel()) if len(v) else v
+        return v, branches["kva"].real * admittance * v**2
 
 
 def read_loads(feeder: Feeder, wires: Wires, rows: Rows) -> Loads:
     table, dead, elements = [], [], []
     curves: dict[Curve, int] = {}
     named: dict[str, list[str]] = {}
+    shapes = {}
     for element in feeder.elements("load", "generator"):
         is_load = element.kind == "load"
         pairs, rated_v = branches(feeder, element)
         draws = _load_draws(feeder, element, named) if is_load else _generator_draws(feeder, element, named)
+        for use in ("yearly", "daily") if is_load else ():
+            if shape := feeder.text(use):
+                shapes[element.name] = f"{use} {shape}"
         for conductors in pairs:
             pair = tuple(wires.nodes(element)[0, conductors].tolist())
             if not (wires.is_live(element.nodes[0, conductors]) and rows.is_powered(pair)):
@@ -76,7 +92,22 @@ def read_loads(feeder: Feeder, wires: Wires, rows: Rows) -> Loads:
     for what, names in named.items():
         feeder.note(what, names)
     admittances = np.array([curve.admittance() for curve in curves]).reshape(-1, len(CURVE_PU))
-    return Loads(np.array(table, LOAD), admittances, np.array(elements, str))
+    loads = Loads(np.array(table, LOAD), admittances, np.array(elements, str), shapes)
+    _warn_of_wrong_ratings(feeder, wires, loads)
+    return loads
+
+
+def _warn_of_wrong_ratings(feeder: Feeder, wires: Wires, loads: Loads) -> None:
+    """One with no `kv` is rated 12.47 kV, and one on a phase is easily given the voltage between phases."""
+    v_pu, drawn_kw = loads.drawn_kw(wires.pu)
+    wrong = (v_pu < RATED_RANGE_PU[0]) | (v_pu > RATED_RANGE_PU[1])
+    if wrong.any():
+        names = list(dict.fromkeys(loads.element[wrong].tolist()))
+        actual_kw, rated_kw = (np.abs(kw[wrong]).sum() for kw in (drawn_kw, loads.branches["kva"].real))
+        feeder.warnings.append(
+            f"Their kv is missing or does not fit their bus, so OpenDSS draws {actual_kw:,.4f} kW for them, "
+            f"not {rated_kw:,.1f} ({len(names)}): {', '.join(names)}"
+        )
 
 
 def _load_draws(feeder: Feeder, load: Element, named: dict[str, list[str]]) -> list[Draw]:
@@ -84,7 +115,8 @@ def _load_draws(feeder: Feeder, load: Element, named: dict[str, list[str]]) -> l
     limits = feeder.number("vminpu"), feeder.number("vmaxpu"), feeder.number("vlowpu")
     shipped = feeder.dss.Solution.LoadMult() if follows else 1
     kw, kvar = feeder.number("kw") * shipped, feeder.number("kvar") * shipped
-    _name_shapes(feeder, load, named)
+    if kw < 0:
+        named.setdefault(_NOT_SOLAR.format("follow the load multiplier"), []).append(load.name)
     if feeder.number("rneut") >= 0 and load.nodes[0, -1] >= 0 and not feeder.text("conn").startswith("d"):
         named.setdefault("Their own neutral impedance is left out", []).append(load.name)
     if model in (6, 7):  # the reactive part ignores the load multiplier
@@ -108,7 +140,7 @@ def _load_draws(feeder: Feeder, load: Element, named: dict[str, list[str]]) -> l
 def _generator_draws(feeder: Feeder, generator: Element, named: dict[str, list[str]]) -> list[Draw]:
     """What it gives in the feeder's solution, at any weather."""
     model = int(feeder.number("model"))
-    _name_shapes(feeder, generator, named)
+    named.setdefault(_NOT_SOLAR.format("stay fixed"), []).append(generator.name)
     if model not in (1, 2, 7):
         named.setdefault("Held at the kW and kvar of the feeder's solution", []).append(generator.name)
     terms = _IMPEDANCE if model == 2 else _POWER
@@ -119,8 +151,3 @@ def _generator_draws(feeder: Feeder, generator: Element, named: dict[str, list[s
     v = np.array([abs(volts[a] - volts[b]) / rated_v for a, b in pairs])
     share = np.mean(np.interp(v, CURVE_PU, curve.admittance()) * v**2)
     return [(np.array(feeder.dss.CktElement.Powers()).view(complex).sum() / max(share, 1e-9), curve, False)]
-
-
-def _name_shapes(feeder: Feeder, element: Element, named: dict[str, list[str]]) -> None:
-    if any(feeder.text(shape) for shape in ("daily", "yearly", "duty")):
-        named.setdefault("Load shapes are not used, since the scenario's events set the load", []).append(element.name)

@@ -59,11 +59,12 @@ def replay(folder: Path, master: Path | None = None, every_ticks: int = TICKS_PE
         switching.see(block.switches)
         for at in range(-block.first_tick % every_ticks, len(block), every_ticks):
             tick = block.first_tick + at
-            state = block.p_kw[at].astype(float), block.q_kvar[at].astype(float), *weather.at(tick)[1:]
+            sun, load, source_pu = weather.at(tick)
+            state = block.p_kw[at].astype(float), block.q_kvar[at].astype(float), load, source_pu
             network.switches = block.switches[at]
             ours = network.voltages(*state)
             try:
-                twin.voltages(*state, block.switches[at])
+                twin.voltages(*state, block.switches[at], sun)
             except NoSolution:
                 unsolved += 1
                 continue
@@ -82,6 +83,7 @@ def replay(folder: Path, master: Path | None = None, every_ticks: int = TICKS_PE
         "confirmed": max(at_devices.pu, at_customers.pu) <= TOLERANCE_PU,
         "instants": len(ticks),
         "unsolved_instants": unsolved,
+        "inverters": {"own": list(twin.inverters.own), "stood_in_for": twin.inverters.replaced},
         "device_error": asdict(at_devices),
         "customer_error": asdict(at_customers),
         "lowest_pu": float(lowest),

@@ -14,6 +14,11 @@ from fairvolt.opendss.wires import Wires
 
 Pair = tuple[int, int]
 
+_LOW_VOLTAGE_V = 1000.0
+_SAME_NOMINAL = 0.01
+_UTILIZATION = 0.06  # equipment is rated up to this much off its supply: 460 V on 480 V
+_OTHER_LEVEL = 0.12
+
 
 @dataclass
 class Row:
@@ -23,6 +28,7 @@ class Row:
     base_v: float
     members: list[int] = field(default_factory=list)  # a device here connects to these rows
     customer: bool = False
+    rated_v: float = 0.0  # of its first load or inverter
 
 
 def branches(feeder: Feeder, element: Element) -> tuple[list[Pair], float]:
@@ -40,6 +46,8 @@ class Rows:
         self._is_phase = np.append(wires.is_phase, False)
         self.all: list[Row] = []
         self._by_name: dict[str, int] = {}
+        self.rebased: list[str] = []
+        self.rated_otherwise: list[str] = []
         self.of_node: dict[int, int] = {}
         on_bus: dict[int, list[int]] = {}
         for node in np.flatnonzero(wires.is_phase).tolist():
@@ -101,9 +109,20 @@ class Rows:
         """Where the bus's base is clearly not the customer's nominal voltage, the customer's rating is."""
         row = self.all[index]
         volts = abs(self._pu[row.pair[0]] - self._pu[row.pair[1]]) * self._wires.base_v[row.node]
-        nearer = abs(rated_v / row.base_v - 1) > 0.12 and abs(volts - rated_v) < abs(volts - row.base_v)
-        if nearer or not self._wires.base_fits[row.node]:
+        off = abs(rated_v / row.base_v - 1)
+        if off > _OTHER_LEVEL:
+            if abs(volts - rated_v) < abs(volts - row.base_v):
+                row.base_v = rated_v
+        elif not self._wires.base_fits[row.node]:
             row.base_v = rated_v
+        elif not row.rated_v and rated_v < _LOW_VOLTAGE_V and off > _SAME_NOMINAL:
+            # A transformer's secondary is often rated above the nominal voltage: 433 V for 400 V.
+            if off > _UTILIZATION or not self._wires.base_is_given[row.node]:
+                row.base_v = rated_v
+                self.rebased.append(row.name)
+            else:
+                self.rated_otherwise.append(row.name)
+        row.rated_v = row.rated_v or rated_v
         return index
 
     def _add(self, row: Row) -> int:

@@ -27,6 +27,11 @@ _WRITING_OPTION = re.compile(
     r"\b(?:demand\w*|di_?verbose|tracecontrol|debugtrace|recorder|querylog|log)\s*=\s*\S+", re.I
 )
 _PLUG_IN = re.compile(r"\b(?:userm\w*|shaftm\w*|dynadl\w*)\s*=", re.I)
+_PADDING = "\0\x1a"  # what old editors leave at the end of a line or a file
+_SUBJECT = re.compile(r"\s*(?:(?:new|edit|batchedit)[\s,]+(?:object\s*=\s*)?)?[\"']?([a-z]\w*)\.([^\s.\"']*)", re.I)
+_SHAPES = ("loadshape", "tshape", "priceshape", "growthshape", "spectrum")  # a snapshot does not need their data
+_SHAPE_DATA = re.compile(r"(?:[\w.]+\s*=\s*[(\[{\"']\s*)(?=\w*file\s*=)[^)\]}]*[)\]}]|" + _DATA.pattern, re.I)
+_ACTION = re.compile(r"\baction\s*=\s*\w+", re.I)
 _SAVE_ACTION = re.compile(r"\baction\s*=\s*(?:dbl|sng)\w*", re.I)
 
 
@@ -36,26 +41,30 @@ class Stage:
         self._originals: dict[Path, Path] = {}
         self._searched: list[Path] = []  # where relative names may start, the latest first
         self._reading: list[Path] = []
+        self._subject = ("", "")  # the class and name of the element that the script is defining
+        self._without_data: set[tuple[str, str]] = set()
+        self._staged: dict[Path, list[str]] = {}
         self.missing_coordinates: list[str] = []
+        self.missing_shapes: list[str] = []
 
     def script(self, path: Path) -> Path:
         """Copy a script and all that it names. Returns the copy."""
         if path in self._reading:
             raise InputError(f"{path}: this file redirects to itself")
         content = path.read_bytes()
-        if b"\0" in content.rstrip(b"\0"):
-            raise InputError(f"{path}: this is not plain text; save it as UTF-8 or ANSI")
+        if content.rstrip(b"\0").count(b"\0") > len(content) / 10:  # UTF-16, or not text at all
+            raise InputError(f"{path}: this is not plain text; save it as UTF-8")
         self._reading.append(path)
         self._searched.insert(0, path.parent)
         lines, commented = [], False
         # Latin-1 keeps every byte as it is, whatever the file's encoding.
         for number, raw in enumerate(content.removeprefix(b"\xef\xbb\xbf").splitlines(), 1):
-            line = raw.decode("latin-1")
+            line = raw.decode("latin-1").strip(_PADDING)
             commented = commented or line.startswith("/*")
             lines.append("" if commented else self._line(line, path, number))
             commented = commented and "*/" not in line
         self._reading.pop()
-        copy = self._place(path)
+        copy, self._staged[path] = self._place(path), lines
         copy.write_bytes("\n".join([*lines, ""]).encode("latin-1", "replace"))
         return copy
 
@@ -67,6 +76,16 @@ class Stage:
         for copy, original in self._originals.items():
             message = message.replace(str(copy), str(original))
         return " ".join(message.split())
+
+    def not_utf8(self) -> InputError:
+        """For a name that OpenDSS hands back and that cannot be decoded."""
+        for path, lines in self._staged.items():
+            try:
+                "\n".join(lines).encode("latin-1", "replace").decode()
+            except UnicodeDecodeError as error:
+                line = error.object.count(b"\n", 0, error.start) + 1
+                return InputError(f"{path}, line {line}: a name is not UTF-8 text; save the feeder's files as UTF-8")
+        return InputError("a name in the feeder is not UTF-8 text; save its files as UTF-8")
 
     def _place(self, path: Path) -> Path:
         copy = self._folder / f"{len(self._originals)}.staged"
@@ -83,6 +102,14 @@ class Stage:
                 raise InputError(f"{path}, line {number}: there is no file {_name(match)!r}")
             return found
 
+        def unless_missing(setting: re.Match[str]) -> str:
+            data = _DATA.search(setting[0])
+            if data is None or find(data):
+                return setting[0]
+            self.missing_shapes.append(_name(data))
+            self._without_data.add(self._subject)
+            return ""
+
         if _OUTPUT.match(line) or line.lstrip().startswith(("!", "//")):
             return ""
         if match := _SCRIPT.match(line):
@@ -97,11 +124,16 @@ class Stage:
             return ""
         if match := _SOLVE.match(line):  # the importer solves, with limits that suffice
             line = f"set {match[1]}" if "=" in match[1] else "makebuslist"
+        if match := _SUBJECT.match(line):
+            self._subject = match[1].lower(), match[2].lower()
         if "=" not in line:
             return line
         line = _SAVE_ACTION.sub("", _WRITING_OPTION.sub("", re.split(r"\s(?:!|//)", line)[0]))
         if _PLUG_IN.search(line):
             raise InputError(f"{path}, line {number}: fairvolt does not load user-written models; use a built-in one")
+        if self._subject[0] in _SHAPES:
+            line = _SHAPE_DATA.sub(unless_missing, line)
+            line = _ACTION.sub("", line) if self._subject in self._without_data else line
         return _DATA.sub(lambda match: f"{match[0].split('=')[0]}={self.data(need(match)).name}", line)
 
 

@@ -5,10 +5,11 @@ from pathlib import Path
 import numpy as np
 
 from fairvolt.errors import InputError
-from fairvolt.grid.unbalanced.circuit import DEVICE_LOWEST_PU, GROUND, Circuit, across
+from fairvolt.grid.unbalanced.circuit import GROUND, Circuit, across
 from fairvolt.grid.unbalanced.network import circuit_rows
 from fairvolt.opendss.engine import Feeder, NoSolution
 from fairvolt.opendss.switches import Switches
+from fairvolt.opendss.twin_inverters import TwinInverters
 from fairvolt.opendss.wires import Wires
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import Array
@@ -17,13 +18,14 @@ _SAME_SOLUTION_PU = 5e-4
 
 
 class Twin:
-    """The feeder with its controls off and its own inverters disabled. Generators stand in for the devices."""
+    """The feeder with its controls off and the devices in it."""
 
     def __init__(self, scenario: Scenario, master: Path | None = None) -> None:
         if scenario.circuit is None:
             raise InputError(f"scenario {scenario.name!r} was not imported from OpenDSS")
         self.circuit = circuit = Circuit.from_arrays(scenario.circuit)
-        self.feeder = feeder = Feeder(master or Path(str(circuit.master)))
+        as_solar = [] if circuit.as_solar is None else circuit.as_solar.tolist()
+        self.feeder = feeder = Feeder(master or Path(str(circuit.master)), as_solar=as_solar)
         wires = Wires(feeder)
         self._switches = Switches(feeder, wires).all
         names = [switch.element.name for switch in self._switches]
@@ -34,9 +36,7 @@ class Twin:
         self._meters = across(circuit.row_nodes, circuit.row_scale, len(wires))
         self._wiring = circuit.wiring()
         self.device_wiring = self._wiring[self._rows[scenario.devices.bus]]
-        self._fed = np.unique(self.device_wiring.indices)
         self._place: Array | None = None
-        self._has_generators = False
 
         bus_of_row = np.argsort(self._rows)
         bus_of_node = {node: bus_of_row[row] for nodes, row in circuit.loads[["nodes", "row"]] for node in nodes}
@@ -56,8 +56,7 @@ class Twin:
             bus = bus_of_row[circuit.source_row[circuit.source_node == first][0]]
             self._source_pu.append(feeder.number("pu"))
             self._sources.append((source.name, bus, overridden_pu.get(source.name, self._source_pu[-1])))
-        for inverter in list(feeder.elements("pvsystem", "storage")):
-            feeder.command(f"edit {inverter.name} enabled=no")
+        self.inverters = TwinInverters(scenario, feeder, wires, self.device_wiring, self.connection)
 
     def connection(self, row: int) -> tuple[str, float]:
         """The bus, as OpenDSS spells it, and the kV across one of the circuit's rows."""
@@ -65,9 +64,11 @@ class Twin:
         other = "0" if b == GROUND else self.circuit.node_name[b].rpartition(".")[2]
         return f"{self.circuit.node_name[a]}.{other}", self.circuit.node_base_v[a] / self.circuit.row_scale[row] / 1000
 
-    def voltages(self, kw: Array, kvar: Array, load: Array, source_pu: Array, switches: Array) -> Array:
+    def voltages(
+        self, kw: Array, kvar: Array, load: Array, source_pu: Array, switches: Array, sun: Array | float = 1.0
+    ) -> Array:
         """Each bus's voltage, as `Network.voltages` gives it."""
-        self._set_outputs(kw, kvar)
+        self.inverters.set_outputs(kw, kvar, sun)
         self.set_weather(load, source_pu)
         self.set_switches(switches)
         self.feeder.solve()
@@ -121,18 +122,3 @@ class Twin:
             if abs(wanted - self._source_pu[index]) > 1e-12:
                 self.feeder.command(f"edit {name} pu={wanted}")
                 self._source_pu[index] = wanted
-
-    def _set_outputs(self, kw: Array, kvar: Array) -> None:
-        generators = self.feeder.dss.Generators
-        if not self._has_generators:
-            self._has_generators = True
-            for row in self._fed:
-                bus, kv = self.connection(row)
-                limits = f"vminpu={DEVICE_LOWEST_PU} vmaxpu=2 status=fixed"
-                self.feeder.command(f"new generator.fairvolt_{row} phases=1 bus1={bus} kv={kv} kw=0 kvar=0 {limits}")
-        for row, p, q in zip(
-            self._fed, *((values @ self.device_wiring)[self._fed] for values in (kw, kvar)), strict=True
-        ):
-            generators.Name(f"fairvolt_{row}")
-            generators.kW(p)
-            generators.kvar(q)

@@ -54,6 +54,7 @@ class Wires:
         # A bus far below its base is either a neutral alone or has a level that the feeder's list of bases lacks.
         fits = (highest_v > _PLAUSIBLE_PU[0] * base_v) & (highest_v < _PLAUSIBLE_PU[1] * base_v) | (highest_v < 60)
         feeder.note("Their voltage base does not fit, so a customer's is its load's: buses", list(self.bus_name[~fits]))
+        self.base_is_given = ~np.isin(self.bus_name, list(feeder.buses_without_base))[self.bus]
         self.base_fits = fits[self.bus]
         self.base_v = np.where(fits, base_v, highest_v)[self.bus]
         self.pu = volts[live] / self.base_v

@@ -17,6 +17,7 @@ from fairvolt.units import TICK_S
 
 Origins = dict[str, float]  # for each scale of timestamps, the one that falls on the start of the run
 
+_RUN_CLOCK = "the run's time of day"
 _HOST_FAULT = {"hosts": keys.list_of(keys.whole(0, limits.MAX_HOSTS)), "down_s": keys.SECONDS}
 _FIELDS: dict[str, dict[str, keys.Check]] = {
     **{kind: {"to": level, "over_s": keys.RAMP_SECONDS} for kind, level in keys.LEVELS.items()},
@@ -63,16 +64,24 @@ def with_events(scenario: Scenario, tables: Sequence[Mapping[str, Any]]) -> Scen
 
 
 def parse_events(
-    tables: Any, selector: Selector | None, where: str, folders: Sequence[Path], problems: Problems
+    tables: Any,
+    selector: Selector | None,
+    where: str,
+    folders: Sequence[Path],
+    problems: Problems,
+    clock_s: float | None = None,
 ) -> tuple[Event, ...]:
-    """Events in order of time. Without a `selector`, only checks them. Profiles are looked for in `folders`."""
+    """Events in order of time. Without a `selector`, only checks them. Profiles are looked for in `folders`.
+
+    `clock_s` is the time of day at which the run starts, if it has one.
+    """
     if not isinstance(tables, list):
         problems.add(f"{where}: each event starts with [[event]], in double brackets")
         return ()
     if len(tables) > limits.MAX_EVENTS:
         raise InputError(f"{where}: more than the limit of {limits.MAX_EVENTS:,} events")
     events, selected = [], 0
-    origins: Origins = {}
+    origins: Origins = {} if clock_s is None else {_RUN_CLOCK: clock_s}
     for place, table in enumerate(tables, 1):
         event = _parse(table, selector, f"{where}, event {place}", folders, origins, problems)
         if event is None:
@@ -142,6 +151,8 @@ def _parse(
 def _count_profile(clean: dict[str, Any], where: str, origins: Origins, problems: Problems) -> None:
     """Turns the profile's times into seconds from `at_s`."""
     profile, start = clean["profile"], clean.pop("profile_start", None)
+    if start is None and profile.scale and _RUN_CLOCK in origins:
+        start = profile.at_time_of_day(origins[_RUN_CLOCK] + clean.get("at_s", 0))
     try:
         clean["profile"] = profile.counted_from(start)
     except ValueError as error:

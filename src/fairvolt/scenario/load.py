@@ -13,6 +13,7 @@ import numpy as np
 
 from fairvolt.errors import InputError
 from fairvolt.scenario import keys, limits
+from fairvolt.scenario.day import SKIES, Day, with_day
 from fairvolt.scenario.events import parse_events
 from fairvolt.scenario.links import installed_links
 from fairvolt.scenario.members import with_regulators, with_switch_rows
@@ -33,7 +34,7 @@ from fairvolt.units import TICK_S, Array
 
 FORMAT = 1
 _DEFAULTS = {"duration_s": 200.0, "seed": 1, "source_pu": 1.0, "solar": 1.0, "load": 1.0}
-_SECTIONS = ("radio", "inverters", "regulators", "override", "event")
+_SECTIONS = ("radio", "inverters", "regulators", "override", "day", "event")
 _TOP_KEYS: dict[str, keys.Check] = {
     "format": keys.whole(1, 10**6),
     "name": keys.text,
@@ -58,11 +59,14 @@ _INVERTER_KEYS = {
     **dict.fromkeys(("cease", "vars_fade"), keys.flag),
     **dict.fromkeys(("swing_error", "lag_error", "noise_error", "hops_error"), keys.number(0.01, 100)),
 }
+_DAY_KEYS = {"from_h": keys.number(0, 24), "to_h": keys.number(0, 24 * 7), "sky": keys.one_of(*SKIES)}
 _REGULATOR_KEYS = {"control": keys.one_of(*REGULATOR_CONTROLS), "patience_s": keys.number(0, 3600)}
 
 
 def load_scenario(name_or_folder: str | Path, *, any_units: bool = False) -> Scenario:
     """The scenario in a folder (or beside a .toml file), or else the embedded one of that name.
+
+    `day:SCENARIO` is a day of broken cloud in place of that scenario's events.
 
     `any_units` is for one that has already run: it opens even if its numbers cannot be meant.
     """
@@ -74,11 +78,28 @@ def load_scenario(name_or_folder: str | Path, *, any_units: bool = False) -> Sce
             return _load_folder(_file(path, "scenario.toml"), any_units)
         from fairvolt.scenario.embedded import embedded_scenario, is_embedded
 
+        if str(name_or_folder).partition(":")[0] == "day":
+            return _as_day(load_scenario(str(name_or_folder).partition(":")[2] or "small"))
         if path.is_dir() and not is_embedded(str(name_or_folder)):
             raise InputError(f"{path}: there is no scenario.toml in this folder")
     except OSError as error:
         raise InputError(f"{error.filename or path}: {error.strerror}") from None
     return embedded_scenario(str(name_or_folder))
+
+
+def _as_day(scenario: Scenario) -> Scenario:
+    return with_day(replace(scenario, name=f"{scenario.name}-day", events=()), Day())
+
+
+def _read_day(document: Mapping[str, Any], where: str, problems: Problems) -> Day | None:
+    if "day" not in document:
+        return None
+    day = Day(**keys.check_keys(document["day"], _DAY_KEYS, f"{where}, [day]", problems))
+    if day.duration_s < TICK_S:
+        problems.add(f"{where}, [day]: to_h must be after from_h; the next day's hours go on from 24")
+    for key in sorted(document.keys() & {"duration_s", "solar", "load"}):
+        problems.add(f"{where}, {key}: [day] sets this; leave it out")
+    return day
 
 
 def _read_settings(document: Mapping[str, Any], where: str, problems: Problems) -> dict[str, Any]:
@@ -98,7 +119,9 @@ def _read_settings(document: Mapping[str, Any], where: str, problems: Problems) 
 
 def _load_folder(path: Path, any_units: bool) -> Scenario:
     problems = Problems()
-    settings = _read_settings(_read_toml(path), str(path), problems)
+    document = _read_toml(path)
+    settings, day = _read_settings(document, str(path), problems), _read_day(document, str(path), problems)
+    settings.pop("day", None)
     settings.setdefault("name", path.resolve().parent.name)
     folder = path.parent / settings.pop("tables", "")
     if not folder.is_dir():
@@ -118,7 +141,8 @@ def _load_folder(path: Path, any_units: bool) -> Scenario:
             devices, zones = with_switch_rows(buses, devices, zones, circuit)
     selector = None if buses is None or devices is None else Selector(buses, devices)
     with problems.collecting():
-        events = parse_events(settings.pop("event", []), selector, str(path), [path.parent, folder], problems)
+        clock_s = 3600 * day.from_h if day else None
+        events = parse_events(settings.pop("event", []), selector, str(path), [path.parent, folder], problems, clock_s)
     problems.raise_any()
     assert buses is not None and devices is not None
     if links is None:
@@ -127,6 +151,8 @@ def _load_folder(path: Path, any_units: bool) -> Scenario:
     scenario = Scenario(
         **settings, buses=buses, devices=devices, zones=zones, links=links, events=events, circuit=circuit
     )
+    if day:
+        scenario = with_day(scenario, day)
     if not any_units:
         check_units(scenario, path, folder, problems)
         problems.raise_any()

@@ -26,12 +26,22 @@ _CLOCK = re.compile(r"(?:(?P<day>\S+?),?[ T]+)?(\d\d?):(\d\d)(?::(\d\d(?:[.,]\d+
 class Moment:
     seconds: float
     scale: str  # "" for plain seconds; only moments of one scale can be compared
+    zone_s: float = 0.0
+
+
+_SECONDS = Moment(0.0, "")
 
 
 @dataclass(frozen=True)
 class Profile:
     rows: Array  # (seconds, value), in order of time
     scale: str = ""
+    zone_s: float = 0.0  # how far its first timestamp's zone is ahead of UTC
+
+    def at_time_of_day(self, clock_s: float) -> Moment:
+        """That time on the profile's first day, by its own clock."""
+        first_s = self.rows[0, 0] + self.zone_s
+        return Moment(first_s - first_s % _DAY_S + clock_s - self.zone_s, self.scale)
 
     def counted_from(self, start: Moment | None) -> Array:
         """Rows of (t_s, value). Without a start, seconds count from 0 and timestamps from the first of them."""
@@ -50,7 +60,7 @@ def read_profile(value: Any, kind: str, folders: Sequence[Path] | None) -> Profi
     least = low - _NIGHT_OFFSET * (kind == "solar")
     if isinstance(value, list) and len(value) <= limits.MAX_PROFILE_ROWS:
         pairs = keys.list_of(keys.list_of(keys.number(-_LATEST_S, _LATEST_S), 2))(value)
-        (seconds, values), scale = np.array(pairs).reshape(-1, 2).T, ""
+        (seconds, values), first = np.array(pairs).reshape(-1, 2).T, _SECONDS
         for extreme in (values.min(), values.max()) if len(values) else ():
             keys.LEVELS[kind](low if least <= extreme < low else float(extreme))
     elif isinstance(value, str) and folders:
@@ -59,14 +69,15 @@ def read_profile(value: Any, kind: str, folders: Sequence[Path] | None) -> Profi
         table = read_table(
             path, ["value"], [*_TIME_COLUMNS, "date"], max_rows=limits.MAX_PROFILE_ROWS, problems=problems
         )
-        seconds, scale = _times(table)
+        seconds, first = _times(table)
         values = table.numbers("value", least, high, share=True)
         problems.raise_any()
     else:
         raise ValueError(f"{quoted(value)} is not {'a file name or ' if folders else ''}a list of [t_s, value]")
     if not len(values):
         raise ValueError("has no rows")
-    return Profile(np.column_stack([seconds, np.maximum(values, low)])[np.argsort(seconds, kind="stable")], scale)
+    rows = np.column_stack([seconds, np.maximum(values, low)])[np.argsort(seconds, kind="stable")]
+    return Profile(rows, first.scale, first.zone_s)
 
 
 def moment(value: Any) -> Moment:
@@ -81,7 +92,9 @@ def moment(value: Any) -> Moment:
         except ValueError:
             raise ValueError(f"{quoted(text)} is not a time such as 2026-06-01T10:00:00Z or 10:00:00") from None
         seconds = stamp.replace(tzinfo=stamp.tzinfo or UTC).timestamp()
-        return Moment(seconds, "dates and times with a zone" if stamp.tzinfo else "dates and times with no zone")
+        if (zone := stamp.utcoffset()) is None:
+            return Moment(seconds, "dates and times with no zone")
+        return Moment(seconds, "dates and times with a zone", zone.total_seconds())
     day, hour, minute, second, half = clock.groups("")
     if int(hour) > (12 if half else 24) or int(minute) > 59:
         raise ValueError(f"{quoted(text)} is not a time of day")
@@ -94,7 +107,8 @@ def moment(value: Any) -> Moment:
     return Moment(seconds, f"times on {day}" if day else "times of day")
 
 
-def _times(table: Table) -> tuple[Array, str]:
+def _times(table: Table) -> tuple[Array, Moment]:
+    """Each row's seconds, and the first row's moment."""
     column = next((name for name in (*_TIME_COLUMNS, "date") if name in table), "t_s")
     first = table.first(column)
     if ":" not in first and not _ISO_DATE.match(first):
@@ -102,7 +116,7 @@ def _times(table: Table) -> tuple[Array, str]:
             table.problems.add(
                 f"{table.path}, {column}: plain numbers could be in any unit; name a column of seconds t_s"
             )
-        return table.numbers(column, -_LATEST_S, _LATEST_S), ""
+        return table.numbers(column, -_LATEST_S, _LATEST_S), _SECONDS
     cells = table.text(column)
     if "date" in table and column != "date" and not _ISO_DATE.match(first):
         cells = table.text("date") + " " + cells
@@ -117,9 +131,9 @@ def _times(table: Table) -> tuple[Array, str]:
             why[row] = str(error)
     table.complain(column, why != "", lambda row: why[row])
     if scale == "times of day":
-        seconds = np.unwrap(seconds, period=_DAY_S, discont=0.75 * _DAY_S)  # past midnight
+        seconds += _DAY_S * np.cumsum(np.diff(seconds, prepend=0) < -0.75 * _DAY_S)  # past midnight
     steps = np.diff(seconds, prepend=seconds[0])
     if not scale.endswith("a zone") and not why.any():
         back = steps * np.sign(seconds[-1] - seconds[0]) < 0
         table.complain(column, back, "the clock turns back here; sort the rows, or give dates with their time zone")
-    return seconds, scale
+    return seconds, _SECONDS if why.any() else moment(cells[0])

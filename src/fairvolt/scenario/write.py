@@ -18,8 +18,6 @@ from fairvolt.scenario.selection import Selector
 from fairvolt.scenario.tables import BUS_NUMBERS, DEVICE_NUMBERS
 from fairvolt.units import ROW_KINDS, Array
 
-refuse_to_overwrite = require_new_folder
-
 
 @contextmanager
 def new_folder(folder: Path) -> Iterator[Path]:
@@ -51,11 +49,11 @@ def _write_folder(scenario: Scenario, folder: Path) -> None:
     if list(dict.fromkeys(scenario.devices.zone.tolist())) != list(range(len(scenario.zones))):
         top["zones"] = scenario.zones
     sections = [
-        _toml({"format": FORMAT, **top}),
-        "[radio]\n" + _toml(asdict(scenario.radio)),
-        "[inverters]\n" + _toml(asdict(scenario.inverters)),
-        "[regulators]\n" + _toml(asdict(scenario.regulators)),
-        *("[[override]]\n" + _toml(override) for override in scenario.overrides),
+        toml_keys({"format": FORMAT, **top}),
+        "[radio]\n" + toml_keys(asdict(scenario.radio)),
+        "[inverters]\n" + toml_keys(asdict(scenario.inverters)),
+        "[regulators]\n" + toml_keys(asdict(scenario.regulators)),
+        *("[[override]]\n" + toml_keys(override) for override in scenario.overrides),
     ]
     selector = Selector(scenario.buses, scenario.devices)
     for place, event in enumerate(scenario.events, 1):
@@ -64,7 +62,7 @@ def _write_folder(scenario: Scenario, folder: Path) -> None:
             t_s, value = np.transpose(table["profile"])
             table["profile"] = f"profile-{place}.csv"
             _write_csv(folder / table["profile"], {"t_s": t_s, "value": value})
-        sections.append("[[event]]\n" + _toml(table))
+        sections.append("[[event]]\n" + toml_keys(table))
     (folder / "scenario.toml").write_text("\n".join(sections), encoding="utf-8")
 
 
@@ -112,7 +110,7 @@ def _cells(column: Array) -> list[Any]:
     return np.array(list(map(repr, values.tolist())), object)[which].tolist()
 
 
-def _toml(table: Mapping[str, Any]) -> str:
+def toml_keys(table: Mapping[str, Any]) -> str:
     """Flat values are spelled the same in JSON and TOML, but for DEL, which TOML wants escaped."""
     spell = json.JSONEncoder(ensure_ascii=False, default=lambda value: value.tolist()).encode
     return "".join(f"{key} = {spell(value)}\n" for key, value in table.items()).replace("\x7f", "\\u007f")

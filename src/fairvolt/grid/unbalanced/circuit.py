@@ -114,6 +114,7 @@ class Circuit:
     control_name: Array | None = None  # for each switch
     source_name: Array | None = None  # for each entry of `source_node`
     source_pu: Array | None = None  # while the scenario's `source_pu` is the first one's
+    as_solar: Array | None = None  # generators and negative loads that were imported as solar
 
     def arrays(self) -> dict[str, Array]:
         return {"format": np.array(FORMAT), **{name: array for name, array in vars(self).items() if array is not None}}
@@ -143,10 +144,3 @@ def across(pairs: Array, scale: Array, nodes: int) -> sparse.csr_array:
     """The matrix that takes node voltages to the scaled voltage across each pair of nodes."""
     pair, end = np.nonzero(pairs != GROUND)
     return sparse.csr_array((scale[pair] * (1 - 2 * end), (pair, pairs[pair, end])), shape=(len(pairs), nodes))
-
-
-def scatter(nodes: Array, blocks: Array, size: int) -> sparse.csr_array:
-    """The sum of square `blocks`, each placed at its `nodes`."""
-    row, column = np.broadcast_arrays(nodes[:, :, None], nodes[:, None, :])
-    live = (row != GROUND) & (column != GROUND)
-    return sparse.csr_array((blocks[live], (row[live], column[live])), shape=(size, size))
