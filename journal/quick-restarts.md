@@ -28,8 +28,25 @@ measurement first. Its controllers then took the lost time from their neighbors,
 later. A stall of under 30 s is now believed from the host's clock at once, and set against the gap when that shows. I found this by
 reading the code, and tested it on the time-keeping alone.
 
-My three drills then kept every promise, and the independent check broke fairness in one of its three. In one that I
-plotted, the corners were still about 0.7 s apart, a zone overshot to 0.8 (1.0 before), and one claim arrived late. **So part of the
-cause remains.** My guess that restarted controllers mistake the plan for a trend was wrong or unprovable: crashes and pauses in
-virtual time cause no overshoot at all, so the cause is in the real-time path. The clock's tolerance of 0.15 s adds up over hops, and
-is where I would look next.
+My three drills then kept every promise, and the independent check broke fairness in one of its three. The corners were still about 0.7 s apart.
+I guessed that restarted controllers mistake the plan for a trend, and then that the clock's tolerance adds up over hops. Both were wrong.
+
+**Time belonged to each row.** The drill installs devices while a host is frozen. The new row started from the present clock and an old tick,
+took the next gap for sleep, and ran 2 s ahead. Zone time is a maximum, so its zone followed. The patch above had taught old rows to set a stall
+against a gap, and a new row had no stall to set.
+
+| option | verdict |
+|---|---|
+| Give a new row its neighbor row's memory | A third special case on the same code. |
+| Trust a monotonic clock alone | Never runs ahead, but misses a suspended machine, which would wake with an old plan. |
+| **One time for the host. Sleep is a measurement that seems earlier than all before it** | Chosen. Measurements can be late but never early, so no backlog can look like sleep, and nothing has to be set against anything. |
+
+A scripted `clock` event now reaches a controller when it next starts, since a host process reads the wall clock only then.
+
+**The hold was too short.** Heartbeats are 8 s apart, and the beacons that fill the gaps do not know to speak when they have restarted too. After
+1.8 s a controller with no plan dropped to 0. It now holds for up to 5 s, and the rule is told, so that it asks. Asking had been rejected for the sake
+of the cold start, but a cold start has no command in force, so it does not ask. Alone, a controller keeps holding only while that pushes its
+bus toward 1.0 pu, as the fallback promise demands.
+
+That still failed when a whole zone restarted at once: there was nobody to ask, and all dropped together after 5 s. So the rule is also told the ratio
+that each held command stands for, to begin a plan from.
