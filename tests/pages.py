@@ -33,8 +33,34 @@ def reading(page, title):
     return text(page, f".chart:has(h2:text-is('{title}')) .reading")
 
 
-def seek(page, frame):
-    page.fill("#slider", str(frame))
+def frame_times(page):
+    return page.evaluate("() => JSON.parse(document.getElementById('data').textContent).film.t_s")
+
+
+def drawn_at(page):
+    settle(page)
+    return float(page.get_attribute("body", "data-drawn-at"))
+
+
+def states(page):
+    """Each promise's state, as its card shows it."""
+    cards = [card.text_content() for card in page.locator(".promise .state").all()]
+    return [card.split(" ", 1)[1] for card in cards]
+
+
+def cut_off(page):
+    """The elements whose text is clipped, or must be scrolled sideways."""
+    settle(page)
+    return page.evaluate(
+        """() => [...document.querySelectorAll("html, .panel, .scroll, .panel p, h1, h2, .legend, .reading")]
+          .filter((e) => e.clientWidth && (e.scrollWidth > e.clientWidth + 1
+            || (e.matches(".panel, p") && e.scrollHeight > e.clientHeight + 1)))
+          .map((e) => e.innerText.slice(0, 60))"""
+    )
+
+
+def seek(page, t_s):
+    page.fill("#slider", str(frame_times(page).index(t_s)))
     settle(page)
 
 

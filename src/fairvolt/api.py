@@ -18,17 +18,29 @@ from fairvolt.grid.weather import Weather
 from fairvolt.launch.compare import run as comparing
 from fairvolt.launch.compare.table import table_rows
 from fairvolt.record import layout
+from fairvolt.record.accounts import read_accounts
 from fairvolt.record.read import Record
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.model import Scenario
 from fairvolt.simulation import simulate as simulating
-from fairvolt.units import TICKS_PER_S
+from fairvolt.units import KINDS, SWITCH, TICKS_PER_S
 from fairvolt.web.audited import audited
 from fairvolt.web.report import write_report
 
 __all__ = ["InputError", "Run", "Scenario", "compare", "load", "simulate"]
 
-_VERDICT_COLUMNS = ["verdict", "right", "zone", "from_s", "to_s", "worst_pu", "bus_count", "buses"]
+_VERDICT_COLUMNS = [
+    "verdict",
+    "right",
+    "zone",
+    "from_s",
+    "to_s",
+    "worst_pu",
+    "bus_count",
+    "buses",
+    "worst_s",
+    "held_by",
+]
 _BREACH_COLUMNS = ["promise", "rule", "t_s", "zone", "detail", "buses", "devices", "crossing_s", "out_of_reach"]
 
 
@@ -73,6 +85,18 @@ class Run:
         """Each zone's ratio, spread, islands, fair share and charge in each second."""
         return self._each_second("zone", ("ratio", "spread", "islands", "fair", "soc_min", "soc_mean", "soc_max"))
 
+    def accounts(self) -> pd.DataFrame:
+        """What the whole run cost each member, by device."""
+        devices = self.scenario.devices
+        rows = np.flatnonzero(devices.kind != SWITCH)
+        about = {
+            "kind": np.array(KINDS)[devices.kind[rows]],
+            "bus": self.scenario.buses.name[devices.bus[rows]],
+            "zone": np.array(self.scenario.zones, object)[devices.zone[rows]],
+        }
+        names = devices.name[rows]
+        return pd.DataFrame(about | read_accounts(self.folder, names), pd.Index(names, name="device"))
+
     def devices(
         self, names: str | Sequence[str] | None = None, from_s: float = 0, to_s: float = np.inf
     ) -> pd.DataFrame:
@@ -91,13 +115,12 @@ class Run:
         """The voltage of every bus at one tick."""
         tick, parts = round(t_s * TICKS_PER_S), []
         for region in self._record.regions():
-            blocks = (block for block in self._record.blocks(region) if block.first_tick + len(block) > tick)
-            block = next(blocks, None)
-            if block is None or block.first_tick > tick:
+            block = next(self._record.blocks(region, only_ticks=np.array([tick])), None)
+            if block is None:
                 raise InputError(f"t_s: the record holds no tick at {t_s} s")
-            row, network = tick - block.first_tick, build_network(region)
-            network.switches = block.switches[row].copy()
-            v_pu = network.voltages(block.p_kw[row], block.q_kvar[row], *Weather(region).at(tick)[1:])
+            network = build_network(region)
+            network.switches = block.switches[0].copy()
+            v_pu = network.voltages(block.p_kw[0], block.q_kvar[0], *Weather(region).at(tick)[1:])
             parts.append(pd.DataFrame({"bus": region.buses.name, "feeder": region.buses.feeder, "v_pu": v_pu}))
         return pd.concat(parts).set_index("bus").loc[self.scenario.buses.name].reset_index()
 

@@ -290,12 +290,16 @@ def _set_aside_if_changed(path: Path, kind: str) -> None:
 def _set_aside(folder: Path, paths: Sequence[Path]) -> None:
     if paths:
         places = (folder / f"earlier-{number}" for number in itertools.count(1))
-        place = next(place for place in places if not os.path.lexists(place))
-        place.mkdir()
+        place = next(place for place in places if _has_room(place, paths))
+        place.mkdir(exist_ok=True)
         for path in paths:
             path.rename(place / path.name)
         names = ", ".join(path.name for path in paths)
         _log.warning("Moved to %s, since fairvolt cannot tell that they are as it wrote them: %s", place, names)
+
+
+def _has_room(place: Path, paths: Sequence[Path]) -> bool:
+    return not os.path.lexists(place) or (place.is_dir() and not any(os.path.lexists(place / p.name) for p in paths))
 
 
 def _line(folder: Path, path: Path, content: Path, kind: str = "") -> dict[str, Any]:

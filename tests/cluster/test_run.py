@@ -68,6 +68,7 @@ def test_no_process_outlives_the_launcher(running, ending):
     if ending == signal.SIGKILL:
         until(lambda: not any(map(is_alive, everyone)))
     assert not any(map(is_alive, everyone))
+    until(lambda: not (out / "cluster/key").exists() and not (out / "cluster/token").exists())
     assert "Traceback" not in said.read_text()
     assert len(columns(out, "v_pu")[0]) >= 10
 

@@ -1,3 +1,4 @@
+import json
 import shutil
 from dataclasses import replace
 from types import SimpleNamespace
@@ -39,13 +40,15 @@ def visit(browser):
         if line.type == "error" and "Failed to load resource" not in line.text:
             troubles.append(line.text)
 
-    def open_page(address, drawn=True):
+    def open_page(address, drawn=True, hidden=False):
         address = address if isinstance(address, str) else address.as_uri()
         home = (address.partition("#")[0], "blob:", "data:")
         page = context.new_page()
         page.on("pageerror", lambda error: troubles.append(error.stack))
         page.on("console", note)
         page.on("request", lambda request: request.url.startswith(home) or troubles.append(request.url))
+        if hidden:  # as in a tab that has long been in the background
+            page.add_init_script("Object.defineProperty(document, 'hidden', { get: () => true }); setTimeout = () => 0")
         page.goto(address)
         if drawn:
             page.wait_for_selector("body[data-drawn-at]")
@@ -82,7 +85,7 @@ def live(uncontrolled):
     record = Record(uncontrolled)
     (region,) = record.regions()
     injected, auditor = [], Auditor(region)
-    dashboard = Dashboard(record.scenario, [region], record.info, injected.append)
+    dashboard = Dashboard(record.scenario, [region], record.info, injected.append, hosts=record.hosts())
     seconds = (
         replace(block, first_tick=block.first_tick + at, **{k: v[at : at + 10] for k, v in columns(block)})
         for block in record.blocks(region)
@@ -95,7 +98,10 @@ def live(uncontrolled):
             auditor.feed(block)
             dashboard.show(0, block, findings)
 
-    yield SimpleNamespace(dashboard=dashboard, advance=advance, injected=injected, region=region)
+    def finish():
+        dashboard.finish(json.loads((uncontrolled / "summary.json").read_text()))
+
+    yield SimpleNamespace(dashboard=dashboard, advance=advance, finish=finish, injected=injected, region=region)
     dashboard.close()
 
 

@@ -1,9 +1,10 @@
 import json
+import math
 from dataclasses import replace
 
 import pandas as pd
 import pytest
-from pages import text
+from pages import cut_off, text
 
 import fairvolt
 from fairvolt.cli import main
@@ -22,9 +23,10 @@ def test_each_row_is_that_rules_own_simulation(compared, stormy):
     table, folder = compared
     assert list(table.index) == list(dict.fromkeys(["none", "ieee1547", "local", "ratio", DEFAULT_RULE, "central"]))
     alone = fairvolt.simulate(stormy, control="ratio", jobs=1).summary
-    figures = table.loc["ratio"].drop("promises_broken").to_dict()
-    assert figures == {key: alone[key] for key in figures}
-    stored = pd.read_csv(folder / "compare.csv", index_col="rule").fillna({"promises_broken": ""})
+    figures = {key: figure for key, figure in table.loc["ratio"].items() if key in alone and key != "time_to_fair_s"}
+    assert len(figures) >= 11 and figures == {key: alone[key] for key in figures}
+    words = dict.fromkeys(("regulators", "promises_excused", "promises_broken"), "")
+    stored = pd.read_csv(folder / "compare.csv", index_col="rule", dtype=dict.fromkeys(words, str)).fillna(words)
     pd.testing.assert_frame_equal(stored, table, check_dtype=False)
 
 
@@ -53,10 +55,36 @@ def test_the_page_has_the_table_and_the_plots(visit, compared):
     table, folder = compared
     page = visit(folder / "compare.html")
     rows = [row.split() for row in page.locator("#rows tr").all_inner_texts()]
-    assert [(row[0], row[1]) for row in rows] == [(rule, f"{s:.1f}") for rule, s in table["recovery_s"].items()]
+    assert [(row[0], row[1].rstrip("*+")) for row in rows] == [
+        (rule, f"{s:.1f}") for rule, s in table["recovery_s"].items()
+    ]
     assert page.locator("canvas").count() == 4
     page.hover(".chart:has(h2:text-is('Highest bus')) canvas")
     assert "none: 1.06" in text(page, "#tip") and "central: 1.049" in text(page, "#tip")
+
+
+def test_the_page_explains_itself_and_flatters_nobody(visit, compared):
+    table, folder = compared
+    page = visit(folder / "compare.html")
+    titles = [" ".join(title.split()) for title in page.locator("#heading th").all_inner_texts()]
+    rows = [[cell.strip() for cell in row.locator("td").all_inner_texts()] for row in page.locator("#rows tr").all()]
+    shown = pd.DataFrame(rows, columns=titles).set_index("rule")
+    assert shown.loc["none", ["longest out s", "fair of time", "to fair s"]].tolist() == ["17.0+", "-", "-"]
+    assert (shown.loc["ieee1547", "to fair s"], table.loc["ieee1547", "time_to_fair_s"]) == ("never", math.inf)
+    assert not any("*" in cell for cell in shown.loc[["none", "central"]].to_numpy().ravel())
+    assert shown.loc[table.recovery_s.drop("central").idxmin(), "longest out s"].endswith("*")
+    assert page.locator("#rule-meanings dt").all_inner_texts() == list(table.index)
+    assert page.locator("#column-meanings dd").count() == len(titles) - 2
+    assert "It holds the band here" in text(page, "#notes")
+    page.set_viewport_size({"width": 768, "height": 720})
+    assert cut_off(page) == []
+
+
+def test_the_note_admits_when_the_central_controller_cannot_hold_the_band(stormy, tmp_path, capsys):
+    write_scenario(replace(stormy, source_pu=1.2, duration_s=13), tmp_path / "scenario")
+    main(["compare", str(tmp_path / "scenario"), "--out", str(tmp_path / "out"), "--rules", "central"])
+    printed = capsys.readouterr().out
+    assert "Even it does not hold the band here" in printed and "voltage excused" in printed
 
 
 def test_the_command_prints_the_table_and_refuses_an_unknown_rule(stormy, tmp_path, capsys):

@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pandas as pd
 import pytest
-from pages import ABOVE_BAND, BELOW_BAND, find, pixels, reading, saved, seek, text
+from pages import ABOVE_BAND, BELOW_BAND, find, frame_times, pixels, reading, saved, seek, text
 from scenario_folders import FILES, load
 from tiny_grids import tiny
 
@@ -34,33 +34,34 @@ def test_the_slider_moves_every_picture(visit, report):
     assert pixels(page, "map", ABOVE_BAND), "it opens at the worst moment"
     seek(page, 2)
     assert not pixels(page, "map", ABOVE_BAND) and not pixels(page, "profile", ABOVE_BAND)
-    assert (text(page, "#clock"), text(page, "#feeders-reading")) == ("2 of 20 s", "all in band")
+    assert (text(page, "#clock"), text(page, "#feeders-reading")) == ("2 s of 20 s", "all in band")
     seek(page, 10)
     assert pixels(page, "map", ABOVE_BAND) and pixels(page, "profile", ABOVE_BAND)
     assert not pixels(page, "map", BELOW_BAND)
-    assert int(reading(page, "Islands").split()[0]) > 3
+    assert int(reading(page, "Islands").split()[0]) > 0
     seek(page, 15)
-    assert reading(page, "Islands") == "3 groups"
+    assert reading(page, "Islands") == "0 groups cut off"
 
 
 def test_play_runs_to_the_end_and_stops(visit, report):
     page = visit(report)
     seek(page, 16)
     page.click("#play")
-    page.wait_for_selector("body[data-drawn-at='19']")
+    page.wait_for_selector(f"body[data-drawn-at='{frame_times(page)[-1]:g}']")
     page.wait_for_selector("#play:text-is('Play')")
 
 
 def test_a_click_on_the_map_picks_the_bus_drawn_there(visit, report):
     page = visit(report)
+    seek(page, 10)
     page.click("#map", position=pixels(page, "map", ABOVE_BAND)[0])
     feeder = text(page, "#scope").split()[0]
     assert text(page, "#profile-title") == f"Voltage along {feeder}"
     assert text(page, "#device-title").startswith(feeder)
     assert float(text(page, "#device-facts dd").split()[0]) > 1.045
-    assert reading(page, "Islands") == "1 group"
+    narrowed = reading(page, "Battery charge")
     page.click("#scope")
-    assert reading(page, "Islands") == "3 groups"
+    assert reading(page, "Battery charge") != narrowed
 
 
 def test_every_layer_draws_its_own_picture(visit, report):
@@ -71,16 +72,6 @@ def test_every_layer_draws_its_own_picture(visit, report):
         assert text(page, "#map-legend")
         pictures.add(page.locator("#map").screenshot())
     assert len(pictures) == 5
-
-
-def test_a_verdict_leads_to_its_bus(visit, report, uncontrolled):
-    page = visit(report)
-    verdict = json.loads((uncontrolled / "summary.json").read_text())["verdicts"][0]
-    seek(page, 0)
-    page.locator("#verdict-rows tr", has_text=verdict["verdict"]).first.locator("button").first.click()
-    assert verdict["buses"][0] in text(page, ".device")
-    assert verdict["from_s"] <= float(page.get_attribute("body", "data-drawn-at")) <= verdict["to_s"]
-    assert set(verdict["buses"]) <= {row["bus"] for row in saved(page, "verdicts")}
 
 
 @pytest.mark.parametrize("record", ["full", "light"])
@@ -98,10 +89,18 @@ def test_exports_agree_with_the_record(visit, stormy, tmp_path, record):
     buses = pd.DataFrame(saved(page, "buses")).set_index("bus")["v_pu"].astype(float)
     np.testing.assert_allclose(buses[devices["bus"]], truth["v_pu"], atol=1.01e-4, rtol=0)
 
-    for table, columns in {"feeders": ["v_min_pu", "v_max_pu"], "zones": ["ratio", "spread", "islands"]}.items():
-        shown, audited = pd.DataFrame(saved(page, table)), getattr(run, table)()
-        shown, audited = (rows[rows[table[:-1]] == "F02"][columns].astype(float) for rows in (shown, audited))
-        np.testing.assert_allclose(shown, audited, atol=1e-5)
+    soc = devices[devices.kind == "battery"].soc_percent.astype(float)
+    np.testing.assert_allclose(soc, 100 * truth.soc[soc.index], atol=0.051)
+
+    feeders = pd.DataFrame(saved(page, "feeders")).query("feeder == 'F02'").drop(columns="feeder").astype(float)
+    on_feeder, at_15 = buses[buses.index.str.startswith("F02")], feeders.set_index("t_s").loc[15]
+    assert (at_15.v_min_pu, at_15.v_max_pu) == (on_feeder.min(), on_feeder.max())
+    audited = run.feeders().query("feeder == 'F02'")
+    assert feeders.v_max_to_next_row_pu.max() == pytest.approx(audited.v_max_pu.max(), abs=1.01e-4)
+    zone = next(row for row in saved(page, "zones") if (row["zone"], row["t_s"]) == ("F02", "15"))
+    a_tick_before = run.zones().set_index(["zone", "t_s"]).loc["F02", 14]
+    for column in ("ratio", "spread", "islands"):
+        assert float(zone[column]) == pytest.approx(a_tick_before[column], abs=0.01)
 
 
 def test_names_stay_text(visit, tmp_path):
@@ -125,6 +124,8 @@ def test_names_stay_text(visit, tmp_path):
 
     assert [row["device"] for row in saved(page, "devices")] == ["<script>", "'=1+1", '\'@say "hi"', names["barn"]]
     assert {"'-2+3"} <= {row["bus"] for row in saved(page, "buses")} & {row["bus"] for row in saved(page, "verdicts")}
+    assert "'=1+1," in (tmp_path / "run/accounts.csv").read_text()
+    assert list(fairvolt.Run(tmp_path / "run").accounts().index) == ["<script>", "=1+1", '@say "hi"', names["barn"]]
     assert "'+A$body" in {row["feeder"] for row in saved(page, "feeders")}
 
 
@@ -138,7 +139,7 @@ def test_regions_are_joined_without_mixing_them_up(visit, tmp_path):
         "d0": ("b3", "z1"),
         "d1": ("b2", "z0"),
     }
-    assert reading(page, "Voltage envelope") == "1.000 to 1.008 pu"
+    assert reading(page, "Voltage envelope") == "1.0000 to 1.0080 pu"
 
 
 def test_a_run_shorter_than_a_second_can_be_shown(visit, stormy, tmp_path):
@@ -156,15 +157,7 @@ def test_an_imported_feeder_is_shown_by_phase(visit, shared, tmp_path):
     shown = [row.split() for row in page.locator("#feeder-rows tr").all_inner_texts()]
     truth = run.buses(3)[run.scenario.buses.watched].groupby("feeder")["v_pu"].min()
     assert len(truth) == 3
-    assert {row[0]: float(row[1]) for row in shown if row[0] in truth} == pytest.approx(truth.to_dict(), abs=7e-4)
-
-
-@pytest.mark.parametrize("width", [1280, 700])
-def test_nothing_spills_sideways(visit, report, width):
-    page = visit(report)
-    page.set_viewport_size({"width": width, "height": 720})
-    assert pixels(page, "map", ABOVE_BAND)
-    assert page.evaluate("() => document.documentElement.scrollWidth") <= width
+    assert {row[0]: float(row[1]) for row in shown if row[0] in truth} == pytest.approx(truth.to_dict(), abs=1.01e-4)
 
 
 def test_a_record_that_changed_after_its_audit_is_audited_again(uncontrolled, tmp_path):

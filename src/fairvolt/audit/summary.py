@@ -17,6 +17,7 @@ from fairvolt.audit.series import write_series
 from fairvolt.audit.table import headline, print_table
 from fairvolt.audit.tally import Breach, Tally
 from fairvolt.audit.voltage import Extreme
+from fairvolt.record.accounts import write_accounts
 from fairvolt.units import TICKS_PER_S, Array
 
 __all__ = ["exit_code", "print_table", "summarize", "write_summary"]
@@ -78,6 +79,7 @@ def write_summary(folder: Path | str, summary: Summary, findings: Sequence[Findi
     """Writes summary.json, and beside it the series of these findings."""
     if findings is not None:
         write_series(Path(folder), [region.series for region in findings])
+        write_accounts(Path(folder), [(region.devices, region.accounts) for region in findings])
     files.write_text(Path(folder) / FILE, json.dumps(summary, indent=2) + "\n", "summary", set_aside=True)
 
 

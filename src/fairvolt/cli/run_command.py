@@ -29,11 +29,10 @@ def main(args: argparse.Namespace) -> int:
     scenario, options = chosen_scenario(args), Options(args.control, args.hosts, args.grids, port, quiet=args.quiet)
     advice = f"`fairvolt check {shlex.quote(str(args.out))}` audits what was recorded."
     try:
-        summary = run(scenario, args.out, options)
+        summary = run(scenario, args.out, options, print_table)
     except CutShort as error:
         raise CutShort(f"{error}. {advice}") from error
     except KeyboardInterrupt:
         print(f"fairvolt: interrupted. {advice}", file=sys.stderr)
         raise
-    print_table(summary)
     return exit_code(summary)

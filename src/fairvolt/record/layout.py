@@ -18,12 +18,13 @@ REQUESTS = "requests.jsonl"
 JOINS = "joins.jsonl"
 HOSTS = "hosts.json"
 KEPT_SUMMARY = "live-summary.json"
+ACCOUNTS = "accounts.csv"
 REPORT = "report.html"
 CLUSTER = "cluster"
 
 GROWING = (EVENTS, REQUESTS, JOINS)
 EVIDENCE = (SCENARIO, DEVICES, SIGNALS, HOSTS, *GROWING)
-DERIVED = ("summary.json", "series.npz", "accounts.csv", REPORT, "replay.json")
+DERIVED = ("summary.json", "series.npz", ACCOUNTS, REPORT, "replay.json")
 
 LIGHT_EVERY_TICKS = TICKS_PER_S
 

@@ -1,9 +1,10 @@
 """Reading a record."""
 
 import json
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 from dataclasses import replace
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 from typing import Any
 
@@ -48,7 +49,7 @@ class Record:
         """With the events and the devices that were added during the run."""
         if not (self.folder / layout.SCENARIO).is_dir():
             raise InputError(f"{self.folder / layout.SCENARIO} is missing")
-        scenario = load_scenario(self.folder / layout.SCENARIO)
+        scenario = load_scenario(self.folder / layout.SCENARIO, any_units=True)
         tables, first_number = self._lines(layout.EVENTS), len(scenario.events)
         for entry in sorted(self._lines(layout.JOINS), key=lambda entry: entry.get("id", 0)):
             try:
@@ -95,11 +96,25 @@ class Record:
         )
         return _parsed(path.read_bytes(), str(path)) | {"source": source}
 
-    def blocks(self, region: Scenario, every_ticks: int = 1) -> Iterator[Block]:
+    def blocks(self, region: Scenario, every_ticks: int = 1, only_ticks: Array | None = None) -> Iterator[Block]:
         """In order of time. Where only some ticks are held or asked for, each is a block of its own."""
-        blocks = self._stored_blocks(region, every_ticks)
-        try:
+        if only_ticks is None and every_ticks > 1:
+            only_ticks = np.arange(0, region.ticks, every_ticks)
+        blocks = self._stored_blocks(region, only_ticks)
+        with self._readable():
             yield from _with_late_joiners(blocks, region) if (self.folder / layout.JOINS).exists() else blocks
+
+    def switches(self, region: Scenario) -> Iterator[tuple[Array, Array]]:
+        """Ticks, and the positions of the regulators and capacitors in them. Far quicker than whole blocks."""
+        with self._readable():
+            for _, path in self._pieces(region):
+                for ticks, read in _signals(path):
+                    yield ticks, read(["switches"])["switches"]
+
+    @contextmanager
+    def _readable(self) -> Iterator[None]:
+        try:
+            yield
         except (pa.ArrowException, OSError) as error:
             raise InputError(f"{self.folder}: the record is damaged: {error}") from error
 
@@ -120,13 +135,18 @@ class Record:
         prefix = layout.region_prefix(region)
         return [layout.piece_paths(self.folder, stem) for stem in self._stems if stem.startswith(prefix)]
 
-    def _stored_blocks(self, region: Scenario, every_ticks: int) -> Iterator[Block]:
+    def _stored_blocks(self, region: Scenario, only_ticks: Array | None) -> Iterator[Block]:
         names, pieces = pa.array(region.devices.name.tolist(), pa.string()), self._pieces(region)
         rearranged, held_ticks = None, 0
         for public_path, signals_path in pieces:
             table = public.open_table(public_path) if self._has_own_files else None
-            for group, (ticks, signals) in enumerate(_signals(signals_path)):
+            for group, (ticks, read) in enumerate(_signals(signals_path)):
                 held_ticks += len(ticks)
+                progress.advance(len(ticks) * (len(names) + 1))
+                wanted = None if only_ticks is None else np.isin(ticks, only_ticks)
+                if wanted is not None and not wanted.any():
+                    continue
+                signals = read(layout.SIGNAL_COLUMNS)
                 devices = signals["read_pu"].shape[1]
                 if devices > len(names):
                     raise InputError(f"{signals_path}: has more devices than the record's scenario")
@@ -136,8 +156,7 @@ class Record:
                         all_ticks = np.concatenate([held for _, path in pieces for held, _ in _signals(path)])
                         rearranged = public.Rearranged(self.folder / layout.DEVICES, np.unique(all_ticks), names)
                     columns = rearranged.read(ticks, devices)
-                yield from _as_blocks(ticks, columns | signals, every_ticks)
-                progress.advance(len(ticks) * (devices + 1))
+                yield from _as_blocks(ticks, columns | signals, wanted)
         expected = len(range(0, self.info.get("ticks", 0), layout.LIGHT_EVERY_TICKS if self.light else 1))
         if self.info.get("complete") and held_ticks < expected:
             raise InputError(f"{self.folder / layout.SIGNALS}: holds {held_ticks} of a region's {expected} ticks")
@@ -160,28 +179,44 @@ def _parsed(text: bytes, where: str) -> dict[str, Any]:
     return content
 
 
-def _signals(path: Path) -> Iterator[tuple[Array, Columns]]:
+def _signals(path: Path) -> Iterator[tuple[Array, Callable[[Iterable[str]], Columns]]]:
+    """Each block's ticks, and a function that reads columns of it by name."""
     with pa.OSFile(str(path)) as file:
-        reader = pa.ipc.open_file(file, options=pa.ipc.IpcReadOptions(use_threads=False))
-        for index in range(reader.num_record_batches):
-            batch = reader.get_batch(index)
-            try:
-                ticks = np.frombuffer(batch["ticks"][0].as_buffer(), np.int64)
-                columns = {
-                    name: np.frombuffer(batch[name][0].as_buffer(), kind).reshape(len(ticks), -1)
-                    for name, kind in layout.SIGNAL_COLUMNS.items()
-                    if name in batch.schema.names or name not in layout.OPTIONAL_COLUMNS
+        whole = pa.ipc.open_file(file)
+        stored = whole.schema.names
+
+        def cells(index: int, names: Iterable[str]) -> Any:
+            options = pa.ipc.IpcReadOptions(use_threads=False, included_fields=[*map(stored.index, names)])
+            return pa.ipc.open_file(file, options=options).get_batch(index)
+
+        def read(index: int, length: int, names: Iterable[str]) -> Columns:
+            names = [name for name in names if name in stored or name not in layout.OPTIONAL_COLUMNS]
+            with _sound(path):
+                batch = cells(index, names)
+                return {
+                    name: np.frombuffer(batch[name][0].as_buffer(), layout.SIGNAL_COLUMNS[name]).reshape(length, -1)
+                    for name in names
                 }
-            except (KeyError, ValueError) as error:
-                raise InputError(f"{path}: is damaged: {error}") from error
-            yield ticks, columns
+
+        for index in range(whole.num_record_batches):
+            with _sound(path):
+                ticks = np.frombuffer(cells(index, ["ticks"])["ticks"][0].as_buffer(), np.int64)
+            yield ticks, partial(read, index, len(ticks))
 
 
-def _as_blocks(ticks: Array, columns: Columns, every_ticks: int) -> Iterator[Block]:
-    if every_ticks == 1 and ticks[-1] - ticks[0] == len(ticks) - 1:
+@contextmanager
+def _sound(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except (KeyError, ValueError) as error:
+        raise InputError(f"{path}: is damaged: {error}") from error
+
+
+def _as_blocks(ticks: Array, columns: Columns, wanted: Array | None) -> Iterator[Block]:
+    if wanted is None and ticks[-1] - ticks[0] == len(ticks) - 1:
         yield Block(int(ticks[0]), **columns)
         return
-    for at in np.flatnonzero(ticks % every_ticks == 0):
+    for at in np.arange(len(ticks)) if wanted is None else np.flatnonzero(wanted):
         yield Block(int(ticks[at]), **{name: column[at : at + 1].copy() for name, column in columns.items()})
 
 

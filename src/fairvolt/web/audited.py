@@ -30,5 +30,7 @@ def _stored(record: Record) -> dict[str, Any] | None:
         lines(stored)  # fails on a damaged summary
     except (OSError, ValueError, LookupError, TypeError, AttributeError):
         return None
+    if not record.light and not (record.folder / layout.ACCOUNTS).exists():  # audited by an earlier fairvolt
+        return None
     current = all(path.stat().st_mtime_ns <= audited_ns for path in evidence if path.exists())
     return stored if current and stored.get("format") == summary.FORMAT else None

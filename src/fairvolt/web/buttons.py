@@ -1,20 +1,44 @@
 """The event that each of the dashboard's buttons stands for."""
 
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
 
 from fairvolt.errors import InputError
-from fairvolt.units import Array
+from fairvolt.scenario.model import Event
+from fairvolt.units import SOLAR, Array
 from fairvolt.web.world import World
 
 _CLOUD_LEAVES = 0.3
 _WEATHER_S = 30
 _HOST_DOWN_S = 10
+_UNDONE_BY = {"solar": ("solar",), "partition": ("heal",), "heal": ("partition", "silence")}
 
 
-def event_for(request: Any, world: World, hosts: int) -> tuple[dict[str, Any], str]:
-    """The event's table, without its time, and a sentence for the user. Feeder -1 stands for all."""
+def event_for(
+    request: Any, world: World, hosts: int, events: Sequence[Sequence[Event]], now_s: float
+) -> tuple[dict[str, Any], str]:
+    """The event's table, without its time, and what will come of it, given each region's `events`."""
+    table, answer, hit = _event(request, world, hosts)
+    ends_s = now_s + table.get("over_s", 0)
+    starts = np.cumsum([0, *(len(region.devices) for region in world.regions)])
+    later_s = [
+        event.at_s
+        for start, own in zip(starts, events, strict=False)
+        for event in own
+        if event.kind in _UNDONE_BY.get(table["kind"], ()) and now_s < event.at_s < world.regions[0].duration_s
+        if event.kind == "heal" or hit[start + event.devices].any()
+    ]
+    if later_s and min(later_s) < ends_s:
+        raise InputError(f"Nothing was sent: the scenario moves the sun itself at {min(later_s):g} s. Try after that.")
+    if ends_s > world.regions[0].duration_s:
+        answer += " The run ends before it gets there."
+    return table, answer + (f" The scenario's own event at {min(later_s):g} s takes over." if later_s else "")
+
+
+def _event(request: Any, world: World, hosts: int) -> tuple[dict[str, Any], str, Array]:
+    """With the devices that it hits. Feeder -1 stands for all."""
     if not isinstance(request, dict):
         raise InputError("The request must be a JSON object.")
     feeder = _index(request, "feeder", -1, len(world.feeders))
@@ -23,10 +47,11 @@ def event_for(request: Any, world: World, hosts: int) -> tuple[dict[str, Any], s
     chosen = (device_feeder == feeder) | (feeder < 0)
     button = request.get("button")
     if button == "heal":
-        return {"kind": "heal"}, "The radio is healed."
+        return {"kind": "heal"}, "The radio is healed everywhere.", np.ones(len(chosen), bool)
     if button == "kill":
         host = _index(request, "host", 0, hosts)
-        return {"kind": "kill", "hosts": [host], "down_s": _HOST_DOWN_S}, f"Host {host} is down for {_HOST_DOWN_S} s."
+        kill = {"kind": "kill", "hosts": [host], "down_s": _HOST_DOWN_S}
+        return kill, f"Host {host} is killed, and stays down for at least {_HOST_DOWN_S} s.", world.device_host == host
     if button not in ("cloud", "clear", "cut"):
         raise InputError("The button must be one of cloud, clear, cut, heal and kill.")
     if not chosen.any():
@@ -36,13 +61,15 @@ def event_for(request: Any, world: World, hosts: int) -> tuple[dict[str, Any], s
         names = world.of_devices("name")[far].tolist()
         if not names:
             raise InputError("A cut needs a feeder with two devices or more.")
-        return {"kind": "partition", "devices": names}, f"Cut off {len(names):,} devices."
+        return {"kind": "partition", "devices": names}, f"Cut off {len(names):,} devices {place}.", far
+    if not (world.of_devices("kind")[chosen] == SOLAR).any():
+        raise InputError(f"There is no solar {place.replace('every', 'any')}.")
     table: dict[str, Any] = {"kind": "solar", "to": _CLOUD_LEAVES if button == "cloud" else 1.0, "over_s": _WEATHER_S}
     if feeder >= 0 and world.feeders[feeder]:
         table["feeders"] = [world.feeders[feeder]]
     elif feeder >= 0:
         table["devices"] = world.of_devices("name")[chosen].tolist()
-    return table, f"The sun goes to {table['to']:.0%} {place}."
+    return table, f"The sun goes to {table['to']:.0%} in {_WEATHER_S} s, {place}.", chosen
 
 
 def _index(request: dict[str, Any], key: str, first: int, end: int) -> int:

@@ -7,8 +7,10 @@ from typing import Any
 
 import numpy as np
 
+from fairvolt.audit.plant import Plant
+from fairvolt.audit.ratios import Outputs, nearest_zero
+from fairvolt.audit.stretch import cut
 from fairvolt.grid.block import Block
-from fairvolt.grid.network import build_network
 from fairvolt.grid.weather import Weather
 from fairvolt.scenario.model import Event, Scenario
 from fairvolt.signals import Why
@@ -26,17 +28,21 @@ _PER_UNIT = {
     "ratio": 200,
     "why": 1,
     "running": 1,
+    "enrolled": 1,
+    "service": 1,
     "silent_s": 1,
     "group": 1,
 }
+_ZONE_PER_UNIT = dict.fromkeys(("zone_ratio", "zone_ratio_low", "zone_ratio_high", "zone_spread"), 5000)
 _LONGEST_SILENCE_S = 60
+_FIRST_REPORT_TICKS = 5  # until then a controller that has not reported is starting, not down
 
 
 @dataclass(frozen=True)
 class Frame:
     tick: int
     counts: dict[str, Array]  # of 1/_PER_UNIT
-    stress_pu: float  # the furthest that a bus which the band applies to lies from 1.0
+    stress_pu: float  # the furthest that a bus which the band applies to lies from the band's middle
 
 
 class Camera:
@@ -44,7 +50,8 @@ class Camera:
 
     def __init__(self, region: Scenario) -> None:
         self._weather = Weather(region)
-        self._network = build_network(region)
+        self._plant = Plant(region)
+        self._network, self._middle_pu = self._plant.network, sum(region.band_pu) / 2
         self._watched = region.buses.watched
         self._kva = np.where(region.devices.kva > 0, region.devices.kva, 1)
 
@@ -67,12 +74,33 @@ class Camera:
             "soc": block.soc[row],
             "ratio": block.ratio[row],
             "why": np.where((block.epoch[row] == 0) & (block.why[row] == Why.IDLE), Why.WAITING, block.why[row]),
-            "running": block.running[row],
+            "running": block.running[row] | (tick < _FIRST_REPORT_TICKS),
+            "enrolled": block.enrolled[row],
+            "service": block.service[row],
             "silent_s": np.minimum(block.silent_ticks[row] // TICKS_PER_S, _LONGEST_SILENCE_S),
             "group": group,
         }
         counts = {name: whole(values[name], per, size=4 if name == "group" else 2) for name, per in _PER_UNIT.items()}
-        return Frame(tick, counts, float(abs(bus_v_pu[self._watched] - 1).max(initial=0)))
+        by_zone = zip(_ZONE_PER_UNIT.items(), self._zone_ratios(cut(block, row, row + 1), group), strict=True)
+        counts |= {name: whole(ratios, per, size=2) for (name, per), ratios in by_zone}
+        return Frame(tick, counts, float(abs(bus_v_pu[self._watched] - self._middle_pu).max(initial=0)))
+
+    def _zone_ratios(self, instant: Block, group: Array) -> Array:
+        """As the audit's series has them: of the largest group, the lowest, the highest, and the widest spread."""
+        scenario, span = self._plant.scenario, Outputs(self._plant, instant, instant).exact
+        members = np.flatnonzero(group >= 0)
+        _, first, which, size = np.unique(group[members], True, True, True)
+        low, high = np.full(len(size), -np.inf), np.full(len(size), np.inf)
+        np.maximum.at(low, which, span.low[0, members])
+        np.minimum.at(high, which, span.high[0, members])
+        ratio, zone = nearest_zero(low, high), scenario.devices.zone[members[first]]
+        table = np.full((len(_ZONE_PER_UNIT), len(scenario.zones)), np.nan)
+        largest_last = np.argsort(-size, kind="stable")[::-1]
+        table[0, zone[largest_last]] = ratio[largest_last]
+        np.fmin.at(table[1], zone, ratio)
+        np.fmax.at(table[2], zone, ratio)
+        np.fmax.at(table[3], zone, np.maximum(low - high, 0))
+        return table
 
 
 def rounded_outward(v_pu: Array) -> Array:
@@ -85,9 +113,12 @@ def film_for_page(frames_by_region: Sequence[Sequence[Frame]], threads: int = 1)
     instants = list(zip(*frames_by_region, strict=False))  # a run that was cut short may have left regions uneven
 
     def sheet(name: str) -> dict[str, Any]:
-        rows = [np.concatenate([frame.counts[name] for frame in instant]) for instant in instants]
-        return pack_counts(np.stack(rows), _PER_UNIT[name])
+        # A zone lies in one region, and is missing, the lowest integer, in the others.
+        join: Any = np.maximum.reduce if name in _ZONE_PER_UNIT else np.concatenate
+        rows = [join([frame.counts[name] for frame in instant]) for instant in instants]
+        return pack_counts(np.stack(rows), per_unit[name])
 
+    per_unit = _PER_UNIT | _ZONE_PER_UNIT
     with ThreadPoolExecutor(threads) as pool:
-        sheets = dict(zip(_PER_UNIT, pool.map(sheet, _PER_UNIT), strict=True))
+        sheets = dict(zip(per_unit, pool.map(sheet, per_unit), strict=True))
     return {"t_s": [min(frame.tick for frame in instant) / TICKS_PER_S for instant in instants], "sheets": sheets}

@@ -3,29 +3,40 @@
 import json
 import logging
 import math
+import secrets
 import threading
 import time
 from collections.abc import Callable, Mapping, Sequence
 from functools import cache
 from typing import Any
 
+import numpy as np
+
 from fairvolt.audit.findings import Findings
 from fairvolt.audit.summary import summarize
 from fairvolt.errors import InputError
 from fairvolt.grid.block import Block
 from fairvolt.scenario.model import Event, Scenario
+from fairvolt.units import TICKS_PER_S, Array
 from fairvolt.web.buttons import event_for
+from fairvolt.web.events import events_for_page
 from fairvolt.web.film import Camera, Frame, film_for_page
 from fairvolt.web.page import dashboard_page
 from fairvolt.web.server import Routes, Server
 from fairvolt.web.standing import standing_for_page
+from fairvolt.web.switches import Moves, moves_for_page
 from fairvolt.web.trends import trends_for_page
 from fairvolt.web.world import World
 
 _WATCHED_FOR_S = 10.0
 _TICKS_BETWEEN_FRAMES = 10
-_LAST_LOOK_S = 2.0
-_FINAL = "-final"  # ends the serial of the last state
+_PRESENT_FOR_S = 3.0  # a page asks more often than this, even while it reloads
+_HIDDEN_WAIT_S = 1.0  # a hidden tab's timers are throttled, so it waits here instead
+_MOST_NAMES = 8
+_LAST_PRESS_S = 2.0  # before the end
+
+RUNNING, AUDITING, FINISHED, CUT_SHORT = "running", "auditing", "finished", "cut short"
+_TOO_LATE = {AUDITING: "The run is over, and is being audited.", CUT_SHORT: "The run was cut short."}
 
 _log = logging.getLogger(__name__)
 
@@ -43,26 +54,31 @@ class Dashboard:
         info: Mapping[str, Any],
         inject: Callable[[dict[str, Any]], None],
         port: int = 0,
+        hosts: Array | None = None,
     ) -> None:
         self._regions, self._info, self._inject = regions, info, inject
-        self._world = cache(lambda: World(regions))
+        self._world = cache(lambda: World(regions, hosts))
         self._events = [list(region.events) for region in regions]
         self._cameras: dict[int, Camera] = {}
         self._latest: list[tuple[Frame, Findings] | None] = [None] * len(regions)
         self._unseen: dict[int, tuple[Block, Callable[[], Findings]]] = {}
         self._summary: Mapping[str, Any] | None = None
-        self._asked_s = -math.inf
+        self._moves = [Moves() for _ in regions]
+        self._phase, self._now_s, self._run = RUNNING, 0.0, secrets.token_hex(4)
+        self._asked_s = self._present_s = -math.inf
         self._broken = False
         self._building = threading.Lock()
         self._state = ("", b"")
-        self._end_seen = threading.Event()
-        world = cache(lambda: _json(self._world().for_page(info)))
+        self._ended = threading.Event()
+        world = cache(lambda: _json(self._world().for_page(info) | {"run": self._run}))
         self._server = Server(port, Routes(dashboard_page(scenario.name), world, self._answer_state, self._press))
         self.url = self._server.url
 
     def show(self, region: int, block: Block, findings: Callable[[], Findings]) -> None:
         """Offers the block that this region's auditor has just been fed."""
         self._unseen[region] = block, findings
+        self._now_s = (block.first_tick + len(block)) / TICKS_PER_S
+        self._moves[region].note(block.first_tick + np.arange(len(block)), block.switches)
         latest = self._latest[region]
         if self._watched() and (not latest or block.first_tick + len(block) > latest[0].tick + _TICKS_BETWEEN_FRAMES):
             self._take_frame(region)
@@ -72,16 +88,26 @@ class Dashboard:
         if region in self._cameras:
             self._cameras[region].add(event)
 
-    def finish(self, summary: Mapping[str, Any]) -> None:
-        """Shows the run's last tick and its final audit. Call it after the last `show`."""
-        if self._watched():
-            for region in list(self._unseen):
-                self._take_frame(region)
-        self._summary = summary
+    def begin_audit(self) -> None:
+        """Call it after the last `show`."""
+        self._phase = AUDITING
+
+    def finish(self, summary: Mapping[str, Any] | None) -> None:
+        """With the final audit, or None for a run that was cut short. Call it after the last `show`."""
+        if not self._ended.is_set():
+            self._summary, self._phase = summary, FINISHED if summary else CUT_SHORT
+            self._ended.set()
+
+    @property
+    def has_viewer(self) -> bool:
+        return time.monotonic() - self._present_s < _PRESENT_FOR_S
+
+    def stay_while_viewed(self, longest_s: float) -> None:
+        until_s = time.monotonic() + longest_s
+        while self.has_viewer and time.monotonic() < until_s:
+            time.sleep(0.1)
 
     def close(self) -> None:
-        if self._summary is not None and self._watched():
-            self._end_seen.wait(_LAST_LOOK_S)
         self._server.close()
 
     def _watched(self) -> bool:
@@ -101,31 +127,39 @@ class Dashboard:
             _log.exception("the dashboard has stopped drawing; the run and its audit go on")
 
     def _answer_state(self, after: str) -> bytes:
+        self._present_s = time.monotonic()
+        if after == "hidden":
+            self._ended.wait(_HIDDEN_WAIT_S)
+            return _json({"run": self._run, "phase": self._phase})
         self._asked_s = time.monotonic()
-        if after.endswith(_FINAL):
-            self._end_seen.set()
         with self._building:
-            summary = self._summary
+            phase = self._phase
+            if phase != RUNNING:  # no `show` will come to take them
+                for region in list(self._unseen):
+                    self._take_frame(region)
             latest = [shot for shot in self._latest if shot]
-            finished = summary is not None
-            news = {"finished": finished, "broken": self._broken}
-            if len(latest) < len(self._regions):
-                return _json(news)
-            serial = f"{min(frame.tick for frame, _ in latest)}{_FINAL * finished}"
-            if serial == after:
+            latest = latest if len(latest) == len(self._regions) else []
+            news = {"run": self._run, "phase": phase, "broken": self._broken}
+            serial = f"{min((frame.tick for frame, _ in latest), default='')}{f'-{phase}' * (phase != RUNNING)}"
+            if serial == after or not serial:
                 return _json(news)
             if serial != self._state[0]:
-                self._state = serial, _json({**news, "serial": serial, **self._describe(latest, summary)})
+                self._state = serial, _json({**news, "serial": serial, **self._describe(latest, phase)})
             return self._state[1]
 
-    def _describe(self, latest: Sequence[tuple[Frame, Findings]], summary: Mapping[str, Any] | None) -> dict[str, Any]:
-        findings = [found for _, found in latest]
-        return {
-            "film": film_for_page([[frame] for frame, _ in latest]),
-            "trends": trends_for_page(self._world(), [found.series for found in findings]),
-            "standing": standing_for_page(summary or self._summary_so_far(findings)),
-            "events": self._world().events_for_page(self._events),
-        }
+    def _describe(self, latest: Sequence[tuple[Frame, Findings]], phase: str) -> dict[str, Any]:
+        """The final verdict needs no picture."""
+        told: dict[str, Any] = {"events": events_for_page(self._regions, self._events)}
+        findings, summary = [found for _, found in latest], self._summary if phase == FINISHED else None
+        if summary or findings:
+            told["standing"] = standing_for_page(summary or self._summary_so_far(findings))
+            for verdict in told["standing"]["verdicts"]:
+                verdict["buses"] = verdict["buses"][:_MOST_NAMES]
+        if findings:
+            told["film"] = film_for_page([[frame] for frame, _ in latest])
+            told["trends"] = trends_for_page(self._world(), [found.series for found in findings])
+            told["moves"] = moves_for_page(self._regions, self._moves)
+        return told
 
     def _summary_so_far(self, findings: Sequence[Findings]) -> dict[str, Any]:
         summary = summarize(findings, [], {**self._info, "live": True})
@@ -134,9 +168,11 @@ class Dashboard:
         return summary
 
     def _press(self, request: Any) -> str:
-        if self._summary is not None:
-            raise InputError("The run has finished.")
-        table, answer = event_for(request, self._world(), self._info.get("hosts", 0))
+        if self._phase != RUNNING:
+            raise InputError(_TOO_LATE.get(self._phase, "The run has finished."))
+        if self._now_s + _LAST_PRESS_S >= self._regions[0].duration_s:
+            raise InputError("The run ends before that could happen.")
+        table, answer = event_for(request, self._world(), self._info.get("hosts", 0), self._events, self._now_s)
         self._inject(table)
         return answer
 

@@ -11,7 +11,22 @@ from string import Template
 from typing import Any
 
 _CHARTS = ("unpack", "dom", "colors", "chart")
-_RUN = (*_CHARTS, "world", "layers", "map", "profile", "device", "feeders", "trends", "standing", "view")
+_RUN = (
+    *_CHARTS,
+    "tables",
+    "world",
+    "roles",
+    "layers",
+    "map",
+    "profile",
+    "device",
+    "feeders",
+    "trends",
+    "history",
+    "standing",
+    "search",
+    "view",
+)
 
 
 @dataclass(frozen=True)
@@ -25,7 +40,7 @@ def dashboard_page(name: str) -> Page:
 
 
 def report_page(name: str, data: Mapping[str, Any]) -> Page:
-    return _page(f"{name}, report", _run_body("report.html"), (*_RUN, "csv", "exports", "report"), data)
+    return _page(f"{name}, report", _run_body("report.html"), (*_RUN, "csv", "exports", "accounts", "report"), data)
 
 
 def comparison_page(name: str, data: Mapping[str, Any]) -> Page:

@@ -1,6 +1,7 @@
 """A finished run as one HTML file that needs nothing else."""
 
-from collections.abc import Sequence
+import math
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -10,14 +11,17 @@ from fairvolt import files
 from fairvolt.audit.series import Series
 from fairvolt.errors import InputError
 from fairvolt.record import layout
+from fairvolt.record.accounts import read_accounts
 from fairvolt.record.read import Record
 from fairvolt.scenario.model import Scenario
-from fairvolt.units import TICKS_PER_S
+from fairvolt.units import TICKS_PER_S, Array
 from fairvolt.web.audited import audited
+from fairvolt.web.events import events_for_page
 from fairvolt.web.film import Camera, Frame, film_for_page
 from fairvolt.web.page import report_page
 from fairvolt.web.standing import standing_for_page
-from fairvolt.web.trends import trends_for_page
+from fairvolt.web.switches import Moves, moves_for_page
+from fairvolt.web.trends import extremes_to_next_frame, trends_for_page
 from fairvolt.web.world import World
 from fairvolt.workers import in_parallel, job_count
 
@@ -39,37 +43,55 @@ def write_report(folder: Path | str, out: Path | str | None = None, jobs: int | 
 
 def _data(record: Record, jobs: int | None) -> dict[str, Any]:
     summary, series = audited(record, jobs)
-    regions = record.regions()
-    every_ticks = _every_ticks(record.scenario)
-    tasks = [(record.folder, region, part, every_ticks) for region, part in zip(regions, series, strict=True)]
+    regions, standing = record.regions(), standing_for_page(summary)
+    ticks = _frame_ticks(record, standing)
+    tasks = [(record.folder, region, part, ticks) for region, part in zip(regions, series, strict=True)]
     with record.progress("Drawing"):
-        frames = list(in_parallel(_film, tasks, jobs))
+        frames, moves = zip(*in_parallel(_film, tasks, jobs), strict=True)
     if not all(frames):
         raise InputError(f"{record.folder}: the record holds no tick to show")
-    world = World(regions)
+    world, film = World(regions, record.hosts()), film_for_page(frames, job_count(jobs))
     return {
         "world": world.for_page(record.info),
-        "film": film_for_page(frames, job_count(jobs)),
+        "film": film,
+        "toNextFrame": extremes_to_next_frame(world, series, film["t_s"]),
+        "accounts": _accounts(record, world),
         "startFrame": _most_stressed(frames),
         "trends": trends_for_page(world, series),
-        "standing": standing_for_page(summary),
-        "events": world.events_for_page(region.events for region in regions),
+        "standing": standing,
+        "events": events_for_page(regions, (region.events for region in regions)),
+        "moves": moves_for_page(regions, moves),
     }
 
 
-def _every_ticks(scenario: Scenario) -> int:
-    frames = np.clip(_MOST_CELLS // (len(scenario.buses) + len(scenario.devices)), _LEAST_FRAMES, _MOST_FRAMES)
-    return TICKS_PER_S * int(np.ceil(scenario.duration_s / frames))
+def _accounts(record: Record, world: World) -> dict[str, list[float]] | None:
+    """An earlier light record has none."""
+    if not (record.folder / layout.ACCOUNTS).exists():
+        return None
+    return {name: column.tolist() for name, column in read_accounts(record.folder, world.of_devices("name")).items()}
 
 
-def _film(task: tuple[Path, Scenario, Series, int]) -> list[Frame]:
-    folder, region, series, every_ticks = task
-    camera, (ticks, labels) = Camera(region), series.group_history
-    frames = []
-    for block in Record(folder).blocks(region, every_ticks):
+def _frame_ticks(record: Record, standing: Mapping[str, Any]) -> Array:
+    """Evenly spaced ones, and as many again for the extremes and the verdicts: on either side, in a light record."""
+    scenario, held = record.scenario, layout.LIGHT_EVERY_TICKS if record.light else 1
+    most = int(np.clip(_MOST_CELLS // (len(scenario.buses) + len(scenario.devices)), _LEAST_FRAMES, _MOST_FRAMES))
+    even = range(0, scenario.ticks, TICKS_PER_S * math.ceil(scenario.duration_s / most))
+    moments_s = [*(end["t_s"] for end in standing["extremes"]), *(case["shown_s"] for case in standing["verdicts"])]
+    sides = (math.floor, math.ceil)
+    moments = dict.fromkeys(held * side(round(t_s * TICKS_PER_S) / held) for t_s in moments_s for side in sides)
+    return np.union1d(even, list(moments)[:most]).astype(int)
+
+
+def _film(task: tuple[Path, Scenario, Series, Array]) -> tuple[list[Frame], Moves]:
+    folder, region, series, wanted = task
+    record, camera, (ticks, labels) = Record(folder), Camera(region), series.group_history
+    frames, moves = [], Moves()
+    for block in record.blocks(region, only_ticks=wanted):
         known = max(int(np.searchsorted(ticks, block.first_tick, side="right")) - 1, 0)
         frames.append(camera.take(block, 0, labels[known] if len(labels) else np.full(len(region.devices), -1)))
-    return frames
+    for held, positions in record.switches(region) if region.circuit else ():
+        moves.note(held, positions)
+    return frames, moves
 
 
 def _most_stressed(frames_by_region: Sequence[Sequence[Frame]]) -> int:

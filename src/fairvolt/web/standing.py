@@ -7,39 +7,102 @@ from fairvolt.audit.table import rows
 
 Summary = Mapping[str, Any]
 
+_PROMISES = {
+    "safety": "No command passes a rating, a ramp limit or a battery's range.",
+    "voltage": "No bus stays out of band for over 10 s.",
+    "fairness": "Devices that can hear each other use the same share of their headroom, from 30 s after a shock.",
+    "durability": "An acknowledged change survives any crash.",
+    "fallback": "A controller that hears nobody acts safely on its own voltage.",
+    "harm": "Control puts no bus out of band, and spills no sun that need not be spilled.",
+}
+# The audit's terms, for a reader who has no manual. A term that is not here speaks for itself.
+_MEANINGS = {
+    "short of capacity": "Even all that these devices can give would not bring the buses back",
+    "conflict": "The group has high and low buses at once, so helping one hurts the other",
+    "held upstream": "A source or a regulator's setting holds these buses there, and inverters cannot move them",
+    "uncorroborated": "Only one device sees this voltage, so it looks like a bad sensor",
+    "new group": "These devices came together under 10 s ago",
+    "broken promise": "These buses stayed out of band for over 10 s, though the devices could have brought them back",
+    "late": "Still out of band after 10 s, though the devices could have brought it back",
+    "not at limit": "The devices are too small to fix this, yet they did not give all they have",
+    "undecided": "The audit could not work out whether the devices could have fixed this",
+    "unfair": "Devices of one group used different shares of their headroom",
+    "too often silent": "Too many devices heard nobody",
+    "pushed out of band": "Control put these buses out of band; without it they would be inside",
+    "needless curtailment": "Sun was spilled though no bus needed that",
+    "pushes away": "A device that heard nobody moved its voltage the wrong way",
+    "oscillates": "A device that heard nobody kept changing its output in steady weather",
+    "rating": "A command was past the inverter's rating",
+    "ramp": "A command changed faster than the inverter may",
+    "expiry": "A command stayed in force for over 2 s",
+    "charge": "A battery left its range of charge",
+    "crossing": "The radio cannot cross the group in time",
+    "inverters": "The inverters cannot get there in time",
+    "unseen": "No working sensor can see it",
+}
+
 
 def standing_for_page(summary: Summary) -> dict[str, Any]:
     promises = summary["promises"]
     remarks = [*summary["notes"], *(problem["detail"] for problem in summary["record"]["problems"])]
+    cases = [
+        _breach(name, state, breach)
+        for name, promise in promises.items()
+        for state, key in (("broken", "breaches"), ("unproven", "undecided"))
+        for breach in promise.get(key, ())
+    ]
     return {
         "promises": [
-            {"name": name, "state": promise["state"], "detail": promise["detail"]} for name, promise in promises.items()
+            {"name": name, "state": promise["state"], "detail": promise["detail"], "meaning": _PROMISES.get(name, "")}
+            for name, promise in promises.items()
         ],
+        "extremes": extremes(summary),
         "figures": [(subject, text) for subject, _, text in rows(summary) if subject not in promises],
         "remarks": remarks,
-        "verdicts": [
-            *(_breach(name, breach) for name, promise in promises.items() for breach in promise["breaches"]),
-            *map(_verdict, summary["verdicts"]),
-        ],
+        "verdicts": [*cases, *map(_verdict, summary["verdicts"])],
     }
 
 
-def _breach(promise: str, breach: Summary) -> dict[str, Any]:
-    text = f"{breach['rule']}: {breach['detail']}"
+def extremes(summary: Summary) -> list[dict[str, Any]]:
+    """The lowest voltage and the highest. The verdict kept in an earlier light record names neither."""
+    return [
+        {"v_pu": summary[f"{name}_pu"], "bus": summary[f"{name}_bus"], "t_s": summary[f"{name}_s"]}
+        for name in ("v_min", "v_max")
+        if summary.get(f"{name}_pu") is not None
+    ]
+
+
+def _in_words(term: str) -> str:
+    return _MEANINGS.get(term, term.capitalize())
+
+
+def _breach(promise: str, state: str, breach: Summary) -> dict[str, Any]:
+    text = f"{_in_words(breach['rule'])}: {breach['detail']}."
     if breach["crossing_s"] is not None:
-        text += f"; crossing time {breach['crossing_s']} s"
+        text += f" A message needs {breach['crossing_s']} s to cross the group."
     if breach["out_of_reach"]:
-        text += f"; beyond any design ({breach['out_of_reach']})"
-    named = {"buses": breach["buses"], "devices": breach["devices"], "more": 0}
-    return {"promise": promise, "broken": True, "text": text, "zone": breach["zone"], "from_s": breach["t_s"], **named}
+        text += f" No design could do better: {_in_words(breach['out_of_reach']).lower()}."
+    return {
+        "promise": promise,
+        "state": state,
+        "term": breach["rule"],
+        "text": text,
+        **dict.fromkeys(("from_s", "shown_s"), breach["t_s"]),
+        **{key: breach[key] for key in ("zone", "buses", "devices")},
+    }
 
 
 def _verdict(verdict: Summary) -> dict[str, Any]:
+    holder = f" ({verdict['held_by']})" if verdict.get("held_by") else ""
+    text = f"{_in_words(verdict['verdict'])}{holder}. The worst was at {verdict['worst_pu']:.4f} pu."
+    if not verdict["right"] and verdict["verdict"] != "broken promise":
+        text += " That is no excuse, since the devices did not act as this case demands."
     return {
         "promise": "voltage",
-        "broken": not verdict["right"],
-        "text": f"{verdict['verdict']}: worst {verdict['worst_pu']:.4f} pu",
-        **{key: verdict[key] for key in ("zone", "from_s", "to_s", "buses")},
+        "state": "excused" if verdict["right"] else "broken",
+        "term": verdict["verdict"],
+        "text": text,
+        "shown_s": verdict.get("worst_s", verdict["from_s"]),
+        **{key: verdict[key] for key in ("zone", "from_s", "to_s", "buses", "bus_count")},
         "devices": [],
-        "more": verdict["bus_count"] - len(verdict["buses"]),
     }

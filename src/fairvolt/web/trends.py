@@ -7,6 +7,7 @@ import numpy as np
 
 from fairvolt.audit.series import Series
 from fairvolt.units import TICK_S, Array
+from fairvolt.web.film import rounded_outward
 from fairvolt.web.packing import pack
 from fairvolt.web.world import World
 
@@ -38,11 +39,26 @@ def trends_for_page(world: World, regions: Sequence[Series]) -> dict[str, Any]:
     by_zone = ("ratio", "ratio_low", "ratio_high", "spread", "islands", "soc_min", "soc_mean", "soc_max")
     return {
         "t_s": pack(_thinned("t_s", _last_tick_s(regions[0])[:seconds], stride), 10),
+        "from_s": pack(regions[0].t_s[:seconds:stride]),
         "feeders": {name: joined(name, world.feeders, "feeders") for name in ("v_min_pu", "v_max_pu")},
         "zones": {name: joined(name, world.zones, "zones") for name in by_zone},
         "messages": pack(_thinned("messages", _messages(regions, seconds), stride)),
         "naive_per_s": sum(series.naive_messages_per_s for series in regions),
     }
+
+
+def extremes_to_next_frame(world: World, regions: Sequence[Series], frames_s: Sequence[float]) -> dict[str, Any]:
+    """Each feeder's lowest and highest voltage from the second of each frame up to that of the next."""
+    told = {}
+    for quantity in ("v_min_pu", "v_max_pu"):
+        table = np.full((len(frames_s), len(world.feeders)), np.nan)
+        for series in (series for series in regions if len(series.t_s)):
+            starts = np.searchsorted(series.t_s, np.floor(frames_s)).clip(max=len(series.t_s) - 1)
+            columns = [world.feeders.index(name) for name in series.feeders]
+            part = _KEEP[quantity].reduceat(getattr(series, quantity), starts)
+            table[:, columns] = _KEEP[quantity](table[:, columns], part)
+        told[quantity] = pack(rounded_outward(table), _PER_UNIT)
+    return told
 
 
 def overall_for_page(regions: Sequence[Series]) -> dict[str, Any]:

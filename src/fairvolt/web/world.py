@@ -1,20 +1,23 @@
 """What never changes during a run, as the pages need it. Buses and devices come region after region."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 import numpy as np
 
 from fairvolt.grid.tree import Tree
-from fairvolt.scenario.model import Event, Scenario
-from fairvolt.units import Array
+from fairvolt.scenario.model import Scenario
+from fairvolt.signals import Why
+from fairvolt.units import ROW_KINDS, SWITCH, Array
 from fairvolt.web.packing import pack
+from fairvolt.web.switches import switches_for_page
 
 _NO_FEEDER = "(no feeder)"
 
 
 class World:
-    def __init__(self, regions: Sequence[Scenario]) -> None:
+    def __init__(self, regions: Sequence[Scenario], hosts: Array | None = None) -> None:
+        """`hosts` has the host of each device of the whole scenario, where that is known."""
         self.regions = regions
         self.zones = regions[0].zones
         names, self.bus_feeder = np.unique(self.of_buses("feeder"), return_inverse=True)
@@ -26,6 +29,8 @@ class World:
         placed = list(zip(regions, starts, strict=True))
         self.parent = np.concatenate([np.where(r.buses.parent < 0, -1, r.buses.parent + start) for r, start in placed])
         self.device_bus = np.concatenate([region.devices.bus + start for region, start in placed])
+        ids = self.of_devices("id")
+        self.device_host = np.full(len(ids), -1) if hosts is None else hosts[np.sort(ids).searchsorted(ids)]
         self.distance_m = self._along_the_wires()
 
     def of_buses(self, column: str) -> Array:
@@ -44,11 +49,17 @@ class World:
         """`info` describes the run, as in a record's run.json."""
         scenario = self.regions[0]
         about = {"control": "rule {}", "mode": "{}", "seed": "seed {}", "hosts": "{} hosts"}
+        members = "member regulators" if (self.of_devices("kind") == SWITCH).any() else None
+        info, about = {**info, "members": members}, about | {"members": "{}"}
         return {
             "name": scenario.name,
             "about": [text.format(info[key]) for key, text in about.items() if info.get(key) is not None],
             "hosts": info.get("hosts", 0),
             "duration_s": scenario.duration_s,
+            "band_pu": scenario.band_pu,
+            "kinds": ROW_KINDS,
+            "whys": {why.value: why.name for why in Why},
+            "switches": switches_for_page(self.regions),
             "zones": self.zones,
             "feeders": [name or _NO_FEEDER for name in self.feeders],
             "buses": {
@@ -62,35 +73,10 @@ class World:
             "devices": {
                 "name": self.of_devices("name").tolist(),
                 "bus": pack(self.device_bus),
+                "host": pack(self.device_host),
                 **{column: pack(self.of_devices(column)) for column in ("kind", "zone")},
                 **{
                     column: pack(self.of_devices(column), 1000) for column in ("kva", "kw", "kwh", "soc_min", "soc_max")
                 },
             },
         }
-
-    def events_for_page(self, events_by_region: Iterable[Iterable[Event]]) -> list[dict[str, Any]]:
-        """Each event once, in words, though every region has its own part of it."""
-        parts: dict[int, list[Event]] = {}
-        for events in events_by_region:
-            for event in events:
-                parts.setdefault(event.number, []).append(event)
-        told = [{"at_s": pieces[0].at_s, "text": self._in_words(pieces)} for pieces in parts.values()]
-        return sorted(told, key=lambda event: event["at_s"])
-
-    def _in_words(self, pieces: Sequence[Event]) -> str:
-        event = pieces[0]
-        words = [event.kind]
-        for name, value in sorted(event.fields.items(), key=lambda field: field[0].endswith("_s")):
-            if name == "profile" or value is True:
-                words.append(name.replace("_", " "))
-            elif value:
-                text = value if isinstance(value, str) else ", ".join(f"{number:g}" for number in np.ravel(value))
-                words.append(f"{name.removesuffix('_s')} {text}{' s' if name.endswith('_s') else ''}")
-            elif name in ("to", "scale", "loss"):
-                words.append(f"{name} 0")
-        on_buses = event.kind in ("load", "source")
-        hit = sum(len(piece.buses if on_buses else piece.devices) for piece in pieces)
-        if hit < len(self.parent if on_buses else self.device_bus) and "hosts" not in event.fields:
-            words.append(f"on {hit:,} of the {'buses' if on_buses else 'devices'}")
-        return " ".join(words)

@@ -1,5 +1,6 @@
 """The cluster of a run on one machine, whose files lie inside the record."""
 
+import subprocess
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from typing import Any
@@ -26,11 +27,13 @@ def launched_cluster(
         plan = write_cluster(scenario, draft / layout.CLUSTER, control, hosts, grids, None).plan()
         info |= {key: plan[key] for key in ("control", "hosts", "grids", "cluster")}
     folder = ClusterFolder(claim.folder / layout.CLUSTER)
+    # This waits until its input closes, so the secrets also go if the launcher is killed.
+    words = ["sh", "-c", 'read _; rm -f -- "$@"', "sh", *(str(folder.path / name) for name in _SECRETS)]
+    remover = subprocess.Popen(words, stdin=subprocess.PIPE, process_group=0)
     try:
         files.start_growing(claim.folder, _GROWING)
         yield folder
     finally:
-        for name in _SECRETS:
-            (folder.path / name).unlink(missing_ok=True)
+        remover.communicate()
         with suppress(OSError):
             files.stop_growing(claim.folder, [*_GROWING, *layout.GROWING])

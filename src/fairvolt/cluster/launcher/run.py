@@ -9,7 +9,8 @@ import signal
 import sys
 import time
 from collections import Counter
-from contextlib import ExitStack
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -19,6 +20,7 @@ from fairvolt.cluster.launcher.folder import launched_cluster
 from fairvolt.cluster.launcher.processes import Death, Processes
 from fairvolt.cluster.launcher.progress import Progress
 from fairvolt.cluster.prepare import process_counts
+from fairvolt.commissioning.placement import place
 from fairvolt.errors import CutShort, InputError
 from fairvolt.host.node_faults import faults
 from fairvolt.host.share import event_entry
@@ -39,6 +41,7 @@ from fairvolt.wire.service import allow_many_sockets
 _HOST_FAULTS = ("kill", "freeze", "wipe")
 _NOTICE_TICKS = 4  # a live event is dated ahead, so that every process learns of it in time
 _TURN_S = 0.05
+_UNATTENDED_STAY_S = 12.0
 _SAFE_WAIT_S = 2.5  # until every command has expired and the hosts have noticed
 
 
@@ -51,8 +54,10 @@ class Options:
     quiet: bool = False
 
 
-def run(scenario: Scenario, out: Path, options: Options) -> dict[str, Any]:
-    """Returns the audit's summary. Call it from the main thread."""
+def run(
+    scenario: Scenario, out: Path, options: Options, announce: Callable[[dict[str, Any]], None] = lambda _: None
+) -> dict[str, Any]:
+    """Returns the audit's summary; `announce` gets it while the dashboard is up. Call it from the main thread."""
     began_s = time.monotonic()
     allow_many_sockets()
     hosts, grids = process_counts(scenario, len(split(scenario)), options.hosts, options.grids)
@@ -68,13 +73,17 @@ def run(scenario: Scenario, out: Path, options: Options) -> dict[str, Any]:
             held.callback(launcher.open_dashboard(options.control, options.dashboard_port).close)
         with launched_cluster(claim, scenario, options.control, hosts, grids) as folder:
             launcher.see_through(folder)
+        if launcher.watch:
+            launcher.watch.drain()
+            launcher.watch.dashboard.begin_audit()
         finish_record(out, wall_s=round(time.monotonic() - began_s, 3), notes=launcher.notes())
         launcher.progress.say("Auditing the record.")
         with shown(not options.quiet), Record(out).progress("Auditing"):
             summary = check(out)
+        claim.close()
+        announce(summary)
         if launcher.watch:
-            launcher.watch.drain()
-            launcher.watch.dashboard.finish(summary)
+            launcher.show_verdict(summary)
     return summary
 
 
@@ -94,8 +103,17 @@ class _Launcher:
         from fairvolt.cluster.launcher.watch import Watch
 
         info = {"mode": "run", "control": control, "hosts": self._hosts}
-        self.watch = Watch(self._scenario, info, self._inject, port)
-        return self.watch.dashboard
+        self.watch = Watch(self._scenario, info, self._inject, port, place(self._scenario, self._hosts))
+        return self.watch
+
+    def show_verdict(self, summary: dict[str, Any]) -> None:
+        """Someone at a terminal may look for as long as they like; a script goes on soon."""
+        dashboard, attended = self.watch.dashboard, os.isatty(0) and os.isatty(1)
+        dashboard.finish(summary)
+        if attended and dashboard.has_viewer:
+            self.progress.warn("The dashboard stays up until you close it, or press Ctrl-C.")
+        with suppress(KeyboardInterrupt, SystemExit):
+            dashboard.stay_while_viewed(math.inf if attended else _UNATTENDED_STAY_S)
 
     def notes(self) -> list[str]:
         return [
@@ -159,6 +177,8 @@ class _Launcher:
         event = parse_event(table | {"at_s": 0}, self._scenario, 0)
         if max(event.fields.get("hosts", [0]), default=0) >= self._hosts:
             raise InputError(f"The hosts are 0 to {self._hosts - 1}.")
+        if self._origin_s is not None and self._at_s(_NOTICE_TICKS + TICKS_PER_S) >= self._scenario.duration_s:
+            raise InputError("The run ends before that could happen.")
         if self._injected.full() or self._events >= MAX_EVENTS:
             raise InputError("This run can take no more events now.")
         self._injected.put(table)

@@ -16,22 +16,31 @@ from fairvolt.record.joined import narrowed
 from fairvolt.scenario.limits import MAX_EVENTS
 from fairvolt.scenario.model import Event, Scenario
 from fairvolt.scenario.regions import split
+from fairvolt.units import Array
 from fairvolt.web.live import Dashboard
 
 _NICENESS = 10
+_LAST_LOOK_S = 3.0
 
 _log = logging.getLogger(__name__)
 
 
 class Watch:
     def __init__(
-        self, scenario: Scenario, info: dict[str, Any], inject: Callable[[dict[str, Any]], None], port: int
+        self,
+        scenario: Scenario,
+        info: dict[str, Any],
+        inject: Callable[[dict[str, Any]], None],
+        port: int,
+        hosts: Array,
     ) -> None:
         self._scenario, self._regions = scenario, split(scenario)
-        self.dashboard = Dashboard(scenario, self._regions, info, inject, port)
-        self._auditors = [Auditor(region) for region in self._regions]
+        self.dashboard = Dashboard(scenario, self._regions, info, inject, port, hosts)
+        self._auditors = [
+            Auditor(region, hosts[scenario.devices.id.searchsorted(region.devices.id)]) for region in self._regions
+        ]
         self._events: deque[Event] = deque(maxlen=MAX_EVENTS)
-        self._turn = threading.Lock()
+        self._turn, self._drained = threading.Lock(), False
         self._readers: list[threading.Thread] = []
 
     def new_pipe(self) -> int:
@@ -45,9 +54,20 @@ class Watch:
         self._events.append(event)
 
     def drain(self) -> None:
-        for reader in self._readers:
-            reader.join(timeout=2)
-        self._turn.acquire()  # for good: nothing is shown after the end
+        """Nothing is shown after this."""
+        while self._readers:
+            self._readers.pop().join(timeout=2)
+        with self._turn:
+            self._drained = True
+
+    def close(self) -> None:
+        """Tells whoever watches a run that has no verdict that it was cut short."""
+        try:
+            self.drain()
+            self.dashboard.finish(None)
+            self.dashboard.stay_while_viewed(_LAST_LOOK_S)
+        finally:
+            self.dashboard.close()
 
     def _read(self, read_end: int) -> None:
         if sys.platform == "linux":  # where a thread has its own priority
@@ -57,6 +77,8 @@ class Watch:
             try:
                 for part, block in messages(pipe):
                     with self._turn:
+                        if self._drained:
+                            return
                         self._tell_events()
                         block = narrowed(block, len(self._regions[part].devices))
                         self._auditors[part].feed(block)

@@ -17,7 +17,7 @@ from fairvolt.scenario.model import Scenario
 from fairvolt.signals import Why
 from fairvolt.simulation.region_run import VirtualCluster
 from fairvolt.table import Reach
-from fairvolt.units import KVAR_SHARE, TICK_S, TICKS_PER_S, V_HIGH_PU, V_LOW_PU, Array
+from fairvolt.units import KVAR_SHARE, TICK_S, TICKS_PER_S, Array
 
 CENTRAL = "central"
 
@@ -38,7 +38,7 @@ class CentralControl(VirtualCluster):
         self._hurried = LeastRatio(region, plant.network, _HURRY_PU)
         self._buses = np.flatnonzero(region.buses.watched & (plant.zone_of_bus >= 0))
         self._bus_zone = plant.zone_of_bus[self._buses]
-        self._v_pu = np.ones(len(self._buses))
+        self._v_pu, self._band_pu = np.ones(len(self._buses)), region.band_pu
         self._fair_step = _fair_step(plant)
         self._ratio = np.zeros(zones, np.float32)
         self._hurry_ticks = np.full(zones, _HURRY_TICKS)
@@ -83,7 +83,7 @@ class CentralControl(VirtualCluster):
         scale = view.reach.kvar[own] / np.maximum(KVAR_SHARE * self._devices.kva, 1e-9) * self._enrolled
         present = reach, self._sun_kw * self._enrolled, self._load, self._source_pu, scale
         wanted, hurrying = self._least.solve(*present), self._hurry_ticks > 0
-        out = self._bus_zone[(self._v_pu < V_LOW_PU) | (self._v_pu > V_HIGH_PU)]
+        out = self._bus_zone[(self._v_pu < self._band_pu[0]) | (self._v_pu > self._band_pu[1])]
         if len(out := out[hurrying[out]]):
             wanted[out] = self._hurried.solve(*present)[out]
         paced = wanted.clip(self._ratio - self._fair_step, self._ratio + self._fair_step)

@@ -1,17 +1,30 @@
 """A comparison's files: one HTML page with the table and the plots, and the table as CSV."""
 
 import csv
+import math
 from pathlib import Path
 
 from fairvolt.audit.series import read_series
 from fairvolt.launch.compare.central import CENTRAL
-from fairvolt.launch.compare.table import COLUMNS, NOTE, Summaries, broken_promises, table_rows
+from fairvolt.launch.compare.table import Summaries, Summary, notes, promises_text, shown_columns, table_rows
 from fairvolt.scenario.model import Scenario
+from fairvolt.web.events import events_for_page
 from fairvolt.web.page import comparison_page
 from fairvolt.web.trends import overall_for_page
-from fairvolt.web.world import World
 
 PAGE, TABLE = "compare.html", "compare.csv"
+
+_RULES = {
+    "none": "No control: every inverter stays neutral.",
+    "ieee1547": "The standard's volt-var and volt-watt curves. Each inverter goes by its own voltage, with no radio.",
+    "local": "A steep curve with no radio: nothing well inside the band, and all the headroom at its edge.",
+    "average": "Radios average the need that their devices see.",
+    "ratio": "Radios agree on one share of headroom for each zone, by plain consensus.",
+    "schedule": "fairvolt's own rule: radios agree on the least share of headroom that holds the band.",
+    CENTRAL: "One controller that knows the present exactly and needs no radio. It gives each zone one share of "
+    "headroom, through the same ramp limits and inverters.",
+}
+_REGULATORS = {"own": " Regulators keep their own settings.", "member": " Regulators and capacitors join by radio."}
 
 
 def record_folder(out: Path, row: str) -> Path:
@@ -19,25 +32,35 @@ def record_folder(out: Path, row: str) -> Path:
 
 
 def write_comparison(scenario: Scenario, out: Path, summaries: Summaries, draft: Path) -> None:
-    """Writes into `draft`. Each rule's record lies in `out`."""
-    rules = []
-    for rule, summary in summaries.items():
-        lines = overall_for_page(read_series(record_folder(out, rule)))
-        if rule == CENTRAL:
+    """Writes into `draft`. Each row's record lies in `out`."""
+    rules, columns = [], shown_columns(summaries)
+    for name, summary in summaries.items():
+        lines = overall_for_page(read_series(record_folder(out, name)))
+        if summary["control"] == CENTRAL:
             del lines["messages"]
-        values = [column.value(rule, summary) for column in COLUMNS]
-        texts = [column.text(rule, summary) for column in COLUMNS]
+        values = [column.value(summary) if column.unit != "pu" else None for column in columns]
         rules.append(
-            {"name": rule, "values": values, "texts": texts, "broken": broken_promises(summary), "lines": lines}
+            {
+                "name": name,
+                "rule": summary["control"],
+                "member": summary["regulators"] == "member",
+                "meaning": _meaning(summary),
+                "values": [None if value == math.inf else value for value in values],
+                "texts": [column.text(summary) for column in columns],
+                "best": [name in column.best(summaries) for column in columns],
+                "promises": promises_text(summary),
+                "kept": all(promise["kept"] for promise in summary["promises"].values()),
+                "lines": lines,
+            }
         )
-    seed = next(iter(summaries.values()))["seed"]
     data = {
         "name": scenario.name,
-        "about": f"{len(scenario.devices):,} devices · {scenario.duration_s:g} s · seed {seed}",
-        "note": NOTE if CENTRAL in summaries else "",
+        "about": f"{len(scenario.devices):,} devices · {scenario.duration_s:g} s · seed {scenario.seed}",
+        "notes": notes(summaries),
         "duration_s": scenario.duration_s,
-        "events": World([scenario]).events_for_page([scenario.events]),
-        "columns": [{"title": column.title, "unit": column.unit} for column in COLUMNS],
+        "band_pu": scenario.band_pu,
+        "events": events_for_page([scenario], [scenario.events]),
+        "columns": [{"title": column.title, "unit": column.unit, "meaning": column.meaning} for column in columns],
         "rules": rules,
     }
     (draft / PAGE).write_text(comparison_page(scenario.name, data).html, encoding="utf-8")
@@ -46,3 +69,9 @@ def write_comparison(scenario: Scenario, out: Path, summaries: Summaries, draft:
         writer = csv.DictWriter(file, list(rows[0]), lineterminator="\n")
         writer.writeheader()
         writer.writerows(rows)
+
+
+def _meaning(summary: Summary) -> str:
+    rule, _, options = summary["control"].partition(":")
+    text = _RULES[rule] + f" With {options.replace(':', ', ')}." * bool(options) if rule in _RULES else "Your own rule."
+    return text + _REGULATORS.get(summary["regulators"], "")

@@ -1,6 +1,6 @@
 // Axes, and a chart of lines and areas against time.
 
-const FAIR_LIMIT = { at: 0.04, label: "fair: within ±0.02" };
+const FAIR_LIMIT = { at: 0.04, label: "fair up to 0.04" };
 
 /** Round values that cover `low` to `high` in at most about `most` steps, and the decimals that they need. */
 function roundTicks(low, high, most) {
@@ -26,7 +26,7 @@ function extent(lists, least) {
 }
 
 /** Clears a canvas, draws its axes, and clips to the plot. Returns the pen and the two scales. */
-function drawAxes(canvas, { xRange, yRange, xLabel, yLabel, whole = false }) {
+function drawAxes(canvas, { xRange, yRange, xLabel, yLabel, xUnit = 1, whole = false }) {
   const { pen, width, height } = freshCanvas(canvas);
   const box = { left: 52, right: width - 12, top: 7, bottom: height - 20 };
   const x = (value) => box.left + ((value - xRange[0]) / (xRange[1] - xRange[0])) * (box.right - box.left);
@@ -43,12 +43,13 @@ function drawAxes(canvas, { xRange, yRange, xLabel, yLabel, whole = false }) {
   pen.textBaseline = "alphabetic";
   pen.fillText(xLabel, width - 2, height - 4);
   const labelStart = width - 2 - pen.measureText(xLabel).width;
-  const columns = roundTicks(...xRange, (box.right - box.left) / 55);
+  const columns = roundTicks(xRange[0] / xUnit, xRange[1] / xUnit, (box.right - box.left) / 55);
   pen.textAlign = "center";
   for (const value of columns.values) {
     const text = fixed(value, columns.digits);
-    pen.fillRect(Math.round(x(value)), box.bottom, 1, 3);
-    if (x(value) + pen.measureText(text).width / 2 + 6 < labelStart) pen.fillText(text, x(value), height - 4);
+    const at = x(value * xUnit);
+    pen.fillRect(Math.round(at), box.bottom, 1, 3);
+    if (at + pen.measureText(text).width / 2 + 6 < labelStart) pen.fillText(text, at, height - 4);
   }
   drawLevel(pen, box, box.bottom, MUTED);
 
@@ -111,19 +112,26 @@ class TimeChart {
     if (onSeek) this.canvas.onclick = (event) => this.axes && onSeek(this.axes.xAt(event.offsetX));
   }
 
-  /** Each of `lines` has `values` at `times` and a color. One with a label is in the legend and the tip. */
-  draw({ times, endS, lines, area, events }) {
+  /**
+   * Each of `lines` has `values` at `times` and a color. One with a label is in the legend and the tip. One with `steps`
+   * holds each value from its time in `starts` to the next, or to `lastS`. `moves` are the times at which switches moved.
+   */
+  draw({ times, starts, lastS = times.at(-1), endS, lines, area, events, moves = [] }) {
     const { look } = this;
     const yRange = extent(lines.map((line) => line.values), look.least);
-    const axes = drawAxes(this.canvas, { xRange: [0, endS], yRange, xLabel: "time, s", yLabel: look.unit, whole: look.whole });
+    const time = endS > 7200 ? { xLabel: "time, h", xUnit: 3600 } : { xLabel: "time, s" };
+    const axes = drawAxes(this.canvas, { xRange: [0, endS], yRange, ...time, yLabel: look.unit, whole: look.whole });
     const { pen, box, x, y } = axes;
-    const points = (values) => Array.from(values, (value, i) => [x(times[i]), y(value)]);
+    const points = ({ values, steps }) =>
+      Array.from(values).flatMap((value, i) => (steps ? [starts[i], starts[i + 1] ?? lastS] : [times[i]]).map((t) => [x(t), y(value)]));
 
     if (look.band) drawBand(axes);
     if (look.limit) drawLevel(pen, box, y(look.limit.at), INK, [4, 3]);
     for (const at of new Set(events.map((event) => Math.round(x(event.at_s)) + 0.5))) {
       drawStroke(pen, [[at, box.top], [at, box.bottom]], "#8a929d", 1, [1, 3]);
     }
+    pen.fillStyle = INK;
+    for (const at of new Set(moves.map((t) => Math.round(x(t))))) pen.fillRect(at, box.bottom - 5, 1, 5);
     if (area) {
       pen.beginPath();
       const outline = [...points(area.low), ...points(area.high).reverse()];
@@ -131,32 +139,40 @@ class TimeChart {
       pen.fillStyle = area.color;
       pen.fill();
     }
-    for (const line of lines) drawStroke(pen, points(line.values), line.color, line.width ?? 1.6, line.dash);
+    for (const line of lines) drawStroke(pen, points(line), line.color, line.width ?? 1.6, line.dash);
 
     const labelled = lines.filter((line) => line.label);
     const limit = look.band ? "band" : look.limit?.label;
-    refill(this.legend, labelled.map((line) => line.label).join(), () => [
+    refill(this.legend, labelled.map((line) => line.label).join() + !moves.length, () => [
       ...labelled.map((line) => key(line.label, line.color, line.dash ? "dash" : "line")),
       ...(limit ? [key(limit, INK, "dash")] : []),
+      ...(moves.length ? [key("taps", INK, "tick")] : []),
     ]);
-    Object.assign(this, { axes, times, labelled, events });
+    Object.assign(this, { axes, times, starts: lines[0]?.steps && starts, lastS, labelled, events });
   }
 
   /** The cursor lies over the canvas, so that moving it draws nothing. */
-  point(t, reading) {
-    const { box, x } = this.axes;
+  point(t, reading, values = []) {
+    const { box, x, y } = this.axes;
     const { left, top } = this.canvas.box;
     Object.assign(this.cursor.style, { translate: `${left + x(t)}px ${top + box.top}px`, height: `${box.bottom - box.top}px` });
+    const dots = values.filter(Number.isFinite).map((value) => {
+      const dot = span("value");
+      dot.style.top = `${Math.min(Math.max(y(value), box.top), box.bottom) - box.top}px`;
+      return dot;
+    });
+    this.cursor.replaceChildren(...dots);
     this.reading.textContent = reading;
   }
 
   explain(event) {
     if (!this.times?.length) return;
-    const i = indexAt(this.times, this.axes.xAt(event.offsetX));
+    const { times, starts, lastS } = this;
+    const i = indexAt(starts || times, this.axes.xAt(event.offsetX));
     const near = this.events.filter(({ at_s }) => Math.abs(this.axes.x(at_s) - event.offsetX) < 5).slice(0, 4);
     showTip(
       event,
-      element("b", {}, `${fixed(this.times[i])} s`),
+      element("b", {}, starts ? `${timeInWords(starts[i], 1)} to ${timeInWords(starts[i + 1] ?? lastS, 1)}` : timeInWords(times[i], 1)),
       ...this.labelled.map((line) => key(`${line.label}: ${fixed(line.values[i], this.look.digits)}`, line.color)),
       ...near.map(({ at_s, text }) => `At ${fixed(at_s, 1)} s: ${text}`),
     );

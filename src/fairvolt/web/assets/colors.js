@@ -11,11 +11,13 @@ const PURPLE = "#a8558a";
 const GOLD = "#e69f00";
 const SKY = "#56b4e9";
 
-const V_LOW = 0.95;
-const V_HIGH = 1.05;
+let [V_LOW, V_HIGH] = [NaN, NaN]; // each page sets its scenario's band
+const bandRange = () => [V_LOW - 0.01, V_HIGH + 0.01];
 const HALO = "#f9c4cf";
 const BELOW_BAND = "#0a1650";
 const ABOVE_BAND = "#6b0016";
+const BELOW_NO_CUSTOMER = "#7a5fd0";
+const ABOVE_NO_CUSTOMER = "#e0218a";
 
 /** `count` colors blended evenly through `stops`. */
 function blend(stops, count) {
@@ -30,7 +32,7 @@ function blend(stops, count) {
 
 const DIVERGING = blend(["#1f77c4", "#7ab8e3", "#c3c7cc", "#f3b264", "#df6410"], 41);
 const SEQUENTIAL = blend(["#e8c62c", "#5ec962", "#21918c", "#3b528b", "#440154"], 21);
-const VOLTAGE_COLORS = [BELOW_BAND, ...DIVERGING, ABOVE_BAND];
+const VOLTAGE_COLORS = [BELOW_BAND, BELOW_NO_CUSTOMER, ...DIVERGING, ABOVE_NO_CUSTOMER, ABOVE_BAND];
 
 function shade(value, low, high, count) {
   return Math.round(Math.min(Math.max((value - low) / (high - low), 0), 1) * (count - 1));
@@ -39,7 +41,7 @@ function shade(value, low, high, count) {
 const outOfBand = (v) => v < V_LOW || v > V_HIGH;
 
 /** An index into VOLTAGE_COLORS. */
-function voltageShade(v) {
-  if (v < V_LOW) return 0;
-  return v > V_HIGH ? VOLTAGE_COLORS.length - 1 : 1 + shade(v, V_LOW, V_HIGH, DIVERGING.length);
+function voltageShade(v, customer) {
+  if (v < V_LOW) return customer ? 0 : 1;
+  return v > V_HIGH ? VOLTAGE_COLORS.length - (customer ? 1 : 2) : 2 + shade(v, V_LOW, V_HIGH, DIVERGING.length);
 }

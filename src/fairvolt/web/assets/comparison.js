@@ -3,23 +3,27 @@
 const RULE_LOOKS = {
   none: { color: "#8a929d" },
   ieee1547: { color: GOLD },
+  local: { color: SKY },
   ratio: { color: PURPLE },
-  central: { color: GREEN, dash: [5, 3] },
+  central: { color: GREEN },
 };
-const OTHER_COLORS = [BLUE, ORANGE, SKY, INK];
+const OTHER_COLORS = [BLUE, ORANGE, INK];
 
 function drawComparisonTable({ columns, rules }) {
-  const headings = columns.map(({ title, unit }) => element("th", { className: "number" }, title, element("br"), unit));
-  byId("heading").append(tableRow(["rule", ...headings, "promises broken"], "th"));
+  const headings = columns.map(({ title, unit, meaning }) => element("th", { className: "number", title: meaning }, title, element("br"), unit));
+  byId("heading").append(tableRow(["rule", ...headings, "promises"], "th"));
+  const entry = (name, meaning) => [element("dt", {}, name), element("dd", {}, meaning)];
+  byId("rule-meanings").append(...rules.flatMap(({ name, meaning }) => entry(name, meaning)));
+  byId("column-meanings").append(...columns.flatMap(({ title, unit, meaning }) => entry(`${title}, ${unit}`, meaning)));
   const largest = columns.map((_, i) => Math.max(...rules.map((rule) => rule.values[i] ?? 0)));
   for (const rule of rules) {
     const cells = rule.texts.map((text, i) => {
       const bar = span("bar");
-      Object.assign(bar.style, { width: `${/[1-9]/.test(text) ? (100 * rule.values[i]) / largest[i] : 0}%`, background: rule.color });
-      return element("td", { className: "number" }, text, bar);
+      Object.assign(bar.style, { width: `${/[1-9]/.test(text) ? (100 * rule.values[i]) / largest[i] || 0 : 0}%`, background: rule.color });
+      return element("td", { className: `number ${rule.best[i] ? "best" : ""}` }, text, rule.best[i] ? "*" : "", bar);
     });
     const name = key(element("b", {}, rule.name), rule.color, rule.dash ? "dash" : "line");
-    const broken = element("td", { className: rule.broken ? "bad" : "quiet" }, rule.broken || "none");
+    const broken = element("td", { className: rule.kept ? "quiet" : "bad" }, rule.promises);
     byId("rows").append(tableRow([name, ...cells, broken]));
   }
 }
@@ -27,17 +31,21 @@ function drawComparisonTable({ columns, rules }) {
 async function startComparison() {
   const data = JSON.parse(byId("data").textContent);
   const rules = await Promise.all(data.rules.map(unpack));
-  let others = 0;
-  for (const rule of rules) Object.assign(rule, RULE_LOOKS[rule.name] ?? { color: OTHER_COLORS[others++ % OTHER_COLORS.length] });
+  const others = [...new Set(rules.map(({ rule }) => rule))].filter((rule) => !Object.hasOwn(RULE_LOOKS, rule));
+  for (const rule of rules) {
+    rule.color = RULE_LOOKS[rule.rule]?.color ?? OTHER_COLORS[others.indexOf(rule.rule) % OTHER_COLORS.length];
+    rule.dash = rule.member ? [5, 3] : undefined;
+  }
+  [V_LOW, V_HIGH] = data.band_pu;
   byId("name").textContent = data.name;
   byId("about").textContent = data.about;
-  byId("note").textContent = data.note;
+  byId("notes").append(...data.notes.map((note) => element("p", {}, note)));
   drawComparisonTable(data);
 
   const chart = (look) => new TimeChart(byId("plots"), look);
   const charts = {
-    v_min_pu: chart({ title: "Lowest bus", unit: "voltage, pu", least: [0.94, 1], digits: 4, band: true }),
-    v_max_pu: chart({ title: "Highest bus", unit: "voltage, pu", least: [1, 1.06], digits: 4, band: true }),
+    v_min_pu: chart({ title: "Lowest bus", unit: "voltage, pu", least: [V_LOW - 0.01, 1], digits: 4, band: true }),
+    v_max_pu: chart({ title: "Highest bus", unit: "voltage, pu", least: [1, V_HIGH + 0.01], digits: 4, band: true }),
     spread: chart({ title: "Widest spread within a group", unit: "ratio", least: [0, 0.06], digits: 3, limit: FAIR_LIMIT }),
     messages: chart({ title: "Radio messages", unit: "% of naive", least: [0, 5], digits: 1 }),
   };

@@ -1,7 +1,7 @@
 // The chosen device, and why it acts as it does.
 
 function ratioInWords(u) {
-  if (Math.abs(u) < 0.003) return "neutral";
+  if (Math.abs(u) < NEUTRAL_RATIO) return "neutral";
   const verb = u > 0 ? "injects" : "absorbs";
   if (Math.abs(u) <= 1) return `${verb} ${percent(Math.abs(u))} of headroom`;
   return `${verb} all headroom, ${percent(Math.abs(u) - 1)} of reserve`;
@@ -13,6 +13,20 @@ function groupInWords(world, frame, device) {
   if (frame.island[device] < 0) return `none, in zone ${world.zones[zone]}`;
   const members = counted(sizes.get(frame.group[device]), "device");
   return `${members} of zone ${world.zones[zone]}${sizes.size > 1 ? `, one of ${sizes.size} islands` : ""}`;
+}
+
+/** Where its voltage really stands in its group, on the side that it works against. */
+function rankInWords(frame, world, device) {
+  const side = frame.ratio[device] ? -Math.sign(frame.ratio[device]) : Math.sign(frame.v_pu[device] - 1) || 1;
+  const { zone } = world.devices;
+  const beyond = frame.v_pu.filter(
+    (v, other) => zone[other] === zone[device] && frame.group[other] === frame.group[device] && side * (v - frame.v_pu[device]) > 0,
+  );
+  return `${beyond.length ? fixed(beyond.length) : "none"} of its group ${beyond.length > 1 ? "are" : "is"} at a ${side > 0 ? "higher" : "lower"} voltage`;
+}
+
+function switchFacts({ world, frame, moves }, bus) {
+  return world.switches.flatMap((one, i) => (one.bus === bus ? [[one.name, positionInWords(one, positionAt(moves[i], frame.t_s))]] : []));
 }
 
 function deviceFacts(world, frame, device) {
@@ -36,6 +50,8 @@ function deviceFacts(world, frame, device) {
     facts.push(["Sun", `${fixed(frame.sun_of_kva[device] * kva[device], 2)} kW available`]);
   }
   facts.push(["Group", groupInWords(world, frame, device)]);
+  if (frame.island[device] >= 0) facts.push(["Rank", rankInWords(frame, world, device)]);
+  if (world.devices.host[device] >= 0) facts.push(["Host", fixed(world.devices.host[device])]);
   if (!frame.running[device]) return facts;
   facts.push(["Last heard", silentS < 1 ? "within a second" : `${silentS >= 60 ? "over " : ""}${fixed(silentS)} s ago`]);
   return facts;
@@ -51,12 +67,12 @@ function drawDevice(view) {
     byId("device-title").textContent = title;
     byId("device-kind").textContent = kind;
     byId("device-why").replaceChildren(...why);
-    byId("device-facts").replaceChildren(...facts.flatMap(([name, text]) => [element("dt", {}, name), element("dd", {}, text)]));
+    byId("device-facts").replaceChildren(...[...facts, ...switchFacts(view, bus)].flatMap(([name, text]) => [element("dt", {}, name), element("dd", {}, text)]));
   };
   if (device < 0) {
-    return show(world.buses.name[bus], "bus", ["It has no device."], [["Voltage", `${fixed(frame.bus_v_pu[bus], 4)} pu`]]);
+    return show(world.buses.name[bus], "bus", [world.buses.watched[bus] ? "It has no device." : "It has no customer, so the band does not apply."], [["Voltage", `${fixed(frame.bus_v_pu[bus], 4)} pu`]]);
   }
-  const role = ROLES[roleOf(frame, device)];
+  const role = roleOf(world, frame, device);
   const why = [key(element("b", {}, `${role.name}.`), role.color, "dot"), ` ${role.text}`];
-  show(world.devices.name[device], KIND_NAMES[world.devices.kind[device]], why, deviceFacts(world, frame, device));
+  show(world.devices.name[device], world.kinds[world.devices.kind[device]], why, deviceFacts(world, frame, device));
 }

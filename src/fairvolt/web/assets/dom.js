@@ -23,6 +23,13 @@ const withUnit = (value, digits, unit) => (Number.isFinite(value) ? `${fixed(val
 const percent = (share, digits = 0) => withUnit(Number.isFinite(share) ? share * 100 : NaN, digits, "%");
 const counted = (count, one, many = `${one}s`) => `${fixed(count)} ${count === 1 ? one : many}`;
 
+/** From an hour on, also as a clock would count it. */
+function timeInWords(seconds, digits) {
+  const text = `${fixed(seconds, Number.isInteger(seconds) ? 0 : digits)} s`;
+  const [hours, minutes] = [Math.floor(seconds / 3600), Math.floor(seconds / 60) % 60];
+  return hours ? `${text} (${hours} h ${String(minutes).padStart(2, "0")} min)` : text;
+}
+
 function tableRow(cells, tag = "td") {
   const row = element("tr");
   for (const cell of cells) row.append(cell instanceof HTMLTableCellElement ? cell : element(tag, {}, cell));

@@ -1,44 +1,82 @@
-// The tables that a report can save.
+// The tables that a report can save. All are made from its frames, so they agree with the page and join on `t_s`.
 
-/** `label` is "feeder" or "zone". */
-function saveTrends({ world, trends }, label) {
-  const [names, quantities] = [world[`${label}s`], trends[`${label}s`]];
-  const sheets = Object.values(quantities).map((sheet) => sheet.allRows());
-  const rows = Array.from(trends.t_s).flatMap((t, i) =>
-    names.map((name, column) => [t, name, ...sheets.map((sheet) => sheet[i][column])]),
+/** `columns` maps each name to a function of an item. */
+function saveColumns(fileName, items, columns) {
+  saveCsv(fileName, Object.keys(columns), items.map((item) => Object.values(columns).map((column) => column(item))));
+}
+
+/** `cells(frame, index)` gives an object for each row of a frame. */
+function saveOverTime({ world, film }, fileName, cells) {
+  const rows = Array.from(film.t_s).flatMap((t_s, index) => cells(frameOf(world, film, index), index).map((row) => ({ t_s, ...row })));
+  saveCsv(fileName, Object.keys(rows[0] ?? { t_s: 0 }), rows.map(Object.values));
+}
+
+function saveFeeders(view, toNextFrame) {
+  saveOverTime(view, "feeders.csv", (frame, index) => {
+    const [lows, highs] = [toNextFrame.v_min_pu.row(index), toNextFrame.v_max_pu.row(index)];
+    return frame.feeders.map(({ low, high, out }, feeder) => ({
+      feeder: view.world.feeders[feeder],
+      v_min_pu: low,
+      v_max_pu: high,
+      buses_out_of_band: out,
+      v_min_to_next_row_pu: lows[feeder],
+      v_max_to_next_row_pu: highs[feeder],
+    }));
+  });
+}
+
+function saveZones(view) {
+  saveOverTime(view, "zones.csv", (frame) =>
+    view.world.zones.map((name, zone) => ({
+      zone: name,
+      ratio: frame.zone_ratio[zone],
+      ratio_low: frame.zone_ratio_low[zone],
+      ratio_high: frame.zone_ratio_high[zone],
+      spread: frame.zone_spread[zone],
+      islands: frame.groupSizes[zone].size,
+      soc_min_percent: 100 * frame.charge[zone].least,
+      soc_mean_percent: (100 * frame.charge[zone].sum) / view.world.zoneBatteries[zone],
+      soc_max_percent: 100 * frame.charge[zone].most,
+    })),
   );
-  saveCsv(`${label}s.csv`, ["t_s", label, ...Object.keys(quantities)], rows);
 }
 
 function saveBuses({ world, frame }) {
-  const { name, feeder, x_m, y_m } = world.buses;
-  const rows = name.map((text, bus) => [frame.t_s, text, world.feeders[feeder[bus]], x_m[bus], y_m[bus], frame.bus_v_pu[bus]]);
-  saveCsv(`buses-at-${Math.round(frame.t_s)}s.csv`, ["t_s", "bus", "feeder", "x_m", "y_m", "v_pu"], rows);
+  const { name, feeder, x_m, y_m, watched } = world.buses;
+  saveColumns(`buses-at-${frame.t_s}s.csv`, [...name.keys()], {
+    t_s: () => frame.t_s,
+    bus: (i) => name[i],
+    feeder: (i) => world.feeders[feeder[i]],
+    x_m: (i) => x_m[i],
+    y_m: (i) => y_m[i],
+    v_pu: (i) => frame.bus_v_pu[i],
+    customer: (i) => watched[i],
+    out_of_band: (i) => Number(watched[i] > 0 && outOfBand(frame.bus_v_pu[i])),
+  });
 }
 
 function saveDevices({ world, frame }) {
   const { name, bus, kind, zone, kva } = world.devices;
-  const columns = {
+  saveColumns(`devices-at-${frame.t_s}s.csv`, [...name.keys()], {
     t_s: () => frame.t_s,
     device: (i) => name[i],
     bus: (i) => world.buses.name[bus[i]],
-    kind: (i) => KIND_NAMES[kind[i]],
+    kind: (i) => world.kinds[kind[i]],
     zone: (i) => world.zones[zone[i]],
     v_pu: (i) => frame.v_pu[i],
     p_kw: (i) => frame.p_of_kva[i] * kva[i],
     q_kvar: (i) => frame.q_of_kva[i] * kva[i],
-    soc: (i) => (kind[i] === BATTERY ? frame.soc[i] : NaN),
+    soc_percent: (i) => (kind[i] === BATTERY ? 100 * frame.soc[i] : NaN),
     ratio: (i) => frame.ratio[i],
-    why: (i) => ROLES[roleOf(frame, i)].name,
-  };
-  const rows = name.map((_, i) => Object.values(columns).map((column) => column(i)));
-  saveCsv(`devices-at-${Math.round(frame.t_s)}s.csv`, Object.keys(columns), rows);
+    why: (i) => roleOf(world, frame, i).name,
+  });
 }
 
-function saveVerdicts(verdicts) {
-  const rows = verdicts.flatMap(({ promise, broken, text, zone, from_s, to_s, buses, devices }) => {
-    const named = [...buses.map((bus) => [bus, ""]), ...devices.map((device) => ["", device])];
-    return (named.length ? named : [["", ""]]).map((names) => [promise, broken ? "broken" : "kept", text, zone, from_s, to_s, ...names]);
+function saveVerdicts(view) {
+  const rows = view.standing.verdicts.flatMap((verdict) => {
+    const { promise, state, term, text, zone, from_s, to_s, shown_s, bus_count, devices } = verdict;
+    const named = [...verdict.buses.map((bus) => [bus, ""]), ...devices.map((device) => ["", device])];
+    return (named.length ? named : [["", ""]]).map((names) => [promise, state, term, text, zone, from_s, to_s, shown_s, bus_count, ...names]);
   });
-  saveCsv("verdicts.csv", ["promise", "result", "verdict", "zone", "from_s", "to_s", "bus", "device"], rows);
+  saveCsv("verdicts.csv", ["promise", "result", "verdict", "meaning", "zone", "from_s", "to_s", "t_s", "bus_count", "bus", "device"], rows);
 }

@@ -3,34 +3,37 @@
 class FeederTable {
   constructor(view) {
     this.view = view;
-    this.rows = view.world.feeders.map((name, feeder) => {
-      const row = tableRow([element("button", { type: "button", className: "link" }, name), ...[0, 1, 2, 3].map(() => numberCell(""))]);
+    const { feeders, feederBuses, buses } = view.world;
+    const now = (name) => (feeder) => view.frame.feeders[feeder][name];
+    this.columns = [
+      { title: "feeder", isText: true, value: (feeder) => feeders[feeder] },
+      { title: "lowest, pu", lowFirst: true, value: now("low"), digits: 4, bad: outOfBand },
+      { title: "highest, pu", value: now("high"), digits: 4, bad: outOfBand },
+      { title: "buses out", value: now("out"), digits: 0, bad: (count) => count > 0 },
+      { title: "mean aim", value: now("aim"), digits: 2, bad: () => false },
+    ];
+    this.table = new SortedTable(byId("feeder-head"), this.columns, () => view.redraw());
+    this.listed = [...feeders.keys()].filter((feeder) => feederBuses[feeder].some((bus) => buses.watched[bus]));
+    this.rows = feeders.map((name, feeder) => {
+      const row = tableRow([element("button", { type: "button", className: "link" }, name), ...this.columns.slice(1).map(() => numberCell(""))]);
       row.onclick = () => view.selectFeeder(feeder === view.feeder ? -1 : feeder);
       return row;
     });
-    byId("feeder-rows").append(...this.rows);
   }
 
   draw() {
-    const { world, frame, feeder: chosen } = this.view;
-    const sums = world.feeders.map(() => ({ ratio: 0, devices: 0 }));
-    world.devices.bus.forEach((bus, device) => {
-      if (frame.island[device] < 0) return;
-      const sum = sums[world.buses.feeder[bus]];
-      sum.ratio += frame.ratio[device];
-      sum.devices += 1;
-    });
-    this.rows.forEach((row, feeder) => {
-      const { low, high, out } = frame.feeders[feeder];
-      const texts = [fixed(low, 3), fixed(high, 3), fixed(out), fixed(sums[feeder].ratio / sums[feeder].devices, 2)];
-      const bad = [low < V_LOW, high > V_HIGH, out > 0, false];
-      texts.forEach((text, i) => {
-        const cell = row.cells[i + 1];
+    const { frame, feeder: chosen } = this.view;
+    for (const feeder of this.listed) {
+      const row = this.rows[feeder];
+      this.columns.slice(1).forEach(({ value, digits, bad }, i) => {
+        const [cell, text] = [row.cells[i + 1], fixed(value(feeder), digits)];
         if (cell.textContent !== text) cell.textContent = text;
-        cell.classList.toggle("bad", bad[i]);
+        cell.classList.toggle("bad", bad(value(feeder)));
       });
       row.classList.toggle("chosen", feeder === chosen);
-    });
+    }
+    const order = this.table.sorted(this.listed);
+    refill(byId("feeder-rows"), order.join(), () => order.map((feeder) => this.rows[feeder]));
     const troubled = frame.feeders.filter(({ out }) => out).length;
     byId("feeders-reading").textContent = troubled ? `${fixed(troubled)} out of band` : "all in band";
   }

@@ -1,5 +1,7 @@
 // The map of the feeders: pan, zoom, and pick a bus.
 
+const SWITCH_FILLS = { regulator: "#ffe14d", capacitor: "#7fe0c3" };
+
 class FeederMap {
   constructor(view) {
     this.view = view;
@@ -52,9 +54,40 @@ class FeederMap {
       this.zoomBy(Math.exp(-event.deltaY / 400), dx, dy);
     };
     canvas.addEventListener("wheel", wheel, { passive: false });
+    canvas.onkeydown = (event) => this.press(event);
     byId("zoom-in").onclick = () => this.zoomBy(1.8);
     byId("zoom-out").onclick = () => this.zoomBy(1 / 1.8);
     byId("zoom-fit").onclick = () => this.fit();
+  }
+
+  press(event) {
+    const pan = (dx, dy) => () => {
+      this.center = { x: this.center.x + (60 * dx) / this.pixelsPerM, y: this.center.y + (60 * dy) / this.pixelsPerM };
+      this.redraw();
+    };
+    const action = {
+      ArrowLeft: pan(-1, 0),
+      ArrowRight: pan(1, 0),
+      ArrowUp: pan(0, 1),
+      ArrowDown: pan(0, -1),
+      "+": () => this.zoomBy(1.8),
+      "=": () => this.zoomBy(1.8),
+      "-": () => this.zoomBy(1 / 1.8),
+      Home: () => this.fit(),
+      Escape: () => this.view.selectFeeder(-1),
+      Enter: () => this.view.selectBus(this.middleBus()),
+      n: () => this.view.stepThroughBuses(1),
+      p: () => this.view.stepThroughBuses(-1),
+    }[event.key];
+    if (!action || event.ctrlKey || event.metaKey || event.altKey) return;
+    event.preventDefault();
+    action();
+  }
+
+  middleBus() {
+    const { x_m, y_m } = this.view.world.buses;
+    const distance = (bus) => Math.hypot(x_m[bus] - this.center.x, y_m[bus] - this.center.y);
+    return x_m.reduce((nearest, _, bus) => (distance(bus) < distance(nearest) ? bus : nearest), 0);
   }
 
   /** Frames these buses, or all. */
@@ -92,7 +125,7 @@ class FeederMap {
   }
 
   draw() {
-    const { world, feeder, bus: chosenBus } = this.view;
+    const { world, frame, feeder, bus: chosenBus } = this.view;
     const { pen, width, height } = freshCanvas(this.canvas);
     const { xs, ys, pixelsPerM } = this;
     const { parent, x_m, y_m } = world.buses;
@@ -117,13 +150,21 @@ class FeederMap {
     for (const index of this.drawLayer(pen, visible, chosen, size)) used.add(index);
     const layer = LAYERS[this.layerName];
     const listed = layer.listsUsed ? [...used].sort((a, b) => a - b) : [];
-    refill(byId("map-legend"), `${this.layerName} ${listed}`, () => [...layer.legend(listed), key("source", INK, "square")]);
+    const down = frame && layer.onBuses ? [...world.devices.bus].filter((_, device) => isDown(frame, device)) : [];
+    refill(byId("map-legend"), `${this.layerName} ${listed} ${!down.length}`, () => [
+      ...layer.legend(listed),
+      key("source", INK, "square"),
+      ...[...new Set(world.switches.map(({ kind }) => kind))].map((kind) => key(kind, INK, kind)),
+      ...(down.length ? [span("key", "× device down")] : []),
+    ]);
+    this.drawCrosses(pen, down, Math.max(size * 0.7, 2));
 
     Object.assign(pen, { strokeStyle: INK, fillStyle: "#ffffff", lineWidth: 1.5 });
     for (const bus of visible.filter((bus) => parent[bus] < 0)) {
       pen.fillRect(xs[bus] - 3.5, ys[bus] - 3.5, 7, 7);
       pen.strokeRect(xs[bus] - 3.5, ys[bus] - 3.5, 7, 7);
     }
+    for (const { bus, kind } of world.switches) drawSwitch(pen, kind, xs[bus], ys[bus]);
     if (chosenBus >= 0) drawRing(pen, xs[chosenBus], ys[chosenBus]);
     this.drawRuler(pen, height);
   }
@@ -176,6 +217,18 @@ class FeederMap {
     for (const bus of members) pen.fillRect(snap(this.xs[bus] - side / 2), snap(this.ys[bus] - side / 2), side, side);
   }
 
+  drawCrosses(pen, members, reach) {
+    pen.beginPath();
+    for (const bus of members) {
+      for (const slant of [reach, -reach]) {
+        pen.moveTo(this.xs[bus] - reach, this.ys[bus] - slant);
+        pen.lineTo(this.xs[bus] + reach, this.ys[bus] + slant);
+      }
+    }
+    Object.assign(pen, { strokeStyle: ROLES.DOWN.color, lineWidth: reach > 3 ? 2 : 1 });
+    pen.stroke();
+  }
+
   drawRuler(pen, height) {
     const metres = roundTicks(0, 110 / this.pixelsPerM, 2.5).values[1];
     const [end, y] = [10 + metres * this.pixelsPerM, height - 8];
@@ -187,16 +240,27 @@ class FeederMap {
   }
 }
 
-/** The bus drawn nearest to the pointer, with a slight preference for one that has a device; -1 if none is near. */
+/** The bus drawn nearest to the pointer, with a slight preference for one that has a switch or a device; -1 if none is near. */
 function nearestBus(world, members, xOf, yOf, { offsetX, offsetY }) {
   let [nearest, least] = [-1, 14];
   for (const bus of members) {
     const [dx, dy] = [xOf(bus) - offsetX, yOf(bus) - offsetY];
     if (!(Math.abs(dx) < 14 && Math.abs(dy) < 14)) continue;
-    const distance = Math.hypot(dx, dy) + (world.busDevices.has(bus) ? 0 : 1.5);
+    const distance = Math.hypot(dx, dy) + (world.switchBuses.has(bus) ? -3 : world.busDevices.has(bus) ? 0 : 1.5);
     if (distance < least) [nearest, least] = [bus, distance];
   }
   return nearest;
+}
+
+/** A regulator is a diamond, and a capacitor a disc. */
+function drawSwitch(pen, kind, x, y) {
+  pen.beginPath();
+  if (kind === "capacitor") pen.arc(x, y, 4.5, 0, 2 * Math.PI);
+  else for (const [dx, dy] of [[0, -7], [7, 0], [0, 7], [-7, 0]]) pen.lineTo(x + dx, y + dy);
+  pen.closePath();
+  Object.assign(pen, { strokeStyle: INK, fillStyle: SWITCH_FILLS[kind], lineWidth: 1.5 });
+  pen.fill();
+  pen.stroke();
 }
 
 function drawRing(pen, x, y) {

@@ -13,7 +13,7 @@ class Profile {
     byId("profile-legend").append(
       key("bus with a device", MUTED, "dot"),
       key("wire", "#b9c0c9"),
-      key("band, 0.95 to 1.05", INK, "dash"),
+      key(`band, ${V_LOW} to ${V_HIGH}`, INK, "dash"),
     );
   }
 
@@ -29,11 +29,11 @@ class Profile {
     const { low, high, out } = frame.feeders[shownFeeder];
     const suffix = this.view.feeder < 0 ? ", the most stressed" : "";
     byId("profile-title").textContent = `Voltage along ${world.feeders[shownFeeder]}${suffix}`;
-    byId("profile-reading").textContent = `${fixed(low, 3)} to ${fixed(high, 3)} pu, ${fixed(out)} out`;
+    byId("profile-reading").textContent = `${fixed(low, 4)} to ${fixed(high, 4)} pu, ${fixed(out)} out`;
 
     const axes = drawAxes(this.canvas, {
       xRange: extent([members.map((bus) => distance_m[bus] / 1000)], [0, 0.01]),
-      yRange: extent([[low, high].filter(Number.isFinite)], [0.94, 1.06]),
+      yRange: extent([members.map((bus) => v[bus])], bandRange()),
       xLabel: "from the source, km",
       yLabel: "voltage, pu",
     });
@@ -51,12 +51,13 @@ class Profile {
     pen.stroke();
     const radius = members.length > 1500 ? 1.3 : members.length > 200 ? 2 : 3;
     for (const bus of members) {
-      if (!world.busDevices.has(bus) && !(watched[bus] && outOfBand(v[bus]))) continue;
+      if (!world.busDevices.has(bus) && !outOfBand(v[bus])) continue;
       pen.beginPath();
       pen.arc(xOf(bus), yOf(bus), world.busDevices.has(bus) ? radius : radius * 0.6, 0, 2 * Math.PI);
-      pen.fillStyle = VOLTAGE_COLORS[voltageShade(v[bus])];
+      pen.fillStyle = VOLTAGE_COLORS[voltageShade(v[bus], watched[bus])];
       pen.fill();
     }
+    for (const { bus, kind } of world.switches) if (world.buses.feeder[bus] === shownFeeder) drawSwitch(pen, kind, xOf(bus), yOf(bus));
     if (world.buses.feeder[shownBus] === shownFeeder) drawRing(pen, xOf(shownBus), yOf(shownBus));
     this.shown = { members, xOf, yOf };
   }

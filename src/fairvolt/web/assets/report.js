@@ -1,14 +1,15 @@
 // The offline report: a recorded run with a time slider.
 
 async function startReport() {
-  const { world, film, startFrame, ...run } = await unpack(JSON.parse(byId("data").textContent));
+  const { world, film, startFrame, toNextFrame, accounts, ...run } = await unpack(JSON.parse(byId("data").textContent));
   const slider = byId("slider");
   const play = byId("play");
   const go = (index) => {
     slider.value = index;
     view.showFrame(film, slider.valueAsNumber);
   };
-  const view = new RunView(world, (t) => go(indexAt(film.t_s, t)));
+  const past = { t_s: film.t_s, voltages: (bus) => film.t_s.map((_, index) => film.sheets.bus_v_pu.at(index, bus)) };
+  const view = new RunView(world, past, film, go);
   slider.max = film.t_s.length - 1;
   slider.oninput = () => go(slider.valueAsNumber);
 
@@ -25,12 +26,13 @@ async function startReport() {
     play.textContent = "Pause";
   };
 
-  byId("save-feeders").onclick = () => saveTrends(view, "feeder");
-  byId("save-zones").onclick = () => saveTrends(view, "zone");
+  byId("save-feeders").onclick = () => saveFeeders(view, toNextFrame);
+  byId("save-zones").onclick = () => saveZones(view);
   byId("save-buses").onclick = () => saveBuses(view);
   byId("save-devices").onclick = () => saveDevices(view);
-  byId("save-verdicts").onclick = () => saveVerdicts(run.standing.verdicts);
+  byId("save-verdicts").onclick = () => saveVerdicts(view);
   view.showRun(run);
+  if (accounts) showAccounts(view, accounts);
   go(startFrame);
 }
 

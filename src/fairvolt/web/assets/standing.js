@@ -1,28 +1,84 @@
-// The audit's word: the five promises, the run's figures, the verdicts and the events.
+// The audit's word: the line on top, the promises, the run's figures, the verdicts and the events.
 
-const PROMISE_MARKS = { kept: "✓", broken: "✕", unproven: "?", "not exercised": "–" };
+const STATE_MARKS = { kept: "✓", excused: "!", broken: "✕", unproven: "?", "not exercised": "–" };
 const MOST_ROWS = 200;
 const MOST_NAMES = 6;
+const NO_VERDICT = { "cut short": "The run was cut short", lost: "The connection is lost" };
 
-function promiseCard({ name, state, detail }) {
-  const word = span("state", `${PROMISE_MARKS[state]} ${state}`);
+/** Until a run has its final audit, nothing is kept for good; if it never gets one, nothing is proven. */
+function shownState(state, phase) {
+  if (state === "broken" || phase === "finished") return state;
+  return phase in NO_VERDICT ? "unproven" : state;
+}
+
+function overall(promises, phase) {
+  const named = (state) => promises.filter((promise) => promise.state === state).map(({ name }) => name).join(", ");
+  if (phase in NO_VERDICT) {
+    const advice = " `fairvolt check` audits what was recorded.";
+    return named("broken") ? ["broken", `${NO_VERDICT[phase]}. Broken: ${named("broken")}.${advice}`] : ["unproven", `${NO_VERDICT[phase]}: unproven.${advice}`];
+  }
+  const soFar = phase === "finished" ? "" : " so far";
+  if (named("broken")) return ["broken", `Broken${soFar}: ${named("broken")}.`];
+  if (named("unproven")) return ["unproven", `Unproven${soFar}: ${named("unproven")}.`];
+  if (named("excused")) return ["excused", `No promise is broken${soFar}, but buses stayed out of band with an excuse.`];
+  return promises.length ? ["kept", `No promise is broken${soFar}.`] : ["", "No verdict yet."];
+}
+
+function headline(view, promises, extremes) {
+  const [state, text] = overall(promises, view.phase);
+  const middle = (V_LOW + V_HIGH) / 2;
+  const ends = extremes.map((end, i) => ({ ...end, word: i ? "Highest" : "Lowest" }));
+  ends.sort((a, b) => Math.abs(b.v_pu - middle) - Math.abs(a.v_pu - middle));
+  const told = ends.map(({ word, v_pu, bus: name, t_s }) => {
+    const bus = view.world.busByName.get(name);
+    const place = `${name} on ${view.world.feeders[view.world.buses.feeder[bus]]}, at ${timeInWords(t_s, 1)}`;
+    const link = linkButton(place, () => view.goTo(view.worstFrame(bus, t_s - 0.99, t_s + 0.99, Math.sign(v_pu - middle)), bus));
+    return span("extreme", `${word} `, span(outOfBand(v_pu) ? "bad" : "", `${fixed(v_pu, 4)} pu`), ": ", link);
+  });
+  byId("headline").className = `panel headline ${state}`;
+  refill(byId("headline"), JSON.stringify([text, ends]), () => [element("b", { id: "overall" }, text), ...told]);
+}
+
+function promiseCard(view, { name, state, detail, meaning }) {
+  const word = span("state", `${STATE_MARKS[state]} ${state}${state === "kept" && view.phase !== "finished" ? " so far" : ""}`);
+  const cases = view.standing.verdicts.some(({ promise }) => promise === name);
+  const link = cases ? [" ", linkButton(state === "broken" ? "Show the breaches" : "Show why", () => showVerdictsOf(view, name))] : [];
   const heading = element("header", {}, element("h2", {}, name), word);
-  return element("section", { className: `panel promise ${state.replace(" ", "-")}`, title: detail }, heading, element("p", {}, detail));
+  return element("section", { className: `panel promise ${state.replace(" ", "-")}`, title: meaning }, heading, element("p", {}, detail, ...link));
+}
+
+function showVerdictsOf(view, promise) {
+  view.onlyPromise = promise;
+  drawStanding(view);
+  byId("verdicts").scrollIntoView({ block: "center" });
+  byId("verdicts").focus({ preventScroll: true });
+}
+
+/** A name is a link only if there is a frame that shows its breach. */
+function verdictNames(view, { buses, devices, from_s, to_s, shown_s }) {
+  const { world } = view;
+  const [first, last] = [from_s - 0.99, (to_s ?? from_s) + 0.99];
+  const named = (name, index, bus, device) => (index < 0 ? span("", name) : linkButton(name, () => view.goTo(index, bus, device)));
+  const ofBuses = buses.slice(0, MOST_NAMES).map((name) => {
+    const bus = world.busByName.get(name);
+    const within = view.frameOutOfBand(bus, from_s, to_s ?? from_s);
+    return named(name, within >= 0 ? within : view.frameOutOfBand(bus, first, last), bus);
+  });
+  const near = view.nearestFrame(shown_s);
+  const ofDevices = devices.map((name) => {
+    const device = world.deviceByName.get(name);
+    return named(name, device === undefined ? -1 : near, world.devices.bus[device], device);
+  });
+  const all = [...ofBuses, ...ofDevices];
+  return all.length || near < 0 ? all.slice(0, MOST_NAMES) : [linkButton("go there", () => view.goTo(near, -1))];
 }
 
 function verdictRow(view, verdict) {
-  const link = (name, lookIn) =>
-    linkButton(name, () => {
-      view.onSeek?.(Math.min(verdict.from_s + 1, verdict.to_s ?? verdict.from_s));
-      view.reveal(name, [lookIn]);
-      scrollTo({ top: 0 });
-    });
-  const all = [...verdict.buses.map((name) => link(name, "buses")), ...verdict.devices.map((name) => link(name, "devices"))];
-  const names = all.slice(0, MOST_NAMES);
-  const more = verdict.more + all.length - names.length;
+  const names = verdictNames(view, verdict);
+  const more = (verdict.bus_count ?? verdict.buses.length) + verdict.devices.length - names.length;
   return tableRow([
-    element("td", { className: verdict.broken ? "bad" : "" }, `${verdict.broken ? "✕" : "✓"} ${verdict.promise}`),
-    verdict.text,
+    element("td", { className: verdict.state === "broken" ? "bad" : "" }, `${STATE_MARKS[verdict.state]} ${verdict.promise} ${verdict.state}`),
+    element("td", {}, element("b", {}, `${verdict.term}.`), " ", verdict.text),
     verdict.zone,
     numberCell(fixed(verdict.from_s, 1)),
     numberCell(fixed(verdict.to_s, 1)),
@@ -34,15 +90,39 @@ function verdictRow(view, verdict) {
 function fillRows(id, items, makeRow, emptyText) {
   const shown = items.slice(0, MOST_ROWS);
   const note = items.length > MOST_ROWS ? `and ${fixed(items.length - MOST_ROWS)} more` : items.length ? "" : emptyText;
-  const last = note ? [tableRow([element("td", { colSpan: 6, className: "quiet" }, note)])] : [];
+  const last = note ? [tableRow([element("td", { colSpan: 12, className: "quiet" }, note)])] : [];
   refill(byId(id), JSON.stringify([shown, note]), () => [...shown.map(makeRow), ...last]);
 }
 
-function drawStanding(view, standing) {
-  byId("promises").replaceChildren(...standing.promises.map(promiseCard));
+function drawStanding(view) {
+  const { standing, phase, onlyPromise } = view;
+  const promises = standing.promises.map((promise) => ({ ...promise, state: shownState(promise.state, phase) }));
+  headline(view, promises, standing.extremes);
+  refill(byId("promises"), JSON.stringify([promises, phase, standing.verdicts.length]), () => promises.map((promise) => promiseCard(view, promise)));
   fillRows("figure-rows", standing.figures, (cells) => tableRow(cells), "");
   byId("remarks").hidden = !standing.remarks.length;
   byId("remarks").replaceChildren(...standing.remarks.map((text) => element("p", {}, text)));
-  fillRows("verdict-rows", standing.verdicts, (verdict) => verdictRow(view, verdict), "None: no bus stayed out of band for 10 s, and no promise was broken.");
+  Object.assign(byId("all-verdicts"), { hidden: !onlyPromise, textContent: `${onlyPromise} only ✕`, onclick: () => showVerdictsOf(view, "") });
+  const verdicts = standing.verdicts.filter(({ promise }) => !onlyPromise || promise === onlyPromise);
+  fillRows("verdict-rows", verdicts, (verdict) => verdictRow(view, verdict), "None: no bus stayed out of band for 10 s, and no promise was broken.");
   fillRows("event-rows", view.events, ({ at_s, text }) => tableRow([numberCell(fixed(at_s, 1)), text]), "None.");
+}
+
+/** The instant shown, in one line. A host counts as up while any of its controllers runs. */
+function drawHealth({ world, frame }) {
+  const [hosts, up] = [new Set(), new Set()];
+  let down = 0;
+  world.devices.host.forEach((host, device) => {
+    down += isDown(frame, device);
+    if (host >= 0 && frame.enrolled[device]) hosts.add(host);
+    if (host >= 0 && frame.enrolled[device] && frame.running[device]) up.add(host);
+  });
+  const out = frame.feeders.reduce((sum, feeder) => sum + feeder.out, 0);
+  const fact = (bad, text) => span(bad ? "bad" : "", text);
+  byId("health").replaceChildren(
+    fact(out, `${counted(out, "bus", "buses")} out of band`),
+    ...(frame.primaryOut ? [fact(false, `${fixed(frame.primaryOut)} more with no customer`)] : []),
+    ...(hosts.size ? [fact(up.size < hosts.size, `${fixed(up.size)} of ${counted(hosts.size, "host")} up`)] : []),
+    fact(down, `${counted(down, "device")} down`),
+  );
 }

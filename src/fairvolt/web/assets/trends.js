@@ -1,10 +1,11 @@
-// The six charts against time, for every zone or for those of the chosen feeder.
+// The six charts against time, for every zone or for those of the chosen feeder. The lines are the audit's, which saw
+// every tick. The readings are the frame's, so that they agree with the map and the tables.
 
 class Trends {
   constructor(view, onSeek) {
     this.view = view;
     const chart = (look) => new TimeChart(byId("trends"), look, onSeek);
-    this.voltage = chart({ title: "Voltage envelope", unit: "pu", least: [0.94, 1.06], digits: 4, band: true });
+    this.voltage = chart({ title: "Voltage envelope", unit: "pu", least: bandRange(), digits: 4, band: true });
     this.ratio = chart({ title: "Ratio of each group", unit: "ratio", least: [-0.1, 0.1], digits: 2 });
     this.spread = chart({ title: "Spread within groups", unit: "ratio", least: [0, 0.06], digits: 3, limit: FAIR_LIMIT });
     this.messages = chart({ title: "Radio messages", unit: "% of naive", least: [0, 5], digits: 1 });
@@ -32,7 +33,7 @@ class Trends {
     const chargeSums = total(ofZones("soc_mean").map((row) => row.map((mean, i) => mean * batteries[i])));
     const naive = `all zones; naive is ${fixed(trends.naive_per_s)} a second`;
     this.stale = true;
-    this.groups = total(islands);
+    Object.assign(this, { zones, feeders });
     this.lines = {
       voltage: [
         { label: "highest bus", color: ORANGE, values: most(columns(trends.feeders.v_max_pu, feeders)) },
@@ -41,8 +42,8 @@ class Trends {
       ratio: [
         ...each(high),
         ...(extraGroups.some(Boolean) ? [...each(low), ...each(ofZones("ratio"))] : []),
-        { label: "highest (+ injects)", color: ORANGE, values: most(high) },
-        { label: "lowest (− absorbs)", color: BLUE, values: least(low) },
+        { label: "most injecting", color: ORANGE, values: most(high) },
+        { label: "most absorbing", color: BLUE, values: least(low) },
       ],
       spread: [...each(spread), { label: "widest group", color: PURPLE, values: most(spread) }],
       messages: [{ label: naive, color: GREEN, values: scaled(trends.messages, 100 / trends.naive_per_s) }],
@@ -56,26 +57,38 @@ class Trends {
   }
 
   drawLines() {
-    const { world, trends, events } = this.view;
+    const { world, trends, events, moveTimes } = this.view;
     const areaColors = { voltage: "rgba(93, 104, 119, 0.13)", charge: "rgba(0, 135, 106, 0.09)" };
-    for (const [name, lines] of Object.entries(this.lines)) {
-      const area = areaColors[name] && { low: lines.at(-1).values, high: lines[0].values, color: areaColors[name] };
-      this[name].draw({ times: trends.t_s, endS: world.duration_s, events, lines, area });
+    const thinned = trends.from_s[1] - trends.from_s[0] > 1;
+    for (const [name, plain] of Object.entries(this.lines)) {
+      // An extreme or a sum stands for all of its interval.
+      const lines = plain.map((line) => ({ ...line, steps: thinned || name === "voltage" || name === "messages" }));
+      const area = areaColors[name] && { low: lines.at(-1), high: lines[0], color: areaColors[name] };
+      const moves = name === "voltage" || name === "ratio" ? moveTimes : [];
+      this[name].draw({ times: trends.t_s, starts: trends.from_s, endS: world.duration_s, events, lines, area, moves });
     }
     this.stale = false;
   }
 
   draw() {
     if (this.stale) this.drawLines();
-    const { t_s } = this.view.frame;
-    const i = indexAt(this.view.trends.t_s, t_s);
-    const now = (name, line) => this.lines[name].at(line).values[i];
-    const range = (name, digits) => [...new Set([-1, -2].map((line) => fixed(now(name, line), digits)))].join(" to ");
-    this.voltage.point(t_s, `${range("voltage", 3)} pu`);
-    this.ratio.point(t_s, range("ratio", 2));
-    this.spread.point(t_s, fixed(now("spread", -1), 3));
-    this.messages.point(t_s, `${withUnit(now("messages", 0), 1, "%")} of naive`);
-    this.islands.point(t_s, counted(this.groups[i], "group"));
-    this.charge.point(t_s, withUnit(now("charge", 1), 1, "%"));
+    const { world, frame, trends } = this.view;
+    const { zones, feeders } = this;
+    const over = (merge, values) => values.filter(Number.isFinite).reduce((a, b) => (Number.isNaN(a) ? b : merge(a, b)), NaN);
+    const [least, most, total] = [Math.min, Math.max, (a, b) => a + b].map((merge) => (items, value) => over(merge, items.map(value)));
+    const range = (values, digits) => [...new Set(values.map((value) => fixed(value, digits)))].join(" to ");
+
+    const voltages = [least(feeders, (i) => frame.feeders[i].low), most(feeders, (i) => frame.feeders[i].high)];
+    const ratios = [least(zones, (i) => frame.zone_ratio_low[i]), most(zones, (i) => frame.zone_ratio_high[i])];
+    const spread = most(zones, (i) => frame.zone_spread[i]);
+    const messages = this.lines.messages[0].values[indexAt(trends.from_s, frame.t_s)];
+    const cutOff = total(zones, (i) => Math.max(frame.groupSizes[i].size - 1, 0));
+    const charge = (100 * total(zones, (i) => frame.charge[i].sum)) / total(zones, (i) => world.zoneBatteries[i]);
+    this.voltage.point(frame.t_s, `${range(voltages, 4)} pu`, voltages);
+    this.ratio.point(frame.t_s, range(ratios, 2), ratios);
+    this.spread.point(frame.t_s, fixed(spread, 3), [spread]);
+    this.messages.point(frame.t_s, `${withUnit(messages, 1, "%")} of naive`, [messages]);
+    this.islands.point(frame.t_s, `${counted(cutOff, "group")} cut off`, [cutOff]);
+    this.charge.point(frame.t_s, withUnit(charge, 1, "%"), [charge]);
   }
 }

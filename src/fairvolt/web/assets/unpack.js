@@ -15,6 +15,11 @@ class Sheet {
     return values;
   }
 
+  at(row, column) {
+    const count = this.counts[row * this.columns + column];
+    return count === this.missing ? NaN : count / this.perUnit;
+  }
+
   allRows() {
     return Array.from({ length: this.rows }, (_, index) => this.row(index));
   }

@@ -1,36 +1,80 @@
 // What the dashboard and the report share: the instant shown, what is chosen, and the panels that draw them.
 
 class RunView {
-  /** `onSeek(t_s)` is given where time can be moved. */
-  constructor(world, onSeek) {
-    Object.assign(this, { world: indexWorld(world), onSeek, frame: null, trends: null, events: [], feeder: -1, bus: -1, device: -1 });
+  /** `past` has `t_s` and `voltages(bus)`. Where time can be moved, there is a `film`, and `onSeek(index)` shows a frame of it. */
+  constructor(world, past, film, onSeek) {
+    Object.assign(this, { world: indexWorld(world), past, film, onSeek, frame: null, trends: null, feeder: -1, bus: -1, device: -1 });
+    Object.assign(this, { phase: film ? "finished" : "running", events: [], moves: [], moveTimes: [], onlyPromise: "" });
+    this.standing = { promises: [], extremes: [], figures: [], remarks: [], verdicts: [] };
+    const seekTime = onSeek && ((t) => onSeek(this.nearestFrame(t, Infinity)));
     this.map = new FeederMap(this);
-    this.charts = new Trends(this, onSeek);
+    this.charts = new Trends(this, seekTime);
+    this.history = new History(this, seekTime);
+    this.search = new Search(this);
     this.profile = new Profile(this);
     this.table = new FeederTable(this);
     this.redraw = oncePerRefresh(() => this.draw());
     watchCanvases(() => {
-      this.charts.stale = true;
+      this.charts.stale = this.history.stale = true;
       this.redraw();
     });
     byId("scope").onclick = () => this.selectFeeder(-1);
-    byId("find").onchange = (event) => this.find(event.target);
 
     byId("name").textContent = world.name;
     const size = [counted(world.devices.name.length, "device"), counted(world.buses.name.length, "bus", "buses")];
     byId("about").textContent = [...world.about, ...size].join(" · ");
   }
 
-  showRun({ trends, events, standing }) {
-    Object.assign(this, { trends, events });
-    this.charts.prepare();
-    drawStanding(this, standing);
+  showRun({ trends = this.trends, events, standing = this.standing, moves = this.moves, phase = this.phase }) {
+    const moveTimes = moves.flatMap((own) => own.slice(1).map(([at]) => at));
+    Object.assign(this, { trends, events, standing, moves, moveTimes, phase });
+    if (trends) this.charts.prepare();
+    this.history.stale = true;
+    drawStanding(this);
     this.redraw();
+  }
+
+  showPhase(phase) {
+    if (phase === this.phase) return;
+    this.phase = phase;
+    drawStanding(this);
   }
 
   showFrame(film, index) {
     this.frame = frameOf(this.world, film, index);
     this.redraw();
+    return this.frame;
+  }
+
+  /** The index of the frame nearest to a time, or -1 if there is none within `reachS`. */
+  nearestFrame(t, reachS = 0.51) {
+    const gaps = (this.film?.t_s ?? []).map((time) => Math.abs(time - t));
+    const least = Math.min(...gaps);
+    return least <= reachS ? gaps.indexOf(least) : -1;
+  }
+
+  /** The index of the frame between two times in which a bus is furthest to one `side`, or to either; else -1. */
+  worstFrame(bus, fromS, toS, side = 0) {
+    let [worst, furthest] = [-1, -Infinity];
+    this.film?.t_s.forEach((t, index) => {
+      if (t < fromS - 1e-6 || t > toS + 1e-6) return;
+      const off = this.film.sheets.bus_v_pu.at(index, bus) - (V_LOW + V_HIGH) / 2;
+      const far = side ? side * off : Math.abs(off);
+      if (far > furthest) [worst, furthest] = [index, far];
+    });
+    return worst;
+  }
+
+  frameOutOfBand(bus, fromS, toS) {
+    const index = this.worstFrame(bus, fromS, toS);
+    return index >= 0 && outOfBand(this.film.sheets.bus_v_pu.at(index, bus)) ? index : -1;
+  }
+
+  /** Follows a link to a frame and a bus; either may be -1. */
+  goTo(index, bus, device = -1) {
+    if (index >= 0) this.onSeek(index);
+    if (bus >= 0) this.reveal(bus, device);
+    scrollTo({ top: 0 });
   }
 
   /** Until the user chooses, the panels follow the feeder and the device furthest from 1.0 pu. */
@@ -57,6 +101,7 @@ class RunView {
     byId("scope").hidden = feeder < 0;
     byId("scope").textContent = feeder < 0 ? "" : `${this.world.feeders[feeder]} ✕`;
     if (this.trends) this.charts.prepare();
+    this.onSelect?.();
     this.redraw();
   }
 
@@ -69,22 +114,18 @@ class RunView {
     this.map.fit(this.world.feederBuses[feeder]);
   }
 
-  /** Chooses the device, bus or feeder of this name and brings it into view. */
-  reveal(name, lookIn = ["devices", "buses"]) {
-    const { devices, buses, feeders } = this.world;
-    const device = lookIn.includes("devices") ? devices.name.indexOf(name) : -1;
-    const bus = device >= 0 ? devices.bus[device] : buses.name.indexOf(name);
-    const feeder = bus >= 0 ? buses.feeder[bus] : feeders.indexOf(name);
-    if (feeder < 0) return false;
-    this.selectFeeder(feeder);
-    this.select(feeder, bus, device);
-    return true;
+  /** Chooses a bus, or a device on it, and brings it into view. */
+  reveal(bus, device = -1) {
+    this.selectFeeder(this.world.buses.feeder[bus]);
+    this.selectBus(bus, device);
   }
 
-  find(box) {
-    const name = box.value.trim();
-    box.setCustomValidity(!name || this.reveal(name) ? "" : "No device, bus or feeder has this name.");
-    box.reportValidity();
+  /** Chooses the next bus, or the one before, from the furthest from the band's middle to the nearest. */
+  stepThroughBuses(step) {
+    if (!this.frame) return;
+    const stress = this.frame.bus_v_pu.map((v) => Math.abs(v - (V_LOW + V_HIGH) / 2));
+    const order = [...stress.keys()].filter((bus) => this.world.buses.watched[bus]).sort((a, b) => stress[b] - stress[a]);
+    this.reveal(order[Math.min(Math.max(order.indexOf(this.bus) + step, 0), order.length - 1)]);
   }
 
   explainBus(event, bus) {
@@ -95,7 +136,8 @@ class RunView {
       event,
       element("b", {}, `${world.buses.name[bus]}: ${fixed(frame.bus_v_pu[bus], 4)} pu`),
       `on ${world.feeders[world.buses.feeder[bus]]}`,
-      ...devices.map((device) => `${world.devices.name[device]}: ${ROLES[roleOf(frame, device)].name}, ratio ${fixed(frame.ratio[device], 2)}`),
+      ...switchFacts(this, bus).map((fact) => fact.join(": ")),
+      ...devices.map((device) => `${world.devices.name[device]}: ${roleOf(world, frame, device).name}, ratio ${fixed(frame.ratio[device], 2)}`),
     );
   }
 
@@ -105,8 +147,10 @@ class RunView {
     this.charts.draw();
     this.profile.draw();
     this.table.draw();
+    this.history.draw();
     drawDevice(this);
-    byId("clock").textContent = `${fixed(this.frame.t_s)} of ${fixed(this.world.duration_s)} s`;
+    drawHealth(this);
+    byId("clock").textContent = `${timeInWords(this.frame.t_s, 1)} of ${fixed(this.world.duration_s)} s`;
     document.body.dataset.drawnAt = this.frame.t_s;
   }
 }

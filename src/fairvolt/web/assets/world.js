@@ -1,11 +1,14 @@
 // The wires and devices, indexed for drawing, and one instant of them.
 
-const KIND_NAMES = ["solar", "battery", "sensor"];
 const BATTERY = 1;
 const KVAR_SHARE = 0.44;
 
 function indexWorld(world) {
   const { buses, devices } = world;
+  [V_LOW, V_HIGH] = world.band_pu;
+  world.busByName = new Map(buses.name.map((name, bus) => [name, bus]));
+  world.deviceByName = new Map(devices.name.map((name, device) => [name, device]));
+  world.switchBuses = new Set(world.switches.map(({ bus }) => bus));
   world.feederBuses = world.feeders.map(() => []);
   world.feederZones = world.feeders.map(() => new Set());
   world.zoneBatteries = world.zones.map(() => 0);
@@ -22,7 +25,7 @@ function indexWorld(world) {
 
 /** Frame `index` of a film: a value of each quantity for each bus or device, and what follows from them. */
 function frameOf(world, film, index) {
-  const frame = { t_s: film.t_s[index] };
+  const frame = { t_s: film.t_s[index], primaryOut: 0 };
   for (const [name, sheet] of Object.entries(film.sheets)) frame[name] = sheet.row(index);
 
   // Groups are numbered within each zone by size, so that 0 is the zone's main group.
@@ -36,10 +39,11 @@ function frameOf(world, film, index) {
   frame.groupSizes = zones;
 
   frame.feeders = world.feederBuses.map((members) => {
-    const found = { low: Infinity, high: -Infinity, out: 0, worstBus: members[0] };
+    const found = { low: Infinity, high: -Infinity, out: 0, worstBus: members[0], aims: 0, aiming: 0 };
     let worst = -1;
     for (const bus of members) {
       const v = frame.bus_v_pu[bus];
+      if (!world.buses.watched[bus]) frame.primaryOut += outOfBand(v);
       if (!world.buses.watched[bus] || Number.isNaN(v)) continue;
       found.low = Math.min(found.low, v);
       found.high = Math.max(found.high, v);
@@ -47,6 +51,17 @@ function frameOf(world, film, index) {
       if (Math.abs(v - 1) > worst) [worst, found.worstBus] = [Math.abs(v - 1), bus];
     }
     return found;
+  });
+
+  frame.charge = world.zones.map(() => ({ least: Infinity, most: -Infinity, sum: 0 }));
+  world.devices.bus.forEach((bus, device) => {
+    const [feeder, charge, soc] = [frame.feeders[world.buses.feeder[bus]], frame.charge[world.devices.zone[device]], frame.soc[device]];
+    if (frame.island[device] >= 0 && world.devices.kva[device] > 0) {
+      feeder.aims += frame.ratio[device];
+      feeder.aim = feeder.aims / ++feeder.aiming;
+    }
+    if (world.devices.kind[device] !== BATTERY) return;
+    Object.assign(charge, { least: Math.min(charge.least, soc), most: Math.max(charge.most, soc), sum: charge.sum + soc });
   });
   return frame;
 }

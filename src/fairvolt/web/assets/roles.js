@@ -1,0 +1,36 @@
+// Why a device acts as it does. A controller's own word is shown as its word, since it knows only what it has heard.
+
+// By the names of signals.Why, and then those that the page works out itself.
+const ROLES = {
+  IDLE: { name: "idle", color: "#b4bac3", text: "Its rule asks nothing of it." },
+  FOLLOWING: { name: "following", color: SKY, text: "It follows its group's ratio." },
+  LEADING: { name: "own need", color: ORANGE, text: "It reports that its own bus asks for this ratio, and that it has heard of no greater need." },
+  DROOP: { name: "droop", color: GOLD, text: "It reports that its own voltage makes it do more than its group." },
+  FALLBACK: { name: "fallback", color: PURPLE, text: "It hears nobody, so it acts on its own voltage alone." },
+  CONFLICT: { name: "conflict", color: ABOVE_BAND, text: "It reports that its group has high and low buses that no common ratio fixes." },
+  DOUBTED: { name: "doubted", color: BLUE, text: "It reports that its neighbors do not bear out its voltage reading." },
+  RECHARGING: { name: "recharging", color: GREEN, text: "Its group is bringing its batteries' charge back." },
+  WAITING: { name: "starting", color: "#7a6a00", text: "It holds neutral until it has its epoch and its durable record." },
+  RETIRED: { name: "not enrolled", color: MUTED, text: "It is not enrolled, so fairvolt does not drive it." },
+  DISOBEYED: { name: "not obeyed", color: "#a65628", text: "Its inverter gave no vars, or the opposite ones, so the controller has stopped driving it for a while." },
+  DOWN: { name: "down", color: "#000000", text: "Its controller is not running. The inverter ramps to neutral." },
+  TRIPPED: { name: "tripped", color: "#e0218a", text: "Its overvoltage protection has stopped it." },
+  SWITCH: { name: "regulator or capacitor", color: "#8c6d31", text: "It is a member of the consensus, and moves its own switch." },
+  OTHER: { name: "other", color: "#7f7fbf", text: "Its rule gives a reason that this page does not know." },
+};
+const ROLE_LIST = Object.values(ROLES);
+const NEUTRAL_RATIO = 0.003;
+const STOPPED_SERVICE = [1, 2]; // trips.Service
+
+const isDown = (frame, device) => !frame.running[device] && frame.enrolled[device] > 0;
+
+function roleOf(world, frame, device) {
+  if (isDown(frame, device)) return ROLES.DOWN;
+  if (!frame.enrolled[device]) return ROLES.RETIRED;
+  if (STOPPED_SERVICE.includes(frame.service[device])) return ROLES.TRIPPED;
+  const role = ROLES[world.whys[frame.why[device]]] ?? ROLES.OTHER;
+  if (world.kinds[world.devices.kind[device]] === "switch") return role === ROLES.WAITING ? role : ROLES.SWITCH;
+  // In calm weather radios say little. A device that hears nobody and has nothing to do is no outage.
+  const neutral = Math.abs(frame.ratio[device]) < NEUTRAL_RATIO;
+  return neutral && [ROLES.FALLBACK, ROLES.LEADING, ROLES.DROOP].includes(role) ? ROLES.IDLE : role;
+}

@@ -1,0 +1,102 @@
+"""A scenario's events, in words."""
+
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any
+
+import numpy as np
+
+from fairvolt.scenario.limits import MAX_DURATION_S
+from fairvolt.scenario.model import Event, Scenario
+
+_MOST_NAMED = 3
+_WEATHER = {"solar": "The sun", "load": "The load", "source": "The source"}
+_HOST_FAULTS = {"kill": "killed", "freeze": "frozen", "wipe": "killed, and the disk erased,"}
+_PLAIN = {
+    "silence": "Radios fall silent",
+    "heal": "Every radio cut and silence ends",
+    "enroll": "Enrollment",
+    "retire": "Retirement",
+}
+_DISKS = {"old": ", and start again from old data,", "lost": ", and lose their data,"}
+_SENSOR_FAULTS = {"bias": "are off by {:g} pu", "stuck": "stick at {:g} pu", "spike": "show {:g} pu once"}
+_RADIO = {
+    "loss": lambda share: f"loses {share:.0%}",
+    "duplicate": lambda share: f"repeats {share:.0%}",
+    "burst_s": lambda seconds: f"has outages of {seconds:g} s",
+    "delay_ms": lambda span: f"delays by {span[0]:g} to {span[1]:g} ms",
+    "churn_per_min": lambda share: f"drops {share:.0%} of links a minute",
+}
+
+
+def events_for_page(regions: Sequence[Scenario], events: Iterable[Iterable[Event]]) -> list[dict[str, Any]]:
+    """Each event once, though every region has its own part of it in `events`."""
+    parts: dict[int, list[tuple[Scenario, Event]]] = {}
+    for region, own in zip(regions, events, strict=True):
+        for event in own:
+            parts.setdefault(event.number, []).append((region, event))
+    told = [
+        {"at_s": pieces[0][1].at_s, "text": _what(pieces[0][1]) + _where(regions, pieces)} for pieces in parts.values()
+    ]
+    return sorted(told, key=lambda event: event["at_s"])
+
+
+def _what(event: Event) -> str:
+    kind, fields = event.kind, event.fields
+    if kind in _WEATHER:
+        return _weather(kind, fields)
+    if kind in _HOST_FAULTS:
+        hosts = [str(host) for host in fields["hosts"]]
+        return f"{'Hosts' if len(hosts) > 1 else 'Host'} {_listed(hosts)} {_HOST_FAULTS[kind]} {_for(fields)}"
+    match kind:
+        case "partition":
+            return "The radio is cut" + " one way" * bool(fields.get("one_way"))
+        case "radio":
+            changes = [_RADIO[key](value) if key in _RADIO else f"has {key} {value}" for key, value in fields.items()]
+            return f"The radio {', '.join(changes)}"
+        case "crash":
+            return f"Controllers crash{_DISKS.get(fields['disk'], '')} {_for(fields)}"
+        case "pause":
+            return f"Controllers freeze {_for(fields)}"
+        case "capacity":
+            return f"Ratings are multiplied by {fields['scale']:g}"
+        case "sensor":
+            lasting = "" if fields["fault"] == "spike" else f" {_for(fields)}"
+            return f"Sensors {_SENSOR_FAULTS[fields['fault']].format(fields['pu'])}{lasting}"
+        case "clock":
+            return f"Clocks jump by {fields['by_s']:g} s"
+    return _PLAIN.get(kind, kind.capitalize())
+
+
+def _weather(kind: str, fields: Mapping[str, Any]) -> str:
+    level = "{:g} pu".format if kind == "source" else "{:.0%}".format
+    if fields.get("profile") is not None:
+        times_s, values = np.transpose(fields["profile"])
+        return f"{_WEATHER[kind]} moves between {level(values.min())} and {level(values.max())} for {times_s[-1]:,g} s"
+    pace = f"in {fields['over_s']:g} s" if fields.get("over_s") else "at once"
+    return f"{_WEATHER[kind]} goes to {level(fields['to'])} {pace}"
+
+
+def _for(fields: Mapping[str, Any]) -> str:
+    return "for good" if fields["down_s"] >= MAX_DURATION_S else f"for {fields['down_s']:g} s"
+
+
+def _where(regions: Sequence[Scenario], pieces: Sequence[tuple[Scenario, Event]]) -> str:
+    first = pieces[0][1]
+    if "hosts" in first.fields or first.kind == "heal":
+        return ""
+    what = "buses" if first.kind in ("load", "source") else "devices"
+    names = [name for region, event in pieces for name in getattr(region, what).name[getattr(event, what)]]
+    if len(names) == sum(len(getattr(region, what)) for region in regions):
+        return ", everywhere"
+    feeders = {
+        feeder
+        for region, event in pieces
+        for feeder in region.buses.feeder[event.buses if what == "buses" else region.devices.bus[event.devices]]
+    }
+    who = _listed(names) if 0 < len(names) <= _MOST_NAMED else f"{len(names):,} {what}"
+    return f": {who}" + (f" on {_listed(sorted(feeders - {''}))}" if feeders - {""} else "")
+
+
+def _listed(names: Sequence[str]) -> str:
+    more = len(names) - _MOST_NAMED
+    return ", ".join(names[:_MOST_NAMED]) + (f" and {more:,} more" if more > 0 else "")
