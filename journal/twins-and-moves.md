@@ -18,8 +18,11 @@ The loser is told so, and exits once the grid has kept telling it for 2.5 s. It 
 the successor was stalled, the twin gets the place. It then sees its epochs taken and exits, and the successor is back within about 1.5 s. The
 inverter's epoch stays the only authority, and the wire decides only who gets to ask it.
 
-Every host now greets a peer that has been silent for a second. That finds a restarted grid or peer that has an old address list. Two hosts that both
-moved, each without knowing of the other, still cannot meet.
+Every host now greets a peer that has been silent for a second. That finds a restarted grid or peer that has an old address list.
+
+I thought that enough, and the independent check showed otherwise. Two hosts that had both moved greeted each other's dead ports, and a zone stayed in two
+halves with nothing logged. A host now asks a grid process and one other peer where they hear a missing one. The answer is only tried, and the address changes once the
+peer proves itself there: what a third process sees, such as a loopback address, may be wrong from here.
 
 ## Old readings
 

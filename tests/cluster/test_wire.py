@@ -222,6 +222,21 @@ def test_a_peer_that_has_moved_calls_on_one_that_restarts_with_its_old_address(p
             end.receive(0.01)
 
 
+def test_two_peers_that_have_both_moved_meet_through_a_third(monkeypatch):
+    monkeypatch.setattr(endpoint, "_MISSING_S", 0.2)
+    free = loopback_addresses(5, 0).hosts
+    listed, ends = free[:3], [Endpoint(number, free[(3, 4, 2)[number]], KEY) for number in range(3)]
+    for number, end in enumerate(ends):
+        for other in {0, 1, 2} - {number}:
+            end.add_peer(other, listed[other], {Kind.FRAMES: ROW})
+    taken, deadline_s = [], time.monotonic() + 60
+    while ends[1].address[1] not in taken:
+        assert time.monotonic() < deadline_s
+        taken += turns(ends, 0.1)
+    for end in ends:
+        end.close()
+
+
 def test_ipv6_carries_rows_and_http():
     try:
         ends = [Endpoint(number, ("::1", 0), KEY) for number in (0, 1)]

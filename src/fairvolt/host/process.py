@@ -230,6 +230,7 @@ class HostProcess:
         return {
             "tick": self._inbox.tick,
             "grid_heard": int(self._stepped_s is not None),
+            "missing_peers": len(self._endpoint.missing()),
             "ticks_total": sum(self._steps.counts),
             "busiest_second_cpu_seconds": round(self._steps.busiest_second_s, 4),
             "skipped_ticks_total": self._skipped_ticks,

@@ -33,6 +33,8 @@ class Kind(IntEnum):
     DISPLACED = 8  # in place of an OFFER: a live process at another address has your number
     HOST_MAIL = 9
     HELD_VERSIONS = 10
+    WHERE = 11  # where have you heard these processes?
+    WHERE_HEARD = 12
 
 
 class Datagram(NamedTuple):

@@ -5,6 +5,7 @@ anywhere else fills only the open socket, which gets a small, fixed share of the
 """
 
 import contextlib
+import random
 import selectors
 import socket
 import time
@@ -15,11 +16,13 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from fairvolt.errors import InputError
+from fairvolt.logs import log
 from fairvolt.units import Array
-from fairvolt.wire.addresses import Address, family, resolve
+from fairvolt.wire.addresses import Address, address_text, family, resolve
 from fairvolt.wire.channel import Inbound, Outbound, Verdict
 from fairvolt.wire.datagram import ROOM_BYTES, Datagram, Kind, Refused, Seal
 from fairvolt.wire.port import Port, datagrams_held, read
+from fairvolt.wire.whereabouts import NUMBER, PLACE, addresses_in, places
 
 _DROP_REASONS = ("malformed", "forged", "other_version", "misaddressed", "replayed", "unsent")
 _DATAGRAMS_PER_TURN = 256
@@ -29,6 +32,10 @@ _OFFER_GAP_S = 0.02
 _GREETING_GAP_S = 0.05
 _SILENCE_S = 1.0
 _REMINDER_GAP_S = 0.5
+_MISSING_S = 2.0
+_MOST_ASKED_FOR = 64
+_FROM_ANY_PEER = {Kind.WHERE: NUMBER, Kind.WHERE_HEARD: PLACE}
+_PLEASE_ANSWER = 1  # in the tick of a HELLO
 
 
 @dataclass
@@ -59,10 +66,11 @@ class Endpoint:
         self._port = Port(resolve(address))
         self.address = self._port.address
         self._open = self._new_socket()
+        self._asked_s = time.monotonic()
 
     def add_peer(self, number: int, address: Address, accepts: Mapping[Kind, np.dtype]) -> None:
         address = resolve(address, family(self.address))
-        row_bytes = {int(kind): dtype.itemsize for kind, dtype in accepts.items()}
+        row_bytes = {int(kind): dtype.itemsize for kind, dtype in {**accepts, **_FROM_ANY_PEER}.items()}
         self._peers[number] = _Peer(number, self._new_socket(), address, row_bytes)
         self._connect(self._peers[number], address)
         self._greet(self._peers[number])
@@ -88,6 +96,14 @@ class Endpoint:
             quiet = now_s - peer.heard_s > _SILENCE_S and now_s - peer.greeted_s > _REMINDER_GAP_S
             if quiet or not peer.outbound.ticket:
                 self._greet(peer)
+        if now_s - self._asked_s > _MISSING_S:
+            self._asked_s = now_s
+            self._ask_after_missing()
+
+    def missing(self) -> list[int]:
+        """The peers that do not even answer greetings."""
+        now_s = time.monotonic()
+        return [number for number, peer in list(self._peers.items()) if now_s - peer.heard_s > _MISSING_S]
 
     def displaced_for_s(self, number: int) -> float:
         """For how long that peer has kept saying that it talks to another process in our place."""
@@ -133,7 +149,38 @@ class Endpoint:
     def _greet(self, peer: _Peer) -> None:
         if (now_s := time.monotonic()) - peer.greeted_s >= _GREETING_GAP_S:
             peer.greeted_s = now_s
-            self._send(peer, Kind.HELLO)
+            self._send(peer, Kind.HELLO, _PLEASE_ANSWER)
+
+    def _greet_elsewhere(self, peer: _Peer, address: Address) -> None:
+        """Its own socket stays where it is until the peer has proved itself, so a wrong address costs nothing."""
+        outbound = peer.outbound
+        self._send_to(
+            address, Datagram(Kind.HELLO, self._number, peer.number, outbound.ticket, 0, 0, outbound.next_serials(1))
+        )
+
+    def _send_to(self, address: Address, datagram: Datagram) -> None:
+        with contextlib.suppress(OSError):
+            self._open.sendto(self._seal.close(datagram)[0], address)
+
+    def _ask_after_missing(self) -> None:
+        """Two processes that have both moved can meet only through a third. Grids, numbered last, know most hosts."""
+        missing = self.missing()
+        if missing and (present := sorted(self._peers.keys() - missing)):
+            asked_for = np.array(random.sample(missing, min(len(missing), _MOST_ASKED_FOR)), NUMBER)
+            for number in {present[-1], random.choice(present)}:
+                self.send(number, Kind.WHERE, 0, asked_for)
+
+    def _tell_where(self, asker: _Peer, rows: bytes) -> None:
+        asked = (self._peers.get(number) for number in np.frombuffer(rows, NUMBER)[:_MOST_ASKED_FOR].tolist())
+        now_s = time.monotonic()
+        if found := {peer.number: peer.address for peer in asked if peer and now_s - peer.heard_s <= _MISSING_S}:
+            self.send(asker.number, Kind.WHERE_HEARD, 0, places(found, family(self.address)))
+
+    def _try_places(self, rows: bytes) -> None:
+        missing = self.missing()
+        for number, address in addresses_in(rows, family(self.address)):
+            if number in missing and address != self._peers[number].address:
+                self._greet_elsewhere(self._peers[number], address)
 
     def _send(
         self, peer: _Peer, kind: Kind, tick: int = 0, count: int = 0, rows: bytes = b"", room_bytes: int = ROOM_BYTES
@@ -176,6 +223,8 @@ class Endpoint:
             if not peer.outbound.take(datagram.ticket, datagram.serial):
                 raise Refused("replayed")
             self._send(peer, Kind.HELLO)
+            if source != peer.address:
+                self._greet_elsewhere(peer, source)
             return
         if datagram.kind == Kind.DISPLACED:
             if not peer.outbound.sent_lately(datagram.serial):
@@ -192,12 +241,19 @@ class Endpoint:
             raise Refused("replayed")
         peer.heard_s, peer.displaced_s = time.monotonic(), None
         if datagram.kind == Kind.HELLO:
+            if datagram.tick == _PLEASE_ANSWER:
+                self._send(peer, Kind.HELLO)
             return
         row_bytes = peer.accepts.get(datagram.kind)
         if not row_bytes or not datagram.rows or len(datagram.rows) % row_bytes:
             raise Refused("malformed")
         self.counts["received"] += datagram.length
-        fresh.append(datagram)
+        if datagram.kind == Kind.WHERE:
+            self._tell_where(peer, datagram.rows)
+        elif datagram.kind == Kind.WHERE_HEARD:
+            self._try_places(datagram.rows)
+        else:
+            fresh.append(datagram)
 
     def _offer(self, peer: _Peer, stale: Datagram, source: Address) -> bool:
         now_s, elsewhere = time.monotonic(), source != peer.address
@@ -207,9 +263,7 @@ class Endpoint:
         # A process that has just started takes over. One that has had a ticket before waits until the place is free.
         taken = elsewhere and stale.ticket and now_s - peer.heard_s < _SILENCE_S
         kind, ticket = (Kind.DISPLACED, 0) if taken else (Kind.OFFER, peer.inbound.offer)
-        offer = Datagram(kind, self._number, peer.number, ticket, 0, 0, stale.serial)
-        with contextlib.suppress(OSError):
-            self._open.sendto(self._seal.close(offer)[0], source)
+        self._send_to(source, Datagram(kind, self._number, peer.number, ticket, 0, 0, stale.serial))
         return True
 
     def _welcome(self, peer: _Peer, source: Address) -> None:
@@ -217,6 +271,7 @@ class Endpoint:
         if source != peer.address:
             with contextlib.suppress(InputError):
                 self._connect(peer, source)
+                log("peer_moved", peer=peer.number, to=address_text(source))
         self._send(peer, Kind.HELLO)  # if it restarted, this earns us a new ticket before the next tick needs one
 
     def _rest(self, sock: socket.socket) -> None:
