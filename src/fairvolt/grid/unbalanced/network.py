@@ -12,6 +12,7 @@ from fairvolt.errors import InputError
 from fairvolt.grid.network import Rest
 from fairvolt.grid.unbalanced.circuit import CURVE_PU, DEVICE_LOWEST_PU, GROUND, Circuit, across
 from fairvolt.grid.unbalanced.equations import Equations, Rows
+from fairvolt.grid.unbalanced.equipment import Equipment, Ratings, Stress
 from fairvolt.grid.unbalanced.flow import Case, Flow
 from fairvolt.grid.unbalanced.ideal_regulators import IdealRegulators
 from fairvolt.grid.unbalanced.reduction import reduce
@@ -59,6 +60,7 @@ class UnbalancedNetwork:
         self._meters, self._bus_count = Rows.of(meters), meters.shape[0]
         self._place = np.full(nodes + 1, GROUND)
         self._place[kept] = np.arange(len(kept))
+        self._ratings, self._expand = Ratings.from_arrays(scenario.circuit), expand
         self._fixed_current = circuit.fixed_current[kept]
         self._equations = Equations(
             y,
@@ -92,6 +94,17 @@ class UnbalancedNetwork:
             if len(self._joint):
                 out[self._joint] = self._joint_wiring @ out
         return v_pu
+
+    @cached_property
+    def equipment(self) -> Equipment | None:
+        """None if the import has no ratings."""
+        return Equipment(self._ratings, self.circuit, self._place, self._expand) if self._ratings else None
+
+    def stress(self, kw: Array, kvar: Array, load: Array, source_pu: Array) -> Stress:
+        """The losses and the loading in one case, with the switches where they are."""
+        assert self.equipment is not None
+        v = self._solve(*self._demand(kw, kvar, load, source_pu))
+        return self.equipment.stress(self._admittance(), v, self.switches)
 
     def at_rest(self, kw: Array, kvar: Array, load: Array, source_pu: Array, start: Array | None = None) -> Rest:
         if self._spare is None:
