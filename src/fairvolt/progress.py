@@ -37,11 +37,10 @@ def advance(amount: float) -> None:
 
 
 class Progress:
-    """Only the outermost shows. With `of_parts`, each Progress that is opened inside it counts as 1 of its total."""
+    """Only the outermost shows."""
 
-    def __init__(self, label: str, total: float, of_parts: bool = False) -> None:
-        self._label, self._total, self._of_parts = label, max(total, 1e-9), of_parts
-        self._outer = _open[-1] if _open else None
+    def __init__(self, label: str, total: float) -> None:
+        self._label, self._total = label, max(total, 1e-9)
         self._draws, self._redraws = _shown and not _open, os.isatty(_STDERR)
         if self._draws:
             import multiprocessing  # late, since every host would pay for it
@@ -59,8 +58,6 @@ class Progress:
         self.clear()
 
     def advance(self, amount: float = 1) -> None:
-        if self._outer and self._outer._of_parts:
-            self._outer.advance(amount / self._total)
         if not self._draws or not self._turn.acquire(timeout=1):  # a worker may have been killed in its turn
             return
         try:

@@ -35,6 +35,6 @@ def test_every_long_command_counts_its_workers_up_to_the_end_and_the_api_is_sile
         main([*words, "--jobs", "2"])
         assert shares(capfd, label) == [50, 99]
     main(["compare", scenario, "--out", str(tmp_path / "compared"), "--rules", "none,local", "--jobs", "2"])
-    assert shares(capfd, "Comparing") == [25, 50, 75, 99]
+    assert shares(capfd, "Simulating") == [25, 50, 75, 99]
     fairvolt.simulate(scenario, control="none")
     assert capfd.readouterr().err == ""

@@ -177,11 +177,11 @@ def test_a_file_that_appears_after_the_check_is_kept(tmp_path):
     assert contents(tmp_path).popitem()[1] == b"mine"
 
 
-def _kill_self(_):
+def _kill_self(*_, **__):
     os.kill(os.getpid(), signal.SIGKILL)
 
 
-def _run_out_of_memory(_):
+def _run_out_of_memory(*_, **__):
     raise MemoryError
 
 
@@ -190,6 +190,6 @@ def _run_out_of_memory(_):
     ("mishap", "said"), [(_kill_self, "was killed"), (_run_out_of_memory, "memory"), (int, "crashed")]
 )
 def test_a_mishap_is_not_a_broken_promise(tmp_path, monkeypatch, capsys, mishap, said):
-    monkeypatch.setattr("fairvolt.simulation.simulate._run_team", mishap)
+    monkeypatch.setattr("fairvolt.simulation.simulate.run_team", mishap)
     assert command("simulate", "cloud:4500", "--out", tmp_path, "--jobs", 2) == 3
     assert said in capsys.readouterr().err

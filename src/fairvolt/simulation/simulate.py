@@ -2,7 +2,8 @@
 
 import math
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Sequence
+from contextlib import ExitStack
 from dataclasses import dataclass
 from functools import partial
 from operator import itemgetter
@@ -11,28 +12,25 @@ from typing import Any
 
 import numpy as np
 
-from fairvolt import files, progress
-from fairvolt.audit.auditor import Auditor
-from fairvolt.audit.findings import Findings
 from fairvolt.audit.summary import summarize, write_summary
 from fairvolt.commissioning.commission import commission
 from fairvolt.commissioning.placement import place
 from fairvolt.control.rule import Rule
 from fairvolt.control.rules import DEFAULT_RULE, rule_name
 from fairvolt.errors import InputError
-from fairvolt.grid.block import Block
 from fairvolt.operator.log import append_lines
+from fairvolt.progress import Progress
 from fairvolt.record import layout
 from fairvolt.record.bundles import bundled_regions, merged
-from fairvolt.record.joined import share_of
 from fairvolt.record.size import usual_kind
-from fairvolt.record.write import Recorder, finish_record, keep_summary, start_record
+from fairvolt.record.write import claim_record, finish_record, keep_summary, starting_record
 from fairvolt.scenario.limits import MAX_HOSTS
 from fairvolt.scenario.model import Scenario
 from fairvolt.simulation.options import varied
-from fairvolt.simulation.region_run import Control, RegionRun, VirtualCluster
+from fairvolt.simulation.region_run import Control, VirtualCluster
+from fairvolt.simulation.team import Result, Team, run_team
 from fairvolt.units import TICKS_PER_S, Array
-from fairvolt.workers import in_parallel, job_count, piped
+from fairvolt.workers import in_parallel, job_count
 
 ControlFactory = Callable[[Scenario, str, Array, int], Control]  # as VirtualCluster
 
@@ -40,21 +38,18 @@ BUNDLE_DEVICES = 2_000
 _TEAM_DEVICES = 12_000
 _BLOCK_ROWS = 150_000
 _LONGEST_BLOCK_S = 60
-_PIECE_BLOCKS = 10
 
 
 @dataclass(frozen=True)
-class _Team:
-    """Regions that one process steps as one, since each batch has a fixed cost. Each is recorded and audited alone."""
+class Order:
+    """One simulation."""
 
-    whole: Scenario
-    regions: list[Scenario]
-    hosts: Array
-    make_control: Callable[[], Control]
+    scenario: Scenario
     out: Path
-    light: bool
-    block_ticks: int
-    core_to_spare: bool
+    control: str
+    record: str
+    hosts: int = 3
+    node_factory: ControlFactory = VirtualCluster
 
 
 def simulate(
@@ -69,31 +64,48 @@ def simulate(
     regulators: str | None = None,
 ) -> dict[str, Any]:
     """Writes the record and summary.json to `out` and returns the summary. Only `wall_s` depends on `jobs`."""
-    began_s, out, jobs = time.monotonic(), Path(out), job_count(jobs)
-    scenario, record = varied(scenario, seed, regulators), record or usual_kind(scenario)
+    scenario = varied(scenario, seed, regulators)
     control = rule_name(control) if node_factory is VirtualCluster else str(control)
-    if hosts > MAX_HOSTS:
-        raise InputError(f"hosts: at most {MAX_HOSTS:,}, not {hosts:,}")
-    host = place(scenario, hosts)
-    info = {"mode": "simulate", "control": control, "hosts": hosts, "bundle_devices": BUNDLE_DEVICES}
-    teams = _teams(scenario, out, control, host, jobs, record == "light", node_factory)
-    with start_record(out, scenario, record, host, **info):
-        with progress.Progress("Simulating", scenario.ticks * sum(len(team.hosts) + 1 for team in teams)):
-            results = list(in_parallel(_run_team, teams, jobs))
-        findings = [found for team_findings, _ in results for found in team_findings]
-        requests = sorted((line for _, log in results for line in log), key=itemgetter("t_s", "device"))
-        append_lines(out / layout.REQUESTS, requests)
-        info = finish_record(out, ticks=scenario.ticks, wall_s=round(time.monotonic() - began_s, 3))
-        summary = summarize(findings, requests, info)
-        write_summary(out, summary, findings)
-        if record == "light":
-            keep_summary(out, summary)
+    order = Order(scenario, Path(out), control, record or usual_kind(scenario), hosts, node_factory)
+    return simulate_all([order], jobs)[0]
+
+
+def simulate_all(orders: Sequence[Order], jobs: int | None = None) -> list[dict[str, Any]]:
+    """Their summaries. They share one pool of workers, which starts from the last: give the costliest last."""
+    began_s, jobs = time.monotonic(), job_count(jobs)
+    for order in orders:
+        if order.hosts > MAX_HOSTS:
+            raise InputError(f"hosts: at most {MAX_HOSTS:,}, not {order.hosts:,}")
+    # Orders differ in cost, so several are cut finer than one would be.
+    parts = jobs if jobs == 1 or len(orders) == 1 else math.ceil(2 * jobs / len(orders))
+    placements = [place(order.scenario, order.hosts) for order in orders]
+    teams = [_teams(order, host, parts) for order, host in zip(orders, placements, strict=True)]
+    tasks = [team for own in teams for team in own]
+    with ExitStack() as held:
+        claims = [held.enter_context(claim_record(order.out)) for order in orders]  # all before any is replaced
+        for order, claim, host in zip(orders, claims, placements, strict=True):
+            info = {"mode": "simulate", "control": order.control, "hosts": order.hosts}
+            with starting_record(claim, order.scenario, order.record, host, info | {"bundle_devices": BUNDLE_DEVICES}):
+                pass
+        with Progress("Simulating", sum(team.whole.ticks * (len(team.hosts) + 1) for team in tasks)):
+            results = list(in_parallel(partial(run_team, core_to_spare=len(tasks) < jobs), tasks[::-1], jobs))
+        wall_s = round(time.monotonic() - began_s, 3)
+        return [_finish(order, [results.pop() for _ in own], wall_s) for order, own in zip(orders, teams, strict=True)]
+
+
+def _finish(order: Order, results: list[Result], wall_s: float) -> dict[str, Any]:
+    findings = [found for team_findings, _ in results for found in team_findings]
+    requests = sorted((line for _, log in results for line in log), key=itemgetter("t_s", "device"))
+    append_lines(order.out / layout.REQUESTS, requests)
+    summary = summarize(findings, requests, finish_record(order.out, ticks=order.scenario.ticks, wall_s=wall_s))
+    write_summary(order.out, summary, findings)
+    if order.record == "light":
+        keep_summary(order.out, summary)
     return summary
 
 
-def _teams(
-    scenario: Scenario, out: Path, control: str, host: Array, jobs: int, light: bool, node_factory: ControlFactory
-) -> list[_Team]:
+def _teams(order: Order, host: Array, jobs: int) -> list[Team]:
+    scenario, node_factory = order.scenario, order.node_factory
     regions = bundled_regions(scenario, BUNDLE_DEVICES)
     block_s = _BLOCK_ROWS // (TICKS_PER_S * max(len(region.devices) for region in regions) + 1)
     shares, block_ticks = _share_out(regions, jobs), TICKS_PER_S * min(max(block_s, 1), _LONGEST_BLOCK_S)
@@ -104,8 +116,8 @@ def _teams(
     for whole, share in zip(merged(scenario, shares), shares, strict=True):
         rows = np.searchsorted(scenario.devices.id, whole.devices.id)
         factory = partial(VirtualCluster, fleet=fleet.take(rows)) if node_factory is VirtualCluster else node_factory
-        make_control = partial(factory, whole, control, host[rows], host_count)
-        teams.append(_Team(whole, share, host[rows], make_control, out, light, block_ticks, len(shares) < jobs))
+        make_control = partial(factory, whole, order.control, host[rows], host_count)
+        teams.append(Team(whole, share, host[rows], make_control, order.out, order.record == "light", block_ticks))
     return teams
 
 
@@ -117,50 +129,3 @@ def _share_out(regions: list[Scenario], jobs: int) -> list[list[Scenario]]:
         return [[region] for region in regions]
     team = (np.cumsum(sizes) - sizes / 2) * count // sizes.sum()
     return [[regions[at] for at in np.flatnonzero(team == number)] for number in np.unique(team)]
-
-
-def _run_team(team: _Team) -> tuple[list[Findings], list[dict[str, Any]]]:
-    if team.core_to_spare:
-        requests, findings = piped(partial(_step, team), partial(_judge_all, team))
-        return findings, requests
-    judge = _Judge(team)
-    requests = _step(team, judge.take)
-    return judge.findings(), requests
-
-
-def _step(team: _Team, sink: Callable[[Block], None]) -> list[dict[str, Any]]:
-    control = team.make_control()
-    RegionRun(team.whole, control, sink, team.block_ticks).run()
-    return control.requests()
-
-
-def _judge_all(team: _Team, blocks: Iterator[Block]) -> list[Findings]:
-    judge = _Judge(team)
-    for block in blocks:
-        judge.take(block)
-    return judge.findings()
-
-
-class _Judge:
-    """Records and audits each region's share of a team's blocks."""
-
-    def __init__(self, team: _Team) -> None:
-        self._out, regions = team.out, team.regions
-        piece_ticks = _PIECE_BLOCKS * team.block_ticks * (layout.LIGHT_EVERY_TICKS if team.light else 1)
-        self._recorders = [Recorder(team.out, region, light=team.light, piece_ticks=piece_ticks) for region in regions]
-        self._shares = [np.searchsorted(team.whole.devices.id, region.devices.id) for region in regions]
-        self._auditors = [Auditor(region, team.hosts[rows]) for region, rows in zip(regions, self._shares, strict=True)]
-
-    def take(self, block: Block) -> None:
-        for rows, recorder, auditor in zip(self._shares, self._recorders, self._auditors, strict=True):
-            share = share_of(block, rows)
-            with files.writing_to(self._out):
-                recorder(share)
-            auditor.feed(share)
-        progress.advance(block.v_pu.size + len(block))
-
-    def findings(self) -> list[Findings]:
-        with files.writing_to(self._out):
-            for recorder in self._recorders:
-                recorder.close()
-        return [auditor.findings() for auditor in self._auditors]
