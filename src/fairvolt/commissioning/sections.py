@@ -17,9 +17,8 @@ from fairvolt.units import KVAR_SHARE, SOLAR, SWITCH, Array
 _FELT_PU = 0.002  # a switch minds every section that it moves this far
 _FOLLOWS_PU = 0.0025
 _THROUGH_SWITCH_HOPS = 3  # so that a way does not lead through another switch's radio if there is a choice
-_HOP_S = 0.25
-_START_S = 4.0
-_READING_LAG_S = 0.3
+_HOP_S = 0.2
+_START_S = 2.0
 _LEAST_ALLOWANCE_PU = 0.004
 # Sun, load and share of the vars in the states that set how far neighbors' voltages can differ.
 _STATES = ((1, 0.1, 0), (1, 0.1, -1), (0, 1, 0), (0, 1, 1), (1, 1, 0))
@@ -37,6 +36,7 @@ def commission_sections(scenario: Scenario, network: Network) -> Array | None:
     lanes[rows] = _switch_lanes(network, found, rows, lanes["inside"], served)
     carried, hops = _carriers(scenario, lanes)
     lanes["section"] = np.where(carried, np.arange(len(served)), NO_SECTION)
+    lanes["crossing_s"] = _START_S + hops * _HOP_S
     mesh = graph(scenario.links, len(devices))
     for number, carriers in enumerate(map(np.flatnonzero, carried.T)):
         lanes["repeats"][carriers, number] = _repeats(mesh[carriers][:, carriers])
@@ -46,7 +46,7 @@ def commission_sections(scenario: Scenario, network: Network) -> Array | None:
     table["lanes"]["section"] = NO_SECTION
     table["lanes"][:, : len(served)] = np.take_along_axis(lanes, np.argsort(~carried, kind="stable"), 1)[:, :width]
     table["allowance_pu"] = _allowance_pu(scenario, network, section)
-    table["reading_lag_s"] = _READING_LAG_S + scenario.inverters.poll_s
+    table["poll_s"] = scenario.inverters.poll_s
     capacitors = rows[circuit.capacitors["switch"]]
     table["is_capacitor"][capacitors] = True
     table["turn"][capacitors] = np.column_stack([np.arange(len(capacitors)), np.full(len(capacitors), len(capacitors))])
@@ -56,7 +56,7 @@ def commission_sections(scenario: Scenario, network: Network) -> Array | None:
     table["terminal_step_pu"][rows] = found.step_pu[np.arange(len(rows)), devices.bus[rows]]
     table["patience_s"] = scenario.regulators.patience_s
     table["margin_pu"] = tap_margin_pu(scenario.regulators.patience_s)
-    table["crossing_s"] = _START_S + hops * _HOP_S
+    table["crossing_s"] = _START_S + (lanes["crossing_s"] * lanes["heeded"]).max(axis=1)
     return table
 
 
@@ -88,7 +88,7 @@ def _switch_lanes(network: Network, found: Sections, rows: Array, inside: Array,
 
 
 def _carriers(scenario: Scenario, lanes: Array) -> tuple[Array, Array]:
-    """(devices, sections): who passes a section's frames on. And for each switch, the hops to its farthest device.
+    """(devices, sections): who passes a section's frames on. And each section's hops, from its switch.
 
     They are its own devices, the switches that move it, and every radio on a shortest way between those.
     """
@@ -98,7 +98,7 @@ def _carriers(scenario: Scenario, lanes: Array) -> tuple[Array, Array]:
     mesh = mesh + mesh.T
     listeners = np.flatnonzero(lanes["heeded"].any(axis=1))
     from_switch = dict(zip(listeners.tolist(), dijkstra(mesh, indices=listeners), strict=True))
-    carried, hops = lanes["inside"] | lanes["heeded"], np.zeros(len(devices))
+    carried, hops = lanes["inside"] | lanes["heeded"], np.zeros(lanes.shape[1])
     for number, lane in enumerate(lanes.T):
         members = np.flatnonzero(lane["inside"])
         count, piece = connected_components(mesh[members][:, members], directed=False)
@@ -114,9 +114,9 @@ def _carriers(scenario: Scenario, lanes: Array) -> tuple[Array, Array]:
         for row in others:
             ends = np.flatnonzero(carried[:, number] & (devices.kind != SWITCH))
             carried[:, number] |= _between(mesh, from_switch[row], ends, spare_hops=int(lane["served"][row]))
+        distance = from_switch[first][members]
+        hops[number] = distance[np.isfinite(distance)].max(initial=0)
         for row in heeding:
-            distance = from_switch[row][members]
-            hops[row] = max(hops[row], distance[np.isfinite(distance)].max(initial=0))
             if lane["served"][row] or not lanes["served"][row].any():  # they keep it company
                 near = mesh[[row]].indices
                 carried[near[devices.zone[near] == devices.zone[members[0]]], number] = True

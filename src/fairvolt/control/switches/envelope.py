@@ -12,9 +12,11 @@ from fairvolt.units import TICK_S, Array
 
 # Each has a low and a high side. The first two say how far beyond the band the worst bus is; negative is inside.
 READ = slice(0, 2)
-FREE = slice(2, 4)  # without what the inverters do
+UNAIDED = slice(2, 4)  # with the inverters' help to that side taken out, up to MOST_AID_PU
 COMING = slice(4, 6)  # the size of a step toward that side that a switch would like to take
 ENTRIES = 6
+RAISES = np.array([-1, 1], np.float32)  # what a rise in voltage does to each side
+MOST_AID_PU = np.float32(0.03)  # so that a section far inside the band waits for the inverters to let go
 NOTHING_PU = np.float32(-0.3)
 
 FIELDS = [("value", "<i2", (ENTRIES,)), ("age_ticks", "<u2", (ENTRIES,)), ("generation", "<u4", (ENTRIES,))]
@@ -22,19 +24,20 @@ UNIT_PU = np.float32(2e-5)
 
 _DECAY_PU_S = np.float32(1.5e-4)
 _LIFE_S = 100.0
-_SHORTEST_GENERATION_S = 3.0
 _FALLEN_STEPS = 1.5
 
 
 def resolution_pu(value_pu: Array) -> Array:
-    """The least change that is worth sending. Far inside the band it is coarse, so an easy section says little."""
-    return (-0.2 * value_pu).clip(0.002, 0.012)
+    """The least change that is worth sending. Far from the limit it is coarse, so an easy section says little."""
+    return (0.2 * abs(value_pu)).clip(0.002, 0.012)
 
 
 class Envelope(RowState):
     """Arrays are (lanes, ENTRIES)."""
 
-    def __init__(self, lanes: int) -> None:
+    def __init__(self, crossing_s: Array) -> None:
+        """An entry stands for at least `crossing_s`. A sooner generation could void news that is still on its way."""
+        lanes, self._crossing_s = len(crossing_s), crossing_s.copy()
         self.value_pu = np.full((lanes, ENTRIES), NOTHING_PU)
         self.age_s = np.zeros((lanes, ENTRIES), np.float32)
         self._generation = np.zeros((lanes, ENTRIES), np.uint32)
@@ -75,7 +78,7 @@ class Envelope(RowState):
         """These lanes' own values for every entry; NOTHING_PU where they have none."""
         value_pu, above_pu = self.value_pu[at], own_pu - self._decayed_pu(at)
         fallen = self._mine[at] & (value_pu - own_pu > _FALLEN_STEPS * resolution_pu(value_pu))
-        fallen &= self.age_s[at] > _SHORTEST_GENERATION_S
+        fallen &= self.age_s[at] > self._crossing_s[at, None]
         higher = (own_pu > NOTHING_PU) & (above_pu > 0)
         speaking = (fallen | (higher & (above_pu > resolution_pu(own_pu)))).sum(axis=1) > 0
         if not speaking.any():

@@ -4,15 +4,26 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from fairvolt.control.droop import SILENCE_S
 from fairvolt.control.reading import BAND_PU, Reading
 from fairvolt.control.rows import RowState, Saved
 from fairvolt.control.rule import FRAME_HEADER, Lanes, View
 from fairvolt.control.settings import NOBODY, Fleet
 from fairvolt.control.switches import envelope
-from fairvolt.control.switches.envelope import COMING, ENTRIES, FREE, NOTHING_PU, READ, UNIT_PU, Envelope
+from fairvolt.control.switches.envelope import (
+    COMING,
+    ENTRIES,
+    MOST_AID_PU,
+    NOTHING_PU,
+    RAISES,
+    READ,
+    UNAIDED,
+    UNIT_PU,
+    Envelope,
+)
 from fairvolt.control.switches.sending import Sending
 from fairvolt.control.switches.settings import NO_SECTION
-from fairvolt.control.switches.stepping import SILENCE_S, Known, Stepping
+from fairvolt.control.switches.stepping import Stepping
 from fairvolt.control.zone_clock import Clock
 from fairvolt.units import SWITCH, TICK_S, Array
 
@@ -28,6 +39,8 @@ FRAME = np.dtype(
     ]
 )
 
+_STRIDE_TICKS = 3  # between decisions, which cost far more than relaying does
+_UNSURE_S = 2.0  # after which it takes back what it has told
 _ASK_AFTER_S = 0.8
 _WITNESS_DECAY_PU_S = np.float32(2e-4)
 _LONGEST_FLIGHT_S = 600.0
@@ -45,13 +58,17 @@ class _Rows(RowState):
     def __init__(self, fleet: Fleet) -> None:
         self.reading = Reading(Lanes(fleet.settings, fleet.neighbors, np.ones(len(fleet), bool)))
         self.last_s = np.full(len(fleet), np.nan)
+        self.unsure_s, self.unstepped_s = np.zeros((2, len(fleet)), np.float32)
+        self.own_pu = np.full((len(fleet), 2), NOTHING_PU)
+        self.leased, self.position = np.zeros(len(fleet), bool), np.zeros(len(fleet), np.int8)
         self.clock = Clock(len(fleet))
         self.witnessed_pu = np.full((len(fleet), 2), NOTHING_PU)  # as a frame's `own`: the most of its section's radios
 
 
 class _Lanes(RowState):
     def __init__(self, ids: Array, lanes: Array, links: Array) -> None:
-        self.envelope = Envelope(len(ids))
+        self.envelope = Envelope(lanes["crossing_s"])
+        self.curious = np.zeros(len(ids), bool)
         self.sending = Sending(ids.astype(np.uint64) << np.uint64(16) | lanes["section"], lanes["repeats"], links)
 
 
@@ -69,6 +86,8 @@ class SwitchLayer:
         lane_at = np.zeros(table.shape, np.intp)
         lane_at[self._lane_row, slot] = np.arange(len(slot))
         self._switch_lanes, self._heeded = lane_at[self.switches], table["heeded"][self.switches]
+        self._asks_in = self._switch_lanes[np.arange(len(self.switches)), _most_moved(table[self.switches])]
+        self._steps = 0
         self._rows = _Rows(fleet)
         self._lanes = _Lanes(self._ids, lanes, (fleet.neighbors != NOBODY).sum(axis=1)[self._lane_row])
         self._stepping = Stepping(self._own[self.switches])
@@ -89,23 +108,27 @@ class SwitchLayer:
         passed_s = np.nan_to_num(view.now_s - rows.last_s, nan=TICK_S).astype(np.float32)
         rows.last_s = view.now_s.copy()
         rows.clock.tick(view.now_s)
-        rows.witnessed_pu = np.maximum(rows.witnessed_pu - _WITNESS_DECAY_PU_S * passed_s[:, None], NOTHING_PU)
+        rows.unstepped_s += passed_s
         held.grow_older(passed_s[self._lane_row])
         if len(frames) and len(self._names):
             self._listen(heard_rows, frames)
-        curious = np.zeros(len(self._lane_row), bool)
-        own_pu, curious[self._inside] = self._report(view, measured, ratio)
-        leased, position = np.zeros(len(self._fleet), bool), np.zeros(len(self._fleet), np.int8)
-        if len(at := self.switches) and len(self._names):
-            leased[at], position[at] = self._step_switches(view, measured, passed_s)
-            lonely = (view.silent_s[at] > _ASK_AFTER_S) & self._own["takes_lease"][at]
-            curious[self._switch_lanes[np.arange(len(at)), self._asks_in()][lonely]] = True
-        return Switching(leased, position, *self._speak(own_pu, curious))
-
-    def _asks_in(self) -> Array:
-        """For each switch, the slot of the section that it moves most."""
-        lanes = self._own["lanes"][self.switches]
-        return (lanes["served"] + abs(lanes["step_pu"]).max(axis=2)).argmax(axis=1)
+        # What its inverter has reached, whatever the rule. One without an inverter can only take the rule's word.
+        head = np.divide(measured["q_kvar"], view.reach.kvar, out=ratio.clip(-1, 1), where=view.reach.kvar > 0)
+        applied = (head.clip(-1, 1) + ratio - ratio.clip(-1, 1)).astype(np.float32)
+        rows.reading.step(view, applied)
+        at = self.switches
+        able = view.member[at] & (view.silent_s[at] <= SILENCE_S)
+        self._stepping.outlook.watch(passed_s[at], able, rows.reading.v_pu[at], measured["position"][at])
+        self._steps += 1
+        if self._steps % _STRIDE_TICKS == 0 and len(self._names):
+            self._report(applied)
+            if len(self.switches):
+                self._step_switches(measured[at])
+            rows.unstepped_s[:] = 0
+        rows.leased[at] &= able
+        curious = self._lanes.curious.copy()
+        curious[self._asks_in[(view.silent_s[at] > _ASK_AFTER_S) & self._own["takes_lease"][at]]] = True
+        return Switching(rows.leased.copy(), rows.position.copy(), *self._speak(curious))
 
     def _parts(self, rows: Array) -> dict[str, tuple[RowState, Array]]:
         return {
@@ -128,55 +151,53 @@ class SwitchLayer:
         asked = np.flatnonzero(frames["asks"])
         lanes.sending.answer(lane[asked], frames["asks"][asked] > 1)
 
-    def _report(self, view: View, measured: Array, ratio: Array) -> tuple[Array, Array]:
-        """Offers each reading to its section. Returns the readings, and who wants to hear its neighbors' first."""
+    def _report(self, applied: Array) -> None:
+        """Offers each reading to its section. One that its neighbors have yet to bear out asks to hear theirs."""
         rows, held, lane = self._rows, self._lanes.envelope, self._inside
         reading, row = rows.reading, self._lane_row[lane]
-        # What its inverter has reached, whatever the rule. One without an inverter can only take the rule's word.
-        head = np.divide(measured["q_kvar"], view.reach.kvar, out=ratio.clip(-1, 1), where=view.reach.kvar > 0)
-        applied = (head.clip(-1, 1) + ratio - ratio.clip(-1, 1)).astype(np.float32)
-        reading.step(view, applied)
-        trusted = (reading.seeing & ~reading.stuck)[:, None]
-        own_pu = np.where(trusted, (reading.smooth_pu[:, None] - 1) * np.array([-1, 1], np.float32), NOTHING_PU)
+        sure = reading.seeing & ~reading.stuck
+        rows.unsure_s = (rows.unsure_s + rows.unstepped_s) * ~sure
+        rows.own_pu = np.where(sure[:, None], (reading.smooth_pu[:, None] - 1) * RAISES, NOTHING_PU)
+        rows.witnessed_pu = np.maximum(rows.witnessed_pu - _WITNESS_DECAY_PU_S * rows.unstepped_s[:, None], NOTHING_PU)
         # One sensor counts only as far as the wires let it differ from its neighbors.
-        doubted_pu = np.maximum(own_pu - rows.witnessed_pu - self._own["allowance_pu"][:, None], 0)[row]
+        doubted_pu = np.maximum(rows.own_pu - rows.witnessed_pu - self._own["allowance_pu"][:, None], 0)[row]
         claimed_pu = (reading.strain_pu - np.float32(BAND_PU))[row]
-        lift_pu = reading.swing.voltage_pu(applied)[row, None] * np.array([1, -1], np.float32)
+        aid_pu = (reading.swing.voltage_pu(applied)[row, None] * -RAISES).clip(0, MOST_AID_PU)
         offered_pu = np.full((len(lane), ENTRIES), NOTHING_PU)
         offered_pu[:, READ] = claimed_pu - doubted_pu
-        offered_pu[:, FREE] = offered_pu[:, READ] + lift_pu
-        offered_pu[~trusted[row, 0] | (doubted_pu > 0.1).any(axis=1)] = NOTHING_PU
-        held.offer(lane, offered_pu)
-        curious = (held.would_tell(lane, READ, claimed_pu) & (doubted_pu > 0.001)).any(axis=1)
-        return own_pu, curious
+        offered_pu[:, UNAIDED] = offered_pu[:, READ] + aid_pu
+        offered_pu[~sure[row] | (rows.witnessed_pu[row, 0] + self._own["allowance_pu"][row] < -0.15)] = NOTHING_PU
+        settled = sure[row] | (rows.unsure_s[row] > _UNSURE_S)
+        held.offer(lane[settled], offered_pu[settled])
+        telling = held.would_tell(lane, READ, claimed_pu) & (doubted_pu > 0.001)
+        self._lanes.curious[lane] = telling[:, 0] | telling[:, 1]
 
-    def _step_switches(self, view: View, measured: Array, passed_s: Array) -> tuple[Array, Array]:
-        at, held, reading = self.switches, self._lanes.envelope, self._rows.reading
-        leased, position, coming_pu = self._stepping.step(
-            Known(
-                now_s=self._rows.clock.time_s[at],
-                passed_s=passed_s[at],
-                able=view.member[at] & (view.silent_s[at] <= SILENCE_S),
-                terminal_pu=reading.v_pu[at],
-                position=measured["position"][at],
-                still_ticks=measured["still_ticks"][at],
-                value_pu=held.value_pu[self._switch_lanes],
-                age_s=held.age_s[self._switch_lanes],
-            )
+    def _step_switches(self, measured: Array) -> None:
+        at, rows, held, stepping = self.switches, self._rows, self._lanes.envelope, self._stepping
+        passed_s = rows.unstepped_s[at]
+        stepping.outlook.update(passed_s, held.value_pu[self._switch_lanes], held.age_s[self._switch_lanes])
+        rows.leased[at], rows.position[at], coming_pu = stepping.step(
+            rows.clock.time_s[at], passed_s, measured["position"], measured["still_ticks"]
         )
         offered_pu = np.full((self._heeded.sum(), ENTRIES), NOTHING_PU)
         offered_pu[:, COMING] = coming_pu[self._heeded]
         held.offer(self._switch_lanes[self._heeded], offered_pu)
-        return leased, position
 
-    def _speak(self, own_pu: Array, curious: Array) -> tuple[Array, Array]:
+    def _speak(self, curious: Array) -> tuple[Array, Array]:
         lanes = self._lanes
         senders, asks = lanes.sending.step(lanes.envelope.has_news, curious)
         row, frames = self._lane_row[senders], np.zeros(len(senders), FRAME)
         frames["version"], frames["sender"], frames["to"] = FRAME_VERSION, self._ids[senders], NOBODY
         frames["zone"], frames["asks"] = NO_SECTION - self._section[senders], asks
         frames["stamp_s"] = self._rows.clock.time_s[row]
-        shown_pu = np.where(self._is_inside[senders, None], own_pu[row].clip(NOTHING_PU, -NOTHING_PU), NOTHING_PU)
+        shown_pu = np.where(
+            self._is_inside[senders, None], self._rows.own_pu[row].clip(NOTHING_PU, -NOTHING_PU), NOTHING_PU
+        )
         frames["own"] = np.rint(shown_pu / UNIT_PU)
         lanes.envelope.write(senders, frames)
         return row, frames
+
+
+def _most_moved(lanes: Array) -> Array:
+    """For each switch, the slot of the section that it moves most."""
+    return (lanes["served"] + abs(lanes["step_pu"]).max(axis=2)).argmax(axis=1)

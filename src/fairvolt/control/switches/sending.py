@@ -7,7 +7,7 @@ from fairvolt.control.rows import RowState
 from fairvolt.units import TICKS_PER_S, Array
 
 _NEVER = 2**30
-_BURST = 2.0
+_BURST = 3.0
 _FRAMES_PER_S = 0.7  # in the long run
 _SETTLED_TICKS = 15  # since its own last frame; an earlier frame of a neighbor may simply have crossed it
 _FIRST_FRAME_S = 2.0

@@ -13,6 +13,7 @@ SECTION_LANE = np.dtype(
         ("section", "<u2"),
         ("inside", "?"),  # its own reading counts
         ("repeats", "u1"),  # extra copies of its news, where the mesh is thin
+        ("crossing_s", "<f4"),  # for news from the section's farthest device to reach its switch
         # The rest is for a switch.
         ("heeded", "?"),  # it moves this section
         ("served", "?"),  # it is a nearest regulator of this section
@@ -28,13 +29,13 @@ def switching_type(most_lanes: int) -> np.dtype:
         [
             ("lanes", SECTION_LANE, (most_lanes,)),  # padded with NO_SECTION
             ("allowance_pu", "<f4"),  # how far its voltage can lie beyond those of its section's radios in range
-            ("reading_lag_s", "<f4"),  # how old a reading may be when it is new
             # The rest is for a switch.
             ("takes_lease", "?"),  # False if no device measures its customers: its own control then does better
             ("is_capacitor", "?"),
             ("range", "<i2", 2),
             ("wait_ticks", "<i4", 2),  # before a step up, and before a step down
             ("terminal_step_pu", "<f4"),  # what a position up does to its own reading
+            ("poll_s", "<f4"),  # of that reading
             ("patience_s", "<f4"),
             ("margin_pu", "<f4"),  # how far inside the band it tries to keep its sections
             ("crossing_s", "<f4"),  # for news from its farthest device

@@ -1,0 +1,86 @@
+"""What a switch makes of its sections now, from entries that were read some seconds ago."""
+
+import numpy as np
+
+from fairvolt.control.rows import RowState
+from fairvolt.control.switches.envelope import COMING, NOTHING_PU, RAISES, READ, UNAIDED, is_known
+from fairvolt.control.switches.settings import NO_SECTION
+from fairvolt.units import TICK_S, Array
+
+_HISTORY_TICKS = 1024  # longer than an entry lives
+_READING_LAG_TICKS = 2  # from a step's showing in the position until it shows in a reading
+_LETTING_GO_PU_S = 0.0007  # how fast it believes that a section has more room
+_MOST_UNCONFIRMED_PU = 0.01
+_JUMP_PU = 0.004
+_JUMP_TICKS = 10
+_FROZEN_S = 1.0
+_TERMINAL, _POSITION = 0, 1
+
+
+class Outlook(RowState):
+    """Arrays are (switches, lanes, side) unless noted, in pu beyond the band, and NOTHING_PU where unknown."""
+
+    def __init__(self, settings: Array) -> None:
+        count, lanes = len(settings), settings["lanes"]
+        self.heeded = lanes["heeded"] & (lanes["section"] != NO_SECTION)  # (switches, lanes), as are the next three
+        self.served = lanes["served"] & self.heeded
+        self.step_pu = lanes["step_pu"].mean(axis=2)
+        self.measured = np.zeros_like(self.heeded)
+        self.read_pu, self.unaided_pu, self.coming_pu = np.full((3, *self.heeded.shape, 2), NOTHING_PU)
+        self.crowding_pu = self.read_pu.copy()  # the worst of late: a new generation lacks far readings at first
+        self.able_s, self.calm_s = np.zeros((2, count), np.float32)  # the latter since its terminal last jumped
+        self.moved = np.zeros(count, np.int16)  # between the last two calls of `update`
+        self._position = np.zeros(count, np.int16)
+        self._follows_terminal = lanes["follows_terminal"].copy()
+        self._terminal_step_pu = settings["terminal_step_pu"].copy()
+        self._poll_ticks = np.rint(settings["poll_s"] / TICK_S).astype(int).clip(1)
+        self._history = np.zeros((count, _HISTORY_TICKS, 2), np.float32)  # a ring
+        self._head = np.zeros(count, np.int64)
+
+    def watch(self, passed_s: Array, able: Array, terminal_pu: Array, position: Array) -> None:
+        """Every tick. After a start, a freeze or a silence it knows only the present."""
+        rows, anew = np.arange(len(able)), (self.able_s == 0) | (passed_s > _FROZEN_S)
+        present = np.stack([terminal_pu - position * self._terminal_step_pu, position], axis=1)
+        if anew.any():
+            self._history[anew], self._position[anew] = present[anew, None], position[anew]
+        self._head = (self._head + 1) % _HISTORY_TICKS
+        self._history[rows, self._head] = present
+        jumped = abs(present[:, _TERMINAL] - self._history[rows, self._head - _JUMP_TICKS, _TERMINAL]) > _JUMP_PU
+        self.able_s = np.where(anew, TICK_S, self.able_s + passed_s) * able
+        self.calm_s = (self.calm_s + passed_s) * ~(jumped | anew)
+
+    def update(self, passed_s: Array, value_pu: Array, age_s: Array) -> None:
+        """From its lanes' entries, with its own steps and the change at its source side since each was read.
+
+        That change holds the steps of every switch upstream, and much of what the weather and the inverters have done.
+        """
+        age_ticks = np.rint(age_s[..., : UNAIDED.stop] / TICK_S).astype(int)
+        steps = self._change(_POSITION, age_ticks + _READING_LAG_TICKS - 1)
+        terminal_pu = self._change(_TERMINAL, age_ticks + 1 - self._poll_ticks[:, None, None])
+        # A real change for the worse soon brings new entries. A large one that does not is its own sensor's fault.
+        sides = np.tile(RAISES, 2)
+        worse_pu = np.minimum(terminal_pu * sides, _MOST_UNCONFIRMED_PU) * self._follows_terminal[..., None]
+        worse_pu += steps * self.step_pu[..., None] * sides
+        self.measured = is_known(value_pu[..., READ]).all(axis=2) & self.heeded
+        self.read_pu, self.unaided_pu = (
+            np.where(self.measured[..., None], value_pu[..., part] + worse_pu[..., part], NOTHING_PU)
+            for part in (READ, UNAIDED)
+        )
+        self.unaided_pu = np.maximum(self.unaided_pu, self.read_pu)
+        self.coming_pu = value_pu[..., COMING].clip(0)
+
+        position = self._history[np.arange(len(self._head)), self._head, _POSITION].astype(np.int16)
+        self.moved, self._position = position - self._position, position
+        stepped_pu = (self.moved[:, None] * self.step_pu)[..., None] * RAISES
+        eased_pu = self.crowding_pu + stepped_pu - _LETTING_GO_PU_S * passed_s[:, None, None]
+        self.crowding_pu = np.maximum(eased_pu, self.read_pu).astype(np.float32)
+
+    def _change(self, column: int, ago_ticks: Array) -> Array:
+        rows, head = np.arange(len(self._head))[:, None, None], self._head[:, None, None]
+        then = (head - ago_ticks.clip(0, _HISTORY_TICKS - 1)) % _HISTORY_TICKS
+        return self._history[rows, head, column] - self._history[rows, then, column]
+
+
+def highest(values_pu: Array, lanes: Array) -> Array:
+    """(switches, side): over the chosen lanes."""
+    return np.where(lanes[..., None], values_pu, NOTHING_PU).max(axis=1)

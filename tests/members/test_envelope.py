@@ -1,0 +1,74 @@
+"""A section's extremes merge the same way however frames arrive, and follow a value down as well as up."""
+
+import numpy as np
+import pytest
+
+from fairvolt.control.frames import FRAME_LIMIT_BYTES
+from fairvolt.control.switches.envelope import ENTRIES, NOTHING_PU, Envelope, is_known
+from fairvolt.control.switches.layer import FRAME
+
+CROSSING_S = 4.0
+
+
+def envelope(lanes):
+    return Envelope(np.full(lanes, CROSSING_S))
+
+
+def frames_of(held, lanes):
+    frames = np.zeros(len(lanes), FRAME)
+    held.write(np.array(lanes), frames)
+    return frames
+
+
+def exchange(held, own_pu, seconds):
+    """Lanes in a line, each offering its value and telling its two neighbors of any news. Returns the frames sent."""
+    lanes, sent = np.arange(len(own_pu)), 0
+    for _ in range(round(seconds * 10)):
+        held.offer(lanes, np.repeat(np.float32(own_pu)[:, None], ENTRIES, axis=1))
+        senders = np.flatnonzero(held.has_news)
+        frames, sent = frames_of(held, senders), sent + len(senders)
+        held.grow_older(np.full(len(lanes), 0.1, np.float32))
+        for hearers in (senders - 1, senders + 1):
+            real = (hearers >= 0) & (hearers < len(lanes))
+            held.merge(hearers[real], frames[real], np.full(real.sum(), 0.1))
+    return sent
+
+
+def test_a_frame_is_small_enough_for_the_radio():
+    assert FRAME.itemsize <= FRAME_LIMIT_BYTES
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_order_and_repeats_do_not_matter(seed):
+    rng, frames = np.random.default_rng(seed), np.zeros(12, FRAME)
+    for name, most in (("value", 3000), ("age_ticks", 1200), ("generation", 3)):
+        frames[name] = rng.integers(0, most, (12, ENTRIES))
+    at_once, shuffled = envelope(1), envelope(1)
+    at_once.merge(np.zeros(12, int), frames, np.zeros(12))
+    for part in np.array_split(rng.permutation(np.r_[np.arange(12), rng.integers(0, 12, 9)]), 7):
+        shuffled.merge(np.zeros(3, int), frames[part], np.zeros(3))
+    assert frames_of(shuffled, [0]) == frames_of(at_once, [0])
+
+
+def test_the_far_end_follows_the_highest_value_up_and_down():
+    held, own_pu = envelope(10), np.full(10, -0.03)
+    for far_pu, middle_pu in ((-0.005, -0.03), (0.01, -0.02), (-0.04, -0.02), (-0.04, -0.03)):
+        own_pu[9], own_pu[5] = far_pu, middle_pu
+        exchange(held, own_pu, CROSSING_S + 3)
+        assert held.value_pu[0] == pytest.approx(own_pu.max(), abs=1e-4)
+
+
+def test_a_steady_section_stays_known_and_says_little():
+    held, own_pu = envelope(10), np.linspace(-0.05, -0.03, 10)
+    exchange(held, own_pu, 5)
+    assert exchange(held, own_pu, 300) / 10 / 300 < 0.05
+    assert held.value_pu[0] == pytest.approx(-0.03, abs=1e-4)
+
+
+def test_a_value_whose_device_has_gone_lapses():
+    held = envelope(1)
+    frame = np.zeros(1, FRAME)
+    held.merge(np.zeros(1, int), frame, np.zeros(1))
+    assert is_known(held.value_pu).all()
+    exchange(held, [NOTHING_PU], 101)
+    assert not is_known(held.value_pu).any()

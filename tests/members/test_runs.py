@@ -1,0 +1,138 @@
+"""Member regulators and capacitors on the lossy radio, under the audit."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from member_feeders import bank, feeder, ganged, open_delta, run, single_phase
+
+from fairvolt.control.rules import DEFAULT_RULE
+from fairvolt.scenario.members import with_regulators
+from fairvolt.scenario.regions import take
+from fairvolt.units import SWITCH
+
+REGULATOR = ["transformer.reg"]
+SAG = {"at_s": 10, "kind": "source", "to": 0.92, "over_s": 40}  # far more than the inverters can make up
+SWELL = {**SAG, "to": 1.07}
+SERIES = ((ganged, "head", 1), (single_phase, "line", 4))
+SLOW = {"step_pu": 0.1 / 240, "poll_s": 1.0, "dead_s": 0.5, "lag_s": 2.2}
+
+
+def customers_pu(scenario, found):
+    return found.v_pu[:, scenario.devices.kind != SWITCH]
+
+
+def assert_holds(scenario, found):
+    assert found.broken == []
+    assert abs(customers_pu(scenario, found)[-1] - 1).max() < 0.046
+    assert not found.refused.keys() & {"too_soon", "out_of_range"}
+
+
+@pytest.mark.parametrize(
+    "regulators", [((single_phase, "reg", 1),), ((open_delta, "reg", 1),), SERIES], ids=["single", "delta", "series"]
+)
+@pytest.mark.parametrize("weather", [SAG, SWELL], ids=["sag", "swell"])
+def test_taps_take_over_from_the_inverters_and_come_to_rest(regulators, weather):
+    scenario = feeder(regulators)
+    found = run(scenario, 110, [weather])
+    assert_holds(scenario, found)
+    travelled = abs(found.switches[-1] - found.switches[0]).sum()
+    assert found.summary["tap_operations"] <= travelled + 4
+    assert (found.switches[-200:] == found.switches[-1]).all()
+
+
+@pytest.mark.parametrize("rule", ["none", "ieee1547", "local"])
+def test_members_serve_rules_that_have_no_radio(rule):
+    found = run(feeder(), 70, [SAG], rule)
+    assert found.summary["promises"]["voltage"]["kept"]
+    assert customers_pu(feeder(), found)[-1].min() > 0.955
+
+
+def test_slow_meters():
+    scenario = replace(feeder(), inverters=replace(feeder().inverters, **SLOW))
+    found = run(scenario, 90, [SAG], "none")
+    assert_holds(scenario, found)
+    assert (np.diff(found.switches[:, 0]) >= 0).all()
+
+
+def test_a_member_ignores_a_set_point_that_its_customers_cannot_bear():
+    scenario = feeder(extra="edit regcontrol.reg vreg=127.5")
+    assert customers_pu(scenario, run(scenario, 20, rule="none")).max() < 1.045
+    assert run(with_regulators(scenario, "own"), 1, rule="none").v_pu.max() > 1.05
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [{"kind": "crash", "down_s": 35, "disk": "lost"}, {"kind": "pause", "down_s": 35}, {"kind": "silence"}],
+    ids=lambda fault: fault["kind"],
+)
+def test_without_its_controller_a_regulator_returns_to_its_own_setting_and_later_rejoins(fault):
+    scenario = feeder()
+    events = [SAG, {"at_s": 35, "devices": REGULATOR, **fault}, {"at_s": 70, "kind": "heal"}]
+    found = run(scenario, 110, [*events, {"at_s": 80, "kind": "source", "to": 0.9}], DEFAULT_RULE)
+    assert found.summary["promises"]["safety"]["kept"]
+    assert found.summary["promises"]["harm"]["kept"]
+    steps_s = found.step_times_s()
+    assert not ((steps_s > 37.3) & (steps_s < 41.5)).any()  # its own delay starts afresh
+    assert customers_pu(scenario, found)[690].max() == pytest.approx(122 / 120, abs=0.012)
+    assert steps_s.max() < 80  # its own control would have answered the second sag; a member sees room
+
+
+def test_restarts_do_not_hurry_the_steps():
+    scenario = feeder(extra="edit regcontrol.reg tapdelay=15 delay=15")
+    crashes = [{"at_s": at_s, "kind": "crash", "devices": REGULATOR, "down_s": 0.2} for at_s in range(12, 60, 9)]
+    found = run(scenario, 60, [{**SAG, "over_s": 0}, *crashes], "none")
+    assert len(found.step_times_s()) >= 3
+    assert np.diff(found.step_times_s()).min() >= 15 - 1e-6
+    assert "too_soon" not in found.refused
+
+
+@pytest.mark.parametrize(("fault", "pu"), [("bias", 0.08), ("bias", -0.12), ("stuck", 0.9), ("spike", 1.5)])
+@pytest.mark.parametrize("device", ["solar1", "transformer.reg"])
+def test_one_bad_sensor_moves_no_tap(device, fault, pu):
+    event = {"at_s": 10, "kind": "sensor", "devices": [device], "fault": fault, "pu": pu}
+    assert run(feeder(), 35, [event], "none").summary["tap_operations"] == 0
+
+
+def test_one_bad_sensor_does_not_block_a_tap():
+    liar = {"at_s": 5, "kind": "sensor", "devices": ["solar1"], "fault": "bias", "pu": 0.1}
+    assert_holds(feeder(), run(feeder(), 70, [liar, SAG], "none"))
+
+
+def test_a_regulator_whose_customers_nobody_measures_keeps_its_own_control():
+    own = with_regulators(feeder(((ganged, "reg", 4),)), "own")
+    upstream = np.flatnonzero([int(name[1]) <= 4 for name in own.buses.name[own.devices.bus]])
+    devices = replace(take(own.devices, upstream), id=np.arange(len(upstream), dtype=np.uint32))
+    own = replace(own, devices=devices, links=np.searchsorted(upstream, own.links[np.isin(own.links, upstream).all(1)]))
+    sag = [{**SAG, "to": 0.97, "over_s": 0}]
+    found, expected = run(with_regulators(own, "member"), 30, sag, "none"), run(own, 30, sag, "none")
+    assert len(expected.step_times_s()) > 2
+    assert np.array_equal(found.switches, expected.switches)
+
+
+def test_a_regulator_covers_for_one_below_that_is_at_the_end_of_its_range():
+    narrow = "\n".join(f"edit transformer.line{phase} wdg=2 mintap=0.99375 maxtap=1.00625 numtaps=2" for phase in "123")
+    scenario = feeder(SERIES, narrow + "\nedit line.s5 length=9")
+    scenario = replace(scenario, regulators=replace(scenario.regulators, patience_s=3))
+    found = run(scenario, 100, [{"at_s": 5, "kind": "load", "to": 1.7}], "none")
+    assert customers_pu(scenario, found)[100].min() < 0.95
+    assert customers_pu(scenario, found)[-1].min() > 0.953
+    assert found.switches[-1, 0] > found.switches[0, 0]
+
+
+def test_more_patience_means_fewer_steps_and_more_effort():
+    dip = [{"at_s": 5, "kind": "source", "to": 0.945, "over_s": 30}, {"at_s": 70, "kind": "source", "to": 1.0}]
+    eager, lazy = (
+        run(replace(feeder(), regulators=replace(feeder().regulators, patience_s=patience_s)), 80, dip, "local")
+        for patience_s in (1, 1000)
+    )
+    assert lazy.summary["tap_operations"] < eager.summary["tap_operations"]
+    assert lazy.summary["kvarh"] > eager.summary["kvarh"]
+
+
+def test_a_capacitor_closes_to_relieve_the_inverters_and_never_on_their_absorption():
+    scenario = feeder((), bank(450, dead_s=30))
+    scenario = replace(scenario, regulators=replace(scenario.regulators, patience_s=3))
+    sagging = run(scenario, 85, [{"at_s": 1, "kind": "source", "to": 0.962}], "local")
+    assert sagging.switches[[600, -1], 0].tolist() == [0, 1]
+    assert run(scenario, 85, [{"at_s": 1, "kind": "source", "to": 1.05}], "local").switches.max() == 0
