@@ -1,4 +1,4 @@
-"""The time that `fairvolt import` takes for a large generated feeder, beside OpenDSS's own time to compile and solve it.
+"""The time of `fairvolt import` on a large generated feeder, beside OpenDSS's own time to compile and solve it.
 
 python benchmarks/import_speed.py [LINES] [SEED]
 """
@@ -27,13 +27,15 @@ def write_feeder(path, lines, seed):
         parent, phase = f"m{i - rng.integers(1, min(i % 250, 4) + 1)}" if i % 250 else "head", i % 3 + 1
         out += [
             f"new line.m{i} bus1={parent} bus2=m{i} linecode=trunk length={rng.uniform(0.03, 0.1):.3f} units=km",
-            f"new line.p{i} bus1=m{i}.{phase} bus2=p{i}.{phase} linecode=tap length={rng.uniform(0.02, 0.2):.3f} units=km",
+            f"new line.p{i} bus1=m{i}.{phase} bus2=p{i}.{phase} linecode=tap "
+            f"length={rng.uniform(0.02, 0.2):.3f} units=km",
             f"new transformer.t{i} phases=1 windings=3 buses=[p{i}.{phase} s{i}.1.0 s{i}.0.2] kvs=[7.2 .12 .12] "
             "kvas=[25 25 25] %rs=[.6 1.2 1.2] xhl=2 xht=2 xlt=1.4",
         ]
         for k in range(3):
             out += [
-                f"new line.h{i}_{k} bus1=s{i}.1.2 bus2=h{i}_{k}.1.2 linecode=drop length={rng.uniform(0.01, 0.04):.3f} units=km",
+                f"new line.h{i}_{k} bus1=s{i}.1.2 bus2=h{i}_{k}.1.2 linecode=drop "
+                f"length={rng.uniform(0.01, 0.04):.3f} units=km",
                 f"new load.h{i}_{k} phases=2 bus1=h{i}_{k}.1.2 kv=.208 kw={rng.uniform(1, 5):.2f} pf=.95",
             ]
     path.write_text("\n".join([*out, "set voltagebases=[12.47 .208]", "calcv", ""]))

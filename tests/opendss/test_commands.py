@@ -117,6 +117,7 @@ def test_the_fleet_follows_the_seed_and_the_load(imported):
     [
         ("new line.x bus1=end bus2=y linecode=absent\n", [], "absent"),
         ("redirect absent.dss\n", [], "line 6: there is no file 'absent.dss'"),
+        ("new line.tail bus1=end bus2=x\n", [], "line.tail is defined twice"),
         ("redirect master.dss\n", [], "redirects to itself"),
         ("new generator.g bus1=end model=6 usermodel=mine\n", [], "does not load user-written models"),
         ("n\0e\0w\0" * 99, [], "not plain text"),

@@ -115,7 +115,7 @@ def main(args: argparse.Namespace) -> int:
         print("note: There are no devices to control; add some with --solar and --batteries, or in devices.csv")
 
     scenario = load_scenario(args.out)
-    cases = compare_with_opendss(scenario)
+    cases = compare_with_opendss(scenario, imported.opened)
     print("\n sun  vars   customers in OpenDSS   error")
     for case in cases:
         found = f"{case.lowest_pu:.3f} to {case.highest_pu:.3f} pu      {case.error_pu:.6f} pu"

@@ -7,7 +7,7 @@ import numpy as np
 
 from fairvolt.grid.unbalanced.network import UnbalancedNetwork
 from fairvolt.opendss.engine import NoSolution
-from fairvolt.opendss.twin import Twin
+from fairvolt.opendss.twin import Opened, Twin
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import KVAR_SHARE
 
@@ -27,9 +27,9 @@ class Case:
     second_solution_pu: float = 0.0  # how far another solution of OpenDSS lies from the one that was compared
 
 
-def compare_with_opendss(scenario: Scenario) -> list[Case]:
+def compare_with_opendss(scenario: Scenario, opened: Opened | None = None) -> list[Case]:
     """At the scenario's load, with regulators and capacitors where it starts them."""
-    network, twin = UnbalancedNetwork(scenario), Twin(scenario)
+    network, twin = UnbalancedNetwork(scenario), Twin(scenario, opened=opened)
     buses, devices = scenario.buses, scenario.devices
     load, source_pu = np.full(len(buses), scenario.load), np.full(len(buses), scenario.source_pu)
     cases = []

@@ -61,6 +61,10 @@ class Feeder:
         self.dss = opendssdirect.dss.NewContext()
         for allow in (self.dss.Basic.AllowEditor, self.dss.Basic.AllowForms, self.dss.Basic.AllowDOScmd):
             allow(False)
+        self._by_index = self.dss.to_dss_python().ActiveCircuit.CktElements
+        self._listed = 0
+        self._index: dict[str, int] = {}
+        self._of_kind: dict[str, list[tuple[int, str]]] = {}
         self._scratch = tempfile.TemporaryDirectory(prefix="fairvolt-")
         self._stage = Stage(Path(self._scratch.name))
         self.dss.Basic.DataPath(self._scratch.name)
@@ -69,7 +73,8 @@ class Feeder:
             raise InputError(f"{master}: this file defines no circuit; give the feeder's master file")
         self.command("makebuslist")
         try:
-            self.dss.Circuit.AllBusNames(), self.dss.Circuit.AllElementNames()
+            self.dss.Circuit.AllBusNames()
+            self._list_elements()
         except UnicodeDecodeError:
             raise self._stage.not_utf8() from None
         self.note("Files of shapes that were not found, and are not needed", self._stage.missing_shapes)
@@ -128,16 +133,32 @@ class Feeder:
 
     def elements(self, *kinds: str, enabled: bool = True) -> Iterator[Element]:
         """Each is the active element while it is looked at."""
+        self._list_elements()
         for kind in kinds:
-            self.dss.Circuit.SetActiveClass(kind)
-            for name in self.dss.ActiveClass.AllNames() if self.dss.ActiveClass.Count() else ():
-                self.dss.Circuit.SetActiveElement(f"{kind}.{name}")
-                if self.dss.CktElement.Enabled() == enabled:
-                    yield self.element(f"{kind}.{name}")
+            for index, name in self._of_kind.get(kind, ()):
+                if self._by_index[index].Enabled == enabled:
+                    yield self._active(name)
 
     def element(self, name: str) -> Element:
         """Make it the active element."""
-        self.dss.Circuit.SetActiveElement(name)
+        self.activate(name)
+        return self._active(name.lower())
+
+    def activate(self, name: str) -> None:
+        """By its number, since OpenDSS's search by name slows down with the size of the feeder."""
+        self._list_elements()
+        self._by_index[self._index[name.lower()]]
+
+    def _list_elements(self) -> None:
+        if self._listed != self.dss.Circuit.NumCktElements():
+            names = [name.lower() for name in self.dss.Circuit.AllElementNames()]
+            self._listed, self._index, self._of_kind = len(names), {}, {}
+            for index, name in enumerate(names):
+                if self._index.setdefault(name, index) != index and not self._stage.allows_duplicates:
+                    raise InputError(f"{self.master}: {name} is defined twice; rename one, or use Edit for the second")
+                self._of_kind.setdefault(name.partition(".")[0], []).append((index, name))
+
+    def _active(self, name: str) -> Element:
         active = self.dss.CktElement
         wired = active.Enabled() and not name.partition(".")[0].endswith(("control", "controller", "dispatcher"))
         try:
@@ -146,7 +167,7 @@ class Feeder:
             )
         except self._errors:
             nodes = np.empty((0, 0), int)
-        return Element(name.lower(), active.NumPhases(), nodes)
+        return Element(name, active.NumPhases(), nodes)
 
     def siemens(self) -> Array:
         """The active element's primitive admittance matrix."""
@@ -164,7 +185,7 @@ class Feeder:
         return {name.lower(): self.text(name) for name in self.dss.CktElement.AllPropertyNames()}
 
     def exists(self, name: str) -> bool:
-        return self.dss.Circuit.SetActiveElement(name) >= 0
+        return name.lower() in self._index
 
     def number(self, name: str) -> float:
         return float(self.text(name))
@@ -180,7 +201,7 @@ class Feeder:
         curves.Name(curve)
         curves.X(x)
         value = curves.Y()
-        self.dss.Circuit.SetActiveElement(active)
+        self.activate(active)
         return value
 
     def flag(self, name: str) -> bool:

@@ -18,7 +18,8 @@ from fairvolt.opendss.rows import Rows
 from fairvolt.opendss.shapes import MIDSUMMER, LoadProfile, read_load_profiles
 from fairvolt.opendss.switches import Switches
 from fairvolt.opendss.tree import grow_tree
-from fairvolt.opendss.wires import Wires
+from fairvolt.opendss.twin import Opened
+from fairvolt.opendss.wires import Wires, entries
 from fairvolt.scenario import limits
 from fairvolt.scenario.links import default_links
 from fairvolt.scenario.model import Buses, Scenario
@@ -39,6 +40,7 @@ class FleetOrder:
 @dataclass(frozen=True)
 class Imported:
     scenario: Scenario  # in steady weather
+    opened: Opened
     notes: list[str]
     warnings: list[str]
     load_profiles: list[LoadProfile]
@@ -108,7 +110,8 @@ def import_feeder(
     profiles, load_kw = read_load_profiles(feeder, loads, day_of_year), loads.branches["kva"].real.clip(min=0).sum()
     return Imported(
         scenario,
-        feeder.notes,
+        (feeder, wires, switches),
+        [*feeder.notes],
         feeder.warnings,
         profiles,
         load_kw,
@@ -134,12 +137,8 @@ def _home_demand_kw(feeder: Feeder, wires: Wires, rows: Rows, loads: Loads, orde
 
 
 def _admittance(wires: Wires, switched: set[str]) -> dict[str, Array]:
-    parts = [part for part in wires.parts if part.name not in switched]
-    first = np.concatenate([np.repeat(part.nodes, part.nodes.size) for part in parts])
-    second = np.concatenate([np.tile(part.nodes.ravel(), part.nodes.size) for part in parts])
-    values = np.concatenate([part.y.ravel() for part in parts])
-    live = (first != GROUND) & (second != GROUND) & (values != 0)
-    y = sparse.csr_array((values[live], (first[live], second[live])), shape=(len(wires),) * 2).tocoo()
+    ends, values = entries([(part.nodes, part.y) for part in wires.parts if part.name not in switched])
+    y = sparse.csr_array((values, tuple(ends.T)), shape=(len(wires),) * 2).tocoo()
     return {"y_nodes": np.column_stack([y.row, y.col]), "y_kva": y.data}
 
 

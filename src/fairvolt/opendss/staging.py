@@ -27,11 +27,13 @@ _WRITING_OPTION = re.compile(
     r"\b(?:demand\w*|di_?verbose|tracecontrol|debugtrace|recorder|querylog|log)\s*=\s*\S+", re.I
 )
 _PLUG_IN = re.compile(r"\b(?:userm\w*|shaftm\w*|dynadl\w*)\s*=", re.I)
+_NEEDS_CARE = re.compile("!|//|file|action|demand|verbose|trace|recorder|log|userm|shaftm|dynadl")  # a quick sieve
 _PADDING = "\0\x1a"  # what old editors leave at the end of a line or a file
 _SUBJECT = re.compile(r"\s*(?:(?:new|edit|batchedit)[\s,]+(?:object\s*=\s*)?)?[\"']?([a-z]\w*)\.([^\s.\"']*)", re.I)
 _SHAPES = ("loadshape", "tshape", "priceshape", "growthshape", "spectrum")  # a snapshot does not need their data
 _SHAPE_DATA = re.compile(r"(?:[\w.]+\s*=\s*[(\[{\"']\s*)(?=\w*file\s*=)[^)\]}]*[)\]}]|" + _DATA.pattern, re.I)
 _ACTION = re.compile(r"\baction\s*=\s*\w+", re.I)
+_NEW_CIRCUIT = re.compile(r"\s*new[\s,]+(?:object\s*=\s*)?[\"']?circuit\.", re.I)
 _SAVE_ACTION = re.compile(r"\baction\s*=\s*(?:dbl|sng)\w*", re.I)
 
 
@@ -46,6 +48,7 @@ class Stage:
         self._staged: dict[Path, list[str]] = {}
         self.missing_coordinates: list[str] = []
         self.missing_shapes: list[str] = []
+        self.allows_duplicates = False  # by the script's own wish
 
     def script(self, path: Path) -> Path:
         """Copy a script and all that it names. Returns the copy."""
@@ -62,6 +65,8 @@ class Stage:
             line = raw.decode("latin-1").strip(_PADDING)
             commented = commented or line.startswith("/*")
             lines.append("" if commented else self._line(line, path, number))
+            if _NEW_CIRCUIT.match(lines[-1]):
+                lines[-1] = self._without_name_search(lines[-1], path, number)
             commented = commented and "*/" not in line
         self._reading.pop()
         copy, self._staged[path] = self._place(path), lines
@@ -86,6 +91,15 @@ class Stage:
                 line = error.object.count(b"\n", 0, error.start) + 1
                 return InputError(f"{path}, line {line}: a name is not UTF-8 text; save the feeder's files as UTF-8")
         return InputError("a name in the feeder is not UTF-8 text; save its files as UTF-8")
+
+    def _without_name_search(self, line: str, path: Path, number: int) -> str:
+        """OpenDSS seeks each new name among all before it, which takes most of a large feeder's time.
+
+        The setting goes into a file of its own with the line, so that line numbers stay.
+        """
+        copy = self._place(path)
+        copy.write_bytes(("\n" * (number - 1) + f"{line}\nset allowduplicates=yes\n").encode("latin-1", "replace"))
+        return f"redirect {copy.name}"
 
     def _place(self, path: Path) -> Path:
         copy = self._folder / f"{len(self._originals)}.staged"
@@ -127,6 +141,9 @@ class Stage:
         if match := _SUBJECT.match(line):
             self._subject = match[1].lower(), match[2].lower()
         if "=" not in line:
+            return line
+        self.allows_duplicates |= "allowdup" in line.lower()
+        if not _NEEDS_CARE.search(line.lower()):
             return line
         line = _SAVE_ACTION.sub("", _WRITING_OPTION.sub("", re.split(r"\s(?:!|//)", line)[0]))
         if _PLUG_IN.search(line):

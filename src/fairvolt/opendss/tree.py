@@ -3,6 +3,8 @@
 import heapq
 from collections.abc import Iterator
 from dataclasses import dataclass
+from itertools import permutations, product
+from typing import NamedTuple
 
 import numpy as np
 
@@ -25,16 +27,55 @@ class Tree:
     order: Array  # parents before children
 
 
+class Step(NamedTuple):
+    """Through one part, to the node that continues a conductor."""
+
+    node: int
+    size_pu: float
+    r_pu: float
+    x_pu: float
+    length_m: float
+
+
+class Wiring(NamedTuple):
+    """How a part is connected. Tuples have a place for each conductor of each terminal."""
+
+    width: int
+    phases: int
+    node: tuple[int, ...]  # the first place that has the same node
+    other_leg: tuple[int, ...]  # the place of the other leg of a split-phase service
+    is_phase: tuple[bool, ...]
+
+    def continuations(self) -> Iterator[tuple[int, int]]:
+        """Pairs of places: a phase, and one at another terminal that continues it."""
+        width = self.width
+        terminals = [[p for p in range(at, at + width) if self.is_phase[p]] for at in range(0, len(self.node), width)]
+        for own, other in permutations(terminals, 2):
+            in_step = self.phases > 1 or width == 1 or len(own) == len(other) == 2
+            for start, end in product(own, other):
+                if start % width == end % width if in_step else self.node[start] == self.node[own[0]]:
+                    yield start, end
+
+    def impedance(self, y: Array, terminal: int, place: int) -> Array:
+        """What a device at `place` sees of each part when the voltage at `terminal` is held."""
+        node = np.array(self.node)
+        free = (np.arange(len(node)) // self.width != terminal) & (node != GROUND)
+        distinct = np.unique(node[free])
+        merge = 1.0 * ((node[:, None] == distinct) & free[:, None])
+        current, is_phase = 1.0 * (distinct == node[place]), np.array(self.is_phase)[distinct]
+        if self.other_leg[place] in distinct:
+            current = (current - (distinct == self.other_leg[place])) / 2
+        elif not is_phase.all():
+            current[np.argmin(is_phase)] = -1
+        return np.linalg.pinv(merge.T @ y @ merge, rcond=1e-5) @ current @ current
+
+
 def grow_tree(wires: Wires, rows: Rows) -> Tree:
     """The paths of least impedance from the sources. The phases of a source meet behind a long branch."""
     count = len(rows.all)
     parent, z_pu, length_m = np.full(count, -1), np.zeros(count, complex), np.zeros(count)
     phase = np.full(count, "", object)
-    touching: dict[int, list[tuple[Part, int, int]]] = {}
-    for part in wires.parts:
-        for (terminal, conductor), node in np.ndenumerate(part.nodes):
-            touching.setdefault(int(node), []).append((part, terminal, conductor))
-
+    steps = _steps_from_each_node(wires, rows)
     sources = [[int(n) for n in part.nodes[0] if n in rows.of_node] for part in wires.parts if _is_source(part)]
     heap = [(0.0, node, GROUND, 0.0, 0.0, 0.0) for nodes in sources for node in nodes]
     heapq.heapify(heap)
@@ -51,11 +92,9 @@ def grow_tree(wires: Wires, rows: Rows) -> Tree:
         phase[row] = phase[parent[row]] if above != GROUND else _letter(wires.name[node])
         if node in rows.other_leg:  # one service, so the second leg hangs on the first
             heapq.heappush(heap, (distance - 1e-15, rows.other_leg[node], node, 0.0, 0.0, 0.0))
-        for part, terminal, conductor in touching[node]:
-            for child in _children(rows, part, terminal, conductor):
-                if not phase[rows.of_node[child]]:
-                    z = _impedance(wires, rows, part, terminal, child)
-                    heapq.heappush(heap, (distance + abs(z), child, node, z.real, z.imag, part.length_m))
+        for step in steps.get(node, ()):
+            if not phase[rows.of_node[step.node]]:
+                heapq.heappush(heap, (distance + step.size_pu, step.node, node, step.r_pu, step.x_pu, step.length_m))
 
     for nodes in sources:
         for node in nodes[1:]:
@@ -82,29 +121,23 @@ def _letter(node_name: str) -> str:
     return _LETTERS[(int(node_name.rpartition(".")[2]) - 1) % 3]
 
 
-def _children(rows: Rows, part: Part, terminal: int, conductor: int) -> Iterator[int]:
-    """The nodes at the part's other ends that continue this conductor."""
-    width = part.nodes.shape[1]
-    own = [node for node in part.nodes[terminal] if node in rows.of_node]
-    for end, nodes in enumerate(part.nodes.tolist()):
-        phases = [place for place, node in enumerate(nodes) if node in rows.of_node]
-        in_step = part.phases > 1 or width == 1 or (len(phases) == len(own) == 2)
-        for place in phases if end != terminal else ():
-            continues = place == conductor if in_step else part.nodes[terminal, conductor] == own[0]
-            if continues and part.y[terminal * width + conductor, end * width + place] != 0:
-                yield nodes[place]
-
-
-def _impedance(wires: Wires, rows: Rows, part: Part, terminal: int, child: int) -> complex:
-    """What a device at `child` sees of the part when the voltage at `terminal` is held."""
-    nodes = part.nodes.ravel()
-    free = (np.arange(len(nodes)) // part.nodes.shape[1] != terminal) & (nodes != GROUND)
-    distinct = np.unique(nodes[free])
-    merge = 1.0 * (nodes[free][:, None] == distinct)
-    y = merge.T @ part.y[np.ix_(free, free)] @ merge
-    current = 1.0 * (distinct == child)
-    if rows.other_leg.get(child) in distinct:
-        current = (current - (distinct == rows.other_leg[child])) / 2
-    elif not wires.is_phase[distinct].all():
-        current[np.argmin(wires.is_phase[distinct])] = -1
-    return complex(current @ np.linalg.lstsq(y, current, rcond=1e-5)[0])
+def _steps_from_each_node(wires: Wires, rows: Rows) -> dict[int, list[Step]]:
+    """Parts that are wired alike are worked out together, since a feeder has many parts but few ways to wire them."""
+    alike: dict[Wiring, list[Part]] = {}
+    for part in wires.parts:
+        nodes = part.nodes.ravel().tolist()
+        places = tuple(GROUND if node == GROUND else nodes.index(node) for node in nodes)
+        legs = tuple(nodes.index(leg) if (leg := rows.other_leg.get(node)) in nodes else GROUND for node in nodes)
+        is_phase = tuple(node in rows.of_node for node in nodes)
+        alike.setdefault(Wiring(part.nodes.shape[1], part.phases, places, legs, is_phase), []).append(part)
+    steps: dict[int, list[Step]] = {}
+    for wiring, parts in alike.items():
+        ends, y = np.array([part.nodes.ravel() for part in parts]), np.array([part.y for part in parts])
+        length_m = np.array([part.length_m for part in parts])
+        for start, end in wiring.continuations():
+            joined = y[:, start, end] != 0
+            z = wiring.impedance(y[joined], start // wiring.width, end)
+            columns = ends[joined, start], ends[joined, end], np.abs(z), z.real, z.imag, length_m[joined]
+            for node, *step in zip(*(column.tolist() for column in columns), strict=True):
+                steps.setdefault(node, []).append(Step(*step))
+    return steps

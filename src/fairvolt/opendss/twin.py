@@ -14,20 +14,25 @@ from fairvolt.opendss.wires import Wires
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import Array
 
+Opened = tuple[Feeder, Wires, Switches]
+
 _SAME_SOLUTION_PU = 5e-4
 
 
 class Twin:
     """The feeder with its controls off and the devices in it."""
 
-    def __init__(self, scenario: Scenario, master: Path | None = None) -> None:
+    def __init__(self, scenario: Scenario, master: Path | None = None, opened: Opened | None = None) -> None:
+        """It takes over and changes a feeder that is already `opened`, or else reads the files."""
         if scenario.circuit is None:
             raise InputError(f"scenario {scenario.name!r} was not imported from OpenDSS")
         self.circuit = circuit = Circuit.from_arrays(scenario.circuit)
         as_solar = [] if circuit.as_solar is None else circuit.as_solar.tolist()
-        self.feeder = feeder = Feeder(master or Path(str(circuit.master)), as_solar=as_solar)
-        wires = Wires(feeder)
-        self._switches = Switches(feeder, wires).all
+        if opened is None:
+            feeder = Feeder(master or Path(str(circuit.master)), as_solar=as_solar)
+            opened = feeder, (wires := Wires(feeder)), Switches(feeder, wires)
+        feeder, wires, switches = opened
+        self.feeder, self._switches = feeder, switches.all
         names = [switch.element.name for switch in self._switches]
         if set(wires.name) != set(circuit.node_name) or names != circuit.switch_name.tolist():
             raise InputError(f"{feeder.master}: this is not the feeder from which the scenario was imported")

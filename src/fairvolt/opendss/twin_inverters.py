@@ -71,8 +71,8 @@ class TwinInverters:
                     f'new generator.fairvolt_{row} phases=1 bus1="{bus}" kv={kv} kw=0 kvar=0 '
                     f"status=fixed {_AT_ANY_VOLTAGE}"
                 )
-        for row, p, q in zip(self._fed, kw, kvar, strict=True):
-            generators.Name(f"fairvolt_{row}")
+        for number, (p, q) in enumerate(zip(kw, kvar, strict=True), generators.Count() - len(kw) + 1):
+            generators.Idx(number)
             generators.kW(p)
             generators.kvar(q)
 

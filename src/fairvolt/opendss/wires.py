@@ -14,6 +14,7 @@ from fairvolt.units import Array
 
 PHASE_LEAST_PU = 0.3  # a node below this is a neutral
 _PLAUSIBLE_PU = (0.6, 1.6)
+_METERS = (0.0, 1609.344, 304.8, 1000.0, 1.0, 0.3048, 0.0254, 0.01, 0.001)  # none, mi, kft, km, m, ft, in, cm, mm
 _OPEN_SIEMENS = 1e-10
 
 
@@ -57,6 +58,7 @@ class Wires:
         self.base_is_given = ~np.isin(self.bus_name, list(feeder.buses_without_base))[self.bus]
         self.base_fits = fits[self.bus]
         self.base_v = np.where(fits, base_v, highest_v)[self.bus]
+        self._own_base_v = np.append(self.base_v, 0)[self._renumber]  # by OpenDSS's numbers
         self.pu = volts[live] / self.base_v
         self.is_phase = np.abs(self.pu) > PHASE_LEAST_PU
         self.parts = [
@@ -77,7 +79,7 @@ class Wires:
 
     def per_unit(self, element: Element, siemens: Array) -> Array:
         base_v = self._bases(element)
-        return siemens * np.outer(base_v, base_v) / 1000
+        return siemens * (base_v[:, None] * base_v) / 1000
 
     def terminal_currents(self, element: Element) -> Array:
         """Into the element, in the feeder's solution."""
@@ -94,8 +96,7 @@ class Wires:
         return np.isin(area, area[anchors[anchors != GROUND]])
 
     def _bases(self, element: Element) -> Array:
-        nodes = self.nodes(element).ravel()
-        return self.base_v[nodes] * (nodes != GROUND)
+        return self._own_base_v[element.nodes.ravel()]
 
 
 def _grounds(feeder: Feeder, element: Element) -> Array:
@@ -108,18 +109,28 @@ def _grounds(feeder: Feeder, element: Element) -> Array:
 
 
 def _length_m(feeder: Feeder, element: Element) -> float:
-    meters = {"mi": 1609.344, "kft": 304.8, "km": 1000.0, "m": 1.0, "ft": 0.3048, "in": 0.0254, "cm": 0.01, "mm": 0.001}
-    if element.kind != "line" or feeder.flag("switch"):
-        return 0.0
-    return feeder.number("length") * meters.get(feeder.text("units"), 0.0)
+    line = feeder.dss.Lines
+    return line.Length() * _METERS[line.Units()] if element.kind == "line" and not line.IsSwitch() else 0.0
+
+
+def entries(parts: list[tuple[Array, Array]]) -> tuple[Array, Array]:
+    """The pairs of nodes, and the values, of parts given as nodes and a matrix. The ground's are left out."""
+    of_size: dict[int, list[tuple[Array, Array]]] = {}
+    for nodes, y in parts:
+        of_size.setdefault(nodes.size, []).append((nodes.ravel(), y))
+    found = []
+    for alike in of_size.values():
+        nodes, y = map(np.array, zip(*alike, strict=True))
+        ends = np.stack(np.broadcast_arrays(nodes[:, :, None], nodes[:, None, :]), axis=-1)
+        live = (ends != GROUND).all(axis=-1) & (y != 0)
+        found.append((ends[live], y[live]))
+    ends, values = map(np.concatenate, zip(*found, strict=True))
+    return ends, values
 
 
 def _energized(count: int, parts: list[tuple[Element, Array]]) -> Array:
-    pairs = []
-    for element, siemens in parts:
-        ends = element.nodes.ravel()[np.argwhere(np.abs(siemens) > _OPEN_SIEMENS)]
-        pairs.append(ends[(ends >= 0).all(axis=1)])
-    piece = pieces(np.concatenate(pairs), count)
+    ends, siemens = entries([(element.nodes, siemens) for element, siemens in parts])
+    piece = pieces(ends[np.abs(siemens) > _OPEN_SIEMENS], count)
     sources = np.concatenate([element.nodes.ravel() for element, _ in parts if element.kind == "vsource"])
     return np.isin(piece, piece[sources[sources >= 0]])
 
