@@ -44,7 +44,7 @@ def read_ratings(feeder: Feeder, wires: Wires, switch_names: list[str]) -> Ratin
 
 
 def _normal_amps(feeder: Feeder, name: str) -> float:
-    feeder.dss.Circuit.SetActiveElement(name)
+    feeder.activate(name)
     return feeder.dss.CktElement.NormalAmps()
 
 

@@ -10,6 +10,7 @@ from scipy import sparse
 from fairvolt.errors import InputError
 from fairvolt.grid.unbalanced.circuit import GROUND, Circuit
 from fairvolt.opendss.engine import Feeder
+from fairvolt.opendss.equipment import read_ratings
 from fairvolt.opendss.fleet import as_devices, own_units, seeded_units
 from fairvolt.opendss.homes import lumped
 from fairvolt.opendss.layout import place_rows
@@ -104,7 +105,7 @@ def import_feeder(
         devices=devices,
         zones=zones,
         links=default_links(buses, devices),
-        circuit=circuit.arrays(),
+        circuit=circuit.arrays() | read_ratings(feeder, wires, circuit.switch_name.tolist()).arrays(),
     )
     _, drawn_kw = loads.drawn_kw(wires.pu)
     profiles, load_kw = read_load_profiles(feeder, loads, day_of_year), loads.branches["kva"].real.clip(min=0).sum()
