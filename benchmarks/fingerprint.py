@@ -1,17 +1,18 @@
 """Hashes of each scenario's commands, frames and summary, to show that a refactoring changed nothing.
 
-python benchmarks/fingerprint.py SCENARIO ...
+python benchmarks/fingerprint.py SCENARIO ... [--control NAME]
 """
 
+import argparse
 import hashlib
 import json
-import sys
 
 import fairvolt
 from fairvolt.control.node import Node
+from fairvolt.control.rules import DEFAULT_RULE
 
 
-def fingerprint(scenario):
+def fingerprint(scenario, control):
     commands, frames, step = hashlib.sha256(), hashlib.sha256(), Node.step
 
     def hashed_step(*args, **kwargs):
@@ -23,7 +24,7 @@ def fingerprint(scenario):
 
     Node.step = hashed_step
     try:
-        summary = fairvolt.simulate(scenario, jobs=1, record="light").summary
+        summary = fairvolt.simulate(scenario, control=control, jobs=1, record="light").summary
     finally:
         Node.step = step
     del summary["wall_s"]
@@ -32,5 +33,9 @@ def fingerprint(scenario):
 
 
 if __name__ == "__main__":
-    for name in sys.argv[1:]:
-        print(name, *fingerprint(name))
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenarios", nargs="+")
+    parser.add_argument("--control", default=DEFAULT_RULE)
+    asked = parser.parse_args()
+    for name in asked.scenarios:
+        print(name, *fingerprint(name, asked.control))
