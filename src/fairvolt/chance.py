@@ -8,14 +8,17 @@ from fairvolt.units import Array
 
 _GOLDEN = 0x9E3779B97F4A7C15
 _MASK = 2**64 - 1
+_STEP, _FIRST_FACTOR, _SECOND_FACTOR, _BY_11, _BY_27, _BY_30, _BY_31 = (
+    np.array(value, np.uint64) for value in (_GOLDEN, 0xBF58476D1CE4E5B9, 0x94D049BB133111EB, 11, 27, 30, 31)
+)  # NumPy would turn a scalar into an array at each use
 
 
 def _mix(x: Array) -> Array:
-    x ^= x >> np.uint64(30)
-    x *= np.uint64(0xBF58476D1CE4E5B9)
-    x ^= x >> np.uint64(27)
-    x *= np.uint64(0x94D049BB133111EB)
-    x ^= x >> np.uint64(31)
+    x ^= x >> _BY_30
+    x *= _FIRST_FACTOR
+    x ^= x >> _BY_27
+    x *= _SECOND_FACTOR
+    x ^= x >> _BY_31
     return x
 
 
@@ -27,12 +30,12 @@ def keys(seed: int, purpose: str, ids: Array) -> Array:
 
 def bits(streams: Array, draw: int | Array) -> Array:
     """64 random bits: the draw with that number from each stream."""
-    return _mix(streams + np.atleast_1d(draw).astype(np.uint64) * np.uint64(_GOLDEN))
+    return _mix(streams + np.array(draw, ndmin=1).astype(np.uint64) * _STEP)
 
 
 def uniform(streams: Array, draw: int | Array) -> Array:
     """Uniform on [0, 1)."""
-    return (bits(streams, draw) >> np.uint64(11)).view(np.int64) * 2.0**-53
+    return (bits(streams, draw) >> _BY_11).view(np.int64) * 2.0**-53
 
 
 def normal(streams: Array, draw: int | Array) -> Array:

@@ -7,7 +7,7 @@ import numpy as np
 from fairvolt.control import guards
 from fairvolt.control.inverter_model import Hurry, Obedience, Stopping
 from fairvolt.control.resumption import Resumption
-from fairvolt.control.rows import RowState, Saved
+from fairvolt.control.rows import RowState, Saved, every
 from fairvolt.control.rule import FRAME_VERSION, Heard, Lanes, Rule, View
 from fairvolt.control.settings import NOBODY, Fleet
 from fairvolt.control.switches import frames as carried
@@ -70,6 +70,7 @@ class Controllers:
         self._is_solar = self._own["kind"] == SOLAR
         self._has_panels = np.where(self._is_solar & (self._own["kw"] > 0), np.float32(1), np.float32("nan"))
         self._soc_target = np.where(np.isnan(self._own["soc_target"]), self._own["soc"], self._own["soc_target"])
+        self._ramp_step = self._own["ramp_kw_s"] * np.float32(TICK_S)
         self._memory = _Memory(fleet.settings)
         self._rule = self._new_rule(np.arange(len(self._lane_row)))
 
@@ -152,10 +153,10 @@ class Controllers:
         if self._rule.hurries:
             memory.hurry.step(kw, kvar, measured, memory.silent_s < _SOON_ALONE_S)
         memory.resumption.hold(kw, kvar, decision.ratio, decision.why, standing.member, measured, passed_s)
-        disobeying = memory.obedience.step(measured)
-        kw[disobeying] = kvar[disobeying] = 0
         ratio, why = decision.ratio[rows] * standing.member, decision.why[rows].copy()
-        ratio[disobeying], why[disobeying] = 0, Why.DISOBEYED
+        if len(disobeying := memory.obedience.step(measured)):
+            kw[disobeying] = kvar[disobeying] = ratio[disobeying] = 0
+            why[disobeying] = Why.DISOBEYED
         kw, kvar, usable = self._guarded(kw, kvar, table, above_kwh, below_kwh, measured)
         usable &= fresh
         memory.commanding |= usable & standing.member
@@ -204,12 +205,12 @@ class Controllers:
 
     def _sorted_into_lanes(self, rows: Array, frames: Array) -> Heard:
         lane = rows
-        if self.fleet.relays.size:
+        if self.fleet.relays.size and len(rows):
             delivery, slot = np.nonzero(self.fleet.relays[rows] == frames["zone"][:, None])
             lane = rows.copy()
             lane[delivery] = self._relay_lane[rows[delivery], slot]
         known = (self._lane_zone[lane] == frames["zone"]) & (frames["version"] == FRAME_VERSION)
-        return Heard(lane, frames) if known.all() else Heard(lane[known], frames[known])
+        return Heard(lane, frames) if every(known) else Heard(lane[known], frames[known])
 
     def _actual_kw(self, measured: Array, at: Array) -> Array:
         """The output as a command would put it. Solar that only its rating holds back is not being curtailed."""
@@ -219,21 +220,20 @@ class Controllers:
     def _guarded(
         self, kw: Array, kvar: Array, table: Reach, above_kwh: Array, below_kwh: Array, measured: Array
     ) -> tuple[Array, Array, Array]:
-        own = self._own
+        step = self._ramp_step
         # fmin and fmax also turn a rule's NaN into a number.
         kw = np.fmin(np.fmax(kw, -table.absorb_limit_kw), table.inject_limit_kw)
         kvar = np.fmin(np.fmax(kvar, -table.kvar), table.kvar)
         b, least, most = self._memory.stopping.limits_kw(above_kwh, below_kwh, measured)
         kw[b] = np.minimum(np.maximum(kw[b], least), most)
 
-        step = own["ramp_kw_s"] * np.float32(TICK_S)
         kw, kvar = (
             guards.ramped(kw, measured["cmd_kw"].copy(), step),
             guards.ramped(kvar, measured["cmd_kvar"].copy(), step),
         )
         usable = np.ones(len(kw), bool)
-        new = np.flatnonzero(~self._memory.commanding)
-        if len(new):
+        if not every(self._memory.commanding):
+            new = np.flatnonzero(~self._memory.commanding)
             m = measured[new]
             kw[new], kw_fits = guards.resumed(kw[new], m["cmd_kw"], self._actual_kw(m, new), step[new])
             kvar[new], kvar_fits = guards.resumed(kvar[new], m["cmd_kvar"], m["q_kvar"], step[new])

@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fairvolt.control.rows import every
 from fairvolt.units import Array
 
 FRAME_LIMIT_BYTES = 99
@@ -37,7 +38,7 @@ class Delivery(NamedTuple):
 
     def to_rows(self, listening: Array) -> "Delivery":
         """Without what reached the other rows."""
-        if listening.all() or not (self.hearing & ~listening).any():
+        if every(listening) or not (self.hearing & ~listening).any():
             return self
         kept = listening[self.rows]
         mail = [(row, letter) for row, letter in self.mail if listening[row]]

@@ -12,7 +12,7 @@ from fairvolt.control.registry.placement import Placement
 from fairvolt.control.registry.records import Answer, Entry, Request
 from fairvolt.control.registry.registry import Registry
 from fairvolt.control.registry.transport import HostMail
-from fairvolt.control.rows import RowState, Saved
+from fairvolt.control.rows import RowState, Saved, every, whole
 from fairvolt.control.rule import Rule
 from fairvolt.control.settings import Fleet
 from fairvolt.signals import MEASUREMENT, REPORT, Why
@@ -91,7 +91,7 @@ class Node:
             now_s, measured, fresh, standing, heard.rows, heard.frames, heard.hearing, counted_s
         )
         frames, senders = outcome.frames, outcome.sender_rows
-        if not running.all():
+        if not every(running):
             frames, senders = _chosen(frames, running[senders]), senders[running[senders]]
         self._report(outcome, standing.soc)
         commands, commanding = registry.commands(measured, fresh, outcome)
@@ -224,12 +224,12 @@ class Node:
         return rows[here], here
 
     def _take(self, measurements: Array) -> Array:
-        if np.array_equal(measurements["device"], self.ids):
+        if len(measurements) == len(self.ids) and every(fresh := measurements["device"] == self.ids):
             self._state.measured = measurements
-            return np.ones(len(self.ids), bool)
+            return fresh
         rows, here = self.rows(measurements["device"])
-        self._state.measured = _raw(self._state.measured).copy().view(MEASUREMENT)
-        _raw(self._state.measured)[rows] = _raw(measurements)[here]
+        self._state.measured = whole(self._state.measured).copy().view(MEASUREMENT)
+        whole(self._state.measured)[rows] = whole(measurements)[here]
         fresh = np.zeros(len(self.ids), bool)
         fresh[rows] = True
         return fresh
@@ -239,7 +239,7 @@ class Node:
         reports["ratio"], reports["why"], reports["soc_estimate"] = outcome.ratio, outcome.why, soc
         if outcome.total_kvar is not None:
             reports["total_kvar"] = outcome.total_kvar
-        if not columns.member.all():
+        if not every(columns.member):
             rows = np.flatnonzero(~columns.member)
             reports["why"][rows] = np.where(columns.ready[rows], Why.RETIRED, Why.WAITING)
             reports["soc_estimate"][rows[~columns.ready[rows]]] = reports["total_kvar"][rows] = np.nan
@@ -255,13 +255,8 @@ def _overlaid(fresh: Saved, old: Saved) -> Saved:
     return fresh
 
 
-def _raw(rows: Array) -> Array:
-    """NumPy copies these whole, not field by field."""
-    return rows.view(np.dtype((np.void, rows.dtype.itemsize)))
-
-
 def _chosen(rows: Array, wanted: Array) -> Array:
-    return (_raw(rows).copy() if wanted.all() else _raw(rows).compress(wanted)).view(rows.dtype)
+    return (whole(rows).copy() if every(wanted) else whole(rows).compress(wanted)).view(rows.dtype)
 
 
 def _plain(value: Any) -> float | None:

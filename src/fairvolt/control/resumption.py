@@ -19,7 +19,7 @@ class Resumption(RowState):
 
     def held_ratio(self, table: Reach, measured: Array) -> Array | None:
         """The ratio table, read backward."""
-        if not self.holding.any():
+        if not np.count_nonzero(self.holding):
             return None
         head = (measured["cmd_kvar"] / np.maximum(table.kvar, _TINY)).clip(-1, 1)
         first_kw = np.where(head > 0, table.inject_kw, table.absorb_kw)

@@ -1,5 +1,6 @@
 """Saving and restoring some rows of a batch, which is how a single controller freezes or starts afresh."""
 
+from functools import cache
 from typing import Any
 
 import numpy as np
@@ -7,6 +8,21 @@ import numpy as np
 from fairvolt.units import Array
 
 Saved = dict[str, Any]
+
+
+def whole(rows: Array) -> Array:
+    """A view of structured rows that NumPy copies whole, not field by field."""
+    return rows.view(_bytes_type(rows.itemsize))
+
+
+@cache
+def _bytes_type(size: int) -> np.dtype:
+    return np.dtype((np.void, size))
+
+
+def every(flags: Array) -> bool:
+    """As `flags.all()`, at a fifth of its fixed cost."""
+    return np.count_nonzero(flags) == flags.size
 
 
 class RowState:

@@ -6,7 +6,7 @@ from typing import ClassVar
 
 import numpy as np
 
-from fairvolt.control.rows import RowState
+from fairvolt.control.rows import RowState, whole
 from fairvolt.control.settings import NOBODY
 from fairvolt.table import Reach
 from fairvolt.units import Array
@@ -77,8 +77,7 @@ class Rule(RowState, ABC):
 
     def blank_frames(self, senders: Array) -> Array:
         """Broadcast frames from these lanes, for the rule to fill in."""
-        whole = np.dtype((np.void, self._blank.itemsize))  # NumPy copies these at once, not field by field
-        return self._blank.view(whole).take(senders).view(self._blank.dtype)
+        return whole(self._blank).take(senders).view(self._blank.dtype)
 
     @abstractmethod
     def step(self, view: View, heard: Heard) -> Decision: ...

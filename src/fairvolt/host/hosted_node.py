@@ -109,7 +109,7 @@ class HostedNode:
 
     def _reclaim(self, tick: int) -> None:
         """A successor takes over every row. If only some stay fenced, twins have split them, and one must win all."""
-        self._split_ticks = self._split_ticks + 1 if self.fenced.any() and not self.fenced.all() else 0
+        self._split_ticks = self._split_ticks + 1 if 0 < np.count_nonzero(self.fenced) < len(self.fenced) else 0
         if self._split_ticks >= self._reclaim_after_ticks:
             rows = np.flatnonzero(self.fenced & self.core.awake)
             self._stop(tick, rows, "kept")

@@ -9,23 +9,23 @@ from fairvolt.control.settings import NOBODY
 from fairvolt.signals import REPORT
 from fairvolt.units import Array
 
-_COSTS = ("messages", "sent_bytes", "transmissions")
-_MOST = {name: np.iinfo(REPORT[name]).max for name in ("silent_ticks", *_COSTS)}
+_COLUMNS = ("silent_ticks", "messages", "sent_bytes", "transmissions")
+_MOST = np.array([[np.iinfo(REPORT[name]).max] for name in _COLUMNS], np.int32)
+_LONGEST_SILENCE_TICKS = int(_MOST[0, 0])
 
 
 class RadioLog:
     def __init__(self, ids: Array, neighbors: Array) -> None:
-        self.silent_ticks = np.zeros(len(ids), np.int32)
-        self._costs = np.zeros((len(_COSTS), len(ids)), np.int32)
-        self.messages, self.sent_bytes, self.transmissions = self._costs
+        self._columns = np.zeros((len(_COLUMNS), len(ids)), np.int32)
+        self._most = _MOST.repeat(len(ids), axis=1)  # NumPy's minimum is several times slower when it broadcasts
+        self.silent_ticks, self.messages, self.sent_bytes, self.transmissions = self._columns
         self._ids, self._degree = ids, (neighbors != NOBODY).sum(axis=1, dtype=np.int32)
         self._tick: int | None = None
 
     def relinked(self, ids: Array, neighbors: Array) -> "RadioLog":
         log = RadioLog(ids, neighbors)
         _, old_rows, rows = np.intersect1d(self._ids, ids, return_indices=True)
-        log.silent_ticks[rows], log._costs[:, rows] = self.silent_ticks[old_rows], self._costs[:, old_rows]
-        log._tick = self._tick
+        log._columns[:, rows], log._tick = self._columns[:, old_rows], self._tick
         return log
 
     def restart(self, rows: Array) -> None:
@@ -34,12 +34,12 @@ class RadioLog:
 
     def begin_tick(self, tick: int) -> None:
         if tick != self._tick:
-            self.silent_ticks += 0 if self._tick is None else min(max(tick - self._tick, 0), _MOST["silent_ticks"])
-            self._costs.fill(0)
+            self.silent_ticks += 0 if self._tick is None else min(max(tick - self._tick, 0), _LONGEST_SILENCE_TICKS)
+            self._columns[1:] = 0
             self._tick = tick
 
     def hear(self, hearing: Array) -> None:
-        self.silent_ticks[hearing] = 0
+        self.silent_ticks *= ~hearing
 
     def count(self, rows: Array, frames: Array, mail: Sequence[Mail] = ()) -> None:
         """What `rows[i]` sending `frames[i]` costs, and the mail."""
@@ -59,5 +59,6 @@ class RadioLog:
 
     def fill(self, reports: Array, rows: Array | slice = slice(None)) -> None:
         """Write the radio's columns into `reports`, which has a REPORT for each of `rows`."""
-        for name, most in _MOST.items():
-            reports[name] = np.minimum(getattr(self, name)[rows], most)
+        bounded = np.minimum(self._columns, self._most)[:, rows]
+        for at, name in enumerate(_COLUMNS):
+            reports[name] = bounded[at]

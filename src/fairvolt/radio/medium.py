@@ -12,6 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fairvolt.control.frames import MAIL_BODY_LIMIT_BYTES, Delivery, Mail
+from fairvolt.control.rows import every
 from fairvolt.control.settings import NOBODY
 from fairvolt.radio.fates import Fates
 from fairvolt.radio.links import RadioEvent, radio_event, radio_events
@@ -172,7 +173,7 @@ class Medium:
     def _heard(self, links: list[Array], frames: list[Array], listening: Array, up: Array) -> tuple[Array, Array]:
         if not links:
             return np.empty(0, np.intp), np.empty(0, self._raw_type)
-        link, raw = np.concatenate(links), np.concatenate(frames)
+        link, raw = (links[0], frames[0]) if len(links) == 1 else (np.concatenate(links), np.concatenate(frames))
         rows = self._fates.row[link]
         heard = listening[rows] if self._fates.states.all_up else listening[rows] & up[link]
-        return (rows, raw) if heard.all() else (rows[heard], raw.compress(heard))
+        return (rows, raw) if every(heard) else (rows[heard], raw.compress(heard))
