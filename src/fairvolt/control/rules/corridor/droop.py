@@ -7,8 +7,9 @@ from fairvolt.control.inverter_model import response_s
 from fairvolt.control.reading import DIRECTION, HIGH, LOW, Reading, clip
 from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes, View
+from fairvolt.control.rules.corridor.needs import most_own_push
 from fairvolt.control.rules.corridor.tuning import Tuning
-from fairvolt.units import KVAR_SHARE, RATIO_LIMIT, TICK_S, Array
+from fairvolt.units import KVAR_SHARE, TICK_S, Array
 
 
 class Droop(RowState):
@@ -24,13 +25,12 @@ class Droop(RowState):
         self.applied = np.zeros(count, np.float32)  # the ratio that the ramp limit has let it reach
         self.push = np.zeros(count, np.float32)  # its own ratio less the base
         self._base = np.zeros(count, np.float32)
-        self._moving_s = np.zeros(count, np.float32)  # how long it has pushed on, or if negative let go
+        self._moving_s = np.zeros(count, np.float32)  # how long it has pushed on or let go, to little effect
         self._response_s = response_s(settings)
         self._swing_pu = settings["swing_pu"][:, 1:3].max(axis=1)
         self._slew = TICK_S * clip(settings["ramp_kw_s"] / np.maximum(KVAR_SHARE * settings["kva"], 1e-3), 0.02, 2)
-        # No reserve is spent on a bus that a source or a regulator holds.
-        held = (settings["regulated"]) & (settings["lasting_swing_pu"][:, 0] < tuning.held_upstream_pu)
-        self._most_absorbed = np.where(held, np.float32(1), np.float32(RATIO_LIMIT))
+        self._most = most_own_push(settings, tuning)
+        self._last_excess_pu = np.zeros(count, np.float32)
         self._silent_s = np.zeros(count, np.float32)
 
     def step(self, view: View, reading: Reading, common: Array, recruit_pu: Array, patient: Array) -> Array:
@@ -65,12 +65,20 @@ class Droop(RowState):
         excess_pu = np.maximum(past_pu + inset_pu, 0) * ~patient
         excess_pu += np.minimum(past_pu + band_pu - 3 * inset_pu, 0) * (~alone | (silent_s > tuning.lapse_s))
         way = np.sign(excess_pu)
-        moving_s = self._moving_s[at] = self._moving_s[at] * (self._moving_s[at] * way > 0) + way * TICK_S
+        # Once the excess has halved, the pace is evidently enough.
+        last_pu = way * self._last_excess_pu[at]
+        futile = (last_pu > 0) & (way * excess_pu > last_pu / 2 - tuning.droop_band_pu / 2)
+        self._last_excess_pu[at] = way * np.maximum(last_pu * futile, way * excess_pu)
+        moving_s = self._moving_s[at] = self._moving_s[at] * futile + TICK_S
         delay_s = tuning.droop_delays * (self._response_s[at] + reading.meter.poll_s[at] / 2)
-        pace = (way * tuning.droop_floor_pu * (1 + (moving_s / delay_s) ** 2) + excess_pu) / delay_s
+        pace = (
+            (way * tuning.droop_floor_pu + excess_pu)
+            * (1 + (moving_s / delay_s / tuning.quicken_delays) ** 2)
+            / delay_s
+        )
         push += clip(pace * TICK_S / self._swing_pu[at], -self._slew[at], self._slew[at])
 
-        most = np.where(side == HIGH, self._most_absorbed[at], RATIO_LIMIT) - direction * base
+        most = self._most[at, side] - direction * base
         most *= ~alone | (direction * (1 - view.v_pu[at]) > 0)
         self.push[at] = direction * clip(push, 0, np.maximum(most, 0)) * view.member[at]
         self._moving_s[at] *= self.push[at] != 0

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from fairvolt.control.reading import DIRECTION, Reading
+from fairvolt.control.reading import DIRECTION, HIGH, LOW, Reading
 from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes
 from fairvolt.control.rules.corridor.tuning import Tuning
@@ -30,6 +30,10 @@ class Neighbors(RowState):
         for side, direction in enumerate(DIRECTION):
             np.maximum.at(self._recent_pu[:, side], lane, np.where(v_pu > 0, direction * (1 - v_pu), _NO_REPORT))
             self.since_shock_s[lane[shocks & (1 << side) > 0], side] = 0
+
+    def lone_pu(self, reading: Reading, at: Array) -> Array:
+        """The part of a lane's voltage that is its own house's or its own sensor's."""
+        return self.doubt_pu(reading, at, HIGH)[0] - self.doubt_pu(reading, at, LOW)[0]
 
     def doubt_pu(self, reading: Reading, at: Array, side: int) -> tuple[Array, Array]:
         """The part of a lane's strain that the neighbors do not bear out, and the part that is dismissed.

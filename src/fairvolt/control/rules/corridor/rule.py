@@ -5,15 +5,17 @@ from typing import ClassVar
 import numpy as np
 
 from fairvolt.control.droop import SILENCE_S
-from fairvolt.control.reading import HIGH, LOW, Reading
+from fairvolt.control.reading import BAND_PU, DIRECTION, HIGH, LOW, Reading
 from fairvolt.control.rule import Decision, Heard, Lanes, Rule, View
-from fairvolt.control.rules.corridor.claims import Claims, Parts
 from fairvolt.control.rules.corridor.droop import Droop
 from fairvolt.control.rules.corridor.forecast import Forecast
+from fairvolt.control.rules.corridor.needs import Knowledge, Needs
 from fairvolt.control.rules.corridor.neighbors import Neighbors
 from fairvolt.control.rules.corridor.plan import KNOTS, MARKS, NEVER, RECRUIT, SHAPE, Plan
+from fairvolt.control.rules.corridor.planning import Planner
 from fairvolt.control.rules.corridor.timetable import Timetable
 from fairvolt.control.rules.corridor.tuning import Tuning
+from fairvolt.control.rules.corridor.urgent import Urgent, claim_now
 from fairvolt.control.sending import Sending, SendingTuning
 from fairvolt.signals import Why
 from fairvolt.units import TICKS_PER_S, Array
@@ -21,6 +23,8 @@ from fairvolt.units import TICKS_PER_S, Array
 _V_STEP_PU = 1e-4
 _NO_MARK = np.iinfo(np.int32).min
 _PLANNING_TICKS = 4
+_FIRST_TICKS = 2  # before the median of three readings means anything
+_RESUMING = 4
 _SENDING = SendingTuning()
 
 
@@ -30,7 +34,7 @@ class Corridor(Rule):
         ("levels", "u1", SHAPE),
         ("marks", "<i4", MARKS),  # in ticks from the stamp
         ("v", "<u2"),  # in steps of 0.0001 pu; 0 if it has no reading
-        ("shock", "u1"),  # a bit for each side
+        ("flags", "u1"),  # a bit for a shock toward each side, and one for resuming
         ("answer_odds", "u1"),  # out of 255; 0 unless it asks
     ]
     hurries = True
@@ -43,48 +47,67 @@ class Corridor(Rule):
         self._age_ticks = np.zeros(count, np.int64)
         self._seen_ticks = np.zeros(count, np.int64)
         self._common, self._silent_s = np.zeros((2, count), np.float32)
-        self._shock = np.zeros((count, 2), bool, order="F")
+        self._doubted = np.zeros(count, bool)
         self._recruit_pu = np.zeros((count, 2), np.float32, order="F")
         self._reading, self._neighbors = Reading(lanes), Neighbors(lanes, tuning)
         self._forecast, self._timetable = Forecast(lanes, tuning), Timetable(lanes, tuning)
         self._plan, self._droop = Plan(count, tuning), Droop(lanes, tuning)
-        parts = Parts(self._reading, self._neighbors, self._forecast, self._timetable, self._plan, self._droop)
-        self._claims, self._sending = Claims(lanes, tuning, parts), Sending(lanes, _SENDING)
+        known = Knowledge(tuning, self._reading, self._neighbors, self._forecast, self._timetable, self._plan)
+        self._needs, self._planner, self._urgent = Needs(lanes, known), Planner(count), Urgent(count)
+        self._sending = Sending(lanes, _SENDING)
 
     def step(self, view: View, heard: Heard) -> Decision:
-        tuning, plan, timetable, forecast = self.options, self._plan, self._timetable, self._forecast
+        plan, timetable, reading, droop = self._plan, self._timetable, self._reading, self._droop
         self._age_ticks += 1
         self._seen_ticks = (self._seen_ticks + 1) * view.member
         stamp_s = heard.frames["stamp_s"].copy()
         timetable.step(plan, view.now_s, heard.lane, stamp_s)
         planned = self._ratio_now()
-        self._reading.step(view, self._droop.applied)
+        reading.step(view, droop.applied, self._neighbors.lone_pu(reading, reading.guardians))
         self._listen(heard, stamp_s)
         self._pass_on_news()
-        # After a spell alone, its own voltage is all that it knows of what the others were doing.
-        back = np.flatnonzero((self._silent_s > tuning.lapse_s) & (view.silent_s < tuning.lapse_s))
-        forecast.resume(back, tuning.droop_share * self._droop.applied[back])
-        self._silent_s = view.silent_s.copy()
+        self._rejoin(view, heard)
 
-        able = (self._seen_ticks > 2) & ((view.silent_s <= SILENCE_S) | (self._droop.applied == 0))
+        # A lane that is falling back sees its own doing, and its neighbors', as weather.
+        able = (self._seen_ticks > _FIRST_TICKS) & ((view.silent_s <= SILENCE_S) | (droop.applied == 0))
         due = self._age_ticks % _PLANNING_TICKS == 0
-        pressed = np.maximum(*self._reading.strain_pu.T) > tuning.pressed_pu
-        if len(at := np.flatnonzero((due | pressed) & (self._seen_ticks > TICKS_PER_S))):
-            self._shock[at] = forecast.shock(self._reading, at)
-            forecast.since_shock_s[at[self._shock[at].any(axis=1)]] = 0
-        self._claims.watch(able, self._shock)
+        strain_pu = np.maximum(*reading.strain_pu.T)
+        if len(at := np.flatnonzero((due | (strain_pu > self.options.pressed_pu)) & (self._seen_ticks > 1))):
+            self._forecast.look_for_shock(reading, at)
+        self._urgent.step(self._needs, able, droop.push, self._planner.led_tick)
         if len(at := np.flatnonzero(due)):
             self._pass_on_news()
             timetable.follow_radio(plan, at)
+            self._doubted[at] = False
             for side in (LOW, HIGH):
-                self._recruit_pu[at, side] = timetable.left(plan, at, RECRUIT + side, tuning.recruit_fade_pu_s)
-            self._claims.plan_ahead(at[able[at]], view.charge_drift)
+                self._recruit_pu[at, side] = timetable.left(plan, at, RECRUIT + side, self.options.recruit_fade_pu_s)
+                near = at[reading.strain_pu[at, side] > BAND_PU - 2 * self.options.guard_pu]
+                self._doubted[near] |= self._neighbors.doubt_pu(reading, near, side)[0] > 0
+            common = self._ratio_now()
+            self._planner.step(self._needs, at[able[at]], common, common + droop.push, view.charge_drift)
         self._pass_on_news()
 
         common = self._ratio_now()
-        forecast.step(self._reading, self._seen_ticks, common, common - planned, timetable.crossing_s)
-        ratio = self._droop.step(view, self._reading, common, self._recruit_pu, self._claims.patient)
+        self._forecast.step(reading, self._seen_ticks, common, common - planned, timetable.crossing_s)
+        ratio = droop.step(view, reading, common, self._recruit_pu, self._urgent.patient)
         return Decision(ratio, self._why(view, common), *self._speak(view))
+
+    def _rejoin(self, view: View, heard: Heard) -> None:
+        """After a spell alone or a restart, its own output is all that it knows of what the others are doing."""
+        tuning = self.options
+        back = np.flatnonzero((self._silent_s > tuning.lapse_s) & (view.silent_s < tuning.lapse_s))
+        self._silent_s = view.silent_s.copy()
+        self._forecast.resume(back, tuning.droop_share * self._droop.applied[back])
+        if view.held_ratio is not None:
+            at = np.flatnonzero(view.resuming & (self._seen_ticks == 1))
+            self._forecast.resume(at, view.held_ratio[at])
+            # If its neighbors have restarted too and nobody has a plan, what they all still do becomes the plan.
+            at = np.unique(heard.lane[heard.frames["flags"] & _RESUMING > 0])
+            at = at[np.asarray(view.resuming)[at] & ~self._plan.active[at] & (self._seen_ticks[at] > TICKS_PER_S)]
+            self._forecast.resume(at, view.held_ratio[at])
+            for side, direction in enumerate(DIRECTION):
+                push = direction * view.held_ratio[at] / (1 + tuning.urgent_extra)
+                claim_now(self._needs, at[push > 0], side, np.c_[push, push][push > 0])
 
     def _ratio_now(self) -> Array:
         ratio = self._plan.ratio
@@ -93,7 +116,7 @@ class Corridor(Rule):
     def _listen(self, heard: Heard, stamp_s: Array) -> None:
         plan, timetable, sending, lane, frames = self._plan, self._timetable, self._sending, heard.lane, heard.frames
         sending.count_echoes(lane)
-        self._neighbors.step(self._age_ticks, lane, frames["v"] * np.float32(_V_STEP_PU), frames["shock"])
+        self._neighbors.step(self._age_ticks, lane, frames["v"] * np.float32(_V_STEP_PU), frames["flags"])
         if not len(lane):
             return
         asking = np.flatnonzero(frames["answer_odds"])
@@ -140,22 +163,25 @@ class Corridor(Rule):
         near = np.maximum(*reading.strain_pu.T) > self.options.pressed_pu - 2 * self.options.droop_band_pu
         lonesome = (view.silent_s > _SENDING.ask_after_s) & (acting | near)
         senders, odds = self._sending.step(
-            self._age_ticks, plan.active, acting, lonesome | self._claims.doubted | view.resuming
+            self._age_ticks, plan.active, acting, lonesome | self._doubted | self._urgent.wants_witness | view.resuming
         )
         frames, marks = self.blank_frames(senders), plan.marks[senders]
         frames["stamp_s"], frames["levels"] = timetable.clock.time_s[senders], plan.levels.take(senders, axis=0)
         frames["marks"] = np.maximum(marks - timetable.tick[senders, None], _NO_MARK)
         frames["v"] = np.rint(reading.smooth_pu[senders] / _V_STEP_PU) * reading.seeing[senders]
-        frames["shock"], frames["answer_odds"] = self._shock[senders, LOW] + 2 * self._shock[senders, HIGH], odds
+        resuming = np.broadcast_to(view.resuming, acting.shape)[senders]
+        frames["flags"] = self._forecast.shocked[senders] @ [1 << LOW, 1 << HIGH] + _RESUMING * resuming
+        frames["answer_odds"] = odds
         return senders, frames
 
     def _why(self, view: View, common: Array) -> Array:
-        claims, pushing = self._claims, self._droop.push != 0
+        pushing, timetable = self._droop.push != 0, self._timetable
         why = (common != 0) * np.uint8(Why.FOLLOWING)
-        why[(claims.leading[:, LOW] & (common > 0)) | (claims.leading[:, HIGH] & (common < 0))] = Why.LEADING
+        led_tick = np.where(common > 0, self._planner.led_tick[:, LOW], self._planner.led_tick[:, HIGH])
+        why[(common != 0) & (timetable.tick - led_tick < 2 * TICKS_PER_S * timetable.period_s)] = Why.LEADING
         why[pushing] = Why.DROOP
         why[pushing & ((self._recruit_pu[:, LOW] > 0) | (self._recruit_pu[:, HIGH] > 0))] = Why.CONFLICT
-        why[claims.doubted] = Why.DOUBTED
+        why[self._doubted] = Why.DOUBTED
         why[(view.silent_s > SILENCE_S) & pushing] = Why.FALLBACK
         return why
 

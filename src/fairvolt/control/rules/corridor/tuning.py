@@ -13,8 +13,6 @@ class Tuning:
     guard_pu_per_s: float = 0.0003
     drift_guard_share: float = 0.5
     turn_by_gap: float = 0.3
-    least_guard_pu: float = 0.003
-    guard_per_swing: float = 0.15
     regulated_guard_pu: float = 0.004
     free_curtailment: float = 0.03
     weakest_swing_share: float = 0.25
@@ -30,33 +28,23 @@ class Tuning:
     flight_memory: float = 0.08
     # Forecast
     trend_share: float = 1.0
-    trend_window_s: int = 4
     noise_multiple: float = 2.0
-    shock_pu: float = 0.01
     most_forecast_pu: float = 0.02
-    least_swing_share: float = 0.7
-    most_swing_share: float = 2.0
-    spread_share: float = 0.3
     # Claims
-    release_share: float = 0.6
     spare_ratio: float = 0.02
     keep_pu: float = 0.001
     fade: float = 0.72
     lookout_ratio: float = 0.25
-    turn_s_per_ratio: float = 30.0
     fair_step: float = 0.035
     urgent_extra: float = 0.12
     droop_share: float = 0.6
     droop_tells_s: float = 5.0
-    patience_s: float = 6.5
     far_out_pu: float = 0.054
     settle_s: float = 24.0
-    relief_pu: float = 0.015
     # Conflicts
     recruit_after_s: float = 3.0
     recruit_pu_s: float = 0.004
     recruit_fade_pu_s: float = 0.0005
-    most_recruit_pu: float = 0.05
     # Droop and fallback
     droop_floor_pu: float = 0.002
     droop_delays: float = 1.3
@@ -72,3 +60,20 @@ class Tuning:
     recharge_gain: float = 25.0
     most_recharge: float = 0.5
     charge_fade_per_s: float = 0.00005
+    window_s: float = 4
+    least_swing_share: float = 0.2
+    most_swing_share: float = 2.5
+    swing_doubt: float = 0.6
+    learning: float = 1.0
+    most_evidence: float = 12.0
+    turn_per_ratio: float = 6.0
+    last_turn: float = 0.7
+    release_share: float = 0.9
+    reset_release: float = 0.8
+    spread_share: float = 0.17
+    relief_pu: float = 0.02
+    guard_per_swing: float = 0.35
+    patience_s: float = 8.0
+    overdue_s: float = 0.8
+    most_overdue: float = 2.5
+    quicken_delays: float = 1.5
