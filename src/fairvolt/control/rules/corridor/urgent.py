@@ -71,7 +71,7 @@ class Urgent(RowState):
         self._recruit(needs, at[(out_s > tuning.recruit_after_s + response_s) & (strain_pu > tuning.pressed_pu)], side)
 
     def _recruit(self, needs: Needs, at: Array, side: int) -> None:
-        """A bus that the other side's bound leaves out of band gets help from those whose voltage is nearest its own."""
+        """A bus that the other side's bound leaves out of band gets help from those nearest it in voltage."""
         tuning, plan, timetable = needs.known.tuning, needs.known.plan, needs.known.timetable
         blocked = VALUE.take(plan.levels[at, :, LIMIT, 0]).sum(axis=1) > 0
         at = at[blocked & ~needs.held[at, side] & (timetable.tick[at] % TICKS_PER_S == 0)]
