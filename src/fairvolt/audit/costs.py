@@ -14,6 +14,7 @@ NAIVE_PER_DEVICE_S = 80
 
 _TICK_H = TICK_S / 3600
 _STEADY_PU, _STEADY_IMPORTED_PU = 1e-5, 1e-3
+_LEAST_SOLUTIONS, _LONGEST_BETWEEN_S = 100, 20  # the least effort of a long run is sampled
 _STEADY_TICKS = 10 * TICKS_PER_S  # in steady weather only charge moves the least ratio
 
 
@@ -39,6 +40,8 @@ class Costs:
         self._least_effort = np.zeros(3)
         self._least_soc = plant.scenario.devices.soc.astype(float)
         self._least_power = np.zeros(3), np.zeros(count)
+        every_s = min(max(plant.scenario.duration_s // _LEAST_SOLUTIONS, 1), _LONGEST_BETWEEN_S)
+        self._least_every_ticks = int(every_s) * TICKS_PER_S
         self._solved_until, self._solved_pu = 0, np.zeros(0)
         self._resting, self._upstream, self._switches = Resting(plant), Upstream(plant), plant.network.switches.copy()
         self._absent = self._due = self._late = self._late_ticks = self._taps = 0
@@ -53,7 +56,7 @@ class Costs:
         self._radio[:, 0] += sent
         np.maximum(self._radio[:, 1], self._this_second, out=self._radio[:, 1])
 
-        if stretch.first_tick % TICKS_PER_S == 0:
+        if stretch.first_tick % self._least_every_ticks == 0:
             self._solve_least(stretch, len(stretch) // 2)
         self._least_effort += self._least_power[0] * len(stretch) * _TICK_H
         self._least_soc -= self._least_power[1] * len(stretch) * _TICK_H

@@ -1,7 +1,11 @@
 """The best that any unequal dispatch of a group could do for its buses: a linear program."""
 
+from dataclasses import dataclass
+from functools import lru_cache
+
 import numpy as np
 
+from fairvolt.audit.plant import Plant
 from fairvolt.audit.whatif import WhatIf
 from fairvolt.units import Array
 
@@ -10,57 +14,78 @@ CLOSE_TO_BEST_PU = 0.005
 _BUSES_ADDED = 6
 _MAX_ROUNDS = 30
 _SOLVED_PU = 2e-4
+_WORST_PU = 1e6
+_GRADIENTS_KEPT = 500
+
+
+@dataclass(frozen=True)
+class _Proof:
+    """The program's dual: a weighted mean of some buses' excess. The worst is never less, so it bounds later ticks too."""
+
+    buses: Array
+    weight: Array  # positive for a high bus
+    edge_pu: float
+    gradient: Array  # (2, devices): of that mean, for a kW and a kvar
+
+    def floor_pu(self, what_if: WhatIf) -> float:
+        moves = self.gradient[:, what_if.rows] * (what_if.limits - what_if.recorded)
+        return float(self.weight @ what_if.recorded_pu[self.buses] - self.edge_pu + moves.min(axis=0).sum())
 
 
 class BestDispatch:
     """Brackets the least excess, which is how far the worst bus lies outside the band; negative if all are inside.
 
-    The program takes in buses as its solution pushes them out, and only for as long as a question is still open.
+    The program starts from the recorded outputs. It takes in buses as its solution pushes them out, and only for as
+    long as a question is still open.
     """
 
-    def __init__(self, what_if: WhatIf) -> None:
-        self._what_if, self._plant = what_if, what_if.plant
-        kw, kvar = what_if.commands
-        self._bounds = np.column_stack([np.r_[kw[0], kvar[0], -1], np.r_[kw[-1], kvar[-1], 1]]).astype(float)
-        self._commands, self._v_pu = np.zeros(2 * len(what_if.rows)), what_if.corners_pu[2]
-        self._gradients: dict[int, Array] = {}
-        self._rounds = 0
-        self._floor_pu = -np.inf
-        self.reached_pu = min(self._plant.excess_pu(v_pu) for v_pu in what_if.corners_pu)
+    def __init__(self, plant: Plant) -> None:
+        self._plant = plant
+        self._gradient = lru_cache(_GRADIENTS_KEPT)(lambda bus: np.array(plant.network.sensitivity(bus), np.float32))
+        self._proofs: dict[int, _Proof] = {}
 
-    def reaches(self, excess_pu: float) -> bool | None:
+    def reaches(self, what_if: WhatIf, excess_pu: float) -> bool | None:
         """Whether some dispatch leaves no more than this. None if the program cannot tell."""
-        while self.reached_pu > excess_pu:
-            if self._floor_pu > excess_pu or self.reached_pu - self._floor_pu < _SOLVED_PU:
-                return False
-            if self._rounds == _MAX_ROUNDS:
-                # Real wires bend, so the last digits may never settle.
-                return False if self.reached_pu - self._floor_pu < CLOSE_TO_BEST_PU else None
-            if not self._improve():
+        first, proof = int(what_if.rows[0]), self._proofs.get(int(what_if.rows[0]))
+        if proof and np.isin(proof.buses, what_if.buses).all() and proof.floor_pu(what_if) > excess_pu:
+            return False
+        commands, v_pu = what_if.recorded, what_if.recorded_pu[what_if.buses]
+        places, reached_pu, floor_pu = np.zeros(0, int), self._plant.excess_pu(v_pu), -np.inf
+        for _ in range(_MAX_ROUNDS):
+            by_voltage = np.argsort(v_pu)
+            places = np.union1d(places, np.r_[by_voltage[:_BUSES_ADDED], by_voltage[-_BUSES_ADDED:]])
+            solved = self._solve(what_if, what_if.buses[places], commands, v_pu[places])
+            if solved is None:
                 return None
-        return True
+            commands, floor_pu, self._proofs[first] = solved
+            if floor_pu > excess_pu:
+                return False
+            v_pu = what_if.voltages(*commands)
+            reached_pu = min(reached_pu, self._plant.excess_pu(v_pu))
+            if reached_pu <= excess_pu or reached_pu - floor_pu < _SOLVED_PU:
+                return reached_pu <= excess_pu
+        # Real wires bend, so the last digits may never settle.
+        return False if reached_pu - floor_pu < CLOSE_TO_BEST_PU else None
 
-    def _improve(self) -> bool:
+    def _solve(self, what_if: WhatIf, buses: Array, commands: Array, v_pu: Array) -> tuple[Array, float, _Proof] | None:
         from scipy.optimize import linprog
 
-        what_if, gradients, (low_pu, high_pu) = self._what_if, self._gradients, self._plant.scenario.band_pu
-        by_voltage = np.argsort(self._v_pu)
-        for place in sorted({*by_voltage[:_BUSES_ADDED], *by_voltage[-_BUSES_ADDED:]} - gradients.keys()):
-            per_kw, per_kvar = self._plant.network.sensitivity(what_if.buses[place])
-            gradients[place] = np.r_[per_kw[what_if.rows], per_kvar[what_if.rows]]
+        (low_pu, high_pu), least, most = self._plant.scenario.band_pu, *what_if.limits
+        gradients = np.array([self._gradient(bus) for bus in buses.tolist()])
         # In thousandths of a per unit, which suits the solver's tolerances.
-        slopes = 1000 * np.array(list(gradients.values()))
-        at_neutral = 1000 * self._v_pu[list(gradients)] - slopes @ self._commands
+        slopes = 1000 * gradients[..., what_if.rows].reshape(len(buses), -1).astype(float)
+        at_neutral = 1000 * v_pu - slopes @ commands.ravel()
         best = linprog(
-            np.r_[np.zeros(len(self._commands)), 1],
+            np.r_[np.zeros(commands.size), 1],
             np.column_stack([np.vstack([-slopes, slopes]), np.full(2 * len(slopes), -1000)]),
             np.r_[at_neutral - 1000 * low_pu, 1000 * high_pu - at_neutral],
-            bounds=self._bounds,
+            bounds=np.column_stack([np.r_[least.ravel(), -1], np.r_[most.ravel(), _WORST_PU]]),
+            options={"presolve": False},
         )
         if not best.success:
-            return False
-        self._rounds += 1
-        self._commands, self._floor_pu = best.x[:-1], best.x[-1]
-        self._v_pu = what_if.voltages(*self._commands.reshape(2, -1))
-        self.reached_pu = min(self.reached_pu, self._plant.excess_pu(self._v_pu))
-        return True
+            return None
+        low, high = -1000 * best.ineqlin.marginals.reshape(2, -1)
+        weight, binding = high - low, low + high > 0
+        edge_pu = float(high.sum() * high_pu - low.sum() * low_pu)
+        proof = _Proof(buses[binding], weight[binding], edge_pu, np.tensordot(weight, gradients, 1))
+        return best.x[:-1].reshape(2, -1), best.x[-1], proof

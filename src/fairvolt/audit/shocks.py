@@ -11,6 +11,7 @@ from fairvolt.units import TICKS_PER_S, Array
 SHOCK_PU = 0.01
 
 _KEPT_TICKS = DEADLINE_TICKS + TICKS_PER_S
+_KEPT_S = DEADLINE_TICKS // TICKS_PER_S
 
 
 class Shocks:
@@ -22,32 +23,33 @@ class Shocks:
         self.of_bus = np.full(buses, -NEVER)  # the tick of its last shock
         self._from = np.full(buses, -1)  # the tick from which that shock was measured
         self._history = np.empty((_KEPT_TICKS, buses), np.float32)
-        self._moves_pu = np.zeros(_KEPT_TICKS)
+        # The least and most of each second that the history touches.
+        self._least_pu, self._most_pu = np.empty((2, _KEPT_S + 1, buses), np.float32)
         devices, has_zone = plant.scenario.devices, np.flatnonzero(plant.zone_of_bus >= 0)
         self._bus, self._zone = np.r_[has_zone, devices.bus], np.r_[plant.zone_of_bus[has_zone], devices.zone]
+        self._next_tick = -1
 
     def feed(self, stretch: Stretch, bare: Array) -> Array:
         """(ticks, zones): whether the zone has a shock in these voltages without control."""
-        slots = stretch.ticks % _KEPT_TICKS
-        if stretch.first_tick == 0:
-            self._history[:] = bare[0]
-        moves = abs(np.diff(bare, axis=0, prepend=self._history[None, slots[0] - 1]))
-        self._history[slots], self._moves_pu[slots] = bare, moves.max(axis=1, initial=0)
+        if stretch.first_tick != self._next_tick:
+            self._history[:] = self._least_pu[:] = self._most_pu[:] = bare[0]
+        self._next_tick = stretch.first_tick + len(stretch)
+        self._history[stretch.ticks % _KEPT_TICKS] = bare
+        least, most, second = bare.min(axis=0), bare.max(axis=0), stretch.first_tick // TICKS_PER_S % (_KEPT_S + 1)
+        if stretch.first_tick % TICKS_PER_S:
+            least, most = np.minimum(least, self._least_pu[second]), np.maximum(most, self._most_pu[second])
+        self._least_pu[second], self._most_pu[second] = least, most
+        buses = np.flatnonzero(
+            np.maximum(most - self._least_pu.min(axis=0), self._most_pu.max(axis=0) - least) > SHOCK_PU
+        )
         shocked = np.zeros((len(stretch), len(self._plant.scenario.zones)), bool)
-        if self._moves_pu.sum() <= SHOCK_PU or not self._moves_pu[slots].any():
+        if not len(buses):
             return shocked
-        wide = np.ptp(self._history, axis=0) > SHOCK_PU
-        for at, tick in enumerate(stretch.ticks):
-            buses = np.flatnonzero(wide & (moves[at] > 0))
-            if len(buses):
-                self._look_back(buses, bare[at, buses], tick)
-                shocked[at, self._zone[self.of_bus[self._bus] == tick]] = True
-        return shocked
+        from fairvolt.audit.shock_search import find_shocks
 
-    def _look_back(self, buses: Array, v_pu: Array, tick: int) -> None:
-        past = np.arange(tick - 1, max(tick - DEADLINE_TICKS - 1, self._from[buses].min()), -1)
-        if len(past):
-            far = abs(self._history[past % _KEPT_TICKS].take(buses, axis=1) - v_pu) > SHOCK_PU + ROUNDING_PU
-            latest = past[far.argmax(axis=0)]
-            new = far.any(axis=0) & (latest > self._from[buses])
-            self._from[buses[new]], self.of_bus[buses[new]] = latest[new], tick
+        span = stretch.first_tick, len(stretch), DEADLINE_TICKS
+        at_bus = find_shocks(self._history, buses, *span, SHOCK_PU + ROUNDING_PU, self._from)
+        for at in np.flatnonzero(at_bus.any(axis=1)):
+            self.of_bus[buses[at_bus[at]]] = tick = stretch.ticks[at]
+            shocked[at, self._zone[self.of_bus[self._bus] == tick]] = True
+        return shocked

@@ -36,6 +36,7 @@ class Overdue:
     elapsed_s: float  # since the earliest of their deadlines began
     calm_s: float  # since the last shock at any of them, or the start of the run
     commands_then: tuple[Array, Array] | None  # every device's kW and kvar at that time, if still known
+    must_come_back: bool  # the worst has been in a conflict that the group could have eased
 
     @property
     def v_pu(self) -> Array:
@@ -71,9 +72,8 @@ def buses_of(stretch: Stretch, group: int) -> Array:
 class Judge:
     def __init__(self, plant: Plant, grouping: Grouping) -> None:
         self._plant, self._grouping, self._upstream = plant, grouping, Upstream(plant)
-        self._allowance = Allowance(plant.scenario)
+        self._allowance, self._best = Allowance(plant.scenario), BestDispatch(plant)
         # By group, for one stretch.
-        self._best: dict[int, BestDispatch] = {}
         self._solved: dict[int, WhatIf] = {}
         self._held: dict[int, Held] = {}
         self._astray_until, self._rerated_until = np.full((2, len(plant.kind)), -1)
@@ -83,7 +83,7 @@ class Judge:
         self._last_judged = np.full(len(plant.scenario.buses), -1)
 
     def begin(self, stretch: Stretch, in_spell: Array) -> None:
-        self._best, self._solved, self._held = {}, {}, {}
+        self._solved, self._held = {}, {}
         self._note_excuses(stretch, in_spell)
 
     def _note_excuses(self, stretch: Stretch, in_spell: Array) -> None:
@@ -217,10 +217,10 @@ class Judge:
         return Verdict(BROKEN, False, "no controller is running on its wires", np.unique(nearest), reason)
 
     def _in_conflict(self, case: Overdue, what_if: WhatIf) -> Verdict:
-        if case.group not in self._best:
-            self._best[case.group] = BestDispatch(what_if)
-        best, excess_pu = self._best[case.group], self._plant.excess_pu(case.v_pu[what_if.buses])
-        better = best.reaches(max(-what_if.margin_pu, excess_pu - CLOSE_TO_BEST_PU))
+        if case.must_come_back:
+            return Verdict(CONFLICT, None)
+        excess_pu = self._plant.excess_pu(case.v_pu[what_if.buses])
+        better = self._best.reaches(what_if, max(-what_if.margin_pu, excess_pu - CLOSE_TO_BEST_PU))
         if better is None:
             return Verdict(UNDECIDED, True, "the linear program for its conflict has no solution")
         return Verdict(CONFLICT, None if better else True)

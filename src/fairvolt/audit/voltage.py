@@ -169,7 +169,17 @@ class Voltage:
             group, since = int(group_of[buses[0]]), int(self._due_from[buses].min())
             elapsed_s = (tick - since) / TICKS_PER_S
             calm_s = (tick - self._shocks.of_bus[buses].max(initial=0)) / TICKS_PER_S
-            case = Overdue(stretch, at, group, side, buses, elapsed_s, calm_s, self._commands.get(since))
+            case = Overdue(
+                stretch,
+                at,
+                group,
+                side,
+                buses,
+                elapsed_s,
+                calm_s,
+                self._commands.get(since),
+                bool(self._fixable_at[buses[0]] >= 0),
+            )
             # After many breaches only the counts are at stake, so a wrong verdict stands for a few seconds.
             verdict = self._wrong.get((group, side))
             if verdict is None and len(self._wrong) >= _MAX_CASES_ONCE_BROKEN:

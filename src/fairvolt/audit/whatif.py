@@ -64,6 +64,22 @@ class WhatIf:
         return kw * able, every_kvar[:, self.rows] * able
 
     @cached_property
+    def limits(self) -> Array:
+        """(least and most, kW and kvar, rows)."""
+        return np.array(self.commands)[:, [0, -1]].swapaxes(0, 1)
+
+    @property
+    def recorded(self) -> Array:
+        """(kW and kvar, rows): the commands that the recorded outputs stand for."""
+        stretch, cell = self._stretch, (self._at, self.rows)
+        return np.array([stretch.outputs.kw[1][cell], stretch.block.q_kvar[cell]]) * stretch.able[cell]
+
+    @property
+    def recorded_pu(self) -> Array:
+        """Of every bus."""
+        return self._stretch.voltages.judged_pu[self._at]
+
+    @cached_property
     def corners_pu(self) -> Array:
         return self.voltages(*self.commands)
 
