@@ -17,6 +17,7 @@ from fairvolt.audit.findings import PROMISES, Findings, Now
 from fairvolt.audit.groups import Grouping
 from fairvolt.audit.harm import Harm
 from fairvolt.audit.plant import Plant
+from fairvolt.audit.prospects import Prospects
 from fairvolt.audit.ratios import LATE_TICKS, nearest_zero
 from fairvolt.audit.recovery import Recovery
 from fairvolt.audit.roster import Roster
@@ -45,8 +46,9 @@ class Auditor:
         self._record = Tally()
         self._weather, self._roster, self._grouping = Weather(region), Roster(region), Grouping(region)
         self._wires, self._shocks = Wires(plant, self._record), Shocks(plant)
-        self._safety, self._voltage = Safety(plant), Voltage(plant, self._grouping, self._shocks)
-        self._fairness, self._durability = Fairness(plant, self._grouping.current), Durability(plant, hosts)
+        prospects = Prospects(plant)
+        self._safety, self._voltage = Safety(plant), Voltage(plant, self._grouping, self._shocks, prospects)
+        self._fairness, self._durability = Fairness(plant, self._grouping.current, prospects), Durability(plant, hosts)
         self._fallback, self._costs, self._series = Fallback(plant), Costs(plant), SeriesBuilder(plant)
         self._recovery = Recovery(plant, hosts, self._durability.tally)
         self._harm, self._weather_shocks = Harm(plant), Shocks(plant)

@@ -20,7 +20,7 @@ _GRADIENTS_KEPT = 500
 
 @dataclass(frozen=True)
 class _Proof:
-    """The program's dual: a weighted mean of some buses' excess. The worst is never less, so it bounds later ticks too."""
+    """The program's dual: a weighted mean of some buses' excess. The worst is never less, at later ticks too."""
 
     buses: Array
     weight: Array  # positive for a high bus

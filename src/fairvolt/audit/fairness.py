@@ -9,12 +9,11 @@ import numpy as np
 from fairvolt.audit.excuses import Excused, Excuses
 from fairvolt.audit.groups import DEADLINE_TICKS, Groups
 from fairvolt.audit.plant import Plant
+from fairvolt.audit.prospects import Prospects
 from fairvolt.audit.ratios import TOLERANCE, Span
 from fairvolt.audit.roster import NEVER
 from fairvolt.audit.stretch import Stretch
 from fairvolt.audit.tally import Breach, Tally, names
-from fairvolt.audit.verdicts import buses_of
-from fairvolt.audit.whatif import WhatIf
 from fairvolt.units import TICKS_PER_S, Array
 
 SETTLE_TICKS = 30 * TICKS_PER_S
@@ -45,8 +44,8 @@ def bounds(groups: Groups, span: Span) -> tuple[Array, Array]:
 
 
 class Fairness:
-    def __init__(self, plant: Plant, groups: Groups) -> None:
-        self.tally = Tally()
+    def __init__(self, plant: Plant, groups: Groups, prospects: Prospects) -> None:
+        self.tally, self._prospects = Tally(), prospects
         self._plant, self._groups, self._excuses = plant, groups, Excuses(plant)
         self._clocks = np.zeros(0, _CLOCKS)
         self._powered = np.zeros(0, int)
@@ -153,7 +152,7 @@ class Fairness:
         agreed_ticks = round((crossing_s + settle_s) * TICKS_PER_S)
         tick, clocks = stretch.ticks[wrong[0]], self._clocks[group]
         if tick >= clocks["examine_at"]:
-            if WhatIf(stretch, wrong[0], rows, buses_of(stretch, group)).conflict:
+            if self._prospects.conflict(stretch, wrong[0], rows, groups.buses(group)):
                 clocks["conflict_until"] = tick + agreed_ticks
             elif self.tally.broken_in_reach:
                 clocks["examine_at"] = tick + _REEXAMINE_TICKS  # only the counts depend on it now

@@ -48,6 +48,7 @@ class Groups(Partition):
         super().__init__(label)
         self.tick, self.flood, self._nearest, self._scenario = tick, flood, nearest, scenario
         self.member = label >= 0
+        self._buses: dict[int, Array] = {}
         self.first = self.order[self.starts]
         self.zone = scenario.devices.zone[self.first]
 
@@ -59,6 +60,12 @@ class Groups(Partition):
     @cached_property
     def of_bus(self) -> Array:
         return np.r_[self.label, -1][self.nearest]
+
+    def buses(self, group: int) -> Array:
+        """Those of its buses at which the band applies."""
+        if group not in self._buses:
+            self._buses[group] = np.flatnonzero((self.of_bus == group) & self._scenario.buses.watched)
+        return self._buses[group]
 
     @cached_property
     def crossing_s(self) -> Array:

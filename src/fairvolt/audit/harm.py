@@ -9,7 +9,6 @@ from fairvolt.audit.groups import DEADLINE_TICKS
 from fairvolt.audit.plant import Plant, Point
 from fairvolt.audit.roster import NEVER
 from fairvolt.audit.stretch import Stretch
-from fairvolt.audit.switching import commanded
 from fairvolt.audit.tally import Breach, Tally, names
 from fairvolt.audit.upstream import Upstream
 from fairvolt.units import TICKS_PER_S, Array
@@ -146,5 +145,5 @@ class _Spills:
         side = plant.side_of(v_pu) * plant.scenario.buses.watched
         helped = side * (stretch.voltages.solved_pu[at] - v_pu) > _HELPED_PU
         if helped.any() and self._upstream.applies:
-            helped &= self._upstream.held(uncurtailed, rows, commanded(plant, stretch.block)[at]).side != side
+            helped &= self._upstream.held(uncurtailed, rows, stretch.commanded_switches[at]).side != side
         return helped

@@ -12,10 +12,9 @@ from fairvolt.grid.network import Network, build_network
 from fairvolt.grid.polling import Beats
 from fairvolt.scenario.members import switch_rows
 from fairvolt.scenario.model import Scenario
-from fairvolt.units import BATTERY, SOLAR, SWITCH, TICK_S, TICKS_PER_S, V_HIGH_PU, V_LOW_PU, Array
+from fairvolt.units import BATTERY, SOLAR, SWITCH, TICK_S, TICKS_PER_S, Array
 
 ROUNDING_PU = 1e-6
-LOW_PU, HIGH_PU = V_LOW_PU - ROUNDING_PU, V_HIGH_PU + ROUNDING_PU
 CHARGE_ERROR = 0.001  # of capacity: how far a controller's estimate may be off
 SILENT_TICKS = 2 * TICKS_PER_S
 EXCUSE_TICKS = 3 * TICKS_PER_S  # and the time that a device's ramp and lag need

@@ -10,6 +10,7 @@ from fairvolt.audit.groups import Groups
 from fairvolt.audit.plant import SILENT_TICKS, Plant, Point
 from fairvolt.audit.ratios import Outputs, one_row_if_steady
 from fairvolt.audit.roster import Standing
+from fairvolt.audit.switching import commanded
 from fairvolt.grid.block import Block
 from fairvolt.units import Array
 
@@ -66,6 +67,15 @@ class Stretch:
     @cached_property
     def outputs(self) -> Outputs:
         return Outputs(self.plant, self.block, self.earlier, self.delayed)
+
+    @cached_property
+    def spread_pu(self) -> Array:
+        """How far each bus moves within these ticks, with control or without."""
+        return np.maximum(np.ptp(self.voltages.judged_pu, axis=0), np.ptp(self.voltages.bare_pu, axis=0))
+
+    @cached_property
+    def commanded_switches(self) -> Array:
+        return commanded(self.plant, self.block)
 
     @property
     def able(self) -> Array:

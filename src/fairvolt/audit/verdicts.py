@@ -8,11 +8,11 @@ from fairvolt.audit.allowance import Allowance
 from fairvolt.audit.dispatch import CLOSE_TO_BEST_PU, BestDispatch
 from fairvolt.audit.groups import DEADLINE_TICKS, Grouping
 from fairvolt.audit.plant import SILENT_TICKS, Plant
+from fairvolt.audit.prospects import Precision, Prospects
 from fairvolt.audit.ratios import TOLERANCE
 from fairvolt.audit.roster import NEVER, RequestExcuse
 from fairvolt.audit.shocks import SHOCK_PU
 from fairvolt.audit.stretch import Stretch
-from fairvolt.audit.switching import commanded
 from fairvolt.audit.upstream import HELD_PU, Held, Upstream
 from fairvolt.audit.whatif import WhatIf
 from fairvolt.units import TICK_S, TICKS_PER_S, Array
@@ -65,17 +65,11 @@ class Verdict:
     holder: str = ""  # the source or regulator, if it is held upstream
 
 
-def buses_of(stretch: Stretch, group: int) -> Array:
-    return np.flatnonzero((stretch.groups.of_bus == group) & stretch.plant.scenario.buses.watched)
-
-
 class Judge:
-    def __init__(self, plant: Plant, grouping: Grouping) -> None:
-        self._plant, self._grouping, self._upstream = plant, grouping, Upstream(plant)
+    def __init__(self, plant: Plant, grouping: Grouping, prospects: Prospects) -> None:
+        self._plant, self._grouping, self._prospects, self._upstream = plant, grouping, prospects, Upstream(plant)
         self._allowance, self._best = Allowance(plant.scenario), BestDispatch(plant)
-        # By group, for one stretch.
-        self._solved: dict[int, WhatIf] = {}
-        self._held: dict[int, Held] = {}
+        self._held: dict[bytes, tuple[int, Array, Held]] = {}  # with the tick, and the voltage without control then
         self._astray_until, self._rerated_until = np.full((2, len(plant.kind)), -1)
         self._requests = RequestExcuse(len(plant.kind))
         self._excuse_ticks = np.zeros(len(plant.kind), np.int64)
@@ -83,7 +77,12 @@ class Judge:
         self._last_judged = np.full(len(plant.scenario.buses), -1)
 
     def begin(self, stretch: Stretch, in_spell: Array) -> None:
-        self._solved, self._held = {}, {}
+        self._held = {
+            key: (tick, bare_pu, held)
+            for key, (tick, bare_pu, held) in self._held.items()
+            if stretch.first_tick - tick < DEADLINE_TICKS
+            and not (held.side.any() and abs(stretch.voltages.bare_pu[-1] - bare_pu).max() > HELD_PU / 2)
+        }
         self._note_excuses(stretch, in_spell)
 
     def _note_excuses(self, stretch: Stretch, in_spell: Array) -> None:
@@ -107,35 +106,47 @@ class Judge:
             lagging = asked & np.isin(groups.label, groups.of_bus[in_spell]) & ~(span.at_limit(1) | span.at_limit(-1))
             self._requests.used_ticks += lagging.sum(axis=0)
 
-    def verdicts(self, case: Overdue) -> list[tuple[Overdue, Verdict]]:
-        """One for the buses that are held upstream, and one for the others."""
+    def verdicts(self, case: Overdue, broken: bool) -> list[tuple[Overdue, Verdict]]:
+        """One for the buses that are held upstream, and one for the others.
+
+        No verdict is wrong on an estimate, until the promise is `broken` and only the counts are at stake.
+        """
         if case.group < 0:
             return [(case, self._without_group(case))]
-        buses = buses_of(case.stretch, case.group)
-        if not self._upstream.applies:
-            return [(case, self._verdict(case, buses))]
-        held = self._held_of(case)
-        free = buses[held.side[buses] == 0]
+        precisions = self._prospects.precisions
+        for precision in precisions[: 1 if broken and case.at else None]:
+            found = self._verdicts(case, precision)
+            if all(verdict.right is not False for _, verdict in found):
+                break
+        return found
+
+    def _verdicts(self, case: Overdue, precision: Precision) -> list[tuple[Overdue, Verdict]]:
+        buses = case.stretch.groups.buses(case.group)
+        held = self._held_of(case, precision) if self._upstream.applies else None
+        if held is None or not held.side.any():
+            return [(case, self._verdict(case, buses, precision))]
         is_held, found = held.side[case.buses] == case.side, []
         if is_held.any():
             part = replace(case, buses=case.buses[is_held])
             holder = self._upstream.holders.name(held.terminal[part.buses[0]])
-            found.append((part, replace(self._spares_reserve(part, free), holder=holder)))
+            found.append((part, replace(self._spares_reserve(part, buses[held.side[buses] == 0]), holder=holder)))
         if not is_held.all():
             part = replace(case, buses=case.buses[~is_held])
             # One that is held only without control, and is now in band, still limits what the group may do.
             judged = buses[(held.side[buses] == 0) | (held.side[buses] != self._plant.side_of(case.v_pu[buses]))]
-            found.append((part, self._verdict(part, judged)))
+            found.append((part, self._verdict(part, judged, precision)))
         return found
 
-    def _held_of(self, case: Overdue) -> Held:
-        if case.group not in self._held:
-            plant, block, at = self._plant, case.stretch.block, case.at
-            point, rows = case.stretch.point(at), case.stretch.groups.rows(case.group)
-            solar = rows[(plant.is_solar & (block.service[at] == 0))[rows]]
+    def _held_of(self, case: Overdue, precision: Precision) -> Held:
+        plant, block, at = self._plant, case.stretch.block, case.at
+        rows, by_controller = case.stretch.groups.rows(case.group), case.stretch.commanded_switches[at]
+        key = rows.tobytes() + by_controller.tobytes()
+        if key not in self._held or (precision == Precision.SOLVED and self._held[key][0] != case.tick):
+            point, solar = case.stretch.point(at), rows[(plant.is_solar & (block.service[at] == 0))[rows]]
             point.kw[solar] = plant.output_kw(0 * point.kw, point.kvar, block.sun_kw[at], block.scale[at])[solar]
-            self._held[case.group] = self._upstream.held(point, rows, commanded(plant, block)[at])
-        return self._held[case.group]
+            held = self._upstream.held(point, rows, by_controller)
+            self._held[key] = case.tick, case.stretch.voltages.bare_pu[at].copy(), held
+        return self._held[key][2]
 
     def _spares_reserve(self, case: Overdue, free: Array) -> Verdict:
         """Reserve is spent on a held bus if no other has needed it for 10 s."""
@@ -172,7 +183,7 @@ class Judge:
         unjudged_ticks = tick - max(self._last_judged[case.buses].min(), overdue_since)
         return members if unjudged_ticks > max(DEADLINE_TICKS, self._excuse_ticks[members].max()) else rows
 
-    def _verdict(self, case: Overdue, buses: Array) -> Verdict:
+    def _verdict(self, case: Overdue, buses: Array, precision: Precision) -> Verdict:
         stretch, at, side = case.stretch, case.at, case.side
         members = stretch.groups.rows(case.group)
         rows = self._bound(case, members)
@@ -183,7 +194,7 @@ class Judge:
         if room_pu >= 0 and stretch.outputs.settled.at_limit(side)[at, rows].all():
             return Verdict(SHORT, True)
 
-        what_if = self._what_if(case, rows, buses)
+        what_if = self._prospects.what_if(stretch, at, rows, buses, precision)
         behind = rows[~stretch.outputs.arriving.at_limit(side)[at, rows]]
         short = case.is_out(what_if.at_limit_pu(side)[np.searchsorted(buses, case.buses)])
         if what_if.conflict and (room_pu < SHOCK_PU or not short.all()):
@@ -200,12 +211,6 @@ class Judge:
         best_pu = what_if.at_limit_pu(side)[np.searchsorted(buses, case.buses[0])]
         detail = f"the group's limit would give {best_pu:.4f} pu"
         return Verdict(BROKEN, False, detail, None, self._beyond_any_design(case, members, what_if))
-
-    def _what_if(self, case: Overdue, rows: Array, buses: Array) -> WhatIf:
-        what_if, old = WhatIf(case.stretch, case.at, rows, buses), self._solved.get(case.group)
-        if self._plant.scenario.circuit is not None and not (old and what_if.build_on(old)):
-            self._solved[case.group] = what_if
-        return what_if
 
     def _without_group(self, case: Overdue) -> Verdict:
         nearest = self._plant.nearest[case.buses]

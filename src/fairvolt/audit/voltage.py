@@ -7,6 +7,7 @@ import numpy as np
 
 from fairvolt.audit.groups import DEADLINE_TICKS, Grouping
 from fairvolt.audit.plant import Plant
+from fairvolt.audit.prospects import Prospects
 from fairvolt.audit.rulings import Ruling, Rulings
 from fairvolt.audit.shocks import Shocks
 from fairvolt.audit.stretch import Stretch
@@ -21,9 +22,7 @@ from fairvolt.audit.verdicts import (
     Judge,
     Overdue,
     Verdict,
-    buses_of,
 )
-from fairvolt.audit.whatif import WhatIf
 from fairvolt.units import TICKS_PER_S, Array
 
 _STAY_TICKS = 2 * TICKS_PER_S
@@ -56,11 +55,12 @@ class Spells:
 
 
 class Voltage:
-    def __init__(self, plant: Plant, grouping: Grouping, shocks: Shocks) -> None:
+    def __init__(self, plant: Plant, grouping: Grouping, shocks: Shocks, prospects: Prospects) -> None:
         self.tally = Tally()
         self.doubted = np.zeros(len(plant.kind), bool)  # devices that a verdict of this stretch wants at their limit
         self.buses_out = 0  # the most at any tick of this stretch
-        self._plant, self._shocks, self._judge = plant, shocks, Judge(plant, grouping)
+        self._plant, self._shocks, self._prospects = plant, shocks, prospects
+        self._judge = Judge(plant, grouping, prospects)
         buses = len(plant.scenario.buses)
         self._open = np.zeros(buses, bool)
         self._side = np.zeros(buses, np.int8)
@@ -185,7 +185,7 @@ class Voltage:
             if verdict is None and len(self._wrong) >= _MAX_CASES_ONCE_BROKEN:
                 self.tally.count("not examined")
                 continue
-            for part, found in [(case, verdict)] if verdict else self._judge.verdicts(case):
+            for part, found in [(case, verdict)] if verdict else self._judge.verdicts(case, self.tally.broken_in_reach):
                 if found.right is False and not found.out_of_reach and self.tally.counts.total() > _EXACT_BREACHES:
                     self._wrong[group, side] = found
                 self._apply(part, found)
@@ -228,7 +228,9 @@ class Voltage:
             (self._fixable_at[ended] >= 0) & (self._last_out[ended] - self._fixable_at[ended] >= _COME_BACK_TICKS)
         ]
         for group in np.unique(stretch.groups.of_bus[slow]) if len(slow) else ():
-            if group < 0 or not WhatIf(stretch, at, stretch.groups.rows(group), buses_of(stretch, group)).conflict:
+            if group < 0 or not self._prospects.conflict(
+                stretch, at, stretch.groups.rows(group), stretch.groups.buses(group)
+            ):
                 self._never_back(stretch, slow[stretch.groups.of_bus[slow] == group], "came back only when it passed")
         self._longest_ticks = self._longest_with(ended)
         self._open[ended] = self._lacking[ended] = self._short[ended] = False

@@ -11,10 +11,11 @@ CORNERS = np.arange(-2, 3, dtype=np.float32)
 NOISE_MULTIPLE = 3  # a window narrower than this many deviations of a sensor's noise cannot be found by measuring
 
 _SOLVER_PU = 1e-5
-_STILL_PU = 3e-4
 
 
-def no_common_ratio(corners_pu: Array, margin_pu: float, band_pu: tuple[float, float] = (V_LOW_PU, V_HIGH_PU)) -> bool:
+def no_common_ratio(
+    corners_pu: Array, margin_pu: Array | float, band_pu: tuple[float, float] = (V_LOW_PU, V_HIGH_PU)
+) -> bool:
     """Whether low buses ask for a higher ratio than high buses allow. `corners_pu` is (CORNERS, buses)."""
     low, high = band_pu[0] + margin_pu, band_pu[1] - margin_pu
     # A bus that no ratio brings in asks for the ratio that does the most for it.
@@ -33,6 +34,7 @@ class WhatIf:
         self._stretch, self._at, self.rows, self.buses = stretch, at, rows, buses
         inverters = stretch.plant.scenario.inverters
         self.plant, self.margin_pu = stretch.plant, (NOISE_MULTIPLE * inverters.noise_pu + inverters.step_pu) / 2
+        self.error_pu: Array | float = 0.0  # of corners that were estimated
 
     def voltages(self, kw: Array, kvar: Array) -> Array:
         """The buses' voltages once the rows have settled at these commands. Leading axes are batches."""
@@ -83,28 +85,9 @@ class WhatIf:
     def corners_pu(self) -> Array:
         return self.voltages(*self.commands)
 
-    def build_on(self, old: "WhatIf") -> bool:
-        """Takes the corners from an earlier tick's, moved as far as the other devices have since moved the buses.
-
-        On an unbalanced feeder that saves five solutions far from the present one. False if too much has changed.
-        """
-        now = self._stretch
-        if not (
-            now is old._stretch
-            and np.array_equal(self.rows, old.rows)
-            and np.array_equal(self.buses, old.buses)
-            and np.array_equal(now.block.switches[self._at], now.block.switches[old._at])
-            and abs(now.voltages.bare_pu[self._at] - now.voltages.bare_pu[old._at]).max() < _STILL_PU
-        ):
-            return False
-        kw, kvar = (column[self._at] - column[old._at] for column in (now.block.p_kw, now.block.q_kvar))
-        kw[self.rows] = kvar[self.rows] = 0
-        self.corners_pu = old.corners_pu + now.plant.network.response(kw, kvar)[self.buses]
-        return True
-
     def at_limit_pu(self, side: int) -> Array:
         return self.corners_pu[-1 if side > 0 else 0]
 
     @cached_property
     def conflict(self) -> bool:
-        return no_common_ratio(self.corners_pu, self.margin_pu, self.plant.scenario.band_pu)
+        return no_common_ratio(self.corners_pu, self.margin_pu - self.error_pu, self.plant.scenario.band_pu)
