@@ -16,6 +16,7 @@ from fairvolt.audit.fallback import Fallback
 from fairvolt.audit.findings import PROMISES, Findings, Now
 from fairvolt.audit.groups import Grouping
 from fairvolt.audit.harm import Harm
+from fairvolt.audit.loading import Loading
 from fairvolt.audit.plant import Plant
 from fairvolt.audit.prospects import Prospects
 from fairvolt.audit.ratios import LATE_TICKS, nearest_zero
@@ -54,6 +55,7 @@ class Auditor:
         self._harm, self._weather_shocks = Harm(plant), Shocks(plant)
         self._delays, self._accounts = Delays(plant), Accounts(plant)
         self._switching = Switching(plant, self._safety.tally, self._record)
+        self._loading = Loading(plant)
         self._events = list(region.events)
         self._ticks = 0
         self._held: Block | None = None  # the start of an unfinished second
@@ -114,6 +116,7 @@ class Auditor:
             worst_charge_error=self._durability.worst_charge_error,
             series=self._series.series(),
             now=self._now(),
+            loads=self._loading.loads(),
         )
 
     def _flush(self) -> None:
@@ -140,6 +143,7 @@ class Auditor:
         delayed = self._delays.feed(block)
         self._last = stretch = Stretch(self._plant, block, earlier, groups, standing, skies, voltages, delayed)
         self._switching.feed(block, earlier)
+        self._loading.feed(stretch)
         self._accounts.feed(stretch)
         self._safety.feed(stretch)
         shocked = weather_shocked = self._shocks.feed(stretch, voltages.uncontrolled_pu)

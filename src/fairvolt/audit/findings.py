@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from fairvolt.audit.costs import Spent
 from fairvolt.audit.durability import State
 from fairvolt.audit.fairness import Shares
+from fairvolt.audit.loading import Loads
 from fairvolt.audit.series import Series
 from fairvolt.audit.tally import Tally
 from fairvolt.audit.voltage import Spells
@@ -40,3 +41,4 @@ class Findings:
     worst_charge_error: float
     series: Series
     now: Now
+    loads: Loads | None  # of an imported feeder

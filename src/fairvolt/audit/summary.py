@@ -12,6 +12,7 @@ import numpy as np
 from fairvolt import files
 from fairvolt.audit.costs import NAIVE_PER_DEVICE_S
 from fairvolt.audit.findings import PROMISES, Findings
+from fairvolt.audit.loading import summarize_loads
 from fairvolt.audit.requests import Ledger, parse
 from fairvolt.audit.series import write_series
 from fairvolt.audit.table import headline, print_table
@@ -55,6 +56,7 @@ def summarize(findings: Sequence[Findings], requests: Iterable[Mapping[str, Any]
     if summary["promises"]["voltage"]["state"] == "kept" and any(region.spells.verdicts for region in findings):
         summary["promises"]["voltage"]["state"] = "excused"
     summary |= _voltage(findings) | _fairness(findings, counts) | _messages(findings, ticks) | _effort(findings)
+    summary |= summarize_loads(findings[0].loads)
     summary["requests"] = {
         "sent": len(asked),
         "acknowledged": sum(request.answer is not None for request in asked),

@@ -74,7 +74,21 @@ def rows(summary: Summary) -> list[tuple[str, str, str]]:
         costs["absent"] = f"{summary['absent_device_s']:,} device-seconds down or waiting for a record, and in no group"
     if summary["late_ticks"]:
         costs["late"] = f"{summary['late_share']:.3%} of commands, in {summary['late_ticks']:,} ticks"
-    return table + [(name, "", text) for name, text in costs.items()]
+    return table + [(name, "", text) for name, text in costs.items()] + _loading_rows(summary)
+
+
+def _loading_rows(summary: Summary) -> list[tuple[str, str, str]]:
+    if "loading" not in summary:
+        return []
+    if summary["loading"] is None:
+        return [("loading", "", "not known: this feeder was imported without its ratings; import it again")]
+    rows = [("losses", "", f"{summary['losses_kwh']:,.1f} kWh")]
+    for kind, found in summary["loading"].items():
+        for worst in found["worst"][:1]:
+            text = f"{found['overloaded']:,} of {found['count']:,} {kind} over their rating;"
+            text += f" the highest, {worst['element']}, at {worst['peak']:.0%}"
+            rows.append(("loading", "overloaded" * bool(found["overloaded"]), text))
+    return rows
 
 
 def lines(summary: Summary) -> list[str]:
