@@ -61,7 +61,7 @@ class Prospects:
         by_weather_pu, moved = (bare_pu - old.bare_pu)[buses], outputs - old.outputs
         moved[0] -= self._plant.is_solar * (stretch.block.sun_kw[at] - old.sun_kw)
         moved[:, rows] = 0
-        by_others_pu = self._plant.network.response(*moved)[buses] if moved.any() else 0.0
+        by_others_pu = self._plant.network.response(*moved)[buses] if moved.any() else 0 * by_weather_pu
         what_if.corners_pu = old.corners_pu[:, buses] + by_weather_pu + by_others_pu
         what_if.error_pu = _LINEAR_ERROR * abs(by_others_pu) + _WEATHER_ERROR * abs(by_weather_pu)
         if precision == Precision.STRETCH:
