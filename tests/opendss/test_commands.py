@@ -97,7 +97,7 @@ def test_regulators_stay_put_if_the_feeder_turns_controls_off(imported):
     ],
 )
 def test_the_map_is_in_meters(master, places):
-    path = master(LOADS)
+    path = master(LOADS + "new line.stub bus1=end bus2=stub length=30 units=ft")
     (path.parent / "BusCoords.csv").write_text(places)
     buses = import_feeder(path, FleetOrder()).scenario.buses
     spot = dict(zip(buses.name, buses.x_m + 1j * buses.y_m, strict=True))

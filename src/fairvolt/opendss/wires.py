@@ -33,9 +33,10 @@ class Part:
 class Wires:
     def __init__(self, feeder: Feeder) -> None:
         self._feeder = feeder
+        lengths_m = _lengths_m(feeder)
         kinds = ["vsource", *feeder.classes("TPDClass")]
         found = [
-            (part, feeder.siemens(), _grounds(feeder, part), _length_m(feeder, part))
+            (part, feeder.siemens(), _grounds(feeder, part), lengths_m.get(part.name, 0.0))
             for part in feeder.elements(*kinds)
         ]
         names, volts = np.array(feeder.node_names(), object), feeder.volts()
@@ -108,9 +109,11 @@ def _grounds(feeder: Feeder, element: Element) -> Array:
     return (wye | (element.phases == 1)) & ((numbers == 0) | (numbers > 3)).any(axis=1)
 
 
-def _length_m(feeder: Feeder, element: Element) -> float:
-    line = feeder.dss.Lines
-    return line.Length() * _METERS[line.Units()] if element.kind == "line" and not line.IsSwitch() else 0.0
+def _lengths_m(feeder: Feeder) -> dict[str, float]:
+    lines = feeder.dss.Lines
+    return {
+        f"line.{line.Name().lower()}": line.Length() * _METERS[line.Units()] for line in lines if not line.IsSwitch()
+    }
 
 
 def entries(parts: list[tuple[Array, Array]]) -> tuple[Array, Array]:
