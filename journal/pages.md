@@ -60,3 +60,28 @@ alone, ran at the screen's 17 ms from the start, so I did not try WebGL.
 - At tick 0 a device at 1.066 pu was said to be idle because "the voltage has room". No controller has reported by then.
 - During a run, durability read "8 changes by requests that were not logged", because the live audit has no operator's log.
   It now says that requests are judged at the end.
+
+## One instant, one source
+
+The charts' readings came from the audit's series and the map from a frame. A row of the series holds the extremes of a
+whole second, so after a step the envelope read 1.029 to 1.043 beside a map with buses at 1.078.
+
+| option | outcome |
+|---|---|
+| shift the series by a second | right for the envelope, and then 0.9 s early for ratio and charge, which are taken at a second's last tick |
+| take frames at each second's last tick | a light record does not hold those ticks |
+| draw the charts from the frames | they would agree, but lose every peak between frames; a fleet of 114,000 has 20 frames |
+| **lines from the series, readings from the frame** | nothing is lost, and the readings cannot disagree. The frame has to work out each group's ratio from its outputs, with the audit's code |
+
+The exports are made from the frames for the same reason. Links were wrong because they went to "a second after the
+verdict began", rounded down to a frame. Now the report has a frame at each verdict's worst tick, and a bus's name is a link only if some
+frame shows that bus out of band.
+
+## The end of a run
+
+The server stopped as soon as one browser had seen the end, and a hidden tab did not ask at all. A hidden tab's timers run
+as rarely as once a minute, so polling faster would not help. It now waits on the server, a second at a time; a request that waited for
+the end itself would hold one of the browser's six connections for the whole run. No page can be reloaded from a server that has gone. A service
+worker could do it, but it would outlive the run and answer for whatever used that port next. So the launcher prints the verdict and stays while a page is open.
+
+A killed launcher can tell nobody anything. So the page, not the server, turns "kept so far" into "unproven" whenever it has no final audit and no answer.

@@ -5,6 +5,7 @@ import math
 from pathlib import Path
 
 from fairvolt.audit.series import read_series
+from fairvolt.control.rules import DEFAULT_RULE, rule_names
 from fairvolt.launch.compare.central import CENTRAL
 from fairvolt.launch.compare.table import Summaries, Summary, notes, promises_text, shown_columns, table_rows
 from fairvolt.scenario.model import Scenario
@@ -20,7 +21,7 @@ _RULES = {
     "local": "A steep curve with no radio: nothing well inside the band, and all the headroom at its edge.",
     "average": "Radios average the need that their devices see.",
     "ratio": "Radios agree on one share of headroom for each zone, by plain consensus.",
-    "schedule": "fairvolt's own rule: radios agree on the least share of headroom that holds the band.",
+    DEFAULT_RULE: "fairvolt's own rule: radios agree on the least share of headroom that holds the band.",
     CENTRAL: "One controller that knows the present exactly and needs no radio. It gives each zone one share of "
     "headroom, through the same ramp limits and inverters.",
 }
@@ -73,5 +74,7 @@ def write_comparison(scenario: Scenario, out: Path, summaries: Summaries, draft:
 
 def _meaning(summary: Summary) -> str:
     rule, _, options = summary["control"].partition(":")
-    text = _RULES[rule] + f" With {options.replace(':', ', ')}." * bool(options) if rule in _RULES else "Your own rule."
+    text = _RULES.get(rule, "Another of fairvolt's rules." if rule in rule_names() else "Your own rule.")
+    if options and rule in rule_names():
+        text += f" With {options.replace(':', ', ')}."
     return text + _REGULATORS.get(summary["regulators"], "")

@@ -54,7 +54,7 @@ class Column:
 
 COLUMNS = (
     Column("recovery_s", "longest out", "s", ",.1f", "The longest that any bus stayed out of band.", False),
-    Column("out_of_band_bus_s", "out of band", "bus-s", ",.0f", "Time out of band, summed over the buses.", False),
+    Column("out_of_band_bus_s", "out of band", "bus-s", ",.1f", "Time out of band, summed over the buses.", False),
     Column("v_min_pu", "lowest", "pu", ".3f", "The lowest voltage of any bus.", most_is_best=True),
     Column("v_max_pu", "highest", "pu", ".3f", "The highest voltage of any bus."),
     Column(
