@@ -9,7 +9,7 @@ import numpy as np
 
 from fairvolt.audit.series import read_series
 from fairvolt.record.read import Record
-from fairvolt.web.report import _every_ticks, _film
+from fairvolt.web.report import _film
 
 
 def changes(counts):
@@ -31,7 +31,7 @@ WAYS = {
 def main(folder):
     record = Record(folder)
     regions = zip(record.regions(), read_series(folder), strict=True)
-    films = [_film((record.folder, region, series, _every_ticks(record.scenario))) for region, series in regions]
+    films = [_film((record.folder, region, series, np.arange(0, region.ticks, 10)))[0] for region, series in regions]
     sheets = [
         np.hstack([np.stack([frame.counts[name] for frame in film]) for film in films]) for name in films[0][0].counts
     ]

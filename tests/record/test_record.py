@@ -6,6 +6,7 @@ import numpy as np
 import pandas as pd
 import pyarrow.parquet as pq
 import pytest
+from member_feeders import feeder
 from tiny_grids import Driver, tiny
 
 from fairvolt.errors import InputError
@@ -13,9 +14,12 @@ from fairvolt.grid.block import Block
 from fairvolt.record.joined import narrowed
 from fairvolt.record.read import Record
 from fairvolt.record.write import Recorder, append_event, finish_record, keep_summary, start_record
+from fairvolt.scenario.events import with_events
 from fairvolt.scenario.join import Join, with_device
+from fairvolt.scenario.members import with_regulators
 from fairvolt.scenario.regions import split
 from fairvolt.signals import Action
+from fairvolt.simulation.simulate import simulate
 from fairvolt.units import BATTERY
 
 NAMES = ["007", "=1+1", "é, <b>", "NA"]
@@ -214,3 +218,16 @@ def test_a_device_that_joined_is_absent_until_then(tmp_path):
         if (tmp_path / "devices.parquet").is_dir():
             rewrite(tmp_path, lambda frame: frame[::-1])
     assert narrowed(driver.blocks[-1], 1).p_kw.tolist() == [[2]] * 3
+
+
+def test_a_device_that_has_yet_to_join_sees_the_taps_move(tmp_path):
+    pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
+    scenario = with_events(with_regulators(feeder(), "own"), [{"at_s": 0, "kind": "source", "to": 1.09}])
+    simulate(replace(scenario, duration_s=50), tmp_path, "none", jobs=1)
+    ratings = dict.fromkeys(("kva", "kw", "kwh", "soc", "soc_min", "soc_max", "ramp_kw_s", "efficiency"), 1)
+    last = len(scenario.devices) - 1
+    join = Join(last + 1, "new", scenario.buses.name[scenario.devices.bus[last]], BATTERY, ratings, [last], [0])
+    (tmp_path / "joins.jsonl").write_bytes(join.encode() + b"\n")
+    (block,) = read(tmp_path)[0]
+    assert np.ptp(block.switches, axis=0).any()
+    np.testing.assert_allclose(block.v_pu[:, -1], block.v_pu[:, last], atol=1e-4)

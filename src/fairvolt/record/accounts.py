@@ -16,6 +16,10 @@ from fairvolt.units import Array
 _FORMULA = re.compile(r"'*\s*[=+\-@]")
 
 
+def as_text(name: str) -> str:
+    return f"'{name}" if _FORMULA.match(name) else name
+
+
 def write_accounts(folder: Path, regions: Sequence[tuple[Array, Mapping[str, Array]]]) -> None:
     """For each region, its devices' names and their figures by column."""
     with (
@@ -25,7 +29,7 @@ def write_accounts(folder: Path, regions: Sequence[tuple[Array, Mapping[str, Arr
         writer = csv.writer(file, lineterminator="\n")
         writer.writerow(["device", *regions[0][1]])
         for names, columns in regions:
-            texts = [f"'{name}" if _FORMULA.match(name) else name for name in names]
+            texts = [as_text(name) for name in names]
             figures = (
                 np.round(column.astype(float), 6) + 0 if column.dtype.kind == "f" else column
                 for column in columns.values()

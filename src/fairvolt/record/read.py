@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import replace
 from functools import cached_property, partial
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -227,6 +228,11 @@ def _with_late_joiners(blocks: Iterator[Block], region: Scenario) -> Iterator[Bl
         if absent:
             kw, kvar = (np.pad(power, ((0, 0), (0, absent))) for power in (block.p_kw, block.q_kvar))
             _, load, source_pu = zip(*(weather.at(block.first_tick + at) for at in range(len(block))), strict=True)
-            v_pu = network.at_devices(network.voltages(kw, kvar, np.array(load), np.array(source_pu)))
-            block = joined.padded(block, region.devices, v_pu)
+            cases = kw, kvar, np.array(load), np.array(source_pu)
+            switched = np.flatnonzero(np.diff(block.switches, axis=0).any(axis=1)) + 1
+            stretches = []
+            for start, stop in pairwise([0, *switched, len(block)]):
+                network.switches = block.switches[start].copy()
+                stretches.append(network.at_devices(network.voltages(*(case[start:stop] for case in cases))))
+            block = joined.padded(block, region.devices, np.concatenate(stretches))
         yield block
