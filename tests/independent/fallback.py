@@ -4,6 +4,7 @@ import numpy as np
 
 from .fairness import SILENCE_TICKS
 from .recording import before, ticks_since
+from .world import TICK_S
 
 SETTLE_TICKS = 200
 PEAK_TO_PEAK = 0.05
@@ -15,8 +16,9 @@ def judge_fallback(s, ratios, verdicts):
         return
     alone = (s.silent_ticks >= SILENCE_TICKS) & s.running & s.enrolled
     answered = np.maximum(np.arange(len(s.tick))[:, None] - s.command_age_ticks, 0)
-    error_pu = np.take_along_axis(np.where(s.faulty_sensor, s.read_pu, s.v_pu), answered, axis=0) - 1
-    clear = abs(error_pu) > 5 * s.world.settings["inverters"]["noise_pu"]
+    as_read = s.faulty_sensor | (s.world.inverters("poll_s") > TICK_S)
+    error_pu = np.take_along_axis(np.where(as_read, s.read_pu, s.v_pu), answered, axis=0) - 1
+    clear = abs(error_pu) > 5 * s.world.inverters("noise_pu") + s.world.inverters("step_pu")
     for name, command in ("kW", s.cmd_kw), ("kvar", s.cmd_kvar):
         pushes = clear & (np.sign(error_pu) * command > s.rounding_kw)
         retreats = np.sign(error_pu) * (before(command) - command) >= 0.99 * s.step_kw

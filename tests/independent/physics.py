@@ -1,23 +1,9 @@
 """Is the record true to the scenario? Voltages, outputs and charge are worked out again from the commands."""
 
 import numpy as np
-from scipy.signal import lfilter
 
 from .recording import before
 from .world import TICK_S, ticks
-
-
-def lagged(stretch, command):
-    lag_s = stretch.world.settings["inverters"]["lag_s"]
-    kept = np.exp(-TICK_S / lag_s) if lag_s else 0
-    command = np.nan_to_num(command)
-    output = lfilter([1 - kept], [1, -kept], command, axis=0).astype(np.float32)
-    some = np.flatnonzero(~stretch.enrolled.all(axis=0))  # an inverter that is not enrolled stays at 0
-    if len(some):
-        state = 0
-        for row, enrolled in enumerate(stretch.enrolled[:, some]):
-            output[row, some] = state = (kept * state + (1 - kept) * command[row, some]) * enrolled
-    return output
 
 
 def judge_physics(s, verdicts):
@@ -27,7 +13,7 @@ def judge_physics(s, verdicts):
     wrong = ~(error_pu < s.wires.error_pu)
     verdicts.forbid("physics", "voltage follows the wires", s, wrong, s.listed, own=s.device_pu, recorded=s.v_pu)
 
-    kw, kvar = lagged(s, s.cmd_kw), np.clip(lagged(s, s.cmd_kvar), -s.own_kvar[-1], s.own_kvar[+1])
+    kw, kvar = s.lagged_kw, np.clip(s.lagged_kvar, -s.own_kvar[-1], s.own_kvar[+1])
     room_kw = np.sqrt(np.maximum(s.kva**2 - kvar**2, 0))
     kw = np.where(s.solar, np.maximum(np.minimum(s.sun_kw + np.minimum(kw, 0), room_kw), 0), kw)
     off_kw = np.maximum(abs(kw * s.enrolled - s.p_kw), abs(kvar * s.enrolled - s.q_kvar))

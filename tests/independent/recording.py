@@ -8,6 +8,7 @@ import numpy as np
 import pyarrow.feather as feather
 import pyarrow.parquet as parquet
 
+from .inverters import find_beats, lagged
 from .wires import BalancedWires
 from .world import TICK_S, World
 
@@ -89,6 +90,14 @@ class Stretch:
             else np.broadcast_to(most, self.scale.shape)
             for sign, most in limits.items()
         }
+
+    @cached_property
+    def _lagged(self):
+        beat = find_beats(self)
+        return lagged(self, self.cmd_kw, beat), lagged(self, self.cmd_kvar, beat)
+
+    lagged_kw = property(lambda self: self._lagged[0])
+    lagged_kvar = property(lambda self: self._lagged[1])
 
     @cached_property
     def settling_ticks(self):

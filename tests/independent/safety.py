@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from .physics import lagged
 from .recording import before, last_true
+from .world import ticks
 
 LIFE_TICKS = 20
 SOC_ROUNDING = 2e-7
@@ -35,15 +35,15 @@ def judge_ramp(s, verdicts):
     restarted = s.accepted & (s.epoch != before(s.epoch, 0))
     waited = np.where(s.accepted & (previous >= 0), rows - previous, 1)
     row, column = np.nonzero(restarted)
-    age = s.command_age_ticks[row, column].astype(int)
-    for name, command in ("kW", s.cmd_kw), ("kvar", s.cmd_kvar):
+    age = s.command_age_ticks[row, column].astype(int) + ticks(s.world.inverters("poll_s")) - 1
+    for name, command, output in ("kW", s.cmd_kw, s.lagged_kw), ("kvar", s.cmd_kvar, s.lagged_kvar):
         moved = abs(command - before(command))
         allowed = s.step_kw * waited + s.rounding_kw
         verdicts.forbid("safety", "ramp", s, ~(moved <= allowed), ~restarted, **{name: moved}, allowed=allowed)
 
         # The output may be that of the measurement answered, or any since.
-        output, beyond = lagged(s, command), np.zeros(command.shape, np.float32)
-        seen = [output[np.maximum(row - np.minimum(back, age), 0), column] for back in range(1, LIFE_TICKS + 1)]
+        beyond = np.zeros(command.shape, np.float32)
+        seen = [output[np.maximum(row - np.minimum(back, age), 0), column] for back in range(1, age.max(initial=1) + 1)]
         beyond[row, column] = abs(np.array(seen) - command[row, column]).min(axis=0) - s.step_kw[column]
         wrong = ~(beyond <= s.rounding_kw)
         verdicts.forbid("safety", "ramp from the output after a restart", s, wrong, restarted, **{name: beyond})
