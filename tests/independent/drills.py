@@ -8,13 +8,18 @@ import numpy as np
 
 from .cluster import ByHand, Launched, Relayed
 from .damage import DAMAGE
-from .scenarios import Feeder
+from .scenarios import FEEDERS, MEMBERS, Feeder
 from .world import read_table
 
 NOON = {"source_pu": 1.03, "solar": 0.4, "load": 0.25}
 AFTERNOON = {"source_pu": 1.01, "solar": 1.0, "load": 1.3}
 SUN = {"at_s": 4, "kind": "solar", "to": 1.0}
 CLOUD = {"at_s": 2, "kind": "solar", "to": 0.3, "over_s": 40}
+BUSY_REGULATORS = {
+    "hill": ("rega", "regc"),
+    "j1": ("regxfmr_b19010", "subxfmr"),
+    "ieee8500": ("feeder_rega", "vreg3_b"),
+}
 PAIR, LONER = ["F01h0s", "F01h0b"], "F01h1s"
 
 
@@ -69,6 +74,28 @@ def add_tiny_zones(scenario):
     devices.loc[devices.device == LONER, "zone"] = "alone"
     devices.to_csv(scenario / "devices.csv", index=False)
     (scenario / "links.csv").unlink()
+
+
+def member_drills():
+    """Each fault strikes a busy regulator's host just before the weather steps. Kills go on while it taps."""
+    settings, found = {"solar": 0.4, "load": 0.25} | MEMBERS, {}
+    steps = [{"at_s": at_s, "kind": "solar", "to": to} for at_s, to in ((30, 1.0), (80, 0.4), (140, 1.0))]
+    for name in BUSY_REGULATORS.keys() & FEEDERS.keys():
+        first, second = (f"transformer.{regulator}" for regulator in BUSY_REGULATORS[name])
+        kills = [(29.8 + 3 * n, "kill", [first, second][n % 2]) for n in range(10)]
+        found[f"{name}-killed"] = Drill(
+            FEEDERS[name], 4, settings | {"duration_s": 120}, steps[:1], kills, 60, Launched, contested=20
+        )
+        faults = [
+            *pause(29.8, first, 8),
+            (79.5, "cut_off", second),
+            (125, "cut_off"),
+            *outage(139.8, first, 45, "lost"),
+        ]
+        found[f"{name}-lost"] = Drill(
+            FEEDERS[name], 6, settings | {"duration_s": 235}, steps, faults, 185, Relayed, contested=20
+        )
+    return dict(sorted(found.items()))
 
 
 def drills(seed):
@@ -173,4 +200,4 @@ def drills(seed):
             "", 3, NOON | {"duration_s": 170}, [SUN], [(3, "change_all_without_pause")], 138,
             Launched, clients=0, contested=0, steady_between_s=(3, 138),
         ),
-    }  # fmt: skip
+    } | member_drills()  # fmt: skip

@@ -33,7 +33,7 @@ def shocks(v_pu):
 def last_shock_by_zone(world, bus_pu, never):
     """Each device's zone, each bus's, and for each zone and tick the row of its last shock."""
     zone, names = pd.factorize(world.devices.zone)
-    bus_zone = zone[world.nearest_device(np.ones(len(zone), bool))]
+    bus_zone = zone[world.nearest_device(~world.is_kind("switch"))]
     shocked = [shocks(bus_pu[:, (bus_zone == index) & world.customer]) for index in range(len(names))]
     return zone, bus_zone, [last_true(each, never) for each in shocked]
 

@@ -6,6 +6,7 @@ import tempfile
 from contextlib import chdir, suppress
 from functools import cached_property
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 import opendssdirect
@@ -19,6 +20,14 @@ def branches_of(name):
     """The bus and the pairs of nodes that a name in buses.csv stands for; node 0 is the neutral."""
     bus, _, nodes = name.partition(".")
     return bus, [(*map(int, part.split(".")), 0)[:2] for part in nodes.split("+")]
+
+
+class Limits(NamedTuple):
+    lowest: int
+    highest: int
+    step_s: float  # between two steps
+    discharge_s: float
+    own_delay_s: float
 
 
 class Circuit:
@@ -45,6 +54,8 @@ class Circuit:
                 self.run(f'Compile "{Path(folder) / "feeder" / master.name}"')
         self.run("Set Mode=Snapshot MaxIterations=200 MaxControlIter=300 Tolerance=1e-7 ControlMode=Off")
         self.run("Solve")
+        self.controls = {f"regcontrol.{c.Name()}": f"transformer.{c.Transformer()}" for c in self.dss.RegControls}
+        self.controls |= {f"capcontrol.{c.Name()}": f"capacitor.{c.Capacitor()}" for c in self.dss.CapControls}
         for element in self.dss.Circuit.AllElementNames():
             if element.partition(".")[0].lower() in ("pvsystem", "storage", "invcontrol", "capcontrol", "monitor"):
                 self.run(f"Disable {element}")
@@ -118,6 +129,41 @@ class Circuit:
             )
         return found
 
+    def _number(self, element, name):
+        self.run(f"? {element}.{name}")
+        return float(self.dss.Text.Result())
+
+    def limits_of(self, switch):
+        control = next(control for control, name in self.controls.items() if name == switch)
+        if switch in self.tap_changers:
+            half = self._number(switch, "numtaps") // 2
+            return Limits(-half, half, self._number(control, "tapdelay"), 0, self._number(control, "delay"))
+        delay_s = max(self._number(control, "delay"), self._number(control, "delayoff"))
+        return Limits(0, self._number(switch, "numsteps"), 0, self._number(control, "deadtime"), delay_s)
+
+    def position_of(self, switch):
+        if switch in self.tap_changers:
+            winding, middle, step = self.tap_changers[switch]
+            self.dss.Transformers.Name(switch.partition(".")[2])
+            self.dss.Transformers.Wdg(winding)
+            return round((self.dss.Transformers.Tap() - middle) / step)
+        self.dss.Capacitors.Name(switch.partition(".")[2])
+        return sum(self.dss.Capacitors.States()) * (not self.dss.CktElement.IsOpen(1, 0))
+
+    def position_by_own_control(self, switch):
+        """Where this switch goes next if it alone may move."""
+        self.dss.Solution.Solve()
+        for control, name in self.controls.items():
+            self.run(f"{'Enable' if name == switch else 'Disable'} {control}")
+        self.run("Set ControlMode=Static")
+        self.dss.CtrlQueue.ClearQueue()
+        self.dss.Solution.SolveNoControl()
+        self.dss.Solution.SampleControlDevices()
+        self.dss.CtrlQueue.DoAllQueue()
+        self.run("Set ControlMode=Off")
+        del self._set[switch]
+        return self.position_of(switch)
+
     def _changed(self, key, value):
         changed, self._set[key] = self._set.get(key) != value, value
         return changed
@@ -130,9 +176,9 @@ class Circuit:
                 winding, middle, step = self.tap_changers[name]
                 self.run(f"Edit {name} wdg={winding} tap={middle + position * step}")
             else:
+                self.run(f"{'Close' if position else 'Open'} {name} term=1")
                 self.dss.Capacitors.Name(name.partition(".")[2])
                 self.dss.Capacitors.States([int(step < position) for step in range(self.dss.Capacitors.NumSteps())])
-                self.run(f"Close {name} term=1")
 
     def set_weather(self, load, source_pu):
         if self._changed("load", load):
@@ -236,6 +282,16 @@ class FeederWires:
                 moved = [self._put(self.circuit, row, *outputs).solve() - base_pu for outputs in tries]
                 self._probed[place_of[device]] = np.array(moved) / PROBE_KW
         return np.stack([self._probed[place] for place in place_of[members]], axis=1)
+
+    @cached_property
+    def _spare(self):
+        return Circuit(self.s.world)
+
+    def own_wish(self, row, column):
+        """Which way a switch's own control would move it: +1, 0 or -1."""
+        s = self.s
+        circuit = self._put(self._spare, row, s.p_kw[row], s.q_kvar[row])
+        return np.sign(circuit.position_by_own_control(s.world.switch_names[column]) - s.switches[row, column])
 
     @cached_property
     def _ideal(self):

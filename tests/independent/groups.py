@@ -45,12 +45,15 @@ def links_up(world, cuts, sender, hearer):
 
 
 def eras(s):
-    """Any running radio relays, enrolled or not. Links that churn takes down are in no record, and count as up."""
+    """Any running radio relays, enrolled or not, but for a regulator's. Links that churn takes down are in no
+    record, and count as up."""
     world, count = s.world, len(s.world.devices)
     a, b = (world.devices.index.get_indexer(world.links[end]) for end in "ab")
     sender, hearer = np.r_[a, b], np.r_[b, a]
+    relays = ~(world.is_kind("switch")[sender] | world.is_kind("switch")[hearer])
+    sender, hearer = sender[relays], hearer[relays]
     zone = pd.factorize(world.devices.zone)[0]
-    member, cuts = s.running & s.enrolled, world.of_kind("partition", "silence", "heal")
+    member, cuts = s.running & s.enrolled & ~world.is_kind("switch"), world.of_kind("partition", "silence", "heal")
     moments = [ticks(event["at_s"]) for event in cuts]
     changes = (member[1:] != member[:-1]) | (s.running[1:] != s.running[:-1])
     changes = np.r_[True, changes.any(axis=1)] | np.isin(s.tick, moments)

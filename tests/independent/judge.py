@@ -13,6 +13,7 @@ from .ratio import Ratios
 from .recording import read_stretches, region_files
 from .safety import judge_safety
 from .service import judge_driven, judge_messages
+from .switches import judge_switches
 from .verdicts import Verdicts
 from .voltage import judge_voltage
 from .world import World
@@ -36,6 +37,7 @@ def judge_region(stretches, history, verdicts):
         ratios, groups = Ratios(s), eras(s)
         judge_physics(s, verdicts)
         judge_safety(s, verdicts)
+        judge_switches(s, verdicts)
         judge_voltage(s, ratios, groups, history, verdicts)
         judge_fairness(s, ratios, groups, history, verdicts)
         judge_fallback(s, ratios, verdicts)
