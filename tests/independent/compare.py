@@ -6,7 +6,7 @@ from .verdicts import SIX_PROMISES
 
 
 def differences(verdicts, summary):
-    for promise in SIX_PROMISES if summary["record"]["sound"] else []:  # a killed grid leaves all unproven
+    for promise in SIX_PROMISES if not verdicts.sums["grid_restarts"] else []:  # these leave all unproven
         theirs, ours = summary["promises"].get(promise, {"state": "missing", "detail": ""}), verdicts.state(promise)
         if {theirs["state"], ours.lower()} - {"kept", "not exercised"} and theirs["state"] != ours.lower():
             yield f"on {promise}: `fairvolt check` says {theirs['state']}, {theirs['detail']}"

@@ -27,6 +27,7 @@ def judge(record: Path) -> Verdicts:
         judge_region(stretches, history, verdicts)
         devices += len(stretches[0].world.devices)
     verdicts.expect("physics", "every device is in the record", devices == len(world.devices), f"{devices} devices")
+    verdicts.sums["grid_restarts"] += sum(outage["restarts"] for outage in history.grid_outages)
     judge_silent_share(world, verdicts)
     judge_answers(world, history, verdicts)
     return verdicts

@@ -89,6 +89,35 @@ def ring(kvar):
     return kvar * (1 + 0.5 * np.sin(np.arange(len(kvar))))
 
 
+def never_answer_and_go_astray(s, history):
+    request = {"id": "lost", "device": PLAIN, "kind": "capacity", "scale": 0.9}
+    history.calls[PLAIN] = [{"request": request, "code": 0, "answer": {}, "sent_s": 30, "answered_s": np.inf}]
+    put("q_kvar", PLAIN, LATE, 0)(s, history)
+
+
+def restart_and(change):
+    def doctor(s, history):
+        put("epoch", PLAIN, slice(550, None), 2)(s, history)
+        change(s, history)
+
+    return doctor
+
+
+def ring_while_the_load_drifts(s, history):
+    s.world.events.append({"at_s": 0, "kind": "load", "to": 0.26, "over_s": 60})
+    put("q_kvar", SILENCED, LATE, lambda kvar: ring(kvar - 0.5))(s, history)
+
+
+def push_the_wrong_way(s, history):
+    s.cmd_kvar[20:25] = s.q_kvar[20:25] = 0.44 * s.kva[20:25]
+    s.p_kw[20:25] = s.kw[20:25]
+
+
+def spill_the_sun(s, history):
+    s.world.settings["source_pu"] = 0.99
+    s.p_kw[200:] *= np.where(s.solar, 0.9, 1)
+
+
 LATE = slice(550, None)
 DOCTORED = [
     ("safety", "command inside the rating", put("cmd_kvar", PLAIN, 400, -50)),
@@ -106,6 +135,14 @@ DOCTORED = [
     ("fairness", "fair 30 s after a shock", put("q_kvar", PLAIN, 580, lambda kvar: kvar * 0.85)),
     ("fairness", "fair 30 s after a shock", put("p_kw", PLAIN, 580, lambda kw: kw * 0.85)),
     ("fairness", "fair 30 s after a shock", put("p_kw", "F01h5s", 580, lambda kw: kw * 0.9)),
+    ("fairness", "fair 30 s after a shock", never_answer_and_go_astray),
+    ("fairness", "fair 30 s after a shock", restart_and(put("q_kvar", PLAIN, slice(568, 575), 0))),
+    ("fairness", "fair 30 s after a shock", restart_and(put("q_kvar", "F01h5s", 580, 0))),
+    ("harm", "no bus is put out of band", push_the_wrong_way),
+    ("harm", "no sun is spilled in vain", spill_the_sun),
+    ("fallback", "steady after 20 s", ring_while_the_load_drifts),
+    ("operation", "a host that is up drives its devices", put("command_age_ticks", PLAIN, LATE, 100)),
+    ("operation", "no storm of messages", put("messages", PLAIN, slice(400, 410), 4000)),
     ("durability", "acknowledged changes hold", put("scale", CUT, LATE, 1)),
     ("durability", "acknowledged changes hold", put("enrolled", RETIRED, 400, True)),
     ("durability", "acknowledged changes hold", apply_what_was_refused),
@@ -155,6 +192,20 @@ def test_a_spell_that_just_meets_the_deadline_is_no_breach(record, rows):
 )
 def test_a_weaker_rule_is_caught(tmp_path, control, broken):
     assert broken in judge(simulated(tmp_path, "--control", control)).breaches
+
+
+@pytest.mark.parametrize(("solar_kw", "load_kw"), [(30, 20), (18, 14)], ids=["beyond any dispatch", "within reach"])
+def test_a_conflict_that_nobody_works_on_is_no_excuse(tmp_path, solar_kw, load_kw):
+    (tmp_path / "scenario.toml").write_text("duration_s = 40\n")
+    (tmp_path / "buses.csv").write_text(
+        "bus,parent,feeder,kv,r_ohm,x_ohm,x_m,y_m,load_kw,load_kvar\n"
+        f"pole,,,0.24,0,0,0,0,0,0\nsunny,pole,F,0.24,0.25,0.1,9,0,0,0\nmill,pole,F,0.24,0.25,0.1,0,9,{load_kw},0\n"
+    )
+    (tmp_path / "devices.csv").write_text(
+        f"device,bus,kind,kva,kw,ramp_kw_s\nroof,sunny,solar,{solar_kw},{solar_kw},9\nshed,mill,solar,16,0.1,9\n"
+    )
+    fairvolt("simulate", tmp_path, "--out", tmp_path / "record", "--control", "none", check=False)
+    assert ("voltage", "in conflict, as near the band as any dispatch") in judge(tmp_path / "record").breaches
 
 
 def test_the_checker_imports_nothing_from_the_package():
