@@ -37,7 +37,7 @@ class Ratios:
     def _furthest(self, sign):
         """How far toward `sign` the ratio can be, given the kW."""
         s = self.s
-        kw = sign * s.p_kw + s.rounding_kw
+        kw = sign * s.p_kw + 5 * s.rounding_kw  # near its floor, a battery's whole headroom is a few roundings
         headroom = np.where(kw >= 0, self.headroom_kw[sign], self.headroom_kw[-sign])
         reserve = (abs(kw) - headroom) / np.maximum(self.limit_kw - headroom, 1e-12)
         size = np.where(abs(kw) <= headroom, abs(kw) / np.maximum(headroom, 1e-12), np.minimum(1 + reserve, 2))

@@ -49,7 +49,8 @@ def had_their_time(s, eras, history):
     for earlier, era in pairwise(eras):
         for members in era.groups():
             old = earlier.label[members]
-            joins[era.start, members] = (old >= 0) & (old != np.bincount(old + 1).argmax() - 1)
+            stays = 2 * np.bincount(old + 1)[old + 1] > len(members)
+            joins[era.start, members] = (old >= 0) & ~stays
     return (ticks_since(fresh, never=-(10**6)) > excuse_ticks(s)) & (
         ticks_since(joins, never=-(10**6)) > DEADLINE_TICKS
     )
