@@ -30,7 +30,9 @@ class Accounts:
         sums["kvarh"] += abs(block.q_kvar).sum(axis=0) * _TICK_H
         sums["battery_kwh"] += abs(block.p_kw).sum(axis=0) * plant.is_battery * _TICK_H
         if block.v_pu.min(initial=1) < plant.low_pu or block.v_pu.max(initial=1) > plant.high_pu:
-            sums["out_of_band_s"] += np.count_nonzero(plant.side_of(block.v_pu), axis=0) * TICK_S
+            sums["out_of_band_s"] += (
+                np.count_nonzero(plant.side_of(block.v_pu) * plant.connected(block.enrolled), axis=0) * TICK_S
+            )
         if not plant.obeys.all():
             sums["driven_in_vain_s"] += np.count_nonzero(block.cmd_kvar, axis=0) * ~plant.obeys * TICK_S
 

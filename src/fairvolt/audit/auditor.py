@@ -1,5 +1,6 @@
 """Judges one region's record as it streams by, from the record and the scenario alone."""
 
+from collections.abc import Sequence
 from copy import deepcopy
 from dataclasses import replace
 from itertools import groupby
@@ -16,7 +17,9 @@ from fairvolt.audit.fallback import Fallback
 from fairvolt.audit.findings import PROMISES, Findings, Now
 from fairvolt.audit.groups import Grouping
 from fairvolt.audit.harm import Harm
+from fairvolt.audit.hearing import HostLink, Talk
 from fairvolt.audit.loading import Loading
+from fairvolt.audit.mesh import Mesh
 from fairvolt.audit.plant import Plant
 from fairvolt.audit.prospects import Prospects
 from fairvolt.audit.ratios import LATE_TICKS, nearest_zero
@@ -42,10 +45,11 @@ _LARGEST = 1e9
 class Auditor:
     """`hosts` has each device's host. Without it, the loss of a whole host is not known to need new epochs."""
 
-    def __init__(self, region: Scenario, hosts: Array | None = None) -> None:
+    def __init__(self, region: Scenario, hosts: Array | None = None, host_links: Sequence[HostLink] = ()) -> None:
         self._plant = plant = Plant(region)
         self._record = Tally()
-        self._weather, self._roster, self._grouping = Weather(region), Roster(region), Grouping(region)
+        self._weather, self._roster, self._talk = Weather(region), Roster(region), Talk(region)
+        self._grouping = Grouping(region, Mesh(region, hosts, host_links))
         self._wires, self._shocks = Wires(plant, self._record), Shocks(plant)
         prospects = Prospects(plant)
         self._safety, self._voltage = Safety(plant), Voltage(plant, self._grouping, self._shocks, prospects)
@@ -140,8 +144,10 @@ class Auditor:
         earlier = self._earlier if self._earlier is not None else self._before_the_first(block)
         groups, standing = setting
         voltages = self._wires.solve(block, earlier, skies)
-        delayed = self._delays.feed(block)
-        self._last = stretch = Stretch(self._plant, block, earlier, groups, standing, skies, voltages, delayed)
+        delayed, talked_to = self._delays.feed(block), self._talk.feed(block)
+        self._last = stretch = Stretch(
+            self._plant, block, earlier, groups, standing, skies, voltages, delayed, talked_to
+        )
         self._switching.feed(block, earlier)
         self._loading.feed(stretch)
         self._accounts.feed(stretch)

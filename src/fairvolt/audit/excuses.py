@@ -40,7 +40,8 @@ class Excuses:
 
     def feed(self, stretch: Stretch, span: Span, doubted: Array) -> Excused | None:
         groups, scale, standing = stretch.groups, stretch.block.scale, stretch.standing
-        cause = stretch.silent | (scale != stretch.before("scale")) | standing.faulty | doubted | ~stretch.able
+        silent = stretch.silent & stretch.talked_to
+        cause = silent | (scale != stretch.before("scale")) | standing.faulty | doubted | ~stretch.able
         excuse_ticks = self._plant.excuse_ticks(scale[-1])
         asked = self._requests.pending(standing) & (self._requests.used_ticks < excuse_ticks)
         # A restarted device joins with its first command, but its excuse runs from its start.
@@ -63,7 +64,7 @@ class Excuses:
 
         excuse_ticks, used_ticks = excuse_ticks[rows], self._requests.used_ticks[rows]
         until, last_away, by_silence = self._until[rows], self._last_away[rows], self._by_silence[rows]
-        cause, silent, stay_ticks = cause[:, rows], stretch.silent[:, rows], self._stay_ticks[rows]
+        cause, silent, stay_ticks = cause[:, rows], silent[:, rows], self._stay_ticks[rows]
         excused, for_silence = np.zeros((2, len(stretch), len(rows)), bool)
         for at, tick in enumerate(stretch.ticks):
             until = np.where(cause[at], tick + excuse_ticks, np.where(tick - last_away > stay_ticks, -1, until))

@@ -99,8 +99,8 @@ class Groups(Partition):
 
 
 class Grouping:
-    def __init__(self, scenario: Scenario) -> None:
-        self._scenario, self.mesh = scenario, Mesh(scenario)
+    def __init__(self, scenario: Scenario, mesh: Mesh | None = None) -> None:
+        self._scenario, self.mesh = scenario, mesh or Mesh(scenario)
         self._nearest: tuple[Array, Array] | None = None
         self.current = self._groups(-1, np.full(len(scenario.devices), -1))
         self._recent = deque([self.current])

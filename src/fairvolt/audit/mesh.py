@@ -1,5 +1,6 @@
 """The radio mesh as each zone's frames see it: who can reach whom, and how soon."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property
 
@@ -8,6 +9,7 @@ from scipy.sparse import csr_array
 from scipy.sparse.csgraph import connected_components, dijkstra
 
 from fairvolt import chance
+from fairvolt.audit.hearing import HostCuts, HostLink
 from fairvolt.radio.links import LinkStates, radio_event, radio_events
 from fairvolt.scenario.links import relay_lanes
 from fairvolt.scenario.model import RADIO_KINDS, Event, Scenario
@@ -52,13 +54,15 @@ class Flood:
 class Mesh:
     """A node is one radio's part in one zone: first each device in its own, then one for each zone that it relays."""
 
-    def __init__(self, scenario: Scenario) -> None:
+    def __init__(self, scenario: Scenario, hosts: Array | None = None, host_links: Sequence[HostLink] = ()) -> None:
         self._scenario = scenario
         devices, (relay_row, relay_zone) = scenario.devices, relay_lanes(scenario)
         self._row = np.r_[np.arange(len(devices)), relay_row].astype(np.intp)
         zone = np.r_[devices.zone, relay_zone].astype(np.int64)
         a, b = np.concatenate([scenario.links, scenario.links[:, ::-1]]).astype(np.intp).reshape(-1, 2).T
         self._states = LinkStates(devices.id[a], devices.id[b], scenario.radio, radio_events(scenario), scenario.seed)
+        hosts = np.full(len(devices), -1) if hosts is None else hosts
+        self._host_cuts = HostCuts(hosts[a], hosts[b], host_links)
 
         # Every link, once for each zone that both of its ends carry.
         key = self._row * len(scenario.zones) + zone
@@ -85,7 +89,8 @@ class Mesh:
 
     def components(self, tick: int, present: Array) -> Array | None:
         """A label for each device, equal where they reach each other both ways. None if nothing has changed."""
-        up, same_radios = self._states.up(tick), np.array_equal(present, self._present)
+        up = self._host_cuts.left_of(self._states.up(tick), tick)
+        same_radios = np.array_equal(present, self._present)
         if same_radios and up is self._up:
             return None
         if not same_radios:
@@ -102,7 +107,7 @@ class Mesh:
 
     @property
     def every_link_up(self) -> bool:
-        return self._states.all_up
+        return self._states.all_up and not self._host_cuts.any
 
     def flood(self) -> Flood:
         """A flood within each component, as the links stand."""

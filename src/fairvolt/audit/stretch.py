@@ -48,6 +48,7 @@ class Stretch:
     skies: list[Sky]
     voltages: Voltages
     delayed: Delayed | None
+    talked_to: Array  # for each device: a neighbor has lately sent a frame
 
     def __len__(self) -> int:
         return len(self.block)

@@ -94,7 +94,7 @@ class Judge:
         silent_ticks = stretch.block.silent_ticks.max(axis=0)
         self._excuse_ticks = excuse_ticks = self._plant.excuse_ticks(stretch.block.scale[-1])
         lapse = (silent_ticks >= SILENT_TICKS) & (silent_ticks <= min(_LONGEST_LAPSE_TICKS, stretch.first_tick - 3))
-        astray = standing.faulty | (lapse & (groups.spread(groups.size, 0) > 1))
+        astray = standing.faulty | (lapse & stretch.talked_to & (groups.spread(groups.size, 0) > 1))
         rerated = stretch.changed("scale")
         # A stretch is up to a second, and the cause may have ended at its start.
         back_by = stretch.first_tick + excuse_ticks

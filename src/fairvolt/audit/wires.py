@@ -80,6 +80,8 @@ class Wires:
     def _with_recorded(self, block: Block, solved: Array) -> Array:
         seen = self._network.at_devices(solved)
         differs = ~(abs(block.v_pu - seen) <= self._agreement_pu)
+        # A device that is absent measures nothing, and its rows may have been filled in.
+        differs &= self._plant.connected(block.enrolled)
         if not differs.any():
             return solved
         self._record.flag(

@@ -1,0 +1,84 @@
+"""What was really heard: cuts between hosts, and whether anybody talked to a silent device."""
+
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+from scipy.sparse import csr_array
+
+from fairvolt.errors import InputError
+from fairvolt.grid.block import Block
+from fairvolt.scenario.model import Scenario
+from fairvolt.units import TICKS_PER_S, Array
+
+FORMAT = 1
+
+_STOPPED_TALKING_TICKS = 10 * TICKS_PER_S
+
+
+class HostLink(NamedTuple):
+    """From this tick on, one host does or does not hear another."""
+
+    tick: int
+    up: bool
+    sender: int
+    receiver: int
+
+
+def host_links(lines: Iterable[Mapping[str, Any]]) -> list[HostLink]:
+    """The changes that the lines of hearing.jsonl tell of, in order of time."""
+    changes: list[HostLink] = []
+    unheard: dict[int, set[int]] = {}
+    healed: dict[tuple[int, int], int] = {}
+    for number, line in enumerate(lines, 1):
+        where = f"hearing.jsonl, line {number}"
+        if line.get("format") != FORMAT:
+            raise InputError(f"{where}: has format {line.get('format')!r}, and this fairvolt reads only {FORMAT}")
+        try:
+            host, tick = int(line["host"]), round(line["t_s"] * TICKS_PER_S)
+            since = {int(peer): round(t_s * TICKS_PER_S) for peer, t_s in line["unheard_since_s"].items()}
+        except (KeyError, TypeError, ValueError, OverflowError, AttributeError) as error:
+            raise InputError(f"{where}: needs a host, a t_s and an unheard_since_s of hosts and times") from error
+        before = unheard.get(host, set())
+        changes += [HostLink(tick, True, peer, host) for peer in before - since.keys()]
+        changes += [HostLink(max(since[p], healed.get((host, p), 0)), False, p, host) for p in since.keys() - before]
+        healed |= {(host, peer): tick + 1 for peer in before - since.keys()}
+        unheard[host] = set(since)
+    return sorted(changes)
+
+
+class HostCuts:
+    """Which of these directed links cross between two hosts that are cut apart. Ticks must rise."""
+
+    def __init__(self, sender_host: Array, receiver_host: Array, changes: Sequence[HostLink]) -> None:
+        self._sender, self._receiver = sender_host, receiver_host
+        pairs = set(zip(sender_host.tolist(), receiver_host.tolist(), strict=True)) if changes else set()
+        self._coming = [change for change in changes if (change.sender, change.receiver) in pairs][::-1]
+        self._cut = np.zeros(len(sender_host), bool)
+        self._given = self._left = self._cut
+        self.any = False
+
+    def left_of(self, up: Array, tick: int) -> Array:
+        """Those of the links that are `up` and not cut. The same array comes back until one changes."""
+        changed = False
+        while self._coming and self._coming[-1].tick <= tick:
+            change, changed = self._coming.pop(), True
+            self._cut[(self._sender == change.sender) & (self._receiver == change.receiver)] = not change.up
+        if changed or up is not self._given:
+            self.any = bool(self._cut.any())
+            self._given, self._left = up, up & ~self._cut if self.any else up
+        return self._left
+
+
+class Talk:
+    """Silence excuses a device whose neighbors' frames were lost, and not a rule that has stopped sending any."""
+
+    def __init__(self, scenario: Scenario) -> None:
+        count, (a, b) = len(scenario.devices), scenario.links.T
+        self._neighbors = csr_array((np.ones(2 * len(a), np.float32), (np.r_[a, b], np.r_[b, a])), shape=(count, count))
+        self._last_sent = np.zeros(count, np.int64)
+
+    def feed(self, block: Block) -> Array:
+        """For each device, whether any of its neighbors has sent a frame in the last 10 s."""
+        self._last_sent[block.transmissions.any(axis=0)] = block.first_tick
+        return self._neighbors @ (block.first_tick - self._last_sent <= _STOPPED_TALKING_TICKS).astype(np.float32) > 0
