@@ -20,6 +20,7 @@ COMMANDS = {
     "check": "audit a finished run",
     "report": "write a run's report as one HTML file",
     "compare": "compare the control rules on one scenario",
+    "hosting": "find how much solar a feeder takes under each rule",
     "new": "write a small scenario to edit",
     "validate": "list a scenario's problems, and what cannot work in it",
     "import": "make a scenario from an OpenDSS feeder",

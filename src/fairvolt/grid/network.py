@@ -2,8 +2,13 @@
 
 from typing import NamedTuple, Protocol
 
+from fairvolt.errors import InputError
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import Array
+
+
+class NoPowerFlow(InputError):
+    """The feeder's voltage collapses at this load and output."""
 
 
 class Rest(NamedTuple):

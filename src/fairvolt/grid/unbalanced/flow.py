@@ -9,6 +9,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from fairvolt.errors import InputError
+from fairvolt.grid.network import NoPowerFlow
 from fairvolt.grid.unbalanced.block_lu import Factors
 from fairvolt.grid.unbalanced.equations import Equations, Rows
 from fairvolt.units import Array
@@ -120,7 +121,7 @@ class Flow:
             across = self._equations.across(step)
             share = share / 2 if np.vdot(across, last).real < 0 else min(1.2 * share, 1)
             v, last = v - min(share, LONGEST_STEP_PU / size_pu) * step, across
-        raise InputError("the feeder's power flow has no solution at this load and output: its voltage collapses")
+        raise NoPowerFlow("the feeder's power flow has no solution at this load and output: its voltage collapses")
 
     def _step(self, factors: Factors, v: Array, case: Case) -> tuple[Array, float]:
         """What to take from the nodes' voltages, and its size."""

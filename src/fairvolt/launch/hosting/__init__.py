@@ -1,0 +1,1 @@
+"""Hosting capacity: the most solar that a feeder takes under each rule."""

@@ -1,0 +1,52 @@
+"""An answer's worst instants, solved again in OpenDSS from the feeder's own files."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+
+from fairvolt.audit.plant import Plant
+from fairvolt.errors import InputError
+from fairvolt.launch.hosting.trial import Instant, Trial
+from fairvolt.opendss.engine import NoSolution
+from fairvolt.opendss.twin import Twin
+from fairvolt.scenario.model import Scenario
+
+AGREEMENT_PU, LOADING_AGREEMENT = 0.005, 0.02
+
+
+@dataclass(frozen=True)
+class Confirmation:
+    error_pu: float = np.nan  # at the worst customer
+    loading_error: float = 0.0  # of the most loaded element, as a share of its loading
+    why_not: str = ""
+
+    @property
+    def disagrees(self) -> bool:
+        return self.error_pu > AGREEMENT_PU or self.loading_error > LOADING_AGREEMENT
+
+
+def confirm(scenario: Scenario, trial: Trial, master: Path | None) -> Confirmation:
+    """`scenario` has the trial's fleet."""
+    assert trial.worst_voltage is not None
+    plant = Plant(scenario)
+    try:
+        twin = Twin(scenario, master)
+        error_pu = _solve(plant, twin, trial.worst_voltage)
+        if trial.worst_loading is None or trial.loads is None:
+            return Confirmation(error_pu)
+        error_pu = max(error_pu, _solve(plant, twin, trial.worst_loading))
+    except NoSolution:
+        return Confirmation(why_not="OpenDSS finds no solution")
+    except InputError as error:
+        return Confirmation(why_not=str(error))
+    elements, worst = twin.feeder.dss.PDElements, trial.loads.peak.argmax()
+    theirs = elements.AllPctNorm()[[name.lower() for name in elements.AllNames()].index(trial.loads.name[worst])] / 100
+    return Confirmation(error_pu, float(abs(theirs - trial.loads.peak[worst]) / max(theirs, 0.01)))
+
+
+def _solve(plant: Plant, twin: Twin, instant: Instant) -> float:
+    point = instant.point
+    ours = plant.voltages(point)
+    twin.voltages(point.kw, point.kvar, point.load, point.source_pu, point.switches, instant.sun)
+    return float(abs(twin.solution_near(ours) - ours)[plant.scenario.buses.watched].max())
