@@ -72,3 +72,10 @@ def test_a_value_whose_device_has_gone_lapses():
     assert is_known(held.value_pu).all()
     exchange(held, [NOTHING_PU], 101)
     assert not is_known(held.value_pu).any()
+
+
+def test_a_value_that_falls_as_slowly_as_entries_decay_never_lapses():
+    held = envelope(3)
+    for second in range(220):
+        exchange(held, [-0.2, -0.2, -0.06 - 1.4e-4 * second], 1)
+        assert (held.value_pu[0] > -0.1).all()

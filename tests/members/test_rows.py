@@ -7,6 +7,7 @@ import pytest
 from member_feeders import bank, feeder, ganged, open_delta, single_phase
 
 from fairvolt.commissioning.commission import commission
+from fairvolt.commissioning.sections import guardians
 from fairvolt.errors import InputError
 from fairvolt.scenario.embedded import embedded_scenario
 from fairvolt.scenario.events import with_events
@@ -103,3 +104,10 @@ def test_the_inverters_commissioning_does_not_see_the_switches():
     for name in ("hops", "thinness", "beacon", "allowance_pu"):
         assert np.array_equal(member.settings[name][:count], own.settings[name])
     assert member.relays.size == own.relays.size == 0
+
+
+def test_no_device_answers_for_a_bus_beyond_a_member_regulator():
+    scenario = feeder(((single_phase, "reg", 4),))
+    pole = np.array([int(name[1]) + name.startswith("r") for name in scenario.buses.name])
+    upstream = pole[scenario.devices.bus] <= 4
+    assert np.array_equal(guardians(scenario, upstream) >= 0, pole <= 4)

@@ -99,11 +99,24 @@ def test_one_bad_sensor_does_not_block_a_tap():
     assert_holds(feeder(), run(feeder(), 70, [liar, SAG], "none"))
 
 
-def test_a_regulator_whose_customers_nobody_measures_keeps_its_own_control():
-    own = with_regulators(feeder(((ganged, "reg", 4),)), "own")
+def without_devices_beyond_the_regulator(extra=""):
+    own = with_regulators(feeder(((ganged, "reg", 4),), extra), "own")
     upstream = np.flatnonzero([int(name[1]) <= 4 for name in own.buses.name[own.devices.bus]])
     devices = replace(take(own.devices, upstream), id=np.arange(len(upstream), dtype=np.uint32))
-    own = replace(own, devices=devices, links=np.searchsorted(upstream, own.links[np.isin(own.links, upstream).all(1)]))
+    links = np.searchsorted(upstream, own.links[np.isin(own.links, upstream).all(axis=1)])
+    return replace(own, devices=devices, links=links)
+
+
+def test_a_regulator_with_no_device_in_its_section_goes_by_its_own_terminals():
+    member = with_regulators(without_devices_beyond_the_regulator("edit regcontrol.reg vreg=127.5"), "member")
+    weather = [{**SAG, "to": 1.03, "over_s": 20}, {"at_s": 40, "kind": "source", "to": 0.98, "over_s": 10}]
+    found = run(member, 70, weather, "none")
+    assert found.summary["out_of_band_bus_s"] == 0
+    assert 2 <= found.summary["tap_operations"] <= 6
+
+
+def test_it_keeps_its_own_control_if_no_one_voltage_would_suit_that_section():
+    own = without_devices_beyond_the_regulator("edit line.s5 length=40")
     sag = [{**SAG, "to": 0.97, "over_s": 0}]
     found, expected = run(with_regulators(own, "member"), 30, sag, "none"), run(own, 30, sag, "none")
     assert len(expected.step_times_s()) > 2

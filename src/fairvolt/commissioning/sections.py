@@ -5,23 +5,33 @@ from scipy import sparse
 from scipy.sparse.csgraph import connected_components, dijkstra
 
 from fairvolt.control.switches.settings import NO_SECTION, SECTION_LANE, switching_type
+from fairvolt.grid.distance import nearest_by
 from fairvolt.grid.network import Network
 from fairvolt.grid.unbalanced.network import UnbalancedNetwork
 from fairvolt.grid.unbalanced.sections import Sections, tap_margin_pu
 from fairvolt.grid.unbalanced.switches import step_wait_ticks
 from fairvolt.scenario.links import graph
-from fairvolt.scenario.members import switch_rows
+from fairvolt.scenario.members import load_side_buses, switch_rows
 from fairvolt.scenario.model import Scenario
-from fairvolt.units import KVAR_SHARE, SOLAR, SWITCH, Array
+from fairvolt.units import KVAR_SHARE, SWITCH, Array
 
 _FELT_PU = 0.002  # a switch minds every section that it moves this far
 _FOLLOWS_PU = 0.0025
 _THROUGH_SWITCH_HOPS = 3  # so that a way does not lead through another switch's radio if there is a choice
 _HOP_S = 0.2
 _START_S = 2.0
+_WIDEST_UNMETERED_PU = 0.075  # beyond it, no one voltage at the regulator suits every load and sun
 _LEAST_ALLOWANCE_PU = 0.004
-# Sun, load and share of the vars in the states that set how far neighbors' voltages can differ.
+# Sun, load and share of the vars in the states that set how far nearby voltages can differ.
 _STATES = ((1, 0.1, 0), (1, 0.1, -1), (0, 1, 0), (0, 1, 1), (1, 1, 0))
+
+
+def guardians(scenario: Scenario, present: Array) -> Array:
+    """For each bus, the nearest present device with no member regulator between them, whose taps it could not see."""
+    length = np.hypot(scenario.buses.r_ohm, scenario.buses.x_ohm)
+    if scenario.circuit is not None and len(switch_rows(scenario)):
+        length[load_side_buses(scenario.buses, scenario.circuit).any(axis=0)] = np.inf
+    return nearest_by(scenario, present, length)
 
 
 def commission_sections(scenario: Scenario, network: Network) -> Array | None:
@@ -30,12 +40,26 @@ def commission_sections(scenario: Scenario, network: Network) -> Array | None:
     if not len(rows) or not isinstance(network, UnbalancedNetwork) or network.sections is None:
         return None
     devices, found, circuit = scenario.devices, network.sections, network.circuit
+    states_pu, customers = _states_pu(scenario, network), found.nearest & scenario.buses.watched
     section, served = _sections_of_devices(scenario, network, found)
-    lanes = np.zeros((len(devices), len(served)), SECTION_LANE)
-    lanes["inside"] = section[:, None] == np.arange(len(served))
-    lanes[rows] = _switch_lanes(network, found, rows, lanes["inside"], served)
+    at_devices_pu = network.at_devices(found.step_pu.astype(float))
+    sections = [
+        _switch_lanes(found, at_devices_pu[:, section == number], at_devices_pu[:, rows], nearest)
+        for number, nearest in enumerate(served)
+    ]
+    for switch in np.flatnonzero(customers.any(axis=1) & ~served.any(axis=0)):
+        nearest = found.nearest[:, customers[switch]].sum(axis=1) > 0
+        lane = _switch_lanes(found, found.step_pu[:, customers[switch]], at_devices_pu[:, rows], nearest)
+        boost_pu = network.switches[switch] * (lane["step_pu"][switch].mean() - at_devices_pu[switch, rows[switch]])
+        rise_pu = states_pu[:, customers[switch]] - network.at_devices(states_pu)[:, rows[[switch]]] - boost_pu
+        if nearest.sum() == 1 and lane["follows_terminal"][switch] and np.ptp(rise_pu) < _WIDEST_UNMETERED_PU:
+            lane["offset_pu"][switch], section[rows[switch]] = (-rise_pu.min(), rise_pu.max()), len(sections)
+            sections.append(lane)
+    lanes = np.zeros((len(devices), len(sections)), SECTION_LANE)
+    lanes[rows] = np.array(sections, SECTION_LANE).reshape(-1, len(rows)).T
+    lanes["inside"] = section[:, None] == np.arange(len(sections))
     carried, hops = _carriers(scenario, lanes)
-    lanes["section"] = np.where(carried, np.arange(len(served)), NO_SECTION)
+    lanes["section"] = np.where(carried, np.arange(len(sections)), NO_SECTION)
     lanes["crossing_s"] = _START_S + hops * _HOP_S
     mesh = graph(scenario.links, len(devices))
     for number, carriers in enumerate(map(np.flatnonzero, carried.T)):
@@ -44,14 +68,14 @@ def commission_sections(scenario: Scenario, network: Network) -> Array | None:
     width = max(int(carried.sum(axis=1).max()), 1)
     table = np.zeros(len(devices), switching_type(width))
     table["lanes"]["section"] = NO_SECTION
-    table["lanes"][:, : len(served)] = np.take_along_axis(lanes, np.argsort(~carried, kind="stable"), 1)[:, :width]
-    table["allowance_pu"] = _allowance_pu(scenario, network, section)
+    table["lanes"][:, : len(sections)] = np.take_along_axis(lanes, np.argsort(~carried, kind="stable"), 1)[:, :width]
+    table["allowance_pu"] = _allowance_pu(scenario, network.at_devices(states_pu), section)
     table["poll_s"] = scenario.inverters.poll_s
     capacitors = rows[circuit.capacitors["switch"]]
     table["is_capacitor"][capacitors] = True
     table["turn"][capacitors] = np.column_stack([np.arange(len(capacitors)), np.full(len(capacitors), len(capacitors))])
-    has_customers = (found.nearest & scenario.buses.watched).any(axis=1)
-    table["takes_lease"][rows] = np.where(has_customers, served.any(axis=0), lanes["heeded"][rows].any(axis=1))
+    serves, heeds = (lanes[role][rows].any(axis=1) for role in ("served", "heeded"))
+    table["takes_lease"][rows] = np.where(customers.any(axis=1), serves, heeds)
     table["range"][rows], table["wait_ticks"][rows] = circuit.switch_range, step_wait_ticks(circuit).T
     table["terminal_step_pu"][rows] = found.step_pu[np.arange(len(rows)), devices.bus[rows]]
     table["patience_s"] = scenario.regulators.patience_s
@@ -70,21 +94,16 @@ def _sections_of_devices(scenario: Scenario, network: Network, found: Sections) 
     return section, kinds[:, 1:].astype(bool)
 
 
-def _switch_lanes(network: Network, found: Sections, rows: Array, inside: Array, served: Array) -> Array:
-    """(switches, sections)"""
-    step_pu = network.at_devices(found.step_pu.astype(float))
-    lanes = np.zeros((len(rows), len(served)), SECTION_LANE)
-    is_regulator = found.feeds.sum(axis=1) > 0
-    for number, members in enumerate(inside.T):
-        lane, felt_pu, nearest = lanes[:, number], step_pu[:, members], served[number]
-        lane["step_pu"] = np.column_stack([felt_pu.min(axis=1), felt_pu.max(axis=1)])
-        lane["served"] = nearest
-        lane["heeded"] = nearest | (abs(felt_pu).max(axis=1) > _FELT_PU)
-        lane["shared_step_pu"] = abs(felt_pu[nearest]).sum(axis=0).max()
-        apart_pu = abs(step_pu[:, rows] - felt_pu.mean(axis=1)[:, None]) * is_regulator[:, None]
-        np.fill_diagonal(apart_pu, 0)
-        lane["follows_terminal"] = nearest & (apart_pu.max(axis=0) < _FOLLOWS_PU)
-    return lanes
+def _switch_lanes(found: Sections, felt_pu: Array, at_terminals_pu: Array, nearest: Array) -> Array:
+    """Each switch's lane for one section. The first two arrays have a row for each switch: what its step does there."""
+    lane = np.zeros(len(nearest), SECTION_LANE)
+    lane["step_pu"] = np.column_stack([felt_pu.min(axis=1), felt_pu.max(axis=1)])
+    lane["served"], lane["heeded"] = nearest, nearest | (abs(felt_pu).max(axis=1) > _FELT_PU)
+    lane["shared_step_pu"] = abs(felt_pu[nearest]).sum(axis=0).max()
+    apart_pu = abs(at_terminals_pu - felt_pu.mean(axis=1)[:, None]) * (found.feeds.sum(axis=1) > 0)[:, None]
+    np.fill_diagonal(apart_pu, 0)
+    lane["follows_terminal"] = nearest & (apart_pu.max(axis=0) < _FOLLOWS_PU)
+    return lane
 
 
 def _carriers(scenario: Scenario, lanes: Array) -> tuple[Array, Array]:
@@ -112,14 +131,14 @@ def _carriers(scenario: Scenario, lanes: Array) -> tuple[Array, Array]:
         for ends in (members[piece == label] for label in range(count)):
             carried[:, number] |= _between(mesh, from_switch[first], ends, spare_hops=1)
         for row in others:
-            ends = np.flatnonzero(carried[:, number] & (devices.kind != SWITCH))
+            ends = np.flatnonzero(carried[:, number] & (lane["inside"] | (devices.kind != SWITCH)))
             carried[:, number] |= _between(mesh, from_switch[row], ends, spare_hops=int(lane["served"][row]))
         distance = from_switch[first][members]
         hops[number] = distance[np.isfinite(distance)].max(initial=0)
         for row in heeding:
             if lane["served"][row] or not lanes["served"][row].any():  # they keep it company
                 near = mesh[[row]].indices
-                carried[near[devices.zone[near] == devices.zone[members[0]]], number] = True
+                carried[near[(devices.zone[near] == devices.zone[members[0]]) | (members[0] == row)], number] = True
     return carried, hops
 
 
@@ -140,21 +159,26 @@ def _repeats(mesh: sparse.csr_array) -> Array:
     return repeats
 
 
-def _allowance_pu(scenario: Scenario, network: Network, section: Array) -> Array:
+def _allowance_pu(scenario: Scenario, read_pu: Array, section: Array) -> Array:
     """Half as much again as the feeder's model ever puts a device beyond the second-nearest reading in its range."""
-    devices, every_bus = scenario.devices, np.ones(len(scenario.buses))
+    devices = scenario.devices
     links = scenario.links[section[scenario.links[:, 0]] == section[scenario.links[:, 1]]]
     row, other = np.concatenate([links, links[:, ::-1]]).T
     count = np.bincount(row, minlength=len(devices))
     second = (np.cumsum(count) - count + np.minimum(count, 2) - 1)[count > 0]
-    none, beyond_pu = np.zeros(len(devices)), np.zeros(len(second))
-    source_pu = scenario.source_pu * every_bus
-    loaded, unloaded = (network.at_devices(network.voltages(none, none, x * every_bus, source_pu)) for x in (1, 0))
-    for sun, load, share in _STATES:
-        lift_pu = network.response(sun * devices.kw * (devices.kind == SOLAR), share * KVAR_SHARE * devices.kva)
-        v_pu = unloaded + max(scenario.load, 1) * load * (loaded - unloaded) + network.at_devices(lift_pu)
+    beyond_pu = np.zeros(len(second))
+    for v_pu in read_pu:
         for gap_pu in (v_pu[row] - v_pu[other], v_pu[other] - v_pu[row]):
             beyond_pu = np.maximum(beyond_pu, gap_pu[np.lexsort((gap_pu, row))][second])
     allowance_pu = np.ones(len(devices))  # nobody could bear it out
     allowance_pu[count > 0] = 1.5 * beyond_pu + _LEAST_ALLOWANCE_PU + scenario.inverters.step_pu
     return allowance_pu
+
+
+def _states_pu(scenario: Scenario, network: Network) -> Array:
+    """(states, buses): the voltages in `_STATES`, with the switches where they start."""
+    devices, every_bus, none = scenario.devices, np.ones(len(scenario.buses)), np.zeros(len(scenario.devices))
+    loaded, unloaded = (network.voltages(none, none, x * every_bus, scenario.source_pu * every_bus) for x in (1, 0))
+    sun, load, share = np.array(_STATES).T[..., None]
+    lift_pu = network.response(sun * devices.sun_kw(1.0), share * KVAR_SHARE * devices.kva)
+    return unloaded + max(scenario.load, 1) * load * (loaded - unloaded) + lift_pu

@@ -84,8 +84,14 @@ def switch_rows(scenario: Scenario) -> Array:
 
 def source_side_buses(buses: Buses, circuit: Mapping[str, Array]) -> Array:
     """For each switch, its first bus that is not fed through it."""
+    return (_buses_on_switches(buses, circuit) & ~load_side_buses(buses, circuit)).argmax(axis=1)
+
+
+def load_side_buses(buses: Buses, circuit: Mapping[str, Array]) -> Array:
+    """(switches, buses): those whose branch is that regulator."""
     on_switch = _buses_on_switches(buses, circuit)
-    return (on_switch.astype(int) + (on_switch & ~(on_switch[:, buses.parent] & (buses.parent >= 0)))).argmax(axis=1)
+    place = np.array([name.partition(".")[0] for name in buses.name])  # without its phases
+    return on_switch & on_switch[:, buses.parent] & (buses.parent >= 0) & (place != place[buses.parent])
 
 
 def _buses_on_switches(buses: Buses, circuit: Mapping[str, Array]) -> Array:
@@ -101,8 +107,7 @@ def _with_switch_links(scenario: Scenario) -> Scenario:
     rows, others = switch_rows(scenario), np.flatnonzero(devices.kind != SWITCH)
     if scenario.circuit is None or not len(rows) or not len(others):
         return scenario
-    on_switch = _buses_on_switches(buses, scenario.circuit)
-    fed = on_switch & on_switch[:, buses.parent] & (buses.parent >= 0)
+    fed = load_side_buses(buses, scenario.circuit)
     head = tops(np.where(fed.any(axis=0), -1, buses.parent))[devices.bus[others]]
     place = (buses.x_m + 1j * buses.y_m)[devices.bus]
     count, links = max(scenario.radio.neighbors, _LEAST_LINKS), [np.empty((0, 2), int)]

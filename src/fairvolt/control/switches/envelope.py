@@ -24,6 +24,7 @@ UNIT_PU = np.float32(2e-5)
 
 _DECAY_PU_S = np.float32(1.5e-4)
 _LIFE_S = 100.0
+_RENEWED_BY_S = 80.0
 _FALLEN_STEPS = 1.5
 
 
@@ -77,8 +78,8 @@ class Envelope(RowState):
     def offer(self, at: Array, own_pu: Array) -> None:
         """These lanes' own values for every entry; NOTHING_PU where they have none."""
         value_pu, above_pu = self.value_pu[at], own_pu - self._decayed_pu(at)
-        fallen = self._mine[at] & (value_pu - own_pu > _FALLEN_STEPS * resolution_pu(value_pu))
-        fallen &= self.age_s[at] > self._crossing_s[at, None]
+        fallen = (value_pu - own_pu > _FALLEN_STEPS * resolution_pu(value_pu)) | (self.age_s[at] > _RENEWED_BY_S)
+        fallen &= self._mine[at] & (self.age_s[at] > self._crossing_s[at, None])
         higher = (own_pu > NOTHING_PU) & (above_pu > 0)
         speaking = (fallen | (higher & (above_pu > resolution_pu(own_pu)))).sum(axis=1) > 0
         if not speaking.any():

@@ -81,6 +81,10 @@ class SwitchLayer:
         lanes, self._ids = table[self._lane_row, slot], fleet.settings["id"][self._lane_row]
         self._section, self._inside = lanes["section"].astype(np.int64), np.flatnonzero(lanes["inside"])
         self._is_inside = lanes["inside"].copy()
+        # A regulator with no device in its section reads it from its own source side and its position.
+        inside, terminal_step_pu = lanes[self._inside], self._own["terminal_step_pu"][self._lane_row[self._inside]]
+        self._offset_pu = inside["offset_pu"]
+        self._boost_pu = (inside["step_pu"].mean(axis=1) - terminal_step_pu) * inside["served"]
         self._names = self._lane_row << 16 | self._section  # ascending
         self.switches = np.flatnonzero(fleet.settings["kind"] == SWITCH)
         lane_at = np.zeros(table.shape, np.intp)
@@ -121,7 +125,7 @@ class SwitchLayer:
         self._stepping.outlook.watch(passed_s[at], able, rows.reading.v_pu[at], measured["position"][at])
         self._steps += 1
         if self._steps % _STRIDE_TICKS == 0 and len(self._names):
-            self._report(applied)
+            self._report(applied, measured["position"])
             if len(self.switches):
                 self._step_switches(measured[at])
             rows.unstepped_s[:] = 0
@@ -151,7 +155,7 @@ class SwitchLayer:
         asked = np.flatnonzero(frames["asks"])
         lanes.sending.answer(lane[asked], frames["asks"][asked] > 1)
 
-    def _report(self, applied: Array) -> None:
+    def _report(self, applied: Array, position: Array) -> None:
         """Offers each reading to its section. One that its neighbors have yet to bear out asks to hear theirs."""
         rows, held, lane = self._rows, self._lanes.envelope, self._inside
         reading, row = rows.reading, self._lane_row[lane]
@@ -162,6 +166,7 @@ class SwitchLayer:
         # One sensor counts only as far as the wires let it differ from its neighbors.
         doubted_pu = np.maximum(rows.own_pu - rows.witnessed_pu - self._own["allowance_pu"][:, None], 0)[row]
         claimed_pu = (reading.strain_pu - np.float32(BAND_PU))[row]
+        claimed_pu += self._offset_pu + (position[row] * self._boost_pu)[:, None] * RAISES
         aid_pu = (reading.swing.voltage_pu(applied)[row, None] * -RAISES).clip(0, MOST_AID_PU)
         offered_pu = np.full((len(lane), ENTRIES), NOTHING_PU)
         offered_pu[:, READ] = claimed_pu - doubted_pu

@@ -17,6 +17,7 @@ _MOST_LOOKAHEAD_PU = 0.006
 _FORGETTING_S = 120.0
 _CARRIED_SHARE = 0.8  # of its patience stays spent after a step, so that it follows a lasting drift
 _MAKING_ROOM_S = 2.0
+_INSIST_S = 5.0
 _COVER_S = 30.0
 
 
@@ -30,7 +31,7 @@ class Regulator(RowState):
             settings["margin_pu"][:, None].copy(),
             settings["patience_s"][:, None].copy(),
         )
-        self._owed_s, self._owed_below_s, self._slow_pu = np.zeros((3, len(settings), 2), np.float32)
+        self._owed_s, self._owed_below_s, self._out_s, self._slow_pu = np.zeros((4, len(settings), 2), np.float32)
 
     def step(self, outlook: Outlook, passed_s: Array, crowded: Array, starting: Array) -> tuple[Array, Array]:
         """Whether it means to step soon, and whether it should now. `crowded` is (switches, side, lanes)."""
@@ -38,13 +39,16 @@ class Regulator(RowState):
         relieved = self._ways * outlook.moved[:, None]
         self._owed_s *= np.where(relieved == 0, 1, _CARRIED_SHARE * (relieved > 0))
         self._owed_below_s *= relieved == 0
+        self._out_s *= relieved == 0
         own, below = outlook.measured & outlook.served, outlook.measured & ~outlook.served
 
         # At once for a bus that is at the limit or soon will be, unless that would put another further out.
         read_pu = highest(outlook.read_pu, own)
         urgent = read_pu + self._ahead_pu(read_pu, relieved, passed_s, starting) > AT_LIMIT_PU
         urgent &= read_pu - read_pu[:, ::-1] > _URGENT_BALANCE_STEPS * size_pu
-        urgent &= read_pu > highest(outlook.read_pu, below)[:, ::-1] + 0.5 * size_pu
+        # A section below may be too wide to make room. Then its regulator answers the step instead.
+        self._out_s = (self._out_s + passed_s) * (urgent & (read_pu > AT_LIMIT_PU))
+        urgent &= (read_pu > highest(outlook.read_pu, below)[:, ::-1] + 0.5 * size_pu) | (self._out_s > _INSIST_S)
 
         # Otherwise when the inverters have covered for it long enough, and everyone has room.
         coming_pu = highest(outlook.coming_pu, own).clip(0)

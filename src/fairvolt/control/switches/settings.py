@@ -19,6 +19,7 @@ SECTION_LANE = np.dtype(
         ("served", "?"),  # it is a nearest regulator of this section
         ("step_pu", "<f4", 2),  # the least and the most that a position up raises the section
         ("shared_step_pu", "<f4"),  # a step of all the section's nearest regulators together
+        ("offset_pu", "<f4", 2),  # with no device inside: how far its customers may lie below and above its reading
         ("follows_terminal", "?"),  # whatever moves the switch's source side moves the section alike
     ]
 )
@@ -30,7 +31,7 @@ def switching_type(most_lanes: int) -> np.dtype:
             ("lanes", SECTION_LANE, (most_lanes,)),  # padded with NO_SECTION
             ("allowance_pu", "<f4"),  # how far its voltage can lie beyond those of its section's radios in range
             # The rest is for a switch.
-            ("takes_lease", "?"),  # False if no device measures its customers: its own control then does better
+            ("takes_lease", "?"),  # False if nothing tells it of its customers: its own control then does better
             ("is_capacitor", "?"),
             ("range", "<i2", 2),
             ("wait_ticks", "<i4", 2),  # before a step up, and before a step down
