@@ -263,7 +263,7 @@ def test_an_address_file(tmp_path):
     path.write_text(f"# ours\ngrid a\n\nhost b:9  # first\nhost {LOOPBACK}\n")
     addresses = read_addresses(path)
     assert (addresses.grids, addresses.hosts) == ([("a", 7399)], [("b", 9), (LOOPBACK, 7400)])
-    path.write_text("grid [::1]\nhost [fd00::2]:9\n")
+    path.write_text("Grid [::1]\nHOST [fd00::2]:9\n")
     assert read_addresses(path).text() == "grid [::1]:7399\nhost [fd00::2]:9\n"
     for text, cause in [
         ("host ::1", "IPv6"),

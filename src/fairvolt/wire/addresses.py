@@ -77,7 +77,7 @@ def read_addresses(path: Path) -> Addresses:
         match line.partition("#")[0].split():
             case []:
                 pass
-            case [role, text] if role in found:
+            case [word, text] if (role := word.lower()) in found:
                 port = HOST_PORT if role == "host" else GRID_PORT
                 found[role].append(parse_address(text, port, f"{path}, line {number}"))
             case _:
