@@ -14,7 +14,7 @@ import pytest
 
 import fairvolt
 from fairvolt.control.rule import Decision, Rule
-from fairvolt.control.rules import find_rule, rule_name
+from fairvolt.control.rules import find_rule, rule_name, rule_names
 from fairvolt.errors import InputError
 from fairvolt.scenario.generate import harrowmere
 from fairvolt.scenario.write import write_scenario
@@ -89,6 +89,32 @@ class Wordy(constant(0)):
     payload: ClassVar = [("all", "<f8", 20)]
 
 
+class Failing(Rule):
+    def step(self, view, heard):
+        return 1 / 0
+
+
+class OneNumber(Rule):
+    def step(self, view, heard):
+        return Decision(0.5, 0)
+
+
+class WithCurve(constant(0)):
+    def __init__(self, lanes):
+        super().__init__(lanes)
+        self.curve = np.zeros(3)
+
+
+def test_a_ratio_that_is_no_number_is_neutral(folder):
+    summary = fairvolt.simulate(folder / "sunny", control=constant(np.nan)).summary
+    assert summary["kvarh"] == summary["curtailed_kwh"] == 0
+
+
+@pytest.mark.parametrize("name", rule_names())
+def test_the_trial_passes_every_built_in_rule(name):
+    assert rule_name(type("Mine", (find_rule(name),), {"__module__": "mine"})).startswith("mine:Mine")
+
+
 @pytest.mark.parametrize(
     ("control", "cause"),
     [
@@ -99,6 +125,9 @@ class Wordy(constant(0)):
         ("fairvolt.control.rule:Rule", "no `step`"),
         ("my_rule", "module:Name"),
         (Wordy, "171 bytes"),
+        (Failing, r"ZeroDivisionError.*test_own_rule.py, line \d+"),
+        (OneNumber, "`ratio` must be an array"),
+        (WithCurve, "`curve` must have an entry for each lane"),
     ],
 )
 def test_what_is_no_rule_is_refused_with_its_cause(control, cause, monkeypatch):

@@ -149,7 +149,8 @@ class Controllers:
             view = self._for_lanes(replace(own_view, member=own_view.member & (own["kind"] != SWITCH)))
         decision = self._rule.step(view, self._sorted_into_lanes(heard_rows, frames))
         rows = slice(len(self.fleet))
-        kw, kvar = (np.where(standing.member, wanted[rows], 0) for wanted in self._rule.power(view, decision))
+        powers = (wanted[rows] for wanted in self._rule.power(view, decision))
+        kw, kvar = (np.where(standing.member & (wanted == wanted), wanted, 0) for wanted in powers)  # NaN is neutral
         if self._rule.hurries:
             memory.hurry.step(kw, kvar, measured, memory.silent_s < _SOON_ALONE_S)
         memory.resumption.hold(kw, kvar, decision.ratio, decision.why, standing.member, measured, passed_s)
@@ -221,7 +222,6 @@ class Controllers:
         self, kw: Array, kvar: Array, table: Reach, above_kwh: Array, below_kwh: Array, measured: Array
     ) -> tuple[Array, Array, Array]:
         step = self._ramp_step
-        # fmin and fmax also turn a rule's NaN into a number.
         kw = np.fmin(np.fmax(kw, -table.absorb_limit_kw), table.inject_limit_kw)
         kvar = np.fmin(np.fmax(kvar, -table.kvar), table.kvar)
         b, least, most = self._memory.stopping.limits_kw(above_kwh, below_kwh, measured)

@@ -32,6 +32,7 @@ def rule_name(control: "str | type[Rule]") -> str:
     rule = find_rule(control)
     if isinstance(control, str):
         return control
+    _tried(rule, rule.__name__)
     name = base = f"{rule.__module__}:{rule.__name__}"
     namesakes = 1
     while _given.setdefault(name, rule) is not rule:
@@ -49,7 +50,7 @@ def find_rule(control: "str | type[Rule]", folder: Path | None = None) -> "type[
         rule = importlib.import_module(f"{__name__}.{name}").RULE
     elif options and "=" not in options[0]:
         name = f"{name}:{options.pop(0)}"
-        rule = _given.get(name) or _checked(_imported(name, folder), name)
+        rule = _given.get(name) or _tried(_checked(_imported(name, folder), name), name)
     else:
         raise InputError(
             f"there is no control rule {name!r}; choose from {', '.join(rule_names())}, or name your own as module:Name"
@@ -68,6 +69,13 @@ def _imported(name: str, folder: Path | None) -> Any:
         return pkgutil.resolve_name(name)
     except Exception as error:  # a user's module may raise anything
         raise InputError(f"control rule {name!r} cannot be loaded: {type(error).__name__}: {error}") from error
+
+
+def _tried(rule: "type[Rule]", name: str) -> "type[Rule]":
+    from fairvolt.control.rule_trial import try_rule
+
+    try_rule(rule, name)
+    return rule
 
 
 def _checked(rule: Any, name: str) -> "type[Rule]":
