@@ -104,6 +104,12 @@ def test_the_map_is_in_meters(master, places):
     assert abs(spot["end.2"] - spot["mid.1"]) == pytest.approx(4000, rel=0.01)
 
 
+def test_coordinates_that_place_no_bus_are_refused(master, tmp_path, capsys):
+    (tmp_path / "places.csv").write_text("mid;0;0\nend;0;4000\n")
+    assert fairvolt("import", master(LOADS), "--out", tmp_path / "out", "--coordinates", tmp_path / "places.csv") == 2
+    assert "no line names a bus" in capsys.readouterr().err
+
+
 def test_the_fleet_follows_the_seed_and_the_load(imported):
     first, again, other = (imported(LOADS, solar=600, batteries=60, seed=seed).scenario.devices for seed in (1, 1, 2))
     assert np.array_equal(first.kw, again.kw) and not np.array_equal(first.kw, other.kw)

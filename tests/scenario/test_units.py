@@ -58,11 +58,24 @@ def test_volts_at_the_homes_alone_and_ohms_referred_to_the_primary(tmp_path, sca
 
 @pytest.mark.parametrize(
     ("columns", "factor", "unit"),
-    [("kwh", 1000, "not Wh"), ("kw kva kwh", 0.001, "not MVA"), ("r_ohm x_ohm", 1e-4, "not per unit"), ("", 1, None)],
+    [
+        ("kwh", 1000, "not Wh"),
+        ("ramp_kw_s", 1000, "not W"),
+        ("kw", 0.001, "MW"),
+        ("load_kw", 0.001, "not MW"),
+        ("kw kva kwh ramp_kw_s", 0.001, "not MVA"),
+        ("r_ohm x_ohm", 1e-4, "not per unit"),
+        ("", 1, None),
+    ],
 )
 def test_a_unit_that_is_seldom_meant_is_doubted(tmp_path, scaled, columns, factor, unit):
     found = [why for _, why in doubts(load(tmp_path, scaled(columns, factor)))]
     assert len(found) == bool(unit) and all(unit in why for why in found)
+
+
+@pytest.mark.parametrize("keys", ["[inverters]\nnoise_pu = 0.1", "[inverters]\nlag_s = 200", "[radio]\ndelay_ms = 0.4"])
+def test_a_setting_in_another_unit_is_doubted(tmp_path, keys):
+    assert [about for about, _ in doubts(load(tmp_path, with_toml(keys)))] == [keys.split()[1]]
 
 
 def test_loads_in_watts_with_a_multiplier_to_match_are_fine(tmp_path, scaled):

@@ -264,6 +264,8 @@ class Feeder:
         self.note("Coordinate files that were not found", self._stage.missing_coordinates)
         if path:
             self.command(f'buscoords "{self._stage.data(path)}"')
+            if not self._has_coordinates():
+                raise InputError(f"{path}: no line names a bus of the feeder; each is bus, x, y, with commas or spaces")
             return
         for beside in sorted(self.master.parent.iterdir()):
             if COORDINATE_FILE.search(beside.name) and beside.is_file() and not self._has_coordinates():

@@ -14,6 +14,7 @@ def place_rows(feeder: Feeder, bus_of_row: Array, tree: Tree) -> Array:
     """(rows, 2). `bus_of_row` holds names."""
     given = {bus.Name().lower(): (bus.X(), bus.Y()) for bus in feeder.buses() if bus.Coorddefined()}
     points = np.array([given.get(name, (np.nan, np.nan)) for name in bus_of_row])
+    points[~np.isfinite(points).all(axis=1)] = np.nan
     if len(given) > 1:
         points[(points == 0).all(axis=1) & _origin_is_stray(points)] = np.nan
     known = ~np.isnan(points[:, 0])

@@ -46,16 +46,18 @@ def to_numpy(numbers: pa.Array) -> Array:
     return np.from_dlpack(numbers).copy() if len(numbers) else np.empty(0, int)
 
 
-def read_cells(path: Path, required: Sequence[str], optional: Sequence[str], max_rows: int) -> Cells:
+def read_cells(
+    path: Path, required: Sequence[str], optional: Sequence[str], max_rows: int, others: Sequence[str] = ()
+) -> Cells:
     """The named columns that the file has, without the rows that are empty in all of them."""
     text = read_text(path, MAX_CSV_BYTES)
     too_long = InputError(f"{path}: more than the limit of {max_rows:,} rows")
     if text.count("\n") > max_rows + _HEADER_WITHIN_ROWS:
         raise too_long
-    header = _find_header(text, {*required, *optional})
-    _check_header(path, header, required, optional)
+    header = _find_header(text, {*required, *optional, *others})
+    _check_header(path, header, required, [*optional, *(name for name in others if name in header.names)])
     body = text[header.end :].rstrip("\n") + "\n"
-    wanted = [name for name in header.names if name in required or name in optional]
+    wanted = [name for name in header.names if name in (*required, *optional, *others)]
     table = None
     if ' "' not in body:
         with suppress(pa.ArrowInvalid):

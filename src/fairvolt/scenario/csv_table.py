@@ -174,10 +174,19 @@ class Table:
 
 
 def read_table(
-    path: Path, required: Sequence[str], optional: Sequence[str] = (), *, max_rows: int, problems: Problems
+    path: Path,
+    required: Sequence[str],
+    optional: Sequence[str] = (),
+    *,
+    max_rows: int,
+    problems: Problems,
+    others: Sequence[str] = (),
 ) -> Table:
-    """The named columns of a file. Raises InputError if it cannot be read as a table at all."""
-    return Table(path, read_cells(path, required, optional, max_rows), problems)
+    """The named columns of a file. Raises InputError if it cannot be read as a table at all.
+
+    `others` are optional too, but a column whose name is nearly one of theirs is not taken for a misspelling.
+    """
+    return Table(path, read_cells(path, required, optional, max_rows, others), problems)
 
 
 def _why_unread(word: str) -> str:

@@ -63,7 +63,25 @@ def doubts(scenario: Scenario) -> Iterator[tuple[str, str]]:
             f"{quoted(devices.name[i])} has {devices.kwh[i]:g} for {devices.kva[i]:g} kVA; it is in kWh, not Wh",
         )
     for i in np.flatnonzero((devices.kw > 0) & (devices.kva > 100 * devices.kw))[:1]:
-        yield "kva", f"{quoted(devices.name[i])} has {devices.kva[i]:g} for {devices.kw[i]:g} kW; it is in kVA, not VA"
+        yield (
+            "kva",
+            f"{quoted(devices.name[i])} has {devices.kva[i]:g} for {devices.kw[i]:g} kW; neither is in VA or MW",
+        )
+    for i in np.flatnonzero((devices.kva > 0) & (devices.ramp_kw_s > 200 * devices.kva))[:1]:
+        yield (
+            "ramp_kw_s",
+            f"{quoted(devices.name[i])} has {devices.ramp_kw_s[i]:g}, which is no limit; it is in kW, not W",
+        )
+    if 0 < (load_kw := np.abs(scenario.buses.load_kw).sum()) < devices.kva.sum() / 300 and scenario.load:
+        yield (
+            "load_kw",
+            f"it adds up to {load_kw:.3g} beside {devices.kva.sum():,.0f} kVA of devices; it is in kW, not MW",
+        )
+    if scenario.inverters.noise_pu > 0.01:
+        yield "noise_pu", f"{scenario.inverters.noise_pu:g} is very noisy; it is per unit, not in volts"
+    for key in ("lag_s", "poll_s", "dead_s"):
+        if (longest_s := np.nanmax([getattr(scenario.inverters, key), *np.unique(getattr(devices, key))])) >= 50:
+            yield key, f"{longest_s:g} is very slow; it is in seconds, not milliseconds"
     powered = devices.kva[devices.kind != SENSOR]
     if 0 < powered.max(initial=0) < _LEAST_KVA:
         yield "kva", f"the largest is {powered.max():g}; it is in kVA, not MVA"
@@ -89,7 +107,8 @@ def _check_voltages(scenario: Scenario, tables: Path, problems: Problems) -> Non
         worst, branch = np.abs(shift_pu).argmax(), np.abs(branch_pu).argmax()
         if abs(shift_pu[worst]) > (_MOST_VAR_SWING_PU if "vars" in cause else _MOST_SHIFT_PU):
             problems.add(
-                f"{tables / 'buses.csv'}: {cause} would move {quoted(buses.name[worst])} by {shift_pu[worst]:+.3g} pu, "
+                f"{tables / 'buses.csv'} with devices.csv: {cause} would move {quoted(buses.name[worst])} by "
+                f"{shift_pu[worst]:+.3g} pu, "
                 f"most of all on the branch to {quoted(buses.name[branch])}. Check the units: r_ohm and x_ohm are in "
                 "ohms at the bus's own kv, not milliohms; loads and devices are in kW, kvar and kVA, not watts"
             )

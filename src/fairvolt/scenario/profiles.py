@@ -19,7 +19,7 @@ _LATEST_S = 1e11  # room for Unix time
 _DAY_S = 86_400
 _NIGHT_OFFSET = 0.05  # a meter of sun reads up to this much below 0
 _ISO_DATE = re.compile(r"\d{4}-\d\d-\d\d")
-_CLOCK = re.compile(r"(?:(?P<day>\S+?),?[ T]+)?(\d\d?):(\d\d)(?::(\d\d(?:[.,]\d+)?))?\s*(?:([ap])\.?m\.?)?", re.I)
+_CLOCK = re.compile(r"(?:([^:]+?),?[ T]+)?(\d\d?):(\d\d)(?::(\d\d(?:[.,]\d+)?))?\s*(?:([ap])\.?m\.?)?", re.I)
 
 
 @dataclass(frozen=True)
@@ -67,7 +67,7 @@ def read_profile(value: Any, kind: str, folders: Sequence[Path] | None) -> Profi
         paths, problems = [folder / value for folder in folders], Problems()
         path = next((path for path in paths if path.is_file()), paths[0])
         table = read_table(
-            path, ["value"], [*_TIME_COLUMNS, "date"], max_rows=limits.MAX_PROFILE_ROWS, problems=problems
+            path, ["value"], max_rows=limits.MAX_PROFILE_ROWS, problems=problems, others=[*_TIME_COLUMNS, "date"]
         )
         seconds, first = _times(table)
         values = table.numbers("value", least, high, share=True)
