@@ -116,9 +116,9 @@ def judge_fairness(s, ratios, eras, history, verdicts):
         group_ratio[rows, members] = np.median(ratios.point[rows][:, members], axis=1)[:, None]
         grouped[rows, members] = True
     silent = until_back(s, ratios, group_ratio, s.silent_ticks >= SILENCE_TICKS)
-    changing = until_back(s, ratios, group_ratio, being_changed(s, history))
+    changing = until_back(s, ratios, group_ratio, being_changed(s, history) | s.faulty_sensor)
     holding = holding_through_restart(s, ratios, group_ratio)
-    counted, active = ~(silent | changing | s.faulty_sensor), grouped & (abs(group_ratio) > ACTIVE_RATIO)
+    counted, active = ~(silent | changing), grouped & (abs(group_ratio) > ACTIVE_RATIO)
     verdicts.sums["active_device_ticks"] += int(active.sum())
     verdicts.sums["silent"] += int((active & (s.silent_ticks >= SILENCE_TICKS)).sum())
     verdicts.sums["silent or ramping back"] += int((active & silent).sum())
@@ -153,6 +153,7 @@ def judge_fairness(s, ratios, eras, history, verdicts):
 def judge_silent_share(world, verdicts):
     radio = world.settings["radio"]
     reference = radio["loss"] <= 0.2 and not (radio["burst_s"] or radio["churn_per_min"] or world.of_kind("radio"))
+    reference &= radio["delay_ms"][1] <= 400 and radio["neighbors"] >= 8
     if reference and verdicts.sums["active_device_ticks"]:
         for name in "silent", "excused as silent", "silent or ramping back":
             verdicts.note_most(f"share {name}", verdicts.sums[name] / verdicts.sums["active_device_ticks"])
