@@ -34,6 +34,7 @@ def main():
     parser = argparse.ArgumentParser(prog="python -m tests.independent", description=__doc__)
     parser.add_argument("names", nargs="*", help=f"some of {', '.join([*drills(0), *SIMULATED])} (default: all)")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--control", help="the rule (default: the product's)")
     parser.add_argument("--record", type=Path, help="only judge this record")
     parser.add_argument("--keep", type=Path, help="a new folder for the records (default: a temporary one)")
     parser.add_argument("--jobs", type=int, default=3, help="simulations at once, beside the drills (default: 3)")
@@ -43,9 +44,12 @@ def main():
         report(options.record, total.add(judge(options.record)), audit_of(options.record))
     else:
         names, work = options.names or [*SIMULATED, *drills(0)], options.keep or Path(tempfile.mkdtemp())
+        rule = ("--control", options.control) if options.control else ()
         virtual, real = (ProcessPoolExecutor(jobs, get_context("spawn")) for jobs in (options.jobs, options.drills))
         with virtual, real:
-            runs = {n: (virtual if n in SIMULATED else real).submit(examine, n, work / n, options.seed) for n in names}
+            runs = {
+                n: (virtual if n in SIMULATED else real).submit(examine, n, work / n, options.seed, rule) for n in names
+            }
             for name, run in runs.items():
                 report(name, *run.result())
                 total.add(run.result()[0])

@@ -41,8 +41,8 @@ class Twin(NamedTuple):
 class Cluster:
     """What both ways of starting have in common. A node is a host's number, or "grid"."""
 
-    def __init__(self, work, scenario, hosts):
-        self.work, self.scenario, self.hosts = work, scenario, hosts
+    def __init__(self, work, scenario, hosts, options):
+        self.work, self.scenario, self.hosts, self.options = work, scenario, hosts, options
         self.record = work / "record"
         self.outages, self.cuts, self.ports, self._down = [], [], {}, {}
         self.twins, self.gone = [], set()
@@ -80,7 +80,7 @@ class ByHand(Cluster):
 
     def start(self):
         self.folder, self.processes, self._all = self.work / "cluster", {}, []
-        fairvolt("prepare", self.scenario, "--out", self.folder, "--hosts", self.hosts)
+        fairvolt("prepare", self.scenario, "--out", self.folder, "--hosts", self.hosts, *self.options)
         self._read_folder(self.folder)
         self.prepared_ports = listed_ports(self.folder)
         for node, port in self.prepared_ports.items():
@@ -196,7 +196,7 @@ class Launched(Cluster):
     """`fairvolt run`, which restarts a dead host by itself."""
 
     def start(self):
-        options = ("--out", self.record, "--hosts", self.hosts, "--grids", 1, "--no-dashboard")
+        options = ("--out", self.record, "--hosts", self.hosts, "--grids", 1, "--no-dashboard", *self.options)
         self.launcher, self._seen = self._spawn("run", "run", self.scenario, *options), set()
         while not all(map(self._find, range(self.hosts))):
             if self.launcher.poll() is not None:

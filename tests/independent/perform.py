@@ -16,11 +16,11 @@ from .world import TICK_S, read_table
 START_TIMEOUT_S = 120
 
 
-def perform(drill, work, seed):
+def perform(drill, work, seed, options=()):
     """Runs a drill in the folder `work`, leaves what it saw in the record, and judges that."""
     work.mkdir(parents=True)
     write_scenario(work / "scenario", drill.like, drill.settings | {"seed": seed}, drill.events)
-    cluster, verdicts = drill.cluster(work, work / "scenario", drill.hosts), Verdicts()
+    cluster, verdicts = drill.cluster(work, work / "scenario", drill.hosts, options), Verdicts()
     if drill.edit:
         drill.edit(work / "scenario")
     devices = read_table(work / "scenario" / "devices.csv")

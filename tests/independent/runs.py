@@ -23,7 +23,7 @@ SIMULATED = [
 CHANGES = {"no-churn": {"radio": {"churn_per_min": 0.0}}, "members": MEMBERS, "slow": SLOW_METERS}
 
 
-def simulate(name, work, seed):
+def simulate(name, work, seed, options):
     """A reference scenario is the one beside the checkout if it is there, and otherwise the embedded one."""
     (base, *changes), folder = name.split("+"), work / "scenario"
     if base in REFERENCE:
@@ -35,14 +35,18 @@ def simulate(name, work, seed):
     for change in changes:
         settings |= {table: settings.get(table, {}) | values for table, values in CHANGES[change].items()}
     write_settings(folder, settings, events)
-    fairvolt("simulate", folder, "--out", work / "record", "--seed", seed, "--jobs", 1, check=False)
+    fairvolt("simulate", folder, "--out", work / "record", "--seed", seed, "--jobs", 1, *options, check=False)
     return judge(work / "record")
 
 
-def examine(name, work, seed):
+def examine(name, work, seed, options):
     """Our verdicts on one run, and the audit's."""
     try:
-        verdicts = simulate(name, work, seed) if name in SIMULATED else perform(drills(seed)[name], work, seed)
+        verdicts = (
+            simulate(name, work, seed, options)
+            if name in SIMULATED
+            else perform(drills(seed)[name], work, seed, options)
+        )
         return verdicts, audit_of(work / "record")
     except Exception:
         verdicts = Verdicts()
