@@ -12,7 +12,7 @@ import pandas as pd
 
 from fairvolt.control.rule import Rule
 from fairvolt.control.rules import DEFAULT_RULE
-from fairvolt.errors import InputError
+from fairvolt.errors import CutShort, InputError
 from fairvolt.grid.network import build_network
 from fairvolt.grid.weather import Weather
 from fairvolt.launch.compare import run as comparing
@@ -27,7 +27,7 @@ from fairvolt.units import KINDS, SWITCH, TICKS_PER_S
 from fairvolt.web.audited import audited
 from fairvolt.web.report import write_report
 
-__all__ = ["InputError", "Run", "Scenario", "compare", "load", "simulate"]
+__all__ = ["CutShort", "InputError", "Run", "Scenario", "compare", "load", "simulate"]
 
 _VERDICT_COLUMNS = [
     "verdict",

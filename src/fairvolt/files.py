@@ -224,6 +224,12 @@ def is_listed(folder: Path, name: str) -> bool:
     return name in _List(folder).files
 
 
+def was_changed(path: Path) -> bool:
+    """fairvolt wrote this file, and it is no longer as it was."""
+    listed = _List(path.parent)
+    return path.name in listed.files and not listed.has(path)
+
+
 class _List:
     def __init__(self, folder: Path) -> None:
         self.folder, self.lines = folder, []

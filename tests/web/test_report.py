@@ -176,6 +176,14 @@ def test_a_damaged_summary_is_worked_out_again(uncontrolled, tmp_path):
     assert fairvolt.Run(folder).summary == fairvolt.Run(uncontrolled).summary
 
 
+def test_an_edited_verdict_is_not_believed_and_a_resaved_table_does_no_harm(uncontrolled, tmp_path):
+    folder = shutil.copytree(uncontrolled, tmp_path / "run")
+    (folder / "accounts.csv").write_text((folder / "accounts.csv").read_text().replace(",", ";"))
+    assert fairvolt.Run(folder).accounts().equals(fairvolt.Run(uncontrolled).accounts())
+    (folder / "summary.json").write_text((folder / "summary.json").read_text().replace('"kept": false', '"kept": true'))
+    assert not fairvolt.Run(folder).kept
+
+
 def test_the_command_names_what_is_wrong(uncontrolled, tmp_path, capsys):
     assert main(["report", str(tmp_path)]) == 2
     assert "is not the record of a run" in capsys.readouterr().err

@@ -66,7 +66,7 @@ def test_it_opens_on_its_worst_voltage_and_the_top_line_leads_there(visit, faili
     page = visit(path)
     assert abs(drawn_at(page) - worst["v_max_s"]) < 1
     assert text(page, "#overall") == f"Broken: {', '.join(run.promises().query('not kept').index)}."
-    assert f"Highest {worst['v_max_pu']:.4f} pu: {worst['v_max_bus']} on F0" in text(page, "#headline")
+    assert f"Highest {worst['v_max_pu']:.4f} pu: bus {worst['v_max_bus']} on F0" in text(page, "#headline")
     seek(page, 0)
     page.click("#headline button >> nth=0")
     assert worst["v_max_bus"] in text(page, ".device") and abs(drawn_at(page) - worst["v_max_s"]) < 1

@@ -1,14 +1,16 @@
 import argparse
 import json
 import os
+import sys
 import tempfile
 from pathlib import Path
 
 from fairvolt.cli.process_options import add_control_option
 from fairvolt.control.rules import find_rule
 from fairvolt.errors import InputError
-from fairvolt.launch.bench.cases import AUDIT, CASES, Bench
+from fairvolt.launch.bench.cases import ABOUT_S, AUDIT, CASES, Bench
 from fairvolt.launch.bench.figures import figures
+from fairvolt.progress import duration
 from fairvolt.workers import job_count
 
 
@@ -35,7 +37,10 @@ def main(args: argparse.Namespace) -> int:
     print(f"{job_count(None)} cores, load {os.getloadavg()[0]:.1f} at the start, {args.control} rule")
     print(f"{'':<54}{'measured':<46}target")
     broken = False
-    for case in (case for name, case in CASES.items() if name in args.cases or not args.cases):
+    chosen = [name for name in CASES if name in args.cases or not args.cases]
+    for at, name in enumerate(chosen):
+        case, left_s = CASES[name], sum(ABOUT_S[later] for later in chosen[at:]) / args.shrink
+        print(f"Case {at + 1} of {len(chosen)}, {name}: about {duration(left_s)} left", file=sys.stderr)
         with tempfile.TemporaryDirectory(prefix="fairvolt-bench-") as folder:
             for row in case(Bench(Path(folder), args.control, args.shrink)):
                 judged = row.met is not None and (args.shrink == 1 or row.what == AUDIT)

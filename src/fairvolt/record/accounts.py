@@ -1,9 +1,15 @@
-"""accounts.csv: what a run cost each member, as the audit counted it over every tick."""
+"""What a run cost each member, as the audit counted it over every tick.
+
+The CSV is for people, whose spreadsheets may save it in any form. fairvolt reads only the arrays.
+"""
 
 import csv
+import json
 import re
 from collections.abc import Mapping, Sequence
 from pathlib import Path
+from typing import Any
+from zipfile import BadZipFile
 
 import numpy as np
 
@@ -22,31 +28,27 @@ def as_text(name: str) -> str:
 
 def write_accounts(folder: Path, regions: Sequence[tuple[Array, Mapping[str, Array]]]) -> None:
     """For each region, its devices' names and their figures by column."""
+    names = np.concatenate([names for names, _ in regions]).tolist()
+    columns: dict[str, Any] = {name: np.concatenate([own[name] for _, own in regions]) for name in regions[0][1]}
+    columns = {name: a.astype(float).round(6) + 0 if a.dtype.kind == "f" else a for name, a in columns.items()}
+    with files.replacing_file(folder / layout.ACCOUNT_ARRAYS, "accounts", True) as draft, draft.open("wb") as arrays:
+        np.savez_compressed(arrays, device=json.dumps(names).encode(), **columns)
     with (
         files.replacing_file(folder / layout.ACCOUNTS, "accounts", set_aside=True) as draft,
         draft.open("w", encoding="utf-8-sig", newline="") as file,
     ):
         writer = csv.writer(file, lineterminator="\n")
-        writer.writerow(["device", *regions[0][1]])
-        for names, columns in regions:
-            texts = [as_text(name) for name in names]
-            figures = (
-                np.round(column.astype(float), 6) + 0 if column.dtype.kind == "f" else column
-                for column in columns.values()
-            )
-            writer.writerows(zip(texts, *(column.tolist() for column in figures), strict=True))
+        writer.writerow(["device", *columns])
+        writer.writerows(zip(map(as_text, names), *(column.tolist() for column in columns.values()), strict=True))
 
 
 def read_accounts(folder: Path, names: Array) -> dict[str, Array]:
     """Each column's figures, for these devices."""
-    path = folder / layout.ACCOUNTS
+    path = folder / layout.ACCOUNT_ARRAYS
     try:
-        with path.open(encoding="utf-8-sig", newline="") as file:
-            header, *rows = csv.reader(file)
-        figures = {row[0].removeprefix("'") if _FORMULA.match(row[0]) else row[0]: row[1:] for row in rows}
-        table = np.array([figures[name] for name in names], float).reshape(len(names), len(header) - 1)
-    except FileNotFoundError:
-        raise InputError(f"{path} is missing; `fairvolt check` writes it for a full record") from None
-    except (OSError, ValueError, LookupError, csv.Error) as error:
-        raise InputError(f"{path}: is not as fairvolt wrote it ({error}); `fairvolt check` writes it anew") from error
-    return dict(zip(header[1:], table.T, strict=True))
+        with np.load(path) as arrays:
+            row = {name: row for row, name in enumerate(json.loads(arrays["device"].item()))}
+            rows = [row[name] for name in names]
+            return {name: arrays[name][rows] for name in arrays if name != "device"}
+    except (OSError, ValueError, LookupError, EOFError, BadZipFile) as error:
+        raise InputError(f"{path}: is missing or damaged; `fairvolt check` writes it for a full record") from error

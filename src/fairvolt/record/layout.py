@@ -19,12 +19,13 @@ JOINS = "joins.jsonl"
 HOSTS = "hosts.json"
 KEPT_SUMMARY = "live-summary.json"
 ACCOUNTS = "accounts.csv"
+ACCOUNT_ARRAYS = "accounts.npz"
 REPORT = "report.html"
 CLUSTER = "cluster"
 
 GROWING = (EVENTS, REQUESTS, JOINS)
 EVIDENCE = (SCENARIO, DEVICES, SIGNALS, HOSTS, *GROWING)
-DERIVED = ("summary.json", "series.npz", ACCOUNTS, REPORT, "replay.json")
+DERIVED = ("summary.json", "series.npz", ACCOUNTS, ACCOUNT_ARRAYS, REPORT, "replay.json")
 
 LIGHT_EVERY_TICKS = TICKS_PER_S
 

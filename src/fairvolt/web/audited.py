@@ -3,6 +3,7 @@
 import json
 from typing import Any
 
+from fairvolt import files
 from fairvolt.audit import series, summary
 from fairvolt.audit.check import check
 from fairvolt.audit.table import lines
@@ -30,7 +31,9 @@ def _stored(record: Record) -> dict[str, Any] | None:
         lines(stored)  # fails on a damaged summary
     except (OSError, ValueError, LookupError, TypeError, AttributeError):
         return None
-    if not record.light and not (record.folder / layout.ACCOUNTS).exists():  # audited by an earlier fairvolt
+    if not record.light and not (record.folder / layout.ACCOUNT_ARRAYS).exists():  # audited by an earlier fairvolt
+        return None
+    if files.was_changed(record.folder / summary.FILE):
         return None
     current = all(path.stat().st_mtime_ns <= audited_ns for path in evidence if path.exists())
     return stored if current and stored.get("format") == summary.FORMAT else None

@@ -66,7 +66,7 @@ def _data(record: Record, jobs: int | None) -> dict[str, Any]:
 
 def _accounts(record: Record, world: World) -> dict[str, list[float]] | None:
     """An earlier light record has none."""
-    if not (record.folder / layout.ACCOUNTS).exists():
+    if not (record.folder / layout.ACCOUNT_ARRAYS).exists():
         return None
     return {name: column.tolist() for name, column in read_accounts(record.folder, world.of_devices("name")).items()}
 

@@ -145,6 +145,7 @@ CASES: dict[str, Callable[[Bench], Iterator[Row]]] = {
     "big-host": Bench.big_host,
     "big-fleet": Bench.big_fleet,
 }
+ABOUT_S = dict.fromkeys(CASES, 220) | {"simulate": 30, "growth": 290, "big-fleet": 300}  # the others keep real time
 AUDIT = "  audit"
 
 

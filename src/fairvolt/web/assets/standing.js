@@ -14,7 +14,7 @@ function shownState(state, phase) {
 function overall(promises, phase) {
   const named = (state) => promises.filter((promise) => promise.state === state).map(({ name }) => name).join(", ");
   if (phase in NO_VERDICT) {
-    const advice = " `fairvolt check` audits what was recorded.";
+    const advice = " “fairvolt check” audits what was recorded.";
     return named("broken") ? ["broken", `${NO_VERDICT[phase]}. Broken: ${named("broken")}.${advice}`] : ["unproven", `${NO_VERDICT[phase]}: unproven.${advice}`];
   }
   const soFar = phase === "finished" ? "" : " so far";
@@ -31,7 +31,7 @@ function headline(view, promises, extremes) {
   ends.sort((a, b) => Math.abs(b.v_pu - middle) - Math.abs(a.v_pu - middle));
   const told = ends.map(({ word, v_pu, bus: name, t_s }) => {
     const bus = view.world.busByName.get(name);
-    const place = `${name} on ${view.world.feeders[view.world.buses.feeder[bus]]}, at ${timeInWords(t_s, 1)}`;
+    const place = `bus ${name} on ${view.world.feeders[view.world.buses.feeder[bus]]}, at ${timeInWords(t_s, 1)}`;
     const link = linkButton(place, () => view.goTo(view.worstFrame(bus, t_s - 0.99, t_s + 0.99, Math.sign(v_pu - middle)), bus));
     return span("extreme", `${word} `, span(outOfBand(v_pu) ? "bad" : "", `${fixed(v_pu, 4)} pu`), ": ", link);
   });
