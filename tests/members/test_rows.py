@@ -111,3 +111,13 @@ def test_no_device_answers_for_a_bus_beyond_a_member_regulator():
     pole = np.array([int(name[1]) + name.startswith("r") for name in scenario.buses.name])
     upstream = pole[scenario.devices.bus] <= 4
     assert np.array_equal(guardians(scenario, upstream) >= 0, pole <= 4)
+
+
+def test_a_switch_links_no_further_than_its_radio_reaches():
+    own = with_regulators(feeder(), "own")
+    for range_m, linked in ((100.0, False), (5000.0, True)):
+        member = with_regulators(replace(own, radio=replace(own.radio, range_m=range_m)), "member")
+        ends = (member.buses.x_m + 1j * member.buses.y_m)[member.devices.bus[member.links[len(own.links) :]]]
+        assert (len(ends) > 0) == linked
+        assert (abs(ends[:, 0] - ends[:, 1]) <= range_m).all()
+        assert commission(member).switching["takes_lease"].sum() == 1

@@ -102,19 +102,25 @@ def _buses_on_switches(buses: Buses, circuit: Mapping[str, Array]) -> Array:
 
 
 def _with_switch_links(scenario: Scenario) -> Scenario:
-    """A switch with no link gets them to the nearest devices of each zone that is at its site or that it feeds."""
+    """A switch with no link gets them to the nearest devices of each zone that is at its site or that it feeds.
+
+    Where the radios' range is known, none is longer, and a quarter are spread over that range to save hops.
+    """
     buses, devices = scenario.buses, scenario.devices
     rows, others = switch_rows(scenario), np.flatnonzero(devices.kind != SWITCH)
     if scenario.circuit is None or not len(rows) or not len(others):
         return scenario
     fed = load_side_buses(buses, scenario.circuit)
     head = tops(np.where(fed.any(axis=0), -1, buses.parent))[devices.bus[others]]
-    place = (buses.x_m + 1j * buses.y_m)[devices.bus]
+    place, range_m = (buses.x_m + 1j * buses.y_m)[devices.bus], scenario.radio.range_m
     count, links = max(scenario.radio.neighbors, _LEAST_LINKS), [np.empty((0, 2), int)]
     for switch in np.flatnonzero(~np.isin(rows, scenario.links)):
-        nearest = others[np.argsort(abs(place[others] - place[rows[switch]]), kind="stable")]
+        apart_m = abs(place - place[rows[switch]])
+        nearest = others[np.argsort(apart_m[others], kind="stable")]
         for zone in np.union1d(devices.zone[nearest[: _AROUND * count]], devices.zone[others[fed[switch, head]]]):
-            ends = nearest[devices.zone[nearest] == zone][:count]
+            ends = nearest[(devices.zone[nearest] == zone) & (apart_m[nearest] <= (range_m or np.inf))]
+            far = count // 4 if range_m and len(ends) > count else 0
+            ends = np.r_[ends[: count - far], ends[np.linspace(len(ends) - 1, 0, far, endpoint=False, dtype=int)]]
             links.append(np.column_stack([ends, np.full(len(ends), rows[switch])]))
     return replace(scenario, links=np.concatenate([scenario.links, each_once(np.concatenate(links))]))
 

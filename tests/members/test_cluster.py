@@ -1,0 +1,35 @@
+"""Members on real processes."""
+
+import json
+from dataclasses import replace
+
+import numpy as np
+from member_feeders import feeder
+from real_cluster import fairvolt, summary_of
+
+from fairvolt.commissioning.placement import place
+from fairvolt.record.read import Record
+from fairvolt.scenario.events import with_events
+from fairvolt.scenario.members import switch_rows
+from fairvolt.scenario.write import write_scenario
+
+
+def test_a_regulator_outlives_the_kill_of_its_host(tmp_path):
+    scenario = replace(feeder(extra="edit regcontrol.reg delay=60"), duration_s=26)
+    row = switch_rows(scenario)[0]
+    host = int(place(scenario, 3)[row])
+    events = [
+        {"at_s": 7, "kind": "source", "to": 0.93, "over_s": 5},
+        {"at_s": 12, "kind": "kill", "hosts": [host], "down_s": 0.5},
+    ]
+    write_scenario(with_events(scenario, events), tmp_path / "scenario")
+    done = fairvolt("run", tmp_path / "scenario", "--out", tmp_path / "out", "--hosts", 3, "--control", "none")
+    assert done.returncode in (0, 1), done.stdout + done.stderr
+    assert json.loads((tmp_path / "out/cluster/placement.json").read_text())["transformer.reg"] == host
+    assert summary_of(tmp_path / "out")["promises"]["safety"]["kept"]
+    record = Record(tmp_path / "out")
+    blocks = list(record.blocks(record.regions()[0]))
+    taps = np.concatenate([block.switches[:, 0] for block in blocks])
+    assert blocks[-1].epoch[-1, row] == 2
+    assert taps[70] < taps[125] < taps[-1]  # its own control would not have moved for a minute
+    assert (np.diff(taps) >= 0).all()
