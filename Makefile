@@ -1,10 +1,13 @@
 PYTHON ?= python3
 VENV ?= .venv
 
-.PHONY: demo test lint
+.PHONY: demo pilot test lint
 
 demo: $(VENV)/.installed
 	$(VENV)/bin/fairvolt run cloud --out out/demo
+
+pilot: $(VENV)/.installed-pilot
+	$(VENV)/bin/fairvolt pilot --out out/pilot
 
 test: $(VENV)/.installed-test
 	$(VENV)/bin/pytest -q -n logical --maxprocesses 16

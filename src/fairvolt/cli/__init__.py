@@ -32,6 +32,10 @@ COMMANDS = {
     "prepare": "write the files that each machine of a cluster needs",
     "host": "run one machine's controllers",
     "grid": "run the grid simulator",
+    "agent": "run one device's controller beside its SunSpec inverter",
+    "engage": "let agents drive their inverters, once each has passed a probe",
+    "release": "hand inverters back to their own settings",
+    "pilot": "run agents against OpenDER inverters and OpenDSS, then audit them",
     "campaign": "simulate and audit many generated scenarios",
     "bench": "measure speed and size",
 }

@@ -14,17 +14,35 @@ def configure(parser: argparse.ArgumentParser) -> None:
     where.add_argument("--host", action="append", default=[], metavar="NAME[:PORT]", help="repeat for each host")
     where.add_argument("--grid", action="append", default=[], metavar="NAME[:PORT]", help="and each grid process")
     where.add_argument("--addresses", type=Path, metavar="FILE", help="lines of `host NAME[:PORT]`, `grid NAME[:PORT]`")
+    where.add_argument(
+        "--agents", type=Path, metavar="FILE", help="for real inverters: a CSV of `device`, `agent` and `inverter`"
+    )
 
 
 def main(args: argparse.Namespace) -> int:
     from fairvolt.cluster.prepare import prepare
 
+    if args.agents:
+        return _prepare_agents(args)
     addresses = _addresses(args)
     plan = prepare(chosen_scenario(args), args.out, args.control, args.hosts, args.grids, addresses).plan()
     folder = shlex.quote(str(args.out))
     print(f"Prepared {plan['scenario']} in {folder}. It holds secrets: key and token. Start, in any order:")
     print(f"  fairvolt host {folder} --index N            # N from 0 to {plan['hosts'] - 1}")
     print(f"  fairvolt grid {folder} --index N --out DIR  # N from 0 to {plan['grids'] - 1}")
+    return 0
+
+
+def _prepare_agents(args: argparse.Namespace) -> int:
+    from fairvolt.cluster.prepare_agents import agent_path, prepare_agents, read_sites
+
+    if args.host or args.grid or args.addresses or args.hosts or args.grids:
+        raise InputError("--agents has all the addresses, and needs no hosts or grid processes")
+    scenario = chosen_scenario(args)
+    prepare_agents(scenario, args.out, args.control, read_sites(scenario, args.agents))
+    print(f"Prepared {scenario.name}. Each file holds the secrets. Copy it to its device's box, and start it there:")
+    for row, name in enumerate(scenario.devices.name):
+        print(f"  fairvolt agent {shlex.quote(str(agent_path(args.out, row)))}  # {name!r}")
     return 0
 
 

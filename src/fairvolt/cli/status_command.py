@@ -8,7 +8,7 @@ from fairvolt.operator.log import Json
 
 
 def configure(parser: argparse.ArgumentParser) -> None:
-    add_options(parser, "", changes=False)
+    add_options(parser, "", changes=False, timeout_s=2)
     parser.add_argument("--all", action="store_true", help="every device")
 
 
@@ -26,6 +26,11 @@ def main(args: argparse.Namespace) -> int:
 
 
 def _describe(state: Json) -> str:
+    of_agent = [state[name] for name in ("mode", "problem") if state.get(name)]
+    return "; ".join([_describe_controller(state), *of_agent])
+
+
+def _describe_controller(state: Json) -> str:
     if "status" in state:
         return state["reason"]
     if "version" not in state:

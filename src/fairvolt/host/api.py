@@ -15,6 +15,7 @@ from fairvolt.host.api_messages import DEVICES_PATH, REQUESTS_PATH, answer_messa
 from fairvolt.host.api_server import Json, JsonServer, Reply, refusal, retry
 from fairvolt.host.directory import NotKnownYet
 from fairvolt.units import TICK_S
+from fairvolt.wire.addresses import url
 
 if TYPE_CHECKING:
     from fairvolt.host.hosted_node import HostedNode
@@ -41,12 +42,13 @@ class HostApi:
         names: Mapping[str, int],
         locate: Callable[[str], tuple[str, int] | None],
         pages: Mapping[str, Callable[[], str]] | None = None,
+        actions: Mapping[str, Callable[[Json], Reply]] | None = None,
     ) -> None:
         """`names` gives the ids of this host's devices; `locate` gives the address of any other device's host.
 
-        It returns None only if there is surely no such device, and may raise `NotKnownYet`.
+        It returns None only if there is surely no such device, and may raise `NotKnownYet`. `actions` are more POSTs.
         """
-        self._names, self._locate = dict(names), locate
+        self._names, self._locate, self._actions = dict(names), locate, actions or {}
         self._asked: queue.Queue[tuple[Request | int, Future[Json]]] = queue.Queue(_QUEUE_LIMIT)
         self._listings: deque[_Listing] = deque()
         self._submitted: dict[Request, Future[Json]] = {}
@@ -96,6 +98,8 @@ class HostApi:
             return retry("the host has no time to list its devices")
 
     def _route(self, path: str, message: Json | None) -> Reply:
+        if message is not None and path in self._actions:
+            return self._actions[path](message)
         if message is None and path == DEVICES_PATH:
             return self._list()
         if message is not None and path == REQUESTS_PATH:
@@ -113,8 +117,9 @@ class HostApi:
         except NotKnownYet as reason:
             return retry(str(reason))
         if address:
-            url = "http://{}:{}".format(*address)
-            return Reply(HTTPStatus.TEMPORARY_REDIRECT, {"status": "elsewhere", "host": url}, url + path)
+            return Reply(
+                HTTPStatus.TEMPORARY_REDIRECT, {"status": "elsewhere", "host": url(address)}, url(address) + path
+            )
         return refusal(HTTPStatus.NOT_FOUND, f"there is no device {name!r}")
 
     def _ask(self, question: Request | int, name: str) -> Reply:

@@ -4,6 +4,8 @@ import http.client
 import json
 from typing import Any
 
+from fairvolt.wire.addresses import address_text
+
 _ANSWER_LIMIT_BYTES = 64 << 20
 
 
@@ -19,6 +21,6 @@ def call(
         response = connection.getresponse()
         return response.status, json.loads(response.read(_ANSWER_LIMIT_BYTES))
     except (OSError, http.client.HTTPException, ValueError) as error:
-        return 0, {"status": "retry", "reason": "no answer from {}:{}: {}".format(*address, error)}
+        return 0, {"status": "retry", "reason": f"no answer from {address_text(address)}: {error}"}
     finally:
         connection.close()

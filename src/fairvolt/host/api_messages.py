@@ -11,6 +11,7 @@ ID_LIMIT = 128
 NAME_LIMIT = 64  # of a device that is installed while the cluster runs
 REQUESTS_PATH = "/v1/requests"
 DEVICES_PATH = "/v1/devices"
+ENGAGE_PATH, RELEASE_PATH = "/v1/engage", "/v1/release"  # an agent's
 INSTALL_PATH = "/v1/installations"
 
 _FIELDS = {"id", "device", "kind", "scale", "kva", "reseed", "seen_version"}

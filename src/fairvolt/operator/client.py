@@ -29,6 +29,10 @@ class Client:
         self._directory = Directory(cluster.placement, self._addresses.grids, self._token)
         self._host_of = self._directory.hosts
 
+    @property
+    def has_agents(self) -> bool:
+        return not self._addresses.grids
+
     def names(self) -> list[str]:
         return list(self._host_of)
 

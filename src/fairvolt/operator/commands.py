@@ -22,13 +22,12 @@ _SHARES = ("soc", "soc_min", "soc_max", "efficiency", "scale")
 _EXIT_CODES = {"refused": 1, "retry": 3}
 
 
-def add_options(parser: argparse.ArgumentParser, columns: str, changes: bool = True) -> None:
+def add_options(parser: argparse.ArgumentParser, columns: str, changes: bool = True, timeout_s: int = 30) -> None:
     parser.add_argument("devices", nargs="*", metavar="DEVICE", help="names")
     parser.add_argument("--csv", type=Path, metavar="FILE", help=f"many devices: a column `device`{columns}")
     parser.add_argument(
         "--cluster", type=Path, required=True, metavar="DIR", help="the --out folder of `run` or of `prepare`"
     )
-    timeout_s = 30 if changes else 2
     parser.add_argument(
         "--timeout", type=float, default=timeout_s, metavar="S", help=f"keep trying this long (default: {timeout_s})"
     )

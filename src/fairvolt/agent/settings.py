@@ -1,0 +1,184 @@
+"""All that an agent is told, and its file."""
+
+import json
+import math
+import tomllib
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from fairvolt.control.registry.placement import Placement
+from fairvolt.control.settings import Fleet, blank_settings
+from fairvolt.errors import InputError
+from fairvolt.units import SENSOR, TICK_S, Array
+from fairvolt.wire.addresses import HOST_PORT, MOST_HOSTS, Address, address_text, parse_address
+from fairvolt.wire.datagram import KEY_BYTES
+
+FORMAT = 1
+MODBUS_PORT = 502
+
+
+class Neighbor(NamedTuple):
+    id: int
+    address: Address
+
+
+@dataclass(frozen=True)
+class InverterAccess:
+    address: Address
+    unit: int
+    nominal_v: float
+    revert_s: int  # how long a command outlives its last write
+    meter_var_sign: int = 1  # -1 if its meter shows absorbed vars as positive
+
+
+@dataclass(frozen=True)
+class AgentSettings:
+    cluster: str
+    name: str
+    control: str
+    seed: int
+    key: bytes
+    token: str
+    listen: Address
+    inverter: InverterAccess
+    controller: Array  # one row of SETTINGS. Its id is also the agent's number on the wire
+    neighbors: list[Neighbor]
+    relays: list[int]
+    mesh_size: int  # of the agents that the radio joins it to, itself included
+    wake_s: float = TICK_S  # it steps the ticks of this long at once, which saves processor time and delays the radio
+
+    @property
+    def id(self) -> int:
+        return int(self.controller["id"][0])
+
+    @property
+    def poll_s(self) -> float:
+        return float(self.controller["poll_s"][0])
+
+    def fleet(self) -> Fleet:
+        ids = sorted(neighbor.id for neighbor in self.neighbors)
+        return Fleet(self.controller, np.array([ids], np.uint32), np.array([self.relays], np.uint32))
+
+    def placement(self) -> Placement:
+        return Placement(np.array([self.id]), self.fleet().neighbors.astype(np.int32), self.mesh_size, backups=0)
+
+
+def usual_revert_s(poll_s: float) -> int:
+    """A command must outlast one poll that fails."""
+    return math.ceil(2 * poll_s + 0.5)
+
+
+def settings_text(settings: AgentSettings) -> str:
+    inverter, controller = settings.inverter, settings.controller[0]
+    top = {
+        name: getattr(settings, name) for name in ("cluster", "name", "control", "seed", "token", "mesh_size", "wake_s")
+    }
+    tables = {
+        "": {"format": FORMAT, **top, "key": settings.key.hex(), "listen": address_text(settings.listen)},
+        "\n[inverter]\n": vars(inverter) | {"address": address_text(inverter.address)},
+        "\n[neighbors]\n": {str(id_): address_text(address) for id_, address in settings.neighbors},
+        "\n[controller]\n": {"relays": settings.relays, **{n: controller[n] for n in controller.dtype.names or ()}},
+    }
+    lines = (title + "".join(f"{key} = {_toml(value)}\n" for key, value in t.items()) for title, t in tables.items())
+    return "# For `fairvolt agent`. It holds the cluster's secrets: keep it private.\n" + "".join(lines)
+
+
+def read_settings(path: Path) -> AgentSettings:
+    try:
+        top = _Table(tomllib.loads(path.read_text(encoding="utf-8-sig")), "")
+        if (found := top.take("format", int)) != FORMAT:
+            raise InputError(f"has format {found}, and this fairvolt reads only {FORMAT}")
+        return _parsed(top)
+    except InputError as error:
+        raise InputError(f"{path}: {error}") from None
+    except (OSError, ValueError) as error:
+        raise InputError(f"{path}: cannot be read: {error}") from error
+
+
+class _Table:
+    def __init__(self, values: dict[str, Any], title: str) -> None:
+        self.values, self._title = values, title
+
+    def take(self, key: str, kind: type, good: Callable[[Any], bool] = lambda value: True, wanted: str = "") -> Any:
+        value = self.values.pop(key, None)
+        if value is None:
+            raise InputError(f"`{self._title}{key}` is missing")
+        value = float(value) if kind is float and type(value) is int else value
+        if type(value) is not kind or not good(value):
+            raise InputError(f"`{self._title}{key}` must be {wanted or 'of type ' + kind.__name__}")
+        return value
+
+    def number(self, key: str, kind: type, low: float, high: float) -> Any:
+        wanted = f"a {'whole ' * (kind is int)}number from {low:g} to {high:g}"
+        return self.take(key, kind, lambda value: low <= value <= high, wanted)
+
+    def address(self, key: str, default_port: int) -> Address:
+        return parse_address(self.take(key, str), default_port, f"`{self._title}{key}`")
+
+    def table(self, key: str) -> "_Table":
+        return _Table(self.take(key, dict), f"{key}.")
+
+    def finish(self) -> None:
+        if self.values:
+            raise InputError(f"there is no setting `{self._title}{next(iter(self.values))}`")
+
+
+def _parsed(top: _Table) -> AgentSettings:
+    inverter, neighbors, controller = (top.table(name) for name in ("inverter", "neighbors", "controller"))
+    if not all(id_.isdecimal() and int(id_) < MOST_HOSTS for id_ in neighbors.values):
+        raise InputError("`neighbors` must give an address for each neighbor's id")
+    relays = controller.take("relays", list, lambda zones: all(type(z) is int and 0 <= z < 2**16 for z in zones))
+    row = _controller_row(controller)
+    settings = AgentSettings(
+        **{name: top.take(name, str, bool, "text") for name in ("cluster", "name", "control", "token")},
+        seed=top.take("seed", int),
+        key=bytes.fromhex(top.take("key", str, lambda key: len(key) == 2 * KEY_BYTES, f"{2 * KEY_BYTES} hex digits")),
+        listen=top.address("listen", HOST_PORT),
+        inverter=InverterAccess(
+            inverter.address("address", MODBUS_PORT),
+            inverter.number("unit", int, 0, 255),
+            inverter.number("nominal_v", float, 50, 50_000),
+            inverter.number("revert_s", int, math.ceil(2 * row["poll_s"][0]), 600),
+            inverter.take("meter_var_sign", int, lambda sign: abs(sign) == 1, "1 or -1"),
+        ),
+        controller=row,
+        neighbors=[Neighbor(int(id_), neighbors.address(id_, HOST_PORT)) for id_ in [*neighbors.values]],
+        relays=relays,
+        mesh_size=top.number("mesh_size", int, 1, MOST_HOSTS),
+        wake_s=top.number("wake_s", float, TICK_S, 1),
+    )
+    for table in (top, inverter, controller):
+        table.finish()
+    return settings
+
+
+def _controller_row(table: _Table) -> Array:
+    """Settings that a later version has added keep their defaults."""
+    row = blank_settings(1)
+    for name in [name for name in row.dtype.names or () if name in table.values or name in ("id", "kind", "poll_s")]:
+        try:
+            value = np.array(table.values.pop(name))
+            if value.shape != row[name][0].shape or value.dtype.kind not in "bif":
+                raise ValueError
+            row[name][0] = value.tolist()
+        except (KeyError, ValueError, OverflowError):
+            raise InputError(f"`controller.{name}` is missing, or not as `fairvolt prepare` wrote it") from None
+    if row["kind"][0] > SENSOR or row["id"][0] >= MOST_HOSTS:
+        raise InputError("`controller.kind` or `controller.id` is not as `fairvolt prepare` wrote it")
+    if not np.float32(TICK_S) <= row["poll_s"][0] <= 60:
+        raise InputError(f"`controller.poll_s` must be from {TICK_S} to 60")
+    if not all(0 <= row[name][0] < np.inf for name in ("kva", "kw", "kwh", "ramp_kw_s", "soc_min", "soc_max")):
+        raise InputError("the controller's ratings must be numbers, and not negative")
+    return row
+
+
+def _toml(value: Any) -> str:
+    if isinstance(value, str):
+        return json.dumps(value, ensure_ascii=False).replace("\x7f", "\\u007f")
+    if isinstance(value, list | np.ndarray):
+        return f"[{', '.join(map(_toml, value))}]"
+    return str(value).lower()

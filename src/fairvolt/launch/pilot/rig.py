@@ -1,0 +1,70 @@
+"""Agents, air and plant together in real time. An operator's calls run on threads, so that the plant never waits."""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections.abc import AsyncIterator, Callable
+from pathlib import Path
+from typing import Any, TypeVar
+
+from fairvolt.agent.process import present_tick
+from fairvolt.cluster.prepare_agents import prepare_agents, site
+from fairvolt.launch.pilot.agents import Agents
+from fairvolt.launch.pilot.air import Air
+from fairvolt.launch.pilot.plant import Plant
+from fairvolt.launch.pilot.recording import Traces
+from fairvolt.launch.pilot.street import Case
+from fairvolt.operator.client import Client
+from fairvolt.scenario.model import Scenario
+from fairvolt.units import TICK_S, Array
+from fairvolt.wire.addresses import Addresses
+from fairvolt.wire.service import allow_many_sockets
+
+T = TypeVar("T")
+
+
+class Rig:
+    def __init__(
+        self, scenario: Scenario, plant: Plant, agents: Agents, air: Air, traces: Traces, client: Client
+    ) -> None:
+        self.scenario, self.plant, self.agents, self.air, self.traces = scenario, plant, agents, air, traces
+        self.client = client
+        self.tick = present_tick()  # the machine's, as last stepped
+        self.late_ticks = 0
+
+    async def step(self, weather_tick: int = 0) -> dict[str, Array]:
+        self.tick += 1
+        self.late_ticks += self.tick < present_tick()
+        await asyncio.sleep(max(self.tick * TICK_S - time.monotonic(), 0.001))
+        self.traces.read()
+        self.agents.tend(weather_tick)
+        return self.plant.step(weather_tick)
+
+    async def during(self, work: Callable[..., T], *arguments: Any) -> T:
+        """Steps in the first tick's weather until the work is done."""
+        task = asyncio.ensure_future(asyncio.to_thread(work, *arguments))
+        while not task.done():
+            await self.step()
+        return task.result()
+
+
+@contextlib.asynccontextmanager
+async def running_rig(case: Case, control: str, folder: Path, free: Addresses) -> AsyncIterator[Rig]:
+    """`folder` is new, and gets what `prepare` writes. The inverters take the grid addresses of `free`."""
+    logging.getLogger("pymodbus").setLevel(logging.CRITICAL)
+    allow_many_sockets()
+    scenario, quirks, wake_s = case
+    plant, count = Plant(scenario, quirks), len(quirks)
+    async with contextlib.AsyncExitStack() as held:
+        for server, address in zip(plant.servers, free.grids, strict=True):
+            await server.listen(address)
+            held.push_async_callback(server.close)
+        air, traces = held.enter_context(contextlib.closing(Air(scenario, free.hosts))), Traces()
+        held.enter_context(traces.socket)
+        sites = [site(scenario, row, free.hosts[row], free.grids[row]) for row in range(count)]
+        cluster = prepare_agents(scenario, folder, control, sites, air.addresses(), wake_s)
+        agents = held.enter_context(contextlib.closing(Agents(cluster, traces.port)))
+        for device in range(count):
+            agents.start(device)
+        yield Rig(scenario, plant, agents, air, traces, Client(cluster))

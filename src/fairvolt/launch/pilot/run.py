@@ -1,0 +1,150 @@
+"""One case on the rig: the agents watch, are engaged, live through the weather and are released. Then the audit."""
+
+import asyncio
+import json
+import tempfile
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from fairvolt import files
+from fairvolt.audit.check import check
+from fairvolt.errors import CutShort
+from fairvolt.host.api_messages import ENGAGE_PATH, RELEASE_PATH
+from fairvolt.launch.pilot.plant import Plant
+from fairvolt.launch.pilot.recording import Traces, blocks
+from fairvolt.launch.pilot.rig import Rig, running_rig
+from fairvolt.launch.pilot.street import Case
+from fairvolt.operator.client import Client, insist
+from fairvolt.record.write import Recorder, claim_record, finish_record, start_record
+from fairvolt.scenario.model import Scenario
+from fairvolt.units import TICKS_PER_S, Array
+from fairvolt.wire.addresses import Addresses
+
+Json = dict[str, Any]
+
+_START_S, _ENGAGE_S, _RELEASE_S, _QUIET_S = 120, 180, 15, 90
+_WATCH_S = 3
+_SETTLING_TICKS = 30 * TICKS_PER_S
+
+
+def pilot(case: Case, control: str, out: Path, free: Addresses) -> tuple[Json, Json]:
+    """The audit's summary, and what the rig saw by itself. Both are saved in the record `out`."""
+    claim_record(out).close()  # refuses now what it would refuse after the run
+    with tempfile.TemporaryDirectory() as folder:
+        scenario, physics, traces, first_tick, seen = asyncio.run(_run(case, control, Path(folder) / "cluster", free))
+        logs = "".join(path.read_text(errors="replace") for path in sorted(Path(folder).glob("*/agents/*.jsonl")))
+    summary = _judged(scenario, physics, traces, first_tick, out, control)
+    files.write_text(out / "agents.jsonl", logs, "pilot log", set_aside=True)
+    files.write_text(out / "pilot.json", json.dumps(seen, indent=2) + "\n", "pilot findings", set_aside=True)
+    return summary, seen
+
+
+def inverters_alone(case: Case, out: Path) -> Json:
+    """The same plant with no agents, as fast as it goes."""
+    plant = Plant(case.scenario, case.quirks)
+    for _ in range(_SETTLING_TICKS):
+        plant.step(0)
+    physics = [plant.step(tick) for tick in range(case.scenario.ticks)]
+    return _judged(case.scenario, physics, None, 0, out, "ieee1547")
+
+
+def ask_all(client: Client, path: str, limit_s: float) -> dict[str, Json]:
+    until_s, request_id = time.monotonic() + limit_s, str(time.time())
+
+    def ask(name: str) -> Json:
+        return insist(lambda: client.call_host(name, path, {"id": request_id, "device": name}), until_s)
+
+    with ThreadPoolExecutor(len(names := client.names())) as pool:
+        return dict(zip(names, pool.map(ask, names), strict=True))
+
+
+def await_all(client: Client, limit_s: float, what: str, reached: Callable[[Json], bool]) -> None:
+    until_s = time.monotonic() + limit_s
+    while late := [state for state in client.all_statuses(0).values() if not reached(state)]:
+        if time.monotonic() > until_s:
+            raise CutShort(f"after {limit_s} s, {len(late)} agents are not {what}; one says: {late[0]}")
+        time.sleep(0.5)
+
+
+async def _run(
+    case: Case, control: str, folder: Path, free: Addresses
+) -> tuple[Scenario, list[dict[str, Array]], Traces, int, Json]:
+    scenario = case.scenario
+    async with running_rig(case, control, folder, free) as rig:
+        client, servers = rig.client, rig.plant.servers
+        await rig.during(await_all, client, _START_S, "measuring", lambda state: "v_pu" in state)
+        await rig.during(time.sleep, _WATCH_S)
+        writes_while_watching = sum(server.writes for server in servers)
+        engaged = await rig.during(ask_all, client, ENGAGE_PATH, _ENGAGE_S)
+        takes_part = np.array([answer["status"] == "acknowledged" for answer in engaged.values()])
+        # A record begins with every command neutral.
+        await rig.during(await_all, client, _QUIET_S, "neutral", _is_neutral)
+        await rig.during(time.sleep, 3 * scenario.inverters.lag_s)
+        before, setting_writes = await rig.during(rig.agents.usage), sum(server.setting_writes for server in servers)
+        first_tick, physics = await _live_through(rig)
+        after = await rig.during(rig.agents.usage)
+        setting_writes = sum(server.setting_writes for server in servers) - setting_writes
+        released = await rig.during(ask_all, client, RELEASE_PATH, _RELEASE_S)
+        seen = {
+            "agents": len(servers),
+            "writes_while_watching": writes_while_watching,
+            "not_engaged": _reasons(engaged),
+            "vars_reversed": [name for name, answer in engaged.items() if answer.get("vars_reversed")],
+            "not_released": _reasons(released),
+            "setting_writes_while_engaged": setting_writes,
+            "writes_past_rating": int(sum(server.writes_past_rating for server in servers)),
+            "longest_command_s": round(max(server.longest_command_s for server in servers), 2),
+            "tripped": sum(server.der.tripped for server in servers),
+            "datagrams_lost_share": round(rig.air.lost / max(rig.air.sent, 1), 3),
+            "late_ticks": rig.late_ticks,
+            **_usage(before, after),
+        }
+    scenario = replace(scenario, devices=replace(scenario.devices, takes_part=takes_part))
+    return scenario, physics, rig.traces, first_tick, seen
+
+
+async def _live_through(rig: Rig) -> tuple[int, list[dict[str, Array]]]:
+    first_tick, physics, rig.late_ticks = rig.tick + 1, [], 0
+    for tick in range(rig.scenario.ticks):
+        physics.append(await rig.step(tick))
+        for event in rig.scenario.events:
+            if event.tick == tick + 1 and event.kind in ("crash", "pause"):
+                rig.agents.suffer(event)
+    return first_tick, physics
+
+
+def _is_neutral(state: Json) -> bool:
+    return state.get("mode") == "watching" or (state.get("cmd_kw"), state.get("cmd_kvar")) == (0, 0)
+
+
+def _reasons(answers: dict[str, Json]) -> dict[str, str]:
+    return {name: answer["reason"] for name, answer in answers.items() if answer["status"] != "acknowledged"}
+
+
+def _usage(before: dict[int, Any], after: dict[int, Any]) -> Json:
+    pairs = [(before[device], last) for device, last in after.items() if before.get(device, [0])[0] == last[0]]
+    shares = [(last[2] - first[2]) / (last[1] - first[1]) for first, last in pairs] or [np.nan]
+    return {
+        "core_share_mean": round(float(np.mean(shares)), 4),
+        "core_share_most": round(max(shares), 4),
+        "peak_mb_most": round(max((last[3] for last in after.values()), default=np.nan), 1),
+    }
+
+
+def _judged(
+    scenario: Scenario, physics: list[dict[str, Array]], traces: Traces | None, first_tick: int, out: Path, control: str
+) -> Json:
+    count = len(scenario.devices)
+    with start_record(out, scenario, "full", np.arange(count), mode="pilot", control=control, hosts=count):
+        recorder = Recorder(out, scenario)
+        for block in blocks(scenario, physics, traces, first_tick):
+            recorder(block)
+        recorder.close()
+        finish_record(out, ticks=scenario.ticks, wall_s=scenario.duration_s)
+    return check(out, jobs=1)

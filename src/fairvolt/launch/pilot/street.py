@@ -1,0 +1,77 @@
+"""The pilot's own feeder, a long rural single-phase line, and its cases."""
+
+from dataclasses import replace
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from fairvolt import files
+from fairvolt.launch.pilot.server import Quirks
+from fairvolt.opendss.importer import FleetOrder, import_feeder
+from fairvolt.scenario.events import with_events
+from fairvolt.scenario.model import InverterSettings, Scenario
+from fairvolt.units import TICK_S
+
+_VOLTS = 240
+_HOMES_PER_POLE = 2
+_LINE_OHM = 1_200, 1_350  # R and X from the source to the last pole, times the number of homes
+# What an installer would enter for these inverters: OpenDER gives 90% of a var command in 5 s.
+_INVERTERS = InverterSettings(lag_s=2.2, step_pu=0.1 / _VOLTS, poll_s=1.0, dead_s=0.1, vars_fade=True)
+_WEATHER: dict[str, tuple[dict[str, Any], dict[str, Any]]] = {
+    "cloud": ({"solar": 1.0, "load": 1.0, "duration_s": 160}, {"at_s": 10, "to": 0.3, "over_s": 120}),
+    "noon": ({"solar": 0.4, "load": 0.25, "duration_s": 90}, {"at_s": 10.7, "to": 1.0}),
+    "short": ({"solar": 0.4, "load": 0.25, "duration_s": 20}, {"at_s": 2.7, "to": 1.0}),
+}
+
+
+class Case(NamedTuple):
+    scenario: Scenario
+    quirks: list[Quirks]
+    wake_s: float = TICK_S
+
+
+def street(folder: Path, homes: int) -> Scenario:
+    """Writes its OpenDSS file. Every home has solar, and a third as many have batteries."""
+    poles, master = -(-homes // _HOMES_PER_POLE), folder / f"street-{homes}.dss"
+    r_ohm, x_ohm = (ohm / homes / poles for ohm in _LINE_OHM)
+    lines = ["clear", "new circuit.street phases=1 bus1=pole0.1 basekv=7.2 pu=1.01 r1=0.5 x1=2 r0=0.5 x0=2"]
+    for pole in range(1, poles + 1):
+        lines += [
+            f"new line.span{pole} phases=1 bus1=pole{pole - 1}.1 bus2=pole{pole}.1"
+            f" rmatrix=[{r_ohm:.4f}] xmatrix=[{x_ohm:.4f}] cmatrix=[0] length=1",
+            f"new transformer.pole{pole} phases=1 buses=[pole{pole}.1 low{pole}.1]"
+            f" kvs=[7.2 {_VOLTS / 1000}] kvas=[37.5 37.5] xhl=2 %rs=[0.6 0.6]",
+        ]
+    for home in range(homes):
+        lines += [
+            f"new line.drop{home} phases=1 bus1=low{home // _HOMES_PER_POLE + 1}.1 bus2=home{home}.1"
+            " rmatrix=[0.03] xmatrix=[0.01] cmatrix=[0] length=1",
+            f"new load.home{home} phases=1 bus1=home{home}.1 kv={_VOLTS / 1000} kw=6 pf=0.95 vminpu=0.8 vmaxpu=1.2",
+        ]
+    lines += [f"set voltagebases=[{7.2 * 3**0.5:.4f} {_VOLTS / 1000 * 3**0.5:.5f}]", "calcvoltagebases", "solve"]
+    lines += [f"setbusxy bus=pole{pole} x={300 * pole} y=0" for pole in range(poles + 1)]
+    files.write_text(master, "\n".join(lines) + "\n", "pilot feeder")
+    scenario = import_feeder(master, FleetOrder(homes, homes // 3, 7.0, at_every_load=True)).scenario
+    devices = replace(scenario.devices, efficiency=np.ones(len(scenario.devices)))  # as OpenDER's batteries are
+    return replace(scenario, devices=devices, inverters=_INVERTERS)
+
+
+def case(name: str, scenario: Scenario) -> Case:
+    """Every third inverter has only the legacy models."""
+    weather, _, faults = name.partition("-")
+    levels, sun = _WEATHER[weather]
+    names, events = scenario.devices.name.tolist(), [{"kind": "solar", **sun}]
+    quirks = [Quirks(legacy=row % 3 == 1) for row in range(len(names))]
+    if faults:
+        at_s = levels["duration_s"] * 0.4
+        events += [
+            {"kind": "crash", "at_s": at_s, "devices": names[3::8], "down_s": 1},
+            {"kind": "pause", "at_s": at_s + 4, "devices": names[6::8], "down_s": 6},
+        ]
+        quirks = [
+            each._replace(drops_every_s=7.0 * (row % 2), rescales=row % 5 == 0) for row, each in enumerate(quirks)
+        ]
+        quirks[-1], quirks[2] = quirks[-1]._replace(reversed_vars=True), quirks[2]._replace(reversed_vars=True)
+        quirks[1] = quirks[1]._replace(dead_timers=True)
+    return Case(with_events(replace(scenario, name=f"street-{name}", **levels), events), quirks)

@@ -1,0 +1,44 @@
+"""What `engage` and `release` share."""
+
+import argparse
+import secrets
+import sys
+import time
+
+from fairvolt.errors import InputError
+from fairvolt.operator import commands
+from fairvolt.operator.log import Json
+
+
+def add_options(parser: argparse.ArgumentParser, timeout_s: int) -> None:
+    commands.add_options(parser, "", changes=False, timeout_s=timeout_s)
+    parser.add_argument("--all", action="store_true", help="every agent")
+
+
+def ask_agents(args: argparse.Namespace, path: str, undone: str, **fields: bool) -> int:
+    """Ends with the names of those for which it is not done."""
+    from fairvolt.operator.client import insist
+
+    client, request_id, missed = commands.connect(args), secrets.token_hex(8), []
+    if not client.has_agents:
+        raise InputError(f"{args.cluster}: is a cluster of hosts; only agents are engaged and released")
+    rows = [{"device": name} for name in client.names()] if args.all else commands.read_rows(args)
+
+    def ask(row: Json) -> Json:
+        message = {"id": request_id, **row, **fields}
+        answer = insist(lambda: client.call_host(row["device"], path, message), time.monotonic() + args.timeout)
+        if answer["status"] != "acknowledged":
+            missed.append(row["device"])
+        return answer
+
+    code = commands.report(args, rows, ask, _describe)
+    if missed:
+        print(f"{len(missed)} of {len(rows)} {undone}: {', '.join(map(repr, sorted(missed)))}", file=sys.stderr)
+    return code
+
+
+def _describe(answer: Json) -> str:
+    if answer["status"] == "acknowledged":
+        reversed_vars = answer["mode"] == "engaged" and answer["vars_reversed"]
+        return answer["mode"] + ", with the sign of its vars reversed" * reversed_vars
+    return f"{'refused' if answer['status'] == 'refused' else 'not confirmed'}: {answer['reason']}"
