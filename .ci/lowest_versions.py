@@ -6,5 +6,6 @@ from pathlib import Path
 project = tomllib.loads((Path(__file__).parents[1] / "pyproject.toml").read_text(encoding="utf-8"))["project"]
 extras = [needs for name, needs in project["optional-dependencies"].items() if name not in ("test", "dev")]
 for requirement in sum(extras, project["dependencies"]):
-    name, lowest = requirement.split(",")[0].split(">=")
-    print(f"{name.partition('[')[0]}=={lowest}")
+    if not requirement.startswith("fairvolt["):
+        name, lowest = requirement.split(",")[0].split(">=")
+        print(f"{name}=={lowest}")

@@ -38,4 +38,5 @@ An unfinished one is refused, since it took no lock and may be running.
 ## Wrong guesses
 - Drafts began with a dot "because Parquet readers skip those". PyArrow does; DuckDB and Polars do not. They now lie outside the table's folder.
 - The launcher removed the key and token in a `finally`. A launcher that is killed runs none. A shell that waits on a pipe from it now does the removing.
+- Catching every exception did not keep lack of memory from exiting with 1: under `ulimit -v 680000`, OpenBLAS calls C's `exit(1)` itself. A C exit handler now turns that into 3.
 - `check` on an earlier record made one `earlier-N` for each file it replaced. The first folder with room is now reused.

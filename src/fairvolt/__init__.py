@@ -5,10 +5,10 @@ The Python API is in `fairvolt.api`, and is loaded on first use: hosts and `--he
 
 from typing import TYPE_CHECKING
 
-__all__ = ["CutShort", "InputError", "Run", "Scenario", "compare", "load", "simulate"]
+__all__ = ["CutShort", "InputError", "Run", "Scenario", "compare", "hosting", "load", "simulate"]
 
 if TYPE_CHECKING:
-    from fairvolt.api import CutShort, InputError, Run, Scenario, compare, load, simulate
+    from fairvolt.api import CutShort, InputError, Run, Scenario, compare, hosting, load, simulate
 else:
 
     def __getattr__(name: str) -> object:

@@ -4,12 +4,14 @@ import shutil
 import tempfile
 import weakref
 from collections.abc import Sequence
+from contextlib import nullcontext
 from pathlib import Path
 from typing import Any, Literal
 
 import numpy as np
 import pandas as pd
 
+from fairvolt import files
 from fairvolt.control.rule import Rule
 from fairvolt.control.rules import DEFAULT_RULE
 from fairvolt.errors import CutShort, InputError
@@ -17,6 +19,9 @@ from fairvolt.grid.network import build_network
 from fairvolt.grid.weather import Weather
 from fairvolt.launch.compare import run as comparing
 from fairvolt.launch.compare.table import table_rows
+from fairvolt.launch.hosting import page as hosting_page
+from fairvolt.launch.hosting import run as studying
+from fairvolt.launch.hosting import table as hosting_table
 from fairvolt.record import layout
 from fairvolt.record.accounts import read_accounts
 from fairvolt.record.read import Record
@@ -27,7 +32,7 @@ from fairvolt.units import KINDS, SWITCH, TICKS_PER_S
 from fairvolt.web.audited import audited
 from fairvolt.web.report import write_report
 
-__all__ = ["CutShort", "InputError", "Run", "Scenario", "compare", "load", "simulate"]
+__all__ = ["CutShort", "InputError", "Run", "Scenario", "compare", "hosting", "load", "simulate"]
 
 _VERDICT_COLUMNS = [
     "verdict",
@@ -186,6 +191,28 @@ def compare(
     else:
         summaries = comparing.compare(scenario, Path(out), rules, seed, jobs, regulators)
     return pd.DataFrame(table_rows(summaries)).set_index("rule")
+
+
+def hosting(
+    scenario: Scenario | str | Path,
+    out: str | Path | None = None,
+    *,
+    rules: Sequence[str | type[Rule]] = studying.USUAL_RULES,
+    curtailed: float = 0.02,
+    loading: float = 1.0,
+    grow: str | None = None,
+    regulators: Literal["own", "member"] | None = None,
+    master: str | Path | None = None,
+    jobs: int | None = None,
+) -> pd.DataFrame:
+    """The table of `fairvolt hosting`. With `out`, its files are kept there too."""
+    scenario, limits = _loaded(scenario), studying.Limits(curtailed, loading)
+    with nullcontext() if out is None else files.Claim(out, (hosting_page.PAGE, hosting_page.TABLE)) as claim:
+        study = studying.hosting(scenario, rules, limits, grow, regulators, jobs, Path(master) if master else None)
+        if claim:
+            with claim.replacing() as draft:
+                hosting_page.write_hosting(study, draft)
+    return pd.DataFrame(hosting_table.table_rows(study))
 
 
 def _loaded(scenario: Scenario | str | Path) -> Scenario:

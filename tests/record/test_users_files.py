@@ -193,3 +193,12 @@ def test_a_mishap_is_not_a_broken_promise(tmp_path, monkeypatch, capsys, mishap,
     monkeypatch.setattr("fairvolt.simulation.simulate.run_team", mishap)
     assert command("simulate", "cloud:4500", "--out", tmp_path, "--jobs", 2) == 3
     assert said in capsys.readouterr().err
+
+
+def test_a_library_that_gives_up_with_1_is_not_a_broken_promise(record):
+    script = (
+        "import ctypes, sys, fairvolt.audit.check, fairvolt.cli\n"
+        "fairvolt.audit.check.check = lambda *_: ctypes.CDLL(None).exit(1)\n"
+        "sys.exit(fairvolt.cli.main(sys.argv[1:]))"
+    )
+    assert subprocess.run([sys.executable, "-c", script, "check", record]).returncode == 3

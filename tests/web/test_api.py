@@ -6,6 +6,7 @@ from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
+import pandas as pd
 import pytest
 
 import fairvolt
@@ -69,3 +70,9 @@ def test_the_examples_in_the_docs_run(tmp_path):
     code = "\n".join(re.findall(r"```python\n(.*?)```", page, re.DOTALL))
     assert "fairvolt.simulate" in code
     subprocess.run([sys.executable, "-c", code], cwd=tmp_path, check=True, capture_output=True)
+
+
+def test_hosting_gives_the_table_that_it_writes(stormy, tmp_path):
+    table = fairvolt.hosting(replace(stormy, duration_s=15), tmp_path, rules=["none"], jobs=1)
+    written = pd.read_csv(tmp_path / "hosting.csv", encoding="utf-8-sig")
+    assert list(written.columns) == list(table.columns) and list(written.rule) == list(table.rule) != []

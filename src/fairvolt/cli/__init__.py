@@ -10,6 +10,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 
 from fairvolt import progress
+from fairvolt.cli.native_exit import native_exit_becomes
 from fairvolt.errors import CutShort, InputError
 
 BAD_INPUT, CUT_SHORT = 2, 3  # 1 is for a broken promise alone
@@ -47,8 +48,8 @@ def main(argv: Sequence[str] | None = None) -> int:
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="replace")  # for names that the terminal cannot show
     try:
-        args = _parsed(list(sys.argv[1:] if argv is None else argv))
-        with progress.shown():
+        with native_exit_becomes(CUT_SHORT), progress.shown():
+            args = _parsed(list(sys.argv[1:] if argv is None else argv))
             return args.main(args)
     except InputError as error:
         return _failed(BAD_INPUT, *error.problems)
