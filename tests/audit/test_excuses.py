@@ -47,3 +47,8 @@ def test_a_zone_that_stays_unfair_is_never_fair():
     assert summary["never_fair"] == ["z0"]
     assert "time to fair: never" in "".join(lines(summary))
     assert audit(feeder(duration_s=20), ratio=steps((0, FIRST_BEHIND), (9, 0.5)))["never_fair"] == []
+
+
+def test_a_request_does_not_excuse_the_wrong_limit_for_ever():
+    line = feeder(load(1, 4.5), event(2, "capacity", devices=[0], scale=0.99), duration_s=14)
+    assert first_breach(audit(line, ratio=steps((0, [-2, 2, 2, 2]))), "voltage")["t_s"] == 11

@@ -241,3 +241,11 @@ def test_a_sudden_sun_finds_solar_that_curtailed_everything_at_its_limit():
     line = feeder(load(0, -8), *sun, duration_s=20)
     assert state(audit(line, ratio=steps((0, -2))), "voltage") == "excused"
     assert broken(audit(line, ratio=steps((0, -2), (15, -1.4))), "voltage") == {"not at limit"}
+
+
+def test_a_device_that_cannot_move_the_low_bus_need_not_give_up_the_high_one():
+    def run(ratio):
+        return audit(fork(event(0, "pause", devices=[0], down_s=99.0), load_kw=80), ratio=steps((0, [0, ratio])))
+
+    assert verdicts(run(-2)) == {("conflict", True)}
+    assert state(run(2), "voltage") == "broken"

@@ -12,7 +12,8 @@ _STEADY_PU, _STEADY_S = 0.001, 60
 _SETTLE_TICKS = 20 * TICKS_PER_S
 _SWING = 0.05
 _RATIO_PER_PU = 200  # what it takes to hold a bus at the band's edge, if a ratio of 1 moves it by 0.005 pu
-_WINDOW_TICKS = 300 * TICKS_PER_S  # over longer, falling charge would move a sound controller by a swing
+_LONG_TICKS = 300 * TICKS_PER_S  # over longer, falling charge would move a sound controller by a swing
+_SHORT_TICKS = 10 * TICKS_PER_S  # so that one move of a neighbor does not excuse minutes of ringing
 _SUN_STEP = 0.01  # of kw; the lag then shows as a change in the share that is curtailed
 _LEAST_SEGMENT = 0.05  # of kw: a narrower part of the table would turn watts into swings
 
@@ -39,16 +40,36 @@ class _Excursions:
         self.fall[..., rows] = np.maximum(self.fall[..., rows], (most - values).max(axis=0))
 
 
+class _Window:
+    """Each watched device's ratio beside what has moved its voltage from outside, begun anew every `ticks`."""
+
+    def __init__(self, count: int, ticks: int) -> None:
+        self.ratio, self._outside = _Excursions(2, count), _Excursions(count)
+        self._ticks, self._since = ticks, np.zeros(count, int)
+
+    def unexplained(self, tick: int, new: Array, rows: Array, ratio: Array, outside_pu: Array) -> tuple[Array, Array]:
+        """Whether each of the rows has risen, and fallen, by a swing more than the outside accounts for."""
+        new = new | (self._since <= tick - self._ticks)
+        self._since[new] = tick
+        for excursions, values in ((self.ratio, ratio), (self._outside, outside_pu)):
+            excursions.reset(new)
+            excursions.feed(rows, values)
+        return (
+            self.ratio.rise[:, rows].max(axis=0) >= _SWING + _RATIO_PER_PU * self._outside.fall[rows],
+            self.ratio.fall[:, rows].max(axis=0) >= _SWING + _RATIO_PER_PU * self._outside.rise[rows],
+        )
+
+
 class Swings:
     """A ratio may follow what the weather and the devices that are not being watched do to its voltage, no more."""
 
     def __init__(self, plant: Plant, tally: Tally) -> None:
         self._plant, self._tally = plant, tally
         count = len(plant.kind)
-        self._steady_since, self._watched_since = np.zeros((2, count), int)
+        self._steady_since = np.zeros(count, int)
         self._bare_pu = np.full((2, _STEADY_S, count), np.nan, np.float32)  # least and most, by second
         self._watching, self._faulty = np.zeros((2, count), bool)
-        self._ratio, self._outside = _Excursions(2, count), _Excursions(count)
+        self._long, self._short = _Window(count, _LONG_TICKS), _Window(count, _SHORT_TICKS)
         self._by_others_pu = np.zeros(count)
 
     def feed(self, stretch: Stretch) -> None:
@@ -60,20 +81,19 @@ class Swings:
         bare_pu = plant.network.at_devices(stretch.voltages.bare_pu)
         self._steady_since[disturbed | self._disturbed(stretch, bare_pu)] = stretch.ticks[-1] + 1
         watching = self._steady_since + plant.delay_ticks <= stretch.first_tick - _SETTLE_TICKS
-        new = watching & (~self._watching | (self._watched_since <= stretch.first_tick - _WINDOW_TICKS))
-        self._watching, self._watched_since[new], self._by_others_pu[new] = watching, stretch.first_tick, 0
+        new, self._watching = watching & ~self._watching, watching
         rows = np.flatnonzero(watching)
         if not len(rows):
             return
-        self._ratio.reset(new)
-        self._outside.reset(new)
         earlier_pu = self._by_others_pu[rows]
         self._by_others_pu += self._moved_by_others_pu(stretch)
-        self._outside.feed(rows, bare_pu[:, rows] + np.linspace(earlier_pu, self._by_others_pu[rows], len(stretch)))
-        self._ratio.feed(rows, _ratios(stretch)[..., rows] if stretch.active.any() else np.zeros((1, 2, len(rows))))
-        rise, fall = self._ratio.rise[:, rows].max(axis=0), self._ratio.fall[:, rows].max(axis=0)
-        wrong = rise >= _SWING + _RATIO_PER_PU * self._outside.fall[rows]
-        wrong |= fall >= _SWING + _RATIO_PER_PU * self._outside.rise[rows]
+        outside_pu = bare_pu[:, rows] + np.linspace(earlier_pu, self._by_others_pu[rows], len(stretch))
+        ratio = _ratios(stretch)[..., rows] if stretch.active.any() else np.zeros((1, 2, len(rows)))
+        long, short = (
+            each.unexplained(stretch.first_tick, new, rows, ratio, outside_pu) for each in (self._long, self._short)
+        )
+        wrong = np.logical_or(*long) | np.logical_and(*short)
+        rise, fall = self._long.ratio.rise[:, rows].max(axis=0), self._long.ratio.fall[:, rows].max(axis=0)
         self._tally.flag(
             "oscillates",
             wrong[None],

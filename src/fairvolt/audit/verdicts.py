@@ -101,9 +101,16 @@ class Judge:
         self._astray_until[astray], self._rerated_until[rerated] = back_by[astray], back_by[rerated]
         asked = self._requests.pending(standing) & (self._requests.used_ticks < excuse_ticks)
         if asked.any():
-            self._rerated_until[asked] = np.maximum(self._rerated_until[asked], tick)
-            span = stretch.outputs.settled
-            lagging = asked & np.isin(groups.label, groups.of_bus[in_spell]) & ~(span.at_limit(1) | span.at_limit(-1))
+            lagging, bus_sides = (
+                np.zeros((len(stretch), len(asked)), bool),
+                self._plant.side_of(stretch.voltages.judged_pu),
+            )
+            for side in (1, -1):
+                needed = asked & np.isin(
+                    groups.label, groups.of_bus[in_spell[(bus_sides[:, in_spell] == side).any(axis=0)]]
+                )
+                lagging |= needed & ~stretch.outputs.settled.at_limit(side)
+            self._rerated_until = np.maximum(self._rerated_until, np.where(lagging.any(axis=0), tick, -1))
             self._requests.used_ticks += lagging.sum(axis=0)
 
     def verdicts(self, case: Overdue, broken: bool) -> list[tuple[Overdue, Verdict]]:
@@ -197,7 +204,17 @@ class Judge:
         what_if = self._prospects.what_if(stretch, at, rows, buses, precision)
         behind = rows[~stretch.outputs.arriving.at_limit(side)[at, rows]]
         short = case.is_out(what_if.at_limit_pu(side)[np.searchsorted(buses, case.buses)])
-        if what_if.conflict and (room_pu < SHOCK_PU or not short.all()):
+        # Devices that are excused are held as they are, and a conflict is the whole group's all the same.
+        whole = (
+            what_if if len(rows) == len(members) else self._prospects.what_if(stretch, at, members, buses, precision)
+        )
+        # So is one with a bus that it cannot move at all, while its limit would leave another out on the far side.
+        torn = (
+            short.any()
+            and (self._plant.side_of(what_if.at_limit_pu(side)) == -side).any()
+            and precision == Precision.SOLVED
+        )
+        if (what_if.conflict or whole.conflict or torn) and (room_pu < SHOCK_PU or not short.all()):
             return self._in_conflict(case, what_if)
         # A bus that the limit itself would bring in waits only for devices that a worse bus has sent there.
         if short.any() and not len(behind):
