@@ -36,6 +36,12 @@ def test_a_lost_report_is_made_good_within_a_second():
     assert host_links(lines) == [HostLink(53, False, 0, 1), HostLink(210, True, 0, 1)]
 
 
+def test_a_host_that_restarts_behind_a_cut_does_not_heal_it():
+    said = [(65.1, {"0": 62.0}), (68.0, {}), (70.3, {"0": 67.3}), (76.2, {})]
+    lines = [{"format": 1, "host": 3, "t_s": t_s, "unheard_since_s": since_s} for t_s, since_s in said]
+    assert host_links(lines) == [(620, False, 0, 3), (762, True, 0, 3)]
+
+
 def test_a_grid_process_that_resumes_writes_down_that_a_host_hears_everyone():
     rows = HearingReports().due(0, 0.0, {1: 0.0})
     assert HearingLog(resumed=False).line(0, 5, rows) is None

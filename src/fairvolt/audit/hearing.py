@@ -29,7 +29,7 @@ def host_links(lines: Iterable[Mapping[str, Any]]) -> list[HostLink]:
     """The changes that the lines of hearing.jsonl tell of, in order of time."""
     changes: list[HostLink] = []
     unheard: dict[int, set[int]] = {}
-    healed: dict[tuple[int, int], int] = {}
+    heals: dict[tuple[int, int], HostLink] = {}
     for number, line in enumerate(lines, 1):
         where = f"hearing.jsonl, line {number}"
         if line.get("format") != FORMAT:
@@ -40,9 +40,15 @@ def host_links(lines: Iterable[Mapping[str, Any]]) -> list[HostLink]:
         except (KeyError, TypeError, ValueError, OverflowError, AttributeError) as error:
             raise InputError(f"{where}: needs a host, a t_s and an unheard_since_s of hosts and times") from error
         before = unheard.get(host, set())
-        changes += [HostLink(tick, True, peer, host) for peer in before - since.keys()]
-        changes += [HostLink(max(since[p], healed.get((host, p), 0)), False, p, host) for p in since.keys() - before]
-        healed |= {(host, peer): tick + 1 for peer in before - since.keys()}
+        for peer in before - since.keys():
+            changes.append(heal := HostLink(tick, True, peer, host))
+            heals[host, peer] = heal
+        for peer in since.keys() - before:
+            # A host that has just started misses nobody yet, and says later whom it has never heard.
+            if (earlier := heals.pop((host, peer), None)) and since[peer] <= earlier.tick:
+                changes.remove(earlier)
+            else:
+                changes.append(HostLink(since[peer], False, peer, host))
         unheard[host] = set(since)
     return sorted(changes)
 
