@@ -38,7 +38,7 @@ def test_a_frame_is_small_enough_for_the_radio():
     assert FRAME.itemsize <= FRAME_LIMIT_BYTES
 
 
-@pytest.mark.parametrize("seed", range(20))
+@pytest.mark.parametrize("seed", range(50))
 def test_order_and_repeats_do_not_matter(seed):
     rng, frames = np.random.default_rng(seed), np.zeros(12, FRAME)
     for name, most in (("value", 3000), ("age_ticks", 1200), ("generation", 3)):

@@ -149,3 +149,11 @@ def test_a_capacitor_closes_to_relieve_the_inverters_and_never_on_their_absorpti
     sagging = run(scenario, 85, [{"at_s": 1, "kind": "source", "to": 0.962}], "local")
     assert sagging.switches[[600, -1], 0].tolist() == [0, 1]
     assert run(scenario, 85, [{"at_s": 1, "kind": "source", "to": 1.05}], "local").switches.max() == 0
+
+
+def test_a_regulator_does_not_fight_one_below_that_has_gone_back_to_a_high_setting():
+    scenario = feeder(((ganged, "head", 1), (ganged, "line", 4)), "edit regcontrol.line vreg=127.5")
+    scenario = replace(scenario, regulators=replace(scenario.regulators, patience_s=3))
+    found = run(scenario, 100, [{"at_s": 5, "kind": "crash", "devices": ["transformer.line"], "down_s": 200}], "none")
+    assert found.v_pu[-1].max() > 1.05
+    assert len(found.step_times_s(0)) == 0

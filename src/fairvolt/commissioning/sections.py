@@ -58,6 +58,7 @@ def commission_sections(scenario: Scenario, network: Network) -> Array | None:
     lanes = np.zeros((len(devices), len(sections)), SECTION_LANE)
     lanes[rows] = np.array(sections, SECTION_LANE).reshape(-1, len(rows)).T
     lanes["inside"] = section[:, None] == np.arange(len(sections))
+    lanes["regulated"] = lanes["served"].any(axis=0)
     carried, hops = _carriers(scenario, lanes)
     lanes["section"] = np.where(carried, np.arange(len(sections)), NO_SECTION)
     lanes["crossing_s"] = _START_S + hops * _HOP_S

@@ -10,11 +10,13 @@ import numpy as np
 from fairvolt.control.rows import RowState
 from fairvolt.units import TICK_S, Array
 
-# Each has a low and a high side. The first two say how far beyond the band the worst bus is; negative is inside.
+# Pairs are for the low and the high side. The first two say how far beyond the band the worst bus is.
 READ = slice(0, 2)
 UNAIDED = slice(2, 4)  # with the inverters' help to that side taken out, up to MOST_AID_PU
 COMING = slice(4, 6)  # the size of a step toward that side that a switch would like to take
-ENTRIES = 6
+LEASED = 6  # LEASED_PU while a nearest regulator follows its controller, which so renews it every 13 s
+ENTRIES = 7
+LEASED_PU = np.float32(0.01)
 RAISES = np.array([-1, 1], np.float32)  # what a rise in voltage does to each side
 MOST_AID_PU = np.float32(0.03)  # so that a section far inside the band waits for the inverters to let go
 NOTHING_PU = np.float32(-0.3)
@@ -25,6 +27,7 @@ UNIT_PU = np.float32(2e-5)
 _DECAY_PU_S = np.float32(1.5e-4)
 _LIFE_S = 100.0
 _RENEWED_BY_S = 80.0
+_UNHEARD_S = 18.0
 _FALLEN_STEPS = 1.5
 
 
@@ -57,17 +60,19 @@ class Envelope(RowState):
         """Takes in `frames[i]`, heard by `lane[i]`. Returns for each whether its sender lacks something of note."""
         value_pu, generation = frames["value"] * UNIT_PU, frames["generation"]
         age_s = (frames["age_ticks"] * TICK_S + flight_s[:, None]).astype(np.float32)
-        value_pu[age_s > _LIFE_S] = NOTHING_PU
+        void = (age_s > _LIFE_S) | ~is_known(value_pu)
+        value_pu[void], age_s[void] = NOTHING_PU, 0
         at, place = np.unique(lane, return_inverse=True)
         offered, held = _order(value_pu, age_s, generation), self._held_order(at)
         best = held.copy()
         np.maximum.at(best, place, offered)
-        frame, entry = np.nonzero((offered == best[place]) & (offered > held[place] + UNIT_PU))
+        frame, entry = np.nonzero((offered == best[place]) & (offered > held[place]))
         taken = lane[frame], entry
         renewed = generation[frame, entry] > self._generation[taken]
         self._sent_pu[lane[frame[renewed]], entry[renewed]] = 2 * NOTHING_PU
         self.value_pu[taken], self.age_s[taken] = value_pu[frame, entry], age_s[frame, entry]
-        self._generation[taken], self._mine[taken] = generation[frame, entry], False
+        self._generation[taken] = generation[frame, entry]
+        self._mine[taken] &= (offered - held[place])[frame, entry] < UNIT_PU  # its own echo, rounded up
         self._note_news(at)
         lacking: Array = best[place] - offered > 1.5 * resolution_pu(self.value_pu[lane])
         return lacking.sum(axis=1) > 0
@@ -114,9 +119,14 @@ def is_known(value_pu: Array) -> Array:
     return value_pu > NOTHING_PU + 0.001
 
 
+def is_leased(value_pu: Array, age_s: Array, crossing_s: Array) -> Array:
+    """From a section's entries: whether its regulator has lately said that it follows its controller."""
+    return is_known(value_pu[..., LEASED]) & (age_s[..., LEASED] < _UNHEARD_S + crossing_s)
+
+
 def _decayed_pu(value_pu: Array, age_s: Array) -> Array:
     return np.maximum(value_pu - _DECAY_PU_S * age_s, NOTHING_PU)
 
 
 def _order(value_pu: Array, age_s: Array, generation: Array) -> Array:
-    return generation + _decayed_pu(value_pu, age_s).astype(np.float64)
+    return generation + _decayed_pu(value_pu, age_s).astype(np.float64) + 1e-9 * value_pu  # the last breaks ties

@@ -13,6 +13,7 @@ from fairvolt.control.switches import envelope
 from fairvolt.control.switches.envelope import (
     COMING,
     ENTRIES,
+    LEASED,
     MOST_AID_PU,
     NOTHING_PU,
     RAISES,
@@ -58,7 +59,8 @@ class _Rows(RowState):
     def __init__(self, fleet: Fleet) -> None:
         self.reading = Reading(Lanes(fleet.settings, fleet.neighbors, np.ones(len(fleet), bool)))
         self.last_s = np.full(len(fleet), np.nan)
-        self.unsure_s, self.unstepped_s = np.zeros((2, len(fleet)), np.float32)
+        self.regulator_is_own = np.zeros(len(fleet), bool)
+        self.unsure_s, self.unstepped_s, self.unleased_s = np.zeros((3, len(fleet)), np.float32)
         self.own_pu = np.full((len(fleet), 2), NOTHING_PU)
         self.leased, self.position = np.zeros(len(fleet), bool), np.zeros(len(fleet), np.int8)
         self.clock = Clock(len(fleet))
@@ -85,6 +87,8 @@ class SwitchLayer:
         inside, terminal_step_pu = lanes[self._inside], self._own["terminal_step_pu"][self._lane_row[self._inside]]
         self._offset_pu = inside["offset_pu"]
         self._boost_pu = (inside["step_pu"].mean(axis=1) - terminal_step_pu) * inside["served"]
+        self._regulated = np.flatnonzero(lanes["inside"] & lanes["regulated"])
+        self._crossing_s = lanes["crossing_s"][self._regulated]
         self._names = self._lane_row << 16 | self._section  # ascending
         self.switches = np.flatnonzero(fleet.settings["kind"] == SWITCH)
         lane_at = np.zeros(table.shape, np.intp)
@@ -106,6 +110,10 @@ class SwitchLayer:
     def restart(self, rows: Array) -> None:
         self.restore(rows, SwitchLayer(self._fleet.take(rows)).save(np.arange(len(rows))))
 
+    def regulator_is_own(self) -> Array:
+        """For each row: its nearest regulator has gone back to its own settings, or has long been unheard."""
+        return self._rows.regulator_is_own
+
     def step(self, view: View, measured: Array, ratio: Array, heard_rows: Array, frames: Array) -> Switching:
         """`view` and the rule's `ratio` have a value for each row. `frames[i]` reached `heard_rows[i]`."""
         rows, held = self._rows, self._lanes.envelope
@@ -125,6 +133,7 @@ class SwitchLayer:
         self._stepping.outlook.watch(passed_s[at], able, rows.reading.v_pu[at], measured["position"][at])
         self._steps += 1
         if self._steps % _STRIDE_TICKS == 0 and len(self._names):
+            self._note_leases()
             self._report(applied, measured["position"])
             if len(self.switches):
                 self._step_switches(measured[at])
@@ -154,6 +163,13 @@ class SwitchLayer:
         np.maximum.at(rows.witnessed_pu, row[inside], frames["own"][inside] * UNIT_PU)
         asked = np.flatnonzero(frames["asks"])
         lanes.sending.answer(lane[asked], frames["asks"][asked] > 1)
+
+    def _note_leases(self) -> None:
+        """It waits a crossing before it believes the worst, which also covers its own start."""
+        rows, held, lane = self._rows, self._lanes.envelope, self._regulated
+        row, leased = self._lane_row[lane], envelope.is_leased(held.value_pu[lane], held.age_s[lane], self._crossing_s)
+        rows.unleased_s[row] = (rows.unleased_s[row] + rows.unstepped_s[row]) * ~leased
+        rows.regulator_is_own[row] = rows.unleased_s[row] > self._crossing_s + _UNSURE_S
 
     def _report(self, applied: Array, position: Array) -> None:
         """Offers each reading to its section. One that its neighbors have yet to bear out asks to hear theirs."""
@@ -186,6 +202,7 @@ class SwitchLayer:
         )
         offered_pu = np.full((self._heeded.sum(), ENTRIES), NOTHING_PU)
         offered_pu[:, COMING] = coming_pu[self._heeded]
+        offered_pu[(stepping.outlook.served & rows.leased[at, None])[self._heeded], LEASED] = envelope.LEASED_PU
         held.offer(self._switch_lanes[self._heeded], offered_pu)
 
     def _speak(self, curious: Array) -> tuple[Array, Array]:

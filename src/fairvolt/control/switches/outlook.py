@@ -3,7 +3,7 @@
 import numpy as np
 
 from fairvolt.control.rows import RowState
-from fairvolt.control.switches.envelope import COMING, NOTHING_PU, RAISES, READ, UNAIDED, is_known
+from fairvolt.control.switches.envelope import COMING, NOTHING_PU, RAISES, READ, UNAIDED, is_known, is_leased
 from fairvolt.control.switches.settings import NO_SECTION
 from fairvolt.units import TICK_S, Array
 
@@ -22,15 +22,16 @@ class Outlook(RowState):
 
     def __init__(self, settings: Array) -> None:
         count, lanes = len(settings), settings["lanes"]
-        self.heeded = lanes["heeded"] & (lanes["section"] != NO_SECTION)  # (switches, lanes), as are the next three
+        self.heeded = lanes["heeded"] & (lanes["section"] != NO_SECTION)  # (switches, lanes), as are the next four
         self.served = lanes["served"] & self.heeded
         self.step_pu = lanes["step_pu"].mean(axis=2)
-        self.measured = np.zeros_like(self.heeded)
+        self.measured, self.leased = np.zeros((2, *self.heeded.shape), bool)
         self.read_pu, self.unaided_pu, self.coming_pu = np.full((3, *self.heeded.shape, 2), NOTHING_PU)
         self.crowding_pu = self.read_pu.copy()  # the worst of late: a new generation lacks far readings at first
         self.able_s, self.calm_s = np.zeros((2, count), np.float32)  # the latter since its terminal last jumped
         self.moved = np.zeros(count, np.int16)  # between the last two calls of `update`
         self._position = np.zeros(count, np.int16)
+        self._crossing_s = lanes["crossing_s"].copy()
         self._follows_terminal = lanes["follows_terminal"].copy()
         self._terminal_step_pu = settings["terminal_step_pu"].copy()
         self._poll_ticks = np.rint(settings["poll_s"] / TICK_S).astype(int).clip(1)
@@ -67,6 +68,7 @@ class Outlook(RowState):
             for part in (READ, UNAIDED)
         )
         self.unaided_pu = np.maximum(self.unaided_pu, self.read_pu)
+        self.leased = is_leased(value_pu, age_s, self._crossing_s)
         self.coming_pu = value_pu[..., COMING].clip(0)
 
         position = self._history[np.arange(len(self._head)), self._head, _POSITION].astype(np.int16)

@@ -64,9 +64,10 @@ class Regulator(RowState):
         blocked_below |= below_pu[:, ::-1] + size_pu > np.maximum(worst_pu - 0.5 * size_pu, -margin_pu)
         patient = wish & ~blocked_below & (self._owed_s >= patience_s)
 
-        # Much later, for a regulator below that is at the end of its range, slow, or without its controller.
+        # Much later, for a member below that is slow or at the end of its range. Its own control would only fight.
+        whole_pu, below_pu = np.maximum(worst_pu, below_pu), highest(outlook.unaided_pu, below & outlook.leased)
         need_steps = ((below_pu + margin_pu) / size_pu - 0.5).clip(0, 2)
-        covering = (need_steps > 0) & (below_pu - np.maximum(worst_pu, below_pu)[:, ::-1] > _BALANCE_STEPS * size_pu)
+        covering = (need_steps > 0) & (below_pu - whole_pu[:, ::-1] > _BALANCE_STEPS * size_pu)
         self._owed_below_s = (self._owed_below_s + need_steps * passed_s) * covering
         covering &= (self._owed_below_s > _COVER_S + 2 * patience_s) & ~crowded.any(axis=2)
         return wish, urgent | patient | covering
