@@ -5,6 +5,7 @@ It reads the scenario's tables and its opening state, never its weather or fault
 
 import numpy as np
 
+from fairvolt.commissioning.holding import study_holding
 from fairvolt.commissioning.mistakes import as_recorded, miscount_hops
 from fairvolt.commissioning.radio import survey_radio
 from fairvolt.commissioning.sections import commission_sections
@@ -76,10 +77,7 @@ def _study_wires(scenario: Scenario, network: Network, settings: Array) -> None:
     settings["zone_swing_pu"] = widest[devices.zone]
 
     settings["regulated"] = len(network.switches) > 0
-    settings["lasting_swing_pu"] = settings["swing_pu"]
-    if len(network.switches) and scenario.regulators.control == "own":
-        settings["lasting_swing_pu"] = network.at_devices(network.held_response(kw, kvar)).T
-        settings["regulator_band_pu"] = network.at_devices(network.held_band_pu())
+    study_holding(scenario, network, settings, kw, kvar)
 
     every_bus = np.ones(len(scenario.buses))
     loaded = network.voltages(nothing, nothing, every_bus, scenario.source_pu * every_bus)

@@ -11,7 +11,7 @@ DIRECTION = (1, -1)  # of the ratio that relieves each side
 BAND_PU = 0.05
 ALL = slice(None)
 
-_SMOOTHING_S = 0.5
+SMOOTHING_S = 0.5
 _LEAST_SUN = 0.2
 _GUESSED_SUN = 0.8
 _SLOWEST_POLL_S = 10.0
@@ -100,7 +100,7 @@ class Reading(RowState):
         self._last_applied = np.zeros(count, np.float32)
         self._noisy = settings["noise_pu"] > 0
         self._margins = _Margins(settings)
-        self._shift_pu = np.asfortranarray(np.round(BAND_PU - abs(settings["band_pu"] - 1), 6))
+        self.shift_pu = np.asfortranarray(np.round(BAND_PU - abs(settings["band_pu"] - 1), 6))
 
     @property
     def guardians(self) -> Array:
@@ -127,14 +127,14 @@ class Reading(RowState):
         self._before_pu, self._last_pu, self._last_applied = self._last_pu, read, applied.copy()
         # Noise is smoothed; a change too large to be noise passes at once.
         change = self.v_pu - self.smooth_pu
-        self.smooth_pu += change - clip(change, -0.002, 0.002) * np.float32(1 - TICK_S / _SMOOTHING_S)
+        self.smooth_pu += change - clip(change, -0.002, 0.002) * np.float32(1 - TICK_S / SMOOTHING_S)
         self.swing.follow_sun(view.sun)
         low = (1 - self.smooth_pu) * self.seeing
         self.strain_pu[:, LOW], self.strain_pu[:, HIGH] = low, -low
         self.limit_strain_pu[:] = self.strain_pu
         self._margins.add(self, view.sun, applied, lone_pu)
-        self.strain_pu += self._shift_pu
-        self.limit_strain_pu += self._shift_pu
+        self.strain_pu += self.shift_pu
+        self.limit_strain_pu += self.shift_pu
 
 
 class _Margins:

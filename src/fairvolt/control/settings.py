@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fairvolt.units import V_HIGH_PU, V_LOW_PU, Array
+from fairvolt.units import RATIO_LIMIT, V_HIGH_PU, V_LOW_PU, Array
 
 NOBODY = np.uint32(0xFFFFFFFF)
 
@@ -32,8 +32,14 @@ SETTINGS = np.dtype(
         ("band_pu", "<f4", 2),
         ("swing_pu", "<f4", 4),  # its voltage's rise over each of -2..-1, -1..0, 0..1 and 1..2, in full sun
         ("zone_swing_pu", "<f4"),  # the largest swing over the headroom of any device in its zone
-        ("lasting_swing_pu", "<f4", 4),  # what is left of its swing once regulators that are no members have answered
-        ("regulator_band_pu", "<f4"),  # how far it can move before such a regulator answers; 0 if none is upstream
+        # Low [0] and high [1]: the strain at which a regulator that is no member holds it, and what full sun adds.
+        ("held_strain_pu", "<f4", (2, 2)),
+        (
+            "most_absorbed",
+            "<f4",
+        ),  # the ratio worth spending on its high voltage: 1 if a regulator holds it, 0 if a source
+        ("fought", "?"),  # a regulator upstream keeps its own settings, and gives back what the zone takes
+        ("tapped", "?"),  # a member regulator upstream will relieve it
         # How far the unmetered buses near it lie below [0] and above [1] it: a constant, and a term for each of its own
         # distance from 1.0 pu that way, the sun, and the headroom and the reserve used against it.
         ("margin_pu", "<f4", (2, 5)),
@@ -53,6 +59,7 @@ def blank_settings(count: int) -> Array:
     """All zero, but for the fields where that would be wrong."""
     settings = np.zeros(count, SETTINGS)
     settings["soc_target"], settings["most_kvar"], settings["band_pu"] = np.nan, np.inf, (V_LOW_PU, V_HIGH_PU)
+    settings["most_absorbed"] = RATIO_LIMIT
     return settings
 
 

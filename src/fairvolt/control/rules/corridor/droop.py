@@ -4,12 +4,11 @@ import numpy as np
 
 from fairvolt.control.droop import SILENCE_S
 from fairvolt.control.inverter_model import response_s
-from fairvolt.control.reading import DIRECTION, HIGH, LOW, Reading, clip
+from fairvolt.control.reading import BAND_PU, DIRECTION, HIGH, LOW, SMOOTHING_S, Reading, clip
 from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes, View
-from fairvolt.control.rules.corridor.needs import most_own_push
 from fairvolt.control.rules.corridor.tuning import Tuning
-from fairvolt.units import KVAR_SHARE, TICK_S, Array
+from fairvolt.units import KVAR_SHARE, RATIO_LIMIT, TICK_S, Array
 
 
 class Droop(RowState):
@@ -25,12 +24,12 @@ class Droop(RowState):
         self.applied = np.zeros(count, np.float32)  # the ratio that the ramp limit has let it reach
         self.push = np.zeros(count, np.float32)  # its own ratio less the base
         self._base = np.zeros(count, np.float32)
-        self._moving_s = np.zeros(count, np.float32)  # how long it has pushed on or let go, to little effect
+        self._futile_s = np.zeros(count, np.float32)  # how long it has pushed on or let go, to little effect
         self._response_s = response_s(settings)
         self._swing_pu = settings["swing_pu"][:, 1:3].max(axis=1)
         self._slew = TICK_S * clip(settings["ramp_kw_s"] / np.maximum(KVAR_SHARE * settings["kva"], 1e-3), 0.02, 2)
-        self._most = most_own_push(settings, tuning)
-        self._last_excess_pu = np.zeros(count, np.float32)
+        self._most = np.c_[np.full(count, RATIO_LIMIT, np.float32), settings["most_absorbed"]]
+        self._worst_error_pu = np.zeros(count, np.float32)
         self._silent_s = np.zeros(count, np.float32)
 
     def step(self, view: View, reading: Reading, common: Array, recruit_pu: Array, patient: Array) -> Array:
@@ -59,26 +58,36 @@ class Droop(RowState):
         push = abs(push) * (alone | (was_silent_s <= SILENCE_S) | (was_silent_s > tuning.lapse_s) | (past_pu > 0))
 
         # Alone, it first moves well inside what it will later tolerate, so that noise cannot set it off again.
-        settling = alone & (silent_s < tuning.alone_settles_s)
-        band_pu = np.where(alone, tuning.alone_band_pu, tuning.droop_band_pu) + reading.meter.step_pu[at]
-        inset_pu = settling * tuning.droop_band_pu
-        excess_pu = np.maximum(past_pu + inset_pu, 0) * ~patient
-        excess_pu += np.minimum(past_pu + band_pu - 3 * inset_pu, 0) * (~alone | (silent_s > tuning.lapse_s))
-        way = np.sign(excess_pu)
-        # Once the excess has halved, the pace is evidently enough.
-        last_pu = way * self._last_excess_pu[at]
-        futile = (last_pu > 0) & (way * excess_pu > last_pu / 2 - tuning.droop_band_pu / 2)
-        self._last_excess_pu[at] = way * np.maximum(last_pu * futile, way * excess_pu)
-        moving_s = self._moving_s[at] = self._moving_s[at] * futile + TICK_S
-        delay_s = tuning.droop_delays * (self._response_s[at] + reading.meter.poll_s[at] / 2)
-        pace = (
-            (way * tuning.droop_floor_pu + excess_pu)
-            * (1 + (moving_s / delay_s / tuning.quicken_delays) ** 2)
-            / delay_s
+        inset_pu = alone * (silent_s < tuning.alone_settles_s) * tuning.droop_band_pu
+        step_pu = reading.meter.step_pu[at]
+        error_pu = past_pu + np.where(alone, inset_pu, tuning.pressed_pu - tuning.limit_pu)
+        hold_pu = step_pu + alone * (tuning.alone_band_pu - 4 * inset_pu)
+        error_pu = np.maximum(error_pu, 0) * ~patient + np.minimum(error_pu + hold_pu, 0) * (
+            ~alone | (silent_s > tuning.lapse_s)
         )
-        push += clip(pace * TICK_S / self._swing_pu[at], -self._slew[at], self._slew[at])
+        # It quickens only while the bus is out of band or has ample room, and starts afresh once the error has halved.
+        way, size_pu = np.sign(error_pu), abs(error_pu)
+        hasty = np.where(
+            way > 0,
+            past_pu > np.where(alone, -inset_pu, BAND_PU - tuning.pressed_pu),
+            size_pu > tuning.droop_band_pu * ~alone,
+        )
+        worst_pu = way * self._worst_error_pu[at]
+        futile = hasty & (worst_pu > 0) & (size_pu > worst_pu / 2)
+        self._worst_error_pu[at] = way * np.maximum(worst_pu * futile, size_pu)
+        futile_s = self._futile_s[at] = (self._futile_s[at] + TICK_S) * futile
+        delay_s = tuning.droop_delays * (self._response_s[at] + reading.meter.poll_s[at] / 2)
+        # A small error shows late, through the reading's filter.
+        error_pu -= clip(error_pu, -tuning.filtered_pu, tuning.filtered_pu) * (SMOOTHING_S / (SMOOTHING_S + delay_s))
+        delay_s_small = delay_s + SMOOTHING_S
+        haste = (futile_s / (tuning.quicken_delays * delay_s_small)) ** 2
+        pace_pu_s = (error_pu + haste * (error_pu + way * tuning.droop_floor_pu)) / delay_s
+        push += clip(pace_pu_s * TICK_S / self._swing_pu[at], -self._slew[at], self._slew[at])
 
-        most = self._most[at, side] - direction * base
-        most *= ~alone | (direction * (1 - view.v_pu[at]) > 0)
+        most = (
+            (self._most[at, side] - direction * base)
+            * (self._most[at, side] > 0)
+            * (~alone | (direction * (1 - view.v_pu[at]) > 0))
+        )
         self.push[at] = direction * clip(push, 0, np.maximum(most, 0)) * view.member[at]
-        self._moving_s[at] *= self.push[at] != 0
+        self._futile_s[at] *= self.push[at] != 0

@@ -10,6 +10,7 @@ from fairvolt.control.rules.corridor.tuning import Tuning
 from fairvolt.units import TICK_S, TICKS_PER_S, Array
 
 _SHOCK_PU, _SHOCK_S = 0.01, 10  # as the promises define a shock
+_TAP_PU = 0.00625
 _ZONE = 2  # in its history, after a column for each side's strain
 
 
@@ -19,6 +20,7 @@ class Forecast(RowState):
         self._tuning = tuning
         self._follow_rate = TICK_S / (response_s(settings) / 2 + TICK_S)
         self._noise_pu = settings["noise_pu"].copy()
+        self._regulated = settings["regulated"].copy()
         self.reached = np.zeros(count, np.float32)  # the ratio that the zone had reached at the last reading
         self._arriving = np.zeros((count, 2), np.float32, order="F")  # halfway through the inverters, and through them
         self._unspread = np.zeros(count, np.float32)  # the part of this lane's ratio that the others have yet to hear
@@ -43,6 +45,12 @@ class Forecast(RowState):
             stage *= abs(stage) > 1e-6  # subnormal numbers are slow
             source = stage
         self.reached = np.where(reading.meter.fresh, source, self.reached)
+        jump_pu = reading.step_pu * self._regulated
+        if len(at := np.flatnonzero(abs(abs(jump_pu) - _TAP_PU) < _TAP_PU / 2)):
+            # A tap is neither a trend nor weather, so the past is moved along with it.
+            shift_pu = -jump_pu[at, None] * np.float32(DIRECTION)
+            self._history_pu[at, :_ZONE] += shift_pu[..., None]
+            self._sums[at, :_ZONE] += shift_pu * ((seen_ticks[at, None] - 2) % TICKS_PER_S)
         self._sums[:, :_ZONE] += reading.strain_pu
         self._sums[:, _ZONE] += self.reached
         if len(at := np.flatnonzero(seen_ticks % TICKS_PER_S == 1)):
@@ -107,7 +115,9 @@ class Forecast(RowState):
         for side, direction in enumerate(DIRECTION):
             added_pu = reading.strain_pu[at, side, None] - history[:, side]
             moved_pu = _weather_pu(added_pu, direction * by_zone_pu, least, most).max(axis=1)
-            self.shocked[at, side] = shocked = moved_pu > _SHOCK_PU + reading.meter.step_pu[at]
+            self.shocked[at, side] = shocked = (
+                moved_pu > _SHOCK_PU + self._tuning.phases_pu * self._regulated[at] + reading.meter.step_pu[at]
+            )
             self.since_shock_s[at[shocked]] = 0
 
 

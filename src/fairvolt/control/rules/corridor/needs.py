@@ -28,27 +28,42 @@ class Knowledge:
     plan: Plan
 
 
-def most_own_push(settings: Array, tuning: Tuning) -> Array:
-    """(lanes, side). No reserve is spent on a bus that a source or a regulator holds."""
-    lasting_pu = settings["lasting_swing_pu"][:, :1]
-    held = settings["regulated"][:, None] & (lasting_pu < tuning.held_upstream_pu) & [False, True]
-    return np.where(held, np.float32(1), np.float32(RATIO_LIMIT))
-
-
 class Needs(RowState):
     def __init__(self, lanes: Lanes, known: Knowledge) -> None:
         settings, tuning, self.known = lanes.settings, known.tuning, known
         self.response_s = response_s(settings)
-        swing_pu, lasting_pu = settings["swing_pu"][:, [2, 1]], settings["lasting_swing_pu"][:, [2, 1]]
+        swing_pu = settings["swing_pu"][:, [2, 1]]
         # Where the zone hardly moves its voltage a lane keeps little guard, and asks by steps that others can refuse.
         self.boldness = np.minimum(swing_pu / (tuning.weakest_swing_share * settings["zone_swing_pu"][:, None]), 1)
-        most_guard_pu = np.where(settings["regulated"], np.float32(tuning.regulated_guard_pu), np.inf)
+        most_guard_pu = np.where(settings["tapped"], np.float32(tuning.regulated_guard_pu), np.inf)
         self._most_guard_pu = np.minimum(tuning.guard_per_swing * swing_pu, most_guard_pu[:, None]) * self.boldness
-        # A regulator gives back whatever takes it out of its own band, so asking for more would only wind both up.
-        band_pu = settings["regulator_band_pu"][:, None]
-        self.held = (band_pu > 0) & (lasting_pu < tuning.held_share * swing_pu)
-        self._most = np.where(self.held, np.minimum(tuning.held_push * band_pu / swing_pu, 1), RATIO_LIMIT)
-        self._most = np.minimum(self._most, most_own_push(settings, tuning))
+        self._most = np.c_[np.full(len(settings), RATIO_LIMIT, np.float32), settings["most_absorbed"]]
+        self._most[self._most == 0] = -RATIO_LIMIT  # a bus that a source holds neither asks nor objects
+        # Such a regulator also answers the sag at the far end, so a lane may drag that only so far past its own voltage.
+        drag_pu = np.maximum(settings["zone_swing_pu"][:, None] - swing_pu, 1e-6)
+        self._most = np.minimum(
+            self._most, np.where(settings["fought"][:, None], tuning.most_drag_pu / drag_pu, np.inf)
+        )
+        self.fought = settings["fought"].copy()
+        self._trend_share = np.where(settings["tapped"], tuning.tapped_trend * self.boldness[:, 0], tuning.trend_share)
+        self._held_terms_pu = settings["held_strain_pu"].copy()
+        self.held_pu = np.zeros((len(settings), 2), np.float32, order="F")
+        self.tapped = settings["tapped"].copy()
+
+    def follow_sun(self, sun: Array) -> None:
+        """A regulator gives back whatever takes it out of its own band, so to aim further in would wind both up."""
+        if len(at := np.flatnonzero(self._held_terms_pu[:, HIGH, 0])):
+            terms_pu = self._held_terms_pu[at]
+            self.held_pu[at] = (
+                terms_pu[..., 0] + terms_pu[..., 1] * np.fmax(sun[at, None], 0) + self.known.reading.shift_pu[at]
+            )
+
+    def on_its_own(self, at: Array, side: int) -> Array:
+        """Whether its zone will do no more for it, because a regulator would give that back."""
+        tuning = self.known.tuning
+        held = self.held_pu[at, side] + tuning.held_extra_pu > tuning.limit_pu
+        asked_all = DIRECTION[side] * self.known.forecast.reached[at] > self._most[at, side] - tuning.spare_ratio
+        return self.fought[at] & (held | asked_all)
 
     def pushes(self, at: Array, side: int, base: Array, ahead_s: Array, gain: Array, release: Array | float) -> Array:
         """(lanes, rank): what its bus will need in `ahead_s`, if the zone's push is `base` now.
@@ -58,12 +73,16 @@ class Needs(RowState):
         tuning, reading, direction = self.known.tuning, self.known.reading, DIRECTION[side]
         base_pu = direction * reading.swing.voltage_pu(direction * base, at)
         unusual_pu, dismissed_pu = self.known.neighbors.doubt_pu(reading, at, side)
-        drift_pu = np.minimum(self.known.forecast.trend_pu_s[at, side] * ahead_s, tuning.most_forecast_pu)
-        coming_pu = reading.strain_pu[at, side] + reading.meter.step_pu[at] / 2 + tuning.trend_share * drift_pu
+        drift_pu = np.minimum(
+            self.known.forecast.trend_pu_s[at, side] * ahead_s * self._trend_share[at], tuning.most_forecast_pu
+        )
+        coming_pu = reading.strain_pu[at, side] + reading.meter.step_pu[at] / 2 + drift_pu
         # The guard is for a drift that has yet to show, so one that has shown takes the place of some of it.
         guard_pu = tuning.guard_pu + tuning.guard_pu_per_s * (self.known.timetable.crossing_s[at] + self.response_s[at])
         guard_pu = np.maximum(guard_pu - tuning.drift_guard_share * drift_pu, tuning.guard_pu)
         aim_pu = BAND_PU - np.minimum(guard_pu, self._most_guard_pu[at, side])
+        held_pu = self.held_pu[at, side] + tuning.held_extra_pu
+        aim_pu = np.maximum(aim_pu, held_pu)
         borne_out_pu = coming_pu - unusual_pu
         excess_pu = np.stack(
             [

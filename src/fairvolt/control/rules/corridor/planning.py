@@ -5,7 +5,8 @@ import numpy as np
 from fairvolt.control.reading import DIRECTION
 from fairvolt.control.rows import RowState
 from fairvolt.control.rules.corridor.needs import Needs
-from fairvolt.control.rules.corridor.plan import CHARGE, GUARD, KNOT, NEVER, VALUE, level
+from fairvolt.control.rules.corridor.plan import CHARGE, GUARD, KNOT, LIMIT, NEVER, VALUE, level
+from fairvolt.control.rules.corridor.urgent import claim_now
 from fairvolt.units import Array
 
 
@@ -30,7 +31,11 @@ class Planner(RowState):
             )
             # What it can bear is judged as if all the opposite push had arrived; what it can spare, as if its own had.
             opposed = planned < 0
-            least_base = np.where(opposed, np.minimum(np.minimum(reached, now), direction * own[at]), reached)
+            least_base = np.where(
+                opposed & (forecast.since_shock_s[at] < timetable.crossing_s[at]),
+                np.minimum(np.minimum(reached, now), direction * own[at]),
+                reached,
+            )
             exact = needs.pushes(at, side, least_base, ahead_s, 1 / least_share, 1 / forecast.swing_share[at])
             recharge = self._recharge(needs, at, side, direction * charge_drift[at], far)
             # A bus that can bear the other side's push stays quiet until that push comes near what it can bear.
@@ -44,6 +49,14 @@ class Planner(RowState):
                 lanes, side, most_base, ahead_s[rows], 0 * most_base, tuning.release_share / most_share[rows]
             )
             exact[:, GUARD] = np.maximum(exact[:, GUARD], recharge[rows])
+            # If the plan would push its bus well out of band before that knot, it must object at once.
+            beyond = exact[:, LIMIT] - (direction * plan.ratio[lanes] + 4 * (far[rows, None] < KNOT)).min(axis=1)
+            harmed = (
+                opposed[rows]
+                & (exact[:, LIMIT] < 0)
+                & (beyond * needs.known.reading.swing.inject[lanes] > tuning.harm_pu)
+            )
+            claim_now(needs, lanes[harmed], side, exact[harmed])
             waited = (reachable + 1 - far)[rows]
             self._bid(
                 needs,

@@ -49,6 +49,7 @@ class Corridor(Rule):
         self._common, self._silent_s = np.zeros((2, count), np.float32)
         self._doubted = np.zeros(count, bool)
         self._recruit_pu = np.zeros((count, 2), np.float32, order="F")
+        self._inset_pu = self._recruit_pu.copy(order="F")
         self._reading, self._neighbors = Reading(lanes), Neighbors(lanes, tuning)
         self._forecast, self._timetable = Forecast(lanes, tuning), Timetable(lanes, tuning)
         self._plan, self._droop = Plan(count, tuning), Droop(lanes, tuning)
@@ -67,6 +68,7 @@ class Corridor(Rule):
         self._listen(heard, stamp_s)
         self._pass_on_news()
         self._rejoin(view, heard)
+        self._needs.follow_sun(view.sun)
 
         # A lane that is falling back sees its own doing, and its neighbors', as weather.
         able = (self._seen_ticks > _FIRST_TICKS) & ((view.silent_s <= SILENCE_S) | (droop.applied == 0))
@@ -81,6 +83,13 @@ class Corridor(Rule):
             self._doubted[at] = False
             for side in (LOW, HIGH):
                 self._recruit_pu[at, side] = timetable.left(plan, at, RECRUIT + side, self.options.recruit_fade_pu_s)
+                held = self._needs.on_its_own(at, side)
+                shaken = self._needs.fought[at]
+                shaken &= self._forecast.since_shock_s[at] < self.options.shaken_s
+                self._inset_pu[at, side] = np.maximum(
+                    self._recruit_pu[at, side],
+                    self.options.held_inset_pu * (held | shaken) * (abs(droop.applied[at]) < 0.98),
+                )
                 near = at[reading.strain_pu[at, side] > BAND_PU - 2 * self.options.guard_pu]
                 self._doubted[near] |= self._neighbors.doubt_pu(reading, near, side)[0] > 0
             common = self._ratio_now()
@@ -89,7 +98,7 @@ class Corridor(Rule):
 
         common = self._ratio_now()
         self._forecast.step(reading, self._seen_ticks, common, common - planned, timetable.crossing_s)
-        ratio = droop.step(view, reading, common, self._recruit_pu, self._urgent.patient)
+        ratio = droop.step(view, reading, common, self._inset_pu, self._urgent.patient)
         return Decision(ratio, self._why(view, common), *self._speak(view))
 
     def _rejoin(self, view: View, heard: Heard) -> None:

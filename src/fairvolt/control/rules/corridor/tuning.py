@@ -15,10 +15,6 @@ class Tuning:
     turn_by_gap: float = 0.3
     regulated_guard_pu: float = 0.004
     free_curtailment: float = 0.03
-    weakest_swing_share: float = 0.25
-    held_share: float = 0.3
-    held_upstream_pu: float = 0.007
-    held_push: float = 1.0
     # Timetable
     shortest_period_s: float = 3.0
     usual_period_s: float = 5.0
@@ -48,7 +44,6 @@ class Tuning:
     # Droop and fallback
     droop_floor_pu: float = 0.002
     droop_delays: float = 1.3
-    droop_band_pu: float = 0.0012
     alone_band_pu: float = 0.02
     alone_settles_s: float = 12.0
     lapse_s: float = 4.0
@@ -76,4 +71,15 @@ class Tuning:
     patience_s: float = 8.0
     overdue_s: float = 0.8
     most_overdue: float = 2.5
-    quicken_delays: float = 1.5
+    quicken_delays: float = 1.2
+    droop_band_pu: float = 0.0015
+    weakest_swing_share: float = 0.35
+    filtered_pu: float = 0.004
+    held_extra_pu: float = 0.002
+    held_inset_pu: float = 0.004
+    shaken_s: float = 0.0
+    tap_wait_s: float = 6.0
+    harm_pu: float = 0.004
+    most_drag_pu: float = 0.04
+    tapped_trend: float = 1.0
+    phases_pu: float = 0.005

@@ -51,10 +51,11 @@ class Urgent(RowState):
         response_s = needs.response_s[at] + known.reading.meter.poll_s[at] / 2
         patient = (spell_s < tuning.patience_s - 2 * response_s - tuning.spread_share * crossing_s) & able & (push == 0)
         patient &= known.forecast.since_shock_s[at] > np.maximum(tuning.settle_s - crossing_s, tuning.settle_s / 3)
-        patient &= strain_pu < tuning.far_out_pu
+        held = needs.on_its_own(at, side)
+        patient &= (strain_pu < tuning.far_out_pu) & ~held
         self.patient[at[patient]] = True
         unusual_pu = known.neighbors.doubt_pu(known.reading, at, side)[0]
-        telling = going_on & able & (unusual_pu == 0)
+        telling = going_on & able & (unusual_pu == 0) & ~held
         droop_s = self._droop_s[at, side] = (self._droop_s[at, side] + TICK_S * (push > 0)) * telling
         out_s = self._out_s[at, side] = (self._out_s[at, side] + TICK_S * (~patient & (strain_pu > BAND_PU))) * telling
 
@@ -63,18 +64,20 @@ class Urgent(RowState):
         share = tuning.droop_share * clip((droop_s - 2 * response_s) / tuning.droop_tells_s, 0, 1)
         share = np.maximum(share, overdue / tuning.most_overdue * (strain_pu > BAND_PU)) * needs.boldness[at, side]
         base = DIRECTION[side] * known.forecast.reached[at] + share * push
-        rows = np.flatnonzero(busy & able & (~patient | (known.forecast.calm_s[at] > crossing_s)))
+        # Member regulators act within seconds, so a claim that has to cross the zone would land on top of their taps.
+        gentle = patient | (needs.tapped[at] & (spell_s < tuning.tap_wait_s))
+        rows = np.flatnonzero(busy & able & (~gentle | (known.forecast.calm_s[at] > crossing_s)))
         lanes, ahead_s = at[rows], (response_s + crossing_s / 2)[rows]
         gain = (1 + overdue[rows]) / known.forecast.swing_share[lanes]
         pushes = needs.pushes(lanes, side, base[rows], ahead_s, gain, 1)
-        claim_now(needs, lanes, side, pushes, np.where(patient[rows], tuning.fair_step, np.inf)[:, None])
+        claim_now(needs, lanes, side, pushes, np.where(gentle[rows], tuning.fair_step, np.inf)[:, None])
         self._recruit(needs, at[(out_s > tuning.recruit_after_s + response_s) & (strain_pu > tuning.pressed_pu)], side)
 
     def _recruit(self, needs: Needs, at: Array, side: int) -> None:
         """A bus that the other side's bound leaves out of band gets help from those nearest it in voltage."""
         tuning, plan, timetable = needs.known.tuning, needs.known.plan, needs.known.timetable
         blocked = VALUE.take(plan.levels[at, :, LIMIT, 0]).sum(axis=1) > 0
-        at = at[blocked & ~needs.held[at, side] & (timetable.tick[at] % TICKS_PER_S == 0)]
+        at = at[blocked & ~needs.on_its_own(at, side) & (timetable.tick[at] % TICKS_PER_S == 0)]
         depth_pu = timetable.left(plan, at, RECRUIT + side, tuning.recruit_fade_pu_s) + tuning.recruit_pu_s
         timetable.raise_to(plan, at, RECRUIT + side, tuning.recruit_fade_pu_s, np.minimum(depth_pu, BAND_PU))
 
@@ -102,8 +105,12 @@ def claim_now(needs: Needs, at: Array, side: int, pushes: Array, step: Array | f
     planned, held = DIRECTION[side] * plan.ratio[at], VALUE.take(plan.levels[at, side, :, :2].min(axis=2))
     opposed = plan.levels[at, 1 - side, GUARD, 1] > 0
     short = (pushes[:, GUARD] > held[:, GUARD]) | (opposed & (pushes[:, LIMIT] > held[:, LIMIT]))
-    short &= pushes[:, GUARD] > np.minimum(planned[:, 0], 0)
-    spare = tuning.urgent_extra * (abs(pushes) + tuning.urgent_extra) * ~(opposed | needs.held[at, side])[:, None]
+    short &= pushes[:, GUARD] > np.minimum(planned.min(axis=1), 0)
+    spare = (
+        tuning.urgent_extra
+        * (abs(pushes) + tuning.urgent_extra)
+        * ~(opposed | needs.tapped[at] | needs.fought[at])[:, None]
+    )
     pushes = np.minimum(pushes + spare, np.where((pushes > 1) & (side == LOW), RATIO_LIMIT, np.maximum(pushes, 1)))
     most = VALUE.searchsorted(planned + step, "right") - 1
     span = (np.ceil(needs.known.timetable.reachable(at))[:, None] + 1 >= KNOT) & short[:, None]
