@@ -13,6 +13,7 @@ from fairvolt.control.settings import NOBODY, Fleet, blank_settings
 from fairvolt.grid import hardware
 from fairvolt.grid.distance import allowance_pu, nearest_device
 from fairvolt.grid.network import Network, build_network
+from fairvolt.grid.unbalanced.network import UnbalancedNetwork
 from fairvolt.scenario.links import relay_lanes
 from fairvolt.scenario.model import Scenario
 from fairvolt.table import reach
@@ -24,7 +25,7 @@ _CORNERS = np.array([-2.0, -1.0, 0.0, 1.0, 2.0])
 # The terms of a margin (1, load, sun, headroom, reserve) at which the worst bus is sought, for low and high voltage.
 _STRESS = np.array([[1, 2.0, 0.3, 1, 0.3], [1, 0.25, 1, 1, 0.2]])
 # The same terms, for the days on which a device reads furthest from its neighbors.
-_HARD_DAYS = np.array([[[1, 3, 0, 0, 0], [1, 3, 0.3, 1, 1]], [[1, 0, 1, 0, 0], [1, 0.5, 1, 1, 0]]])
+_HARD_DAYS = np.array([[[1, 3, 0, 0, 0], [1, 3, 0.3, 1, 1]], [[1, 0, 1, 0, 0], [1, 0.5, 1, 1, 0.5]]])
 _WITNESSES = 3  # so that two may be down
 
 
@@ -89,17 +90,21 @@ def _study_wires(scenario: Scenario, network: Network, settings: Array) -> None:
     margins = _margins(scenario, network, terms, settings["enrolled"])
     own = np.moveaxis(network.at_devices(terms), -1, 0)
     settings["margin_pu"] = _by_own_voltage(margins, own, scenario.load)
-    settings["lead_pu"] = _leads(scenario, own)
+    section = np.zeros(len(devices), int)
+    if isinstance(network, UnbalancedNetwork) and len(network.circuit.regulators):
+        section = network.ideal_regulators.holder()[devices.bus]
+    settings["lead_pu"] = _leads(scenario, own, section)
 
 
-def _leads(scenario: Scenario, own: Array) -> Array:
+def _leads(scenario: Scenario, own: Array, section: Array) -> Array:
     """For each device and side, the most by which it leads its third-nearest neighbor in voltage, on the hard days."""
     zone = scenario.devices.zone
-    links = scenario.links[zone[scenario.links[:, 0]] == zone[scenario.links[:, 1]]]
+    a, b = scenario.links.T
+    links = scenario.links[(zone[a] == zone[b]) & (section[a] == section[b])]
     row, other = np.r_[links, links[:, ::-1]].T
     count = np.bincount(row, minlength=len(zone))
     chosen = (np.cumsum(count) - count + np.minimum(count, _WITNESSES) - 1)[count > 0]
-    leads = np.zeros((len(zone), 2))
+    leads = np.where(count[:, None] > 0, 0, [np.inf, np.inf])  # a neighbor beyond a regulator bears out nothing
     for side, days in enumerate(_HARD_DAYS):
         for strain in days @ own[:, side].T:
             lead = strain[row] - strain[other]

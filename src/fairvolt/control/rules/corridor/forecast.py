@@ -21,6 +21,9 @@ class Forecast(RowState):
         self._follow_rate = TICK_S / (response_s(settings) / 2 + TICK_S)
         self._noise_pu = settings["noise_pu"].copy()
         self._regulated = settings["regulated"].copy()
+        self._tapped = settings["tapped"].copy()
+        self.unrest_pu_s = np.zeros(count, np.float32)  # the steepest recent drift that has since turned round
+        self._steepest_pu_s = np.zeros((count, 2), np.float32)
         self.reached = np.zeros(count, np.float32)  # the ratio that the zone had reached at the last reading
         self._arriving = np.zeros((count, 2), np.float32, order="F")  # halfway through the inverters, and through them
         self._unspread = np.zeros(count, np.float32)  # the part of this lane's ratio that the others have yet to hear
@@ -91,6 +94,15 @@ class Forecast(RowState):
             # While a change spreads nobody knows how far it has got, so the trend can only fade.
             most_pu_s = np.where(settled_s > window, _SHOCK_PU / _SHOCK_S, self.trend_pu_s[at, side])
             self.trend_pu_s[at, side] = np.minimum(drift_pu / window, most_pu_s) * (drift_pu > noise_pu)
+            sharp_pu = _weather_pu(
+                moves[:, side, 0], direction * moves[:, _ZONE, 0], least[:, 0] / 1.5, most[:, 0] * 1.5
+            )
+            remembered_pu_s = self._steepest_pu_s[at, side] * (1 - 1 / tuning.unrest_memory_s)
+            self._steepest_pu_s[at, side] = np.maximum(
+                remembered_pu_s,
+                np.minimum(sharp_pu / window, _SHOCK_PU / _SHOCK_S) * (settled_s > window) * (sharp_pu > 3 * noise_pu),
+            )
+        self.unrest_pu_s[at] = self._steepest_pu_s[at].min(axis=1)
 
     def _learn(self, at: Array, moves: Array, low: Array, noise_pu: Array, settled: Array) -> None:
         """The plan bends at known instants and the weather does not, so the bend in the voltage shows the swing."""
@@ -116,7 +128,7 @@ class Forecast(RowState):
             added_pu = reading.strain_pu[at, side, None] - history[:, side]
             moved_pu = _weather_pu(added_pu, direction * by_zone_pu, least, most).max(axis=1)
             self.shocked[at, side] = shocked = (
-                moved_pu > _SHOCK_PU + self._tuning.phases_pu * self._regulated[at] + reading.meter.step_pu[at]
+                moved_pu > _SHOCK_PU + self._tuning.phases_pu * self._tapped[at] + reading.meter.step_pu[at]
             )
             self.since_shock_s[at[shocked]] = 0
 

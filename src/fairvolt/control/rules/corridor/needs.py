@@ -39,7 +39,7 @@ class Needs(RowState):
         self._most_guard_pu = np.minimum(tuning.guard_per_swing * swing_pu, most_guard_pu[:, None]) * self.boldness
         self._most = np.c_[np.full(len(settings), RATIO_LIMIT, np.float32), settings["most_absorbed"]]
         self._most[self._most == 0] = -RATIO_LIMIT  # a bus that a source holds neither asks nor objects
-        # Such a regulator also answers the sag at the far end, so a lane may drag that only so far past its own voltage.
+        # Such a regulator also answers the sag at the far end, so a lane may drag that only so far.
         drag_pu = np.maximum(settings["zone_swing_pu"][:, None] - swing_pu, 1e-6)
         self._most = np.minimum(
             self._most, np.where(settings["fought"][:, None], tuning.most_drag_pu / drag_pu, np.inf)
@@ -79,6 +79,11 @@ class Needs(RowState):
         coming_pu = reading.strain_pu[at, side] + reading.meter.step_pu[at] / 2 + drift_pu
         # The guard is for a drift that has yet to show, so one that has shown takes the place of some of it.
         guard_pu = tuning.guard_pu + tuning.guard_pu_per_s * (self.known.timetable.crossing_s[at] + self.response_s[at])
+        guard_pu += (
+            tuning.unrest_share
+            * self.known.forecast.unrest_pu_s[at]
+            * (self.known.timetable.crossing_s[at] + 2 * self.known.timetable.period_s[at])
+        )
         guard_pu = np.maximum(guard_pu - tuning.drift_guard_share * drift_pu, tuning.guard_pu)
         aim_pu = BAND_PU - np.minimum(guard_pu, self._most_guard_pu[at, side])
         held_pu = self.held_pu[at, side] + tuning.held_extra_pu
@@ -93,7 +98,7 @@ class Needs(RowState):
         )
         # Slack as small as the meter's doubt is kept, so that noise moves nothing.
         slack_pu = np.minimum(excess_pu + tuning.keep_pu + reading.meter.step_pu[at], 0)
-        moved_pu = base_pu + np.maximum(excess_pu, 0) * gain * self.boldness[at, side] + slack_pu * release
+        moved_pu = base_pu + np.maximum(excess_pu, 0) * gain + slack_pu * release
         guard, reserve, limit = direction * reading.swing.ratio(direction * moved_pu, at)
         most = self._most[at, side]
         if side == HIGH:

@@ -36,7 +36,9 @@ class Planner(RowState):
                 np.minimum(np.minimum(reached, now), direction * own[at]),
                 reached,
             )
-            exact = needs.pushes(at, side, least_base, ahead_s, 1 / least_share, 1 / forecast.swing_share[at])
+            exact = needs.pushes(
+                at, side, least_base, ahead_s, needs.boldness[at, side] / least_share, 1 / forecast.swing_share[at]
+            )
             recharge = self._recharge(needs, at, side, direction * charge_drift[at], far)
             # A bus that can bear the other side's push stays quiet until that push comes near what it can bear.
             floor = np.where(opposed, planned - tuning.lookout_ratio, 0)

@@ -84,11 +84,9 @@ class Corridor(Rule):
             for side in (LOW, HIGH):
                 self._recruit_pu[at, side] = timetable.left(plan, at, RECRUIT + side, self.options.recruit_fade_pu_s)
                 held = self._needs.on_its_own(at, side)
-                shaken = self._needs.fought[at]
-                shaken &= self._forecast.since_shock_s[at] < self.options.shaken_s
                 self._inset_pu[at, side] = np.maximum(
                     self._recruit_pu[at, side],
-                    self.options.held_inset_pu * (held | shaken) * (abs(droop.applied[at]) < 0.98),
+                    self.options.held_inset_pu * held * (abs(droop.applied[at]) < 0.98),
                 )
                 near = at[reading.strain_pu[at, side] > BAND_PU - 2 * self.options.guard_pu]
                 self._doubted[near] |= self._neighbors.doubt_pu(reading, near, side)[0] > 0

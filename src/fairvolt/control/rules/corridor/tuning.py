@@ -13,7 +13,7 @@ class Tuning:
     guard_pu_per_s: float = 0.0003
     drift_guard_share: float = 0.5
     turn_by_gap: float = 0.3
-    regulated_guard_pu: float = 0.004
+    regulated_guard_pu: float = 0.008
     free_curtailment: float = 0.03
     # Timetable
     shortest_period_s: float = 3.0
@@ -76,10 +76,13 @@ class Tuning:
     weakest_swing_share: float = 0.35
     filtered_pu: float = 0.004
     held_extra_pu: float = 0.002
-    held_inset_pu: float = 0.004
-    shaken_s: float = 0.0
-    tap_wait_s: float = 6.0
+    held_inset_pu: float = 0.008
+    fought_far_out_pu: float = 0.0505
+    unrest_share: float = 0.5
+    unrest_memory_s: float = 90.0
+    bold_after_s: float = 6.0
+    tap_wait_s: float = 0.0
     harm_pu: float = 0.004
-    most_drag_pu: float = 0.04
-    tapped_trend: float = 1.0
+    most_drag_pu: float = 0.025
+    tapped_trend: float = 0.0
     phases_pu: float = 0.005

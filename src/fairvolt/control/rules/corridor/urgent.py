@@ -38,7 +38,7 @@ class Urgent(RowState):
             if len(at):
                 share = known.forecast.swing_share[at]
                 base, release = direction * known.forecast.reached[at], known.tuning.reset_release / share
-                pushes = needs.pushes(at, side, base, 0 * share, 1 / share, release)
+                pushes = needs.pushes(at, side, base, 0 * share, needs.boldness[at, side] / share, release)
                 claim_now(needs, at[pushes[:, GUARD] > 0], side, pushes[pushes[:, GUARD] > 0])
 
     def _watch(self, needs: Needs, at: Array, side: int, busy: Array, able: Array, push: Array) -> None:
@@ -52,7 +52,7 @@ class Urgent(RowState):
         patient = (spell_s < tuning.patience_s - 2 * response_s - tuning.spread_share * crossing_s) & able & (push == 0)
         patient &= known.forecast.since_shock_s[at] > np.maximum(tuning.settle_s - crossing_s, tuning.settle_s / 3)
         held = needs.on_its_own(at, side)
-        patient &= (strain_pu < tuning.far_out_pu) & ~held
+        patient &= (strain_pu < np.where(needs.fought[at], tuning.fought_far_out_pu, tuning.far_out_pu)) & ~held
         self.patient[at[patient]] = True
         unusual_pu = known.neighbors.doubt_pu(known.reading, at, side)[0]
         telling = going_on & able & (unusual_pu == 0) & ~held
@@ -62,13 +62,14 @@ class Urgent(RowState):
         # Droop that lasts, or a bus that stays out, shows that the swing is overrated or that others droop too.
         overdue = clip(out_s - 2 * response_s - tuning.overdue_s, 0, tuning.most_overdue)
         share = tuning.droop_share * clip((droop_s - 2 * response_s) / tuning.droop_tells_s, 0, 1)
-        share = np.maximum(share, overdue / tuning.most_overdue * (strain_pu > BAND_PU)) * needs.boldness[at, side]
+        boldness = np.maximum(needs.boldness[at, side], np.minimum(droop_s / tuning.bold_after_s, 1) ** 2)
+        share = np.maximum(share, overdue / tuning.most_overdue * (strain_pu > BAND_PU)) * boldness
         base = DIRECTION[side] * known.forecast.reached[at] + share * push
         # Member regulators act within seconds, so a claim that has to cross the zone would land on top of their taps.
         gentle = patient | (needs.tapped[at] & (spell_s < tuning.tap_wait_s))
         rows = np.flatnonzero(busy & able & (~gentle | (known.forecast.calm_s[at] > crossing_s)))
         lanes, ahead_s = at[rows], (response_s + crossing_s / 2)[rows]
-        gain = (1 + overdue[rows]) / known.forecast.swing_share[lanes]
+        gain = ((1 + overdue) * boldness)[rows] / known.forecast.swing_share[lanes]
         pushes = needs.pushes(lanes, side, base[rows], ahead_s, gain, 1)
         claim_now(needs, lanes, side, pushes, np.where(gentle[rows], tuning.fair_step, np.inf)[:, None])
         self._recruit(needs, at[(out_s > tuning.recruit_after_s + response_s) & (strain_pu > tuning.pressed_pu)], side)
