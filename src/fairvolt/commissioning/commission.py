@@ -8,10 +8,10 @@ import numpy as np
 from fairvolt.commissioning.holding import study_holding
 from fairvolt.commissioning.mistakes import as_recorded, miscount_hops
 from fairvolt.commissioning.radio import survey_radio
-from fairvolt.commissioning.sections import commission_sections
+from fairvolt.commissioning.sections import commission_sections, guardians
 from fairvolt.control.settings import NOBODY, Fleet, blank_settings
 from fairvolt.grid import hardware
-from fairvolt.grid.distance import allowance_pu, nearest_device
+from fairvolt.grid.distance import allowance_pu
 from fairvolt.grid.network import Network, build_network
 from fairvolt.grid.unbalanced.network import UnbalancedNetwork
 from fairvolt.scenario.links import relay_lanes
@@ -138,7 +138,7 @@ def _own_zone_swing(scenario: Scenario, network: Network, kw: Array, kvar: Array
 def _margins(scenario: Scenario, network: Network, terms: Array, enrolled: Array) -> Array:
     """For each device and side, the terms by which the worst unmetered bus in its care exceeds its own reading."""
     devices, buses = scenario.devices, scenario.buses
-    nearest = nearest_device(scenario, enrolled)
+    nearest = guardians(scenario, enrolled)
     unmetered = buses.watched & (buses.parent >= 0) & (nearest >= 0)
     unmetered[devices.bus[enrolled]] = False
     guardian = nearest[unmetered]
