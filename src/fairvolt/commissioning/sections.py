@@ -27,9 +27,9 @@ _STATES = ((1, 0.1, 0), (1, 0.1, -1), (0, 1, 0), (0, 1, 1), (1, 1, 0))
 
 
 def guardians(scenario: Scenario, present: Array) -> Array:
-    """For each bus, the nearest present device with no member regulator between them, whose taps it could not see."""
+    """For each bus, the nearest present device with no regulator between them, whose taps it could not see."""
     length = np.hypot(scenario.buses.r_ohm, scenario.buses.x_ohm)
-    if scenario.circuit is not None and len(switch_rows(scenario)):
+    if scenario.circuit is not None:
         length[load_side_buses(scenario.buses, scenario.circuit).any(axis=0)] = np.inf
     return nearest_by(scenario, present, length)
 

@@ -7,6 +7,7 @@ from fairvolt.control.inverter_model import response_s
 from fairvolt.control.reading import BAND_PU, DIRECTION, HIGH, LOW, SMOOTHING_S, Reading, clip
 from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes, View
+from fairvolt.control.rules.corridor.needs import edge_pu
 from fairvolt.control.rules.corridor.tuning import Tuning
 from fairvolt.units import KVAR_SHARE, RATIO_LIMIT, TICK_S, Array
 
@@ -29,6 +30,7 @@ class Droop(RowState):
         self._swing_pu = settings["swing_pu"][:, 1:3].max(axis=1)
         self._slew = TICK_S * clip(settings["ramp_kw_s"] / np.maximum(KVAR_SHARE * settings["kva"], 1e-3), 0.02, 2)
         self._most = np.c_[np.full(count, RATIO_LIMIT, np.float32), settings["most_absorbed"]]
+        self._edge_pu = edge_pu(settings, tuning)
         self._worst_error_pu = np.zeros(count, np.float32)
         self._silent_s = np.zeros(count, np.float32)
 
@@ -60,8 +62,10 @@ class Droop(RowState):
         # Alone, it first moves well inside what it will later tolerate, so that noise cannot set it off again.
         inset_pu = alone * (silent_s < tuning.alone_settles_s) * tuning.droop_band_pu
         step_pu = reading.meter.step_pu[at]
-        error_pu = past_pu + np.where(alone, inset_pu, tuning.pressed_pu - tuning.limit_pu)
-        hold_pu = step_pu + alone * (tuning.alone_band_pu - 4 * inset_pu)
+        error_pu = past_pu + np.where(alone, inset_pu, tuning.pressed_pu - self._edge_pu[at])
+        hold_pu = step_pu + alone * np.where(
+            base - push * (side == HIGH) < -1, tuning.droop_band_pu, tuning.alone_band_pu - 4 * inset_pu
+        )
         error_pu = np.maximum(error_pu, 0) * ~patient + np.minimum(error_pu + hold_pu, 0) * (
             ~alone | (silent_s > tuning.lapse_s)
         )
@@ -84,10 +88,6 @@ class Droop(RowState):
         pace_pu_s = (error_pu + haste * (error_pu + way * tuning.droop_floor_pu)) / delay_s
         push += clip(pace_pu_s * TICK_S / self._swing_pu[at], -self._slew[at], self._slew[at])
 
-        most = (
-            (self._most[at, side] - direction * base)
-            * (self._most[at, side] > 0)
-            * (~alone | (direction * (1 - view.v_pu[at]) > 0))
-        )
+        most = (self._most[at, side] - direction * base) * (~alone | (direction * (1 - view.v_pu[at]) > 0))
         self.push[at] = direction * clip(push, 0, np.maximum(most, 0)) * view.member[at]
         self._futile_s[at] *= self.push[at] != 0

@@ -51,7 +51,7 @@ class Forecast(RowState):
         jump_pu = reading.step_pu * self._regulated
         if len(at := np.flatnonzero(abs(abs(jump_pu) - _TAP_PU) < _TAP_PU / 2)):
             # A tap is neither a trend nor weather, so the past is moved along with it.
-            shift_pu = -jump_pu[at, None] * np.float32(DIRECTION)
+            shift_pu = -jump_pu[at, None] * np.array(DIRECTION, np.float32)
             self._history_pu[at, :_ZONE] += shift_pu[..., None]
             self._sums[at, :_ZONE] += shift_pu * ((seen_ticks[at, None] - 2) % TICKS_PER_S)
         self._sums[:, :_ZONE] += reading.strain_pu

@@ -3,17 +3,13 @@
 import numpy as np
 
 from fairvolt.control.reading import DIRECTION
-from fairvolt.control.rows import RowState
 from fairvolt.control.rules.corridor.needs import Needs
-from fairvolt.control.rules.corridor.plan import CHARGE, GUARD, KNOT, LIMIT, NEVER, VALUE, level
+from fairvolt.control.rules.corridor.plan import CHARGE, GUARD, KNOT, LIMIT, RECRUIT, RESET, VALUE, level
 from fairvolt.control.rules.corridor.urgent import claim_now
-from fairvolt.units import Array
+from fairvolt.units import TICK_S, TICKS_PER_S, Array
 
 
-class Planner(RowState):
-    def __init__(self, count: int) -> None:
-        self.led_tick = np.full((count, 2), NEVER, order="F")  # when its own need last set that side's bound
-
+class Planner:
     def step(self, needs: Needs, at: Array, common: Array, own: Array, charge_drift: Array) -> None:
         """`common` is the group's ratio and `own` this lane's, droop included."""
         tuning, plan, timetable, forecast = (
@@ -23,6 +19,9 @@ class Planner(RowState):
         far, period_s = np.ceil(reachable).astype(np.intp), timetable.period_s[at]
         ahead_s = (far - timetable.phase[at]) * period_s + needs.response_s[at]
         least_share, most_share = forecast.swing_shares(at)
+        # A shortfall that it has just claimed for the present must not be counted again.
+        gain = np.where(forecast.since_shock_s[at] > timetable.crossing_s[at], 1 / least_share, 1 / most_share)
+        gain = np.where(needs.tapped[at], tuning.tapped_gain / forecast.swing_share[at], gain)
         for side, direction in enumerate(DIRECTION):
             planned, reached, now = (
                 direction * plan.ratio[at, far],
@@ -37,9 +36,10 @@ class Planner(RowState):
                 reached,
             )
             exact = needs.pushes(
-                at, side, least_base, ahead_s, needs.boldness[at, side] / least_share, 1 / forecast.swing_share[at]
+                at, side, least_base, ahead_s, needs.boldness[at, side] * gain, 1 / forecast.swing_share[at]
             )
             recharge = self._recharge(needs, at, side, direction * charge_drift[at], far)
+            self._withdraw(needs, at, side, exact)
             # A bus that can bear the other side's push stays quiet until that push comes near what it can bear.
             floor = np.where(opposed, planned - tuning.lookout_ratio, 0)
             rows = np.flatnonzero(
@@ -70,6 +70,28 @@ class Planner(RowState):
                 waited,
             )
 
+    def _withdraw(self, needs: Needs, at: Array, side: int, exact: Array) -> None:
+        """A bound of its own that keeps the other side out of band, and that it no longer needs, goes at once."""
+        tuning, plan, timetable = needs.known.tuning, needs.known.plan, needs.known.timetable
+        rows = np.flatnonzero(
+            timetable.tick[at] - needs.led_tick[at, side]
+            < (timetable.crossing_s[at] + 2 * timetable.period_s[at]) * TICKS_PER_S
+        )
+        at, exact = at[rows], exact[rows]
+        limits = VALUE.take(plan.levels[at, :, LIMIT, 0])
+        stale = (
+            (limits.sum(axis=1) > 0)
+            & (limits[:, side] < 0)
+            & (plan.marks[at, RECRUIT + 1 - side] > timetable.tick[at])
+            & ((limits[:, side] - exact[:, GUARD]) * needs.known.reading.swing.inject[at] > tuning.stale_pu)
+        )
+        since_s = np.minimum(
+            (timetable.tick[at] - plan.marks[at, RESET + side]) * TICK_S / 2, needs.known.forecast.calm_s[at]
+        )
+        stale &= since_s > needs.response_s[at] + 1 + timetable.crossing_s[at] / 3
+        plan.mark(at[stale], RESET + side, timetable.tick[at[stale]])
+        claim_now(needs, at[stale], side, exact[stale])
+
     def _bid(self, needs: Needs, at: Array, side: int, exact: Array, eased: Array, far: Array, waited: Array) -> None:
         """`eased` gives up only part of any slack, so that a wrong swing cannot make the zone ring."""
         tuning, plan, timetable = needs.known.tuning, needs.known.plan, needs.known.timetable
@@ -87,7 +109,7 @@ class Planner(RowState):
             tuning.turn_per_ratio * (gap + tuning.turn_by_gap * (held[:, GUARD] - exact[:, GUARD])), tuning.last_turn
         )
         bidding = short | ((binds & (bid > after + 1e-4)).any(axis=1) & (waited > turn))
-        self.led_tick[at[bidding], side] = timetable.tick[at[bidding]]
+        needs.led_tick[at[bidding], side] = timetable.tick[at[bidding]]
         # It holds for a knot more than it must, so that a late renewal is harmless, and for two in steady weather.
         last = far + 1 + (~short & (gap <= 0))
         span = (far[:, None] <= KNOT) & (last[:, None] >= KNOT) & bidding[:, None]

@@ -47,6 +47,7 @@ class Corridor(Rule):
         self._age_ticks = np.zeros(count, np.int64)
         self._seen_ticks = np.zeros(count, np.int64)
         self._common, self._silent_s = np.zeros((2, count), np.float32)
+        self._held_by_source = lanes.settings["most_absorbed"] == 0
         self._doubted = np.zeros(count, bool)
         self._recruit_pu = np.zeros((count, 2), np.float32, order="F")
         self._inset_pu = self._recruit_pu.copy(order="F")
@@ -54,7 +55,7 @@ class Corridor(Rule):
         self._forecast, self._timetable = Forecast(lanes, tuning), Timetable(lanes, tuning)
         self._plan, self._droop = Plan(count, tuning), Droop(lanes, tuning)
         known = Knowledge(tuning, self._reading, self._neighbors, self._forecast, self._timetable, self._plan)
-        self._needs, self._planner, self._urgent = Needs(lanes, known), Planner(count), Urgent(count)
+        self._needs, self._planner, self._urgent = Needs(lanes, known), Planner(), Urgent(count)
         self._sending = Sending(lanes, _SENDING)
 
     def step(self, view: View, heard: Heard) -> Decision:
@@ -65,6 +66,7 @@ class Corridor(Rule):
         timetable.step(plan, view.now_s, heard.lane, stamp_s)
         planned = self._ratio_now()
         reading.step(view, droop.applied, self._neighbors.lone_pu(reading, reading.guardians))
+        reading.strain_pu[self._held_by_source, HIGH] = -BAND_PU  # nothing that the zone can do would help
         self._listen(heard, stamp_s)
         self._pass_on_news()
         self._rejoin(view, heard)
@@ -76,7 +78,7 @@ class Corridor(Rule):
         strain_pu = np.maximum(*reading.strain_pu.T)
         if len(at := np.flatnonzero((due | (strain_pu > self.options.pressed_pu)) & (self._seen_ticks > 1))):
             self._forecast.look_for_shock(reading, at)
-        self._urgent.step(self._needs, able, droop.push, self._planner.led_tick)
+        self._urgent.step(self._needs, able, droop.push)
         if len(at := np.flatnonzero(due)):
             self._pass_on_news()
             timetable.follow_radio(plan, at)
@@ -184,7 +186,7 @@ class Corridor(Rule):
     def _why(self, view: View, common: Array) -> Array:
         pushing, timetable = self._droop.push != 0, self._timetable
         why = (common != 0) * np.uint8(Why.FOLLOWING)
-        led_tick = np.where(common > 0, self._planner.led_tick[:, LOW], self._planner.led_tick[:, HIGH])
+        led_tick = np.where(common > 0, self._needs.led_tick[:, LOW], self._needs.led_tick[:, HIGH])
         why[(common != 0) & (timetable.tick - led_tick < 2 * TICKS_PER_S * timetable.period_s)] = Why.LEADING
         why[pushing] = Why.DROOP
         why[pushing & ((self._recruit_pu[:, LOW] > 0) | (self._recruit_pu[:, HIGH] > 0))] = Why.CONFLICT

@@ -40,7 +40,8 @@ class Tuning:
     # Conflicts
     recruit_after_s: float = 3.0
     recruit_pu_s: float = 0.004
-    recruit_fade_pu_s: float = 0.0005
+    recruit_fade_pu_s: float = 0.001
+    tapped_gain: float = 0.5
     # Droop and fallback
     droop_floor_pu: float = 0.002
     droop_delays: float = 1.3
@@ -78,7 +79,12 @@ class Tuning:
     held_extra_pu: float = 0.002
     held_inset_pu: float = 0.008
     fought_far_out_pu: float = 0.0505
-    unrest_share: float = 0.5
+    unrest_share: float = 0.0
+    fought_guard_pu: float = 0.005
+    fought_trend: float = 0.0
+    drag_step_pu: float = 0.025
+    stale_pu: float = 0.004
+    edge_per_swing: float = 0.02
     unrest_memory_s: float = 90.0
     bold_after_s: float = 6.0
     tap_wait_s: float = 0.0

@@ -20,13 +20,13 @@ class Urgent(RowState):
         )
         self._known_reset = np.full((count, 2), NEVER, order="F")
 
-    def step(self, needs: Needs, able: Array, push: Array, led_tick: Array) -> None:
+    def step(self, needs: Needs, able: Array, push: Array) -> None:
         """`push` is what this lane's droop adds to the group's ratio."""
         known = needs.known
         self.patient[:] = self.wants_witness[:] = False
         for side in (LOW, HIGH):
             if len(at := np.flatnonzero(known.forecast.shocked[:, side] & able)):
-                self._reset(needs, at, side, led_tick)
+                self._reset(needs, at, side)
         for side, direction in enumerate(DIRECTION):
             busy = (known.reading.strain_pu[:, side] > known.tuning.pressed_pu) | (direction * push > 0)
             if len(at := np.flatnonzero(busy | (self._spell_s[:, side] > 0))):
@@ -39,7 +39,8 @@ class Urgent(RowState):
                 share = known.forecast.swing_share[at]
                 base, release = direction * known.forecast.reached[at], known.tuning.reset_release / share
                 pushes = needs.pushes(at, side, base, 0 * share, needs.boldness[at, side] / share, release)
-                claim_now(needs, at[pushes[:, GUARD] > 0], side, pushes[pushes[:, GUARD] > 0])
+                telling = (pushes[:, GUARD] > 0) | (base <= 0)
+                claim_now(needs, at[telling], side, pushes[telling])
 
     def _watch(self, needs: Needs, at: Array, side: int, busy: Array, able: Array, push: Array) -> None:
         known, tuning = needs.known, needs.known.tuning
@@ -63,6 +64,7 @@ class Urgent(RowState):
         overdue = clip(out_s - 2 * response_s - tuning.overdue_s, 0, tuning.most_overdue)
         share = tuning.droop_share * clip((droop_s - 2 * response_s) / tuning.droop_tells_s, 0, 1)
         boldness = np.maximum(needs.boldness[at, side], np.minimum(droop_s / tuning.bold_after_s, 1) ** 2)
+        boldness *= np.where(needs.tapped[at], tuning.tapped_gain, 1)
         share = np.maximum(share, overdue / tuning.most_overdue * (strain_pu > BAND_PU)) * boldness
         base = DIRECTION[side] * known.forecast.reached[at] + share * push
         # Member regulators act within seconds, so a claim that has to cross the zone would land on top of their taps.
@@ -82,7 +84,7 @@ class Urgent(RowState):
         depth_pu = timetable.left(plan, at, RECRUIT + side, tuning.recruit_fade_pu_s) + tuning.recruit_pu_s
         timetable.raise_to(plan, at, RECRUIT + side, tuning.recruit_fade_pu_s, np.minimum(depth_pu, BAND_PU))
 
-    def _reset(self, needs: Needs, at: Array, side: int, led_tick: Array) -> None:
+    def _reset(self, needs: Needs, at: Array, side: int) -> None:
         """A shock toward `side` has left the other side's needs behind."""
         known, tuning, other = needs.known, needs.known.tuning, 1 - side
         at = at[known.plan.levels[at, other, GUARD, 1] > 0]
@@ -91,7 +93,7 @@ class Urgent(RowState):
         relieved = (known.reading.strain_pu[at, other] < BAND_PU - tuning.relief_pu) & (
             known.forecast.calm_s[at] > wait_s
         )
-        relieved &= (tick - led_tick[at, other]) * TICK_S < wait_s + 2 * known.timetable.period_s[at]
+        relieved &= (tick - needs.led_tick[at, other]) * TICK_S < wait_s + 2 * known.timetable.period_s[at]
         relieved &= DIRECTION[other] * known.plan.ratio[at, 1] > tuning.lookout_ratio
         pressed = known.reading.strain_pu[at, side] > tuning.pressed_pu
         at = at[(pressed | relieved) & (since_s[:, other] > wait_s) & (since_s[:, side] > tuning.lapse_s)]
@@ -106,7 +108,9 @@ def claim_now(needs: Needs, at: Array, side: int, pushes: Array, step: Array | f
     planned, held = DIRECTION[side] * plan.ratio[at], VALUE.take(plan.levels[at, side, :, :2].min(axis=2))
     opposed = plan.levels[at, 1 - side, GUARD, 1] > 0
     short = (pushes[:, GUARD] > held[:, GUARD]) | (opposed & (pushes[:, LIMIT] > held[:, LIMIT]))
-    short &= pushes[:, GUARD] > np.minimum(planned.min(axis=1), 0)
+    short &= pushes[:, GUARD] > np.minimum(-VALUE.take(plan.levels[at, 1 - side, GUARD].max(axis=1)), 0).clip(
+        -RATIO_LIMIT
+    )
     spare = (
         tuning.urgent_extra
         * (abs(pushes) + tuning.urgent_extra)
@@ -116,3 +120,4 @@ def claim_now(needs: Needs, at: Array, side: int, pushes: Array, step: Array | f
     most = VALUE.searchsorted(planned + step, "right") - 1
     span = (np.ceil(needs.known.timetable.reachable(at))[:, None] + 1 >= KNOT) & short[:, None]
     plan.claim(at, side, (np.minimum(level(pushes)[..., None], most[:, None]) * span[:, None]).astype(np.uint8))
+    needs.led_tick[at[short], side] = needs.known.timetable.tick[at[short]]
