@@ -68,7 +68,7 @@ class Stopping(RowState):
         limits = []
         for column, (way, room_kwh) in enumerate(((-1, below_kwh[at] / efficiency), (1, above_kwh[at] * efficiency))):
             flowing_kw = way * measured["p_kw"][at]
-            if delay_s.any():
+            if np.count_nonzero(delay_s):
                 # The commands of the last two delays may not show in the reading yet. This bounds them all.
                 faded_kw = self._recent_kw[at, column] * (1 - TICK_S / (8 * delay_s + TICK_S))
                 recent_kw = self._recent_kw[at, column] = np.maximum(faded_kw, way * measured["cmd_kw"][at])
@@ -104,5 +104,6 @@ class Obedience(RowState):
             self._ignored_s[at] = (self._ignored_s[at] + TICK_S) * telling
             self._retry_in_s[at[self._ignored_s[at] > self._patience_s[at]]] = _RETRY_S
         stopped = np.flatnonzero(self._retry_in_s > 0)
-        self._retry_in_s[stopped] -= TICK_S
+        if len(stopped):
+            self._retry_in_s[stopped] -= TICK_S
         return stopped

@@ -63,7 +63,7 @@ class Sending(RowState):
     def count_echoes(self, lane: Array) -> None:
         """Every neighbor passes news on. If few were heard to, the mesh is thinner than surveyed: say it again."""
         waiting = self._echo_ticks > 0
-        if not waiting.any():
+        if not np.count_nonzero(waiting):
             return
         np.add.at(self._echoes, lane[waiting[lane]], np.int32(1))
         at = np.flatnonzero(self._echo_ticks == 1)
@@ -93,6 +93,13 @@ class Sending(RowState):
         at = np.flatnonzero((self._wait_ticks <= 0) | asking | calling)
         # Two frames in any second bound the burst that a shock causes. A bridge has no other way across.
         at = at[(self._quiet_ticks[at] + self._last_gap_ticks[at] >= TICKS_PER_S) | (self._thinness[at] == 2)]
+        odds = self._send(at, age_ticks, active, asking) if len(at) else at
+        self._since_news_ticks += 1
+        self._wait_ticks -= 1
+        self._quiet_ticks += 1
+        return at, odds
+
+    def _send(self, at: Array, age_ticks: Array, active: Array, asking: Array) -> Array:
         asks = at[asking[at]]
         # Asking backs off, so that a controller that is cut off, or has a bad sensor, does not fill the air.
         self._ask_wait_ticks[asks] = 5 << np.minimum(self._unanswered[asks] // 3, 3)
@@ -107,10 +114,7 @@ class Sending(RowState):
         self._last_gap_ticks[at], self._quiet_ticks[at] = self._quiet_ticks[at], 0
         self._since_news_ticks[at] *= ~self._has_news[at]
         self._has_news[at] = False
-        self._since_news_ticks += 1
-        self._wait_ticks -= 1
-        self._quiet_ticks += 1
-        return at, odds
+        return odds
 
     def has_given_up(self, at: Array) -> Array:
         return self._unanswered[at] > 4

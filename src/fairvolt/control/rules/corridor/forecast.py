@@ -120,13 +120,14 @@ class Forecast(RowState):
         self._scatter_pu[at] += (unexplained_pu - self._scatter_pu[at]) / _SHOCK_S
 
     def look_for_shock(self, reading: Reading, at: Array) -> None:
-        history, (least, most) = self._history_pu[at], self.swing_shares(at)
-        by_zone_pu = reading.swing.voltage_pu(self.reached[at], at)[:, None] - history[:, _ZONE]
+        # Lanes go last here, because NumPy is quick only along a long axis.
+        history, (least, most) = self._history_pu.take(at, axis=0).transpose(1, 2, 0).copy(), self.swing_shares(at)
+        by_zone_pu = reading.swing.voltage_pu(self.reached[at], at) - history[_ZONE]
         doubt = np.sqrt(most / least)
-        least, most = (least / doubt)[:, None], (most * doubt)[:, None]
+        least, most = least / doubt, most * doubt
         for side, direction in enumerate(DIRECTION):
-            added_pu = reading.strain_pu[at, side, None] - history[:, side]
-            moved_pu = _weather_pu(added_pu, direction * by_zone_pu, least, most).max(axis=1)
+            added_pu = reading.strain_pu[at, side] - history[side]
+            moved_pu = _weather_pu(added_pu, direction * by_zone_pu, least, most).max(axis=0)
             self.shocked[at, side] = shocked = (
                 moved_pu > _SHOCK_PU + self._tuning.phases_pu * self._tapped[at] + reading.meter.step_pu[at]
             )

@@ -23,10 +23,12 @@ class Neighbors(RowState):
         self.since_shock_s = np.full((count, 2), np.inf, np.float32, order="F")  # since one told of a shock that way
 
     def step(self, age_ticks: Array, lane: Array, v_pu: Array, shocks: Array) -> None:
-        turning = np.flatnonzero(age_ticks % self._life_ticks == 0)
-        turning = turning[self._recent_pu[turning, 0] != _NO_REPORT]
-        self._earlier_pu[turning], self._recent_pu[turning] = self._recent_pu[turning], _NO_REPORT
+        if len(turning := np.flatnonzero(age_ticks % self._life_ticks == 0)):
+            turning = turning[self._recent_pu[turning, 0] != _NO_REPORT]
+            self._earlier_pu[turning], self._recent_pu[turning] = self._recent_pu[turning], _NO_REPORT
         self.since_shock_s += TICK_S
+        if not len(lane):
+            return
         for side, direction in enumerate(DIRECTION):
             np.maximum.at(self._recent_pu[:, side], lane, np.where(v_pu > 0, direction * (1 - v_pu), _NO_REPORT))
             self.since_shock_s[lane[shocks & (1 << side) > 0], side] = 0
@@ -40,7 +42,7 @@ class Neighbors(RowState):
 
         A lead that is unusual but that the wires allow may be a large load at that house, so none of it is dismissed.
         """
-        reported_pu = np.maximum(self._recent_pu[at, side], self._earlier_pu[at, side])
+        reported_pu = np.maximum(self._recent_pu[:, side][at], self._earlier_pu[:, side][at])
         lead_pu = DIRECTION[side] * (1 - reading.smooth_pu[at]) - reported_pu - reading.meter.step_pu[at]
-        unusual_pu = np.maximum(lead_pu - self._usual_pu[at, side], 0) * (reported_pu != _NO_REPORT)
-        return unusual_pu, unusual_pu * (lead_pu > self._possible_pu[at, side])
+        unusual_pu = np.maximum(lead_pu - self._usual_pu[:, side][at], 0) * (reported_pu != _NO_REPORT)
+        return unusual_pu, unusual_pu * (lead_pu > self._possible_pu[:, side][at])

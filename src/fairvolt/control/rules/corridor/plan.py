@@ -20,6 +20,7 @@ KNOTS = 12
 KNOT = np.arange(KNOTS)
 GUARD, LIMIT = 0, 1
 SHAPE = (2, 2, KNOTS)  # side, rank, knot
+_CELLS = 2 * 2 * KNOTS
 RESET, RECRUIT, CHARGE, SLOW = 0, 2, 4, 6  # columns of marks; add a side to all but the last
 MARKS = 7
 NEVER = -(2**60)
@@ -37,7 +38,7 @@ def level(push: Array) -> Array:
 
 def _any_in_row(levels: Array) -> Array:
     """NumPy reduces short rows slowly, so this takes eight bytes at a time, by column."""
-    return reduce(np.bitwise_or, levels.reshape(len(levels), np.prod(SHAPE)).view(np.uint64).T) != 0
+    return reduce(np.bitwise_or, levels.reshape(len(levels), _CELLS).view(np.uint64).T) != 0
 
 
 def choose_ratio(guard: Array, limit: Array) -> Array:
@@ -59,7 +60,7 @@ class Plan(RowState):
         self.slot = np.full(count, NEVER)  # knot 0 is this slot's start
         self.marks = np.full((count, MARKS), NEVER)
         self.changed = np.zeros(count, bool)  # since the last `choose`, other than by rolling on
-        self.ratio = np.zeros((count, KNOTS), np.float32)
+        self.ratio = np.zeros((count, KNOTS), np.float32, order="F")
         self.active = np.zeros(count, bool)
         # What a need that nobody renews is one knot later. Monotone, so it commutes with the merge.
         faded = VALUE * tuning.fade - tuning.spare_ratio
@@ -90,14 +91,16 @@ class Plan(RowState):
     def merge(self, lane: Array, levels: Array, marks: Array | None) -> Array:
         """Takes the max with frames rolled to their lane's slot. Returns the deliveries whose sender is behind."""
         if marks is not None:
-            for column in np.flatnonzero((marks > self.marks[lane]).any(axis=0)).tolist():
+            for column in sorted(set((np.flatnonzero(marks > self.marks.take(lane, axis=0)) % MARKS).tolist())):
                 self.mark(lane, column, marks[:, column])
-            levels[marks[:, :RECRUIT] < self.marks[lane, :RECRUIT]] = 0
+            levels[marks[:, :RECRUIT] < self.marks.take(lane, axis=0)[:, :RECRUIT]] = 0
         mine = self.levels.take(lane, axis=0)
-        differing = np.flatnonzero(_any_in_row(levels ^ mine))
+        if not np.count_nonzero(changes := levels ^ mine):
+            return lane[:0]
+        differing = np.flatnonzero(_any_in_row(changes))
         lane, theirs, mine = lane[differing], levels.take(differing, axis=0), mine.take(differing, axis=0)
-        delivery, cell = np.divmod(higher := np.flatnonzero(theirs > mine), size := np.prod(SHAPE))
-        np.maximum.at(self.levels.reshape(-1), lane[delivery] * size + cell, theirs.take(higher))
+        delivery, cell = np.divmod(higher := np.flatnonzero(theirs > mine), _CELLS)
+        np.maximum.at(self.levels.reshape(-1), lane[delivery] * _CELLS + cell, theirs.take(higher))
         self.changed[lane[delivery]] = True
         return differing[_any_in_row(theirs < mine)]
 
@@ -124,7 +127,7 @@ class Plan(RowState):
         # Lanes go last here, because NumPy is quick only along a long axis.
         needs = VALUE.take(np.ascontiguousarray(self.levels.take(at, axis=0).transpose(2, 1, 3, 0)))
         ratio = choose_ratio(needs[GUARD], needs[LIMIT])
-        self.ratio[at], self.active[at] = ratio.T, ratio.any(axis=0)
+        self.ratio.T[:, at], self.active[at] = ratio, ratio.any(axis=0)
 
     def _fade(self, levels: Array) -> Array:
         return np.frombuffer(self._faded, np.uint8).take(levels)

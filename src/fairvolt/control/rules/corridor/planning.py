@@ -45,6 +45,8 @@ class Planner:
             rows = np.flatnonzero(
                 np.maximum(np.maximum(exact[:, GUARD], recharge), (exact[:, GUARD] + now) / 2 - 4 * opposed) > floor
             )
+            if not len(rows):
+                continue
             lanes, exact = at[rows], exact[rows]
             most_base = np.where(opposed, least_base, np.maximum(reached, now))[rows]
             eased = needs.pushes(

@@ -106,7 +106,8 @@ class Corridor(Rule):
         tuning = self.options
         back = np.flatnonzero((self._silent_s > tuning.lapse_s) & (view.silent_s < tuning.lapse_s))
         self._silent_s = view.silent_s.copy()
-        self._forecast.resume(back, tuning.droop_share * self._droop.applied[back])
+        if len(back):
+            self._forecast.resume(back, tuning.droop_share * self._droop.applied[back])
         if view.held_ratio is not None:
             at = np.flatnonzero(view.resuming & (self._seen_ticks == 1))
             self._forecast.resume(at, view.held_ratio[at])
@@ -129,7 +130,8 @@ class Corridor(Rule):
         if not len(lane):
             return
         asking = np.flatnonzero(frames["answer_odds"])
-        sending.answer(lane[asking], frames["answer_odds"][asking], self._age_ticks)
+        if len(asking):
+            sending.answer(lane[asking], frames["answer_odds"][asking], self._age_ticks)
         age_s = timetable.clock.time_s[lane] - stamp_s
         current = (age_s >= -1) & (age_s < KNOTS * timetable.period_s[lane])
         if not current.all():
@@ -141,21 +143,26 @@ class Corridor(Rule):
         late_slots = plan.slot[lane] - np.floor(timetable.place(stamp_s, lane)).astype(np.int64)
         plan.roll(levels, late_slots)
         levels[late_slots < 0] = 0
-        self._forget_marks(lane)
-        if (frames["marks"] != _NO_MARK).any() or (plan.marks[lane] != NEVER).any():
+        if self._forget_marks(lane) or np.count_nonzero(frames["marks"].copy() != _NO_MARK):
             marks = (stamp_s * TICKS_PER_S).astype(np.int64)[:, None] + frames["marks"]
             marks[(frames["marks"] == _NO_MARK) | (marks < self._oldest_marks(lane))] = NEVER
-        behind = plan.merge(lane, levels, marks)
-        sending.correct(lane[behind], age_s[behind] * TICKS_PER_S, self._age_ticks)
+        if len(behind := plan.merge(lane, levels, marks)):
+            sending.correct(lane[behind], age_s[behind] * TICKS_PER_S, self._age_ticks)
 
     def _oldest_marks(self, at: Array) -> Array:
         """A reset is forgotten once it has had time to cross, so that a later heal is a plain merge."""
         life_s = 2 * (self._timetable.crossing_s[at] + self.options.lapse_s)
         return (self._timetable.tick[at] - (life_s * TICKS_PER_S).astype(np.int64))[:, None]
 
-    def _forget_marks(self, at: Array) -> None:
-        marks = self._plan.marks[at]
-        self._plan.marks[at] = np.where(marks < self._oldest_marks(at), NEVER, marks)
+    def _forget_marks(self, at: Array) -> bool:
+        """Returns whether these lanes have any left."""
+        marks = self._plan.marks.take(at, axis=0)
+        if not len(held := np.flatnonzero(marks != NEVER)):
+            return False
+        row, column = np.divmod(held, MARKS)
+        old = marks.take(held) < self._oldest_marks(at[row])[:, 0]
+        self._plan.marks[at[row[old]], column[old]] = NEVER
+        return not old.all()
 
     def _pass_on_news(self) -> None:
         plan = self._plan
@@ -174,7 +181,9 @@ class Corridor(Rule):
         senders, odds = self._sending.step(
             self._age_ticks, plan.active, acting, lonesome | self._doubted | self._urgent.wants_witness | view.resuming
         )
-        frames, marks = self.blank_frames(senders), plan.marks[senders]
+        frames, marks = self.blank_frames(senders), plan.marks.take(senders, axis=0)
+        if not len(senders):
+            return senders, frames
         frames["stamp_s"], frames["levels"] = timetable.clock.time_s[senders], plan.levels.take(senders, axis=0)
         frames["marks"] = np.maximum(marks - timetable.tick[senders, None], _NO_MARK)
         frames["v"] = np.rint(reading.smooth_pu[senders] / _V_STEP_PU) * reading.seeing[senders]

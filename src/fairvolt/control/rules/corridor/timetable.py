@@ -35,13 +35,13 @@ class Timetable(RowState):
 
     def step(self, plan: Plan, now_s: Array, lane: Array, stamp_s: Array) -> None:
         self.clock.tick(now_s)
-        plan.advance(np.floor(self.place(self.clock.time_s, slice(None))).astype(np.int64))
-        _, leaping = self.clock.follow(lane, stamp_s)
-        place = self.place(self.clock.time_s, slice(None))
-        slot = np.floor(place).astype(np.int64)
-        # Another clock renames the instants and keeps the plan.
-        plan.slot[leaping], plan.marks[leaping] = slot[leaping], NEVER
-        plan.advance(slot)
+        plan.advance(slot := np.floor(place := self.place(self.clock.time_s, slice(None))).astype(np.int64))
+        moved, leaping = self.clock.follow(lane, stamp_s)
+        if len(moved):
+            slot = np.floor(place := self.place(self.clock.time_s, slice(None))).astype(np.int64)
+            # Another clock renames the instants and keeps the plan.
+            plan.slot[leaping], plan.marks[leaping] = slot[leaping], NEVER
+            plan.advance(slot)
         self.tick, self.phase = (self.clock.time_s * TICKS_PER_S).astype(np.int64), (place - slot).astype(np.float32)
 
     def left(self, plan: Plan, at: Array, column: int, fade_per_s: float) -> Array:
