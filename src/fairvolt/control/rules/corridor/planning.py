@@ -67,7 +67,11 @@ class Planner:
                 lanes,
                 side,
                 exact,
-                np.where(opposed[rows, None], exact, np.maximum(exact, eased)),
+                np.where(
+                    (opposed | needs.tapped[at])[rows, None],
+                    exact,
+                    np.maximum(exact, eased),
+                ),
                 far[rows],
                 waited,
             )

@@ -41,6 +41,7 @@ class Tuning:
     recruit_after_s: float = 3.0
     recruit_pu_s: float = 0.004
     recruit_fade_pu_s: float = 0.001
+    tapped_knots: float = 1
     tapped_gain: float = 0.5
     # Droop and fallback
     droop_floor_pu: float = 0.002
@@ -80,7 +81,7 @@ class Tuning:
     held_inset_pu: float = 0.008
     fought_far_out_pu: float = 0.0505
     unrest_share: float = 0.0
-    fought_guard_pu: float = 0.005
+    fought_guard_pu: float = 0.008
     fought_trend: float = 0.0
     drag_step_pu: float = 0.025
     stale_pu: float = 0.004

@@ -118,6 +118,9 @@ def claim_now(needs: Needs, at: Array, side: int, pushes: Array, step: Array | f
     )
     pushes = np.minimum(pushes + spare, np.where((pushes > 1) & (side == LOW), RATIO_LIMIT, np.maximum(pushes, 1)))
     most = VALUE.searchsorted(planned + step, "right") - 1
-    span = (np.ceil(needs.known.timetable.reachable(at))[:, None] + 1 >= KNOT) & short[:, None]
+    # Member regulators take over within seconds, so beside them a claim starts to fade at once.
+    last = np.ceil(needs.known.timetable.reachable(at)) + 1
+    last = np.where(needs.tapped[at] & (pushes[:, GUARD] > 0), np.minimum(last, tuning.tapped_knots), last)
+    span = (last[:, None] >= KNOT) & short[:, None]
     plan.claim(at, side, (np.minimum(level(pushes)[..., None], most[:, None]) * span[:, None]).astype(np.uint8))
     needs.led_tick[at[short], side] = needs.known.timetable.tick[at[short]]
