@@ -7,6 +7,7 @@ import pytest
 from tiny_grids import tiny
 
 from fairvolt.cli import main
+from fairvolt.errors import InputError
 from fairvolt.launch.hosting.run import Limits, hosting
 from fairvolt.launch.hosting.search import RESOLUTION
 from fairvolt.launch.hosting.table import table_rows, table_text
@@ -90,3 +91,8 @@ def test_bad_options_are_refused_before_any_work(tmp_path, capsys, arguments, ca
     assert main(["hosting", str(tmp_path / "in"), "--out", str(tmp_path / "out"), *arguments]) == 2
     assert cause in capsys.readouterr().err
     assert not (tmp_path / "out").exists()
+
+
+def test_a_run_too_short_for_a_spell_is_refused():
+    with pytest.raises(InputError, match="too short"):
+        hosting(feeder(duration_s=10))

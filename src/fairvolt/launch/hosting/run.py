@@ -14,7 +14,7 @@ from fairvolt.control.rules import DEFAULT_RULE, rule_name
 from fairvolt.errors import InputError
 from fairvolt.launch.hosting.confirm import Confirmation, confirm
 from fairvolt.launch.hosting.search import Capacity, search
-from fairvolt.launch.hosting.trial import CURTAILMENT, LOADING, Limit, Trial, resized, try_size
+from fairvolt.launch.hosting.trial import CURTAILMENT, LOADING, LONGEST_SPELL_S, Limit, Trial, resized, try_size
 from fairvolt.scenario.model import REGULATOR_CONTROLS, Scenario
 from fairvolt.scenario.problems import quoted
 from fairvolt.simulation.options import varied
@@ -85,6 +85,8 @@ def hosting(
     names, limits, growing = list(dict.fromkeys(map(rule_name, rules))), limits or Limits(), _growing(scenario, grow)
     if not names:
         raise InputError("rules: name at least one")
+    if scenario.duration_s <= LONGEST_SPELL_S + 1:
+        raise InputError(f"{scenario.name}: too short to show a customer out of band for over {LONGEST_SPELL_S:g} s")
     if master is not None and not master.is_file():
         raise InputError(f"{master}: there is no such file")
     both = REGULATOR_CONTROLS if _has_switches(scenario) else [scenario.regulators.control]
