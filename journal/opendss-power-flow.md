@@ -4,6 +4,8 @@ The simulator needs the IEEE 8500-node feeder's voltages every tick, and the aud
 about 12 ms a tick with the controllers. The answer must not depend on what was asked before, or the audit could not
 reproduce the record.
 
+This is the first solver, with SuperLU. [compiled-power-flow.md](compiled-power-flow.md) replaced its factors and its Anderson mixing.
+
 ## Getting the network
 No parser and no models of lines or transformers: each element's primitive admittance matrix is read from OpenDSS.
 A regulator or capacitor is a table of that matrix in each position, read by moving it there. That covered open-delta

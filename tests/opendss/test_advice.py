@@ -6,6 +6,7 @@ import pytest
 
 import fairvolt
 from fairvolt.cli import main
+from fairvolt.commissioning.preflight.checks import preflight
 from fairvolt.scenario.members import with_regulators
 from fairvolt.scenario.write import write_scenario
 
@@ -76,3 +77,11 @@ def test_a_feeder_that_no_setting_holds_is_not_promised_one(validated):
 
 def test_members_set_points_do_not_matter(validated):
     assert "no warnings" in validated(target_v=127, regulators="member")
+
+
+def test_a_member_out_of_radio_range_is_named(validated, tmp_path):
+    said = validated(regulators="member")
+    assert "devices 1 (1 solar, 0 battery, 0 sensor), zones 1\n  member regulators and capacitors 1" in said
+    scenario = fairvolt.load(tmp_path / "scenario")
+    (idle,) = preflight(replace(scenario, links=scenario.links[:0]))
+    assert str(idle) == "idle member: 'transformer.reg': it has no radio link, so it stays under its own control"

@@ -80,4 +80,6 @@ def test_hosting_with_loading_ends_at_the_transformer_and_opendss_agrees(scenari
 
 def test_hosting_goes_on_without_the_feeders_files(scenario):
     Path(str(scenario.circuit["master"])).unlink()
-    assert "Not confirmed in OpenDSS: " in table_text(hosting(replace(scenario, duration_s=12), ["none"], regulators="own", jobs=1))
+    assert "Not confirmed in OpenDSS: " in table_text(
+        hosting(replace(scenario, duration_s=12), ["none"], regulators="own", jobs=1)
+    )

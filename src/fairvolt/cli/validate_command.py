@@ -24,14 +24,17 @@ def main(args: argparse.Namespace) -> int:
     from fairvolt.commissioning.preflight.concern import SETTING
     from fairvolt.control.rules import DEFAULT_RULE, find_rule
     from fairvolt.scenario.load import load_scenario
-    from fairvolt.units import KINDS
+    from fairvolt.units import KINDS, SWITCH
 
     scenario = load_scenario(args.scenario)
     air = None if args.kbit_s is None else airtime(scenario, args.kbit_s, find_rule(DEFAULT_RULE).frame_type().itemsize)
     concerns = preflight(scenario)
     kinds = ", ".join(f"{(scenario.devices.kind == kind).sum():,} {name}" for kind, name in enumerate(KINDS))
     print(f"{scenario.name}: valid, {scenario.duration_s:g} s long")
-    print(f"  devices {len(scenario.devices):,} ({kinds}), zones {len(scenario.zones):,}")
+    members = int((scenario.devices.kind == SWITCH).sum())
+    print(f"  devices {len(scenario.devices) - members:,} ({kinds}), zones {len(scenario.zones) - bool(members):,}")
+    if members:
+        print(f"  member regulators and capacitors {members:,}")
     print(f"  buses {len(scenario.buses):,}, radio links {len(scenario.links):,}, events {len(scenario.events):,}")
     if air:
         print(f"  {air}")

@@ -15,6 +15,7 @@ from fairvolt.commissioning.preflight.concern import (
     CONFLICT,
     DOUBTFUL_UNIT,
     IDLE_EVENT,
+    IDLE_MEMBER,
     ISLANDS,
     SETTING,
     SLOW_INVERTERS,
@@ -25,6 +26,7 @@ from fairvolt.commissioning.preflight.concern import (
 )
 from fairvolt.commissioning.preflight.weather import Strain, hardest_moments, will_take_part
 from fairvolt.grid import hardware
+from fairvolt.scenario.members import switch_rows
 from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.plausibility import doubts
 from fairvolt.scenario.problems import quoted
@@ -42,7 +44,7 @@ def preflight(scenario: Scenario) -> list[Concern]:
     """The worst concern of each topic in each zone, by topic and then worst first."""
     plant = Plant(scenario)
     found = [Concern(DOUBTFUL_UNIT, *doubt) for doubt in doubts(scenario)]
-    found += [*_idle_events(scenario), *_Study(plant).concerns()]
+    found += [*_idle_events(scenario), *_idle_members(plant), *_Study(plant).concerns()]
     if scenario.circuit is not None:
         from fairvolt.commissioning.preflight.held import AtRest  # loads the compiled power flow
 
@@ -79,6 +81,23 @@ def _idle_events(scenario: Scenario) -> Iterator[Concern]:
             yield Concern(IDLE_EVENT, about, f"the run ends at {scenario.duration_s:g} s")
         elif not len(event.buses if event.kind in ("load", "source") else event.devices) and event.kind != "heal":
             yield Concern(IDLE_EVENT, about, "it selects nothing that it could act on")
+
+
+def _idle_members(plant: Plant) -> Iterator[Concern]:
+    scenario = plant.scenario
+    if not len(rows := switch_rows(scenario)):
+        return
+    from fairvolt.commissioning.sections import commission_sections  # loads the compiled power flow
+
+    switching = commission_sections(scenario, plant.network)
+    for row in rows:
+        if row not in scenario.links:
+            why = "it has no radio link"
+        elif switching is not None and not switching["takes_lease"][row]:
+            why = "no device reads the customers that it moves"
+        else:
+            continue
+        yield Concern(IDLE_MEMBER, quoted(scenario.devices.name[row]), f"{why}, so it stays under its own control")
 
 
 class _Study:

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 DOUBTFUL_UNIT, SETTING = "doubtful unit", "feeder setting"
 CAPACITY, CONFLICT = "too little capacity", "high and low together"
 SLOW_RADIO, BUSY_RADIO, SLOW_INVERTERS = "slow radio", "busy radio", "slow inverters"
-UNSEEN, ISLANDS, IDLE_EVENT = "unseen bus", "radio islands", "idle event"
+UNSEEN, ISLANDS, IDLE_MEMBER, IDLE_EVENT = "unseen bus", "radio islands", "idle member", "idle event"
 TOPICS = (
     DOUBTFUL_UNIT,
     SETTING,
@@ -16,6 +16,7 @@ TOPICS = (
     SLOW_INVERTERS,
     UNSEEN,
     ISLANDS,
+    IDLE_MEMBER,
     IDLE_EVENT,
 )
 

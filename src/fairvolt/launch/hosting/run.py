@@ -94,7 +94,8 @@ def hosting(
     most_loading = _most_loading(scenario, grow, limits)
     tasks = [_Task(world, rule, grow, limits, most_loading, master) for world in worlds for rule in names]
     with progress.Progress("Hosting", len(tasks)):
-        answers = [answer for found in in_parallel(_answers, tasks, jobs) for answer in found]
+        rows = list(in_parallel(_answers, tasks[::-1], jobs))[::-1]  # the last rules are the slowest, so they go first
+    answers = [answer for row in rows for answer in row]
     fixed_kw = float(scenario.devices.kw[(scenario.devices.kind == SOLAR) & ~growing].sum())
     return Hosting(scenario, limits, int(growing.sum()), fixed_kw, _load_kw(scenario, growing), answers)
 
