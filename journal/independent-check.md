@@ -103,3 +103,81 @@ wakes before its successor has an epoch may still command.
   from `8a0fa8d`, the new audit drops the quick restart's 38 group-ticks and still finds the other 9.
 - **A radio slower than surveyed, again.** `eff72ce` tries every count from 24 to 40 fast frames, with the same assertions. That includes the
   old 30 and the six counts that fell short, so it is stricter. This review read the test and did not run it.
+
+## The fourth check: real addresses, feeders and stricter promises
+
+Another model extended the check, again without reading `control`, `host` or `audit`. It did read the other pages, and short
+statements of how the audit reads each new rule.
+
+### Why the relay had to go
+
+The relay gave a twin and its successor one public address, and forwarded to both. So the grid could never turn back to the wrong
+one, and a moved host never had to be found again. Drills now use real addresses unless they cut hosts off. No process is told
+that another has moved: each gets the prepared list with only its own line changed, as a hurried operator would leave it.
+
+The old judge could not have seen most of these faults anyway. A host that is never measured again simply left its group, and the
+rest stayed fair. So the manual's promises of service became rules: a host that is up drives its devices, a change settles in 30 s,
+a known device is never denied, and `status` shows no old reading as current.
+
+| drill | on `870f34c` | after the fix |
+|---|---|---|
+| `frozen-installs` | 245 unfair group-ticks; 19 commands pushed away from 1.0 pu | kept at `664f0f6` |
+| `restarts` | 723 unfair group-ticks, spread 1.0 | see the runs below |
+| `new-port` | host 0 undriven from 26 s to the end; 867 old readings from its twin | failed at `d4aaf79`, kept at `0243966` |
+| `moved` | host 1 undriven after the grid's restart; 1,734 old readings | kept at `d4aaf79` |
+| `damaged` | one host exited with 2; 8 changes never settled | kept at `d4aaf79` |
+| `gone` | 7 changes stuck for 180 s; 63 records lost with the two team-mates' disks | kept at `d4aaf79` |
+| `corners` | no retirement in the tiny zones; 252 answers of 404; a scale applied twice | kept at `d4aaf79` |
+| `many-changes` | 32 to 10 acknowledgments a second; 421% of naive, 1,677% at the peak | 33 a second throughout, 78% at the peak, at `d4aaf79` |
+
+Two drills did not provoke their fault at first, and were made harsher before any fix was tried on them.
+
+- `frozen-installs` passed on the old code with 2,280 devices, and failed with 11,400. Probably a small host reads its whole
+  backlog before it steps, and so never answers an old tick.
+- `restarts` killed one or two hosts of three, and someone always had a plan. It now ends by killing all three.
+
+### The excuse for a quick restart
+
+The old judge gave a quick restart no excuse. The first run of `restarts` broke that rule by a spread of 0.042, while the zone was
+letting go at 0.04 a second and the dead controllers held their commands. No design can follow while dead, and the promises now
+allow 3 s and a ramp. A plain excuse would hide the very fault, a drop to 0 after 1.8 s. So the device is excused only while it
+stays between the ratio that it had and its group's. Each run prints how many ticks needed that excuse.
+
+### Feeders
+
+| option | verdict |
+|---|---|
+| Read `circuit.npz` and solve it | Rejected: a mistake of the importer would cancel out. |
+| Call `fairvolt replay` | Rejected: it is the product's code, and answers no "what if". |
+| Compile the feeder's own files in OpenDSS, and solve every tick | Chosen: 2 s for the IEEE 34, 15 s for J1, 80 s for the 8500 at noon. |
+
+The record's voltages agree within 0.00002 pu on the 8500 and 0.00008 on the IEEE 34. On J1 they are up to 0.004 pu apart
+while customers sit just over 1.05 pu, where its model 4 loads jump and the product spreads the jump. Since that is also the band's
+edge, OpenDSS counts 12 to 17% more customer-seconds out of band at noon.
+
+"With its regulators at rest" has two readings. With their dead bands, a bus can move by a whole band for no reason of the
+group's. With ideal regulators it cannot. The checker solves both: either excuses a group, and only both count against it.
+
+To know what a regulator's own settings want, it enables that one control in OpenDSS and lets it act once. On the 8500 at noon with
+the regulators left alone, that predicted the direction of each of the 86 steps that were compared.
+
+### Breaches found in the product
+
+| found | cause, as seen from outside |
+|---|---|
+| `new-port`: a zone stayed in two halves, at -0.11 and -0.22, and nothing was logged | Two hosts that had both moved greeted each other's dead ports. Fixed in `763cff1`. |
+| `restarts`: buses sagged from 0.969 to 0.943 pu, and zones were unfair for 25 s | When a whole zone restarts nobody has a plan. Holding for 5 s only put off the drop to 0. |
+| `hill-killed`: the audit called a sound record contradictory, with a spell of 4.0 s where 1.2 was true | Ticks from before a device's installation were filled in without the recorded taps. Fixed in `3295122`. |
+
+### Where the two judges differed
+
+Besides the drills, both judged over 60 runs of balanced campaign seeds under four rules, and 31 generated feeders. In no case did the
+audit pass a run that the checker rightly failed.
+
+| case | who was right |
+|---|---|
+| a sensor that reads 0.1 pu high spills 12% of its group's sun | The audit. Promise 2 wants that device at its limit. |
+| a healed group of 16 lone devices, short of capacity | The audit. The checker took one of them for the old group, and gave it no time. |
+| a silent device in a group that is short of capacity | The audit. Promise 5 makes it aim by its own voltage. |
+| a device ramping back after a sensor fault; a battery at its floor, off by rounding | The audit. |
+| unfair ticks under churn | Undecided here, broken there. |

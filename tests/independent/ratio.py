@@ -4,7 +4,7 @@ from functools import cached_property
 
 import numpy as np
 
-from .world import TICK_S
+from .world import TICK_S, ticks
 
 VAR_SHARE = 0.44
 TOLERANCE = 0.02
@@ -26,6 +26,18 @@ class Ratios:
         kw_high, kw_low = self._furthest(+1), -self._furthest(-1)
         kvar_high, kvar_low = (sign * self._furthest_by_kvar(sign) for sign in (+1, -1))
         self.low, self.high = np.maximum(kw_low, kvar_low), np.minimum(kw_high, kvar_high)
+        if waits := ticks(world.inverters("poll_s") + world.inverters("dead_s")) - 1:
+            behind = self._commanded_move(waits + 1)
+            self.low, self.high = self.low + np.minimum(behind, 0), self.high + np.maximum(behind, 0)
+
+    def _commanded_move(self, within_ticks):
+        """How far the commanded ratio has lately moved. A polled inverter may not have begun to follow that."""
+        s = self.s
+        reserve_kw = np.where(s.cmd_kw > 0, *(self.limit_kw - self.headroom_kw[sign] for sign in (+1, -1)))
+        past_kw = np.maximum(abs(s.cmd_kw) - (self.limit_kw - reserve_kw), 0)
+        reserve = np.minimum(past_kw / np.maximum(np.where(s.solar, s.sun_kw, reserve_kw), s.rounding_kw * 1e3), 1)
+        ratio = s.cmd_kvar / np.maximum(self.most_kvar, 1e-12) + np.sign(s.cmd_kw) * reserve
+        return ratio - ratio[np.maximum(np.arange(len(ratio)) - within_ticks, 0)]
 
     def _furthest_by_kvar(self, sign):
         """How far toward `sign` the ratio can be, given the kvar."""
@@ -64,11 +76,15 @@ class Ratios:
             share > 0.99, np.maximum(share, self.low), np.where(share < -0.99, np.minimum(share, self.high), share)
         )
 
+    @cached_property
+    def _held_as_recorded(self):
+        return {sign: self.held_by_charge(sign, sign * self.s.p_kw) for sign in (+1, -1)}
+
     def at_limit(self, rows, sign):
         """The table's kW and kvar at a ratio of twice `sign`."""
         s = self.s
         solar_kw = np.minimum(s.sun_kw[rows], self.rated_kw[rows]) * (sign > 0)
-        battery_kw = np.where(self.held_by_charge(sign, sign * s.p_kw)[rows], s.p_kw[rows], sign * self.limit_kw[rows])
+        battery_kw = np.where(self._held_as_recorded[sign][rows], s.p_kw[rows], sign * self.limit_kw[rows])
         kvar = sign * np.minimum(self.most_kvar[rows], s.own_kvar[sign][rows])
         return np.where(s.solar, solar_kw, battery_kw), kvar
 

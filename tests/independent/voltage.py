@@ -97,7 +97,12 @@ class LateGroup(WhatIf):
         reach = sign * (self.ratios.high if sign > 0 else self.ratios.low)[row]
         moves = (sign * (command[row] - command[row - 1]) for command in (s.cmd_kw, s.cmd_kvar))
         held_by_ramp = np.maximum(*moves) >= s.step_kw - s.rounding_kw
-        return (reach >= 2 - TOLERANCE) | held_by_ramp | ~(self.inside & self.bound[row])
+        kw, kvar = self.ratios.at_limit(row, sign)
+        kw = np.where(s.solar, s.sun_kw[row] * min(sign, 0), kw)  # as a command
+        commanded = (sign * s.cmd_kvar[row] >= sign * kvar - s.rounding_kw) & (
+            sign * s.cmd_kw[row] >= (1 - TOLERANCE) * sign * kw - s.rounding_kw
+        )
+        return (reach >= 2 - TOLERANCE) | held_by_ramp | commanded | ~(self.inside & self.bound[row])
 
     def _describe(self, row, needy, rule):
         s, ratio = self.s, self.ratios.point[row]
