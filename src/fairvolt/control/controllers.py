@@ -146,7 +146,8 @@ class Controllers:
         view = self._for_lanes(own_view)
         if self._switches:
             (heard_rows, frames), heard_of_sections = carried.sorted_apart(heard_rows, frames, self._rule_frame_type)
-            view = self._for_lanes(replace(own_view, member=own_view.member & (own["kind"] != SWITCH)))
+            member, is_own = own_view.member & (own["kind"] != SWITCH), self._switches.regulator_is_own()
+            view = self._for_lanes(replace(own_view, member=member, regulator_is_own=is_own))
         decision = self._rule.step(view, self._sorted_into_lanes(heard_rows, frames))
         rows = slice(len(self.fleet))
         powers = (wanted[rows] for wanted in self._rule.power(view, decision))
@@ -202,6 +203,7 @@ class Controllers:
             reach=Reach(*(getattr(view.reach, corner.name)[row] for corner in fields(Reach))),
             resuming=self._memory.resumption.holding[row] & self._rule.lanes.own,
             held_ratio=None if view.held_ratio is None else view.held_ratio[row] * self._rule.lanes.own,
+            regulator_is_own=None if view.regulator_is_own is None else view.regulator_is_own[row],
         )
 
     def _sorted_into_lanes(self, rows: Array, frames: Array) -> Heard:

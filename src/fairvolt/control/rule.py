@@ -37,6 +37,7 @@ class View:
     reach: Reach
     resuming: Array | bool = False  # it has restarted, and holds its last command until the rule gives it a ratio
     held_ratio: Array | None = None  # what that command stands for, and 0 in other lanes; None while none resumes
+    regulator_is_own: Array | None = None  # with members: its nearest regulator has gone back to its own settings
 
 
 @dataclass(frozen=True)
