@@ -17,6 +17,7 @@ FORMAT = 1
 GROUND = -1
 CURVE_STEP_PU = 0.005
 CURVE_PU = np.arange(401) * CURVE_STEP_PU
+_JUMP = 0.02  # of a load's power, between neighboring points of its curve
 DEVICE_LOWEST_PU = 0.7  # below it an inverter acts as an impedance, so that a collapsed feeder still has a solution
 HIGHEST, LOWEST, MEAN = range(3)  # how a control combines the phases that it senses
 
@@ -127,6 +128,12 @@ class Circuit:
                 f"circuit.npz is not of format {FORMAT}, which this version reads; import the feeder again"
             )
         return cls(**{name: arrays[name] for name in names})
+
+    @property
+    def has_jumping_loads(self) -> bool:
+        """Then one case can have several solutions, and the cases solved before it decide which one is found."""
+        power = (self.curves * CURVE_PU**2)[:, (CURVE_PU > 0.8) & (CURVE_PU < 1.2)]
+        return bool((np.abs(np.diff(power, 2)) > _JUMP).any())
 
     def blocks(self, positions: Array) -> Array:
         """Each switched element's admittance among its nodes."""
