@@ -16,6 +16,7 @@ SIGNALS = "signals"
 EVENTS = "events.jsonl"
 REQUESTS = "requests.jsonl"
 JOINS = "joins.jsonl"
+HEARING = "hearing.jsonl"
 HOSTS = "hosts.json"
 KEPT_SUMMARY = "live-summary.json"
 ACCOUNTS = "accounts.csv"
@@ -23,7 +24,7 @@ ACCOUNT_ARRAYS = "accounts.npz"
 REPORT = "report.html"
 CLUSTER = "cluster"
 
-GROWING = (EVENTS, REQUESTS, JOINS)
+GROWING = (EVENTS, REQUESTS, JOINS, HEARING)
 EVIDENCE = (SCENARIO, DEVICES, SIGNALS, HOSTS, *GROWING)
 DERIVED = ("summary.json", "series.npz", ACCOUNTS, ACCOUNT_ARRAYS, REPORT, "replay.json")
 

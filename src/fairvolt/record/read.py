@@ -87,6 +87,9 @@ class Record:
     def requests(self) -> list[dict[str, Any]]:
         return self._lines(layout.REQUESTS)
 
+    def hearing(self) -> list[dict[str, Any]]:
+        return self._lines(layout.HEARING)
+
     def stored_summary(self) -> dict[str, Any]:
         """The verdict that a light record kept."""
         path = self.folder / layout.KEPT_SUMMARY

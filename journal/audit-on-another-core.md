@@ -1,0 +1,32 @@
+# The audit on another core
+
+## The problem
+`simulate` spread regions over cores, but an imported feeder is one region. On the IEEE 8500 one core stepped the
+grid and the controllers and then audited, for over a third of the time, while the others stood idle.
+
+## Options
+| option | outcome |
+|---|---|
+| audit the finished record in slices of time | not built: spells, groups and excuses carry over from second to second, and a light record lacks nine ticks in ten |
+| a thread | not built: the audit is thousands of small NumPy calls, which hold the interpreter |
+| a process for each promise | not built: they share the solved voltages, and one process already keeps up |
+| **one forked process, fed each block through a socket** | it gets the same blocks in the same order, so the result cannot depend on `--jobs` |
+
+The recorder moved with it. A thread there takes up to eight blocks ahead, so that a slow second of the audit does not
+stop the simulation. It reads each block in one system call, since a thread that reads in pieces waits for the interpreter after each.
+
+## Measured
+IEEE 8500, 3,000 devices, the first 120 s of broken cloud, full record, the rule `schedule`, on a busy 32-core AMD EPYC.
+Alternately, three times each; all six summaries were equal.
+
+| `--jobs` | seconds |
+|---|---|
+| 1 | 20.4, 22.9, 21.3 |
+| 2 | 14.1, 16.6, 13.8 |
+
+Over 200 s the stepping process used 26.5 s of processor and the audit's 13.1 s, of 26.9 s on the clock. So the audit is now
+hidden, and a third core has nothing to take: each tick of the controllers needs the grid's, and the other way round.
+
+## `compare`
+It gave each rule a fixed share of the cores. With 3 jobs on `cloud` that took 94 s for 211 s of processor, and the last
+third was `central` alone. All rules' regions now go into one pool, the costliest first.
