@@ -98,7 +98,8 @@ def _buses_on_switches(buses: Buses, circuit: Mapping[str, Array]) -> Array:
     """(switches, buses)"""
     node_of = dict(zip(circuit["row_name"].tolist(), circuit["row_nodes"][:, 0].tolist(), strict=True))
     node = np.array([node_of.get(name, -1) for name in buses.name])
-    return np.array([np.isin(node, nodes[nodes >= 0]) for nodes in circuit["switch_nodes"]])
+    on_switch = [np.isin(node, nodes[nodes >= 0]) for nodes in circuit["switch_nodes"]]
+    return np.array(on_switch, bool).reshape(-1, len(buses))
 
 
 def _with_switch_links(scenario: Scenario) -> Scenario:
