@@ -33,6 +33,7 @@ from fairvolt.wire.answers import answers
 from fairvolt.wire.datagram import Datagram, Kind
 from fairvolt.wire.endpoint import Endpoint, rows_of
 from fairvolt.wire.folder import ClusterFolder
+from fairvolt.wire.hearing import HearingReports
 from fairvolt.wire.service import Stop, Tail, usage
 
 FENCED_EXIT = 3
@@ -84,6 +85,7 @@ class HostProcess:
     def _begin(self, share: Share) -> None:
         self._grids = [grid_number(grid) for grid in share.grids]
         self._inbox, self._freshness = Inbox(self._grids), Freshness()
+        self._hearing = HearingReports()
         self._live_events = Tail(self._folder.live_events_path)
         self._clock_offset_s = time.time() - time.monotonic()
         self._steps, self._skipped_ticks = StepTimes(), 0
@@ -158,6 +160,7 @@ class HostProcess:
         output = self._node.step(tick, now_s + self._clock_offset_s, measured)
         self._answer(by_grid, output)
         self._broadcast(tick, output)
+        self._report_hearing(tick, now_s)
         self._freshness.step(now_s)
         self._exchange()
         self._steps.add(time.monotonic() - now_s)
@@ -190,6 +193,11 @@ class HostProcess:
             if self._endpoint.knows(peer):
                 self._endpoint.send(peer, Kind.HOST_MAIL, tick, letters)
         self._node.arrive(tick, output.frames, output.mail)
+
+    def _report_hearing(self, tick: int, now_s: float) -> None:
+        heard_s = {peer: self._endpoint.heard_s(peer) for peer in self._routes.peers}
+        if heard_s and (rows := self._hearing.due(tick, now_s, heard_s)) is not None:
+            self._endpoint.send(self._grids[0], Kind.UNHEARD, tick, rows)
 
     def _link(self) -> None:
         self._routes = Routes(self._index, self._node.fleet, self._node.placement.neighbor_hosts)

@@ -35,6 +35,7 @@ class Kind(IntEnum):
     HELD_VERSIONS = 10
     WHERE = 11  # where have you heard these processes?
     WHERE_HEARD = 12
+    UNHEARD = 13
 
 
 class Datagram(NamedTuple):

@@ -105,6 +105,10 @@ class Endpoint:
         now_s = time.monotonic()
         return [number for number, peer in list(self._peers.items()) if now_s - peer.heard_s > _MISSING_S]
 
+    def heard_s(self, number: int) -> float:
+        """When anything last came from that peer, on the monotonic clock."""
+        return self._peers[number].heard_s
+
     def displaced_for_s(self, number: int) -> float:
         """For how long that peer has kept saying that it talks to another process in our place."""
         first_s, last_s = self._peers[number].displaced_s or (0, 0)

@@ -32,6 +32,7 @@ from fairvolt.wire.answers import ANSWER
 from fairvolt.wire.datagram import Datagram, Kind
 from fairvolt.wire.endpoint import Endpoint, rows_of
 from fairvolt.wire.folder import ClusterFolder
+from fairvolt.wire.hearing import UNHEARD, HearingLog
 from fairvolt.wire.service import Stop, Tail, usage
 
 CUT_SHORT_EXIT = 3
@@ -65,7 +66,7 @@ class GridProcess:
             self._start_recorder(watch_fd)
             self._load(folder.claim_data("grid", index, data) / "inverters.npz", watch_fd)
             for host in self._part.host_rows:
-                self._endpoint.add_peer(host, addresses.hosts[host], {Kind.ANSWERS: ANSWER})
+                self._endpoint.add_peer(host, addresses.hosts[host], {Kind.ANSWERS: ANSWER, Kind.UNHEARD: UNHEARD})
             others = {grid_number(other): address for other, address in enumerate(addresses.grids) if other != index}
             for number, address in others.items():
                 self._endpoint.add_peer(number, address, {Kind.PACE: PACE})
@@ -74,6 +75,7 @@ class GridProcess:
         self._others = list(others)
         self._pace, self._timing = Pace(self._others), Timing()
         self._live_events, self._event_number = Tail(out / layout.EVENTS), len(self._scenario.events)
+        self._hearing = HearingLog(resumed=self._first_tick > 0)
         self._answers: list[Datagram] = []
         self._answer_rows = 0
         self._heard: set[int] = set()
@@ -166,6 +168,9 @@ class GridProcess:
         for datagram in arrived:
             if datagram.kind == Kind.PACE:
                 self._pace.hear(datagram.sender, float(rows_of([datagram], PACE)[0]), now_s)
+            elif datagram.kind == Kind.UNHEARD:
+                if line := self._hearing.line(datagram.sender, datagram.tick, rows_of([datagram], UNHEARD)):
+                    self._feed.put("hearing", line)
             elif self._answer_rows < most:
                 self._answers.append(datagram)
                 self._answer_rows += (rows := len(datagram.rows) // ANSWER.itemsize)

@@ -14,6 +14,7 @@ from pathlib import Path
 
 from fairvolt.cluster.grid_process.feed import Feed, messages
 from fairvolt.logs import json_log, log
+from fairvolt.operator.log import append_lines
 from fairvolt.operator.scripted import HttpOperator
 from fairvolt.record import layout
 from fairvolt.record.write import Recorder
@@ -74,6 +75,8 @@ def _serve(brief: Brief, inbox: Iterator[tuple]) -> None:
                         watcher.put(part, block)
                 case ("widen", part, region):
                     recorders[part].widen(region)
+                case ("hearing", line):
+                    append_lines(brief.out / layout.HEARING, [line])
                 case ("origin", seconds):
                     origin_s = seconds
                     if brief.operating and not operator:
