@@ -112,7 +112,7 @@ def _passing_events(rng, fault):
 
 def _lasting_events(rng, fault, culprit):
     def every(least_s, most_s):
-        return np.arange(rng.uniform(1, 20), DURATION_S, rng.uniform(least_s, most_s)).round(1).tolist()
+        return np.arange(rng.uniform(1, 20), DURATION_S - 1, rng.uniform(least_s, most_s)).round(1).tolist()
 
     other = (culprit + int(rng.integers(1, DEVICES))) % DEVICES
     flapping_s, host_fault = float(rng.choice([1, 2.5])), rng.choice(["kill", "freeze", "wipe"])
@@ -153,6 +153,7 @@ def _follows_events(scenario, fault):
     return {
         "down": lambda t_s: down[round(10 * t_s)],
         "epoch": lambda t_s: epoch[round(10 * t_s)],
+        "resumes": True,
         "silent": lambda t_s: int(fault.silent),
         "commit": lambda t_s: enrolling and t_s > enrolling.at_s and (enrolling.devices[0], 1001, 1.0, True),
     }

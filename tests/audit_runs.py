@@ -37,14 +37,19 @@ def steps(*changes):
     return lambda t_s: next((value for from_s, value in reversed(changes) if t_s >= from_s), 0)
 
 
-def play(scenario, ratio=steps(), silent=steps(), down=steps(), commit=steps(), epoch=steps(), total=None):  # noqa: B008
+NONE = steps()
+
+
+def play(scenario, ratio=NONE, silent=NONE, down=NONE, commit=NONE, epoch=NONE, total=None, resumes=False):
     """The record of controllers that aim for `ratio(t_s)` within the ramp limit, and do nothing else.
 
-    `commit(t_s)` may give (row, version, scale, enrolled). `epoch(t_s)` counts each one's restarts.
+    `commit(t_s)` may give (row, version, scale, enrolled). `epoch(t_s)` counts each one's restarts. With
+    `resumes`, a restarted controller ramps from its inverter's output, as it must, and not from the command in force.
     """
     blocks, devices, count = [], scenario.devices, len(scenario.devices)
     grid = Grid(scenario, blocks.append, block_ticks=scenario.ticks)
     silent_ticks, scale, step = np.zeros(count, int), np.ones(count), 0.1 * devices.ramp_kw_s
+    accepted_epoch = np.zeros(count, int)
     for tick in range(scenario.ticks):
         t_s, measured = tick / 10, grid.step()
         moved_kwh = measured["in_kwh"] * devices.efficiency - measured["out_kwh"] / devices.efficiency
@@ -55,8 +60,10 @@ def play(scenario, ratio=steps(), silent=steps(), down=steps(), commit=steps(), 
         commands["device"] = reports["device"] = devices.id
         commands["tick"], commands["epoch"] = tick, 1 + np.asarray(epoch(t_s))
         commands["action"] = np.where(commands["epoch"] > measured["epoch"], Action.START, Action.SET)
+        output = {"kw": measured["p_kw"] - measured["sun_kw"] * (measured["p_kw"] > 0), "kvar": measured["q_kvar"]}
         for name, wanted in zip(("kw", "kvar"), table.power(np.full(count, ratio(t_s), float)), strict=True):
-            commands[name] = np.clip(wanted, measured[f"cmd_{name}"] - step, measured[f"cmd_{name}"] + step)
+            base = np.where(resumes & (commands["epoch"] > accepted_epoch), output[name], measured[f"cmd_{name}"])
+            commands[name] = np.clip(wanted, base - step, base + step)
         if commit(t_s):
             row, commands["version"][row], scale[row], commands["enrolled"][row] = commit(t_s)
             commands["scale"] = scale
@@ -65,6 +72,7 @@ def play(scenario, ratio=steps(), silent=steps(), down=steps(), commit=steps(), 
         reports["total_kvar"] = total(t_s) if total else np.nan
         reports["messages"], reports["transmissions"], reports["sent_bytes"] = 2, 1, 30
         running = np.full(count, down(t_s)) == 0
+        accepted_epoch = np.where(running & (commands["action"] == Action.SET), commands["epoch"], accepted_epoch)
         grid.accept(commands[running], reports[running])
     return blocks[0]
 
