@@ -9,6 +9,7 @@ import numpy as np
 from fairvolt import files
 from fairvolt.audit.auditor import Auditor
 from fairvolt.audit.findings import Findings
+from fairvolt.audit.hearing import host_links
 from fairvolt.audit.requests import parse
 from fairvolt.audit.roster import loses_disks
 from fairvolt.audit.summary import FILE, Summary, exit_code, summarize, write_summary
@@ -80,10 +81,11 @@ def _hosts(record: Record) -> Array:
 
 def _audit(task: tuple[Path, Scenario, Array, list[_Asked]]) -> Findings:
     folder, region, hosts, asked = task
-    auditor, rows = Auditor(region, hosts), {name: row for row, name in enumerate(region.devices.name)}
+    record, rows = Record(folder), {name: row for row, name in enumerate(region.devices.name)}
+    auditor = Auditor(region, hosts, host_links(record.hearing()))
     for device, *ticks in asked:
         if device in rows:
             auditor.add_request(rows[device], *ticks)
-    for block in Record(folder).blocks(region):
+    for block in record.blocks(region):
         auditor.feed(block)
     return auditor.findings()

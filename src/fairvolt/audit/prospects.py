@@ -10,7 +10,7 @@ from fairvolt.audit.stretch import Stretch
 from fairvolt.audit.whatif import WhatIf
 from fairvolt.units import TICKS_PER_S, Array
 
-_KEPT_TICKS = 10 * TICKS_PER_S
+_KEPT_TICKS = 30 * TICKS_PER_S
 _LINEAR_ERROR = 0.3  # of what other devices have done since
 _WEATHER_ERROR = 0.5  # of what the weather and the switches have done; curtailed sun does not follow it
 

@@ -1,6 +1,6 @@
 """Buses that are held upstream: a source or a regulator's setting keeps them out of band, and no spilled sun helps."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 
 import numpy as np
@@ -63,13 +63,14 @@ class Upstream:
             return Held(side, terminal)
         kw = point.kw.copy()
         kw[rows[plant.is_solar[rows]]] = 0
-        dark_pu = self._without_sun.at(Point(kw, point.kvar, point.load, point.source_pu, sunny.switches)).v_pu
+        dark_pu, dark_switches, _ = self._without_sun.at(replace(point, kw=kw, switches=sunny.switches))
         fall_pu = sunny.v_pu - dark_pu
         unmoved = np.where(side < 0, fall_pu, abs(fall_pu)) < HELD_PU
         # A regulator lets its terminal wander over its own band. That is no gain if the bus stays out all the same.
         still_out = (dark_pu > plant.high_pu) & (self.holders.switch_of[terminal] != SOURCE)
         unmoved |= still_out & (fall_pu - fall_pu[terminal] < HELD_PU)
         # With little sun nothing moves, so the holder must be seen to be the cause.
-        beside = side * (dark_pu[terminal] - dark_pu) < _BESIDE_PU
-        taken_back = (side < 0) & (plant.network.response(point.kw - kw, 0 * kw) >= HELD_PU)
-        return Held(side * (unmoved & (beside | taken_back)), terminal)
+        caused = side * (dark_pu[terminal] - dark_pu) < _BESIDE_PU
+        if not np.array_equal(dark_switches, sunny.switches):  # they took back what curtailing gave
+            caused |= (side < 0) & (plant.network.response(point.kw - kw, 0 * kw) >= HELD_PU)
+        return Held(side * (unmoved & caused), terminal)

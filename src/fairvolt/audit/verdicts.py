@@ -21,6 +21,7 @@ SHORT, CONFLICT, UNCORROBORATED, BROKEN = "short of capacity", "conflict", "unco
 HELD, NEW_GROUP, UNDECIDED = "held upstream", "new group", "undecided"
 
 _BEHIND_THE_BEST_S = 5.0
+_NONE_HELD_TICKS = 30 * TICKS_PER_S  # a verdict that might be wrong always asks afresh
 _LONGEST_LAPSE_TICKS = 30 * TICKS_PER_S
 
 
@@ -70,6 +71,7 @@ class Judge:
         self._plant, self._grouping, self._prospects, self._upstream = plant, grouping, prospects, Upstream(plant)
         self._allowance, self._best = Allowance(plant.scenario), BestDispatch(plant)
         self._held: dict[bytes, tuple[int, Array, Held]] = {}  # with the tick, and the voltage without control then
+        self._waiting: set[tuple[int, int]] = set()  # groups and sides whose conflict stands through this stretch
         self._astray_until, self._rerated_until = np.full((2, len(plant.kind)), -1)
         self._requests = RequestExcuse(len(plant.kind))
         self._excuse_ticks = np.zeros(len(plant.kind), np.int64)
@@ -80,9 +82,10 @@ class Judge:
         self._held = {
             key: (tick, bare_pu, held)
             for key, (tick, bare_pu, held) in self._held.items()
-            if stretch.first_tick - tick < DEADLINE_TICKS
-            and not (held.side.any() and abs(stretch.voltages.bare_pu[-1] - bare_pu).max() > HELD_PU / 2)
+            if stretch.first_tick - tick < (DEADLINE_TICKS if held.side.any() else _NONE_HELD_TICKS)
+            and (abs(stretch.voltages.bare_pu[-1] - bare_pu)[held.side != 0] < HELD_PU / 2).all()
         }
+        self._waiting = set()
         self._note_excuses(stretch, in_spell)
 
     def _note_excuses(self, stretch: Stretch, in_spell: Array) -> None:
@@ -116,14 +119,14 @@ class Judge:
     def verdicts(self, case: Overdue, broken: bool) -> list[tuple[Overdue, Verdict]]:
         """One for the buses that are held upstream, and one for the others.
 
-        No verdict is wrong on an estimate, until the promise is `broken` and only the counts are at stake.
+        An estimate only confirms, until the promise is `broken` and only the counts are at stake.
         """
         if case.group < 0:
             return [(case, self._without_group(case))]
         precisions = self._prospects.precisions
         for precision in precisions[: 1 if broken and case.at else None]:
             found = self._verdicts(case, precision)
-            if all(verdict.right is not False for _, verdict in found):
+            if all(verdict.right or (verdict.right is None and part.must_come_back) for part, verdict in found):
                 break
         return found
 
@@ -192,6 +195,9 @@ class Judge:
 
     def _verdict(self, case: Overdue, buses: Array, precision: Precision) -> Verdict:
         stretch, at, side = case.stretch, case.at, case.side
+        if case.must_come_back and (case.group, side) in self._waiting:
+            self._last_judged[case.buses] = case.tick
+            return Verdict(CONFLICT, None)
         members = stretch.groups.rows(case.group)
         rows = self._bound(case, members)
         if not len(rows):
@@ -215,6 +221,8 @@ class Judge:
             and precision == Precision.SOLVED
         )
         if (what_if.conflict or whole.conflict or torn) and (room_pu < SHOCK_PU or not short.all()):
+            if precision == Precision.STRETCH:
+                self._waiting.add((case.group, side))
             return self._in_conflict(case, what_if)
         # A bus that the limit itself would bring in waits only for devices that a worse bus has sent there.
         if short.any() and not len(behind):
