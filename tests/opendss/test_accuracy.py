@@ -189,7 +189,7 @@ def test_load_models_match_below_inside_and_above_their_range(imported, model):
     shape = "vminpu=.9 vmaxpu=1.05 cvrwatts=.8 cvrvars=3 zipv=[.3 .3 .4 .5 .2 .3 0]"
     scenario = imported(f"new load.a bus1=end kv=12.47 kw=1500 pf=.9 model={model} {shape}").scenario
     network, twin, none, ones = build_network(scenario), Twin(scenario), np.zeros(0), np.ones(len(scenario.buses))
-    assert twin.circuit.has_jumping_loads == (model in (3, 4, 6, 7))
+    assert twin.circuit.has_jumping_loads == (model in (3, 4, 6))
     compared = []
     for source_pu in np.arange(0.6, 1.3, 0.004):
         ours = network.voltages(none, none, 0.9 * ones, source_pu * ones)

@@ -128,7 +128,7 @@ def main(args: argparse.Namespace) -> int:
         print(f"Largest voltage error against OpenDSS: {worst.error_pu:.6f} pu, at {worst.bus}")
     if (second_pu := max(case.second_solution_pu for case in cases)) > TOLERANCE_PU / 5:
         print(
-            f"note: OpenDSS has a second solution up to {second_pu:.4f} pu away, because loads of model 3, 4, 6 or 7 "
+            f"note: OpenDSS has a second solution up to {second_pu:.4f} pu away, because loads of model 3, 4 or 6 "
             "jump at Vminpu and Vmaxpu. Widen those limits for a single one"
         )
     if not worst or worst.error_pu > TOLERANCE_PU:
