@@ -8,7 +8,7 @@ The default rule took a repeated reading for a stuck sensor, which nothing in th
   from the echo in the latest measurement; with a poll in 10 s every command would have expired before it was taken. Holding the readings models a gateway that polls the inverter
   and keeps the command protocol itself. The price: energy counters are current, so the charge estimate has it easier than in the field.
 - **OpenDER as a test, not as the model.** It takes about 80 µs a device-step, a second a tick for Harrowmere. Ours is a few array operations, and OpenDER checks it tick by tick.
-  That check replaced the end of our volt-watt curve, 0.2, by 0.
+  Its volt-watt curve ends at 0, so ours, which ended at 0.2, now does too.
 - **Vars fade with the sun, where OpenDER's fade with the output.** With OpenDER's way, curtailing past 80% takes the vars away, so a lower ratio could raise the voltage, and the
   table of ratios in the promises would no longer describe the hardware. This is a known difference, stated in the manual; a fleet that curtails that deeply would do worse than simulated.
 - **A member who does not take part is a device that is not enrolled but is connected.** As a negative load it would not follow the clouds, and as a second table of roofs every user of the
