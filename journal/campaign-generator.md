@@ -34,3 +34,19 @@ Each aspect has its own random stream, so a new fault changes no seed's grid or 
 The campaign is not kind. When it was first run, ratio consensus kept every promise in 3 of 30 seeds and schedule consensus in 118 of
 150. The first 30 also showed a safety breach flagged for a solar inverter that waits to be enrolled, which the reference
 `crashes` hides because it enrolls only batteries.
+
+## Feeders and hardware
+
+New traits in the old streams would have changed what every seed draws, and with it every earlier count. They are families of their own.
+`hardware` is laid over the balanced scenario of the same seed, so a pair of runs shows what the hardware alone costs.
+
+Feeders are written as OpenDSS scripts and imported. Building their arrays directly would be quicker than the 0.2 s that this takes, but
+would test neither the importer nor open-delta wiring against anything.
+
+| option | result |
+|---|---|
+| solve the weather to leave the band, as for balanced zones | regulators take up most of a steady level, so the solved level means little |
+| size the trunk for a drop at peak load by the number of regulators, and use ordinary days | 8 of 60 feeders lay below 0.90 pu at their own peak, one from 0.77 to 1.17: small feeders are very uneven |
+| the same, with lines strengthened until the peak is within 0.92 to 1.06 pu (kept) | with no control and own regulators, 55 of seeds 1 to 80 break the voltage promise |
+
+The other 25 are kept: on them the question is whether control does harm.
