@@ -25,7 +25,7 @@ _CORNERS = np.array([-2.0, -1.0, 0.0, 1.0, 2.0])
 # The terms of a margin (1, load, sun, headroom, reserve) at which the worst bus is sought, for low and high voltage.
 _STRESS = np.array([[1, 2.0, 0.3, 1, 0.3], [1, 0.25, 1, 1, 0.2]])
 # The same terms, for the days on which a device reads furthest from its neighbors.
-_HARD_DAYS = np.array([[[1, 3, 0, 0, 0], [1, 3, 0.3, 1, 1]], [[1, 0, 1, 0, 0], [1, 0.5, 1, 1, 0.5]]])
+_HARD_DAYS = np.array([[[1, 5, 0, 0, 0], [1, 5, 0.3, 1, 1]], [[1, 0, 1, 0, 0], [1, 0.5, 1, 1, 0.5]]])
 _WITNESSES = 3  # so that two may be down
 
 

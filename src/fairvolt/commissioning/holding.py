@@ -8,6 +8,7 @@ from fairvolt.scenario.model import Scenario
 from fairvolt.units import RATIO_LIMIT, SOLAR, Array
 
 _HELD_PU = 0.006  # a little over the promises' 0.005, for the model's error
+_DOUBT_PU = 0.002
 _LIGHT_LOAD, _FULL_LOAD = 0.25, 1.0
 _WORTH_A_FIGHT = 0.3  # of the zone's largest swing: a lasting swing this large is worth the taps that it sets off
 
@@ -18,12 +19,13 @@ def study_holding(scenario: Scenario, network: Network, settings: Array, kw: Arr
         return
     devices = scenario.devices
     band_pu = network.at_devices(network.held_band_pu())
-    settings["tapped"] = (band_pu > 0) & (scenario.regulators.control == "member")
-    fought = (band_pu > 0) & ~settings["tapped"]
-    lasting_pu = np.where(fought, network.at_devices(network.held_response(kw, kvar)), settings["swing_pu"].T)
+    behind = settings["behind_regulator"] = band_pu > 0
+    settings["has_members"] = scenario.regulators.control == "member"
+    lasting_pu = np.where(behind, network.at_devices(network.held_response(kw, kvar)), settings["swing_pu"].T)
     by_source = (band_pu == 0) & (settings["swing_pu"][:, 0] < _HELD_PU * scenario.inverters.swing_error)
-    settings["most_absorbed"] = np.where(by_source, 0, np.where(fought & (lasting_pu[0] < _HELD_PU), 1, RATIO_LIMIT))
-    if not fought.any():
+    settings["most_absorbed"] = np.where(by_source, 0, np.where(behind & (lasting_pu[0] < _HELD_PU), 1, RATIO_LIMIT))
+    settings["lasting_swing_pu"] = lasting_pu[[2, 1]].T
+    if not behind.any():
         return
 
     # The least strain that the zone can give it without taps that take the gain back, or only by a fight worth having.
@@ -32,9 +34,8 @@ def study_holding(scenario: Scenario, network: Network, settings: Array, kw: Arr
     for side, (way, load, segment) in enumerate(((-1, _FULL_LOAD, 2), (1, _LIGHT_LOAD, 1))):
         rest = network.at_set_points(nothing, nothing, load * every_bus, scenario.source_pu * every_bus)
         worth = np.maximum(lasting_pu[segment], 0) / (_WORTH_A_FIGHT * settings["zone_swing_pu"])
-        strain_pu = way * (network.at_devices(rest.v_pu) - 1) - band_pu / 2 - worth * lasting_pu[segment]
+        strain_pu = way * (network.at_devices(rest.v_pu) - 1) - band_pu / 2 + _DOUBT_PU - worth * lasting_pu[segment]
         # A battery cannot see the sun, so it takes the worst.
         strain_pu += np.maximum(way * rise_pu, 0) * (devices.kind != SOLAR)
         terms = np.c_[strain_pu, way * rise_pu * (devices.kind == SOLAR)]
-        settings["held_strain_pu"][:, side] = terms * (fought & (worth < 1))[:, None]
-    settings["fought"] = fought
+        settings["held_strain_pu"][:, side] = terms * (behind & (worth < 1))[:, None]

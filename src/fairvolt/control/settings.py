@@ -32,14 +32,12 @@ SETTINGS = np.dtype(
         ("band_pu", "<f4", 2),
         ("swing_pu", "<f4", 4),  # its voltage's rise over each of -2..-1, -1..0, 0..1 and 1..2, in full sun
         ("zone_swing_pu", "<f4"),  # the largest swing over the headroom of any device in its zone
-        # Low [0] and high [1]: the strain at which a regulator that is no member holds it, and what full sun adds.
-        ("held_strain_pu", "<f4", (2, 2)),
-        (
-            "most_absorbed",
-            "<f4",
-        ),  # the ratio worth spending on its high voltage: 1 if a regulator holds it, 0 if a source
-        ("fought", "?"),  # a regulator upstream keeps its own settings, and gives back what the zone takes
-        ("tapped", "?"),  # a member regulator upstream will relieve it
+        ("behind_regulator", "?"),
+        ("has_members", "?"),  # its feeder's regulators are members
+        # The next three hold while its regulator keeps its own settings. Sides are low [0] and high [1].
+        ("lasting_swing_pu", "<f4", 2),  # what is left of its swing over the headroom once the taps have answered
+        ("held_strain_pu", "<f4", (2, 2)),  # the least strain that the taps leave it, and what full sun adds
+        ("most_absorbed", "<f4"),  # the ratio worth spending on its high voltage: 1 if the taps hold it, 0 if a source
         # How far the unmetered buses near it lie below [0] and above [1] it: a constant, and a term for each of its own
         # distance from 1.0 pu that way, the sun, and the headroom and the reserve used against it.
         ("margin_pu", "<f4", (2, 5)),

@@ -21,9 +21,7 @@ class Forecast(RowState):
         self._follow_rate = TICK_S / (response_s(settings) / 2 + TICK_S)
         self._noise_pu = settings["noise_pu"].copy()
         self._regulated = settings["regulated"].copy()
-        self._tapped = settings["tapped"].copy()
-        self.unrest_pu_s = np.zeros(count, np.float32)  # the steepest recent drift that has since turned round
-        self._steepest_pu_s = np.zeros((count, 2), np.float32)
+        self._raw_pu_s = np.zeros((count, 2), np.float32, order="F")
         self.reached = np.zeros(count, np.float32)  # the ratio that the zone had reached at the last reading
         self._arriving = np.zeros((count, 2), np.float32, order="F")  # halfway through the inverters, and through them
         self._unspread = np.zeros(count, np.float32)  # the part of this lane's ratio that the others have yet to hear
@@ -89,20 +87,16 @@ class Forecast(RowState):
         )
         least, most = (share[:, None] for share in self.swing_shares(at))
         for side, direction in enumerate(DIRECTION):
-            # A step lies in one window only, and a drift that has ended is missing from the later one.
-            drift_pu = _weather_pu(moves[:, side], direction * moves[:, _ZONE], least, most).min(axis=1)
-            # While a change spreads nobody knows how far it has got, so the trend can only fade.
-            most_pu_s = np.where(settled_s > window, _SHOCK_PU / _SHOCK_S, self.trend_pu_s[at, side])
-            self.trend_pu_s[at, side] = np.minimum(drift_pu / window, most_pu_s) * (drift_pu > noise_pu)
-            sharp_pu = _weather_pu(
-                moves[:, side, 0], direction * moves[:, _ZONE, 0], least[:, 0] / 1.5, most[:, 0] * 1.5
-            )
-            remembered_pu_s = self._steepest_pu_s[at, side] * (1 - 1 / tuning.unrest_memory_s)
-            self._steepest_pu_s[at, side] = np.maximum(
-                remembered_pu_s,
-                np.minimum(sharp_pu / window, _SHOCK_PU / _SHOCK_S) * (settled_s > window) * (sharp_pu > 3 * noise_pu),
-            )
-        self.unrest_pu_s[at] = self._steepest_pu_s[at].min(axis=1)
+            # A step is in both windows only for a moment, and a drift that has ended is missing from the later one.
+            relief_pu = direction * moves[:, _ZONE]
+            later_pu, earlier_pu = _weather_pu(moves[:, side], relief_pu, least, most).T
+            drift_pu = np.minimum(later_pu, tuning.older_window * earlier_pu)
+            raw_pu_s = drift_pu / window * (drift_pu > noise_pu)
+            # While a change spreads, or the zone lets go, its own doing could pass for weather, so a trend only fades.
+            clear = (settled_s > window) & (relief_pu.min(axis=1) > -tuning.keep_pu / 2)
+            most_pu_s = np.where(clear, _SHOCK_PU / _SHOCK_S, self.trend_pu_s[at, side])
+            self.trend_pu_s[at, side] = np.minimum(np.minimum(raw_pu_s, 2 * self._raw_pu_s[at, side]), most_pu_s)
+            self._raw_pu_s[at, side] = raw_pu_s
 
     def _learn(self, at: Array, moves: Array, low: Array, noise_pu: Array, settled: Array) -> None:
         """The plan bends at known instants and the weather does not, so the bend in the voltage shows the swing."""
@@ -128,9 +122,7 @@ class Forecast(RowState):
         for side, direction in enumerate(DIRECTION):
             added_pu = reading.strain_pu[at, side] - history[side]
             moved_pu = _weather_pu(added_pu, direction * by_zone_pu, least, most).max(axis=0)
-            self.shocked[at, side] = shocked = (
-                moved_pu > _SHOCK_PU + self._tuning.phases_pu * self._tapped[at] + reading.meter.step_pu[at]
-            )
+            self.shocked[at, side] = shocked = moved_pu > self._tuning.sure_shock_pu + reading.meter.step_pu[at]
             self.since_shock_s[at[shocked]] = 0
 
 

@@ -7,15 +7,16 @@ import numpy as np
 from fairvolt.control.droop import SILENCE_S
 from fairvolt.control.reading import BAND_PU, DIRECTION, HIGH, LOW, Reading
 from fairvolt.control.rule import Decision, Heard, Lanes, Rule, View
+from fairvolt.control.rules.corridor.aims import Aims
 from fairvolt.control.rules.corridor.droop import Droop
 from fairvolt.control.rules.corridor.forecast import Forecast
-from fairvolt.control.rules.corridor.needs import Knowledge, Needs
+from fairvolt.control.rules.corridor.needs import Needs
 from fairvolt.control.rules.corridor.neighbors import Neighbors
-from fairvolt.control.rules.corridor.plan import KNOTS, MARKS, NEVER, RECRUIT, SHAPE, Plan
-from fairvolt.control.rules.corridor.planning import Planner
+from fairvolt.control.rules.corridor.plan import GUARD, KNOTS, MARKS, NEVER, RECRUIT, SHAPE, Plan
+from fairvolt.control.rules.corridor.planning import plan_ahead
 from fairvolt.control.rules.corridor.timetable import Timetable
 from fairvolt.control.rules.corridor.tuning import Tuning
-from fairvolt.control.rules.corridor.urgent import Urgent, claim_now
+from fairvolt.control.rules.corridor.urgent import Urgent
 from fairvolt.control.sending import Sending, SendingTuning
 from fairvolt.signals import Why
 from fairvolt.units import TICKS_PER_S, Array
@@ -46,60 +47,60 @@ class Corridor(Rule):
         count, tuning = len(lanes.settings), self.options
         self._age_ticks = np.zeros(count, np.int64)
         self._seen_ticks = np.zeros(count, np.int64)
-        self._common, self._silent_s = np.zeros((2, count), np.float32)
-        self._held_by_source = lanes.settings["most_absorbed"] == 0
-        self._doubted = np.zeros(count, bool)
-        self._recruit_pu = np.zeros((count, 2), np.float32, order="F")
-        self._inset_pu = self._recruit_pu.copy(order="F")
-        self._reading, self._neighbors = Reading(lanes), Neighbors(lanes, tuning)
+        self._silent_s = np.zeros(count, np.float32)
+        self._doubted, self._recruited = np.zeros((2, count), bool)
+        self._aims, self._reading, self._neighbors = Aims(lanes, tuning), Reading(lanes), Neighbors(lanes, tuning)
         self._forecast, self._timetable = Forecast(lanes, tuning), Timetable(lanes, tuning)
-        self._plan, self._droop = Plan(count, tuning), Droop(lanes, tuning)
-        known = Knowledge(tuning, self._reading, self._neighbors, self._forecast, self._timetable, self._plan)
-        self._needs, self._planner, self._urgent = Needs(lanes, known), Planner(), Urgent(count)
+        self._plan, self._urgent, self._droop = Plan(count, tuning), Urgent(count), Droop(lanes)
+        self._needs = Needs(
+            tuning, self._aims, self._reading, self._neighbors, self._forecast, self._timetable, self._plan
+        )
         self._sending = Sending(lanes, _SENDING)
 
     def step(self, view: View, heard: Heard) -> Decision:
-        plan, timetable, reading, droop = self._plan, self._timetable, self._reading, self._droop
+        needs, timetable, reading, droop = self._needs, self._timetable, self._reading, self._droop
         self._age_ticks += 1
         self._seen_ticks = (self._seen_ticks + 1) * view.member
         stamp_s = heard.frames["stamp_s"].copy()
-        timetable.step(plan, view.now_s, heard.lane, stamp_s)
+        timetable.step(self._plan, view.now_s, heard.lane, stamp_s)
         planned = self._ratio_now()
         reading.step(view, droop.applied, self._neighbors.lone_pu(reading, reading.guardians))
-        reading.strain_pu[self._held_by_source, HIGH] = -BAND_PU  # nothing that the zone can do would help
+        reading.strain_pu[self._aims.held_by_source, HIGH] = -BAND_PU  # nothing that the zone can do would help
+        self._aims.step(view, reading, self._forecast.reached)
         self._listen(heard, stamp_s)
         self._pass_on_news()
         self._rejoin(view, heard)
-        self._needs.follow_sun(view.sun)
 
-        # A lane that is falling back sees its own doing, and its neighbors', as weather.
+        # A lane that is falling back would take its own doing, and its neighbors', for weather.
         able = (self._seen_ticks > _FIRST_TICKS) & ((view.silent_s <= SILENCE_S) | (droop.applied == 0))
         due = self._age_ticks % _PLANNING_TICKS == 0
-        strain_pu = np.maximum(*reading.strain_pu.T)
-        if len(at := np.flatnonzero((due | (strain_pu > self.options.pressed_pu)) & (self._seen_ticks > 1))):
+        pressed = np.maximum(*reading.strain_pu.T) > self.options.pressed_pu
+        if len(at := np.flatnonzero((due | pressed) & (self._seen_ticks > 1))):
             self._forecast.look_for_shock(reading, at)
-        self._urgent.step(self._needs, able, droop.push)
+        self._urgent.step(needs, able, droop.push)
         if len(at := np.flatnonzero(due)):
             self._pass_on_news()
-            timetable.follow_radio(plan, at)
-            self._doubted[at] = False
-            for side in (LOW, HIGH):
-                self._recruit_pu[at, side] = timetable.left(plan, at, RECRUIT + side, self.options.recruit_fade_pu_s)
-                held = self._needs.on_its_own(at, side)
-                self._inset_pu[at, side] = np.maximum(
-                    self._recruit_pu[at, side],
-                    self.options.held_inset_pu * held * (abs(droop.applied[at]) < 0.98),
-                )
-                near = at[reading.strain_pu[at, side] > BAND_PU - 2 * self.options.guard_pu]
-                self._doubted[near] |= self._neighbors.doubt_pu(reading, near, side)[0] > 0
+            self._take_stock(view, at)
             common = self._ratio_now()
-            self._planner.step(self._needs, at[able[at]], common, common + droop.push, view.charge_drift)
+            plan_ahead(needs, at[able[at]], common, common + droop.push, view.charge_drift)
         self._pass_on_news()
 
         common = self._ratio_now()
         self._forecast.step(reading, self._seen_ticks, common, common - planned, timetable.crossing_s)
-        ratio = droop.step(view, reading, common, self._inset_pu, self._urgent.patient)
+        ratio = droop.step(needs, view, common, self._urgent.patient)
         return Decision(ratio, self._why(view, common), *self._speak(view))
+
+    def _take_stock(self, view: View, at: Array) -> None:
+        tuning, reading, droop = self.options, self._reading, self._droop
+        self._timetable.follow_radio(self._plan, at)
+        self._doubted[at] = self._recruited[at] = False
+        hearing = view.silent_s[at] <= SILENCE_S
+        for side in (LOW, HIGH):
+            recruit_pu = self._timetable.left(self._plan, at, RECRUIT + side, tuning.recruit_fade_pu_s) * hearing
+            droop.inset_pu[at, side] = np.maximum(recruit_pu, self._aims.curve_inset_pu(at, side, droop.applied[at]))
+            self._recruited[at] |= recruit_pu > 0
+            near = at[reading.strain_pu[at, side] > BAND_PU - 2 * tuning.guard_pu]
+            self._doubted[near] |= self._neighbors.doubt_pu(reading, near, side)[0] > 0
 
     def _rejoin(self, view: View, heard: Heard) -> None:
         """After a spell alone or a restart, its own output is all that it knows of what the others are doing."""
@@ -117,7 +118,7 @@ class Corridor(Rule):
             self._forecast.resume(at, view.held_ratio[at])
             for side, direction in enumerate(DIRECTION):
                 push = direction * view.held_ratio[at] / (1 + tuning.urgent_extra)
-                claim_now(self._needs, at[push > 0], side, np.c_[push, push][push > 0])
+                self._needs.claim_now(at[push > 0], side, np.c_[push, push][push > 0])
 
     def _ratio_now(self) -> Array:
         ratio = self._plan.ratio
@@ -174,7 +175,8 @@ class Corridor(Rule):
 
     def _speak(self, view: View) -> tuple[Array, Array]:
         plan, timetable, reading = self._plan, self._timetable, self._reading
-        acting = (plan.ratio[:, 0] != 0) | (plan.ratio[:, 1] != 0) | (self._droop.push != 0)
+        acting = (plan.ratio[:, 0] != 0) | (plan.ratio[:, 1] != 0) | (self._droop.push != 0) | self._recruited
+        acting |= (plan.levels[:, LOW, GUARD, 1] > 0) & (plan.levels[:, HIGH, GUARD, 1] > 0)
         acting |= (plan.ratio[:, 2] != 0) & ((1 - timetable.phase) * timetable.period_s < SILENCE_S)
         near = np.maximum(*reading.strain_pu.T) > self.options.pressed_pu - 2 * self.options.droop_band_pu
         lonesome = (view.silent_s > _SENDING.ask_after_s) & (acting | near)
@@ -195,10 +197,10 @@ class Corridor(Rule):
     def _why(self, view: View, common: Array) -> Array:
         pushing, timetable = self._droop.push != 0, self._timetable
         why = (common != 0) * np.uint8(Why.FOLLOWING)
-        led_tick = np.where(common > 0, self._needs.led_tick[:, LOW], self._needs.led_tick[:, HIGH])
+        led_tick = np.where(common > 0, self._plan.led_tick[:, LOW], self._plan.led_tick[:, HIGH])
         why[(common != 0) & (timetable.tick - led_tick < 2 * TICKS_PER_S * timetable.period_s)] = Why.LEADING
         why[pushing] = Why.DROOP
-        why[pushing & ((self._recruit_pu[:, LOW] > 0) | (self._recruit_pu[:, HIGH] > 0))] = Why.CONFLICT
+        why[pushing & self._recruited] = Why.CONFLICT
         why[self._doubted] = Why.DOUBTED
         why[(view.silent_s > SILENCE_S) & pushing] = Why.FALLBACK
         return why

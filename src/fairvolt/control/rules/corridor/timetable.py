@@ -40,7 +40,7 @@ class Timetable(RowState):
         if len(moved):
             slot = np.floor(place := self.place(self.clock.time_s, slice(None))).astype(np.int64)
             # Another clock renames the instants and keeps the plan.
-            plan.slot[leaping], plan.marks[leaping] = slot[leaping], NEVER
+            plan.slot[leaping], plan.marks[leaping], plan.led_tick[leaping] = slot[leaping], NEVER, NEVER
             plan.advance(slot)
         self.tick, self.phase = (self.clock.time_s * TICKS_PER_S).astype(np.int64), (place - slot).astype(np.float32)
 

@@ -7,8 +7,6 @@ from dataclasses import dataclass
 class Tuning:
     # What it aims for
     pressed_pu: float = 0.0497
-    limit_pu: float = 0.049
-    reserve_pu: float = 0.0475
     guard_pu: float = 0.004
     guard_pu_per_s: float = 0.0003
     drift_guard_share: float = 0.5
@@ -23,7 +21,6 @@ class Tuning:
     slower_by: float = 1.25
     flight_memory: float = 0.08
     # Forecast
-    trend_share: float = 1.0
     noise_multiple: float = 2.0
     most_forecast_pu: float = 0.02
     # Claims
@@ -57,7 +54,6 @@ class Tuning:
     recharge_gain: float = 25.0
     most_recharge: float = 0.5
     charge_fade_per_s: float = 0.00005
-    window_s: float = 4
     least_swing_share: float = 0.2
     most_swing_share: float = 2.5
     swing_doubt: float = 0.6
@@ -71,25 +67,24 @@ class Tuning:
     relief_pu: float = 0.02
     guard_per_swing: float = 0.35
     patience_s: float = 8.0
-    overdue_s: float = 0.8
-    most_overdue: float = 2.5
     quicken_delays: float = 1.2
     droop_band_pu: float = 0.0015
-    weakest_swing_share: float = 0.35
     filtered_pu: float = 0.004
-    held_extra_pu: float = 0.002
-    held_inset_pu: float = 0.008
     fought_far_out_pu: float = 0.0505
-    unrest_share: float = 0.0
-    fought_guard_pu: float = 0.008
-    fought_trend: float = 0.0
-    drag_step_pu: float = 0.025
     stale_pu: float = 0.004
     edge_per_swing: float = 0.02
-    unrest_memory_s: float = 90.0
-    bold_after_s: float = 6.0
-    tap_wait_s: float = 0.0
     harm_pu: float = 0.004
     most_drag_pu: float = 0.025
-    tapped_trend: float = 0.0
-    phases_pu: float = 0.005
+    edge_pu: float = 0.049
+    weak_share: float = 0.35
+    most_undone_pu: float = 0.035
+    given_up_s: float = 600.0
+    curve_pu: float = 0.022
+    battery_edges: float = 2.5
+    solar_edges: float = 1.5
+    escalation_s: float = 2.0
+    overdue_s: float = 0.5
+    most_overdue: float = 3.0
+    window_s: float = 3
+    older_window: float = 2.0
+    sure_shock_pu: float = 0.014
