@@ -72,10 +72,10 @@ def test_roofs_go_to_homes_and_not_to_lumped_loads(imported, customers, other):
 
 
 def test_j1_has_no_roofs_on_its_aggregate_load_and_matches_opendss(opendss, shared):
-    scenario = import_feeder(shared / "feeders/epri-j1/Master_withPV.dss", FleetOrder(620, 155)).scenario
+    scenario = import_feeder(shared / "feeders/epri-j1/Master_withPV.dss", FleetOrder(620, 155, seed=2)).scenario
     assert scenario.buses.kv[scenario.devices.bus].max() < 1
     cases = compare_with_opendss(scenario)
-    assert max(case.error_pu for case in cases) < 0.003 < max(case.second_solution_pu for case in cases)
+    assert max(case.error_pu for case in cases) < 0.001 < max(case.second_solution_pu for case in cases)
 
 
 @pytest.mark.parametrize(

@@ -132,8 +132,8 @@ def test_edits_that_would_have_no_effect_are_refused(scenario):
 
 
 def test_an_unknown_format_is_refused(scenario):
-    with pytest.raises(InputError, match="not of format 1"):
-        build_network(replace(scenario, circuit={**scenario.circuit, "format": np.array(2)}))
+    with pytest.raises(InputError, match="not of format 1 or 2"):
+        build_network(replace(scenario, circuit={**scenario.circuit, "format": np.array(3)}))
 
 
 def test_a_collapsing_feeder_still_has_voltages(scenario):

@@ -9,6 +9,7 @@ from scenario_folders import assert_same
 
 from fairvolt.cli import main
 from fairvolt.grid.network import build_network
+from fairvolt.grid.unbalanced.circuit import Circuit
 from fairvolt.grid.weather import Weather
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.members import with_regulators
@@ -38,6 +39,7 @@ def test_it_opens_whole_and_behaves_as_it_did(tmp_path, name):
 def test_an_old_import_takes_overrides_and_members_and_opendss_confirms_its_run(tmp_path):
     pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
     old = with_overrides(load_scenario(SAMPLES / "imported" / "noon"), [{"element": "reg", "target_v": 120}])
+    assert Circuit.from_arrays(old.circuit).has_jumping_loads
     write_scenario(with_regulators(replace(old, duration_s=35.0), "member"), tmp_path / "scenario")
     assert main(["simulate", str(tmp_path / "scenario"), "--out", str(tmp_path / "run"), "--jobs", "1"]) in (0, 1)
     assert main(["replay", str(tmp_path / "run"), "--master", str(SAMPLES / "feeder.dss")]) == 0

@@ -13,11 +13,11 @@ from scipy import sparse
 from fairvolt.errors import InputError
 from fairvolt.units import Array
 
-FORMAT = 1
+FORMAT = 2  # 1 had curves in steps of 0.005 pu
 GROUND = -1
-CURVE_STEP_PU = 0.005
-CURVE_PU = np.arange(401) * CURVE_STEP_PU
-_JUMP = 0.02  # of a load's power, between neighboring points of its curve
+CURVE_STEP_PU = 0.001  # a load's jump is spread over one step
+CURVE_PU = np.arange(2001) * CURVE_STEP_PU
+_JUMP = 0.02  # of a load's power, within 0.005 pu
 DEVICE_LOWEST_PU = 0.7  # below it an inverter acts as an impedance, so that a collapsed feeder still has a solution
 HIGHEST, LOWEST, MEAN = range(3)  # how a control combines the phases that it senses
 
@@ -123,16 +123,21 @@ class Circuit:
     @classmethod
     def from_arrays(cls, arrays: Mapping[str, Array]) -> "Circuit":
         names = [field.name for field in fields(cls) if field.default is MISSING or field.name in arrays]
-        if not np.array_equal(arrays.get("format", -1), FORMAT) or any(name not in arrays for name in names):
+        found = np.asarray(arrays.get("format", -1)).tolist()
+        if found not in (1, FORMAT) or any(name not in arrays for name in names):
             raise InputError(
-                f"circuit.npz is not of format {FORMAT}, which this version reads; import the feeder again"
+                f"circuit.npz is not of format 1 or {FORMAT}, which this version reads; import the feeder again"
             )
-        return cls(**{name: arrays[name] for name in names})
+        own = {name: arrays[name] for name in names}
+        if found == 1:
+            finer = [np.interp(CURVE_PU, CURVE_PU[::5], curve) for curve in own["curves"]]
+            own["curves"] = np.array(finer).reshape(-1, len(CURVE_PU))
+        return cls(**own)
 
     @property
     def has_jumping_loads(self) -> bool:
         """Then one case can have several solutions, and the cases solved before it decide which one is found."""
-        power = (self.curves * CURVE_PU**2)[:, (CURVE_PU > 0.8) & (CURVE_PU < 1.2)]
+        power = (self.curves * CURVE_PU**2)[:, (CURVE_PU > 0.8) & (CURVE_PU < 1.2)][:, ::5]
         return bool((np.abs(np.diff(power, 2)) > _JUMP).any())
 
     def blocks(self, positions: Array) -> Array:

@@ -127,7 +127,7 @@ def _across(ends: Array, weights: Array, v: Array, branch: int) -> complex:
 @compiled
 def _curve(lines: Array, first_line: int, magnitude: float) -> tuple[float, float]:
     """A branch's admittance for a kVA, and its slope. A magnitude that is no number takes the last line."""
-    step = magnitude * (1 / CURVE_STEP_PU)
+    step = magnitude * (1 / CURVE_STEP_PU)  # compiled in: touch this file after changing the curves' steps
     line = first_line + (int(step) if step < len(CURVE_PU) - 1 else len(CURVE_PU) - 1)
     return lines[line, 0] + lines[line, 1] * magnitude, lines[line, 1]
 
