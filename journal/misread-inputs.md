@@ -48,7 +48,8 @@ solutions on the slope that OpenDSS does not have. Error against OpenDSS's neare
 
 Times are single runs on a busy machine. A slope wide enough for one solution would be quick, but is not the user's feeder.
 
-The same cause made the audit call four of those six honest runs unsound, with either slope: it solves the cases in another order than the
+The same cause made the audit call honest runs unsound, four of those six with the wide slope and all six with the narrow one:
+it solves the cases in another order than the
 simulator, and found the other solution. On such feeders it now accepts a gap of up to 0.03 pu and judges the recorded value. That
 weakens its check of the record there, and nowhere else.
 
