@@ -207,6 +207,25 @@ def test_what_does_not_touch_the_solution_does_not_stop_the_import(imported, har
     assert any("not found" in note for note in found.notes) == ("file" in harmless)
 
 
+@pytest.mark.parametrize("rating", ["kva=5", "pmpp=5"])
+def test_a_rating_left_at_its_default_gets_a_warning(master, tmp_path, capsys, rating):
+    assert (
+        fairvolt("import", master(f"{HOMES}new pvsystem.x phases=1 bus1=h0.1 kv=.24 {rating}"), "--out", tmp_path / "o")
+        == 0
+    )
+    assert "far apart" in capsys.readouterr().out
+
+
+def test_a_line_code_that_is_defined_twice_is_read_as_opendss_reads_it(opendss, master):
+    path = master("""
+        new linecode.wire nphases=3 r1=3 x1=2 r0=4 x0=5 units=km
+        new line.far bus1=end bus2=far linecode=wire length=4 units=km
+        new load.far bus1=far kv=12.47 kw=500
+    """)
+    theirs = volts(solved(opendss, path))["far.1"] / (12470 / 3**0.5)
+    assert voltages(import_feeder(path, FleetOrder()).scenario)["far.1"] == pytest.approx(theirs, abs=1e-5)
+
+
 def test_a_missing_curve_is_needed(imported):
     with pytest.raises(InputError, match=r"no file 'absent\.csv'"):
         imported(SPOTS + "new loadshape.a npts=1 mult=[1]\nnew xycurve.e npts=2 csvfile=absent.csv")

@@ -6,10 +6,17 @@ import sys
 import textwrap
 from dataclasses import replace
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from fairvolt.errors import InputError
 from fairvolt.files import Claim
+from fairvolt.progress import Progress
 from fairvolt.scenario.model import REGULATOR_CONTROLS, RegulatorSettings
+from fairvolt.units import BATTERY, SOLAR
+
+if TYPE_CHECKING:
+    from fairvolt.opendss.accuracy import Case
+    from fairvolt.opendss.importer import Imported
 
 _NOTE_WIDTH = 220
 
@@ -74,16 +81,15 @@ def configure(parser: argparse.ArgumentParser) -> None:
 
 def main(args: argparse.Namespace) -> int:
     from fairvolt.commissioning.preflight.checks import warn
-    from fairvolt.opendss.accuracy import TOLERANCE_PU, compare_with_opendss
-    from fairvolt.opendss.folder import FILES, NOTES_FILE, write_folder
+    from fairvolt.opendss.accuracy import compare_with_opendss
+    from fairvolt.opendss.folder import FILES, write_folder
     from fairvolt.opendss.importer import FleetOrder, import_feeder
     from fairvolt.opendss.zoning import with_links_across_zones, with_zones_split_at_regulators
     from fairvolt.scenario.load import load_scenario
-    from fairvolt.units import BATTERY, SOLAR
 
     _check(args)
     order = FleetOrder(args.solar, args.batteries, args.solar_kw, args.seed, args.place_at == "all")
-    with Claim(args.out, FILES) as claim:
+    with Claim(args.out, FILES) as claim, Progress("Importing", 100):
         imported = import_feeder(args.master, order, args.coordinates, args.as_solar, args.day)
         scenario = replace(imported.scenario, regulators=RegulatorSettings(args.regulators))
         if args.band:
@@ -94,6 +100,20 @@ def main(args: argparse.Namespace) -> int:
             scenario = with_links_across_zones(scenario)
         with claim.replacing() as draft:
             write_folder(scenario, imported, draft, keep_links=args.links == "nearest")
+            scenario = load_scenario(draft)
+            cases = compare_with_opendss(scenario, imported.opened)
+    _print_contents(imported)
+    _print_errors(cases)
+    sys.stdout.flush()
+    warn(scenario)
+    print(f"\nWrote {args.out} (a cloud), {args.out / 'noon'} (a noon step) and {args.out / 'day'} (broken cloud)")
+    return 0
+
+
+def _print_contents(imported: "Imported") -> None:
+    from fairvolt.opendss.folder import NOTES_FILE
+
+    scenario = imported.scenario
     buses, devices = scenario.buses, scenario.devices
     assert scenario.circuit is not None
     load = f"{imported.load_kw:,.0f} kW of load"
@@ -114,8 +134,10 @@ def main(args: argparse.Namespace) -> int:
     if not len(devices):
         print("note: There are no devices to control; add some with --solar and --batteries, or in devices.csv")
 
-    scenario = load_scenario(args.out)
-    cases = compare_with_opendss(scenario, imported.opened)
+
+def _print_errors(cases: list["Case"]) -> None:
+    from fairvolt.opendss.accuracy import TOLERANCE_PU
+
     print("\n sun  vars   customers in OpenDSS   error")
     for case in cases:
         found = f"{case.lowest_pu:.3f} to {case.highest_pu:.3f} pu      {case.error_pu:.6f} pu"
@@ -133,10 +155,6 @@ def main(args: argparse.Namespace) -> int:
         )
     if not worst or worst.error_pu > TOLERANCE_PU:
         print(f"warning: this import is not shown to be within {TOLERANCE_PU} pu of OpenDSS; the notes may say why")
-    sys.stdout.flush()
-    warn(scenario)
-    print(f"\nWrote {args.out} (a cloud), {args.out / 'noon'} (a noon step) and {args.out / 'day'} (broken cloud)")
-    return 0
 
 
 def _check(args: argparse.Namespace) -> None:

@@ -5,6 +5,7 @@ from itertools import product
 
 import numpy as np
 
+from fairvolt import progress
 from fairvolt.grid.unbalanced.network import UnbalancedNetwork
 from fairvolt.opendss.engine import NoSolution
 from fairvolt.opendss.twin import Opened, Twin
@@ -34,6 +35,7 @@ def compare_with_opendss(scenario: Scenario, opened: Opened | None = None) -> li
     load, source_pu = np.full(len(buses), scenario.load), np.full(len(buses), scenario.source_pu)
     cases = []
     for sun, share in product(SUNS, VARS) if len(devices) else [(1.0, 0.0)]:
+        progress.advance(3)
         kvar = np.clip(share * KVAR_SHARE * devices.kva, -devices.kvar_absorb, devices.kvar_inject)
         outputs = np.minimum(devices.sun_kw(sun), np.sqrt(devices.kva**2 - kvar**2)), kvar
         try:

@@ -4,7 +4,7 @@ import numpy as np
 
 from fairvolt.grid.unbalanced.circuit import GROUND
 from fairvolt.grid.unbalanced.equipment import Ratings
-from fairvolt.opendss.engine import Feeder
+from fairvolt.opendss.feeder import Feeder
 from fairvolt.opendss.wires import Wires
 from fairvolt.units import Array
 

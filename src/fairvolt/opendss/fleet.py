@@ -5,7 +5,7 @@ from dataclasses import dataclass, fields, replace
 import numpy as np
 
 from fairvolt.errors import InputError
-from fairvolt.opendss.engine import Feeder
+from fairvolt.opendss.feeder import Feeder
 from fairvolt.opendss.loads import RATED_RANGE_PU
 from fairvolt.opendss.rows import Rows, branches
 from fairvolt.opendss.wires import Wires
@@ -15,6 +15,7 @@ from fairvolt.units import BATTERY, KVAR_SHARE, SOLAR, Array
 _KVA_PER_KW = 1.12  # enough for the full vars at full power
 _RAMP_PER_S = (0.25, 0.5)  # of the rating
 _MEAN_RAMP_PER_S = sum(_RAMP_PER_S) / 2
+_ODD_RATIO = 5
 _HOME_SOLAR_KW = 7.0
 _BATTERY_KWH_KW = np.array([(5, 2.5), (10, 5), (13.5, 5), (27, 10), (40, 15)])
 _BATTERY_ODDS = (0.15, 0.3, 0.35, 0.15, 0.05)
@@ -67,6 +68,11 @@ def own_units(feeder: Feeder, wires: Wires, rows: Rows) -> tuple[list[Unit], lis
     feeder.note(
         "They give vars at any output, whatever VarFollowInverter, %PminNoVars and %PminkvarMax say", unmodelled
     )
+    odd = [unit.name for unit in units if not 1 / _ODD_RATIO < unit.kw / unit.kva < _ODD_RATIO]
+    if odd:
+        feeder.warnings.append(
+            f"Their kW and kVA are far apart, as when one is left at OpenDSS's default ({len(odd)}): {', '.join(odd)}"
+        )
     if misrated:
         feeder.warnings.append(
             "Their kv is missing or does not fit their bus, so OpenDSS does not give their rated output, but fairvolt "
@@ -77,7 +83,7 @@ def own_units(feeder: Feeder, wires: Wires, rows: Rows) -> tuple[list[Unit], lis
 
 def _solar(feeder: Feeder, name: str, row: int) -> Unit:
     """`%Pmpp` and the inverter's rating cap the output; they do not scale it."""
-    kva, panel_kw = feeder.number("kva"), feeder.number("pmpp")
+    kva, panel_kw = max(feeder.number("kva"), 1e-6), feeder.number("pmpp")
     cap_kw = min(panel_kw * feeder.number("%pmpp") / 100, kva)
     panel_kw *= feeder.curve_at("p-tcurve", feeder.number("temperature"))
     efficiency = feeder.curve_at("effcurve", panel_kw / kva)
@@ -86,7 +92,7 @@ def _solar(feeder: Feeder, name: str, row: int) -> Unit:
 
 
 def _battery(feeder: Feeder, name: str, row: int) -> Unit:
-    kva, kwh = feeder.number("kva"), max(feeder.number("kwhrated"), 1e-3)
+    kva, kwh = max(feeder.number("kva"), 1e-6), max(feeder.number("kwhrated"), 1e-3)
     kw = feeder.number("kwrated") * min(feeder.number("%kwrated") / 100, 1)
     charge = min(feeder.number("kwhstored") / kwh, 1.0), feeder.number("%reserve") / 100, 1.0
     efficiency = (feeder.number("%effcharge") * feeder.number("%effdischarge")) ** 0.5 / 100

@@ -7,10 +7,11 @@ from pathlib import Path
 import numpy as np
 from scipy import sparse
 
+from fairvolt import progress
 from fairvolt.errors import InputError
 from fairvolt.grid.unbalanced.circuit import GROUND, Circuit
-from fairvolt.opendss.engine import Feeder
 from fairvolt.opendss.equipment import read_ratings
+from fairvolt.opendss.feeder import Feeder
 from fairvolt.opendss.fleet import as_devices, own_units, seeded_units
 from fairvolt.opendss.homes import lumped
 from fairvolt.opendss.layout import place_rows
@@ -57,12 +58,16 @@ def import_feeder(
     as_solar: Sequence[str] = (),
     day_of_year: int = MIDSUMMER,
 ) -> Imported:
+    """It counts 60 toward the progress of a command."""
     if order.solar + order.batteries > limits.MAX_DEVICES:
         raise InputError(f"--solar and --batteries add up to more than the limit of {limits.MAX_DEVICES:,} devices")
     feeder = Feeder(master, coordinates, as_solar)
+    progress.advance(15)
     wires = Wires(feeder)
+    progress.advance(15)
     rows = Rows(wires)
     loads = read_loads(feeder, wires, rows)
+    progress.advance(15)
     units, _ = own_units(feeder, wires, rows)
     feeder.note("Per unit is of their loads' rated voltage, not of their bus's base", rows.rebased)
     feeder.note(
@@ -91,6 +96,7 @@ def import_feeder(
     )
     _name_the_rest(feeder)
     buses = _buses(feeder, wires, rows, loads.branches)
+    progress.advance(15)
     demand_kw = _home_demand_kw(feeder, wires, rows, loads, order)
     units += seeded_units(demand_kw, order.solar, order.batteries, order.solar_kw, order.seed)
     devices, zones = as_devices(units, buses)

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from fairvolt.opendss.engine import Feeder
+from fairvolt.opendss.feeder import Feeder
 from fairvolt.opendss.tree import Tree
 from fairvolt.units import Array
 

@@ -5,7 +5,8 @@ from dataclasses import dataclass
 import numpy as np
 
 from fairvolt.grid.unbalanced.circuit import CURVE_PU, CURVE_STEP_PU, LOAD
-from fairvolt.opendss.engine import Element, Feeder
+from fairvolt.opendss.engine import Element
+from fairvolt.opendss.feeder import Feeder
 from fairvolt.opendss.rows import Rows, branches
 from fairvolt.opendss.wires import Wires
 from fairvolt.units import Array

@@ -9,7 +9,8 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from fairvolt.grid.unbalanced.circuit import GROUND
-from fairvolt.opendss.engine import Element, Feeder
+from fairvolt.opendss.engine import Element
+from fairvolt.opendss.feeder import Feeder
 from fairvolt.opendss.wires import Wires
 
 Pair = tuple[int, int]

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fairvolt.opendss.engine import Feeder
+from fairvolt.opendss.feeder import Feeder
 from fairvolt.opendss.loads import Loads
 from fairvolt.scenario import keys
 from fairvolt.units import Array

@@ -7,7 +7,8 @@ import numpy as np
 
 from fairvolt.grid.unbalanced import circuit
 from fairvolt.grid.unbalanced.circuit import GROUND
-from fairvolt.opendss.engine import Element, Feeder
+from fairvolt.opendss.engine import Element
+from fairvolt.opendss.feeder import Feeder
 from fairvolt.opendss.wires import Wires
 from fairvolt.units import Array
 

@@ -7,7 +7,8 @@ import numpy as np
 from fairvolt.errors import InputError
 from fairvolt.grid.unbalanced.circuit import GROUND, Circuit, across
 from fairvolt.grid.unbalanced.network import circuit_rows
-from fairvolt.opendss.engine import Feeder, NoSolution
+from fairvolt.opendss.engine import NoSolution
+from fairvolt.opendss.feeder import Feeder
 from fairvolt.opendss.switches import Switches
 from fairvolt.opendss.twin_inverters import TwinInverters
 from fairvolt.opendss.wires import Wires

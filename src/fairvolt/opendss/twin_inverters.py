@@ -10,7 +10,7 @@ import numpy as np
 from scipy import sparse
 
 from fairvolt.grid.unbalanced.circuit import DEVICE_LOWEST_PU
-from fairvolt.opendss.engine import Feeder
+from fairvolt.opendss.feeder import Feeder
 from fairvolt.opendss.fleet import own_units
 from fairvolt.opendss.rows import Rows
 from fairvolt.opendss.wires import Wires

@@ -9,7 +9,8 @@ from scipy.sparse.csgraph import connected_components
 
 from fairvolt.errors import InputError
 from fairvolt.grid.unbalanced.circuit import GROUND
-from fairvolt.opendss.engine import Element, Feeder
+from fairvolt.opendss.engine import Element
+from fairvolt.opendss.feeder import Feeder
 from fairvolt.units import Array
 
 PHASE_LEAST_PU = 0.3  # a node below this is a neutral

@@ -26,7 +26,9 @@ def check_units(scenario: Scenario, toml: Path, tables: Path, problems: Problems
     buses, devices, before = scenario.buses, scenario.devices, problems.count
     problems.add_each(
         f"{tables / 'devices.csv'}, kw",
-        np.flatnonzero((devices.kw > _MOST_KW_PER_KVA * devices.kva) & (devices.kva > 0)).tolist(),
+        np.flatnonzero(
+            (np.minimum(devices.kw, devices.kw_max) > _MOST_KW_PER_KVA * devices.kva) & (devices.kva > 0)
+        ).tolist(),
         lambda i: (
             f"{tables / 'devices.csv'}, {quoted(devices.name[i])}: kw is {devices.kw[i]:g} but kva only "
             f"{devices.kva[i]:g}; kw is in kilowatts, not watts, and kva in kVA, not MVA"

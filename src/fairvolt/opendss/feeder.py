@@ -1,0 +1,116 @@
+"""A feeder's files, opened in OpenDSS and solved as shipped."""
+
+import re
+from collections.abc import Sequence
+from fnmatch import fnmatchcase
+from pathlib import Path
+
+from fairvolt.errors import InputError
+from fairvolt.opendss.engine import ITERATIONS, Engine
+from fairvolt.units import KW_SHARE
+
+CONTROL_ITERATIONS = 200
+COORDINATE_FILE = re.compile(r"coord|busxy|[_-]xy\b", re.I)
+
+
+class Feeder(Engine):
+    """`notes` collects, as sentences, whatever the import changes or leaves out, and `warnings` likely mistakes.
+
+    Generators and negative loads whose names match a pattern of `as_solar` become PVSystems.
+    """
+
+    def __init__(self, master: Path, coordinates: Path | None = None, as_solar: Sequence[str] = ()) -> None:
+        for path in filter(None, (master, coordinates)):
+            if not path.is_file():
+                raise InputError(f"{path}: there is no such file")
+        super().__init__(master)
+        self.notes: list[str] = []
+        self.warnings: list[str] = []
+        self.buses_without_base: set[str] = set()
+        self.as_solar: list[str] = []
+        self.command(f'redirect "{self._stage.script(self.master)}"')
+        if not self.dss.Basic.NumCircuits():
+            raise InputError(f"{master}: this file defines no circuit; give the feeder's master file")
+        self.command("makebuslist")
+        try:
+            self.dss.Circuit.AllBusNames()
+            self._list_elements()
+        except UnicodeDecodeError:
+            raise self._stage.not_utf8() from None
+        self.note("Files of shapes that were not found, and are not needed", self._stage.missing_shapes)
+        for pattern in as_solar:
+            self._turn_into_solar(pattern.lower())
+        self._solve_as_shipped()
+        self._load_coordinates(coordinates)
+
+    def note(self, what: str, names: list[str]) -> None:
+        if names:
+            self.notes.append(f"{what} ({len(names)}): {', '.join(names)}")
+
+    def _turn_into_solar(self, pattern: str) -> None:
+        found = {}
+        for element in self.elements("generator", "load"):
+            if any(fnmatchcase(name, pattern) for name in (element.name, element.name.partition(".")[2])):
+                kw = self.number("kw") * (1 if element.kind == "generator" else -1)
+                if kw > 0:
+                    kva = max(self.number("kva"), kw) if element.kind == "generator" else kw / KW_SHARE
+                    wiring = " ".join(f'{key}="{self.text(key)}"' for key in ("phases", "bus1", "kv", "conn"))
+                    found[element.name] = f"{wiring} kva={kva} pmpp={kw} %cutin=0 %cutout=0"
+        if not found and not any(fnmatchcase(name, f"*{pattern}") for name in self.as_solar):
+            raise InputError(f"--as-solar: {self.master} has no generator or negative load named {pattern!r}")
+        for name, settings in found.items():
+            self.command(f'disable "{name}"')
+            self.command(f'new "pvsystem.{name.replace(".", "_")}" {settings}')
+        self.command("makebuslist")
+        self.as_solar += found
+
+    def _solve_as_shipped(self) -> None:
+        self.controls_are_off = self.dss.Solution.ControlMode() < 0
+        self.command(f"set mode=snapshot maxiterations={ITERATIONS} maxcontroliter={CONTROL_ITERATIONS}")
+        self.command("makebuslist")
+        self._ensure_bases()
+        self.command(f"set controlmode={'off' if self.controls_are_off else 'static'}")
+        try:
+            self.solve()
+        except InputError:
+            if self.controls_are_off:
+                raise
+            self.command("set controlmode=off")
+            self.solve()
+            self.notes.append("The feeder's controls do not come to rest in OpenDSS; they may hunt here too")
+        self.command("set controlmode=off")
+
+    def _ensure_bases(self) -> None:
+        """Buses that were defined after the feeder worked out its voltage bases have none, or it never did."""
+        self.buses_without_base = {bus.Name().lower() for bus in self.buses() if not bus.kVBase()}
+        if not self.buses_without_base:
+            return
+        levels = {self.number("basekv") * (1 if source.phases > 1 else 3**0.5) for source in self.elements("vsource")}
+        for transformer in self.elements("transformer", "autotrans"):
+            for kv, nodes in zip(self.numbers("kvs"), transformer.nodes, strict=False):
+                levels.add(kv * 3**0.5 if transformer.phases == 1 and nodes.min() < 0 else kv)
+        given = {bus.Name(): bus.kVBase() for bus in self.buses() if bus.kVBase()}
+        self.command(f"set voltagebases={sorted(levels | {kv * 3**0.5 for kv in given.values()})}")
+        self.command("calcvoltagebases")
+        for name, kv in given.items():
+            self.command(f'setkvbase bus="{name}" kvln={kv}')
+        self.notes.append("Some buses had no voltage base; theirs come from the ratings of sources and transformers")
+
+    def _load_coordinates(self, path: Path | None) -> None:
+        self.note("Coordinate files that were not found", self._stage.missing_coordinates)
+        if path:
+            self.command(f'buscoords "{self._stage.data(path)}"')
+            if not self._has_coordinates():
+                raise InputError(f"{path}: no line names a bus of the feeder; each is bus, x, y, with commas or spaces")
+            return
+        for beside in sorted(self.master.parent.iterdir()):
+            if COORDINATE_FILE.search(beside.name) and beside.is_file() and not self._has_coordinates():
+                try:
+                    self.command(f'buscoords "{self._stage.data(beside)}"')
+                except InputError:
+                    continue
+                if self._has_coordinates():
+                    self.notes.append(f"Coordinates come from {beside.name}, which lies beside the master file")
+
+    def _has_coordinates(self) -> bool:
+        return any(bus.Coorddefined() for bus in self.buses())
