@@ -12,8 +12,10 @@ from pathlib import Path
 from .compare import differences
 from .drills import drills
 from .judge import judge
-from .runs import SIMULATED, audit_of, examine
+from .runs import PILOTS, SIMULATED, audit_of, examine
 from .verdicts import PROMISES, Verdicts
+
+EVERYTHING = [*SIMULATED, *drills(0), *PILOTS]
 
 
 def report(name, verdicts, audit):
@@ -32,7 +34,7 @@ def report(name, verdicts, audit):
 
 def main():
     parser = argparse.ArgumentParser(prog="python -m tests.independent", description=__doc__)
-    parser.add_argument("names", nargs="*", help=f"some of {', '.join([*drills(0), *SIMULATED])} (default: all)")
+    parser.add_argument("names", nargs="*", help=f"some of {', '.join(EVERYTHING)} (default: all)")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--control", help="the rule (default: the product's)")
     parser.add_argument("--record", type=Path, help="only judge this record")
@@ -43,7 +45,7 @@ def main():
     if options.record:
         report(options.record, total.add(judge(options.record)), audit_of(options.record))
     else:
-        names, work = options.names or [*SIMULATED, *drills(0)], options.keep or Path(tempfile.mkdtemp())
+        names, work = options.names or EVERYTHING, options.keep or Path(tempfile.mkdtemp())
         rule = ("--control", options.control) if options.control else ()
         virtual, real = (ProcessPoolExecutor(jobs, get_context("spawn")) for jobs in (options.jobs, options.drills))
         with virtual, real:

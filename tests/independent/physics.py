@@ -13,6 +13,9 @@ def judge_physics(s, verdicts):
     wrong = ~(error_pu < s.wires.error_pu)
     verdicts.forbid("physics", "voltage follows the wires", s, wrong, s.listed, own=s.device_pu, recorded=s.v_pu)
 
+    if world.is_pilot:
+        return
+
     kw, kvar = s.lagged_kw, np.clip(s.lagged_kvar, -s.own_kvar[-1], s.own_kvar[+1])
     room_kw = np.sqrt(np.maximum(s.kva**2 - kvar**2, 0))
     kw = np.where(s.solar, np.maximum(np.minimum(s.sun_kw + np.minimum(kw, 0), room_kw), 0), kw)

@@ -93,6 +93,8 @@ class Stretch:
 
     @cached_property
     def _lagged(self):
+        if self.world.is_pilot:
+            return self.p_kw - self.neutral_kw, self.q_kvar
         beat = find_beats(self)
         return lagged(self, self.cmd_kw, beat), lagged(self, self.cmd_kvar, beat)
 

@@ -20,6 +20,7 @@ SIMULATED = [
     *(f"{name}+slow" for name in REFERENCE),
     *(f"{name}+members+slow" for name in ON_FEEDERS if name.startswith(("j1", "ieee8500"))),
 ]
+PILOTS = ["pilot-noon-faults", "pilot-cloud-faults"]
 CHANGES = {"no-churn": {"radio": {"churn_per_min": 0.0}}, "members": MEMBERS, "slow": SLOW_METERS}
 
 
@@ -39,14 +40,22 @@ def simulate(name, work, seed, options):
     return judge(work / "record")
 
 
+def pilot(name, work, options):
+    case = name.removeprefix("pilot-")
+    fairvolt("pilot", case, "--out", work / "pilot", "--homes", 12, *options, check=False)
+    (work / "record").symlink_to(work.resolve() / "pilot" / case)
+    return judge(work / "record")
+
+
 def examine(name, work, seed, options):
     """Our verdicts on one run, and the audit's."""
     try:
-        verdicts = (
-            simulate(name, work, seed, options)
-            if name in SIMULATED
-            else perform(drills(seed)[name], work, seed, options)
-        )
+        if name in SIMULATED:
+            verdicts = simulate(name, work, seed, options)
+        elif name in PILOTS:
+            verdicts = pilot(name, work, options)
+        else:
+            verdicts = perform(drills(seed)[name], work, seed, options)
         return verdicts, audit_of(work / "record")
     except Exception:
         verdicts = Verdicts()

@@ -80,6 +80,11 @@ class World:
         return (self.folder / "circuit.npz").exists()
 
     @property
+    def is_pilot(self):
+        """Agents drove OpenDER's inverters, which have a response of their own and their own settings to go back to."""
+        return (self.folder.parent / "pilot.json").exists()
+
+    @property
     def has_members(self):
         return self.settings.get("regulators", {}).get("control") == "member"
 
