@@ -27,6 +27,11 @@ Alternately, three times each; all six summaries were equal.
 Over 200 s the stepping process used 26.5 s of processor and the audit's 13.1 s, of 26.9 s on the clock. So the audit is now
 hidden, and a third core has nothing to take: each tick of the controllers needs the grid's, and the other way round.
 
+## Why not `ProcessPoolExecutor`
+Its workers share one pipe each way. On Debian's Python 3.11.2, the test that kills a worker hung for good in the pool's
+shutdown, though it passed on 3.11.7; we saw it only when CI ran in another environment. The pool now uses the same
+worker as the audit, with a socket each, so a death is an end of file. Forked workers inherit their tasks and are sent only a number.
+
 ## `compare`
 It gave each rule a fixed share of the cores. With 3 jobs on `cloud` that took 94 s for 211 s of processor, and the last
 third was `central` alone. All rules' regions now go into one pool, the costliest first.

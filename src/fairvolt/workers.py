@@ -10,10 +10,9 @@ import sys
 import threading
 import traceback
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ProcessPoolExecutor
-from concurrent.futures.process import BrokenProcessPool
-from contextlib import suppress
-from multiprocessing.connection import Connection
+from contextlib import ExitStack, contextmanager, suppress
+from functools import partial
+from multiprocessing.connection import wait
 from typing import Any, TypeVar
 
 from fairvolt.errors import CutShort, InputError
@@ -42,71 +41,96 @@ def in_parallel(work: Callable[[Task], Result], tasks: Sequence[Task], jobs: int
     if jobs <= 1:
         yield from map(work, tasks)
         return
-    context = _context()
-    lifeline, held = context.Pipe(duplex=False)
-    with lifeline, held, ProcessPoolExecutor(jobs, context, _follow_parent, (lifeline, held)) as pool:
-        try:
-            futures = [pool.submit(work, task) for task in tasks][::-1]
-            while futures:
-                yield futures.pop().result()
-        except BrokenProcessPool as error:
-            raise CutShort(_KILLED) from error
-        except BaseException:
-            held.close()
-            raise
+    unbegun = iter(range(len(tasks)))
+    done: dict[int, Result] = {}
+    busy: dict[socket.socket, int] = {}
+    with ExitStack() as held:
+        idle = [held.enter_context(_worker(partial(_each, work, tasks))) for _ in range(jobs)]
+        for wanted in range(len(tasks)):
+            while wanted not in done:
+                for line, index in zip(idle, unbegun, strict=False):
+                    busy[line] = index
+                    with suppress(_Hangup):  # its missing answer says so
+                        _send(line, (index,))
+                idle = [line for line in wait(list(busy)) if isinstance(line, socket.socket)]
+                done |= {busy.pop(line): _answer(line) for line in idle}
+            yield done.pop(wanted)
 
 
 def piped(
     produce: Callable[[Callable[[Item], None]], Task], consume: Callable[[Iterator[Item]], Result]
 ) -> tuple[Task, Result]:
     """Both results. `produce` runs here and hands each item to the function it is given; `consume` on another core."""
-    ours, theirs = socket.socketpair()
-    consumer = _context().Process(target=_consume, args=(consume, theirs, ours))
-    with ours:
-        with theirs:
-            consumer.start()
+    with _worker(partial(_once, consume)) as line:
         try:
-            try:
-                produced = produce(lambda item: _send(ours, (item,)))
-                _send(ours, ())
-            except _Hangup:
-                produced = None  # its answer says why
-            try:
-                consumed, error = _receive(ours)
-            except _Hangup:
-                raise CutShort(_KILLED) from None
-        finally:
-            consumer.kill()
-            consumer.join()
-    if error:
-        raise error
-    return produced, consumed  # type: ignore[return-value]
+            produced = produce(lambda item: _send(line, (item,)))
+            _send(line, ())
+        except _Hangup:
+            _answer(line)  # which raises the reason
+            raise
+        return produced, _answer(line)
+
+
+def _each(work: Callable[[Task], Result], tasks: Sequence[Task], indexes: Iterator[int]) -> Iterator[Result]:
+    return (work(tasks[index]) for index in indexes)
+
+
+def _once(consume: Callable[[Iterator[Item]], Result], items: Iterator[Item]) -> Iterator[Result]:
+    yield consume(items)
 
 
 class _Hangup(Exception):
     pass
 
 
-def _consume(consume: Callable[[Iterator[Any]], Any], line: socket.socket, other_end: socket.socket) -> None:
+@contextmanager
+def _worker(answers: Callable[[Iterator[Any]], Iterator[Any]]) -> Iterator[Any]:
+    """A socket to a new process. With a line of its own, it cannot die halfway through a message and block others."""
+    # A forked worker starts at once, and needs no `if __name__ == "__main__"` in a user's script.
+    context: Any = multiprocessing.get_context("fork" if sys.platform == "linux" else None)
+    ours, theirs = socket.socketpair()
+    with ours:
+        with theirs:
+            process = context.Process(target=_serve, args=(answers, theirs, ours))
+            process.start()
+        try:
+            yield ours
+        finally:
+            process.kill()
+            process.join()
+
+
+def _serve(answers: Callable[[Iterator[Any]], Iterator[Any]], line: socket.socket, other_end: socket.socket) -> None:
     def take_items() -> None:
         try:
             while True:
                 waiting.put(_receive(line))
         finally:
-            os._exit(1)  # the producer has gone
+            os._exit(1)  # the parent has gone
 
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     other_end.close()
     waiting: queue.Queue[tuple] = queue.Queue(_ITEMS_AHEAD)
     threading.Thread(target=take_items, daemon=True).start()
-    answer: tuple[Any, Exception | None]
-    try:
-        answer = consume(item for (item,) in iter(waiting.get, ())), None
-    except Exception as error:
-        error.add_note(traceback.format_exc())
-        answer = None, error
     with suppress(_Hangup):
-        _send(line, answer)
+        try:
+            for answer in answers(item for (item,) in iter(waiting.get, ())):
+                with suppress(OSError):
+                    sys.stdout.flush()  # a user's rule may print, and this process ends by a kill
+                _send(line, (answer, None))
+        except Exception as error:
+            error.add_note(traceback.format_exc())
+            _send(line, (None, error))
+
+
+def _answer(line: socket.socket) -> Any:
+    try:
+        answer, error = _receive(line)
+    except _Hangup:
+        raise CutShort(_KILLED) from None
+    if error:
+        raise error
+    return answer
 
 
 def _send(line: socket.socket, message: tuple) -> None:
@@ -131,18 +155,3 @@ def _receive(line: socket.socket) -> tuple:
         return data
 
     return pickle.loads(exactly(int.from_bytes(exactly(_LENGTH_BYTES))))
-
-
-def _context() -> Any:
-    # A forked worker starts at once, and needs no `if __name__ == "__main__"` in a user's script.
-    return multiprocessing.get_context("fork" if sys.platform == "linux" else None)
-
-
-def _follow_parent(lifeline: Connection, held: Connection) -> None:
-    def exit_when_let_go() -> None:
-        lifeline.poll(None)
-        os._exit(1)
-
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
-    held.close()
-    threading.Thread(target=exit_when_let_go, daemon=True).start()

@@ -3,6 +3,7 @@ import os
 import signal
 import subprocess
 import sys
+import threading
 import time
 
 import pytest
@@ -70,3 +71,13 @@ def test_workers_end_when_their_parent_is_killed():
         assert parent.stdout.read(2) == b"xx"
         parent.kill()
         assert parent.communicate(timeout=60)[0] == b""  # the pipe closes only once every worker has gone
+
+
+@pytest.mark.parametrize("after_s", [0, 0.005, 0.02])
+def test_a_worker_that_is_killed_amid_large_messages_hangs_nobody(after_s):
+    def die_while_answering(task):
+        threading.Timer(after_s, os.kill, (os.getpid(), signal.SIGKILL)).start()
+        return task * 20
+
+    with pytest.raises(CutShort):
+        list(in_parallel(die_while_answering, [bytes(2_000_000)] * 50, 2))
