@@ -14,7 +14,7 @@ _FINEST = 1 / 400  # of the feeder's load
 class Capacity:
     trial: Trial | None  # the largest that is within the limits; None if no size is
     binds: Limit | None  # in the next larger trial; None if even the largest size is within the limits
-    from_kw: float = 0.0  # above 0 if the feeder needs these inverters to be within the limits at all
+    from_kw: float = 0.0  # above 0 if the smaller sizes that were tried fail
 
 
 def search(try_size: Callable[[float], Trial], passed: Callable[[Trial], Limit | None], load_kw: float) -> Capacity:

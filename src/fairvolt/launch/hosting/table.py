@@ -44,7 +44,7 @@ def cells(study: Hosting, answer: Answer) -> list[str]:
     if trial is None:
         return [answer.rule, answer.regulators or "-", "0", "0%", "-", "-", "-", f"with no solar added, {binds}"]
     if row["from_kw"]:
-        binds += f" (it needs these inverters: sizes tried under {row['from_kw']:,.0f} kW fail too)"
+        binds += f" (the sizes tried under {row['from_kw']:,.0f} kW fail too)"
     return [
         answer.rule,
         answer.regulators or "-",
