@@ -3,7 +3,7 @@
 import numpy as np
 
 from fairvolt.control.inverter_model import response_s
-from fairvolt.control.reading import BAND_PU, DIRECTION, Reading, clip
+from fairvolt.control.reading import BAND_PU, DIRECTION, LOW, Reading, clip
 from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes, View
 from fairvolt.control.rules.corridor.tuning import Tuning
@@ -30,6 +30,7 @@ class Aims(RowState):
         self._held_terms_pu = settings["held_strain_pu"].copy()
         undone_pu = np.maximum(zone_swing_pu - settings["lasting_swing_pu"], 1e-6)
         self._most_in_a_fight = np.minimum(tuning.most_undone_pu / undone_pu, RATIO_LIMIT)
+        self._most_in_a_fight[:, LOW] = RATIO_LIMIT  # injecting spills no solar, and closes no capacitor
         self._most_own_in_a_fight = np.c_[np.full(count, RATIO_LIMIT, np.float32), settings["most_absorbed"]]
         self._held_pu = np.zeros((count, 2), np.float32, order="F")
         self._alone_for_s = self._held_pu.copy(order="F")
@@ -43,10 +44,8 @@ class Aims(RowState):
         terms_pu, fought = self._held_terms_pu[at], self.fought[at, None]
         held_pu = terms_pu[..., 0] + terms_pu[..., 1] * np.fmax(view.sun[at, None], 0) + reading.shift_pu[at]
         self._held_pu[at] = held_pu * fought
-        asked_all = reached[at, None] * DIRECTION > self._most_in_a_fight[at] - self._tuning.spare_ratio
-        given_up = (held_pu > self._tuning.edge_pu) | (
-            asked_all & (reading.strain_pu[at] > BAND_PU - self._tuning.guard_pu)
-        )
+        asked_all = reached[at, None] * DIRECTION > np.minimum(self._most_in_a_fight[at], 1) * 0.9
+        given_up = (asked_all & (self._most_in_a_fight[at] < 1)) | (held_pu > self._tuning.edge_pu)
         self._alone_for_s[at] = np.where(given_up, self._tuning.given_up_s, self._alone_for_s[at] - TICK_S) * fought
 
     def strain_pu(self, at: Array, side: int, guard_pu: Array) -> Array:

@@ -3,6 +3,7 @@
 import numpy as np
 
 from fairvolt.control.droop import SILENCE_S
+from fairvolt.control.guards import QUICK_LAG_S
 from fairvolt.control.reading import BAND_PU, DIRECTION, HIGH, LOW, SMOOTHING_S, clip
 from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes, View
@@ -24,6 +25,7 @@ class Droop(RowState):
         self.inset_pu = np.zeros((count, 2), np.float32, order="F")  # how much further inside each limit it aims
         self._base, self._silent_s = np.zeros((2, count), np.float32)
         self._futile_s, self._worst_error_pu = np.zeros((2, count), np.float32)  # of a move that has had little effect
+        self._lag_s = np.maximum(settings["lag_s"] - np.float32(QUICK_LAG_S), 0)
         self._swing_pu = settings["swing_pu"][:, 1:3].max(axis=1)
         self._slew = TICK_S * clip(settings["ramp_kw_s"] / np.maximum(KVAR_SHARE * settings["kva"], 1e-3), 0.02, 2)
 
@@ -59,8 +61,9 @@ class Droop(RowState):
         hold_pu = alone * np.where(spilling, tuning.droop_band_pu / 3, tuning.alone_band_pu - 4 * margin_pu)
         slack_pu = np.minimum(error_pu + hold_pu + needs.reading.meter.step_pu[at], 0)
         error_pu = np.maximum(error_pu, 0) * ~patient + slack_pu * (~alone | (silent_s > tuning.lapse_s))
-        out = past_pu > np.where(alone, -margin_pu, BAND_PU - tuning.pressed_pu)
-        hasty = np.where(error_pu > 0, out, error_pu < -tuning.droop_band_pu * ~alone)
+        inset_pu = self.inset_pu[at, side]
+        out = past_pu - inset_pu > np.where(alone, -margin_pu, BAND_PU - tuning.pressed_pu)
+        hasty = np.where(error_pu > 0, out, error_pu < -tuning.droop_band_pu * ~alone - inset_pu)
         push += clip(self._pace(needs, at, error_pu, hasty) * TICK_S, -self._slew[at], self._slew[at])
 
         most = (needs.aims.most_own(at, side) - direction * base) * (~alone | (direction * (1 - view.v_pu[at]) > 0))
@@ -75,6 +78,7 @@ class Droop(RowState):
         self._worst_error_pu[at] = way * np.maximum(worst_pu * futile, size_pu)
         futile_s = self._futile_s[at] = (self._futile_s[at] + TICK_S) * futile
         delay_s = tuning.droop_delays * (needs.aims.response_s[at] + needs.reading.meter.poll_s[at] / 2)
+        delay_s += tuning.unhurried_share * self._lag_s[at]
         # A small error shows late, through the reading's filter.
         size_pu -= np.minimum(size_pu, tuning.filtered_pu) * (SMOOTHING_S / (SMOOTHING_S + delay_s))
         haste = (futile_s / (tuning.quicken_delays * (delay_s + SMOOTHING_S))) ** 2

@@ -18,7 +18,10 @@ class Forecast(RowState):
     def __init__(self, lanes: Lanes, tuning: Tuning) -> None:
         settings, count = lanes.settings, len(lanes.settings)
         self._tuning = tuning
-        self._follow_rate = TICK_S / (response_s(settings) / 2 + TICK_S)
+        self._response_s = response_s(settings)
+        self._shock_left_s = np.zeros((count, 2), np.float32, order="F")
+        self._drooped = np.zeros(count, np.float32)  # the most that its own droop has lately done
+        self._follow_rate = TICK_S / (self._response_s / 2 + TICK_S)
         self._noise_pu = settings["noise_pu"].copy()
         self._regulated = settings["regulated"].copy()
         self._raw_pu_s = np.zeros((count, 2), np.float32, order="F")
@@ -40,6 +43,8 @@ class Forecast(RowState):
         self._unspread *= abs(self._unspread) > 1e-4
         self.calm_s = np.where(abs(unplanned) < self._tuning.fair_step / 4, self.calm_s + TICK_S, 0)
         self.since_shock_s += TICK_S
+        self._drooped = np.maximum(self._drooped - TICK_S / _SHOCK_S * (1 + self._drooped) / 2, 0)
+        self._shock_left_s -= TICK_S
         source = common - self._unspread
         for stage in self._arriving.T:
             stage += (source - stage) * self._follow_rate
@@ -55,7 +60,9 @@ class Forecast(RowState):
         self._sums[:, :_ZONE] += reading.strain_pu
         self._sums[:, _ZONE] += self.reached
         if len(at := np.flatnonzero(seen_ticks % TICKS_PER_S == 1)):
-            self._sample(reading, at, seen_ticks[at] == 1, self.calm_s[at] - 0.7 * crossing_s[at])
+            self._sample(
+                reading, at, seen_ticks[at] == 1, self.calm_s[at] - 0.7 * crossing_s[at] - 3 * self._response_s[at]
+            )
 
     def resume(self, at: Array, ratio: Array) -> None:
         """It has lost track of its zone, and guesses that this is what the others are doing."""
@@ -91,9 +98,9 @@ class Forecast(RowState):
             relief_pu = direction * moves[:, _ZONE]
             later_pu, earlier_pu = _weather_pu(moves[:, side], relief_pu, least, most).T
             drift_pu = np.minimum(later_pu, tuning.older_window * earlier_pu)
-            raw_pu_s = drift_pu / window * (drift_pu > noise_pu)
+            raw_pu_s = (drift_pu - noise_pu / 2) / window * (drift_pu > noise_pu)
             # While a change spreads, or the zone lets go, its own doing could pass for weather, so a trend only fades.
-            clear = (settled_s > window) & (relief_pu.min(axis=1) > -tuning.keep_pu / 2)
+            clear = (settled_s > 1.5 * window) & (relief_pu.min(axis=1) > -tuning.keep_pu / 2)
             most_pu_s = np.where(clear, _SHOCK_PU / _SHOCK_S, self.trend_pu_s[at, side])
             self.trend_pu_s[at, side] = np.minimum(np.minimum(raw_pu_s, 2 * self._raw_pu_s[at, side]), most_pu_s)
             self._raw_pu_s[at, side] = raw_pu_s
@@ -113,7 +120,9 @@ class Forecast(RowState):
         unexplained_pu = np.minimum(abs(seen_pu - shown * made_pu * (weight > 0.1)), _SHOCK_PU / 3)
         self._scatter_pu[at] += (unexplained_pu - self._scatter_pu[at]) / _SHOCK_S
 
-    def look_for_shock(self, reading: Reading, at: Array) -> None:
+    def look_for_shock(self, reading: Reading, at: Array, push: Array) -> None:
+        sure_pu = self._tuning.sure_shock_pu + reading.meter.step_pu[at] + self._drooped[at] * reading.swing.inject[at]
+        self._drooped[at] = np.maximum(self._drooped[at], abs(push[at]))
         # Lanes go last here, because NumPy is quick only along a long axis.
         history, (least, most) = self._history_pu.take(at, axis=0).transpose(1, 2, 0).copy(), self.swing_shares(at)
         by_zone_pu = reading.swing.voltage_pu(self.reached[at], at) - history[_ZONE]
@@ -122,8 +131,9 @@ class Forecast(RowState):
         for side, direction in enumerate(DIRECTION):
             added_pu = reading.strain_pu[at, side] - history[side]
             moved_pu = _weather_pu(added_pu, direction * by_zone_pu, least, most).max(axis=0)
-            self.shocked[at, side] = shocked = moved_pu > self._tuning.sure_shock_pu + reading.meter.step_pu[at]
-            self.since_shock_s[at[shocked]] = 0
+            shocked = at[moved_pu > sure_pu]
+            self.since_shock_s[shocked], self._shock_left_s[shocked, side] = 0, self._tuning.lapse_s
+            self.shocked[at, side] = self._shock_left_s[at, side] > 0
 
 
 def _weather_pu(added_pu: Array, relief_pu: Array, least_share: Array, most_share: Array) -> Array:

@@ -24,6 +24,8 @@ def plan_ahead(needs: Needs, at: Array, common: Array, own: Array, charge_drift:
         opposed = planned < 0
         base = np.where(opposed & shaken, np.minimum(np.minimum(reached, now), direction * own[at]), reached)
         exact = needs.pushes(at, side, base, ahead_s, aims.boldness[at, side] * gain, 1 / share)
+        # Room that its own droop has made is not the zone's to take.
+        exact = np.where((direction * own[at] > now)[:, None], np.maximum(exact, reached[:, None]), exact)
         _withdraw(needs, at, side, exact)
         recharge = _recharge(needs, at, side, direction * charge_drift[at], far)
         exact[:, GUARD] = np.maximum(exact[:, GUARD], recharge)
@@ -69,7 +71,16 @@ def _bid(needs: Needs, at: Array, side: int, exact: Array, eased: Array, far: Ar
     bidding = short | ((binds & (bid > after + 1e-4)).any(axis=1) & (waited > turn))
     # It holds for a knot more than it must, so that a late renewal is harmless, and for two in steady weather.
     last = far + 1 + (~short & (gap <= 0))
-    needs.claim(at[bidding], side, level(bid[bidding])[..., None], far[bidding], last[bidding])
+    at, levels, far, last = at[bidding], level(bid[bidding])[..., None], far[bidding], last[bidding]
+    # When a slow radio has pushed the horizon out, the knots in between have had no claim. They must not dip.
+    first = far - needs.timetable.extra_knots(at)
+    needs.claim(
+        at,
+        side,
+        np.where(far[:, None, None] > KNOT, np.minimum(levels, plan.levels[at, side, :, first - 1, None]), levels),
+        first,
+        last,
+    )
 
 
 def _object(needs: Needs, at: Array, side: int, exact: Array, far: Array) -> None:
@@ -87,7 +98,8 @@ def _withdraw(needs: Needs, at: Array, side: int, exact: Array) -> None:
         return
     at, exact = at[rows], exact[rows]
     limits, crossing_s = VALUE.take(plan.levels[at, :, LIMIT, 0]), timetable.crossing_s[at]
-    stale = (limits.sum(axis=1) > 0) & (limits[:, side] < 0) & (plan.marks[at, RECRUIT + 1 - side] > timetable.tick[at])
+    stale = (limits.sum(axis=1) > 0) & (exact[:, GUARD] < 0) & (plan.marks[at, RECRUIT + 1 - side] > timetable.tick[at])
+    stale &= plan.marks[at, RECRUIT + side] < timetable.tick[at]
     stale &= (limits[:, side] - exact[:, GUARD]) * needs.reading.swing.inject[at] > tuning.stale_pu
     if side == HIGH:
         spills = (plan.ratio[at, :3].max(axis=1) < -1 - 2 * tuning.free_curtailment) & (exact[:, GUARD] < 1)

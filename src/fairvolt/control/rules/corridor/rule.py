@@ -76,8 +76,9 @@ class Corridor(Rule):
         due = self._age_ticks % _PLANNING_TICKS == 0
         pressed = np.maximum(*reading.strain_pu.T) > self.options.pressed_pu
         if len(at := np.flatnonzero((due | pressed) & (self._seen_ticks > 1))):
-            self._forecast.look_for_shock(reading, at)
-        self._urgent.step(needs, able, droop.push)
+            self._forecast.look_for_shock(reading, at, droop.push * (view.silent_s <= SILENCE_S))
+        self._urgent.step(needs, able, droop.push * (self._silent_s <= SILENCE_S))
+        self._silent_s = view.silent_s.copy()
         if len(at := np.flatnonzero(due)):
             self._pass_on_news()
             self._take_stock(view, at)
@@ -97,7 +98,10 @@ class Corridor(Rule):
         hearing = view.silent_s[at] <= SILENCE_S
         for side in (LOW, HIGH):
             recruit_pu = self._timetable.left(self._plan, at, RECRUIT + side, tuning.recruit_fade_pu_s) * hearing
-            droop.inset_pu[at, side] = np.maximum(recruit_pu, self._aims.curve_inset_pu(at, side, droop.applied[at]))
+            droop.inset_pu[at, side] = np.maximum(
+                recruit_pu * (1 - tuning.recruit_slope * abs(droop.push[at])),
+                self._aims.curve_inset_pu(at, side, droop.applied[at]),
+            )
             self._recruited[at] |= recruit_pu > 0
             near = at[reading.strain_pu[at, side] > BAND_PU - 2 * tuning.guard_pu]
             self._doubted[near] |= self._neighbors.doubt_pu(reading, near, side)[0] > 0
@@ -106,7 +110,7 @@ class Corridor(Rule):
         """After a spell alone or a restart, its own output is all that it knows of what the others are doing."""
         tuning = self.options
         back = np.flatnonzero((self._silent_s > tuning.lapse_s) & (view.silent_s < tuning.lapse_s))
-        self._silent_s = view.silent_s.copy()
+        back = back[self._droop.applied[back] != 0]
         if len(back):
             self._forecast.resume(back, tuning.droop_share * self._droop.applied[back])
         if view.held_ratio is not None:

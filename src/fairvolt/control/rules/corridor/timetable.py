@@ -65,6 +65,11 @@ class Timetable(RowState):
         slow = at[self._timed_hop_s[at] > self._tuning.slower_by * hop_s + TICK_S / 2]
         self.raise_to(plan, slow, SLOW, _HOP_FADE, self._timed_hop_s[slow] - self._usual_hop_s[slow])
 
+    def extra_knots(self, at: Array) -> Array:
+        """By how many the horizon lies further out than it does on the surveyed radio."""
+        extra_s = self.crossing_s[at] - self._tuning.resend_s - self._hops[at] * self._usual_hop_s[at]
+        return np.minimum(np.ceil(extra_s / self.period_s[at] - 1e-3), np.ceil(self.reachable(at)) - 2).astype(np.intp)
+
     def reachable(self, at: Array) -> Array:
         """In knots from the slot's start: the first instant that news can move with nobody starting late."""
         return np.minimum(self.phase[at] + self.crossing_s[at] / self.period_s[at] + 1, KNOTS - 2.01)

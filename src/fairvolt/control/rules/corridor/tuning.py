@@ -21,7 +21,7 @@ class Tuning:
     slower_by: float = 1.25
     flight_memory: float = 0.08
     # Forecast
-    noise_multiple: float = 2.0
+    noise_multiple: float = 3.0
     most_forecast_pu: float = 0.02
     # Claims
     spare_ratio: float = 0.02
@@ -35,9 +35,12 @@ class Tuning:
     far_out_pu: float = 0.054
     settle_s: float = 24.0
     # Conflicts
-    recruit_after_s: float = 3.0
+    recruit_after_s: float = 1.5
+    recruit_gain: float = 1.5
+    most_recruit_pu: float = 0.08
+    far_pu: float = 0.02
     recruit_pu_s: float = 0.004
-    recruit_fade_pu_s: float = 0.001
+    recruit_fade_pu_s: float = 0.0015
     tapped_knots: float = 1
     tapped_gain: float = 0.5
     # Droop and fallback
@@ -85,6 +88,9 @@ class Tuning:
     escalation_s: float = 2.0
     overdue_s: float = 0.5
     most_overdue: float = 3.0
-    window_s: float = 3
+    window_s: float = 4
+    recruit_slope: float = 0.25
     older_window: float = 2.0
     sure_shock_pu: float = 0.014
+    reversal_pu: float = 0.065
+    unhurried_share: float = 0.4

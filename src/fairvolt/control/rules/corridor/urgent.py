@@ -58,11 +58,17 @@ class Urgent(RowState):
 
         # Droop that lasts, or a bus that stays out, shows that the swing is overrated or that others droop too.
         overdue = clip((out_s - 2 * response_s - tuning.overdue_s) / tuning.escalation_s, 0, 1) * (strain_pu > BAND_PU)
-        share = np.maximum(tuning.droop_share * clip((droop_s - 2 * response_s) / tuning.droop_tells_s, 0, 1), overdue)
+        extra_pu = tuning.most_overdue * overdue * (strain_pu - BAND_PU)
+        share = np.maximum(
+            tuning.droop_share * clip((droop_s - 2 * response_s) / tuning.droop_tells_s, 0, 1),
+            np.minimum(extra_pu / tuning.far_pu, overdue),
+        )
         boldness = np.maximum(aims.boldness[at, side], np.minimum(droop_s / tuning.droop_tells_s, 1) ** 2)
         boldness *= np.where(aims.tapped[at], tuning.tapped_gain, 1)
-        base = DIRECTION[side] * forecast.reached[at] + share * boldness * push
-        gain = (1 + tuning.most_overdue * overdue) * boldness / forecast.swing_share[at]
+        base = DIRECTION[side] * forecast.reached[at] + boldness * (
+            share * push + extra_pu / needs.reading.swing.inject[at]
+        )
+        gain = boldness / forecast.swing_share[at]
         if len(rows := np.flatnonzero(busy & able & credible & (~patient | (forecast.calm_s[at] > crossing_s)))):
             ahead_s = (response_s + crossing_s / 2)[rows]
             pushes = needs.pushes(at[rows], side, base[rows], ahead_s, gain[rows], np.ones(len(rows), np.float32))
@@ -78,7 +84,9 @@ class Urgent(RowState):
         relieved = (strain_pu[:, other] < BAND_PU - tuning.relief_pu) & (needs.forecast.calm_s[at] > wait_s)
         relieved &= needs.is_leading(at, other) & (DIRECTION[other] * needs.plan.ratio[at, 1] > tuning.lookout_ratio)
         # The last reset's own effects look like a shock too.
-        rested = (needs.since_reset_s(at, other) > wait_s) & (needs.since_reset_s(at, side) > tuning.lapse_s)
+        rested = (
+            needs.since_reset_s(at, other) > np.where(strain_pu[:, side] > tuning.reversal_pu, tuning.lapse_s, wait_s)
+        ) & (needs.since_reset_s(at, side) > tuning.lapse_s)
         at = at[((strain_pu[:, side] > tuning.pressed_pu) | relieved) & rested]
         witnessed = needs.neighbors.since_shock_s[at, side] < tuning.lapse_s
         self.wants_witness[at[~witnessed]] = True
@@ -99,4 +107,7 @@ def _recruit(needs: Needs, at: Array, side: int) -> None:
     if len(at := at[timetable.tick[at] % TICKS_PER_S == 0]):
         at = at[VALUE.take(plan.levels[at, :, LIMIT, 0]).sum(axis=1) > 0]
         depth_pu = timetable.left(plan, at, RECRUIT + side, tuning.recruit_fade_pu_s) + tuning.recruit_pu_s
-        timetable.raise_to(plan, at, RECRUIT + side, tuning.recruit_fade_pu_s, np.minimum(depth_pu, BAND_PU))
+        depth_pu += tuning.recruit_gain * (needs.reading.strain_pu[at, side] - BAND_PU)
+        timetable.raise_to(
+            plan, at, RECRUIT + side, tuning.recruit_fade_pu_s, np.minimum(depth_pu, tuning.most_recruit_pu)
+        )
