@@ -3,7 +3,7 @@
 import numpy as np
 
 from fairvolt.control.rows import RowState
-from fairvolt.control.switches.envelope import is_known
+from fairvolt.control.switches.envelope import MOST_AID_PU, is_known
 from fairvolt.control.switches.outlook import Outlook, highest
 from fairvolt.units import Array
 
@@ -12,11 +12,15 @@ AT_LIMIT_PU = -0.0015
 _BALANCE_STEPS = 1.5  # by which one side must be worse than the other, so that no step calls for its own undoing
 _URGENT_BALANCE_STEPS = 1.2
 _TREND_S = 8.0
-_LOOKAHEAD_S = 6.0  # about the time for news to arrive and a step to follow
-_MOST_LOOKAHEAD_PU = 0.006
+_LOOKAHEAD_S = 10.0  # about the time for news to arrive and a step to follow
+_MOST_LOOKAHEAD_PU = 0.01
 _FORGETTING_S = 120.0
 _CARRIED_SHARE = 0.8  # of its patience stays spent after a step, so that it follows a lasting drift
 _MAKING_ROOM_S = 2.0
+_BINDING_PU = -0.013  # a rule that works for a section holds it nearer the limit than this
+_LETTING_GO_S = 30.0
+_AMPLE_PU = 0.012
+_DRAG_ROOM_PU = 0.012
 _INSIST_S = 5.0
 _COVER_S = 30.0
 
@@ -32,6 +36,7 @@ class Regulator(RowState):
             settings["patience_s"][:, None].copy(),
         )
         self._owed_s, self._owed_below_s, self._out_s, self._slow_pu = np.zeros((4, len(settings), 2), np.float32)
+        self._unneeded_s = np.full((len(settings), 2), 2 * _LETTING_GO_S, np.float32)
 
     def step(self, outlook: Outlook, passed_s: Array, crowded: Array, starting: Array) -> tuple[Array, Array]:
         """Whether it means to step soon, and whether it should now. `crowded` is (switches, side, lanes)."""
@@ -48,29 +53,47 @@ class Regulator(RowState):
         urgent &= read_pu - read_pu[:, ::-1] > _URGENT_BALANCE_STEPS * size_pu
         # A section below may be too wide to make room. Then its regulator answers the step instead.
         self._out_s = (self._out_s + passed_s) * (urgent & (read_pu > AT_LIMIT_PU))
-        urgent &= (read_pu > highest(outlook.read_pu, below)[:, ::-1] + 0.5 * size_pu) | (self._out_s > _INSIST_S)
+        urgent &= (read_pu > highest(outlook.read_pu, below & outlook.leased)[:, ::-1] + 0.5 * size_pu) | (
+            self._out_s > _INSIST_S
+        )
 
         # Otherwise when the inverters have covered for it long enough, and everyone has room.
         coming_pu = highest(outlook.coming_pu, own).clip(0)
-        worst_pu = highest(outlook.unaided_pu, own) + coming_pu - coming_pu[:, ::-1]
+        worst_pu = self._unaided_pu(outlook, own, read_pu, passed_s) + coming_pu - coming_pu[:, ::-1]
         need_steps = ((worst_pu + margin_pu) / size_pu).clip(0)
         wanted = (need_steps > 0) & (worst_pu - worst_pu[:, ::-1] > _BALANCE_STEPS * size_pu)
         haste = np.maximum(need_steps * need_steps.clip(1), (coming_pu > 0) * patience_s / _MAKING_ROOM_S)
         owed_s = self._owed_s * (1 - passed_s / _FORGETTING_S) + haste * wanted * passed_s
         self._owed_s = np.where(urgent, patience_s, np.minimum(owed_s, patience_s))
+        # Past the middle it leaves the other side ample room: more help from the inverters may be on its way.
+        most_pu = np.maximum(read_pu - _BALANCE_STEPS * size_pu, -margin_pu - _AMPLE_PU - size_pu)
+        wanted &= (highest(outlook.crowding_pu, own)[:, ::-1] < most_pu) | (coming_pu > 0)
         wish = wanted & ~(crowded & own[:, None]).any(axis=2) & (self._owed_s >= patience_s / 2)
         below_pu = highest(outlook.unaided_pu, below)
         blocked_below = (crowded & below[:, None]).any(axis=2)
         blocked_below |= below_pu[:, ::-1] + size_pu > np.maximum(worst_pu - 0.5 * size_pu, -margin_pu)
+        blocked_below |= (read_pu < _BINDING_PU) & (highest(outlook.crowding_pu, below)[:, ::-1] > most_pu)
         patient = wish & ~blocked_below & (self._owed_s >= patience_s)
 
         # Much later, for a member below that is slow or at the end of its range. Its own control would only fight.
         whole_pu, below_pu = np.maximum(worst_pu, below_pu), highest(outlook.unaided_pu, below & outlook.leased)
         need_steps = ((below_pu + margin_pu) / size_pu - 0.5).clip(0, 2)
         covering = (need_steps > 0) & (below_pu - whole_pu[:, ::-1] > _BALANCE_STEPS * size_pu)
-        self._owed_below_s = (self._owed_below_s + need_steps * passed_s) * covering
-        covering &= (self._owed_below_s > _COVER_S + 2 * patience_s) & ~crowded.any(axis=2)
+        wait_s, pressed = _COVER_S + 2 * patience_s, highest(outlook.read_pu, below & outlook.leased) > AT_LIMIT_PU
+        haste = np.where(pressed, wait_s / _INSIST_S, need_steps)
+        self._owed_below_s = (self._owed_below_s + haste * passed_s) * covering
+        covering &= (self._owed_below_s > wait_s) & ~crowded.any(axis=2)
         return wish, urgent | patient | covering
+
+    def _unaided_pu(self, outlook: Outlook, own: Array, read_pu: Array, passed_s: Array) -> Array:
+        """Help that a side has long had without needing it is for another section, and no step here would end it.
+
+        The inverters are then dragging the other side, and may need room to drag it further.
+        """
+        self._unneeded_s = (self._unneeded_s + passed_s) * (read_pu < _BINDING_PU)
+        unaided_pu, for_others = highest(outlook.unaided_pu, own), self._unneeded_s > _LETTING_GO_S
+        dragged = (for_others & (unaided_pu - read_pu > 0.8 * MOST_AID_PU))[:, ::-1]
+        return np.where(for_others, read_pu, unaided_pu) + dragged * _DRAG_ROOM_PU
 
     def _ahead_pu(self, read_pu: Array, relieved: Array, passed_s: Array, starting: Array) -> Array:
         """How much worse each side will soon be, by its trend without this regulator's own steps."""
