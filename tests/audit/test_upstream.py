@@ -115,3 +115,13 @@ def test_a_member_s_steps_are_judged_under_safety(feeder, switch, moves, rules):
     for at_s, by in moves.items():
         block = doctored(block, "switches", at_s, 10, switch, block.switches[-1, switch] + by)
     assert broken(judge(scenario, block), "safety") == rules
+
+
+@pytest.mark.parametrize(
+    ("model", "by_pu", "verdict"), [(4, -0.015, "kept"), (4, -0.04, "broken"), (1, -0.015, "broken")]
+)
+def test_where_loads_jump_the_record_says_which_solution_it_was_in(feeder, model, by_pu, verdict):
+    scenario = feeder(1.045, far=5, extra=f"new load.pump bus1=mid kv=12.47 kw=1 model={model} vminpu=0.9")
+    block = play(scenario)
+    summary = judge(scenario, replace(block, v_pu=block.v_pu + by_pu))
+    assert (state(summary, "voltage"), summary["record"]["sound"]) == (verdict, verdict == "kept")

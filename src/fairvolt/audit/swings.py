@@ -67,7 +67,7 @@ class Swings:
         self._plant, self._tally = plant, tally
         count = len(plant.kind)
         self._steady_since = np.zeros(count, int)
-        self._bare_pu = np.full((2, _STEADY_S, count), np.nan, np.float32)  # least and most, by second
+        self._bare_pu = np.full((count, 2, _STEADY_S), np.nan, np.float32)  # least and most, by second
         self._watching, self._faulty = np.zeros((2, count), bool)
         self._long, self._short = _Window(count, _LONG_TICKS), _Window(count, _SHORT_TICKS)
         self._by_others_pu = np.zeros(count)
@@ -79,7 +79,8 @@ class Swings:
             self._steady_since[:], self._watching[:] = stretch.ticks[-1] + 1, False
             return
         bare_pu = plant.network.at_devices(stretch.voltages.bare_pu)
-        self._steady_since[disturbed | self._disturbed(stretch, bare_pu)] = stretch.ticks[-1] + 1
+        disturbed[self._unsteady(stretch, bare_pu, np.flatnonzero(silent))] = True
+        self._steady_since[disturbed | self._moved_by_its_own(stretch)] = stretch.ticks[-1] + 1
         watching = self._steady_since + plant.delay_ticks <= stretch.first_tick - _SETTLE_TICKS
         new, self._watching = watching & ~self._watching, watching
         rows = np.flatnonzero(watching)
@@ -104,17 +105,22 @@ class Swings:
         )
         self._watching[rows[wrong]] = False
 
-    def _disturbed(self, stretch: Stretch, bare_pu: Array) -> Array:
-        """The weather is not steady, or the device's own sun, rating or charge limit has moved it."""
-        plant, block, earlier, ring = self._plant, stretch.block, stretch.earlier, self._bare_pu
-        slot = stretch.first_tick // TICKS_PER_S % _STEADY_S
-        ring[..., self._steady_since >= stretch.first_tick] = np.nan
+    def _unsteady(self, stretch: Stretch, bare_pu: Array, rows: Array) -> Array:
+        """Those of the rows whose weather has moved within the last minute, counted from its last disturbance."""
+        ring, slot, own_pu = self._bare_pu, stretch.first_tick // TICKS_PER_S % _STEADY_S, bare_pu[:, rows]
+        ring[rows[self._steady_since[rows] >= stretch.first_tick]] = np.nan
         if stretch.first_tick % TICKS_PER_S == 0:
-            ring[:, slot] = np.nan
-        ring[:, slot] = np.fmin(ring[0, slot], bare_pu.min(axis=0)), np.fmax(ring[1, slot], bare_pu.max(axis=0))
-        disturbed = np.fmax.reduce(ring[1]) - np.fmin.reduce(ring[0]) >= _STEADY_PU
-        disturbed |= abs(plant.network.at_devices(stretch.bare_before_pu[0]) - bare_pu[0]) >= _STEADY_PU
-        disturbed |= abs(block.sun_kw[-1] - earlier.sun_kw[-1]) > _SUN_STEP * plant.kw
+            ring[rows, :, slot] = np.nan
+        ring[rows, 0, slot] = np.fmin(ring[rows, 0, slot], own_pu.min(axis=0))
+        ring[rows, 1, slot] = np.fmax(ring[rows, 1, slot], own_pu.max(axis=0))
+        moved_pu = np.fmax.reduce(ring[rows, 1], axis=1) - np.fmin.reduce(ring[rows, 0], axis=1)
+        stepped_pu = abs(self._plant.network.at_devices(stretch.voltages.earlier_bare_pu)[rows] - own_pu[0])
+        return rows[np.maximum(moved_pu, stepped_pu) >= _STEADY_PU]
+
+    def _moved_by_its_own(self, stretch: Stretch) -> Array:
+        """For each device, whether its own sun, rating, restart or charge limit has moved it."""
+        plant, block, earlier = self._plant, stretch.block, stretch.earlier
+        disturbed = abs(block.sun_kw[-1] - earlier.sun_kw[-1]) > _SUN_STEP * plant.kw
         disturbed |= stretch.changed("scale") | ~stretch.able.all(axis=0)
         disturbed |= np.maximum(stretch.standing.asked_at, stretch.standing.back_at) >= stretch.first_tick
         if stretch.active.any():
