@@ -85,7 +85,7 @@ class Wires:
         return bare
 
     def _follow_the_record(self, block: Block, solved: Array) -> None:
-        """Where loads jump at some voltage, one state has several solutions, and the record says which one it was in."""
+        """Where loads jump at some voltage, one state has several solutions. The record says which it was in."""
         plant, gap_pu = self._plant, block.v_pu - self._network.at_devices(solved)
         gap_pu = np.where(plant.connected(block.enrolled) & (abs(gap_pu) <= _OTHER_SOLUTION_PU), gap_pu, 0)
         for at in np.flatnonzero((abs(gap_pu) > self._agreement_pu).any(axis=1)):
