@@ -3,7 +3,7 @@
 from collections import Counter
 from dataclasses import dataclass, replace
 
-from fairvolt.audit.verdicts import CONFLICT
+from fairvolt.audit.overdue import CONFLICT
 from fairvolt.units import Array
 
 _MAX_OF_A_KIND = 200  # right ones, and wrong ones

@@ -6,23 +6,14 @@ from dataclasses import dataclass
 import numpy as np
 
 from fairvolt.audit.groups import DEADLINE_TICKS, Grouping
+from fairvolt.audit.overdue import BROKEN, CONFLICT, HELD, SHORT, UNCORROBORATED, UNDECIDED, Overdue, Verdict
 from fairvolt.audit.plant import Plant
 from fairvolt.audit.prospects import Prospects
 from fairvolt.audit.rulings import Ruling, Rulings
 from fairvolt.audit.shocks import Shocks
 from fairvolt.audit.stretch import Stretch
 from fairvolt.audit.tally import Breach, Tally, names
-from fairvolt.audit.verdicts import (
-    BROKEN,
-    CONFLICT,
-    HELD,
-    SHORT,
-    UNCORROBORATED,
-    UNDECIDED,
-    Judge,
-    Overdue,
-    Verdict,
-)
+from fairvolt.audit.verdicts import Judge
 from fairvolt.units import TICKS_PER_S, Array
 
 _STAY_TICKS = 2 * TICKS_PER_S

@@ -1,0 +1,56 @@
+"""Buses that are still out of band after 10 s, and the verdicts that they can get."""
+
+from dataclasses import dataclass
+
+from fairvolt.audit.groups import DEADLINE_TICKS
+from fairvolt.audit.stretch import Stretch
+from fairvolt.units import TICKS_PER_S, Array
+
+SHORT, CONFLICT, UNCORROBORATED, BROKEN = "short of capacity", "conflict", "uncorroborated", "broken promise"
+HELD, NEW_GROUP, UNDECIDED = "held upstream", "new group", "undecided"
+
+_BEHIND_THE_BEST_S = 5.0
+
+
+@dataclass(frozen=True)
+class Overdue:
+    """One group's overdue buses on one side of the band, at one tick."""
+
+    stretch: Stretch
+    at: int
+    group: int
+    side: int  # the way that the voltage must go: +1 for low buses
+    buses: Array  # worst first
+    elapsed_s: float  # since the earliest of their deadlines began
+    calm_s: float  # since the last shock at any of them, or the start of the run
+    commands_then: tuple[Array, Array] | None  # every device's kW and kvar at that time, if still known
+    must_come_back: bool  # the worst has been in a conflict that the group could have eased
+
+    @property
+    def v_pu(self) -> Array:
+        return self.stretch.voltages.judged_pu[self.at]
+
+    @property
+    def tick(self) -> int:
+        return self.stretch.first_tick + self.at
+
+    @property
+    def judged_s(self) -> float:
+        """The time at which to ask what any design could have done: the deadline, or a little before now."""
+        return max(DEADLINE_TICKS / TICKS_PER_S, self.elapsed_s - _BEHIND_THE_BEST_S)
+
+    def witnesses(self, members: Array) -> Array:
+        return members[self.is_out(self.stretch.block.v_pu[self.at, members])]
+
+    def is_out(self, v_pu: Array) -> Array:
+        return v_pu < self.stretch.plant.low_pu if self.side > 0 else v_pu > self.stretch.plant.high_pu
+
+
+@dataclass(frozen=True)
+class Verdict:
+    name: str
+    right: bool | None  # None: only if the buses come back
+    detail: str = ""
+    devices: Array | None = None
+    out_of_reach: str | None = None
+    holder: str = ""  # the source or regulator, if it is held upstream
