@@ -74,13 +74,12 @@ def wait_until(at_s, cluster, operators):
 
 
 def save(cluster, operators):
-    """Partitions made in the relay go into events.jsonl, so that `fairvolt check` knows them too."""
     clock = clock_of(operators.calls, cluster.outages)
     files = {
         "checker-calls": operators.calls,
         "checker-outages": cluster.outages,
         "checker-installations": operators.installed,
-        "events": [{"at_s": clock.tick_at(at_s) / 10} | event for at_s, event in cluster.cuts],
+        "checker-cuts": [{"at_s": clock.tick_at(at_s) / 10} | event for at_s, event in cluster.cuts],
     }
     for name, lines in files.items():
         with (cluster.record / f"{name}.jsonl").open("a") as file:

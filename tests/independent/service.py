@@ -29,6 +29,8 @@ def judge_driven(s, history, verdicts):
     earliest_s, latest_s = history.clock.earliest_s(s.tick), history.clock.latest_s(s.tick)
     due = s.enrolled & (s.tick > s.tick[0] + ticks(BACK_S["kept"]))[:, None] & np.isfinite(latest_s)[:, None]
     due[1:] &= s.enrolled[:-1]
+    if s.world.is_pilot:  # which ends by releasing the inverters
+        due[-ticks(5) :] = False
     t_s, installed = s.tick * TICK_S, s.world.devices.index.isin(history.installed)
     for outage in history.outages + history.grid_outages:
         kept = outage.get("disk", "kept") == "kept"

@@ -42,7 +42,8 @@ class World:
     def read(cls, record: Path):
         folder = record / "scenario"
         settings = tomllib.loads((folder / "scenario.toml").read_text())
-        events = sorted(settings.get("event", []) + json_lines(record / "events.jsonl"), key=lambda e: e["at_s"])
+        added = json_lines(record / "events.jsonl") + json_lines(record / "checker-cuts.jsonl")
+        events = sorted(settings.get("event", []) + added, key=lambda event: event["at_s"])
         buses, devices, links = (read_table(folder / f"{name}.csv") for name in ("buses", "devices", "links"))
         for new in json_lines(record / "checker-installations.jsonl"):
             row = pd.DataFrame([OPTIONAL | new]).reindex(columns=devices.columns, fill_value=0)
