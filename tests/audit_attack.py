@@ -104,7 +104,9 @@ def _passing_events(rng, fault):
             fault_kind, pu = [("bias", -0.03), ("stuck", 0.96), ("spike", 0.9)][rng.integers(3)]
             events.append(event(at_s, kind, devices=_some(rng, 3), fault=fault_kind, pu=pu, down_s=for_s))
         elif kind in ("crash", "pause"):
-            events.append(event(at_s, kind, devices=_some(rng), down_s=for_s, disk=rng.choice(["kept", "old", "lost"])))
+            # Two stay up, and only one device flaps: a sag with no controller at all would be a real breach.
+            hit = np.unique(np.maximum(_some(rng), 2))
+            events.append(event(at_s, kind, devices=hit, down_s=for_s, disk=rng.choice(["kept", "old", "lost"])))
         elif not fault.forked:  # there an island's buses would need other ratios than the twin's
             events.append(event(at_s, kind, devices=_some(rng), one_way=bool(rng.integers(2))))
     return events
