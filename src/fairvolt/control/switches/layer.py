@@ -42,6 +42,7 @@ FRAME = np.dtype(
 
 _STRIDE_TICKS = 3  # between decisions, which cost far more than relaying does
 _UNSURE_S = 2.0  # after which it takes back what it has told
+_STARTING_S = 15.0  # more that it allows for its regulator's first word, since all may be starting
 _ASK_AFTER_S = 0.8
 _WITNESS_DECAY_PU_S = np.float32(2e-4)
 _LONGEST_FLIGHT_S = 600.0
@@ -60,7 +61,8 @@ class _Rows(RowState):
         self.reading = Reading(Lanes(fleet.settings, fleet.neighbors, np.ones(len(fleet), bool)))
         self.last_s = np.full(len(fleet), np.nan)
         self.regulator_is_own = np.zeros(len(fleet), bool)
-        self.unsure_s, self.unstepped_s, self.unleased_s = np.zeros((3, len(fleet)), np.float32)
+        self.unsure_s, self.unstepped_s = np.zeros((2, len(fleet)), np.float32)
+        self.unleased_s = np.full(len(fleet), -_STARTING_S, np.float32)
         self.own_pu = np.full((len(fleet), 2), NOTHING_PU)
         self.leased, self.position = np.zeros(len(fleet), bool), np.zeros(len(fleet), np.int8)
         self.clock = Clock(len(fleet))
@@ -165,7 +167,7 @@ class SwitchLayer:
         lanes.sending.answer(lane[asked], frames["asks"][asked] > 1)
 
     def _note_leases(self) -> None:
-        """It waits a crossing before it believes the worst, which also covers its own start."""
+        """It waits a crossing before it believes the worst."""
         rows, held, lane = self._rows, self._lanes.envelope, self._regulated
         row, leased = self._lane_row[lane], envelope.is_leased(held.value_pu[lane], held.age_s[lane], self._crossing_s)
         rows.unleased_s[row] = (rows.unleased_s[row] + rows.unstepped_s[row]) * ~leased

@@ -14,6 +14,7 @@ _MOST_UNCONFIRMED_PU = 0.01
 _JUMP_PU = 0.004
 _JUMP_TICKS = 10
 _FROZEN_S = 1.0
+_BRIEFED_BY_S = 3.0
 _TERMINAL, _POSITION = 0, 1
 
 
@@ -29,6 +30,7 @@ class Outlook(RowState):
         self.read_pu, self.unaided_pu, self.coming_pu = np.full((3, *self.heeded.shape, 2), NOTHING_PU)
         self.crowding_pu = self.read_pu.copy()  # the worst of late: a new generation lacks far readings at first
         self.able_s, self.calm_s = np.zeros((2, count), np.float32)  # the latter since its terminal last jumped
+        self.briefed = np.zeros(count, bool)  # its sections have been talking since well before it was able to
         self.moved = np.zeros(count, np.int16)  # between the last two calls of `update`
         self._position = np.zeros(count, np.int16)
         self._crossing_s = lanes["crossing_s"].copy()
@@ -69,6 +71,8 @@ class Outlook(RowState):
         )
         self.unaided_pu = np.maximum(self.unaided_pu, self.read_pu)
         self.leased = is_leased(value_pu, age_s, self._crossing_s)
+        older = is_known(value_pu) & (age_s > self.able_s[:, None, None] + _BRIEFED_BY_S) & self.served[..., None]
+        self.briefed = (self.briefed | older.any(axis=(1, 2))) & (self.able_s > _FROZEN_S)
         self.coming_pu = value_pu[..., COMING].clip(0)
 
         position = self._history[np.arange(len(self._head)), self._head, _POSITION].astype(np.int16)

@@ -42,7 +42,8 @@ class Stepping(RowState):
         settings, outlook = self._settings, self.outlook
         is_capacitor = settings["is_capacitor"][:, None]
         # Until news from its farthest device can have arrived, it only holds its position.
-        starting, informed = outlook.able_s < settings["crossing_s"], (outlook.measured & self._own).any(axis=1)
+        starting = (outlook.able_s < settings["crossing_s"]) & ~outlook.briefed
+        informed = (outlook.measured & self._own).any(axis=1)
         leased = (outlook.able_s > 0) & settings["takes_lease"] & (informed | starting)
 
         # An entry far inside the band is coarse, which matters only to a large step.
