@@ -39,3 +39,5 @@ def study_holding(scenario: Scenario, network: Network, settings: Array, kw: Arr
         strain_pu += np.maximum(way * rise_pu, 0) * (devices.kind != SOLAR)
         terms = np.c_[strain_pu, way * rise_pu * (devices.kind == SOLAR)]
         settings["held_strain_pu"][:, side] = terms * (behind & (worth < 1))[:, None]
+    held = settings["held_strain_pu"][:, 1].sum(axis=1) > scenario.band_pu[1] - 1
+    settings["zone_is_held"] = np.isin(devices.zone, devices.zone[held])

@@ -34,6 +34,7 @@ SETTINGS = np.dtype(
         ("zone_swing_pu", "<f4"),  # the largest swing over the headroom of any device in its zone
         ("behind_regulator", "?"),
         ("has_members", "?"),  # its feeder's regulators are members
+        ("zone_is_held", "?"),  # in full sun, their own settings hold some device of its zone out of band
         # The next three hold while its regulator keeps its own settings. Sides are low [0] and high [1].
         ("lasting_swing_pu", "<f4", 2),  # what is left of its swing over the headroom once the taps have answered
         ("held_strain_pu", "<f4", (2, 2)),  # the least strain that the taps leave it, and what full sun adds

@@ -3,9 +3,10 @@
 import numpy as np
 
 from fairvolt.control.inverter_model import response_s
-from fairvolt.control.reading import BAND_PU, DIRECTION, LOW, Reading, clip
+from fairvolt.control.reading import BAND_PU, DIRECTION, HIGH, LOW, Reading, clip
 from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes, View
+from fairvolt.control.rules.corridor.forecast import tap_pu
 from fairvolt.control.rules.corridor.tuning import Tuning
 from fairvolt.units import RATIO_LIMIT, TICK_S, Array
 
@@ -33,6 +34,7 @@ class Aims(RowState):
         self._most_in_a_fight[:, LOW] = RATIO_LIMIT  # injecting spills no solar, and closes no capacitor
         self._most_own_in_a_fight = np.c_[np.full(count, RATIO_LIMIT, np.float32), settings["most_absorbed"]]
         self._held_pu = np.zeros((count, 2), np.float32, order="F")
+        self._zone_is_held, self._undone_pu = settings["zone_is_held"].copy(), np.zeros(count, np.float32)
         self._alone_for_s = self._held_pu.copy(order="F")
 
     def step(self, view: View, reading: Reading, reached: Array) -> None:
@@ -44,8 +46,13 @@ class Aims(RowState):
         terms_pu, fought = self._held_terms_pu[at], self.fought[at, None]
         held_pu = terms_pu[..., 0] + terms_pu[..., 1] * np.fmax(view.sun[at, None], 0) + reading.shift_pu[at]
         self._held_pu[at] = held_pu * fought
-        asked_all = reached[at, None] * DIRECTION > np.minimum(self._most_in_a_fight[at], 1) * 0.9
-        given_up = (asked_all & (self._most_in_a_fight[at] < 1)) | (held_pu > self._tuning.edge_pu)
+        # Taps upward while its zone absorbs are the regulator's answer.
+        absorbing = reached[at] < -self._tuning.spare_ratio
+        self._undone_pu[at] = np.maximum(self._undone_pu[at] + tap_pu(reading, at), 0) * absorbing * fought[:, 0]
+        most = self._most_in_a_fight[at, HIGH]
+        lost = self._zone_is_held[at] | (self._undone_pu[at] > self._tuning.answered_pu)
+        given_up = held_pu > self._tuning.edge_pu
+        given_up[:, HIGH] |= lost & (most < 1) & (-reached[at] > most - self._tuning.spare_ratio)
         self._alone_for_s[at] = np.where(given_up, self._tuning.given_up_s, self._alone_for_s[at] - TICK_S) * fought
 
     def strain_pu(self, at: Array, side: int, guard_pu: Array) -> Array:
@@ -59,7 +66,8 @@ class Aims(RowState):
 
     def most(self, at: Array, side: int) -> Array:
         """What it may ask of its zone: no more than a regulator would undo with a few taps."""
-        return np.minimum(self.most_own(at, side), np.where(self.fought[at], self._most_in_a_fight[at, side], np.inf))
+        capped = self.fought[at] & (self._zone_is_held[at] | self.on_its_own(at, side))
+        return np.minimum(self.most_own(at, side), np.where(capped, self._most_in_a_fight[at, side], np.inf))
 
     def on_its_own(self, at: Array, side: int) -> Array:
         """Its zone has lately been unable to do enough for it, so it follows a curve of its own voltage."""

@@ -14,6 +14,12 @@ _TAP_PU = 0.00625
 _ZONE = 2  # in its history, after a column for each side's strain
 
 
+def tap_pu(reading: Reading, at: Array | slice) -> Array:
+    """This tick's jump in a lane's voltage, if it has the size of a tap."""
+    jump_pu = reading.step_pu[at]
+    return jump_pu * (abs(abs(jump_pu) - _TAP_PU) < _TAP_PU / 2)
+
+
 class Forecast(RowState):
     def __init__(self, lanes: Lanes, tuning: Tuning) -> None:
         settings, count = lanes.settings, len(lanes.settings)
@@ -51,10 +57,9 @@ class Forecast(RowState):
             stage *= abs(stage) > 1e-6  # subnormal numbers are slow
             source = stage
         self.reached = np.where(reading.meter.fresh, source, self.reached)
-        jump_pu = reading.step_pu * self._regulated
-        if len(at := np.flatnonzero(abs(abs(jump_pu) - _TAP_PU) < _TAP_PU / 2)):
+        if self._regulated.any() and len(at := np.flatnonzero(tap_pu(reading, slice(None)) * self._regulated)):
             # A tap is neither a trend nor weather, so the past is moved along with it.
-            shift_pu = -jump_pu[at, None] * np.array(DIRECTION, np.float32)
+            shift_pu = -reading.step_pu[at, None] * np.array(DIRECTION, np.float32)
             self._history_pu[at, :_ZONE] += shift_pu[..., None]
             self._sums[at, :_ZONE] += shift_pu * ((seen_ticks[at, None] - 2) % TICKS_PER_S)
         self._sums[:, :_ZONE] += reading.strain_pu

@@ -66,6 +66,8 @@ class Needs:
         if len(at):
             span = (np.reshape(first, (-1, 1)) <= KNOT) & (last[:, None] >= KNOT)
             self.plan.claim(at, side, (levels * span[:, None]).astype(np.uint8))
+            earlier = self.plan.led_level[at, side] * self._claimed_lately(at, side)
+            self.plan.led_level[at, side] = np.maximum(levels[:, GUARD].max(axis=1), earlier)
             self.plan.led_tick[at, side] = self.timetable.tick[at]
 
     def claim_now(self, at: Array, side: int, pushes: Array, step: Array | float = np.inf) -> None:
@@ -95,6 +97,9 @@ class Needs:
 
     def is_leading(self, at: Array, side: int) -> Array:
         """Its own claim may be the one in force."""
+        return self._claimed_lately(at, side) & (self.plan.led_level[at, side] >= self.plan.levels[at, side, GUARD, 1])
+
+    def _claimed_lately(self, at: Array, side: int) -> Array:
         timetable = self.timetable
         since_s = (timetable.tick[at] - self.plan.led_tick[at, side]) * TICK_S
         return since_s < timetable.crossing_s[at] + 3 * timetable.period_s[at]

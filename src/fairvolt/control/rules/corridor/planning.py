@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from fairvolt.control.reading import DIRECTION, HIGH
+from fairvolt.control.reading import BAND_PU, DIRECTION, HIGH
 from fairvolt.control.rules.corridor.needs import Needs
 from fairvolt.control.rules.corridor.plan import CHARGE, GUARD, KNOT, LIMIT, RECRUIT, RESET, VALUE, level
 from fairvolt.units import Array
@@ -25,7 +25,11 @@ def plan_ahead(needs: Needs, at: Array, common: Array, own: Array, charge_drift:
         base = np.where(opposed & shaken, np.minimum(np.minimum(reached, now), direction * own[at]), reached)
         exact = needs.pushes(at, side, base, ahead_s, aims.boldness[at, side] * gain, 1 / share)
         # Room that its own droop has made is not the zone's to take.
-        exact = np.where((direction * own[at] > now)[:, None], np.maximum(exact, reached[:, None]), exact)
+        exact = np.where(
+            ((direction * own[at] > now) & (needs.reading.strain_pu[at, side] > BAND_PU - tuning.guard_pu))[:, None],
+            np.maximum(exact, reached[:, None]),
+            exact,
+        )
         _withdraw(needs, at, side, exact)
         recharge = _recharge(needs, at, side, direction * charge_drift[at], far)
         exact[:, GUARD] = np.maximum(exact[:, GUARD], recharge)

@@ -131,7 +131,9 @@ class Corridor(Rule):
     def _listen(self, heard: Heard, stamp_s: Array) -> None:
         plan, timetable, sending, lane, frames = self._plan, self._timetable, self._sending, heard.lane, heard.frames
         sending.count_echoes(lane)
-        self._neighbors.step(self._age_ticks, lane, frames["v"] * np.float32(_V_STEP_PU), frames["flags"])
+        self._neighbors.step(
+            self._reading, self._age_ticks, lane, frames["v"] * np.float32(_V_STEP_PU), frames["flags"]
+        )
         if not len(lane):
             return
         asking = np.flatnonzero(frames["answer_odds"])

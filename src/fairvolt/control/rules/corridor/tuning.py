@@ -81,6 +81,7 @@ class Tuning:
     edge_pu: float = 0.049
     weak_share: float = 0.35
     most_undone_pu: float = 0.035
+    answered_pu: float = 0.015
     given_up_s: float = 600.0
     curve_pu: float = 0.022
     battery_edges: float = 2.5

@@ -6,7 +6,7 @@ from fairvolt.control.reading import BAND_PU, DIRECTION, HIGH, LOW, clip
 from fairvolt.control.rows import RowState
 from fairvolt.control.rules.corridor.needs import Needs
 from fairvolt.control.rules.corridor.plan import GUARD, LIMIT, NEVER, RECRUIT, RESET, VALUE
-from fairvolt.units import TICK_S, TICKS_PER_S, Array
+from fairvolt.units import RATIO_LIMIT, TICK_S, TICKS_PER_S, Array
 
 _SPELL_ENDS_S = 2.0  # as the promises define a spell
 
@@ -73,7 +73,10 @@ class Urgent(RowState):
             ahead_s = (response_s + crossing_s / 2)[rows]
             pushes = needs.pushes(at[rows], side, base[rows], ahead_s, gain[rows], np.ones(len(rows), np.float32))
             needs.claim_now(at[rows], side, pushes, np.where(patient[rows], tuning.fair_step, np.inf)[:, None])
-        _recruit(needs, at[(out_s > tuning.recruit_after_s + response_s) & (strain_pu > tuning.pressed_pu)], side)
+        # With its own droop spent, it keeps a guard: the buses in its care may be worse off than it can tell.
+        spent = (abs(DIRECTION[side] * push + forecast.reached[at]) > 0.95 * RATIO_LIMIT) & telling
+        pleading = (out_s > tuning.recruit_after_s + response_s) & (strain_pu > tuning.pressed_pu)
+        _recruit(needs, at[pleading | (spent & (strain_pu > BAND_PU - tuning.guard_pu / 2))], side)
 
     def _reset(self, needs: Needs, at: Array, side: int) -> None:
         """A shock toward `side` has left the other side's needs behind."""
@@ -107,7 +110,7 @@ def _recruit(needs: Needs, at: Array, side: int) -> None:
     if len(at := at[timetable.tick[at] % TICKS_PER_S == 0]):
         at = at[VALUE.take(plan.levels[at, :, LIMIT, 0]).sum(axis=1) > 0]
         depth_pu = timetable.left(plan, at, RECRUIT + side, tuning.recruit_fade_pu_s) + tuning.recruit_pu_s
-        depth_pu += tuning.recruit_gain * (needs.reading.strain_pu[at, side] - BAND_PU)
+        depth_pu += tuning.recruit_gain * np.maximum(needs.reading.strain_pu[at, side] - BAND_PU, 0)
         timetable.raise_to(
             plan, at, RECRUIT + side, tuning.recruit_fade_pu_s, np.minimum(depth_pu, tuning.most_recruit_pu)
         )
