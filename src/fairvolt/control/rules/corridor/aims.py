@@ -73,6 +73,8 @@ class Aims(RowState):
         """Its zone has lately been unable to do enough for it, so it follows a curve of its own voltage."""
         return self._alone_for_s[at, side] > 0
 
-    def curve_inset_pu(self, at: Array, side: int, applied: Array) -> Array:
+    def curve_inset_pu(self, at: Array, side: int, applied: Array, impatient_s: Array) -> Array:
+        """Beside member regulators a lane also goes deeper at the start of a spell, to end it while they catch up."""
+        bridging = self.tapped[at] & (impatient_s > 0) & (impatient_s < self._tuning.tapped_inset_s)
         left = np.maximum(1 - DIRECTION[side] * applied, 0).clip(0, 1)
-        return self._tuning.curve_pu * left * self.on_its_own(at, side)
+        return self._tuning.curve_pu * left * self.on_its_own(at, side) + self._tuning.tapped_inset_pu * bridging

@@ -17,7 +17,9 @@ def plan_ahead(needs: Needs, at: Array, common: Array, own: Array, charge_drift:
     share, (least_share, most_share) = forecast.swing_share[at], forecast.swing_shares(at)
     # Just after a shock the shortfall has been claimed for the present, and must not be counted again.
     shaken = forecast.since_shock_s[at] < timetable.crossing_s[at]
-    gain = np.where(aims.tapped[at], tuning.tapped_gain / share, 1 / np.where(shaken, most_share, least_share))
+    gain = np.where(
+        aims.tapped[at], tuning.tapped_gain / share * ~shaken, 1 / np.where(shaken, most_share, least_share)
+    )
     for side, direction in enumerate(DIRECTION):
         planned, reached, now = (direction * u for u in (plan.ratio[at, far], forecast.reached[at], common[at]))
         # All see a shock at once, so what it can bear is then judged as if the whole opposite push had arrived.

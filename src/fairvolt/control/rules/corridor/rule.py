@@ -100,7 +100,7 @@ class Corridor(Rule):
             recruit_pu = self._timetable.left(self._plan, at, RECRUIT + side, tuning.recruit_fade_pu_s) * hearing
             droop.inset_pu[at, side] = np.maximum(
                 recruit_pu * (1 - tuning.recruit_slope * abs(droop.push[at])),
-                self._aims.curve_inset_pu(at, side, droop.applied[at]),
+                self._aims.curve_inset_pu(at, side, droop.applied[at], self._urgent.impatient_s(at, side)),
             )
             self._recruited[at] |= recruit_pu > 0
             near = at[reading.strain_pu[at, side] > BAND_PU - 2 * tuning.guard_pu]

@@ -42,6 +42,10 @@ class Tuning:
     recruit_pu_s: float = 0.004
     recruit_fade_pu_s: float = 0.0015
     tapped_knots: float = 1
+    tap_wait_crossings: float = 1.0
+    tapped_inset_s: float = 9.0
+    tapped_inset_pu: float = 0.012
+    tapped_out_s: float = 3.0
     tapped_gain: float = 0.5
     # Droop and fallback
     droop_floor_pu: float = 0.002

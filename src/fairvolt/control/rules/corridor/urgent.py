@@ -35,6 +35,9 @@ class Urgent(RowState):
                 _claim_anew(needs, at, side)
             self._known_reset[:, side] = reset
 
+    def impatient_s(self, at: Array, side: int) -> Array:
+        return self._spell_s[at, side] * ~self.patient[at]
+
     def _watch(self, needs: Needs, at: Array, side: int, busy: Array, able: Array, push: Array) -> None:
         tuning, aims, forecast = needs.tuning, needs.aims, needs.forecast
         strain_pu, crossing_s = needs.reading.strain_pu[at, side], needs.timetable.crossing_s[at]
@@ -69,6 +72,9 @@ class Urgent(RowState):
             share * push + extra_pu / needs.reading.swing.inject[at]
         )
         gain = boldness / forecast.swing_share[at]
+        # Member regulators act within seconds, so a claim that must cross a wide zone would land on top of their taps.
+        waited = (spell_s > tuning.tap_wait_crossings * crossing_s) | (out_s > tuning.tapped_out_s + 2 * response_s)
+        credible &= ~aims.tapped[at] | waited
         if len(rows := np.flatnonzero(busy & able & credible & (~patient | (forecast.calm_s[at] > crossing_s)))):
             ahead_s = (response_s + crossing_s / 2)[rows]
             pushes = needs.pushes(at[rows], side, base[rows], ahead_s, gain[rows], np.ones(len(rows), np.float32))
