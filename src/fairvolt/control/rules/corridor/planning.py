@@ -26,9 +26,12 @@ def plan_ahead(needs: Needs, at: Array, common: Array, own: Array, charge_drift:
         opposed = planned < 0
         base = np.where(opposed & shaken, np.minimum(np.minimum(reached, now), direction * own[at]), reached)
         exact = needs.pushes(at, side, base, ahead_s, aims.boldness[at, side] * gain, 1 / share)
+        sound = needs.neighbors.doubt_pu(needs.reading, at, side)[0] == 0
         # Room that its own droop has made is not the zone's to take.
         exact = np.where(
-            ((direction * own[at] > now) & (needs.reading.strain_pu[at, side] > BAND_PU - tuning.guard_pu))[:, None],
+            ((direction * own[at] > now) & sound & (needs.reading.strain_pu[at, side] > BAND_PU - tuning.guard_pu))[
+                :, None
+            ],
             np.maximum(exact, reached[:, None]),
             exact,
         )
