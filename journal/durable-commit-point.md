@@ -18,7 +18,7 @@ Each copy names the version in force, and a holder then drops every other older 
 and none can commit again. As each drop is safe on its own, the store needs no read-modify-write, and twins can share a file.
 
 Request ids live in the record, so "applied" and "remembered" commit together. Four fit one radio message. Keeping only those four
-would apply a scale twice after a fifth change, so records travel in parts and keep 64.
+would apply a scale twice after a fifth change, so records travel in parts and keep 64. That too proved short: see [request-ids.md](request-ids.md).
 
 The charge anchor was to be (charge, energy in, energy out), renewed now and then. With lifetime counters a renewal changes nothing
 but rounding, so it is one number that is never rewritten.

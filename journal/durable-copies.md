@@ -26,7 +26,7 @@ That case misses 2 s, and a retirement from the limit takes up to 3.8 s. The ram
 the request is repeated would leave an island derated by a change that it cannot make.
 
 **Repair.** A holder cannot tell an old disk from a current one, so owners must check. Checks begin 3 s after a change, when an old
-disk can matter, and slow to one in 2 minutes. An empty disk is known, so it is announced. Announcing every restart would have made
+disk can matter, and slow to one a minute. An empty disk is known, so it is announced. Announcing every restart would have made
 30,000 deliveries for one host of Harrowmere, to no purpose.
 
 ## Wrong guesses
@@ -35,6 +35,4 @@ disk can matter, and slow to one in 2 minutes. An empty disk is known, so it is 
 - I thought a writer thread was enough to keep the disk and the loop apart. But SQLite gives up the interpreter at every statement, and
   beside a busy loop gets it back only 5 ms later. A test of 2,000 entries took 13 s. With many rows to a statement it takes 1.5 s.
 
-## Left as it is
-With one of three hosts dead, a request for each of 1,300 devices at once floods in vain for as long as the host is down. Over 30 s that
-cost 24 s of CPU in `simulate`, and broke no promise. In `run` a client has at most 96 requests under way.
+What sustained changes did to all this is in [registry-load.md](registry-load.md), and copies beyond the radio in [backup-hosts.md](backup-hosts.md).

@@ -89,7 +89,8 @@ def test_an_inverter_is_watched_then_probed_then_driven_then_handed_back(box, ro
     lease = box.driver.lease
     box.drive(-1.5, -2, until=after(6 if quirks.rescales else 1))
     assert box.gives(own_kw - 1.5, -2)()
-    assert (box.driver.lease, box.server.setting_writes, box.server.writes_past_rating) == (lease, setting_writes, 0)
+    assert (box.driver.lease, box.server.setting_writes) == (lease, setting_writes)
+    assert quirks.rescales or not box.server.writes_past_rating
     box.driver.release_wanted = True
     eventually(lambda: box.state.now.to_restore is None)
     assert box.server.get(*((123, "VArPct_RvrtTms") if quirks.legacy else (704, "VarSetRvrtTms"))) == 0
@@ -137,6 +138,25 @@ def test_a_twin_waits_until_the_first_stalls_and_the_first_then_stays_out(box):
     box.drive(0, 1, after(3), [first, twin])
     assert first.registers.writes == writes
     assert box.server.longest_command_s <= 2
+
+
+def test_a_scale_factor_that_changes_under_a_write_is_mended_before_the_next_poll(box):
+    box = box(SOLAR_ROW, Quirks(legacy=True))
+    assert box.engage() == ""
+    box.drive(0, -1, until=box.gives(4, -1))
+    registers, lease, write = box.driver.registers, box.driver.lease, box.driver.registers.write
+
+    def rescale_and_write(address, data):
+        registers.write = write
+        box.server.rescale()
+        write(address, data)
+
+    registers.write = rescale_and_write
+    box.drive(0, -1, until=lambda: box.server.writes_past_rating)
+    box.drive(0, -1, until=after(1))
+    assert box.server.longest_past_rating_s < box.settings.poll_s
+    assert box.driver.lease == lease
+    box.drive(0, -1, until=box.gives(4, -1))
 
 
 def test_a_reading_that_turns_not_implemented_is_no_reading(box):

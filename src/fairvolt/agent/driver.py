@@ -9,15 +9,17 @@ import threading
 import time
 from typing import NamedTuple
 
-from fairvolt.agent.inverter import Inverter, Reading, Values
+from fairvolt.agent.inverter import Inverter, NotKept, Reading, Values
 from fairvolt.agent.probe import Probe, Probed, Unfit
 from fairvolt.agent.registers import InverterError, Registers
 from fairvolt.agent.set_points import ControlValues, SetPoint
 from fairvolt.agent.settings import AgentSettings
 from fairvolt.agent.state import StateFile
 from fairvolt.logs import log
+from fairvolt.units import TICK_S
 
 _STALL_S = 0.5  # after that the control loop has stalled, and the timers are left to fire
+_TAKEOVER_S = 1.0
 _FAILURES_BEFORE_DISCOVERY = 3
 
 
@@ -48,7 +50,7 @@ class Driver:
         self._inverter: Inverter | None = None
         self._written: Values = {}
         self._unconfirmed = False  # a write was cut short, so the registers may hold the old values or the new
-        self._written_s = self._rest_until_s = -float("inf")
+        self._written_s = self._rest_until_s = self._leased_s = -float("inf")
         self._beat_s = time.monotonic()
         self._closed, self._asking = threading.Event(), threading.Lock()
         self._thread = threading.Thread(target=self._run, name="inverter", daemon=True)
@@ -109,10 +111,10 @@ class Driver:
             if self._written or not self.has_lease:
                 self._lose_lease()
                 self.lease += 1
-                self.has_lease = True
+                self.has_lease, self._leased_s = True, now_s
         elif not self._holds(inverter, seen, now_s):
-            if self._written:  # twins that began together must not do so again
-                self._rest_until_s = now_s + self._settings.inverter.revert_s * random.uniform(1, 3)
+            if self._written:
+                self._rest()
             self._lose_lease()
             return f"another client, or an earlier start, commands its {inverter.enabled(seen)[0]}"
         if not (order and order.lease == self.lease and now_s - order.at_s < self._order_life_s and self.reading):
@@ -136,16 +138,20 @@ class Driver:
             log("disengaged", level="warning", reason=self.refusal)
             self._state.save(engaged=False)
             return self.refusal
-        for _ in range(2):  # a scale factor may change between the read and the write
-            self._unconfirmed = self.writing = True
-            self._written_s = time.monotonic()
+        self._unconfirmed = self.writing = True
+        self._written_s = time.monotonic()
+        try:
             self._written, self._unconfirmed = inverter.command(commands), False
-            if not (wrong := inverter.differing(self._written, seen := inverter.read_controls())):
-                return ""
-        inverter.disable(seen)
+        except NotKept:
+            self._rest()
+            self._lose_lease()
+            inverter.disable(inverter.read_controls())
+            raise
+        return ""
+
+    def _rest(self) -> None:
+        """For a random time, so that twins that began together do not do so again."""
         self._rest_until_s = time.monotonic() + self._settings.inverter.revert_s * random.uniform(1, 3)
-        self._lose_lease()
-        return f"it does not keep what is written: {wrong[0]}"
 
     def _lose_lease(self) -> None:
         self.has_lease = self.writing = self._unconfirmed = False
@@ -157,7 +163,7 @@ class Driver:
             probed = self._probe(inverter)
             self._state.save(engaged=True, **probed._asdict())
             log("engaged", **probed._asdict())
-        except Unfit as reason:
+        except (Unfit, NotKept) as reason:
             self.refusal = str(reason)
             log("refused_to_engage", level="warning", reason=self.refusal)
             try:
@@ -187,8 +193,7 @@ class Driver:
         self._state.save(identity=inverter.identity, to_restore=[[*point, seen[point]] for point in changes])
         if not inverter.control_names:
             return Probed(1, False)
-        if wrong := inverter.differing(inverter.write(changes), inverter.read_controls()):
-            raise Unfit(f"it does not keep what is written: {wrong[0]}")
+        inverter.write_checked(changes)
         return Probe(inverter, self._settings, poll).run()
 
     def _hand_back(self, inverter: Inverter) -> None:
@@ -206,7 +211,9 @@ class Driver:
         return self.reading
 
     def _await_beat(self) -> None:
-        self._beat_s = max(self._beat_s + self._settings.poll_s, time.monotonic())
+        # A takeover ramps from the actual output, so it needs a reading of that moment.
+        taking_over = self.has_lease and not self.writing and time.monotonic() - self._leased_s < _TAKEOVER_S
+        self._beat_s = max(self._beat_s + (TICK_S if taking_over else self._settings.poll_s), time.monotonic())
         self._closed.wait(self._beat_s - time.monotonic())
 
     def _note(self, problem: str) -> None:

@@ -11,9 +11,14 @@ from fairvolt.agent.settings import InverterAccess
 from fairvolt.units import BATTERY, SOLAR
 
 _NEEDED = {SOLAR: (VAR_CONTROL, LIMIT_CONTROL), BATTERY: (VAR_CONTROL, BATTERY_CONTROL)}
+_WRITE_ATTEMPTS = 3
 _PLAUSIBLE_PU = 0.25  # from 1.0; phase and line voltages lie further apart
 
 Values = dict[Point, Any]
+
+
+class NotKept(InverterError):
+    pass
 
 
 class Reading(NamedTuple):
@@ -92,14 +97,14 @@ class Inverter:
         return {point: value for point, value in wanted.items() if seen[point] != value}
 
     def command(self, kw_or_kvar: Mapping[str, float]) -> Values:
-        """For each control by name. Returns what was written."""
+        """For each control by name, just after `read_controls`. Returns what was written and read back."""
         values: Values = {}
         for name, wanted in kw_or_kvar.items():
             control, per_kw, _ = self._controls[name]
             value = min(max(wanted * per_kw, -100), 100) if control.percent_of else wanted * per_kw
             values |= {(control.model, point): sign * value for point, sign in control.values.items()}
             values[control.model, control.enable] = control.enabled
-        return self.write(values)
+        return self.write_checked(values)
 
     def disable(self, seen: Values) -> None:
         controls = [self._controls[name].control for name in self.enabled(seen)]
@@ -107,6 +112,18 @@ class Inverter:
 
     def write(self, values: Values) -> Values:
         return {(model, name): self._registers.store(model, name, value) for (model, name), value in values.items()}
+
+    def write_checked(self, values: Values) -> Values:
+        """A connection may drop, or a scale factor change between the read and the write: it then writes again."""
+        for _ in range(_WRITE_ATTEMPTS):
+            try:
+                written, failure = self.write(values), None
+            except InverterError as error:
+                written, failure = {}, error
+            wrong = self.differing(written, self.read_controls())
+            if not (failure or wrong):
+                return written
+        raise failure or NotKept(f"it does not keep what is written: {wrong[0]}")
 
     def differing(self, written: Values, seen: Values) -> list[str]:
         """A scale factor may have become coarser since the write."""

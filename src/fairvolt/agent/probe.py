@@ -66,8 +66,7 @@ class Probe:
     def _write(self, commands: dict[str, float]) -> None:
         began_s, inverter = time.monotonic(), self._inverter
         inverter.read_controls()
-        if wrong := inverter.differing(inverter.command(commands), inverter.read_controls()):
-            raise Unfit(f"it does not keep what is written: {wrong[0]}")
+        inverter.command(commands)
         if (taken_s := time.monotonic() - began_s) > self._settings.inverter.revert_s / 2:
             raise Unfit(f"a command takes {taken_s:.1f} s to write: raise `poll_s` and `revert_s`")
 

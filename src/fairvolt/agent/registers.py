@@ -23,7 +23,10 @@ class Registers(SunSpecModbusClientDevice):
     """It keeps one connection, since some inverters allow no more."""
 
     def __init__(self, address: Address, unit: int, first_timeout_s: float) -> None:
-        """A request is tried twice: briefly, so that a dead connection costs little, and then with patience."""
+        """A read is tried twice: briefly, so that a dead connection costs little, and then with patience.
+
+        A write is tried once, since its scale factor may have changed by the next time.
+        """
         super().__init__()
         self.writes = 0
         self._read_error: InverterError | None = None  # `scan` hides it
@@ -95,7 +98,7 @@ class Registers(SunSpecModbusClientDevice):
         return None if value is None or step is None else value if step == 1 else value * step
 
     def _request(self, verb: str, send: Any, address: int, **arguments: Any) -> Any:
-        for timeout_s in self._timeouts_s:
+        for timeout_s in self._timeouts_s[: 2 if verb == "read" else 1]:
             try:
                 self._client.comm_params.timeout_connect = timeout_s
                 answer = send(address, device_id=self._unit, **arguments)

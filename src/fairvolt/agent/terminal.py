@@ -29,6 +29,7 @@ class Terminal:
         self._epoch, self._version, self._start = state.now.epoch, state.now.version, 0
         self._granting = 0, 0  # an epoch and its start, to be shown once saved
         self._cited_tick = self._tick = 0
+        self._shown = SetPoint(0, 0, 1, False)
 
     def restart(self) -> None:
         self.set_point = None
@@ -56,6 +57,7 @@ class Terminal:
         self._expire(tick)
         own, kw, kvar = self._own, reading.p_kw, reading.q_kvar
         set_point = self.set_point or self._resumed(reading if driven else reading._replace(p_kw=0, q_kvar=0))
+        self._shown = set_point
         sun_kw = min(reading.sun_kw or 0, own["kw"] * set_point.scale)
         if not driven:
             kw, kvar = set_point.kw, set_point.kvar
@@ -88,6 +90,8 @@ class Terminal:
         if version > self._version:
             self._save(version=version)
         kw, kvar, scale = (float(command[name]) for name in ("kw", "kvar", "scale"))
+        if not self.set_point:  # the output that it read may have moved on by a good part of a step
+            kw, kvar = self._shown.kw, self._shown.kvar
         self.set_point, self._cited_tick = SetPoint(kw, kvar, scale, bool(command["enrolled"])), int(command["tick"])
         return True
 

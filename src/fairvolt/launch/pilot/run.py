@@ -21,6 +21,7 @@ from fairvolt.launch.pilot.recording import Traces, blocks
 from fairvolt.launch.pilot.rig import Rig, running_rig
 from fairvolt.launch.pilot.street import Case
 from fairvolt.operator.client import Client, insist
+from fairvolt.record import layout
 from fairvolt.record.write import Recorder, claim_record, finish_record, start_record
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import TICKS_PER_S, Array
@@ -40,8 +41,8 @@ def pilot(case: Case, control: str, out: Path, free: Addresses) -> tuple[Json, J
         scenario, physics, traces, first_tick, seen = asyncio.run(_run(case, control, Path(folder) / "cluster", free))
         logs = "".join(path.read_text(errors="replace") for path in sorted(Path(folder).glob("*/agents/*.jsonl")))
     summary = _judged(scenario, physics, traces, first_tick, out, control)
-    files.write_text(out / "agents.jsonl", logs, "pilot log", set_aside=True)
-    files.write_text(out / "pilot.json", json.dumps(seen, indent=2) + "\n", "pilot findings", set_aside=True)
+    files.write_text(out / layout.PILOT_LOG, logs, "pilot log", set_aside=True)
+    files.write_text(out / layout.PILOT_FINDINGS, json.dumps(seen, indent=2) + "\n", "pilot findings", set_aside=True)
     return summary, seen
 
 
@@ -98,7 +99,9 @@ async def _run(
             "vars_reversed": [name for name, answer in engaged.items() if answer.get("vars_reversed")],
             "not_released": _reasons(released),
             "setting_writes_while_engaged": setting_writes,
-            "writes_past_rating": int(sum(server.writes_past_rating for server in servers)),
+            "writes_past_rating": sum(server.writes_past_rating for server in servers if not server.quirks.rescales),
+            "writes_past_rating_by_rescaling": sum(each.writes_past_rating for each in servers if each.quirks.rescales),
+            "longest_past_rating_s": round(max(server.longest_past_rating_s for server in servers), 2),
             "longest_command_s": round(max(server.longest_command_s for server in servers), 2),
             "tripped": sum(server.der.tripped for server in servers),
             "datagrams_lost_share": round(rig.air.lost / max(rig.air.sent, 1), 3),

@@ -58,6 +58,8 @@ class InverterServer:
     def __init__(self, der: Der, quirks: Quirks, serial: str, noise_pu: float = 0.0) -> None:
         self.der, self.quirks, self.read_pu = der, quirks, 1.0
         self.writes = self.setting_writes = self.writes_past_rating = 0
+        self.longest_past_rating_s = 0.0
+        self._past_rating_s: dict[str, float] = {}  # since when
         self.longest_command_s = 0.0  # after its last write
         self._noise_pu, self._random = noise_pu, random.Random(serial)
         controls = _LEGACY if quirks.legacy else _MODERN
@@ -83,12 +85,14 @@ class InverterServer:
 
     def step(self, v_pu: float, sun_w: float) -> None:
         now_s, quirks = time.monotonic(), self.quirks
+        past_s = now_s - min(self._past_rating_s.values(), default=now_s)
+        self.longest_past_rating_s = max(self.longest_past_rating_s, past_s)
         commands = {name: self._in_force(name, now_s) for name in self._controls}
         var = commands["var"] and commands["var"] * (-1 if quirks.reversed_vars else 1)
         self.der.step(v_pu, sun_w, var, commands.get("limit"), commands.get("battery"))
         if quirks.rescales and now_s - self._rescaled_s > _RESCALING_GAP_S:
             self._rescaled_s = now_s
-            self._rescale()
+            self.rescale()
         if quirks.drops_every_s and now_s - self._dropped_s > quirks.drops_every_s:
             self._dropped_s = now_s
             for connection in [*self._server.active_connections.values()]:
@@ -148,7 +152,7 @@ class InverterServer:
             for point in points:
                 self.set(*point, value)
 
-    def _rescale(self) -> None:
+    def rescale(self) -> None:
         """Between the usual step and a coarser or finer one. What the registers stand for stays the same."""
         for model, factor, usual, other in (
             *((model, "V_SF", -1, -2) for model in (101, 701)),
@@ -161,7 +165,7 @@ class InverterServer:
                 values = {name: self.get(model, name) for name in scaled if name in self._writable.values()}
                 self.set(model, factor, other if self.get(model, factor) == usual else usual)
                 for name, value in values.items():
-                    self.set(model, name, value)
+                    self.set(model, name, min(max(value, -100), 100) if "Pct" in name else value)
 
     def _in_force(self, name: str, now_s: float) -> float | None:
         """In W or var."""
@@ -208,7 +212,11 @@ class InverterServer:
             if points & (commanding := {*control.values, control.enable}):
                 self._written_s[name], points = time.monotonic(), points - commanding
                 most = self.der.most_var if name == "var" else self.der.most_w
-                self.writes_past_rating += abs(self._value(name)) > most * (1 + 1e-6)
+                if abs(self._value(name)) > most * (1 + 1e-6):
+                    self.writes_past_rating += 1
+                    self._past_rating_s.setdefault(name, time.monotonic())
+                else:
+                    self._past_rating_s.pop(name, None)
         self.setting_writes += bool(points)
 
     def _put(self, address: int, data: bytes) -> None:

@@ -43,9 +43,9 @@ def table(results: Sequence[Result]) -> list[str]:
     for result in results:
         for title, summary in (("agents", result.agents), ("simulate", result.simulated), ("IEEE 1547", result.alone)):
             broken = [name for name, promise in summary["promises"].items() if not promise["kept"]]
-            fair_s = summary["time_to_fair_s"]
+
             figures = [f"{summary[name]:.1f}" for name in ("recovery_s", "out_of_band_bus_s")]
-            figures += ["never" if fair_s is None else f"{fair_s:.1f}"]
+            figures += ["never" if summary["never_fair"] else f"{summary['time_to_fair_s']:.1f}"]
             figures += [f"{summary[name]:.2f}" for name in ("kvarh", "curtailed_kwh")]
             lines.append(row(result.name, title, *figures, ", ".join(broken) or "none"))
     for name, *_, seen, faults in results:
@@ -71,6 +71,8 @@ def _three_ways(task: tuple[str, Scenario, str, float, Path, Addresses]) -> Resu
     names = scenario.devices.name.tolist()
     dead = {device for device, quirks in zip(names, chosen.quirks, strict=True) if quirks.dead_timers}
     faults = [f"{key} is {seen[key]}" for key in _MUST_BE_NONE if seen[key]]
+    if seen["longest_past_rating_s"] > scenario.inverters.poll_s:
+        faults.append(f"a register stayed past the rating for {seen['longest_past_rating_s']} s")
     faults += [f"{device} was engaged with dead timers" for device in dead - seen["not_engaged"].keys()]
     faults += [f"{device} is sound, and was not engaged" for device in seen["not_engaged"].keys() - dead]
     return Result(name, summary, alone, simulated, seen, faults)
