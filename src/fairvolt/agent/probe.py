@@ -30,7 +30,7 @@ class Probe:
     def __init__(self, inverter: Inverter, settings: AgentSettings, poll: Callable[[], Reading]) -> None:
         """`poll` waits for the next beat and reads the inverter. Any exception may leave a command in force."""
         self._inverter, self._settings, self._poll = inverter, settings, poll
-        self._own = settings.controller[0]
+        self._own, self._slow_writes = settings.controller[0], 0
         self._step_kvar = _VAR_STEP * KVAR_SHARE * float(self._own["kva"])
         self._step_kw = _POWER_STEP * float(self._own["kw"])
 
@@ -67,7 +67,9 @@ class Probe:
         began_s, inverter = time.monotonic(), self._inverter
         inverter.read_controls()
         inverter.command(commands)
-        if (taken_s := time.monotonic() - began_s) > self._settings.inverter.revert_s / 2:
+        taken_s = time.monotonic() - began_s
+        self._slow_writes = self._slow_writes + 1 if taken_s > self._settings.inverter.revert_s / 2 else 0
+        if self._slow_writes > 1:  # one may have met a dead connection
             raise Unfit(f"a command takes {taken_s:.1f} s to write: raise `poll_s` and `revert_s`")
 
     def _hold(self, commands: dict[str, float], reached: Callable[[Reading], bool], control: str) -> Reading:

@@ -23,16 +23,16 @@ class Registers(SunSpecModbusClientDevice):
     """It keeps one connection, since some inverters allow no more."""
 
     def __init__(self, address: Address, unit: int, first_timeout_s: float) -> None:
-        """A read is tried twice: briefly, so that a dead connection costs little, and then with patience.
+        """A read is tried briefly, twice, so that a dead connection does not cost the lease, and then with patience.
 
         A write is tried once, since its scale factor may have changed by the next time.
         """
         super().__init__()
         self.writes = 0
         self._read_error: InverterError | None = None  # `scan` hides it
-        self._client = ModbusTcpClient(address[0], port=address[1], retries=0)
-        self._timeouts_s = first_timeout_s, max(first_timeout_s, _LAST_TIMEOUT_S)
-        self._unit, self._name = unit, address_text(address)
+        self._client: ModbusTcpClient | None = None
+        self._timeouts_s = first_timeout_s, first_timeout_s, max(first_timeout_s, _LAST_TIMEOUT_S)
+        self._address, self._unit, self._name = address, unit, address_text(address)
 
     def discover(self) -> None:
         self._read_error = None
@@ -77,7 +77,7 @@ class Registers(SunSpecModbusClientDevice):
 
     def read(self, addr: float, count: float) -> bytes:
         try:
-            words = self._request("read", self._client.read_holding_registers, int(addr), count=int(count)).registers
+            words = self._request("read", ModbusTcpClient.read_holding_registers, int(addr), count=int(count)).registers
         except InverterError as error:
             self._read_error = error
             raise
@@ -88,20 +88,23 @@ class Registers(SunSpecModbusClientDevice):
     def write(self, addr: int, data: bytes) -> None:
         self.writes += 1
         words = [int.from_bytes(data[at : at + 2]) for at in range(0, len(data), 2)]
-        self._request("write", self._client.write_registers, addr, values=words)
+        self._request("write", ModbusTcpClient.write_registers, addr, values=words)
 
     def close(self) -> None:
-        self._client.close()
+        if self._client:
+            self._client.close()
+        self._client = None
 
     def _scaled(self, model: int, name: str) -> Any:
         value, step = self.models[model][0].points[name].value, self.step(model, name)
         return None if value is None or step is None else value if step == 1 else value * step
 
     def _request(self, verb: str, send: Any, address: int, **arguments: Any) -> Any:
-        for timeout_s in self._timeouts_s[: 2 if verb == "read" else 1]:
+        for timeout_s in self._timeouts_s[: None if verb == "read" else 1]:
             try:
-                self._client.comm_params.timeout_connect = timeout_s
-                answer = send(address, device_id=self._unit, **arguments)
+                name, port = self._address
+                self._client = self._client or ModbusTcpClient(name, port=port, timeout=timeout_s, retries=0)
+                answer = send(self._client, address, device_id=self._unit, **arguments)
                 break
             except (ModbusException, OSError):
                 self.close()  # or a late answer would be taken for the next one's

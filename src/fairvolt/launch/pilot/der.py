@@ -45,7 +45,8 @@ class Der:
     ) -> None:
         """None leaves that control to its own settings."""
         model, settings = self._model, self._model.der_file
-        settings.QV_MODE_ENABLE, settings.CONST_Q_MODE_ENABLE = var is None, var is not None
+        settings.QV_MODE_ENABLE = False  # it warns if both modes are ever on
+        settings.CONST_Q_MODE_ENABLE, settings.QV_MODE_ENABLE = var is not None, var is None
         settings.CONST_Q = min(max((self.var if var is None else var) / self.most_va, -KVAR_SHARE), KVAR_SHARE)
         settings.AP_LIMIT_ENABLE = limit_w is not None
         settings.AP_LIMIT = 1 if limit_w is None else min(limit_w / self.most_w, 1)
