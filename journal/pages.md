@@ -34,8 +34,8 @@ At that size, polling was enough: a stream of differences would have added state
 I first built the split into byte planes, sure that it would help as it does for floats. It was 16% larger, and needed
 a loop in the browser, so it went. Level 6 would add about a third to the command's time on one core for 1.4 MB.
 
-Voltages are rounded away from 1.0 pu. Rounded to the nearest, a bus at 0.94996 would be drawn in band beside a verdict
-that says it is out.
+Voltages are never rounded into the band: a bus at 0.94996 would be drawn inside it beside a verdict that says it is out.
+At first all were rounded away from 1.0 pu, and a screenshot of a day showed 0.9475 under a lowest voltage of 0.9476.
 
 ## Drawing
 

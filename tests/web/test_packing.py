@@ -5,7 +5,7 @@ import pytest
 
 from fairvolt.audit.series import GROUP, read_series
 from fairvolt.record.read import Record
-from fairvolt.web.film import rounded_outward
+from fairvolt.web.film import rounded
 from fairvolt.web.packing import pack, pack_counts, whole
 from fairvolt.web.report import write_report
 from fairvolt.web.trends import trends_for_page
@@ -31,8 +31,8 @@ def test_the_browser_reads_back_what_was_packed(unpacked):
 
 
 def test_rounding_never_hides_a_bus_that_is_out_of_band():
-    shown = rounded_outward(np.array([0.94999, 0.95, 0.95001, 1.04999, 1.05, 1.05001]))
-    assert whole(shown, 10_000).tolist() == [9499, 9500, 9500, 10500, 10500, 10501]
+    shown = rounded(np.array([0.94758, 0.94999, 0.95, 0.95001, 1.04999, 1.05, 1.05001]), (0.95, 1.05))
+    assert whole(shown, 10_000).tolist() == [9476, 9499, 9500, 9500, 10500, 10500, 10501]
 
 
 def test_thinning_a_long_run_keeps_its_worst_second(unpacked, uncontrolled):

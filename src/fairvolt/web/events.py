@@ -29,14 +29,12 @@ _RADIO = {
 
 
 def events_for_page(regions: Sequence[Scenario], events: Iterable[Iterable[Event]]) -> list[dict[str, Any]]:
-    """Each event once, though every region has its own part of it in `events`."""
-    parts: dict[int, list[tuple[Scenario, Event]]] = {}
+    """Each event once, though every region has its own part of it in `events`. Those that read alike are one."""
+    parts: dict[tuple[float, str], list[tuple[Scenario, Event]]] = {}
     for region, own in zip(regions, events, strict=True):
         for event in own:
-            parts.setdefault(event.number, []).append((region, event))
-    told = [
-        {"at_s": pieces[0][1].at_s, "text": _what(pieces[0][1]) + _where(regions, pieces)} for pieces in parts.values()
-    ]
+            parts.setdefault((event.at_s, _what(event)), []).append((region, event))
+    told = [{"at_s": at_s, "text": what + _where(regions, pieces)} for (at_s, what), pieces in parts.items()]
     return sorted(told, key=lambda event: event["at_s"])
 
 
@@ -85,7 +83,7 @@ def _where(regions: Sequence[Scenario], pieces: Sequence[tuple[Scenario, Event]]
     if "hosts" in first.fields or first.kind == "heal":
         return ""
     what = "buses" if first.kind in ("load", "source") else "devices"
-    names = [name for region, event in pieces for name in getattr(region, what).name[getattr(event, what)]]
+    names = sorted({name for region, event in pieces for name in getattr(region, what).name[getattr(event, what)]})
     if len(names) == sum(len(getattr(region, what)) for region in regions):
         return ", everywhere"
     feeders = {

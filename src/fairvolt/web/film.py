@@ -51,7 +51,7 @@ class Camera:
     def __init__(self, region: Scenario) -> None:
         self._weather = Weather(region)
         self._plant = Plant(region)
-        self._network, self._middle_pu = self._plant.network, sum(region.band_pu) / 2
+        self._network, self._band_pu = self._plant.network, region.band_pu
         self._watched = region.buses.watched
         self._kva = np.where(region.devices.kva > 0, region.devices.kva, 1)
 
@@ -65,8 +65,8 @@ class Camera:
         self._network.switches = block.switches[row].copy()
         bus_v_pu = self._network.voltages(block.p_kw[row], block.q_kvar[row], load, source_pu)
         values = {
-            "bus_v_pu": rounded_outward(bus_v_pu),
-            "v_pu": rounded_outward(block.v_pu[row]),
+            "bus_v_pu": rounded(bus_v_pu, self._band_pu),
+            "v_pu": rounded(block.v_pu[row], self._band_pu),
             "sensor_error_pu": block.read_pu[row] - block.v_pu[row],
             "p_of_kva": block.p_kw[row] / self._kva,
             "q_of_kva": block.q_kvar[row] / self._kva,
@@ -83,7 +83,7 @@ class Camera:
         counts = {name: whole(values[name], per, size=4 if name == "group" else 2) for name, per in _PER_UNIT.items()}
         by_zone = zip(_ZONE_PER_UNIT.items(), self._zone_ratios(cut(block, row, row + 1), group), strict=True)
         counts |= {name: whole(ratios, per, size=2) for (name, per), ratios in by_zone}
-        return Frame(tick, counts, float(abs(bus_v_pu[self._watched] - self._middle_pu).max(initial=0)))
+        return Frame(tick, counts, float(abs(bus_v_pu[self._watched] - sum(self._band_pu) / 2).max(initial=0)))
 
     def _zone_ratios(self, instant: Block, group: Array) -> Array:
         """As the audit's series has them: of the largest group, the lowest, the highest, and the widest spread."""
@@ -103,10 +103,13 @@ class Camera:
         return table
 
 
-def rounded_outward(v_pu: Array) -> Array:
-    """Rounded away from 1.0 pu, so that a voltage just outside the band is not shown inside it."""
-    steps = np.round((v_pu.astype(np.float64) - 1) * _PER_UNIT["v_pu"], 3)
-    return 1 + np.copysign(np.ceil(abs(steps)), steps) / _PER_UNIT["v_pu"]
+def rounded(v_pu: Array, band_pu: tuple[float, float]) -> Array:
+    """To the nearest step, but a voltage just outside the band is not shown inside it."""
+    per_unit = _PER_UNIT["v_pu"]
+    steps, low, high = (np.round(np.asarray(v, np.float64) * per_unit, 3) for v in (v_pu, *band_pu))
+    nearest = np.rint(steps)
+    nearest = np.where(steps < low, np.minimum(nearest, np.ceil(low) - 1), nearest)
+    return np.where(steps > high, np.maximum(nearest, np.floor(high) + 1), nearest) / per_unit
 
 
 def film_for_page(frames_by_region: Sequence[Sequence[Frame]], threads: int = 1) -> dict[str, Any]:

@@ -7,7 +7,7 @@ import numpy as np
 
 from fairvolt.audit.series import Series
 from fairvolt.units import TICK_S, Array
-from fairvolt.web.film import rounded_outward
+from fairvolt.web.film import rounded
 from fairvolt.web.packing import pack
 from fairvolt.web.world import World
 
@@ -57,7 +57,7 @@ def extremes_to_next_frame(world: World, regions: Sequence[Series], frames_s: Se
             columns = [world.feeders.index(name) for name in series.feeders]
             part = _KEEP[quantity].reduceat(getattr(series, quantity), starts)
             table[:, columns] = _KEEP[quantity](table[:, columns], part)
-        told[quantity] = pack(rounded_outward(table), _PER_UNIT)
+        told[quantity] = pack(rounded(table, world.regions[0].band_pu), _PER_UNIT)
     return told
 
 

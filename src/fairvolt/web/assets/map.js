@@ -231,6 +231,7 @@ class FeederMap {
 
   drawRuler(pen, height) {
     const metres = roundTicks(0, 110 / this.pixelsPerM, 2.5).values[1];
+    if (!metres) return; // as for a canvas with no size
     const [end, y] = [10 + metres * this.pixelsPerM, height - 8];
     pen.fillStyle = "rgba(255, 255, 255, 0.85)";
     pen.fillRect(0, y - 12, end + 48, 20);

@@ -33,7 +33,8 @@ function headline(view, promises, extremes) {
     const bus = view.world.busByName.get(name);
     const place = `bus ${name} on ${view.world.feeders[view.world.buses.feeder[bus]]}, at ${timeInWords(t_s, 1)}`;
     const link = linkButton(place, () => view.goTo(view.worstFrame(bus, t_s - 0.99, t_s + 0.99, Math.sign(v_pu - middle)), bus));
-    return span("extreme", `${word} `, span(outOfBand(v_pu) ? "bad" : "", `${fixed(v_pu, 4)} pu`), ": ", link);
+    const between = view.film && view.nearestFrame(t_s, 0.01) < 0 ? span("quiet", " (between two frames)") : "";
+    return span("extreme", `${word} `, span(outOfBand(v_pu) ? "bad" : "", `${fixed(v_pu, 4)} pu`), ": ", link, between);
   });
   byId("headline").className = `panel headline ${state}`;
   refill(byId("headline"), JSON.stringify([text, ends]), () => [element("b", { id: "overall" }, text), ...told]);
