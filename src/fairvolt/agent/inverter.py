@@ -115,6 +115,7 @@ class Inverter:
 
     def write_checked(self, values: Values) -> Values:
         """A connection may drop, or a scale factor change between the read and the write: it then writes again."""
+        until_s = time.monotonic() + self._access.revert_s / 2  # by then the last command may lapse
         for _ in range(_WRITE_ATTEMPTS):
             try:
                 written, failure = self.write(values), None
@@ -123,6 +124,8 @@ class Inverter:
             wrong = self.differing(written, self.read_controls())
             if not (failure or wrong):
                 return written
+            if time.monotonic() > until_s:
+                break
         raise failure or NotKept(f"it does not keep what is written: {wrong[0]}")
 
     def differing(self, written: Values, seen: Values) -> list[str]:

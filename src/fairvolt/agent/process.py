@@ -121,7 +121,10 @@ class AgentProcess:
 
     def _trace(self, tick: int, output: Output) -> None:
         if self._trace_port and len(output.reports) and self._node.is_measured:
-            command = output.commands.tobytes() if self._node.commanding else b""
+            command = b""
+            if self._node.commanding and (in_force := self._node.terminal.set_point):
+                output.commands["kw"], output.commands["kvar"] = in_force.kw, in_force.kvar
+                command = output.commands.tobytes()
             with contextlib.suppress(OSError):
                 self._tracer.sendto(tick.to_bytes(4) + output.reports.tobytes() + command, (LOOPBACK, self._trace_port))
 

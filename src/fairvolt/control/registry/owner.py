@@ -14,7 +14,7 @@ from fairvolt.control.registry.history import History
 from fairvolt.control.registry.records import VERSIONS_PER_EPOCH, Answer, Record, Request, Status
 from fairvolt.control.registry.replication import OwnerContext, Replication, Search
 from fairvolt.control.registry.transport import Message, MessageType
-from fairvolt.units import BATTERY, KVAR_SHARE, KW_SHARE
+from fairvolt.units import BATTERY, KVAR_SHARE, KW_SHARE, SWITCH
 
 REQUEST_TIMEOUT_TICKS = 30  # then a request is answered "try again"
 
@@ -179,6 +179,8 @@ class RecordOwner:
             return self._answer(request, "refused", "this id was already used for a different request")
         if request.seen_version < self._history.unknown_up_to:
             return not self._history.search and self._answer(request, "refused", _CANNOT_TELL)
+        if request.kind == "capacity" and self._rating.kind == SWITCH:
+            return self._answer(request, "refused", "a regulator or capacitor has no rating to change")
         if refusal := base.refusal(request, self._rating.kva):
             return self._answer(request, "refused", refusal)
         if self._suspended and self._suspended.record == base.after(request, self._rating.kva, self._proposed):
