@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 
+import member_feeders
 import numpy as np
 import pytest
 from drill import Drill, story, village
@@ -10,7 +11,7 @@ from fairvolt.control.registry import owner
 from fairvolt.control.registry.records import Request
 from fairvolt.control.rules import find_rule
 from fairvolt.signals import Why
-from fairvolt.units import BATTERY
+from fairvolt.units import BATTERY, SWITCH
 
 WORLD = village()
 BATTERY_ROW = int(np.flatnonzero(WORLD.devices.kind == BATTERY)[0])
@@ -141,3 +142,9 @@ def test_a_controller_takes_a_new_epoch_when_its_versions_run_out(monkeypatch):
     drill.run_until(lambda: drill.judge.commits[3] == 7, 40)
     assert drill.judge.block.scale[0, 3] == pytest.approx(0.9**7)
     assert drill.judge.block.epoch[0, 3] == 4
+
+
+def test_a_regulator_has_no_rating_to_change():
+    drill = started(member_feeders.feeder(solar=12))
+    answer = drill.ask(int(np.flatnonzero(drill.scenario.devices.kind == SWITCH)[0]), "capacity", scale=0.5)
+    assert (answer.status, answer.reason) == ("refused", "a regulator or capacitor has no rating to change")
