@@ -83,6 +83,7 @@ def test_j1_has_no_roofs_on_its_aggregate_load_and_matches_opendss(opendss, shar
     [
         (0.433, 0.23, "", 230),
         (0.415, 0.23, "", 230),
+        (0.415, 0.23, "set voltagebases=[11 .415]\ncalcv", 230),
         (0.433, 0.23, "set voltagebases=[11 .433]\ncalcv", 230),
         (0.433, 0.23, "set voltagebases=[11 .4]\ncalcv", 400 / 3**0.5),
         (0.48, 0.265, "set voltagebases=[11 .48]\ncalcv", 480 / 3**0.5),
@@ -213,7 +214,7 @@ def test_a_rating_left_at_its_default_gets_a_warning(master, tmp_path, capsys, r
         fairvolt("import", master(f"{HOMES}new pvsystem.x phases=1 bus1=h0.1 kv=.24 {rating}"), "--out", tmp_path / "o")
         == 0
     )
-    assert "far apart" in capsys.readouterr().out
+    assert capsys.readouterr().out.count("far apart") == 1
 
 
 def test_a_line_code_that_is_defined_twice_is_read_as_opendss_reads_it(opendss, master):

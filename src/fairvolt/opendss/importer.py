@@ -119,7 +119,7 @@ def import_feeder(
         scenario,
         (feeder, wires, switches),
         [*feeder.notes],
-        feeder.warnings,
+        [*feeder.warnings],
         profiles,
         load_kw,
         drawn_kw.clip(min=0).sum(),

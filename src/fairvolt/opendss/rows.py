@@ -18,6 +18,7 @@ Pair = tuple[int, int]
 _LOW_VOLTAGE_V = 1000.0
 _SAME_NOMINAL = 0.01
 _UTILIZATION = 0.06  # equipment is rated up to this much off its supply: 460 V on 480 V
+_IEC_NOMINAL_V = (220.0, 230.0)  # to neutral these are a supply's voltage, not a rating under it
 _OTHER_LEVEL = 0.12
 
 
@@ -118,7 +119,9 @@ class Rows:
             row.base_v = rated_v
         elif not row.rated_v and rated_v < _LOW_VOLTAGE_V and off > _SAME_NOMINAL:
             # A transformer's secondary is often rated above the nominal voltage: 433 V for 400 V.
-            if off > _UTILIZATION or not self._wires.base_is_given[row.node]:
+            to_neutral = not self._is_phase[row.pair[1]]
+            is_nominal = to_neutral and any(abs(rated_v / v - 1) < _SAME_NOMINAL for v in _IEC_NOMINAL_V)
+            if is_nominal or off > _UTILIZATION or not self._wires.base_is_given[row.node]:
                 row.base_v = rated_v
                 self.rebased.append(row.name)
             else:
