@@ -13,7 +13,7 @@ from fairvolt.errors import InputError
 if TYPE_CHECKING:
     from fairvolt.control.rule import Rule
 
-DEFAULT_RULE = "schedule"
+DEFAULT_RULE = "corridor"
 
 # Classes that were handed in, which may have no importable name. Forked workers inherit them.
 _given: "dict[str, type[Rule]]" = {}

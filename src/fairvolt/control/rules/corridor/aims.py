@@ -6,7 +6,7 @@ from fairvolt.control.inverter_model import response_s
 from fairvolt.control.reading import BAND_PU, DIRECTION, HIGH, LOW, Reading, clip
 from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes, View
-from fairvolt.control.rules.corridor.forecast import tap_pu
+from fairvolt.control.rules.corridor.forecast import Forecast, tap_pu
 from fairvolt.control.rules.corridor.tuning import Tuning
 from fairvolt.units import RATIO_LIMIT, TICK_S, Array
 
@@ -35,9 +35,10 @@ class Aims(RowState):
         self._most_own_in_a_fight = np.c_[np.full(count, RATIO_LIMIT, np.float32), settings["most_absorbed"]]
         self._held_pu = np.zeros((count, 2), np.float32, order="F")
         self._zone_is_held, self._undone_pu = settings["zone_is_held"].copy(), np.zeros(count, np.float32)
+        self._was_shocked = np.zeros(count, bool)
         self._alone_for_s = self._held_pu.copy(order="F")
 
-    def step(self, view: View, reading: Reading, reached: Array) -> None:
+    def step(self, view: View, reading: Reading, forecast: Forecast) -> None:
         if not len(at := np.flatnonzero(self.regulated)):
             return
         if view.regulator_is_own is not None:
@@ -46,9 +47,12 @@ class Aims(RowState):
         terms_pu, fought = self._held_terms_pu[at], self.fought[at, None]
         held_pu = terms_pu[..., 0] + terms_pu[..., 1] * np.fmax(view.sun[at, None], 0) + reading.shift_pu[at]
         self._held_pu[at] = held_pu * fought
-        # Taps upward while its zone absorbs are the regulator's answer.
-        absorbing = reached[at] < -self._tuning.spare_ratio
-        self._undone_pu[at] = np.maximum(self._undone_pu[at] + tap_pu(reading, at), 0) * absorbing * fought[:, 0]
+        # A regulator answers absorption with taps upward, and each cloud that passes lets it ratchet further.
+        reached, shocked = forecast.reached, forecast.shocked[at, HIGH]
+        answer_pu = tap_pu(reading, at) + self._tuning.shock_undoes_pu * (shocked > self._was_shocked[at])
+        remembered_pu = self._undone_pu[at] * np.float32(1 - TICK_S / self._tuning.given_up_s)
+        self._undone_pu[at] = np.maximum(remembered_pu + answer_pu * ((reached[at] < 0) | shocked), 0) * fought[:, 0]
+        self._was_shocked[at] = shocked
         most = self._most_in_a_fight[at, HIGH]
         lost = self._zone_is_held[at] | (self._undone_pu[at] > self._tuning.answered_pu)
         given_up = held_pu > self._tuning.edge_pu
@@ -65,9 +69,18 @@ class Aims(RowState):
         return np.where(self.fought[at], self._most_own_in_a_fight[at, side], RATIO_LIMIT)
 
     def most(self, at: Array, side: int) -> Array:
-        """What it may ask of its zone: no more than a regulator would undo with a few taps."""
-        capped = self.fought[at] & (self._zone_is_held[at] | self.on_its_own(at, side))
-        return np.minimum(self.most_own(at, side), np.where(capped, self._most_in_a_fight[at, side], np.inf))
+        """(lanes, rank): what it may ask of its zone. In a lost fight that is no more than a few taps would undo.
+
+        Where no setting holds the zone out of band, it may still ask for all that it needs to stay inside.
+        """
+        held = self.is_held(at, side)
+        capped = np.c_[held | self.on_its_own(at, side), held]
+        return np.minimum(
+            self.most_own(at, side)[:, None], np.where(capped, self._most_in_a_fight[at, side, None], np.inf)
+        )
+
+    def is_held(self, at: Array, side: int) -> Array:
+        return self.fought[at] & self._zone_is_held[at]
 
     def on_its_own(self, at: Array, side: int) -> Array:
         """Its zone has lately been unable to do enough for it, so it follows a curve of its own voltage."""

@@ -46,20 +46,20 @@ class Needs:
         reserve_pu = BAND_PU - (BAND_PU - edge_pu) * (tuning.battery_edges, tuning.solar_edges)[side]
         aimed_pu = np.maximum(np.stack([aim_pu, reserve_pu, edge_pu]), aim_pu)
         excess_pu = np.stack([coming_pu - dismissed_pu, borne_out_pu, borne_out_pu]) - aimed_pu
-        # Slack as small as the meter's doubt is kept, so that noise moves nothing.
-        slack_pu = np.minimum(excess_pu + tuning.keep_pu + step_pu, 0)
+        # Slack as small as the meter's doubt is kept, so that noise moves nothing, but no solar is spilled for it.
+        slack_pu = np.minimum(excess_pu + (tuning.keep_pu + step_pu) * ((side == LOW) | (base <= 1)), 0)
         moved_pu = base_pu + np.maximum(excess_pu, 0) * gain + slack_pu * release
         guard, reserve, limit = direction * reading.swing.ratio(direction * moved_pu, at)
-        most = np.minimum(
-            aims.most(at, side), np.maximum(direction * self.forecast.reached[at], 0) + aims.most_step[at, side]
-        )
+        most = np.maximum(direction * self.forecast.reached[at], 0) + aims.most_step[at, side]
         if side == HIGH:
             # No solar is spilled for a bus that the vars alone might keep in band.
             vars_pu = -reading.swing.voltage_pu(-np.ones(len(at), np.float32), at) - base_pu
             uncurtailed_pu = borne_out_pu - vars_pu * np.where(vars_pu > 0, self.forecast.swing_shares(at)[1], 1)
             most = np.where(uncurtailed_pu > BAND_PU, most, np.minimum(most, 1 + tuning.free_curtailment))
-        guard = np.maximum(np.minimum(guard, np.maximum(reserve, 1)), limit)
-        return np.minimum(np.stack([guard, limit], axis=1), most[:, None])
+        pushes = np.stack([np.minimum(guard, np.maximum(reserve, 1)), limit], axis=1)
+        pushes = np.minimum(pushes, np.minimum(aims.most(at, side), most[:, None]))
+        pushes[:, GUARD] = np.maximum(pushes[:, GUARD], pushes[:, LIMIT])
+        return pushes
 
     def claim(self, at: Array, side: int, levels: Array, first: Array | int, last: Array) -> None:
         """`levels` is (lanes, rank, knots or 1)."""

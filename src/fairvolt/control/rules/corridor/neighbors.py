@@ -17,6 +17,10 @@ class Neighbors(RowState):
         settings, count = lanes.settings, len(lanes.settings)
         self._life_ticks = round(tuning.report_life_s * TICKS_PER_S)
         self._usual_pu = np.asfortranarray(settings["lead_pu"] + np.float32(tuning.lead_pu))
+        # Solar is spilled only where a second device is high too, unless none could be.
+        self._usual_pu[np.isfinite(self._usual_pu[:, HIGH]) & (self._usual_pu[:, HIGH] > tuning.most_lead_pu), HIGH] = (
+            tuning.most_lead_pu
+        )
         self._possible_pu = np.maximum(settings["allowance_pu"][:, None] + np.float32(tuning.lead_pu), self._usual_pu)
         # The most that any neighbor has reported: lately, and in the spell before. At first none bears anything out.
         self._recent_pu = np.full((count, 4), _NO_REPORT, order="F")

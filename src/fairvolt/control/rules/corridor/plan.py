@@ -116,13 +116,13 @@ class Plan(RowState):
 
     def claim(self, at: Array, side: int, wanted: Array) -> None:
         """Raises a side to `wanted`, a level for each lane, rank and knot."""
+        assert (wanted[:, GUARD] >= wanted[:, LIMIT]).all(), "a guard lies inside its limit"
         held = self.levels[at, side]
         raised = (wanted > held).any(axis=(1, 2))
         if raised.any():
             held = np.maximum(held[raised], wanted[raised])
             for knot in range(1, KNOTS):
                 held[..., knot] = np.maximum(held[..., knot], self._fade(held[..., knot - 1]))
-            assert (held[:, GUARD] >= held[:, LIMIT]).all(), "a guard lies inside its limit"
             self.levels[at[raised], side], self.changed[at[raised]] = held, True
 
     def choose(self, at: Array) -> None:

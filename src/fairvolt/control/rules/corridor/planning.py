@@ -86,7 +86,11 @@ def _bid(needs: Needs, at: Array, side: int, exact: Array, eased: Array, far: Ar
     needs.claim(
         at,
         side,
-        np.where(far[:, None, None] > KNOT, np.minimum(levels, plan.levels[at, side, :, first - 1, None]), levels),
+        np.where(
+            far[:, None, None] > KNOT,
+            np.minimum(levels, plan.levels[at, side, GUARD, first - 1][:, None, None]),
+            levels,
+        ),
         first,
         last,
     )
@@ -129,7 +133,9 @@ def _recharge(needs: Needs, at: Array, side: int, drift: Array, far: Array) -> A
     news = drift > timetable.left(plan, lanes, CHARGE + side, fade)
     timetable.raise_to(plan, lanes[news], CHARGE + side, fade, drift[news] + tuning.recharge_deadband / 4)
     lead = drift - timetable.left(plan, lanes, CHARGE + 1 - side, fade) - tuning.recharge_deadband
-    push = np.minimum(tuning.recharge_gain * lead, np.minimum(tuning.most_recharge, needs.aims.most(lanes, side) / 2))
+    push = np.minimum(
+        tuning.recharge_gain * lead, np.minimum(tuning.most_recharge, needs.aims.most(lanes, side)[:, GUARD] / 2)
+    )
     push = np.minimum(push, DIRECTION[side] * needs.forecast.reached[lanes] + tuning.lookout_ratio / 2)
     free = (push > 2 * tuning.spare_ratio) & (VALUE.take(plan.levels[lanes, 1 - side, GUARD, far[rows]]) <= 0)
     wanted[rows[free]] = push[free]

@@ -66,7 +66,7 @@ class Corridor(Rule):
         planned = self._ratio_now()
         reading.step(view, droop.applied, self._neighbors.lone_pu(reading, reading.guardians))
         reading.strain_pu[self._aims.held_by_source, HIGH] = -BAND_PU  # nothing that the zone can do would help
-        self._aims.step(view, reading, self._forecast.reached)
+        self._aims.step(view, reading, self._forecast)
         self._listen(heard, stamp_s)
         self._pass_on_news()
         self._rejoin(view, heard)

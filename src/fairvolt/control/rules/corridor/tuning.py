@@ -37,7 +37,7 @@ class Tuning:
     # Conflicts
     recruit_after_s: float = 1.5
     recruit_gain: float = 1.5
-    most_recruit_pu: float = 0.08
+    most_recruit_pu: float = 0.14
     far_pu: float = 0.02
     recruit_pu_s: float = 0.004
     recruit_fade_pu_s: float = 0.0015
@@ -55,6 +55,7 @@ class Tuning:
     lapse_s: float = 4.0
     # Neighbors
     lead_pu: float = 0.004
+    most_lead_pu: float = 0.03
     report_life_s: float = 6.4
     # Recharge
     recharge_deadband: float = 0.02
@@ -85,11 +86,12 @@ class Tuning:
     edge_pu: float = 0.049
     weak_share: float = 0.35
     most_undone_pu: float = 0.035
-    answered_pu: float = 0.015
+    answered_pu: float = 0.036
+    shock_undoes_pu: float = 0.016
     given_up_s: float = 600.0
     curve_pu: float = 0.022
     battery_edges: float = 2.5
-    solar_edges: float = 1.5
+    solar_edges: float = 1.2
     escalation_s: float = 2.0
     overdue_s: float = 0.5
     most_overdue: float = 3.0

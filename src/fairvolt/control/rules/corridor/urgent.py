@@ -55,7 +55,7 @@ class Urgent(RowState):
         # A strain that no neighbor shares may be a bad sensor's, so its own droop and the plan get a try first.
         unusual_pu, dismissed_pu = needs.neighbors.doubt_pu(needs.reading, at, side)
         credible = (unusual_pu == 0) | ((dismissed_pu == 0) & ~early & (strain_pu > BAND_PU))
-        telling = going_on & able & (unusual_pu == 0) & ~own
+        telling = going_on & able & (unusual_pu == 0) & ~(own & aims.is_held(at, side))
         droop_s = self._droop_s[at, side] = (self._droop_s[at, side] + TICK_S * (push > 0)) * telling
         out_s = self._out_s[at, side] = (self._out_s[at, side] + TICK_S * (~patient & (strain_pu > BAND_PU))) * telling
 
