@@ -1,0 +1,32 @@
+# Learning real partitions from what was heard
+
+**Problem.** The audit knew a real cut only if somebody wrote it into the record, with one time for the whole cut. On 1,000 machines the cut took
+13 s to spread and the heal 17 s, and fairness was broken or kept by which times were written.
+
+| source | verdict |
+|---|---|
+| Frames heard on each radio link | Rejected. A rule that stops talking would cut its own links, become groups of one, and be fair by definition. |
+| A bit for each link in each device's report | Rejected. The report has no spare byte, so the datagram's format would change, for a fact that is the same for all links between two hosts. |
+| A new heartbeat between hosts | Not needed. A host already greets any peer that has been quiet for a second. |
+| **Each host reports the peers that it has not heard at all for 3 s** | Chosen. No rule can influence it. The record's placement turns host pairs into directed links. |
+
+Two seconds would leave room for only two greetings. The cut is dated back to the last datagram, so waiting costs no accuracy.
+
+**Measured.** The independent check's `twins` drill, on five host processes, cuts two hosts off at 62.0 s and another in their place at 76.0 s, and restarts
+a host behind each cut. The hosts reported 62.0 and 76.0 s, and the first heal at 76.2 s. One record, audited three ways:
+
+| the audit | time to fair | fair |
+|---|---|---|
+| knows nothing of the cuts | 13.1 s | 67.2% |
+| is told of them by the drill | 15.9 s | 89.7% |
+| learns them from the hosts | 7.3 s | 86.6% |
+
+The drill's account is the coarser one: a second `partition` adds to the first in a scenario, while its relay had joined the first two hosts up again.
+
+**What I missed.** A host that restarts behind a cut misses nobody at first, which read as a heal of 2 s. Its next report says that it has never heard
+those hosts, and that now cancels the heal.
+
+**Silence.** The other way to hide was the excuse for a device that has heard nothing for 2 s. On any radio worse than the reference it had no limit, so a rule
+that fell silent was never unfair. It now needs a neighbor to have sent something in the last 10 s. `ieee1547` is reported as unfair, not as too often silent.
+
+**Limits.** A cut of under 3 s is taken for loss. The dashboard's running audit does not read these reports; the verdict at the end does.
