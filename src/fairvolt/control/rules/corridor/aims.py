@@ -48,7 +48,7 @@ class Aims(RowState):
         held_pu = terms_pu[..., 0] + terms_pu[..., 1] * np.fmax(view.sun[at, None], 0) + reading.shift_pu[at]
         self._held_pu[at] = held_pu * fought
         # A regulator answers absorption with taps upward, and each cloud that passes lets it ratchet further.
-        reached, shocked = forecast.reached, forecast.shocked[at, HIGH]
+        reached, shocked = forecast.reached, forecast.shocked[at].any(axis=1)
         answer_pu = tap_pu(reading, at) + self._tuning.shock_undoes_pu * (shocked > self._was_shocked[at])
         remembered_pu = self._undone_pu[at] * np.float32(1 - TICK_S / self._tuning.given_up_s)
         self._undone_pu[at] = np.maximum(remembered_pu + answer_pu * ((reached[at] < 0) | shocked), 0) * fought[:, 0]
@@ -90,4 +90,5 @@ class Aims(RowState):
         """Beside member regulators a lane also goes deeper at the start of a spell, to end it while they catch up."""
         bridging = self.tapped[at] & (impatient_s > 0) & (impatient_s < self._tuning.tapped_inset_s)
         left = np.maximum(1 - DIRECTION[side] * applied, 0).clip(0, 1)
-        return self._tuning.curve_pu * left * self.on_its_own(at, side) + self._tuning.tapped_inset_pu * bridging
+        deeper_pu = self._tuning.tapped_inset_pu * bridging * np.minimum(8 * left, 1)  # never from the reserve
+        return self._tuning.curve_pu * left * self.on_its_own(at, side) + deeper_pu

@@ -49,7 +49,7 @@ class Droop(RowState):
         push = np.where(alone, taken, clip(taken, np.minimum(push, 0), np.maximum(push, 0)))
         side = np.where(push == 0, past_pu[:, HIGH] > past_pu[:, LOW], push < 0).astype(np.intp)
         # However deep it is asked to go, it stops at its own other limit.
-        room_pu = needs.aims.edge_pu[at] - needs.reading.strain_pu[at, 1 - side] - tuning.guard_pu
+        room_pu = needs.aims.edge_pu[at] - needs.reading.strain_pu[at, 1 - side] - tuning.keep_pu
         direction, past_pu = np.take(DIRECTION, side), np.minimum(past_pu[np.arange(len(at)), side], room_pu)
         # If its zone has gone on without it, and its bus has room, a silence leaves nothing behind.
         back = ~alone & (was_silent_s > SILENCE_S) & ((was_silent_s < tuning.lapse_s) | (base != 0))

@@ -39,8 +39,8 @@ class Tuning:
     recruit_gain: float = 1.5
     most_recruit_pu: float = 0.14
     far_pu: float = 0.02
-    recruit_pu_s: float = 0.004
-    recruit_fade_pu_s: float = 0.0015
+    recruit_pu_s: float = 0.008
+    recruit_fade_pu_s: float = 0.004
     tapped_knots: float = 1
     tap_wait_crossings: float = 1.0
     tapped_inset_s: float = 9.0
@@ -86,8 +86,8 @@ class Tuning:
     edge_pu: float = 0.049
     weak_share: float = 0.35
     most_undone_pu: float = 0.035
-    answered_pu: float = 0.036
-    shock_undoes_pu: float = 0.016
+    answered_pu: float = 0.037
+    shock_undoes_pu: float = 0.024
     given_up_s: float = 600.0
     curve_pu: float = 0.022
     battery_edges: float = 2.5

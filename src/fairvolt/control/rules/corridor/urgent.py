@@ -80,7 +80,7 @@ class Urgent(RowState):
             pushes = needs.pushes(at[rows], side, base[rows], ahead_s, gain[rows], np.ones(len(rows), np.float32))
             needs.claim_now(at[rows], side, pushes, np.where(patient[rows], tuning.fair_step, np.inf)[:, None])
         # With its own droop spent, it keeps a guard: the buses in its care may be worse off than it can tell.
-        spent = (abs(DIRECTION[side] * push + forecast.reached[at]) > 0.95 * RATIO_LIMIT) & telling
+        spent = (abs(DIRECTION[side] * push + forecast.reached[at]) > 0.95 * RATIO_LIMIT) & telling & (side == LOW)
         pleading = (out_s > tuning.recruit_after_s + response_s) & (strain_pu > tuning.pressed_pu)
         _recruit(needs, at[pleading | (spent & (strain_pu > BAND_PU - tuning.guard_pu / 2))], side)
 
