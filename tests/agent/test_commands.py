@@ -105,6 +105,13 @@ def test_agents_watch_are_engaged_and_are_released_through_restarts_and_a_lost_d
         shows(0, mode="watching", state="enrolled")
         assert plant.servers[0].writes == writes
 
+        first, path, elsewhere = processes[0], out / "agents" / "agent-0.toml", loopback_addresses(1, 0).hosts[0][1]
+        twin = path.read_text().replace(address_text(agents[0]), address_text((agents[0][0], elsewhere)))
+        (out / "agents" / "agent-twin.toml").write_text(twin)
+        start("twin")
+        assert first.wait(30) == 3
+        assert processes["twin"].poll() is None
+
 
 def test_a_settings_file_is_small_private_and_whole(tmp_path):
     prepared(tmp_path)

@@ -88,7 +88,7 @@ def test_an_inverter_is_watched_then_probed_then_driven_then_handed_back(box, ro
     box.drive(-1.5, -2, until=box.gives(own_kw - 1.5, -2))
     lease = box.driver.lease
     box.drive(-1.5, -2, until=after(6 if quirks.rescales else 1))
-    assert box.gives(own_kw - 1.5, -2)()
+    box.drive(-1.5, -2, until=box.gives(own_kw - 1.5, -2))  # a scale factor may just have changed under a write
     assert (box.driver.lease, box.server.setting_writes) == (lease, setting_writes)
     assert quirks.rescales or not box.server.writes_past_rating
     box.driver.release_wanted = True
@@ -133,6 +133,7 @@ def test_a_twin_waits_until_the_first_stalls_and_the_first_then_stays_out(box):
     box.drive(0, -1, after(3), [first, twin])
     assert twin.registers.writes == 0
     assert "another client" in twin.problem
+    assert twin.taken_for_s > 0 == first.taken_for_s
     box.drive(0, 1, box.gives(4, 1), [twin])
     writes = first.registers.writes
     box.drive(0, 1, after(3), [first, twin])

@@ -43,6 +43,7 @@ class Driver:
         self.has_lease = self.writing = self.probe_wanted = self.release_wanted = False
         self.problem = self.refusal = ""
         self.failures = 0
+        self.taken_for_s = 0.0  # how long somebody else has been seen to command the inverter
         access = settings.inverter
         self.registers = Registers(access.address, access.unit, (access.revert_s - settings.poll_s) / 3)
         self._settings, self._state, self._values = settings, state, ControlValues(settings)
@@ -116,7 +117,9 @@ class Driver:
             if self._written:
                 self._rest()
             self._lose_lease()
+            self.taken_for_s += self._settings.poll_s
             return f"another client, or an earlier start, commands its {inverter.enabled(seen)[0]}"
+        self.taken_for_s = 0.0
         if not (order and order.lease == self.lease and now_s - order.at_s < self._order_life_s and self.reading):
             return ""
         if not order.set_point.enrolled:
@@ -198,6 +201,7 @@ class Driver:
 
     def _hand_back(self, inverter: Inverter) -> None:
         self._lose_lease()
+        self.taken_for_s = 0.0
         inverter.disable(inverter.read_controls())
         if enabled := inverter.enabled(seen := inverter.read_controls()):
             raise InverterError(f"its {enabled[0]} is still commanded after being released")

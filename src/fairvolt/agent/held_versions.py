@@ -11,6 +11,8 @@ from fairvolt.units import TICKS_PER_S, Array
 HELD = np.dtype([("asks", "u1"), ("version", "<u4")])  # the newest that the sender holds of the receiver's record
 
 _PATIENCE_TICKS = 3 * TICKS_PER_S
+START_S = 8  # it keeps talking this long, so that its neighbors turn an earlier start of it away
+
 _EARLY_GAP_TICKS, _LATE_GAP_TICKS = 3, 30
 
 
@@ -18,7 +20,8 @@ class HeldVersions:
     def __init__(self, settings: AgentSettings, disk: Disk) -> None:
         self.newest = 0
         self._id, self._disk = settings.id, disk
-        self._silent = {neighbor.id for neighbor in settings.neighbors}
+        self._neighbors = {neighbor.id for neighbor in settings.neighbors}
+        self._silent = self._neighbors.copy()
         self._may_be_silent = min(max(settings.placement().other_copies - 1, 0), max(len(self._silent) - 1, 0))
         self._asking: set[int] = set()
         self._age_ticks = 0
@@ -41,9 +44,10 @@ class HeldVersions:
 
     def step(self) -> Iterator[tuple[int, Array]]:
         """What to send to whom."""
-        gap = _EARLY_GAP_TICKS if self._age_ticks < 2 * _PATIENCE_TICKS else _LATE_GAP_TICKS
         due, self._asking = self._asking, set()
-        if not self.vouched and self._age_ticks % gap == 0:
+        if self._age_ticks < START_S * TICKS_PER_S and self._age_ticks % _EARLY_GAP_TICKS == 0:
+            due |= self._neighbors
+        elif not self.vouched and self._age_ticks % _LATE_GAP_TICKS == 0:
             due |= self._silent
         self._age_ticks += 1
         for neighbor in due:

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from fairvolt.agent.controller import AgentNode
 from fairvolt.agent.driver import Driver
-from fairvolt.agent.held_versions import HELD
+from fairvolt.agent.held_versions import HELD, START_S
 from fairvolt.agent.settings import AgentSettings
 from fairvolt.agent.state import StateFile
 from fairvolt.control.node import Output
@@ -83,26 +83,31 @@ class AgentProcess:
                     if tick == last:
                         self._receive(tick)
                     self._step(tick)
-                    if tick % _GREETING_TICKS == 0:
+                    if tick % _GREETING_TICKS == 0 and not self._is_shut_out():
                         self._endpoint.greet_silent()
                         displaced = self._is_displaced()
         log("fenced" if displaced else "stopped", **usage())
         return FENCED_EXIT if displaced else 0
 
     def _step(self, tick: int) -> None:
-        began_s, node, endpoint = time.monotonic(), self._node, self._endpoint
+        began_s, node = time.monotonic(), self._node
         output = node.tick(tick, tick * TICK_S + self._clock_offset_s)
+        if not self._is_shut_out():
+            self._send(tick, output)
+        self._api.exchange(node)
+        self._trace(tick, output)
+        if tick % max(round(self._settings.poll_s * TICKS_PER_S), TICKS_PER_S) == 0:
+            log("status", **node.status(self._settings.id))
+        self._steps.add(time.monotonic() - began_s)
+
+    def _send(self, tick: int, output: Output) -> None:
+        node, endpoint = self._node, self._endpoint
         for peer, frames in self._routes.frames(output.sender_rows, output.frames):
             endpoint.send(peer, Kind.FRAMES, tick, frames)
         for peer, letters in self._routes.letters(output.mail):
             endpoint.send(peer, Kind.MAIL, tick, letters)
         for peer, held in node.held_versions.step():
             endpoint.send(peer, Kind.HELD_VERSIONS, tick, held)
-        self._api.exchange(node)
-        self._trace(tick, output)
-        if tick % max(round(self._settings.poll_s * TICKS_PER_S), TICKS_PER_S) == 0:
-            log("status", **node.status(self._settings.id))
-        self._steps.add(time.monotonic() - began_s)
 
     def _receive(self, tick: int) -> None:
         node, arrived = self._node, self._endpoint.receive(0)
@@ -113,6 +118,10 @@ class AgentProcess:
                 node.arrive(tick, rows_of([], node.frame_type), mail_of(rows_of([datagram], LETTER)))
             elif datagram.kind == Kind.HELD_VERSIONS:
                 node.held_versions.hear(datagram.sender, rows_of([datagram], HELD))
+
+    def _is_shut_out(self) -> bool:
+        """Whoever commands its inverter may be its twin, and must then have the neighbors to itself."""
+        return self._driver.taken_for_s > START_S + self._settings.inverter.revert_s
 
     def _is_displaced(self) -> bool:
         """Most neighbors talk to a later start of this agent."""
