@@ -19,12 +19,13 @@ from fairvolt.host.store_file import sync_folder
 from fairvolt.scenario.join import Join, with_device
 from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.tables import DEFAULT_EFFICIENCY, DEVICE_NUMBERS
-from fairvolt.scenario.tree import tops
-from fairvolt.units import BATTERY, KINDS, SENSOR, Array
+from fairvolt.scenario.tree import sums_along, tops
+from fairvolt.units import BATTERY, KINDS, KVAR_SHARE, SENSOR, Array
 
 JOINS_LIMIT = 1000
 
 _LINKS_LIMIT = 16
+_MOST_OWN_SHIFT_PU = 0.25
 _SHARES = ("soc", "soc_min", "soc_max", "efficiency")
 _NEEDED = {"solar": ("kva", "kw", "ramp_kw_s"), "battery": DEVICE_NUMBERS[:-1], "sensor": ()}
 
@@ -55,6 +56,7 @@ def plan_join(scenario: Scenario, hosts: Array, device_id: int, message: Json) -
     name, bus_name = text_field(message, "device", NAME_LIMIT), text_field(message, "bus", NAME_LIMIT)
     kind, ratings = read_ratings(message)
     bus = int(np.flatnonzero(buses.name == bus_name)[0])
+    _check_size(scenario, bus, ratings)
     source = tops(buses.parent)
     eligible = source[devices.bus] == source[bus]
     if "zone" in message:
@@ -68,6 +70,16 @@ def plan_join(scenario: Scenario, hosts: Array, device_id: int, message: Json) -
     apart_m[rows == nearest] = -1
     rows = rows[apart_m.argsort(kind="stable")[: np.clip(scenario.radio.neighbors, 1, _LINKS_LIMIT)]]
     return Join(device_id, name, bus_name, kind, ratings, devices.id[rows].tolist(), hosts[rows].tolist())
+
+
+def _check_size(scenario: Scenario, bus: int, ratings: dict[str, float]) -> None:
+    buses = scenario.buses
+    drop = buses.r_ohm * ratings["kw"] + buses.x_ohm * KVAR_SHARE * ratings["kva"]
+    shift_pu = sums_along(buses.parent, np.where(buses.parent < 0, 0, drop / (1000 * buses.kv**2)))[bus]
+    if shift_pu > _MOST_OWN_SHIFT_PU:
+        raise InputError(
+            f"this device alone would move its bus by {shift_pu:.2g} pu; `kw` and `kva` are in kW and kVA, not watts"
+        )
 
 
 class InstallApi:
