@@ -58,6 +58,7 @@ def commission_sections(scenario: Scenario, network: Network) -> Array | None:
     lanes = np.zeros((len(devices), len(sections)), SECTION_LANE)
     lanes[rows] = np.array(sections, SECTION_LANE).reshape(-1, len(rows)).T
     lanes["inside"] = section[:, None] == np.arange(len(sections))
+    _note_upstream(scenario, found, lanes, rows)
     lanes["regulated"] = lanes["served"].any(axis=0)
     carried, hops = _carriers(scenario, lanes)
     lanes["section"] = np.where(carried, np.arange(len(sections)), NO_SECTION)
@@ -105,6 +106,17 @@ def _switch_lanes(found: Sections, felt_pu: Array, at_terminals_pu: Array, neare
     np.fill_diagonal(apart_pu, 0)
     lane["follows_terminal"] = nearest & (apart_pu.max(axis=0) < _FOLLOWS_PU)
     return lane
+
+
+def _note_upstream(scenario: Scenario, found: Sections, lanes: Array, rows: Array) -> None:
+    """A regulator also listens to the section that it stands in, in each zone that it moves."""
+    served, heeded = lanes["served"][rows], lanes["heeded"][rows]
+    zone = scenario.devices.zone[lanes["inside"].argmax(axis=0)]
+    just_above = found.above & (found.above.astype(np.float32) @ found.above == 0)
+    for switch in np.flatnonzero(served.any(axis=1)):
+        stands_in = (served == just_above[:, [switch]]).all(axis=0) & np.isin(zone, zone[heeded[switch]])
+        lanes["upstream"][rows[switch]] = stands_in & ~heeded[switch]
+        lanes["heeded"][rows[switch]] |= stands_in
 
 
 def _carriers(scenario: Scenario, lanes: Array) -> tuple[Array, Array]:

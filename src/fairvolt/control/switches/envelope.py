@@ -14,9 +14,10 @@ from fairvolt.units import TICK_S, Array
 READ = slice(0, 2)
 UNAIDED = slice(2, 4)  # with the inverters' help to that side taken out, up to MOST_AID_PU
 COMING = slice(4, 6)  # the size of a step toward that side that a switch would like to take
-LEASED = 6  # LEASED_PU while a nearest regulator follows its controller, which so renews it every 13 s
-ENTRIES = 7
-LEASED_PU = np.float32(0.01)
+LEASED = 6  # FLAG_PU while a nearest regulator follows its controller, which so renews it every 13 s
+DRAGGED = 7  # FLAG_PU while the inverters work for a section upstream, which no member's taps can help
+ENTRIES = 8
+FLAG_PU = np.float32(0.01)
 RAISES = np.array([-1, 1], np.float32)  # what a rise in voltage does to each side
 MOST_AID_PU = np.float32(0.03)  # so that a section far inside the band waits for the inverters to let go
 NOTHING_PU = np.float32(-0.3)
@@ -119,9 +120,9 @@ def is_known(value_pu: Array) -> Array:
     return value_pu > NOTHING_PU + 0.001
 
 
-def is_leased(value_pu: Array, age_s: Array, crossing_s: Array) -> Array:
-    """From a section's entries: whether its regulator has lately said that it follows its controller."""
-    return is_known(value_pu[..., LEASED]) & (age_s[..., LEASED] < _UNHEARD_S + crossing_s)
+def is_flagged(entry: int, value_pu: Array, age_s: Array, crossing_s: Array) -> Array:
+    """Whether one of a section's flags is up, and was lately renewed."""
+    return is_known(value_pu[..., entry]) & (age_s[..., entry] < _UNHEARD_S + crossing_s)
 
 
 def _decayed_pu(value_pu: Array, age_s: Array) -> Array:

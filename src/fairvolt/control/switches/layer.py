@@ -12,6 +12,7 @@ from fairvolt.control.settings import NOBODY, Fleet
 from fairvolt.control.switches import envelope
 from fairvolt.control.switches.envelope import (
     COMING,
+    DRAGGED,
     ENTRIES,
     LEASED,
     MOST_AID_PU,
@@ -169,7 +170,10 @@ class SwitchLayer:
     def _note_leases(self) -> None:
         """It waits a crossing before it believes the worst."""
         rows, held, lane = self._rows, self._lanes.envelope, self._regulated
-        row, leased = self._lane_row[lane], envelope.is_leased(held.value_pu[lane], held.age_s[lane], self._crossing_s)
+        row, leased = (
+            self._lane_row[lane],
+            envelope.is_flagged(LEASED, held.value_pu[lane], held.age_s[lane], self._crossing_s),
+        )
         rows.unleased_s[row] = (rows.unleased_s[row] + rows.unstepped_s[row]) * ~leased
         rows.regulator_is_own[row] = rows.unleased_s[row] > self._crossing_s + _UNSURE_S
 
@@ -197,14 +201,16 @@ class SwitchLayer:
 
     def _step_switches(self, measured: Array) -> None:
         at, rows, held, stepping = self.switches, self._rows, self._lanes.envelope, self._stepping
-        passed_s = rows.unstepped_s[at]
-        stepping.outlook.update(passed_s, held.value_pu[self._switch_lanes], held.age_s[self._switch_lanes])
+        outlook, passed_s = stepping.outlook, rows.unstepped_s[at]
+        outlook.update(passed_s, held.value_pu[self._switch_lanes], held.age_s[self._switch_lanes])
         rows.leased[at], rows.position[at], coming_pu = stepping.step(
             rows.clock.time_s[at], passed_s, measured["position"], measured["still_ticks"]
         )
         offered_pu = np.full((self._heeded.sum(), ENTRIES), NOTHING_PU)
         offered_pu[:, COMING] = coming_pu[self._heeded]
-        offered_pu[(stepping.outlook.served & rows.leased[at, None])[self._heeded], LEASED] = envelope.LEASED_PU
+        offered_pu[(outlook.served & rows.leased[at, None])[self._heeded], LEASED] = envelope.FLAG_PU
+        dragging = outlook.heeded & ~outlook.served & (outlook.dragged_from_above & rows.leased[at])[:, None]
+        offered_pu[dragging[self._heeded], DRAGGED] = envelope.FLAG_PU
         held.offer(self._switch_lanes[self._heeded], offered_pu)
 
     def _speak(self, curious: Array) -> tuple[Array, Array]:

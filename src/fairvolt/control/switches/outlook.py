@@ -3,13 +3,26 @@
 import numpy as np
 
 from fairvolt.control.rows import RowState
-from fairvolt.control.switches.envelope import COMING, NOTHING_PU, RAISES, READ, UNAIDED, is_known, is_leased
+from fairvolt.control.switches.envelope import (
+    COMING,
+    DRAGGED,
+    LEASED,
+    NOTHING_PU,
+    RAISES,
+    READ,
+    UNAIDED,
+    is_flagged,
+    is_known,
+)
 from fairvolt.control.switches.settings import NO_SECTION
 from fairvolt.units import TICK_S, Array
 
+BINDING_PU = -0.013  # a rule that works for a section holds it nearer the limit than this
+
+_LEAST_AID_PU = 0.002
 _HISTORY_TICKS = 1024  # longer than an entry lives
 _READING_LAG_TICKS = 2  # from a step's showing in the position until it shows in a reading
-_LETTING_GO_PU_S = 0.0007  # how fast it believes that a section has more room
+_EASING_PU = 0.012  # in a crossing: how fast it believes that a section has more room
 _MOST_UNCONFIRMED_PU = 0.01
 _JUMP_PU = 0.004
 _JUMP_TICKS = 10
@@ -23,7 +36,9 @@ class Outlook(RowState):
 
     def __init__(self, settings: Array) -> None:
         count, lanes = len(settings), settings["lanes"]
-        self.heeded = lanes["heeded"] & (lanes["section"] != NO_SECTION)  # (switches, lanes), as are the next four
+        self.heeded = lanes["heeded"] & (lanes["section"] != NO_SECTION)  # (switches, lanes), as are the next ones
+        self._upstream = lanes["upstream"] & self.heeded
+        self.heeded &= ~self._upstream
         self.served = lanes["served"] & self.heeded
         self.step_pu = lanes["step_pu"].mean(axis=2)
         self.measured, self.leased = np.zeros((2, *self.heeded.shape), bool)
@@ -31,9 +46,11 @@ class Outlook(RowState):
         self.crowding_pu = self.read_pu.copy()  # the worst of late: a new generation lacks far readings at first
         self.able_s, self.calm_s = np.zeros((2, count), np.float32)  # the latter since its terminal last jumped
         self.briefed = np.zeros(count, bool)  # its sections have been talking since well before it was able to
+        self.dragged = np.zeros(count, bool)  # as the entry DRAGGED
+        self.dragged_from_above = self.dragged.copy()  # it knows so at first hand
         self.moved = np.zeros(count, np.int16)  # between the last two calls of `update`
         self._position = np.zeros(count, np.int16)
-        self._crossing_s = lanes["crossing_s"].copy()
+        self._crossing_s = lanes["crossing_s"].clip(TICK_S)
         self._follows_terminal = lanes["follows_terminal"].copy()
         self._terminal_step_pu = settings["terminal_step_pu"].copy()
         self._poll_ticks = np.rint(settings["poll_s"] / TICK_S).astype(int).clip(1)
@@ -70,16 +87,24 @@ class Outlook(RowState):
             for part in (READ, UNAIDED)
         )
         self.unaided_pu = np.maximum(self.unaided_pu, self.read_pu)
-        self.leased = is_leased(value_pu, age_s, self._crossing_s)
+        self.leased = is_flagged(LEASED, value_pu, age_s, self._crossing_s)
         older = is_known(value_pu) & (age_s > self.able_s[:, None, None] + _BRIEFED_BY_S) & self.served[..., None]
         self.briefed = (self.briefed | older.any(axis=(1, 2))) & (self.able_s > _FROZEN_S)
+        self._note_drag(value_pu, age_s)
         self.coming_pu = value_pu[..., COMING].clip(0)
 
         position = self._history[np.arange(len(self._head)), self._head, _POSITION].astype(np.int16)
         self.moved, self._position = position - self._position, position
         stepped_pu = (self.moved[:, None] * self.step_pu)[..., None] * RAISES
-        eased_pu = self.crowding_pu + stepped_pu - _LETTING_GO_PU_S * passed_s[:, None, None]
+        eased_pu = self.crowding_pu + stepped_pu - (_EASING_PU * passed_s[:, None] / self._crossing_s)[..., None]
         self.crowding_pu = np.maximum(eased_pu, self.read_pu).astype(np.float32)
+
+    def _note_drag(self, value_pu: Array, age_s: Array) -> None:
+        beyond_taps = (self._upstream & ~self.leased & is_known(value_pu[..., READ]).all(axis=2))[..., None]
+        aided = (value_pu[..., READ] > BINDING_PU) & (value_pu[..., UNAIDED] - value_pu[..., READ] > _LEAST_AID_PU)
+        self.dragged_from_above = (beyond_taps & aided).sum(axis=(1, 2)) > 0
+        told = is_flagged(DRAGGED, value_pu, age_s, self._crossing_s) & self.served
+        self.dragged = self.dragged_from_above | told.any(axis=1)
 
     def _change(self, column: int, ago_ticks: Array) -> Array:
         rows, head = np.arange(len(self._head))[:, None, None], self._head[:, None, None]

@@ -3,8 +3,8 @@
 import numpy as np
 
 from fairvolt.control.rows import RowState
-from fairvolt.control.switches.envelope import MOST_AID_PU, is_known
-from fairvolt.control.switches.outlook import Outlook, highest
+from fairvolt.control.switches.envelope import is_known
+from fairvolt.control.switches.outlook import BINDING_PU, Outlook, highest
 from fairvolt.units import Array
 
 AT_LIMIT_PU = -0.0015
@@ -17,10 +17,9 @@ _MOST_LOOKAHEAD_PU = 0.01
 _FORGETTING_S = 120.0
 _CARRIED_SHARE = 0.8  # of its patience stays spent after a step, so that it follows a lasting drift
 _MAKING_ROOM_S = 2.0
-_BINDING_PU = -0.013  # a rule that works for a section holds it nearer the limit than this
 _LETTING_GO_S = 30.0
 _AMPLE_PU = 0.012
-_DRAG_ROOM_PU = 0.012
+_DRAG_ROOM_PU = 0.025
 _INSIST_S = 5.0
 _COVER_S = 30.0
 
@@ -36,7 +35,7 @@ class Regulator(RowState):
             settings["patience_s"][:, None].copy(),
         )
         self._owed_s, self._owed_below_s, self._out_s, self._slow_pu = np.zeros((4, len(settings), 2), np.float32)
-        self._unneeded_s = np.full((len(settings), 2), 2 * _LETTING_GO_S, np.float32)
+        self._unneeded_s = np.full(outlook.read_pu.shape, 2 * _LETTING_GO_S, np.float32)
 
     def step(self, outlook: Outlook, passed_s: Array, crowded: Array, starting: Array) -> tuple[Array, Array]:
         """Whether it means to step soon, and whether it should now. `crowded` is (switches, side, lanes)."""
@@ -59,7 +58,8 @@ class Regulator(RowState):
 
         # Otherwise when the inverters have covered for it long enough, and everyone has room.
         coming_pu = highest(outlook.coming_pu, own).clip(0)
-        worst_pu = self._unaided_pu(outlook, own, read_pu, passed_s) + coming_pu - coming_pu[:, ::-1]
+        strain_pu = self._strain_pu(outlook, passed_s)
+        worst_pu = highest(strain_pu, own) + coming_pu - coming_pu[:, ::-1]
         need_steps = ((worst_pu + margin_pu) / size_pu).clip(0)
         wanted = (need_steps > 0) & (worst_pu - worst_pu[:, ::-1] > _BALANCE_STEPS * size_pu)
         haste = np.maximum(need_steps * need_steps.clip(1), (coming_pu > 0) * patience_s / _MAKING_ROOM_S)
@@ -69,14 +69,14 @@ class Regulator(RowState):
         most_pu = np.maximum(read_pu - _BALANCE_STEPS * size_pu, -margin_pu - _AMPLE_PU - size_pu)
         wanted &= (highest(outlook.crowding_pu, own)[:, ::-1] < most_pu) | (coming_pu > 0)
         wish = wanted & ~(crowded & own[:, None]).any(axis=2) & (self._owed_s >= patience_s / 2)
-        below_pu = highest(outlook.unaided_pu, below)
+        below_pu = highest(strain_pu, below)
         blocked_below = (crowded & below[:, None]).any(axis=2)
         blocked_below |= below_pu[:, ::-1] + size_pu > np.maximum(worst_pu - 0.5 * size_pu, -margin_pu)
-        blocked_below |= (read_pu < _BINDING_PU) & (highest(outlook.crowding_pu, below)[:, ::-1] > most_pu)
+        blocked_below |= (read_pu < BINDING_PU) & (highest(outlook.crowding_pu, below)[:, ::-1] > most_pu)
         patient = wish & ~blocked_below & (self._owed_s >= patience_s)
 
         # Much later, for a member below that is slow or at the end of its range. Its own control would only fight.
-        whole_pu, below_pu = np.maximum(worst_pu, below_pu), highest(outlook.unaided_pu, below & outlook.leased)
+        whole_pu, below_pu = np.maximum(worst_pu, below_pu), highest(strain_pu, below & outlook.leased)
         need_steps = ((below_pu + margin_pu) / size_pu - 0.5).clip(0, 2)
         covering = (need_steps > 0) & (below_pu - whole_pu[:, ::-1] > _BALANCE_STEPS * size_pu)
         wait_s, pressed = _COVER_S + 2 * patience_s, highest(outlook.read_pu, below & outlook.leased) > AT_LIMIT_PU
@@ -85,15 +85,16 @@ class Regulator(RowState):
         covering &= (self._owed_below_s > wait_s) & ~crowded.any(axis=2)
         return wish, urgent | patient | covering
 
-    def _unaided_pu(self, outlook: Outlook, own: Array, read_pu: Array, passed_s: Array) -> Array:
-        """Help that a side has long had without needing it is for another section, and no step here would end it.
+    def _strain_pu(self, outlook: Outlook, passed_s: Array) -> Array:
+        """(switches, lanes, side): what its steps are to mend.
 
-        The inverters are then dragging the other side, and may need room to drag it further.
+        Help that a side has long had without needing it is for another section, and no step here would end it. If no
+        step anywhere would, the inverters may have to drag it further, and it keeps its customers near the middle.
         """
-        self._unneeded_s = (self._unneeded_s + passed_s) * (read_pu < _BINDING_PU)
-        unaided_pu, for_others = highest(outlook.unaided_pu, own), self._unneeded_s > _LETTING_GO_S
-        dragged = (for_others & (unaided_pu - read_pu > 0.8 * MOST_AID_PU))[:, ::-1]
-        return np.where(for_others, read_pu, unaided_pu) + dragged * _DRAG_ROOM_PU
+        self._unneeded_s = (self._unneeded_s + passed_s[..., None]) * (outlook.read_pu < BINDING_PU)
+        strain_pu = np.where(self._unneeded_s > _LETTING_GO_S, outlook.read_pu, outlook.unaided_pu)
+        roomy_pu = outlook.read_pu + _DRAG_ROOM_PU * outlook.served[..., None]
+        return np.where(outlook.dragged[:, None, None], roomy_pu, strain_pu)
 
     def _ahead_pu(self, read_pu: Array, relieved: Array, passed_s: Array, starting: Array) -> Array:
         """How much worse each side will soon be, by its trend without this regulator's own steps."""

@@ -16,8 +16,9 @@ SECTION_LANE = np.dtype(
         ("repeats", "u1"),  # extra copies of its news, where the mesh is thin
         ("crossing_s", "<f4"),  # for news from the section's farthest device to reach its switch
         # The rest is for a switch.
-        ("heeded", "?"),  # it moves this section
+        ("heeded", "?"),  # it moves this section, or stands in it
         ("served", "?"),  # it is a nearest regulator of this section
+        ("upstream", "?"),  # it stands in this section, and only listens to it
         ("step_pu", "<f4", 2),  # the least and the most that a position up raises the section
         ("shared_step_pu", "<f4"),  # a step of all the section's nearest regulators together
         ("offset_pu", "<f4", 2),  # with no device inside: how far its customers may lie below and above its reading
