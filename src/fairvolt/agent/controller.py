@@ -19,6 +19,7 @@ from fairvolt.host.hosted_node import HostedNode
 from fairvolt.host.store import Disk
 from fairvolt.radio.direct import DirectRadio
 from fairvolt.signals import MEASUREMENT
+from fairvolt.units import TICK_S
 
 _NO_MEASUREMENT = np.empty(0, MEASUREMENT)
 _ROW = np.array([0])
@@ -39,6 +40,7 @@ class AgentNode(HostedNode):
 
     def tick(self, tick: int, clock_s: float) -> Output:
         driver, terminal, now_s = self._driver, self.terminal, time.monotonic()
+        just_read = now_s - driver.read_s < self._settings.wake_s + TICK_S / 2
         engaged, reading = self.engagement.mode == "engaged", driver.reading
         lease = driver.lease if engaged else None
         adopted = not self._has_changes and terminal.adopt(self.held_versions.newest)
@@ -50,13 +52,15 @@ class AgentNode(HostedNode):
         if not self._state.now.caught_up and self.held_versions.vouched:
             terminal.note_caught_up()
         measured, driven = _NO_MEASUREMENT, engaged and driver.has_lease
-        may_measure = driven == engaged and not self.held_versions.waiting
+        driver.controller_waits = self.held_versions.waiting
+        may_measure = driven == engaged and not driver.controller_waits
         if may_measure and reading and now_s - reading.at_s < self._settings.inverter.revert_s:
             handed_back = terminal.set_point and not terminal.set_point.enrolled and not driver.writing
             measured = terminal.measure(tick, reading, driven and not handed_back)
         self.is_measured = bool(len(measured))
+        may_begin = not driven or just_read
         output = self.step(tick, clock_s, measured)
-        self.commanding = bool(len(output.commands)) and terminal.accept(output.commands[0]) and driven
+        self.commanding = bool(len(output.commands)) and terminal.accept(output.commands[0], may_begin) and driven
         if driven and len(measured) and terminal.set_point:
             driver.order = Order(self._lease or 0, now_s, terminal.set_point)
         return output

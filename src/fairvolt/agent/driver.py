@@ -34,15 +34,17 @@ class _Cancelled(Exception):
 
 
 class Driver:
-    """Other threads read its attributes, and set `order` and `release_wanted`."""
+    """Other threads read its attributes, and set `order`, `controller_waits` and `release_wanted`."""
 
-    def __init__(self, settings: AgentSettings, state: StateFile) -> None:
+    def __init__(self, settings: AgentSettings, state: StateFile, waiting: bool = False) -> None:
         self.reading: Reading | None = None
         self.order: Order | None = None
         self.lease = 0  # counts up each time that it finds the inverter free
         self.has_lease = self.writing = self.probe_wanted = self.release_wanted = False
         self.problem = self.refusal = ""
         self.failures = 0
+        self.read_s = 0.0  # when `reading` came
+        self.controller_waits = waiting  # then there is no use in taking over yet
         self.taken_for_s = 0.0  # how long somebody else has been seen to command the inverter
         access = settings.inverter
         self.registers = Registers(access.address, access.unit, (access.revert_s - settings.poll_s) / 3)
@@ -109,8 +111,9 @@ class Driver:
     def _drive(self, inverter: Inverter) -> str:
         seen, order, now_s = inverter.read_controls(), self.order, time.monotonic()
         if not inverter.enabled(seen):
-            if self._written or not self.has_lease:
+            if self._written:
                 self._lose_lease()
+            if not (self.has_lease or self.controller_waits):
                 self.lease += 1
                 self.has_lease, self._leased_s = True, now_s
         elif not self._holds(inverter, seen, now_s):
@@ -212,6 +215,7 @@ class Driver:
 
     def _read(self, inverter: Inverter) -> Reading:
         self.reading = self._values.with_sun(inverter.read())
+        self.read_s = time.monotonic()
         return self.reading
 
     def _await_beat(self) -> None:

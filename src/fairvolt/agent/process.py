@@ -55,7 +55,7 @@ class AgentProcess:
             except OSError as error:
                 raise InputError(f"{data}: cannot keep data here: {error.strerror}") from error
             disk = held.enter_context(contextlib.closing(SqliteDisk(data)))
-            self._driver = held.enter_context(contextlib.closing(Driver(settings, state)))
+            self._driver = held.enter_context(contextlib.closing(Driver(settings, state, waiting=True)))
             self._node = node = AgentNode(settings, rule, disk, state, self._driver)
             self._routes = Routes(settings.id, node.fleet, node.placement.neighbor_hosts)
             accepts = {Kind.FRAMES: node.frame_type, Kind.MAIL: LETTER, Kind.HELD_VERSIONS: HELD}

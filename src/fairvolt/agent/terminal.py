@@ -78,14 +78,14 @@ class Terminal:
             )
         return measured
 
-    def accept(self, command: np.void) -> bool:
-        """Whether it is a set-point, and now in force."""
+    def accept(self, command: np.void, may_begin: bool) -> bool:
+        """Whether it is a set-point, and now in force. A start's first one must wait for a reading of that moment."""
         epoch, start, version = int(command["epoch"]), int(command["start"]), int(command["version"])
         if command["action"] == Action.START:
             if epoch == self._epoch + 1 and self._save(epoch=epoch, version=self._version):
                 self._granting = epoch, start
             return False
-        if (epoch, start) != (self._epoch, self._start):
+        if (epoch, start) != (self._epoch, self._start) or not (self.set_point or may_begin):
             return False
         if version > self._version:
             self._save(version=version)
