@@ -44,6 +44,7 @@ FRAME = np.dtype(
 _STRIDE_TICKS = 3  # between decisions, which cost far more than relaying does
 _UNSURE_S = 2.0  # after which it takes back what it has told
 _STARTING_S = 15.0  # more that it allows for its regulator's first word, since all may be starting
+_RETURNING_S = 20.0  # for a regulator that is a member again to undo what its own control did
 _ASK_AFTER_S = 0.8
 _WITNESS_DECAY_PU_S = np.float32(2e-4)
 _LONGEST_FLIGHT_S = 600.0
@@ -61,8 +62,7 @@ class _Rows(RowState):
     def __init__(self, fleet: Fleet) -> None:
         self.reading = Reading(Lanes(fleet.settings, fleet.neighbors, np.ones(len(fleet), bool)))
         self.last_s = np.full(len(fleet), np.nan)
-        self.regulator_is_own = np.zeros(len(fleet), bool)
-        self.unsure_s, self.unstepped_s = np.zeros((2, len(fleet)), np.float32)
+        self.unsure_s, self.unstepped_s, self.own_for_s = np.zeros((3, len(fleet)), np.float32)
         self.unleased_s = np.full(len(fleet), -_STARTING_S, np.float32)
         self.own_pu = np.full((len(fleet), 2), NOTHING_PU)
         self.leased, self.position = np.zeros(len(fleet), bool), np.zeros(len(fleet), np.int8)
@@ -115,7 +115,7 @@ class SwitchLayer:
 
     def regulator_is_own(self) -> Array:
         """For each row: its nearest regulator has gone back to its own settings, or has long been unheard."""
-        return self._rows.regulator_is_own
+        return self._rows.own_for_s > 0
 
     def step(self, view: View, measured: Array, ratio: Array, heard_rows: Array, frames: Array) -> Switching:
         """`view` and the rule's `ratio` have a value for each row. `frames[i]` reached `heard_rows[i]`."""
@@ -174,8 +174,10 @@ class SwitchLayer:
             self._lane_row[lane],
             envelope.is_flagged(LEASED, held.value_pu[lane], held.age_s[lane], self._crossing_s),
         )
-        rows.unleased_s[row] = (rows.unleased_s[row] + rows.unstepped_s[row]) * ~leased
-        rows.regulator_is_own[row] = rows.unleased_s[row] > self._crossing_s + _UNSURE_S
+        passed_s = rows.unstepped_s[row]
+        rows.unleased_s[row] = (rows.unleased_s[row] + passed_s) * ~leased
+        is_own = rows.unleased_s[row] > self._crossing_s + _UNSURE_S
+        rows.own_for_s[row] = np.where(is_own, _RETURNING_S, rows.own_for_s[row] - passed_s)
 
     def _report(self, applied: Array, position: Array) -> None:
         """Offers each reading to its section. One that its neighbors have yet to bear out asks to hear theirs."""
