@@ -157,3 +157,19 @@ def test_a_regulator_does_not_fight_one_below_that_has_gone_back_to_a_high_setti
     found = run(scenario, 100, [{"at_s": 5, "kind": "crash", "devices": ["transformer.line"], "down_s": 200}], "none")
     assert found.v_pu[-1].max() > 1.05
     assert len(found.step_times_s(0)) == 0
+
+
+def test_a_regulator_that_hears_only_the_other_phases_returns_to_its_own_setting():
+    scenario = feeder(((single_phase, "reg", 1),), "edit regcontrol.reg1 vreg=126.5")
+    phase_a = scenario.devices.name[scenario.devices.zone == scenario.zones.index("A")].tolist()
+    found = run(scenario, 30, [{"at_s": 10, "kind": "silence", "devices": phase_a}], "none")
+    assert 15 < found.step_times_s(0)[0] < 22
+    assert len(found.step_times_s(1)) == 0
+
+
+def test_taps_make_room_while_the_inverters_work_for_customers_above_every_regulator():
+    scenario = feeder(((ganged, "reg", 4),), "edit line.s5 length=12", solar=90)
+    found = run(scenario, 70, [{"at_s": 5, "kind": "source", "to": 1.058, "over_s": 20}])
+    downstream = np.array([int(name[1]) > 4 for name in scenario.buses.name[scenario.devices.bus]])
+    assert found.summary["kvarh"] > 1
+    assert abs(found.v_pu[-1, downstream] - 1).max() < 0.025

@@ -45,6 +45,7 @@ _STRIDE_TICKS = 3  # between decisions, which cost far more than relaying does
 _UNSURE_S = 2.0  # after which it takes back what it has told
 _STARTING_S = 15.0  # more that it allows for its regulator's first word, since all may be starting
 _RETURNING_S = 20.0  # for a regulator that is a member again to undo what its own control did
+_SECTION_SILENCE_S = 6.0  # it may hear other zones well and its own not at all
 _ASK_AFTER_S = 0.8
 _WITNESS_DECAY_PU_S = np.float32(2e-4)
 _LONGEST_FLIGHT_S = 600.0
@@ -73,7 +74,7 @@ class _Rows(RowState):
 class _Lanes(RowState):
     def __init__(self, ids: Array, lanes: Array, links: Array) -> None:
         self.envelope = Envelope(lanes["crossing_s"])
-        self.curious = np.zeros(len(ids), bool)
+        self.curious, self.unheard_s = np.zeros(len(ids), bool), np.zeros(len(ids), np.float32)
         self.sending = Sending(ids.astype(np.uint64) << np.uint64(16) | lanes["section"], lanes["repeats"], links)
 
 
@@ -97,7 +98,7 @@ class SwitchLayer:
         lane_at = np.zeros(table.shape, np.intp)
         lane_at[self._lane_row, slot] = np.arange(len(slot))
         self._switch_lanes, self._heeded = lane_at[self.switches], table["heeded"][self.switches]
-        self._asks_in = self._switch_lanes[np.arange(len(self.switches)), _most_moved(table[self.switches])]
+        self._own_lanes = _own_lanes(table[self.switches])
         self._steps = 0
         self._rows = _Rows(fleet)
         self._lanes = _Lanes(self._ids, lanes, (fleet.neighbors != NOBODY).sum(axis=1)[self._lane_row])
@@ -124,6 +125,7 @@ class SwitchLayer:
         rows.last_s = view.now_s.copy()
         rows.clock.tick(view.now_s)
         rows.unstepped_s += passed_s
+        self._lanes.unheard_s += passed_s[self._lane_row]
         held.grow_older(passed_s[self._lane_row])
         if len(frames) and len(self._names):
             self._listen(heard_rows, frames)
@@ -132,7 +134,10 @@ class SwitchLayer:
         applied = (head.clip(-1, 1) + ratio - ratio.clip(-1, 1)).astype(np.float32)
         rows.reading.step(view, applied)
         at = self.switches
-        able = view.member[at] & (view.silent_s[at] <= SILENCE_S)
+        unheard_s = np.full(self._own_lanes.shape, np.inf)
+        unheard_s[self._own_lanes] = self._lanes.unheard_s[self._switch_lanes[self._own_lanes]]
+        unheard_s = unheard_s.min(axis=1)
+        able = view.member[at] & (view.silent_s[at] <= SILENCE_S) & (unheard_s <= _SECTION_SILENCE_S)
         self._stepping.outlook.watch(passed_s[at], able, rows.reading.v_pu[at], measured["position"][at])
         self._steps += 1
         if self._steps % _STRIDE_TICKS == 0 and len(self._names):
@@ -143,7 +148,10 @@ class SwitchLayer:
             rows.unstepped_s[:] = 0
         rows.leased[at] &= able
         curious = self._lanes.curious.copy()
-        curious[self._asks_in[(view.silent_s[at] > _ASK_AFTER_S) & self._own["takes_lease"][at]]] = True
+        lonely = ((view.silent_s[at] > _ASK_AFTER_S) | (unheard_s > _SECTION_SILENCE_S / 2)) & self._own["takes_lease"][
+            at
+        ]
+        curious[self._switch_lanes[self._own_lanes & lonely[:, None]]] = True
         return Switching(rows.leased.copy(), rows.position.copy(), *self._speak(curious))
 
     def _parts(self, rows: Array) -> dict[str, tuple[RowState, Array]]:
@@ -162,6 +170,7 @@ class SwitchLayer:
         rows.clock.follow(row, frames["stamp_s"])
         flight_s = (rows.clock.time_s[row] - frames["stamp_s"]).clip(TICK_S, _LONGEST_FLIGHT_S)
         lanes.sending.correct(lane[lanes.envelope.merge(lane, frames, flight_s)])
+        lanes.unheard_s[lane] = 0
         inside = self._is_inside[lane]
         np.maximum.at(rows.witnessed_pu, row[inside], frames["own"][inside] * UNIT_PU)
         asked = np.flatnonzero(frames["asks"])
@@ -230,6 +239,8 @@ class SwitchLayer:
         return row, frames
 
 
-def _most_moved(lanes: Array) -> Array:
-    """For each switch, the slot of the section that it moves most."""
-    return (lanes["served"] + abs(lanes["step_pu"]).max(axis=2)).argmax(axis=1)
+def _own_lanes(lanes: Array) -> Array:
+    """For each switch, the sections that it serves, or else the one that it moves most."""
+    moved_pu = abs(lanes["step_pu"]).max(axis=2)
+    most = lanes["heeded"] & (moved_pu == moved_pu.max(axis=1, keepdims=True))
+    return np.where(lanes["served"].any(axis=1, keepdims=True), lanes["served"], most)
