@@ -24,7 +24,7 @@ def study_holding(scenario: Scenario, network: Network, settings: Array, kw: Arr
     lasting_pu = np.where(behind, network.at_devices(network.held_response(kw, kvar)), settings["swing_pu"].T)
     by_source = (band_pu == 0) & (settings["swing_pu"][:, 0] < _HELD_PU * scenario.inverters.swing_error)
     settings["most_absorbed"] = np.where(by_source, 0, np.where(behind & (lasting_pu[0] < _HELD_PU), 1, RATIO_LIMIT))
-    settings["lasting_swing_pu"] = lasting_pu[[2, 1]].T
+    settings["lasting_swing_pu"] = lasting_pu[1]
     if not behind.any():
         return
 

@@ -47,7 +47,7 @@ class Forecast(RowState):
         """A planned change happens everywhere at once; any other takes time to spread over the zone."""
         self._unspread += unplanned - self._unspread * (TICK_S / (0.5 + self._tuning.spread_share * crossing_s))
         self._unspread *= abs(self._unspread) > 1e-4
-        self.calm_s = np.where(abs(unplanned) < self._tuning.fair_step / 4, self.calm_s + TICK_S, 0)
+        self.calm_s = np.where(abs(unplanned) < self._tuning.spare_ratio / 2, self.calm_s + TICK_S, 0)
         self.since_shock_s += TICK_S
         self._drooped = np.maximum(self._drooped - TICK_S / _SHOCK_S * (1 + self._drooped) / 2, 0)
         self._shock_left_s -= TICK_S

@@ -24,7 +24,9 @@ class Needs:
     timetable: Timetable
     plan: Plan
 
-    def pushes(self, at: Array, side: int, base: Array, ahead_s: Array | float, gain: Array, release: Array) -> Array:
+    def pushes(
+        self, at: Array, side: int, base: Array, ahead_s: Array | float, gain: Array, release: Array | float
+    ) -> Array:
         """(lanes, rank): what its bus will need in `ahead_s`, if the zone's push is `base` now.
 
         A shortfall counts `gain` times, and slack `release` times.
@@ -70,7 +72,7 @@ class Needs:
             self.plan.led_level[at, side] = np.maximum(levels[:, GUARD].max(axis=1), earlier)
             self.plan.led_tick[at, side] = self.timetable.tick[at]
 
-    def claim_now(self, at: Array, side: int, pushes: Array, step: Array | float = np.inf) -> None:
+    def claim_now(self, at: Array, side: int, pushes: Array) -> None:
         """Each raise is a flood, so it is made only when it matters, and then with something to spare."""
         if not len(at):
             return
@@ -86,14 +88,13 @@ class Needs:
             tuning.urgent_extra * (abs(pushes) + tuning.urgent_extra) * ~(opposed | self.aims.regulated[at])[:, None]
         )
         pushes = np.minimum(pushes + spare, np.where((pushes > 1) & (side == LOW), RATIO_LIMIT, np.maximum(pushes, 1)))
-        most = VALUE.searchsorted(DIRECTION[side] * plan.ratio[at] + step, "right") - 1
         # Member regulators take over within seconds, so beside them a claim starts to fade at once.
         last = np.where(
             self.aims.tapped[at] & (pushes[:, GUARD] > 0),
             tuning.tapped_knots,
             np.ceil(self.timetable.reachable(at)) + 1,
         )
-        self.claim(at[short], side, np.minimum(level(pushes)[..., None], most[:, None])[short], 0, last[short])
+        self.claim(at[short], side, level(pushes[short])[..., None], 0, last[short])
 
     def is_leading(self, at: Array, side: int) -> Array:
         """Its own claim may be the one in force."""

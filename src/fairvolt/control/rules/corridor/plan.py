@@ -4,7 +4,7 @@ A *need* is the push that one side's worst bus asks for at a shared instant, a *
 that relieves that side. A negative need says how much of the opposite push that bus can bear. Each side has two: one to
 keep a GUARD inside the limit, and one to stay just inside the LIMIT.
 
-A *mark* is a tick of zone time. It stands for a reset, or for a quantity that fades at a known rate and ends then.
+A *mark* is a tick of zone time. It stands for a reset, or for something that fades at a known rate and ends then.
 """
 
 from functools import reduce
@@ -21,8 +21,8 @@ KNOT = np.arange(KNOTS)
 GUARD, LIMIT = 0, 1
 SHAPE = (2, 2, KNOTS)  # side, rank, knot
 _CELLS = 2 * 2 * KNOTS
-RESET, RECRUIT, CHARGE, SLOW = 0, 2, 4, 6  # columns of marks; add a side to all but the last
-MARKS = 7
+RESET, RECRUIT, CHARGE, SLOW, GIVEN_UP = 0, 2, 4, 6, 7  # columns of marks; add a side to the first three
+MARKS = 8
 NEVER = -(2**60)
 
 # A byte for each need: finest near 0, where a strong zone works. Level 0 is no need.

@@ -72,11 +72,10 @@ def _bid(needs: Needs, at: Array, side: int, exact: Array, eased: Array, far: Ar
     spare = np.minimum(tuning.spare_ratio, tuning.keep_pu / needs.reading.swing.inject[at])[:, None]
     bid = np.where(short[:, None], np.minimum(eased + spare, np.maximum(eased, 1)), np.minimum(eased, held))
     bid[:, GUARD] = bid.max(axis=1)
-    # Whoever needs most renews first, so that the others find their need met.
+    # Whoever set the bound renews it first, so that the others find their need met. They follow by how near they come.
     gap = held[:, GUARD] - bid[:, GUARD]
-    turn = np.minimum(
-        tuning.turn_per_ratio * (gap + tuning.turn_by_gap * (held[:, GUARD] - exact[:, GUARD])), tuning.last_turn
-    )
+    turn = tuning.turn_per_ratio * (held[:, GUARD] - exact[:, GUARD]) + tuning.first_turn
+    turn = np.where(needs.is_leading(at, side), np.minimum(tuning.leader_turn_share * turn, tuning.last_turn), turn)
     bidding = short | ((binds & (bid > after + 1e-4)).any(axis=1) & (waited > turn))
     # It holds for a knot more than it must, so that a late renewal is harmless, and for two in steady weather.
     last = far + 1 + (~short & (gap <= 0))
@@ -131,7 +130,7 @@ def _recharge(needs: Needs, at: Array, side: int, drift: Array, far: Array) -> A
         return wanted
     lanes, drift, fade = at[rows], drift[rows], tuning.charge_fade_per_s
     news = drift > timetable.left(plan, lanes, CHARGE + side, fade)
-    timetable.raise_to(plan, lanes[news], CHARGE + side, fade, drift[news] + tuning.recharge_deadband / 4)
+    timetable.raise_to(plan, lanes[news], CHARGE + side, fade, drift[news] + tuning.recharge_deadband / 2)
     lead = drift - timetable.left(plan, lanes, CHARGE + 1 - side, fade) - tuning.recharge_deadband
     push = np.minimum(
         tuning.recharge_gain * lead, np.minimum(tuning.most_recharge, needs.aims.most(lanes, side)[:, GUARD] / 2)

@@ -12,7 +12,7 @@ from fairvolt.control.rules.corridor.droop import Droop
 from fairvolt.control.rules.corridor.forecast import Forecast
 from fairvolt.control.rules.corridor.needs import Needs
 from fairvolt.control.rules.corridor.neighbors import Neighbors
-from fairvolt.control.rules.corridor.plan import GUARD, KNOTS, MARKS, NEVER, RECRUIT, SHAPE, Plan
+from fairvolt.control.rules.corridor.plan import GIVEN_UP, GUARD, KNOTS, MARKS, NEVER, RECRUIT, SHAPE, Plan
 from fairvolt.control.rules.corridor.planning import plan_ahead
 from fairvolt.control.rules.corridor.timetable import Timetable
 from fairvolt.control.rules.corridor.tuning import Tuning
@@ -22,7 +22,7 @@ from fairvolt.signals import Why
 from fairvolt.units import TICKS_PER_S, Array
 
 _V_STEP_PU = 1e-4
-_NO_MARK = np.iinfo(np.int32).min
+_NO_MARK = np.iinfo(np.int16).min
 _PLANNING_TICKS = 4
 _FIRST_TICKS = 2  # before the median of three readings means anything
 _RESUMING = 4
@@ -33,7 +33,7 @@ class Corridor(Rule):
     payload: ClassVar[list[tuple]] = [
         ("stamp_s", "<f8"),  # zone time
         ("levels", "u1", SHAPE),
-        ("marks", "<i4", MARKS),  # in ticks from the stamp
+        ("marks", "<i2", MARKS),  # in ticks from the stamp
         ("v", "<u2"),  # in steps of 0.0001 pu; 0 if it has no reading
         ("flags", "u1"),  # a bit for a shock toward each side, and one for resuming
         ("answer_odds", "u1"),  # out of 255; 0 unless it asks
@@ -64,9 +64,14 @@ class Corridor(Rule):
         stamp_s = heard.frames["stamp_s"].copy()
         timetable.step(self._plan, view.now_s, heard.lane, stamp_s)
         planned = self._ratio_now()
-        reading.step(view, droop.applied, self._neighbors.lone_pu(reading, reading.guardians))
+        reading.step(
+            view,
+            droop.applied,
+            self._neighbors.lone_pu(reading, reading.guardians)
+            * (view.silent_s[reading.guardians] < self.options.lapse_s),
+        )
         reading.strain_pu[self._aims.held_by_source, HIGH] = -BAND_PU  # nothing that the zone can do would help
-        self._aims.step(view, reading, self._forecast)
+        self._aims.step(view, reading, self._forecast, droop.applied)
         self._listen(heard, stamp_s)
         self._pass_on_news()
         self._rejoin(view, heard)
@@ -94,13 +99,17 @@ class Corridor(Rule):
     def _take_stock(self, view: View, at: Array) -> None:
         tuning, reading, droop = self.options, self._reading, self._droop
         self._timetable.follow_radio(self._plan, at)
+        left_s, losing = self._timetable.left(self._plan, at, GIVEN_UP, 1), self._aims.is_losing[at]
+        renewing = at[losing & (left_s < tuning.given_up_s / 2)]
+        self._timetable.raise_to(self._plan, renewing, GIVEN_UP, 1, np.full(len(renewing), tuning.given_up_s))
+        self._aims.zone_gave_up[at] = losing | (left_s > 0)
         self._doubted[at] = self._recruited[at] = False
         hearing = view.silent_s[at] <= SILENCE_S
         for side in (LOW, HIGH):
             recruit_pu = self._timetable.left(self._plan, at, RECRUIT + side, tuning.recruit_fade_pu_s) * hearing
             droop.inset_pu[at, side] = np.maximum(
                 recruit_pu * (1 - tuning.recruit_slope * abs(droop.push[at])),
-                self._aims.curve_inset_pu(at, side, droop.applied[at], self._urgent.impatient_s(at, side)),
+                self._aims.inset_pu(at, side, droop.applied[at], self._urgent.impatient_s(at, side)),
             )
             self._recruited[at] |= recruit_pu > 0
             near = at[reading.strain_pu[at, side] > BAND_PU - 2 * tuning.guard_pu]
@@ -193,7 +202,7 @@ class Corridor(Rule):
         if not len(senders):
             return senders, frames
         frames["stamp_s"], frames["levels"] = timetable.clock.time_s[senders], plan.levels.take(senders, axis=0)
-        frames["marks"] = np.maximum(marks - timetable.tick[senders, None], _NO_MARK)
+        frames["marks"] = (marks - timetable.tick[senders, None]).clip(_NO_MARK, -1 - _NO_MARK)
         frames["v"] = np.rint(reading.smooth_pu[senders] / _V_STEP_PU) * reading.seeing[senders]
         resuming = np.broadcast_to(view.resuming, acting.shape)[senders]
         frames["flags"] = self._forecast.shocked[senders] @ [1 << LOW, 1 << HIGH] + _RESUMING * resuming

@@ -55,30 +55,14 @@ class Urgent(RowState):
         # A strain that no neighbor shares may be a bad sensor's, so its own droop and the plan get a try first.
         unusual_pu, dismissed_pu = needs.neighbors.doubt_pu(needs.reading, at, side)
         credible = (unusual_pu == 0) | ((dismissed_pu == 0) & ~early & (strain_pu > BAND_PU))
-        telling = going_on & able & (unusual_pu == 0) & ~(own & aims.is_held(at, side))
+        telling = going_on & able & (unusual_pu == 0) & ~(own & aims.is_held(at))
         droop_s = self._droop_s[at, side] = (self._droop_s[at, side] + TICK_S * (push > 0)) * telling
         out_s = self._out_s[at, side] = (self._out_s[at, side] + TICK_S * (~patient & (strain_pu > BAND_PU))) * telling
 
-        # Droop that lasts, or a bus that stays out, shows that the swing is overrated or that others droop too.
-        overdue = clip((out_s - 2 * response_s - tuning.overdue_s) / tuning.escalation_s, 0, 1) * (strain_pu > BAND_PU)
-        extra_pu = tuning.most_overdue * overdue * (strain_pu - BAND_PU)
-        share = np.maximum(
-            tuning.droop_share * clip((droop_s - 2 * response_s) / tuning.droop_tells_s, 0, 1),
-            np.minimum(extra_pu / tuning.far_pu, overdue),
-        )
-        boldness = np.maximum(aims.boldness[at, side], np.minimum(droop_s / tuning.droop_tells_s, 1) ** 2)
-        boldness *= np.where(aims.tapped[at], tuning.tapped_gain, 1)
-        base = DIRECTION[side] * forecast.reached[at] + boldness * (
-            share * push + extra_pu / needs.reading.swing.inject[at]
-        )
-        gain = boldness / forecast.swing_share[at]
         # Member regulators act within seconds, so a claim that must cross a wide zone would land on top of their taps.
-        waited = (spell_s > tuning.tap_wait_crossings * crossing_s) | (out_s > tuning.tapped_out_s + 2 * response_s)
-        credible &= ~aims.tapped[at] | waited
-        if len(rows := np.flatnonzero(busy & able & credible & (~patient | (forecast.calm_s[at] > crossing_s)))):
-            ahead_s = (response_s + crossing_s / 2)[rows]
-            pushes = needs.pushes(at[rows], side, base[rows], ahead_s, gain[rows], np.ones(len(rows), np.float32))
-            needs.claim_now(at[rows], side, pushes, np.where(patient[rows], tuning.fair_step, np.inf)[:, None])
+        credible &= ~aims.tapped[at] | (spell_s > crossing_s) | (out_s > tuning.tapped_out_s + 2 * response_s)
+        if len(rows := np.flatnonzero(busy & able & credible & ~patient)):
+            _claim(needs, at[rows], side, push[rows], droop_s[rows], out_s[rows], response_s[rows])
         # With its own droop spent, it keeps a guard: the buses in its care may be worse off than it can tell.
         spent = (abs(DIRECTION[side] * push + forecast.reached[at]) > 0.95 * RATIO_LIMIT) & telling & (side == LOW)
         pleading = (out_s > tuning.recruit_after_s + response_s) & (strain_pu > tuning.pressed_pu)
@@ -90,22 +74,42 @@ class Urgent(RowState):
         if not len(at := at[needs.plan.levels[at, other, GUARD, 1] > 0]):
             return
         strain_pu, wait_s = needs.reading.strain_pu[at], needs.timetable.crossing_s[at] + tuning.lapse_s
-        relieved = (strain_pu[:, other] < BAND_PU - tuning.relief_pu) & (needs.forecast.calm_s[at] > wait_s)
-        relieved &= needs.is_leading(at, other) & (DIRECTION[other] * needs.plan.ratio[at, 1] > tuning.lookout_ratio)
+        calm = needs.forecast.calm_s[at] > wait_s + tuning.relief_calm_s
+        relieved = calm & (strain_pu[:, other] < BAND_PU - tuning.relief_pu) & needs.is_leading(at, other)
+        relieved &= DIRECTION[other] * needs.plan.ratio[at, 1] > tuning.lookout_ratio
         # The last reset's own effects look like a shock too.
-        rested = (
-            needs.since_reset_s(at, other) > np.where(strain_pu[:, side] > tuning.reversal_pu, tuning.lapse_s, wait_s)
-        ) & (needs.since_reset_s(at, side) > tuning.lapse_s)
+        wait_s = np.where(strain_pu[:, side] > tuning.reversal_pu, tuning.lapse_s, wait_s)
+        rested = (needs.since_reset_s(at, other) > wait_s) & (needs.since_reset_s(at, side) > tuning.lapse_s)
         at = at[((strain_pu[:, side] > tuning.pressed_pu) | relieved) & rested]
         witnessed = needs.neighbors.since_shock_s[at, side] < tuning.lapse_s
         self.wants_witness[at[~witnessed]] = True
         needs.plan.mark(at[witnessed], RESET + other, needs.timetable.tick[at[witnessed]])
 
 
+def _claim(needs: Needs, at: Array, side: int, push: Array, droop_s: Array, out_s: Array, response_s: Array) -> None:
+    """Droop that lasts, or a bus that stays out, shows that the swing is overrated or that others droop too."""
+    tuning, excess_pu = needs.tuning, np.maximum(needs.reading.strain_pu[at, side] - BAND_PU, 0)
+    overdue = clip((out_s - 2 * response_s - tuning.overdue_s) / tuning.escalation_s, 0, 1)
+    extra_pu = tuning.most_overdue * overdue * excess_pu
+    lasted = clip((droop_s - 2 * response_s) / tuning.droop_tells_s, 0, 1)
+    share = np.maximum(tuning.droop_share * lasted, np.minimum(extra_pu / tuning.far_pu, overdue))
+    boldness = np.maximum(needs.aims.boldness[at, side], np.minimum(droop_s / tuning.droop_tells_s, 1) ** 2)
+    boldness *= np.where(needs.aims.tapped[at], tuning.tapped_gain, 1)
+    extra = boldness * (share * push + extra_pu / needs.reading.swing.inject[at])
+    base, ahead_s = (
+        DIRECTION[side] * needs.forecast.reached[at] + extra,
+        response_s + needs.timetable.crossing_s[at] / 2,
+    )
+    needs.claim_now(at, side, needs.pushes(at, side, base, ahead_s, boldness / needs.forecast.swing_share[at], 1))
+
+
 def _claim_anew(needs: Needs, at: Array, side: int) -> None:
     """After a reset, everyone says what they still need."""
-    share, base = needs.forecast.swing_share[at], DIRECTION[side] * needs.forecast.reached[at]
-    pushes = needs.pushes(at, side, base, 0, needs.aims.boldness[at, side] / share, needs.tuning.reset_release / share)
+    base, gain = (
+        DIRECTION[side] * needs.forecast.reached[at],
+        needs.aims.boldness[at, side] / needs.forecast.swing_share[at],
+    )
+    pushes = needs.pushes(at, side, base, 0, gain, needs.tuning.reset_release / needs.forecast.swing_shares(at)[1])
     telling = (pushes[:, GUARD] > 0) | (base <= 0)
     needs.claim_now(at[telling], side, pushes[telling])
 
@@ -117,6 +121,5 @@ def _recruit(needs: Needs, at: Array, side: int) -> None:
         at = at[VALUE.take(plan.levels[at, :, LIMIT, 0]).sum(axis=1) > 0]
         depth_pu = timetable.left(plan, at, RECRUIT + side, tuning.recruit_fade_pu_s) + tuning.recruit_pu_s
         depth_pu += tuning.recruit_gain * np.maximum(needs.reading.strain_pu[at, side] - BAND_PU, 0)
-        timetable.raise_to(
-            plan, at, RECRUIT + side, tuning.recruit_fade_pu_s, np.minimum(depth_pu, tuning.most_recruit_pu)
-        )
+        depth_pu = np.minimum(depth_pu, tuning.most_recruit_pu)
+        timetable.raise_to(plan, at, RECRUIT + side, tuning.recruit_fade_pu_s, depth_pu)
