@@ -5,24 +5,12 @@ from dataclasses import dataclass
 import numpy as np
 
 from fairvolt.control.droop import SILENCE_S
-from fairvolt.control.reading import BAND_PU, Reading
 from fairvolt.control.rows import RowState, Saved
-from fairvolt.control.rule import FRAME_HEADER, Lanes, View
+from fairvolt.control.rule import FRAME_HEADER, View
 from fairvolt.control.settings import NOBODY, Fleet
 from fairvolt.control.switches import envelope
-from fairvolt.control.switches.envelope import (
-    COMING,
-    DRAGGED,
-    ENTRIES,
-    LEASED,
-    MOST_AID_PU,
-    NOTHING_PU,
-    RAISES,
-    READ,
-    UNAIDED,
-    UNIT_PU,
-    Envelope,
-)
+from fairvolt.control.switches.envelope import COMING, DRAGGED, ENTRIES, LEASED, NOTHING_PU, READ, UNIT_PU, Envelope
+from fairvolt.control.switches.reporting import RegulatorWatch, Reporter
 from fairvolt.control.switches.sending import Sending
 from fairvolt.control.switches.settings import NO_SECTION
 from fairvolt.control.switches.stepping import Stepping
@@ -42,12 +30,8 @@ FRAME = np.dtype(
 )
 
 _STRIDE_TICKS = 3  # between decisions, which cost far more than relaying does
-_UNSURE_S = 2.0  # after which it takes back what it has told
-_STARTING_S = 15.0  # more that it allows for its regulator's first word, since all may be starting
-_RETURNING_S = 20.0  # for a regulator that is a member again to undo what its own control did
 _SECTION_SILENCE_S = 6.0  # it may hear other zones well and its own not at all
 _ASK_AFTER_S = 0.8
-_WITNESS_DECAY_PU_S = np.float32(2e-4)
 _LONGEST_FLIGHT_S = 600.0
 
 
@@ -61,14 +45,10 @@ class Switching:
 
 class _Rows(RowState):
     def __init__(self, fleet: Fleet) -> None:
-        self.reading = Reading(Lanes(fleet.settings, fleet.neighbors, np.ones(len(fleet), bool)))
-        self.last_s = np.full(len(fleet), np.nan)
-        self.unsure_s, self.unstepped_s, self.own_for_s = np.zeros((3, len(fleet)), np.float32)
-        self.unleased_s = np.full(len(fleet), -_STARTING_S, np.float32)
-        self.own_pu = np.full((len(fleet), 2), NOTHING_PU)
-        self.leased, self.position = np.zeros(len(fleet), bool), np.zeros(len(fleet), np.int8)
-        self.clock = Clock(len(fleet))
-        self.witnessed_pu = np.full((len(fleet), 2), NOTHING_PU)  # as a frame's `own`: the most of its section's radios
+        count = len(fleet)
+        self.reporter, self.regulator, self.clock = Reporter(fleet), RegulatorWatch(count), Clock(count)
+        self.last_s, self.unstepped_s = np.full(count, np.nan), np.zeros(count, np.float32)
+        self.leased, self.position = np.zeros(count, bool), np.zeros(count, np.int8)
 
 
 class _Lanes(RowState):
@@ -79,6 +59,8 @@ class _Lanes(RowState):
 
 
 class SwitchLayer:
+    """A lane is one radio's part in one section."""
+
     def __init__(self, fleet: Fleet) -> None:
         assert fleet.switching is not None
         self._fleet, self._own = fleet, fleet.switching
@@ -87,10 +69,6 @@ class SwitchLayer:
         lanes, self._ids = table[self._lane_row, slot], fleet.settings["id"][self._lane_row]
         self._section, self._inside = lanes["section"].astype(np.int64), np.flatnonzero(lanes["inside"])
         self._is_inside = lanes["inside"].copy()
-        # A regulator with no device in its section reads it from its own source side and its position.
-        inside, terminal_step_pu = lanes[self._inside], self._own["terminal_step_pu"][self._lane_row[self._inside]]
-        self._offset_pu = inside["offset_pu"]
-        self._boost_pu = (inside["step_pu"].mean(axis=1) - terminal_step_pu) * inside["served"]
         self._regulated = np.flatnonzero(lanes["inside"] & lanes["regulated"])
         self._crossing_s = lanes["crossing_s"][self._regulated]
         self._names = self._lane_row << 16 | self._section  # ascending
@@ -115,8 +93,7 @@ class SwitchLayer:
         self.restore(rows, SwitchLayer(self._fleet.take(rows)).save(np.arange(len(rows))))
 
     def regulator_is_own(self) -> Array:
-        """For each row: its nearest regulator has gone back to its own settings, or has long been unheard."""
-        return self._rows.own_for_s > 0
+        return self._rows.regulator.is_own
 
     def step(self, view: View, measured: Array, ratio: Array, heard_rows: Array, frames: Array) -> Switching:
         """`view` and the rule's `ratio` have a value for each row. `frames[i]` reached `heard_rows[i]`."""
@@ -129,30 +106,27 @@ class SwitchLayer:
         held.grow_older(passed_s[self._lane_row])
         if len(frames) and len(self._names):
             self._listen(heard_rows, frames)
-        # What its inverter has reached, whatever the rule. One without an inverter can only take the rule's word.
-        head = np.divide(measured["q_kvar"], view.reach.kvar, out=ratio.clip(-1, 1), where=view.reach.kvar > 0)
-        applied = (head.clip(-1, 1) + ratio - ratio.clip(-1, 1)).astype(np.float32)
-        rows.reading.step(view, applied)
-        at = self.switches
-        unheard_s = np.full(self._own_lanes.shape, np.inf)
-        unheard_s[self._own_lanes] = self._lanes.unheard_s[self._switch_lanes[self._own_lanes]]
-        unheard_s = unheard_s.min(axis=1)
+        rows.reporter.read(view, measured["q_kvar"], ratio)
+        at, unheard_s = self.switches, self._unheard_s()
         able = view.member[at] & (view.silent_s[at] <= SILENCE_S) & (unheard_s <= _SECTION_SILENCE_S)
-        self._stepping.outlook.watch(passed_s[at], able, rows.reading.v_pu[at], measured["position"][at])
+        self._stepping.outlook.watch(passed_s[at], able, rows.reporter.reading.v_pu[at], measured["position"][at])
         self._steps += 1
         if self._steps % _STRIDE_TICKS == 0 and len(self._names):
-            self._note_leases()
-            self._report(applied, measured["position"])
-            if len(self.switches):
+            self._step_devices(measured["position"])
+            if len(at):
                 self._step_switches(measured[at])
             rows.unstepped_s[:] = 0
         rows.leased[at] &= able
+        lonely = (view.silent_s[at] > _ASK_AFTER_S) | (unheard_s > _SECTION_SILENCE_S / 2)
         curious = self._lanes.curious.copy()
-        lonely = ((view.silent_s[at] > _ASK_AFTER_S) | (unheard_s > _SECTION_SILENCE_S / 2)) & self._own["takes_lease"][
-            at
-        ]
-        curious[self._switch_lanes[self._own_lanes & lonely[:, None]]] = True
+        curious[self._switch_lanes[self._own_lanes & (lonely & self._own["takes_lease"][at])[:, None]]] = True
         return Switching(rows.leased.copy(), rows.position.copy(), *self._speak(curious))
+
+    def _unheard_s(self) -> Array:
+        """For each switch, since a frame of one of its own sections reached it."""
+        unheard_s = np.full(self._own_lanes.shape, np.inf)
+        unheard_s[self._own_lanes] = self._lanes.unheard_s[self._switch_lanes[self._own_lanes]]
+        return unheard_s.min(axis=1)
 
     def _parts(self, rows: Array) -> dict[str, tuple[RowState, Array]]:
         return {
@@ -172,42 +146,21 @@ class SwitchLayer:
         lanes.sending.correct(lane[lanes.envelope.merge(lane, frames, flight_s)])
         lanes.unheard_s[lane] = 0
         inside = self._is_inside[lane]
-        np.maximum.at(rows.witnessed_pu, row[inside], frames["own"][inside] * UNIT_PU)
+        np.maximum.at(rows.reporter.witnessed_pu, row[inside], frames["own"][inside] * UNIT_PU)
         asked = np.flatnonzero(frames["asks"])
         lanes.sending.answer(lane[asked], frames["asks"][asked] > 1)
 
-    def _note_leases(self) -> None:
-        """It waits a crossing before it believes the worst."""
+    def _step_devices(self, position: Array) -> None:
         rows, held, lane = self._rows, self._lanes.envelope, self._regulated
-        row, leased = (
-            self._lane_row[lane],
-            envelope.is_flagged(LEASED, held.value_pu[lane], held.age_s[lane], self._crossing_s),
-        )
-        passed_s = rows.unstepped_s[row]
-        rows.unleased_s[row] = (rows.unleased_s[row] + passed_s) * ~leased
-        is_own = rows.unleased_s[row] > self._crossing_s + _UNSURE_S
-        rows.own_for_s[row] = np.where(is_own, _RETURNING_S, rows.own_for_s[row] - passed_s)
+        row = self._lane_row[lane]
+        leased = envelope.is_flagged(LEASED, held.value_pu[lane], held.age_s[lane], self._crossing_s)
+        rows.regulator.step(row, rows.unstepped_s[row], leased, self._crossing_s)
 
-    def _report(self, applied: Array, position: Array) -> None:
-        """Offers each reading to its section. One that its neighbors have yet to bear out asks to hear theirs."""
-        rows, held, lane = self._rows, self._lanes.envelope, self._inside
-        reading, row = rows.reading, self._lane_row[lane]
-        sure = reading.seeing & ~reading.stuck
-        rows.unsure_s = (rows.unsure_s + rows.unstepped_s) * ~sure
-        rows.own_pu = np.where(sure[:, None], (reading.smooth_pu[:, None] - 1) * RAISES, NOTHING_PU)
-        rows.witnessed_pu = np.maximum(rows.witnessed_pu - _WITNESS_DECAY_PU_S * rows.unstepped_s[:, None], NOTHING_PU)
-        # One sensor counts only as far as the wires let it differ from its neighbors.
-        doubted_pu = np.maximum(rows.own_pu - rows.witnessed_pu - self._own["allowance_pu"][:, None], 0)[row]
-        claimed_pu = (reading.strain_pu - np.float32(BAND_PU))[row]
-        claimed_pu += self._offset_pu + (position[row] * self._boost_pu)[:, None] * RAISES
-        aid_pu = (reading.swing.voltage_pu(applied)[row, None] * -RAISES).clip(0, MOST_AID_PU)
-        offered_pu = np.full((len(lane), ENTRIES), NOTHING_PU)
-        offered_pu[:, READ] = claimed_pu - doubted_pu
-        offered_pu[:, UNAIDED] = offered_pu[:, READ] + aid_pu
-        offered_pu[~sure[row] | (rows.witnessed_pu[row, 0] + self._own["allowance_pu"][row] < -0.15)] = NOTHING_PU
-        settled = sure[row] | (rows.unsure_s[row] > _UNSURE_S)
-        held.offer(lane[settled], offered_pu[settled])
-        telling = held.would_tell(lane, READ, claimed_pu) & (doubted_pu > 0.001)
+        lane, row = self._inside, self._lane_row[self._inside]
+        entries_pu, offering, doubted_pu = (part[row] for part in rows.reporter.report(rows.unstepped_s, position))
+        held.offer(lane[offering], entries_pu[offering])
+        # One whose neighbors have yet to bear out its news asks to hear them.
+        telling = held.would_tell(lane, READ, doubted_pu)
         self._lanes.curious[lane] = telling[:, 0] | telling[:, 1]
 
     def _step_switches(self, measured: Array) -> None:
@@ -231,9 +184,8 @@ class SwitchLayer:
         frames["version"], frames["sender"], frames["to"] = FRAME_VERSION, self._ids[senders], NOBODY
         frames["zone"], frames["asks"] = NO_SECTION - self._section[senders], asks
         frames["stamp_s"] = self._rows.clock.time_s[row]
-        shown_pu = np.where(
-            self._is_inside[senders, None], self._rows.own_pu[row].clip(NOTHING_PU, -NOTHING_PU), NOTHING_PU
-        )
+        own_pu = self._rows.reporter.own_pu[row].clip(NOTHING_PU, -NOTHING_PU)
+        shown_pu = np.where(self._is_inside[senders, None], own_pu, NOTHING_PU)
         frames["own"] = np.rint(shown_pu / UNIT_PU)
         lanes.envelope.write(senders, frames)
         return row, frames

@@ -17,8 +17,8 @@ _MOST_LOOKAHEAD_PU = 0.01
 _FORGETTING_S = 120.0
 _CARRIED_SHARE = 0.8  # of its patience stays spent after a step, so that it follows a lasting drift
 _MAKING_ROOM_S = 2.0
-_LETTING_GO_S = 30.0
-_AMPLE_PU = 0.012
+_LETTING_GO_S = 30.0  # a rule has given up help that nobody needs by then
+_AMPLE_PU = 0.012  # beyond its margin
 _DRAG_ROOM_PU = 0.025
 _INSIST_S = 5.0
 _COVER_S = 30.0
@@ -30,60 +30,60 @@ class Regulator(RowState):
         sizes_pu = np.maximum(abs(outlook.step_pu), settings["lanes"]["shared_step_pu"] * outlook.served)
         own = np.where(outlook.served.any(axis=1)[:, None], outlook.served, outlook.heeded)
         self._size_pu, self._ways = (sizes_pu * own).max(axis=1, keepdims=True).clip(1e-4), ways
-        self._margin_pu, self._patience_s = (
-            settings["margin_pu"][:, None].copy(),
-            settings["patience_s"][:, None].copy(),
-        )
+        self._margin_pu = settings["margin_pu"][:, None].copy()
+        self._patience_s = settings["patience_s"][:, None].copy()
         self._owed_s, self._owed_below_s, self._out_s, self._slow_pu = np.zeros((4, len(settings), 2), np.float32)
         self._unneeded_s = np.full(outlook.read_pu.shape, 2 * _LETTING_GO_S, np.float32)
 
     def step(self, outlook: Outlook, passed_s: Array, crowded: Array, starting: Array) -> tuple[Array, Array]:
         """Whether it means to step soon, and whether it should now. `crowded` is (switches, side, lanes)."""
-        size_pu, margin_pu, patience_s, passed_s = self._size_pu, self._margin_pu, self._patience_s, passed_s[:, None]
-        relieved = self._ways * outlook.moved[:, None]
+        relieved, passed_s = self._ways * outlook.moved[:, None], passed_s[:, None]
         self._owed_s *= np.where(relieved == 0, 1, _CARRIED_SHARE * (relieved > 0))
         self._owed_below_s *= relieved == 0
         self._out_s *= relieved == 0
-        own, below = outlook.measured & outlook.served, outlook.measured & ~outlook.served
+        own = outlook.measured & outlook.served
+        read_pu, coming_pu = highest(outlook.read_pu, own), highest(outlook.coming_pu, own).clip(0)
+        urgent = self._is_urgent(outlook, read_pu, self._ahead_pu(read_pu, relieved, passed_s, starting), passed_s)
 
-        # At once for a bus that is at the limit or soon will be, unless that would put another further out.
-        read_pu = highest(outlook.read_pu, own)
-        urgent = read_pu + self._ahead_pu(read_pu, relieved, passed_s, starting) > AT_LIMIT_PU
-        urgent &= read_pu - read_pu[:, ::-1] > _URGENT_BALANCE_STEPS * size_pu
-        # A section below may be too wide to make room. Then its regulator answers the step instead.
-        self._out_s = (self._out_s + passed_s) * (urgent & (read_pu > AT_LIMIT_PU))
-        urgent &= (read_pu > highest(outlook.read_pu, below & outlook.leased)[:, ::-1] + 0.5 * size_pu) | (
-            self._out_s > _INSIST_S
-        )
-
-        # Otherwise when the inverters have covered for it long enough, and everyone has room.
-        coming_pu = highest(outlook.coming_pu, own).clip(0)
         strain_pu = self._strain_pu(outlook, passed_s)
         worst_pu = highest(strain_pu, own) + coming_pu - coming_pu[:, ::-1]
-        need_steps = ((worst_pu + margin_pu) / size_pu).clip(0)
-        wanted = (need_steps > 0) & (worst_pu - worst_pu[:, ::-1] > _BALANCE_STEPS * size_pu)
-        haste = np.maximum(need_steps * need_steps.clip(1), (coming_pu > 0) * patience_s / _MAKING_ROOM_S)
+        need_steps = ((worst_pu + self._margin_pu) / self._size_pu).clip(0)
+        wanted = (need_steps > 0) & (worst_pu - worst_pu[:, ::-1] > _BALANCE_STEPS * self._size_pu)
+        haste = np.maximum(need_steps * need_steps.clip(1), (coming_pu > 0) * self._patience_s / _MAKING_ROOM_S)
         owed_s = self._owed_s * (1 - passed_s / _FORGETTING_S) + haste * wanted * passed_s
-        self._owed_s = np.where(urgent, patience_s, np.minimum(owed_s, patience_s))
-        # Past the middle it leaves the other side ample room: more help from the inverters may be on its way.
-        most_pu = np.maximum(read_pu - _BALANCE_STEPS * size_pu, -margin_pu - _AMPLE_PU - size_pu)
-        wanted &= (highest(outlook.crowding_pu, own)[:, ::-1] < most_pu) | (coming_pu > 0)
-        wish = wanted & ~(crowded & own[:, None]).any(axis=2) & (self._owed_s >= patience_s / 2)
-        below_pu = highest(strain_pu, below)
-        blocked_below = (crowded & below[:, None]).any(axis=2)
-        blocked_below |= below_pu[:, ::-1] + size_pu > np.maximum(worst_pu - 0.5 * size_pu, -margin_pu)
-        blocked_below |= (read_pu < BINDING_PU) & (highest(outlook.crowding_pu, below)[:, ::-1] > most_pu)
-        patient = wish & ~blocked_below & (self._owed_s >= patience_s)
+        self._owed_s = np.where(urgent, self._patience_s, np.minimum(owed_s, self._patience_s))
 
-        # Much later, for a member below that is slow or at the end of its range. Its own control would only fight.
-        whole_pu, below_pu = np.maximum(worst_pu, below_pu), highest(strain_pu, below & outlook.leased)
-        need_steps = ((below_pu + margin_pu) / size_pu - 0.5).clip(0, 2)
-        covering = (need_steps > 0) & (below_pu - whole_pu[:, ::-1] > _BALANCE_STEPS * size_pu)
-        wait_s, pressed = _COVER_S + 2 * patience_s, highest(outlook.read_pu, below & outlook.leased) > AT_LIMIT_PU
-        haste = np.where(pressed, wait_s / _INSIST_S, need_steps)
-        self._owed_below_s = (self._owed_below_s + haste * passed_s) * covering
-        covering &= (self._owed_below_s > wait_s) & ~crowded.any(axis=2)
-        return wish, urgent | patient | covering
+        # Past the middle it leaves the other side ample room: more help from the inverters may be on its way.
+        most_pu = np.maximum(read_pu - _BALANCE_STEPS * self._size_pu, -self._margin_pu - _AMPLE_PU - self._size_pu)
+        wanted &= (highest(outlook.crowding_pu, own)[:, ::-1] < most_pu) | (coming_pu > 0)
+        wish = wanted & ~(crowded & own[:, None]).any(axis=2) & (self._owed_s >= self._patience_s / 2)
+        below = outlook.measured & ~outlook.served
+        below_pu = highest(strain_pu, below)
+        blocked = (crowded & below[:, None]).any(axis=2)
+        blocked |= below_pu[:, ::-1] + self._size_pu > np.maximum(worst_pu - 0.5 * self._size_pu, -self._margin_pu)
+        blocked |= (read_pu < BINDING_PU) & (highest(outlook.crowding_pu, below)[:, ::-1] > most_pu)
+        patient = wish & ~blocked & (self._owed_s >= self._patience_s)
+        covering = self._is_covering(outlook, strain_pu, np.maximum(worst_pu, below_pu), passed_s)
+        return wish, urgent | patient | (covering & ~crowded.any(axis=2))
+
+    def _is_urgent(self, outlook: Outlook, read_pu: Array, ahead_pu: Array, passed_s: Array) -> Array:
+        """For a bus that is at the limit or soon will be, unless the step would put another further out."""
+        urgent = read_pu + ahead_pu > AT_LIMIT_PU
+        urgent &= read_pu - read_pu[:, ::-1] > _URGENT_BALANCE_STEPS * self._size_pu
+        # A section below may be too wide to make room. Then its regulator answers the step instead.
+        self._out_s = (self._out_s + passed_s) * (urgent & (read_pu > AT_LIMIT_PU))
+        below_pu = highest(outlook.read_pu, _members_below(outlook))
+        return urgent & ((read_pu > below_pu[:, ::-1] + 0.5 * self._size_pu) | (self._out_s > _INSIST_S))
+
+    def _is_covering(self, outlook: Outlook, strain_pu: Array, whole_pu: Array, passed_s: Array) -> Array:
+        """For a member below that is slow or at the end of its range."""
+        below, wait_s = _members_below(outlook), _COVER_S + 2 * self._patience_s
+        below_pu = highest(strain_pu, below)
+        need_steps = ((below_pu + self._margin_pu) / self._size_pu - 0.5).clip(0, 2)
+        wanted = (need_steps > 0) & (below_pu - whole_pu[:, ::-1] > _BALANCE_STEPS * self._size_pu)
+        haste = np.where(highest(outlook.read_pu, below) > AT_LIMIT_PU, wait_s / _INSIST_S, need_steps)
+        self._owed_below_s = (self._owed_below_s + haste * passed_s) * wanted
+        return self._owed_below_s > wait_s
 
     def _strain_pu(self, outlook: Outlook, passed_s: Array) -> Array:
         """(switches, lanes, side): what its steps are to mend.
@@ -102,3 +102,8 @@ class Regulator(RowState):
         slow_pu += (read_pu - slow_pu) * np.minimum(passed_s / _TREND_S, 1)
         self._slow_pu = np.where(starting[:, None] | ~is_known(np.minimum(read_pu, self._slow_pu)), read_pu, slow_pu)
         return ((read_pu - self._slow_pu) * (_LOOKAHEAD_S / _TREND_S)).clip(0, _MOST_LOOKAHEAD_PU)
+
+
+def _members_below(outlook: Outlook) -> Array:
+    """A regulator under its own control undoes any step from above, so its section is left to it."""
+    return outlook.measured & ~outlook.served & outlook.leased
