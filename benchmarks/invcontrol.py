@@ -49,7 +49,16 @@ class Figures:
         v_pu, powered = v_pu[self.scenario.buses.watched], devices.kind != SENSOR
         share, zone = kvar[powered] / (KVAR_SHARE * devices.kva[powered]), devices.zone[powered]
         near = sum((np.abs(share[zone == z] - np.median(share[zone == z])) <= 0.02).sum() for z in np.unique(zone))
-        self.rows.append((out_of_band(v_pu), near / len(share), np.abs(kvar).sum(), spilled_kw, v_pu.min(), v_pu.max()))
+        self.rows.append(
+            (
+                out_of_band(v_pu, self.scenario.band_pu),
+                near / len(share),
+                np.abs(kvar).sum(),
+                spilled_kw,
+                v_pu.min(),
+                v_pu.max(),
+            )
+        )
         self.switching.see(switches[None])
 
     def summary(self, wall_s):
