@@ -173,3 +173,15 @@ def test_taps_make_room_while_the_inverters_work_for_customers_above_every_regul
     downstream = np.array([int(name[1]) > 4 for name in scenario.buses.name[scenario.devices.bus]])
     assert found.summary["kvarh"] > 1
     assert abs(found.v_pu[-1, downstream] - 1).max() < 0.025
+
+
+def test_a_peak_that_was_read_just_before_everyone_restarted_sends_no_tap_running():
+    scenario = feeder()
+    peak = [{"at_s": 10, "kind": "source", "to": 1.12}, {"at_s": 11.5, "kind": "source", "to": 1.0}]
+    crashes = [{"at_s": at_s, "kind": "crash", "devices": REGULATOR, "down_s": 0.5} for at_s in range(15, 50, 5)]
+    worst = scenario.devices.name[np.argsort(run(scenario, 1, rule="none").v_pu[-1])[-20:]].tolist()
+    found = run(
+        scenario, 60, [*peak, {"at_s": 11.3, "kind": "crash", "devices": worst, "down_s": 0.5}, *crashes], "none"
+    )
+    assert found.summary["tap_operations"] <= 4
+    assert customers_pu(scenario, found)[200:].min() > 0.96

@@ -98,6 +98,12 @@ class Envelope(RowState):
         self._generation[taken] += fallen[row, entry]
         self.has_news[at[speaking]] = True
 
+    def void(self, lane: Array, entry: Array) -> None:
+        """Starts a new generation of these entries, to which every device adds what it reads now."""
+        self.value_pu[lane, entry], self.age_s[lane, entry], self._mine[lane, entry] = NOTHING_PU, 0, False
+        self._generation[lane, entry] += 1
+        self.has_news[lane] = True
+
     def write(self, senders: Array, frames: Array) -> None:
         frames["value"] = np.rint(self.value_pu[senders].clip(NOTHING_PU, -NOTHING_PU) / UNIT_PU)
         frames["age_ticks"] = np.ceil(self.age_s[senders] / TICK_S - 0.01)

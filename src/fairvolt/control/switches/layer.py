@@ -109,7 +109,9 @@ class SwitchLayer:
         rows.reporter.read(view, measured["q_kvar"], ratio)
         at, unheard_s = self.switches, self._unheard_s()
         able = view.member[at] & (view.silent_s[at] <= SILENCE_S) & (unheard_s <= _SECTION_SILENCE_S)
-        self._stepping.outlook.watch(passed_s[at], able, rows.reporter.reading.v_pu[at], measured["position"][at])
+        self._stepping.outlook.watch(
+            passed_s[at], able, rows.reporter.reading.v_pu[at], measured["position"][at], measured["still_ticks"][at]
+        )
         self._steps += 1
         if self._steps % _STRIDE_TICKS == 0 and len(self._names):
             self._step_devices(measured["position"])
@@ -166,6 +168,10 @@ class SwitchLayer:
     def _step_switches(self, measured: Array) -> None:
         at, rows, held, stepping = self.switches, self._rows, self._lanes.envelope, self._stepping
         outlook, passed_s = stepping.outlook, rows.unstepped_s[at]
+        switch, slot, entry = np.nonzero(
+            outlook.outdated(held.value_pu[self._switch_lanes], held.age_s[self._switch_lanes])
+        )
+        held.void(self._switch_lanes[switch, slot], entry)
         outlook.update(passed_s, held.value_pu[self._switch_lanes], held.age_s[self._switch_lanes])
         rows.leased[at], rows.position[at], coming_pu = stepping.step(
             rows.clock.time_s[at], passed_s, measured["position"], measured["still_ticks"]

@@ -49,6 +49,7 @@ class Outlook(RowState):
         self.dragged = np.zeros(count, bool)  # as the entry DRAGGED
         self.dragged_from_above = self.dragged.copy()  # it knows so at first hand
         self.moved = np.zeros(count, np.int16)  # between the last two calls of `update`
+        self._still_before_s = np.zeros(count, np.float32)  # its history's start
         self._position = np.zeros(count, np.int16)
         self._crossing_s = lanes["crossing_s"].clip(TICK_S)
         self._follows_terminal = lanes["follows_terminal"].copy()
@@ -57,17 +58,34 @@ class Outlook(RowState):
         self._history = np.zeros((count, _HISTORY_TICKS, 2), np.float32)  # a ring
         self._head = np.zeros(count, np.int64)
 
-    def watch(self, passed_s: Array, able: Array, terminal_pu: Array, position: Array) -> None:
+    def watch(self, passed_s: Array, able: Array, terminal_pu: Array, position: Array, still_ticks: Array) -> None:
         """Every tick. After a start, a freeze or a silence it knows only the present."""
         rows, anew = np.arange(len(able)), (self.able_s == 0) | (passed_s > _FROZEN_S)
         present = np.stack([terminal_pu - position * self._terminal_step_pu, position], axis=1)
         if anew.any():
             self._history[anew], self._position[anew] = present[anew, None], position[anew]
+            self._still_before_s[anew] = still_ticks[anew] * TICK_S
         self._head = (self._head + 1) % _HISTORY_TICKS
         self._history[rows, self._head] = present
         jumped = abs(present[:, _TERMINAL] - self._history[rows, self._head - _JUMP_TICKS, _TERMINAL]) > _JUMP_PU
         self.able_s = np.where(anew, TICK_S, self.able_s + passed_s) * able
         self.calm_s = (self.calm_s + passed_s) * ~(jumped | anew)
+
+    def outdated(self, value_pu: Array, age_s: Array) -> Array:
+        """(switches, lanes, READ and UNAIDED): entries near a limit that it should not act on.
+
+        It may have forgotten steps that followed them. Or a step has long since followed, and their device, which
+        would have taken them back by now, must have crashed.
+        """
+        value_pu, age_s = value_pu[..., : UNAIDED.stop], age_s[..., : UNAIDED.stop]
+        age_ticks, answer_ticks = (np.rint(s / TICK_S).astype(int) for s in (age_s, 2 * self._crossing_s[..., None]))
+        unanswered = (age_ticks > answer_ticks) & (
+            self._change(_POSITION, age_ticks) != self._change(_POSITION, answer_ticks)
+        )
+        forgotten = age_s > (self.able_s + self._still_before_s)[:, None, None] + _FROZEN_S
+        return (
+            (unanswered | forgotten) & (value_pu > BINDING_PU) & (self.heeded & (self.able_s > 0)[:, None])[..., None]
+        )
 
     def update(self, passed_s: Array, value_pu: Array, age_s: Array) -> None:
         """From its lanes' entries, with its own steps and the change at its source side since each was read.

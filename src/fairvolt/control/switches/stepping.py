@@ -35,7 +35,7 @@ class Stepping(RowState):
             Capacitor(settings, outlook, mainly),
         )
         self._target = np.zeros(len(settings), np.int16)
-        self._asking_s = np.zeros(len(settings), np.float32)
+        self._asking_s, self._uninformed_s = np.zeros((2, len(settings)), np.float32)
 
     def step(self, now_s: Array, passed_s: Array, position: Array, still_ticks: Array) -> tuple[Array, Array, Array]:
         """After `outlook.update`: whether each is leased, the position that it wants, and its lanes' COMING entries."""
@@ -43,7 +43,8 @@ class Stepping(RowState):
         is_capacitor = settings["is_capacitor"][:, None]
         # Until news from its farthest device can have arrived, it only holds its position.
         starting = (outlook.able_s < settings["crossing_s"]) & ~outlook.briefed
-        informed = (outlook.measured & self._own).any(axis=1)
+        self._uninformed_s = (self._uninformed_s + passed_s) * ~(outlook.measured & self._own).any(axis=1)
+        informed = self._uninformed_s < settings["crossing_s"]
         leased = (outlook.able_s > 0) & settings["takes_lease"] & (informed | starting)
 
         # An entry far inside the band is coarse, which matters only to a large step.
