@@ -17,6 +17,7 @@ from fairvolt.commissioning.commission import commission
 from fairvolt.commissioning.placement import place
 from fairvolt.control.rule import Rule
 from fairvolt.control.rules import DEFAULT_RULE, rule_name
+from fairvolt.control.settings import Fleet
 from fairvolt.errors import InputError
 from fairvolt.operator.log import append_lines
 from fairvolt.progress import Progress
@@ -79,7 +80,12 @@ def simulate_all(orders: Sequence[Order], jobs: int | None = None) -> list[dict[
     # Orders differ in cost, so several are cut finer than one would be.
     parts = jobs if jobs == 1 or len(orders) == 1 else math.ceil(2 * jobs / len(orders))
     placements = [place(order.scenario, order.hosts) for order in orders]
-    teams = [_teams(order, host, parts) for order, host in zip(orders, placements, strict=True)]
+    # Commissioned once, so that not even rounding depends on who shares a process.
+    scenarios = {id(order.scenario): order.scenario for order in orders}
+    fleets = {key: commission(scenario) for key, scenario in scenarios.items()}
+    teams = [
+        _teams(order, fleets[id(order.scenario)], host, parts) for order, host in zip(orders, placements, strict=True)
+    ]
     tasks = [team for own in teams for team in own]
     with ExitStack() as held:
         claims = [held.enter_context(claim_record(order.out)) for order in orders]  # all before any is replaced
@@ -104,15 +110,14 @@ def _finish(order: Order, results: list[Result], wall_s: float) -> dict[str, Any
     return summary
 
 
-def _teams(order: Order, host: Array, jobs: int) -> list[Team]:
+def _teams(order: Order, fleet: Fleet, host: Array, jobs: int) -> list[Team]:
     scenario, node_factory = order.scenario, order.node_factory
     regions = bundled_regions(scenario, BUNDLE_DEVICES)
     block_s = _BLOCK_ROWS // (TICKS_PER_S * max(len(region.devices) for region in regions) + 1)
     shares, block_ticks = _share_out(regions, jobs), TICKS_PER_S * min(max(block_s, 1), _LONGEST_BLOCK_S)
     if node_factory is not VirtualCluster:
         shares = [[region] for share in shares for region in share]
-    # Commissioned once, so that not even rounding depends on who shares a process.
-    fleet, host_count, teams = commission(scenario), len(np.unique(host)), []
+    host_count, teams = len(np.unique(host)), []
     for whole, share in zip(merged(scenario, shares), shares, strict=True):
         rows = np.searchsorted(scenario.devices.id, whole.devices.id)
         factory = partial(VirtualCluster, fleet=fleet.take(rows)) if node_factory is VirtualCluster else node_factory

@@ -31,9 +31,10 @@ def compare(
     """Each row's summary. `out` gets the page, the table and each row's light record."""
     scenario = varied(scenario, seed, regulators)
     rows = _rows(scenario, rules, both_ways=regulators is None and _has_switches(scenario))
+    variants = {control: varied(scenario, regulators=control) for control in {control for _, control in rows.values()}}
     orders = [
         Order(
-            varied(scenario, regulators=control),
+            variants[control],
             record_folder(out, name),
             rule,
             "light",
