@@ -1,5 +1,6 @@
 import socket
 import time
+from contextlib import suppress
 
 import numpy as np
 import pytest
@@ -206,6 +207,45 @@ def test_a_twin_that_wakes_is_told_so_and_gets_the_place_only_once_it_is_free(pa
     turns([grid, twin], 60, lambda: not twin.displaced_for_s(0))
     assert twin.address[1] in turns([grid, twin], 0.2)
     twin.close()
+
+
+def test_a_twin_behind_its_successors_address_takes_neither_direction(monkeypatch):
+    """A gateway hands what the grid sends to both."""
+    monkeypatch.setattr(endpoint, "_SILENCE_S", 60)
+    free = loopback_addresses(3, 0).hosts
+    with socket.socket(type=socket.SOCK_DGRAM) as gateway:
+        gateway.bind((LOOPBACK, 0))
+        gateway.setblocking(False)
+        ends = []
+
+        def start(number):
+            ends.append(Endpoint(number, free[len(ends)], KEY))
+            ends[-1].add_peer(1 - number, gateway.getsockname(), {Kind.FRAMES: ROW})
+            return ends[-1]
+
+        def heard_by(awake, until):
+            heard, deadline_s = set(), time.monotonic() + 60
+            while not until(heard):
+                assert time.monotonic() < deadline_s
+                for end in awake:
+                    end.send(int(end is grid), Kind.FRAMES, 0, np.array([(ends.index(end), 0)], ROW))
+                    with suppress(BlockingIOError):
+                        while True:
+                            data, source = gateway.recvfrom(2000)
+                            for address in free[1:] if source == free[0] else free[:1]:
+                                gateway.sendto(data, address)
+                    heard |= {(ends.index(end), sender) for sender in rows_of(end.receive(0.002), ROW)["a"].tolist()}
+            return heard
+
+        grid, twin = start(0), start(1)
+        heard_by([grid, twin], lambda heard: heard == {(0, 1), (1, 0)})
+        successor = start(1)
+        heard_by([grid, successor], lambda heard: {(0, 2), (2, 0)} <= heard)
+        heard_by(ends, lambda _: twin.displaced_for_s(0) > 0.1)
+        assert heard_by(ends, lambda _: twin.displaced_for_s(0) > 0.6) == {(0, 2), (2, 0)}
+        assert not successor.displaced_for_s(0)
+        for end in ends:
+            end.close()
 
 
 def test_a_peer_that_has_moved_calls_on_one_that_restarts_with_its_old_address(pair):

@@ -9,6 +9,7 @@ import secrets
 from enum import Enum, auto
 
 _WINDOW = 4096  # how far datagrams may be reordered
+_SERIALS_OF_ONE_PROCESS = 2**40  # each starts at a random one of 2**62
 _WINDOW_MASK = (1 << _WINDOW) - 1
 
 
@@ -25,6 +26,10 @@ class Inbound:
         self._ticket: int | None = None
         self._newest = 0
         self._seen = 0  # bit n: the serial number `_newest - n` has arrived
+
+    def is_from_sender(self, serial: int) -> bool:
+        """Whether that serial number is of the process that holds the ticket."""
+        return abs(serial - self._newest) < _SERIALS_OF_ONE_PROCESS
 
     def judge(self, ticket: int, serial: int, length: int = 1) -> Verdict:
         """Of a train of `length` datagrams from that serial number on, as a whole."""
@@ -48,6 +53,11 @@ class Outbound:
         self.ticket = 0  # none yet
         self._serial = secrets.randbits(62)  # so that an offer made to an earlier process answers nothing of ours
         self._ticketed_at = self._serial
+
+    @property
+    def identity(self) -> int:
+        """A serial number by which the receiver knows this process; 0 while it has never had a ticket."""
+        return self._serial if self.ticket else 0
 
     def next_serials(self, count: int) -> int:
         """Returns the first of them."""

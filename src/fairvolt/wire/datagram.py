@@ -30,7 +30,7 @@ class Kind(IntEnum):
     MAIL = 5
     PACE = 6
     JOIN = 7
-    DISPLACED = 8  # in place of an OFFER: a live process at another address has your number
+    DISPLACED = 8  # in place of an OFFER: another live process has your number
     HOST_MAIL = 9
     HELD_VERSIONS = 10
     WHERE = 11  # where have you heard these processes?
@@ -45,7 +45,7 @@ class Datagram(NamedTuple):
     sender: int
     receiver: int
     ticket: int  # issued by the receiver; in an OFFER, the one that the sender issues
-    tick: int
+    tick: int  # in an OFFER, with the next field: the sender's `Outbound.identity`
     total_rows: int  # in all datagrams of its kind and tick
     serial: int  # rises by one with each datagram to this receiver; an OFFER or DISPLACED repeats the one it answers
     rows: bytes = b""

@@ -52,6 +52,14 @@ class _Peer:
     # Apart for its own socket and the open one, or replays from elsewhere could use up a restarted peer's offers.
     offered_s: dict[bool, float] = field(default_factory=lambda: {False: -np.inf, True: -np.inf})
 
+    def is_taken_for(self, identity: int) -> bool:
+        """A process that has just started takes over. One that has had a ticket waits until the place is free.
+
+        Twins may share an address, so they are told apart by their serial numbers.
+        """
+        is_other = identity and not self.inbound.is_from_sender(identity)
+        return bool(is_other) and time.monotonic() - self.heard_s < _SILENCE_S
+
 
 class Endpoint:
     def __init__(self, number: int, address: Address, key: bytes) -> None:
@@ -224,7 +232,8 @@ class Endpoint:
         if peer is None or datagram.receiver != self._number:
             raise Refused("misaddressed")
         if datagram.kind == Kind.OFFER:
-            if not peer.outbound.take(datagram.ticket, datagram.serial):
+            twin = peer.is_taken_for(datagram.tick << 32 | datagram.total_rows)
+            if twin or not peer.outbound.take(datagram.ticket, datagram.serial):
                 raise Refused("replayed")
             self._send(peer, Kind.HELLO)
             if source != peer.address:
@@ -264,10 +273,10 @@ class Endpoint:
         if now_s - peer.offered_s[elsewhere] < _OFFER_GAP_S:
             return False
         peer.offered_s[elsewhere] = now_s
-        # A process that has just started takes over. One that has had a ticket before waits until the place is free.
-        taken = elsewhere and stale.ticket and now_s - peer.heard_s < _SILENCE_S
+        taken = stale.ticket and peer.is_taken_for(stale.serial)
         kind, ticket = (Kind.DISPLACED, 0) if taken else (Kind.OFFER, peer.inbound.offer)
-        self._send_to(source, Datagram(kind, self._number, peer.number, ticket, 0, 0, stale.serial))
+        high, low = divmod(peer.outbound.identity, 2**32)
+        self._send_to(source, Datagram(kind, self._number, peer.number, ticket, high, low, stale.serial))
         return True
 
     def _welcome(self, peer: _Peer, source: Address) -> None:
