@@ -24,6 +24,12 @@ I thought that enough, and the independent check showed otherwise. Two hosts tha
 halves with nothing logged. A host now asks a grid process and one other peer where they hear a missing one. The answer is only tried, and the address changes once the
 peer proves itself there: what a third process sees, such as a loopback address, may be wrong from here.
 
+At first I told the two apart by address. Behind one gateway they share it, and both get the grid's datagrams: the twin offered the grid its own ticket, and they swapped places
+for half a minute. A process is now known by its serial numbers, which start at random, and an offer names its maker in two fields that were unused.
+
+That fight showed two faults in the first command of an epoch. It was guarded only when first *sent*, so after a loss the second could ramp from the set-point and not
+from the output. And a controller that wanted a whole step down found no command at all while its output lagged by a hair, so it let its last one expire.
+
 ## Old readings
 
 A woken twin first reads its backlog, and those measurements look new. So a reading counts as current only if the host has stepped within

@@ -1,12 +1,19 @@
 """A controller that restarts while its last command is still in force."""
 
+import itertools
+
 import numpy as np
 import pytest
 from zone_runs import needing, play, zone
 
+from fairvolt.control.controllers import Controllers, Standing
+from fairvolt.control.frames import Delivery
 from fairvolt.control.resumption import HOLD_S, Resumption
+from fairvolt.control.rule import Decision, Rule
+from fairvolt.control.settings import Fleet, blank_settings
 from fairvolt.signals import MEASUREMENT, Why
 from fairvolt.table import Reach
+from fairvolt.units import SOLAR
 
 
 def test_it_keeps_its_share_while_no_plan_reaches_it():
@@ -59,3 +66,41 @@ def test_a_rule_is_told_the_ratio_that_is_held(ratio):
     assert resumption.held_ratio(table, measured) is None
     resumption.holding[:] = True
     assert resumption.held_ratio(table, measured) == pytest.approx([ratio])
+
+
+class Steady(Rule):
+    ratio = 0.0
+
+    def step(self, view, heard):
+        return Decision(np.full(1, self.ratio, np.float32), np.full(1, Why.FOLLOWING, np.uint8))
+
+
+def restarted(ratio, cmd_kvar, q_kvar):
+    """A controller with a ramp of 0.2 a tick, its inverter's state, and a step that gives the kvar sent, or None."""
+    settings, nobody = blank_settings(1), np.empty((1, 0), np.uint32)
+    settings[["kind", "kva", "kw", "ramp_kw_s"]] = (SOLAR, 10, 5, 2)
+    controllers = Controllers(Fleet(settings, nobody, nobody), type("Rule", (Steady,), {"ratio": ratio}))
+    measured, yes, ticks = np.zeros(1, MEASUREMENT), np.ones(1, bool), itertools.count()
+    measured[["epoch", "v_pu", "cmd_kvar", "q_kvar"]] = (2, 1, cmd_kvar, q_kvar)
+    standing, heard = Standing(yes, np.ones(1, np.float32), np.zeros(1)), Delivery.nothing(1, controllers.frame_type)
+
+    def step():
+        outcome = controllers.step(np.full(1, next(ticks) / 10), measured, yes, standing, heard.rows, heard.frames, yes)
+        return outcome.kvar[0] if outcome.usable[0] else None
+
+    return measured, step
+
+
+def test_the_ramp_counts_from_the_output_until_a_command_is_echoed_and_again_under_a_new_epoch():
+    measured, step = restarted(-1, cmd_kvar=-0.6, q_kvar=-0.55)
+    sent = [step(), step(), step()]  # the first two are lost
+    assert sent == pytest.approx([-0.75] * 3)
+    measured["cmd_kvar"] = sent[-1]
+    assert step() == pytest.approx(-0.95)
+    measured["epoch"] = 3
+    assert step() == pytest.approx(-0.75)
+
+
+def test_a_restart_while_letting_go_finds_a_command_at_once():
+    _, step = restarted(0.01, cmd_kvar=2, q_kvar=2.001)
+    assert step() == pytest.approx(1.801)

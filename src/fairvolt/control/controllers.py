@@ -5,6 +5,7 @@ from dataclasses import dataclass, fields, replace
 import numpy as np
 
 from fairvolt.control import guards
+from fairvolt.control.first_command import FirstCommand
 from fairvolt.control.inverter_model import Hurry, Obedience, Stopping
 from fairvolt.control.resumption import Resumption
 from fairvolt.control.rows import RowState, Saved, every
@@ -48,7 +49,7 @@ class _Memory(RowState):
         self.counted_s = np.full(rows, np.nan)  # at its last step
         self.silent_s = np.zeros(rows, np.float32)
         self.unmeasured_s = np.full(rows, np.inf, np.float32)
-        self.commanding = np.zeros(rows, bool)
+        self.first_command = FirstCommand(rows)
         self.resumption = Resumption(rows)
         self.hurry, self.stopping, self.obedience = Hurry(settings), Stopping(settings), Obedience(settings)
 
@@ -159,9 +160,11 @@ class Controllers:
         if len(disobeying := memory.obedience.step(measured)):
             kw[disobeying] = kvar[disobeying] = ratio[disobeying] = 0
             why[disobeying] = Why.DISOBEYED
-        kw, kvar, usable = self._guarded(kw, kvar, table, above_kwh, below_kwh, measured)
+        new = memory.first_command.awaited(measured)
+        kw, kvar, usable = self._guarded(kw, kvar, table, above_kwh, below_kwh, measured, new)
         usable &= fresh
-        memory.commanding |= usable & standing.member
+        if len(new):
+            memory.first_command.note(new, kw, kvar, usable & standing.member, measured)
         outcome = Outcome(
             kw=kw,
             kvar=kvar,
@@ -221,9 +224,15 @@ class Controllers:
         return measured["p_kw"] - uncurtailed_kw * self._is_solar[at]
 
     def _guarded(
-        self, kw: Array, kvar: Array, table: Reach, above_kwh: Array, below_kwh: Array, measured: Array
+        self, kw: Array, kvar: Array, table: Reach, above_kwh: Array, below_kwh: Array, measured: Array, new: Array
     ) -> tuple[Array, Array, Array]:
+        """The rows `new` ramp from their actual output too."""
         step = self._ramp_step
+        if len(new):
+            m = measured[new]
+            # Aiming a whole step down, it would find no command while the output still lags, however slightly.
+            kw[new] = _eased(kw[new], m["cmd_kw"], self._actual_kw(m, new), step[new])
+            kvar[new] = _eased(kvar[new], m["cmd_kvar"], m["q_kvar"], step[new])
         kw = np.fmin(np.fmax(kw, -table.absorb_limit_kw), table.inject_limit_kw)
         kvar = np.fmin(np.fmax(kvar, -table.kvar), table.kvar)
         b, least, most = self._memory.stopping.limits_kw(above_kwh, below_kwh, measured)
@@ -234,12 +243,15 @@ class Controllers:
             guards.ramped(kvar, measured["cmd_kvar"].copy(), step),
         )
         usable = np.ones(len(kw), bool)
-        if not every(self._memory.commanding):
-            new = np.flatnonzero(~self._memory.commanding)
-            m = measured[new]
+        if len(new):
             kw[new], kw_fits = guards.resumed(kw[new], m["cmd_kw"], self._actual_kw(m, new), step[new])
             kvar[new], kvar_fits = guards.resumed(kvar[new], m["cmd_kvar"], m["q_kvar"], step[new])
             usable[new] = kw_fits & kvar_fits
         # Where the ramp cannot get back inside, a new command would prolong the last one, which expires safely.
         usable[b] &= (kw[b] <= most.astype(kw.dtype)) & (kw[b] >= least.astype(kw.dtype))
         return kw, kvar, usable
+
+
+def _eased(wanted: Array, in_force: Array, actual: Array, step: Array) -> Array:
+    """From what is wanted back toward the set-point, as far as it takes to be within a step of the output."""
+    return guards.ramped(wanted, actual, step).clip(np.minimum(wanted, in_force), np.maximum(wanted, in_force))

@@ -1,0 +1,41 @@
+"""Under a new epoch the ramp counts from the inverter's actual output, until a command is known to have been taken."""
+
+import numpy as np
+
+from fairvolt.control.rows import RowState, every
+from fairvolt.units import COMMAND_LIFE_TICKS, Array
+
+# A set-point that stays this long is being renewed, or is neutral and has been reached.
+_STEADY_TICKS = COMMAND_LIFE_TICKS + 5
+
+
+class FirstCommand(RowState):
+    """Any command may be lost, so the second one sent may be the first that the inverter sees."""
+
+    def __init__(self, rows: int) -> None:
+        self._taken = np.zeros(rows, bool)
+        self._epoch = np.zeros(rows, np.uint32)
+        self._sent = np.full((rows, 2), np.nan, np.float32)  # the last command that would move the set-point
+        self._steady_ticks = np.zeros(rows, np.uint8)
+
+    def awaited(self, measured: Array) -> Array:
+        """The rows whose inverters may not have taken one yet."""
+        if not every(same := measured["epoch"] == self._epoch):
+            self._epoch[:] = measured["epoch"]
+            self._taken[~same], self._sent[~same], self._steady_ticks[~same] = False, np.nan, 0
+        if len(at := (~self._taken).nonzero()[0]):
+            echoed = (self._sent[at] == _in_force(measured, at)).all(axis=1)
+            self._taken[at] = echoed | (self._steady_ticks[at] > _STEADY_TICKS)
+            at = at[~self._taken[at]]
+        return at
+
+    def note(self, at: Array, kw: Array, kvar: Array, sent: Array, measured: Array) -> None:
+        """`at` is what `awaited` gave; the other arrays have every row."""
+        command = np.stack([kw[at], kvar[at]], axis=1).astype(np.float32)
+        moves = (command != _in_force(measured, at)).any(axis=1)
+        self._sent[at[moves & sent[at]]] = command[moves & sent[at]]
+        self._steady_ticks[at] = (self._steady_ticks[at] + 1) * (sent[at] & ~moves)
+
+
+def _in_force(measured: Array, at: Array) -> Array:
+    return np.stack([measured["cmd_kw"][at], measured["cmd_kvar"][at]], axis=1)
