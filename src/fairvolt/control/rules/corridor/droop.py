@@ -58,7 +58,7 @@ class Droop(RowState):
         # Alone, it first moves well inside what it will later tolerate, so that noise cannot set it off again.
         spilling = (side == HIGH) & (push - base > 1)
         settling = alone & ~spilling & (np.minimum(silent_s, needs.forecast.since_shock_s[at]) < tuning.alone_settles_s)
-        margin_pu = tuning.droop_band_pu * settling
+        margin_pu = tuning.droop_band_pu * (settling & (push > 0))
         error_pu = past_pu + np.where(alone, margin_pu, tuning.pressed_pu - needs.aims.edge_pu[at])
         hold_pu = alone * np.where(spilling, tuning.droop_band_pu / 3, tuning.alone_band_pu - 4 * margin_pu)
         slack_pu = np.minimum(error_pu + hold_pu + needs.reading.meter.step_pu[at], 0)
