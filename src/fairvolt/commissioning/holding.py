@@ -24,7 +24,6 @@ def study_holding(scenario: Scenario, network: Network, settings: Array, kw: Arr
     lasting_pu = np.where(behind, network.at_devices(network.held_response(kw, kvar)), settings["swing_pu"].T)
     by_source = (band_pu == 0) & (settings["swing_pu"][:, 0] < _HELD_PU * scenario.inverters.swing_error)
     settings["most_absorbed"] = np.where(by_source, 0, np.where(behind & (lasting_pu[0] < _HELD_PU), 1, RATIO_LIMIT))
-    settings["lasting_swing_pu"] = lasting_pu[1]
     if not behind.any():
         return
 
@@ -39,5 +38,3 @@ def study_holding(scenario: Scenario, network: Network, settings: Array, kw: Arr
         strain_pu += np.maximum(way * rise_pu, 0) * (devices.kind != SOLAR)
         terms = np.c_[strain_pu, way * rise_pu * (devices.kind == SOLAR)]
         settings["held_strain_pu"][:, side] = terms * (behind & (worth < 1))[:, None]
-    held = settings["held_strain_pu"][:, 1].sum(axis=1) > scenario.band_pu[1] - 1
-    settings["zone_is_held"] = np.isin(devices.zone, devices.zone[held])

@@ -34,9 +34,7 @@ SETTINGS = np.dtype(
         ("zone_swing_pu", "<f4"),  # the largest swing over the headroom of any device in its zone
         ("behind_regulator", "?"),
         ("has_members", "?"),  # its feeder's regulators are members
-        ("zone_is_held", "?"),  # in full sun, their own settings hold some device of its zone out of band
-        # The next three hold while its regulator keeps its own settings. Sides are low [0] and high [1].
-        ("lasting_swing_pu", "<f4"),  # what is left of its swing from 0 to -1 once the taps have answered
+        # The next two hold while its regulator keeps its own settings. Sides are low [0] and high [1].
         ("held_strain_pu", "<f4", (2, 2)),  # the least strain that the taps leave it, and what full sun adds
         ("most_absorbed", "<f4"),  # the ratio worth spending on its high voltage: 1 if the taps hold it, 0 if a source
         # How far the unmetered buses near it lie below [0] and above [1] it: a constant, and a term for each of its own

@@ -24,40 +24,34 @@ class Aims(RowState):
         self._most_guard_pu = tuning.guard_per_swing * swing_pu * self.boldness
         drag_pu = np.maximum(zone_swing_pu - swing_pu, 1e-6)
         self.most_step = np.where(settings["regulated"][:, None], tuning.most_drag_pu / drag_pu, np.float32(np.inf))
+        self.largest_swing_pu = settings["swing_pu"].max(axis=1)
         self.held_by_source = settings["most_absorbed"] == 0
 
         self.regulated = settings["behind_regulator"].copy()
         self.tapped, self.fought = self.regulated & settings["has_members"], self.regulated & ~settings["has_members"]
-        self._held_terms_pu, self._zone_is_held = settings["held_strain_pu"].copy(), settings["zone_is_held"].copy()
-        undone_pu = np.maximum(settings["zone_swing_pu"] - settings["lasting_swing_pu"], 1e-6)
-        self._most_in_a_fight = np.minimum(tuning.most_undone_pu / undone_pu, RATIO_LIMIT)
+        self._held_terms_pu = settings["held_strain_pu"].copy()
+        self._most_in_a_fight = tuning.most_undone_pu / np.maximum(settings["zone_swing_pu"], 1e-6)
         self._most_absorbed = settings["most_absorbed"].copy()
         self._held_pu = np.zeros((count, 2), np.float32, order="F")
-        self._answered_pu = np.zeros(count, np.float32)
-        self._was_shocked, self._spent, self.is_losing, self.zone_gave_up = np.zeros((4, count), bool)
+        self._answered_pu, self._recent_sun = np.zeros((2, count), np.float32)
+        self.is_losing, self.zone_gave_up = np.zeros((2, count), bool)
 
-    def step(self, view: View, reading: Reading, forecast: Forecast, applied: Array) -> None:
+    def step(self, view: View, reading: Reading, forecast: Forecast) -> None:
         if not len(at := np.flatnonzero(self.regulated)):
             return
         if view.regulator_is_own is not None:
             self.fought, self.tapped = self.regulated & view.regulator_is_own, self.regulated & ~view.regulator_is_own
-        tuning, terms_pu, fought, absorbed = (
-            self._tuning,
-            self._held_terms_pu[at],
-            self.fought[at],
-            -forecast.reached[at],
-        )
+        tuning, terms_pu, fought = self._tuning, self._held_terms_pu[at], self.fought[at]
         held_pu = terms_pu[..., 0] + terms_pu[..., 1] * np.fmax(view.sun[at, None], 0) + reading.shift_pu[at]
         self._held_pu[at] = held_pu * fought[:, None]
-        # A regulator answers absorption with taps upward, and each cloud that passes lets it ratchet further.
-        shocked = forecast.shocked[at, LOW] | forecast.shocked[at, HIGH]
-        answer_pu = tap_pu(reading, at) * (absorbed > 0) + tuning.cloud_answer_pu * (shocked > self._was_shocked[at])
-        remembered_pu = self._answered_pu[at] * np.float32(1 - TICK_S / tuning.given_up_s)
-        self._answered_pu[at] = np.maximum(remembered_pu + answer_pu, 0) * fought
-        self._was_shocked[at], self._spent[at] = shocked, applied[at] < tuning.spare_ratio - 1
-        answered = self._zone_is_held[at] | (self._answered_pu[at] > tuning.answered_pu)
-        most = self._most_in_a_fight[at]
-        self.is_losing[at] = fought & answered & (most < 1) & (absorbed > most - tuning.spare_ratio)
+        # The fight is lost where the regulator holds a bus out of band, or has answered it with taps upward.
+        absorbing = fought & (forecast.reached[at] < -tuning.spare_ratio)
+        self._answered_pu[at] = np.maximum(self._answered_pu[at] + tap_pu(reading, at), 0) * absorbing
+        held = (self._held_pu[at, HIGH] > tuning.edge_pu) & (reading.strain_pu[at, HIGH] > tuning.pressed_pu)
+        # It is also lost when a cloud arrives: the taps climb under it, and the zone would never let them come down.
+        recent_sun = self._recent_sun[at] = self._recent_sun[at] + (view.sun[at] - self._recent_sun[at]) * (TICK_S / 10)
+        clouded = absorbing & forecast.shocked[at, LOW] & (view.sun[at] < tuning.cloud_share * recent_sun)
+        self.is_losing[at] = held | clouded | (self._answered_pu[at] > tuning.answered_pu)
 
     def strain_pu(self, at: Array, side: int, guard_pu: Array) -> Array:
         """A regulator gives back whatever takes it out of its own band, so to aim further in would wind both up."""
@@ -69,24 +63,17 @@ class Aims(RowState):
         return np.where(self.fought[at] & (side == HIGH), self._most_absorbed[at], np.float32(RATIO_LIMIT))
 
     def most(self, at: Array, side: int) -> Array:
-        """(lanes, rank): what it may ask of its zone. In a lost fight that is no more than a few taps would undo.
-
-        Where no setting holds the zone out of band, a lane whose own vars are spent may ask for all that it needs.
-        """
+        """(lanes, rank): what it may ask of its zone. In a lost fight that is little, and nothing for a guard."""
         most = self.most_own(at, side)[:, None].repeat(2, axis=1)
-        if side == HIGH and len(rows := np.flatnonzero(self.fought[at])):
-            at, held = at[rows], self._zone_is_held[at[rows]]
-            capped = held[:, None] | (self.zone_gave_up[at, None] & np.c_[at >= 0, ~self._spent[at]])
-            most[rows] = np.minimum(most[rows], np.where(capped, self._most_in_a_fight[at, None], np.inf))
+        if side == HIGH and len(rows := np.flatnonzero(self.fought[at] & self.zone_gave_up[at])):
+            most[rows] = np.minimum(most[rows], self._most_in_a_fight[at[rows], None] * np.array([0, 1]))
         return most
-
-    def is_held(self, at: Array) -> Array:
-        return self.fought[at] & self._zone_is_held[at]
 
     def on_its_own(self, at: Array, side: int) -> Array:
         """Its zone cannot do enough for it without a fight, so it follows a curve of its own voltage."""
-        given_up = self.zone_gave_up[at] & (side == HIGH)
-        return self.fought[at] & (given_up | (self._held_pu[at, side] > self._tuning.edge_pu))
+        return self.fought[at] & (
+            self.zone_gave_up[at] if side == HIGH else self._held_pu[at, LOW] > self._tuning.edge_pu
+        )
 
     def inset_pu(self, at: Array, side: int, applied: Array, impatient_s: Array) -> Array:
         """How much deeper its droop aims: by that curve, or to end a spell while member regulators catch up."""

@@ -3,7 +3,7 @@
 import numpy as np
 
 from fairvolt.control.inverter_model import response_s
-from fairvolt.control.reading import DIRECTION, HIGH, LOW, Reading, clip
+from fairvolt.control.reading import DIRECTION, Reading
 from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes
 from fairvolt.control.rules.corridor.tuning import Tuning
@@ -38,8 +38,6 @@ class Forecast(RowState):
         self.trend_pu_s = np.zeros((count, 2), np.float32, order="F")  # toward each limit, never negative
         self.shocked = np.zeros((count, 2), bool, order="F")  # surely, toward that limit
         self.since_shock_s = np.zeros(count, np.float32)  # a start counts as one
-        self.swing_share = np.ones(count, np.float32)  # the true swing over the commissioned one, as learned so far
-        self._evidence, self._scatter_pu = np.zeros((2, count), np.float32)
         self._sums = np.zeros((count, 3), np.float32, order="F")
         self._history_pu = np.zeros((count, 3, _SHOCK_S), np.float32)  # a mean for each second, newest first
 
@@ -74,11 +72,6 @@ class Forecast(RowState):
         self.reached[at], self._arriving[at] = ratio, ratio[:, None]
         self._unspread[at] = self.since_shock_s[at] = self.calm_s[at] = 0
 
-    def swing_shares(self, at: Array) -> tuple[Array, Array]:
-        """The least and the most that the swing's share is likely to be."""
-        doubt = 1 + self._tuning.swing_doubt / np.sqrt(1 + self._evidence[at])
-        return self.swing_share[at] / doubt, self.swing_share[at] * doubt
-
     def _sample(self, reading: Reading, at: Array, first: Array, settled_s: Array) -> None:
         tuning, history = self._tuning, self._history_pu[at]
         history[..., 1:] = history[..., :-1]
@@ -90,18 +83,10 @@ class Forecast(RowState):
         window = int(tuning.window_s)
         moves = history[..., : 2 * window : window] - history[..., window : 2 * window + 1 : window]
         noise_pu = tuning.noise_multiple * self._noise_pu[at] * np.sqrt(np.minimum(reading.meter.poll_s[at], 1))
-        self._learn(
-            at,
-            moves,
-            history[:, LOW, 0] > history[:, HIGH, 0],
-            noise_pu + reading.meter.step_pu[at],
-            settled_s > 2 * window,
-        )
-        least, most = (share[:, None] for share in self.swing_shares(at))
         for side, direction in enumerate(DIRECTION):
             # A step is in both windows only for a moment, and a drift that has ended is missing from the later one.
             relief_pu = direction * moves[:, _ZONE]
-            later_pu, earlier_pu = _weather_pu(moves[:, side], relief_pu, least, most).T
+            later_pu, earlier_pu = _weather_pu(moves[:, side], relief_pu, tuning.swing_doubt).T
             drift_pu = np.minimum(later_pu, tuning.older_window * earlier_pu)
             raw_pu_s = (drift_pu - noise_pu / 2) / window * (drift_pu > noise_pu)
             # While a change spreads, or the zone lets go, its own doing could pass for weather, so a trend only fades.
@@ -110,37 +95,20 @@ class Forecast(RowState):
             self.trend_pu_s[at, side] = np.minimum(np.minimum(raw_pu_s, 2 * self._raw_pu_s[at, side]), most_pu_s)
             self._raw_pu_s[at, side] = raw_pu_s
 
-    def _learn(self, at: Array, moves: Array, low: Array, noise_pu: Array, settled: Array) -> None:
-        """The plan bends at known instants and the weather does not, so the bend in the voltage shows the swing."""
-        tuning, bends = self._tuning, moves[..., 0] - moves[..., 1]
-        seen_pu, made_pu = np.where(low, -bends[:, LOW], bends[:, HIGH]), bends[:, _ZONE]
-        share = self.swing_share[at]
-        doubt_pu = self._scatter_pu[at] + noise_pu + tuning.keep_pu / 2
-        weight = tuning.learning * made_pu**2 / (made_pu**2 + 4 * doubt_pu**2) * settled
-        evidence = self._evidence[at] = np.minimum(self._evidence[at] + weight, tuning.most_evidence)
-        shown = clip(
-            seen_pu * made_pu / np.maximum(made_pu**2, 1e-12), tuning.least_swing_share, tuning.most_swing_share
-        )
-        self.swing_share[at] = share + (shown - share) * weight / (1 + evidence)
-        unexplained_pu = np.minimum(abs(seen_pu - shown * made_pu * (weight > 0.1)), _SHOCK_PU / 3)
-        self._scatter_pu[at] += (unexplained_pu - self._scatter_pu[at]) / _SHOCK_S
-
     def look_for_shock(self, reading: Reading, at: Array, push: Array) -> None:
         sure_pu = self._tuning.sure_shock_pu + reading.meter.step_pu[at] + self._drooped[at] * reading.swing.inject[at]
         self._drooped[at] = np.maximum(self._drooped[at], abs(push[at]))
         # Lanes go last here, because NumPy is quick only along a long axis.
-        history, (least, most) = self._history_pu.take(at, axis=0).transpose(1, 2, 0).copy(), self.swing_shares(at)
+        history = self._history_pu.take(at, axis=0).transpose(1, 2, 0).copy()
         by_zone_pu = reading.swing.voltage_pu(self.reached[at], at) - history[_ZONE]
-        doubt = np.sqrt(most / least)
-        least, most = least / doubt, most * doubt
         for side, direction in enumerate(DIRECTION):
             added_pu = reading.strain_pu[at, side] - history[side]
-            moved_pu = _weather_pu(added_pu, direction * by_zone_pu, least, most).max(axis=0)
+            moved_pu = _weather_pu(added_pu, direction * by_zone_pu, self._tuning.shock_swing_doubt).max(axis=0)
             shocked = at[moved_pu > sure_pu]
             self.since_shock_s[shocked], self._shock_left_s[shocked, side] = 0, self._tuning.lapse_s
             self.shocked[at, side] = self._shock_left_s[at, side] > 0
 
 
-def _weather_pu(added_pu: Array, relief_pu: Array, least_share: Array, most_share: Array) -> Array:
+def _weather_pu(added_pu: Array, relief_pu: Array, doubt: float) -> Array:
     """The least that the weather has added to a strain, beside the zone's relief as the commissioned swing puts it."""
-    return added_pu + np.minimum(least_share * relief_pu, most_share * relief_pu)
+    return added_pu + np.minimum(relief_pu / doubt, relief_pu * doubt)

@@ -25,7 +25,7 @@ class Needs:
     plan: Plan
 
     def pushes(
-        self, at: Array, side: int, base: Array, ahead_s: Array | float, gain: Array, release: Array | float
+        self, at: Array, side: int, base: Array, ahead_s: Array | float, gain: Array | float, release: Array | float
     ) -> Array:
         """(lanes, rank): what its bus will need in `ahead_s`, if the zone's push is `base` now.
 
@@ -56,7 +56,7 @@ class Needs:
         if side == HIGH:
             # No solar is spilled for a bus that the vars alone might keep in band.
             vars_pu = -reading.swing.voltage_pu(-np.ones(len(at), np.float32), at) - base_pu
-            uncurtailed_pu = borne_out_pu - vars_pu * np.where(vars_pu > 0, self.forecast.swing_shares(at)[1], 1)
+            uncurtailed_pu = borne_out_pu - vars_pu * np.where(vars_pu > 0, tuning.swing_doubt, 1)
             most = np.where(uncurtailed_pu > BAND_PU, most, np.minimum(most, 1 + tuning.free_curtailment))
         pushes = np.stack([np.minimum(guard, np.maximum(reserve, 1)), limit], axis=1)
         pushes = np.minimum(pushes, np.minimum(aims.most(at, side), most[:, None]))
@@ -68,7 +68,7 @@ class Needs:
         if len(at):
             span = (np.reshape(first, (-1, 1)) <= KNOT) & (last[:, None] >= KNOT)
             self.plan.claim(at, side, (levels * span[:, None]).astype(np.uint8))
-            earlier = self.plan.led_level[at, side] * self._claimed_lately(at, side)
+            earlier = self.plan.led_level[at, side] * self.claimed_lately(at, side)
             self.plan.led_level[at, side] = np.maximum(levels[:, GUARD].max(axis=1), earlier)
             self.plan.led_tick[at, side] = self.timetable.tick[at]
 
@@ -98,9 +98,9 @@ class Needs:
 
     def is_leading(self, at: Array, side: int) -> Array:
         """Its own claim may be the one in force."""
-        return self._claimed_lately(at, side) & (self.plan.led_level[at, side] >= self.plan.levels[at, side, GUARD, 1])
+        return self.claimed_lately(at, side) & (self.plan.led_level[at, side] >= self.plan.levels[at, side, GUARD, 1])
 
-    def _claimed_lately(self, at: Array, side: int) -> Array:
+    def claimed_lately(self, at: Array, side: int) -> Array:
         timetable = self.timetable
         since_s = (timetable.tick[at] - self.plan.led_tick[at, side]) * TICK_S
         return since_s < timetable.crossing_s[at] + 3 * timetable.period_s[at]

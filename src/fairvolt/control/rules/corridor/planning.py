@@ -10,59 +10,61 @@ from fairvolt.units import Array
 
 def plan_ahead(needs: Needs, at: Array, common: Array, own: Array, charge_drift: Array) -> None:
     """`common` is the group's ratio and `own` this lane's, droop included."""
-    tuning, aims, plan, timetable, forecast = needs.tuning, needs.aims, needs.plan, needs.timetable, needs.forecast
-    reachable = timetable.reachable(at)
-    far = np.ceil(reachable).astype(np.intp)
-    ahead_s = (far - timetable.phase[at]) * timetable.period_s[at] + aims.response_s[at]
-    share, (least_share, most_share) = forecast.swing_share[at], forecast.swing_shares(at)
-    # Just after a shock the shortfall has been claimed for the present, and must not be counted again.
-    shaken = forecast.since_shock_s[at] < timetable.crossing_s[at]
-    gain = np.where(
-        aims.tapped[at], tuning.tapped_gain / share * ~shaken, 1 / np.where(shaken, most_share, least_share)
-    )
+    far = np.ceil(needs.timetable.reachable(at)).astype(np.intp)
     for side, direction in enumerate(DIRECTION):
-        planned, reached, now = (direction * u for u in (plan.ratio[at, far], forecast.reached[at], common[at]))
-        # All see a shock at once, so what it can bear is then judged as if the whole opposite push had arrived.
-        opposed = planned < 0
-        base = np.where(opposed & shaken, np.minimum(np.minimum(reached, now), direction * own[at]), reached)
-        exact = needs.pushes(at, side, base, ahead_s, aims.boldness[at, side] * gain, 1 / share)
-        sound = needs.neighbors.doubt_pu(needs.reading, at, side)[0] == 0
-        # Room that its own droop has made is not the zone's to take.
-        exact = np.where(
-            ((direction * own[at] > now) & sound & (needs.reading.strain_pu[at, side] > BAND_PU - tuning.guard_pu))[
-                :, None
-            ],
-            np.maximum(exact, reached[:, None]),
-            exact,
-        )
-        _withdraw(needs, at, side, exact)
         recharge = _recharge(needs, at, side, direction * charge_drift[at], far)
-        exact[:, GUARD] = np.maximum(exact[:, GUARD], recharge)
-        # A bus that can bear the other side's push stays quiet until that push comes near what it can bear.
-        concerned = np.where(
-            opposed, exact[:, GUARD] > planned - tuning.lookout_ratio, exact[:, GUARD] + np.maximum(now, 0) > 0
-        )
-        if not len(rows := np.flatnonzero(concerned)):
-            continue
-        lanes, exact = at[rows], exact[rows]
-        _object(needs, lanes, side, exact, far[rows])
-        # Letting go takes only part of the slack, so that a wrong swing cannot make the zone ring.
-        release = tuning.release_share / most_share[rows]
-        eased = needs.pushes(lanes, side, np.maximum(reached, now)[rows], ahead_s[rows], 0 * release, release)
-        eased = np.where((opposed | aims.tapped[at])[rows, None], exact, np.maximum(exact, eased))
-        _bid(
-            needs,
-            lanes,
-            side,
-            exact,
-            eased,
-            far[rows],
-            (reachable + 1 - far)[rows],
-            opposed[rows] | (eased[:, GUARD] > 0),
-        )
+        if len(rows := np.flatnonzero(_may_matter(needs, at, side, far) | (recharge > 0))):
+            lanes = at[rows]
+            _plan_side(needs, lanes, side, far[rows], direction * common[lanes], direction * own[lanes], recharge[rows])
 
 
-def _bid(needs: Needs, at: Array, side: int, exact: Array, eased: Array, far: Array, waited: Array, may: Array) -> None:
+def _may_matter(needs: Needs, at: Array, side: int, far: Array) -> Array:
+    """A cheap bound on each lane's need, since most have far too much room to have a say."""
+    tuning, plan, timetable, direction = needs.tuning, needs.plan, needs.timetable, DIRECTION[side]
+    drift_pu = needs.forecast.trend_pu_s[:, side][at] * ((far * timetable.period_s[at]) + needs.aims.response_s[at])
+    guard_pu = 2 * tuning.guard_pu + tuning.guard_pu_per_s * (timetable.crossing_s[at] + needs.aims.response_s[at])
+    room_pu = BAND_PU - needs.reading.strain_pu[:, side][at] - drift_pu - guard_pu - 2 * needs.reading.meter.step_pu[at]
+    planned = direction * plan.ratio[at, far]
+    floor = np.where(
+        planned < 0, planned - tuning.lookout_ratio, np.maximum(VALUE.take(plan.levels[at, side, LIMIT, far]), 0)
+    )
+    spare_pu = np.maximum(direction * needs.forecast.reached[at] - floor, 0) * needs.aims.largest_swing_pu[at]
+    return (room_pu < spare_pu) | needs.claimed_lately(at, side)
+
+
+def _plan_side(needs: Needs, at: Array, side: int, far: Array, now: Array, own: Array, recharge: Array) -> None:
+    """`now` and `own` are the group's push and this lane's."""
+    tuning, aims, timetable, forecast = needs.tuning, needs.aims, needs.timetable, needs.forecast
+    planned, reached = DIRECTION[side] * needs.plan.ratio[at, far], DIRECTION[side] * forecast.reached[at]
+    ahead_s = ((far - timetable.phase[at]) * timetable.period_s[at] + aims.response_s[at]).astype(np.float32)
+    # Just after a shock the shortfall has been claimed for the present, and must not be counted again.
+    opposed, shaken = planned < 0, forecast.since_shock_s[at] < timetable.crossing_s[at]
+    gain = np.where(shaken, 1 / tuning.swing_doubt, tuning.swing_doubt)
+    gain = np.where(aims.tapped[at], tuning.tapped_gain * ~shaken, gain).astype(np.float32)
+    # All see a shock at once, so what it can bear is then judged as if the whole opposite push had arrived.
+    base = np.where(opposed & shaken, np.minimum(np.minimum(reached, now), own), reached)
+    exact = needs.pushes(at, side, base, ahead_s, aims.boldness[at, side] * gain, 1)
+    # Room that its own droop has made is not the zone's to take.
+    rows = np.flatnonzero((own > now) & (needs.reading.strain_pu[at, side] > BAND_PU - tuning.guard_pu))
+    rows = rows[needs.neighbors.doubt_pu(needs.reading, at[rows], side)[0] == 0]
+    exact[rows] = np.maximum(
+        exact[rows], np.minimum(reached[rows, None], aims.most(at[rows], side).min(axis=1, keepdims=True))
+    )
+    _withdraw(needs, at, side, exact)
+    exact[:, GUARD] = np.maximum(exact[:, GUARD], recharge)
+    # A bus that can bear the other side's push stays quiet until that push comes near what it can bear.
+    floor = np.where(opposed, planned - tuning.lookout_ratio, -np.maximum(now, 0))
+    if not len(rows := np.flatnonzero(exact[:, GUARD] > floor)):
+        return
+    at, far, exact, opposed = at[rows], far[rows], exact[rows], opposed[rows]
+    _object(needs, at, side, exact, far)
+    # Letting go takes only part of the slack, so that a wrong swing cannot make the zone ring.
+    eased = needs.pushes(at, side, np.maximum(reached, now)[rows], ahead_s[rows], 0, tuning.release_share)
+    eased = np.where((opposed | aims.tapped[at])[:, None], exact, np.maximum(exact, eased))
+    _bid(needs, at, side, exact, eased, far, opposed | (eased[:, GUARD] > 0))
+
+
+def _bid(needs: Needs, at: Array, side: int, exact: Array, eased: Array, far: Array, may: Array) -> None:
     tuning, plan = needs.tuning, needs.plan
     held, after = (VALUE.take(plan.levels[at, side, :, knot]) for knot in (far, far + 1))
     # Its need at the limit matters only against the other side.
@@ -76,6 +78,7 @@ def _bid(needs: Needs, at: Array, side: int, exact: Array, eased: Array, far: Ar
     gap = held[:, GUARD] - bid[:, GUARD]
     turn = tuning.turn_per_ratio * (held[:, GUARD] - exact[:, GUARD]) + tuning.first_turn
     turn = np.where(needs.is_leading(at, side), np.minimum(tuning.leader_turn_share * turn, tuning.last_turn), turn)
+    waited = needs.timetable.reachable(at) + 1 - far
     bidding = short | ((binds & (bid > after + 1e-4)).any(axis=1) & (waited > turn))
     # It holds for a knot more than it must, so that a late renewal is harmless, and for two in steady weather.
     last = far + 1 + (~short & (gap <= 0))

@@ -71,7 +71,7 @@ class Corridor(Rule):
             * (view.silent_s[reading.guardians] < self.options.lapse_s),
         )
         reading.strain_pu[self._aims.held_by_source, HIGH] = -BAND_PU  # nothing that the zone can do would help
-        self._aims.step(view, reading, self._forecast, droop.applied)
+        self._aims.step(view, reading, self._forecast)
         self._listen(heard, stamp_s)
         self._pass_on_news()
         self._rejoin(view, heard)

@@ -34,14 +34,11 @@ class Tuning:
     most_forecast_pu: float = 0.02  # few drifts last longer
     sure_shock_pu: float = 0.014  # more than the promises' 0.01, since margins and other phases add to a move
     spread_share: float = 0.17  # of a crossing: the time constant with which an unplanned change takes effect
-    swing_doubt: float = 0.6  # before any evidence, the true swing is taken to be within 1.6 times the commissioned
-    learning: float = 1.0  # the weight of one clear bend; 0 trusts commissioning for good
-    most_evidence: float = 12.0  # in bends, so that it follows the sun and the batteries
-    least_swing_share: float = 0.2  # a bend that shows less, or more, is the weather's
-    most_swing_share: float = 2.5
+    swing_doubt: float = 1.6  # the true swing is taken to be within this factor of the commissioned one,
+    shock_swing_doubt: float = 2.2  # and this, where a mistake would reset the zone
 
     # Planned claims
-    release_share: float = 0.9  # of the slack by the largest likely swing: it lands on the safe side
+    release_share: float = 0.56  # of the slack: on the safe side for any likely swing
     spare_ratio: float = 0.02  # what a raise has to spare
     fade: float = 0.72  # of a need that nobody renews, what is left one knot later
     lookout_ratio: float = 0.25  # a bus tells what it can bear once the plan comes this near
@@ -66,7 +63,7 @@ class Tuning:
     relief_pu: float = 0.02  # slack after a shock that is worth a reset
     relief_calm_s: float = 8.0  # a crossing and a lapse are too short: the zone's last move must have left the history
     reversal_pu: float = 0.065  # a strain that no reset's own effect explains
-    reset_release: float = 1.1  # after a reset it lets go a little more boldly, as it may claim again at once
+    reset_release: float = 0.7  # after a reset it lets go more boldly, as it may claim again at once
 
     # Conflicts
     recruit_after_s: float = 1.5  # out of band and opposed, beyond its own response
@@ -101,11 +98,11 @@ class Tuning:
     tapped_inset_s: float = 9.0  # for this long
     tapped_out_s: float = 3.0  # a bus that stays out this long waits for them no more
     fought_far_out_pu: float = 0.0505  # own taps are shocks, so patience buys little there
-    most_undone_pu: float = 0.035  # two bands: the most that a zone makes a regulator give back in a lost fight
-    answered_pu: float = 0.037  # the fight is lost after six taps against it,
-    cloud_answer_pu: float = 0.024  # or after two shocks, each counted as this
+    most_undone_pu: float = 0.02  # about one band: how far a zone that has given up may still move its far end
+    answered_pu: float = 0.037  # the fight is lost after six taps against it
+    cloud_share: float = 0.9  # of the last 10 s of sun: less is a cloud
     given_up_s: float = 600.0  # longer than the gaps in broken cloud
-    curve_pu: float = 0.022  # where the local curve starts, inside the limit
+    curve_pu: float = 0.025  # where the local curve starts, inside the limit
 
     # Recharge
     recharge_deadband: float = 0.02  # of capacity

@@ -55,7 +55,7 @@ class Urgent(RowState):
         # A strain that no neighbor shares may be a bad sensor's, so its own droop and the plan get a try first.
         unusual_pu, dismissed_pu = needs.neighbors.doubt_pu(needs.reading, at, side)
         credible = (unusual_pu == 0) | ((dismissed_pu == 0) & ~early & (strain_pu > BAND_PU))
-        telling = going_on & able & (unusual_pu == 0) & ~(own & aims.is_held(at))
+        telling = going_on & able & (unusual_pu == 0) & ~own
         droop_s = self._droop_s[at, side] = (self._droop_s[at, side] + TICK_S * (push > 0)) * telling
         out_s = self._out_s[at, side] = (self._out_s[at, side] + TICK_S * (~patient & (strain_pu > BAND_PU))) * telling
 
@@ -100,16 +100,13 @@ def _claim(needs: Needs, at: Array, side: int, push: Array, droop_s: Array, out_
         DIRECTION[side] * needs.forecast.reached[at] + extra,
         response_s + needs.timetable.crossing_s[at] / 2,
     )
-    needs.claim_now(at, side, needs.pushes(at, side, base, ahead_s, boldness / needs.forecast.swing_share[at], 1))
+    needs.claim_now(at, side, needs.pushes(at, side, base, ahead_s, boldness, 1))
 
 
 def _claim_anew(needs: Needs, at: Array, side: int) -> None:
     """After a reset, everyone says what they still need."""
-    base, gain = (
-        DIRECTION[side] * needs.forecast.reached[at],
-        needs.aims.boldness[at, side] / needs.forecast.swing_share[at],
-    )
-    pushes = needs.pushes(at, side, base, 0, gain, needs.tuning.reset_release / needs.forecast.swing_shares(at)[1])
+    base = DIRECTION[side] * needs.forecast.reached[at]
+    pushes = needs.pushes(at, side, base, 0, needs.aims.boldness[at, side], needs.tuning.reset_release)
     telling = (pushes[:, GUARD] > 0) | (base <= 0)
     needs.claim_now(at[telling], side, pushes[telling])
 
