@@ -5,6 +5,7 @@ import sys
 import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
@@ -12,9 +13,9 @@ sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 from drill_schedules import Schedule
 
 
-def outcome(seed: int) -> Counter[str] | str:
+def outcome(control: str | None, seed: int) -> Counter[str] | str:
     try:
-        return Schedule(seed).run()
+        return Schedule(seed, control=control).run()
     except Exception as error:
         where = error.__traceback__.tb_next.tb_next if error.__traceback__ and error.__traceback__.tb_next else None
         return f"seed {seed}, line {where and where.tb_lineno}: {error!r}"
@@ -25,10 +26,11 @@ def main() -> int:
     parser.add_argument("--schedules", type=int, default=2000)
     parser.add_argument("--first", type=int, default=0, help="seed")
     parser.add_argument("--jobs", type=int)
+    parser.add_argument("--control", help="for every schedule; otherwise most throw devices between their limits")
     args = parser.parse_args()
     began_s, failures, totals = time.monotonic(), 0, Counter[str]()
     with ProcessPoolExecutor(args.jobs) as pool:
-        for result in pool.map(outcome, range(args.first, args.first + args.schedules)):
+        for result in pool.map(partial(outcome, args.control), range(args.first, args.first + args.schedules)):
             if isinstance(result, str):
                 failures += 1
                 print(result, flush=True)

@@ -35,7 +35,7 @@ def step_reached(drill, device):
 class Schedule:
     """Three copies outlast the loss of two disks, so only two hosts of a schedule ever lose theirs."""
 
-    def __init__(self, seed, disk=VirtualDisk):
+    def __init__(self, seed, disk=VirtualDisk, control=None):
         self.random = pick = random.Random(seed)
         self.done = Counter()
         world = village(pick.choice((12, 20, 32)), seed % 16)
@@ -46,6 +46,7 @@ class Schedule:
         inverters = replace(world.inverters, lag_s=pick.choice((0.2, 0.2, 0, 1.0)))
         world = replace(world, seed=seed, radio=radio, inverters=inverters, source_pu=pick.choice((0.955, 1.05)))
         self.rule = find_rule(pick.choice(("schedule", "ratio"))) if seed % 5 == 0 else Slam
+        self.rule = find_rule(control) if control else self.rule
         self.placed = Drill(world, hosts).host_of
         self.scenario = story(world, *self._requests(world), *self._events(len(world.devices)))
         wire_faults = pick.choice((0, 0, 0.1))
