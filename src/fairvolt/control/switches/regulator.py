@@ -3,7 +3,7 @@
 import numpy as np
 
 from fairvolt.control.rows import RowState
-from fairvolt.control.switches.envelope import is_known
+from fairvolt.control.switches.envelope import MOST_AID_PU, is_known
 from fairvolt.control.switches.outlook import BINDING_PU, Outlook, highest
 from fairvolt.units import Array
 
@@ -20,6 +20,7 @@ _MAKING_ROOM_S = 2.0
 _LETTING_GO_S = 30.0  # a rule has given up help that nobody needs by then
 _AMPLE_PU = 0.012  # beyond its margin
 _DRAG_ROOM_PU = 0.025
+_SHAKEN_S = 10.0
 _INSIST_S = 5.0
 _COVER_S = 30.0
 
@@ -64,7 +65,10 @@ class Regulator(RowState):
         blocked |= (read_pu < BINDING_PU) & (highest(outlook.crowding_pu, below)[:, ::-1] > most_pu)
         patient = wish & ~blocked & (self._owed_s >= self._patience_s)
         covering = self._is_covering(outlook, strain_pu, np.maximum(worst_pu, below_pu), passed_s)
-        return wish, urgent | patient | (covering & ~crowded.any(axis=2))
+        # A shock makes dragging inverters push harder, which will need the very room that a step with them would take.
+        aided = highest(outlook.unaided_pu, own) - read_pu > 0.8 * MOST_AID_PU
+        free = ~(aided & (outlook.dragged & (outlook.calm_s < _SHAKEN_S))[:, None]) | (self._out_s > _INSIST_S)
+        return wish & free, (urgent | patient | (covering & ~crowded.any(axis=2))) & free
 
     def _is_urgent(self, outlook: Outlook, read_pu: Array, ahead_pu: Array, passed_s: Array) -> Array:
         """For a bus that is at the limit or soon will be, unless the step would put another further out."""
