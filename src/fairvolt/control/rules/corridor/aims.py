@@ -8,7 +8,7 @@ from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes, View
 from fairvolt.control.rules.corridor.forecast import Forecast, tap_pu
 from fairvolt.control.rules.corridor.tuning import Tuning
-from fairvolt.units import RATIO_LIMIT, TICK_S, Array
+from fairvolt.units import RATIO_LIMIT, SOLAR, TICK_S, Array
 
 
 class Aims(RowState):
@@ -25,6 +25,7 @@ class Aims(RowState):
         drag_pu = np.maximum(zone_swing_pu - swing_pu, 1e-6)
         self.most_step = np.where(settings["regulated"][:, None], tuning.most_drag_pu / drag_pu, np.float32(np.inf))
         self.largest_swing_pu = settings["swing_pu"].max(axis=1)
+        self.spill_credit = np.where(settings["kind"] == SOLAR, tuning.spill_credit, tuning.spill_credit / 2)
         self.held_by_source = settings["most_absorbed"] == 0
 
         self.regulated = settings["behind_regulator"].copy()

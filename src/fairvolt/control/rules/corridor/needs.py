@@ -56,7 +56,7 @@ class Needs:
         if side == HIGH:
             # No solar is spilled for a bus that the vars alone might keep in band.
             vars_pu = -reading.swing.voltage_pu(-np.ones(len(at), np.float32), at) - base_pu
-            uncurtailed_pu = borne_out_pu - vars_pu * np.where(vars_pu > 0, tuning.swing_doubt, 1)
+            uncurtailed_pu = borne_out_pu - vars_pu * np.where(vars_pu > 0, tuning.swing_doubt, aims.spill_credit[at])
             most = np.where(uncurtailed_pu > BAND_PU, most, np.minimum(most, 1 + tuning.free_curtailment))
         pushes = np.stack([np.minimum(guard, np.maximum(reserve, 1)), limit], axis=1)
         pushes = np.minimum(pushes, np.minimum(aims.most(at, side), most[:, None]))

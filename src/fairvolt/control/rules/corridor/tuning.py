@@ -12,6 +12,7 @@ class Tuning:
     battery_edges: float = 2.5  # the reserve keeps this many times that room: charge is cheap,
     solar_edges: float = 1.2  # and spilling solar for a bus that is in band is harm
     free_curtailment: float = 0.03  # under the 5% that counts as harm
+    spill_credit: float = 0.7  # of the reserve's swing, what is surely curtailment's; half that where the sun is unseen
     guard_pu: float = 0.004  # headroom is spent this far inside the limit, for a drift that has yet to show,
     guard_pu_per_s: float = 0.0003  # and this much further for each second that the zone needs to answer
     drift_guard_share: float = 0.5  # of a forecast drift, how much stands in for that guard
