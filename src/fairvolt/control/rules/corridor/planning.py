@@ -5,7 +5,7 @@ import numpy as np
 from fairvolt.control.reading import BAND_PU, DIRECTION, HIGH
 from fairvolt.control.rules.corridor.needs import Needs
 from fairvolt.control.rules.corridor.plan import CHARGE, GUARD, KNOT, LIMIT, RECRUIT, RESET, VALUE, level
-from fairvolt.units import Array
+from fairvolt.units import RATIO_LIMIT, Array
 
 
 def plan_ahead(needs: Needs, at: Array, common: Array, own: Array, charge_drift: Array) -> None:
@@ -58,9 +58,10 @@ def _plan_side(needs: Needs, at: Array, side: int, far: Array, now: Array, own: 
         return
     at, far, exact, opposed = at[rows], far[rows], exact[rows], opposed[rows]
     _object(needs, at, side, exact, far)
+    most_eased = 1 if side == HIGH else RATIO_LIMIT  # no solar is spilled for caution's sake
     # Letting go takes only part of the slack, so that a wrong swing cannot make the zone ring.
     eased = needs.pushes(at, side, np.maximum(reached, now)[rows], ahead_s[rows], 0, tuning.release_share)
-    eased = np.where((opposed | aims.tapped[at])[:, None], exact, np.maximum(exact, eased))
+    eased = np.where((opposed | aims.tapped[at])[:, None], exact, np.maximum(exact, np.minimum(eased, most_eased)))
     _bid(needs, at, side, exact, eased, far, opposed | (eased[:, GUARD] > 0))
 
 
@@ -115,11 +116,11 @@ def _withdraw(needs: Needs, at: Array, side: int, exact: Array) -> None:
     limits, crossing_s = VALUE.take(plan.levels[at, :, LIMIT, 0]), timetable.crossing_s[at]
     stale = (limits.sum(axis=1) > 0) & (exact[:, GUARD] < 0) & (plan.marks[at, RECRUIT + 1 - side] > timetable.tick[at])
     stale &= plan.marks[at, RECRUIT + side] < timetable.tick[at]
-    stale &= (limits[:, side] - exact[:, GUARD]) * needs.reading.swing.inject[at] > tuning.stale_pu
+    stale &= (limits[:, side] - exact[:, LIMIT]) * needs.reading.swing.inject[at] > tuning.stale_pu
     if side == HIGH:
         spills = (plan.ratio[at, :3].max(axis=1) < -1 - 2 * tuning.free_curtailment) & (exact[:, GUARD] < 1)
         stale |= spills & (needs.forecast.since_shock_s[at] < tuning.settle_s - crossing_s)
-    since_s = np.minimum(needs.since_reset_s(at, side) / 2, needs.forecast.calm_s[at])
+    since_s = np.minimum(needs.since_reset_s(at, side) - crossing_s / 3, needs.forecast.calm_s[at])
     stale &= since_s > needs.aims.response_s[at] + 1 + crossing_s / 3
     plan.mark(at[stale], RESET + side, timetable.tick[at[stale]])
     needs.claim_now(at[stale], side, exact[stale])

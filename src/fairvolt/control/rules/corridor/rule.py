@@ -191,6 +191,7 @@ class Corridor(Rule):
     def _speak(self, view: View) -> tuple[Array, Array]:
         plan, timetable, reading = self._plan, self._timetable, self._reading
         acting = (plan.ratio[:, 0] != 0) | (plan.ratio[:, 1] != 0) | (self._droop.push != 0) | self._recruited
+        acting |= self._aims.zone_gave_up
         acting |= (plan.levels[:, LOW, GUARD, 1] > 0) & (plan.levels[:, HIGH, GUARD, 1] > 0)
         acting |= (plan.ratio[:, 2] != 0) & ((1 - timetable.phase) * timetable.period_s < SILENCE_S)
         near = np.maximum(*reading.strain_pu.T) > self.options.pressed_pu - 2 * self.options.droop_band_pu

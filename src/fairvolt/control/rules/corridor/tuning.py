@@ -11,13 +11,13 @@ class Tuning:
     edge_per_swing: float = 0.02  # but that room may cost no more ratio than this
     battery_edges: float = 2.5  # the reserve keeps this many times that room: charge is cheap,
     solar_edges: float = 1.2  # and spilling solar for a bus that is in band is harm
-    free_curtailment: float = 0.03  # under the 5% that counts as harm
+    free_curtailment: float = 0.025  # under the 5% that counts as harm
     spill_credit: float = 0.7  # of the reserve's swing, what is surely curtailment's; half that where the sun is unseen
     guard_pu: float = 0.004  # headroom is spent this far inside the limit, for a drift that has yet to show,
     guard_pu_per_s: float = 0.0003  # and this much further for each second that the zone needs to answer
     drift_guard_share: float = 0.5  # of a forecast drift, how much stands in for that guard
     guard_per_swing: float = 0.35  # the most ratio that a guard may cost
-    weak_share: float = 0.35  # of its zone's largest swing: under this a lane is weak, and asks gently
+    weak_share: float = 0.22  # of its zone's largest swing: under this a lane is weak, and asks gently
     keep_pu: float = 0.001  # slack smaller than this is kept
 
     # The timetable
@@ -68,9 +68,9 @@ class Tuning:
 
     # Conflicts
     recruit_after_s: float = 1.5  # out of band and opposed, beyond its own response
-    recruit_pu_s: float = 0.008  # how much deeper it asks the others to aim each second,
+    recruit_pu_s: float = 0.012  # how much deeper it asks the others to aim each second,
     recruit_gain: float = 1.5  # plus this multiple of its excess
-    recruit_fade_pu_s: float = 0.004  # so that help does not outlast the conflict
+    recruit_fade_pu_s: float = 0.008  # so that help does not outlast the conflict
     most_recruit_pu: float = 0.14  # past the far limit, so that in the end everyone with room helps
     recruit_slope: float = 0.25  # the depth that a unit of own push gives up, as a share: it damps the helpers
 
