@@ -119,7 +119,7 @@ def test_a_pvsystem_gives_what_it_gives_in_opendss(opendss, master, rating):
 
 def test_replay_drives_the_feeders_own_inverters_and_sees_a_limit_that_was_ignored(master, tmp_path, capsys):
     own = """
-        edit vsource.source pu=1.045
+        edit vsource.source pu=1.075
         new pvsystem.roof phases=1 bus1=h0.1 kv=.24 kva=24 pmpp=30 kvarmax=2 kvarmaxabs=0
         new storage.cell phases=1 bus1=h1.1 kv=.24 kva=6 kwrated=5 kwhrated=10 %stored=50 kvarmax=1 kvarmaxabs=1
     """
@@ -130,7 +130,7 @@ def test_replay_drives_the_feeders_own_inverters_and_sees_a_limit_that_was_ignor
     devices = load_scenario(out).devices
     assert (devices.kvar_inject.tolist(), devices.kvar_absorb.tolist()) == ([2, 1], [0, 1])
     for record, confirmed in ((tmp_path / "obeyed", True), (tmp_path / "ignored", False)):
-        assert fairvolt("simulate", out / "noon", "--out", record, "--jobs", 1) in (0, 1)
+        assert fairvolt("simulate", out / "noon", "--out", record, "--control", "ieee1547") in (0, 1)
         assert fairvolt("replay", record) == (not confirmed)
         found = json.loads((record / "replay.json").read_text())
         assert found["inverters"]["own"] == ["pvsystem.roof", "storage.cell"]
