@@ -125,7 +125,7 @@ class LateGroup(WhatIf):
 
     def spends_reserve_in_vain(self, row):
         """For over 10 s, although with headroom alone no bus but the held ones would be near the top of the band."""
-        spends = np.median(self.ratios.high[row, self.members]) < -1 - TOLERANCE
+        spends = self.ratios.high[row, self.members].min() < -1 - TOLERANCE
         if spends:
             others = self.buses & ~self.held(row, surely=True)
             spends = not (self.s.outside(self.at_ratio(row, -1), -NEAR_EDGE_PU)[others] > 0).any()
