@@ -117,6 +117,10 @@ def test_a_pvsystem_gives_what_it_gives_in_opendss(opendss, master, rating):
         assert devices.sun_kw(sun)[0] == pytest.approx(-sum(dss.CktElement.Powers()[::2]), abs=0.01)
 
 
+def test_a_home_with_high_voltage_is_not_taken_for_a_low_one_of_the_next_level(imported):
+    assert voltages(imported(HOMES + "edit vsource.source pu=1.1").scenario)["h0.1"] == pytest.approx(1.097, abs=0.003)
+
+
 def test_replay_drives_the_feeders_own_inverters_and_sees_a_limit_that_was_ignored(master, tmp_path, capsys):
     own = """
         edit vsource.source pu=1.075

@@ -113,7 +113,8 @@ class Rows:
         volts = abs(self._pu[row.pair[0]] - self._pu[row.pair[1]]) * self._wires.base_v[row.node]
         off = abs(rated_v / row.base_v - 1)
         if off > _OTHER_LEVEL:
-            if abs(volts - rated_v) < abs(volts - row.base_v):
+            # OpenDSS gives a bus the nearest base in the feeder's list, which may be 277 V for a home at 259 V.
+            if abs(volts - rated_v) < max(abs(volts - row.base_v), _OTHER_LEVEL * rated_v):
                 row.base_v = rated_v
         elif not self._wires.base_fits[row.node]:
             row.base_v = rated_v
