@@ -122,7 +122,7 @@ a known device is never denied, and `status` shows no old reading as current.
 | drill | on `870f34c` | after the fix |
 |---|---|---|
 | `frozen-installs` | 245 unfair group-ticks; 19 commands pushed away from 1.0 pu | kept at `664f0f6` |
-| `restarts` | 723 unfair group-ticks, spread 1.0 | see the runs below |
+| `restarts` | 723 unfair group-ticks, spread 1.0 | failed at `664f0f6`, `38875dd` and `4af97e1`, kept at `e7eb951` |
 | `new-port` | host 0 undriven from 26 s to the end; 867 old readings from its twin | failed at `d4aaf79`, kept at `0243966` |
 | `moved` | host 1 undriven after the grid's restart; 1,734 old readings | kept at `d4aaf79` |
 | `damaged` | one host exited with 2; 8 changes never settled | kept at `d4aaf79` |
@@ -168,11 +168,14 @@ the regulators left alone, that predicted the direction of each of the 86 steps 
 | `new-port`: a zone stayed in two halves, at -0.11 and -0.22, and nothing was logged | Two hosts that had both moved greeted each other's dead ports. Fixed in `763cff1`. |
 | `restarts`: buses sagged from 0.969 to 0.943 pu, and zones were unfair for 25 s | When a whole zone restarts nobody has a plan. Holding for 5 s only put off the drop to 0. |
 | `hill-killed`: the audit called a sound record contradictory, with a spell of 4.0 s where 1.2 was true | Ticks from before a device's installation were filled in without the recorded taps. Fixed in `3295122`. |
+| `twins`: 48 devices undriven for 13 s, and a first command 0.0007 kvar past the ramp | An old twin at the same address was never told that it had been replaced, and took its place back after 36 s. In the fight a controller took a new epoch without the restart's guard. One run in two showed it. |
+| `restarts`: a restarted controller's first command came 1.5 s late, after the old one had expired | It wanted a whole step down while the output lagged by a hair, and no command fitted both. |
+| `j1-killed`: two regulators tapped down to -16 and stayed there; a spell of 42 s, and harm | The device that had reported a peak restarted, so nobody took the peak back. |
+| `pilot-noon-faults`: a first command 0.0015 kvar past the ramp | An agent took a whole step from a reading that was a poll old. |
 
 ### Where the two judges differed
 
-Besides the drills, both judged over 60 runs of balanced campaign seeds under four rules, and 31 generated feeders. In no case did the
-audit pass a run that the checker rightly failed.
+Besides the drills, both judged over 200 runs of balanced campaign seeds under five rules, and 31 generated feeders.
 
 | case | who was right |
 |---|---|
@@ -181,3 +184,28 @@ audit pass a run that the checker rightly failed.
 | a silent device in a group that is short of capacity | The audit. Promise 5 makes it aim by its own voltage. |
 | a device ramping back after a sensor fault; a battery at its floor, off by rounding | The audit. |
 | unfair ticks under churn | Undecided here, broken there. |
+| `ieee34-noon`: 287 unfair group-ticks excused as conflict | The checker. In OpenDSS a common ratio of -0.8 left only two buses out, which the audit itself called held by the source. |
+| `restarts`: one unfair tick, of a controller that was dead | The checker. The restart's excuse began only with the new epoch. |
+| `ieee8500-noon+members+slow`: 0.139% silent, against 0.0003% | Either. All but 3 of the 1,268 device-ticks had a ratio between 0.001 and 0.02, which the audit takes as 0. The checker's limit was left as it was. |
+| `ieee34-noon`, with and without members: reserve spent on a held bus for a moment | The audit is stricter: the checker waits 10 s. |
+| totals under `average`, in about 20 seeds | The checker is stricter: 1% for 30 s, against 2% from 45 s on. |
+| three seeds with a late bus just after a heal, a crash or a long silence | They give the devices slightly different times to reach their limit. Left as they are. |
+
+### Every run on real processes
+
+All at seed 1. "Quiet" runs were on separate 6-core machines, side by side. The others shared six cores of a busy 32-core machine.
+
+| commit, rule | runs | result |
+|---|---|---|
+| `870f34c` | the eight new drills, with `corners`, `restarts` and `frozen-installs` twice; `full-size` once, by the old judge | as in the table above; `full-size` kept |
+| `664f0f6`, `schedule`, quiet | `full-size` 10 times, `frozen-installs`, `restarts` | fairness kept in all 10, with spreads of 0.016 to 0.033, but all 10 denied an installed device with 404; `restarts` unfair |
+| `d4aaf79`, `schedule` | `gone`, `corners`, `many-changes`, `new-port`, `moved`, `damaged` | `new-port` unfair |
+| `7d956d3`, `schedule` | the four drills of `hill` and `j1` | kept |
+| `0243966`, `schedule` | `new-port`, both drills of the 8500 | the 8500 unfair in both, and harm in `ieee8500-lost` |
+| `38875dd`, `corridor` | `restarts` | unfair by 0.044, before any fault |
+| `e202de5`, `corridor` | `storm`, `disks`, `twins`, `islands`, `drained`, `grid` | kept |
+| up to `a80e311`, `corridor` | both pilots | the ramp after a restart, in both |
+| `4af97e1`, quiet | `full-size` 10 times, and nine other drills | `full-size` kept everything 10 times, with spreads under 0.01; `twins` and `restarts` failed |
+| `4af97e1` | the six drills of members, both pilots | `j1-killed` and both of the 8500 broke voltage; `ieee8500-lost` was also unfair |
+| `a5b4a2b` | `j1-killed`, `ieee8500-killed` | the 8500 unfair by 0.13 for 10 s |
+| `e7eb951` | `twins` 3 times, `restarts` | kept |
