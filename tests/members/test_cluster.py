@@ -15,12 +15,12 @@ from fairvolt.scenario.write import write_scenario
 
 
 def test_a_regulator_outlives_the_kill_of_its_host(tmp_path):
-    scenario = replace(feeder(extra="edit regcontrol.reg delay=60"), duration_s=26)
+    scenario = replace(feeder(extra="edit regcontrol.reg delay=60"), duration_s=17)
     row = switch_rows(scenario)[0]
     host = int(place(scenario, 3)[row])
     events = [
-        {"at_s": 7, "kind": "source", "to": 0.93, "over_s": 5},
-        {"at_s": 12, "kind": "kill", "hosts": [host], "down_s": 0.5},
+        {"at_s": 5, "kind": "source", "to": 0.9},
+        {"at_s": 10, "kind": "kill", "hosts": [host], "down_s": 0.5},
     ]
     write_scenario(with_events(scenario, events), tmp_path / "scenario")
     done = fairvolt("run", tmp_path / "scenario", "--out", tmp_path / "out", "--hosts", 3, "--control", "none")
@@ -31,5 +31,5 @@ def test_a_regulator_outlives_the_kill_of_its_host(tmp_path):
     blocks = list(record.blocks(record.regions()[0]))
     taps = np.concatenate([block.switches[:, 0] for block in blocks])
     assert blocks[-1].epoch[-1, row] == 2
-    assert taps[70] < taps[125] < taps[-1]  # its own control would not have moved for a minute
+    assert taps[50] < taps[105] < taps[-1]  # its own control would not have moved for a minute
     assert (np.diff(taps) >= 0).all()
