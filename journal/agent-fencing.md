@@ -33,3 +33,6 @@ alternative was to lose an acknowledged change with an old disk.
 
 The sign of the vars is learned against the inverter's own meter. The voltage is the only independent witness, and one inverter's step is
 about 0.004 pu on the pilot's street, calculated, against 0.009 from 31 neighbors that probe at random. So the voltage can only veto.
+Even that was wrong beside other probes: a reversed inverter moves against the crowd, and was refused in one run of about ten. Its log also showed
+that 32 probes at once took the street from 0.990 to 0.943 pu, which no record covered. So `engage` now takes one at a time, and only then does the
+voltage count. The rig engages a quarter at a time.

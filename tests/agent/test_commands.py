@@ -73,7 +73,7 @@ def test_agents_watch_are_engaged_and_are_released_through_restarts_and_a_lost_d
         assert not any(server.writes for server in plant.servers)
         plant.source_pu = 1.0
         assert operate("retire", NAMES[2])[0] == 0
-        code, answers, _ = operate("engage", "--all")
+        code, answers, _ = operate("engage", "--all", "--at-once", "4")
         assert code == 0, answers
 
         plant.source_pu = 1.055

@@ -36,9 +36,9 @@ class Box:
     def start(self, state):
         return self._held.enter_context(closing(Driver(self.settings, state)))
 
-    def engage(self):
+    def engage(self, alone=True):
         """Why not, if not."""
-        self.driver.ask_for_probe()
+        self.driver.ask_for_probe(alone)
         eventually(lambda: not self.driver.probe_wanted, 90)
         assert self.state.now.engaged != bool(self.driver.refusal)
         return self.driver.refusal
@@ -111,6 +111,12 @@ def test_an_unfit_inverter_is_refused_and_left_to_its_own_settings(box, quirks, 
     assert cause in box.engage()
     assert box.state.now.to_restore is None
     eventually(box.gives(4, 0))
+
+
+def test_beside_other_probes_the_voltage_is_no_witness(box):
+    box = box(SOLAR_ROW, Quirks())
+    box.bench.pu_per_kvar = -0.003  # as if its neighbors pulled the other way
+    assert box.engage(alone=False) == ""
 
 
 def test_no_sun_and_an_installers_limit_are_refused(box):

@@ -52,6 +52,7 @@ class Driver:
         self._order_life_s = settings.wake_s + _STALL_S
         self._inverter: Inverter | None = None
         self._written: Values = {}
+        self._alone = True
         self._unconfirmed = False  # a write was cut short, so the registers may hold the old values or the new
         self._written_s = self._rest_until_s = self._leased_s = -float("inf")
         self._beat_s = time.monotonic()
@@ -63,9 +64,9 @@ class Driver:
     def alive(self) -> bool:
         return self._thread.is_alive()
 
-    def ask_for_probe(self) -> None:
+    def ask_for_probe(self, alone: bool = True) -> None:
         with self._asking:
-            self.refusal, self.release_wanted, self.probe_wanted = "", False, True
+            self.refusal, self.release_wanted, self.probe_wanted, self._alone = "", False, True, alone
 
     def close(self) -> None:
         self._closed.set()
@@ -200,7 +201,7 @@ class Driver:
         if not inverter.control_names:
             return Probed(1, False)
         inverter.write_checked(changes)
-        return Probe(inverter, self._settings, poll).run()
+        return Probe(inverter, self._settings, poll).run(self._alone)
 
     def _hand_back(self, inverter: Inverter) -> None:
         self._lose_lease()

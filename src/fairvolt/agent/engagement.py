@@ -43,7 +43,7 @@ class Engagement:
                         self._state.save(engage_id=request_id, caught_up=True, engaged=False)
                     except OSError as error:
                         return retry(f"cannot save its state: {error.strerror}")
-                    driver.ask_for_probe()
+                    driver.ask_for_probe(alone=message.get("alone") is not False)
         if not _within(lambda: self.mode != "probing"):
             return retry(driver.problem or "its inverter is being probed")
         if self.mode == "engaged":
@@ -65,7 +65,7 @@ class Engagement:
         return retry(f"it has stopped commanding, but cannot confirm the inverter's state: {driver.problem or 'slow'}")
 
     def _checked(self, message: Json) -> str:
-        refuse_unknown_fields(message, {"id", "device", "reseed"})
+        refuse_unknown_fields(message, {"id", "device", "reseed", "alone"})
         if name_field(message) != self._name:
             raise InputError(f"this agent runs {self._name!r}")
         return text_field(message, "id", ID_LIMIT)

@@ -34,7 +34,8 @@ class Probe:
         self._step_kvar = _VAR_STEP * KVAR_SHARE * float(self._own["kva"])
         self._step_kw = _POWER_STEP * float(self._own["kw"])
 
-    def run(self) -> Probed:
+    def run(self, alone: bool) -> Probed:
+        """The voltage is a witness only if no neighbor is probed meanwhile."""
         before = self._poll()
         if self._own["kind"] == SOLAR and before.p_kw < _LEAST_SUN * self._own["kva"]:
             raise Unfit(f"it gives only {before.p_kw:.2f} kW, and the probe needs {_LEAST_SUN:.0%} of its rating")
@@ -53,7 +54,7 @@ class Probe:
         self._await_revert()
         left = self._await(lambda now: abs(now.q_kvar - kvar) > _CLEAR_SHARE * step, VAR_CONTROL)
         self._await(lambda now: abs(now.p_kw - kw) > _CLEAR_SHARE * self._step_kw, control)
-        if _against(neutral, absorbing) and _against(held, left):
+        if alone and _against(neutral, absorbing) and _against(held, left):
             raise Unfit("its voltage moved against the vars that it shows; if that repeats, flip `meter_var_sign`")
         return Probed(sign, quick)
 

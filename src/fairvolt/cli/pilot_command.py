@@ -35,7 +35,7 @@ def main(args: argparse.Namespace) -> int:
         raise InputError("--wake-s must be from 0.1 to 1")
     find_rule(args.control)
     cases = [*dict.fromkeys(args.cases or _USUAL)]
-    print(f"Piloting {', '.join(cases)} in real time; each takes 1 to 4 minutes", flush=True)
+    print(f"Piloting {', '.join(cases)} in real time; each takes up to 5 minutes", flush=True)
     results = study(cases, args.control, args.homes, args.out, args.jobs, args.wake_s)
     print("\n".join(table(results)), end="\n\n", flush=True)
     for result in results:

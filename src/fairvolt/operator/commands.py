@@ -123,12 +123,16 @@ def change(args: argparse.Namespace, kind: str, rows: Sequence[Json], installs: 
 
 
 def report(
-    args: argparse.Namespace, rows: Sequence[Json], ask: Callable[[Json], Json], describe: Callable[[Json], str]
+    args: argparse.Namespace,
+    rows: Sequence[Json],
+    ask: Callable[[Json], Json],
+    describe: Callable[[Json], str],
+    at_once: int | None = None,
 ) -> int:
     """Ask about many devices at once, print the answers in order, and return the exit status."""
     from fairvolt.operator.client import CONCURRENT_REQUESTS
 
-    pool = ThreadPoolExecutor(CONCURRENT_REQUESTS)
+    pool = ThreadPoolExecutor(at_once or CONCURRENT_REQUESTS)
     try:
         return show(args, zip((row["device"] for row in rows), pool.map(ask, rows), strict=True), describe)
     finally:

@@ -9,13 +9,15 @@ from fairvolt.errors import InputError
 from fairvolt.operator import commands
 from fairvolt.operator.log import Json
 
+_REACH_S = 5
+
 
 def add_options(parser: argparse.ArgumentParser, timeout_s: int) -> None:
     commands.add_options(parser, "", changes=False, timeout_s=timeout_s)
     parser.add_argument("--all", action="store_true", help="every agent")
 
 
-def ask_agents(args: argparse.Namespace, path: str, undone: str, **fields: bool) -> int:
+def ask_agents(args: argparse.Namespace, path: str, undone: str, at_once: int | None = None, **fields: bool) -> int:
     """Ends with the names of those for which it is not done."""
     from fairvolt.operator.client import insist
 
@@ -26,12 +28,15 @@ def ask_agents(args: argparse.Namespace, path: str, undone: str, **fields: bool)
 
     def ask(row: Json) -> Json:
         message = {"id": request_id, **row, **fields}
-        answer = insist(lambda: client.call_host(row["device"], path, message), time.monotonic() + args.timeout)
+        # One that is down must not hold up those whose turn comes after it.
+        answer = insist(lambda: client.status(row["device"]), time.monotonic() + _REACH_S) if at_once else {}
+        if "status" not in answer:
+            answer = insist(lambda: client.call_host(row["device"], path, message), time.monotonic() + args.timeout)
         if answer["status"] != "acknowledged":
             missed.append(row["device"])
         return answer
 
-    code = commands.report(args, rows, ask, _describe)
+    code = commands.report(args, rows, ask, _describe, at_once)
     if missed:
         print(f"{len(missed)} of {len(rows)} {undone}: {', '.join(map(repr, sorted(missed)))}", file=sys.stderr)
     return code

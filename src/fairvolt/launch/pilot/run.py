@@ -55,14 +55,14 @@ def inverters_alone(case: Case, out: Path) -> Json:
     return _judged(case.scenario, physics, None, 0, out, "ieee1547")
 
 
-def ask_all(client: Client, path: str, limit_s: float) -> dict[str, Json]:
-    until_s, request_id = time.monotonic() + limit_s, str(time.time())
+def ask_all(client: Client, path: str, limit_s: float, at_once: int) -> dict[str, Json]:
+    message = {"id": str(time.time()), "alone": False}
 
     def ask(name: str) -> Json:
-        return insist(lambda: client.call_host(name, path, {"id": request_id, "device": name}), until_s)
+        return insist(lambda: client.call_host(name, path, message | {"device": name}), time.monotonic() + limit_s)
 
-    with ThreadPoolExecutor(len(names := client.names())) as pool:
-        return dict(zip(names, pool.map(ask, names), strict=True))
+    with ThreadPoolExecutor(at_once) as pool:
+        return dict(zip(client.names(), pool.map(ask, client.names()), strict=True))
 
 
 def await_all(client: Client, limit_s: float, what: str, reached: Callable[[Json], bool]) -> None:
@@ -82,7 +82,7 @@ async def _run(
         await rig.during(await_all, client, _START_S, "measuring", lambda state: "v_pu" in state)
         await rig.during(time.sleep, _WATCH_S)
         writes_while_watching = sum(server.writes for server in servers)
-        engaged = await rig.during(ask_all, client, ENGAGE_PATH, _ENGAGE_S)
+        engaged = await rig.during(ask_all, client, ENGAGE_PATH, _ENGAGE_S, max(len(servers) // 4, 4))
         takes_part = np.array([answer["status"] == "acknowledged" for answer in engaged.values()])
         # A record begins with every command neutral.
         await rig.during(await_all, client, _QUIET_S, "neutral", _is_neutral)
@@ -91,7 +91,7 @@ async def _run(
         first_tick, physics = await _live_through(rig)
         after = await rig.during(rig.agents.usage)
         setting_writes = sum(server.setting_writes for server in servers) - setting_writes
-        released = await rig.during(ask_all, client, RELEASE_PATH, _RELEASE_S)
+        released = await rig.during(ask_all, client, RELEASE_PATH, _RELEASE_S, len(servers))
         seen = {
             "agents": len(servers),
             "writes_while_watching": writes_while_watching,
