@@ -9,6 +9,7 @@ from fairvolt.audit.findings import Findings
 from fairvolt.audit.groups import DEADLINE_TICKS
 from fairvolt.audit.loading import Loads
 from fairvolt.audit.plant import Point
+from fairvolt.audit.stretch import cut
 from fairvolt.commissioning.placement import place
 from fairvolt.grid.block import Block
 from fairvolt.grid.network import NoPowerFlow
@@ -70,9 +71,9 @@ def try_size(scenario: Scenario, growing: Array, added_kw: float, rule: str, to_
     scenario = resized(scenario, growing, added_kw)
     try:
         hosts = place(scenario, _HOSTS)
-        watch = _Watch(scenario, hosts)
+        watch = _Watch(scenario, hosts, to_the_end)
         run = RegionRun(scenario, VirtualCluster(scenario, rule, hosts, len(np.unique(hosts))), watch.see, _BLOCK_TICKS)
-        while run.grid.tick + 1 < scenario.ticks and (to_the_end or not watch.failed):
+        while run.grid.tick + 1 < scenario.ticks and not watch.stopped:
             run.step()
         run.grid.close()
     except NoPowerFlow:
@@ -99,8 +100,8 @@ def try_size(scenario: Scenario, growing: Array, added_kw: float, rule: str, to_
 class _Watch:
     """Audits each block, and keeps the state of the feeder at the worst instants so far."""
 
-    def __init__(self, scenario: Scenario, hosts: Array) -> None:
-        self._scenario, self._auditor = scenario, Auditor(scenario, hosts)
+    def __init__(self, scenario: Scenario, hosts: Array, to_the_end: bool) -> None:
+        self._scenario, self._auditor, self._to_the_end = scenario, Auditor(scenario, hosts), to_the_end
         self.findings = self._auditor.findings()
         self.worst_voltage: Instant | None = None
         self.worst_loading: Instant | None = None
@@ -109,7 +110,20 @@ class _Watch:
     def failed(self) -> bool:
         return self.findings.spells.longest_s > LONGEST_SPELL_S
 
+    @property
+    def stopped(self) -> bool:
+        return self.failed and not self._to_the_end
+
     def see(self, block: Block) -> None:
+        """Stops within a second of a failure, since verdicts on a feeder that is far out of band take minutes."""
+        start = 0
+        while start < len(block) and not self.stopped:
+            safe_s = LONGEST_SPELL_S - self.findings.spells.longest_s
+            stop = min(start + TICKS_PER_S * max(int(safe_s), 1), len(block))
+            self._judge(cut(block, start, stop))
+            start = stop
+
+    def _judge(self, block: Block) -> None:
         self._auditor.feed(block)
         self.findings = findings = self._auditor.findings()
         center_pu = np.mean(self._scenario.band_pu)
