@@ -39,7 +39,7 @@ class Judge:
         if case.group < 0:
             return [(case, self._without_group(case))]
         precisions = self._prospects.precisions
-        for precision in precisions[: 1 if broken and case.at else None]:
+        for precision in precisions[: 1 if broken else None]:
             found = self._verdicts(case, precision)
             if all(verdict.right or (verdict.right is None and part.must_come_back) for part, verdict in found):
                 break
