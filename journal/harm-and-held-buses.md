@@ -28,6 +28,9 @@ A linear model with ideal regulators would be cheaper than two searches for rest
 My first version also took a bus as held if it rested within 0.005 pu inside the band. On the 8500 that called a bus at 1.0975 pu "held" while
 its regulator was merely waiting out its delay, and would have blamed a group for helping it. Now it must be out of band at rest.
 
+I also let a held bus count as one side of a conflict under fairness. The independent check found 287 unfair group-ticks excused that way on the IEEE 34's
+noon, where a common ratio suited every other bus. Held buses now make no conflict anywhere.
+
 ## Needless curtailment
 **Islands.** Held group by group, a silent zone that truly needed a ratio of -1.2 broke the promise. Each of its 100 devices is a group, and any one
 could stop curtailing with no bus leaving the band. No rule without a radio can know that. So a group is blamed only if undoing the curtailment of all

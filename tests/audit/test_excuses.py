@@ -52,3 +52,11 @@ def test_a_zone_that_stays_unfair_is_never_fair():
 def test_a_request_does_not_excuse_the_wrong_limit_for_ever():
     line = feeder(load(1, 4.5), event(2, "capacity", devices=[0], scale=0.99), duration_s=14)
     assert first_breach(audit(line, ratio=steps((0, [-2, 2, 2, 2]))), "voltage")["t_s"] == 11
+
+
+@pytest.mark.parametrize(("down_s", "verdict"), [(0.45, "kept"), (0, "broken")])
+def test_the_excuse_of_a_quick_restart_begins_when_its_commands_stop(down_s, verdict):
+    line = feeder(event(32, "crash", devices=[0], down_s=0.4), duration_s=34, lag_s=0)
+    script = {"down": steps((32, [down_s, 0, 0, 0]), (32.4, 0)), "epoch": steps((32.4, [1, 0, 0, 0]))}
+    summary = audit(line, ratio=steps((0, 0.5), (32.2, [0.5, 0.55, 0.55, 0.55]), (32.5, 0.55)), **script)
+    assert state(summary, "fairness") == verdict

@@ -1,5 +1,6 @@
 from dataclasses import replace
 
+import numpy as np
 import pytest
 from audit_runs import audit, broken, doctored, first_breach, judge, play, state, steps
 from tiny_grids import event
@@ -125,3 +126,11 @@ def test_where_loads_jump_the_record_says_which_solution_it_was_in(feeder, model
     block = play(scenario)
     summary = judge(scenario, replace(block, v_pu=block.v_pu + by_pu))
     assert (state(summary, "voltage"), summary["record"]["sound"]) == (verdict, verdict == "kept")
+
+
+def test_a_held_bus_makes_no_conflict_to_excuse_unfairness(feeder):
+    scenario = feeder(1.056, far=30, extra="new load.near bus1=sourcebus.1 phases=1 kv=7.2 kw=0.001", duration_s=32)
+    far_end = np.full(2, list(scenario.buses.name).index("far.1"))
+    summary = audit(replace(scenario, devices=replace(scenario.devices, bus=far_end)), ratio=steps((0, [-0.85, -1])))
+    assert holders(summary) == {("held upstream", "source sourcebus.1", True)}
+    assert (broken(summary, "fairness"), summary["excused"]["conflict_group_ticks"]) == ({"unfair"}, 0)

@@ -10,6 +10,8 @@ from fairvolt.audit.roster import NEVER, RequestExcuse
 from fairvolt.audit.stretch import Stretch
 from fairvolt.units import TICKS_PER_S, Array
 
+_LATE_AGE_TICKS = 2
+
 
 @dataclass(frozen=True)
 class Excused:
@@ -49,8 +51,11 @@ class Excuses:
         restart_until = np.where(restarted, standing.back_at, self._joined_at) + excuse_ticks
         busy = groups.spread(groups.reduce(np.maximum, stretch.active), False)
         self._until[~busy] = -1
+        # A controller that has just died still counts as running, and only its next epoch will show the restart.
+        age_ticks = stretch.block.command_age_ticks
+        stopped = (age_ticks > _LATE_AGE_TICKS) & (age_ticks <= TICKS_PER_S)
         running_on = np.maximum(self._until, restart_until) >= stretch.first_tick
-        rows = np.flatnonzero(busy & (cause.any(axis=0) | asked | running_on))
+        rows = np.flatnonzero(busy & ((cause | stopped).any(axis=0) | asked | running_on))
         if not len(rows):
             return None
         group = groups.label[rows]
@@ -75,7 +80,7 @@ class Excuses:
             for_silence[at] = away & by_silence
             requested = asked[rows] & (used_ticks < excuse_ticks)
             used_ticks += requested & apart[at] & ~excused[at]
-            excused[at] |= requested | (tick <= restart_until[rows])
+            excused[at] |= requested | stopped[at, rows] | (tick <= restart_until[rows])
         self._requests.used_ticks[rows] = used_ticks
         self._until[rows], self._last_away[rows], self._by_silence[rows] = until, last_away, by_silence
         result = Excused(*np.zeros((2, *cause.shape[:1], len(groups.label)), bool))

@@ -5,6 +5,7 @@ from enum import IntEnum
 
 import numpy as np
 
+from fairvolt.audit.held_buses import KEPT_TICKS, HeldBuses
 from fairvolt.audit.plant import Plant
 from fairvolt.audit.stretch import Stretch
 from fairvolt.audit.whatif import WhatIf
@@ -34,14 +35,21 @@ class Prospects:
     """An estimate finds a conflict only if it would stand whatever the estimate's error."""
 
     def __init__(self, plant: Plant) -> None:
-        self._plant = plant
+        self._plant, self.held = plant, HeldBuses(plant)
         self.precisions = [Precision.SOLVED] if plant.scenario.circuit is None else list(Precision)
         self._solved: dict[bytes, _Solved] = {}
         self._stretch: Stretch | None = None
         self._rough: dict[tuple[bytes, bytes], WhatIf] = {}
 
     def conflict(self, stretch: Stretch, at: int, rows: Array, buses: Array) -> bool:
-        return any(self.what_if(stretch, at, rows, buses, precision).conflict for precision in self.precisions)
+        """Among the buses that are not held upstream."""
+        if not any(self.what_if(stretch, at, rows, buses, precision).conflict for precision in self.precisions):
+            return False
+        for precision in self.precisions:
+            held = self.held.of(stretch, at, rows, 0 if precision == Precision.SOLVED else KEPT_TICKS)
+            if held is None or self.what_if(stretch, at, rows, buses[held.side[buses] == 0], precision).conflict:
+                return True
+        return False
 
     def what_if(self, stretch: Stretch, at: int, rows: Array, buses: Array, precision: Precision) -> WhatIf:
         what_if, key, tick = WhatIf(stretch, at, rows, buses), rows.tobytes(), stretch.first_tick + at

@@ -8,6 +8,7 @@ from fairvolt.audit.allowance import Allowance
 from fairvolt.audit.answerable import Answerable
 from fairvolt.audit.dispatch import CLOSE_TO_BEST_PU, BestDispatch
 from fairvolt.audit.groups import Grouping
+from fairvolt.audit.held_buses import NONE_HELD_TICKS
 from fairvolt.audit.held_verdicts import HeldVerdicts
 from fairvolt.audit.out_of_reach import why_late, why_not_at_limit
 from fairvolt.audit.overdue import BROKEN, CONFLICT, NEW_GROUP, SHORT, UNCORROBORATED, UNDECIDED, Overdue, Verdict
@@ -22,13 +23,12 @@ from fairvolt.units import Array
 class Judge:
     def __init__(self, plant: Plant, grouping: Grouping, prospects: Prospects) -> None:
         self._plant, self._prospects = plant, prospects
-        self._answerable, self._held = Answerable(plant, grouping), HeldVerdicts(plant)
+        self._answerable, self._held = Answerable(plant, grouping), HeldVerdicts(plant, prospects.held.upstream)
         self._allowance, self._best = Allowance(plant.scenario), BestDispatch(plant)
         self._waiting: set[tuple[int, int]] = set()  # groups and sides whose conflict stands through this stretch
 
     def begin(self, stretch: Stretch, in_spell: Array) -> None:
         self._waiting = set()
-        self._held.begin(stretch)
         self._answerable.begin(stretch, in_spell)
 
     def verdicts(self, case: Overdue, broken: bool) -> list[tuple[Overdue, Verdict]]:
@@ -47,7 +47,8 @@ class Judge:
 
     def _verdicts(self, case: Overdue, precision: Precision) -> list[tuple[Overdue, Verdict]]:
         buses = case.stretch.groups.buses(case.group)
-        held = self._held.of(case, afresh=precision == Precision.SOLVED)
+        oldest_ticks = 0 if precision == Precision.SOLVED else NONE_HELD_TICKS
+        held = self._prospects.held.of(case.stretch, case.at, case.stretch.groups.rows(case.group), oldest_ticks)
         if held is None:
             return [(case, self._verdict(case, buses, precision))]
         is_held, found = held.side[case.buses] == case.side, []

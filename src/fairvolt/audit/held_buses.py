@@ -1,0 +1,41 @@
+"""Which buses are held upstream as a group sees them, solved again only when that may have changed."""
+
+from fairvolt.audit.plant import Plant
+from fairvolt.audit.stretch import Stretch
+from fairvolt.audit.upstream import HELD_PU, Held, Upstream
+from fairvolt.units import TICKS_PER_S, Array
+
+KEPT_TICKS = 10 * TICKS_PER_S
+NONE_HELD_TICKS = 30 * TICKS_PER_S
+
+
+class HeldBuses:
+    def __init__(self, plant: Plant) -> None:
+        self._plant, self.upstream = plant, Upstream(plant)
+        self._known: dict[bytes, tuple[int, Array, Held]] = {}  # with the tick, and the voltage without control then
+        self._stretch: Stretch | None = None
+
+    def of(self, stretch: Stretch, at: int, rows: Array, oldest_ticks: int) -> Held | None:
+        """None if no bus is held."""
+        if not self.upstream.applies:
+            return None
+        plant, block, tick = self._plant, stretch.block, stretch.first_tick + at
+        if stretch is not self._stretch:
+            self._forget_the_outdated(stretch)
+        key = rows.tobytes() + stretch.commanded_switches[at].tobytes()
+        if key not in self._known or abs(tick - self._known[key][0]) > oldest_ticks:
+            point, solar = stretch.point(at), rows[(plant.is_solar & (block.service[at] == 0))[rows]]
+            point.kw[solar] = plant.output_kw(0 * point.kw, point.kvar, block.sun_kw[at], block.scale[at])[solar]
+            held = self.upstream.held(point, rows, stretch.commanded_switches[at])
+            self._known[key] = tick, stretch.voltages.bare_pu[at].copy(), held
+        held = self._known[key][2]
+        return held if held.side.any() else None
+
+    def _forget_the_outdated(self, stretch: Stretch) -> None:
+        self._stretch = stretch
+        self._known = {
+            key: (tick, bare_pu, held)
+            for key, (tick, bare_pu, held) in self._known.items()
+            if stretch.first_tick - tick < (KEPT_TICKS if held.side.any() else NONE_HELD_TICKS)
+            and (abs(stretch.voltages.bare_pu[-1] - bare_pu)[held.side != 0] < HELD_PU / 2).all()
+        }
