@@ -32,6 +32,7 @@ def no_common_ratio(
 class WhatIf:
     def __init__(self, stretch: Stretch, at: int, rows: Array, buses: Array) -> None:
         self._stretch, self._at, self.rows, self.buses = stretch, at, rows, buses
+        self.tick = stretch.first_tick + at
         inverters = stretch.plant.scenario.inverters
         self.plant, self.margin_pu = stretch.plant, (NOISE_MULTIPLE * inverters.noise_pu + inverters.step_pu) / 2
         self.error_pu: Array | float = 0.0  # of corners that were estimated
