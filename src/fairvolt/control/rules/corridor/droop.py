@@ -26,6 +26,7 @@ class Droop(RowState):
         self._base, self._silent_s, self._full_s = np.zeros((3, count), np.float32)
         self._futile_s, self._worst_error_pu = np.zeros((2, count), np.float32)  # of a move that has had little effect
         self._lag_s = np.maximum(settings["lag_s"] - np.float32(QUICK_LAG_S), 0)
+        self._on_taps = settings["regulated"].copy()
         self._swing_pu = settings["swing_pu"][:, 1:3].max(axis=1)
         self._slew = TICK_S * clip(settings["ramp_kw_s"] / np.maximum(KVAR_SHARE * settings["kva"], 1e-3), 0.02, 2)
 
@@ -68,9 +69,13 @@ class Droop(RowState):
         hasty = np.where(error_pu > 0, out, error_pu < -tuning.droop_band_pu * ~alone - inset_pu)
         push += clip(self._pace(needs, at, error_pu, hasty) * TICK_S, -self._slew[at], self._slew[at])
 
-        # It spills solar only once its full vars have had time to show.
+        # Where buses may be held upstream, it spills solar only once its full vars have had time to show.
         full_s = self._full_s[at] = (self._full_s[at] + TICK_S) * (self.applied[at] < tuning.spare_ratio - 1)
-        waiting = (side == HIGH) & (full_s < 2 * needs.aims.response_s[at] + needs.reading.meter.poll_s[at])
+        waiting = (
+            (side == HIGH)
+            & self._on_taps[at]
+            & (full_s < 2 * needs.aims.response_s[at] + needs.reading.meter.poll_s[at])
+        )
         most = np.minimum(needs.aims.most_own(at, side), np.where(waiting, np.maximum(-self.applied[at], 1), np.inf))
         most = (most - direction * base) * (~alone | (direction * (1 - view.v_pu[at]) > 0))
         self.push[at] = direction * clip(push, 0, np.maximum(most, 0)) * view.member[at]

@@ -75,6 +75,7 @@ def _bid(needs: Needs, at: Array, side: int, exact: Array, eased: Array, far: Ar
     spare = np.minimum(tuning.spare_ratio, tuning.keep_pu / needs.reading.swing.inject[at])[:, None]
     bid = np.where(short[:, None], np.minimum(eased + spare, np.maximum(eased, 1)), np.minimum(eased, held))
     bid[:, GUARD] = bid.max(axis=1)
+    bid[:, LIMIT] -= bid[:, LIMIT] % tuning.unopposed_step * ~binds[:, LIMIT]
     # Whoever set the bound renews it first, so that the others find their need met. They follow by how near they come.
     gap = held[:, GUARD] - bid[:, GUARD]
     turn = tuning.turn_per_ratio * (held[:, GUARD] - exact[:, GUARD]) + tuning.first_turn

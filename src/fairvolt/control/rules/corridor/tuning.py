@@ -41,6 +41,7 @@ class Tuning:
     # Planned claims
     release_share: float = 0.56  # of the slack: on the safe side for any likely swing
     spare_ratio: float = 0.02  # what a raise has to spare
+    unopposed_step: float = 0.25  # a limit that nobody opposes is told this roughly, so that its changes are no news
     fade: float = 0.72  # of a need that nobody renews, what is left one knot later
     lookout_ratio: float = 0.25  # a bus tells what it can bear once the plan comes this near
     first_turn: float = 0.7  # in slots: how long the others leave a renewal to the lane that set the bound,
