@@ -34,6 +34,9 @@ class Droop(RowState):
         alone = view.silent_s > SILENCE_S
         base = common * ~alone
         past_pu = needs.reading.strain_pu + self.inset_pu - needs.tuning.pressed_pu
+        # Its own push lifts its own reading more than the buses in its care, so alone it allows for them at its limit.
+        at = np.flatnonzero(view.silent_s > needs.tuning.lapse_s)
+        past_pu[at] += np.maximum(needs.reading.limit_strain_pu[at] - needs.reading.strain_pu[at], 0)
         pressed = np.maximum(past_pu[:, LOW], past_pu[:, HIGH]) > 0
         if len(at := np.flatnonzero((pressed & ~patient) | (self.push != 0) | alone)):
             self._move(needs, view, at, base[at], past_pu[at], patient[at])
@@ -58,10 +61,12 @@ class Droop(RowState):
 
         # Alone, it first moves well inside what it will later tolerate, so that noise cannot set it off again.
         spilling = (side == HIGH) & (push - base > 1)
-        settling = alone & ~spilling & (np.minimum(silent_s, needs.forecast.since_shock_s[at]) < tuning.alone_settles_s)
-        margin_pu = tuning.droop_band_pu * (settling & (push > 0))
-        error_pu = past_pu + np.where(alone, margin_pu, tuning.pressed_pu - needs.aims.edge_pu[at])
-        hold_pu = alone * np.where(spilling, tuning.droop_band_pu / 3, tuning.alone_band_pu - 4 * margin_pu)
+        settling = np.minimum(silent_s, needs.forecast.since_shock_s[at]) < tuning.alone_settles_s
+        edge_pu = tuning.pressed_pu - needs.aims.edge_pu[at]
+        guard_pu = np.where(spilling, edge_pu, tuning.alone_guard_pu)
+        margin_pu = guard_pu * np.where(settling, 1, tuning.alone_lasting_share) * (push > 0)
+        error_pu = past_pu + np.where(alone, margin_pu, edge_pu)
+        hold_pu = alone * np.where(spilling, edge_pu, tuning.alone_band_pu / 2) * np.where(settling, 1 / 2, 2)
         slack_pu = np.minimum(error_pu + hold_pu + needs.reading.meter.step_pu[at], 0)
         error_pu = np.maximum(error_pu, 0) * ~patient + slack_pu * (~alone | (silent_s > tuning.lapse_s))
         inset_pu = self.inset_pu[at, side]

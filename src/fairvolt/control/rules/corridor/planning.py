@@ -5,7 +5,7 @@ import numpy as np
 from fairvolt.control.reading import BAND_PU, DIRECTION, HIGH
 from fairvolt.control.rules.corridor.needs import Needs
 from fairvolt.control.rules.corridor.plan import CHARGE, GUARD, KNOT, LIMIT, RECRUIT, RESET, VALUE, level
-from fairvolt.units import RATIO_LIMIT, Array
+from fairvolt.units import Array
 
 
 def plan_ahead(needs: Needs, at: Array, common: Array, own: Array, charge_drift: Array) -> None:
@@ -58,10 +58,9 @@ def _plan_side(needs: Needs, at: Array, side: int, far: Array, now: Array, own: 
         return
     at, far, exact, opposed = at[rows], far[rows], exact[rows], opposed[rows]
     _object(needs, at, side, exact, far)
-    most_eased = 1 if side == HIGH else RATIO_LIMIT  # no solar is spilled for caution's sake
     # Letting go takes only part of the slack, so that a wrong swing cannot make the zone ring.
     eased = needs.pushes(at, side, np.maximum(reached, now)[rows], ahead_s[rows], 0, tuning.release_share)
-    eased = np.where((opposed | aims.tapped[at])[:, None], exact, np.maximum(exact, np.minimum(eased, most_eased)))
+    eased = np.where((opposed | aims.tapped[at])[:, None], exact, np.maximum(exact, eased))
     _bid(needs, at, side, exact, eased, far, opposed | (eased[:, GUARD] > 0))
 
 

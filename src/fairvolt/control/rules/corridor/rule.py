@@ -12,7 +12,19 @@ from fairvolt.control.rules.corridor.droop import Droop
 from fairvolt.control.rules.corridor.forecast import Forecast
 from fairvolt.control.rules.corridor.needs import Needs
 from fairvolt.control.rules.corridor.neighbors import Neighbors
-from fairvolt.control.rules.corridor.plan import GIVEN_UP, GUARD, KNOTS, MARKS, NEVER, RECRUIT, SHAPE, Plan
+from fairvolt.control.rules.corridor.plan import (
+    CHARGE,
+    GIVEN_UP,
+    GUARD,
+    KNOTS,
+    LIMIT,
+    MARKS,
+    NEVER,
+    RECRUIT,
+    SHAPE,
+    VALUE,
+    Plan,
+)
 from fairvolt.control.rules.corridor.planning import plan_ahead
 from fairvolt.control.rules.corridor.timetable import Timetable
 from fairvolt.control.rules.corridor.tuning import Tuning
@@ -70,7 +82,9 @@ class Corridor(Rule):
             self._neighbors.lone_pu(reading, reading.guardians)
             * (view.silent_s[reading.guardians] < self.options.lapse_s),
         )
-        reading.strain_pu[self._aims.held_by_source, HIGH] = -BAND_PU  # nothing that the zone can do would help
+        held = self._aims.held_by_source  # nothing that the zone can do would help
+        reading.strain_pu[held, HIGH] = reading.limit_strain_pu[held, HIGH] = -BAND_PU
+        reading.strain_pu[reading.stuck & (view.silent_s <= SILENCE_S)] = 0  # the group is the better guide
         self._aims.step(view, reading, self._forecast)
         self._listen(heard, stamp_s)
         self._pass_on_news()
@@ -99,6 +113,7 @@ class Corridor(Rule):
     def _take_stock(self, view: View, at: Array) -> None:
         tuning, reading, droop = self.options, self._reading, self._droop
         self._timetable.follow_radio(self._plan, at)
+        self._neighbors.follow_leads(reading, at, _PLANNING_TICKS / TICKS_PER_S)
         left_s, losing = self._timetable.left(self._plan, at, GIVEN_UP, 1), self._aims.is_losing[at]
         renewing = at[losing & (left_s < tuning.given_up_s / 2)]
         self._timetable.raise_to(self._plan, renewing, GIVEN_UP, 1, np.full(len(renewing), tuning.given_up_s))
@@ -204,7 +219,9 @@ class Corridor(Rule):
             return senders, frames
         frames["stamp_s"], frames["levels"] = timetable.clock.time_s[senders], plan.levels.take(senders, axis=0)
         frames["marks"] = (marks - timetable.tick[senders, None]).clip(_NO_MARK, -1 - _NO_MARK)
-        frames["v"] = np.rint(reading.smooth_pu[senders] / _V_STEP_PU) * reading.seeing[senders]
+        frames["v"] = np.rint(reading.smooth_pu[senders] / _V_STEP_PU) * (
+            reading.seeing[senders] & ~reading.stuck[senders]
+        )
         resuming = np.broadcast_to(view.resuming, acting.shape)[senders]
         frames["flags"] = self._forecast.shocked[senders] @ [1 << LOW, 1 << HIGH] + _RESUMING * resuming
         frames["answer_odds"] = odds
@@ -215,6 +232,10 @@ class Corridor(Rule):
         why = (common != 0) * np.uint8(Why.FOLLOWING)
         led_tick = np.where(common > 0, self._plan.led_tick[:, LOW], self._plan.led_tick[:, HIGH])
         why[(common != 0) & (timetable.tick - led_tick < 2 * TICKS_PER_S * timetable.period_s)] = Why.LEADING
+        if len(at := np.flatnonzero((common != 0) & (self._plan.marks[:, CHARGE : CHARGE + 2].max(axis=1) != NEVER))):
+            side = (common[at] < 0).astype(np.intp)
+            drifted = self._plan.marks[at, CHARGE + side] > self._plan.marks[at, CHARGE + 1 - side]
+            why[at[drifted & (VALUE.take(self._plan.levels[at, side, LIMIT, 1]) < 0)]] = Why.RECHARGING
         why[pushing] = Why.DROOP
         why[pushing & self._recruited] = Why.CONFLICT
         why[self._doubted] = Why.DOUBTED

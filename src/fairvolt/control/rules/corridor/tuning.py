@@ -65,7 +65,7 @@ class Tuning:
     relief_pu: float = 0.02  # slack after a shock that is worth a reset
     relief_calm_s: float = 8.0  # a crossing and a lapse are too short: the zone's last move must have left the history
     reversal_pu: float = 0.065  # a strain that no reset's own effect explains
-    reset_release: float = 0.7  # after a reset it lets go more boldly, as it may claim again at once
+    reset_release: float = 1.0  # after a reset it lets go of all slack, as it may claim again at once
 
     # Conflicts
     recruit_after_s: float = 1.5  # out of band and opposed, beyond its own response
@@ -82,6 +82,8 @@ class Tuning:
     quicken_delays: float = 1.2  # the pace doubles after this many without effect
     droop_floor_pu: float = 0.002  # the least error that quickening works on, so that a move ends
     droop_band_pu: float = 0.0015  # slack at which it lets go briskly
+    alone_guard_pu: float = 0.005  # alone it first aims this far inside, for buses that it cannot see,
+    alone_lasting_share: float = 0.4  # and then keeps this share of that
     alone_band_pu: float = 0.02  # alone it holds over this much slack, wider than any overshoot, so nothing rings
     alone_settles_s: float = 12.0  # of the 20 that the promise allows
     lapse_s: float = 4.0  # a silence up to this long is bad luck
@@ -89,6 +91,9 @@ class Tuning:
     # Neighbors
     lead_pu: float = 0.004  # beyond the commissioned lead, for noise and the age of reports
     most_lead_pu: float = 0.03  # no one roof lifts its own voltage further above every neighbor's
+    lone_jump_pu: float = 0.008  # a lead that grows by this much at once is doubted,
+    suspect_jump_pu: float = 0.02  # and a reading that jumps this far alone stays so until it jumps back,
+    lead_drift_pu_s: float = 0.001  # and one that grows no faster than this is not
     report_life_s: float = 6.4  # two of these are longer than an idle heartbeat
 
     # Regulators
