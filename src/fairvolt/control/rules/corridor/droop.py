@@ -35,7 +35,7 @@ class Droop(RowState):
         base = common * ~alone
         past_pu = needs.reading.strain_pu + self.inset_pu - needs.tuning.pressed_pu
         # Its own push lifts its own reading more than the buses in its care, so alone it allows for them at its limit.
-        at = np.flatnonzero(view.silent_s > needs.tuning.lapse_s)
+        at = np.flatnonzero((view.silent_s > needs.tuning.lapse_s) & (self.push != 0))
         past_pu[at] += np.maximum(needs.reading.limit_strain_pu[at] - needs.reading.strain_pu[at], 0)
         pressed = np.maximum(past_pu[:, LOW], past_pu[:, HIGH]) > 0
         if len(at := np.flatnonzero((pressed & ~patient) | (self.push != 0) | alone)):
@@ -66,12 +66,14 @@ class Droop(RowState):
         guard_pu = np.where(spilling, edge_pu, tuning.alone_guard_pu)
         margin_pu = guard_pu * np.where(settling, 1, tuning.alone_lasting_share) * (push > 0)
         error_pu = past_pu + np.where(alone, margin_pu, edge_pu)
-        hold_pu = alone * np.where(spilling, edge_pu, tuning.alone_band_pu / 2) * np.where(settling, 1 / 2, 2)
+        hold_pu = (
+            alone * np.where(spilling, tuning.droop_band_pu, tuning.alone_band_pu / 2) * np.where(settling, 1 / 2, 2)
+        )
         slack_pu = np.minimum(error_pu + hold_pu + needs.reading.meter.step_pu[at], 0)
         error_pu = np.maximum(error_pu, 0) * ~patient + slack_pu * (~alone | (silent_s > tuning.lapse_s))
         inset_pu = self.inset_pu[at, side]
         out = past_pu - inset_pu > np.where(alone, -margin_pu, BAND_PU - tuning.pressed_pu)
-        hasty = np.where(error_pu > 0, out, error_pu < -tuning.droop_band_pu * ~alone - inset_pu)
+        hasty = np.where(error_pu > 0, out, error_pu < -tuning.droop_band_pu * (~alone | spilling) - inset_pu)
         push += clip(self._pace(needs, at, error_pu, hasty) * TICK_S, -self._slew[at], self._slew[at])
 
         # Where buses may be held upstream, it spills solar only once its full vars have had time to show.

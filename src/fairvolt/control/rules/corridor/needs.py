@@ -35,9 +35,11 @@ class Needs:
         base_pu, step_pu = direction * reading.swing.voltage_pu(direction * base, at), reading.meter.step_pu[at]
         unusual_pu, dismissed_pu = self.neighbors.doubt_pu(reading, at, side)
         # Taps and the other phases move a regulated feeder more than its weather does, so there no trend is believed.
-        drift_pu = (
-            np.minimum(self.forecast.trend_pu_s[at, side] * ahead_s, tuning.most_forecast_pu) * ~aims.regulated[at]
+        # A narrow zone with members may believe one: its taps can reach their end, and it has little time to ring.
+        believed = ~aims.regulated[at] | (
+            aims.tapped[at] & (self.timetable.crossing_s[at] < tuning.tapped_trend_crossing_s)
         )
+        drift_pu = np.minimum(self.forecast.trend_pu_s[at, side] * ahead_s, tuning.most_forecast_pu) * believed
         coming_pu = reading.strain_pu[at, side] + step_pu / 2 + drift_pu
         # The guard is for a drift that has yet to show, so one that has shown takes the place of some of it.
         unseen_pu = tuning.guard_pu_per_s * (self.timetable.crossing_s[at] + aims.response_s[at])
@@ -57,7 +59,9 @@ class Needs:
             # No solar is spilled for a bus that the vars alone might keep in band.
             vars_pu = -reading.swing.voltage_pu(-np.ones(len(at), np.float32), at) - base_pu
             uncurtailed_pu = borne_out_pu - vars_pu * np.where(vars_pu > 0, tuning.swing_doubt, aims.spill_credit[at])
-            most = np.where(uncurtailed_pu > BAND_PU, most, np.minimum(most, 1 + tuning.free_curtailment))
+            # What is being spilled goes by shares, like any slack, since the swing may be underrated.
+            least_spill = 1 + np.maximum(tuning.free_curtailment, (base - 1) * (1 - release))
+            most = np.where(uncurtailed_pu > BAND_PU, most, np.minimum(most, least_spill))
         pushes = np.stack([np.minimum(guard, np.maximum(reserve, 1)), limit], axis=1)
         pushes = np.minimum(pushes, np.minimum(aims.most(at, side), most[:, None]))
         pushes[:, GUARD] = np.maximum(pushes[:, GUARD], pushes[:, LIMIT])

@@ -61,6 +61,7 @@ class Plan(RowState):
         self.marks = np.full((count, MARKS), NEVER)
         self.led_tick = np.full((count, 2), NEVER, order="F")  # when it last made a claim of its own
         self.led_level = np.zeros((count, 2), np.uint8, order="F")  # and the most that it has lately claimed
+        self.reset_tick = np.full((count, 2), NEVER)  # the last one, even once its mark is forgotten
         self.changed = np.zeros(count, bool)  # since the last `choose`, other than by rolling on
         self.ratio = np.zeros((count, KNOTS), np.float32, order="F")
         self.active = np.zeros(count, bool)

@@ -5,7 +5,7 @@ import numpy as np
 from fairvolt.control.reading import BAND_PU, DIRECTION, HIGH
 from fairvolt.control.rules.corridor.needs import Needs
 from fairvolt.control.rules.corridor.plan import CHARGE, GUARD, KNOT, LIMIT, RECRUIT, RESET, VALUE, level
-from fairvolt.units import Array
+from fairvolt.units import TICK_S, Array
 
 
 def plan_ahead(needs: Needs, at: Array, common: Array, own: Array, charge_drift: Array) -> None:
@@ -119,7 +119,12 @@ def _withdraw(needs: Needs, at: Array, side: int, exact: Array) -> None:
     stale &= (limits[:, side] - exact[:, LIMIT]) * needs.reading.swing.inject[at] > tuning.stale_pu
     if side == HIGH:
         spills = (plan.ratio[at, :3].max(axis=1) < -1 - 2 * tuning.free_curtailment) & (exact[:, GUARD] < 1)
-        stale |= spills & (needs.forecast.since_shock_s[at] < tuning.settle_s - crossing_s)
+        spills &= needs.forecast.since_shock_s[at] < tuning.settle_s - crossing_s
+        # An underrated swing would make the zone ring, so it keeps a share of the slack, and does this once. Taps are
+        # different: they do take over.
+        wary = spills & ~needs.aims.regulated[at]
+        exact = exact + (1 - tuning.release_share) * (-plan.ratio[at, :1] - exact) * wary[:, None]
+        stale |= spills & ~(wary & ((timetable.tick[at] - plan.reset_tick[at, side]) * TICK_S < tuning.settle_s))
     since_s = np.minimum(needs.since_reset_s(at, side) - crossing_s / 3, needs.forecast.calm_s[at])
     stale &= since_s > needs.aims.response_s[at] + 1 + crossing_s / 3
     plan.mark(at[stale], RESET + side, timetable.tick[at[stale]])

@@ -99,6 +99,7 @@ class Tuning:
     # Regulators
     regulated_guard_pu: float = 0.008  # over one tap, and under the 0.01 that member taps keep by themselves
     most_drag_pu: float = 0.025  # how much further than its own bus one raise may move the zone's far end
+    tapped_trend_crossing_s: float = 5.0  # the widest zone with members that believes a trend
     tapped_gain: float = 0.5  # member taps take the other half
     tapped_knots: float = 1  # and have taken over before a claim on the present has faded
     tapped_inset_pu: float = 0.012  # its droop bridges the time until they do, by two taps' worth,

@@ -34,6 +34,7 @@ class Urgent(RowState):
             if len(at := np.flatnonzero((reset > self._known_reset[:, side]) & able)):
                 _claim_anew(needs, at, side)
             self._known_reset[:, side] = reset
+            np.maximum(needs.plan.reset_tick[:, side], reset, out=needs.plan.reset_tick[:, side])
 
     def impatient_s(self, at: Array, side: int) -> Array:
         return self._spell_s[at, side] * ~self.patient[at]
