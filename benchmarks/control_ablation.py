@@ -1,4 +1,4 @@
-"""What each part of schedule consensus buys: the same runs with one part turned off.
+"""What each part of corridor consensus buys: the same runs with one part turned off.
 
 python benchmarks/control_ablation.py [SCENARIO ...] [--campaign 100] [--only NAME ...]
 
@@ -9,40 +9,33 @@ second, of naive) and kvarh over the least. The campaign's columns count generat
 from collections import Counter
 from itertools import product
 from pathlib import Path
-from unittest import mock
 
-from control_common import broken, command_line, print_table, zones
+from control_common import broken, command_line, print_table
 from control_targets import measure
 
-from fairvolt.control.rules.schedule.rule import Schedule
 from fairvolt.launch.campaign.run import Outcome, run_seed
 from fairvolt.workers import in_parallel
 
-NEVER_S = 1e6
-VARIANTS = {
-    "everything": {},
-    "no trend": {"trend_share": 0},
-    "no guard": {"guard_pu": 0, "guard_pu_per_s": 0},
-    "flat guard": {"guard_pu_per_s": 0},
-    "release all slack": {"release_share": 1, "hold_pu": 0},
-    "no spare": {"spare_ratio": 0, "urgent_extra": 0},
-    "no rescue": {"rescue": False},
-    "no patience": {"patience_s": 0},
-    "no droop credit": {"droop_share": 0},
-    "no resets": {"resets": False},
-    "no corroboration": {"corroborate": False},
-    "no turns": {"rank_s_per_ratio": 0},
-    "no gaps": {"urgent_gap_s": 0, "planned_gap_s": 0},
-    "no beacons": {"beacon_s": NEVER_S},
-    "no asking": {"ask_after_s": NEVER_S},
-    "no repeats": {"repeats": 0, "echo_share": 0},
+VARIANTS = {  # options of the rule, whose meanings are in control/rules/corridor/tuning.py
+    "everything": "",
+    "no trend": ":most_forecast_pu=0",
+    "no guard": ":guard_pu=0:guard_pu_per_s=0",
+    "flat guard": ":guard_pu_per_s=0",
+    "release all slack": ":release_share=1:keep_pu=0",
+    "no spare": ":spare_ratio=0:urgent_extra=0",
+    "no patience": ":patience_s=0",
+    "no droop credit": ":droop_share=0",
+    "no resets": ":sure_shock_pu=1:reversal_pu=1",
+    "no corroboration": ":lead_pu=1:most_lead_pu=1",
+    "no turns": ":first_turn=0:turn_per_ratio=0:last_turn=0",
+    "no recruiting": ":most_recruit_pu=0",
 }
 
 
 def trial(case: tuple[str, str | int]) -> dict | Outcome:
     variant, scenario = case
-    with mock.patch.object(Schedule, "tuning", zones.tuned(**VARIANTS[variant]).tuning):
-        return run_seed(scenario, "schedule") if isinstance(scenario, int) else measure((scenario, 1, "schedule"))
+    control = f"corridor{VARIANTS[variant]}"
+    return run_seed(scenario, control) if isinstance(scenario, int) else measure((scenario, 1, control))
 
 
 def cell(run: dict) -> str:
@@ -56,7 +49,7 @@ def tally(outcomes: list[Outcome]) -> dict:
     counts = Counter(name for outcome in outcomes for name in outcome.broken)
     failed = sum(bool(outcome.broken) for outcome in outcomes)
     return {f"failed, of {len(outcomes)}": failed} | {
-        name: counts[name] for name in ("voltage", "fairness", "fallback")
+        name: counts[name] for name in ("voltage", "fairness", "fallback", "harm")
     }
 
 

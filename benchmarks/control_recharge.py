@@ -11,6 +11,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 from control_common import broken, command_line, print_table, zones
 
+from fairvolt.control.rules import DEFAULT_RULE
 from fairvolt.workers import in_parallel
 
 HOUR_S = 3600
@@ -43,7 +44,8 @@ def measure(case: tuple[str, int, bool]) -> dict:
     world = zones.needing(min(story.need, 2), world)
     world = replace(world, load=world.load * max(story.need / 2, 1))
     hard_s, end_s = story.hard_h * HOUR_S, (story.hard_h + story.mild_h) * HOUR_S
-    run = zones.play(world, end_s, zones.turning_mild(hard_s, 120), zones.tuned(recharge=recharge), every_ticks=10)
+    rule = DEFAULT_RULE if recharge else f"{DEFAULT_RULE}:most_recharge=0"
+    run = zones.play(world, end_s, zones.turning_mild(hard_s, 120), rule, every_ticks=10)
 
     fleet, hard, mild = world.devices, run[:hard_s], run[hard_s + 120 :]
     soc, kwh = fleet.soc[run.batteries], fleet.kwh[run.batteries]

@@ -1,6 +1,6 @@
 """The control targets, each as the worst of several seeds.
 
-python benchmarks/control_targets.py [SCENARIO ...] [--seeds 10] [--control schedule]
+python benchmarks/control_targets.py [SCENARIO ...] [--seeds 10] [--control NAME]
 
 A scenario is a folder or an embedded name. Times are those of the worst zone.
 """

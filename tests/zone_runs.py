@@ -7,7 +7,7 @@ import numpy as np
 from fairvolt.audit.auditor import Auditor
 from fairvolt.audit.summary import summarize
 from fairvolt.commissioning.placement import place
-from fairvolt.control.rules.schedule.rule import Schedule
+from fairvolt.control.rules import DEFAULT_RULE
 from fairvolt.grid.network import build_network
 from fairvolt.scenario.embedded import embedded_scenario
 from fairvolt.scenario.events import with_events
@@ -78,13 +78,6 @@ def device_at(world, place):
     return world.devices.name[np.argsort(moved_pu)[round(place * (len(moved_pu) - 1))]]
 
 
-def tuned(**changes):
-    """The schedule rule with other gains or switches."""
-    sending = Schedule.tuning.sending
-    sending = replace(sending, **{name: changes.pop(name) for name in list(changes) if hasattr(sending, name)})
-    return type("Tuned", (Schedule,), {"tuning": replace(Schedule.tuning, sending=sending, **changes)})
-
-
 @dataclass(frozen=True)
 class Run:
     """Arrays are (samples, devices), but for the first two. Indexing by a slice of seconds narrows them."""
@@ -148,7 +141,7 @@ class Run:
         return self.messages.mean() / 8
 
 
-def play(world, seconds=None, events=None, rule="schedule", hosts=3, every_ticks=1):
+def play(world, seconds=None, events=None, rule=DEFAULT_RULE, hosts=3, every_ticks=1):
     """The audit sees every tick; the arrays keep one in `every_ticks`. Without `events`, the world's own happen."""
     world = replace(world, duration_s=seconds or world.duration_s)
     world = world if events is None else with_events(world, events)

@@ -2,17 +2,18 @@
 
 import pytest
 
+from fairvolt.control.rules import DEFAULT_RULE
 from fairvolt.launch.campaign.draw import draw_case
 from fairvolt.launch.campaign.run import run_seed
 
-ONCE_BROKEN = (1, 12, 31, 35, 66, 72, 77, 88, 115, 128, 130, 138, 167, 199, 246, 247, 275, 281, 288)
-STILL_BROKEN = (123, 2011)  # conflicts under cuts or silence; see journal/hardening.md
+ONCE_BROKEN = (1, 12, 31, 35, 66, 72, 77, 88, 115, 123, 128, 130, 138, 167, 199, 246, 247, 275, 281, 288)
+STILL_BROKEN = (2011,)  # a conflict under cuts or silence; see journal/hardening.md
 SLICE = range(2000, 2012)
 MOST_DEVICES = 200  # larger ones are left to the full campaign
 
 
 def assert_kept(seed):
-    outcome = run_seed(seed, "schedule")
+    outcome = run_seed(seed, DEFAULT_RULE)
     assert not outcome.error, outcome.error
     breaches = [b["detail"] for promise in outcome.summary["promises"].values() for b in promise["breaches"]]
     assert not outcome.broken, (outcome.traits, breaches[:3])

@@ -9,12 +9,12 @@ import numpy as np
 import pytest
 from zone_runs import needing, play, zone
 
-from fairvolt.control.rules.schedule.rule import Schedule
+from fairvolt.control.rules import DEFAULT_RULE, find_rule
 from fairvolt.signals import Why
 
 
 def after_a_day_that_left(drift):
-    class Drifted(Schedule):
+    class Drifted(find_rule(DEFAULT_RULE)):
         def step(self, view, heard):
             earlier = np.float32(drift) * (self.lanes.settings["kwh"] > 0)
             return super().step(replace(view, charge_drift=view.charge_drift + earlier), heard)
