@@ -141,8 +141,11 @@ class Run:
         return self.messages.mean() / 8
 
 
-def play(world, seconds=None, events=None, rule=DEFAULT_RULE, hosts=3, every_ticks=1):
-    """The audit sees every tick; the arrays keep one in `every_ticks`. Without `events`, the world's own happen."""
+def play(world, seconds=None, events=None, rule=DEFAULT_RULE, hosts=3, every_ticks=1, fleet=None):
+    """The audit sees every tick; the arrays keep one in `every_ticks`. Without `events`, the world's own happen.
+
+    `fleet` is what the controllers are told, in place of this world's commissioning.
+    """
     world = replace(world, duration_s=seconds or world.duration_s)
     world = world if events is None else with_events(world, events)
     host = place(world, hosts)
@@ -157,7 +160,7 @@ def play(world, seconds=None, events=None, rule=DEFAULT_RULE, hosts=3, every_tic
             kept[name].append(getattr(block, name)[chosen])
         kept["messages"][-1] = np.diff(kept["messages"][-1], axis=0, prepend=0)
 
-    cluster = VirtualCluster(world, rule, host, len(np.unique(host)))
+    cluster = VirtualCluster(world, rule, host, len(np.unique(host)), fleet)
     RegionRun(world, cluster, sink, block_ticks=50 * every_ticks).run()
     findings, columns = auditor.findings(), {name: np.concatenate(parts) for name, parts in kept.items()}
     summary = summarize([findings], cluster.requests(), {"mode": "simulate"})

@@ -68,3 +68,12 @@ def test_a_zone_whose_drifts_balance_stays_idle():
     run = play(world, 250, rule=after_a_day_that_left(0.07 * (-1) ** (world.devices.kwh > 0).cumsum()))
     assert not run.ratio.any()
     assert run[90:].message_share < 0.016
+
+
+def test_batteries_at_their_floor_charge_toward_their_target():
+    world = replace(zone(30, battery_share=0.4), source_pu=1.005)
+    batteries = world.devices.kwh > 0
+    fleet = replace(world.devices, soc=world.devices.soc_min, soc_target=np.where(batteries, 0.6, np.nan))
+    run = play(replace(world, devices=fleet), 80)
+    assert not run.broken and run.in_band
+    assert (run[70:].p_kw[:, batteries] < 0).all()

@@ -3,6 +3,7 @@
 from dataclasses import replace
 
 import numpy as np
+import pytest
 from zone_runs import device_at, needing, play, zone
 
 from fairvolt.scenario.links import default_links, pieces
@@ -76,3 +77,38 @@ def test_a_quick_restart_holds_its_command_until_it_hears_the_plan():
     run = play(world, 50, [{"at_s": 45, "kind": "crash", "devices": third, "down_s": 0.3}])
     shares = run[44:].q_kvar / (0.44 * world.devices.kva)
     assert shares.min() > 0.4 and np.ptp(shares, axis=1).max() < 0.04
+
+
+def test_a_zone_that_restarts_all_at_once_keeps_its_ratio():
+    run = play(needing(0.5, zone(60)), 70, [{"at_s": 45, "kind": "crash", "down_s": 0.3}])
+    assert not run.broken and run[5:].in_band
+    assert (run[44:].q_kvar / (0.44 * run.world.devices.kva)).min() > 0.4
+
+
+@pytest.mark.parametrize("need", [-0.5, 0.5])
+def test_two_devices_are_a_zone(need):
+    run = play(needing(need, zone(2, battery_share=0.5)), 60, hosts=2)
+    assert not run.broken and run[10:].in_band
+    assert run.common[-1] * need > 0 and np.ptp(run.ratio[-1]) < 0.02
+
+
+def test_a_step_too_small_to_be_a_shock_is_met_fairly():
+    world = needing(-0.3, zone(60))
+    run = play(world, 85, [{"at_s": 50, "kind": "source", "to": world.source_pu + 0.009}])
+    assert not run.broken and run[60:].in_band
+    assert run.common[-1] < run[49:50].common.min() - 0.03
+
+
+def test_the_ratio_falls_when_a_cloud_clears():
+    run = play(needing(0.6, zone(60)), 130, [{"at_s": 45, "kind": "solar", "to": 0.7, "over_s": 30}])
+    assert not run.broken and run[5:].in_band
+    assert run[45:].common.max() < run[40:45].common.max() + 0.02
+    assert not run[120:].common.any()
+
+
+def test_a_wider_band_is_used_and_held():
+    world = replace(needing(-0.5, zone(30)), band_pu=(0.9, 1.1))
+    assert not play(world, 20).ratio.any()
+    run = play(replace(world, source_pu=world.source_pu + 0.05), 45)
+    assert not run.broken and run[10:].in_band
+    assert 1.08 < run.v_pu[-1].max() <= 1.1

@@ -1,0 +1,83 @@
+"""The corridor's agreed state: why loss, repeats and reordering cannot corrupt it, and which ratio it stands for."""
+
+import numpy as np
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from fairvolt.control.frames import FRAME_LIMIT_BYTES
+from fairvolt.control.reading import HIGH, LOW
+from fairvolt.control.rules import find_rule, rule_names
+from fairvolt.control.rules.corridor.plan import MARKS, NEVER, SHAPE, VALUE, Plan, choose_ratio, level
+from fairvolt.control.rules.corridor.tuning import Tuning
+
+LANE = np.array([0])
+
+
+@st.composite
+def frames(draw):
+    """Any levels, from nearly empty to full, and marks that often tie."""
+    rng = np.random.default_rng(draw(st.integers(0, 2**32)))
+    levels = (rng.integers(256, size=(1, *SHAPE)) * (rng.random(SHAPE) < rng.random())).astype(np.uint8)
+    return levels, rng.choice([NEVER, NEVER, 5, 9], (1, MARKS))
+
+
+def merged(*heard):
+    plan = Plan(1, Tuning())
+    for levels, marks in heard:
+        plan.merge(LANE, levels.copy(), marks.copy())
+    return plan.levels, plan.marks
+
+
+def rolled(frame, slots):
+    levels = frame[0].copy()
+    Plan(1, Tuning()).roll(levels, np.array([slots]))
+    return levels, frame[1]
+
+
+def assert_same(one, other):
+    np.testing.assert_array_equal(one[0], other[0])
+    np.testing.assert_array_equal(one[1], other[1])
+
+
+@given(frames(), frames(), frames())
+def test_the_merge_ignores_order_grouping_and_repeats(a, b, c):
+    assert_same(merged(a), a)
+    assert_same(merged(a, b, c), merged(c, b, a, b, c))
+    assert_same(merged(merged(a, b), c), merged(a, merged(b, c)))
+
+
+@given(frames(), frames(), frames())
+def test_frames_that_come_in_one_tick_merge_as_if_one_by_one(a, b, c):
+    plan = Plan(1, Tuning())
+    plan.merge(LANE.repeat(3), *map(np.concatenate, zip(a, b, c, strict=True)))
+    assert_same((plan.levels, plan.marks), merged(a, b, c))
+
+
+@given(frames(), frames(), st.integers(0, 30))
+def test_fading_commutes_with_the_merge(a, b, slots):
+    assert_same(rolled(merged(a, b), slots), merged(rolled(a, slots), rolled(b, slots)))
+
+
+@given(st.floats(-2, 2, width=32))
+def test_a_level_is_the_least_that_meets_a_push(push):
+    (found,) = level(np.float32([push]))
+    assert VALUE[found - 1] < push <= VALUE[found] + 2e-5
+
+
+@given(st.integers(0, 2**32))
+def test_the_ratio_keeps_guards_then_limits_and_pushes_no_side_out_for_the_other(seed):
+    limit, guard = np.sort(VALUE[np.random.default_rng(seed).integers(256, size=(2, 2, 500))], axis=0)
+    ratio, slack = choose_ratio(guard, limit), 1e-5
+    roomy, bearable = guard.sum(axis=0) <= 0, limit.sum(axis=0) <= 0
+    np.testing.assert_allclose(ratio[roomy], np.clip(0, guard[LOW], -guard[HIGH])[roomy], atol=slack)
+    assert ((ratio >= limit[LOW] - slack) & (-ratio >= limit[HIGH] - slack))[bearable].all()
+    # A side that would be in band at 0 stays in band, and one that would not is made no worse.
+    assert (ratio >= np.minimum(limit[LOW], 0) - slack)[~bearable].all()
+    assert (-ratio >= np.minimum(limit[HIGH], 0) - slack)[~bearable].all()
+    assert roomy.any() and (bearable & ~roomy).any() and not bearable.all()
+
+
+@pytest.mark.parametrize("rule", rule_names())
+def test_a_frame_fits_the_radio(rule):
+    assert find_rule(rule).frame_type().itemsize <= FRAME_LIMIT_BYTES < 100

@@ -1,0 +1,54 @@
+"""Meters that are slow and coarse, and inverters that are late or do not obey."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from zone_runs import needing, play, zone
+
+from fairvolt.commissioning.commission import commission
+from fairvolt.control.rules import DEFAULT_RULE
+from fairvolt.simulation.region_run import RegionRun, VirtualCluster
+
+USUAL = {"step_pu": 0.1 / 240, "poll_s": 1.0, "dead_s": 0.5, "lag_s": 2.2}
+WORST = {"1 V steps": {"step_pu": 1 / 240}, "10 s polls": {"poll_s": 10.0}}
+
+
+@pytest.mark.parametrize("need", [-0.5, 0.5])
+def test_usual_hardware_keeps_every_promise(need):
+    run = play(needing(need, zone(30, **USUAL)), 80)
+    assert not run.broken and run.summary["promises"]["voltage"]["exercised"]
+    assert run[15:].in_band
+
+
+@pytest.mark.parametrize("declared", [True, False], ids=["declared", "undeclared"])
+@pytest.mark.parametrize("meter", WORST)
+def test_the_worst_meters_do_not_make_a_zone_hunt(meter, declared):
+    world = needing(-0.5, zone(30, **WORST[meter]))
+    fleet = commission(world if declared else needing(-0.5, zone(30)))
+    run = play(world, 180, fleet=fleet)
+    assert "safety" not in run.broken
+    assert run[120:].in_band and run[120:].rebound < 0.05
+
+
+@pytest.mark.parametrize("kvar_gain", [0, -1], ids=["dead", "reversed"])
+def test_an_inverter_that_disobeys_is_left_at_neutral_and_says_so(kvar_gain):
+    world = needing(-0.5, zone(20))
+    world = replace(world, devices=replace(world.devices, kvar_gain=np.where(np.arange(20) == 7, kvar_gain, 1.0)))
+    cluster = VirtualCluster(world, DEFAULT_RULE, np.zeros(20, int), 1)
+    run = RegionRun(world, cluster, lambda block: None)
+    for _ in range(200):
+        measured = run.step()
+    assert [row for row in range(20) if cluster.node.status(row)["why"] == "disobeyed"] == [7]
+    assert measured["cmd_kvar"][7] == measured["cmd_kw"][7] == 0
+    assert (np.delete(measured["q_kvar"], 7) < 0).all()
+
+
+@pytest.mark.parametrize("hardware", [USUAL, USUAL | {"poll_s": 10.0}], ids=["1 s polls", "10 s polls"])
+def test_a_polled_battery_never_passes_its_floor(hardware):
+    world = zone(20, battery_share=0.5, **hardware)
+    fleet = replace(world.devices, soc=world.devices.soc_min + np.linspace(0, 0.006, 20) * (world.devices.kwh > 0))
+    run = play(needing(1.9, replace(world, devices=fleet)), 90)
+    left, room = (run.soc - fleet.soc_min)[:, run.batteries], (fleet.soc - fleet.soc_min)[run.batteries]
+    assert "safety" not in run.broken and left.min() >= -1e-6
+    assert left[-1].sum() < room.sum() / 2

@@ -1,0 +1,34 @@
+"""A few of the zone tests, for schedule consensus."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from zone_runs import device_at, needing, play, zone
+
+SILENCE = [{"at_s": 0, "kind": "silence"}]
+HARMS = pytest.mark.xfail(strict=True, reason="alone, it curtails sun that no bus needs curtailed")
+
+
+def test_a_step_is_back_in_band_within_3_s_and_fair_within_15():
+    world = replace(needing(-0.5, zone(300)), solar=0.2)
+    run = play(world, 45, [{"at_s": 10.7, "kind": "solar", "to": 1.0}], "schedule")
+    assert not run.broken
+    assert 0 < run.summary["recovery_s"] <= 3 and run.summary["time_to_fair_s"] <= 15
+
+
+def test_a_sensor_that_starts_to_exaggerate_cannot_spend_the_reserve():
+    world = needing(0.5, zone(60))
+    bias = {"at_s": 25, "kind": "sensor", "devices": [device_at(world, 1)], "fault": "bias", "pu": -0.1}
+    late = play(world, 60, [bias], "schedule")[25:]
+    assert late.in_band and abs(late.common).max() <= 1.001
+
+
+@pytest.mark.parametrize(
+    ("need", "swing_error", "lag_s"), [pytest.param(-0.5, 0.5, 2.0, marks=HARMS), (0.5, 3.0, 0.2), (-1.2, 1.0, 0.2)]
+)
+def test_a_whole_zone_that_falls_back_at_once_holds_the_band_without_ringing(need, swing_error, lag_s):
+    run = play(needing(need, zone(100, swing_error=swing_error, lag_s=lag_s)), 50, SILENCE, "schedule")
+    assert not run.broken and run.summary["promises"]["fallback"]["exercised"]
+    assert run[10:].in_band
+    assert np.ptp(run[25:].ratio, axis=0).max() < 0.05
