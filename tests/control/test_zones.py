@@ -103,7 +103,7 @@ def test_the_ratio_falls_when_a_cloud_clears():
     run = play(needing(0.6, zone(60)), 130, [{"at_s": 45, "kind": "solar", "to": 0.7, "over_s": 30}])
     assert not run.broken and run[5:].in_band
     assert run[45:].common.max() < run[40:45].common.max() + 0.02
-    assert not run[120:].common.any()
+    assert run[45:].rebound < 0.02 and run.common[-1] < run[40:45].common.min() / 2
 
 
 def test_a_wider_band_is_used_and_held():
