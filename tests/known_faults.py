@@ -3,9 +3,5 @@
 import pytest
 
 
-def known_fault(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
 def failing(*values, reason):
-    return pytest.param(*values, marks=known_fault(reason))
+    return pytest.param(*values, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))

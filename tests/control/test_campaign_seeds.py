@@ -8,7 +8,7 @@ from fairvolt.launch.campaign.draw import draw_case
 from fairvolt.launch.campaign.run import run_seed
 
 ONCE_BROKEN = (1, 12, 31, 35, 66, 72, 77, 115, 123, 128, 130, 167, 199, 275, 281, 288)
-STILL_BROKEN = {  # `schedule` keeps the promises in all but the last
+STILL_BROKEN = {
     88: "fallback: a silent device lets go by 0.07 in steady weather",
     138: "fairness: a spread just over 0.04, 41 s after a step",
     246: "fairness: one device is 0.05 from its zone, 31 s after a change",
@@ -19,8 +19,8 @@ SLICE = range(2000, 2012)
 MOST_DEVICES = 200  # larger ones are left to the full campaign
 
 
-def assert_kept(seed):
-    outcome = run_seed(seed, DEFAULT_RULE)
+def assert_kept(seed, rule=DEFAULT_RULE):
+    outcome = run_seed(seed, rule)
     assert not outcome.error, outcome.error
     breaches = [b["detail"] for promise in outcome.summary["promises"].values() for b in promise["breaches"]]
     assert not outcome.broken, (outcome.traits, breaches[:3])
@@ -34,6 +34,11 @@ def test_a_scenario_that_once_broke_a_promise_keeps_them(seed):
 @pytest.mark.parametrize("seed", [failing(seed, reason=reason) for seed, reason in STILL_BROKEN.items()])
 def test_a_scenario_that_still_breaks_a_promise(seed):
     assert_kept(seed)
+
+
+@pytest.mark.parametrize("seed", [88, 138, 246, 247])
+def test_schedule_keeps_the_promises_there(seed):
+    assert_kept(seed, "schedule")
 
 
 def test_a_slice_of_the_campaign_keeps_the_promises():

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from known_faults import failing, known_fault
+from known_faults import failing
 from zone_runs import MILD, needing, play, turning_mild, voltages_pu, zone
 
 SETTLED = 0.05
@@ -16,16 +16,17 @@ def assert_settled(late):
 
 
 @pytest.mark.parametrize(
-    ("swing_error", "lag_s", "need"),
+    ("swing_error", "lag_s", "need", "rule"),
     [
-        *((3.0, 0.2, need) for need in (-1.4, -0.5, 0.5, 1.4)),
-        *((0.5, 2.0, need) for need in (-1.4, 0.5, 1.4)),
-        failing(0.5, 2.0, -0.5, reason="a rebound of 0.063"),
+        *((3.0, 0.2, need, "corridor") for need in (-1.4, -0.5, 0.5, 1.4)),
+        *((0.5, 2.0, need, "corridor") for need in (-1.4, 0.5, 1.4)),
+        failing(0.5, 2.0, -0.5, "corridor", reason="a rebound of 0.063"),
+        (0.5, 2.0, -0.5, "schedule"),
     ],
 )
-def test_ten_devices_settle_with_the_swing_wrong_either_way(need, swing_error, lag_s):
+def test_ten_devices_settle_with_the_swing_wrong_either_way(need, swing_error, lag_s, rule):
     world = zone(10, swing_error=swing_error, lag_s=lag_s, noise_pu=0.0005)
-    assert_settled(play(needing(need, world), 100)[60:])
+    assert_settled(play(needing(need, world), 100, rule=rule)[60:])
 
 
 def test_three_thousand_noisy_devices_with_400_ms_delays_settle():
@@ -36,10 +37,10 @@ def test_three_thousand_noisy_devices_with_400_ms_delays_settle():
     assert_settled(run[70:])
 
 
-@known_fault("a bus leaves the band after 60 s")
-def test_letting_go_is_not_mistaken_for_worsening_weather():
+@pytest.mark.parametrize("rule", [failing("corridor", reason="a bus leaves the band after 60 s"), "schedule"])
+def test_letting_go_is_not_mistaken_for_worsening_weather(rule):
     world = zone(100, seed=3, swing_error=0.5, lag_s=2.0, noise_pu=0.0005)
-    assert_settled(play(needing(0.5, world), 130)[60:])
+    assert_settled(play(needing(0.5, world), 130, rule=rule)[60:])
 
 
 def test_the_zones_own_help_is_not_mistaken_for_a_shock_that_has_passed():
