@@ -4,6 +4,7 @@ import numpy as np
 
 from fairvolt.control import guards
 from fairvolt.control.rows import RowState
+from fairvolt.control.selection import which
 from fairvolt.units import BATTERY, KVAR_SHARE, TICK_S, Array
 
 _POLLS_TO_FOLLOW = 1.2  # hurried any more, the output would depend on when the inverter happens to take its command
@@ -40,7 +41,7 @@ class Hurry(RowState):
         self._expected = np.full((len(settings), 2), np.nan, np.float32)
 
     def step(self, kw: Array, kvar: Array, measured: Array, may_reverse: Array) -> None:
-        if not len(at := np.flatnonzero(self._lag_s > self._quick_s)):
+        if not len(at := which(self._lag_s > self._quick_s)):
             return
         lag_s = self._lag_s[at]
         for column, (wanted, in_force) in enumerate(((kw, measured["cmd_kw"][at]), (kvar, measured["cmd_kvar"][at]))):
@@ -50,30 +51,36 @@ class Hurry(RowState):
             wanted[at] = command * (may_reverse[at] | (command * wanted[at] > 0))
 
 
+class _Batteries:
+    """What `Stopping` needs of the batteries' settings. Holds no state."""
+
+    def __init__(self, settings: Array) -> None:
+        self.at = which(settings["kind"] == BATTERY)
+        self.efficiency, self.ramp_kw_s = settings["efficiency"][self.at], settings["ramp_kw_s"][self.at]
+        self.lag_s, self.delay_s = settings["lag_s"][self.at], _delay_s(settings)[self.at]
+
+
 class Stopping(RowState):
     """The most that each battery may give and take, if this command is its last."""
 
     def __init__(self, settings: Array) -> None:
-        self._efficiency, self._ramp_kw_s = settings["efficiency"].copy(), settings["ramp_kw_s"].copy()
-        self._lag_s, self._delay_s = settings["lag_s"].copy(), _delay_s(settings)
-        self._is_battery = settings["kind"] == BATTERY
+        self._batteries = _Batteries(settings)
         self._recent_kw = np.zeros((len(settings), 2), np.float32)
 
     def limits_kw(self, above_kwh: Array, below_kwh: Array, measured: Array) -> tuple[Array, Array, Array]:
         """The batteries' rows, and the least and the most for each."""
-        at = np.flatnonzero(self._is_battery)
-        efficiency, ramp_kw_s, lag_s, delay_s = (
-            column[at] for column in (self._efficiency, self._ramp_kw_s, self._lag_s, self._delay_s)
-        )
+        batteries = self._batteries
+        at, efficiency, delay_s = batteries.at, batteries.efficiency, batteries.delay_s
+        actual_kw, lag_s = measured["p_kw"][at], batteries.lag_s + delay_s
         limits = []
         for column, (way, room_kwh) in enumerate(((-1, below_kwh[at] / efficiency), (1, above_kwh[at] * efficiency))):
-            flowing_kw = way * measured["p_kw"][at]
+            flowing_kw = way * actual_kw
             if np.count_nonzero(delay_s):
                 # The commands of the last two delays may not show in the reading yet. This bounds them all.
                 faded_kw = self._recent_kw[at, column] * (1 - TICK_S / (8 * delay_s + TICK_S))
                 recent_kw = self._recent_kw[at, column] = np.maximum(faded_kw, way * measured["cmd_kw"][at])
                 flowing_kw = np.maximum(flowing_kw, np.exp(2 / 8) * recent_kw * (delay_s > 0))
-            limits.append(way * guards.stoppable_kw(room_kwh, flowing_kw, ramp_kw_s, lag_s + delay_s, delay_s))
+            limits.append(way * guards.stoppable_kw(room_kwh, flowing_kw, batteries.ramp_kw_s, lag_s, delay_s))
         return at, limits[0], limits[1]
 
 
@@ -89,10 +96,10 @@ class Obedience(RowState):
 
     def step(self, measured: Array) -> Array:
         """The rows that are not to be driven."""
-        asked_kvar, given_kvar = measured["cmd_kvar"], measured["q_kvar"]
+        asked_kvar, given_kvar = measured["cmd_kvar"].copy(), measured["q_kvar"]
         short = given_kvar * asked_kvar < np.float32(_OBEYED_SHARE) * asked_kvar * asked_kvar
         self._ignored_s *= short
-        if len(at := np.flatnonzero(short)):
+        if len(at := which(short)):
             asked = np.clip(asked_kvar[at], -self._most_kvar[at, 1], self._most_kvar[at, 0])
             telling = (abs(asked) > self._telling_kvar[at]) & (given_kvar[at] * asked < _OBEYED_SHARE * asked**2)
             tripped = (
@@ -103,7 +110,7 @@ class Obedience(RowState):
             telling &= (measured["sun_kw"][at] > self._least_sun_kw[at]) & ~tripped
             self._ignored_s[at] = (self._ignored_s[at] + TICK_S) * telling
             self._retry_in_s[at[self._ignored_s[at] > self._patience_s[at]]] = _RETRY_S
-        stopped = np.flatnonzero(self._retry_in_s > 0)
+        stopped = which(self._retry_in_s > 0)
         if len(stopped):
             self._retry_in_s[stopped] -= TICK_S
         return stopped

@@ -4,12 +4,13 @@ import numpy as np
 
 from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes, View
+from fairvolt.control.selection import ALL, Selection
 from fairvolt.units import TICK_S, Array
 
 LOW, HIGH = 0, 1
 DIRECTION = (1, -1)  # of the ratio that relieves each side
+DIRECTIONS = np.array(DIRECTION, np.float32)[:, None]  # for both sides at once, with lanes last
 BAND_PU = 0.05
-ALL = slice(None)
 
 SMOOTHING_S = 0.5
 _LEAST_SUN = 0.2
@@ -35,7 +36,7 @@ class Swing(RowState):
     def follow_sun(self, sun: Array) -> None:
         self._curtail = self._curtail_in_full_sun * np.where(sun == sun, sun, _GUESSED_SUN).clip(_LEAST_SUN, np.inf)
 
-    def voltage_pu(self, u: Array, at: Array | slice = ALL) -> Array:
+    def voltage_pu(self, u: Array, at: Selection = ALL) -> Array:
         head = clip(u, -1, 1)
         up = u > 0
         headroom = np.where(up, self.inject[at], self._absorb[at])
@@ -63,11 +64,11 @@ class Meter(RowState):
         self.fresh = np.ones(count, bool)  # this tick's reading is a new one
 
     def step(self, change_pu: Array) -> None:
-        changed = change_pu != 0
+        changed, size_pu = change_pu != 0, abs(change_pu)
         self._unchanged_s += TICK_S
         timed = changed & self._has_changed
-        self._least_gap_s = np.where(timed, np.minimum(self._least_gap_s, self._unchanged_s), self._least_gap_s)
-        self._least_step_pu = np.where(changed, np.minimum(self._least_step_pu, abs(change_pu)), self._least_step_pu)
+        np.copyto(self._least_gap_s, self._unchanged_s, where=timed & (self._unchanged_s < self._least_gap_s))
+        np.copyto(self._least_step_pu, size_pu, where=changed & (size_pu < self._least_step_pu))
         self._has_changed |= changed
         self.poll_s = np.minimum(self._least_gap_s, np.maximum(self.poll_s, self._unchanged_s))
         self.poll_s = np.maximum(self.poll_s, self._told_poll_s)
@@ -115,7 +116,7 @@ class Reading(RowState):
         read = np.where(view.member & np.isfinite(view.v_pu), clip(view.v_pu, 0, 2), np.float32(1))
         opening = view.member & ~self.seeing
         self.seeing = view.member.copy()
-        if opening.any():
+        if np.count_nonzero(opening):
             self._last_pu[opening] = self._before_pu[opening] = self.smooth_pu[opening] = read[opening]
         self.meter.step(read - self._last_pu)
         # Only a meter that is quick and fine has no honest reason to repeat itself.
@@ -142,18 +143,17 @@ class _Margins:
 
     def __init__(self, settings: Array) -> None:
         self.at = np.flatnonzero(settings["margin_pu"].any(axis=(1, 2)))
-        self._terms_pu = np.moveaxis(settings["margin_pu"][self.at], 0, -1).copy()
+        self._cells = self.at + len(settings) * np.c_[[LOW, HIGH]]  # in a table of strains, flattened side by side
+        self._terms_pu = settings["margin_pu"][self.at].T.copy()
 
     def add(self, reading: Reading, sun: Array, applied: Array, lone_pu: Array | float) -> None:
         at = self.at
         if not len(at):
             return
-        sun, applied, seeing = np.fmax(sun[at], 0), applied[at], reading.seeing[at]
-        for side, direction in enumerate(DIRECTION):
-            base, per_strain, per_sun, per_head, per_reserve = self._terms_pu[side]
-            push = direction * applied
-            shared_pu = reading.strain_pu[:, side][at] - np.maximum(-direction * lone_pu, 0)
-            margin = base + per_strain * shared_pu + per_sun * sun
-            reading.limit_strain_pu[:, side][at] += np.maximum(margin + per_head + per_reserve, 0) * seeing
-            margin += per_head * clip(push, -1, 1) + per_reserve * np.maximum(push - 1, 0)
-            reading.strain_pu[:, side][at] += np.maximum(margin, 0) * seeing
+        base, per_strain, per_sun, per_head, per_reserve = self._terms_pu
+        strain_pu, push, seeing = reading.strain_pu.T.take(self._cells), DIRECTIONS * applied[at], reading.seeing[at]
+        shared_pu = strain_pu - np.maximum(np.array([-lone_pu, lone_pu]).reshape(2, -1), 0)
+        margin = base + per_strain * shared_pu + per_sun * np.fmax(sun[at], 0)
+        reading.limit_strain_pu.T.put(self._cells, strain_pu + np.maximum(margin + per_head + per_reserve, 0) * seeing)
+        margin += per_head * clip(push, -1, 1) + per_reserve * np.maximum(push - 1, 0)
+        reading.strain_pu.T.put(self._cells, strain_pu + np.maximum(margin, 0) * seeing)

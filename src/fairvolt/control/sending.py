@@ -7,6 +7,7 @@ import numpy as np
 from fairvolt import chance
 from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes
+from fairvolt.control.selection import which
 from fairvolt.control.settings import NOBODY
 from fairvolt.units import TICKS_PER_S, Array
 
@@ -66,7 +67,7 @@ class Sending(RowState):
         if not np.count_nonzero(waiting):
             return
         np.add.at(self._echoes, lane[waiting[lane]], np.int32(1))
-        at = np.flatnonzero(self._echo_ticks == 1)
+        at = which(self._echo_ticks == 1)
         self._send_within(at[self._echoes[at] < self._echoes_wanted[at]], 0)
         self._echo_ticks -= waiting
 
@@ -90,7 +91,7 @@ class Sending(RowState):
         self._ask_wait_ticks = self._ask_wait_ticks - (self._ask_wait_ticks > 0)
         asking = curious & (self._ask_wait_ticks == 0) & ~self._has_news
         calling = acting & (self._quiet_ticks >= self._beacon_ticks)
-        at = np.flatnonzero((self._wait_ticks <= 0) | asking | calling)
+        at = which((self._wait_ticks <= 0) | asking | calling)
         # Two frames in any second bound the burst that a shock causes. A bridge has no other way across.
         at = at[(self._quiet_ticks[at] + self._last_gap_ticks[at] >= TICKS_PER_S) | (self._thinness[at] == 2)]
         odds = self._send(at, age_ticks, active, asking) if len(at) else at

@@ -3,6 +3,7 @@
 import numpy as np
 
 from fairvolt.control.rows import RowState
+from fairvolt.control.selection import which
 from fairvolt.units import TICK_S, Array
 
 _LEAP_S = 3.0  # a neighbor further ahead has another clock; it has not lived through more of the schedule
@@ -23,7 +24,7 @@ class Clock(RowState):
     def follow(self, lane: Array, stamp_s: Array) -> tuple[Array, Array]:
         """Catches up with frames from the future. Returns the lanes that did, and those of them that had to leap."""
         # A frame is at least a tick old when it is read.
-        ahead = np.flatnonzero((stamp_s + TICK_S > self.time_s[lane] + _TOLERANCE_S) & (stamp_s < _LATEST_S))
+        ahead = which((stamp_s + TICK_S > self.time_s[lane] + _TOLERANCE_S) & (stamp_s < _LATEST_S))
         if not len(ahead):
             return ahead, ahead
         lane, then_s = lane[ahead], stamp_s[ahead] + TICK_S

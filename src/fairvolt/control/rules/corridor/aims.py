@@ -8,6 +8,7 @@ from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes, View
 from fairvolt.control.rules.corridor.forecast import Forecast, tap_pu
 from fairvolt.control.rules.corridor.tuning import Tuning
+from fairvolt.control.selection import Selection, which
 from fairvolt.units import RATIO_LIMIT, SOLAR, TICK_S, Array
 
 
@@ -38,7 +39,7 @@ class Aims(RowState):
         self.is_losing, self.zone_gave_up = np.zeros((2, count), bool)
 
     def step(self, view: View, reading: Reading, forecast: Forecast) -> None:
-        if not len(at := np.flatnonzero(self.regulated)):
+        if not len(at := which(self.regulated)):
             return
         if view.regulator_is_own is not None:
             self.fought, self.tapped = self.regulated & view.regulator_is_own, self.regulated & ~view.regulator_is_own
@@ -65,18 +66,18 @@ class Aims(RowState):
 
     def most(self, at: Array, side: int) -> Array:
         """(lanes, rank): what it may ask of its zone. In a lost fight that is little, and nothing for a guard."""
-        most = self.most_own(at, side)[:, None].repeat(2, axis=1)
-        if side == HIGH and len(rows := np.flatnonzero(self.fought[at] & self.zone_gave_up[at])):
+        most = self.most_own(at, side)[None].repeat(2, axis=0).T
+        if side == HIGH and len(rows := which(self.fought[at] & self.zone_gave_up[at])):
             most[rows] = np.minimum(most[rows], self._most_in_a_fight[at[rows], None] * np.array([0, 1]))
         return most
 
-    def on_its_own(self, at: Array, side: int) -> Array:
+    def on_its_own(self, at: Selection, side: int) -> Array:
         """Its zone cannot do enough for it without a fight, so it follows a curve of its own voltage."""
         return self.fought[at] & (
             self.zone_gave_up[at] if side == HIGH else self._held_pu[at, LOW] > self._tuning.edge_pu
         )
 
-    def inset_pu(self, at: Array, side: int, applied: Array, impatient_s: Array) -> Array:
+    def inset_pu(self, at: Selection, side: int, applied: Array, impatient_s: Array) -> Array:
         """How much deeper its droop aims: by that curve, or to end a spell while member regulators catch up."""
         tuning, left = self._tuning, clip(1 - DIRECTION[side] * applied, 0, 1)
         bridging = self.tapped[at] & (impatient_s > 0) & (impatient_s < tuning.tapped_inset_s)

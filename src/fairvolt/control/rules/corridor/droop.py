@@ -8,6 +8,7 @@ from fairvolt.control.reading import BAND_PU, DIRECTION, HIGH, LOW, SMOOTHING_S,
 from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes, View
 from fairvolt.control.rules.corridor.needs import Needs
+from fairvolt.control.selection import which
 from fairvolt.units import KVAR_SHARE, TICK_S, Array
 
 
@@ -35,10 +36,10 @@ class Droop(RowState):
         base = common * ~alone
         past_pu = needs.reading.strain_pu + self.inset_pu - needs.tuning.pressed_pu
         # Its own push lifts its own reading more than the buses in its care, so alone it allows for them at its limit.
-        at = np.flatnonzero((view.silent_s > needs.tuning.lapse_s) & (self.push != 0))
-        past_pu[at] += np.maximum(needs.reading.limit_strain_pu[at] - needs.reading.strain_pu[at], 0)
+        if len(at := which((view.silent_s > needs.tuning.lapse_s) & (self.push != 0))):
+            past_pu[at] += np.maximum(needs.reading.limit_strain_pu[at] - needs.reading.strain_pu[at], 0)
         pressed = np.maximum(past_pu[:, LOW], past_pu[:, HIGH]) > 0
-        if len(at := np.flatnonzero((pressed & ~patient) | (self.push != 0) | alone)):
+        if len(at := which((pressed & ~patient) | (self.push != 0) | alone)):
             self._move(needs, view, at, base[at], past_pu[at], patient[at])
         self._base, self._silent_s = base, view.silent_s.copy()
         ratio = base + self.push

@@ -11,6 +11,7 @@ from fairvolt.control.rules.corridor.neighbors import Neighbors
 from fairvolt.control.rules.corridor.plan import GUARD, KNOT, LIMIT, RESET, VALUE, Plan, level
 from fairvolt.control.rules.corridor.timetable import Timetable
 from fairvolt.control.rules.corridor.tuning import Tuning
+from fairvolt.control.selection import Selection
 from fairvolt.units import RATIO_LIMIT, TICK_S, Array
 
 
@@ -48,8 +49,8 @@ class Needs:
         )
         borne_out_pu, edge_pu = coming_pu - unusual_pu, aims.edge_pu[at]
         reserve_pu = BAND_PU - (BAND_PU - edge_pu) * (tuning.battery_edges, tuning.solar_edges)[side]
-        aimed_pu = np.maximum(np.stack([aim_pu, reserve_pu, edge_pu]), aim_pu)
-        excess_pu = np.stack([coming_pu - dismissed_pu, borne_out_pu, borne_out_pu]) - aimed_pu
+        aimed_pu = np.maximum(np.array([aim_pu, reserve_pu, edge_pu]), aim_pu)
+        excess_pu = np.array([coming_pu - dismissed_pu, borne_out_pu, borne_out_pu]) - aimed_pu
         # Slack as small as the meter's doubt is kept, so that noise moves nothing, but no solar is spilled for it.
         slack_pu = np.minimum(excess_pu + (tuning.keep_pu + step_pu) * ((side == LOW) | (base <= 1)), 0)
         moved_pu = base_pu + np.maximum(excess_pu, 0) * gain + slack_pu * release
@@ -62,7 +63,7 @@ class Needs:
             # What is being spilled goes by shares, like any slack, since the swing may be underrated.
             least_spill = 1 + np.maximum(tuning.free_curtailment, (base - 1) * (1 - release))
             most = np.where(uncurtailed_pu > BAND_PU, most, np.minimum(most, least_spill))
-        pushes = np.stack([np.minimum(guard, np.maximum(reserve, 1)), limit], axis=1)
+        pushes = np.array([np.minimum(guard, np.maximum(reserve, 1)), limit]).T
         pushes = np.minimum(pushes, np.minimum(aims.most(at, side), most[:, None]))
         pushes[:, GUARD] = np.maximum(pushes[:, GUARD], pushes[:, LIMIT])
         return pushes
@@ -104,9 +105,9 @@ class Needs:
         """Its own claim may be the one in force."""
         return self.claimed_lately(at, side) & (self.plan.led_level[at, side] >= self.plan.levels[at, side, GUARD, 1])
 
-    def claimed_lately(self, at: Array, side: int) -> Array:
+    def claimed_lately(self, at: Selection, side: int) -> Array:
         timetable = self.timetable
-        since_s = (timetable.tick[at] - self.plan.led_tick[at, side]) * TICK_S
+        since_s = (timetable.tick[at] - self.plan.led_tick[:, side][at]) * TICK_S
         return since_s < timetable.crossing_s[at] + 3 * timetable.period_s[at]
 
     def since_reset_s(self, at: Array, side: int) -> Array:

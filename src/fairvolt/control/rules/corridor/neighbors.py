@@ -2,14 +2,15 @@
 
 import numpy as np
 
-from fairvolt.control.reading import DIRECTION, HIGH, LOW, Reading
+from fairvolt.control.reading import DIRECTION, DIRECTIONS, HIGH, LOW, Reading
 from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes
 from fairvolt.control.rules.corridor.tuning import Tuning
+from fairvolt.control.selection import ALL, Selection, at_tick, columns, which
 from fairvolt.units import TICK_S, TICKS_PER_S, Array
 
 _NO_REPORT = np.float32(-1)
-_BEYOND_OWN = 2  # columns of reports: each side's strain, then the same less its own strain at that moment
+_STRAIN, _BEYOND_OWN = 0, 1  # what is kept of a report: its strain, and that less the lane's own at that moment
 
 
 class Neighbors(RowState):
@@ -21,9 +22,10 @@ class Neighbors(RowState):
         self._usual_pu[np.isfinite(self._usual_pu[:, HIGH]) & (self._usual_pu[:, HIGH] > tuning.most_lead_pu), HIGH] = (
             tuning.most_lead_pu
         )
-        self._possible_pu = np.maximum(settings["allowance_pu"][:, None] + np.float32(tuning.lead_pu), self._usual_pu)
+        allowed_pu = settings["allowance_pu"][:, None] + np.float32(tuning.lead_pu)
+        self._possible_pu = np.maximum(allowed_pu, self._usual_pu, order="F")
         # The most that any neighbor has reported: lately, and in the spell before. At first none bears anything out.
-        self._recent_pu = np.full((count, 4), _NO_REPORT, order="F")
+        self._recent_pu = np.full((count, 2, 2), _NO_REPORT, order="F")  # the side is the last axis
         self._earlier_pu = np.zeros_like(self._recent_pu)
         self._tuning, self._familiar_pu = tuning, np.full((count, 2), np.inf, np.float32, order="F")
         self._jump_pu = np.zeros(count, np.float32)
@@ -31,57 +33,57 @@ class Neighbors(RowState):
         self.since_shock_s = np.full((count, 2), np.inf, np.float32, order="F")  # since one told of a shock that way
 
     def step(self, reading: Reading, age_ticks: Array, lane: Array, v_pu: Array, shocks: Array) -> None:
-        if len(at := np.flatnonzero(age_ticks % self._life_ticks == self._life_ticks // 2)):
+        if len(at := which(at_tick(age_ticks, self._life_ticks, self._life_ticks // 2))):
             self._earlier_pu[at[~self._reported[at]]] = -_NO_REPORT  # with no witness to be had, it trusts itself
-            at = at[self._recent_pu[at, 0] != _NO_REPORT]
+            at = at[self._recent_pu[at, _STRAIN, LOW] != _NO_REPORT]
             self._earlier_pu[at], self._recent_pu[at] = self._recent_pu[at], _NO_REPORT
         self.since_shock_s += TICK_S
-        for side in (LOW, HIGH):
-            self.since_shock_s[lane[shocks & (1 << side) > 0], side] = 0
-        if len(at := np.flatnonzero((abs(reading.step_pu) > self._tuning.suspect_jump_pu) | (self._jump_pu != 0))):
+        if len(told := which(shocks != 0)):
+            for side in (LOW, HIGH):
+                self.since_shock_s[lane[told[shocks[told] & (1 << side) > 0]], side] = 0
+        if len(at := which((abs(reading.step_pu) > self._tuning.suspect_jump_pu) | (self._jump_pu != 0))):
             # Its own droop will hide such a jump from the comparison, so it is remembered.
             step_pu = reading.step_pu[at] * (abs(reading.step_pu[at]) > self._tuning.suspect_jump_pu / 2)
             jump_pu = self._jump_pu[at] + step_pu
             shared = self.since_shock_s[at, (jump_pu > 0).astype(np.intp)] < self._tuning.lapse_s
             self._jump_pu[at] = jump_pu * ((abs(jump_pu) > self._tuning.suspect_jump_pu) & ~shared)
-        lane, v_pu = lane[v_pu > 0], v_pu[v_pu > 0]
-        self._earlier_pu[lane[~self._reported[lane]]], self._reported[lane] = _NO_REPORT, True
-        for first, below_pu in ((0, 1 - v_pu), (_BEYOND_OWN, reading.smooth_pu[lane] - v_pu)):
+        lane, v_pu = lane[measuring := v_pu > 0], v_pu[measuring]
+        if len(first := lane[~self._reported[lane]]):
+            self._earlier_pu[first], self._reported[first] = _NO_REPORT, True
+        for kind, below_pu in ((_STRAIN, 1 - v_pu), (_BEYOND_OWN, reading.smooth_pu[lane] - v_pu)):
             for side, direction in enumerate(DIRECTION):
-                np.maximum.at(self._recent_pu[:, first + side], lane, direction * below_pu)
+                np.maximum.at(self._recent_pu[:, kind, side], lane, direction * below_pu)
 
     def lone_pu(self, reading: Reading, at: Array) -> Array:
         """The part of a lane's voltage that is its own house's or its own sensor's."""
-        return (self.doubt_pu(reading, at, HIGH)[0] - self.doubt_pu(reading, at, LOW)[0]) * self._reported[at]
+        unusual_pu, _ = self.doubt_pu(reading, at, ALL)
+        return (unusual_pu[HIGH] - unusual_pu[LOW]) * self._reported[at]
 
-    def doubt_pu(self, reading: Reading, at: Array, side: int) -> tuple[Array, Array]:
+    def doubt_pu(self, reading: Reading, at: Array, side: int | slice) -> tuple[Array, Array]:
         """The part of a lane's strain that the neighbors do not bear out, and the part that is dismissed.
 
         A lead that is unusual but that the wires allow may be a large load at that house, so none of it is dismissed.
         """
         lead_pu = self._lead_pu(reading, at, side)
-        unusual_pu = np.maximum(lead_pu - np.minimum(self._usual_pu[:, side][at], self._familiar_pu[:, side][at]), 0)
-        unusual_pu = np.maximum(unusual_pu, -DIRECTION[side] * self._jump_pu[at])
-        impossible = lead_pu > self._possible_pu[:, side][at]
+        usual_pu = np.minimum(columns(self._usual_pu, side, at), columns(self._familiar_pu, side, at))
+        unusual_pu = np.maximum(np.maximum(lead_pu - usual_pu, 0), -DIRECTIONS[side] * self._jump_pu[at])
+        impossible = lead_pu > columns(self._possible_pu, side, at)
         unusual_pu = np.where(impossible, lead_pu, unusual_pu)
         return unusual_pu, unusual_pu * impossible
 
-    def follow_leads(self, reading: Reading, at: Array, passed_s: float) -> None:
+    def follow_leads(self, reading: Reading, at: Selection, passed_s: float) -> None:
         """A lead that grows slowly, or in a shock that a neighbor saw too, is the wires' doing. A jump is not."""
         tuning = self._tuning
-        for side in (LOW, HIGH):
-            room_pu, known_pu = self._lead_pu(reading, at, side) + tuning.lone_jump_pu, self._familiar_pu[:, side][at]
-            rise_pu = tuning.lead_drift_pu_s * passed_s * (room_pu < known_pu + tuning.lone_jump_pu)
-            shared = (self.since_shock_s[:, side][at] < tuning.lapse_s) | ~self._reported[at]
-            self._familiar_pu[at, side] = np.where(
-                shared, np.inf, np.minimum(np.maximum(room_pu, tuning.lone_jump_pu), known_pu + rise_pu)
-            )
-
-    def _lead_pu(self, reading: Reading, at: Array, side: int) -> Array:
-        reported_pu, beyond_pu = (
-            np.maximum(self._recent_pu[:, column][at], self._earlier_pu[:, column][at])
-            for column in (side, _BEYOND_OWN + side)
+        room_pu, known_pu = self._lead_pu(reading, at, ALL) + tuning.lone_jump_pu, columns(self._familiar_pu, ALL, at)
+        rise_pu = tuning.lead_drift_pu_s * passed_s * (room_pu < known_pu + tuning.lone_jump_pu)
+        shared = (columns(self.since_shock_s, ALL, at) < tuning.lapse_s) | ~self._reported[at]
+        self._familiar_pu.T[:, at] = np.where(
+            shared, np.inf, np.minimum(np.maximum(room_pu, tuning.lone_jump_pu), known_pu + rise_pu)
         )
+
+    def _lead_pu(self, reading: Reading, at: Selection, side: int | slice) -> Array:
+        most_pu = np.maximum(columns(self._recent_pu, side, at), columns(self._earlier_pu, side, at))
+        reported_pu, beyond_pu = most_pu[..., _STRAIN, :], most_pu[..., _BEYOND_OWN, :]
         # The first shows a jump at once. The second is not fooled by reports left over from a real shock.
-        lead_pu = np.maximum(DIRECTION[side] * (1 - reading.smooth_pu[at]) - reported_pu, -beyond_pu)
+        lead_pu = np.maximum(DIRECTIONS[side] * (1 - reading.smooth_pu[at]) - reported_pu, -beyond_pu)
         return lead_pu - reading.meter.step_pu[at]

@@ -14,6 +14,7 @@ import numpy as np
 from fairvolt.control.reading import HIGH, LOW, clip
 from fairvolt.control.rows import RowState
 from fairvolt.control.rules.corridor.tuning import Tuning
+from fairvolt.control.selection import ALL, Selection, columns, which
 from fairvolt.units import RATIO_LIMIT, Array
 
 KNOTS = 12
@@ -58,10 +59,11 @@ class Plan(RowState):
     def __init__(self, count: int, tuning: Tuning) -> None:
         self.levels = np.zeros((count, *SHAPE), np.uint8)
         self.slot = np.full(count, NEVER)  # knot 0 is this slot's start
-        self.marks = np.full((count, MARKS), NEVER)
+        self.marks = np.full((count, MARKS), NEVER, order="F")
+        self.marked = np.zeros(count, bool)  # it may hold a mark; most lanes seldom do
         self.led_tick = np.full((count, 2), NEVER, order="F")  # when it last made a claim of its own
         self.led_level = np.zeros((count, 2), np.uint8, order="F")  # and the most that it has lately claimed
-        self.reset_tick = np.full((count, 2), NEVER)  # the last one, even once its mark is forgotten
+        self.reset_tick = np.full((count, 2), NEVER, order="F")  # the last one, even once its mark is forgotten
         self.changed = np.zeros(count, bool)  # since the last `choose`, other than by rolling on
         self.ratio = np.zeros((count, KNOTS), np.float32, order="F")
         self.active = np.zeros(count, bool)
@@ -70,10 +72,17 @@ class Plan(RowState):
         faded = np.where(VALUE > 1, np.maximum(faded, 1), faded)
         self._faded = (level(faded) * (faded > 0)).tobytes()
 
+    def level_at(self, at: Selection, side: int, rank: int, knot: Array) -> Array:
+        """`levels[at, side, rank, knot]`, with a knot for each lane. One flat index is far quicker than four."""
+        return self.levels.take(np.arange(len(self.slot))[at] * _CELLS + (2 * side + rank) * KNOTS + knot)
+
+    def ratio_at(self, at: Selection, knot: Array) -> Array:
+        return self.ratio.T.take(np.arange(len(self.slot))[at] + len(self.slot) * knot)
+
     def roll(self, levels: Array, slots: Array) -> None:
         """Moves each row of `levels` on by its number of slots, in place."""
         for passed in range(int(min(slots.max(initial=0), 2 * KNOTS))):
-            at = np.flatnonzero(slots > passed)
+            at = which(slots > passed)
             rows = levels.take(at, axis=0)
             last = self._fade(rows[..., -1])
             rows.reshape(-1)[:-1] = rows.reshape(-1)[1:]
@@ -82,25 +91,25 @@ class Plan(RowState):
 
     def advance(self, slot: Array) -> Array:
         """Rolls on to `slot`, and returns the lanes that did."""
-        rolled = np.flatnonzero(slot > self.slot)
-        if len(rolled):
-            at = rolled[_any_in_row(self.levels.take(rolled, axis=0))]
+        rolled = which(slot > self.slot)
+        if len(rolled) and len(at := rolled[_any_in_row(self.levels.take(rolled, axis=0))]):
             levels = self.levels.take(at, axis=0)
             self.roll(levels, slot[at] - self.slot[at])
-            self.levels[at], self.slot[rolled] = levels, slot[rolled]
+            self.levels[at] = levels
             self.choose(at)
+        self.slot[rolled] = slot[rolled]
         return rolled
 
     def merge(self, lane: Array, levels: Array, marks: Array | None) -> Array:
         """Takes the max with frames rolled to their lane's slot. Returns the deliveries whose sender is behind."""
         if marks is not None:
-            for column in sorted(set((np.flatnonzero(marks > self.marks.take(lane, axis=0)) % MARKS).tolist())):
+            for column in np.flatnonzero((columns(self.marks, ALL, lane) < marks.T).any(axis=1)).tolist():
                 self.mark(lane, column, marks[:, column])
-            levels[marks[:, :RECRUIT] < self.marks.take(lane, axis=0)[:, :RECRUIT]] = 0
+            levels[marks[:, :RECRUIT] < columns(self.marks, slice(RECRUIT), lane).T] = 0
         mine = self.levels.take(lane, axis=0)
         if not np.count_nonzero(changes := levels ^ mine):
             return lane[:0]
-        differing = np.flatnonzero(_any_in_row(changes))
+        differing = which(_any_in_row(changes))
         lane, theirs, mine = lane[differing], levels.take(differing, axis=0), mine.take(differing, axis=0)
         delivery, cell = np.divmod(higher := np.flatnonzero(theirs > mine), _CELLS)
         np.maximum.at(self.levels.reshape(-1), lane[delivery] * _CELLS + cell, theirs.take(higher))
@@ -111,9 +120,15 @@ class Plan(RowState):
         """A later reset voids that side's needs."""
         later = at[tick > self.marks[at, column]]
         np.maximum.at(self.marks[:, column], at, tick)
-        self.changed[later] = True
+        self.changed[later] = self.marked[later] = True
         if column < RECRUIT:
             self.levels[later, column] = 0
+
+    def forget_marks(self, at: Array, before_tick: Array) -> None:
+        marks = columns(self.marks, ALL, at)
+        kept = marks >= before_tick
+        column, row = np.divmod(np.flatnonzero(~kept & (marks != NEVER)), len(at))
+        self.marks[at[row], column], self.marked[at] = NEVER, kept.any(axis=0)
 
     def claim(self, at: Array, side: int, wanted: Array) -> None:
         """Raises a side to `wanted`, a level for each lane, rank and knot."""

@@ -5,28 +5,30 @@ import numpy as np
 from fairvolt.control.reading import BAND_PU, DIRECTION, HIGH
 from fairvolt.control.rules.corridor.needs import Needs
 from fairvolt.control.rules.corridor.plan import CHARGE, GUARD, KNOT, LIMIT, RECRUIT, RESET, VALUE, level
+from fairvolt.control.selection import ALL, Selection, among, columns, which
 from fairvolt.units import TICK_S, Array
 
 
-def plan_ahead(needs: Needs, at: Array, common: Array, own: Array, charge_drift: Array) -> None:
+def plan_ahead(needs: Needs, at: Selection, able: Array, common: Array, own: Array, charge_drift: Array) -> None:
     """`common` is the group's ratio and `own` this lane's, droop included."""
-    far = np.ceil(needs.timetable.reachable(at)).astype(np.intp)
+    far, able = np.ceil(needs.timetable.reachable(at)).astype(np.intp), able[at]
     for side, direction in enumerate(DIRECTION):
-        recharge = _recharge(needs, at, side, direction * charge_drift[at], far)
-        if len(rows := np.flatnonzero(_may_matter(needs, at, side, far) | (recharge > 0))):
-            lanes = at[rows]
+        recharge = _recharge(needs, at, side, np.where(able, direction * charge_drift[at], -np.inf), far)
+        bidding = (_may_matter(needs, at, side, far) & able) | (recharge > 0)
+        if len(rows := which(bidding)):
+            lanes = among(at, bidding)
             _plan_side(needs, lanes, side, far[rows], direction * common[lanes], direction * own[lanes], recharge[rows])
 
 
-def _may_matter(needs: Needs, at: Array, side: int, far: Array) -> Array:
+def _may_matter(needs: Needs, at: Selection, side: int, far: Array) -> Array:
     """A cheap bound on each lane's need, since most have far too much room to have a say."""
     tuning, plan, timetable, direction = needs.tuning, needs.plan, needs.timetable, DIRECTION[side]
     drift_pu = needs.forecast.trend_pu_s[:, side][at] * ((far * timetable.period_s[at]) + needs.aims.response_s[at])
     guard_pu = 2 * tuning.guard_pu + tuning.guard_pu_per_s * (timetable.crossing_s[at] + needs.aims.response_s[at])
     room_pu = BAND_PU - needs.reading.strain_pu[:, side][at] - drift_pu - guard_pu - 2 * needs.reading.meter.step_pu[at]
-    planned = direction * plan.ratio[at, far]
+    planned = direction * plan.ratio_at(at, far)
     floor = np.where(
-        planned < 0, planned - tuning.lookout_ratio, np.maximum(VALUE.take(plan.levels[at, side, LIMIT, far]), 0)
+        planned < 0, planned - tuning.lookout_ratio, np.maximum(VALUE.take(plan.level_at(at, side, LIMIT, far)), 0)
     )
     spare_pu = np.maximum(direction * needs.forecast.reached[at] - floor, 0) * needs.aims.largest_swing_pu[at]
     return (room_pu < spare_pu) | needs.claimed_lately(at, side)
@@ -35,7 +37,7 @@ def _may_matter(needs: Needs, at: Array, side: int, far: Array) -> Array:
 def _plan_side(needs: Needs, at: Array, side: int, far: Array, now: Array, own: Array, recharge: Array) -> None:
     """`now` and `own` are the group's push and this lane's."""
     tuning, aims, timetable, forecast = needs.tuning, needs.aims, needs.timetable, needs.forecast
-    planned, reached = DIRECTION[side] * needs.plan.ratio[at, far], DIRECTION[side] * forecast.reached[at]
+    planned, reached = DIRECTION[side] * needs.plan.ratio_at(at, far), DIRECTION[side] * forecast.reached[at]
     ahead_s = ((far - timetable.phase[at]) * timetable.period_s[at] + aims.response_s[at]).astype(np.float32)
     # Just after a shock the shortfall has been claimed for the present, and must not be counted again.
     opposed, shaken = planned < 0, forecast.since_shock_s[at] < timetable.crossing_s[at]
@@ -45,18 +47,17 @@ def _plan_side(needs: Needs, at: Array, side: int, far: Array, now: Array, own: 
     base = np.where(opposed & shaken, np.minimum(np.minimum(reached, now), own), reached)
     exact = needs.pushes(at, side, base, ahead_s, aims.boldness[at, side] * gain, 1)
     # Room that its own droop has made is not the zone's to take.
-    rows = np.flatnonzero((own > now) & (needs.reading.strain_pu[at, side] > BAND_PU - tuning.guard_pu))
-    rows = rows[needs.neighbors.doubt_pu(needs.reading, at[rows], side)[0] == 0]
-    exact[rows] = np.maximum(
-        exact[rows], np.minimum(reached[rows, None], aims.most(at[rows], side).min(axis=1, keepdims=True))
-    )
+    if len(rows := which((own > now) & (needs.reading.strain_pu[:, side][at] > BAND_PU - tuning.guard_pu))):
+        rows = rows[needs.neighbors.doubt_pu(needs.reading, at[rows], side)[0] == 0]
+        most = aims.most(at[rows], side).min(axis=1, keepdims=True)
+        exact[rows] = np.maximum(exact[rows], np.minimum(reached[rows, None], most))
     _withdraw(needs, at, side, exact)
     exact[:, GUARD] = np.maximum(exact[:, GUARD], recharge)
     # A bus that can bear the other side's push stays quiet until that push comes near what it can bear.
     floor = np.where(opposed, planned - tuning.lookout_ratio, -np.maximum(now, 0))
-    if not len(rows := np.flatnonzero(exact[:, GUARD] > floor)):
+    if not len(rows := which(exact[:, GUARD] > floor)):
         return
-    at, far, exact, opposed = at[rows], far[rows], exact[rows], opposed[rows]
+    at, far, exact, opposed = at[rows], far[rows], columns(exact, ALL, rows).T, opposed[rows]
     _object(needs, at, side, exact, far)
     # Letting go takes only part of the slack, so that a wrong swing cannot make the zone ring.
     eased = needs.pushes(at, side, np.maximum(reached, now)[rows], ahead_s[rows], 0, tuning.release_share)
@@ -66,9 +67,11 @@ def _plan_side(needs: Needs, at: Array, side: int, far: Array, now: Array, own: 
 
 def _bid(needs: Needs, at: Array, side: int, exact: Array, eased: Array, far: Array, may: Array) -> None:
     tuning, plan = needs.tuning, needs.plan
-    held, after = (VALUE.take(plan.levels[at, side, :, knot]) for knot in (far, far + 1))
+    held, after = (
+        VALUE.take([plan.level_at(at, side, rank, knot) for rank in (GUARD, LIMIT)]).T for knot in (far, far + 1)
+    )
     # Its need at the limit matters only against the other side.
-    binds = np.c_[may, may & (plan.levels[at, 1 - side, GUARD, far] > 0)]
+    binds = np.array([may, may & (plan.level_at(at, 1 - side, GUARD, far) > 0)]).T
     short = (binds & (exact > held + 1e-4)).any(axis=1)
     # A raise has a little to spare, so that near ties cause no second flood.
     spare = np.minimum(tuning.spare_ratio, tuning.keep_pu / needs.reading.swing.inject[at])[:, None]
@@ -81,6 +84,8 @@ def _bid(needs: Needs, at: Array, side: int, exact: Array, eased: Array, far: Ar
     turn = np.where(needs.is_leading(at, side), np.minimum(tuning.leader_turn_share * turn, tuning.last_turn), turn)
     waited = needs.timetable.reachable(at) + 1 - far
     bidding = short | ((binds & (bid > after + 1e-4)).any(axis=1) & (waited > turn))
+    if not np.count_nonzero(bidding):
+        return
     # It holds for a knot more than it must, so that a late renewal is harmless, and for two in steady weather.
     last = far + 1 + (~short & (gap <= 0))
     at, levels, far, last = at[bidding], level(bid[bidding])[..., None], far[bidding], last[bidding]
@@ -101,16 +106,18 @@ def _bid(needs: Needs, at: Array, side: int, exact: Array, eased: Array, far: Ar
 
 def _object(needs: Needs, at: Array, side: int, exact: Array, far: Array) -> None:
     """If the plan would push its bus well out of band before a claim can fairly stop that, it objects at once."""
-    planned = np.where(far[:, None] >= KNOT, DIRECTION[side] * needs.plan.ratio[at], 0).min(axis=1)
-    beyond_pu = (exact[:, LIMIT] - planned) * needs.reading.swing.inject[at]
-    harmed = (exact[:, LIMIT] < 0) & (beyond_pu > needs.tuning.harm_pu)
+    if not len(rows := which(exact[:, LIMIT] < 0)):
+        return
+    at, exact, far = at[rows], exact[rows], far[rows]
+    planned = np.where(far >= KNOT[:, None], DIRECTION[side] * columns(needs.plan.ratio, ALL, at), 0).min(axis=0)
+    harmed = (exact[:, LIMIT] - planned) * needs.reading.swing.inject[at] > needs.tuning.harm_pu
     needs.claim_now(at[harmed], side, exact[harmed])
 
 
 def _withdraw(needs: Needs, at: Array, side: int, exact: Array) -> None:
     """A bound that it no longer needs goes at once if it keeps the other side out of band, or spills solar."""
     tuning, plan, timetable = needs.tuning, needs.plan, needs.timetable
-    if not len(rows := np.flatnonzero(needs.is_leading(at, side))):
+    if not len(rows := which(needs.is_leading(at, side))):
         return
     at, exact = at[rows], exact[rows]
     limits, crossing_s = VALUE.take(plan.levels[at, :, LIMIT, 0]), timetable.crossing_s[at]
@@ -131,13 +138,13 @@ def _withdraw(needs: Needs, at: Array, side: int, exact: Array) -> None:
     needs.claim_now(at[stale], side, exact[stale])
 
 
-def _recharge(needs: Needs, at: Array, side: int, drift: Array, far: Array) -> Array:
+def _recharge(needs: Needs, at: Selection, side: int, drift: Array, far: Array) -> Array:
     """The battery furthest from its target asks for a gentle push, while the opposite ones are nearer theirs."""
     tuning, plan, timetable = needs.tuning, needs.plan, needs.timetable
-    wanted = np.full(len(at), -np.inf, np.float32)
-    if not len(rows := np.flatnonzero(drift > tuning.recharge_deadband)):
+    wanted = np.full(len(far), -np.inf, np.float32)
+    if not len(rows := which(drifted := drift > tuning.recharge_deadband)):
         return wanted
-    lanes, drift, fade = at[rows], drift[rows], tuning.charge_fade_per_s
+    lanes, drift, fade = among(at, drifted), drift[rows], tuning.charge_fade_per_s
     news = drift > timetable.left(plan, lanes, CHARGE + side, fade)
     timetable.raise_to(plan, lanes[news], CHARGE + side, fade, drift[news] + tuning.recharge_deadband / 2)
     lead = drift - timetable.left(plan, lanes, CHARGE + 1 - side, fade) - tuning.recharge_deadband

@@ -29,6 +29,7 @@ from fairvolt.control.rules.corridor.planning import plan_ahead
 from fairvolt.control.rules.corridor.timetable import Timetable
 from fairvolt.control.rules.corridor.tuning import Tuning
 from fairvolt.control.rules.corridor.urgent import Urgent
+from fairvolt.control.selection import ALL, Selection, among, at_tick, columns, select, which
 from fairvolt.control.sending import Sending, SendingTuning
 from fairvolt.signals import Why
 from fairvolt.units import TICKS_PER_S, Array
@@ -92,17 +93,18 @@ class Corridor(Rule):
 
         # A lane that is falling back would take its own doing, and its neighbors', for weather.
         able = (self._seen_ticks > _FIRST_TICKS) & ((view.silent_s <= SILENCE_S) | (droop.applied == 0))
-        due = self._age_ticks % _PLANNING_TICKS == 0
+        due = at_tick(self._age_ticks, _PLANNING_TICKS)
         pressed = np.maximum(*reading.strain_pu.T) > self.options.pressed_pu
-        if len(at := np.flatnonzero((due | pressed) & (self._seen_ticks > 1))):
-            self._forecast.look_for_shock(reading, at, droop.push * (view.silent_s <= SILENCE_S))
+        if np.count_nonzero(looking := (due | pressed) & (self._seen_ticks > 1)):
+            self._forecast.look_for_shock(reading, select(looking), droop.push * (view.silent_s <= SILENCE_S))
         self._urgent.step(needs, able, droop.push * (self._silent_s <= SILENCE_S))
         self._silent_s = view.silent_s.copy()
-        if len(at := np.flatnonzero(due)):
+        if np.count_nonzero(due):
+            at = select(due)
             self._pass_on_news()
             self._take_stock(view, at)
             common = self._ratio_now()
-            plan_ahead(needs, at[able[at]], common, common + droop.push, view.charge_drift)
+            plan_ahead(needs, at, able, common, common + droop.push, view.charge_drift)
         self._pass_on_news()
 
         common = self._ratio_now()
@@ -110,13 +112,13 @@ class Corridor(Rule):
         ratio = droop.step(needs, view, common, self._urgent.patient)
         return Decision(ratio, self._why(view, common), *self._speak(view))
 
-    def _take_stock(self, view: View, at: Array) -> None:
+    def _take_stock(self, view: View, at: Selection) -> None:
         tuning, reading, droop = self.options, self._reading, self._droop
         self._timetable.follow_radio(self._plan, at)
         self._neighbors.follow_leads(reading, at, _PLANNING_TICKS / TICKS_PER_S)
         left_s, losing = self._timetable.left(self._plan, at, GIVEN_UP, 1), self._aims.is_losing[at]
-        renewing = at[losing & (left_s < tuning.given_up_s / 2)]
-        self._timetable.raise_to(self._plan, renewing, GIVEN_UP, 1, np.full(len(renewing), tuning.given_up_s))
+        if len(renewing := among(at, losing & (left_s < tuning.given_up_s / 2))):
+            self._timetable.raise_to(self._plan, renewing, GIVEN_UP, 1, np.full(len(renewing), tuning.given_up_s))
         self._aims.zone_gave_up[at] = losing | (left_s > 0)
         self._doubted[at] = self._recruited[at] = False
         hearing = view.silent_s[at] <= SILENCE_S
@@ -127,18 +129,18 @@ class Corridor(Rule):
                 self._aims.inset_pu(at, side, droop.applied[at], self._urgent.impatient_s(at, side)),
             )
             self._recruited[at] |= recruit_pu > 0
-            near = at[reading.strain_pu[at, side] > BAND_PU - 2 * tuning.guard_pu]
-            self._doubted[near] |= self._neighbors.doubt_pu(reading, near, side)[0] > 0
+            if len(near := among(at, reading.strain_pu[at, side] > BAND_PU - 2 * tuning.guard_pu)):
+                self._doubted[near] |= self._neighbors.doubt_pu(reading, near, side)[0] > 0
 
     def _rejoin(self, view: View, heard: Heard) -> None:
         """After a spell alone or a restart, its own output is all that it knows of what the others are doing."""
         tuning = self.options
-        back = np.flatnonzero((self._silent_s > tuning.lapse_s) & (view.silent_s < tuning.lapse_s))
+        back = which((self._silent_s > tuning.lapse_s) & (view.silent_s < tuning.lapse_s))
         back = back[self._droop.applied[back] != 0]
         if len(back):
             self._forecast.resume(back, tuning.droop_share * self._droop.applied[back])
         if view.held_ratio is not None:
-            at = np.flatnonzero(view.resuming & (self._seen_ticks == 1))
+            at = which(view.resuming & (self._seen_ticks == 1))
             self._forecast.resume(at, view.held_ratio[at])
             # If its neighbors have restarted too and nobody has a plan, what they all still do becomes the plan.
             at = np.unique(heard.lane[heard.frames["flags"] & _RESUMING > 0])
@@ -160,7 +162,7 @@ class Corridor(Rule):
         )
         if not len(lane):
             return
-        asking = np.flatnonzero(frames["answer_odds"])
+        asking = which(frames["answer_odds"])
         if len(asking):
             sending.answer(lane[asking], frames["answer_odds"][asking], self._age_ticks)
         age_s = timetable.clock.time_s[lane] - stamp_s
@@ -176,32 +178,29 @@ class Corridor(Rule):
         levels[late_slots < 0] = 0
         if self._forget_marks(lane) or np.count_nonzero(frames["marks"].copy() != _NO_MARK):
             marks = (stamp_s * TICKS_PER_S).astype(np.int64)[:, None] + frames["marks"]
-            marks[(frames["marks"] == _NO_MARK) | (marks < self._oldest_marks(lane))] = NEVER
+            marks[(frames["marks"] == _NO_MARK) | (marks < self._oldest_marks(lane)[:, None])] = NEVER
         if len(behind := plan.merge(lane, levels, marks)):
             sending.correct(lane[behind], age_s[behind] * TICKS_PER_S, self._age_ticks)
 
     def _oldest_marks(self, at: Array) -> Array:
         """A reset is forgotten once it has had time to cross, so that a later heal is a plain merge."""
         life_s = 2 * (self._timetable.crossing_s[at] + self.options.lapse_s)
-        return (self._timetable.tick[at] - (life_s * TICKS_PER_S).astype(np.int64))[:, None]
+        return self._timetable.tick[at] - (life_s * TICKS_PER_S).astype(np.int64)
 
     def _forget_marks(self, at: Array) -> bool:
         """Returns whether these lanes have any left."""
-        marks = self._plan.marks.take(at, axis=0)
-        if not len(held := np.flatnonzero(marks != NEVER)):
+        if not len(at := at[self._plan.marked[at]]):
             return False
-        row, column = np.divmod(held, MARKS)
-        old = marks.take(held) < self._oldest_marks(at[row])[:, 0]
-        self._plan.marks[at[row[old]], column[old]] = NEVER
-        return not old.all()
+        self._plan.forget_marks(at, self._oldest_marks(at))
+        return bool(self._plan.marked[at].any())
 
     def _pass_on_news(self) -> None:
         plan = self._plan
-        if len(at := np.flatnonzero(plan.changed)):
-            before = plan.ratio[at, :3]
+        if len(at := which(plan.changed)):
+            before = columns(plan.ratio, slice(3), at)
             plan.choose(at)
             plan.changed[at] = False
-            self._sending.tell(at, (plan.ratio[at, :3] != before).any(axis=1))
+            self._sending.tell(at, (columns(plan.ratio, slice(3), at) != before).any(axis=0))
 
     def _speak(self, view: View) -> tuple[Array, Array]:
         plan, timetable, reading = self._plan, self._timetable, self._reading
@@ -214,16 +213,20 @@ class Corridor(Rule):
         senders, odds = self._sending.step(
             self._age_ticks, plan.active, acting, lonesome | self._doubted | self._urgent.wants_witness | view.resuming
         )
-        frames, marks = self.blank_frames(senders), plan.marks.take(senders, axis=0)
+        frames = self.blank_frames(senders)
         if not len(senders):
             return senders, frames
         frames["stamp_s"], frames["levels"] = timetable.clock.time_s[senders], plan.levels.take(senders, axis=0)
-        frames["marks"] = (marks - timetable.tick[senders, None]).clip(_NO_MARK, -1 - _NO_MARK)
+        frames["marks"] = _NO_MARK
+        if len(rows := which(plan.marked[senders])):
+            ahead_ticks = columns(plan.marks, ALL, senders[rows]) - timetable.tick[senders[rows]]
+            frames["marks"][rows] = ahead_ticks.clip(_NO_MARK, -1 - _NO_MARK).T
         frames["v"] = np.rint(reading.smooth_pu[senders] / _V_STEP_PU) * (
             reading.seeing[senders] & ~reading.stuck[senders]
         )
         resuming = np.broadcast_to(view.resuming, acting.shape)[senders]
-        frames["flags"] = self._forecast.shocked[senders] @ [1 << LOW, 1 << HIGH] + _RESUMING * resuming
+        shocked = columns(self._forecast.shocked, ALL, senders)
+        frames["flags"] = shocked[LOW] << LOW | shocked[HIGH] << HIGH | _RESUMING * resuming
         frames["answer_odds"] = odds
         return senders, frames
 
@@ -232,7 +235,7 @@ class Corridor(Rule):
         why = (common != 0) * np.uint8(Why.FOLLOWING)
         led_tick = np.where(common > 0, self._plan.led_tick[:, LOW], self._plan.led_tick[:, HIGH])
         why[(common != 0) & (timetable.tick - led_tick < 2 * TICKS_PER_S * timetable.period_s)] = Why.LEADING
-        if len(at := np.flatnonzero((common != 0) & (self._plan.marks[:, CHARGE : CHARGE + 2].max(axis=1) != NEVER))):
+        if len(at := which((common != 0) & self._plan.marked)):
             side = (common[at] < 0).astype(np.intp)
             drifted = self._plan.marks[at, CHARGE + side] > self._plan.marks[at, CHARGE + 1 - side]
             why[at[drifted & (VALUE.take(self._plan.levels[at, side, LIMIT, 1]) < 0)]] = Why.RECHARGING

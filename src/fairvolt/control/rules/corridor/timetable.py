@@ -7,6 +7,7 @@ from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes
 from fairvolt.control.rules.corridor.plan import KNOTS, NEVER, SLOW, Plan
 from fairvolt.control.rules.corridor.tuning import Tuning
+from fairvolt.control.selection import ALL, Selection, among
 from fairvolt.control.zone_clock import Clock
 from fairvolt.units import TICK_S, TICKS_PER_S, Array
 
@@ -29,24 +30,24 @@ class Timetable(RowState):
         self.tick = np.zeros(count, np.int64)
         self.phase = np.zeros(count, np.float32)  # the share of the slot that has passed
 
-    def place(self, time_s: Array, at: Array | slice) -> Array:
+    def place(self, time_s: Array, at: Selection) -> Array:
         """Zone time in slots."""
         return time_s / self.period_s[at] + self._stagger[at]
 
     def step(self, plan: Plan, now_s: Array, lane: Array, stamp_s: Array) -> None:
         self.clock.tick(now_s)
-        plan.advance(slot := np.floor(place := self.place(self.clock.time_s, slice(None))).astype(np.int64))
+        plan.advance(slot := np.floor(place := self.place(self.clock.time_s, ALL)).astype(np.int64))
         moved, leaping = self.clock.follow(lane, stamp_s)
         if len(moved):
-            slot = np.floor(place := self.place(self.clock.time_s, slice(None))).astype(np.int64)
+            slot = np.floor(place := self.place(self.clock.time_s, ALL)).astype(np.int64)
             # Another clock renames the instants and keeps the plan.
             plan.slot[leaping], plan.marks[leaping], plan.led_tick[leaping] = slot[leaping], NEVER, NEVER
             plan.advance(slot)
         self.tick, self.phase = (self.clock.time_s * TICKS_PER_S).astype(np.int64), (place - slot).astype(np.float32)
 
-    def left(self, plan: Plan, at: Array, column: int, fade_per_s: float) -> Array:
+    def left(self, plan: Plan, at: Selection, column: int, fade_per_s: float) -> Array:
         """What a fading mark stands for now."""
-        return np.maximum(plan.marks[at, column] - self.tick[at], 0) * (fade_per_s * TICK_S)
+        return np.maximum(plan.marks[:, column][at] - self.tick[at], 0) * (fade_per_s * TICK_S)
 
     def raise_to(self, plan: Plan, at: Array, column: int, fade_per_s: float, value: Array) -> None:
         plan.mark(at, column, self.tick[at] + (value / (fade_per_s * TICK_S)).astype(np.int64))
@@ -58,18 +59,18 @@ class Timetable(RowState):
         timed_s = self._timed_hop_s[lane]
         self._timed_hop_s[lane] += (np.minimum(youngest_s[lane], 3 * timed_s) - timed_s) * self._tuning.flight_memory
 
-    def follow_radio(self, plan: Plan, at: Array) -> None:
+    def follow_radio(self, plan: Plan, at: Selection) -> None:
         """A lane whose frames take much longer than its zone allows for says so, and all look further ahead."""
         hop_s = self._usual_hop_s[at] + self.left(plan, at, SLOW, _HOP_FADE)
         self.crossing_s[at] = self._tuning.resend_s + self._hops[at] * hop_s
-        slow = at[self._timed_hop_s[at] > self._tuning.slower_by * hop_s + TICK_S / 2]
-        self.raise_to(plan, slow, SLOW, _HOP_FADE, self._timed_hop_s[slow] - self._usual_hop_s[slow])
+        if len(slow := among(at, self._timed_hop_s[at] > self._tuning.slower_by * hop_s + TICK_S / 2)):
+            self.raise_to(plan, slow, SLOW, _HOP_FADE, self._timed_hop_s[slow] - self._usual_hop_s[slow])
 
     def extra_knots(self, at: Array) -> Array:
         """By how many the horizon lies further out than it does on the surveyed radio."""
         extra_s = self.crossing_s[at] - self._tuning.resend_s - self._hops[at] * self._usual_hop_s[at]
         return np.minimum(np.ceil(extra_s / self.period_s[at] - 1e-3), np.ceil(self.reachable(at)) - 2).astype(np.intp)
 
-    def reachable(self, at: Array) -> Array:
+    def reachable(self, at: Selection) -> Array:
         """In knots from the slot's start: the first instant that news can move with nobody starting late."""
         return np.minimum(self.phase[at] + self.crossing_s[at] / self.period_s[at] + 1, KNOTS - 2.01)

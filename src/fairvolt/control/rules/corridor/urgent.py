@@ -6,6 +6,7 @@ from fairvolt.control.reading import BAND_PU, DIRECTION, HIGH, LOW, clip
 from fairvolt.control.rows import RowState
 from fairvolt.control.rules.corridor.needs import Needs
 from fairvolt.control.rules.corridor.plan import GUARD, LIMIT, NEVER, RECRUIT, RESET, VALUE
+from fairvolt.control.selection import Selection, which
 from fairvolt.units import RATIO_LIMIT, TICK_S, TICKS_PER_S, Array
 
 _SPELL_ENDS_S = 2.0  # as the promises define a spell
@@ -24,19 +25,19 @@ class Urgent(RowState):
         """`push` is what this lane's droop adds to the group's ratio."""
         self.patient[:] = self.wants_witness[:] = False
         for side in (LOW, HIGH):
-            if len(at := np.flatnonzero(needs.forecast.shocked[:, side] & able)):
+            if len(at := which(needs.forecast.shocked[:, side] & able)):
                 self._reset(needs, at, side)
+        resets = needs.plan.marks[:, RESET : RESET + 2]
         for side, direction in enumerate(DIRECTION):
             busy = (needs.reading.strain_pu[:, side] > needs.tuning.pressed_pu) | (direction * push > 0)
-            if len(at := np.flatnonzero(busy | (self._spell_s[:, side] > 0))):
+            if len(at := which(busy | (self._spell_s[:, side] > 0))):
                 self._watch(needs, at, side, busy[at], able[at], np.maximum(direction * push[at], 0))
-            reset = needs.plan.marks[:, RESET + side]
-            if len(at := np.flatnonzero((reset > self._known_reset[:, side]) & able)):
+            if len(at := which((resets[:, side] > self._known_reset[:, side]) & able)):
                 _claim_anew(needs, at, side)
-            self._known_reset[:, side] = reset
-            np.maximum(needs.plan.reset_tick[:, side], reset, out=needs.plan.reset_tick[:, side])
+        self._known_reset[:] = resets
+        np.maximum(needs.plan.reset_tick, resets, out=needs.plan.reset_tick)
 
-    def impatient_s(self, at: Array, side: int) -> Array:
+    def impatient_s(self, at: Selection, side: int) -> Array:
         return self._spell_s[at, side] * ~self.patient[at]
 
     def _watch(self, needs: Needs, at: Array, side: int, busy: Array, able: Array, push: Array) -> None:
@@ -62,7 +63,7 @@ class Urgent(RowState):
 
         # Member regulators act within seconds, so a claim that must cross a wide zone would land on top of their taps.
         credible &= ~aims.tapped[at] | (spell_s > crossing_s) | (out_s > tuning.tapped_out_s + 2 * response_s)
-        if len(rows := np.flatnonzero(busy & able & credible & ~patient)):
+        if len(rows := which(busy & able & credible & ~patient)):
             _claim(needs, at[rows], side, push[rows], droop_s[rows], out_s[rows], response_s[rows])
         # With its own droop spent, it keeps a guard: the buses in its care may be worse off than it can tell.
         spent = (abs(DIRECTION[side] * push + forecast.reached[at]) > 0.95 * RATIO_LIMIT) & telling & (side == LOW)
@@ -72,7 +73,7 @@ class Urgent(RowState):
     def _reset(self, needs: Needs, at: Array, side: int) -> None:
         """A shock toward `side` has left the other side's needs behind."""
         tuning, other = needs.tuning, 1 - side
-        if not len(at := at[needs.plan.levels[at, other, GUARD, 1] > 0]):
+        if not len(at := at[needs.plan.levels[:, other, GUARD, 1][at] > 0]):
             return
         strain_pu, wait_s = needs.reading.strain_pu[at], needs.timetable.crossing_s[at] + tuning.lapse_s
         calm = needs.forecast.calm_s[at] > wait_s + tuning.relief_calm_s
