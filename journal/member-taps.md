@@ -5,7 +5,34 @@ relieve the inverters, with few steps. Fairness is what it most easily breaks: a
 zone of the IEEE 8500 needs 18 s to agree on any answer. Current figures are in [docs/regulators.md](../docs/regulators.md).
 
 ## Taps against effort
-CURVE
+Half an hour of broken cloud on the 8500, one seed, commit 6f12826 (`benchmarks/real_feeders.py --modes member:3 member member:120`):
+
+| `patience_s` | steps | kvarh | customer-s out | fair |
+|---|---|---|---|---|
+| 3 | 99 | 0.0 | 0 | 99.8% |
+| **20** | 48 | 6.6 | 0 | 99.8% |
+| 120 | 38 | 12.6 | 30 | 99.4% |
+
+The knee is near 20 s: half the steps for a few kvarh, while ten steps fewer than that begin to cost voltage. J1 in measured sun takes 14 steps and 0.4 kvarh at 20 s,
+and 12 and 1.4 at 60 s. In the 8500's cloud and at its noon step, 5 s in place of 20 s took 11% and 33% more steps and saved 39% and 18% of the kvarh.
+
+## How much is the regulators' alone
+The same half hour, at commit d86d645:
+
+| inverters | regulators | customer-s out | longest spell, s | fair | steps | kvarh | kWh curtailed |
+|---|---|---|---|---|---|---|---|
+| none | own | 3,001,466 | 1,800 | | 115 | 0 | 0 |
+| `ieee1547` | own | 2,040,422 | 1,800 | 0% | 34 | 1,588 | 57 |
+| `local` | own | 672,834 | 1,800 | 0% | 43 | 2,034 | 100 |
+| `corridor` | own | 25,007 | 1,273 | 0% | 56 | 2,201 | 171 |
+| none | members | 29 | 8.1 | | 52 | 0 | 0 |
+| `ieee1547` | members | 0 | 0 | 1% | 186 | 34 | 0 |
+| `local` | members | 0 | 0 | 35% | 175 | 7.1 | 0 |
+| `corridor` | members | 0 | 0 | 99.8% | 46 | 6.7 | 0 |
+
+**Nearly all of it is the regulators'.** With idle inverters they remove all but 29 of three million customer-seconds. The inverters add the shocks: at the noon step an early
+version left a spell of 18 s with taps alone, against under 3 s now. Under a local curve the inverters act well inside the band, and members step to relieve them, so they take four times the steps
+that they do under `corridor`.
 
 ## What each part bought
 Means of two or three seeds on the 8500. The rule beside the taps changed from one group of rows to the next, so compare within a group.
