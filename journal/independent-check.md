@@ -151,9 +151,9 @@ stays between the ratio that it had and its group's. Each run prints how many ti
 | Call `fairvolt replay` | Rejected: it is the product's code, and answers no "what if". |
 | Compile the feeder's own files in OpenDSS, and solve every tick | Chosen: 2 s for the IEEE 34, 15 s for J1, 80 s for the 8500 at noon. |
 
-The record's voltages agree within 0.00002 pu on the 8500 and 0.00008 on the IEEE 34. On J1 they are up to 0.004 pu apart
-while customers sit just over 1.05 pu, where its model 4 loads jump and the product spreads the jump. Since that is also the band's
-edge, OpenDSS counts 12 to 17% more customer-seconds out of band at noon.
+The record's voltages agree within 0.00002 pu on the 8500 and 0.00008 on the IEEE 34. On J1 they were up to 0.004 pu apart
+while customers sat just over 1.05 pu, where its model 4 loads jump and the product spreads the jump. Since that is also the band's
+edge, OpenDSS counted 12 to 17% more customer-seconds out of band at noon. Once the jump was spread over 0.001 pu, the gap fell to 0.0012 pu.
 
 "With its regulators at rest" has two readings. With their dead bands, a bus can move by a whole band for no reason of the
 group's. With ideal regulators it cannot. The checker solves both: either excuses a group, and only both count against it.
@@ -209,3 +209,21 @@ All at seed 1. "Quiet" runs were on separate 6-core machines, side by side. The 
 | `4af97e1` | the six drills of members, both pilots | `j1-killed` and both of the 8500 broke voltage; `ieee8500-lost` was also unfair |
 | `a5b4a2b` | `j1-killed`, `ieee8500-killed` | the 8500 unfair by 0.13 for 10 s |
 | `e7eb951` | `twins` 3 times, `restarts` | kept |
+| `6fdfa4f` | everything, with `full-size` 10 times | [the manual page](../docs/independent-check.md#result) has it |
+
+One more batch was started by mistake before its fixes had landed, and stopped within a minute with no verdict.
+
+The last check ended with feeders still failing. With regulators left as they are, the rule does no harm, but gives up fairness. A member
+that loses its controller goes back to such settings, so `hill-lost` and `ieee8500-lost` fail in the same way. `hill-lost` had passed twice
+before, so it is also a matter of chance. The IEEE 34 moved in and out of fairness from one commit to the next.
+
+### Tests reviewed
+
+- **Old request ids.** The test with 63 later changes gave way to one with 133 and every disk lost in turn. Stricter. The test of copies
+  over several hops now turns the hosts' own network off, which keeps the radio's path under test.
+- **Replay's stimulus.** A higher source and another rule, with the same limits and assertions. As strict.
+- **The control tests, moved to the new default.** No limit changed. Eleven cases are strict expected failures, and most of them passed under
+  `schedule`, among them campaign seeds 138, 246 and 247: those are regressions, honestly marked. `schedule` keeps only three zone tests.
+- **0.03 pu between the audit's solution and the record, where loads jump.** Weaker. One 1 kW load of model 4 gives a whole feeder that
+  tolerance, whether or not any load is near its jump, and it is six times what `replay` allows. A simulator that was 0.02 pu off there would
+  go unseen by the audit. The checker holds such records to 0.005 pu in OpenDSS, and the worst in the last check was 0.0012.
