@@ -34,7 +34,8 @@ class Swing(RowState):
         self._curtail = self._curtail_in_full_sun.copy()
 
     def follow_sun(self, sun: Array) -> None:
-        self._curtail = self._curtail_in_full_sun * np.where(sun == sun, sun, _GUESSED_SUN).clip(_LEAST_SUN, np.inf)
+        sun = np.fmax(sun, np.isnan(sun) * np.float32(_GUESSED_SUN))  # `np.where` is slow on so mixed a mask
+        self._curtail = self._curtail_in_full_sun * np.maximum(sun, _LEAST_SUN)
 
     def voltage_pu(self, u: Array, at: Selection = ALL) -> Array:
         head = clip(u, -1, 1)
@@ -147,13 +148,14 @@ class _Margins:
         self._terms_pu = settings["margin_pu"][self.at].T.copy()
 
     def add(self, reading: Reading, sun: Array, applied: Array, lone_pu: Array | float) -> None:
-        at = self.at
+        at, cells = self.at, self._cells
         if not len(at):
             return
         base, per_strain, per_sun, per_head, per_reserve = self._terms_pu
-        strain_pu, push, seeing = reading.strain_pu.T.take(self._cells), DIRECTIONS * applied[at], reading.seeing[at]
+        strains_pu, limit_strains_pu = reading.strain_pu.ravel("F"), reading.limit_strain_pu.ravel("F")  # views
+        strain_pu, push, seeing = strains_pu[cells], DIRECTIONS * applied[at], reading.seeing[at]
         shared_pu = strain_pu - np.maximum(np.array([-lone_pu, lone_pu]).reshape(2, -1), 0)
         margin = base + per_strain * shared_pu + per_sun * np.fmax(sun[at], 0)
-        reading.limit_strain_pu.T.put(self._cells, strain_pu + np.maximum(margin + per_head + per_reserve, 0) * seeing)
+        limit_strains_pu[cells] = strain_pu + np.maximum(margin + per_head + per_reserve, 0) * seeing
         margin += per_head * clip(push, -1, 1) + per_reserve * np.maximum(push - 1, 0)
-        reading.strain_pu.T.put(self._cells, strain_pu + np.maximum(margin, 0) * seeing)
+        strains_pu[cells] = strain_pu + np.maximum(margin, 0) * seeing

@@ -48,7 +48,7 @@ class Droop(RowState):
 
     def _move(self, needs: Needs, view: View, at: Array, base: Array, past_pu: Array, patient: Array) -> None:
         tuning, silent_s, was_silent_s = needs.tuning, view.silent_s[at], self._silent_s[at]
-        alone, push = silent_s > SILENCE_S, self.push[at]
+        alone, push, slew, applied = silent_s > SILENCE_S, self.push[at], self._slew[at], self.applied[at]
         # What the group takes over, the droop need not do as well. Alone, it starts from what the group was doing.
         taken = push - (base - self._base[at])
         push = np.where(alone, taken, clip(taken, np.minimum(push, 0), np.maximum(push, 0)))
@@ -75,20 +75,21 @@ class Droop(RowState):
         inset_pu = self.inset_pu[at, side]
         out = past_pu - inset_pu > np.where(alone, -margin_pu, BAND_PU - tuning.pressed_pu)
         hasty = np.where(error_pu > 0, out, error_pu < -tuning.droop_band_pu * (~alone | spilling) - inset_pu)
-        push += clip(self._pace(needs, at, error_pu, hasty) * TICK_S, -self._slew[at], self._slew[at])
+        push += clip(self._pace(needs, at, error_pu, hasty) * TICK_S, -slew, slew)
 
         # Where buses may be held upstream, it spills solar only once its full vars have had time to show.
-        full_s = self._full_s[at] = (self._full_s[at] + TICK_S) * (self.applied[at] < tuning.spare_ratio - 1)
+        full_s = (self._full_s[at] + TICK_S) * (applied < tuning.spare_ratio - 1)
         waiting = (
             (side == HIGH)
             & self._on_taps[at]
             & (full_s < 2 * needs.aims.response_s[at] + needs.reading.meter.poll_s[at])
         )
-        most = np.minimum(needs.aims.most_own(at, side), np.where(waiting, np.maximum(-self.applied[at], 1), np.inf))
+        most = np.minimum(needs.aims.most_own(at, side), np.where(waiting, np.maximum(-applied, 1), np.inf))
         most = (most - direction * base) * (~alone | (direction * (1 - view.v_pu[at]) > 0))
         self.push[at] = direction * clip(push, 0, np.maximum(most, 0)) * view.member[at]
-        self._futile_s[at] *= self.push[at] != 0
-        self._full_s[at] *= (self.push[at] != 0) | (base < tuning.spare_ratio - 1)
+        pushing = self.push[at] != 0
+        self._futile_s[at] *= pushing
+        self._full_s[at] = full_s * (pushing | (base < tuning.spare_ratio - 1))
 
     def _pace(self, needs: Needs, at: Array, error_pu: Array, hasty: Array) -> Array:
         """Ratio a second. It quickens only where `hasty`, and starts afresh once the error has halved."""

@@ -6,6 +6,7 @@ import numpy as np
 
 from fairvolt.control.droop import SILENCE_S
 from fairvolt.control.reading import BAND_PU, DIRECTION, HIGH, LOW, Reading
+from fairvolt.control.rows import every
 from fairvolt.control.rule import Decision, Heard, Lanes, Rule, View
 from fairvolt.control.rules.corridor.aims import Aims
 from fairvolt.control.rules.corridor.droop import Droop
@@ -83,20 +84,21 @@ class Corridor(Rule):
             self._neighbors.lone_pu(reading, reading.guardians)
             * (view.silent_s[reading.guardians] < self.options.lapse_s),
         )
-        held = self._aims.held_by_source  # nothing that the zone can do would help
-        reading.strain_pu[held, HIGH] = reading.limit_strain_pu[held, HIGH] = -BAND_PU
-        reading.strain_pu[reading.stuck & (view.silent_s <= SILENCE_S)] = 0  # the group is the better guide
+        if len(held := which(self._aims.held_by_source)):  # nothing that the zone can do would help
+            reading.strain_pu[held, HIGH] = reading.limit_strain_pu[held, HIGH] = -BAND_PU
+        hearing = view.silent_s <= SILENCE_S
+        reading.strain_pu[which(reading.stuck & hearing)] = 0  # the group is the better guide
         self._aims.step(view, reading, self._forecast)
         self._listen(heard, stamp_s)
         self._pass_on_news()
         self._rejoin(view, heard)
 
         # A lane that is falling back would take its own doing, and its neighbors', for weather.
-        able = (self._seen_ticks > _FIRST_TICKS) & ((view.silent_s <= SILENCE_S) | (droop.applied == 0))
+        able = (self._seen_ticks > _FIRST_TICKS) & (hearing | (droop.applied == 0))
         due = at_tick(self._age_ticks, _PLANNING_TICKS)
         pressed = np.maximum(*reading.strain_pu.T) > self.options.pressed_pu
         if np.count_nonzero(looking := (due | pressed) & (self._seen_ticks > 1)):
-            self._forecast.look_for_shock(reading, select(looking), droop.push * (view.silent_s <= SILENCE_S))
+            self._forecast.look_for_shock(reading, select(looking), droop.push * hearing)
         self._urgent.step(needs, able, droop.push * (self._silent_s <= SILENCE_S))
         self._silent_s = view.silent_s.copy()
         if np.count_nonzero(due):
@@ -135,9 +137,8 @@ class Corridor(Rule):
     def _rejoin(self, view: View, heard: Heard) -> None:
         """After a spell alone or a restart, its own output is all that it knows of what the others are doing."""
         tuning = self.options
-        back = which((self._silent_s > tuning.lapse_s) & (view.silent_s < tuning.lapse_s))
-        back = back[self._droop.applied[back] != 0]
-        if len(back):
+        if len(back := which((self._silent_s > tuning.lapse_s) & (view.silent_s < tuning.lapse_s))):
+            back = back[self._droop.applied[back] != 0]
             self._forecast.resume(back, tuning.droop_share * self._droop.applied[back])
         if view.held_ratio is not None:
             at = which(view.resuming & (self._seen_ticks == 1))
@@ -167,7 +168,7 @@ class Corridor(Rule):
             sending.answer(lane[asking], frames["answer_odds"][asking], self._age_ticks)
         age_s = timetable.clock.time_s[lane] - stamp_s
         current = (age_s >= -1) & (age_s < KNOTS * timetable.period_s[lane])
-        if not current.all():
+        if not every(current):
             sending.correct(lane[~current], 0 * lane[~current], self._age_ticks)
             lane, frames, stamp_s, age_s = lane[current], frames[current], stamp_s[current], age_s[current]
         timetable.time_flights(lane, age_s)
@@ -231,11 +232,11 @@ class Corridor(Rule):
         return senders, frames
 
     def _why(self, view: View, common: Array) -> Array:
-        pushing, timetable = self._droop.push != 0, self._timetable
-        why = (common != 0) * np.uint8(Why.FOLLOWING)
+        pushing, following, timetable = self._droop.push != 0, common != 0, self._timetable
+        why = following * np.uint8(Why.FOLLOWING)
         led_tick = np.where(common > 0, self._plan.led_tick[:, LOW], self._plan.led_tick[:, HIGH])
-        why[(common != 0) & (timetable.tick - led_tick < 2 * TICKS_PER_S * timetable.period_s)] = Why.LEADING
-        if len(at := which((common != 0) & self._plan.marked)):
+        why[following & (timetable.tick - led_tick < 2 * TICKS_PER_S * timetable.period_s)] = Why.LEADING
+        if len(at := which(following & self._plan.marked)):
             side = (common[at] < 0).astype(np.intp)
             drifted = self._plan.marks[at, CHARGE + side] > self._plan.marks[at, CHARGE + 1 - side]
             why[at[drifted & (VALUE.take(self._plan.levels[at, side, LIMIT, 1]) < 0)]] = Why.RECHARGING
