@@ -27,7 +27,7 @@ ABLATION
 
 ## Wrong guesses
 
-- **That the swing's error was the main cause of failures.** A third of the failing seeds had `low-swing` or `high-swing`, so learning it looked certain to help.
+- **That the swing's error was the main cause of failures.** Many failing seeds had `low-swing` or `high-swing`, so learning it looked certain to help.
   It did not. What helped was to ask for 1.6 times a shortfall and give back only 56% of the slack.
 - **That a need no longer wanted should be withdrawn at once.** Unrestricted, withdrawals on the 8500 reset the zone over and over. Now only a need that keeps the other side out
   of band, or spills solar, is withdrawn.
