@@ -89,3 +89,11 @@ def test_an_overload_leaves_no_windup_however_long_it_lasted(overload_s):
     np.testing.assert_allclose(run[20:end_s].common, 2, atol=0.02)
     assert run[end_s + 3 :].in_band
     assert abs(run[end_s + 10 :].common).max() < 0.05
+
+
+def test_a_large_zone_settles_in_the_solar_reserve_with_its_swing_underrated():
+    # Among so many, some sound sensor always repeats a reading, which must not pass for a shock.
+    world = zone(3000, 1, 0.21, swing_error=0.5, lag_s=2.0, noise_pu=0.0005)
+    run = play(needing(-1.4, world), 130, every_ticks=5)
+    assert not run.broken
+    assert_settled(run[80:])

@@ -60,7 +60,10 @@ def _plan_side(needs: Needs, at: Array, side: int, far: Array, now: Array, own: 
     at, far, exact, opposed = at[rows], far[rows], columns(exact, ALL, rows).T, opposed[rows]
     _object(needs, at, side, exact, far)
     # Letting go takes only part of the slack, so that a wrong swing cannot make the zone ring.
-    eased = needs.pushes(at, side, np.maximum(reached, now)[rows], ahead_s[rows], 0, tuning.release_share)
+    base = np.maximum(reached, now)[rows]
+    spilling = (base > 1 + tuning.free_curtailment) & (side == HIGH) & ~aims.regulated[at]
+    release = np.where(spilling, np.float32(tuning.spill_release_share), np.float32(tuning.release_share))
+    eased = needs.pushes(at, side, base, ahead_s[rows], 0, release)
     eased = np.where((opposed | aims.tapped[at])[:, None], exact, np.maximum(exact, eased))
     _bid(needs, at, side, exact, eased, far, opposed | (eased[:, GUARD] > 0))
 
@@ -127,11 +130,12 @@ def _withdraw(needs: Needs, at: Array, side: int, exact: Array) -> None:
     if side == HIGH:
         spills = (plan.ratio[at, :3].max(axis=1) < -1 - 2 * tuning.free_curtailment) & (exact[:, GUARD] < 1)
         spills &= needs.forecast.since_shock_s[at] < tuning.settle_s - crossing_s
-        # An underrated swing would make the zone ring, so it keeps a share of the slack, and does this once. Taps are
-        # different: they do take over.
+        # An underrated swing would make the zone ring, so it keeps a share of the slack, and takes no shock for real
+        # that the last reset may have caused. Taps are different: they do take over.
         wary = spills & ~needs.aims.regulated[at]
-        exact = exact + (1 - tuning.release_share) * (-plan.ratio[at, :1] - exact) * wary[:, None]
-        stale |= spills & ~(wary & ((timetable.tick[at] - plan.reset_tick[at, side]) * TICK_S < tuning.settle_s))
+        exact = exact + (1 - tuning.spill_release_share) * (-plan.ratio[at, :1] - exact) * wary[:, None]
+        reset_to_shock_s = (timetable.tick[at] - plan.reset_tick[at, side]) * TICK_S - needs.forecast.since_shock_s[at]
+        stale |= spills & ~(wary & (reset_to_shock_s < tuning.settle_s))
     since_s = np.minimum(needs.since_reset_s(at, side) - crossing_s / 3, needs.forecast.calm_s[at])
     stale &= since_s > needs.aims.response_s[at] + 1 + crossing_s / 3
     plan.mark(at[stale], RESET + side, timetable.tick[at[stale]])

@@ -39,6 +39,7 @@ _V_STEP_PU = 1e-4
 _NO_MARK = np.iinfo(np.int16).min
 _PLANNING_TICKS = 4
 _FIRST_TICKS = 2  # before the median of three readings means anything
+_STUCK_TICKS = 3  # among thousands, some sound meter repeats itself once in every second
 _RESUMING = 4
 _SENDING = SendingTuning()
 
@@ -61,6 +62,7 @@ class Corridor(Rule):
         count, tuning = len(lanes.settings), self.options
         self._age_ticks = np.zeros(count, np.int64)
         self._seen_ticks = np.zeros(count, np.int64)
+        self._stuck_ticks = np.zeros(count, np.int64)
         self._silent_s = np.zeros(count, np.float32)
         self._doubted, self._recruited = np.zeros((2, count), bool)
         self._aims, self._reading, self._neighbors = Aims(lanes, tuning), Reading(lanes), Neighbors(lanes, tuning)
@@ -87,7 +89,8 @@ class Corridor(Rule):
         if len(held := which(self._aims.held_by_source)):  # nothing that the zone can do would help
             reading.strain_pu[held, HIGH] = reading.limit_strain_pu[held, HIGH] = -BAND_PU
         hearing = view.silent_s <= SILENCE_S
-        reading.strain_pu[which(reading.stuck & hearing)] = 0  # the group is the better guide
+        self._stuck_ticks = (self._stuck_ticks + 1) * reading.stuck
+        reading.strain_pu[which((self._stuck_ticks >= _STUCK_TICKS) & hearing)] = 0  # the group is the better guide
         self._aims.step(view, reading, self._forecast)
         self._listen(heard, stamp_s)
         self._pass_on_news()

@@ -40,6 +40,7 @@ class Tuning:
 
     # Planned claims
     release_share: float = 0.56  # of the slack: on the safe side for any likely swing
+    spill_release_share: float = 0.48  # less while it spills solar, since there no guard takes up an error
     spare_ratio: float = 0.02  # what a raise has to spare
     unopposed_step: float = 0.25  # a limit that nobody opposes is told this roughly, so that its changes are no news
     fade: float = 0.72  # of a need that nobody renews, what is left one knot later
