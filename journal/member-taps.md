@@ -74,6 +74,10 @@ a few seconds after the conflict ends.
 | And the bound withdrawn two or three times sooner (six seeds, 70 s) | late in 6 | |
 
 Starting with the taps higher can give only two or three of the ten steps, since the section is then over 1.05 pu until the inverters act. With the source at 1.03 pu there is no such bus.
+Over the whole half hour, six of ten seeds are also unfair for a few seconds much later. I have not traced those.
+
+**Its cloud takes the taps to their end.** Beside members the rule believed no trend, and was unfair in five of ten seeds once they stood at +16. A higher gain left one to three.
+Zones that cross in under 5 s now believe it, which leaves one.
 
 **A dead controller on the 8500.** Its regulators' own settings, 125 and 126.5 V, put customers out of band at noon. Seventeen seconds after its controller dies a regulator taps back up to them,
 and its section is in the fight that own controls always have. Its devices learn that from the `leased` entry and stop dragging the zone, which ended the harm: before, a customer was taken to
