@@ -1,5 +1,6 @@
 """Independent pieces of work on several cores, in processes that never outlive their parent."""
 
+import atexit
 import multiprocessing
 import os
 import pickle
@@ -93,9 +94,11 @@ def _worker(answers: Callable[[Iterator[Any]], Iterator[Any]]) -> Iterator[Any]:
         with theirs:
             process = context.Process(target=_serve, args=(answers, theirs, ours))
             process.start()
+        atexit.register(process.kill)  # or a script that leaves results unread would wait for it for ever
         try:
             yield ours
         finally:
+            atexit.unregister(process.kill)
             process.kill()
             process.join()
 

@@ -81,3 +81,10 @@ def test_a_worker_that_is_killed_amid_large_messages_hangs_nobody(after_s):
 
     with pytest.raises(CutShort):
         list(in_parallel(die_while_answering, [bytes(2_000_000)] * 50, 2))
+
+
+def test_a_script_that_leaves_results_unread_still_ends():
+    script = (
+        "from fairvolt.workers import in_parallel\nresults = in_parallel(abs, [-1, -2, -3], 2)\nprint(next(results))"
+    )
+    assert subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, timeout=60).stdout == "1\n"
