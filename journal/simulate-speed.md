@@ -71,3 +71,41 @@ step would be the rule written a second time.
 
 Time is linear from 11,400 devices up, at 2.3 s for each thousand. Below that the fixed cost shows. It is also why four
 cores give 2.3 times the speed and not four: each pays it again.
+
+## The corridor rule
+
+With `corridor` as the default, `simulate cloud` on one idle core went from 19.4 s (870f34c) to 29.7 s (4af97e1). Every published
+figure depends on the rule's behavior, so only changes that keep each bit were allowed.
+
+I had expected `plan_ahead` to be the hot spot still. Behind its prefilter it was an eighth of the rule, and no line had more than 4%.
+The table has seconds under a line profiler on a busy machine, before and after the first step (da76e7f). The later run replayed the
+rule's inputs alone, so all of its figures are somewhat lower: code that did not change shows about 40% less.
+
+| part | what was slow | change | before | after |
+|---|---|---|---|---|
+| looking for a shock | a copy of ten seconds of history, then seven passes over it for each side | lanes last in memory; the history's extremes bound the test and clear most lanes | 1.92 | 0.29 |
+| sampling the history | rows of 2 to 10 numbers | lanes last, both sides in one call | 1.11 | 0.21 |
+| `_why` | `max(axis=1)` over two columns of marks | a flag for the lanes that hold a mark, which also spares sending and listening | 1.26 | 0.23 |
+| taking stock, and the prefilter | gathering all lanes by index, when all are due | a slice, and so views; flat indexes into the plan | 2.34 | 0.80 |
+
+Rounding is monotone, so the bound on a shock never clears a lane that the full test would catch.
+
+| measure, alternately, three runs each | before | after |
+|---|---|---|
+| the rule alone on the recorded inputs of `cloud`, processor seconds, busy machine; 6fdfa4f and 745c225 | 18.3, 18.3, 19.8 | 11.1, 11.7, 13.5 |
+| the same on `small` (240 devices) | 0.69, 0.63, 0.73 | 0.51, 0.49, 0.59 |
+| `simulate cloud` on one idle core; 870f34c and 745c225 | 23.6, 21.6, 20.8 | 24.5, 23.3, 25.3 |
+
+The [current figures](../docs/benchmarks.md#each-command) are a tenth above the release's, and the target of 10 s is missed. The rule
+was still 36% of a sampled run at da76e7f, with no line over 1.5%, so even a rule that cost nothing would miss it.
+
+`benchmarks/fingerprint.py` gave the same hashes at 6fdfa4f and 745c225 on `cloud`, `noon`, `small` and 26 generated scenarios of every family.
+Those never reach recharging or a leap of the zone's clock, so the rule's output was also hashed in 80 behavior tests that do.
+
+What did not work, or was left:
+
+- `np.put` on flat indexes takes three times as long as assigning through a flat view (20 µs against 7). Replaced.
+- `take(mode="clip")` saves 1 µs of 9. Not used.
+- The droop costs a tenth of the rule on `cloud`, where hardly any lane pushes. Skipping lanes that are alone and idle would change
+  the worst error that they remember, and so could change a later move. Not tried.
+- Arithmetic that is in double precision by accident stays so, because single precision would round differently.
