@@ -156,7 +156,8 @@ def test_a_capacitor_of_several_steps_has_no_dead_time(imported):
     assert_same_moves(ours[:, 0], theirs[:, 0])
 
 
-@pytest.mark.parametrize("sensing", ["ptphase=max", "ptphase=min", "ptphase=3", "ptphase=3 bus=far"])
+# A remote bus names its phase itself: beside `bus`, a `ptphase` over 1 gives OpenDSS results that differ from run to run.
+@pytest.mark.parametrize("sensing", ["ptphase=max", "ptphase=min", "ptphase=3", "bus=far.3"])
 def test_a_ganged_regulators_voltage_limit_watches_the_phase_that_opendss_does(imported, sensing):
     scenario = imported(f"""
         new transformer.reg buses=[end out] kvs=[12.47 12.47] kvas=[5000 5000] xhl=0.1
