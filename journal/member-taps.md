@@ -63,6 +63,8 @@ a customer at 0.949 pu for good. After 5 s it now steps anyway, and the one belo
 three of the six smaller ones closed, once each, at the peak.
 
 ## What remains
+Of the campaign's seeds 1000 to 1059 with members, 57 have a regulator or capacitor, and at 6fdfa4f four broke fairness and none another promise. Seeds from 7000 did worse (`docs/campaign.md`).
+
 **The IEEE 34 with its source at 1.05 pu.** Bus 808 lies above both regulators. Holding it takes a ratio of -1, which sinks the far end by 0.11 pu unless the taps rise
 ten steps. A run in broken cloud starts with 808 out of band and the taps at rest for a ratio of 0. The far end's protective bound then lags each step, and 808 is back
 a few seconds after the conflict ends.

@@ -20,5 +20,4 @@ must absorb more. Each tap run is a new disturbance, and the zone needs 18 s to 
 Pairs are seeds 1 and 2. I expected quicker letting go to help, since the plots showed the zone absorbing with 0.01 pu to spare. It
 made things worse: the slack is the regulators' next step.
 
-No gain fixes it, because the controllers do not know that a tap is coming. The next thing to try is to commission each controller
-with its regulator's band, so that a zone can leave to the taps what the taps will do anyway.
+No gain fixes it, because the controllers do not know that a tap is coming. What came next is in `own-regulators.md` and `member-taps.md`.

@@ -156,7 +156,7 @@ def test_a_capacitor_of_several_steps_has_no_dead_time(imported):
     assert_same_moves(ours[:, 0], theirs[:, 0])
 
 
-# A remote bus names its phase itself: beside `bus`, a `ptphase` over 1 gives OpenDSS results that differ from run to run.
+# Beside `bus`, a `ptphase` over 1 gives OpenDSS results that differ between runs, so the bus names the phase.
 @pytest.mark.parametrize("sensing", ["ptphase=max", "ptphase=min", "ptphase=3", "bus=far.3"])
 def test_a_ganged_regulators_voltage_limit_watches_the_phase_that_opendss_does(imported, sensing):
     scenario = imported(f"""
