@@ -209,13 +209,14 @@ All at seed 1. "Quiet" runs were on separate 6-core machines, side by side. The 
 | `4af97e1` | the six drills of members, both pilots | `j1-killed` and both of the 8500 broke voltage; `ieee8500-lost` was also unfair |
 | `a5b4a2b` | `j1-killed`, `ieee8500-killed` | the 8500 unfair by 0.13 for 10 s |
 | `e7eb951` | `twins` 3 times, `restarts` | kept |
-| `6fdfa4f` | everything, with `full-size` 10 times | [the manual page](../docs/independent-check.md#result) has it |
+| `6fdfa4f` | everything, with `full-size` 10 times | `full-size` kept everything 10 times. The eight runs of the next row failed, though not on fallback, and so did `ieee34-noon` (spread 0.93) and `ieee8500-killed` (0.043). The audit failed `drained` over a device whose rating had just been raised. |
+| `d518331` | the same | [the manual page](../docs/independent-check.md#result) has it |
 
 One more batch was started by mistake before its fixes had landed, and stopped within a minute with no verdict.
 
 The last check ended with feeders still failing. With regulators left as they are, the rule does no harm, but gives up fairness. A member
 that loses its controller goes back to such settings, so `hill-lost` and `ieee8500-lost` fail in the same way. `hill-lost` had passed twice
-before, so it is also a matter of chance. The IEEE 34 moved in and out of fairness from one commit to the next.
+before the rule's last changes, and failed twice after them. The IEEE 34 moved in and out of fairness from one commit to the next.
 
 ### Tests reviewed
 
