@@ -94,12 +94,13 @@ Rounding is monotone, so the bound on a shock never clears a lane that the full 
 |---|---|---|
 | the rule alone on the recorded inputs of `cloud`, processor seconds, busy machine; 6fdfa4f and 745c225 | 18.3, 18.3, 19.8 | 11.1, 11.7, 13.5 |
 | the same on `small` (240 devices) | 0.69, 0.63, 0.73 | 0.51, 0.49, 0.59 |
-| `simulate cloud` on one idle core; 870f34c and 745c225 | 23.6, 21.6, 20.8 | 24.5, 23.3, 25.3 |
+| `simulate cloud` on one idle core, wall seconds; 6fdfa4f and 745c225 | 28.6, 26.3, 26.7 | 23.3, 23.2, 21.6 |
+| the same against the release; 870f34c and 745c225 | 23.6, 21.6, 20.8 | 24.5, 23.3, 25.3 |
 
 The [current figures](../docs/benchmarks.md#each-command) are a tenth above the release's, and the target of 10 s is missed. The rule
 was still 36% of a sampled run at da76e7f, with no line over 1.5%, so even a rule that cost nothing would miss it.
 
-`benchmarks/fingerprint.py` gave the same hashes at 6fdfa4f and 745c225 on `cloud`, `noon`, `small` and 26 generated scenarios of every family.
+`benchmarks/fingerprint.py` gave the same hashes at 6fdfa4f and 745c225 on `cloud`, `noon`, `small` and 25 generated scenarios of every family.
 Those never reach recharging or a leap of the zone's clock, so the rule's output was also hashed in 80 behavior tests that do.
 
 What did not work, or was left:
