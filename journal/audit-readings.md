@@ -77,6 +77,9 @@ marked "inverters"; a test caught it. And a slow drift was marked too, though it
 - A restarted grid simulator forgets its set-points, which looked like a step past the ramp.
 - The crossing time was kept from before a `radio` event that slowed the links.
 
+**A whole zone excused.** In the independent check's `drained`, hosts were killed so often that no device was ever free of an excuse. After 10 s the audit then judged them all, and blamed three that
+were dead or ramping into a new rating at that very tick. It looked like a fault in the handling of unlogged requests, but those had been counted. Only the restarts' excuses are overridden now, and that record is "excused", as the check says.
+
 ## Ways to hide from the audit, closed
 
 Leaving a group escapes fairness and "at its limit". So a controller that commands is a member even if it does not

@@ -60,3 +60,11 @@ def test_the_excuse_of_a_quick_restart_begins_when_its_commands_stop(down_s, ver
     script = {"down": steps((32, [down_s, 0, 0, 0]), (32.4, 0)), "epoch": steps((32.4, [1, 0, 0, 0]))}
     summary = audit(line, ratio=steps((0, 0.5), (32.2, [0.5, 0.55, 0.55, 0.55]), (32.5, 0.55)), **script)
     assert state(summary, "fairness") == verdict
+
+
+@pytest.mark.parametrize(("asked", "breaches"), [(True, set()), (False, {"not at limit"})])
+def test_a_fleet_that_keeps_restarting_does_not_cost_one_device_the_excuse_of_its_request(asked, breaches):
+    request = [event(25, "capacity", devices=[0], scale=0.5)] * asked
+    ratio = steps((0, 2), (25.5, [0.5, 2, 2, 2]), (27.5, 2))
+    summary = audit(feeder(load(1, 4.5), *request, duration_s=32), ratio=ratio, epoch=lambda t_s: int(t_s // 4))
+    assert broken(summary, "voltage") == breaches

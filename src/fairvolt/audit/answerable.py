@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from fairvolt.audit.excuses import LATE_AGE_TICKS
 from fairvolt.audit.groups import DEADLINE_TICKS, Grouping
 from fairvolt.audit.overdue import Overdue
 from fairvolt.audit.plant import SILENT_TICKS, Plant
@@ -57,4 +58,9 @@ class Answerable:
         # Excuses that follow each other must not leave a bus with nobody to answer for it.
         overdue_since = tick - round(case.elapsed_s * TICKS_PER_S) + DEADLINE_TICKS
         unjudged_ticks = tick - max(self._last_judged[case.buses].min(), overdue_since)
-        return members if unjudged_ticks > max(DEADLINE_TICKS, self._excuse_ticks[members].max()) else rows
+        if unjudged_ticks <= max(DEADLINE_TICKS, self._excuse_ticks[members].max()):
+            return rows
+        # The zone's restarts then count no more, but a device that is dead or being re-rated just now cannot answer.
+        commanded = stretch.block.command_age_ticks[case.at, members] <= LATE_AGE_TICKS
+        able = members[commanded & (self._rerated_until[members] < tick)]
+        return able if len(able) else members

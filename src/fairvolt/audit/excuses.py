@@ -10,7 +10,7 @@ from fairvolt.audit.roster import NEVER, RequestExcuse
 from fairvolt.audit.stretch import Stretch
 from fairvolt.units import TICKS_PER_S, Array
 
-_LATE_AGE_TICKS = 2
+LATE_AGE_TICKS = 2
 
 
 @dataclass(frozen=True)
@@ -53,7 +53,7 @@ class Excuses:
         self._until[~busy] = -1
         # A controller that has just died still counts as running, and only its next epoch will show the restart.
         age_ticks = stretch.block.command_age_ticks
-        stopped = (age_ticks > _LATE_AGE_TICKS) & (age_ticks <= TICKS_PER_S)
+        stopped = (age_ticks > LATE_AGE_TICKS) & (age_ticks <= TICKS_PER_S)
         running_on = np.maximum(self._until, restart_until) >= stretch.first_tick
         rows = np.flatnonzero(busy & ((cause | stopped).any(axis=0) | asked | running_on))
         if not len(rows):
