@@ -50,7 +50,7 @@ def numbers(words):
 
 def test_in_every_frame_the_tables_and_the_charts_agree_with_the_record(visit, failing):
     run, page = failing[0], visit(failing[1])
-    for t_s in frame_times(page)[::2]:
+    for t_s in frame_times(page):
         seek(page, t_s)
         rows = [numbers(row[3:]) for row in page.locator("#feeder-rows tr").all_inner_texts() if row[0] == "F"]
         every = [numbers(row.split("\t", 1)[1]) for row in page.locator("#feeder-rows tr").all_inner_texts()]
