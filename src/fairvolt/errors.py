@@ -11,3 +11,8 @@ class InputError(ValueError):
 
 class CutShort(Exception):
     """The work did not reach its end, through no fault of the input. The command line exits with 3."""
+
+
+def require_format(where: object, found: object, readable: int) -> None:
+    if found != readable:
+        raise InputError(f"{where}: has format {found!r}, and this fairvolt reads only {readable}")

@@ -7,7 +7,7 @@ from dataclasses import asdict, dataclass, replace
 from pathlib import Path
 from typing import Any
 
-from fairvolt.errors import InputError
+from fairvolt.errors import InputError, require_format
 from fairvolt.host.store_file import sync_folder
 from fairvolt.logs import log
 
@@ -52,8 +52,7 @@ class StateFile:
     def _read(self) -> State | None:
         try:
             fields = json.loads(self._path.read_bytes())
-            if (found := fields.pop("format")) != FORMAT:
-                raise InputError(f"{self._path}: has format {found!r}, and this fairvolt reads only {FORMAT}")
+            require_format(self._path, fields.pop("format"), FORMAT)
             return State(**fields)
         except FileNotFoundError:
             return None

@@ -6,7 +6,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from scipy.sparse import csr_array
 
-from fairvolt.errors import InputError
+from fairvolt.errors import InputError, require_format
 from fairvolt.grid.block import Block
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import TICKS_PER_S, Array
@@ -32,8 +32,7 @@ def host_links(lines: Iterable[Mapping[str, Any]]) -> list[HostLink]:
     heals: dict[tuple[int, int], HostLink] = {}
     for number, line in enumerate(lines, 1):
         where = f"hearing.jsonl, line {number}"
-        if line.get("format") != FORMAT:
-            raise InputError(f"{where}: has format {line.get('format')!r}, and this fairvolt reads only {FORMAT}")
+        require_format(where, line.get("format"), FORMAT)
         try:
             host, tick = int(line["host"]), round(line["t_s"] * TICKS_PER_S)
             since = {int(peer): round(t_s * TICKS_PER_S) for peer, t_s in line["unheard_since_s"].items()}

@@ -9,7 +9,7 @@ from typing import Any
 
 from fairvolt.audit.durability import State
 from fairvolt.audit.tally import Breach, Tally
-from fairvolt.errors import InputError
+from fairvolt.errors import InputError, require_format
 from fairvolt.units import TICKS_PER_S
 
 FORMAT = 1
@@ -43,8 +43,7 @@ def parse(lines: Iterable[Mapping[str, Any]]) -> list[Request]:
     requests: dict[tuple[str, str], Request] = {}
     for number, line in enumerate(lines, 1):
         where = f"requests.jsonl, line {number}"
-        if line.get("format") != FORMAT:
-            raise InputError(f"{where}: has format {line.get('format')!r}, and this fairvolt reads only {FORMAT}")
+        require_format(where, line.get("format"), FORMAT)
         try:
             scale, kva = (None if line.get(name) is None else float(line[name]) for name in ("scale", "kva"))
             new = Request(str(line["id"]), str(line["device"]), line["kind"], scale, kva)

@@ -13,7 +13,7 @@ import numpy as np
 import pyarrow as pa
 
 from fairvolt import files, progress
-from fairvolt.errors import InputError
+from fairvolt.errors import InputError, require_format
 from fairvolt.grid.block import Block
 from fairvolt.grid.network import build_network
 from fairvolt.grid.weather import Weather
@@ -35,10 +35,7 @@ class Record:
         if not path.is_file():
             raise InputError(f"{self.folder} is not the record of a run: it has no {layout.INFO}")
         self.info = _parsed(path.read_bytes(), str(path))
-        if self.info.get("format") != layout.FORMAT:
-            raise InputError(
-                f"{path}: has format {self.info.get('format')!r}, and this fairvolt reads only {layout.FORMAT}"
-            )
+        require_format(path, self.info.get("format"), layout.FORMAT)
 
     @property
     def light(self) -> bool:
