@@ -225,6 +225,6 @@ before the rule's last changes, and failed twice after them. The IEEE 34 moved i
 - **Replay's stimulus.** A higher source and another rule, with the same limits and assertions. As strict.
 - **The control tests, moved to the new default.** No limit changed. Eleven cases are strict expected failures, and most of them passed under
   `schedule`, among them campaign seeds 138, 246 and 247: those are regressions, honestly marked. `schedule` is still tested on such cases.
-- **0.03 pu between the audit's solution and the record, where loads jump.** Weaker. One 1 kW load of model 4 gives a whole feeder that
+- **0.03 pu between the audit's solution and the record, where loads jump** (since taken back). Weaker. One 1 kW load of model 4 gives a whole feeder that
   tolerance, whether or not any load is near its jump, and it is six times what `replay` allows. A simulator that was 0.02 pu off there would
   go unseen by the audit. The checker holds such records to 0.005 pu in OpenDSS, and the worst in the last check was 0.0012.

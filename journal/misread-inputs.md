@@ -50,8 +50,9 @@ Times are single runs on a busy machine. A slope wide enough for one solution wo
 
 The same cause made the audit call honest runs unsound, four of those six with the wide slope and all six with the narrow one:
 it solves the cases in another order than the
-simulator, and found the other solution. On such feeders it now accepts a gap of up to 0.03 pu and judges the recorded value. That
-weakens its check of the record there, and nowhere else.
+simulator, and found the other solution. For a while it accepted a gap of up to 0.03 pu on such feeders and judged the recorded value. That
+was fifteen times its tolerance, for a whole feeder, on account of one load, so it was taken back. At 0.002 pu, one of 28 runs on J1 (four rules, seven cases) is called unsound:
+`ieee1547` in measured sun, with a gap of 0.0076 pu. "Unproven" for an honest run is the lesser fault. The cure is for the audit to start its solve from the recorded voltages; that is not built.
 
 ## Replay could not disagree
 

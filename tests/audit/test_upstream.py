@@ -118,14 +118,13 @@ def test_a_member_s_steps_are_judged_under_safety(feeder, switch, moves, rules):
     assert broken(judge(scenario, block), "safety") == rules
 
 
-@pytest.mark.parametrize(
-    ("model", "by_pu", "verdict"), [(4, -0.015, "kept"), (4, -0.04, "broken"), (1, -0.015, "broken")]
-)
-def test_where_loads_jump_the_record_says_which_solution_it_was_in(feeder, model, by_pu, verdict):
+@pytest.mark.parametrize(("model", "by_pu"), [(4, -0.015), (4, -0.04), (1, -0.015)])
+def test_a_record_that_disagrees_is_unsound_also_where_loads_jump(feeder, model, by_pu):
     scenario = feeder(1.045, far=5, extra=f"new load.pump bus1=mid kv=12.47 kw=1 model={model} vminpu=0.9")
     block = play(scenario)
     summary = judge(scenario, replace(block, v_pu=block.v_pu + by_pu))
-    assert (state(summary, "voltage"), summary["record"]["sound"]) == (verdict, verdict == "kept")
+    assert (state(summary, "voltage"), summary["record"]["sound"]) == ("broken", False)
+    assert ("loads jump" in summary["record"]["problems"][0]["detail"]) == (model == 4)
 
 
 def test_a_held_bus_makes_no_conflict_to_excuse_unfairness(feeder):

@@ -15,7 +15,7 @@ from fairvolt.units import Array
 
 # An unbalanced network is solved by a few fixed-point steps, so two solutions of one state differ a little.
 _BALANCED_AGREEMENT_PU, _UNBALANCED_AGREEMENT_PU = 2e-5, 2e-3
-_OTHER_SOLUTION_PU = 0.03  # twice the widest gap seen on J1
+_SEVERAL_SOLUTIONS = ". This feeder's loads jump at some voltage, so both may be solutions"
 
 
 class Wires:
@@ -46,8 +46,6 @@ class Wires:
             for less_steps, stepped_pu in zip((uncontrolled, weather), self._stepped_pu, strict=True):
                 if less_steps is not bare:
                     less_steps[ticks] = bare[ticks] - stepped_pu
-        if self._has_several_solutions:
-            self._follow_the_record(block, solved)
         judged, watched = self._with_recorded(block, solved), plant.scenario.buses.watched
         lowest, highest = (np.where(watched, extreme(axis=0), 1) for extreme in (judged.min, judged.max))
         earlier_bare = bare[0] if earlier_bare is None else earlier_bare
@@ -84,20 +82,11 @@ class Wires:
         self._last_bare = skies[-1], scale[-1], self._network.switches, bare[-1]
         return bare
 
-    def _follow_the_record(self, block: Block, solved: Array) -> None:
-        """Where loads jump at some voltage, one state has several solutions. The record says which it was in."""
-        plant, gap_pu = self._plant, block.v_pu - self._network.at_devices(solved)
-        gap_pu = np.where(plant.connected(block.enrolled) & (abs(gap_pu) <= _OTHER_SOLUTION_PU), gap_pu, 0)
-        for at in np.flatnonzero((abs(gap_pu) > self._agreement_pu).any(axis=1)):
-            solved[at] += np.r_[gap_pu[at], 0][plant.nearest]
-
     def _with_recorded(self, block: Block, solved: Array) -> Array:
         seen = self._network.at_devices(solved)
         differs = ~(abs(block.v_pu - seen) <= self._agreement_pu)
         # A device that is absent measures nothing, and its rows may have been filled in.
         differs &= self._plant.connected(block.enrolled)
-        if self._has_several_solutions:
-            differs &= ~(abs(block.v_pu - seen) <= _OTHER_SOLUTION_PU)
         if not differs.any():
             return solved
         self._record.flag(
@@ -107,6 +96,7 @@ class Wires:
             block.first_tick,
             lambda t, d: (
                 f"v_pu is {block.v_pu[t, d]:.5f}, but the recorded outputs and the weather give {seen[t, d]:.5f}"
+                + (_SEVERAL_SOLUTIONS if self._has_several_solutions else "")
             ),
         )
         tick, row = np.nonzero(differs)
