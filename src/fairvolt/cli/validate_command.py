@@ -49,11 +49,9 @@ def main(args: argparse.Namespace) -> int:
 
 
 def _print_advice(scenario: "Scenario") -> None:
-    from fairvolt.audit.plant import Plant
-    from fairvolt.commissioning.preflight.advice import advise
-    from fairvolt.commissioning.preflight.held import AtRest
+    from fairvolt.commissioning.preflight.advice import advice_for
 
-    advice = advise(AtRest(Plant(scenario)))
+    advice = advice_for(scenario)
     if advice is None:
         print("\nNo change of the source, the set-points or the capacitors was found to do better.")
         return

@@ -15,6 +15,7 @@ from scipy.optimize import linprog
 from fairvolt.audit.plant import Plant
 from fairvolt.commissioning.preflight.held import RATIOS, AtRest
 from fairvolt.grid.unbalanced.circuit import BY_VOLTAGE, Circuit
+from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.overrides import Override, with_overrides
 from fairvolt.units import Array
 
@@ -54,6 +55,19 @@ class Advice:
         for override in self.overrides:
             yield "[[override]]"
             yield from (f"{key} = {json.dumps(value, ensure_ascii=False)}" for key, value in override.items())
+
+
+def advised_scenario(scenario: Scenario) -> Scenario | None:
+    """The scenario with the settings that `validate` advises; None if it advises none."""
+    advice = advice_for(scenario)
+    return advice and advice.after.scenario
+
+
+def advice_for(scenario: Scenario) -> Advice | None:
+    """None unless the scenario is of an imported feeder whose own settings do worse."""
+    if scenario.circuit is None or (now := AtRest(Plant(scenario))).holds:
+        return None
+    return advise(now)
 
 
 def advise(now: AtRest) -> Advice | None:
