@@ -14,11 +14,13 @@ from fairvolt import files
 from fairvolt.control.rules import DEFAULT_RULE, rule_names
 from fairvolt.errors import InputError
 from fairvolt.launch.campaign import FAMILIES
+from fairvolt.launch.campaign.traits import Wishes
 from fairvolt.progress import Progress
 from fairvolt.scenario.limits import MAX_SEED
 from fairvolt.scenario.model import REGULATOR_CONTROLS
 
 if TYPE_CHECKING:
+    from fairvolt.launch.campaign.paired import Result
     from fairvolt.launch.campaign.run import Outcome
 
 _MOST_SEEDS = 100_000
@@ -33,14 +35,23 @@ def configure(parser: argparse.ArgumentParser) -> None:
     add("--control", default=DEFAULT_RULE, metavar="NAME", help=f"{', '.join(rule_names())} (default: {DEFAULT_RULE})")
     add("--family", choices=FAMILIES, default=FAMILIES[0], help=f"the kind of scenario (default: {FAMILIES[0]})")
     add("--regulators", choices=REGULATOR_CONTROLS, help="on feeders (default: own for even seeds, member for odd)")
+    add("--with", dest="forced", action="append", default=[], metavar="TRAIT", help="force this trait; may be repeated")
+    add("--without", action="append", default=[], metavar="TRAIT", help="leave this trait out; may be repeated")
     add("--results", type=Path, metavar="FILE", help="write each seed's traits and summary, a line of JSON each")
+    add("--against", type=Path, metavar="FILE", help="end with paired counts against these saved results")
+    add("--compare", type=Path, nargs=2, metavar="FILE", help="only print paired counts of two saved results")
     add("--list", action="store_true", help="only print each seed's traits")
     add("--write", type=Path, metavar="DIR", help="only write the first seed's scenario to this new folder")
 
 
 def main(args: argparse.Namespace) -> int:
     from fairvolt.launch.campaign.draw import draw_case
+    from fairvolt.launch.campaign.paired import paired_table, read_results
 
+    if args.compare:
+        print(*paired_table(*map(read_results, args.compare)), sep="\n")
+        return 0
+    args.wishes = Wishes(tuple(args.forced), tuple(args.without))
     if not 1 <= args.count <= _MOST_SEEDS:
         raise InputError(f"--count: must be from 1 to {_MOST_SEEDS:,}, not {args.count}")
     seeds = args.seeds or range(args.first, args.first + args.count)
@@ -51,11 +62,18 @@ def main(args: argparse.Namespace) -> int:
         return 0
     if args.list:
         for seed in seeds:
-            case = draw_case(seed, args.family, args.regulators)
+            case = draw_case(seed, args.family, args.regulators, args.wishes)
             print(f"seed {seed}: {len(case.scenario.devices)} devices; {' '.join(case.traits)}")
         return 0
+    args.wishes.within(args.family)
+    before = read_results(args.against) if args.against else {}
+    if args.against and before.keys().isdisjoint(seeds):
+        raise InputError(f"--against: {args.against} holds none of these seeds")
     with _results_file(args.results) as results:
-        return _run(seeds, args, results)
+        after = _run(seeds, args, results)
+    if args.against:
+        print("", *paired_table(before, after), sep="\n")
+    return int(any("broken" in result.failures for result in after.values()))
 
 
 def _write(seed: int, args: argparse.Namespace) -> None:
@@ -64,7 +82,7 @@ def _write(seed: int, args: argparse.Namespace) -> None:
     from fairvolt.scenario.write import new_folder, write_scenario
 
     with new_folder(args.write) as draft:
-        case = draw_case(seed, args.family, args.regulators)
+        case = draw_case(seed, args.family, args.regulators, args.wishes)
         scenario = case.scenario
         if case.script:
             (draft / SCRIPT_FILE).write_text(case.script, encoding="utf-8")
@@ -91,14 +109,18 @@ def _results_file(path: Path | None) -> Iterator[TextIO]:
         raise failure
 
 
-def _run(seeds: Sequence[int], args: argparse.Namespace, results: TextIO) -> int:
+def _run(seeds: Sequence[int], args: argparse.Namespace, results: TextIO) -> dict[int, "Result"]:
+    from fairvolt.launch.campaign.paired import Result
     from fairvolt.launch.campaign.run import run_campaign
 
     tried, failed, broken = Counter[str](), Counter[str](), Counter[str]()
     passed = out_of_reach = 0
+    finished = {}
     with Progress("Campaign", len(seeds)) as progress:
-        for outcome in run_campaign(seeds, args.control, args.jobs, args.family, args.regulators):
-            print(json.dumps({"family": args.family, **asdict(outcome)}), file=results, flush=True)
+        for outcome in run_campaign(seeds, args.control, args.jobs, args.family, args.regulators, args.wishes):
+            line = {"family": args.family, **asdict(outcome)}
+            print(json.dumps(line), file=results, flush=True)
+            finished[outcome.seed] = Result.of(line)
             tried.update(outcome.traits)
             broken.update(outcome.broken)
             passed += not outcome.broken and not outcome.out_of_reach
@@ -115,11 +137,14 @@ def _run(seeds: Sequence[int], args: argparse.Namespace, results: TextIO) -> int
         print("failed, by promise: " + ", ".join(f"{name} {count}" for name, count in broken.most_common()))
         options = f" --family {args.family}" * (args.family != FAMILIES[0])
         options += f" --regulators {args.regulators}" * bool(args.regulators)
+        options += "".join(
+            [f" --with {name}" for name in args.forced] + [f" --without {name}" for name in args.without]
+        )
         print(f"to look into a seed: fairvolt campaign SEED{options} --write DIR, then simulate DIR --out RECORD")
     if out_of_reach:
         print(f"{out_of_reach} missed only deadlines that the audit shows to be out of reach for any design")
     print(f"{passed} of {len(seeds)} scenarios kept every promise under {args.control}")
-    return int(bool(broken))
+    return finished
 
 
 def _first_breach(promise: dict[str, Any]) -> str:

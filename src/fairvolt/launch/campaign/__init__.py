@@ -1,3 +1,3 @@
 """Many generated scenarios, each from one seed, simulated and audited."""
 
-FAMILIES = ("balanced", "hardware", "feeders", "feeders+hardware")
+FAMILIES = ("balanced", "brief", "hardware", "feeders", "feeders+hardware")

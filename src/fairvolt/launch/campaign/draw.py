@@ -6,11 +6,12 @@ from dataclasses import dataclass, replace
 from fairvolt.errors import InputError
 from fairvolt.launch.campaign import FAMILIES
 from fairvolt.launch.campaign.dice import Dice
-from fairvolt.launch.campaign.faults import Events, draw_cuts, draw_liars, draw_outages
+from fairvolt.launch.campaign.faults import Events, draw_cuts, draw_dead_hosts, draw_liars, draw_outages
 from fairvolt.launch.campaign.feeders import PLOTS, draw_feeder, draw_member_faults, feeder_story
 from fairvolt.launch.campaign.hardware import draw_hardware
 from fairvolt.launch.campaign.stories import STORIES, Story
-from fairvolt.launch.campaign.world import draw_charge, draw_grid, draw_inverters, draw_radio
+from fairvolt.launch.campaign.traits import AS_DRAWN, Wishes
+from fairvolt.launch.campaign.world import draw_charge, draw_grid, draw_inverters, draw_planned_mesh, draw_radio
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.members import with_regulators
 from fairvolt.scenario.model import Scenario
@@ -25,18 +26,20 @@ class Case:
     script: str = ""  # the OpenDSS feeder from which it was imported
 
 
-def draw_case(seed: int, family: str = FAMILIES[0], regulators: str | None = None) -> Case:
+def draw_case(seed: int, family: str = FAMILIES[0], regulators: str | None = None, wishes: Wishes = AS_DRAWN) -> Case:
     """A seed has the same wires, weather and faults with and without hardware, and with either kind of regulators."""
     if family not in FAMILIES:
         raise InputError(f"family: must be one of {', '.join(FAMILIES)}, not {family!r}")
     if regulators and "feeders" not in family:
         raise InputError("regulators: only the families of feeders have them")
+    wishes = wishes.within(family)
     traits: list[str] = []
 
     def dice(aspect: str) -> Dice:
-        return Dice(seed, aspect, traits)
+        return Dice(seed, aspect, traits, wishes)
 
     world, story, script = _draw_unbalanced(dice) if "feeders" in family else _draw_balanced(dice)
+    world = draw_planned_mesh(world, dice("planned mesh"))
     world = replace(world, name=f"campaign-{seed}", seed=seed)
     world = replace(world, source_pu=story.source_pu, solar=float(story.solar), load=story.load)
     faults = draw_cuts(world, dice("cuts")) + draw_liars(world, dice("liars")) + draw_outages(world, dice("outages"))
@@ -47,7 +50,8 @@ def draw_case(seed: int, family: str = FAMILIES[0], regulators: str | None = Non
         regulators = regulators or ("own", "member")[seed % 2]
         traits.append(f"{regulators}-regulators")
         world = with_regulators(world, regulators)
-        world = _with_felt_events(world, story.events + faults + draw_member_faults(world, dice("members")))
+        faults += draw_member_faults(world, dice("members"))
+    world = _with_felt_events(world, story.events + faults + draw_dead_hosts(world, dice("dead hosts")))
     return Case(world, tuple(traits), script)
 
 

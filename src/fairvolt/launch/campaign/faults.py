@@ -71,6 +71,25 @@ def draw_outages(world: Scenario, dice: Dice) -> Events:
     return events
 
 
+def draw_dead_hosts(world: Scenario, dice: Dice) -> Events:
+    """Only when forced: hosts die up to 8 s before the weather first moves."""
+    if not (loss := dice.one_of({"host-dies": 0, "tenth-of-hosts-die": 0})):
+        return []
+    move_s = first_move_s(world) or some_time_s(world, dice)
+    down = {"at_s": max(round(move_s - dice.between(0, 8), 1), 1.0), "down_s": dice.between(20, 60)}
+    if loss == "host-dies":
+        return [{"kind": "kill", "hosts": [int(dice.rng.integers(HOSTS))], **down}]
+    # The run itself has three hosts, so the devices of a larger cluster's dead ones crash.
+    dead = int(np.clip(len(world.devices) // 10, 1, 10))
+    lost = np.isin(place(world, 10 * dead), dice.rng.choice(10 * dead, dead, replace=False))
+    return [{"kind": "crash", "devices": world.devices.name[lost].tolist(), **down}]
+
+
+def first_move_s(world: Scenario) -> float:
+    """When the weather first moves; 0 if it never does, or does so from the start."""
+    return next((e.at_s for e in world.events if e.kind in ("solar", "load", "source") and e.at_s), 0)
+
+
 def some_time_s(world: Scenario, dice: Dice) -> float:
     return round(dice.between(2, 0.55 * world.duration_s), 1)
 

@@ -9,7 +9,7 @@ import numpy as np
 
 from fairvolt.grid.network import build_network
 from fairvolt.launch.campaign.dice import Dice
-from fairvolt.launch.campaign.faults import Events, some_time_s
+from fairvolt.launch.campaign.faults import Events, first_move_s, some_time_s
 from fairvolt.launch.campaign.feeder_script import FeederScript, draw_feeder_script
 from fairvolt.launch.campaign.stories import Story, drifting_shadows, level_event
 from fairvolt.opendss.importer import FleetOrder, import_feeder
@@ -92,8 +92,8 @@ def draw_member_faults(world: Scenario, dice: Dice) -> Events:
     if not len(members) or not (fault := dice.one_of(faults)):
         return []
     hit = {"devices": dice.rng.choice(members, dice.rng.integers(1, len(members) + 1), replace=False).tolist()}
-    moves_s = [event.at_s for event in world.events if event.kind in ("solar", "load", "source") and event.at_s]
-    at_s = round(moves_s[0] + dice.between(0, 8), 1) if moves_s else some_time_s(world, dice)
+    move_s = first_move_s(world)
+    at_s = round(move_s + dice.between(0, 8), 1) if move_s else some_time_s(world, dice)
     down_s = dice.up_to(3, 90)
     if fault == "regulator-cut-off":
         return [{"at_s": at_s, "kind": "silence", **hit}, {"at_s": at_s + down_s, "kind": "heal"}]

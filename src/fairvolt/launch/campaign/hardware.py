@@ -11,7 +11,7 @@ from fairvolt.scenario.model import Scenario
 from fairvolt.units import BATTERY, SOLAR, TICK_S
 
 _ONE_VOLT_PU = 1 / 240
-_OWN_MESHES = {"sparse-mesh", "long-range-mesh", "shared-radio"}
+_OWN_MESHES = {"sparse-mesh", "long-range-mesh", "planned-mesh", "shared-radio"}
 
 
 def draw_hardware(world: Scenario, dice: Dice) -> Scenario:
@@ -64,7 +64,7 @@ def _draw_members(world: Scenario, dice: Dice) -> Scenario:
         absent = free & (devices.kind == SOLAR) & (dice.rng.random(len(devices)) < dice.up_to(0.05, 0.3))
         devices = replace(devices, takes_part=~absent)
         mended = installed_links(world.buses, devices, world.radio)
-        links = each_once(np.concatenate([links[~absent[links].any(axis=1)], mended]))
+        links = mended if world.radio.range_m else each_once(np.r_[links[~absent[links].any(axis=1)], mended])
     if not _OWN_MESHES.intersection(dice.traits) and dice.has("radio-range", 0.15):
         world = replace(world, radio=replace(world.radio, range_m=dice.between(1200, 2500)))
         links = installed_links(world.buses, devices, world.radio)

@@ -15,6 +15,7 @@ from fairvolt.control.rules import find_rule
 from fairvolt.launch.campaign import FAMILIES
 from fairvolt.launch.campaign.draw import draw_case
 from fairvolt.launch.campaign.faults import HOSTS
+from fairvolt.launch.campaign.traits import AS_DRAWN, Wishes
 from fairvolt.simulation.simulate import simulate
 from fairvolt.workers import in_parallel
 
@@ -31,10 +32,15 @@ class Outcome:
 
 
 def run_seed(
-    seed: int, control: str, family: str = FAMILIES[0], regulators: str | None = None, scratch: str | None = None
+    seed: int,
+    control: str,
+    family: str = FAMILIES[0],
+    regulators: str | None = None,
+    scratch: str | None = None,
+    wishes: Wishes = AS_DRAWN,
 ) -> Outcome:
     """Simulate one generated scenario. Its record is removed."""
-    case = draw_case(seed, family, regulators)
+    case = draw_case(seed, family, regulators, wishes)
     size = int(np.bincount(case.scenario.devices.zone).max())
     with tempfile.TemporaryDirectory(prefix="fairvolt-", dir=scratch) as folder:
         try:
@@ -54,10 +60,11 @@ def run_campaign(
     jobs: int | None = None,
     family: str = FAMILIES[0],
     regulators: str | None = None,
+    wishes: Wishes = AS_DRAWN,
 ) -> Iterator[Outcome]:
     """Outcomes in the order of the seeds."""
     find_rule(control)
     # Workers that are interrupted leave their folders behind, so those lie inside one of the parent's.
     with tempfile.TemporaryDirectory(prefix="fairvolt-campaign-", ignore_cleanup_errors=True) as scratch:
-        run = partial(run_seed, control=control, family=family, regulators=regulators, scratch=scratch)
+        run = partial(run_seed, control=control, family=family, regulators=regulators, scratch=scratch, wishes=wishes)
         yield from in_parallel(run, seeds, jobs)

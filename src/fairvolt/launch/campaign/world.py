@@ -8,7 +8,7 @@ from fairvolt.grid.network import build_network
 from fairvolt.grid.tree import Tree
 from fairvolt.launch.campaign.dice import Dice
 from fairvolt.scenario.generate import PRIMARY_KV, Feeder, lay_out
-from fairvolt.scenario.links import default_links, each_once, long_range_links
+from fairvolt.scenario.links import default_links, each_once, installed_links, long_range_links
 from fairvolt.scenario.model import InverterSettings, RadioSettings, Scenario
 from fairvolt.units import BATTERY, SENSOR, SOLAR, Array
 
@@ -79,6 +79,15 @@ def draw_radio(world: Scenario, dice: Dice) -> Scenario:
         regardless_of_zone = replace(world.devices, zone=0 * world.devices.zone)
         links = each_once(np.concatenate([links, default_links(world.buses, regardless_of_zone, radio.neighbors)]))
     return replace(world, radio=radio, links=links)
+
+
+def draw_planned_mesh(world: Scenario, dice: Dice) -> Scenario:
+    """Only when forced: the links that a scenario with a range gets, in place of those that were drawn."""
+    if not dice.has("planned-mesh", 0):
+        return world
+    dice.traits[:] = [trait for trait in dice.traits if trait not in ("long-range-mesh", "shared-radio")]
+    radio = replace(world.radio, range_m=dice.between(800, 2500))
+    return replace(world, radio=radio, links=installed_links(world.buses, world.devices, radio))
 
 
 def draw_inverters(world: Scenario, dice: Dice) -> Scenario:

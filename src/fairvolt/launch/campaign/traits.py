@@ -1,0 +1,49 @@
+"""The names of the traits that each family can have, and a user's choice among them."""
+
+from dataclasses import dataclass
+from difflib import get_close_matches
+
+from fairvolt.errors import InputError
+
+# What the promises do not assume: worse radios, wrong swings, bad sensors, and slow or noisy inverters.
+_BEYOND_THE_BRIEF = """high-loss long-delay fixed-delay radio-storm sparse-mesh bursts low-swing high-swing stuck-sensor
+biased-sensor spiking-sensor long-lag slow-ramps noisy"""
+_EVERYWHERE = """sun-step cloud patchy-clouds reversals load-step source-step steady full-batteries empty-batteries
+full-and-empty-batteries low-loss churn long-range-mesh planned-mesh shared-radio cut one-way-cut flapping-cut
+silent-zone clock-off crash pause fleet-changes host-dies tenth-of-hosts-die"""
+_BALANCED = """opposed-branches overload mid-zone big-zone uneven-feeders few-batteries many-batteries blind-branch
+sensor-only-branch"""
+_FEEDERS = """no-regulator one-regulator regulators-in-series tap-changer single-phase-regulators ganged open-delta
+line-drop cogeneration high-set-point capacitors-by-voltage capacitors-by-kvar fixed-capacitors large-feeder
+uneven-phases much-solar regulator-killed regulator-frozen regulator-cut-off"""
+_HARDWARE = """stepped-meters coarse-meters polled slow-poll dead-time standard-lag mixed-makes trips ceases fading-vars
+reversed-vars no-vars bystanders radio-range wrong-lag wrong-noise wrong-hops"""
+
+
+def traits_of(family: str) -> list[str]:
+    names = [_EVERYWHERE, _BEYOND_THE_BRIEF, _FEEDERS if "feeders" in family else _BALANCED]
+    names += [_HARDWARE] * ("hardware" in family) + ["wrong-phase"] * (family == "feeders+hardware")
+    return sorted(" ".join(names).split())
+
+
+@dataclass(frozen=True)
+class Wishes:
+    """Traits that every seed gets where it can, and traits that none gets."""
+
+    forced: tuple[str, ...] = ()
+    left_out: tuple[str, ...] = ()
+
+    def within(self, family: str) -> "Wishes":
+        """Checked, and with what the family leaves out unless it is forced."""
+        known = traits_of(family)
+        for name in (*self.forced, *self.left_out):
+            if name not in known:
+                choices = ", ".join(get_close_matches(name, known) or known)
+                raise InputError(f"the family {family} has no trait {name!r}; it has {choices}")
+            if name in self.forced and name in self.left_out:
+                raise InputError(f"the trait {name} is both forced and left out")
+        beyond = [name for name in _BEYOND_THE_BRIEF.split() if family == "brief" and name not in self.forced]
+        return Wishes(self.forced, (*self.left_out, *beyond))
+
+
+AS_DRAWN = Wishes()
