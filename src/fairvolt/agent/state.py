@@ -31,6 +31,9 @@ class State:
 
 
 class StateFile:
+    may_write = True  # to the inverter, at this instant
+    allowed_share = 1.0  # of its kva and kw; 0 if it is retired
+
     def __init__(self, folder: Path, owner: str) -> None:
         self._path, self._lock = folder / FILE_NAME, threading.Lock()
         self.now = self._read() or State(owner)
