@@ -1,13 +1,12 @@
 """The fixed facts about a region that every rule needs, in single precision like the record."""
 
 from dataclasses import dataclass
-from functools import cached_property
 
 import numpy as np
 
 from fairvolt.audit.ratio_table import VAR_SHARE, Table
+from fairvolt.audit.territory import Territory
 from fairvolt.grid import hardware
-from fairvolt.grid.distance import nearest_device
 from fairvolt.grid.network import Network, build_network
 from fairvolt.grid.polling import Beats
 from fairvolt.scenario.members import switch_rows
@@ -36,7 +35,7 @@ class Point:
 class Plant:
     def __init__(self, scenario: Scenario, network: Network | None = None) -> None:
         self.scenario, self.network = scenario, network or build_network(scenario)
-        devices = scenario.devices
+        devices, self.territory = scenario.devices, Territory(scenario)
         self.kind = devices.kind
         self.is_solar, self.is_battery = devices.kind == SOLAR, devices.kind == BATTERY
         self.is_switch, self.switch_rows = devices.kind == SWITCH, switch_rows(scenario)
@@ -98,11 +97,11 @@ class Plant:
         """The longest that a request, a restart or a silence that is over excuses each device."""
         return EXCUSE_TICKS + np.ceil(self.settle_s(np.maximum(scale, 1)) * TICKS_PER_S - 1e-3).astype(np.int64)
 
-    @cached_property
+    @property
     def nearest(self) -> Array:
         """Each bus's nearest device, running or not; -1 if its tree has none."""
-        return nearest_device(self.scenario, np.ones(len(self.kind), bool))
+        return self.territory.owner
 
-    @cached_property
+    @property
     def zone_of_bus(self) -> Array:
-        return np.r_[self.scenario.devices.zone.astype(np.intp), -1][self.nearest]
+        return self.territory.zone_of_bus

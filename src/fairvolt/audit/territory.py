@@ -1,0 +1,33 @@
+"""Whose bus it is. A bus is in the zone of its nearest device, running or not, and never passes to another zone."""
+
+from functools import cached_property
+
+import numpy as np
+
+from fairvolt.grid.distance import nearest_device
+from fairvolt.scenario.model import Scenario
+from fairvolt.units import Array
+
+
+class Territory:
+    def __init__(self, scenario: Scenario) -> None:
+        self._scenario = scenario
+        self._zone = np.r_[scenario.devices.zone.astype(np.intp), -1]
+
+    @cached_property
+    def owner(self) -> Array:
+        """Each bus's nearest device; -1 if its tree has none."""
+        return nearest_device(self._scenario, np.ones(len(self._scenario.devices), bool))
+
+    @cached_property
+    def zone_of_bus(self) -> Array:
+        return self._zone[self.owner]
+
+    def nearest(self, present: Array) -> Array:
+        """Each bus's nearest present device of its own zone; -1 if there is none on its wires."""
+        nearest = nearest_device(self._scenario, present)
+        strayed = (nearest >= 0) & (self._zone[nearest] != self.zone_of_bus)
+        for zone in np.unique(self.zone_of_bus[strayed]):
+            own = strayed & (self.zone_of_bus == zone)
+            nearest[own] = nearest_device(self._scenario, present & (self._zone[:-1] == zone))[own]
+        return nearest
