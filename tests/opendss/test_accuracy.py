@@ -180,7 +180,12 @@ def test_every_node_matches_what_opendss_itself_reports(opendss, shared, path):
     network, ones = build_network(scenario), np.ones(len(scenario.buses))
     network.switches = scenario.circuit["switch_start"]
     ours = network.voltages(np.zeros(0), np.zeros(0), ones, scenario.source_pu * ones)
-    assert set(scenario.buses.name) == set(theirs)
+    assert set(scenario.buses.name) >= set(theirs)
+    phasors = dict(zip(theirs, np.array(dss.Circuit.AllBusVolts()).view(complex), strict=True))
+    for name in set(scenario.buses.name) - set(theirs):
+        bus, a, b = name.split(".")
+        one, other = phasors[f"{bus}.{a}"], phasors[f"{bus}.{b}"]
+        theirs[name] = abs(one - other) / abs(one) * theirs[f"{bus}.{a}"] / 3**0.5
     assert np.abs(ours - [theirs[name] for name in scenario.buses.name]).max() < 5e-4
 
 

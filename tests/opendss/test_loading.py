@@ -43,7 +43,11 @@ def test_losses_and_loading_are_those_of_opendss(scenario, tap, sun, load):
     elements = twin.feeder.dss.PDElements
     theirs = dict(zip(map(str.lower, elements.AllNames()), elements.AllPctNorm(), strict=True))
     assert len(loading) == 6
-    assert 100 * loading == pytest.approx([theirs[name] for name in network.equipment.name], rel=1e-3)
+    assert loading == pytest.approx([twin.loading(name) for name in network.equipment.name], rel=1e-3)
+    for name, ours in zip(network.equipment.name, 100 * loading, strict=True):
+        # OpenDSS's own figure is of the first terminal, and a tap raises the current of the regulator's second.
+        turns = min(1 + 0.00625 * tap, 1) if name == "transformer.reg" else 1
+        assert ours == pytest.approx(theirs[name] / turns, rel=1e-3)
     assert losses_kw == pytest.approx(twin.feeder.dss.Circuit.Losses()[0] / 1000, rel=1e-3)
 
 

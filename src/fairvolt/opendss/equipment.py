@@ -1,4 +1,6 @@
-"""The normal ratings of a feeder's lines and transformers, as OpenDSS has them."""
+"""The normal ratings of a feeder's lines and transformers, and the currents that count against them."""
+
+import re
 
 import numpy as np
 
@@ -9,43 +11,70 @@ from fairvolt.opendss.wires import Wires
 from fairvolt.units import Array
 
 _RATED = ("line.", "transformer.", "autotrans.")
+# A delta winding carries a third of the difference of two line currents, and is rated at 1/√3 of a line's.
+_INSIDE_DELTA = (np.eye(3) - np.roll(np.eye(3), 1, axis=1)) / 3**0.5
+
+
+def gauges(feeder: Feeder, name: str) -> Array:
+    """(gauges, conductors): from the amperes into an element to its loadings. It becomes the active element.
+
+    OpenDSS rates the first terminal alone, where a delta hides one overloaded winding behind two line currents.
+    """
+    element = feeder.element(name)
+    (terminals, width), phases = element.nodes.shape, element.phases
+    normal_a = feeder.dss.CktElement.NormalAmps()
+    if normal_a <= 0:
+        return np.empty((0, terminals * width))
+    conductors = np.eye(terminals * width).reshape(terminals, width, -1)
+    if element.kind != "transformer":
+        return conductors[0, :phases] / normal_a
+    amps = np.divide(feeder.numbers("kvas"), feeder.numbers("kvs"))
+    conductors = conductors / (normal_a * amps / amps[0])[:, None, None]
+    if phases == 1:  # the second half of a center-tapped winding starts at the ground
+        return conductors[np.arange(terminals), (element.nodes != GROUND).argmax(axis=1)]
+    lines = conductors[:, :phases]
+    # A wye winding shows what the delta on its core carries.
+    if phases == 3 and all(conn.startswith("d") for conn in re.findall(r"\w+", feeder.text("conns"))):
+        lines = np.concatenate([lines, _INSIDE_DELTA @ lines], axis=1)
+    return lines.reshape(-1, terminals * width)
 
 
 def read_ratings(feeder: Feeder, wires: Wires, switch_names: list[str]) -> Ratings:
     switch_of = {name: switch for switch, name in enumerate(switch_names)}
-    parts = [part for part in wires.parts if part.name.startswith(_RATED)]
-    amps = np.array([_normal_amps(feeder, part.name) for part in parts])
-    parts, amps = [part for part, rating in zip(parts, amps, strict=True) if rating > 0], amps[amps > 0]
-    phases = np.array([part.phases for part in parts], int)
-    first_gauge = np.cumsum(phases) - phases
-    element = np.repeat(np.arange(len(parts)), phases)
-    conductor = np.arange(len(element)) - first_gauge[element]
-    own_node = _joined([part.nodes[0, : part.phases] for part in parts], int)
-    scale = 1000 / np.append(wires.base_v, np.inf)[own_node] / amps[element]
-    switch = np.array([switch_of.get(part.name, -1) for part in parts], int)[element]
-
-    gauge = np.repeat(np.arange(len(element)), np.array([part.nodes.size for part in parts], int)[element])
-    node = _joined([nodes for part in parts for nodes in [part.nodes.ravel()] * part.phases], int)
-    y = _joined([part.y[: part.phases].ravel() for part in parts], complex) * scale[gauge]
-    kept = (node != GROUND) & (y != 0) & (switch[gauge] < 0)
+    amps_per_unit = 1000 / np.append(wires.base_v, np.inf)
+    names, first_gauge, nodes, values = [], [0], [], []
+    switched: list[tuple[int, int, int]] = []
+    switched_scale = []
+    for part in wires.parts:
+        if not part.name.startswith(_RATED):
+            continue
+        weights = gauges(feeder, part.name) * amps_per_unit[part.nodes.ravel()]
+        if part.name in switch_of:  # its admittance moves with its tap, so a gauge is one conductor's current
+            weights = weights[np.count_nonzero(weights, axis=1) == 1]
+            for gauge, conductor in zip(*np.nonzero(weights), strict=True):
+                switched.append((first_gauge[-1] + gauge, switch_of[part.name], conductor))
+                switched_scale.append(weights[gauge, conductor])
+        if len(weights):
+            names.append(part.name)
+            first_gauge.append(first_gauge[-1] + len(weights))
+            nodes += [part.nodes.ravel()] * len(weights)
+            values.append((weights @ part.y).ravel() * (part.name not in switch_of))
+    gauge = np.repeat(np.arange(len(nodes)), np.array([len(each) for each in nodes], int))
+    node, y = _joined(nodes, int), _joined(values, complex)
+    kept = (node != GROUND) & (y != 0)
     sources = [part for part in wires.parts if part.name.startswith("vsource.")]
     ends = np.vstack([np.reshape(np.meshgrid(s.nodes, s.nodes, indexing="ij"), (2, -1)).T for s in sources])
     live = (ends != GROUND).all(axis=1)
     return Ratings(
-        name=np.array([part.name for part in parts], str),
-        first_gauge=np.append(first_gauge, len(element)),
+        name=np.array(names, str),
+        first_gauge=np.array(first_gauge),
         gauge_entries=np.column_stack([gauge, node])[kept].astype(np.int32),
         gauge_y=y[kept],
-        switched_gauges=np.column_stack([np.arange(len(element)), switch, conductor])[switch >= 0],
-        switched_scale=scale[switch >= 0],
+        switched_gauges=np.array(switched, int).reshape(-1, 3),
+        switched_scale=np.array(switched_scale, float),
         source_entries=ends[live],
         source_y=_joined([source.y.ravel() for source in sources], complex)[live],
     )
-
-
-def _normal_amps(feeder: Feeder, name: str) -> float:
-    feeder.activate(name)
-    return feeder.dss.CktElement.NormalAmps()
 
 
 def _joined(parts: list[Array], kind: type) -> Array:

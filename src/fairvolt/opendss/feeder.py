@@ -10,6 +10,7 @@ from fairvolt.opendss.engine import ITERATIONS, Engine
 from fairvolt.units import KW_SHARE
 
 CONTROL_ITERATIONS = 200
+_DEFAULT_HZ = 60
 COORDINATE_FILE = re.compile(r"coord|busxy|[_-]xy\b", re.I)
 
 
@@ -28,9 +29,11 @@ class Feeder(Engine):
         self.warnings: list[str] = []
         self.buses_without_base: set[str] = set()
         self.as_solar: list[str] = []
-        self.command(f'redirect "{self._stage.script(self.master)}"')
+        read = f'redirect "{self._stage.script(self.master)}"'
+        self.command(read)
         if not self.dss.Basic.NumCircuits():
             raise InputError(f"{master}: this file defines no circuit; give the feeder's master file")
+        self._agree_on_frequency(read)
         self.command("makebuslist")
         try:
             self.dss.Circuit.AllBusNames()
@@ -46,6 +49,24 @@ class Feeder(Engine):
     def note(self, what: str, names: list[str]) -> None:
         if names:
             self.notes.append(f"{what} ({len(names)}): {', '.join(names)}")
+
+    def _agree_on_frequency(self, read: str) -> None:
+        """What is defined before the frequency is set keeps 60 Hz, and a source of another frequency gives nothing."""
+        if len(stated := self._frequencies_hz()) == 1:
+            return
+        hz = max(stated, key=lambda each: each != _DEFAULT_HZ)
+        for command in ("clear", f"set defaultbasefrequency={hz}", read):
+            self.command(command)
+        if len(stated := self._frequencies_hz()) > 1:
+            raise InputError(
+                f"{self.master}: its source and its solution are at {' and '.join(f'{each:g}' for each in stated)} Hz; "
+                "keep one Set DefaultBaseFrequency, above New Circuit, and no other frequency"
+            )
+        self.notes.append(f"The whole feeder is at {hz:g} Hz, as if Set DefaultBaseFrequency stood above New Circuit")
+
+    def _frequencies_hz(self) -> list[float]:
+        self.dss.Vsources.First()
+        return sorted({self.dss.Vsources.Frequency(), self.dss.Solution.Frequency()})
 
     def _turn_into_solar(self, pattern: str) -> None:
         found = {}

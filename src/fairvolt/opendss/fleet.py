@@ -16,7 +16,7 @@ _KVA_PER_KW = 1.12  # enough for the full vars at full power
 _RAMP_PER_S = (0.25, 0.5)  # of the rating
 _MEAN_RAMP_PER_S = sum(_RAMP_PER_S) / 2
 _ODD_RATIO = 5
-_HOME_SOLAR_KW = 7.0
+HOME_SOLAR_KW = 7.0
 _BATTERY_KWH_KW = np.array([(5, 2.5), (10, 5), (13.5, 5), (27, 10), (40, 15)])
 _BATTERY_ODDS = (0.15, 0.3, 0.35, 0.15, 0.05)
 
@@ -110,10 +110,10 @@ def seeded_units(demand_kw: Array, solar: int, batteries: int, solar_kw: float |
     random = np.random.default_rng(seed)
     if solar + batteries and not demand_kw.any():
         raise InputError("the feeder has no loads at which to place solar or batteries")
-    size = (solar_kw or min(_HOME_SOLAR_KW, demand_kw.sum() / max(solar, batteries, 1))) / _HOME_SOLAR_KW
+    size = (solar_kw or min(HOME_SOLAR_KW, demand_kw.sum() / max(solar, batteries, 1))) / HOME_SOLAR_KW
     units = []
     spread = np.clip(random.lognormal(0, 0.35, solar), 0.45, 2.2)
-    sizes_kw = spread * solar / max(spread.sum(), 1e-9) * _HOME_SOLAR_KW * size
+    sizes_kw = spread * solar / max(spread.sum(), 1e-9) * HOME_SOLAR_KW * size
     for number, (bus, kw) in enumerate(zip(_deal(random, demand_kw, solar), sizes_kw, strict=True), 1):
         units.append(Unit(f"solar{number}", bus, SOLAR, *_ratings(random, kw)))
     sizes = random.choice(_BATTERY_KWH_KW, batteries, p=_BATTERY_ODDS) * size

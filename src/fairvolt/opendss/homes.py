@@ -23,7 +23,7 @@ def lumped(wires: Wires, node: Array, kw: Array) -> Array:
     homes = ~primary & (kw <= _LARGEST_HOME_KW)
     if homes.sum() > len(kw) / 2:
         found = ~homes
-    return found if (kw[~found] > 0).any() else np.zeros(len(kw), bool)
+    return found if not found.all() else np.zeros(len(kw), bool)
 
 
 def _at_substation(wires: Wires) -> Array:

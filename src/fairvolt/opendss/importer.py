@@ -12,7 +12,7 @@ from fairvolt.errors import InputError
 from fairvolt.grid.unbalanced.circuit import GROUND, Circuit
 from fairvolt.opendss.equipment import read_ratings
 from fairvolt.opendss.feeder import Feeder
-from fairvolt.opendss.fleet import as_devices, own_units, seeded_units
+from fairvolt.opendss.fleet import HOME_SOLAR_KW, as_devices, own_units, seeded_units
 from fairvolt.opendss.homes import lumped
 from fairvolt.opendss.layout import place_rows
 from fairvolt.opendss.loads import Loads, read_loads
@@ -129,18 +129,23 @@ def import_feeder(
 
 def _home_demand_kw(feeder: Feeder, wires: Wires, rows: Rows, loads: Loads, order: FleetOrder) -> Array:
     """For each row, the load by which it gets its share of the placed fleet."""
-    is_load = np.char.startswith(loads.element, "load.")
+    is_load = np.char.startswith(loads.element, "load.") & (loads.branches["kva"].real >= 0)
     branches = loads.branches[is_load]
     names, first, element = np.unique(loads.element[is_load], return_index=True, return_inverse=True)
-    kw = np.maximum(branches["kva"].real, 0)
-    if order.solar + order.batteries and not order.at_every_load:
+    kw, is_home = branches["kva"].real, np.ones(len(branches), bool)
+    if order.solar + order.batteries and not order.at_every_load and len(kw):
         skipped = lumped(wires, branches["nodes"][first].max(axis=1), np.bincount(element, kw))
         feeder.note(
             "Not homes, so they get no placed devices (--place-at all gives them some)", names[skipped].tolist()
         )
-        kw = kw * ~skipped[element]
+        is_home = ~skipped[element]
+    if order.solar + order.batteries and len(kw) and not kw[is_home].round(4).any():
+        feeder.warnings.append("Every home's load is 0 kW, so the homes get equal shares of the placed devices")
+        # Enough that the devices are not shrunk to fit the load.
+        kw = np.full(len(kw), HOME_SOLAR_KW * max(order.solar, order.batteries)) / np.bincount(element)[element]
     first_member = np.array([row.members[0] for row in rows.all])  # so that a split-phase service counts once
-    return np.bincount(first_member, np.bincount(branches["row"], kw, len(first_member)).round(4), len(first_member))
+    row_kw = np.bincount(branches["row"], kw * is_home, len(first_member)).round(4)
+    return np.bincount(first_member, row_kw, len(first_member))
 
 
 def _admittance(wires: Wires, switched: set[str]) -> dict[str, Array]:
@@ -192,7 +197,14 @@ def _name_the_rest(feeder: Feeder) -> None:
 
 def _buses(feeder: Feeder, wires: Wires, rows: Rows, loads: Array) -> Buses:
     tree = grow_tree(wires, rows)
-    points = place_rows(feeder, wires.bus_name[wires.bus[[row.node for row in rows.all]]].astype(object), tree)
+    points = place_rows(
+        feeder, wires.bus_name[wires.bus[[row.node for row in rows.all]]].astype(object), tree, wires.lengths_are_stated
+    )
+    if tree.length_m.any() and not wires.lengths_are_stated:
+        feeder.warnings.append(
+            f"No line has a unit of length, so the map, {np.ptp(points, axis=0).max():,.0f} m across, is a guess "
+            "from the coordinates and impedances. Radio range and clouds depend on it; give the lines their units="
+        )
     kv = np.array([max(float(f"{row.base_v / 1000:.5g}"), 0.01) for row in rows.all])
     ohm = tree.z_pu * 1000 * kv**2
     load_kw, load_kvar = (np.bincount(loads["row"], part, len(kv)) for part in (loads["kva"].real, loads["kva"].imag))

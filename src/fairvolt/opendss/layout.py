@@ -7,10 +7,11 @@ from fairvolt.opendss.tree import Tree
 from fairvolt.units import Array
 
 _METERS_PER_DEGREE = 111_200.0
+_STATED_WITHIN, _GUESSED_WITHIN = 1.25, 2.5
 _SPAN_M = 100.0  # for a line of unknown length
 
 
-def place_rows(feeder: Feeder, bus_of_row: Array, tree: Tree) -> Array:
+def place_rows(feeder: Feeder, bus_of_row: Array, tree: Tree, lengths_are_stated: bool) -> Array:
     """(rows, 2). `bus_of_row` holds names."""
     given = {bus.Name().lower(): (bus.X(), bus.Y()) for bus in feeder.buses() if bus.Coorddefined()}
     points = np.array([given.get(name, (np.nan, np.nan)) for name in bus_of_row])
@@ -25,7 +26,7 @@ def place_rows(feeder: Feeder, bus_of_row: Array, tree: Tree) -> Array:
         return _drawn(bus_of_row, tree)
     missing = list(dict.fromkeys(bus_of_row[~known]))
     feeder.note("Without coordinates, so placed with the next bus that has them", missing)
-    points = _in_meters(feeder, points, tree)
+    points = _in_meters(feeder, points, tree, _STATED_WITHIN if lengths_are_stated else _GUESSED_WITHIN)
     children = tree.order[tree.parent[tree.order] >= 0]
     for rows, to, source in ((children, 0, 1), (children[::-1], 1, 0), (children, 0, 1)):
         for pair in zip(rows.tolist(), tree.parent[rows].tolist(), strict=True):
@@ -40,8 +41,8 @@ def _origin_is_stray(points: Array) -> bool:
     return len(others) > 2 and bool(np.abs(others).min(axis=0).max() > 5 * np.ptp(others, axis=0).max())
 
 
-def _in_meters(feeder: Feeder, points: Array, tree: Tree) -> Array:
-    """The lines' lengths say what a unit of the coordinates is."""
+def _in_meters(feeder: Feeder, points: Array, tree: Tree, within: float) -> Array:
+    """The lines' lengths say what a unit of the coordinates is, to `within` a factor."""
     span = np.linalg.norm(points - points[tree.parent], axis=1)
     measured = (tree.length_m > 0) & (span > 0)
     scale = float(np.median(tree.length_m[measured] / span[measured])) if measured.any() else 1.0
@@ -50,9 +51,7 @@ def _in_meters(feeder: Feeder, points: Array, tree: Tree) -> Array:
         feeder.notes.append("Coordinates are read as longitude and latitude")
         latitude = np.nanmean(points[:, 1]) if np.nanmax(np.abs(points[:, 1])) <= 90 else 0
         return points * _METERS_PER_DEGREE * np.array([np.cos(np.radians(latitude)), 1])
-    for unit_m in (1.0, 0.3048):
-        if abs(scale / unit_m - 1) < 0.2:
-            scale = unit_m
+    scale = next((unit_m for unit_m in (1.0, 0.3048) if 1 / within < scale / unit_m < within), scale)
     if scale != 1:
         feeder.notes.append(f"A unit of the coordinates is taken as {scale:.4g} m, to fit the lengths of the lines")
     return points * scale

@@ -1,7 +1,8 @@
 """The rows of buses.csv: where voltage is read, where the band applies, and how a device there connects.
 
-Each phase node has one, named as in OpenDSS (`671.2`). A load or inverter between two phases with no neutral to
-refer to gets a row across them (`701.1.2`), and an inverter on several phases one that joins theirs (`675.1+2+3`).
+Each phase node has one, named as in OpenDSS (`671.2`). A load or inverter between two phases gets a row across
+them (`701.1.2`), and an inverter on several phases one that joins theirs (`675.1+2+3`). A load across both legs of a
+split-phase service stands for a home, and is judged on each leg.
 """
 
 from dataclasses import dataclass, field
@@ -20,6 +21,7 @@ _SAME_NOMINAL = 0.01
 _UTILIZATION = 0.06  # equipment is rated up to this much off its supply: 460 V on 480 V
 _IEC_NOMINAL_V = (220.0, 230.0)  # to neutral these are a supply's voltage, not a rating under it
 _OTHER_LEVEL = 0.12
+_OPPOSED_PU = 0.3  # two legs of one winding add up to less than this
 
 
 @dataclass
@@ -44,7 +46,8 @@ def branches(feeder: Feeder, element: Element) -> tuple[list[Pair], float]:
 class Rows:
     def __init__(self, wires: Wires) -> None:
         self._wires = wires
-        self._pu, self._grounded = np.append(wires.pu, 0), wires.grounded()
+        self._pu, (self._has_neutral, self._earthed) = np.append(wires.pu, 0), wires.neutrals()
+        self._neutral = {wires.bus[node]: node for node in np.flatnonzero(~wires.is_phase).tolist()}
         self._is_phase = np.append(wires.is_phase, False)
         self.all: list[Row] = []
         self._by_name: dict[str, int] = {}
@@ -57,7 +60,8 @@ class Rows:
             on_bus.setdefault(wires.bus[node], []).append(node)
         self.other_leg: dict[int, int] = {}  # of split-phase secondaries
         for nodes in on_bus.values():
-            if len(nodes) == 2 and abs(self._pu[nodes].sum()) < 0.3:
+            has_center = self._earthed[nodes[0]] or wires.bus[nodes[0]] in self._neutral
+            if len(nodes) == 2 and abs(self._pu[nodes].sum()) < _OPPOSED_PU and has_center:
                 self.other_leg |= {nodes[0]: nodes[1], nodes[1]: nodes[0]}
                 for node in nodes:
                     self.all[self.of_node[node]].members = [self.of_node[leg] for leg in nodes]
@@ -67,15 +71,14 @@ class Rows:
 
     def floats(self, pair: Pair) -> bool:
         """Whether it runs to the ground from a system that has none."""
-        return pair[1] == GROUND and not self._grounded[pair[0]]
+        return pair[1] == GROUND and not self._has_neutral[pair[0]]
 
     def serve(self, pair: Pair, rated_v: float, customer: bool = True) -> int:
         """Apply the band to a load across `pair`. Returns the row that carries it."""
         a, b = pair
-        reads_to_ground = self._grounded[a] and np.ptp(np.abs(self._pu[[a, b]])) < 0.2
-        if self._is_phase[[a, b]].all() and reads_to_ground:
-            rated_v /= 2 if self.other_leg.get(a) == b else 3**0.5
-            rows = [self._rated(self.of_node[node], rated_v) for node in pair]
+        if self.other_leg.get(a) == b:
+            center = self._neutral.get(self._wires.bus[a], GROUND)
+            rows = [self._across((leg, center), rated_v / 2) for leg in pair]
         else:
             rows = [self._across(pair, rated_v)]
         for row in rows:
@@ -104,7 +107,7 @@ class Rows:
         numbers = [int(self._wires.name[node].rpartition(".")[2]) for node in (a, b)]
         if numbers[1] != numbers[0] % 3 + 1:  # 1.2, 2.3 and 3.1, so that each pair hangs on a phase of its own
             a, b, numbers = b, a, numbers[::-1]
-        base_v = self._wires.base_v[a] * (2 if self.other_leg.get(a) == b else 3**0.5)
+        base_v = self._wires.base_v[a] * (2 if abs(self._pu[a] + self._pu[b]) < _OPPOSED_PU else 3**0.5)
         return self._rated(self._add(Row(f"{self._wires.name[a]}.{numbers[1]}", a, (a, b), base_v)), rated_v)
 
     def _rated(self, index: int, rated_v: float) -> int:
@@ -120,8 +123,8 @@ class Rows:
             row.base_v = rated_v
         elif not row.rated_v and rated_v < _LOW_VOLTAGE_V and off > _SAME_NOMINAL:
             # A transformer's secondary is often rated above the nominal voltage: 433 V for 400 V.
-            to_neutral = not self._is_phase[row.pair[1]]
-            is_nominal = to_neutral and any(abs(rated_v / v - 1) < _SAME_NOMINAL for v in _IEC_NOMINAL_V)
+            to_neutral_v = rated_v / 3**0.5 if self._is_phase[row.pair[1]] else rated_v
+            is_nominal = any(abs(to_neutral_v / v - 1) < _SAME_NOMINAL for v in _IEC_NOMINAL_V)
             if is_nominal or off > _UTILIZATION or not self._wires.base_is_given[row.node]:
                 row.base_v = rated_v
                 self.rebased.append(row.name)

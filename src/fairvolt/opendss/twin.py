@@ -8,6 +8,7 @@ from fairvolt.errors import InputError
 from fairvolt.grid.unbalanced.circuit import GROUND, Circuit, across
 from fairvolt.grid.unbalanced.network import circuit_rows
 from fairvolt.opendss.engine import NoSolution
+from fairvolt.opendss.equipment import gauges
 from fairvolt.opendss.feeder import Feeder
 from fairvolt.opendss.switches import Switches
 from fairvolt.opendss.twin_inverters import TwinInverters
@@ -104,6 +105,11 @@ class Twin:
             self._place = np.array([place[name] for name in self.circuit.node_name.tolist()])
         v_pu = np.abs(self._meters @ (self.feeder.volts()[self._place] / self.circuit.node_base_v))
         return np.where((self.circuit.row_nodes == GROUND).all(axis=1), self._wiring @ v_pu, v_pu)[self._rows]
+
+    def loading(self, name: str) -> float:
+        """A line's or transformer's, in the last case."""
+        weights = gauges(self.feeder, name)
+        return float(np.abs(weights @ np.array(self.feeder.dss.CktElement.Currents()).view(complex)).max())
 
     def set_switches(self, positions: Array) -> None:
         for index, switch in enumerate(self._switches):

@@ -2,6 +2,7 @@
 
 import re
 from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
 from scipy import sparse
@@ -16,6 +17,7 @@ from fairvolt.units import Array
 PHASE_LEAST_PU = 0.3  # a node below this is a neutral
 _PLAUSIBLE_PU = (0.6, 1.6)
 _METERS = (0.0, 1609.344, 304.8, 1000.0, 1.0, 0.3048, 0.0254, 0.01, 0.001)  # none, mi, kft, km, m, ft, in, cm, mm
+_USUAL_OHM_PER_M = 0.6e-3  # distribution lines have a third to three times this
 _OPEN_SIEMENS = 1e-10
 
 
@@ -34,7 +36,7 @@ class Part:
 class Wires:
     def __init__(self, feeder: Feeder) -> None:
         self._feeder = feeder
-        lengths_m = _lengths_m(feeder)
+        lengths_m, self.lengths_are_stated = _lengths_m(feeder)
         kinds = ["vsource", *feeder.classes("TPDClass")]
         found = [
             (part, feeder.siemens(), _grounds(feeder, part), lengths_m.get(part.name, 0.0))
@@ -88,14 +90,21 @@ class Wires:
         self._feeder.element(element.name)
         return np.array(self._feeder.dss.CktElement.Currents()).view(complex) * self._bases(element) / 1000
 
-    def grounded(self) -> Array:
-        """For each node, whether its voltage to ground means anything: a delta system without a neutral floats."""
+    def neutrals(self) -> tuple[Array, Array]:
+        """For each node: whether its system has a neutral, which a delta lacks, and whether that is the ground."""
         lines = [part for part in self.parts if not part.name.startswith(("transformer.", "vsource."))]
         ends = [self.bus[nodes[nodes != GROUND]] for nodes in (part.nodes.ravel() for part in lines)]
         pairs = np.array([(buses[0], buses[-1]) for buses in ends], int).reshape(-1, 2)
         area = pieces(pairs, len(self.bus_name))[self.bus]
-        anchors = np.concatenate([part.nodes[part.grounds].ravel() for part in self.parts])
-        return np.isin(area, area[anchors[anchors != GROUND]])
+        windings = [nodes for part in self.parts for nodes in part.nodes[part.grounds]]
+        sources = [part.nodes.ravel() for part in self.parts if part.name.startswith("vsource.")]
+        earthed = [nodes for nodes in windings + sources if GROUND in nodes]
+
+        def fed_by(terminals: list[Array]) -> Array:
+            anchors = np.concatenate([[GROUND], *terminals])
+            return np.isin(area, area[anchors[anchors != GROUND]])
+
+        return fed_by(windings), fed_by(earthed)
 
     def _bases(self, element: Element) -> Array:
         return self._own_base_v[element.nodes.ravel()]
@@ -110,11 +119,27 @@ def _grounds(feeder: Feeder, element: Element) -> Array:
     return (wye | (element.phases == 1)) & ((numbers == 0) | (numbers > 3)).any(axis=1)
 
 
-def _lengths_m(feeder: Feeder) -> dict[str, float]:
+def _lengths_m(feeder: Feeder) -> tuple[dict[str, float], bool]:
+    """Each line's length, and whether the feeder states them. If it gives no unit at all, impedances tell them."""
+    code_unit = {code.Name().lower(): code.Units() for code in feeder.dss.LineCodes}
     lines = feeder.dss.Lines
-    return {
-        f"line.{line.Name().lower()}": line.Length() * _METERS[line.Units()] for line in lines if not line.IsSwitch()
+    stated = {
+        f"line.{line.Name().lower()}": line.Length()
+        * _METERS[line.Units() or code_unit.get(line.LineCode().lower(), 0)]
+        for line in lines
+        if not line.IsSwitch()
     }
+    if any(stated.values()):
+        return stated, True
+    return {
+        f"line.{line.Name().lower()}": _ohm(line) / _USUAL_OHM_PER_M for line in lines if not line.IsSwitch()
+    }, False
+
+
+def _ohm(line: Any) -> float:
+    """The size of a line's positive-sequence impedance."""
+    z = np.array(line.RMatrix()) + 1j * np.array(line.XMatrix())
+    return float(abs(z[0] - z[1:2].sum()) * line.Length())
 
 
 def entries(parts: list[tuple[Array, Array]]) -> tuple[Array, Array]:
