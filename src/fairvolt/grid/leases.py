@@ -21,8 +21,10 @@ from fairvolt.units import COMMAND_LIFE_TICKS, Array
 class Leases:
     """Arrays have a value for each of the circuit's switches."""
 
+    lasting = ("_still_ticks",)
+
     def __init__(self, scenario: Scenario, resumed: bool = False) -> None:
-        """A simulator that has `resumed` cannot know when its switches last moved, and takes it that they just did."""
+        """A simulator that has `resumed` takes it that its switches just moved, unless it recalls when they did."""
         self._rows = switch_rows(scenario)
         self._still_ticks = np.full(len(self._rows), 0 if resumed else LONG_STILL_TICKS)
         if scenario.circuit is not None and len(self._rows):

@@ -35,6 +35,8 @@ class UnbalancedNetwork:
     `response` and `sensitivity` are linearized there, and stay the same for the whole run.
     """
 
+    lasting = ("switches", "_controls")
+
     def __init__(self, scenario: Scenario) -> None:
         assert scenario.circuit is not None
         self.circuit = circuit = Circuit.from_arrays(scenario.circuit)

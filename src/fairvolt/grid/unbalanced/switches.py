@@ -21,6 +21,8 @@ def step_wait_ticks(circuit: Circuit) -> Array:
 class SwitchControls:
     """Arrays have the regulators first, then the capacitors."""
 
+    lasting = ("_left_s", "_open_s", "_unready_s", "_reversed", "_turning_s")
+
     def __init__(self, circuit: Circuit, place: Array) -> None:
         """`place` says where each of the circuit's nodes is in the solutions that it will be shown."""
         self._circuit = circuit
