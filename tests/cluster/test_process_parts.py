@@ -104,7 +104,7 @@ def test_an_epoch_is_shown_only_once_it_is_on_disk(tmp_path, monkeypatch):
         return measured["epoch"].tolist()
 
     plates["epoch"][0] = 1
-    keeper.offer(plates, 1, 5)
+    keeper.offer(nameplates.Saved(plates, 5, {}), 1)
     assert shown() == [0, 0]
     disk_is_free.set()
     keeper.close()

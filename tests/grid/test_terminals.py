@@ -124,9 +124,9 @@ def test_a_restarted_simulator_keeps_epoch_version_and_charge(tmp_path):
     before = Driver(BATTERY)
     before.hold(action=Action.START, epoch=2, start=8)
     before.hold(10, epoch=2, start=8, kw=360, version=3, scale=0.5, enrolled=1)
-    nameplates.save(tmp_path / "inverters.npz", before.grid.nameplates(), before.grid.tick)
+    nameplates.save(tmp_path / "inverters.npz", nameplates.Saved(before.grid.nameplates(), before.grid.tick, {}))
 
-    saved, tick = nameplates.load(tmp_path / "inverters.npz")
+    saved, tick, _ = nameplates.load(tmp_path / "inverters.npz")
     after = Driver(BATTERY, started=False, first_tick=tick + 1)
     after.grid.restore(saved)
     after.send(before.commands(epoch=2, start=8, kw=360))

@@ -1,12 +1,14 @@
-"""The numbers that an inverter keeps through a restart of the grid simulator, and their file."""
+"""The numbers that an inverter keeps through a restart of the grid simulator, and the file of all that it keeps."""
 
 import os
 import zipfile
 from pathlib import Path
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from fairvolt.errors import InputError
+from fairvolt.grid.lasting import Memory
 from fairvolt.units import Array
 
 FORMAT = 1
@@ -24,11 +26,18 @@ NAMEPLATE = np.dtype(
 )
 
 
-def save(path: Path, nameplates: Array, tick: int) -> None:
+class Saved(NamedTuple):
+    nameplates: Array
+    tick: int
+    memory: Memory  # of switches and trip relays
+
+
+def save(path: Path, saved: Saved) -> None:
     """Replaces the file whole, and returns once that would survive a power loss."""
     draft = path.with_name(f".{path.name}.draft")
+    arrays: dict[str, Any] = {"format": FORMAT, "tick": saved.tick, "nameplates": saved.nameplates, **saved.memory}
     with draft.open("wb") as file:
-        np.savez(file, format=FORMAT, tick=tick, nameplates=nameplates)
+        np.savez(file, **arrays)
         file.flush()
         os.fsync(file.fileno())
     draft.replace(path)
@@ -39,13 +48,12 @@ def save(path: Path, nameplates: Array, tick: int) -> None:
         os.close(folder)
 
 
-def load(path: Path) -> tuple[Array, int]:
-    """The rows and the tick that were saved."""
+def load(path: Path) -> Saved:
     try:
-        with np.load(path) as saved:
-            version = int(saved["format"])
-            if version == FORMAT:
-                return saved["nameplates"], int(saved["tick"])
+        with np.load(path) as file:
+            arrays = dict(file)
+        if (version := int(arrays.pop("format"))) == FORMAT:
+            return Saved(arrays.pop("nameplates"), int(arrays.pop("tick")), arrays)
     except (OSError, ValueError, KeyError, EOFError, zipfile.BadZipFile) as error:
         raise InputError(f"{path}: cannot read the inverters' saved numbers: {error}") from error
     raise InputError(f"{path}: has format {version}, and this version of fairvolt reads only {FORMAT}")

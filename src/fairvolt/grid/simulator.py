@@ -9,6 +9,7 @@ import numpy as np
 from fairvolt.grid.block import Block
 from fairvolt.grid.hardware import KvarLimits
 from fairvolt.grid.inverters import Inverters
+from fairvolt.grid.lasting import recall, remembered
 from fairvolt.grid.leases import Leases
 from fairvolt.grid.nameplates import NAMEPLATE
 from fairvolt.grid.network import build_network
@@ -30,6 +31,8 @@ _OLDEST_TICKS = np.iinfo(np.uint8).max
 
 class Grid:
     """Hands `sink` a Block after every `block_ticks` ticks. The sink may keep it: its arrays are never reused."""
+
+    lasting = ("_network", "_leases", "_trips")
 
     def __init__(
         self, scenario: Scenario, sink: Callable[[Block], None], block_ticks: int = TICKS_PER_S, first_tick: int = 0
@@ -67,6 +70,10 @@ class Grid:
     def commits(self) -> int:
         """Rises when an epoch or a version changes. Save the nameplates before a measurement shows the change."""
         return self._terminals.commits
+
+    @property
+    def switches(self) -> Array:
+        return self._network.switches
 
     def add(self, event: Event) -> None:
         self._live_events.append(event)
@@ -148,19 +155,18 @@ class Grid:
     def grow(self, wider: Scenario) -> None:
         """Goes on with the devices that were appended to the region. Later blocks include them."""
         self.close()
-        before = self._stateful()
-        switches = self._network.switches
+        before, memory = self._stateful(), remembered(self)
         live_events, self._live_events = self._live_events, []
         self._build(wider)
         for event in live_events:
             self.add(event)
-        self._network.switches = switches
+        recall(self, memory)
         for old, new in zip(before, self._stateful(), strict=True):
             _carry_over(vars(old), vars(new))
 
     def _stateful(self) -> tuple[object, ...]:
         polled = self._dead_time, self._shown_power, self._sensors.shown
-        return self._terminals, self._inverters, self._trips, self._reports, *polled
+        return self._terminals, self._inverters, self._reports, *polled
 
     def _with_joined(self, event: Event) -> Event:
         """A live event names only devices of the table, but the sun also shines on those added to its buses."""

@@ -21,6 +21,8 @@ class Service(IntEnum):
 class Trips:
     """Every array has a device on its last axis."""
 
+    lasting = ("service", "power_share", "_high_ticks", "_severe_ticks", "_normal_ticks")
+
     def __init__(self, scenario: Scenario) -> None:
         count = len(scenario.devices)
         self.service = np.zeros(count, np.uint8)

@@ -1,4 +1,4 @@
-"""Keeps the inverters' durable numbers on disk, without a tick ever waiting for the disk."""
+"""Keeps what inverters and switches remember on disk, without a tick ever waiting for the disk."""
 
 import threading
 from collections.abc import Callable
@@ -18,15 +18,15 @@ class Keeper:
     def __init__(self, path: Path, plates: Array, commits: int, failed: Callable[[OSError], None]) -> None:
         self._path, self._failed = path, failed
         self._saved = (plates, commits)
-        self._waiting: tuple[Array, int, int] | None = None  # only the newest
+        self._waiting: tuple[nameplates.Saved, int] | None = None  # only the newest
         self._closing = False
         self._change = threading.Condition()
         self._writer = threading.Thread(target=self._write, daemon=True)
         self._writer.start()
 
-    def offer(self, plates: Array, commits: int, tick: int) -> None:
+    def offer(self, state: nameplates.Saved, commits: int) -> None:
         with self._change:
-            self._waiting = (plates, commits, tick)
+            self._waiting = (state, commits)
             self._change.notify()
 
     def hold_back(self, measured: Array, commits: int) -> None:
@@ -51,9 +51,9 @@ class Keeper:
                 waiting, self._waiting = self._waiting, None
             if waiting is None:
                 return
-            plates, commits, tick = waiting
+            state, commits = waiting
             try:
-                nameplates.save(self._path, plates, tick)
-                self._saved = (plates, commits)
+                nameplates.save(self._path, state)
+                self._saved = (state.nameplates, commits)
             except OSError as error:
                 self._failed(error)

@@ -94,8 +94,8 @@ class GridProcess:
     def _load(self, saved_path: Path, watch_fd: int | None) -> None:
         folder, index, out = self._folder, self._index, self._out
         self._scenario = scenario = load_scenario(folder.scenario_path)
-        saved, saved_tick = nameplates.load(saved_path) if saved_path.exists() else (None, -1)
-        self._first_tick = self._tick = math.ceil((saved_tick + 1) / TICKS_PER_S) * TICKS_PER_S
+        saved = nameplates.load(saved_path) if saved_path.exists() else None
+        self._first_tick = self._tick = math.ceil((saved.tick + 1) / TICKS_PER_S) * TICKS_PER_S if saved else 0
         if self._tick >= scenario.ticks:
             raise InputError(f"{folder.path}: this cluster has run its scenario to the end; prepare a new one")
         placement = folder.placement()
@@ -117,8 +117,8 @@ class GridProcess:
         if saved is not None:
             part.restore(saved)
             note_restart(out, index, self._tick)
-        self._offered_commits = part.commits
-        self._keeper = Keeper(saved_path, part.nameplates(), part.commits, self._cannot_save)
+        self._offered = part.urgent_state
+        self._keeper = Keeper(saved_path, part.state(self._tick - 1).nameplates, part.commits, self._cannot_save)
         self._held.callback(self._keeper.close)
 
     def serve(self, stop: Stop, wait_s: float) -> int:
@@ -133,7 +133,7 @@ class GridProcess:
             wall_s = time.monotonic() - began_s
             self._part.close()
             if self._tick > self._first_tick:
-                self._keeper.offer(self._part.nameplates(), self._part.commits, self._tick - 1)
+                self._keeper.offer(self._part.state(self._tick - 1), self._part.commits)
         if whole := self._tick >= self._scenario.ticks and self._recorder.returncode == 0:
             close_record(self._out, self._tick, wall_s)
         figures = self._timing.figures() | {"refused": self._part.refused, "dropped": self._endpoint.dropped()}
@@ -190,9 +190,9 @@ class GridProcess:
         for host, rows in part.for_hosts(measured):
             self._endpoint.send(host, Kind.MEASUREMENTS, tick, rows)
         self._tick += 1
-        if commits != self._offered_commits or self._tick % TICKS_PER_S == 0:
-            self._keeper.offer(part.nameplates(), commits, tick)
-            self._offered_commits = commits
+        if (urgent := part.urgent_state) != self._offered or self._tick % TICKS_PER_S == 0:
+            self._keeper.offer(part.state(tick), commits)
+            self._offered = urgent
         self._install()
         self._announce_joins()
         if tick == self._first_tick or self._tick % TICKS_PER_S == 0:

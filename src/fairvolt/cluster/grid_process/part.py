@@ -8,6 +8,8 @@ from functools import partial
 import numpy as np
 
 from fairvolt.grid.block import Block
+from fairvolt.grid.lasting import recall, remembered
+from fairvolt.grid.nameplates import Saved
 from fairvolt.grid.simulator import Grid
 from fairvolt.scenario.join import Join, with_device
 from fairvolt.scenario.links import rows_of_each
@@ -61,12 +63,19 @@ class Part:
     def refused(self) -> Counter[str]:
         return sum((grid.refused for grid in self._grids.values()), Counter())
 
-    def nameplates(self) -> Array:
-        return _joined([grid.nameplates() for grid in self._grids.values()])
+    @property
+    def urgent_state(self) -> tuple[int, bytes]:
+        """Differs after each commit and each step of a switch, which are saved at once."""
+        return self.commits, b"".join(grid.switches.tobytes() for grid in self._grids.values())
 
-    def restore(self, nameplates: Array) -> None:
-        for grid in self._grids.values():
-            grid.restore(nameplates)
+    def state(self, tick: int) -> Saved:
+        memory = {key: values for n, grid in self._grids.items() for key, values in remembered(grid, f"{n}.").items()}
+        return Saved(_joined([grid.nameplates() for grid in self._grids.values()]), tick, memory)
+
+    def restore(self, saved: Saved) -> None:
+        for number, grid in self._grids.items():
+            grid.restore(saved.nameplates)
+            recall(grid, saved.memory, f"{number}.")
 
     def add(self, event: Event) -> None:
         """An event of the whole scenario."""

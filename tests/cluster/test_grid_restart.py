@@ -1,0 +1,91 @@
+"""A grid process that starts again finds its switches and trip relays as it left them."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from member_feeders import bank, feeder
+from real_cluster import PATIENCE_S, fairvolt, logged, started, until
+from tiny_grids import event, fitted, tiny
+
+from fairvolt.cluster.grid_process.part import Part
+from fairvolt.grid import nameplates
+from fairvolt.record.read import Record
+from fairvolt.scenario.events import with_events
+from fairvolt.scenario.members import with_regulators
+from fairvolt.scenario.write import write_scenario
+
+SAG = [{"at_s": 1, "kind": "source", "to": 0.9}]
+
+
+def history(scenario, ticks, path, restart_every=None):
+    """For each tick: the switches, how long members have stood still, and the inverters' service."""
+    blocks, still_ticks, saved = [], [], None
+    for first in range(0, ticks, restart_every or ticks):
+        part = Part(scenario, np.zeros(len(scenario.devices), int), [0], lambda _, block: blocks.append(block), first)
+        if saved:
+            part.restore(nameplates.load(path))
+        still_ticks += [part.step()["still_ticks"].tolist() for _ in range(restart_every or ticks)]
+        part.close()
+        nameplates.save(path, saved := part.state(first + (restart_every or ticks) - 1))
+    switches, service = (np.concatenate([getattr(block, name) for block in blocks]) for name in ("switches", "service"))
+    return switches.tolist(), still_ticks, service.tolist()
+
+
+def reversing():
+    scenario = feeder(extra="edit regcontrol.reg reversible=yes revneutral=yes revdelay=4 revthreshold=10")
+    return with_events(replace(scenario, solar=0.0), [{"at_s": 1, "kind": "solar", "to": 1}, *LIGHT_LOAD])
+
+
+def cycling_bank():
+    scenario = feeder(
+        regulators=(), extra=f"{bank(300, 8)}\nedit capcontrol.bank onsetting=112 offsetting=124 delay=2 delayoff=2"
+    )
+    sources = [{"at_s": at_s, "kind": "source", "to": to} for at_s, to in ((0.5, 0.85), (4, 1.1), (7, 0.85))]
+    return with_events(scenario, sources)
+
+
+LIGHT_LOAD = [{"at_s": 1, "kind": "load", "to": 0.05}]
+
+
+@pytest.mark.parametrize("control", ["own", "member"])
+@pytest.mark.parametrize(
+    "world", [lambda: with_events(feeder(), SAG), reversing, cycling_bank], ids=["tap", "reverse", "bank"]
+)
+def test_restarts_change_nothing_that_a_switch_does(tmp_path, world, control):
+    scenario = with_regulators(replace(world(), duration_s=21), control)
+    unbroken = history(scenario, 210, tmp_path / "saved.npz")
+    assert np.count_nonzero(np.diff(unbroken[0], axis=0)) >= 2
+    assert history(scenario, 210, tmp_path / "saved.npz", restart_every=30) == unbroken
+
+
+def test_a_tripped_inverter_waits_out_its_time_through_restarts(tmp_path):
+    swell = [event(at_s, "source", buses=[0, 1], to=to) for at_s, to in ((0.5, 1.15), (3, 1.0))]
+    roof = tiny([-1, 0], [{"bus": 1, "kind": "solar"}], events=swell)
+    scenario = fitted(roof, trip_pu=1.1, trip_s=1.5, reenter_s=2.5, reenter_ramp_s=2.5)
+    unbroken = history(scenario, 100, tmp_path / "saved.npz")
+    assert {2, 3} <= {service for (service,) in unbroken[2]}
+    assert history(scenario, 100, tmp_path / "saved.npz", restart_every=10) == unbroken
+
+
+def test_member_taps_outlive_the_kill_of_the_grid_process(tmp_path):
+    scenario = replace(feeder(extra="edit regcontrol.reg delay=600"), duration_s=600)
+    write_scenario(with_events(scenario, SAG), tmp_path / "scenario")
+    cluster, log, out = tmp_path / "cluster", tmp_path / "grid.log", tmp_path / "out"
+    assert fairvolt("prepare", tmp_path / "scenario", "--out", cluster, "--control", "none").returncode == 0
+    with started() as start:
+        for host in range(3):
+            start(tmp_path / "hosts.log", "host", cluster, "--index", host)
+        grid = start(log, "grid", cluster, "--out", out, "--wait-s", 600)
+        until(lambda: len(logged(log, "progress")) > 8)
+        grid.kill()
+        until(lambda: logged(log, "stopped"))  # its recorder
+        grid = start(log, "grid", cluster, "--out", out, "--wait-s", 600)
+        until(lambda: len(logged(log, "started")) == 2)
+        resumed_tick = logged(log, "ready")[-1]["first_tick"]
+        until(lambda: logged(log, "progress")[-1]["tick"] > resumed_tick + 10)
+        grid.terminate()
+        grid.wait(PATIENCE_S)
+    record = Record(out)
+    taps = {block.first_tick: block.switches[:, 0] for block in record.blocks(record.regions()[0])}
+    assert taps[0][0] + 2 <= taps[70][-1] <= taps[resumed_tick][0]
