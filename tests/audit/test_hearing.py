@@ -36,7 +36,26 @@ def test_a_lost_report_is_made_good_within_a_second():
     assert host_links(lines) == [HostLink(53, False, 0, 1), HostLink(210, True, 0, 1)]
 
 
-def test_a_host_that_restarts_behind_a_cut_does_not_heal_it():
+@pytest.mark.parametrize("restart_tick", range(100, 110))
+@pytest.mark.parametrize("healed_tick", [80, 115, 300])
+def test_a_loss_of_power_behind_a_cut_neither_heals_nor_prolongs_it(restart_tick, healed_tick):
+    """The host is cut off at 1 s and dead from 5 s. Its clock and the ticks disagree by up to 80 ms."""
+    log, lines = HearingLog(False), []
+    for life in (range(50), range(restart_tick, 400)):
+        reports, heard_s = HearingReports(), -np.inf
+        for tick in life:
+            now_s = tick / 10 + 0.08 * (tick == restart_tick)
+            heard_s = heard_s if 10 < tick < healed_tick else now_s
+            if (rows := reports.due(tick, now_s, {0: heard_s})) is not None:
+                lines += filter(None, [log.line(1, tick, rows)])
+    assert host_links(lines) == [(10, False, 0, 1), (max(healed_tick, restart_tick), True, 0, 1)]
+
+
+def test_the_greetings_after_a_start_are_no_cut():
+    assert host_links(hearing_lines({(0, 1): (-1, 0.4)})) == []
+
+
+def test_a_restart_behind_a_cut_is_no_heal_in_a_record_of_b27fd7b():
     said = [(65.1, {"0": 62.0}), (68.0, {}), (70.3, {"0": 67.3}), (76.2, {})]
     lines = [{"format": 1, "host": 3, "t_s": t_s, "unheard_since_s": since_s} for t_s, since_s in said]
     assert host_links(lines) == [(620, False, 0, 3), (762, True, 0, 3)]
@@ -64,6 +83,21 @@ def test_islands_that_nobody_announced_are_judged_apart_until_they_hear_each_oth
     auditor.feed(play(line, ratio=steps((0, [0.2, 0.2, 0.6, 0.6]))))
     fairness = summarize([auditor.findings()], [], {})["promises"]["fairness"]
     assert (fairness["exercised"], [breach["t_s"] for breach in fairness["breaches"]]) == (True, [due_s] * bool(due_s))
+
+
+@pytest.mark.parametrize(("late_s", "state_then"), [(20, "kept"), (35, "broken")])
+def test_a_cut_and_a_heal_that_take_half_a_minute_are_followed_link_by_link(late_s, state_then):
+    """Each device is on its own host. The line parts in the middle first, and joins there last."""
+    spans = {(1, 2): (5, 110), (0, 1): (20, 80), (2, 3): (35, 95)}
+    links = [
+        HostLink(10 * s, up, *pair) for pair, span in spans.items() for s, up in zip(span, (False, True), strict=True)
+    ]
+    apart = [(5, [0.2, 0.2, 0.6, 0.6]), (20, [0.1, 0.2, 0.6, 0.6]), (35, [0.1, 0.2, 0.6, 0.7])]
+    together = [(81, [0.2, 0.2, 0.6, 0.7]), (96, [0.2, 0.2, 0.6, 0.6]), (110 + late_s, 0.4)]
+    line = feeder(duration_s=150)
+    auditor = Auditor(line, np.arange(4), sorted(links))
+    auditor.feed(play(line, ratio=steps((0, 0.4), *apart, *together)))
+    assert state(summarize([auditor.findings()], [], {}), "fairness") == state_then
 
 
 def test_a_rule_that_stops_talking_is_not_excused_by_the_silence():

@@ -22,6 +22,8 @@ from real_cluster import (
     until,
 )
 
+from fairvolt.audit.hearing import host_links
+from fairvolt.host.share import read_share
 from fairvolt.record.read import Record
 from fairvolt.signals import MEASUREMENT
 from fairvolt.wire.addresses import grid_number, loopback_addresses
@@ -73,6 +75,28 @@ def test_separate_folders_and_two_grid_processes_make_one_record(tmp_path, start
     done = fairvolt("check", tmp_path / "out0")
     assert done.returncode == 0, done.stdout + done.stderr
     assert summary_of(tmp_path / "out0")["requests"]["acknowledged"] == 2
+
+
+def test_the_merged_record_shows_a_lost_host_and_no_cut_for_a_rule_that_never_talks(tmp_path, start):
+    scenario = scenario_folder(tmp_path / "scenario", 600, name="cloud:3500")
+    folder = prepared(tmp_path, scenario, "--hosts", 9, "--grids", 2, "--control", "none")
+    lost = next(n for n in range(8, 0, -1) if read_share(folder.share_path(n)).grids == [1])
+    hosts = [start(tmp_path / f"host{n}.log", "host", folder.path, "--index", n) for n in range(9)]
+    grids = [
+        start(tmp_path / "grid.log", "grid", folder.path, "--index", n, "--out", tmp_path / f"out{n}", "--wait-s", 600)
+        for n in range(2)
+    ]
+    until(lambda: any(entry["tick"] > 50 for entry in logged(tmp_path / "grid.log", "progress")))
+    hosts[lost].kill()
+    until(lambda: host_links(Record(tmp_path / "out1").hearing()))
+    for grid in grids:
+        grid.terminate()
+        grid.wait(PATIENCE_S)
+    for name in ("devices.parquet", "signals"):
+        shutil.copytree(tmp_path / "out1" / name, tmp_path / "out0" / name, dirs_exist_ok=True)
+    links = host_links(Record(tmp_path / "out0").hearing())
+    assert {(link.sender, link.up) for link in links} == {(lost, False)}
+    assert {*host_links(Record(tmp_path / "out1").hearing())} <= {*links}
 
 
 @pytest.fixture

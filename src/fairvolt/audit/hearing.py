@@ -1,5 +1,6 @@
 """What was really heard: cuts between hosts, and whether anybody talked to a silent device."""
 
+from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, NamedTuple
 
@@ -14,6 +15,8 @@ from fairvolt.units import TICKS_PER_S, Array
 FORMAT = 1
 
 _STOPPED_TALKING_TICKS = 10 * TICKS_PER_S
+_SHORTEST_CUT_TICKS = 3 * TICKS_PER_S  # a shorter gap is loss, or the greetings of a host that has just started
+_UNHEALED = 2**62
 
 
 class HostLink(NamedTuple):
@@ -27,9 +30,8 @@ class HostLink(NamedTuple):
 
 def host_links(lines: Iterable[Mapping[str, Any]]) -> list[HostLink]:
     """The changes that the lines of hearing.jsonl tell of, in order of time."""
-    changes: list[HostLink] = []
+    cuts: defaultdict[tuple[int, int], list[list[int]]] = defaultdict(list)  # from and until, by sender and receiver
     unheard: dict[int, set[int]] = {}
-    heals: dict[tuple[int, int], HostLink] = {}
     for number, line in enumerate(lines, 1):
         where = f"hearing.jsonl, line {number}"
         require_format(where, line.get("format"), FORMAT)
@@ -40,16 +42,20 @@ def host_links(lines: Iterable[Mapping[str, Any]]) -> list[HostLink]:
             raise InputError(f"{where}: needs a host, a t_s and an unheard_since_s of hosts and times") from error
         before = unheard.get(host, set())
         for peer in before - since.keys():
-            changes.append(heal := HostLink(tick, True, peer, host))
-            heals[host, peer] = heal
+            cuts[peer, host][-1][1] = tick
         for peer in since.keys() - before:
-            # A host that has just started misses nobody yet, and says later whom it has never heard.
-            if (earlier := heals.pop((host, peer), None)) and since[peer] <= earlier.tick:
-                changes.remove(earlier)
-            else:
-                changes.append(HostLink(since[peer], False, peer, host))
+            # At commit b27fd7b, a host that had just started missed nobody, and said later whom it had never heard.
+            earlier = cuts[peer, host]
+            from_tick = earlier.pop()[0] if earlier and since[peer] <= earlier[-1][1] else since[peer]
+            earlier.append([from_tick, _UNHEALED])
         unheard[host] = set(since)
-    return sorted(changes)
+    return sorted(
+        HostLink(tick, up, *pair)
+        for pair, spans in cuts.items()
+        for from_tick, until_tick in spans
+        for tick, up in ((from_tick, False), (until_tick, True))
+        if until_tick - from_tick >= _SHORTEST_CUT_TICKS and tick != _UNHEALED
+    )
 
 
 class HostCuts:

@@ -17,6 +17,7 @@ EVENTS = "events.jsonl"
 REQUESTS = "requests.jsonl"
 JOINS = "joins.jsonl"
 HEARING = "hearing.jsonl"
+OTHER_HEARING = f"{SIGNALS}/hearing-*.jsonl"
 HOSTS = "hosts.json"
 KEPT_SUMMARY = "live-summary.json"
 ACCOUNTS = "accounts.csv"
@@ -25,7 +26,7 @@ REPORT = "report.html"
 CLUSTER = "cluster"
 PILOT_FINDINGS, PILOT_LOG = "pilot.json", "agents.jsonl"
 
-GROWING = (EVENTS, REQUESTS, JOINS, HEARING)
+GROWING = (EVENTS, REQUESTS, JOINS, HEARING, OTHER_HEARING)
 EVIDENCE = (SCENARIO, DEVICES, SIGNALS, HOSTS, PILOT_FINDINGS, PILOT_LOG, *GROWING)
 DERIVED = ("summary.json", "series.npz", ACCOUNTS, ACCOUNT_ARRAYS, REPORT, "replay.json")
 
@@ -51,6 +52,11 @@ OPTIONAL_COLUMNS = ("service",)  # earlier records lack these
 def region_prefix(region: Scenario) -> str:
     """A region is named by its first device, which no later event or joining device changes."""
     return f"region{region.devices.id[0] if len(region.devices) else 0:07}-"
+
+
+def hearing_path(folder: Path, grid: int) -> Path:
+    """That of a later grid process lies among its signals, so that it is copied with them from another machine."""
+    return folder / (OTHER_HEARING.replace("*", str(grid)) if grid else HEARING)
 
 
 def piece_paths(folder: Path, stem: str) -> tuple[Path, Path]:

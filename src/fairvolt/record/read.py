@@ -85,7 +85,9 @@ class Record:
         return self._lines(layout.REQUESTS)
 
     def hearing(self) -> list[dict[str, Any]]:
-        return self._lines(layout.HEARING)
+        """Each host reports to one grid process, so its lines are in order."""
+        others = [str(path.relative_to(self.folder)) for path in sorted(self.folder.glob(layout.OTHER_HEARING))]
+        return [line for name in (layout.HEARING, *others) for line in self._lines(name)]
 
     def stored_summary(self) -> dict[str, Any]:
         """The verdict that a light record kept."""

@@ -18,19 +18,22 @@ _CUT_S = 3.0  # by then several greetings have gone unanswered
 
 
 class HearingReports:
-    """A host's side. It reports each change at once, and repeats itself every second."""
+    """A host's side. It reports each change at once, and repeats itself every second.
+
+    A peer that it has not heard since it started counts as unheard at once, so a restart behind a cut is no heal.
+    """
 
     def __init__(self) -> None:
-        self._began_s: float | None = None
-        self._told: list[int] = []
+        self._first_tick: int | None = None
+        self._told: list[int] | None = None
 
     def due(self, tick: int, now_s: float, heard_s: Mapping[int, float]) -> Array | None:
-        self._began_s = began_s = now_s if self._began_s is None else self._began_s
-        quiet_s = {host: quiet for host, at_s in heard_s.items() if (quiet := now_s - max(at_s, began_s)) >= _CUT_S}
+        self._first_tick = first_tick = tick if self._first_tick is None else self._first_tick
+        quiet_s = {host: now_s - at_s for host, at_s in heard_s.items() if now_s - at_s >= _CUT_S}
         if [*quiet_s] == self._told and tick % TICKS_PER_S:
             return None
         self._told = [*quiet_s]
-        rows = [(host, max(tick - round(quiet * TICKS_PER_S), 0)) for host, quiet in quiet_s.items()]
+        rows = [(host, tick - round(min(quiet * TICKS_PER_S, tick - first_tick))) for host, quiet in quiet_s.items()]
         return np.array(rows or [(NO_HOST, 0)], UNHEARD)
 
 

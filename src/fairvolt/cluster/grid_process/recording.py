@@ -76,7 +76,7 @@ def _serve(brief: Brief, inbox: Iterator[tuple]) -> None:
                 case ("widen", part, region):
                     recorders[part].widen(region)
                 case ("hearing", line):
-                    append_lines(brief.out / layout.HEARING, [line])
+                    append_lines(layout.hearing_path(brief.out, brief.index), [line])
                 case ("origin", seconds):
                     origin_s = seconds
                     if brief.operating and not operator:
