@@ -1,27 +1,31 @@
-"""Scenarios for drills on separate machines, and a way to tell the audit what was done to those machines.
+"""Scenarios for drills on separate machines, and the times at which the faults really struck.
 
-python benchmarks/field_drill.py scenario durability DIR
-python benchmarks/field_drill.py note CLUSTER RECORD GRID_LOG kill --time 1799085469 --hosts 3 8-11 --down-s 5
+python benchmarks/field_drill.py scenario cloud-and-step DIR
+python benchmarks/field_drill.py faults RECORD --killed 3 8 9 --wiped 4
 """
 
 import argparse
 import random
+from collections import defaultdict
 from dataclasses import replace
 from pathlib import Path
 
-from fairvolt.cluster.launcher.processes import read_log
+import numpy as np
+
+from fairvolt.audit.hearing import host_links
+from fairvolt.record.read import Record
 from fairvolt.record.write import append_event
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.write import write_scenario
-from fairvolt.wire.folder import ClusterFolder
+from fairvolt.units import TICKS_PER_S
 
 CLOUD = {"at_s": 30, "kind": "solar", "to": 0.3, "over_s": 120}
 # The cloud leaves at once, as the load drops: every feeder goes from sagging to rising.
 STEP = [
-    {"at_s": 200.7, "kind": "solar", "to": 1.0},
-    {"at_s": 200.7, "kind": "load", "to": 0.25},
-    {"at_s": 200.7, "kind": "source", "to": 1.03},
+    {"at_s": 210.7, "kind": "solar", "to": 1.0},
+    {"at_s": 210.7, "kind": "load", "to": 0.25},
+    {"at_s": 210.7, "kind": "source", "to": 1.03},
 ]
 
 
@@ -42,20 +46,47 @@ def write(args):
     if args.drill == "durability":
         duration_s, events = 300, [CLOUD, *changes(names, 1, 270)]
     else:
-        duration_s, events = 260, [CLOUD, *STEP]
+        duration_s, events = 310, [CLOUD, *STEP]
     write_scenario(replace(with_events(scenario, events), name=args.drill, duration_s=duration_s), args.folder)
 
 
-def note(args):
-    started = next(entry for entry in read_log(args.grid_log) if entry["event"] == "started")
-    table = {"at_s": round(args.time - started["origin_time"], 1), "kind": args.kind}
-    hosts = {host for span in args.hosts for host in range(int(span.split("-")[0]), int(span.split("-")[-1]) + 1)}
-    if args.kind != "heal":
-        table["devices"] = [name for name, host in ClusterFolder(args.cluster).placement().items() if host in hosts]
-    if args.kind in ("kill", "wipe", "freeze"):
-        table |= {"hosts": sorted(hosts), "down_s": args.down_s}
-    append_event(args.record, table)
-    print(f"{args.kind} at {table['at_s']} s: {len(hosts)} hosts, {len(table.get('devices', []))} devices")
+def outages(record):
+    """For each host, the spans of ticks in which none of its controllers reported."""
+    hosts, ids = record.hosts(), record.scenario.devices.id
+    running = np.zeros((record.scenario.ticks, hosts.max() + 1), bool)
+    for region in record.regions():
+        own = hosts[ids.searchsorted(region.devices.id)]
+        for block in record.blocks(region):
+            at, rows = np.nonzero(block.running)
+            running[block.first_tick + at, own[rows]] = True
+    edges = np.diff(running, axis=0, prepend=True, append=True)
+    return {host: np.flatnonzero(edges[:, host]).reshape(-1, 2).tolist() for host in np.flatnonzero(edges.any(axis=0))}
+
+
+def print_waves(what, ticks):
+    """Changes less than 10 s apart are one wave."""
+    times_s = np.sort(ticks) / TICKS_PER_S
+    for wave in np.split(times_s, np.flatnonzero(np.diff(times_s) >= 10) + 1) if len(times_s) else ():
+        print(f"{len(wave):>6} {what} from {wave[0]} to {wave[-1]} s, half of them by {np.median(wave):.1f} s")
+
+
+def faults(args):
+    """The audit learns partitions by itself. Told of a kill or a wipe, it also demands new epochs and the records."""
+    record, changes = Record(args.record), defaultdict(list)
+    hosts, names = record.hosts(), record.scenario.devices.name
+    for host, spans in outages(record).items():
+        kind = "wipe" if host in args.wiped else "kill" if host in args.killed else None
+        for start, end in spans:
+            changes[f"hosts stopped ({kind or 'unplanned'})"].append(start)
+            changes[f"hosts came back ({kind or 'unplanned'})"] += [end] * (end < record.scenario.ticks)
+            if kind:
+                times = {"at_s": start / TICKS_PER_S, "down_s": (end - start) / TICKS_PER_S}
+                devices = names[hosts == host].tolist()
+                append_event(args.record, {"kind": kind, "hosts": [int(host)], "devices": devices, **times})
+    for link in host_links(record.hearing()):
+        changes[f"links between hosts {'healed' if link.up else 'fell silent'}"].append(link.tick)
+    for what, ticks in changes.items():
+        print_waves(what, ticks)
 
 
 if __name__ == "__main__":
@@ -66,13 +97,12 @@ if __name__ == "__main__":
     command.add_argument("folder", type=Path)
     command.add_argument("--base", default="cloud", help="the scenario that gives the tables")
     command.set_defaults(main=write)
-    command = commands.add_parser("note")
-    for name in ("cluster", "record", "grid_log"):
-        command.add_argument(name, type=Path)
-    command.add_argument("kind", choices=("kill", "wipe", "freeze", "partition", "heal"))
-    command.add_argument("--time", type=float, required=True, help="in Unix seconds")
-    command.add_argument("--hosts", nargs="+", default=[], help="numbers or spans; one side of a partition")
-    command.add_argument("--down-s", type=float, default=1.0)
-    command.set_defaults(main=note)
+    command = commands.add_parser("faults")
+    command.add_argument("record", type=Path)
+    for name in ("--killed", "--wiped"):
+        command.add_argument(
+            name, type=int, nargs="+", default=[], metavar="HOST", help="added to the record; give once"
+        )
+    command.set_defaults(main=faults)
     arguments = parser.parse_args()
     arguments.main(arguments)
