@@ -7,6 +7,7 @@ import signal
 import socket
 import subprocess
 import sys
+import time
 
 import numpy as np
 import pytest
@@ -140,6 +141,21 @@ def test_a_new_device_and_a_change_outlive_the_grid_process(tmp_path, start, clu
     assert (last.scale[-1, 0], last.enrolled[-1, -1]) == (0.5, True)
     assert (last.epoch[-1] == 1).all()
     assert "started again" in record.info["notes"][0]
+
+
+def test_the_record_shows_how_late_a_stalled_grid_process_began_its_ticks(tmp_path, cluster):
+    _, grid = cluster
+    grid.send_signal(signal.SIGSTOP)
+    time.sleep(1)
+    grid.send_signal(signal.SIGCONT)
+    seconds = len(logged(tmp_path / "grid.log", "progress"))
+    until(lambda: len(logged(tmp_path / "grid.log", "progress")) > seconds + 1)
+    grid.terminate()
+    grid.wait(PATIENCE_S)
+    record = Record(tmp_path / "out")
+    worst_s = max(block.lag_s.max() for block in record.blocks(record.regions()[0]))
+    assert worst_s > 0.8
+    assert worst_s == pytest.approx(logged(tmp_path / "grid.log", "stopped")[-1]["worst_lag_ms"] / 1000, abs=1e-3)
 
 
 def test_a_flood_of_garbage_and_forgeries_changes_no_command(tmp_path, cluster):

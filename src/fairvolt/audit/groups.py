@@ -7,7 +7,7 @@ from functools import cached_property
 import numpy as np
 
 from fairvolt.audit.mesh import Flood, Mesh
-from fairvolt.grid.distance import nearest_device
+from fairvolt.audit.territory import Territory
 from fairvolt.scenario.model import Event, Scenario
 from fairvolt.units import TICKS_PER_S, Array
 
@@ -101,6 +101,7 @@ class Groups(Partition):
 class Grouping:
     def __init__(self, scenario: Scenario, mesh: Mesh | None = None) -> None:
         self._scenario, self.mesh = scenario, mesh or Mesh(scenario)
+        self._territory = Territory(scenario)
         self._nearest: tuple[Array, Array] | None = None
         self.current = self._groups(-1, np.full(len(scenario.devices), -1))
         self._recent = deque([self.current])
@@ -150,5 +151,5 @@ class Grouping:
 
     def _nearest_of(self, member: Array) -> Array:
         if self._nearest is None or not np.array_equal(member, self._nearest[0]):
-            self._nearest = member, nearest_device(self._scenario, member)
+            self._nearest = member, self._territory.nearest(member)
         return self._nearest[1]

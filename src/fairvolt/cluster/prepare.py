@@ -49,7 +49,7 @@ def prepare(
 def write_cluster(
     scenario: Scenario, path: Path, control: str, hosts: int | None, grids: int | None, addresses: Addresses | None
 ) -> ClusterFolder:
-    find_rule(control)
+    rule = find_rule(control)
     regions = split(scenario)
     if addresses:
         for role, asked, listed in (("hosts", hosts, addresses.hosts), ("grids", grids, addresses.grids)):
@@ -67,6 +67,7 @@ def write_cluster(
         "cluster": cluster,
         "scenario": scenario.name,
         "control": control,
+        "radio": bool(rule.payload),
         "seed": scenario.seed,
         "hosts": hosts,
         "grids": grids,

@@ -7,7 +7,7 @@ import numpy as np
 
 from fairvolt.units import Array
 
-_ALL_IN_SERVICE: Any = None
+_ZEROS: Any = None
 
 
 @dataclass(frozen=True)
@@ -39,11 +39,14 @@ class Block:
     ratio: Array  # for display; the audit does not believe it
     why: Array
     switches: Array  # (ticks, switches)
-    service: Array = _ALL_IN_SERVICE  # uint8: trips.Service
+    service: Array = _ZEROS  # uint8: trips.Service
+    lag_s: Array = _ZEROS  # (ticks,): how long after its time on the wall clock the tick began; 0 in virtual time
 
     def __post_init__(self) -> None:
-        if self.service is _ALL_IN_SERVICE:
+        if self.service is _ZEROS:
             object.__setattr__(self, "service", np.zeros(self.v_pu.shape, np.uint8))
+        if self.lag_s is _ZEROS:
+            object.__setattr__(self, "lag_s", np.zeros(len(self), np.float32))
 
     def __len__(self) -> int:
         return len(self.v_pu)

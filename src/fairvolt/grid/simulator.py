@@ -85,7 +85,7 @@ class Grid:
         self._terminals.accept(commands, self.tick)
         self._reports.accept(reports, self.tick)
 
-    def step(self) -> Array:
+    def step(self, lag_s: float = 0.0) -> Array:
         """Advances one tick and returns each device's MEASUREMENT."""
         self.tick += 1
         terminals, inverters, network = self._terminals, self._inverters, self._network
@@ -114,6 +114,7 @@ class Grid:
             command_age_ticks=np.minimum(age_ticks, _OLDEST_TICKS).astype(np.uint8),
             switches=network.switches,
             service=self._trips.service,
+            lag_s=np.array(lag_s, np.float32),
             **both,
             **powers,
             **self._reports.take(self.tick),
@@ -179,7 +180,7 @@ class Grid:
 
     def _record(self, **columns: Array) -> None:
         if not self._filled:
-            self._block = {name: np.empty((self._block_ticks, len(row)), row.dtype) for name, row in columns.items()}
+            self._block = {name: np.empty((self._block_ticks, *row.shape), row.dtype) for name, row in columns.items()}
         for name, row in columns.items():
             self._block[name][self._filled] = row
         self._filled += 1

@@ -8,6 +8,8 @@ from fairvolt.grid.block import Block
 from fairvolt.scenario.model import Devices
 from fairvolt.units import Array
 
+_OF_THE_REGION = ("switches", "lag_s")
+
 
 def narrowed(block: Block, devices: int) -> Block:
     """The block without the devices that joined after the first `devices`."""
@@ -37,4 +39,4 @@ def padded(block: Block, devices: Devices, v_pu: Array) -> Block:
 
 
 def _device_columns(block: Block) -> dict:
-    return {item.name: getattr(block, item.name) for item in fields(Block)[1:] if item.name != "switches"}
+    return {item.name: getattr(block, item.name) for item in fields(Block)[1:] if item.name not in _OF_THE_REGION}

@@ -197,7 +197,9 @@ def _signals(path: Path) -> Iterator[tuple[Array, Callable[[Iterable[str]], Colu
             with _sound(path):
                 batch = cells(index, names)
                 return {
-                    name: np.frombuffer(batch[name][0].as_buffer(), layout.SIGNAL_COLUMNS[name]).reshape(length, -1)
+                    name: np.frombuffer(batch[name][0].as_buffer(), layout.SIGNAL_COLUMNS[name]).reshape(
+                        length if name == "lag_s" else (length, -1)
+                    )
                     for name in names
                 }
 

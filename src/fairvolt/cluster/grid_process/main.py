@@ -183,8 +183,9 @@ class GridProcess:
             self._add_event(line)
         part.accept(rows_of(sorted(self._answers, key=attrgetter("sender")), ANSWER))
         self._answers, self._answer_rows = [], 0
-        self._timing.tick(tick, self._pace.due_s(tick), time.monotonic())
-        measured = part.step()
+        due_s, now_s = self._pace.due_s(tick), time.monotonic()
+        self._timing.tick(tick, due_s, now_s)
+        measured = part.step(now_s - due_s)
         commits = part.commits
         self._keeper.hold_back(measured, commits)
         for host, rows in part.for_hosts(measured):

@@ -97,8 +97,8 @@ class Part:
         for grid, rows in zip(self._grids.values(), self._by_region(answers), strict=True):
             grid.accept(rows["command"], rows["report"])
 
-    def step(self) -> Array:
-        return _joined([grid.step() for grid in self._grids.values()])
+    def step(self, lag_s: float = 0.0) -> Array:
+        return _joined([grid.step(lag_s) for grid in self._grids.values()])
 
     def for_hosts(self, measured: Array) -> Iterator[tuple[int, Array]]:
         for host, rows in self.host_rows.items():

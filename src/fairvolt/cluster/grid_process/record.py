@@ -15,14 +15,18 @@ from fairvolt.scenario.model import Scenario
 from fairvolt.units import TICKS_PER_S, Array
 
 
+def run_info(plan: dict[str, Any]) -> dict[str, Any]:
+    """What run.json says of the cluster. An earlier version's plan has no `radio`."""
+    return {key: plan[key] for key in ("control", "radio", "hosts", "grids", "cluster") if key in plan}
+
+
 def open_record(out: Path, scenario: Scenario, plan: dict[str, Any], host: Array) -> Lock:
     """Start the record, unless a process of this cluster has. Hold the result while writing."""
     with _locked(out):
         with suppress(InputError):
             if Record(out).info.get("cluster") == plan["cluster"]:
                 return Lock(out)
-        about = {key: plan[key] for key in ("control", "hosts", "grids", "cluster")}
-        return start_record(out, scenario, placement=host, mode="run", **about)
+        return start_record(out, scenario, placement=host, mode="run", **run_info(plan))
 
 
 def note_restart(out: Path, index: int, tick: int) -> None:

@@ -6,6 +6,7 @@ from contextlib import contextmanager, suppress
 from typing import Any
 
 from fairvolt import files
+from fairvolt.cluster.grid_process.record import run_info
 from fairvolt.cluster.prepare import write_cluster
 from fairvolt.commissioning.placement import place
 from fairvolt.record import layout
@@ -25,7 +26,7 @@ def launched_cluster(
     info: dict[str, Any] = {"mode": "run"}
     with starting_record(claim, scenario, "full", place(scenario, hosts), info) as draft:
         plan = write_cluster(scenario, draft / layout.CLUSTER, control, hosts, grids, None).plan()
-        info |= {key: plan[key] for key in ("control", "hosts", "grids", "cluster")}
+        info |= run_info(plan)
     folder = ClusterFolder(claim.folder / layout.CLUSTER)
     # This waits until its input closes, so the secrets also go if the launcher is killed.
     words = ["sh", "-c", 'read _; rm -f -- "$@"', "sh", *(str(folder.path / name) for name in _SECRETS)]
