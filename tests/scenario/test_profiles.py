@@ -1,5 +1,6 @@
 """Profiles as meters and spreadsheets write them."""
 
+import numpy as np
 import pytest
 from scenario_folders import load, problems_of, with_toml
 
@@ -83,3 +84,114 @@ def test_two_meters_that_start_apart_are_not_laid_on_top_of_each_other(tmp_path)
 @pytest.mark.parametrize("rows", ["0,0.4\n20000,1", "30,0.4\n40,1", "-20,0.4\n-10,1"])
 def test_a_profile_that_hardly_moves_in_the_run_is_doubted(tmp_path, rows):
     assert any("hardly moves" in why for _, why in doubts(load(tmp_path, sun("t_s,value\n" + rows))))
+
+
+def in_a_day(rows, day="from_h = 12\nto_h = 12.02", more="", header="time"):
+    toml = f'[day]\n{day}\n[[event]]\nat_s = 0\nkind = "solar"\nprofile = "sun.csv"\n{more}'
+    return {"scenario.toml": toml, "sun.csv": f"{header},value\n" + rows.replace(";", "\n")}
+
+
+def sun_at(scenario, t_s):
+    return np.interp(t_s, *scenario.events[-1].fields["profile"].T)
+
+
+@pytest.mark.parametrize(
+    ("rows", "from_h"),
+    [
+        ("2026-03-29T00:00+01:00,0;2026-03-29T11:00+02:00,0.2;2026-03-29T12:00+02:00,0.4;2026-03-29T13:00+02:00,1", 12),
+        ("2026-10-25T00:00+02:00,0;2026-10-25T11:00+01:00,0.2;2026-10-25T12:00+01:00,0.4;2026-10-25T13:00+01:00,1", 12),
+        ("2026-03-08T00:00-05:00,0;2026-03-08T11:00-04:00,1", 5),
+        ("2026-03-08T00:00-05:00,0;2026-03-08T03:30-04:00,1", 1),
+        ("03/08/2026 00:00 -0500,0;03/08/2026 11:00 -0400,1;03/13/2026 11:00 -0400,1", 5),
+    ],
+)
+def test_a_day_goes_by_the_clock_in_force_when_it_starts(tmp_path, rows, from_h):
+    scenario = load(tmp_path, in_a_day(rows, f"from_h = {from_h}\nto_h = {from_h + 0.02}"))
+    assert sun_at(scenario, 0) == pytest.approx(0.4) and scenario.starts_at_h == from_h
+
+
+SYDNEY = "2026-12-20T13:00{0},0;2026-12-20T19:00{0},0;2026-12-21T02:00{0},1;2026-12-21T09:00{0},0"
+
+
+def test_utc_in_a_day_needs_the_days_offset(tmp_path):
+    assert "utc_offset_h" in str([*doubts(load(tmp_path, in_a_day(SYDNEY.format("Z"), "")))])
+    assert "highest at about 2 h" in str([*doubts(load(tmp_path, in_a_day(SYDNEY.format(""), "")))])
+    scenario = load(tmp_path, in_a_day(SYDNEY.format("Z"), "utc_offset_h = 11"))
+    assert sun_at(scenario, [0, 7 * 3600]).tolist() == [0, 1] and not scenario.doubts
+
+
+@pytest.mark.parametrize(
+    ("times", "advice"),
+    [
+        (("2026-06-20 23:00", "2026-06-21 12:00", "2026-06-21 23:00"), "2026-06-21T12:00:00"),
+        (("2026-06-20T23:00+02:00", "2026-06-21T12:00+02:00", "2026-06-21T23:00+02:00"), "2026-06-21T12:00:00+02:00"),
+        (("6/20/26 11:00 PM", "6/21/26 12:00 PM", "6/21/26 11:00 PM"), "2026-06-21T12:00:00"),
+        (("23:00;0:00", "12:00", "23:00"), "12:00:00"),
+        (("", "2026-06-21 15:00", "2026-06-21 16:00"), "2026-06-21T15:00:00"),
+        (("", "2026-06-21 08:00", "2026-06-21 09:00"), "2026-06-21T08:00:00"),
+        (("", "01/06/2026 15:00", "01/06/2026 16:00"), '"01/06/2026 15:00:00"'),
+    ],
+)
+def test_the_profile_start_that_is_advised_works(tmp_path, times, advice):
+    before, noon, after = times
+    rows = "".join(f"{time},0;" for time in before.split(";") if time) + f"{noon},0.9;{after},0"
+    (problem,) = problems_of(tmp_path, in_a_day(rows))
+    assert problem.endswith(f"profile_start = {advice}")
+    assert sun_at(load(tmp_path, in_a_day(rows, more=f"profile_start = {advice}")), 0) == 0.9
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "order"),
+    [
+        ("06/21/2026", "06/22/2026", ""),
+        ("21/06/2026", "22/06/2026", ""),
+        ("12/06/2026", "13/06/2026", ""),
+        ("6/30/26", "7/1/26", ""),
+        ("21-06-26", "22-06-26", ""),
+        ("26/06/21", "26/06/22", ""),
+        ("01.06.2026", "02.06.2026", ""),
+        ("2026/6/1", "2026/6/2", ""),
+        ("31-Dec-26", "01-Jan-27", ""),
+        ("June 1 2026", "June 2 2026", ""),
+        ("01/06/2026", "02/06/2026", "dmy"),
+        ("06/01/2026", "06/02/2026", "MDY"),
+    ],
+)
+@pytest.mark.parametrize("between", [" ", ","])
+def test_dates_that_can_be_read_one_way_are(tmp_path, first, second, order, between):
+    header = "timestamp" if between == " " else "date,time"
+    text = f"{header},value\n{first}{between}23:30,0.5\n{first}{between}23:45,0.6\n{second}{between}00:00,0.4"
+    more = f'profile_start = "{first} 23:30"\n' + f'date_order = "{order}"' * bool(order)
+    (event,) = load(tmp_path, sun(text, more)).events
+    assert list(event.fields) == ["profile"] and event.fields["profile"][:, 0].tolist() == [0, 900, 1800]
+
+
+def test_a_spreadsheets_midnight_has_no_time(tmp_path):
+    (event,) = load(tmp_path, sun("time,value\n6/21/2026,0\n6/21/2026 23:45,0.6\n6/22/2026,0.4")).events
+    assert event.fields["profile"][:, 0].tolist() == [0, 85500, 86400]
+
+
+@pytest.mark.parametrize(
+    ("rows", "row"),
+    [
+        ("2026-06-01 12:00,0.8;2026-06-01 12:00,0;2026-06-01 12:01,0.8", 3),
+        ("2026-06-01T12:00Z,0.8;2026-06-01T12:01Z,0.8;2026-06-01T14:00+02:00,0", 4),
+        ("2026-10-25 01:00,0;2026-10-25 02:00,0.1;2026-10-25 02:00,0.2", 4),
+    ],
+)
+def test_two_values_at_one_timestamp_are_refused(tmp_path, rows, row):
+    (problem,) = problems_of(tmp_path, sun("time,value\n" + rows.replace(";", "\n")))
+    assert f"row {row}, time: row" in problem and "same time" in problem
+
+
+@pytest.mark.parametrize(
+    ("rows", "doubted"),
+    [
+        ("0,1;5,1;5,0.3;9,0.3;9,1", False),
+        ("12:00,1;12:00,1;12:00:05,0.3", False),
+        ("0,0.8;0,0;5,0.8;5,0", True),
+        ("0,0.8;5,0.8;0,0;5,0", True),
+    ],
+)
+def test_stairs_and_repeated_rows_pass_but_two_series_are_doubted(tmp_path, rows, doubted):
+    assert bool(load(tmp_path, sun("t_s,value\n" + rows.replace(";", "\n"))).doubts) == doubted

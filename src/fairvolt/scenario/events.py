@@ -11,13 +11,12 @@ from fairvolt.errors import InputError
 from fairvolt.scenario import keys, limits
 from fairvolt.scenario.model import Event, Scenario
 from fairvolt.scenario.problems import Problems
-from fairvolt.scenario.profiles import moment, read_profile
+from fairvolt.scenario.profiles import read_profile
+from fairvolt.scenario.run_clock import RunClock
 from fairvolt.scenario.selection import SELECTOR_KEYS, Selector
+from fairvolt.scenario.timestamps import DATE_ORDERS
 from fairvolt.units import TICK_S
 
-Origins = dict[str, float]  # for each scale of timestamps, the one that falls on the start of the run
-
-_RUN_CLOCK = "the run's time of day"
 _HOST_FAULT = {"hosts": keys.list_of(keys.whole(0, limits.MAX_HOSTS)), "down_s": keys.SECONDS}
 _FIELDS: dict[str, dict[str, keys.Check]] = {
     **{kind: {"to": level, "over_s": keys.RAMP_SECONDS} for kind, level in keys.LEVELS.items()},
@@ -49,7 +48,7 @@ _KIND = keys.one_of(*_FIELDS)
 def parse_event(table: Mapping[str, Any], scenario: Scenario, number: int) -> Event:
     """One event for a run that has begun. Its profile, if any, is a list of [t_s, value]: it may name no file."""
     problems = Problems()
-    event = _parse(table, Selector(scenario.buses, scenario.devices), "event", None, {}, problems)
+    event = _parse(table, Selector(scenario.buses, scenario.devices), "event", None, RunClock(), problems)
     problems.raise_any()
     assert event is not None
     return replace(event, number=number)
@@ -58,7 +57,9 @@ def parse_event(table: Mapping[str, Any], scenario: Scenario, number: int) -> Ev
 def with_events(scenario: Scenario, tables: Sequence[Mapping[str, Any]]) -> Scenario:
     """The scenario with these events in place of its own."""
     problems = Problems()
-    events = parse_events(list(tables), Selector(scenario.buses, scenario.devices), scenario.name, (), problems)
+    events = parse_events(
+        list(tables), Selector(scenario.buses, scenario.devices), scenario.name, (), problems, RunClock()
+    )
     problems.raise_any()
     return replace(scenario, events=events)
 
@@ -69,21 +70,17 @@ def parse_events(
     where: str,
     folders: Sequence[Path],
     problems: Problems,
-    clock_s: float | None = None,
+    clock: RunClock,
 ) -> tuple[Event, ...]:
-    """Events in order of time. Without a `selector`, only checks them. Profiles are looked for in `folders`.
-
-    `clock_s` is the time of day at which the run starts, if it has one.
-    """
+    """Events in order of time. Without a `selector`, only checks them. Profiles are looked for in `folders`."""
     if not isinstance(tables, list):
         problems.add(f"{where}: each event starts with [[event]], in double brackets")
         return ()
     if len(tables) > limits.MAX_EVENTS:
         raise InputError(f"{where}: more than the limit of {limits.MAX_EVENTS:,} events")
     events, selected = [], 0
-    origins: Origins = {} if clock_s is None else {_RUN_CLOCK: clock_s}
     for place, table in enumerate(tables, 1):
-        event = _parse(table, selector, f"{where}, event {place}", folders, origins, problems)
+        event = _parse(table, selector, f"{where}, event {place}", folders, clock, problems)
         if event is None:
             continue
         events.append(event)
@@ -106,7 +103,7 @@ def _parse(
     selector: Selector | None,
     where: str,
     folders: Sequence[Path] | None,
-    origins: Origins,
+    clock: RunClock,
     problems: Problems,
 ) -> Event | None:
     if not isinstance(table, Mapping) or "kind" not in table:
@@ -118,12 +115,18 @@ def _parse(
     before = problems.count
     checks = {"at_s": keys.SECONDS, "kind": _KIND, **_FIELDS[kind], **SELECTOR_KEYS}
     if kind in keys.LEVELS:
-        checks["profile"] = lambda value: read_profile(value, kind, folders)
+        date_order = str(table.get("date_order", "")).strip().lower()
+        checks["profile"] = lambda value: read_profile(value, kind, folders, date_order * (date_order in DATE_ORDERS))
         if "profile" in table:
-            checks["profile_start"] = moment
+            checks |= {"profile_start": lambda value: value, "date_order": keys.one_of(*DATE_ORDERS)}
     clean = keys.check_keys(table, checks, where, problems)
+    clean.pop("date_order", None)
     if "profile" in clean:
-        _count_profile(clean, where, origins, problems)
+        try:
+            start = clean.pop("profile_start", None)
+            clean["profile"] = clock.count(clean["profile"], kind, clean.get("at_s", 0), start)
+        except ValueError as error:
+            problems.add(f"{where}: {error}")
     defaults = _DEFAULTS.get(kind, {})
     needed = [key for key in _FIELDS[kind] if key not in defaults]
     if kind == "radio":
@@ -146,21 +149,3 @@ def _parse(
         return None
     fields = {key: value for key, value in clean.items() if key not in ("at_s", "kind", *SELECTOR_KEYS)}
     return Event(clean["at_s"], kind, buses, devices, defaults | fields)
-
-
-def _count_profile(clean: dict[str, Any], where: str, origins: Origins, problems: Problems) -> None:
-    """Turns the profile's times into seconds from `at_s`."""
-    profile, start = clean["profile"], clean.pop("profile_start", None)
-    if start is None and profile.scale and _RUN_CLOCK in origins:
-        start = profile.at_time_of_day(origins[_RUN_CLOCK] + clean.get("at_s", 0))
-    try:
-        clean["profile"] = profile.counted_from(start)
-    except ValueError as error:
-        problems.add(f"{where}, profile_start: {error}")
-    if profile.scale and start is None:
-        origin_s = profile.rows[0, 0] - clean.get("at_s", 0)
-        if abs(origins.setdefault(profile.scale, origin_s) - origin_s) > TICK_S:
-            problems.add(
-                f"{where}: its profile's first timestamp is out of step with an earlier event's; "
-                "give each a profile_start, the timestamp that falls on its at_s"
-            )

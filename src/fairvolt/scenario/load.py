@@ -28,6 +28,7 @@ from fairvolt.scenario.model import (
 from fairvolt.scenario.overrides import apply_overrides
 from fairvolt.scenario.plausibility import check_units
 from fairvolt.scenario.problems import Problems, quoted, read_text
+from fairvolt.scenario.run_clock import RunClock
 from fairvolt.scenario.selection import Selector
 from fairvolt.scenario.tables import read_buses, read_devices, read_links
 from fairvolt.units import TICK_S, Array
@@ -39,6 +40,7 @@ _TOP_KEYS: dict[str, keys.Check] = {
     "format": keys.whole(1, 10**6),
     "name": keys.text,
     "duration_s": keys.number(TICK_S, limits.MAX_DURATION_S),
+    "starts_at_h": keys.number(0, 24 * 7),
     "seed": keys.seed,
     "source_pu": keys.number(0.5, 1.5, share=True),
     "solar": keys.LEVELS["solar"],
@@ -48,7 +50,12 @@ _TOP_KEYS: dict[str, keys.Check] = {
     "zones": keys.list_of(keys.text),
     **dict.fromkeys(_SECTIONS, lambda section: section),
 }
-_RADIO_KEYS = {"neighbors": keys.whole(0, limits.MAX_DEVICES), "range_m": keys.number(0, 1e6), **keys.LINK_KEYS}
+_RADIO_KEYS = {
+    "neighbors": keys.whole(0, limits.MAX_DEVICES),
+    "range_m": keys.number(0, 1e6),
+    "far_loss": keys.LINK_KEYS["loss"],
+    **keys.LINK_KEYS,
+}
 _INVERTER_KEYS = {
     **{key: keys.number(*range_s) for key, range_s in limits.TIMING_RANGES_S.items()},
     "noise_pu": keys.number(0, 0.1),
@@ -59,7 +66,12 @@ _INVERTER_KEYS = {
     **dict.fromkeys(("cease", "vars_fade"), keys.flag),
     **dict.fromkeys(("swing_error", "lag_error", "noise_error", "hops_error"), keys.number(0.01, 100)),
 }
-_DAY_KEYS = {"from_h": keys.number(0, 24), "to_h": keys.number(0, 24 * 7), "sky": keys.one_of(*SKIES)}
+_DAY_KEYS = {
+    "utc_offset_h": keys.number(-12, 14),
+    "from_h": keys.number(0, 24),
+    "to_h": keys.number(0, 24 * 7),
+    "sky": keys.one_of(*SKIES),
+}
 _REGULATOR_KEYS = {"control": keys.one_of(*REGULATOR_CONTROLS), "patience_s": keys.number(0, 3600)}
 
 
@@ -88,18 +100,21 @@ def load_scenario(name_or_folder: str | Path, *, any_units: bool = False) -> Sce
 
 
 def _as_day(scenario: Scenario) -> Scenario:
-    return with_day(replace(scenario, name=f"{scenario.name}-day", events=()), Day())
+    return with_day(replace(scenario, name=f"{scenario.name}-day", events=(), starts_at_h=Day.from_h), Day())
 
 
-def _read_day(document: Mapping[str, Any], where: str, problems: Problems) -> Day | None:
+def _read_day(document: Mapping[str, Any], where: str, problems: Problems) -> tuple[Day | None, float | None]:
+    """The day, and how many seconds its clock is ahead of UTC."""
     if "day" not in document:
-        return None
-    day = Day(**keys.check_keys(document["day"], _DAY_KEYS, f"{where}, [day]", problems))
+        return None, None
+    given = keys.check_keys(document["day"], _DAY_KEYS, f"{where}, [day]", problems)
+    offset_h = given.pop("utc_offset_h", None)
+    day = Day(**given)
     if day.duration_s < TICK_S:
         problems.add(f"{where}, [day]: to_h must be after from_h; the next day's hours go on from 24")
-    for key in sorted(document.keys() & {"duration_s", "solar", "load"}):
+    for key in sorted(document.keys() & {"duration_s", "solar", "load", "starts_at_h"}):
         problems.add(f"{where}, {key}: [day] sets this; leave it out")
-    return day
+    return day, None if offset_h is None else 3600 * offset_h
 
 
 def _read_settings(document: Mapping[str, Any], where: str, problems: Problems) -> dict[str, Any]:
@@ -108,6 +123,8 @@ def _read_settings(document: Mapping[str, Any], where: str, problems: Problems) 
     if top.pop("format", FORMAT) != FORMAT:
         raise InputError(f"{where}: format {document['format']} needs a newer fairvolt; this one reads format {FORMAT}")
     radio = keys.check_keys(top.get("radio", {}), _RADIO_KEYS, f"{where}, [radio]", problems)
+    if radio.get("far_loss") and not radio.get("range_m"):
+        problems.add(f"{where}, [radio], far_loss: needs range_m, the length of a link that loses this much more")
     inverters = keys.check_keys(top.get("inverters", {}), _INVERTER_KEYS, f"{where}, [inverters]", problems)
     regulators = keys.check_keys(top.get("regulators", {}), _REGULATOR_KEYS, f"{where}, [regulators]", problems)
     return top | {
@@ -120,7 +137,11 @@ def _read_settings(document: Mapping[str, Any], where: str, problems: Problems) 
 def _load_folder(path: Path, any_units: bool) -> Scenario:
     problems = Problems()
     document = _read_toml(path)
-    settings, day = _read_settings(document, str(path), problems), _read_day(document, str(path), problems)
+    settings = _read_settings(document, str(path), problems)
+    day, utc_offset_s = _read_day(document, str(path), problems)
+    clock = RunClock(np.inf if any_units else settings["duration_s"])
+    if day:
+        clock, settings["starts_at_h"] = RunClock(day.duration_s, 3600 * day.from_h, utc_offset_s), day.from_h
     settings.pop("day", None)
     settings.setdefault("name", path.resolve().parent.name)
     folder = path.parent / settings.pop("tables", "")
@@ -141,8 +162,8 @@ def _load_folder(path: Path, any_units: bool) -> Scenario:
             devices, zones = with_switch_rows(buses, devices, zones, circuit)
     selector = None if buses is None or devices is None else Selector(buses, devices)
     with problems.collecting():
-        clock_s = 3600 * day.from_h if day else None
-        events = parse_events(settings.pop("event", []), selector, str(path), [path.parent, folder], problems, clock_s)
+        events = parse_events(settings.pop("event", []), selector, str(path), [path.parent, folder], problems, clock)
+        settings["doubts"] = tuple(clock.doubts)
     problems.raise_any()
     assert buses is not None and devices is not None
     if links is None:
@@ -154,7 +175,7 @@ def _load_folder(path: Path, any_units: bool) -> Scenario:
     if day:
         scenario = with_day(scenario, day)
     if not any_units:
-        check_units(scenario, path, folder, problems)
+        check_units(scenario, folder, problems)
         problems.raise_any()
     return with_regulators(scenario, scenario.regulators.control)
 

@@ -90,6 +90,7 @@ class RadioSettings:
     duplicate: float = 0.05
     churn_per_min: float = 0.0
     range_m: float = 0.0  # how far a radio reaches, which shapes the default links; 0 for unknown
+    far_loss: float = 0.0  # what a link as long as `range_m` loses on top of `loss`
 
 
 @dataclass(frozen=True)
@@ -159,6 +160,8 @@ class Scenario:
     band_pu: tuple[float, float] = (V_LOW_PU, V_HIGH_PU)
     regulators: RegulatorSettings = RegulatorSettings()
     overrides: tuple[Mapping[str, Any], ...] = ()  # already applied to `circuit`; change them with `with_overrides`
+    starts_at_h: float | None = None  # the time of day at 0 s, which pages show
+    doubts: tuple[tuple[str, str], ...] = ()  # what was odd in its files but left no trace here: what about, and why
 
     @property
     def ticks(self) -> int:

@@ -15,13 +15,12 @@ _MOST_VAR_SWING_PU = 1.5
 _MOST_KW_PER_KVA = 50
 _TRANSMISSION_KV = 100
 _LEAST_KW_ON_TRANSMISSION = 2_000
-_CLOCK_TIME_S = 600  # a profile that starts this late, and after the run, counts from midnight or from 1970
 _MOST_BATTERY_HOURS = 200
 _LEAST_KVA = 0.05
 _LEAST_SHIFT_PU = 2e-4
 
 
-def check_units(scenario: Scenario, toml: Path, tables: Path, problems: Problems) -> None:
+def check_units(scenario: Scenario, tables: Path, problems: Problems) -> None:
     """Notes what cannot be meant."""
     buses, devices, before = scenario.buses, scenario.devices, problems.count
     problems.add_each(
@@ -47,18 +46,12 @@ def check_units(scenario: Scenario, toml: Path, tables: Path, problems: Problems
         )
         if problems.count == before:
             _check_voltages(scenario, tables, problems)
-    for event in scenario.events:
-        first_s = event.fields["profile"][0][0] if "profile" in event.fields else 0
-        if first_s >= max(_CLOCK_TIME_S, scenario.duration_s):
-            problems.add(
-                f"{toml}, {event.kind} event at {event.at_s:g} s: its profile starts at t_s = {first_s:,.0f}, but the "
-                f"run lasts {scenario.duration_s:g} s; t_s counts from at_s, or from profile_start = {first_s:.0f}"
-            )
 
 
 def doubts(scenario: Scenario) -> Iterator[tuple[str, str]]:
     """What could be meant but seldom is: where, and why."""
     devices = scenario.devices
+    yield from scenario.doubts
     for i in np.flatnonzero((devices.kind == BATTERY) & (devices.kwh > _MOST_BATTERY_HOURS * devices.kva))[:1]:
         yield (
             "kwh",

@@ -46,6 +46,8 @@ def _write_folder(scenario: Scenario, folder: Path) -> None:
     top = {
         key: getattr(scenario, key) for key in ("name", "duration_s", "seed", "source_pu", "solar", "load", "band_pu")
     }
+    if scenario.starts_at_h is not None:
+        top["starts_at_h"] = scenario.starts_at_h
     if list(dict.fromkeys(scenario.devices.zone.tolist())) != list(range(len(scenario.zones))):
         top["zones"] = scenario.zones
     sections = [

@@ -60,7 +60,7 @@ class Advice:
 def advised_scenario(scenario: Scenario) -> Scenario | None:
     """The scenario with the settings that `validate` advises; None if it advises none."""
     advice = advice_for(scenario)
-    return advice and advice.after.scenario
+    return advice.after.scenario if advice else None
 
 
 def advice_for(scenario: Scenario) -> Advice | None:
