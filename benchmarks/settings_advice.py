@@ -12,8 +12,9 @@ import numpy as np
 
 import fairvolt
 from fairvolt.audit.plant import Plant
-from fairvolt.commissioning.preflight.advice import advise
+from fairvolt.commissioning.preflight.advice import advice_for
 from fairvolt.commissioning.preflight.held import AtRest
+from fairvolt.commissioning.preflight.weather import ENDS_OF_A_DAY
 from fairvolt.control.rules import DEFAULT_RULE
 from fairvolt.launch.campaign.draw import draw_case
 from fairvolt.scenario.model import InverterSettings, RadioSettings
@@ -42,7 +43,18 @@ def worst_of_seeds(scenario, args):
     )
     summaries = [run.summary for run in runs]
     broken = {name for summary in summaries for name, promise in summary["promises"].items() if not promise["kept"]}
-    return [*(f"{max(summary[name] for summary in summaries):,.1f}" for name in FIGURES), ", ".join(sorted(broken))]
+    return [
+        *(f"{max(summary[name] for summary in summaries):,.1f}" for name in FIGURES),
+        ", ".join(sorted(broken)),
+        *at_ends_of_a_day(scenario, args),
+    ]
+
+
+def at_ends_of_a_day(scenario, args):
+    """Customer-seconds out of band in a steady minute of each."""
+    ends = (replace(scenario, solar=sun, load=load, events=(), duration_s=60) for sun, load in ENDS_OF_A_DAY.values())
+    runs = (fairvolt.simulate(end, control=args.control, jobs=1, record="light") for end in ends)
+    return [f"{run.summary['out_of_band_bus_s']:,.1f}" for run in runs]
 
 
 def rows(task):
@@ -50,7 +62,7 @@ def rows(task):
     scenario = drawn(name) if isinstance(name, int) else fairvolt.load(name)
     now = AtRest(Plant(scenario))
     found = [[scenario.name, "no warning" if now.holds else "as given", *worst_of_seeds(scenario, args)]]
-    if not now.holds and (advice := advise(now)):
+    if advice := advice_for(scenario):
         kind = "advised" if advice.after.holds else "best found"
         found.append(["", kind, *worst_of_seeds(advice.after.scenario, args)])
     return found
@@ -64,7 +76,7 @@ if __name__ == "__main__":
     parser.add_argument("--control", default=DEFAULT_RULE)
     parser.add_argument("--jobs", type=int)
     args = parser.parse_args()
-    print("| scenario | settings |", " | ".join(FIGURES), "| broken |")
+    print("| scenario | settings |", " | ".join(FIGURES), "| broken |", " | ".join(ENDS_OF_A_DAY), "|")
     tasks = [(name, args) for name in [*args.scenarios, *range(1, args.drawn + 1)]]
     for found in in_parallel(rows, tasks, args.jobs):
         for row in found:

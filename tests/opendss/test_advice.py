@@ -6,7 +6,9 @@ import pytest
 
 import fairvolt
 from fairvolt.cli import main
+from fairvolt.commissioning.preflight.advice import advised_scenario
 from fairvolt.commissioning.preflight.checks import preflight
+from fairvolt.commissioning.preflight.concern import FIGHTING_CAPACITOR
 from fairvolt.scenario.members import with_regulators
 from fairvolt.scenario.write import write_scenario
 
@@ -85,3 +87,58 @@ def test_a_member_out_of_radio_range_is_named(validated, tmp_path):
     scenario = fairvolt.load(tmp_path / "scenario")
     (idle,) = preflight(replace(scenario, links=scenario.links[:0]))
     assert str(idle) == "idle member: 'transformer.reg': it has no radio link, so it stays under its own control"
+
+
+LONG_LINE = """
+new circuit.test basekv=12.47 pu={source_pu} mvasc3=200 mvasc1=210
+new line.a bus1=sourcebus bus2=end r1=6 x1=3 r0=6 x0=3 c1=0 c0=0
+new load.town bus1=end kv=12.47 kw={town_kw} pf=1 vminpu=.7
+new pvsystem.farm bus1=end kv=12.47 kva={sun_kw} pmpp={sun_kw} kvarmax=1 kvarmaxabs=1
+set voltagebases=[12.47]
+calcv
+"""
+
+
+def steady(imported, solar, load, **feeder):
+    return replace(imported(LONG_LINE.format(**feeder)).scenario, solar=solar, load=load, duration_s=2)
+
+
+def out_of_band_pu(scenario, solar, load):
+    summary = fairvolt.simulate(replace(scenario, solar=solar, load=load), control="none", jobs=1).summary
+    return max(0.95 - summary["v_min_pu"], summary["v_max_pu"] - 1.05, 0)
+
+
+@pytest.mark.parametrize(("weather", "source_pu"), [((0, 1), 0.98), ((1, 0.25), 1.04)])
+def test_advice_for_one_end_of_the_day_holds_at_the_other(imported, weather, source_pu):
+    advised = advised_scenario(steady(imported, *weather, source_pu=source_pu, town_kw=1300, sun_kw=1350))
+    assert out_of_band_pu(advised, 0, 1) == out_of_band_pu(advised, 1, 0.25) == 0
+
+
+@pytest.mark.parametrize(("weather", "town_kw", "sun_kw"), [((0, 1), 3000, 1400), ((1, 0.25), 1000, 3500)])
+def test_a_hopeless_weather_is_not_helped_at_the_cost_of_the_other(imported, weather, town_kw, sun_kw):
+    scenario = steady(imported, *weather, source_pu=1.0, town_kw=town_kw, sun_kw=sun_kw)
+    advised, other = advised_scenario(scenario), (1, 0.25) if weather == (0, 1) else (0, 1)
+    assert 0 < out_of_band_pu(advised, *weather) < out_of_band_pu(scenario, *weather)
+    assert out_of_band_pu(advised, *other) == 0
+
+
+def test_the_source_is_never_advised_out_of_band(imported):
+    assert advised_scenario(steady(imported, 0, 1, source_pu=1.03, town_kw=3500, sun_kw=10)).source_pu == 1.05
+
+
+@pytest.mark.parametrize(
+    ("control", "sun_kw", "closes"),
+    [
+        ("type=kvar onsetting=200 offsetting=-400", 2600, True),
+        ("type=kvar onsetting=200 offsetting=-400", 100, False),
+        ("type=kvar onsetting=1500 offsetting=-400", 2600, False),
+        ("type=voltage onsetting=116 offsetting=125", 2600, False),
+    ],
+)
+def test_a_capacitor_that_will_close_on_the_fleets_absorption_is_named(imported, control, sun_kw, closes):
+    roofs = "".join(f"new pvsystem.p{k} bus1=end kv=12.47 kva={sun_kw * 0.3} pmpp={sun_kw / 4}\n" for k in range(4))
+    feeder = f"new load.town bus1=end kv=12.47 kw=900 pf=1\n{roofs}{BANK.format(kvar=300, control=control)}"
+    scenario = replace(imported(feeder).scenario, duration_s=15)
+    named = [concern.about for concern in preflight(scenario) if concern.topic == FIGHTING_CAPACITOR]
+    assert named == ["'capacitor.bank'"] * closes
+    assert fairvolt.simulate(scenario, jobs=1).summary["tap_operations"] == closes

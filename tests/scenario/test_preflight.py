@@ -142,3 +142,12 @@ def test_airtime_is_counted_where_most_radios_are_in_range(tmp_path, capsys):
     assert main(["validate", str(tmp_path), "--strict", "--kbit-s", "5"]) == 1
     assert "warning: busy radio: device 'd1'" in capsys.readouterr().out
     assert main(["validate", str(tmp_path), "--kbit-s", "250000"]) == 2
+
+
+@pytest.mark.parametrize(("load_kw", "own_kva", "named"), [(35, 5, True), (-35, 5, True), (35, 40, False)])
+def test_a_zone_that_could_make_up_for_another_is_named(tmp_path, load_kw, own_kva, named):
+    buses = bus("a", "grid", 0) + bus("b", "a", load_kw) + bus("c", "grid", 0)
+    zones = {"A": ("a", 80), "B": ("b", own_kva), "C": ("c", 80)}
+    devices = "".join(f"d{zone},{at},solar,{zone},{kva},0,,,,,100\n" for zone, (at, kva) in zones.items())
+    said = str(concerns(tmp_path, buses, devices).get(found.CAPACITY))
+    assert ("zone 'B': at 5 s" in said and "; zone 'A' could make up the rest" in said) if named else said == "None"

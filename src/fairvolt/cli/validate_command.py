@@ -7,6 +7,7 @@ if TYPE_CHECKING:
     from fairvolt.scenario.model import Scenario
 
 _SHOWN_OF_A_TOPIC = 5
+_ALL_DAY = "from light load in full sun to the evening peak"
 
 
 def configure(parser: argparse.ArgumentParser) -> None:
@@ -53,15 +54,16 @@ def _print_advice(scenario: "Scenario") -> None:
 
     advice = advice_for(scenario)
     if advice is None:
-        print("\nNo change of the source, the set-points or the capacitors was found to do better.")
+        print(f"\nNo change of the source, the set-points or the capacitors was found to do better {_ALL_DAY}.")
         return
-    spare_pu = advice.after.spare_pu
-    if advice.after.holds:
-        print(
-            f"\nWith these lines in scenario.toml the fleet can hold every customer, with {spare_pu:.3f} pu to spare:"
-        )
+    after = advice.after
+    if after.holds:
+        print(f"\nWith these lines in scenario.toml the fleet can hold every customer {_ALL_DAY},")
+        print(f"with {after.spare_pu:.3f} pu to spare:")
     else:
-        left = f"a customer {-spare_pu:.3f} pu out of band" if spare_pu < 0 else "too little to spare"
-        left = "switches that never rest" if advice.after.hunts else left
-        print(f"\nNo settings were found that hold every customer. These do best, and can leave {left}:")
+        left = f"a customer {-after.spare_pu:.3f} pu out of band {after.moments[after.spares_pu.argmin()].when}"
+        print(f"\nNo settings were found that hold every customer {_ALL_DAY}.")
+        print(
+            f"These do best, and spoil no weather, but can leave {'switches that never rest' if after.hunts else left}:"
+        )
     print("", *advice.lines(), sep="\n")

@@ -1,6 +1,7 @@
 """Settings under which a feeder can be held: the least change of source and set-points, and of capacitors if need be.
 
 A linear program proposes them, and the power flow, with the switches brought to rest again, checks each proposal.
+Both look at the two ends of a day as well as at the scenario's own weather, and no weather is bought with another.
 """
 
 import json
@@ -13,15 +14,16 @@ from scipy import sparse
 from scipy.optimize import linprog
 
 from fairvolt.audit.plant import Plant
-from fairvolt.commissioning.preflight.held import RATIOS, AtRest
+from fairvolt.commissioning.preflight.held import EASE_PU, RATIOS, AtRest, hardest_at_rest
+from fairvolt.commissioning.preflight.weather import ends_of_a_day, moments_of
 from fairvolt.grid.unbalanced.circuit import BY_VOLTAGE, Circuit
 from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.overrides import Override, with_overrides
 from fairvolt.units import Array
 
-_WANTED_SPARE_PU = 0.008  # about what controllers keep between a bus and the limit when they are at ease
 _LEAST_SPARE_PU = 0.004  # so that rounding the settings leaves some
 _NEGLIGIBLE_PU = 0.0005
+_ROUNDING_PU = 0.002  # half a step of a setting
 _ROUNDS = 3
 _LARGEST_CHANGE_PU = 0.06
 _USUAL_CHANGE_PU = 0.05  # past this, a capacitor may be the real cause
@@ -45,6 +47,12 @@ class Advice:
         before_v, after_v = (rest.network.circuit.regulators["target_v"][:, 0] for rest in (self.before, self.after))
         return abs(np.r_[self.after.scenario.source_pu - self.before.scenario.source_pu, after_v / before_v - 1])
 
+    @property
+    def spoils_a_weather(self) -> bool:
+        """Whether some moment is further out of band than with the feeder's own settings."""
+        before_pu, after_pu = self.before.spares_pu, self.after.spares_pu
+        return bool((after_pu < np.minimum(before_pu - _ROUNDING_PU, 0)).any())
+
     def lines(self) -> Iterator[str]:
         """For scenario.toml."""
         if (source_pu := self.after.scenario.source_pu) != self.before.scenario.source_pu:
@@ -65,12 +73,12 @@ def advised_scenario(scenario: Scenario) -> Scenario | None:
 
 def advice_for(scenario: Scenario) -> Advice | None:
     """None unless the scenario is of an imported feeder whose own settings do worse."""
-    if scenario.circuit is None or (now := AtRest(Plant(scenario))).holds:
+    if scenario.circuit is None or AtRest(plant := Plant(scenario)).holds:
         return None
-    return advise(now)
+    return _advise(AtRest(plant, hardest_at_rest(plant) + ends_of_a_day(plant)))
 
 
-def advise(now: AtRest) -> Advice | None:
+def _advise(now: AtRest) -> Advice | None:
     """The least change found that holds the feeder, or else the best; None if none is better than its own settings."""
     switches = now.network.circuit.capacitors["switch"]
     hunting = np.isin(switches, now.hunts)
@@ -83,13 +91,21 @@ def advise(now: AtRest) -> Advice | None:
     if holding := [advice for advice in found if advice.after.holds]:
         return min(holding, key=lambda advice: advice.changes_pu.sum() + _COST_OF_OVERRIDE * len(advice.overrides))
     unchanged = Advice(now, now, [])
-    best = min([unchanged, *found], key=lambda a: (bool(a.after.hunts), -round(a.after.spare_pu / _NEGLIGIBLE_PU)))
+    found = [advice for advice in found if not advice.spoils_a_weather]
+    best = min([unchanged, *found], key=lambda a: (bool(a.after.hunts), round(_shortfall_pu(a) / _NEGLIGIBLE_PU)))
     return None if best.after is now else best
+
+
+def _shortfall_pu(advice: Advice) -> float:
+    """Of all moments together, so that one which is hopeless does not hide what the others gain."""
+    return float(np.maximum(_LEAST_SPARE_PU - advice.after.spares_pu, 0).sum())
 
 
 def _tried(now: AtRest, source_pu: float, overrides: list[Override]) -> Advice:
     changed = with_overrides(replace(now.scenario, source_pu=source_pu), [*now.scenario.overrides, *overrides])
-    return Advice(now, AtRest(Plant(changed), [moment.tick for moment in now.moments]), overrides)
+    plant = Plant(changed)
+    own = moments_of(plant, [moment.tick for moment in now.moments if not moment.title])
+    return Advice(now, AtRest(plant, own + ends_of_a_day(plant)), overrides)
 
 
 def _capacitor_choices(now: AtRest) -> Iterator[list[Override]]:
@@ -124,7 +140,7 @@ def _with_best_voltages(now: AtRest, capacitors: list[Override]) -> Advice:
     tries = [_tried(now, before.source_pu, capacitors) if capacitors else Advice(now, now, [])]
     change = np.zeros(1 + len(own))
     for _ in range(0 if tries[0].after.holds else _ROUNDS):
-        proposed = _proposal(tries[-1].after, change)
+        proposed = _proposal(tries[-1], change)
         source_steps, target_steps = round(proposed[0] / _SOURCE_STEP_PU), (proposed[1:] / _TARGET_STEP_V).round()
         proposed = np.r_[source_steps * _SOURCE_STEP_PU, target_steps * _TARGET_STEP_V]
         if np.array_equal(proposed, change):
@@ -135,11 +151,11 @@ def _with_best_voltages(now: AtRest, capacitors: list[Override]) -> Advice:
             in_reverse = {"reverse_target_v": reverse_v} if np.isfinite(own["reverse_kw"][row]) else {}
             regulators.append({"element": names[row], "target_v": forward_v, **in_reverse})
         tries.append(_tried(now, round(before.source_pu + float(change[0]), 6), regulators + capacitors))
-    return max(reversed(tries), key=lambda each: (each.after.holds, min(each.after.spare_pu, _LEAST_SPARE_PU)))
+    return max(reversed(tries), key=lambda each: (each.after.holds, not each.spoils_a_weather, -_shortfall_pu(each)))
 
 
 def _without_needless(advice: Advice, capacitors: list[Override]) -> Advice:
-    spare_pu = min(advice.after.spare_pu, _WANTED_SPARE_PU) - _NEGLIGIBLE_PU
+    spare_pu = min(advice.after.spare_pu, EASE_PU) - _NEGLIGIBLE_PU
     for capacitor in capacitors if advice.after.holds and len(capacitors) > 1 else ():
         others = [override for override in advice.overrides if override is not capacitor]
         fewer = _tried(advice.before, advice.after.scenario.source_pu, others)
@@ -148,34 +164,34 @@ def _without_needless(advice: Advice, capacitors: list[Override]) -> Advice:
     return advice
 
 
-def _proposal(rest: AtRest, change: Array) -> Array:
-    """The change of source_pu and of each set-point from the user's own, given the `change` that `rest` already has.
+def _proposal(tried: Advice, change: Array) -> Array:
+    """The change of source_pu and of each set-point from the user's own, given the `change` that was `tried`.
 
     Each zone at each moment mixes the voltages of the ratios that were solved.
     """
+    rest = tried.after
     network, (low_pu, high_pu) = rest.network, rest.scenario.band_pu
     unit = np.r_[1, network.circuit.regulators["target_v"][:, 0]]  # so that every setting is per unit
     moves_pu = np.column_stack([network.held_source_response(), network.ideal_regulators.pu_per_v])[rest.buses] * unit
     levers, mixes, limits, slack = [], [], [], []
-    for moment, v_pu in zip(rest.moments, rest.v_pu, strict=True):
+    for number, (moment, v_pu) in enumerate(zip(rest.moments, rest.v_pu, strict=True)):
         follows = np.r_[(moment.sky[2] == rest.scenario.source_pu).all(), np.ones(len(unit) - 1)]
         for zone in np.unique(rest.zone):
             worst = _worst_buses(rest, v_pu, zone)
-            moved_pu, inside_pu = moves_pu[worst] * follows, rest.margin_pu[worst] + _WANTED_SPARE_PU
+            moved_pu, inside_pu = moves_pu[worst] * follows, rest.margin_pu[worst] + EASE_PU
             unmoved_pu = v_pu[:, worst].T - (moved_pu @ (change / unit))[:, None]
             levers += [moved_pu, -moved_pu]
             mixes.append(np.vstack([unmoved_pu, -unmoved_pu]))
             limits += [high_pu - inside_pu, -low_pu - inside_pu]
-            slack += [rest.holder[worst] + 1] * 2
+            slack += [number * len(unit) + rest.holder[worst] + 1] * 2
     if not mixes:
         return change
-    # Unknowns: each setting's rise and fall, each section's less spare and miss, and the weights of each mix.
-    lever, short = np.vstack(levers), -np.eye(len(unit))[np.concatenate(slack)]
-    settable = np.r_[True, np.full(len(unit) - 1, rest.scenario.regulators.control == "own")]
-    most = np.r_[
-        np.tile(_LARGEST_CHANGE_PU * settable, 2), np.repeat([_WANTED_SPARE_PU - _LEAST_SPARE_PU, 9], len(unit))
-    ]
-    costs = np.repeat([1, 1, _COST_OF_LESS_SPARE, _COST_OF_MISS], len(unit))
+    # Unknowns: each setting's rise and fall, each moment's and section's less spare and miss, and each mix's weights.
+    sections = len(rest.moments) * len(unit)
+    lever, short = np.vstack(levers), -np.eye(sections)[np.concatenate(slack)]
+    most_miss_pu = np.maximum(_LEAST_SPARE_PU - tried.before.spares_pu, 0) + _NEGLIGIBLE_PU
+    most = np.r_[_room_pu(tried.before), np.full(sections, EASE_PU - _LEAST_SPARE_PU), most_miss_pu.repeat(len(unit))]
+    costs = np.r_[np.ones(2 * len(unit)), np.repeat([_COST_OF_LESS_SPARE, _COST_OF_MISS], sections)]
     weights = sparse.block_diag([np.ones((1, len(RATIOS)))] * len(mixes))
     found = linprog(
         np.r_[costs, np.tile(_COST_OF_RATIO * RATIOS**2, len(mixes))],
@@ -186,6 +202,15 @@ def _proposal(rest: AtRest, change: Array) -> Array:
         [(0, bound) for bound in np.r_[most, np.ones(weights.shape[1])]],
     )
     return (found.x[: len(unit)] - found.x[len(unit) : 2 * len(unit)]) * unit if found.success else change
+
+
+def _room_pu(now: AtRest) -> Array:
+    """How far each setting may rise, and then fall. The source feeds others too, so it is not moved out of band."""
+    scenario = now.scenario
+    regulators = [_LARGEST_CHANGE_PU * (scenario.regulators.control == "own")] * len(now.network.circuit.regulators)
+    room_pu = np.clip((np.array(scenario.band_pu) - scenario.source_pu) * [-1, 1], 0, _LARGEST_CHANGE_PU)
+    fall_pu, rise_pu = (room_pu + 1e-9) // _SOURCE_STEP_PU * _SOURCE_STEP_PU
+    return np.r_[rise_pu, regulators, fall_pu, regulators]
 
 
 def _worst_buses(rest: AtRest, v_pu: Array, zone: int) -> Array:

@@ -38,6 +38,7 @@ _UNSEEN_BY_PU = 0.01  # a smaller gap between a bus and its group's worst readin
 _LAGS_TO_ARRIVE = 3
 _MOST_GROUPS_TRIED_ALONE = 12
 _MOST_RADIO_CHANGES = 3
+_MOST_ZONES_NAMED = 3
 
 
 def preflight(scenario: Scenario) -> list[Concern]:
@@ -145,7 +146,7 @@ class _Study:
 
     def _at(self, strain: Strain) -> Iterator[Concern]:
         together = strain.moment.voltages(CORNERS[:, None])
-        when = f"at {strain.moment.tick * TICK_S:g} s"
+        when = strain.moment.when
         able: dict[int, tuple[int, int]] = {}
         for number in strain.groups:
             group, buses = int(self._group_of_set[number]), self._sets.rows(number)
@@ -166,7 +167,9 @@ class _Study:
                 if self._beyond(best_pu[worst], side) > 0:
                     yield self._short(strain, zone, side, buses[worst], best_pu[worst], when)
                     yield from self._far_from_limit(group, zone, buses[worst])
-                elif strain.sudden[number]:
+                    continue
+                yield from self._needs_other_zones(strain, group, side, together[:, bus], bus)
+                if strain.sudden[number]:
                     able[group] = side, bus
             if all(no_common_ratio(corners, 0.0, self._scenario.band_pu) for corners in tries):
                 text = f"{when}, {self._reading(low, strain.bare_pu)} and {self._reading(high, strain.bare_pu)} "
@@ -179,6 +182,27 @@ class _Study:
         if self._scenario.circuit is None or group not in np.argsort(-self._groups.size)[:_MOST_GROUPS_TRIED_ALONE]:
             return []
         return [strain.moment.voltages(CORNERS[:, None] * (self._groups.label == group))[:, buses]]
+
+    def _needs_other_zones(
+        self, strain: Strain, group: int, side: int, together_pu: Array, bus: int
+    ) -> Iterator[Concern]:
+        """All zones together can bring the bus back, but each works only for its own buses."""
+        moment, zone, corner = strain.moment, self._scenario.devices.zone, (side * together_pu).argmax()
+        own = zone == self._groups.zone[group]
+        (kw, kvar), (per_kw, per_kvar) = strain.outputs[corner], self._plant.network.sensitivity(bus)
+        help_pu = side * np.bincount(zone, (per_kw * kw + per_kvar * kvar) * ~own)
+        if self._beyond(together_pu[corner], side) + help_pu.sum() <= 0:
+            return
+        rests = (self._plant.network.at_rest(*moment.case(ratio * own)) for ratio in CORNERS)
+        alone_pu = side * max(side * rest.v_pu[bus] for rest in rests)
+        if (short_pu := self._beyond(alone_pu, side)) > 0:
+            most_first = np.argsort(-help_pu)[: (help_pu > 0).sum()]
+            needed = most_first[: np.searchsorted(help_pu[most_first].cumsum(), short_pu) + 1]
+            names = " with ".join(f"zone {quoted(self._scenario.zones[other])}" for other in needed[:_MOST_ZONES_NAMED])
+            names += f" and {len(needed) - _MOST_ZONES_NAMED} more" * (len(needed) > _MOST_ZONES_NAMED)
+            text = f"{moment.when}, {self._reading(bus, strain.bare_pu)}, and {alone_pu:.3f} with every device of its "
+            text += f"zone at its limit; {names} could make up the rest, but each zone works only for its own buses"
+            yield self._concern(CAPACITY, self._zone(self._groups, group), text, short_pu, bus)
 
     def _short(self, strain: Strain, zone: str, side: int, bus: int, best_pu: float, when: str) -> Concern:
         text = f"{when}, {self._reading(bus, strain.bare_pu)}, and {best_pu:.3f} with every device at its limit"

@@ -2,13 +2,14 @@
 
 from dataclasses import dataclass
 
-DOUBTFUL_UNIT, SETTING = "doubtful unit", "feeder setting"
+DOUBTFUL_UNIT, SETTING, FIGHTING_CAPACITOR = "doubtful unit", "feeder setting", "capacitor fights the fleet"
 CAPACITY, CONFLICT = "too little capacity", "high and low together"
 SLOW_RADIO, BUSY_RADIO, SLOW_INVERTERS = "slow radio", "busy radio", "slow inverters"
 UNSEEN, ISLANDS, IDLE_MEMBER, IDLE_EVENT = "unseen bus", "radio islands", "idle member", "idle event"
 TOPICS = (
     DOUBTFUL_UNIT,
     SETTING,
+    FIGHTING_CAPACITOR,
     CAPACITY,
     CONFLICT,
     SLOW_RADIO,

@@ -5,15 +5,17 @@ from collections.abc import Iterator
 import numpy as np
 
 from fairvolt.audit.plant import Plant
-from fairvolt.commissioning.preflight.concern import SETTING, Concern
+from fairvolt.commissioning.preflight.concern import FIGHTING_CAPACITOR, SETTING, Concern
 from fairvolt.commissioning.preflight.weather import Moment, moments_of
+from fairvolt.grid.unbalanced.circuit import BY_KVAR, BY_VOLTAGE
 from fairvolt.grid.unbalanced.network import UnbalancedNetwork
 from fairvolt.scenario.problems import quoted
-from fairvolt.units import TICK_S, Array
+from fairvolt.units import Array
 
 RATIOS = np.linspace(-1, 1, 5)  # no reserve: a setting must not be paid for in solar
 
 _LEAST_MARGIN_PU = 0.002  # controllers act before a bus reaches the limit
+EASE_PU = 0.008  # about what controllers keep between a bus and the limit when they are at ease
 _FINER = np.linspace(0, len(RATIOS) - 1, 21)
 
 
@@ -24,7 +26,7 @@ class AtRest:
     Member regulators do not keep their set-points; with them, only buses that no regulator holds are judged.
     """
 
-    def __init__(self, plant: Plant, ticks: list[int] | None = None) -> None:
+    def __init__(self, plant: Plant, moments: list[Moment] | None = None) -> None:
         assert isinstance(plant.network, UnbalancedNetwork)
         self.scenario, self.network = plant.scenario, plant.network
         holder = self.network.ideal_regulators.holder()
@@ -33,7 +35,7 @@ class AtRest:
         self.holder, self.zone = holder[self.buses], plant.zone_of_bus[self.buses]
         self.half_band_pu = self.network.held_band_pu()[self.buses] / 2
         self.margin_pu = np.maximum(self.half_band_pu, _LEAST_MARGIN_PU)
-        self.moments = moments_of(plant, ticks) if ticks else _hardest(plant)
+        self.moments = moments or hardest_at_rest(plant)
         rests = [[self.network.at_set_points(*moment.case(ratio)) for ratio in RATIOS] for moment in self.moments]
         self.v_pu = np.array([[rest.v_pu[self.buses] for rest in row] for row in rests])  # moment, ratio, bus
         used = [row[ratio] for row, v_pu in zip(rests, self.v_pu, strict=True) for ratio in self._likely_ratios(v_pu)]
@@ -42,7 +44,12 @@ class AtRest:
 
     @property
     def spare_pu(self) -> float:
-        return -float(self.excess_pu(self.best_pu).max(initial=-1))
+        return float(self.spares_pu.min())
+
+    @property
+    def spares_pu(self) -> Array:
+        """At each moment."""
+        return -self.excess_pu(self.best_pu).max(axis=1, initial=-1)
 
     @property
     def holds(self) -> bool:
@@ -60,9 +67,37 @@ class AtRest:
             moment, at = np.unravel_index(np.where(self.holder == holder, excess_pu, -1).argmax(), excess_pu.shape)
             v_pu, name = self.best_pu[moment, at], self.scenario.buses.name[self.buses[at]]
             v_pu += np.copysign(self.half_band_pu[at], v_pu - np.mean(self.scenario.band_pu))
-            text = f"at {self.moments[moment].tick * TICK_S:g} s it can leave {quoted(name)} at {v_pu:.3f} pu, "
+            text = f"{self.moments[moment].when} it can leave {quoted(name)} at {v_pu:.3f} pu, "
             text += "with the zone at its best ratio within ±1"
             yield Concern(SETTING, self._title(holder), text, 1 + float(excess_pu[moment, at]), name)
+        yield from self._fighting_capacitors()
+
+    def _fighting_capacitors(self) -> Iterator[Concern]:
+        """A control by kvar or current takes the fleet's absorption for load, and closes to supply it."""
+        controls = self.network.circuit.capacitors
+        controls = controls[controls["by"] != BY_VOLTAGE]
+        if not len(controls) or self.scenario.regulators.control != "own":
+            return
+        for moment, v_pu in zip(self.moments, self.v_pu, strict=True):
+            if not (ratio := self._absorbing(v_pu)).any():
+                continue
+            neutral = self.network.at_rest(*moment.case(0.0)).switches
+            case = moment.case(ratio[self.scenario.devices.zone])
+            closes = self.network.at_rest(*case, neutral).switches > neutral
+            for switch, by in controls[closes[controls["switch"]]][["switch", "by"]]:
+                text = f"{moment.when} the fleet absorbs about {-case[1].sum():,.0f} kvar, and its control by "
+                text += f"{'kvar' if by == BY_KVAR else 'current'} then closes it, which undoes that work; "
+                text += "give it on_v and off_v in an [[override]], or make it a member"
+                yield Concern(FIGHTING_CAPACITOR, quoted(str(self.network.circuit.switch_name[switch])), text)
+
+    def _absorbing(self, v_pu: Array) -> Array:
+        """For each zone, the ratio nearest to 0 that brings its highest customer to ease, or else -1."""
+        above_pu = (_finer(v_pu) + self.half_band_pu + EASE_PU - self.scenario.band_pu[1])[len(_FINER) // 2 :: -1]
+        ratio = np.zeros(len(self.scenario.zones))
+        for zone in np.unique(self.zone[self.zone >= 0]):
+            at_ease = above_pu[:, self.zone == zone].max(axis=1) <= 0
+            ratio[zone] = -np.append(at_ease[:-1], True).argmax() / (len(at_ease) - 1)
+        return ratio
 
     def _title(self, holder: int) -> str:
         if holder < 0:
@@ -79,8 +114,7 @@ class AtRest:
         return int(by_size[0]), int(by_size[self.excess_pu(v_pu[by_size]).max(axis=1, initial=0).argmin()])
 
     def _at_best_ratios(self, v_pu: Array) -> Array:
-        below = np.minimum(_FINER.astype(int), len(RATIOS) - 2)
-        finer_pu = v_pu[below] + (_FINER - below)[:, None] * (v_pu[below + 1] - v_pu[below])
+        finer_pu = _finer(v_pu)
         excess_pu, best_pu = self.excess_pu(finer_pu), np.empty(len(self.buses))
         for zone in np.unique(self.zone):
             inside = self.zone == zone
@@ -88,7 +122,13 @@ class AtRest:
         return best_pu
 
 
-def _hardest(plant: Plant) -> list[Moment]:
+def _finer(v_pu: Array) -> Array:
+    """From the voltages at RATIOS to those at ratios between them too."""
+    below = np.minimum(_FINER.astype(int), len(RATIOS) - 2)
+    return v_pu[below] + (_FINER - below)[:, None] * (v_pu[below + 1] - v_pu[below])
+
+
+def hardest_at_rest(plant: Plant) -> list[Moment]:
     """Those with the highest and the lowest voltage, and the widest spread, while the taps stand still."""
     moments = moments_of(plant)
     bare_pu = np.array([moment.voltages(0.0)[plant.scenario.buses.watched] for moment in moments])

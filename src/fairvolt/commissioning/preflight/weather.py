@@ -1,17 +1,21 @@
 """The moments of a scenario at which its zones are pushed hardest, and what each could do about it then."""
 
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 
 from fairvolt.audit.groups import DEADLINE_TICKS, Partition
 from fairvolt.audit.plant import Plant
 from fairvolt.audit.shocks import SHOCK_PU
+from fairvolt.audit.whatif import CORNERS
 from fairvolt.grid.weather import Weather
 from fairvolt.scenario.keys import LEVELS
 from fairvolt.scenario.model import Scenario
-from fairvolt.units import TICKS_PER_S, Array
+from fairvolt.units import TICK_S, TICKS_PER_S, Array
 
+# The sun and the load. A feeder's own load is taken as its peak.
+ENDS_OF_A_DAY = {"at light load in full sun": (1.0, 0.25), "at the evening peak": (0.0, 1.0)}
 _MOMENTS = 24, 200
 _BUS_MOMENTS = 700_000  # what is solved at most, so that a large scenario gets fewer moments
 
@@ -21,6 +25,11 @@ class Moment:
     plant: Plant
     tick: int
     sky: tuple[Array, Array, Array]
+    title: str = ""  # of a weather that is not the scenario's own
+
+    @property
+    def when(self) -> str:
+        return self.title or f"at {self.tick * TICK_S:g} s"
 
     def case(self, ratio: Array | float) -> tuple[Array, Array, Array, Array]:
         """What the network is asked with each device at its ratio, and the batteries as they start."""
@@ -49,6 +58,16 @@ def moments_of(plant: Plant, ticks: list[int] | None = None) -> list[Moment]:
     return [Moment(plant, tick, weather.at(tick)) for tick in ticks or _turning_points(plant.scenario)]
 
 
+def ends_of_a_day(plant: Plant) -> list[Moment]:
+    """A feeder's settings stay while the weather changes, so they must suit these whatever the scenario shows."""
+    scenario = plant.scenario
+    devices, buses = np.ones(len(scenario.devices)), np.ones(len(scenario.buses))
+    return [
+        Moment(plant, 0, (sun * devices, load * buses, scenario.source_pu * buses), title)
+        for title, (sun, load) in ENDS_OF_A_DAY.items()
+    ]
+
+
 @dataclass(frozen=True)
 class Strain:
     """A moment at which some groups are further out of band than at any other, or span more of it."""
@@ -57,6 +76,11 @@ class Strain:
     bare_pu: Array  # without control
     groups: Array
     sudden: Array  # for each group: the run opens this way, or a shock has just brought it about
+
+    @cached_property
+    def outputs(self) -> Array:
+        """(CORNERS, 2, devices): the kW and kvar that each device adds at each ratio."""
+        return np.stack(self.moment.case(CORNERS[:, None])[:2], axis=1) - self.moment.case(0.0)[:2]
 
 
 def hardest_moments(plant: Plant, buses: Partition) -> list[Strain]:
