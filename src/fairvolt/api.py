@@ -22,6 +22,8 @@ from fairvolt.launch.compare.table import table_rows
 from fairvolt.launch.hosting import page as hosting_page
 from fairvolt.launch.hosting import run as studying
 from fairvolt.launch.hosting import table as hosting_table
+from fairvolt.launch.hosting.fleet import USUAL_CASES
+from fairvolt.launch.hosting.limits import Limits
 from fairvolt.record import layout
 from fairvolt.record.accounts import read_accounts
 from fairvolt.record.read import Record
@@ -181,7 +183,7 @@ def compare(
     rules: Sequence[str | type[Rule]] = comparing.USUAL_RULES,
     seed: int | None = None,
     jobs: int | None = None,
-    regulators: Literal["own", "member"] | None = None,
+    regulators: Literal["own", "advised", "member"] | None = None,
 ) -> pd.DataFrame:
     """The table of `fairvolt compare`, a row for each rule. With `out`, its files are kept there too."""
     scenario = _loaded(scenario)
@@ -201,17 +203,21 @@ def hosting(
     curtailed: float = 0.02,
     loading: float = 1.0,
     grow: str | None = None,
-    regulators: Literal["own", "member"] | None = None,
+    regulators: Literal["own", "advised", "member"] | None = None,
     master: str | Path | None = None,
     jobs: int | None = None,
+    cases: int = USUAL_CASES,
+    customer_loss: float | None = None,
+    time_out_s: float = 30,
+    peak_pu: float | None = None,
 ) -> pd.DataFrame:
     """The table of `fairvolt hosting`. With `out`, its files are kept there too."""
-    scenario, limits = _loaded(scenario), studying.Limits(curtailed, loading)
-    with nullcontext() if out is None else files.Claim(out, (hosting_page.PAGE, hosting_page.TABLE)) as claim:
-        study = studying.hosting(scenario, rules, limits, grow, regulators, jobs, Path(master) if master else None)
+    scenario, limits = _loaded(scenario), Limits(curtailed, loading, customer_loss, time_out_s, peak_pu)
+    with nullcontext() if out is None else files.Claim(out, hosting_page.FILES) as claim:
+        moved, folder = Path(master) if master else None, claim.folder if claim else None
+        study = studying.hosting(scenario, rules, limits, grow, regulators, jobs, moved, cases, folder)
         if claim:
-            with claim.replacing() as draft:
-                hosting_page.write_hosting(study, draft)
+            hosting_page.write_hosting(study, claim)
     return pd.DataFrame(hosting_table.table_rows(study))
 
 

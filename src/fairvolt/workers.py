@@ -10,8 +10,8 @@ import socket
 import sys
 import threading
 import traceback
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import ExitStack, contextmanager, suppress
+from collections.abc import Callable, Generator, Iterator, Sequence
+from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import partial
 from multiprocessing.connection import wait
 from typing import Any, TypeVar
@@ -44,18 +44,37 @@ def in_parallel(work: Callable[[Task], Result], tasks: Sequence[Task], jobs: int
         return
     unbegun = iter(range(len(tasks)))
     done: dict[int, Result] = {}
-    busy: dict[socket.socket, int] = {}
-    with ExitStack() as held:
-        idle = [held.enter_context(_worker(partial(_each, work, tasks))) for _ in range(jobs)]
+    with closing(on_demand(partial(_numbered, work, tasks), lambda: next(unbegun, None), jobs)) as finished:
         for wanted in range(len(tasks)):
             while wanted not in done:
-                for line, index in zip(idle, unbegun, strict=False):
-                    busy[line] = index
-                    with suppress(_Hangup):  # its missing answer says so
-                        _send(line, (index,))
-                idle = [line for line in wait(list(busy)) if isinstance(line, socket.socket)]
-                done |= {busy.pop(line): _answer(line) for line in idle}
+                done.update([next(finished)])
             yield done.pop(wanted)
+
+
+def on_demand(
+    work: Callable[[Task], Result], next_task: Callable[[], Task | None], jobs: int | None
+) -> Generator[tuple[Task, Result], None, None]:
+    """Each task with its result, as it finishes. `next_task` is asked whenever a core is free, so that it may depend
+    on the results so far; None means nothing for now. Closing the iterator ends the work that is under way.
+    """
+    if (jobs := job_count(jobs)) == 1:
+        while (task := next_task()) is not None:
+            yield task, work(task)
+        return
+    idle: list[socket.socket] = []
+    busy: dict[socket.socket, Task] = {}
+    with ExitStack() as held:
+        while True:
+            while len(busy) < jobs and (task := next_task()) is not None:
+                line = idle.pop() if idle else held.enter_context(_worker(partial(map, work)))
+                busy[line] = task
+                with suppress(_Hangup):  # its missing answer says so
+                    _send(line, (task,))
+            if not busy:
+                return
+            for line in [line for line in wait(list(busy)) if isinstance(line, socket.socket)]:
+                idle.append(line)
+                yield busy.pop(line), _answer(line)
 
 
 def piped(
@@ -72,8 +91,8 @@ def piped(
         return produced, _answer(line)
 
 
-def _each(work: Callable[[Task], Result], tasks: Sequence[Task], indexes: Iterator[int]) -> Iterator[Result]:
-    return (work(tasks[index]) for index in indexes)
+def _numbered(work: Callable[[Task], Result], tasks: Sequence[Task], index: int) -> Result:
+    return work(tasks[index])
 
 
 def _once(consume: Callable[[Iterator[Item]], Result], items: Iterator[Item]) -> Iterator[Result]:

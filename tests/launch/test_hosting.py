@@ -3,15 +3,28 @@
 import csv
 from dataclasses import replace
 
+import numpy as np
 import pytest
-from tiny_grids import tiny
+from tiny_grids import event, tiny
 
+import fairvolt
 from fairvolt.cli import main
-from fairvolt.errors import InputError
-from fairvolt.launch.hosting.run import Limits, hosting
+from fairvolt.control.rule import Decision, Rule
+from fairvolt.control.rules import rule_name
+from fairvolt.launch.hosting import run, settling
+from fairvolt.launch.hosting.fleet import as_case
+from fairvolt.launch.hosting.limits import Limits
+from fairvolt.launch.hosting.run import hosting
 from fairvolt.launch.hosting.search import RESOLUTION
-from fairvolt.launch.hosting.table import table_rows, table_text
+from fairvolt.launch.hosting.table import conclusions, table_rows, table_text
+from fairvolt.launch.hosting.trial import Figures, try_fleet
 from fairvolt.scenario.write import write_scenario
+
+
+@pytest.fixture(autouse=True)
+def soon_settled(monkeypatch):
+    monkeypatch.setattr(settling, "QUIET_S", 10)
+    monkeypatch.setattr(settling, "MOST_WAIT_S", 90)
 
 
 def feeder(*names, load_kw=20.0, **changes):
@@ -21,7 +34,7 @@ def feeder(*names, load_kw=20.0, **changes):
 
 
 def answer(scenario, rule="none", **options):
-    (row,) = table_rows(hosting(scenario, [rule], jobs=1, **options))
+    (row,) = table_rows(hosting(scenario, [rule], **{"jobs": 1, "cases": 1} | options))
     return row
 
 
@@ -40,8 +53,8 @@ def test_curtailment_binds_where_the_vars_take_the_inverters_rating():
     """2% of the output goes for vars of 0.199 kva; the curve gives those at 1.039 pu, and 98 kW leave the bus there."""
     row = answer(feeder(duration_s=40), "local:filter_s=0.5")
     assert row["binds"] == "curtailment" and "'roof' loses" in row["where"]
-    assert row["hosting_kw"] == pytest.approx(100, rel=0.04)
-    assert answer(feeder(), "local:filter_s=0.5", limits=Limits(curtailed=0.05))["hosting_kw"] > 140
+    assert row["hosting_kw"] == pytest.approx(100, rel=RESOLUTION)
+    assert answer(feeder(), "local:filter_s=0.5", limits=Limits(curtailed=0.05, peak_pu=1.2))["hosting_kw"] > 140
 
 
 def test_the_feeders_own_solar_stays_unless_it_is_named():
@@ -51,7 +64,7 @@ def test_the_feeders_own_solar_stays_unless_it_is_named():
 
 
 def test_a_feeder_that_is_out_of_band_already_takes_none():
-    study = hosting(feeder(source_pu=1.08), ["none"], jobs=1)
+    study = hosting(feeder(source_pu=1.08), ["none"], jobs=1, cases=1)
     assert table_rows(study)[0]["hosting_kw"] == 0
     assert "with no solar added, voltage: " in table_text(study)
 
@@ -66,11 +79,11 @@ def test_the_command_writes_names_as_text_and_the_same_on_any_number_of_cores(tm
     scenario.buses.name[1] = "<script>"
     write_scenario(scenario, tmp_path / "in")
     for jobs in "12":
-        arguments = ["--out", str(tmp_path / jobs), "--rules", "none,ieee1547", "--jobs", jobs]
+        arguments = ["--out", str(tmp_path / jobs), "--rules", "none,ieee1547", "--jobs", jobs, "--cases", "1"]
         assert main(["hosting", str(tmp_path / "in"), *arguments]) == 0
     assert "Loading is not judged" in capsys.readouterr().out
     page, table = (tmp_path / "1/hosting.html").read_text(), (tmp_path / "1/hosting.csv").read_text("utf-8-sig")
-    assert "&lt;script&gt;" in page and "<script" not in page and "<b>" not in page and page.count("<rect") == 2
+    assert "&lt;script&gt;" in page and "<script" not in page and "<b>" not in page and page.count("<rect") == 4
     assert [row["rule"] for row in csv.DictReader(table.splitlines())] == ["none", "ieee1547"]
     assert table == (tmp_path / "2/hosting.csv").read_text("utf-8-sig")
 
@@ -81,6 +94,12 @@ def test_the_command_writes_names_as_text_and_the_same_on_any_number_of_cores(tm
         (["--curtailed", "5"], "for 2%, write 0.02"),
         (["--curtailed", "nan"], "not a share"),
         (["--loading", "120"], "write 1.2"),
+        (["--customer-loss", "10"], "for 2%, write 0.02"),
+        (["--peak-pu", "132"], "write 1.1"),
+        (["--peak-pu", "1.02"], "under the band's upper limit"),
+        (["--time-out-s", "-1"], "not from 0 to 600"),
+        (["--cases", "0"], "from 1 to 50"),
+        (["--regulators", "advised"], "advises no other settings"),
         (["--grow", "barn*"], "fits no solar device"),
         (["--rules", "none,nothing"], "no control rule 'nothing'"),
         (["--master", "nowhere.dss"], "no such file"),
@@ -93,6 +112,117 @@ def test_bad_options_are_refused_before_any_work(tmp_path, capsys, arguments, ca
     assert not (tmp_path / "out").exists()
 
 
-def test_a_run_too_short_for_a_spell_is_refused():
-    with pytest.raises(InputError, match="too short"):
-        hosting(feeder(duration_s=10))
+def tried(scenario, kw, rule, **limits):
+    return try_fleet(as_case(scenario, None, kw, 0), rule_name(rule), Limits(**limits), None)
+
+
+def scripted(ratio_at):
+    class Scripted(Rule):
+        def step(self, view, heard):
+            return Decision(ratio_at(view.now_s).astype(np.float32), np.zeros(len(view.now_s), np.uint8))
+
+    return Scripted
+
+
+def test_a_size_that_breaks_after_the_scenarios_end_fails():
+    """The vars run out slowly: the bus is in band at 12 s, and out for good from 26 s."""
+    fading = scripted(lambda t_s: np.minimum(t_s / 100 - 0.4, 0))
+    limit = tried(feeder(), 80, fading, curtailed=0.5)
+    assert limit.kind == "voltage" and 25 < float(limit.where.split()[-2]) < 40
+
+
+def test_a_run_too_short_for_a_spell_goes_on_until_one_would_show(monkeypatch):
+    monkeypatch.setattr(settling, "QUIET_S", 20)
+    assert tried(feeder(duration_s=1), 75, "none").kind == "voltage"
+    assert tried(feeder(duration_s=1), 65, "none").settled_s == 20
+
+
+def test_short_spells_that_keep_coming_back_fail():
+    blinking = scripted(lambda t_s: np.where(t_s % 10 < 6, 0, -0.5))
+    assert "short spells add up to 31 s" in tried(feeder(), 75, blinking).where
+
+
+def test_a_lasting_oscillation_fails_even_inside_the_band():
+    swinging = scripted(lambda t_s: np.where(t_s % 5 < 2.5, 0, -0.5))
+    limit = tried(feeder(), 50, swinging)
+    assert limit.kind == "settling" and "'roof' still swings by 0.02" in limit.where
+
+
+def test_a_peak_fails_however_short():
+    scenario = feeder(solar=0.3, events=(event(5, "solar", devices=[0], to=1),))
+    options = {"rule": "local:filter_s=0.5", "curtailed": 0.5}
+    assert "'b1' peaks at 1.110 pu at 5 s" in tried(scenario, 130, **options).where
+    assert tried(scenario, 130, peak_pu=1.12, **options).highest_pu == pytest.approx(1.11, abs=1e-3)
+
+
+def test_one_customers_loss_is_limited_though_the_fleets_is_small():
+    """The far roof has a hundredth of the solar, and only its volt-watt acts."""
+    roofs = [{"name": "near", "bus": 1, "kind": "solar", "kw": 99, "kva": 120}]
+    roofs += [{"name": "far", "bus": 2, "kind": "solar", "kw": 1, "kva": 1.2}]
+    scenario = tiny([-1, 0, 0], roofs, r_ohm=[0, 0.01, 45], x_ohm=0.01, duration_s=12)
+    rule = "ieee1547:watt_v1=1.01:watt_v2=1.05:watt_response_s=2"
+    limit, figures = tried(scenario, 100, rule), tried(scenario, 100, rule, customer_loss=0.6)
+    assert limit.kind == "curtailment" and "'far' loses 41% of its sun" in limit.where
+    assert figures.curtailed_share < 0.005 and figures.most_lost_share == pytest.approx(0.41, abs=0.01)
+
+
+def test_the_weather_stays_as_the_scenario_leaves_it():
+    later = (
+        event(5, "solar", devices=[0], profile=np.array([[0, 0.5], [7, 0.5], [9, 1]])),
+        event(15, "load", buses=[1], to=0),
+    )
+    figures = tried(feeder(solar=0.5, events=later), 130, "none")
+    assert isinstance(figures, Figures) and figures.highest_pu == pytest.approx(1.045, abs=1e-3)
+
+
+def street():
+    """Three roofs among eight equal homes along one line."""
+    roofs = [{"name": f"roof{bus}", "bus": bus, "kind": "solar", "kw": kw} for bus, kw in ((1, 4), (3, 6), (5, 8))]
+    return tiny(range(-1, 8), roofs, load_kw=[0] + 8 * [1], r_ohm=0.4, x_m=np.arange(9) * 50, duration_s=12)
+
+
+def test_the_answer_is_a_range_over_placements_and_its_scenario_is_saved(tmp_path):
+    (row,) = fairvolt.hosting(street(), tmp_path, rules=["none"], jobs=2).itertuples()
+    cases = [lambda kw, case=case: tried(as_case(street(), None, kw, case), kw, "none") for case in range(3)]
+    assert row.today_kw == 18 and row.up_to_kw > 1.1 * row.hosting_kw
+    assert all(isinstance(case(row.hosting_kw - 0.1), Figures) for case in cases)
+    assert sum(isinstance(case(row.up_to_kw - 0.1), Figures) for case in cases) in (1, 2)
+    saved = fairvolt.simulate(tmp_path / "at-capacity/none", control="none", jobs=1)
+    assert saved.scenario.devices.kw.sum() == pytest.approx(row.hosting_kw, abs=0.1)
+    assert list(saved.scenario.devices.bus) == [1, 3, 5] and saved.summary["recovery_s"] == 0
+    assert "today: 18 kW" in (tmp_path / "hosting.html").read_text()
+
+
+def test_it_says_whether_a_cheap_fix_wins():
+    class WithRadio(scripted(lambda t_s: 0 * t_s - 0.1)):
+        payload = [("nothing", "u1")]  # noqa: RUF012
+
+    study = hosting(feeder(), ["none", WithRadio], jobs=2, cases=1)
+    assert "The best cheap fix, with no radio, is none" in conclusions(study)[-1]
+    study = hosting(feeder(), ["power_factor:pf=0.99", WithRadio], jobs=2, cases=1)
+    assert "A cheap fix wins" in conclusions(study)[-1] and "power_factor:pf=0.99" in conclusions(study)[-1]
+
+
+def test_an_interrupted_study_says_what_it_keeps_and_goes_on_from_there(tmp_path, capsys, monkeypatch):
+    sizes, stop_at = [], 4
+
+    def counted(scenario, *others):
+        if len(sizes) == stop_at:
+            raise KeyboardInterrupt
+        sizes.append(scenario.devices.kw.sum())
+        return try_fleet(scenario, *others)
+
+    monkeypatch.setattr(run, "try_fleet", counted)
+    write_scenario(feeder(), tmp_path / "in")
+    words = ["hosting", str(tmp_path / "in"), "--out", str(tmp_path / "out"), "--rules", "none", "--cases", "1"]
+    assert main([*words, "--jobs", "1"]) == 130
+    assert "keeps the 4 finished trials; the same command goes on" in capsys.readouterr().err
+    assert main([*words, "--jobs", "1", "--peak-pu", "1.2"]) == 130, "other limits make other trials"
+    assert "keeps" not in capsys.readouterr().err
+    stop_at = None
+    assert main([*words, "--jobs", "1"]) == 0
+    assert len(sizes) == len(set(sizes)) > 4
+    assert not list((tmp_path / "out").glob(".fairvolt-unfinished"))
+    assert f",{table_rows(hosting(feeder(), ['none'], jobs=2, cases=1))[0]['hosting_kw']}," in (
+        tmp_path / "out/hosting.csv"
+    ).read_text("utf-8-sig")

@@ -103,7 +103,7 @@ def test_a_record_that_will_not_fit_is_refused_beforehand_and_a_long_one_is_ligh
         (["simulate"], 0.1),
         (["simulate", "--record", "full"], 1.0),
         (["run"], 1.0),
-        (["compare"], 0.8),
+        (["compare"], 0.9),
     ):
         assert main([*words, str(tmp_path / "day"), "--out", str(tmp_path / "out")]) == 2
         assert f"would take about {size} GB" in capsys.readouterr().err

@@ -71,10 +71,15 @@ def test_an_import_without_ratings_runs_and_says_so(scenario):
     assert "import it again" in "\n".join(lines(summary))
 
 
-def test_hosting_with_loading_ends_at_the_transformer_and_opendss_agrees(scenario):
+@pytest.fixture
+def soon_settled(monkeypatch):
+    monkeypatch.setattr("fairvolt.launch.hosting.settling.QUIET_S", 10)
+
+
+def test_hosting_with_loading_ends_at_the_transformer_and_opendss_agrees(scenario, soon_settled):
     """The pole's normal rating is 11 kVA, and its home takes 2 kW."""
-    rows = table_rows(hosting(replace(scenario, duration_s=12), ["none"], regulators="own", jobs=1))
-    by_voltage, with_loading = rows
+    rows = table_rows(hosting(replace(scenario, duration_s=12), ["none"], regulators="own", jobs=2, cases=1))
+    with_loading, by_voltage = rows
     assert (with_loading["binds"], with_loading["overloaded"]) == ("loading", 0)
     assert "'transformer.pole'" in with_loading["where"]
     assert 11.5 < with_loading["hosting_kw"] < 13.6
@@ -82,8 +87,8 @@ def test_hosting_with_loading_ends_at_the_transformer_and_opendss_agrees(scenari
     assert all(row["opendss_error_pu"] < 1e-4 and row["opendss_loading_error"] < 1e-3 for row in rows)
 
 
-def test_hosting_goes_on_without_the_feeders_files(scenario):
+def test_hosting_goes_on_without_the_feeders_files(scenario, soon_settled):
     Path(str(scenario.circuit["master"])).unlink()
     assert "Not confirmed in OpenDSS: " in table_text(
-        hosting(replace(scenario, duration_s=12), ["none"], regulators="own", jobs=1)
+        hosting(replace(scenario, duration_s=12), ["none"], regulators="own", jobs=2, cases=1)
     )

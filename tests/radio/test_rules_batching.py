@@ -66,7 +66,7 @@ def test_one_batch_of_n_equals_n_batches_of_one(rule):
             np.testing.assert_array_equal(together.commands[name][running], apart.commands[name][running], f"{tick=}")
         assert sorted(map(bytes, together.frames)) == sorted(map(bytes, apart.frames)), f"{tick=}"
         kvar.append(together.commands["kvar"].sum())
-    assert rule == "none" or (min(kvar) < -1 and max(kvar) > 0.1)
+    assert rule == "none" or (min(kvar) < -1 and (max(kvar) > 0.1 or rule == "power_factor"))  # which only absorbs
 
 
 @EVERY_RULE

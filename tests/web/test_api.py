@@ -72,7 +72,8 @@ def test_the_examples_in_the_docs_run(tmp_path):
     subprocess.run([sys.executable, "-c", code], cwd=tmp_path, check=True, capture_output=True)
 
 
-def test_hosting_gives_the_table_that_it_writes(stormy, tmp_path):
-    table = fairvolt.hosting(replace(stormy, duration_s=15), tmp_path, rules=["none"], jobs=1)
+def test_hosting_gives_the_table_that_it_writes(stormy, tmp_path, monkeypatch):
+    monkeypatch.setattr("fairvolt.launch.hosting.settling.QUIET_S", 10)
+    table = fairvolt.hosting(replace(stormy, duration_s=15), tmp_path, rules=["none"], jobs=1, cases=1)
     written = pd.read_csv(tmp_path / "hosting.csv", encoding="utf-8-sig")
     assert list(written.columns) == list(table.columns) and list(written.rule) == list(table.rule) != []

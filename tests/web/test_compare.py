@@ -21,7 +21,9 @@ def compared(stormy, tmp_path_factory):
 
 def test_each_row_is_that_rules_own_simulation(compared, stormy):
     table, folder = compared
-    assert list(table.index) == list(dict.fromkeys(["none", "ieee1547", "local", "ratio", DEFAULT_RULE, "central"]))
+    assert list(table.index) == list(
+        dict.fromkeys(["none", "power_factor", "ieee1547", "local", "ratio", DEFAULT_RULE, "central"])
+    )
     alone = fairvolt.simulate(stormy, control="ratio", jobs=1).summary
     figures = {key: figure for key, figure in table.loc["ratio"].items() if key in alone and key != "time_to_fair_s"}
     assert len(figures) >= 11 and figures == {key: alone[key] for key in figures}
@@ -100,3 +102,32 @@ def test_the_central_controller_stays_fair_through_a_step_too_small_to_be_a_shoc
     events = [{"at_s": 0, "kind": "solar", "to": 1.0}, {"at_s": 35, "kind": "source", "to": stormy.source_pu + 0.008}]
     row = fairvolt.compare(replace(with_events(stormy, events), duration_s=38), rules=["central"], jobs=1).iloc[0]
     assert row["promises_broken"] == ""
+
+
+def printed_comparison(scenario, rules, tmp_path, capsys):
+    write_scenario(scenario, tmp_path / "scenario")
+    main(["compare", str(tmp_path / "scenario"), "--out", str(tmp_path / "out"), "--rules", rules, "--jobs", "2"])
+    return capsys.readouterr().out
+
+
+def test_the_central_controller_holds_a_band_that_nothing_left(stormy, tmp_path, capsys):
+    printed = printed_comparison(replace(stormy, events=(), duration_s=3), "none,central", tmp_path, capsys)
+    assert "It holds the band here" in printed and "does not hold" not in printed
+
+
+def test_rules_that_are_out_all_the_time_get_no_star(stormy, tmp_path, capsys):
+    hopeless = replace(stormy, source_pu=1.2, duration_s=13)
+    printed = printed_comparison(hopeless, f"none,local,{DEFAULT_RULE},central", tmp_path, capsys)
+    table = printed.partition("\n\n")[0]
+    assert table.count("13.0+") == 4 and "*" not in table and "No row holds the band" in printed
+
+
+@pytest.mark.parametrize(
+    ("cheap", "said"),
+    [
+        ("none", f"No cheap fix holds the band here; it takes {DEFAULT_RULE}."),
+        ("power_factor:pf=0.9", "cheap fix wins"),
+    ],
+)
+def test_it_says_whether_a_cheap_fix_wins(stormy, tmp_path, capsys, cheap, said):
+    assert said in printed_comparison(stormy, f"{cheap},{DEFAULT_RULE}", tmp_path, capsys)

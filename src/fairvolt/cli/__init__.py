@@ -13,7 +13,7 @@ from fairvolt import progress
 from fairvolt.cli.native_exit import native_exit_becomes
 from fairvolt.errors import CutShort, InputError
 
-BAD_INPUT, CUT_SHORT = 2, 3  # 1 is for a broken promise alone
+BAD_INPUT, CUT_SHORT, INTERRUPTED = 2, 3, 130  # 1 is for a broken promise alone
 
 COMMANDS = {
     "run": "run a scenario on real processes in real time, then audit it",
@@ -61,8 +61,8 @@ def main(argv: Sequence[str] | None = None) -> int:
         return _failed(CUT_SHORT, str(error))
     except MemoryError:
         return _failed(CUT_SHORT, "out of memory; a smaller scenario or fewer --jobs need less")
-    except KeyboardInterrupt:
-        return 130
+    except KeyboardInterrupt as error:
+        return _failed(INTERRUPTED, " ".join(["interrupted.", *getattr(error, "__notes__", [])]))
     except Exception:
         return _failed(CUT_SHORT, f"crashed, so this is no verdict:\n{traceback.format_exc()}")
 

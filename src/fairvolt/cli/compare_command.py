@@ -4,11 +4,11 @@ import argparse
 import sys
 from pathlib import Path
 
-from fairvolt.cli.process_options import add_scenario_options, chosen_scenario
+from fairvolt.cli.process_options import add_study_options, chosen_scenario
 
 
 def configure(parser: argparse.ArgumentParser) -> None:
-    add_scenario_options(parser, usual_regulators="each rule with both")
+    add_study_options(parser, usual_rules="none, power_factor, ieee1547, local, ratio, the default rule, and central")
     parser.add_argument(
         "--out",
         type=Path,
@@ -16,13 +16,6 @@ def configure(parser: argparse.ArgumentParser) -> None:
         metavar="DIR",
         help="for the table, the plot and a light record of each rule (default: out/compare)",
     )
-    parser.add_argument(
-        "--rules",
-        type=lambda text: [name.strip() for name in text.split(",")],
-        metavar="A,B",
-        help="any that --control takes, and central (default: none, ieee1547, local, ratio, the default rule, central)",
-    )
-    parser.add_argument("--jobs", type=int, metavar="N", help="cores to fill (default: all)")
 
 
 def main(args: argparse.Namespace) -> int:
@@ -33,7 +26,7 @@ def main(args: argparse.Namespace) -> int:
     scenario = chosen_scenario(args)
     size = f"{len(scenario.devices):,} devices for {scenario.duration_s:g} s"
     print(f"Simulating {size} under each rule...", file=sys.stderr)
-    summaries = compare(scenario, args.out, args.rules or USUAL_RULES, None, args.jobs, args.regulators)
+    summaries = compare(scenario, args.out, args.rules or USUAL_RULES, None, args.jobs, args.setup)
     print(table_text(summaries))
     print(f"\nWrote {args.out / PAGE} and {args.out / TABLE}")
     return 0

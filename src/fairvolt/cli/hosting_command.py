@@ -4,40 +4,36 @@ import argparse
 import sys
 from pathlib import Path
 
-from fairvolt.cli.process_options import add_scenario_options, chosen_scenario
+from fairvolt.cli.process_options import add_study_options, chosen_scenario
 
 
 def configure(parser: argparse.ArgumentParser) -> None:
-    add_scenario_options(parser, usual_regulators="each rule with both")
+    add_study_options(parser, usual_rules="none, power_factor, ieee1547, local, the default rule")
     add = parser.add_argument
-    add(
-        "--out", type=Path, default=Path("out/hosting"), metavar="DIR", help="for table and plot (default: %(default)s)"
-    )
-    add(
-        "--rules",
-        type=lambda text: [name.strip() for name in text.split(",")],
-        metavar="A,B",
-        help="any that --control takes (default: none, ieee1547, local, the default rule)",
-    )
+    add("--out", type=Path, default=Path("out/hosting"), metavar="DIR", help="for its files (default: %(default)s)")
+    add("--cases", type=int, default=3, metavar="N", help="placements and resting taps (default: %(default)s)")
     add("--curtailed", type=float, default=0.02, metavar="SHARE", help="the most of the sun (default: %(default)s)")
+    add("--customer-loss", type=float, metavar="SHARE", help="the most of anyone's sun (default: 5 times --curtailed)")
+    add("--time-out-s", type=float, default=30, metavar="S", help="out of band in ten minutes (default: %(default)s)")
+    add("--peak-pu", type=float, metavar="PU", help="the highest voltage (default: 0.05 above the band)")
     add("--loading", type=float, default=1.0, metavar="MULTIPLE", help="the most of a rating (default: %(default)s)")
     add("--grow", metavar="PATTERN", help="the names of the solar that grows (default: all but the feeder's own)")
     add("--master", type=Path, metavar="FILE", help="the feeder's OpenDSS master file, if it has moved")
-    add("--jobs", type=int, metavar="N", help="cores to fill (default: all)")
 
 
 def main(args: argparse.Namespace) -> int:
     from fairvolt import files
-    from fairvolt.launch.hosting.page import PAGE, TABLE, write_hosting
-    from fairvolt.launch.hosting.run import USUAL_RULES, Limits, hosting
+    from fairvolt.launch.hosting.limits import Limits
+    from fairvolt.launch.hosting.page import FILES, PAGE, SCENARIOS, TABLE, write_hosting
+    from fairvolt.launch.hosting.run import USUAL_RULES, hosting
     from fairvolt.launch.hosting.table import table_text
 
-    limits, scenario = Limits(args.curtailed, args.loading), chosen_scenario(args)
-    with files.Claim(args.out, (PAGE, TABLE)) as claim:
-        print(f"Simulating {scenario.duration_s:g} s at about 16 sizes under each rule...", file=sys.stderr)
-        study = hosting(scenario, args.rules or USUAL_RULES, limits, args.grow, args.regulators, args.jobs, args.master)
+    limits = Limits(args.curtailed, args.loading, args.customer_loss, args.time_out_s, args.peak_pu)
+    scenario, rules = chosen_scenario(args), args.rules or USUAL_RULES
+    with files.Claim(args.out, FILES) as claim:
+        print("Simulating about 14 sizes for each row and case, each until it has settled...", file=sys.stderr)
+        study = hosting(scenario, rules, limits, args.grow, args.setup, args.jobs, args.master, args.cases, args.out)
         print(table_text(study))
-        with claim.replacing() as draft:
-            write_hosting(study, draft)
-    print(f"\nWrote {args.out / PAGE} and {args.out / TABLE}")
+        write_hosting(study, claim)
+    print(f"\nWrote {args.out / PAGE}, {args.out / TABLE} and each row's scenario in {args.out / SCENARIOS}")
     return 0

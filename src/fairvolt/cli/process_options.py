@@ -27,14 +27,38 @@ def add_cluster_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--grids", type=int, metavar="N", help="grid processes (default: 1, more for a large fleet)")
 
 
-def add_scenario_options(parser: argparse.ArgumentParser, usual_regulators: str = "the scenario's") -> None:
-    parser.add_argument("scenario", nargs="?", default="cloud", help="a folder or an embedded name (default: cloud)")
-    parser.add_argument("--seed", type=int, metavar="N", help="for the radio and the noise (default: the scenario's)")
+def add_scenario_options(parser: argparse.ArgumentParser) -> None:
+    _add_scenario(parser)
     parser.add_argument(
         "--regulators",
         choices=("own", "member"),
-        help=f"regulators and capacitors keep their own settings, or join the consensus (default: {usual_regulators})",
+        help="regulators and capacitors keep their own settings, or join the consensus (default: the scenario's)",
     )
+
+
+def add_study_options(parser: argparse.ArgumentParser, usual_rules: str) -> None:
+    """For commands that give each rule a row."""
+    _add_scenario(parser)
+    parser.add_argument(
+        "--regulators",
+        dest="setup",
+        choices=("own", "advised", "member"),
+        help="regulators and capacitors keep their own settings, take those that `validate` advises, "
+        "or join the consensus (default: each rule with all three)",
+    )
+    parser.add_argument(
+        "--rules",
+        type=lambda text: [name.strip() for name in text.split(",")],
+        metavar="A,B",
+        help=f"any that --control takes (default: {usual_rules})",
+    )
+    parser.add_argument("--jobs", type=int, metavar="N", help="cores to fill (default: all)")
+    parser.set_defaults(regulators=None)
+
+
+def _add_scenario(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("scenario", nargs="?", default="cloud", help="a folder or an embedded name (default: cloud)")
+    parser.add_argument("--seed", type=int, metavar="N", help="for the radio and the noise (default: the scenario's)")
 
 
 def add_control_option(parser: argparse.ArgumentParser) -> None:

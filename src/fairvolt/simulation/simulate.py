@@ -16,7 +16,7 @@ from fairvolt.audit.summary import summarize, write_summary
 from fairvolt.commissioning.commission import commission
 from fairvolt.commissioning.placement import place
 from fairvolt.control.rule import Rule
-from fairvolt.control.rules import DEFAULT_RULE, rule_name
+from fairvolt.control.rules import DEFAULT_RULE, find_rule, rule_name
 from fairvolt.control.settings import Fleet
 from fairvolt.errors import InputError
 from fairvolt.operator.log import append_lines
@@ -90,13 +90,18 @@ def simulate_all(orders: Sequence[Order], jobs: int | None = None) -> list[dict[
     with ExitStack() as held:
         claims = [held.enter_context(claim_record(order.out)) for order in orders]  # all before any is replaced
         for order, claim, host in zip(orders, claims, placements, strict=True):
-            info = {"mode": "simulate", "control": order.control, "hosts": order.hosts}
+            info = {"mode": "simulate", "control": order.control, "hosts": order.hosts, "radio": _has_radio(order)}
             with starting_record(claim, order.scenario, order.record, host, info | {"bundle_devices": BUNDLE_DEVICES}):
                 pass
         with Progress("Simulating", sum(team.whole.ticks * (len(team.hosts) + 1) for team in tasks)):
             results = list(in_parallel(partial(run_team, core_to_spare=len(tasks) < jobs), tasks[::-1], jobs))
         wall_s = round(time.monotonic() - began_s, 3)
         return [_finish(order, [results.pop() for _ in own], wall_s) for order, own in zip(orders, teams, strict=True)]
+
+
+def _has_radio(order: Order) -> bool:
+    """Whatever stands in for the controllers is held to every promise."""
+    return order.node_factory is not VirtualCluster or bool(find_rule(order.control).payload)
 
 
 def _finish(order: Order, results: list[Result], wall_s: float) -> dict[str, Any]:

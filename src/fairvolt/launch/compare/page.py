@@ -6,8 +6,17 @@ from pathlib import Path
 
 from fairvolt.audit.series import read_series
 from fairvolt.control.rules import DEFAULT_RULE, rule_names
+from fairvolt.launch.alternatives import folder_name
 from fairvolt.launch.compare.central import CENTRAL
-from fairvolt.launch.compare.table import Summaries, Summary, notes, promises_text, shown_columns, table_rows
+from fairvolt.launch.compare.table import (
+    Summaries,
+    Summary,
+    conclusion,
+    notes,
+    promises_text,
+    shown_columns,
+    table_rows,
+)
 from fairvolt.scenario.model import Scenario
 from fairvolt.web.events import events_for_page
 from fairvolt.web.page import comparison_page
@@ -17,6 +26,7 @@ PAGE, TABLE = "compare.html", "compare.csv"
 
 _RULES = {
     "none": "No control: every inverter stays neutral.",
+    "power_factor": "Solar absorbs vars in proportion to its output, whatever the voltage. It needs no radio.",
     "ieee1547": "The standard's volt-var and volt-watt curves. Each inverter goes by its own voltage, with no radio.",
     "local": "A steep curve with no radio: nothing well inside the band, and all the headroom at its edge.",
     "average": "Radios average the need that their devices see.",
@@ -25,18 +35,18 @@ _RULES = {
     CENTRAL: "One controller that knows the present exactly and needs no radio. It gives each zone one share of "
     "headroom, through the same ramp limits and inverters.",
 }
-_REGULATORS = {"own": " Regulators keep their own settings.", "member": " Regulators and capacitors join by radio."}
-
-
-def record_folder(out: Path, row: str) -> Path:
-    return out / row.replace(":", "-")
+_REGULATORS = {
+    "own": " Regulators keep their own settings.",
+    "advised": " The source, regulators and capacitors have the settings that `fairvolt validate` advises.",
+    "member": " Regulators and capacitors join by radio.",
+}
 
 
 def write_comparison(scenario: Scenario, out: Path, summaries: Summaries, draft: Path) -> None:
     """Writes into `draft`. Each row's record lies in `out`."""
     rules, columns = [], shown_columns(summaries)
     for name, summary in summaries.items():
-        lines = overall_for_page(read_series(record_folder(out, name)))
+        lines = overall_for_page(read_series(out / folder_name(name)))
         if summary["control"] == CENTRAL:
             del lines["messages"]
         values = [column.value(summary) if column.unit != "pu" else None for column in columns]
@@ -44,7 +54,7 @@ def write_comparison(scenario: Scenario, out: Path, summaries: Summaries, draft:
             {
                 "name": name,
                 "rule": summary["control"],
-                "member": summary["regulators"] == "member",
+                "regulators": summary["regulators"],
                 "meaning": _meaning(summary),
                 "values": [None if value == math.inf else value for value in values],
                 "texts": [column.text(summary) for column in columns],
@@ -57,6 +67,7 @@ def write_comparison(scenario: Scenario, out: Path, summaries: Summaries, draft:
     data = {
         "name": scenario.name,
         "about": f"{len(scenario.devices):,} devices · {scenario.duration_s:g} s · seed {scenario.seed}",
+        "conclusion": conclusion(summaries),
         "notes": notes(summaries),
         "duration_s": scenario.duration_s,
         "band_pu": scenario.band_pu,

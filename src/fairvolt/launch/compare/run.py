@@ -7,17 +7,18 @@ from typing import Any
 from fairvolt import files
 from fairvolt.control.rule import Rule
 from fairvolt.control.rules import DEFAULT_RULE, rule_name
-from fairvolt.errors import InputError
+from fairvolt.launch.alternatives import CHEAP_RULES, MEMBER, OWN, Row, folder_name, rows_of
 from fairvolt.launch.compare.central import CENTRAL, CentralControl
-from fairvolt.launch.compare.page import PAGE, TABLE, record_folder, write_comparison
+from fairvolt.launch.compare.page import PAGE, TABLE, write_comparison
 from fairvolt.record import layout
+from fairvolt.record.accounts import read_accounts
 from fairvolt.record.size import require_room
-from fairvolt.scenario.model import REGULATOR_CONTROLS, Scenario
+from fairvolt.scenario.model import Scenario
 from fairvolt.simulation.options import varied
 from fairvolt.simulation.region_run import VirtualCluster
 from fairvolt.simulation.simulate import Order, simulate_all
 
-USUAL_RULES = ("none", "ieee1547", "local", "ratio", DEFAULT_RULE, CENTRAL)
+USUAL_RULES = (*CHEAP_RULES, "ratio", DEFAULT_RULE, CENTRAL)
 
 
 def compare(
@@ -29,43 +30,40 @@ def compare(
     regulators: str | None = None,
 ) -> dict[str, dict[str, Any]]:
     """Each row's summary. `out` gets the page, the table and each row's light record."""
-    scenario = varied(scenario, seed, regulators)
-    rows = _rows(scenario, rules, both_ways=regulators is None and _has_switches(scenario))
-    variants = {control: varied(scenario, regulators=control) for control in {control for _, control in rows.values()}}
+    scenario = varied(scenario, seed)
+    rows = _rows(scenario, rules, regulators)
     orders = [
         Order(
-            variants[control],
-            record_folder(out, name),
-            rule,
+            row.scenario,
+            out / folder_name(row.name),
+            row.rule,
             "light",
-            node_factory=CentralControl if rule == CENTRAL else VirtualCluster,
+            node_factory=CentralControl if row.rule == CENTRAL else VirtualCluster,
         )
-        for name, (rule, control) in rows.items()
+        for row in rows
     ]
     unlisted = any(not files.is_listed(info.parent, layout.INFO) for info in out.glob(f"*/{layout.INFO}"))
     with files.Claim(out, (PAGE, TABLE), set_aside=(PAGE, TABLE) * unlisted) as claim:
         require_room(out, scenario, "light", len(orders))
         summaries = {
-            name: summary | {"regulators": control if _has_switches(scenario) else None}
-            for (name, (_, control)), summary in zip(rows.items(), simulate_all(orders, jobs), strict=True)
+            row.name: summary | {"regulators": row.regulators or None, "most_lost_share": _most_lost_share(order)}
+            for row, order, summary in zip(rows, orders, simulate_all(orders, jobs), strict=True)
         }
         with claim.replacing() as draft:
             write_comparison(scenario, out, summaries, draft)
     return summaries
 
 
-def _rows(scenario: Scenario, rules: Sequence[str | type[Rule]], both_ways: bool) -> dict[str, tuple[str, str]]:
-    """Each row's rule and regulators. Its name tells the regulators where they are not the scenario's."""
-    if not rules:
-        raise InputError("rules: cannot compare none at all")
-    names, usual = [CENTRAL if rule == CENTRAL else rule_name(rule) for rule in rules], scenario.regulators.control
-    rows = {}
-    for control in REGULATOR_CONTROLS if both_ways else [usual]:
-        for rule in names:
-            own = "own" if rule == CENTRAL and _has_switches(scenario) else control  # it has no radio to join
-            rows[rule if own == usual else f"{rule}+{own}"] = rule, own
-    return rows
+def _rows(scenario: Scenario, rules: Sequence[str | type[Rule]], only: str | None) -> list[Row]:
+    """`central` has no radio for a regulator to join."""
+    rows = rows_of(scenario, [CENTRAL if rule == CENTRAL else rule_name(rule) for rule in rules], only)
+    kept = [row for row in rows if (row.rule, row.regulators) != (CENTRAL, MEMBER)]
+    if only == MEMBER and len(kept) < len(rows):
+        kept.append(Row(CENTRAL, OWN, f"{CENTRAL}+{OWN}", varied(scenario, regulators=OWN)))
+    return kept
 
 
-def _has_switches(scenario: Scenario) -> bool:
-    return scenario.circuit is not None and any(len(scenario.circuit[name]) for name in ("regulators", "capacitors"))
+def _most_lost_share(order: Order) -> float:
+    accounts = read_accounts(order.out, order.scenario.devices.name)
+    lost_kwh = accounts["curtailed_kwh"] + accounts["tripped_kwh"]
+    return round(float((lost_kwh / accounts["sun_kwh"].clip(min=1e-6)).max(initial=0)), 5)

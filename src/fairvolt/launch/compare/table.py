@@ -5,12 +5,16 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Any
 
+from fairvolt.audit.groups import DEADLINE_TICKS
+from fairvolt.launch.alternatives import ADVISED, is_cheap, listed
 from fairvolt.launch.compare.central import CENTRAL
+from fairvolt.units import TICKS_PER_S
 
 Summary = Mapping[str, Any]
 Summaries = Mapping[str, Summary]
 
 _EFFORTS = ("kvarh", "battery_kwh", "curtailed_kwh")
+_DEADLINE_S = DEADLINE_TICKS / TICKS_PER_S
 _LAST_VERDICT_S = 1.5  # a verdict that stands this close to the end was never over
 
 
@@ -39,17 +43,18 @@ class Column:
         return format(value, self.form) + "+" * (self.key == "recovery_s" and ends_out_of_band(summary))
 
     def best(self, summaries: Summaries) -> list[str]:
-        """Doing nothing costs nothing, so most figures count only among the rows that keep the voltage promise."""
-        rivals = {
+        """Doing nothing costs nothing, so most figures count only among the rows that hold the band."""
+        rivals = {name: summary for name, summary in summaries.items() if summary["control"] != CENTRAL}
+        rivals = {name: summary for name, summary in rivals.items() if self.text(summary) != "-"}
+        eligible = {
             name: summary
-            for name, summary in summaries.items()
-            if summary["control"] != CENTRAL
-            and self.text(summary) not in ("-", "never")
-            and (not self.needs_band or summary["promises"]["voltage"]["kept"])
+            for name, summary in rivals.items()
+            if self.text(summary) != "never"
+            and (holds_the_band(summary) if self.needs_band else not ends_out_of_band(summary))
         }
-        ranked = sorted(rivals.values(), key=lambda summary: summary[self.key], reverse=self.most_is_best)
-        best = [name for name, summary in rivals.items() if self.text(summary) == self.text(ranked[0])]
-        return best if len({self.text(summary) for summary in summaries.values()} - {"-"}) > 1 else []
+        ranked = sorted(eligible.values(), key=lambda summary: summary[self.key], reverse=self.most_is_best)
+        best = [name for name, summary in eligible.items() if self.text(summary) == self.text(ranked[0])]
+        return best if len(set(map(self.text, rivals.values()))) > 1 else []
 
 
 COLUMNS = (
@@ -69,8 +74,9 @@ COLUMNS = (
     Column("messages_mean_per_s", "messages", "mean/s", ",.0f", "Radio messages, one for each link sent over."),
     Column("messages_peak_per_s", "messages", "peak/s", ",.0f", "The same in the busiest second."),
     Column("kvarh", "reactive", "kvarh", ",.2f", "Reactive energy that the inverters gave or took."),
-    Column("battery_kwh", "battery", "kWh", ",.2f", "Energy moved in and out of members' batteries."),
-    Column("curtailed_kwh", "curtailed", "kWh", ",.2f", "Sun that members' panels gave up."),
+    Column("battery_kwh", "battery", "kWh", ",.2f", "Energy moved in and out of customers' batteries."),
+    Column("curtailed_kwh", "curtailed", "kWh", ",.2f", "Sun that customers' panels gave up."),
+    Column("most_lost_share", "worst loss", "of sun", ".1%", "The largest share that anyone lost, trips included."),
     Column("tap_operations", "taps", "moves", ",d", "Operations of regulators and switched capacitors."),
 )
 
@@ -88,6 +94,11 @@ def ends_out_of_band(summary: Summary) -> bool:
     return any(verdict["to_s"] >= summary["duration_s"] - _LAST_VERDICT_S for verdict in summary["verdicts"])
 
 
+def holds_the_band(summary: Summary) -> bool:
+    """An excuse breaks no promise, but it leaves the customers out of band all the same."""
+    return summary["promises"]["voltage"]["kept"] and summary["recovery_s"] <= _DEADLINE_S and not summary["verdicts"]
+
+
 def promises_in(summary: Summary, *states: str) -> str:
     return ", ".join(name for name, promise in summary["promises"].items() if promise["state"] in states)
 
@@ -97,16 +108,43 @@ def promises_text(summary: Summary) -> str:
     return "; ".join(f"{promises_in(summary, state)} {state}" for state in states) or "none broken"
 
 
+def conclusion(summaries: Summaries) -> str:
+    """Whether a fix that takes only settings does what the rows with radios do. Empty unless there are both."""
+    rows = {name: summary for name, summary in summaries.items() if summary["control"] != CENTRAL}
+    cheap = [name for name, summary in rows.items() if is_cheap(summary["control"], summary["regulators"])]
+    if len(cheap) in (0, len(rows)):
+        return ""
+    holding = [name for name, summary in rows.items() if holds_the_band(summary)]
+    holding.sort(key=lambda name: (round(_lost_kwh(rows[name]), 2), rows[name]["out_of_band_bus_s"]))
+    cheap, dear = [name for name in holding if name in cheap], [name for name in holding if name not in cheap]
+    if not cheap:
+        return f"No cheap fix holds the band here; it takes {listed(dear, 'or')}." if dear else "No row holds the band."
+    if not dear:
+        return f"A cheap fix wins: the band holds under {listed(cheap)}, and under no row that needs radios."
+    if winners := [name for name in cheap if round(_lost_kwh(rows[name]) - _lost_kwh(rows[dear[0]]), 2) <= 0]:
+        return f"A cheap fix wins: with no radio, and no more sun lost, the band also holds under {listed(winners)}."
+    lost = f"{_lost_kwh(rows[cheap[0]]):,.2f} kWh of sun is lost, against {_lost_kwh(rows[dear[0]]):,.2f}"
+    return f"A cheap fix holds the band too, with no radio: under {cheap[0]}, {lost} under {dear[0]}."
+
+
+def _lost_kwh(summary: Summary) -> float:
+    return summary["curtailed_kwh"] + summary["tripped_kwh"]
+
+
 def notes(summaries: Summaries) -> list[str]:
-    told = ["*: the best rule. After the first two columns, only rules that keep the voltage promise are ranked."]
+    told = [
+        "*: the best rule. After the first two columns, only rules that hold the band are ranked: "
+        f"no bus is out for over {_DEADLINE_S:g} s."
+    ]
     if any(map(ends_out_of_band, summaries.values())):
-        told.append("+: buses that had been out of band for over 10 s were still out when the run ended.")
+        told.append("+: buses that had been out of band for over 10 s were still out when the run ended. Not ranked.")
     if any(map(_did_nothing, summaries.values())):
         told.append("A rule that did nothing had no work to share, so it has no figure for fairness.")
+    if any(summary["regulators"] == ADVISED for summary in summaries.values()):
+        told.append("advised: the source and the switches have the settings that `fairvolt validate` prints.")
     for name, summary in summaries.items():
         if summary["control"] == CENTRAL:
-            held = summary["promises"]["voltage"]["state"] == "kept"
-            outcome = "It holds the band here." if held else "Even it does not hold the band here."
+            outcome = "It holds the band here." if holds_the_band(summary) else "Even it does not hold the band here."
             told.append(f"{name} is a yardstick that cannot be built, and is not ranked. {outcome}")
     return told
 
@@ -134,4 +172,4 @@ def table_text(summaries: Summaries) -> str:
     ]
     widths = [max(map(len, cells)) for cells in zip(*rows, strict=True)]
     lines = [" ".join([row[0].ljust(widths[0]), *map(str.rjust, row[1:-1], widths[1:-1]), row[-1]]) for row in rows]
-    return "\n".join([*map(str.rstrip, lines), "", *notes(summaries)])
+    return "\n".join([*map(str.rstrip, lines), "", *filter(None, [conclusion(summaries)]), *notes(summaries)])

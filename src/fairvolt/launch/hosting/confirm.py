@@ -7,7 +7,8 @@ import numpy as np
 
 from fairvolt.audit.plant import Plant
 from fairvolt.errors import InputError
-from fairvolt.launch.hosting.trial import Instant, Trial
+from fairvolt.grid.weather import Weather
+from fairvolt.launch.hosting.trial import Figures, Instant
 from fairvolt.opendss.engine import NoSolution
 from fairvolt.opendss.twin import Twin
 from fairvolt.scenario.model import Scenario
@@ -26,9 +27,8 @@ class Confirmation:
         return self.error_pu > AGREEMENT_PU or self.loading_error > LOADING_AGREEMENT
 
 
-def confirm(scenario: Scenario, trial: Trial, master: Path | None) -> Confirmation:
+def confirm(scenario: Scenario, trial: Figures, master: Path | None) -> Confirmation:
     """`scenario` has the trial's fleet."""
-    assert trial.worst_voltage is not None
     plant = Plant(scenario)
     try:
         twin = Twin(scenario, master)
@@ -40,13 +40,13 @@ def confirm(scenario: Scenario, trial: Trial, master: Path | None) -> Confirmati
         return Confirmation(why_not="OpenDSS finds no solution")
     except InputError as error:
         return Confirmation(why_not=str(error))
-    elements, worst = twin.feeder.dss.PDElements, trial.loads.peak.argmax()
-    theirs = elements.AllPctNorm()[[name.lower() for name in elements.AllNames()].index(trial.loads.name[worst])] / 100
+    worst = trial.loads.peak.argmax()
+    theirs = twin.loading(str(trial.loads.name[worst]))
     return Confirmation(error_pu, float(abs(theirs - trial.loads.peak[worst]) / max(theirs, 0.01)))
 
 
 def _solve(plant: Plant, twin: Twin, instant: Instant) -> float:
-    point = instant.point
+    point, sun = instant.in_weather(Weather(plant.scenario))
     ours = plant.voltages(point)
-    twin.voltages(point.kw, point.kvar, point.load, point.source_pu, point.switches, instant.sun)
+    twin.voltages(point.kw, point.kvar, point.load, point.source_pu, point.switches, sun)
     return float(abs(twin.solution_near(ours) - ours)[plant.scenario.buses.watched].max())

@@ -1,36 +1,58 @@
-"""A hosting study's files: one HTML page with the plot and the table, and the table as CSV."""
+"""A hosting study's files: one HTML page with the plot and the table, the table as CSV, and each row's scenario."""
 
 import csv
 from html import escape
-from pathlib import Path
 
+from fairvolt import files
+from fairvolt.launch.alternatives import folder_name
+from fairvolt.launch.hosting.limits import CURTAILMENT, LOADING, SETTLING, VOLTAGE
 from fairvolt.launch.hosting.run import Answer, Hosting
-from fairvolt.launch.hosting.table import HEADINGS, NUMBERS, by_basis, cells, notes, table_rows, terms
-from fairvolt.launch.hosting.trial import CURTAILMENT, LOADING, VOLTAGE
+from fairvolt.launch.hosting.table import (
+    HEADINGS,
+    NUMBERS,
+    by_basis,
+    cells,
+    conclusions,
+    heading,
+    leading,
+    notes,
+    table_rows,
+    terms,
+)
 from fairvolt.record.accounts import as_text
+from fairvolt.scenario.write import write_scenario
+from fairvolt.simulation.checkpoints import discard_checkpoints
 
-PAGE, TABLE = "hosting.html", "hosting.csv"
+PAGE, TABLE, SCENARIOS = FILES = "hosting.html", "hosting.csv", "at-capacity"
 
-_COLORS = {VOLTAGE: "#0072b2", CURTAILMENT: "#e69f00", LOADING: "#cc79a7", None: "#999999"}
-_LABEL_PX, _BARS_PX, _VALUE_PX, _ROW_PX = 230, 520, 200, 28
+_COLORS = {VOLTAGE: "#0072b2", SETTLING: "#009e73", CURTAILMENT: "#e69f00", LOADING: "#cc79a7", None: "#999999"}
+_LABEL_PX, _BARS_PX, _VALUE_PX, _ROW_PX = 250, 440, 260, 26
 _STYLE = """
 :root { color-scheme: light dark; font: 15px/1.45 system-ui, sans-serif }
-body { max-width: 66rem; margin: 2rem auto; padding: 0 1rem }
+body { max-width: 66rem; margin: 2rem auto; padding: 0 1rem; overflow-wrap: break-word }
 svg { width: 100%; max-width: 950px; fill: currentColor; font-size: 14px }
 div { overflow-x: auto }
-table { border-collapse: collapse; font-size: 14px }
-th, td { padding: .25rem .6rem; border-bottom: 1px solid #8884; text-align: left; vertical-align: top }
-.number { text-align: right; white-space: nowrap; font-variant-numeric: tabular-nums }
+table { border-collapse: collapse; font-size: 13px }
+th, td { padding: .25rem .4rem; border-bottom: 1px solid #8884; text-align: left; vertical-align: top }
+td:last-child { overflow-wrap: anywhere }
+.answer { font-size: 17px; font-weight: 600 }
+.number { text-align: right; font-variant-numeric: tabular-nums }
 """
 
 
-def write_hosting(study: Hosting, folder: Path) -> None:
-    (folder / PAGE).write_text(_page(study), encoding="utf-8")
+def write_hosting(study: Hosting, claim: files.Claim) -> None:
+    """The claim is on FILES."""
     rows = [{key: as_text(v) if isinstance(v, str) else v for key, v in row.items()} for row in table_rows(study)]
-    with (folder / TABLE).open("w", encoding="utf-8-sig", newline="") as file:
-        writer = csv.DictWriter(file, list(rows[0]), lineterminator="\n")
-        writer.writeheader()
-        writer.writerows(rows)
+    with claim.replacing() as draft:
+        (draft / PAGE).write_text(_page(study), encoding="utf-8")
+        with (draft / TABLE).open("w", encoding="utf-8-sig", newline="") as file:
+            writer = csv.DictWriter(file, list(rows[0]), lineterminator="\n")
+            writer.writeheader()
+            writer.writerows(rows)
+        for answer in leading(study):
+            if answer.kw:
+                write_scenario(study.scenario_at(answer), draft / SCENARIOS / folder_name(answer.row.name))
+    discard_checkpoints(claim.folder)
 
 
 def _page(study: Hosting) -> str:
@@ -38,33 +60,35 @@ def _page(study: Hosting) -> str:
     parts = [
         '<!doctype html><html lang="en"><meta charset="utf-8"><meta name="viewport" content="width=device-width">',
         """<meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'">""",
-        f"<title>{title}</title><style>{_STYLE}</style><h1>{title}</h1><p>{escape(terms(study))}</p>",
+        f"<title>{title}</title><style>{_STYLE}</style><h1>{title}</h1>",
+        f'<p class="answer">{escape(" ".join(conclusions(study)))}</p>',
     ]
-    most_kw = max(map(_kw, study.answers)) or 1
     for basis, answers in by_basis(study).items():
-        parts += [f"<h2>{basis.capitalize()}</h2>", _bars(answers, most_kw), "<div><table>", _row("th", list(HEADINGS))]
-        parts += [*(_row("td", cells(study, answer)) for answer in answers), "</table></div>"]
-    return "\n".join([*parts, *(f"<p>{escape(note)}</p>" for note in notes(study)), "</html>\n"])
+        parts += [f"<h2>{heading(study, basis)}</h2>", _bars(answers, study.today_kw), "<div><table>"]
+        parts += [_row("th", list(HEADINGS)), *(_row("td", cells(study, answer)) for answer in answers)]
+        parts.append("</table></div>")
+    return "\n".join([*parts, *(f"<p>{escape(note)}</p>" for note in terms(study) + notes(study)), "</html>\n"])
 
 
-def _kw(answer: Answer) -> float:
-    return answer.capacity.trial.added_kw if answer.capacity.trial else 0.0
-
-
-def _bars(answers: list[Answer], most_kw: float) -> str:
-    size = f"{_LABEL_PX + _BARS_PX + _VALUE_PX} {_ROW_PX * len(answers) + 10}"
+def _bars(answers: list[Answer], today_kw: float) -> str:
+    """Solid as far as every case holds, and pale as far as any does."""
+    px_per_kw, bottom = _BARS_PX / max(today_kw, *(answer.up_to_kw for answer in answers)), _ROW_PX * (len(answers) + 1)
+    size, today = f"{_LABEL_PX + _BARS_PX + _VALUE_PX} {bottom + 4}", f"{_LABEL_PX + px_per_kw * today_kw:.1f}"
     parts = [f'<svg viewBox="0 0 {size}" role="img" aria-label="Hosting capacity in kW, and the limit that binds">']
-    for place, answer in enumerate(answers):
-        top, width, binds = place * _ROW_PX, _BARS_PX * _kw(answer) / most_kw, answer.capacity.binds
-        label = escape(answer.rule + f", {answer.regulators} regulators" * bool(answer.regulators))
-        value = f"{_kw(answer):,.0f} kW " + (f"({binds.kind})" if binds else "or more")
-        color = _COLORS[binds.kind if binds else None]
+    for place, answer in enumerate(answers, 1):
+        top, row, binds = place * _ROW_PX, answer.row, answer.capacity.binds
+        label = escape(row.rule + f", {row.regulators} regulators" * bool(row.regulators))
+        value = f"{answer.kw:,.0f}" + f" to {answer.up_to_kw:,.0f}" * (answer.up_to_kw > answer.kw)
+        bar = f'<rect x="{_LABEL_PX}" y="{top + 4}" height="18" fill="{_COLORS[binds.kind if binds else None]}"'
         parts += [
-            f'<text x="{_LABEL_PX - 10}" y="{top + 19}" text-anchor="end">{label}</text>',
-            f'<rect x="{_LABEL_PX}" y="{top + 4}" width="{max(width, 1):.1f}" height="20" fill="{color}"/>',
-            f'<text x="{_LABEL_PX + width + 8:.1f}" y="{top + 19}">{value}</text>',
+            f'<text x="{_LABEL_PX - 10}" y="{top + 18}" text-anchor="end">{label}</text>',
+            f'{bar} width="{px_per_kw * answer.up_to_kw:.1f}" opacity=".35"/>',
+            f'{bar} width="{max(px_per_kw * answer.kw, 1):.1f}"/>',
+            f'<text x="{_LABEL_PX + _BARS_PX + 12}" y="{top + 18}">{value} kW ',
+            f"({binds.kind})</text>" if binds else "or more</text>",
         ]
-    return "".join([*parts, "</svg>"])
+    parts.append(f'<path d="M{today} {_ROW_PX - 4}V{bottom}" stroke="currentColor" stroke-dasharray="4 3"/>')
+    return "".join([*parts, f'<text x="{today}" y="16" text-anchor="middle">today: {today_kw:,.0f} kW</text></svg>'])
 
 
 def _row(tag: str, texts: list[str]) -> str:

@@ -1,75 +1,83 @@
-"""The hosting capacity under each rule, with own and member regulators, by voltage alone and with loading."""
+"""The hosting capacity under each rule and setup of the regulators, with loading and by voltage alone."""
 
-from collections.abc import Sequence
-from dataclasses import dataclass
-from fnmatch import fnmatchcase
-from functools import cache, partial
+from collections.abc import Callable, Sequence
+from contextlib import closing
+from dataclasses import dataclass, replace
+from functools import partial
 from pathlib import Path
 
 import numpy as np
 
-from fairvolt import progress
 from fairvolt.control.rule import Rule
-from fairvolt.control.rules import DEFAULT_RULE, rule_name
+from fairvolt.control.rules import DEFAULT_RULE, find_rule, rule_name
 from fairvolt.errors import InputError
+from fairvolt.grid.network import NoPowerFlow
+from fairvolt.launch.alternatives import CHEAP_RULES, Row, rows_of
 from fairvolt.launch.hosting.confirm import Confirmation, confirm
-from fairvolt.launch.hosting.search import Capacity, search
-from fairvolt.launch.hosting.trial import CURTAILMENT, LOADING, LONGEST_SPELL_S, Limit, Trial, resized, try_size
-from fairvolt.scenario.model import REGULATOR_CONTROLS, Scenario
-from fairvolt.scenario.problems import quoted
+from fairvolt.launch.hosting.fleet import MOST_CASES, USUAL_CASES, as_case, growing_solar
+from fairvolt.launch.hosting.limits import VOLTAGE, Limit, Limits
+from fairvolt.launch.hosting.search import Capacity, Search, Trial
+from fairvolt.launch.hosting.settling import with_weather_held
+from fairvolt.launch.hosting.trial import Figures, try_fleet, uncontrolled_loads
+from fairvolt.progress import Progress
+from fairvolt.scenario.model import Scenario
+from fairvolt.simulation.checkpoints import Checkpoints
 from fairvolt.simulation.options import varied
 from fairvolt.units import SOLAR, Array
-from fairvolt.workers import in_parallel
+from fairvolt.workers import in_parallel, job_count, on_demand
 
-USUAL_RULES = ("none", "ieee1547", "local", DEFAULT_RULE)
-BY_VOLTAGE, WITH_LOADING = "by voltage", "with loading"
+USUAL_RULES = (*CHEAP_RULES, DEFAULT_RULE)
+WITH_LOADING, BY_VOLTAGE = "with loading", "by voltage"
 OVER_ITS_OWN = 1.1  # equipment that is past the limit without the added solar may carry this much of what it does then
 
-_FEEDERS_OWN = ("pvsystem.", "generator.", "load.")  # how `import` names the solar that is in the feeder's files
-_USUAL_TRIALS = 16
-
-
-@dataclass(frozen=True)
-class Limits:
-    """Beside these, no customer may stay outside the scenario's band for over 10 s."""
-
-    curtailed: float = 0.02  # share of the sun's energy, trips included
-    loading: float = 1.0  # multiple of each line's and transformer's normal rating
-
-    def __post_init__(self) -> None:
-        if not 0 <= self.curtailed < 1:
-            raise InputError(f"curtailed: {self.curtailed:g} is not a share under 1; for 2%, write 0.02")
-        if not 0 < self.loading <= 10:
-            raise InputError(f"loading: {self.loading:g} is not a multiple of the rating up to 10; for 120%, write 1.2")
+_USUAL_TRIALS = 14  # for one row and case
+_MOST_GUESSES = 5
 
 
 @dataclass(frozen=True)
 class Answer:
-    rule: str
-    regulators: str  # empty if the feeder has none
+    row: Row
     basis: str
-    capacity: Capacity
-    confirmation: Confirmation | None  # None if the feeder is not from OpenDSS, or takes no size at all
+    capacity: Capacity  # in every case
+    up_to_kw: float  # in the kindest case
+    figures: list[Figures]  # of each case at `capacity`; none if no size is within the limits
+    confirmation: Confirmation | None = None  # None if the feeder is not from OpenDSS, or takes no size at all
+
+    @property
+    def kw(self) -> float:
+        return self.capacity.kw or 0.0
 
 
 @dataclass(frozen=True)
 class Hosting:
     scenario: Scenario
     limits: Limits
-    growing: int  # devices
-    fixed_kw: float  # of the solar that does not grow
-    load_kw: float
-    answers: list[Answer]
-
-
-@dataclass(frozen=True)
-class _Task:
-    scenario: Scenario
-    rule: str
     grow: str | None
-    limits: Limits
-    most_loading: Array | None  # for each element
-    master: Path | None
+    cases: int
+    answers: list[Answer]  # those with loading first
+
+    @property
+    def growing(self) -> Array:
+        return growing_solar(self.scenario, self.grow)
+
+    @property
+    def today_kw(self) -> float:
+        """Of the solar that grows."""
+        return float(self.scenario.devices.kw[self.growing].sum())
+
+    @property
+    def fixed_kw(self) -> float:
+        return float(self.scenario.devices.kw[(self.scenario.devices.kind == SOLAR) & ~self.growing].sum())
+
+    @property
+    def load_kw(self) -> float:
+        """The scale of the search. A feeder with next to no load has its solar's."""
+        return max(float(self.scenario.buses.load_kw.clip(min=0).sum()), self.today_kw / 4)
+
+    def scenario_at(self, answer: Answer) -> Scenario:
+        """The first case, as it was simulated."""
+        fleet = as_case(answer.row.scenario, self.grow, answer.kw, 0)
+        return with_weather_held(fleet, answer.figures[0].settled_s)
 
 
 def hosting(
@@ -80,85 +88,94 @@ def hosting(
     regulators: str | None = None,
     jobs: int | None = None,
     master: Path | None = None,
+    cases: int = USUAL_CASES,
+    out: Path | None = None,
 ) -> Hosting:
-    """`grow` is a pattern for the names of the solar devices that grow. No result depends on `jobs`."""
-    names, limits, growing = list(dict.fromkeys(map(rule_name, rules))), limits or Limits(), _growing(scenario, grow)
-    if not names:
-        raise InputError("rules: name at least one")
-    if scenario.duration_s <= LONGEST_SPELL_S + 1:
-        raise InputError(f"{scenario.name}: too short to show a customer out of band for over {LONGEST_SPELL_S:g} s")
+    """`grow` is a pattern for the names of the solar devices that grow. No result depends on `jobs`.
+
+    With `out`, a claimed folder, each trial is kept there, and those that an earlier call kept are not run again.
+    """
+    study, jobs = Hosting(scenario, limits or Limits(), grow, cases, []), job_count(jobs)
+    names, load_kw = list(map(rule_name, rules)), study.load_kw
+    if not 1 <= cases <= MOST_CASES:
+        raise InputError(f"cases: must be from 1 to {MOST_CASES}, not {cases}")
+    if study.limits.highest_pu(scenario.band_pu) < scenario.band_pu[1]:
+        raise InputError(f"peak_pu: must not be under the band's upper limit, {scenario.band_pu[1]:g} pu")
     if master is not None and not master.is_file():
         raise InputError(f"{master}: there is no such file")
-    both = REGULATOR_CONTROLS if _has_switches(scenario) else [scenario.regulators.control]
-    worlds = [varied(scenario, regulators=control) for control in ([regulators] if regulators else both)]
-    most_loading = _most_loading(scenario, grow, limits)
-    tasks = [_Task(world, rule, grow, limits, most_loading, master) for world in worlds for rule in names]
-    with progress.Progress("Hosting", len(tasks)):
-        rows = list(in_parallel(_answers, tasks[::-1], jobs))[::-1]  # the last rules are the slowest, so they go first
-    answers = [answer for row in rows for answer in row]
-    fixed_kw = float(scenario.devices.kw[(scenario.devices.kind == SOLAR) & ~growing].sum())
-    return Hosting(scenario, limits, int(growing.sum()), fixed_kw, _load_kw(scenario, growing), answers)
+    rows, most_loading = rows_of(scenario, names, regulators), _most_loading(study)
+    bases = [BY_VOLTAGE] if most_loading is None else [WITH_LOADING, BY_VOLTAGE]
+    ranges = {
+        (basis, row): [Search(row, cases, load_kw, basis == WITH_LOADING, in_every) for in_every in (True, False)]
+        for basis in bases
+        for row in range(len(rows))
+    }
+    checkpoints = Checkpoints(out, (scenario, names, study.limits, grow, regulators), map(find_rule, names))
+    try:
+        searches = [search for _, pair in sorted(ranges.items(), key=lambda each: -each[0][1]) for search in pair]
+        known = _run_trials(searches, partial(_try, study, rows, most_loading), checkpoints, jobs)
+        answers = [_answer(rows[row], basis, pair, known) for (basis, row), pair in ranges.items()]
+        study.answers.extend(in_parallel(partial(_confirmed, study, master), answers, jobs))
+    except KeyboardInterrupt as interrupt:
+        if kept := len(checkpoints):
+            interrupt.add_note(f"{out} keeps the {kept:,} finished trials; the same command goes on from them.")
+        raise
+    return study
 
 
-def _has_switches(scenario: Scenario) -> bool:
-    return scenario.circuit is not None and len(scenario.circuit["switch_name"]) > 0
-
-
-def _growing(scenario: Scenario, pattern: str | None) -> Array:
-    devices = scenario.devices
-    solar = (devices.kind == SOLAR) & (devices.kw > 0)
-    if not solar.any():
-        raise InputError(f"{scenario.name}: has no solar to grow; `fairvolt import --solar N` places some")
-    if pattern is None:
-        placed = solar & ~np.array([name.startswith(_FEEDERS_OWN) for name in devices.name])
-        return placed if placed.any() else solar
-    named = solar & np.array([fnmatchcase(name.lower(), pattern.lower()) for name in devices.name])
-    if not named.any():
-        raise InputError(f"grow: {quoted(pattern)} fits no solar device; the first is {quoted(devices.name[solar][0])}")
-    return named
-
-
-def _load_kw(scenario: Scenario, growing: Array) -> float:
-    """The scale of the search. A feeder with next to no load has its solar's."""
-    return float(max(scenario.buses.load_kw.clip(min=0).sum(), scenario.devices.kw[growing].sum() / 4))
-
-
-def _most_loading(scenario: Scenario, grow: str | None, limits: Limits) -> Array | None:
-    if scenario.circuit is None:
+def _most_loading(study: Hosting) -> Array | None:
+    """For each line and transformer."""
+    if study.scenario.circuit is None:
         return None
-    scenario = varied(scenario, regulators="own")
-    loads = try_size(scenario, _growing(scenario, grow), 0, "none", to_the_end=True).loads
+    loads = uncontrolled_loads(as_case(varied(study.scenario, regulators="own"), study.grow, 0, 0))
     if loads is None or loads.losses_kwh is None:
         return None
-    return np.where(loads.peak > limits.loading, OVER_ITS_OWN * loads.peak, limits.loading)
+    return np.where(loads.peak > study.limits.loading, OVER_ITS_OWN * loads.peak, study.limits.loading)
 
 
-def _answers(task: _Task) -> list[Answer]:
-    scenario, growing = task.scenario, _growing(task.scenario, task.grow)
-
-    @cache
-    def tried(added_kw: float) -> Trial:
-        progress.advance(1 / _USUAL_TRIALS * (tried.cache_info().currsize < _USUAL_TRIALS))
-        return try_size(scenario, growing, added_kw, task.rule)
-
-    bases = {BY_VOLTAGE: None} | ({} if task.most_loading is None else {WITH_LOADING: task.most_loading})
-    answers, regulators = [], scenario.regulators.control * _has_switches(scenario)
-    for basis, most_loading in bases.items():
-        capacity = search(tried, partial(_passed, task.limits, most_loading), _load_kw(scenario, growing))
-        confirmation = None
-        if capacity.trial and scenario.circuit is not None:
-            confirmation = confirm(resized(scenario, growing, capacity.trial.added_kw), capacity.trial, task.master)
-        answers.append(Answer(task.rule, regulators, basis, capacity, confirmation))
-    progress.advance(max(1 - tried.cache_info().currsize / _USUAL_TRIALS, 0))
-    return answers
+def _try(study: Hosting, rows: list[Row], most_loading: Array | None, trial: Trial) -> Figures | Limit:
+    row = rows[trial.row]
+    try:
+        fleet = as_case(row.scenario, study.grow, trial.added_kw, trial.case)
+        return try_fleet(fleet, row.rule, study.limits, most_loading if trial.heeds_loading else None)
+    except NoPowerFlow:
+        return Limit(VOLTAGE, "the power flow has no solution")
 
 
-def _passed(limits: Limits, most_loading: Array | None, trial: Trial) -> Limit | None:
-    if trial.out_of_band:
-        return trial.out_of_band
-    if trial.curtailed_share > limits.curtailed:
-        return Limit(CURTAILMENT, f"{trial.curtailed_share:.1%} of the sun; {trial.most_curtailed}")
-    if most_loading is not None and trial.loads is not None and (trial.loads.peak > most_loading).any():
-        worst = (trial.loads.peak / most_loading).argmax()
-        return Limit(LOADING, f"{quoted(str(trial.loads.name[worst]))} is at {trial.loads.peak[worst]:.0%}")
-    return None
+def _run_trials(
+    searches: list[Search], work: Callable[[Trial], Figures | Limit], checkpoints: Checkpoints, jobs: int
+) -> dict[Trial, Figures | Limit]:
+    """Until every search has its answer. Cores that no search needs try the sizes that one may need next."""
+    known = {Trial(*trial): outcome for trial, outcome in checkpoints.load().items()}
+    begun = set(known)
+
+    def next_trial() -> Trial | None:
+        wanted = (trial for ahead in range(_MOST_GUESSES) for each in searches for trial in each.wanted(known, ahead))
+        if trial := next((trial for trial in wanted if trial not in begun), None):
+            begun.add(trial)
+        return trial
+
+    expected = _USUAL_TRIALS * searches[0].cases * len({search.row for search in searches})
+    with (
+        Progress("Hosting", max(expected - len(known), 1)) as progress,
+        closing(on_demand(work, next_trial, jobs)) as done,
+    ):
+        while searches := [search for search in searches if any(search.wanted(known, 0))]:
+            trial, known[trial] = next(done)
+            checkpoints.keep(tuple(trial), known[trial])
+            progress.advance()
+    return known
+
+
+def _answer(row: Row, basis: str, searches: list[Search], known: dict[Trial, Figures | Limit]) -> Answer:
+    in_every, in_any = searches
+    capacity = in_every.capacity(known)
+    up_to_kw = max(capacity.kw or 0, in_any.capacity(known).kw or 0)
+    cases = range(0 if capacity.kw is None else in_every.cases)
+    return Answer(row, basis, capacity, up_to_kw, [in_every.outcome(known, case, capacity.kw or 0) for case in cases])
+
+
+def _confirmed(study: Hosting, master: Path | None, answer: Answer) -> Answer:
+    if not answer.figures or study.scenario.circuit is None:
+        return answer
+    return replace(answer, confirmation=confirm(study.scenario_at(answer), answer.figures[0], master))

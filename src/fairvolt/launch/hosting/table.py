@@ -2,59 +2,61 @@
 
 from typing import Any
 
-from fairvolt.launch.hosting.run import WITH_LOADING, Answer, Hosting
+from fairvolt.launch.alternatives import ADVISED, is_cheap, listed
+from fairvolt.launch.hosting.limits import LONGEST_SPELL_S, TIME_OUT_WINDOW_S
+from fairvolt.launch.hosting.run import BY_VOLTAGE, WITH_LOADING, Answer, Hosting
 from fairvolt.launch.hosting.search import RESOLUTION
-from fairvolt.launch.hosting.trial import LONGEST_SPELL_S
 
-HEADINGS = ("rule", "regulators", "kW", "of load", "curtailed", "highest", "OpenDSS", "what binds next")
-NUMBERS = range(2, 7)  # the columns that are set to the right
+HEADINGS = ("rule", "regulators", "kW", "up to", "curtailed", "worst loss", "peak pu", "loading", "what binds next")
+NUMBERS = range(2, 8)  # the columns that are set to the right
 
 
 def table_rows(study: Hosting) -> list[dict[str, Any]]:
-    return [_row(answer) for answer in study.answers]
+    return [_row(study, answer) for answer in study.answers]
 
 
-def _row(answer: Answer) -> dict[str, Any]:
-    trial, binds, checked = answer.capacity.trial, answer.capacity.binds, answer.confirmation
-    loads = trial.loads if trial and trial.loads and len(trial.loads.peak) else None
+def _row(study: Hosting, answer: Answer) -> dict[str, Any]:
+    """Each figure is that of the worst case."""
+    cases, binds, checked = answer.figures, answer.capacity.binds, answer.confirmation
+    peaks = [case.loads.peak for case in cases if case.loads and len(case.loads.peak)]
     confirmed = checked if checked and not checked.why_not else None
+
+    def most(name: str) -> float | None:
+        return round(max(getattr(case, name) for case in cases), 5) if cases else None
+
     return {
-        "rule": answer.rule,
-        "regulators": answer.regulators,
+        "rule": answer.row.rule,
+        "regulators": answer.row.regulators,
         "basis": answer.basis,
-        "hosting_kw": round(trial.added_kw, 1) if trial else 0.0,
-        "from_kw": round(answer.capacity.from_kw, 1) if trial else None,
+        "hosting_kw": round(answer.kw, 1),
+        "up_to_kw": round(answer.up_to_kw, 1),
+        "today_kw": round(study.today_kw, 1),
+        "from_kw": round(answer.capacity.from_kw, 1) if cases else None,
         "binds": binds.kind if binds else None,
         "where": binds.where if binds else None,
-        "curtailed_share": round(trial.curtailed_share, 5) if trial else None,
-        "v_min_pu": round(trial.lowest_pu, 5) if trial else None,
-        "v_max_pu": round(trial.highest_pu, 5) if trial else None,
-        "tap_operations": trial.tap_operations if trial else None,
-        "highest_loading": round(float(loads.peak.max()), 3) if loads else None,
-        "overloaded": int((loads.peak > 1).sum()) if loads else None,
+        **{name: most(name) for name in ("curtailed_share", "most_lost_share", "time_out_s", "settled_s")},
+        "v_min_pu": round(min(case.lowest_pu for case in cases), 5) if cases else None,
+        "v_max_pu": most("highest_pu"),
+        "tap_operations": most("tap_operations"),
+        "highest_loading": round(max(float(peak.max()) for peak in peaks), 3) if peaks else None,
+        "overloaded": max(int((peak > 1).sum()) for peak in peaks) if peaks else None,
         "opendss_error_pu": round(confirmed.error_pu, 6) if confirmed else None,
-        "opendss_loading_error": round(confirmed.loading_error, 6) if confirmed and loads else None,
+        "opendss_loading_error": round(confirmed.loading_error, 6) if confirmed and peaks else None,
     }
 
 
 def cells(study: Hosting, answer: Answer) -> list[str]:
     """Under HEADINGS."""
-    row, trial = _row(answer), answer.capacity.trial
+    row = _row(study, answer)
     binds = f"{row['binds']}: {row['where']}" if row["binds"] else "nothing, at the largest size tried"
-    if trial is None:
-        return [answer.rule, answer.regulators or "-", "0", "0%", "-", "-", "-", f"with no solar added, {binds}"]
-    if row["from_kw"]:
+    if not answer.figures:
+        binds = f"with no solar added, {binds}"
+    elif row["from_kw"]:
         binds += f" (the sizes tried under {row['from_kw']:,.0f} kW fail too)"
-    return [
-        answer.rule,
-        answer.regulators or "-",
-        f"{trial.added_kw:,.0f}",
-        f"{trial.added_kw / study.load_kw:.0%}",
-        f"{trial.curtailed_share:.1%}",
-        f"{trial.highest_pu:.3f} pu",
-        "-" if row["opendss_error_pu"] is None else f"±{row['opendss_error_pu']:.4f}",
-        binds,
-    ]
+    forms = {"hosting_kw": ",.0f", "up_to_kw": ",.0f", "curtailed_share": ".1%", "most_lost_share": ".1%"}
+    forms |= {"v_max_pu": ".3f", "highest_loading": ".0%"}
+    figures = ("-" if row[key] is None else format(row[key], form) for key, form in forms.items())
+    return [answer.row.rule, answer.row.regulators or "-", *figures, binds]
 
 
 def by_basis(study: Hosting) -> dict[str, list[Answer]]:
@@ -62,30 +64,77 @@ def by_basis(study: Hosting) -> dict[str, list[Answer]]:
     return {basis: [answer for answer in study.answers if answer.basis == basis] for basis in bases}
 
 
-def terms(study: Hosting) -> str:
-    scenario, limits = study.scenario, study.limits
-    beside = f", beside {study.fixed_kw:,.0f} kW that stays" if study.fixed_kw else ""
-    text = f"The most solar on {study.growing:,} inverters{beside}, to within {RESOLUTION:.0%}. "
-    text += f"No customer stays outside {scenario.band_pu[0]:g} to {scenario.band_pu[1]:g} pu for over "
-    text += f"{LONGEST_SPELL_S:g} s, and at most {100 * limits.curtailed:g}% of the sun is curtailed."
+def leading(study: Hosting) -> list[Answer]:
+    return next(iter(by_basis(study).values()))
+
+
+def heading(study: Hosting, basis: str) -> str:
+    if basis == WITH_LOADING:
+        return "Within every limit, the ratings of lines and transformers included"
+    return "By voltage alone" + ", whatever that overloads" * (WITH_LOADING in by_basis(study))
+
+
+def conclusions(study: Hosting) -> list[str]:
+    """The answer in words: today's solar, the most that any row takes, and how the cheap fixes compare."""
+    beside = f", beside {study.fixed_kw:,.0f} kW that stays as it is" * bool(study.fixed_kw)
+    told = [f"Today the {study.growing.sum():,} inverters that grow have {study.today_kw:,.0f} kW{beside}."]
+    answers = sorted(leading(study), key=lambda answer: (-answer.kw, -answer.up_to_kw))
+    if not (best := answers[0]).kw:
+        return [*told, "In no row does the feeder take any solar there in every case."]
+    told.append(f"The most that it takes there is {_range(best)}, under {best.row.name}.")
+    cheap = [answer for answer in answers if is_cheap(answer.row.rule, answer.row.regulators)]
+    if len(cheap) in (0, len(answers)):
+        return told
+    dear = next(answer for answer in answers if not is_cheap(answer.row.rule, answer.row.regulators))
+    if equals := [answer.row.name for answer in cheap if answer.kw * (1 + RESOLUTION) >= dear.kw and answer.kw]:
+        verdict = f"with no radio, the feeder takes as much or more under {listed(equals)}"
+        return [*told, f"A cheap fix wins: {verdict} as under {dear.row.name}, to within {RESOLUTION:.0%}."]
+    return [*told, f"The best cheap fix, with no radio, is {cheap[0].row.name}, at {_range(cheap[0])}."]
+
+
+def _range(answer: Answer) -> str:
+    return f"{answer.kw:,.0f}" + f" to {answer.up_to_kw:,.0f}" * (answer.up_to_kw > answer.kw) + " kW"
+
+
+def terms(study: Hosting) -> list[str]:
+    (low_pu, high_pu), limits = study.scenario.band_pu, study.limits
+    cases = (
+        f"kW holds in all of {study.cases} cases, which differ in placement, resting taps and batteries' charge; "
+        '"up to" holds in one. The other figures are the worst case\'s at kW.'
+    )
+    kept = [
+        f"no customer is outside {low_pu:g} to {high_pu:g} pu for over {LONGEST_SPELL_S:g} s at a time",
+        f"customers are out for at most {limits.time_out_s:g} s in {TIME_OUT_WINDOW_S // 60} min",
+        f"none passes {limits.highest_pu((low_pu, high_pu)):g} pu",
+        f"at most {100 * limits.curtailed:g}% of the sun is lost, and {100 * limits.most_customer_loss:g}% of anyone's",
+    ]
     if WITH_LOADING in by_basis(study):
-        text += f" With loading, no line or transformer passes {100 * limits.loading:g}% of its rating."
-    return text
+        kept.append(f"no line or transformer passes {100 * limits.loading:g}% of its rating")
+    return [
+        cases if study.cases > 1 else "This is one placement, with one set of resting taps.",
+        f"Each size runs until the feeder has settled. The limits: {'; '.join(kept)}.",
+    ]
 
 
 def notes(study: Hosting) -> list[str]:
     found = []
-    if WITH_LOADING not in by_basis(study):
+    if list(by_basis(study)) == [BY_VOLTAGE]:
         again = "; import the feeder again" if study.scenario.circuit is not None else ""
         found.append(f"Loading is not judged, since the scenario has no ratings{again}.")
-    for answer in study.answers:
-        if answer.confirmation and answer.confirmation.why_not:
-            found.append(f"Not confirmed in OpenDSS: {answer.confirmation.why_not}")
-        elif answer.confirmation and answer.confirmation.disagrees:
+    if any(answer.row.regulators == ADVISED for answer in study.answers):
+        found.append("advised: the source and the switches have the settings that `fairvolt validate` prints.")
+    checks = [(answer, answer.confirmation) for answer in study.answers if answer.confirmation]
+    for answer, check in checks:
+        if check.why_not:
+            found.append(f"Not confirmed in OpenDSS: {check.why_not}")
+        elif check.disagrees:
             found.append(
-                f"OpenDSS disagrees on {answer.rule} {answer.regulators} {answer.basis}: by "
-                f"{answer.confirmation.error_pu:.4f} pu, and by {answer.confirmation.loading_error:.1%} of the loading."
+                f"OpenDSS disagrees on {answer.row.name} {answer.basis}: by "
+                f"{check.error_pu:.4f} pu, and by {check.loading_error:.1%} of the loading."
             )
+    if checks and not any(check.why_not or check.disagrees for _, check in checks):
+        error_pu = max(check.error_pu for _, check in checks)
+        found.append(f"OpenDSS agrees with each answer's worst instants to within {error_pu:.4f} pu.")
     return list(dict.fromkeys(found))
 
 
@@ -93,12 +142,12 @@ def table_text(study: Hosting) -> str:
     tables = {basis: [cells(study, answer) for answer in answers] for basis, answers in by_basis(study).items()}
     every_row = [HEADINGS, *(row for rows in tables.values() for row in rows)]
     widths = [max(map(len, column)) for column in zip(*every_row, strict=True)]
-    lines = [terms(study)]
+    lines = conclusions(study)
     for basis, rows in tables.items():
-        lines += ["", f"{basis.capitalize()}:"]
+        lines += ["", f"{heading(study, basis)}:"]
         for row in [HEADINGS, *rows]:
             padded = (f"{text:{'>' if at in NUMBERS else '<'}{widths[at]}}" for at, text in enumerate(row))
             lines.append("  ".join(padded).rstrip())
-    lines += ["", *notes(study)] * bool(notes(study))
+    lines += ["", *terms(study), *notes(study)]
     # Names come from the user's files, and must not steer the terminal.
     return "\n".join("".join(letter if letter.isprintable() else "?" for letter in line) for line in lines)

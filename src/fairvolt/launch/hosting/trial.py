@@ -1,12 +1,13 @@
-"""One size of the solar fleet, simulated through the scenario's weather and judged by the audit."""
+"""One fleet, simulated through the scenario's weather and on until it has settled, and judged by the audit."""
 
-from dataclasses import dataclass, replace
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass
 
 import numpy as np
 
 from fairvolt.audit.auditor import Auditor
 from fairvolt.audit.findings import Findings
-from fairvolt.audit.groups import DEADLINE_TICKS
 from fairvolt.audit.loading import Loads
 from fairvolt.audit.plant import Point
 from fairvolt.audit.stretch import cut
@@ -14,139 +15,181 @@ from fairvolt.commissioning.placement import place
 from fairvolt.grid.block import Block
 from fairvolt.grid.network import NoPowerFlow
 from fairvolt.grid.weather import Weather
+from fairvolt.launch.hosting import settling
+from fairvolt.launch.hosting.limits import (
+    CURTAILMENT,
+    LOADING,
+    LONGEST_SPELL_S,
+    TIME_OUT_WINDOW_S,
+    VOLTAGE,
+    Limit,
+    Limits,
+)
 from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.problems import quoted
 from fairvolt.simulation.region_run import RegionRun, VirtualCluster
 from fairvolt.units import TICKS_PER_S, Array
 
-VOLTAGE, CURTAILMENT, LOADING = "voltage", "curtailment", "loading"
-LONGEST_SPELL_S = DEADLINE_TICKS / TICKS_PER_S
-
-_SIZED = ("kva", "kw", "ramp_kw_s", "kw_min", "kw_max", "kvar_inject", "kvar_absorb")
 _HOSTS = 3
-_BLOCK_TICKS = 10 * TICKS_PER_S
-
-
-@dataclass(frozen=True)
-class Limit:
-    """One that a trial went past."""
-
-    kind: str
-    where: str
+_LEAST_SUN_KWH = 1e-6
 
 
 @dataclass(frozen=True)
 class Instant:
-    t_s: float
-    point: Point
-    sun: Array
+    tick: int
+    kw: Array
+    kvar: Array
+    switches: Array
+
+    def in_weather(self, weather: Weather) -> tuple[Point, Array]:
+        """The state of the feeder, and the sun."""
+        sun, load, source_pu = weather.at(self.tick)
+        return Point(self.kw, self.kvar, load, source_pu, self.switches), sun
 
 
 @dataclass(frozen=True)
-class Trial:
-    """With `out_of_band`, it was stopped early and has no figures."""
-
-    added_kw: float
-    out_of_band: Limit | None = None
-    curtailed_share: float = 0.0
-    most_curtailed: str = ""
-    lowest_pu: float = np.nan
-    highest_pu: float = np.nan
-    tap_operations: int = 0
-    loads: Loads | None = None
-    worst_voltage: Instant | None = None
-    worst_loading: Instant | None = None
+class Figures:
+    settled_s: float
+    curtailed_share: float
+    most_lost_share: float  # by any one inverter
+    time_out_s: int
+    lowest_pu: float
+    highest_pu: float
+    tap_operations: int
+    loads: Loads | None
+    worst_voltage: Instant
+    worst_loading: Instant | None
 
 
-def resized(scenario: Scenario, growing: Array, added_kw: float) -> Scenario:
-    """The `growing` devices, each in proportion, with that much solar between them."""
-    devices = scenario.devices
-    factor = np.where(growing, added_kw / devices.kw[growing].sum(), 1)
-    sized = {name: getattr(devices, name) for name in _SIZED}
-    sized = {name: column * np.where(np.isfinite(column), factor, 1) for name, column in sized.items()}
-    return replace(scenario, devices=replace(devices, **sized))
+def try_fleet(scenario: Scenario, rule: str, limits: Limits, most_loading: Array | None) -> Figures | Limit:
+    """Ends at the first limit that is passed. `most_loading` has a value for each line and transformer."""
+    longer = settling.with_weather_held(scenario, scenario.duration_s + settling.MOST_WAIT_S)
+    watch = _Watch(longer, limits, most_loading)
+    run = _run(longer, rule, watch.see)
+    for ticks in range(1, longer.ticks + 1):
+        run.step()
+        if watch.passed or (watch.settled and ticks >= scenario.ticks):
+            break
+    run.grid.close()
+    return watch.passed or (None if watch.settled else watch.settling.restlessness()) or watch.outcome()
 
 
-def try_size(scenario: Scenario, growing: Array, added_kw: float, rule: str, to_the_end: bool = False) -> Trial:
-    scenario = resized(scenario, growing, added_kw)
+def uncontrolled_loads(scenario: Scenario) -> Loads | None:
+    """Through the scenario's own weather."""
+    auditor = Auditor(scenario)
     try:
-        hosts = place(scenario, _HOSTS)
-        watch = _Watch(scenario, hosts, to_the_end)
-        run = RegionRun(scenario, VirtualCluster(scenario, rule, hosts, len(np.unique(hosts))), watch.see, _BLOCK_TICKS)
-        while run.grid.tick + 1 < scenario.ticks and not watch.stopped:
-            run.step()
-        run.grid.close()
+        _run(scenario, "none", auditor.feed).run()
     except NoPowerFlow:
-        return Trial(added_kw, Limit(VOLTAGE, "the power flow has no solution"))
-    findings = watch.findings
-    spells, accounts = findings.spells, findings.accounts
-    if watch.failed:
-        return Trial(added_kw, _where_out_of_band(findings, scenario), loads=findings.loads)
-    lost_kwh = accounts["curtailed_kwh"] + accounts["tripped_kwh"]
-    shares = lost_kwh / np.maximum(accounts["sun_kwh"], 1e-12)
-    return Trial(
-        added_kw,
-        curtailed_share=float(lost_kwh.sum() / max(accounts["sun_kwh"].sum(), 1e-12)),
-        most_curtailed=f"{quoted(findings.devices[shares.argmax()])} loses {shares.max():.0%}",
-        lowest_pu=spells.lowest.v_pu,
-        highest_pu=spells.highest.v_pu,
-        tap_operations=findings.spent.tap_operations,
-        loads=findings.loads,
-        worst_voltage=watch.worst_voltage,
-        worst_loading=watch.worst_loading,
+        return None
+    return auditor.findings().loads
+
+
+def _run(scenario: Scenario, rule: str, sink: Callable[[Block], None]) -> RegionRun:
+    hosts = place(scenario, _HOSTS)
+    return RegionRun(
+        scenario, VirtualCluster(scenario, rule, hosts, len(np.unique(hosts))), sink, settling.BLOCK_S * TICKS_PER_S
     )
 
 
 class _Watch:
-    """Audits each block, and keeps the state of the feeder at the worst instants so far."""
+    """Audits each block against the limits, and keeps the state of the feeder at the worst instants so far."""
 
-    def __init__(self, scenario: Scenario, hosts: Array, to_the_end: bool) -> None:
-        self._scenario, self._auditor, self._to_the_end = scenario, Auditor(scenario, hosts), to_the_end
-        self.findings = self._auditor.findings()
-        self.worst_voltage: Instant | None = None
-        self.worst_loading: Instant | None = None
-
-    @property
-    def failed(self) -> bool:
-        return self.findings.spells.longest_s > LONGEST_SPELL_S
-
-    @property
-    def stopped(self) -> bool:
-        return self.failed and not self._to_the_end
+    def __init__(self, scenario: Scenario, limits: Limits, most_loading: Array | None) -> None:
+        self.passed: Limit | None = None
+        self.settling, self.settled = settling.Settling(scenario), False
+        self._scenario, self._limits, self._most_loading = scenario, limits, most_loading
+        self._auditor, self._weather = Auditor(scenario, place(scenario, _HOSTS)), Weather(scenario)
+        self._findings = self._auditor.findings()
+        self._accounts = deque([self._findings.accounts], maxlen=settling.QUIET_S // settling.BLOCK_S + 1)
+        self._worst_voltage: Instant | None = None
+        self._worst_loading: Instant | None = None
 
     def see(self, block: Block) -> None:
-        """Stops within a second of a failure, since verdicts on a feeder that is far out of band take minutes."""
+        """Stops within a second of a long spell, since verdicts on a feeder that is far out of band take minutes."""
         start = 0
-        while start < len(block) and not self.stopped:
-            safe_s = LONGEST_SPELL_S - self.findings.spells.longest_s
+        while start < len(block) and not self.passed:
+            safe_s = LONGEST_SPELL_S - self._findings.spells.longest_s
             stop = min(start + TICKS_PER_S * max(int(safe_s), 1), len(block))
             self._judge(cut(block, start, stop))
             start = stop
+        self._accounts.append(self._findings.accounts)
+        self.settling.see(block)
+        now, _ = _instant(block, len(block) - 1).in_weather(self._weather)
+        self.settled = not self.passed and self.settling.is_settled(now)
+
+    def outcome(self) -> Figures | Limit:
+        """Sun that is lost once the feeder has settled is lost for hours, so that share counts if it is the larger."""
+        findings, limits = self._findings, self._limits
+        whole = _lost_and_sun_kwh(findings.accounts)
+        lost_kwh, sun_kwh = np.stack([whole, whole - _lost_and_sun_kwh(self._accounts[0])], axis=1)
+        share = float((lost_kwh.sum(axis=1) / np.maximum(sun_kwh.sum(axis=1), _LEAST_SUN_KWH)).max())
+        shares = (lost_kwh / np.maximum(sun_kwh, _LEAST_SUN_KWH)).max(axis=0)
+        loser = f"{quoted(findings.devices[shares.argmax()])} loses {shares.max():.0%}"
+        if share > limits.curtailed:
+            return Limit(CURTAILMENT, f"{share:.1%} of the sun; {loser}")
+        if shares.max() > limits.most_customer_loss:
+            return Limit(CURTAILMENT, f"{loser} of its sun")
+        assert self._worst_voltage is not None
+        return Figures(
+            settled_s=findings.ticks / TICKS_PER_S,
+            curtailed_share=share,
+            most_lost_share=float(shares.max()),
+            time_out_s=_time_out_s(findings),
+            lowest_pu=findings.spells.lowest.v_pu,
+            highest_pu=findings.spells.highest.v_pu,
+            tap_operations=findings.spent.tap_operations,
+            loads=findings.loads,
+            worst_voltage=self._worst_voltage,
+            worst_loading=self._worst_loading,
+        )
 
     def _judge(self, block: Block) -> None:
         self._auditor.feed(block)
-        self.findings = findings = self._auditor.findings()
+        self._findings = findings = self._auditor.findings()
+        self.passed = self._out_of_band() or self._overloaded()
         center_pu = np.mean(self._scenario.band_pu)
         extreme = max(findings.spells.highest, findings.spells.lowest, key=lambda each: abs(each.v_pu - center_pu))
-        self.worst_voltage = self._at(block, round((extreme.t_s or 0) * TICKS_PER_S)) or self.worst_voltage
+        if (at := round((extreme.t_s or 0) * TICKS_PER_S) - block.first_tick) >= 0:
+            self._worst_voltage = _instant(block, at)
         if findings.loads and len(findings.loads.peak):
-            tick = int(findings.loads.peak_tick[findings.loads.peak.argmax()])
-            self.worst_loading = self._at(block, tick) or self.worst_loading
+            at = int(findings.loads.peak_tick[findings.loads.peak.argmax()]) - block.first_tick
+            self._worst_loading = _instant(block, at) if at >= 0 else self._worst_loading
 
-    def _at(self, block: Block, tick: int) -> Instant | None:
-        if (at := tick - block.first_tick) < 0:
+    def _out_of_band(self) -> Limit | None:
+        spells, (low_pu, high_pu) = self._findings.spells, self._scenario.band_pu
+        if spells.highest.v_pu > self._limits.highest_pu(self._scenario.band_pu):
+            peak = spells.highest
+            return Limit(VOLTAGE, f"{quoted(peak.bus)} peaks at {peak.v_pu:.3f} pu at {peak.t_s:g} s")
+        if spells.longest_s > LONGEST_SPELL_S:
+            if spells.rulings:
+                first = min(spells.rulings, key=lambda ruling: ruling.from_s)
+                bus, v_pu, t_s = first.buses[0], first.worst_pu, first.worst_s
+            else:
+                worst = spells.highest if spells.highest.v_pu - high_pu > low_pu - spells.lowest.v_pu else spells.lowest
+                bus, v_pu, t_s = worst.bus, worst.v_pu, worst.t_s or 0
+            return Limit(VOLTAGE, f"{quoted(bus)} is at {v_pu:.3f} pu at {t_s:g} s")
+        if (time_out_s := _time_out_s(self._findings)) > self._limits.time_out_s:
+            end_s = self._findings.ticks / TICKS_PER_S
+            return Limit(VOLTAGE, f"short spells add up to {time_out_s} s out of band by {end_s:g} s")
+        return None
+
+    def _overloaded(self) -> Limit | None:
+        loads = self._findings.loads
+        if self._most_loading is None or loads is None or (loads.peak <= self._most_loading).all():
             return None
-        sun, load, source_pu = Weather(self._scenario).at(tick)
-        point = Point(block.p_kw[at].copy(), block.q_kvar[at].copy(), load, source_pu, block.switches[at].copy())
-        return Instant(tick / TICKS_PER_S, point, sun)
+        worst = (loads.peak / self._most_loading).argmax()
+        return Limit(LOADING, f"{quoted(str(loads.name[worst]))} is at {loads.peak[worst]:.0%}")
 
 
-def _where_out_of_band(findings: Findings, scenario: Scenario) -> Limit:
-    spells, (low_pu, high_pu) = findings.spells, scenario.band_pu
-    if spells.rulings:
-        first = min(spells.rulings, key=lambda ruling: ruling.from_s)
-        bus, v_pu, t_s = first.buses[0], first.worst_pu, first.worst_s
-    else:
-        worst = spells.highest if spells.highest.v_pu - high_pu > low_pu - spells.lowest.v_pu else spells.lowest
-        bus, v_pu, t_s = worst.bus, worst.v_pu, worst.t_s or 0
-    return Limit(VOLTAGE, f"{quoted(bus)} is at {v_pu:.3f} pu at {t_s:g} s")
+def _instant(block: Block, at: int) -> Instant:
+    return Instant(block.first_tick + at, block.p_kw[at].copy(), block.q_kvar[at].copy(), block.switches[at].copy())
+
+
+def _lost_and_sun_kwh(accounts: dict[str, Array]) -> Array:
+    return np.array([accounts["curtailed_kwh"] + accounts["tripped_kwh"], accounts["sun_kwh"]])
+
+
+def _time_out_s(findings: Findings) -> int:
+    """The most seconds of any window in which some customer was out of band."""
+    so_far = np.r_[np.zeros(TIME_OUT_WINDOW_S, int), np.cumsum(findings.series.out_of_band_buses > 0)]
+    return int((so_far[TIME_OUT_WINDOW_S:] - so_far[:-TIME_OUT_WINDOW_S]).max(initial=0))

@@ -2,12 +2,14 @@
 
 const RULE_LOOKS = {
   none: { color: "#8a929d" },
+  power_factor: { color: ORANGE },
   ieee1547: { color: GOLD },
   local: { color: SKY },
   ratio: { color: PURPLE },
   central: { color: GREEN },
 };
-const OTHER_COLORS = [BLUE, ORANGE, INK];
+const OTHER_COLORS = [BLUE, INK, "#8c564b"];
+const REGULATOR_DASHES = { advised: [1.5, 2.5], member: [5, 3] };
 
 function drawComparisonTable({ columns, rules }) {
   const headings = columns.map(({ title, unit, meaning }) => element("th", { className: "number", title: meaning }, title, element("br"), unit));
@@ -34,11 +36,12 @@ async function startComparison() {
   const others = [...new Set(rules.map(({ rule }) => rule))].filter((rule) => !Object.hasOwn(RULE_LOOKS, rule));
   for (const rule of rules) {
     rule.color = RULE_LOOKS[rule.rule]?.color ?? OTHER_COLORS[others.indexOf(rule.rule) % OTHER_COLORS.length];
-    rule.dash = rule.member ? [5, 3] : undefined;
+    rule.dash = REGULATOR_DASHES[rule.regulators];
   }
   [V_LOW, V_HIGH] = data.band_pu;
   byId("name").textContent = data.name;
   byId("about").textContent = data.about;
+  Object.assign(byId("conclusion"), { textContent: data.conclusion, hidden: !data.conclusion });
   byId("notes").append(...data.notes.map((note) => element("p", {}, note)));
   drawComparisonTable(data);
 

@@ -1,0 +1,81 @@
+"""Studies on a small feeder from OpenDSS, whose regulator is set too high."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+import fairvolt
+from fairvolt.grid.network import build_network
+from fairvolt.launch.hosting import settling
+from fairvolt.launch.hosting.fleet import as_case
+from fairvolt.launch.hosting.limits import Limits
+from fairvolt.launch.hosting.trial import try_fleet
+from fairvolt.scenario.events import with_events
+from fairvolt.scenario.overrides import with_overrides
+
+FEEDER = """
+new circuit.test basekv=12.47 pu=1.02 mvasc3=200 mvasc1=210
+new line.trunk bus1=sourcebus bus2=end r1=4.8 x1=4 r0=8.8 x0=12
+new transformer.reg phases=1 buses=[end.1 out.1] kvs=[7.2 7.2] kvas=[600 600] xhl=0.1
+new regcontrol.reg transformer=reg winding=2 vreg=128 band=3 ptratio=60 delay=1 tapdelay=0.5
+new line.tail phases=1 bus1=out.1 bus2=far.1 r1=1 x1=1 r0=1 x0=1
+new load.far bus1=far.1 phases=1 kv=7.2 kw=100 pf=.95
+new pvsystem.roof bus1=far.1 phases=1 kv=7.2 kva=56 pmpp=50
+set voltagebases=[12.47]
+calcvoltagebases
+"""
+
+
+@pytest.fixture(scope="module")
+def feeder(tmp_path_factory):
+    pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
+    from fairvolt.opendss.importer import FleetOrder, import_feeder
+
+    (master := tmp_path_factory.mktemp("feeder") / "master.dss").write_text(FEEDER)
+    return replace(import_feeder(master, FleetOrder()).scenario, duration_s=12)
+
+
+@pytest.fixture(autouse=True)
+def soon_settled(monkeypatch):
+    monkeypatch.setattr(settling, "QUIET_S", 10)
+
+
+def with_regulator(feeder, **settings):
+    return with_overrides(feeder, [{"element": "reg", **settings}])
+
+
+def test_compare_has_rows_with_the_advised_settings_and_says_that_they_win(feeder, tmp_path):
+    table = fairvolt.compare(feeder, tmp_path, rules=["none", "central"], jobs=2)
+    assert list(table.index) == ["none", "central", "none+advised", "central+advised", "none+member"]
+    assert (table.recovery_s["none"], table.recovery_s["none+advised"]) == (12, 0)
+    assert "A cheap fix wins" in (tmp_path / "compare.html").read_text()
+
+
+def test_hosting_leads_with_loading_and_shows_what_the_answer_by_voltage_overloads(feeder, tmp_path):
+    table = fairvolt.hosting(feeder, tmp_path, rules=["none"], regulators="advised", loading=0.2, cases=1, jobs=2)
+    with_loading, by_voltage = table.itertuples()
+    assert (with_loading.basis, with_loading.binds) == ("with loading", "loading")
+    assert with_loading.highest_loading <= 0.2 < by_voltage.highest_loading
+    page = (tmp_path / "hosting.html").read_text()
+    assert f"The most that it takes there is {with_loading.hosting_kw:,.0f} kW" in page
+    assert page.index("Within every limit") < page.index("By voltage alone")
+    assert f">{by_voltage.highest_loading:.0%}<" in page
+    assert fairvolt.load(tmp_path / "at-capacity/none").overrides
+
+
+def test_a_trial_waits_for_a_regulator_that_is_counting_down(feeder):
+    """The source sags, and only after 40 s does the regulator undo that."""
+    slow = with_regulator(feeder, target_v=122, delay_s=40)
+    figures = try_fleet(with_events(slow, [{"at_s": 1, "kind": "source", "to": 0.99}]), "none", Limits(), None)
+    assert figures.tap_operations > 0 and figures.settled_s >= 50
+
+
+def test_the_cases_rest_the_taps_at_both_ends_of_their_band(feeder):
+    feeder = with_regulator(feeder, target_v=122)
+    from_above, from_below = (build_network(as_case(feeder, None, 50, case)) for case in (1, 2))
+    assert from_above.switches[0] > from_below.switches[0]
+    everywhere = np.ones(len(feeder.buses))
+    for network in (from_above, from_below):
+        rest = network.at_rest(feeder.devices.kw, np.zeros(1), everywhere, feeder.source_pu * everywhere)
+        assert rest.switches[0] == network.switches[0]
