@@ -215,6 +215,7 @@ def test_a_comparison_has_each_rule_with_both_kinds_of_regulators(regulated):
     table = fairvolt.compare(regulated, rules=["local", "ieee1547:v3=1.01", "central"], jobs=1)
     assert table.regulators.to_dict() == {
         **dict.fromkeys(["local", "ieee1547:v3=1.01", "central"], "own"),
+        **dict.fromkeys(["local+advised", "ieee1547:v3=1.01+advised", "central+advised"], "advised"),
         **dict.fromkeys(["local+member", "ieee1547:v3=1.01+member"], "member"),
     }
     alone = fairvolt.simulate(regulated, control="local", regulators="member", jobs=1).summary
