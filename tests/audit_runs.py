@@ -15,13 +15,16 @@ EVERY_BUS = range(6)
 EVERY_DEVICE = range(4)
 
 
-def feeder(*events, duration_s=60, lag_s=0.2, battery=(), **changes):
+def feeder(*events, duration_s=60, lag_s=0.2, battery=(), ramp_kw_s=5, **changes):
     """A line: source, battery, solar, battery, solar, and a house with no device. The radio follows the line.
 
     The last bus is at 0.9844 pu without control. A load of 2.4 takes it to 0.9424, which a ratio of 0.32 mends;
     a load of 4.5 takes it to 0.8794, which nothing mends.
     """
-    devices = [{"bus": bus, "kw": 8} | ({"kind": "solar"} if bus % 2 == 0 else dict(battery)) for bus in range(1, 5)]
+    devices = [
+        {"bus": bus, "kw": 8, "ramp_kw_s": ramp_kw_s} | ({"kind": "solar"} if bus % 2 == 0 else dict(battery))
+        for bus in range(1, 5)
+    ]
     columns = {"r_ohm": 0.3, "x_ohm": 0.5, "load_kw": 20 / 3} | changes
     links = [(0, 1), (1, 2), (2, 3)]
     events = sorted(events, key=lambda each: each.at_s)
@@ -90,8 +93,8 @@ def findings_of(scenario, *blocks):
     return auditor.findings()
 
 
-def judge(scenario, *blocks, requests=(), mode="simulate"):
-    return summarize([findings_of(scenario, *blocks)], requests, {"scenario": scenario.name, "mode": mode})
+def judge(scenario, *blocks, requests=(), mode="simulate", **info):
+    return summarize([findings_of(scenario, *blocks)], requests, {"scenario": scenario.name, "mode": mode} | info)
 
 
 def audit(scenario, requests=(), **script):

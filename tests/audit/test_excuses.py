@@ -42,10 +42,11 @@ def test_a_fleet_that_keeps_restarting_still_answers_for_its_buses():
     assert broken(summary, "voltage") == {"late"}
 
 
-def test_a_zone_that_stays_unfair_is_never_fair():
-    summary = audit(feeder(duration_s=20), ratio=steps((0, FIRST_BEHIND)))
-    assert summary["never_fair"] == ["z0"]
-    assert "time to fair: never" in "".join(lines(summary))
+@pytest.mark.parametrize(("duration_s", "word"), [(20, "settling"), (31, "never")])
+def test_a_zone_that_stays_unfair_is_settling_until_fairness_is_due(duration_s, word):
+    summary = audit(feeder(duration_s=duration_s), ratio=steps((0, FIRST_BEHIND)))
+    assert (summary["never_fair"], summary["settling"]) == (["z0"], ["z0"] * (word == "settling"))
+    assert f"time to fair: {word}" in "".join(lines(summary))
     assert audit(feeder(duration_s=20), ratio=steps((0, FIRST_BEHIND), (9, 0.5)))["never_fair"] == []
 
 

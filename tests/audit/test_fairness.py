@@ -5,6 +5,7 @@ import pytest
 from audit_runs import EVERY_DEVICE, audit, broken, doctored, feeder, first_breach, judge, load, play, state, steps
 from tiny_grids import event
 
+from fairvolt.audit.summary import exit_code
 from fairvolt.scenario.model import RadioSettings
 
 LINE = feeder(duration_s=36)
@@ -24,7 +25,7 @@ FIRST_BEHIND = [0.3, 0.5, 0.5, 0.5]
     ],
 )
 def test_one_ratio_within_two_points_in_each_part_of_the_table(ratio, verdict):
-    assert state(audit(feeder(duration_s=32, r_ohm=0.1, x_ohm=0.1), ratio=steps((0, ratio))), "fairness") == verdict
+    assert state(audit(feeder(duration_s=35, r_ohm=0.1, x_ohm=0.1), ratio=steps((0, ratio))), "fairness") == verdict
 
 
 def test_a_battery_whose_kw_and_kvar_disagree_is_unfair():
@@ -74,7 +75,7 @@ def test_time_to_fair_and_the_fair_share():
 
 @pytest.mark.parametrize("one_way", [False, True])
 def test_islands_are_judged_apart(one_way):
-    line = feeder(event(0, "partition", devices=[0, 1], one_way=one_way), duration_s=32)
+    line = feeder(event(0, "partition", devices=[0, 1], one_way=one_way), duration_s=35)
     assert state(audit(line, ratio=steps((0, [0.2, 0.2, 0.6, 0.6]))), "fairness") == "kept"
     assert state(audit(line, ratio=steps((0, [0.2, 0.6, 0.6, 0.6]))), "fairness") == "broken"
 
@@ -87,7 +88,7 @@ def test_a_group_reaches_across_a_radio_of_another_zone():
 
 def test_a_controller_that_reports_but_stops_commanding_is_still_a_member():
     block = play(LINE, ratio=steps((0, 0.5)), down=steps((31, [1, 0, 0, 0])))
-    assert state(judge(LINE, block), "fairness") == "kept"
+    assert state(judge(LINE, block), "fairness") == "seldom due"
     assert state(judge(LINE, doctored(block, "running", 0, 36, 0, True)), "fairness") == "broken"
 
 
@@ -150,7 +151,7 @@ def test_a_controller_that_commands_is_a_member_whether_or_not_it_reports():
 
 
 def test_slow_inverters_are_not_blamed_on_the_radio():
-    summary = audit(feeder(duration_s=32, battery={"ramp_kw_s": 0.01}), ratio=steps((0, [0, 0.5, 0, 0.5])))
+    summary = audit(feeder(duration_s=35, battery={"ramp_kw_s": 0.01}), ratio=steps((0, [0, 0.5, 0, 0.5])))
     assert first_breach(summary, "fairness")["out_of_reach"] == "inverters"
 
 
@@ -160,3 +161,30 @@ def test_a_restart_too_quick_to_miss_a_report_is_no_change_of_members():
     assert first_breach(judge(line, block), "fairness")["t_s"] == 30.2
     assert first_breach(judge(line, doctored(block, "epoch", 10, 48, 3, 2)), "fairness")["t_s"] == 30.2
     assert first_breach(judge(line, doctored(block, "epoch", 29, 48, 0, 2)), "fairness")["t_s"] == 29 + 3 + 4.1
+
+
+@pytest.mark.parametrize(
+    ("info", "verdict"),
+    [
+        *(({"control": name}, "not promised") for name in ("none", "local", "ieee1547", "ieee1547:p2=0")),
+        ({"control": "mine:Curve", "radio": False}, "not promised"),
+        ({"control": "mine:Curve"}, "broken"),
+        ({"control": "corridor:guard_pu=0.01", "radio": True}, "broken"),
+    ],
+)
+def test_a_rule_with_no_radio_is_measured_and_not_judged(info, verdict):
+    summary = judge(LINE, play(LINE, ratio=steps((0, [0.1, 0.5, 0.5, 0.5]))), **info)
+    assert (state(summary, "fairness"), exit_code(summary)) == (verdict, int(verdict == "broken"))
+    assert summary["fair_share"] < 0.05
+
+
+def test_fairness_that_was_hardly_ever_due_is_not_plainly_kept():
+    clouds = feeder(*(load(at_s, 1 + at_s % 2) for at_s in (21, 42, 63)), duration_s=96)
+    summary = audit(clouds, ratio=steps((0, [0.1, 0.5, 0.5, 0.5]), (91, 0.5)))
+    assert (state(summary, "fairness"), exit_code(summary)) == ("seldom due", 0)
+    assert summary["fairness_due_share"] == pytest.approx(3 / 96, abs=0.001)
+    assert "due for 3% of the run" in summary["promises"]["fairness"]["detail"]
+
+
+def test_a_zone_that_was_mostly_unfair_is_only_excused():
+    assert state(audit(LINE, ratio=steps((0, [0.1, 0.5, 0.5, 0.5]), (25, 0.5))), "fairness") == "excused"

@@ -4,7 +4,7 @@ import pickle
 import numpy as np
 import pytest
 from audit_runs import audit, doctored, feeder, findings_of, judge, load, play, state, steps
-from tiny_grids import event, tiny
+from tiny_grids import event, fitted, tiny
 
 from fairvolt.audit.auditor import Auditor
 from fairvolt.audit.least import LeastRatio
@@ -12,6 +12,7 @@ from fairvolt.audit.plant import Plant
 from fairvolt.audit.series import read_series, write_series
 from fairvolt.audit.stretch import cut
 from fairvolt.audit.summary import exit_code, summarize
+from fairvolt.audit.table import lines
 from fairvolt.grid.weather import Weather
 from fairvolt.scenario.load import load_scenario
 
@@ -99,3 +100,17 @@ def test_the_least_ratio_puts_each_zones_worst_bus_on_the_edge():
     v_pu = plant.network.voltages(plant.output_kw(kw, kvar, sun_kw, 1), kvar, load_multiple, source_pu)
     assert (ratio < 0).all()
     assert [v_pu[plant.zone_of_bus == zone].max() for zone in range(3)] == pytest.approx([1.05] * 3, abs=1e-5)
+
+
+def test_the_customer_who_lost_most_sun_is_named():
+    line = feeder(load(0, -2.5), duration_s=20)
+    assert audit(line)["most_sun_lost"] is None
+    summary = audit(line, ratio=steps((0, [0, -1.2, 0, -1.5])))
+    assert summary["most_sun_lost"].items() >= {"device": "d3", "tripped_kwh": 0}.items()
+    assert summary["most_sun_lost"]["share"] == pytest.approx(0.5, abs=0.03)
+    assert "most by d3: 4" in "".join(lines(summary))
+
+
+def test_sun_lost_to_a_trip_counts():
+    most = audit(fitted(feeder(load(0, -8), duration_s=20), trip_pu=1.1, trip_s=1.0))["most_sun_lost"]
+    assert most["share"] > 0.9 and most["lost_kwh"] == most["tripped_kwh"]

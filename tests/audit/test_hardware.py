@@ -35,7 +35,7 @@ def test_a_polled_device_turns_its_command_in_time_and_its_output_later():
 
 
 def test_an_inverter_at_its_own_kvar_limit_is_held_by_its_rating():
-    line = with_columns(feeder(load(0, 4.5), duration_s=32), kvar_inject=[np.inf, 1, np.inf, 0])
+    line = with_columns(feeder(load(0, 4.5), duration_s=35), kvar_inject=[np.inf, 1, np.inf, 0])
     summary = audit(line, ratio=steps((0, 2)))
     assert (state(summary, "voltage"), state(summary, "fairness"), state(summary, "safety")) == (
         "excused",
@@ -46,7 +46,7 @@ def test_an_inverter_at_its_own_kvar_limit_is_held_by_its_rating():
 
 
 def test_solar_whose_vars_have_faded_has_none_to_give():
-    line = with_inverters(replace(feeder(load(0, 3.5), duration_s=32), solar=0.01), vars_fade=True)
+    line = with_inverters(replace(feeder(load(0, 3.5), duration_s=35), solar=0.01), vars_fade=True)
     summary = audit(line, ratio=steps((0, 2)))
     assert (state(summary, "voltage"), state(summary, "fairness")) == ("excused", "kept")
 

@@ -10,13 +10,13 @@ from fairvolt.opendss.importer import FleetOrder, import_feeder
 from fairvolt.scenario.members import with_regulators
 
 FEEDER = """
-new circuit.test basekv=12.47 pu={source_pu} mvasc3=2000 mvasc1=2100
+new circuit.test basekv=12.47 pu={source_pu} mvasc3={source_mva} mvasc1={source_mva}
 new line.trunk bus1=sourcebus bus2=mid r1=0.6 x1=0.5 r0=1.1 x0=1.5 length={trunk}
 new transformer.reg phases=1 buses=[mid.1 out.1] kvs=[7.2 7.2] kvas=[3000 3000] xhl=0.1
 {control}
 {extra}
 new line.far phases=1 bus1=out.1 bus2=far.1 r1=1 x1=1 r0=1 x0=1 length={far}
-new load.home bus1=far.1 phases=1 kv=7.2 kw=100 pf=.95
+new load.home bus1=far.1 phases=1 kv=7.2 kw={load_kw} pf=.95
 set voltagebases=[12.47]
 calcvoltagebases
 """
@@ -29,11 +29,10 @@ TAPS_UP_THEN_PUSH = steps((1, -0.6), (25, 0.6))
 def feeder(tmp_path):
     pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
 
-    def build(source_pu=1.0, set_v=None, trunk=0.1, far=0.1, events=(), duration_s=14, solar=1.0, extra=""):
+    def build(source_pu=1.0, set_v=None, events=(), duration_s=14, solar=1.0, **changes):
+        usual = {"trunk": 0.1, "far": 0.1, "extra": "", "source_mva": 2000, "load_kw": 100}
         control = REGULATOR.format(set_v) if set_v else ""
-        (tmp_path / "master.dss").write_text(
-            FEEDER.format(source_pu=source_pu, control=control, trunk=trunk, far=far, extra=extra)
-        )
+        (tmp_path / "master.dss").write_text(FEEDER.format(source_pu=source_pu, control=control, **usual | changes))
         scenario = import_feeder(tmp_path / "master.dss", FleetOrder(solar=2, batteries=0, solar_kw=100)).scenario
         return replace(scenario, events=tuple(events), duration_s=duration_s, solar=solar)
 
@@ -55,6 +54,20 @@ def test_a_held_bus_is_excused_only_while_no_reserve_is_spent_on_it(feeder, sett
     assert f"held upstream by {holder}" in "".join(lines(summary))
     assert summary["least"]["curtailed_kwh"] == summary["least"]["kvarh"] == 0
     assert broken(audit(scenario, ratio=steps((0, -1.3))), "voltage") == {"reserve spent in vain"}
+
+
+@pytest.mark.parametrize("source_pu", [1.056, 0.944])
+def test_a_bus_that_vars_would_move_is_not_held_even_at_night(feeder, source_pu):
+    scenario = feeder(source_pu, solar=0.0, source_mva=4, load_kw=1)
+    assert broken(audit(scenario), "voltage") == {"late"}
+    assert state(audit(scenario, ratio=steps((0, np.sign(1 - source_pu)))), "voltage") == "kept"
+
+
+def test_headroom_that_brings_a_bus_in_must_be_used_however_little_it_moves_it(feeder):
+    scenario = feeder(1.051, solar=0.0, source_mva=80, load_kw=1)
+    assert broken(audit(scenario), "voltage") == {"late"}
+    helped = audit(scenario, ratio=steps((0, -1)))
+    assert (state(helped, "voltage"), helped["v_min_pu"] > 1.046) == ("kept", True)
 
 
 def test_curtailing_for_a_held_bus_is_harm(feeder):

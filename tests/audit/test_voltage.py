@@ -159,7 +159,7 @@ def test_buses_that_the_weather_brings_back_late_do_not_make_a_conflict_right():
 def test_a_conflict_excuses_fairness_only_while_it_stands():
     unequal = steps((0, [1, -1]))
     summary = audit(fork(duration_s=35), ratio=unequal)
-    assert broken(summary, "fairness") == set()
+    assert state(summary, "fairness") == "excused"
     assert summary["excused"]["conflict_group_ticks"] > 40
     assert broken(audit(fork(load_kw=45, duration_s=35), ratio=unequal), "fairness") == {"unfair"}
 

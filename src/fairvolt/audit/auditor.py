@@ -23,6 +23,7 @@ from fairvolt.audit.mesh import Mesh
 from fairvolt.audit.plant import Plant
 from fairvolt.audit.prospects import Prospects
 from fairvolt.audit.ratios import LATE_TICKS, nearest_zero
+from fairvolt.audit.real_time import RealTime
 from fairvolt.audit.recovery import Recovery
 from fairvolt.audit.roster import Roster
 from fairvolt.audit.safety import Safety
@@ -59,7 +60,7 @@ class Auditor:
         self._harm, self._weather_shocks = Harm(plant), Shocks(plant)
         self._delays, self._accounts = Delays(plant), Accounts(plant)
         self._switching = Switching(plant, self._safety.tally, self._record)
-        self._loading = Loading(plant)
+        self._loading, self._real_time = Loading(plant), RealTime(plant)
         self._events = list(region.events)
         self._ticks = 0
         self._held: Block | None = None  # the start of an unfinished second
@@ -110,9 +111,10 @@ class Auditor:
             reference_radio=all(_no_worse_than_reference(fields) for fields in self._radio_settings()),
             promises=dict(zip(PROMISES, deepcopy(tallies), strict=True)),
             record=deepcopy(self._record),
+            real_time=deepcopy(self._real_time.tally),
             spells=self._voltage.spells(),
             shares=self._fairness.shares(),
-            spent=self._costs.spent(self._ticks),
+            spent=self._costs.spent(self._ticks, self._real_time),
             accounts=self._accounts.columns(),
             is_battery=self._plant.is_battery,
             states=self._durability.states(),
@@ -152,16 +154,17 @@ class Auditor:
         self._loading.feed(stretch)
         self._accounts.feed(stretch)
         self._safety.feed(stretch)
-        shocked = weather_shocked = self._shocks.feed(stretch, voltages.uncontrolled_pu)
+        last_shock = last_weather_shock = self._shocks.feed(stretch, voltages.uncontrolled_pu)
         if voltages.weather_pu is not voltages.bare_pu:
-            weather_shocked = self._weather_shocks.feed(stretch, voltages.weather_pu)
-        self._harm.feed(stretch, weather_shocked)
-        self._voltage.feed(stretch)
-        fair = self._fairness.feed(stretch, shocked, self._voltage.doubted)
+            last_weather_shock = self._weather_shocks.feed(stretch, voltages.weather_pu)
+        self._harm.feed(stretch, last_weather_shock)
+        self._voltage.feed(stretch, last_shock)
+        fair = self._fairness.feed(stretch, last_shock, self._voltage.doubted)
         self._durability.feed(stretch)
         self._recovery.feed(stretch, self._grouping.mesh.every_link_up)
         self._fallback.feed(stretch)
         self._costs.feed(stretch)
+        self._real_time.feed(stretch)
         self._series.feed(stretch, fair, self._voltage.buses_out)
         recent = block if len(block) >= LATE_TICKS else _joined(earlier, block)
         self._earlier = cut(recent, max(len(recent) - LATE_TICKS, 0), len(recent))

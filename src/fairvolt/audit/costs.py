@@ -1,4 +1,4 @@
-"""What a run cost: messages, the least effort, late commands and switching."""
+"""What a run cost: messages, the least effort and switching."""
 
 from dataclasses import dataclass, replace
 
@@ -6,6 +6,7 @@ import numpy as np
 
 from fairvolt.audit.least import LeastRatio
 from fairvolt.audit.plant import Plant, Point
+from fairvolt.audit.real_time import RealTime
 from fairvolt.audit.stretch import Stretch
 from fairvolt.audit.upstream import Resting, Upstream
 from fairvolt.units import TICK_S, TICKS_PER_S, Array
@@ -44,7 +45,7 @@ class Costs:
         self._least_every_ticks = int(every_s) * TICKS_PER_S
         self._solved_until, self._solved_pu = 0, np.zeros(0)
         self._resting, self._upstream, self._switches = Resting(plant), Upstream(plant), plant.network.switches.copy()
-        self._absent = self._due = self._late = self._late_ticks = self._taps = 0
+        self._absent = self._taps = 0
 
     def feed(self, stretch: Stretch) -> None:
         plant, block, member = self._plant, stretch.block, stretch.groups.member
@@ -61,24 +62,20 @@ class Costs:
         self._least_effort += self._least_power[0] * len(stretch) * _TICK_H
         self._least_soc -= self._least_power[1] * len(stretch) * _TICK_H
 
-        late = (block.command_age_ticks > 1) & member
-        self._due += int(np.count_nonzero(member)) * len(stretch)
         if stretch.first_tick >= TICKS_PER_S:
             self._absent += int(np.count_nonzero(block.enrolled[0] & ~member & ~plant.is_switch)) * len(stretch)
-        self._late += int(np.count_nonzero(late))
-        self._late_ticks += int(np.count_nonzero(late.any(axis=1)))
         self._taps += int(abs(block.switches - stretch.before("switches")).sum())
 
-    def spent(self, ticks: int) -> Spent:
+    def spent(self, ticks: int, real_time: RealTime) -> Spent:
         return Spent(
             self._messages[:ticks].copy(),
             self._radio[0].copy(),
             self._radio[1].copy(),
             self._least_effort.copy(),
             self._absent,
-            self._due,
-            self._late,
-            self._late_ticks,
+            real_time.commands_due,
+            real_time.commands_late,
+            real_time.late_ticks,
             self._taps,
         )
 
@@ -97,7 +94,8 @@ class Costs:
             neutral = Point(kw, 0 * kw, *stretch.skies[at][1:], self._switches)
             bare_pu, self._switches, _ = self._resting.at(neutral)
             if (plant.side_of(bare_pu) * watched).any():
-                held = self._upstream.held(replace(neutral, switches=self._switches), np.flatnonzero(enrolled))
+                rested = replace(neutral, switches=self._switches)
+                held = self._upstream.held(stretch, at, np.flatnonzero(enrolled), rested)
                 watched = watched & (held.side == 0)
         if not (plant.side_of(bare_pu) * watched).any():
             self._least_power = np.zeros(3), np.zeros(len(devices))

@@ -12,11 +12,10 @@ from fairvolt.audit.plant import Plant
 from fairvolt.audit.prospects import Prospects
 from fairvolt.audit.ratios import TOLERANCE, Span
 from fairvolt.audit.roster import NEVER
+from fairvolt.audit.shocks import SETTLE_TICKS
 from fairvolt.audit.stretch import Stretch
 from fairvolt.audit.tally import Breach, Tally, names
 from fairvolt.units import TICKS_PER_S, Array
-
-SETTLE_TICKS = 30 * TICKS_PER_S
 
 _WIDTH = 2 * TOLERANCE
 _MAX_CASES_ONCE_BROKEN = 64
@@ -35,6 +34,7 @@ class Shares:
     fair_group_ticks: Array
     crossing_s: Array
     unfair_now: Array  # a group of the zone was unfair at the last tick
+    overdue_now: Array  # and fairness was due
     counts: Counter[str]  # of device-ticks and group-ticks: excused, and in all
 
 
@@ -53,11 +53,11 @@ class Fairness:
         zones = len(plant.scenario.zones)
         self._ticks_to_fair, self._group_ticks, self._fair_ticks = np.zeros((3, zones), np.int64)
         self._crossing_s, self._largest = np.zeros(zones), np.zeros(zones, int)
-        self._unfair_now = np.zeros(zones, bool)
+        self._unfair_now, self._overdue_now = np.zeros((2, zones), bool)
         self._measured: Groups | None = None
         self._counts: Counter[str] = Counter()
 
-    def feed(self, stretch: Stretch, shocked: Array, doubted: Array) -> Array:
+    def feed(self, stretch: Stretch, last_shock: Array, doubted: Array) -> Array:
         """(ticks, groups): whether each is fair, with nothing excused."""
         groups, ticks = stretch.groups, stretch.ticks[:, None]
         if groups is not self._groups:
@@ -68,7 +68,8 @@ class Fairness:
         if (faulty := stretch.standing.faulty) is not self._faulty:
             clocks["misled"][groups.reduce(np.maximum, faulty & ~self._faulty)] = stretch.first_tick
             self._faulty = faulty
-        since = np.maximum.accumulate(np.where(shocked[:, groups.zone], ticks, clocks["since"]))
+        since = np.maximum(last_shock[:, groups.zone], clocks["since"])
+        due = ticks - since >= SETTLE_TICKS
         fair = np.ones(since.shape, bool)
         if stretch.active.any():
             span = stretch.outputs.exact
@@ -89,11 +90,14 @@ class Fairness:
         np.add.at(self._fair_ticks, groups.zone, fair.sum(axis=0))
         clocks["since"], clocks["last_fair"] = since[-1], last_fair[-1]
         self._unfair_now = np.bincount(groups.zone, ~fair[-1], len(self._unfair_now)) > 0
+        self._overdue_now = np.bincount(groups.zone, ~fair[-1] & due[-1], len(self._unfair_now)) > 0
+        self._counts["due"] += int((due * groups.size).sum())
+        self._counts["in_a_group"] += len(stretch) * int(groups.size.sum())
         return fair
 
     def shares(self) -> Shares:
         ticks = self._ticks_to_fair, self._group_ticks, self._fair_ticks
-        return deepcopy(Shares(*ticks, self._crossing_s, self._unfair_now, self._counts))
+        return deepcopy(Shares(*ticks, self._crossing_s, self._unfair_now, self._overdue_now, self._counts))
 
     def _regroup(self, groups: Groups, tick: int) -> None:
         """A few devices that keep coming and going put the deadline off for 30 s in all, and no more."""

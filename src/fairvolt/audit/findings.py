@@ -31,6 +31,7 @@ class Findings:
     reference_radio: bool
     promises: dict[str, Tally]
     record: Tally  # where the record is incomplete or contradicts itself
+    real_time: Tally  # where the machines fell behind
     spells: Spells
     shares: Shares
     spent: Spent

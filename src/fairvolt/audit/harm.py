@@ -7,7 +7,6 @@ import numpy as np
 
 from fairvolt.audit.groups import DEADLINE_TICKS
 from fairvolt.audit.plant import Plant, Point
-from fairvolt.audit.roster import NEVER
 from fairvolt.audit.stretch import Stretch
 from fairvolt.audit.tally import Breach, Tally, names
 from fairvolt.audit.upstream import Upstream
@@ -24,14 +23,10 @@ class Harm:
     def __init__(self, plant: Plant) -> None:
         self.tally = Tally()
         self._plant, self._spills = plant, _Spills(plant, self.tally)
-        self._last_shock = np.full(len(plant.scenario.zones) + 1, -NEVER)  # the last is for buses of no zone
 
-    def feed(self, stretch: Stretch, weather_shocked: Array) -> None:
+    def feed(self, stretch: Stretch, last_weather_shock: Array) -> None:
         self.tally.exercised |= stretch.commanded
-        shocks = np.where(np.pad(weather_shocked, ((0, 0), (0, 1))), stretch.ticks[:, None], self._last_shock)
-        shocks = np.maximum.accumulate(shocks)
-        self._last_shock = shocks[-1]
-        self._check_pushed(stretch, shocks)
+        self._check_pushed(stretch, last_weather_shock)
         self._spills.feed(stretch)
 
     def _check_pushed(self, stretch: Stretch, last_shock: Array) -> None:
@@ -145,5 +140,5 @@ class _Spills:
         side = plant.side_of(v_pu) * plant.scenario.buses.watched
         helped = side * (stretch.voltages.solved_pu[at] - v_pu) > _HELPED_PU
         if helped.any() and self._upstream.applies:
-            helped &= self._upstream.held(uncurtailed, rows, stretch.commanded_switches[at]).side != side
+            helped &= self._upstream.held(stretch, at, rows, uncurtailed, stretch.commanded_switches[at]).side != side
         return helped

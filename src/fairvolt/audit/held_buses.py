@@ -11,7 +11,7 @@ NONE_HELD_TICKS = 30 * TICKS_PER_S
 
 class HeldBuses:
     def __init__(self, plant: Plant) -> None:
-        self._plant, self.upstream = plant, Upstream(plant)
+        self.upstream = Upstream(plant)
         self._known: dict[bytes, tuple[int, Array, Held]] = {}  # with the tick, and the voltage without control then
         self._stretch: Stretch | None = None
 
@@ -19,14 +19,12 @@ class HeldBuses:
         """None if no bus is held."""
         if not self.upstream.applies:
             return None
-        plant, block, tick = self._plant, stretch.block, stretch.first_tick + at
+        tick = stretch.first_tick + at
         if stretch is not self._stretch:
             self._forget_the_outdated(stretch)
         key = rows.tobytes() + stretch.commanded_switches[at].tobytes()
         if key not in self._known or abs(tick - self._known[key][0]) > oldest_ticks:
-            point, solar = stretch.point(at), rows[(plant.is_solar & (block.service[at] == 0))[rows]]
-            point.kw[solar] = plant.output_kw(0 * point.kw, point.kvar, block.sun_kw[at], block.scale[at])[solar]
-            held = self.upstream.held(point, rows, stretch.commanded_switches[at])
+            held = self.upstream.held(stretch, at, rows, stretch.point(at), stretch.commanded_switches[at])
             self._known[key] = tick, stretch.voltages.bare_pu[at].copy(), held
         held = self._known[key][2]
         return held if held.side.any() else None

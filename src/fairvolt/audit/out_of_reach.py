@@ -45,14 +45,17 @@ def _heard_s(case: Overdue, members: Array) -> Array:
 
 
 def _unseen(case: Overdue, members: Array) -> bool:
-    """No sound sensor of the group is out of band, and the feeder's model could not have told either."""
+    """No sound sensor of the group is out of band, and the feeder's model could not have told either.
+
+    A dead controller is no such reason: its neighbors can tell that it is gone.
+    """
     stretch, nearest = case.stretch, case.stretch.plant.nearest
     if not stretch.standing.faulty[case.witnesses(members)].all():
         return False
     load, watchers = stretch.skies[case.at][1], nearest[case.buses]
     uneven = np.zeros(len(case.stretch.plant.kind), bool)
     uneven[nearest[(load != load[case.stretch.plant.scenario.devices.bus[nearest]]) & (nearest >= 0)]] = True
-    return bool((stretch.standing.faulty | stretch.standing.struck | uneven)[watchers].all())
+    return bool((stretch.standing.faulty | uneven)[watchers].all())
 
 
 def _ramped(plant: Plant, start: Array, limit: Array, rows: Array, time_s: Array | float) -> Array:

@@ -7,7 +7,7 @@ from fairvolt.audit.stretch import Stretch
 from fairvolt.units import TICKS_PER_S, Array
 
 SHORT, CONFLICT, UNCORROBORATED, BROKEN = "short of capacity", "conflict", "uncorroborated", "broken promise"
-HELD, NEW_GROUP, UNDECIDED = "held upstream", "new group", "undecided"
+HELD, NEW_GROUP, UNDECIDED, NOBODY = "held upstream", "new group", "undecided", "nobody running"
 
 _BEHIND_THE_BEST_S = 5.0
 
@@ -18,13 +18,22 @@ class Overdue:
 
     stretch: Stretch
     at: int
-    group: int
+    group: int  # -1 if nobody in their zone is running
     side: int  # the way that the voltage must go: +1 for low buses
     buses: Array  # worst first
     elapsed_s: float  # since the earliest of their deadlines began
     calm_s: float  # since the last shock at any of them, or the start of the run
     commands_then: tuple[Array, Array] | None  # every device's kW and kvar at that time, if still known
-    must_come_back: bool  # the worst has been in a conflict that the group could have eased
+    owed_since: Array  # for every bus, the tick since which it has been in a conflict that the group could ease, or -1
+    added_up: bool  # no one spell is overdue, only their sum
+
+    @property
+    def must_come_back(self) -> bool:
+        return bool(self.owed_since[self.buses[0]] >= 0)
+
+    @property
+    def zone(self) -> int:
+        return int(self.stretch.plant.zone_of_bus[self.buses[0]])
 
     @property
     def v_pu(self) -> Array:
@@ -54,3 +63,4 @@ class Verdict:
     devices: Array | None = None
     out_of_reach: str | None = None
     holder: str = ""  # the source or regulator, if it is held upstream
+    owed: Array | None = None  # the buses that must come back, if not all

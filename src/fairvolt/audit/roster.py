@@ -6,7 +6,6 @@ from typing import Any
 
 import numpy as np
 
-from fairvolt.audit.groups import DEADLINE_TICKS
 from fairvolt.audit.plant import EXCUSE_TICKS
 from fairvolt.grid.block import Block
 from fairvolt.scenario.model import Event, Scenario
@@ -27,7 +26,6 @@ class Standing:
     """A value for each device. The object and each array stay the same for as long as they are equal."""
 
     faulty: Array  # its sensor
-    struck: Array  # an event stopped it, and it is not yet back
     asked_at: Array  # the tick since which it has had a request that is not committed, or -1
     back_at: Array  # the tick at which it last started, after a stop of any length
 
@@ -35,12 +33,10 @@ class Standing:
 class Roster:
     def __init__(self, scenario: Scenario) -> None:
         count = len(scenario.devices)
-        self.standing = Standing(
-            np.zeros(count, bool), np.zeros(count, bool), np.full(count, -1), np.full(count, -NEVER)
-        )
+        self.standing = Standing(np.zeros(count, bool), np.full(count, -1), np.full(count, -NEVER))
         self._coming: list[Event] = []
         self._asked: list[tuple[int, int, int]] = []
-        self._asked_until, self._down_until, self._faulty_until, self._struck_until = np.zeros((4, count), np.int64)
+        self._asked_until, self._down_until, self._faulty_until = np.zeros((3, count), np.int64)
         self._last_end = self._last_commit = 0
         self._down = np.zeros(count, bool)
         self._requests = np.zeros(count, np.int64)
@@ -87,7 +83,6 @@ class Roster:
             )
             self._lost_disk &= ~(self._waiting & back)
             self._waiting = (self._waiting | ~up) & ~back
-            self._note("struck", self._waiting & (self._lost_disk | (tick < self._struck_until)))
         return block.enrolled[at] & ~self._waiting
 
     def _follow_requests(self, tick: int, version: Array) -> None:
@@ -116,8 +111,6 @@ class Roster:
         if event.kind == "sensor":
             self._faulty_until[rows] = until = event.tick + 1 if event.fields["fault"] == "spike" else until
         else:
-            # Which devices a host held shows only in the record.
-            self._struck_until[rows] = np.maximum(self._struck_until[rows], until + DEADLINE_TICKS)
             self._lost_disk[rows] |= loses_disks(event)
             if event.kind in ("crash", "pause") and (until - event.tick >= _UNNOTICED_TICKS or loses_disks(event)):
                 self._down_until[rows] = np.maximum(self._down_until[rows], until)

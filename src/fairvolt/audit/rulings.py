@@ -23,16 +23,18 @@ class Ruling:
     worst_pu: float
     worst_s: float
     held_by: str  # the source or regulator, if the verdict is "held upstream"
+    cut_off: bool  # these two as in `Enough`
+    enough_with: tuple[str, ...]
 
 
 class Rulings:
     def __init__(self) -> None:
         self.listed: list[Ruling] = []
-        self._latest: dict[tuple[str, bool, str], int] = {}
+        self._latest: dict[tuple, int] = {}
         self._kinds: Counter[bool] = Counter()
 
     def add(self, new: Ruling) -> None:
-        key = new.verdict, new.right, new.group
+        key = new.verdict, new.right, new.zone, new.group, new.cut_off, new.enough_with
         place = self._latest.get(key)
         if place is not None and new.from_s - self.listed[place].to_s < _JOINED_WITHIN_S:
             old = self.listed[place]

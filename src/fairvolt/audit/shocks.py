@@ -9,6 +9,7 @@ from fairvolt.audit.stretch import Stretch
 from fairvolt.units import TICKS_PER_S, Array
 
 SHOCK_PU = 0.01
+SETTLE_TICKS = 30 * TICKS_PER_S  # after a shock, until fairness is due and short spells add up
 
 _KEPT_TICKS = DEADLINE_TICKS + TICKS_PER_S
 _KEPT_S = DEADLINE_TICKS // TICKS_PER_S
@@ -18,7 +19,6 @@ class Shocks:
     """A shock is dated when its move is complete: a step is one shock at one tick, not one for the next 10 s."""
 
     def __init__(self, plant: Plant) -> None:
-        self._plant = plant
         buses = len(plant.scenario.buses)
         self.of_bus = np.full(buses, -NEVER)  # the tick of its last shock
         self._from = np.full(buses, -1)  # the tick from which that shock was measured
@@ -27,10 +27,11 @@ class Shocks:
         self._least_pu, self._most_pu = np.empty((2, _KEPT_S + 1, buses), np.float32)
         devices, has_zone = plant.scenario.devices, np.flatnonzero(plant.zone_of_bus >= 0)
         self._bus, self._zone = np.r_[has_zone, devices.bus], np.r_[plant.zone_of_bus[has_zone], devices.zone]
+        self._latest = np.full(len(plant.scenario.zones) + 1, -NEVER)
         self._next_tick = -1
 
     def feed(self, stretch: Stretch, bare: Array) -> Array:
-        """(ticks, zones): whether the zone has a shock in these voltages without control."""
+        """(ticks, zones): the tick of each zone's latest shock in `bare`. A last column is for buses of no zone."""
         if stretch.first_tick != self._next_tick:
             self._history[:] = self._least_pu[:] = self._most_pu[:] = bare[0]
         self._next_tick = stretch.first_tick + len(stretch)
@@ -42,14 +43,15 @@ class Shocks:
         buses = np.flatnonzero(
             np.maximum(most - self._least_pu.min(axis=0), self._most_pu.max(axis=0) - least) > SHOCK_PU
         )
-        shocked = np.zeros((len(stretch), len(self._plant.scenario.zones)), bool)
+        latest = np.tile(self._latest, (len(stretch), 1))
         if not len(buses):
-            return shocked
+            return latest
         from fairvolt.audit.shock_search import find_shocks
 
         span = stretch.first_tick, len(stretch), DEADLINE_TICKS
         at_bus = find_shocks(self._history, buses, *span, SHOCK_PU + ROUNDING_PU, self._from)
         for at in np.flatnonzero(at_bus.any(axis=1)):
             self.of_bus[buses[at_bus[at]]] = tick = stretch.ticks[at]
-            shocked[at, self._zone[self.of_bus[self._bus] == tick]] = True
-        return shocked
+            latest[at:, self._zone[self.of_bus[self._bus] == tick]] = tick
+        self._latest = latest[-1]
+        return latest

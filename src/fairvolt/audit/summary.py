@@ -3,7 +3,7 @@
 import json
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import asdict
+from dataclasses import asdict, replace
 from pathlib import Path
 from typing import Any
 
@@ -28,7 +28,11 @@ FORMAT = 1
 SILENT_SHARE_LIMIT = 0.001
 
 _MAX_VERDICTS = 400
-_WITHOUT_RADIO = ("none", "ieee1547", "local")  # their radios carry only the registry's mail
+# For records that do not say. The radios of these rules carry only the registry's mail.
+_WITHOUT_RADIO = ("none", "ieee1547", "local", "power_factor")
+_SELDOM_DUE, _MOSTLY_FAIR = 0.1, 0.5  # shares of the run
+_DURABILITY_DEADLINES = {"record lost", "total stays wrong"}
+_LEAST_LOSS_KWH = 0.0005
 _EFFORTS = ("kvarh", "battery_kwh", "curtailed_kwh")
 
 Summary = dict[str, Any]
@@ -45,17 +49,22 @@ def summarize(findings: Sequence[Findings], requests: Iterable[Mapping[str, Any]
     counts = sum((region.shares.counts for region in findings), Counter[str]())
     extra = {"safety": ledger.safety, "durability": ledger.durability, "fairness": _silence(findings, counts)}
     tallies = {name: _merged([*(r.promises[name] for r in findings), extra.get(name, Tally())]) for name in PROMISES}
-    if info.get("control") in _WITHOUT_RADIO or not any(region.spent.transmissions.any() for region in findings):
+    has_radio = info.get("radio", str(info.get("control")).partition(":")[0] not in _WITHOUT_RADIO)
+    if not has_radio:
+        tallies["fairness"] = Tally()
+    if not has_radio or not any(region.spent.transmissions.any() for region in findings):
         tallies["fallback"] = Tally()
     record = _record(findings, info)
+    behind = _merged([region.real_time for region in findings]).breaches if info.get("mode") == "run" else []
+    if behind:
+        tallies = {name: _without_deadlines(name, tally, behind) for name, tally in tallies.items()}
 
     summary: Summary = {"format": FORMAT}
     summary |= {name: info.get(name) for name in ("scenario", "mode", "control", "seed", "hosts", "wall_s")}
     summary |= {"devices": sum(len(region.devices) for region in findings), "duration_s": ticks / TICKS_PER_S}
     summary["promises"] = {name: _promise(tally, _in_doubt(name, record)) for name, tally in tallies.items()}
-    if summary["promises"]["voltage"]["state"] == "kept" and any(region.spells.verdicts for region in findings):
-        summary["promises"]["voltage"]["state"] = "excused"
     summary |= _voltage(findings) | _fairness(findings, counts) | _messages(findings, ticks) | _effort(findings)
+    _qualify(summary, has_radio)
     summary |= summarize_loads(findings[0].loads)
     summary["requests"] = {
         "sent": len(asked),
@@ -64,6 +73,8 @@ def summarize(findings: Sequence[Findings], requests: Iterable[Mapping[str, Any]
         "unlogged_changes": len(ledger.unlogged),
         "unlogged": [{"device": device, "t_s": tick / TICKS_PER_S} for device, tick in ledger.unlogged],
     }
+    reason = ", and ".join(breach.detail for breach in behind)
+    summary["real_time"] = {"kept": not behind, "reason": reason or None}
     summary["restarts"] = sum(region.restarts for region in findings)
     summary["worst_charge_error"] = round(max(region.worst_charge_error for region in findings), 7)
     summary["record"] = {
@@ -120,6 +131,16 @@ def _record(findings: Sequence[Findings], info: Mapping[str, Any]) -> Tally:
     return record
 
 
+def _without_deadlines(promise: str, tally: Tally, behind: list[Breach]) -> Tally:
+    """What is left of a promise's findings when the machines did not keep real time."""
+    if promise not in ("safety", "durability"):
+        return Tally(tally.exercised, undecided=behind)
+    timed = _DURABILITY_DEADLINES & tally.counts.keys()
+    counts = Counter({rule: count for rule, count in tally.counts.items() if rule not in timed})
+    breaches = [breach for breach in tally.breaches if breach.rule not in timed]
+    return replace(tally, counts=counts, breaches=breaches, undecided=behind if timed else tally.undecided)
+
+
 def _in_doubt(promise: str, record: Tally) -> bool:
     return any(promise in ("voltage", "harm") or problem != "voltage disagrees" for problem in record.counts)
 
@@ -136,6 +157,21 @@ def _promise(tally: Tally, in_doubt: bool) -> dict[str, Any]:
         "breaches": _listed(tally.breaches),
         "undecided": _listed(tally.undecided),
     }
+
+
+def _qualify(summary: Summary, has_radio: bool) -> None:
+    """A promise that stands only on excuses is not a plain "kept"."""
+    voltage, fairness = summary["promises"]["voltage"], summary["promises"]["fairness"]
+    if voltage["state"] == "kept" and summary["verdict_group_ticks"]:
+        voltage["state"] = "excused"
+    if not has_radio:
+        fairness |= {"state": "not promised", "kept": True, "undecided": []}
+    elif fairness["state"] == "kept":
+        least_fair = min(zone["fair_share"] for zone in summary["zones"].values())
+        if summary["fairness_due_share"] < _SELDOM_DUE:
+            fairness["state"] = "seldom due"
+        elif summary["excused"]["conflict_group_ticks"] or least_fair < _MOSTLY_FAIR:
+            fairness["state"] = "excused"
 
 
 def _silence(findings: Sequence[Findings], counts: Counter[str]) -> Tally:
@@ -159,7 +195,8 @@ def _voltage(findings: Sequence[Findings]) -> Summary:
         **_extreme("v_max", max((part.highest for part in spells), key=lambda extreme: extreme.v_pu)),
         "verdict_group_ticks": dict(sum((part.verdicts for part in spells), Counter[str]())),
         "verdicts": [
-            asdict(ruling) | {"buses": [*ruling.buses], "worst_pu": round(ruling.worst_pu, 5)}
+            asdict(ruling)
+            | {"buses": [*ruling.buses], "worst_pu": round(ruling.worst_pu, 5), "enough_with": [*ruling.enough_with]}
             for ruling in rulings[:_MAX_VERDICTS]
         ],
     }
@@ -175,12 +212,14 @@ def _fairness(findings: Sequence[Findings], counts: Counter[str]) -> Summary:
     ticks_to_fair = np.max([part.ticks_to_fair for part in shares], axis=0)
     crossing_s = np.max([part.crossing_s for part in shares], axis=0)
     fair, all_ticks = np.sum([(part.fair_group_ticks, part.group_ticks) for part in shares], axis=0)
-    unfair_now = np.any([part.unfair_now for part in shares], axis=0)
+    unfair_now, overdue_now = np.any([(part.unfair_now, part.overdue_now) for part in shares], axis=0)
     cycles = _account(findings, "battery_cycles")[np.concatenate([region.is_battery for region in findings])]
     spread = np.quantile(cycles, [0, 0.5, 1]) if len(cycles) else np.zeros(3)
     return {
         "time_to_fair_s": int(ticks_to_fair.max(initial=0)) / TICKS_PER_S,
         "never_fair": [findings[0].zones[zone] for zone in np.flatnonzero(unfair_now)],
+        "settling": [findings[0].zones[zone] for zone in np.flatnonzero(unfair_now & ~overdue_now)],
+        "fairness_due_share": counts["due"] / max(counts["in_a_group"], 1),
         "fair_share": float(np.sum(fair) / np.sum(all_ticks)) if np.any(all_ticks) else 1.0,
         "crossing_s": float(crossing_s.max(initial=0)),
         "zones": {
@@ -231,11 +270,25 @@ def _account(findings: Sequence[Findings], name: str) -> Array:
     return np.concatenate([region.accounts[name] for region in findings])
 
 
+def _most_sun_lost(findings: Sequence[Findings]) -> Summary | None:
+    """The customer who lost the largest share of their sun, to curtailment and trips together."""
+    sun_kwh, tripped_kwh = _account(findings, "sun_kwh"), _account(findings, "tripped_kwh")
+    lost_kwh = _account(findings, "curtailed_kwh") + tripped_kwh
+    losers = np.flatnonzero(lost_kwh >= _LEAST_LOSS_KWH)
+    if not len(losers):
+        return None
+    row = losers[(lost_kwh[losers] / sun_kwh[losers]).argmax()]
+    figures = {"share": lost_kwh[row] / sun_kwh[row], "lost_kwh": lost_kwh[row], "tripped_kwh": tripped_kwh[row]}
+    device = np.concatenate([region.devices for region in findings])[row]
+    return {"device": device} | {name: round(float(value), 6) for name, value in figures.items()}
+
+
 def _effort(findings: Sequence[Findings]) -> Summary:
     least = np.sum([region.spent.least_effort for region in findings], axis=0).round(6) + 0
     return {
         **{name: round(float(_account(findings, name).sum()), 6) + 0 for name in (*_EFFORTS, "sun_kwh", "tripped_kwh")},
         "least": dict(zip(_EFFORTS, least.tolist(), strict=True)),
+        "most_sun_lost": _most_sun_lost(findings),
         "tap_operations": sum(region.spent.tap_operations for region in findings),
         **{name: int(_account(findings, name).sum()) for name in ("trips", "trips_by_control")},
         "driven_in_vain_s": round(float(_account(findings, "driven_in_vain_s").max(initial=0)), 1),

@@ -18,6 +18,9 @@ Summary = Mapping[str, Any]
 
 def headline(promise: str, summary: Summary) -> str:
     """A promise's main figures."""
+    state = summary["promises"][promise]["state"]
+    if state == "unproven" and promise in ("fallback", "harm"):
+        return "the run cannot show it"
     if promise == "voltage":
         text = f"longest spell {summary['recovery_s']} s"
         if summary["recovery_with_capacity_s"] != summary["recovery_s"]:
@@ -25,14 +28,19 @@ def headline(promise: str, summary: Summary) -> str:
         text += f", {summary['out_of_band_bus_s']:,} bus-seconds out of band"
         if summary.get("v_min_pu") is not None:
             text += f", {summary['v_min_pu']:.4f} to {summary['v_max_pu']:.4f} pu"
-        excused = summary["promises"]["voltage"]["state"] == "excused"
-        return f"{', '.join(summary['verdict_group_ticks'])}: {text}" if excused else text
+        return f"{', '.join(summary['verdict_group_ticks'])}: {text}" if state == "excused" else text
     if promise == "fairness":
         share = f"in {summary['fair_share']:.2%} of group-seconds"
-        if summary.get("never_fair"):
-            zones = _counted(len(summary["never_fair"]), "zone", "zones")
-            return f"time to fair: never, in {zones} still unfair at the last tick; fair {share}"
-        return f"fair after {summary['time_to_fair_s']} s at worst, and {share}"
+        if state != "not promised":
+            share += f"; due for {summary['fairness_due_share']:.0%} of the run"
+        unfair, settling = len(summary["never_fair"]), len(summary["settling"])
+        text = f"fair after {summary['time_to_fair_s']} s at worst, and {share}"
+        if unfair > settling:
+            zones = _counted(unfair - settling, "zone", "zones")
+            text = f"time to fair: never, in {zones} still unfair at the last tick; fair {share}"
+        elif settling:
+            text = f"time to fair: settling, in {_counted(settling, 'zone', 'zones')}; fair {share}"
+        return "conflict: " * bool(summary["excused"]["conflict_group_ticks"] and state == "excused") + text
     if promise == "durability":
         requests = summary["requests"]
         text = f"{requests['acknowledged']:,} of {requests['sent']:,} requests acknowledged"
@@ -57,6 +65,9 @@ def rows(summary: Summary) -> list[tuple[str, str, str]]:
         f" curtailed {summary['curtailed_kwh']:,.1f} kWh ({least['curtailed_kwh']:,.1f})"
         + (f" of {summary['sun_kwh']:,.1f}" if summary.get("sun_kwh") else ""),
     }
+    if most := summary.get("most_sun_lost"):
+        costs["sun lost"] = f"most by {most['device']}: {most['share']:.1%} of its sun, {most['lost_kwh']:,.3f} kWh"
+        costs["sun lost"] += f", {most['tripped_kwh']:,.3f} of them to trips" * bool(most["tripped_kwh"])
     if cycles["most"]:
         costs["cycles"] = (
             f"{cycles['least']:.4f} to {cycles['most']:.4f} for each battery, median {cycles['median']:.4f}"
@@ -101,12 +112,16 @@ def lines(summary: Summary) -> list[str]:
         text += [_verdict(verdict) for verdict in right[:_VERDICTS_SHOWN]]
         if len(right) > _VERDICTS_SHOWN:
             text.append(f"  and {len(right) - _VERDICTS_SHOWN} more, in summary.json")
+    behind = summary.get("real_time", {}).get("reason")
+    if behind:
+        text += ["", f"The machines did not keep real time: {behind}."]
+        text += ["So the promises about time are unproven. Use more cores or a smaller fleet, or `fairvolt simulate`."]
     for name, promise in summary["promises"].items():
         if promise["counts"]:
             counts = ", ".join(f"{rule}: {count:,}" for rule, count in promise["counts"].items())
             reach = " Every breach is out of reach." if promise["out_of_reach"] else ""
             text += ["", f"The {name} promise is broken ({counts}).{reach}", *_first_few(promise["breaches"])]
-        elif promise.get("undecided"):
+        elif promise.get("undecided") and not behind:
             text += ["", f"The audit cannot decide the {name} promise:", *_first_few(promise["undecided"])]
     if not summary["record"]["sound"]:
         text += ["", "The record cannot show that the promises were kept:", *_first_few(summary["record"]["problems"])]
@@ -129,12 +144,23 @@ def _counted(count: int, one: str, many: str) -> str:
     return f"{count:,} {one if count == 1 else many}"
 
 
+def verdict_title(verdict: Summary) -> str:
+    """With who holds its buses, and who else could have helped."""
+    title, zones = verdict["verdict"], verdict.get("enough_with", ())
+    if verdict.get("held_by"):
+        title += f" by {verdict['held_by']}"
+    if verdict.get("cut_off"):
+        title += " and cut off from the rest of its zone, which would have had enough"
+    if zones:
+        title += f", though zone{'s' * (len(zones) > 1)} {', '.join(zones)} would have had enough"
+    return title
+
+
 def _verdict(verdict: Summary) -> str:
     zone = f", zone {verdict['zone']}" if verdict["zone"] else ""
     buses = _counted(verdict["bus_count"], "bus", "buses")
-    holder = f" by {verdict['held_by']}" if verdict.get("held_by") else ""
     return (
-        f"  {verdict['from_s']} to {verdict['to_s']} s{zone}: {verdict['verdict']}{holder},"
+        f"  {verdict['from_s']} to {verdict['to_s']} s{zone}: {verdict_title(verdict)},"
         f" {buses}, worst {verdict['buses'][0]} at {verdict['worst_pu']:.4f} pu"
     )
 

@@ -1,4 +1,4 @@
-"""Buses that are held upstream: a source or a regulator's setting keeps them out of band, and no spilled sun helps."""
+"""Buses that are held upstream: a source or a regulator's setting keeps them out of band, whatever a group does."""
 
 from dataclasses import dataclass, replace
 from functools import cached_property
@@ -7,6 +7,8 @@ import numpy as np
 
 from fairvolt.audit.holders import SOURCE, Holders
 from fairvolt.audit.plant import Plant, Point
+from fairvolt.audit.stretch import Stretch
+from fairvolt.audit.whatif import CORNERS, WhatIf
 from fairvolt.grid.network import Rest
 from fairvolt.units import Array
 
@@ -45,32 +47,33 @@ class Upstream:
     def __init__(self, plant: Plant) -> None:
         self._plant = plant
         self.applies = plant.scenario.circuit is not None
-        self._with_sun, self._without_sun = Resting(plant), Resting(plant)
+        self._resting = {int(ratio): Resting(plant) for ratio in CORNERS}
 
     @cached_property
     def holders(self) -> Holders:
         return Holders(self._plant.scenario)
 
-    def held(self, point: Point, rows: Array, commanded: Array | None = None) -> Held:
-        """`point` has the solar among `rows` giving all that it can. A `commanded` switch's setting holds nothing."""
-        plant = self._plant
-        sunny = self._with_sun.at(point)
-        terminal = self.holders.terminals(sunny.switches)
-        side = plant.side_of(sunny.v_pu) * plant.scenario.buses.watched
+    def held(self, stretch: Stretch, at: int, rows: Array, point: Point, commanded: Array | None = None) -> Held:
+        """As `rows` see it, with all else as at `point`. A `commanded` switch's setting holds nothing."""
+        plant, what_if = self._plant, WhatIf(stretch, at, rows, rows[:0])
+        neutral = what_if.at_ratio(0, point, rows)
+        neutral_pu, switches, _ = self._resting[0].at(neutral)
+        neutral, terminal = replace(neutral, switches=switches), self.holders.terminals(switches)
+        sides = plant.side_of(neutral_pu) * plant.scenario.buses.watched
         if commanded is not None and commanded.any():
-            side *= ~self.holders.below(commanded)
-        if not side.any():
-            return Held(side, terminal)
-        kw = point.kw.copy()
-        kw[rows[plant.is_solar[rows]]] = 0
-        dark_pu, dark_switches, _ = self._without_sun.at(replace(point, kw=kw, switches=sunny.switches))
-        fall_pu = sunny.v_pu - dark_pu
-        unmoved = np.where(side < 0, fall_pu, abs(fall_pu)) < HELD_PU
-        # A regulator lets its terminal wander over its own band. That is no gain if the bus stays out all the same.
-        still_out = (dark_pu > plant.high_pu) & (self.holders.switch_of[terminal] != SOURCE)
-        unmoved |= still_out & (fall_pu - fall_pu[terminal] < HELD_PU)
-        # With little sun nothing moves, so the holder must be seen to be the cause.
-        caused = side * (dark_pu[terminal] - dark_pu) < _BESIDE_PU
-        if not np.array_equal(dark_switches, sunny.switches):  # they took back what curtailing gave
-            caused |= (side < 0) & (plant.network.response(point.kw - kw, 0 * kw) >= HELD_PU)
-        return Held(side * (unmoved & caused), terminal)
+            sides *= ~self.holders.below(commanded)
+        for side in np.unique(sides[sides != 0]).tolist():
+            limit = what_if.at_ratio(2 * side, neutral, rows)
+            limit_pu, limit_switches, _ = self._resting[2 * side].at(limit)
+            gain_pu, still_out = side * (limit_pu - neutral_pu), plant.side_of(limit_pu) == side
+            # A regulator lets its terminal wander over its own band. That is no gain if the bus stays out all the same.
+            wander_pu = np.maximum(gain_pu[terminal], 0) * (still_out & (self.holders.switch_of[terminal] != SOURCE))
+            # Feeble devices move nothing either, so the holder must be seen to be the cause.
+            caused = side * (limit_pu[terminal] - limit_pu) < _BESIDE_PU
+            if not np.array_equal(limit_switches, switches):  # they took back what the group gave
+                caused |= side * plant.network.response(limit.kw - neutral.kw, limit.kvar - neutral.kvar) >= HELD_PU
+            held = (sides == side) & caused & (gain_pu - wander_pu < HELD_PU)
+            if (held & ~still_out).any():  # however little it moves, headroom that brings it in must be used
+                held &= plant.side_of(self._resting[side].at(what_if.at_ratio(side, neutral, rows)).v_pu) == side
+            sides[(sides == side) & ~held] = 0
+        return Held(sides, terminal)

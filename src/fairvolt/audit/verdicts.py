@@ -6,12 +6,12 @@ import numpy as np
 
 from fairvolt.audit.allowance import Allowance
 from fairvolt.audit.answerable import Answerable
-from fairvolt.audit.dispatch import CLOSE_TO_BEST_PU, BestDispatch
+from fairvolt.audit.conflicts import Conflicts
 from fairvolt.audit.groups import Grouping
 from fairvolt.audit.held_buses import NONE_HELD_TICKS
 from fairvolt.audit.held_verdicts import HeldVerdicts
 from fairvolt.audit.out_of_reach import why_late, why_not_at_limit
-from fairvolt.audit.overdue import BROKEN, CONFLICT, NEW_GROUP, SHORT, UNCORROBORATED, UNDECIDED, Overdue, Verdict
+from fairvolt.audit.overdue import BROKEN, CONFLICT, NEW_GROUP, NOBODY, SHORT, UNCORROBORATED, Overdue, Verdict
 from fairvolt.audit.plant import Plant
 from fairvolt.audit.prospects import Precision, Prospects
 from fairvolt.audit.shocks import SHOCK_PU
@@ -24,7 +24,7 @@ class Judge:
     def __init__(self, plant: Plant, grouping: Grouping, prospects: Prospects) -> None:
         self._plant, self._prospects = plant, prospects
         self._answerable, self._held = Answerable(plant, grouping), HeldVerdicts(plant, prospects.held.upstream)
-        self._allowance, self._best = Allowance(plant.scenario), BestDispatch(plant)
+        self._allowance, self._in_conflict = Allowance(plant.scenario), Conflicts(plant)
         self._waiting: set[tuple[int, int]] = set()  # groups and sides whose conflict stands through this stretch
 
     def begin(self, stretch: Stretch, in_spell: Array) -> None:
@@ -70,18 +70,21 @@ class Judge:
         rows = self._answerable.among(case, members)
         if not len(rows):
             return Verdict(NEW_GROUP, True)
-        v_pu = case.v_pu[buses]
-        room_pu = self._plant.high_pu - v_pu.max() if side > 0 else v_pu.min() - self._plant.low_pu
+        room_pu = self._room_pu(case.v_pu[buses], side)
         if room_pu >= 0 and stretch.outputs.settled.at_limit(side)[at, rows].all():
             return Verdict(SHORT, True)
 
         what_if = self._prospects.what_if(stretch, at, rows, buses, precision)
         behind = rows[~stretch.outputs.arriving.at_limit(side)[at, rows]]
         short = case.is_out(what_if.at_limit_pu(side)[np.searchsorted(buses, case.buses)])
-        if (room_pu < SHOCK_PU or not short.all()) and self._conflicts(case, what_if, short, precision):
-            if precision == Precision.STRETCH:
-                self._waiting.add((case.group, side))
-            return self._in_conflict(case, what_if)
+        if self._conflicts(case, what_if, short, precision):
+            verdict = self._in_conflict.verdict(case, what_if)
+            # A group that is short, with no bus near the other edge, has had no conflict to wait for.
+            near = min(room_pu, self._room_pu(what_if.bare_pu[buses], side)) < SHOCK_PU
+            if near or not short.all() or verdict.right:
+                if precision == Precision.STRETCH:
+                    self._waiting.add((case.group, side))
+                return verdict
         # A bus that the limit itself would bring in waits only for devices that a worse bus has sent there.
         if short.any() and not len(behind):
             return Verdict(SHORT, True)
@@ -109,23 +112,16 @@ class Judge:
         far_side_out = (self._plant.side_of(what_if.at_limit_pu(case.side)) == -case.side).any()
         return bool(precision == Precision.SOLVED and short.any() and far_side_out)
 
-    def _without_group(self, case: Overdue) -> Verdict:
-        nearest = self._plant.nearest[case.buses]
-        nearest = nearest[nearest >= 0]
-        nearest = nearest[case.stretch.block.enrolled[case.at, nearest]]
-        if not len(nearest):
-            return Verdict(SHORT, True)
-        reason = "unseen" if case.stretch.standing.struck[nearest].all() else None
-        return Verdict(BROKEN, False, "no controller is running on its wires", np.unique(nearest), reason)
+    def _room_pu(self, v_pu: Array, side: int) -> float:
+        """How far all of these can move that way and stay in band."""
+        return self._plant.high_pu - v_pu.max() if side > 0 else v_pu.min() - self._plant.low_pu
 
-    def _in_conflict(self, case: Overdue, what_if: WhatIf) -> Verdict:
-        if case.must_come_back:
-            return Verdict(CONFLICT, None)
-        excess_pu = self._plant.excess_pu(case.v_pu[what_if.buses])
-        better = self._best.reaches(what_if, max(-what_if.margin_pu, excess_pu - CLOSE_TO_BEST_PU))
-        if better is None:
-            return Verdict(UNDECIDED, True, "the linear program for its conflict has no solution")
-        return Verdict(CONFLICT, None if better else True)
+    def _without_group(self, case: Overdue) -> Verdict:
+        plant = self._plant
+        own = (plant.scenario.devices.zone == case.zone) & case.stretch.block.enrolled[case.at] & ~plant.is_switch
+        if not own.any():
+            return Verdict(SHORT, True)
+        return Verdict(NOBODY, False, "no controller of its zone is running on its wires", np.flatnonzero(own))
 
     def _lone_witness(self, case: Overdue, members: Array) -> Array | None:
         witnesses, links = case.witnesses(members), self._plant.scenario.links

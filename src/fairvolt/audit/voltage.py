@@ -1,16 +1,18 @@
-"""Promise 2: every spell that a bus spends out of band ends within 10 s, or has a verdict that is right."""
+"""Promise 2: a bus is out of band for at most 10 s in one spell or one calm minute, or has a right verdict."""
 
 from collections import Counter
-from dataclasses import dataclass
+from dataclasses import astuple, dataclass
 
 import numpy as np
 
+from fairvolt.audit.elsewhere import Elsewhere, Enough
 from fairvolt.audit.groups import DEADLINE_TICKS, Grouping
 from fairvolt.audit.overdue import BROKEN, CONFLICT, HELD, SHORT, UNCORROBORATED, UNDECIDED, Overdue, Verdict
 from fairvolt.audit.plant import Plant
 from fairvolt.audit.prospects import Prospects
+from fairvolt.audit.roster import NEVER
 from fairvolt.audit.rulings import Ruling, Rulings
-from fairvolt.audit.shocks import Shocks
+from fairvolt.audit.shocks import SETTLE_TICKS, Shocks
 from fairvolt.audit.stretch import Stretch
 from fairvolt.audit.tally import Breach, Tally, names
 from fairvolt.audit.verdicts import Judge
@@ -18,12 +20,12 @@ from fairvolt.units import TICKS_PER_S, Array
 
 _STAY_TICKS = 2 * TICKS_PER_S
 _COME_BACK_TICKS = 20 * TICKS_PER_S
-_COMMANDS_KEPT_TICKS = 60 * TICKS_PER_S
+_MINUTE_TICKS = _COMMANDS_KEPT_TICKS = 60 * TICKS_PER_S
 _EXACT_BREACHES = 200
 _MAX_SHORT_LISTED = 10
 _REEXAMINE_TICKS = 5 * TICKS_PER_S
 _MAX_CASES_ONCE_BROKEN = 64
-_RULES = {SHORT: "not at limit", HELD: "reserve spent in vain", UNCORROBORATED: "uncorroborated", BROKEN: "late"}
+_RULES = {SHORT: "not at limit", HELD: "reserve spent in vain", BROKEN: "late"}  # else the verdict's own name
 
 
 @dataclass(frozen=True)
@@ -51,11 +53,15 @@ class Voltage:
         self.doubted = np.zeros(len(plant.kind), bool)  # devices that a verdict of this stretch wants at their limit
         self.buses_out = 0  # the most at any tick of this stretch
         self._plant, self._shocks, self._prospects = plant, shocks, prospects
-        self._judge = Judge(plant, grouping, prospects)
+        self._judge, self._elsewhere = Judge(plant, grouping, prospects), Elsewhere(plant)
         buses = len(plant.scenario.buses)
         self._open = np.zeros(buses, bool)
         self._side = np.zeros(buses, np.int8)
         self._start, self._due_from, self._last_out, self._limit_at, self._fixable_at = np.full((5, buses), -1)
+        self._ticks_out = np.zeros(buses, np.int64)
+        self._out_at = np.zeros((buses, DEADLINE_TICKS), np.int32)  # a ring of each one's latest ticks out of band
+        self._over_since = np.full(buses, -NEVER)  # the start of a calm minute in which it is now out for too long
+        self._returned_at = np.full(buses, -NEVER)  # from a conflict: the first time within a minute
         self._lacking = np.zeros(buses, bool)  # this spell has been short of capacity, or in a conflict beyond fixing
         self._short = np.zeros(buses, bool)
         self._commands: dict[int, tuple[Array, Array]] = {}
@@ -65,9 +71,9 @@ class Voltage:
         self._lowest, self._highest = Extreme(np.inf), Extreme(-np.inf)
         self._rulings = Rulings()
         self._verdicts: Counter[str] = Counter()
-        self._wrong: dict[tuple[int, int], Verdict] = {}
+        self._wrong: dict[tuple[int, int, int], Verdict] = {}
 
-    def feed(self, stretch: Stretch) -> None:
+    def feed(self, stretch: Stretch, last_shock: Array) -> None:
         plant, voltages = self._plant, stretch.voltages
         self._lowest = self._further(self._lowest, stretch, voltages.lowest_pu, -1)
         self._highest = self._further(self._highest, stretch, voltages.highest_pu, 1)
@@ -86,6 +92,7 @@ class Voltage:
         sides = plant.side_of(voltages.judged_pu.take(columns, axis=1))
         for at, tick in enumerate(stretch.ticks.tolist()):
             out = sides[at] != 0
+            self._add_up(tick, columns[out], last_shock[at])
             self._advance(stretch, at, columns[out], sides[at, out])
             self._close(stretch, at, columns[self._open[columns] & (self._last_out[columns] <= tick - _STAY_TICKS)])
         self._commands = {t: c for t, c in self._commands.items() if t > stretch.first_tick - _COMMANDS_KEPT_TICKS}
@@ -117,6 +124,13 @@ class Voltage:
         tick = stretch.first_tick + int((way * stretch.voltages.judged_pu[:, bus]).argmax())
         return Extreme(float(extremes_pu[bus]), self._plant.scenario.buses.name[bus], tick / TICKS_PER_S)
 
+    def _add_up(self, tick: int, out: Array, last_shock: Array) -> None:
+        count = self._ticks_out[out]
+        cell = out, count % DEADLINE_TICKS
+        first = np.where(count >= DEADLINE_TICKS, self._out_at[cell], -NEVER)
+        calm = (first > tick - _MINUTE_TICKS) & (first >= last_shock[self._plant.zone_of_bus[out]] + SETTLE_TICKS)
+        self._over_since[out], self._out_at[cell], self._ticks_out[out] = np.where(calm, first, -NEVER), tick, count + 1
+
     def _advance(self, stretch: Stretch, at: int, out: Array, side: Array) -> None:
         if not len(out):
             return
@@ -138,7 +152,7 @@ class Voltage:
             groups = stretch.groups
             at_limit = np.r_[groups.reduce(np.minimum, stretch.outputs.settled.at_limit(way)[at]), False]
             self._limit_at[buses[at_limit[groups.of_bus[buses]] & (self._limit_at[buses] < 0)]] = tick
-            overdue = buses[self._due_from[buses] <= tick - DEADLINE_TICKS]
+            overdue = buses[(self._due_from[buses] <= tick - DEADLINE_TICKS) | (self._over_since[buses] >= 0)]
             if len(overdue):
                 at_limit[groups.of_bus[out[side != way]]] = False
                 self._judge_overdue(stretch, at, self._without_the_plain(stretch, at, overdue, at_limit), way)
@@ -154,53 +168,59 @@ class Voltage:
         return overdue[~np.isin(group, unlisted)] if len(unlisted) else overdue
 
     def _judge_overdue(self, stretch: Stretch, at: int, overdue: Array, side: int) -> None:
-        tick, group_of = stretch.first_tick + at, stretch.groups.of_bus
-        overdue = overdue[np.lexsort((side * stretch.voltages.judged_pu[at, overdue], group_of[overdue]))]
-        for buses in np.split(overdue, np.flatnonzero(np.diff(group_of[overdue])) + 1):
-            group, since = int(group_of[buses[0]]), int(self._due_from[buses].min())
-            elapsed_s = (tick - since) / TICKS_PER_S
+        tick, group_of = stretch.first_tick + at, stretch.groups.of_bus[overdue]
+        owner = np.where(group_of < 0, -2 - self._plant.zone_of_bus[overdue], group_of)  # or else its zone
+        order = np.lexsort((side * stretch.voltages.judged_pu[at, overdue], owner))
+        for buses in np.split(overdue[order], np.flatnonzero(np.diff(owner[order])) + 1):
+            group, since = int(stretch.groups.of_bus[buses[0]]), int(self._due_from[buses].min())
+            added_up = tick - since < DEADLINE_TICKS
+            elapsed_s = max(tick - since, DEADLINE_TICKS) / TICKS_PER_S
             calm_s = (tick - self._shocks.of_bus[buses].max(initial=0)) / TICKS_PER_S
-            case = Overdue(
-                stretch,
-                at,
-                group,
-                side,
-                buses,
-                elapsed_s,
-                calm_s,
-                self._commands.get(since),
-                bool(self._fixable_at[buses[0]] >= 0),
-            )
+            then = None if added_up else self._commands.get(since)
+            case = Overdue(stretch, at, group, side, buses, elapsed_s, calm_s, then, self._fixable_at, added_up)
             # After many breaches only the counts are at stake, so a wrong verdict stands for a few seconds.
-            verdict = self._wrong.get((group, side))
+            verdict = self._wrong.get((group, case.zone, side))
             if verdict is None and len(self._wrong) >= _MAX_CASES_ONCE_BROKEN:
                 self.tally.count("not examined")
                 continue
             for part, found in [(case, verdict)] if verdict else self._judge.verdicts(case, self.tally.broken_in_reach):
                 if found.right is False and not found.out_of_reach and self.tally.counts.total() > _EXACT_BREACHES:
-                    self._wrong[group, side] = found
-                self._apply(part, found)
+                    self._wrong[group, case.zone, side] = found
+                self._apply(part, self._owe(part, found) if found.name == CONFLICT else found)
+
+    def _owe(self, case: Overdue, verdict: Verdict) -> Verdict:
+        """A conflict is right if its buses come back, but not over and over."""
+        if verdict.right is None:
+            owed = case.buses if verdict.owed is None else verdict.owed
+            self._fixable_at[owed[self._fixable_at[owed] < 0]], self._lacking[owed] = case.tick, False
+        owed = case.buses[self._fixable_at[case.buses] >= 0]
+        returned_at = self._returned_at[owed]
+        if ((self._over_since[owed] > returned_at) & (returned_at > case.tick - _MINUTE_TICKS)).any():
+            return Verdict(CONFLICT, False, "they came back from a conflict, and did not stay")
+        return verdict
 
     def _apply(self, case: Overdue, verdict: Verdict) -> None:
-        buses, groups, tick = case.buses, case.stretch.groups, case.stretch.first_tick + case.at
-        zone, group = groups.title(case.group) if case.group >= 0 else ("", "")
+        buses, groups, tick, scenario = case.buses, case.stretch.groups, case.tick, self._plant.scenario
+        zone, group = groups.title(case.group) if case.group >= 0 else ((*scenario.zones, "")[case.zone], "")
         worst_pu, t_s = float(case.v_pu[buses[0]]), tick / TICKS_PER_S
-        bus_names = names(self._plant.scenario.buses.name, buses)
+        bus_names = names(scenario.buses.name, buses)
         self._short[buses] |= verdict.name == SHORT
-        self._lacking[buses] |= verdict.name == SHORT or (verdict.name in (CONFLICT, HELD) and verdict.right is True)
+        beyond_help = verdict.name in (CONFLICT, HELD) and verdict.right is True
+        self._lacking[buses] |= (verdict.name == SHORT) | (beyond_help & (self._fixable_at[buses] < 0))
         if verdict.name == UNCORROBORATED:
             self.doubted[verdict.devices] = True
         if verdict.name == UNDECIDED:
             self.tally.doubt(Breach(UNDECIDED, t_s, verdict.detail, zone, group, (), bus_names))
             return
-        if verdict.right is None:
-            self._fixable_at[buses[self._fixable_at[buses] < 0]] = tick
         if verdict.right is False:
-            rule = _RULES[verdict.name]
+            rule = (
+                "out too often" if case.added_up and verdict.name == BROKEN else _RULES.get(verdict.name, verdict.name)
+            )
             self.tally.count(rule, 1, verdict.out_of_reach)
-            if self.tally.wants(rule, group or bus_names[0], verdict.out_of_reach):
-                state = f"{len(buses)} buses out of band for {case.elapsed_s:.1f} s, the worst at {worst_pu:.4f} pu"
-                devices = () if verdict.devices is None else names(self._plant.scenario.devices.name, verdict.devices)
+            if self.tally.wants(rule, group or zone, verdict.out_of_reach):
+                span = "over 10 s in one minute" if case.added_up else f"{case.elapsed_s:.1f} s"
+                state = f"{len(buses)} buses out of band for {span}, the worst at {worst_pu:.4f} pu"
+                devices = () if verdict.devices is None else names(scenario.devices.name, verdict.devices)
                 crossing_s = float(groups.crossing_s[case.group]) if group else None
                 detail = f"{state}{f', held by {verdict.holder}' * bool(verdict.holder)}; {verdict.detail}"
                 self.tally.show(
@@ -208,8 +228,9 @@ class Voltage:
                 )
         right = verdict.right is not False
         self._verdicts[verdict.name] += 1
-        where = zone, group, t_s, (tick + 1) / TICKS_PER_S, self._plant.scenario.buses.name[buses], len(buses)
-        self._rulings.add(Ruling(verdict.name, right, *where, worst_pu, t_s, verdict.holder))
+        enough = self._elsewhere.enough(case) if right and verdict.name in (SHORT, HELD) else Enough()
+        where = zone, group, t_s, (tick + 1) / TICKS_PER_S, scenario.buses.name[buses], len(buses)
+        self._rulings.add(Ruling(verdict.name, right, *where, worst_pu, t_s, verdict.holder, *astuple(enough)))
 
     def _close(self, stretch: Stretch, at: int, ended: Array) -> None:
         if not len(ended):
@@ -223,6 +244,10 @@ class Voltage:
                 stretch, at, stretch.groups.rows(group), stretch.groups.buses(group)
             ):
                 self._never_back(stretch, slow[stretch.groups.of_bus[slow] == group], "came back only when it passed")
+        returned = ended[
+            (self._fixable_at[ended] >= 0) & (self._returned_at[ended] <= stretch.first_tick - _MINUTE_TICKS)
+        ]
+        self._returned_at[returned] = self._last_out[returned]
         self._longest_ticks = self._longest_with(ended)
         self._open[ended] = self._lacking[ended] = self._short[ended] = False
         self._limit_at[ended] = self._fixable_at[ended] = -1
@@ -233,7 +258,7 @@ class Voltage:
             own = buses[groups.of_bus[buses] == group]
             zone, title = groups.title(group) if group >= 0 else ("", "")
             t_s = int(self._fixable_at[own].min()) / TICKS_PER_S
-            detail = f"{len(own)} buses in a conflict that an unequal dispatch would fix or ease {how}"
+            detail = f"{len(own)} buses in a conflict, which an unequal dispatch would ease or bring back, {how}"
             self.tally.add(Breach(CONFLICT, t_s, detail, zone, title, (), names(self._plant.scenario.buses.name, own)))
             self._rulings.overturn_conflicts(zone, t_s)
 

@@ -1,9 +1,11 @@
 """What a group could do for its buses at one tick, with every other device held at its recorded output."""
 
+from dataclasses import replace
 from functools import cached_property
 
 import numpy as np
 
+from fairvolt.audit.plant import Point
 from fairvolt.audit.stretch import Stretch
 from fairvolt.units import V_HIGH_PU, V_LOW_PU, Array
 
@@ -37,18 +39,28 @@ class WhatIf:
         self.plant, self.margin_pu = stretch.plant, (NOISE_MULTIPLE * inverters.noise_pu + inverters.step_pu) / 2
         self.error_pu: Array | float = 0.0  # of corners that were estimated
 
-    def voltages(self, kw: Array, kvar: Array) -> Array:
-        """The buses' voltages once the rows have settled at these commands. Leading axes are batches."""
+    def outputs(self, kw: Array, kvar: Array) -> tuple[Array, Array]:
+        """Every device's kW and kvar once the rows have settled at these commands. Leading axes are batches."""
         plant, block, at = self._stretch.plant, self._stretch.block, self._at
         commands = np.zeros((2, *kw.shape[:-1], len(plant.kind)), np.float32)
         commands[0][..., self.rows], commands[1][..., self.rows] = kw, kvar
         free = np.zeros(len(plant.kind), bool)
         free[self.rows] = self._stretch.able[at, self.rows]
         p_kw, q_kvar = plant.output(commands[0], commands[1], block.sun_kw[at], block.scale[at])
-        plant.network.switches = block.switches[at].copy()
-        solved = plant.network.voltages(
-            np.where(free, p_kw, block.p_kw[at]), np.where(free, q_kvar, block.q_kvar[at]), *self._stretch.skies[at][1:]
-        )
+        return np.where(free, p_kw, block.p_kw[at]), np.where(free, q_kvar, block.q_kvar[at])
+
+    def at_ratio(self, ratio: int, point: Point, rows: Array) -> Point:
+        """`point`, with these of the rows at a corner of the table."""
+        kw, kvar = point.kw.copy(), point.kvar.copy()
+        settled = self.outputs(*(each[ratio - int(CORNERS[0])] for each in self.commands))
+        kw[rows], kvar[rows] = (each[rows] for each in settled)
+        return replace(point, kw=kw, kvar=kvar)
+
+    def voltages(self, kw: Array, kvar: Array) -> Array:
+        """Of the buses, with those outputs."""
+        network, at = self.plant.network, self._at
+        network.switches = self._stretch.block.switches[at].copy()
+        solved = network.voltages(*self.outputs(kw, kvar), *self._stretch.skies[at][1:])
         voltages = self._stretch.voltages
         return solved[..., self.buses] + (voltages.judged_pu[at, self.buses] - voltages.solved_pu[at, self.buses])
 
@@ -81,6 +93,11 @@ class WhatIf:
     def recorded_pu(self) -> Array:
         """Of every bus."""
         return self._stretch.voltages.judged_pu[self._at]
+
+    @property
+    def bare_pu(self) -> Array:
+        """Of every bus, without control."""
+        return self._stretch.voltages.bare_pu[self._at]
 
     @cached_property
     def corners_pu(self) -> Array:

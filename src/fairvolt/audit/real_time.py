@@ -1,0 +1,56 @@
+"""Whether the machines kept real time. If they did not, a run shows nothing about the rule's deadlines."""
+
+from collections import deque
+
+import numpy as np
+
+from fairvolt.audit.groups import DEADLINE_TICKS
+from fairvolt.audit.plant import Plant
+from fairvolt.audit.roster import NEVER
+from fairvolt.audit.stretch import Stretch
+from fairvolt.audit.tally import Breach, Tally
+from fairvolt.units import COMMAND_LIFE_TICKS, TICK_S, TICKS_PER_S
+
+NOT_REAL_TIME = "not real time"
+
+_MOST_LATE_SHARE = 0.1  # of the commands of any 10 s. A host that dies is late for half a second: 4% if it has them all
+_LONGEST_LAG_S = COMMAND_LIFE_TICKS * TICK_S
+
+
+class RealTime:
+    def __init__(self, plant: Plant) -> None:
+        self.tally = Tally()
+        self.commands_due = self.commands_late = self.late_ticks = 0
+        self._plant = plant
+        self._recent: deque[tuple[int, int]] = deque()  # each stretch's first tick, and its late commands
+        self._back_at = np.full(len(plant.kind), NEVER)  # for one that has given no command in time since
+
+    def feed(self, stretch: Stretch) -> None:
+        block, member, tick = stretch.block, stretch.groups.member, stretch.first_tick
+        late, stalled = (block.command_age_ticks > 1) & member, self._stalled_ticks(stretch)
+        count = int(np.count_nonzero(late)) + stalled
+        self.commands_due += int(np.count_nonzero(member)) * len(stretch) + stalled
+        self.commands_late += count
+        self.late_ticks += len(stretch) if stalled else int(np.count_nonzero(late.any(axis=1)))
+        self._recent.append((tick, count))
+        while self._recent[0][0] <= tick - DEADLINE_TICKS:
+            self._recent.popleft()
+        expected = max(int(np.count_nonzero(block.enrolled[0] & ~self._plant.is_switch)), 1) * DEADLINE_TICKS
+        if count and sum(each for _, each in self._recent) > _MOST_LATE_SHARE * expected:
+            self._flag(tick, "hosts", f"over {_MOST_LATE_SHARE:.0%} of the commands of 10 s were late")
+        if block.lag_s.max() > _LONGEST_LAG_S:
+            self._flag(tick, "grid", f"the grid simulator was over {_LONGEST_LAG_S:g} s behind the clock")
+
+    def _stalled_ticks(self, stretch: Stretch) -> int:
+        """A host whose step takes seconds is in no group. It shows as one that keeps coming back, never in time."""
+        block = stretch.block
+        self._back_at[(block.command_age_ticks == 1).any(axis=0)] = NEVER
+        if block.running.all() and stretch.earlier.running[-1].all():
+            return 0
+        back = (block.running & ~stretch.before("running")).any(axis=0) & block.enrolled[0] & ~stretch.groups.member
+        stalled = np.clip(stretch.first_tick - self._back_at[back], 0, DEADLINE_TICKS)
+        self._back_at[back] = stretch.first_tick
+        return int(stalled.sum())
+
+    def _flag(self, tick: int, machines: str, detail: str) -> None:
+        self.tally.add(Breach(NOT_REAL_TIME, tick / TICKS_PER_S, detail, group=machines))
