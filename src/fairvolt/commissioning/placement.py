@@ -1,5 +1,133 @@
-"""Which host runs each controller. It is still the first release's placement, which old records depend on."""
+"""Which host runs each controller.
 
-from fairvolt.record.first_placement import STRIPE, place
+A team of hosts shares one compact patch of the radio mesh, so a host has few peers. Within a patch, controllers
+trade hosts until those that stand in for each other are on different ones. Team-mates get numbers far apart.
+"""
+
+import math
+from itertools import pairwise
+
+import numpy as np
+from scipy.sparse import csr_array, diags_array, eye_array
+
+from fairvolt.commissioning.apart import beacons_apart, cuts_apart, disks_apart, sensors_apart
+from fairvolt.errors import InputError
+from fairvolt.record.first_placement import STRIPE, by_source, swept
+from fairvolt.scenario.links import graph
+from fairvolt.scenario.model import Scenario
+from fairvolt.scenario.tree import tops
+from fairvolt.units import Array
 
 __all__ = ["STRIPE", "place"]
+
+# Hosts in a team, or up to twice as many. With three, a random tenth of all hosts often takes two thirds of a patch.
+_TEAM, _SMALL_TEAM = 6, 4
+_SMALL_HOST = 30  # devices; below it most radios lie at their patch's edge, and a larger team has too many peers
+_LOSSES = 4  # each test of the mesh loses one host in this many
+_FIRST_ROUNDS = 2
+_MESH_TESTS, _MOST_TESTS = 12, 20  # the last are only for disks, which must not give way to anything
+_TURNS, _OFFERS = 8, 12
+
+
+def place(scenario: Scenario, hosts: int) -> Array:
+    """The host of each device. Loads differ by at most one."""
+    if hosts < 1:
+        raise InputError(f"hosts: need at least 1, not {hosts}")
+    count = len(scenario.devices)
+    hosts = min(hosts, count)
+    if hosts <= 1:
+        return np.zeros(count, np.int32)
+    mesh, rng = graph(scenario.links, count), np.random.default_rng(0)
+    seating = _Seating(_patches(scenario, mesh, hosts), hosts, rng)
+    seating.add(sensors_apart(scenario) + beacons_apart(scenario))
+    for _ in range(_FIRST_ROUNDS):
+        seating.trade(np.arange(count))
+    around, disks = (mesh + eye_array(count)).tocsr(), min(hosts, STRIPE)
+    for test in range(_MOST_TESTS):
+        found = disks_apart(around, seating.host, disks)
+        if hosts >= STRIPE and test < _MESH_TESTS:
+            found += cuts_apart(scenario.links, rng.permutation(seating.seats)[seating.seat] % min(hosts, _LOSSES))
+        if not found.nnz:
+            break
+        seating.add(found)
+        seating.trade(np.flatnonzero(np.diff(found.indptr)))
+    return _scattered(hosts)[seating.host].astype(np.int32)
+
+
+def _patches(scenario: Scenario, mesh: csr_array, hosts: int) -> list[Array]:
+    """They end with a source where they can, so that few hosts need two grid processes, and otherwise with a host."""
+    rows = by_source(scenario)
+    source, load = tops(scenario.buses.parent)[scenario.devices.bus[rows]], len(rows) / hosts
+    least = load * (_SMALL_TEAM if load < _SMALL_HOST else _TEAM)
+    host_at = np.arange(len(rows)) * hosts // len(rows)
+
+    def halved(start: int, end: int, parts: int) -> list[Array]:
+        own = rows[start:end]
+        if parts <= 1:
+            return [own]
+        half = parts // 2
+        cut = int(host_at.searchsorted(round((start + len(own) * half / parts) * hosts / len(rows))))
+        rows[start:end] = own[swept(mesh[own][:, own], cut - start)]
+        return halved(start, cut, half) + halved(cut, end, parts - half)
+
+    cuts = [0]
+    for start in np.flatnonzero(np.diff(source)) + 1:
+        if min(start - cuts[-1], len(rows) - start) >= load * _SMALL_TEAM:
+            cuts.append(int(start))
+    runs = pairwise([*cuts, len(rows)])
+    return [patch for start, end in runs for patch in halved(start, end, int((end - start) / least))]
+
+
+class _Seating:
+    """Hosts fill the patches in turn, so two patches share at most one. A seat is a host's place in a patch's team."""
+
+    def __init__(self, patches: list[Array], hosts: int, rng: np.random.Generator) -> None:
+        self._rng, self._rows = rng, np.concatenate([rng.permutation(patch) for patch in patches])
+        sizes, count = np.array([len(patch) for patch in patches]), len(self._rows)
+        position = np.argsort(self._rows)
+        self._start, self._size = (np.repeat(each, sizes)[position] for each in (sizes.cumsum() - sizes, sizes))
+        self._first_host = self._start * hosts // count
+        self.seat = position * hosts // count - self._first_host
+        self.seats = int(self.seat.max()) + 1
+        self._costs = csr_array((count, count))
+        self._price = np.zeros(count * self.seats)  # of each seat, for each device
+
+    @property
+    def host(self) -> Array:
+        return self._first_host + self.seat
+
+    def add(self, costs: csr_array) -> None:
+        costs = (costs - diags_array(costs.diagonal())).tocsr()
+        self._charge(costs, np.arange(len(self.seat)), 1)
+        self._costs += costs
+
+    def trade(self, rows: Array) -> None:
+        """Each of these swaps seats with the best of a few others in its patch, where that lowers the cost."""
+        seat, seats, price = self.seat, self.seats, self._price
+        for _ in range(_TURNS):
+            a = rows[self._rng.random(len(rows)) < 0.25, None]  # two that clash should not both move
+            b = self._rows[self._start[a] + (self._rng.random((len(a), _OFFERS)) * self._size[a]).astype(int)]
+            at_a, at_b, seat_a, seat_b = a * seats, b * seats, seat[a], seat[b]
+            gain = price[at_a + seat_a] - price[at_a + seat_b] + price[at_b + seat_b] - price[at_b + seat_a]
+            pairs = np.c_[a, b[np.arange(len(a)), gain.argmax(axis=1)]][gain.max(axis=1) > 1e-6]
+            pairs = pairs[(np.bincount(pairs.ravel())[pairs] == 1).all(axis=1)]
+            if len(pairs):
+                self._charge(self._costs, pairs.ravel(), -1)
+                seat[pairs] = seat[pairs[:, ::-1]]
+                self._charge(self._costs, pairs.ravel(), 1)
+
+    def _charge(self, costs: csr_array, rows: Array, sign: int) -> None:
+        """Adds what these devices cost the others, or takes it away."""
+        own = costs[rows]
+        seat = np.repeat(self.host[rows], np.diff(own.indptr)) - self._first_host[own.indices]
+        in_team = (seat >= 0) & (seat < self.seats)
+        np.add.at(self._price, (own.indices * self.seats + seat)[in_team], sign * own.data[in_team])
+
+
+def _scattered(hosts: int) -> Array:
+    """A number for each host, such that a team's are far apart: neighbors in a rack fail together."""
+    strides = np.array([stride for stride in range(1, hosts) if math.gcd(stride, hosts) == 1])
+    steps = np.arange(1, min(hosts, 4 * _TEAM))
+    apart = np.outer(strides, steps) % hosts
+    stride = strides[(1 / (np.minimum(apart, hosts - apart) * np.sqrt(steps)) ** 2).sum(axis=1).argmin()]
+    return np.arange(hosts) * stride % hosts

@@ -5,6 +5,8 @@ import scipy.sparse as sp
 from scipy.sparse.csgraph import connected_components, dijkstra
 
 from fairvolt import chance
+from fairvolt.control.settings import blank_settings
+from fairvolt.scenario.links import relay_lanes
 from fairvolt.scenario.model import RadioSettings, Scenario
 from fairvolt.units import TICK_S, Array
 
@@ -44,6 +46,13 @@ def survey_radio(scenario: Scenario, settings: Array, ends: Array, relay_rows: A
     )
     own_zone = lanes[:count, :count]
     settings["sole_link"] = own_zone @ (own_zone.sum(axis=1) == 1) > 0
+
+
+def beacons(scenario: Scenario) -> Array:
+    """Whether the survey makes each radio a beacon."""
+    settings = blank_settings(len(scenario.devices))
+    survey_radio(scenario, settings, np.r_[scenario.links, scenario.links[:, ::-1]], *relay_lanes(scenario))
+    return settings["beacon"].astype(bool)
 
 
 def _beacons(links: sp.csr_array, ids: Array, heard: Array) -> Array:

@@ -26,7 +26,7 @@ def place(scenario: Scenario, hosts: int, stripe: int = STRIPE) -> Array:
         return host
     mesh = _graph(scenario.links[:, 0], scenario.links[:, 1], count)
     teams = np.array_split(np.arange(hosts), max(hosts // stripe, 1))
-    _deal(mesh, _by_source(scenario), teams, host)
+    _deal(mesh, by_source(scenario), teams, host)
     if stripe > 1:
         _mend(mesh, teams, host, min(stripe, hosts))
     return host
@@ -36,7 +36,7 @@ def _graph(a: Array, b: Array, size: int) -> sparse.csr_array:
     return sparse.csr_array((np.ones(2 * len(a)), (np.r_[a, b], np.r_[b, a])), shape=(size, size))
 
 
-def _by_source(scenario: Scenario) -> Array:
+def by_source(scenario: Scenario) -> Array:
     """Devices in order of the source that feeds them, so that a patch needs as few grid processes as can be."""
     parent = scenario.buses.parent
     fed = np.flatnonzero(parent >= 0)
@@ -55,12 +55,12 @@ def _deal(mesh: sparse.csr_array, rows: Array, teams: list[Array], host: Array) 
         return
     half = len(teams) // 2
     cut = len(rows) * sum(map(len, teams[:half])) // sum(map(len, teams))
-    rows = rows[_swept(patch, cut)]
+    rows = rows[swept(patch, cut)]
     _deal(mesh, rows[:cut], teams[:half], host)
     _deal(mesh, rows[cut:], teams[half:], host)
 
 
-def _swept(patch: sparse.csr_array, cut: int) -> Array:
+def swept(patch: sparse.csr_array, cut: int) -> Array:
     """An order in which few links cross `cut`: piece by piece, and the piece at the cut from one far end."""
     _, piece = csgraph.connected_components(patch, directed=False)
     order = np.argsort(piece, kind="stable")

@@ -24,7 +24,8 @@ def graph(links: Array, size: int) -> csr_array:
 
 def pieces(links: Array, size: int) -> Array:
     """A label for each node, equal for those that the links join."""
-    return connected_components(graph(links, size), directed=False)[1]
+    one_way = coo_array((np.ones(len(links)), tuple(links.T.astype(np.int32))), shape=(size, size))
+    return connected_components(one_way, directed=False)[1]
 
 
 def rows_of_each(labels: Array) -> list[Array]:

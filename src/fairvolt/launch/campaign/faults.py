@@ -6,6 +6,7 @@ import numpy as np
 
 from fairvolt.commissioning.placement import place
 from fairvolt.launch.campaign.dice import Dice
+from fairvolt.record import first_placement
 from fairvolt.scenario.model import Scenario
 
 HOSTS = 3
@@ -33,7 +34,7 @@ def draw_cuts(world: Scenario, dice: Dice) -> Events:
 
 
 def draw_liars(world: Scenario, dice: Dice) -> Events:
-    """At most one bad sensor, and one host whose clock is an hour off."""
+    """At most one bad sensor, and a third of the devices with clocks that are an hour off."""
     events: Events = []
     if fault := dice.one_of({"stuck-sensor": 0.06, "biased-sensor": 0.06, "spiking-sensor": 0.04}):
         sensor = {"kind": "sensor", "devices": _some_devices(world, dice, 1)}
@@ -48,7 +49,8 @@ def draw_liars(world: Scenario, dice: Dice) -> Events:
                 spike_pu = 1 + dice.sign() * dice.up_to(0.06, 0.5)
                 events.append(sensor | {"at_s": at_s + float(later_s), "fault": "spike", "pu": spike_pu})
     if dice.has("clock-off", 0.12):
-        hosted = world.devices.name[place(world, HOSTS) == dice.rng.integers(HOSTS)].tolist()
+        third = first_placement.place(world, HOSTS)  # which never changes, so a seed keeps its scenario
+        hosted = world.devices.name[third == dice.rng.integers(HOSTS)].tolist()
         at_s = some_time_s(world, dice) if dice.sign() > 0 else 0
         events.append({"at_s": at_s, "kind": "clock", "by_s": 3600 * dice.sign(), "devices": hosted})
     return events
