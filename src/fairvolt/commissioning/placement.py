@@ -20,7 +20,8 @@ from fairvolt.units import Array
 
 __all__ = ["STRIPE", "place"]
 
-# Hosts in a team, or up to twice as many. With three, a random tenth of all hosts often takes two thirds of a patch.
+# Hosts in a team, or up to twice as many; a small source may have three.
+# With three everywhere, a random tenth of the hosts would often take two thirds of some patch.
 _TEAM, _SMALL_TEAM = 6, 4
 _SMALL_HOST = 30  # devices; below it most radios lie at their patch's edge, and a larger team has too many peers
 _LOSSES = 4  # each test of the mesh loses one host in this many
@@ -72,7 +73,7 @@ def _patches(scenario: Scenario, mesh: csr_array, hosts: int) -> list[Array]:
 
     cuts = [0]
     for start in np.flatnonzero(np.diff(source)) + 1:
-        if min(start - cuts[-1], len(rows) - start) >= load * _SMALL_TEAM:
+        if min(start - cuts[-1], len(rows) - start) >= load * STRIPE:
             cuts.append(int(start))
     runs = pairwise([*cuts, len(rows)])
     return [patch for start, end in runs for patch in halved(start, end, int((end - start) / least))]
