@@ -45,6 +45,9 @@ class Spells:
     highest: Extreme
     rulings: list[Ruling]
     verdicts: Counter[str]  # group-ticks
+    # For each bus, or -1, so that the audits of a run's parts can be joined:
+    open_since: Array  # the first tick of its spell that has not ended
+    first_until: Array  # the last tick out of the spell that it was in when the audit began
 
 
 class Voltage:
@@ -67,6 +70,7 @@ class Voltage:
         self._commands: dict[int, tuple[Array, Array]] = {}
         self._longest_ticks = np.full(3, -1)  # of any spell, of one with capacity, and to a short group's limit
         self._out_ticks = 0
+        self._began_at, self._first_until = NEVER, np.full(buses, -1)
         self._watched = np.flatnonzero(plant.scenario.buses.watched)
         self._lowest, self._highest = Extreme(np.inf), Extreme(-np.inf)
         self._rulings = Rulings()
@@ -75,6 +79,7 @@ class Voltage:
 
     def feed(self, stretch: Stretch, last_shock: Array) -> None:
         plant, voltages = self._plant, stretch.voltages
+        self._began_at = min(self._began_at, stretch.first_tick)
         self._lowest = self._further(self._lowest, stretch, voltages.lowest_pu, -1)
         self._highest = self._further(self._highest, stretch, voltages.highest_pu, 1)
         self.doubted, self.buses_out = np.zeros_like(self.doubted), 0
@@ -113,6 +118,8 @@ class Voltage:
             self._highest,
             [*self._rulings.listed],
             self._verdicts.copy(),
+            np.where(self._open, self._start, -1),
+            self._first_until.copy(),
         )
 
     def _further(self, old: Extreme, stretch: Stretch, extremes_pu: Array, way: int) -> Extreme:
@@ -145,6 +152,7 @@ class Voltage:
             self._start[out[new]], self._due_from[out[new | thrown]] = tick, tick
             self._commands[tick] = stretch.block.cmd_kw[at].copy(), stretch.block.cmd_kvar[at].copy()
         self._open[out], self._side[out], self._last_out[out] = True, side, tick
+        self._first_until[out[self._start[out] < self._began_at + _STAY_TICKS]] = tick
         for way in (1, -1):
             buses = out[side == way]
             if not len(buses):
