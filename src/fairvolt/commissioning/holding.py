@@ -7,7 +7,7 @@ from fairvolt.grid.unbalanced.network import UnbalancedNetwork
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import RATIO_LIMIT, SOLAR, Array
 
-_HELD_PU = 0.006  # a little over the promises' 0.005, for the model's error
+_HELD_PU = 0.005  # as the promises define "held upstream"
 _DOUBT_PU = 0.002
 _LIGHT_LOAD, _FULL_LOAD = 0.25, 1.0
 _WORTH_A_FIGHT = 0.3  # of the zone's largest swing: a lasting swing this large is worth the taps that it sets off
@@ -22,8 +22,8 @@ def study_holding(scenario: Scenario, network: Network, settings: Array, kw: Arr
     behind = settings["behind_regulator"] = band_pu > 0
     settings["has_members"] = scenario.regulators.control == "member"
     lasting_pu = np.where(behind, network.at_devices(network.held_response(kw, kvar)), settings["swing_pu"].T)
-    by_source = (band_pu == 0) & (settings["swing_pu"][:, 0] < _HELD_PU * scenario.inverters.swing_error)
-    settings["most_absorbed"] = np.where(by_source, 0, np.where(behind & (lasting_pu[0] < _HELD_PU), 1, RATIO_LIMIT))
+    held = _lowered_at_limit_pu(scenario, network, kw, kvar) < _HELD_PU
+    settings["most_absorbed"] = np.where(held, behind, RATIO_LIMIT)
     if not behind.any():
         return
 
@@ -38,3 +38,12 @@ def study_holding(scenario: Scenario, network: Network, settings: Array, kw: Arr
         strain_pu += np.maximum(way * rise_pu, 0) * (devices.kind != SOLAR)
         terms = np.c_[strain_pu, way * rise_pu * (devices.kind == SOLAR)]
         settings["held_strain_pu"][:, side] = terms * (behind & (worth < 1))[:, None]
+
+
+def _lowered_at_limit_pu(scenario: Scenario, network: UnbalancedNetwork, kw: Array, kvar: Array) -> Array:
+    """How far each device's own zone can lower it for good, with its vars and its reserve together."""
+    zone, lowered_pu = scenario.devices.zone, np.zeros(len(scenario.devices))
+    for inside in zone == np.unique(zone)[:, None]:
+        response_pu = network.held_response(kw[:2].sum(axis=0) * inside, kvar[:2].sum(axis=0) * inside)
+        lowered_pu[inside] = network.at_devices(response_pu)[inside]
+    return lowered_pu
