@@ -14,7 +14,7 @@ from fairvolt.commissioning.placement import place
 from fairvolt.control.rules import DEFAULT_RULE
 from fairvolt.opendss.importer import FleetOrder, import_feeder
 from fairvolt.scenario.events import with_events
-from fairvolt.scenario.members import with_regulators
+from fairvolt.scenario.members import switch_rows, with_regulators
 from fairvolt.simulation.region_run import RegionRun, VirtualCluster
 
 POLES = 8
@@ -84,6 +84,7 @@ class Run:
     switches: np.ndarray  # (ticks, switches)
     v_pu: np.ndarray  # (ticks, devices)
     refused: dict
+    why: np.ndarray  # (ticks, switches)
 
     @property
     def broken(self):
@@ -91,6 +92,9 @@ class Run:
 
     def step_times_s(self, switch=0):
         return (np.flatnonzero(np.diff(self.switches[:, switch])) + 1) / 10
+
+    def reasons(self, switch=0):
+        return self.why[1:, switch][np.diff(self.switches[:, switch]) != 0].tolist()
 
 
 def run(scenario, seconds, events=(), rule=DEFAULT_RULE):
@@ -103,4 +107,6 @@ def run(scenario, seconds, events=(), rule=DEFAULT_RULE):
         auditor.feed(block)
     info = {"name": scenario.name, "control": rule, "ticks": scenario.ticks, "mode": "simulate"}
     switches, v_pu = (np.concatenate([getattr(block, name) for block in blocks]) for name in ("switches", "v_pu"))
-    return Run(summarize([auditor.findings()], cluster.requests(), info), switches, v_pu, dict(region.grid.refused))
+    why = np.concatenate([block.why for block in blocks])[:, switch_rows(scenario)]
+    summary = summarize([auditor.findings()], cluster.requests(), info)
+    return Run(summary, switches, v_pu, dict(region.grid.refused), why)

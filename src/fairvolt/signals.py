@@ -74,6 +74,11 @@ class Why(IntEnum):
     WAITING = 8  # for its epoch or its record
     RETIRED = 9  # not enrolled
     DISOBEYED = 10  # its inverter gave no vars, or the opposite ones, so it is left at neutral
+    # A member switch shows why it stepped, from when it asks for the step until 10 s later.
+    AT_LIMIT = 11  # a customer of its section was at a limit, or soon would be
+    RELIEVING = 12  # to take over from the inverters, or to win back its margin
+    MAKING_ROOM = 13  # for a step upstream, or for inverters that work for customers upstream
+    COVERING = 14  # for the customers of a regulator below
 
 
 # For the record only: nothing in a report reaches the physics or another controller.

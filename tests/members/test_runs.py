@@ -185,3 +185,16 @@ def test_a_peak_that_was_read_just_before_everyone_restarted_sends_no_tap_runnin
     )
     assert found.summary["tap_operations"] <= 4
     assert customers_pu(scenario, found)[200:].min() > 0.96
+
+
+def test_taps_start_early_for_a_drift_as_quick_as_their_steps():
+    scenario = replace(feeder(), inverters=replace(feeder().inverters, **SLOW))
+    found = run(scenario, 60, [{"at_s": 15, "kind": "source", "to": 0.89, "over_s": 35}], "none")
+    assert found.summary["out_of_band_bus_s"] == 0
+
+
+def test_in_a_section_wider_than_the_band_the_taps_hold_the_near_end_and_leave_the_far_one_to_the_inverters():
+    scenario = feeder(extra="edit line.s5 length=24")
+    v_pu = customers_pu(scenario, run(scenario, 70, [{"at_s": 5, "kind": "load", "to": 1.55, "over_s": 30}], "none"))
+    assert v_pu[-1].min() < 0.935
+    assert 1.04 < v_pu[-1].max() < 1.05

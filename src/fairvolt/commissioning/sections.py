@@ -59,6 +59,7 @@ def commission_sections(scenario: Scenario, network: Network) -> Array | None:
     lanes[rows] = np.array(sections, SECTION_LANE).reshape(-1, len(rows)).T
     lanes["inside"] = section[:, None] == np.arange(len(sections))
     _note_upstream(scenario, found, lanes, rows)
+    _note_highest_output(scenario, network, lanes, states_pu[_STATES.index((0, 1, 0))], customers)
     lanes["regulated"] = lanes["served"].any(axis=0)
     carried, hops = _carriers(scenario, lanes)
     lanes["section"] = np.where(carried, np.arange(len(sections)), NO_SECTION)
@@ -117,6 +118,18 @@ def _note_upstream(scenario: Scenario, found: Sections, lanes: Array, rows: Arra
         stands_in = (served == just_above[:, [switch]]).all(axis=0) & np.isin(zone, zone[heeded[switch]])
         lanes["upstream"][rows[switch]] = stands_in & ~heeded[switch]
         lanes["heeded"][rows[switch]] |= stands_in
+
+
+def _note_highest_output(
+    scenario: Scenario, network: UnbalancedNetwork, lanes: Array, loaded_pu: Array, customers: Array
+) -> None:
+    """The output, as a regulator reckons it, at which its highest customer is at the limit under full load."""
+    assert network.sections is not None
+    for switch, row in enumerate(switch_rows(scenario)):
+        position, bus = network.switches[switch], scenario.devices.bus[row]
+        terminal_pu = network.at_devices(loaded_pu)[row] - position * network.sections.step_pu[switch, bus]
+        room_pu = scenario.band_pu[1] - loaded_pu[customers[switch]].max(initial=0)
+        lanes["highest_output_pu"][row] = terminal_pu + position * lanes["step_pu"][row].mean(axis=1) + room_pu
 
 
 def _carriers(scenario: Scenario, lanes: Array) -> tuple[Array, Array]:

@@ -10,6 +10,7 @@ from fairvolt.control.rows import RowState
 from fairvolt.control.switches.envelope import MOST_AID_PU
 from fairvolt.control.switches.outlook import Outlook
 from fairvolt.control.switches.regulator import AT_LIMIT_PU
+from fairvolt.signals import Why
 from fairvolt.units import Array
 
 _WAIT_S = 60.0  # beyond the regulators' patience
@@ -27,7 +28,7 @@ class Capacitor(RowState):
         self._needed_s = np.zeros((len(settings), 2), np.float32)
 
     def step(self, outlook: Outlook, passed_s: Array, crowded: Array, now_s: Array) -> tuple[Array, Array]:
-        """Whether it means to switch soon, and whether it should now. `crowded` is (switches, side, lanes)."""
+        """Whether it means to switch soon, and why it should now, or 0. `crowded` is (switches, side, lanes)."""
         settings = self._settings
         needy = self._mainly[..., None] & (outlook.unaided_pu > _NEEDY_PU - settings["margin_pu"][:, None, None])
         needy &= (outlook.unaided_pu - outlook.read_pu > self._least_aid_pu) | (outlook.read_pu > AT_LIMIT_PU)
@@ -37,4 +38,4 @@ class Capacitor(RowState):
         wish = self._needed_s > _WAIT_S + settings["patience_s"][:, None]
         place, count = settings["turn"].T
         its_turn = (now_s % (_TURN_S * count.clip(1)) - _TURN_S * place) // 1 == 0
-        return wish, wish & ~crowded.any(axis=2) & (its_turn & (outlook.calm_s > _CALM_S))[:, None]
+        return wish, Why.RELIEVING * (wish & ~crowded.any(axis=2) & (its_turn & (outlook.calm_s > _CALM_S))[:, None])

@@ -15,6 +15,7 @@ from fairvolt.control.switches.sending import Sending
 from fairvolt.control.switches.settings import NO_SECTION
 from fairvolt.control.switches.stepping import Stepping
 from fairvolt.control.zone_clock import Clock
+from fairvolt.signals import Why
 from fairvolt.units import SWITCH, TICK_S, Array
 
 FRAME_VERSION = 0x81  # apart from the rules'
@@ -39,6 +40,7 @@ _LONGEST_FLIGHT_S = 600.0
 class Switching:
     leased: Array  # for each row
     position: Array
+    why: Array
     sender_rows: Array
     frames: Array
 
@@ -122,7 +124,9 @@ class SwitchLayer:
         lonely = (view.silent_s[at] > _ASK_AFTER_S) | (unheard_s > _SECTION_SILENCE_S / 2)
         curious = self._lanes.curious.copy()
         curious[self._switch_lanes[self._own_lanes & (lonely & self._own["takes_lease"][at])[:, None]]] = True
-        return Switching(rows.leased.copy(), rows.position.copy(), *self._speak(curious))
+        why = np.zeros(len(rows.leased), np.uint8)
+        why[at] = np.where(rows.leased[at], self._stepping.why, Why.FALLBACK)
+        return Switching(rows.leased.copy(), rows.position.copy(), why, *self._speak(curious))
 
     def _unheard_s(self) -> Array:
         """For each switch, since a frame of one of its own sections reached it."""

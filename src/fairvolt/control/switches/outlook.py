@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from fairvolt.control.reading import HIGH
 from fairvolt.control.rows import RowState
 from fairvolt.control.switches.envelope import (
     COMING,
@@ -53,6 +54,7 @@ class Outlook(RowState):
         self._position = np.zeros(count, np.int16)
         self._crossing_s = lanes["crossing_s"].clip(TICK_S)
         self._follows_terminal = lanes["follows_terminal"].copy()
+        self._highest_output_pu = lanes["highest_output_pu"].copy()
         self._terminal_step_pu = settings["terminal_step_pu"].copy()
         self._poll_ticks = np.rint(settings["poll_s"] / TICK_S).astype(int).clip(1)
         self._history = np.zeros((count, _HISTORY_TICKS, 2), np.float32)  # a ring
@@ -98,7 +100,11 @@ class Outlook(RowState):
         # A real change for the worse soon brings new entries. A large one that does not is its own sensor's fault.
         sides = np.tile(RAISES, 2)
         worse_pu = np.minimum(terminal_pu * sides, _MOST_UNCONFIRMED_PU) * self._follows_terminal[..., None]
-        worse_pu += steps * self.step_pu[..., None] * sides
+        stepped_pu = steps * self.step_pu[..., None] * sides
+        # Under load its first customers are the highest, and the devices that answer for them may lie further out.
+        unseen_pu = self.output_pu() - self._highest_output_pu - value_pu[..., HIGH] - stepped_pu[..., HIGH]
+        worse_pu[..., HIGH] = np.fmax(worse_pu[..., HIGH], np.minimum(unseen_pu, _MOST_UNCONFIRMED_PU))
+        worse_pu += stepped_pu
         self.measured = is_known(value_pu[..., READ]).all(axis=2) & self.heeded
         self.read_pu, self.unaided_pu = (
             np.where(self.measured[..., None], value_pu[..., part] + worse_pu[..., part], NOTHING_PU)
@@ -116,6 +122,11 @@ class Outlook(RowState):
         stepped_pu = (self.moved[:, None] * self.step_pu)[..., None] * RAISES
         eased_pu = self.crowding_pu + stepped_pu - (_EASING_PU * passed_s[:, None] / self._crossing_s)[..., None]
         self.crowding_pu = np.maximum(eased_pu, self.read_pu).astype(np.float32)
+
+    def output_pu(self) -> Array:
+        """(switches, lanes): about the voltage that a regulator gives each of its sections; NaN if it cannot tell."""
+        terminal_pu, position = self._history[np.arange(len(self._head)), self._head].T[..., None]
+        return np.where(self._follows_terminal, terminal_pu + position * self.step_pu, np.nan)
 
     def _note_drag(self, value_pu: Array, age_s: Array) -> None:
         beyond_taps = (self._upstream & ~self.leased & is_known(value_pu[..., READ]).all(axis=2))[..., None]

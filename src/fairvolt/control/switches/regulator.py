@@ -3,17 +3,21 @@
 import numpy as np
 
 from fairvolt.control.rows import RowState
-from fairvolt.control.switches.envelope import MOST_AID_PU, is_known
+from fairvolt.control.switches.envelope import MOST_AID_PU, RAISES, is_known
 from fairvolt.control.switches.outlook import BINDING_PU, Outlook, highest
-from fairvolt.units import Array
+from fairvolt.signals import Why
+from fairvolt.units import TICK_S, Array
 
 AT_LIMIT_PU = -0.0015
 
 _BALANCE_STEPS = 1.5  # by which one side must be worse than the other, so that no step calls for its own undoing
 _URGENT_BALANCE_STEPS = 1.2
 _TREND_S = 8.0
-_LOOKAHEAD_S = 10.0  # about the time for news to arrive and a step to follow
-_MOST_LOOKAHEAD_PU = 0.01
+_LOOKAHEAD_S = 10.0
+_USUAL_AHEAD_PU, _MOST_AHEAD_PU = 0.01, 0.03
+_UNUSED_ROOM_PU = 0.015
+_NEAR_PU, _NEAR_WEIGHT = -0.003, 4.0  # beyond this, the side nearer to it counts so many more times,
+_OFF_CENTER_PU = 0.03  # if its output lies this far from its section's middle
 _FORGETTING_S = 120.0
 _CARRIED_SHARE = 0.8  # of its patience stays spent after a step, so that it follows a lasting drift
 _MAKING_ROOM_S = 2.0
@@ -33,11 +37,13 @@ class Regulator(RowState):
         self._size_pu, self._ways = (sizes_pu * own).max(axis=1, keepdims=True).clip(1e-4), ways
         self._margin_pu = settings["margin_pu"][:, None].copy()
         self._patience_s = settings["patience_s"][:, None].copy()
+        news_s = (settings["lanes"]["crossing_s"] * own).max(axis=1) + 2 * settings["poll_s"]
+        self._answer_s = (news_s + settings["wait_ticks"].max(axis=1) * TICK_S)[:, None].astype(np.float32)
         self._owed_s, self._owed_below_s, self._out_s, self._slow_pu = np.zeros((4, len(settings), 2), np.float32)
         self._unneeded_s = np.full(outlook.read_pu.shape, 2 * _LETTING_GO_S, np.float32)
 
     def step(self, outlook: Outlook, passed_s: Array, crowded: Array, starting: Array) -> tuple[Array, Array]:
-        """Whether it means to step soon, and whether it should now. `crowded` is (switches, side, lanes)."""
+        """Whether it means to step soon, and why it should now, or 0. `crowded` is (switches, side, lanes)."""
         relieved, passed_s = self._ways * outlook.moved[:, None], passed_s[:, None]
         self._owed_s *= np.where(relieved == 0, 1, _CARRIED_SHARE * (relieved > 0))
         self._owed_below_s *= relieved == 0
@@ -68,16 +74,33 @@ class Regulator(RowState):
         # A shock makes dragging inverters push harder, which will need the very room that a step with them would take.
         aided = highest(outlook.unaided_pu, own) - read_pu > 0.8 * MOST_AID_PU
         free = ~(aided & (outlook.dragged & (outlook.calm_s < _SHAKEN_S))[:, None]) | (self._out_s > _INSIST_S)
-        return wish & free, (urgent | patient | (covering & ~crowded.any(axis=2))) & free
+        for_others = (coming_pu > 0) | outlook.dragged[:, None]
+        why = np.select(
+            [urgent, patient & for_others, patient, covering & ~crowded.any(axis=2)],
+            [Why.AT_LIMIT, Why.MAKING_ROOM, Why.RELIEVING, Why.COVERING],
+        )
+        return wish & free, why * free
 
     def _is_urgent(self, outlook: Outlook, read_pu: Array, ahead_pu: Array, passed_s: Array) -> Array:
         """For a bus that is at the limit or soon will be, unless the step would put another further out."""
         urgent = read_pu + ahead_pu > AT_LIMIT_PU
-        urgent &= read_pu - read_pu[:, ::-1] > _URGENT_BALANCE_STEPS * self._size_pu
+        urgent &= self._gain_pu(outlook, read_pu) > (_URGENT_BALANCE_STEPS - 1) * self._size_pu
         # A section below may be too wide to make room. Then its regulator answers the step instead.
         self._out_s = (self._out_s + passed_s) * (urgent & (read_pu > AT_LIMIT_PU))
         below_pu = highest(outlook.read_pu, _members_below(outlook))
-        return urgent & ((read_pu > below_pu[:, ::-1] + 0.5 * self._size_pu) | (self._out_s > _INSIST_S))
+        return urgent & ((read_pu + ahead_pu > below_pu[:, ::-1] + 0.5 * self._size_pu) | (self._out_s > _INSIST_S))
+
+    def _gain_pu(self, outlook: Outlook, read_pu: Array) -> Array:
+        """How much worse each side is than a step for it would leave the other.
+
+        In a section as wide as the band, the side nearer to the regulator counts for more. The inverters can mend the
+        far side, where they are strong, and only the taps can mend the near one.
+        """
+        middle_pu = 1 + (outlook.read_pu * RAISES).mean(axis=2)
+        above_pu = np.nan_to_num(outlook.output_pu() - middle_pu) * outlook.measured
+        weight = _NEAR_WEIGHT * (highest(above_pu[..., None] * RAISES, outlook.served) / _OFF_CENTER_PU).clip(0, 1)
+        now_pu, after_pu = (x + weight * (x - _NEAR_PU).clip(0) for x in (read_pu, read_pu + self._size_pu))
+        return now_pu - after_pu[:, ::-1]
 
     def _is_covering(self, outlook: Outlook, strain_pu: Array, whole_pu: Array, passed_s: Array) -> Array:
         """For a member below that is slow or at the end of its range."""
@@ -105,7 +128,11 @@ class Regulator(RowState):
         slow_pu = self._slow_pu - relieved * self._size_pu
         slow_pu += (read_pu - slow_pu) * np.minimum(passed_s / _TREND_S, 1)
         self._slow_pu = np.where(starting[:, None] | ~is_known(np.minimum(read_pu, self._slow_pu)), read_pu, slow_pu)
-        return ((read_pu - self._slow_pu) * (_LOOKAHEAD_S / _TREND_S)).clip(0, _MOST_LOOKAHEAD_PU)
+        trend_pu_s = ((read_pu - self._slow_pu) / _TREND_S).clip(0)
+        usual_pu = np.minimum(trend_pu_s * _LOOKAHEAD_S, _USUAL_AHEAD_PU)
+        # A drift as quick as its steps is never caught up with, so it starts early where the other side has room.
+        room_pu = np.minimum(-read_pu[:, ::-1] - _UNUSED_ROOM_PU, _MOST_AHEAD_PU)
+        return np.maximum(usual_pu, np.minimum(trend_pu_s * self._answer_s, room_pu))
 
 
 def _members_below(outlook: Outlook) -> Array:

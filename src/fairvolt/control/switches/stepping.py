@@ -7,12 +7,14 @@ from fairvolt.control.switches.capacitor import Capacitor
 from fairvolt.control.switches.envelope import NOTHING_PU, RAISES, resolution_pu
 from fairvolt.control.switches.outlook import Outlook
 from fairvolt.control.switches.regulator import Regulator
+from fairvolt.signals import Why
 from fairvolt.units import TICKS_PER_S, Array
 
 _ROOM_PU = -0.003  # no step that can wait takes a bus nearer to a limit
 _SPARE_PU = 0.008  # what regulators need in order to make room: they move in steps too
 _MAIN_SHARE = 0.3
 _ASKING_S = 1.0  # for a position, since a command may be lost
+_SHOWING_S = 10.0  # why it stepped
 _NOTICE_TICKS = 5 * TICKS_PER_S
 
 
@@ -35,7 +37,8 @@ class Stepping(RowState):
             Capacitor(settings, outlook, mainly),
         )
         self._target = np.zeros(len(settings), np.int16)
-        self._asking_s, self._uninformed_s = np.zeros((2, len(settings)), np.float32)
+        self._asking_s, self._uninformed_s, self._showing_s = np.zeros((3, len(settings)), np.float32)
+        self.why = np.full(len(settings), Why.FOLLOWING, np.uint8)  # while it is leased
 
     def step(self, now_s: Array, passed_s: Array, position: Array, still_ticks: Array) -> tuple[Array, Array, Array]:
         """After `outlook.update`: whether each is leased, the position that it wants, and its lanes' COMING entries."""
@@ -52,16 +55,20 @@ class Stepping(RowState):
         after_pu = (outlook.crowding_pu + unsure_pu)[:, None] + self._adds_pu
         crowded = ((after_pu > _ROOM_PU) & (self._adds_pu > 0)).any(axis=3) & outlook.measured[:, None]
         by_taps = self._regulator.step(outlook, passed_s, crowded, starting)
-        wish, due = np.where(is_capacitor, self._capacitor.step(outlook, passed_s, crowded, now_s), by_taps)
+        wish, why = np.where(is_capacitor, self._capacitor.step(outlook, passed_s, crowded, now_s), by_taps)
 
         goal = position[:, None] + self._ways
         possible = (goal >= settings["range"][:, :1]) & (goal <= settings["range"][:, 1:])
         possible &= (leased & ~starting)[:, None]
-        due &= possible & (still_ticks[:, None] >= self._wait_ticks)
+        due = (why > 0) & possible & (still_ticks[:, None] >= self._wait_ticks)
         self._asking_s = (self._asking_s - passed_s) * (leased & (self._target != position) & (outlook.moved == 0))
         at = np.flatnonzero(due.any(axis=1) & (self._asking_s <= 0))
-        self._target[at], self._asking_s[at] = goal[at, due[at].argmax(axis=1)], _ASKING_S
-        wish &= possible & (still_ticks[:, None] >= self._wait_ticks - _NOTICE_TICKS)
+        side = due[at].argmax(axis=1)
+        self._target[at], self._asking_s[at] = goal[at, side], _ASKING_S
+        self._showing_s -= passed_s
+        self.why[self._showing_s <= 0] = Why.FOLLOWING
+        self.why[at], self._showing_s[at] = why[at, side], _SHOWING_S
+        wish = (wish > 0) & possible & (still_ticks[:, None] >= self._wait_ticks - _NOTICE_TICKS)
         return leased, np.where(self._asking_s > 0, self._target, position), self._announced(wish)
 
     def _announced(self, wish: Array) -> Array:
