@@ -1,4 +1,4 @@
-"""Seeded fault schedules in virtual time: python benchmarks/fault_schedules.py [--schedules 2000] [--jobs N]"""
+"""Seeded fault schedules in virtual time: python benchmarks/fault_schedules.py [--schedules N] [--jobs N] [--agents]"""
 
 import argparse
 import sys
@@ -10,12 +10,13 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 
+from drill_agent_schedules import AgentSchedule
 from drill_schedules import Schedule
 
 
-def outcome(control: str | None, seed: int) -> Counter[str] | str:
+def outcome(agents: bool, control: str | None, seed: int) -> Counter[str] | str:
     try:
-        return Schedule(seed, control=control).run()
+        return (AgentSchedule(seed) if agents else Schedule(seed, control=control)).run()
     except Exception as error:
         where = error.__traceback__.tb_next.tb_next if error.__traceback__ and error.__traceback__.tb_next else None
         return f"seed {seed}, line {where and where.tb_lineno}: {error!r}"
@@ -27,10 +28,13 @@ def main() -> int:
     parser.add_argument("--first", type=int, default=0, help="seed")
     parser.add_argument("--jobs", type=int)
     parser.add_argument("--control", help="for every schedule; otherwise most throw devices between their limits")
+    parser.add_argument("--agents", action="store_true", help="boxes on inverters that keep no epochs, not hosts")
     args = parser.parse_args()
     began_s, failures, totals = time.monotonic(), 0, Counter[str]()
     with ProcessPoolExecutor(args.jobs) as pool:
-        for result in pool.map(partial(outcome, args.control), range(args.first, args.first + args.schedules)):
+        for result in pool.map(
+            partial(outcome, args.agents, args.control), range(args.first, args.first + args.schedules)
+        ):
             if isinstance(result, str):
                 failures += 1
                 print(result, flush=True)

@@ -2,9 +2,11 @@
 
 import json
 import shutil
+import signal
 import socket
 import subprocess
 import sys
+import time
 from contextlib import ExitStack
 from urllib.request import ProxyHandler, build_opener
 
@@ -15,9 +17,12 @@ from inverter_bench import Quirks, bench, eventually, street
 from fairvolt.agent.settings import read_settings
 from fairvolt.cli import main
 from fairvolt.commissioning.commission import commission
+from fairvolt.host.api_messages import ENGAGE_PATH
+from fairvolt.operator.client import Client, insist
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.write import write_scenario
 from fairvolt.wire.addresses import address_text, loopback_addresses, url
+from fairvolt.wire.folder import ClusterFolder
 
 WORLD = street()
 NAMES = WORLD.devices.name.tolist()
@@ -41,76 +46,156 @@ def prepared(tmp_path, edit=lambda text: text):
     return main([*map(str, words)]), agents, inverters
 
 
-def test_agents_watch_are_engaged_and_are_released_through_restarts_and_a_lost_disk(tmp_path, capsys):
-    _, agents, inverters = prepared(tmp_path)
-    out, processes = tmp_path / "out", {}
+class Boxes:
+    """Four agents' processes on four inverters."""
 
-    def operate(*words):
-        capsys.readouterr()
-        code = main([*words, "--cluster", str(out), "--json"])
-        printed = capsys.readouterr()
+    def __init__(self, held, tmp_path, capsys):
+        _, self.addresses, inverters = prepared(tmp_path)
+        self.out, self.processes, self._held, self._capsys = tmp_path / "out", {}, held, capsys
+        self.plant = held.enter_context(
+            bench(WORLD, range(4), [Quirks(legacy=row == 1) for row in range(4)], inverters)
+        )
+        self.servers, self.ders = self.plant.servers, [server.der for server in self.plant.servers]
+        self.plant.source_pu = 1.055
+        for row in range(4):
+            self.start(row)
+
+    def operate(self, *words):
+        self._capsys.readouterr()
+        code = main([*words, "--cluster", str(self.out), "--json"])
+        printed = self._capsys.readouterr()
         return code, [json.loads(line) for line in printed.out.splitlines()], printed.err
 
-    def shows(row, **fields):
-        eventually(lambda: fields.items() <= operate("status", NAMES[row])[1][0].items(), 40)
+    def says(self, *words):
+        self._capsys.readouterr()
+        return main([*words, "--cluster", str(self.out)]), self._capsys.readouterr().out
 
-    def start(row):
-        command = [sys.executable, "-m", "fairvolt", "agent", out / "agents" / f"agent-{row}.toml"]
-        processes[row] = held.enter_context(subprocess.Popen(command, stdout=subprocess.DEVNULL))
-        held.callback(processes[row].kill)
+    def post(self, row, path, request_id):
+        client, message = Client(ClusterFolder(self.out)), {"id": request_id, "device": NAMES[row]}
+        return insist(lambda: client.call_host(NAMES[row], path, message), time.monotonic() + 90)
 
-    def kill(row):
-        processes[row].kill()
-        processes[row].wait()
+    def shows(self, row, **fields):
+        eventually(lambda: fields.items() <= self.operate("status", NAMES[row])[1][0].items(), 40)
 
+    def data(self, row):
+        return self.out / "agents" / f"agent-{row}-data"
+
+    def start(self, row):
+        command = [sys.executable, "-m", "fairvolt", "agent", self.out / "agents" / f"agent-{row}.toml"]
+        self.processes[row] = self._held.enter_context(subprocess.Popen(command, stdout=subprocess.DEVNULL))
+        self._held.callback(self.processes[row].kill)
+
+    def kill(self, row):
+        self.processes[row].kill()
+        self.processes[row].wait()
+
+    def restart(self, row, disk=None):
+        """`disk` is a folder to put in the place of its own."""
+        self.kill(row)
+        if disk:
+            shutil.rmtree(self.data(row))
+            shutil.copytree(disk, self.data(row))
+        self.start(row)
+
+    def start_twin(self):
+        """Of agent 0, on an empty disk at another port. The operator then talks to the twin."""
+        first = address_text(self.addresses[0])
+        elsewhere = address_text((self.addresses[0][0], loopback_addresses(1, 0).hosts[0][1]))
+        settings, addresses = self.out / "agents" / "agent-0.toml", ClusterFolder(self.out).addresses_path
+        settings.with_name("agent-twin.toml").write_text(settings.read_text().replace(first, elsewhere))
+        addresses.write_text(addresses.read_text().replace(first, elsewhere))
+        self.start("twin")
+        return lambda: addresses.write_text(addresses.read_text().replace(elsewhere, first))
+
+
+@pytest.fixture
+def boxes(tmp_path, capsys):
     with ExitStack() as held:
-        plant = held.enter_context(bench(WORLD, range(4), [Quirks(legacy=row == 1) for row in range(4)], inverters))
-        ders = [server.der for server in plant.servers]
-        plant.source_pu = 1.055
-        for row in range(4):
-            start(row)
-        eventually(lambda: all(state.get("cmd_kvar", 0) < 0 for state in operate("status", "--all")[1]), 60)
-        assert not any(server.writes for server in plant.servers)
-        plant.source_pu = 1.0
-        assert operate("retire", NAMES[2])[0] == 0
-        code, answers, _ = operate("engage", "--all", "--at-once", "4")
-        assert code == 0, answers
+        yield Boxes(held, tmp_path, capsys)
 
-        plant.source_pu = 1.055
-        kill(0)
-        start(0)
-        shows(0, mode="engaged", state="enrolled", problem=None)
-        eventually(lambda: ders[0].var < -0.7 * ders[0].most_var, 40)
-        assert plant.servers[2].get(704, "VarSetEna") == 0
-        assert ders[2].w == pytest.approx(4000)
-        assert operate("set-capacity", NAMES[1], "--scale", "0.5")[0] == 0
-        assert ders[1].w <= 2500
-        page = build_opener(ProxyHandler({})).open(f"{url(agents[0])}/metrics").read().decode()
-        assert "fairvolt_engaged 1\n" in page
 
-        kill(1)
-        shutil.rmtree(out / "agents" / "agent-1-data")
-        start(1)
-        shows(1, mode="watching", scale=0.5)
+def test_agents_watch_are_engaged_and_are_released_through_restarts_and_a_lost_disk(boxes):
+    operate, plant, ders = boxes.operate, boxes.plant, boxes.ders
+    eventually(lambda: all(state.get("cmd_kvar", 0) < 0 for state in operate("status", "--all")[1]), 60)
+    code, said = boxes.says("set-capacity", NAMES[2], "--scale", "0.9")
+    assert (code, "recorded, but not in force" in said) == (0, True)
+    assert not any(server.writes for server in plant.servers)
+    plant.source_pu = 1.0
+    code, answers, _ = operate("engage", "--all", "--at-once", "4")
+    assert code == 0, answers
+    assert operate("retire", NAMES[2])[0] == 0
 
-        kill(3)
-        code, answers, missed = operate("release", "--all", "--timeout", "5")
-        assert (code, [answer.get("mode") for answer in answers]) == (3, [*["watching"] * 3, None])
-        assert missed == f"1 of 4 not reached, and may still be engaged: {NAMES[3]!r}\n"
-        plant.source_pu = 1.0
-        eventually(lambda: np.allclose([(der.w, der.var) for der in ders], [(4000, 0)] * 3 + [(0, 0)], atol=10))
-        writes = plant.servers[0].writes
-        kill(0)
-        start(0)
-        shows(0, mode="watching", state="enrolled")
-        assert plant.servers[0].writes == writes
+    plant.source_pu = 1.055
+    boxes.restart(0)
+    boxes.shows(0, mode="engaged", state="enrolled", problem=None)
+    eventually(lambda: ders[0].var < -0.7 * ders[0].most_var, 40)
+    assert plant.servers[2].get(704, "VarSetEna") == 0
+    assert ders[2].w == pytest.approx(4000)
+    code, said = boxes.says("set-capacity", NAMES[1], "--kva", "3800")
+    assert (code, "not watts" in said) == (1, True)
+    assert operate("set-capacity", NAMES[1], "--scale", "0.5")[0] == 0
+    assert ders[1].w <= 2500
+    page = build_opener(ProxyHandler({})).open(f"{url(boxes.addresses[0])}/metrics").read().decode()
+    assert "fairvolt_engaged 1\n" in page
 
-        first, path, elsewhere = processes[0], out / "agents" / "agent-0.toml", loopback_addresses(1, 0).hosts[0][1]
-        twin = path.read_text().replace(address_text(agents[0]), address_text((agents[0][0], elsewhere)))
-        (out / "agents" / "agent-twin.toml").write_text(twin)
-        start("twin")
-        assert first.wait(30) == 3
-        assert processes["twin"].poll() is None
+    boxes.kill(1)
+    shutil.rmtree(boxes.data(1))
+    boxes.start(1)
+    boxes.shows(1, mode="engaged", scale=0.5)
+
+    boxes.kill(3)
+    code, answers, missed = operate("release", "--all", "--timeout", "5")
+    assert (code, [answer.get("mode") for answer in answers]) == (3, [*["watching"] * 3, None])
+    assert missed == f"1 of 4 not reached, and may still be engaged: {NAMES[3]!r}\n"
+    assert plant.servers[1].get(123, "VArPct_RvrtTms") == 0
+    plant.source_pu = 1.0
+    eventually(lambda: np.allclose([(der.w, der.var) for der in ders], [(4000, 0)] * 3 + [(0, 0)], atol=10))
+    writes = plant.servers[0].writes
+    boxes.restart(0)
+    boxes.shows(0, mode="watching", state="enrolled")
+    assert plant.servers[0].writes == writes
+
+    boxes.start_twin()
+    assert boxes.processes[0].wait(30) == 3
+    assert boxes.processes["twin"].poll() is None
+
+
+def test_no_old_disk_thawed_box_or_repeated_id_undoes_what_was_acknowledged(boxes, tmp_path):
+    server, first = boxes.servers[0], NAMES[0]
+    boxes.plant.source_pu = 1.0
+    assert boxes.post(0, ENGAGE_PATH, "once")["mode"] == "engaged"
+    boxes.plant.source_pu = 1.055
+    boxes.kill(0)
+    old_disk = shutil.copytree(boxes.data(0), tmp_path / "old disk")
+    for _ in range(2):
+        boxes.restart(0)
+        boxes.shows(0, mode="engaged", state="enrolled")
+    assert boxes.operate("set-capacity", first, "--scale", "0.5")[0] == 0
+    boxes.restart(0, old_disk)
+    (answer,) = boxes.operate("set-capacity", first, "--scale", "0.8")[1]
+    assert (answer["new_scale"], answer["in_force"]) == (pytest.approx(0.4), True)
+    assert boxes.operate("set-capacity", first, "--scale", "0.5")[0] == 0
+    boxes.restart(0)
+    boxes.shows(0, scale=pytest.approx(0.2), problem=None)
+
+    boxes.processes[0].send_signal(signal.SIGSTOP)
+    turn_back = boxes.start_twin()
+    assert boxes.operate("set-capacity", first, "--scale", "0.75")[0] == 0
+    assert boxes.operate("release", first)[0] == 0
+    assert server.get(704, "VarSetRvrtTms") == 0
+    writes = server.writes
+    boxes.processes[0].send_signal(signal.SIGCONT)
+    assert boxes.processes[0].wait(30) == 3
+    assert boxes.processes["twin"].poll() is None
+    assert server.writes - writes <= 1
+
+    writes = server.writes
+    turn_back()
+    boxes.restart(0, old_disk)
+    boxes.shows(0, mode="watching", scale=pytest.approx(0.15))
+    assert boxes.post(0, ENGAGE_PATH, "once")["status"] == "refused"
+    assert boxes.processes["twin"].wait(30) == 3
+    assert server.writes == writes
 
 
 def test_a_settings_file_is_small_private_and_whole(tmp_path):

@@ -5,12 +5,13 @@ from contextlib import ExitStack, closing
 
 import pytest
 from inverter_bench import Quirks, bench, eventually, street
+from local_state import LocalState
 
 from fairvolt.agent.driver import Driver, Order
 from fairvolt.agent.inverter import Reading
 from fairvolt.agent.set_points import ControlValues, SetPoint
 from fairvolt.agent.settings import AgentSettings, InverterAccess
-from fairvolt.agent.state import State, StateFile
+from fairvolt.agent.state import State
 from fairvolt.commissioning.commission import commission
 from fairvolt.wire.addresses import loopback_addresses
 
@@ -30,7 +31,7 @@ class Box:
         (address,) = loopback_addresses(1, 0).hosts
         self.bench = held.enter_context(bench(WORLD, [row], [quirks], [address]))
         self.server, self.settings = self.bench.servers[0], settings_of(row, address, **access)
-        self.state = StateFile(folder, "test")
+        self.state = LocalState()
         self.driver = self.start(self.state)
 
     def start(self, state):
@@ -178,5 +179,5 @@ def test_a_reading_that_turns_not_implemented_is_no_reading(box):
 def test_a_batterys_last_command_cannot_pass_its_floor():
     values = ControlValues(settings_of(BATTERY_ROW, ("127.0.0.1", 1), revert_s=30))
     reading = Reading(0, 1, 0, 0, 0, soc=0.201)
-    kw = values.of(SetPoint(5, 0, 1, True), reading, State(""))["battery power"]
+    kw = values.of(SetPoint(5, 0, 1, True), reading, State())["battery power"]
     assert 0 < kw * 30 / 3600 < 0.001 * 10

@@ -35,6 +35,23 @@ def test_third_copies_return_when_a_host_is_gone_for_good_and_its_team_mates_tak
     assert [drill.status(device)["scale"] for device in team] == [0.75] * len(team)
 
 
+@pytest.mark.parametrize("holders_restart", [False, True])
+def test_the_records_of_a_host_that_is_gone_for_good_get_other_copies(holders_restart):
+    own = np.flatnonzero(TEAM_HOSTS == 2).tolist()
+    drill = Drill(story(TWO_TEAMS, (1, "capacity", own, {"scale": 0.5})), placed=TEAM_HOSTS)
+    drill.run(10)
+    drill.kill(2, "lost")
+    for host in (0, 1) * holders_restart:
+        drill.kill(host, down_ticks=1)
+    drill.run_until(lambda: all(len(drill.copies(device)) >= 3 for device in own), 100)
+    for host in (0, 1, 3, 4):
+        drill.kill(host, "lost", down_ticks=1)
+    drill.run_until(lambda: all(len(drill.copies(device)) >= 3 for device in own), 100)
+    drill.start(2)
+    drill.run(5)
+    assert [drill.status(device)["scale"] for device in own] == [0.5] * len(own)
+
+
 @pytest.mark.parametrize("size", [1, 2])
 def test_a_device_of_a_tiny_zone_retires_and_stays_retired_while_every_disk_is_lost_in_turn(size):
     drill = Drill(with_small_zone(size), placed=np.arange(12) % 3)

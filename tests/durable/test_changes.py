@@ -8,7 +8,7 @@ import pytest
 from drill import Drill, story, village
 
 from fairvolt.control.registry import owner
-from fairvolt.control.registry.records import Request
+from fairvolt.control.registry.records import MOST_SCALE, Record, Request
 from fairvolt.control.rules import find_rule
 from fairvolt.signals import Why
 from fairvolt.units import BATTERY, SWITCH
@@ -68,6 +68,22 @@ def test_a_rating_can_be_set_outright_within_limits():
     assert drill.ask(3, "capacity", id="b", kva=4.0).status == "acknowledged"
     assert drill.status(3)["kva"] == pytest.approx(4.0)
     assert drill.ask(3, "capacity", id="c", kva=1e9).status == "refused"
+
+
+@pytest.mark.parametrize(
+    ("rating", "hint"), [({"kva": 3800}, "not watts"), ({"kva": 150}, "not watts"), ({"scale": 50}, "0.5 halves")]
+)
+def test_watts_and_percent_are_refused_and_change_nothing(rating, hint):
+    drill = started()
+    answer = drill.ask(3, "capacity", **rating)
+    assert (answer.status, hint in answer.reason) == ("refused", True)
+    assert (drill.status(3)["version"], drill.status(3)["scale"]) == (0, 1)
+
+
+def test_a_rating_that_an_earlier_release_let_grow_can_still_be_cut_and_retired():
+    grown = Record(3, 1001, 500.0, True, 0.5)
+    for request in (Request("a", 3, "capacity", 0.5), Request("b", 3, "retire"), Request("c", 3, "capacity", kva=7)):
+        assert grown.refusal(request, 7.6, MOST_SCALE) is None
 
 
 def test_a_slow_ramp_delays_the_acknowledgment_of_a_cut():

@@ -7,11 +7,18 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from fairvolt.control.frames import MAIL_BODY_LIMIT_BYTES, Mail
-from fairvolt.control.registry.records import REMEMBERED_REQUESTS, Record, Request, completed
+from fairvolt.control.registry.records import (
+    NOTE_LIMIT_BYTES,
+    REMEMBERED_REQUESTS,
+    Engagement,
+    Record,
+    Request,
+    completed,
+)
 from fairvolt.control.registry.transport import HOPS_LIMIT, Message, MessageType, Transport
 from fairvolt.control.settings import NOBODY
 
-records = st.builds(
+host_records = st.builds(
     Record,
     device=st.just(7),
     version=st.integers(1, 2**32 - 1),
@@ -22,7 +29,12 @@ records = st.builds(
     page_fill=st.integers(1, REMEMBERED_REQUESTS),
     previous_page=st.integers(0, 2**32 - 1),
     format=st.just(2),
+    engagement=st.none(),
 )
+engagements = st.builds(
+    Engagement, st.sampled_from([b"", b"8 bytes."]), st.booleans(), st.binary(max_size=NOTE_LIMIT_BYTES)
+)
+records = host_records | st.builds(Record.with_engagement, host_records, engagements)
 
 
 @given(records, st.randoms(use_true_random=False))

@@ -1,76 +1,105 @@
-"""The pure step between an agent's inverter and its radio."""
+"""The pure step between an agent's inverter and its radio. Its ticks count the clock that the driver reads."""
 
-import secrets
-import time
+import math
 from typing import Any
 
 import numpy as np
 
 from fairvolt.agent.driver import Driver, Order
-from fairvolt.agent.engagement import Engagement
-from fairvolt.agent.held_versions import HeldVersions
+from fairvolt.agent.engagement import EngagementRequest, Engager
 from fairvolt.agent.settings import AgentSettings
-from fairvolt.agent.state import StateFile
+from fairvolt.agent.state import ReplicatedState
 from fairvolt.agent.terminal import Terminal
 from fairvolt.control.node import Node, Output
+from fairvolt.control.registry.agent_registry import AgentRegistry
 from fairvolt.control.registry.records import Answer, Request
+from fairvolt.control.registry.recovery import Inheritance
 from fairvolt.control.rule import Rule
 from fairvolt.host.hosted_node import HostedNode
 from fairvolt.host.store import Disk
 from fairvolt.radio.direct import DirectRadio
 from fairvolt.signals import MEASUREMENT
-from fairvolt.units import TICK_S
+from fairvolt.units import TICK_S, Array
 
 _NO_MEASUREMENT = np.empty(0, MEASUREMENT)
 _ROW = np.array([0])
+_STALL_S = 0.5
 
 
 class AgentNode(HostedNode):
-    def __init__(self, settings: AgentSettings, rule: type[Rule], disk: Disk, state: StateFile, driver: Driver) -> None:
-        fleet, nonce = settings.fleet(), secrets.randbits(32)
-        core = Node(fleet, rule, settings.placement(), settings.seed, nonce)
+    def __init__(
+        self,
+        settings: AgentSettings,
+        rule: type[Rule],
+        disk: Disk,
+        state: ReplicatedState,
+        driver: Driver,
+        inherited: Inheritance,
+        nonce: int,
+    ) -> None:
+        fleet, placement = settings.fleet(), settings.placement()
+        self.registry = AgentRegistry(fleet, placement, settings.seed, nonce, inherited)
+        core = Node(fleet, rule, placement, registry=self.registry)
         super().__init__(core, DirectRadio(core.ids, fleet.neighbors, core.frame_type), disk, nonce)
-        self.engagement = Engagement(settings.name, driver, state)
-        self.held_versions, self.terminal = HeldVersions(settings, disk), Terminal(settings.controller, state)
+        self.engager, self.terminal = Engager(driver, state), Terminal(settings.controller)
         self.is_measured = False
         self.commanding = False  # its latest command is meant for the inverter
         self._settings, self._state, self._driver = settings, state, driver
-        self._lease: int | None = None  # None while it only watches
-        self._has_changes = False
+        self._lease: int | None = None  # None unless it drives
+        self._tick = 0
+        self._turned_away: list[Answer] = []
 
     def tick(self, tick: int, clock_s: float) -> Output:
-        driver, terminal, now_s = self._driver, self.terminal, time.monotonic()
+        driver, terminal, now_s, self._tick = self._driver, self.terminal, tick * TICK_S, tick
+        engaged = self.engager.mode == "engaged"
+        driven = engaged and driver.has_lease
+        self._follow_lease(driver.lease if driven else None)
         just_read = now_s - driver.read_s < self._settings.wake_s + TICK_S / 2
-        engaged, reading = self.engagement.mode == "engaged", driver.reading
-        lease = driver.lease if engaged else None
-        adopted = not self._has_changes and terminal.adopt(self.held_versions.newest)
-        if adopted or lease != self._lease:
-            self._lease = lease
-            self._stop(tick, _ROW, "kept")
-            self._restart(_ROW)
-            terminal.restart()
-        if not self._state.now.caught_up and self.held_versions.vouched:
-            terminal.note_caught_up()
-        measured, driven = _NO_MEASUREMENT, engaged and driver.has_lease
-        driver.controller_waits = self.held_versions.waiting
-        may_measure = driven == engaged and not driver.controller_waits
-        if may_measure and reading and now_s - reading.at_s < self._settings.inverter.revert_s:
-            handed_back = terminal.set_point and not terminal.set_point.enrolled and not driver.writing
-            measured = terminal.measure(tick, reading, driven and not handed_back)
-        self.is_measured = bool(len(measured))
-        may_begin = not driven or just_read
+        measured = self._measure(tick, driven) if driven == engaged else _NO_MEASUREMENT
+        for request in self._state.requests():
+            super().submit(request)
         output = self.step(tick, clock_s, measured)
-        self.commanding = bool(len(output.commands)) and terminal.accept(output.commands[0], may_begin) and driven
-        if driven and len(measured) and terminal.set_point:
+        current = self.registry.is_current
+        self.is_measured = current and bool(len(measured))
+        if terminal.set_point and len(output.commands):
+            terminal.accept(output.commands[0])
+        elif self.is_measured and not terminal.set_point and (just_read or not driven):
+            terminal.take_over(tick)
+        self.commanding = driven and bool(terminal.set_point and len(output.commands))
+        self.engager.follow(self.registry.engagement)
+        driver.controller_waits = not current
+        self._state.write_until_s = now_s + self._settings.wake_s + _STALL_S if current else -math.inf
+        if driven and self.is_measured and terminal.set_point:
             driver.order = Order(self._lease or 0, now_s, terminal.set_point)
         return output
 
     def submit(self, request: Request) -> None:
-        if self._state.now.caught_up or request.reseed:
-            self._has_changes = True
+        if not isinstance(request, EngagementRequest):
             super().submit(request)
+        elif answer := self.engager.admit(self._tick, request):
+            self._turned_away.append(answer)
         else:
-            self._answers.append(Answer(request, "retry", "its disk is new, and too few neighbors have answered"))
+            super().submit(request)
+
+    def answers(self) -> list[Answer]:
+        answers, self._turned_away = self._turned_away, []
+        for answer in super().answers():
+            if answer.request.kind == "note":
+                self._state.hear(answer)
+            elif isinstance(answer.request, EngagementRequest):
+                self.engager.hear(answer)
+            else:
+                answers.append(answer)
+        return answers + self.engager.answers(self._tick)
+
+    def describe(self, answer: Answer) -> dict[str, Any]:
+        message, request = super().describe(answer), answer.request
+        if not answer.record:
+            return message
+        if isinstance(request, EngagementRequest):
+            return {"status": answer.status, "mode": self.engager.mode, "vars_reversed": self._state.now.var_sign < 0}
+        in_force = request.kind == "retire" or (self._lease is not None and answer.record.enrolled)
+        return message | {"mode": self.engager.mode, "in_force": in_force}
 
     def status(self, device: int) -> dict[str, Any]:
         driver, set_point = self._driver, self.terminal.set_point
@@ -78,4 +107,21 @@ class AgentNode(HostedNode):
         status = super().status(device)
         if "p_kw" in status and (reading := driver.reading):  # and not as if it obeyed
             status |= {"p_kw": round(reading.p_kw, 4), "q_kvar": round(reading.q_kvar, 4), **command}
-        return status | {"mode": self.engagement.mode, "problem": driver.problem or driver.refusal or None}
+        problem = driver.problem or driver.refusal if self.registry.is_current else self.registry.recovery.delay
+        return status | {"mode": self.engager.mode, "problem": problem or None}
+
+    def _follow_lease(self, lease: int | None) -> None:
+        if lease == self._lease:
+            return
+        self._lease = lease
+        self.core.restart_control(_ROW)
+        self.terminal.restart()
+        if lease is not None:  # its controls had lapsed: a replacement may have cut or released it
+            self.registry.doubt()
+
+    def _measure(self, tick: int, driven: bool) -> Array:
+        reading, record, set_point = self._driver.reading, self.registry.record(0), self.terminal.set_point
+        if not (reading and record and tick * TICK_S - reading.at_s < self._settings.inverter.revert_s):
+            return _NO_MEASUREMENT
+        handed_back = set_point and not set_point.enrolled and not self._driver.writing
+        return self.terminal.measure(tick, reading, driven and not handed_back, record)

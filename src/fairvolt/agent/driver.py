@@ -14,7 +14,7 @@ from fairvolt.agent.probe import Probe, Probed, Unfit
 from fairvolt.agent.registers import InverterError, Registers
 from fairvolt.agent.set_points import ControlValues, SetPoint
 from fairvolt.agent.settings import AgentSettings
-from fairvolt.agent.state import StateFile
+from fairvolt.agent.state import ReplicatedState
 from fairvolt.logs import log
 from fairvolt.units import TICK_S
 
@@ -36,7 +36,7 @@ class _Cancelled(Exception):
 class Driver:
     """Other threads read its attributes, and set `order`, `controller_waits` and `release_wanted`."""
 
-    def __init__(self, settings: AgentSettings, state: StateFile, waiting: bool = False) -> None:
+    def __init__(self, settings: AgentSettings, state: ReplicatedState, waiting: bool = False) -> None:
         self.reading: Reading | None = None
         self.order: Order | None = None
         self.lease = 0  # counts up each time that it finds the inverter free

@@ -1,82 +1,101 @@
-"""The operator's `engage` and `release`. Each is repeated until it is settled, so each may be asked many times."""
+"""The operator's `engage` and `release`: each changes the record, and is answered once the driver has followed."""
 
-import threading
-import time
-from collections.abc import Callable
-from http import HTTPStatus
+from dataclasses import dataclass
 
 from fairvolt.agent.driver import Driver
-from fairvolt.agent.state import StateFile
-from fairvolt.errors import InputError
-from fairvolt.host.api_messages import ID_LIMIT, name_field, refuse_unknown_fields, text_field
-from fairvolt.host.api_server import Json, Reply, refusal, retry
+from fairvolt.agent.state import ReplicatedState
+from fairvolt.control.registry.owner import REQUEST_TIMEOUT_TICKS
+from fairvolt.control.registry.records import LATEST_VERSION, Answer, Engagement, EngagementKind, Request
+from fairvolt.host.api_messages import ID_LIMIT, refuse_unknown_fields, seen_version_field, text_field
+from fairvolt.host.api_server import Json
 
-_WAIT_S = 3.0
+_ANSWER_TICKS = REQUEST_TIMEOUT_TICKS + 5
 
 
-class Engagement:
-    """Its methods run on HTTP threads."""
+@dataclass(frozen=True, eq=False)
+class EngagementRequest(Request):
+    alone: bool = True  # no neighbor is probed meanwhile
 
-    def __init__(self, name: str, driver: Driver, state: StateFile) -> None:
-        self._name, self._driver, self._state = name, driver, state
-        self._lock = threading.Lock()
+
+def parse_engagement(kind: EngagementKind, message: Json, device: int) -> Request:
+    refuse_unknown_fields(message, {"id", "device", "alone", "seen_version"})
+    request_id = f"{kind}\0{text_field(message, 'id', ID_LIMIT)}"  # one id may serve an engage and its release
+    # A release that cannot be told from a forgotten one is carried out.
+    seen_version = LATEST_VERSION if kind == "release" else seen_version_field(message)
+    return EngagementRequest(
+        request_id, device, kind, seen_version=seen_version, alone=message.get("alone") is not False
+    )
+
+
+class Engager:
+    def __init__(self, driver: Driver, state: ReplicatedState) -> None:
+        self._driver, self._state = driver, state
+        self._engagement: Engagement | None = None
+        self._probed_for = b""  # a request's hash: repeating it must not repeat the probe
+        self._until_tick: dict[Request, int] = {}
+        self._recorded: list[Answer] = []
 
     @property
     def mode(self) -> str:
-        state, driver = self._state.now, self._driver
-        if driver.probe_wanted:
+        if self._engagement is None:
+            return "recovering"
+        if self._driver.probe_wanted:
             return "probing"
-        if state.engaged and not driver.release_wanted:
+        if self._state.now.engaged:
             return "engaged"
-        return "watching" if state.to_restore is None else "releasing"
+        return "watching" if self._state.now.to_restore is None else "releasing"
 
-    def engage(self, message: Json) -> Reply:
-        request_id, driver = self._checked(message), self._driver
-        with self._lock:
-            if request_id != self._state.now.engage_id and self.mode != "engaged":
-                if self.mode == "releasing":
-                    return retry(driver.problem or "it is still being released")
-                if not self._state.now.caught_up and message.get("reseed") is not True:
-                    return retry("its disk is new, and too few neighbors have said which record they hold for it")
-                if self.mode != "probing":
-                    try:
-                        self._state.save(engage_id=request_id, caught_up=True, engaged=False)
-                    except OSError as error:
-                        return retry(f"cannot save its state: {error.strerror}")
-                    driver.ask_for_probe(alone=message.get("alone") is not False)
-        if not _within(lambda: self.mode != "probing"):
-            return retry(driver.problem or "its inverter is being probed")
-        if self.mode == "engaged":
-            return self._done()
-        return refusal(HTTPStatus.CONFLICT, driver.refusal or "it was released or restarted since this was first asked")
+    def follow(self, engagement: Engagement | None) -> None:
+        self._engagement = engagement
+        if engagement:
+            self._state.follow(engagement)
+            self._driver.release_wanted = not engagement.asked_by
 
-    def release(self, message: Json) -> Reply:
-        self._checked(message)
-        driver = self._driver
-        with self._lock:
-            driver.release_wanted, driver.refusal = True, ""
-            try:
-                if self._state.now.engaged:
-                    self._state.save(engaged=False)
-            except OSError as error:
-                return retry(f"it has stopped commanding, but cannot save that: {error.strerror}")
-        if _within(lambda: self.mode == "watching"):
-            return self._done()
-        return retry(f"it has stopped commanding, but cannot confirm the inverter's state: {driver.problem or 'slow'}")
+    def admit(self, tick: int, request: Request) -> Answer | None:
+        """An answer if it must not reach the record yet."""
+        if request.kind == "engage" and self.mode == "releasing":
+            return Answer(request, "retry", self._driver.problem or "it is still being released")
+        self._until_tick[request] = tick + _ANSWER_TICKS
+        return None
 
-    def _checked(self, message: Json) -> str:
-        refuse_unknown_fields(message, {"id", "device", "reseed", "alone"})
-        if name_field(message) != self._name:
-            raise InputError(f"this agent runs {self._name!r}")
-        return text_field(message, "id", ID_LIMIT)
+    def hear(self, answer: Answer) -> None:
+        """The registry's, after `follow`."""
+        request, engagement = answer.request, self._engagement
+        self._recorded.append(answer)
+        if answer.status != "acknowledged" or not engagement or not isinstance(request, EngagementRequest):
+            return
+        if request.kind == "release":
+            self._driver.refusal = ""
+        elif engagement.asked_by == request.hash != self._probed_for:
+            self._probed_for = request.hash
+            if self.mode == "watching":
+                self._driver.ask_for_probe(request.alone)
 
-    def _done(self) -> Reply:
-        answer = {"device": self._name, "status": "acknowledged", "mode": self.mode}
-        return Reply(HTTPStatus.OK, answer | {"vars_reversed": self._state.now.var_sign < 0})
+    def answers(self, tick: int) -> list[Answer]:
+        outcomes = [(answer, self._outcome(answer)) for answer in self._recorded]
+        self._recorded, given = [], []
+        for answer, outcome in outcomes:
+            if outcome.status == "retry" != answer.status and tick < self._until_tick[answer.request]:
+                self._recorded.append(answer)
+            else:
+                del self._until_tick[answer.request]
+                given.append(outcome)
+        return given
 
-
-def _within(reached: Callable[[], bool]) -> bool:
-    until_s = time.monotonic() + _WAIT_S
-    while not reached() and time.monotonic() < until_s:
-        time.sleep(0.1)
-    return reached()
+    def _outcome(self, answer: Answer) -> Answer:
+        request, mode, driver = answer.request, self.mode, self._driver
+        if request.kind == "release":
+            if answer.status == "retry":
+                return Answer(request, "retry", f"the release is not stored yet: {answer.reason}")
+            if mode == "engaged":
+                return Answer(request, "refused", "it was engaged again since this was first asked")
+            if mode != "watching":
+                problem = driver.problem or "slow"
+                return Answer(request, "retry", f"it has stopped commanding, but cannot hand back yet: {problem}")
+        elif answer.status == "acknowledged" and mode == "probing":
+            return Answer(request, "retry", driver.problem or "its inverter is being probed")
+        elif answer.status == "acknowledged" and mode != "engaged":
+            return Answer(
+                request, "refused", driver.refusal or "it was released or restarted since this was first asked"
+            )
+        return answer

@@ -1,67 +1,86 @@
-"""What an agent remembers through a restart, in place of the inverter, which remembers nothing for it."""
+"""What an agent's driver remembers of its inverter. It is part of the replicated record, so it outlasts the box."""
 
 import json
-import os
-import threading
-from dataclasses import asdict, dataclass, replace
-from pathlib import Path
+import math
+import queue
+import secrets
+import time
+import zlib
+from collections.abc import Callable
+from concurrent.futures import Future
+from dataclasses import asdict, dataclass, field, replace
 from typing import Any
 
-from fairvolt.errors import InputError, require_format
-from fairvolt.host.store_file import sync_folder
-from fairvolt.logs import log
+from fairvolt.control.registry.records import LATEST_VERSION, NOTE_LIMIT_BYTES, Answer, Engagement, Request
 
-FORMAT = 1
-FILE_NAME = "agent.json"
+_SAVE_S = 10.0
 
 
 @dataclass(frozen=True)
 class State:
-    owner: str
-    epoch: int = 0
-    version: int = 0  # of the record in force
-    caught_up: bool = False  # its neighbors have vouched for `version` since this disk was new
     engaged: bool = False
     var_sign: int = 1  # of the inverter's commands
     quick_battery: bool = False
     identity: str = ""  # of the inverter that was probed
     # Set from before the first write until the inverter is handed back: [model, point, value], as they were found.
     to_restore: list[list[Any]] | None = None
-    engage_id: str = ""
+    habits: list[str] = field(default_factory=list)
+
+    def note(self) -> bytes:
+        fields = {name: value for name, value in asdict(self).items() if value != getattr(State(), name)}
+        fields.pop("engaged", None)
+        return zlib.compress(json.dumps(fields, separators=(",", ":")).encode()) if fields else b""
+
+    @classmethod
+    def of(cls, engagement: Engagement) -> "State":
+        return cls(engagement.engaged, **(json.loads(zlib.decompress(engagement.note)) if engagement.note else {}))
 
 
-class StateFile:
-    may_write = True  # to the inverter, at this instant
-    allowed_share = 1.0  # of its kva and kw; 0 if it is retired
+class ReplicatedState:
+    """The driver's thread uses `now`, `may_write` and `save`; the control loop uses the rest."""
 
-    def __init__(self, folder: Path, owner: str) -> None:
-        self._path, self._lock = folder / FILE_NAME, threading.Lock()
-        self.now = self._read() or State(owner)
-        if self.now.owner != owner:
-            raise InputError(f"{folder}: holds the data of another agent or cluster; choose another --data")
+    def __init__(self, device: int, clock: Callable[[], float] = time.monotonic) -> None:
+        self.now = State()
+        self.write_until_s = -math.inf
+        self._device, self._clock = device, clock
+        self._engagement = Engagement()
+        self._saves: dict[Request, Future[None]] = {}
+        self._unsent: queue.SimpleQueue[Request] = queue.SimpleQueue()
+
+    @property
+    def may_write(self) -> bool:
+        """To the inverter. It runs out by itself, so a thawed driver cannot get ahead of the control loop."""
+        return self._clock() < self.write_until_s
 
     def save(self, **changes: Any) -> None:
-        """`now` changes once the disk has synced. Raises OSError."""
-        with self._lock:
-            state, draft = replace(self.now, **changes), self._path.with_suffix(".draft")
-            with open(draft, "w", encoding="utf-8") as file:
-                json.dump({"format": FORMAT, **asdict(state)}, file)
-                file.flush()
-                os.fsync(file.fileno())
-            draft.replace(self._path)
-            sync_folder(self._path.parent)
-            self.now = state
-
-    def _read(self) -> State | None:
+        """`now` changes once most neighbors have synced it. Raises OSError."""
+        saved = self.begin_saving(**changes)
         try:
-            fields = json.loads(self._path.read_bytes())
-            require_format(self._path, fields.pop("format"), FORMAT)
-            return State(**fields)
-        except FileNotFoundError:
-            return None
-        except (ValueError, TypeError, KeyError, AttributeError) as error:
-            if isinstance(error, InputError):
-                raise
-            log("damaged_state", level="error", file=str(self._path), problem=repr(error))
-            self._path.replace(self._path.with_name(f"damaged-{FILE_NAME}"))
-            return None
+            saved.result(_SAVE_S)
+        except TimeoutError:
+            if saved.cancel():
+                raise OSError("too few of its neighbors have stored it") from None
+
+    def begin_saving(self, **changes: Any) -> Future[None]:
+        if len(note := replace(self.now, **changes).note()) > NOTE_LIMIT_BYTES:
+            raise OSError(f"it takes {len(note)} bytes, and a record has room for {NOTE_LIMIT_BYTES}")
+        request_id, engaged = secrets.token_hex(8), changes.get("engaged")
+        request = Request(request_id, self._device, "note", seen_version=LATEST_VERSION, note=note, engaged=engaged)
+        saved = self._saves[request] = Future()
+        self._unsent.put(request)
+        return saved
+
+    def follow(self, engagement: Engagement) -> None:
+        if engagement != self._engagement:
+            self._engagement, self.now = engagement, State.of(engagement)
+
+    def requests(self) -> list[Request]:
+        """To be submitted."""
+        return [self._unsent.get() for _ in range(self._unsent.qsize())]
+
+    def hear(self, answer: Answer) -> None:
+        """After `follow`."""
+        if answer.status != "acknowledged" and not self._saves[answer.request].cancelled():
+            self._unsent.put(answer.request)
+        elif (saved := self._saves.pop(answer.request)).set_running_or_notify_cancel():
+            saved.set_result(None)

@@ -1,63 +1,31 @@
-"""What the pure step expects of an inverter and no real one does: it grants epochs, commits versions, and expires.
-
-See `signals.Action`. The agent's own disk is the commit point.
-"""
+"""What the pure step expects of an inverter and no real one does: it echoes its set-point, and lets that expire."""
 
 import math
-from concurrent.futures import Future, ThreadPoolExecutor
 
 import numpy as np
 
 from fairvolt.agent.inverter import Reading
 from fairvolt.agent.set_points import SetPoint
-from fairvolt.agent.state import StateFile
-from fairvolt.control.registry.records import VERSIONS_PER_EPOCH
-from fairvolt.logs import log
-from fairvolt.signals import MEASUREMENT, Action
-from fairvolt.units import BATTERY, COMMAND_LIFE_TICKS, KVAR_SHARE, SOLAR, TICK_S, Array
-
-_LOG_GAP_TICKS = 100
-_EPOCH_GAP = 10  # a lost disk may have known later epochs than any neighbor does
+from fairvolt.control.registry.records import Record
+from fairvolt.signals import MEASUREMENT
+from fairvolt.units import BATTERY, COMMAND_LIFE_TICKS, KVAR_SHARE, KW_SHARE, SOLAR, TICK_S, Array
 
 
 class Terminal:
-    def __init__(self, controller: Array, state: StateFile) -> None:
-        self.set_point: SetPoint | None = None  # None until a start has commanded
+    def __init__(self, controller: Array) -> None:
+        self.set_point: SetPoint | None = None  # None until it has taken over
         self._own = dict(zip(controller.dtype.names or (), controller[0].tolist(), strict=True))
-        self._state, self._saver = state, ThreadPoolExecutor(1, "state")
-        self._saving: Future[None] | None = None
-        self._epoch, self._version, self._start = state.now.epoch, state.now.version, 0
-        self._granting = 0, 0  # an epoch and its start, to be shown once saved
-        self._cited_tick = self._tick = 0
+        self._version = self._cited_tick = self._tick = 0
         self._shown = SetPoint(0, 0, 1, False)
 
     def restart(self) -> None:
-        self.set_point = None
+        self.set_point, self._version = None, 0
 
-    def adopt(self, version: int) -> bool:
-        """A neighbor holds this version of the record. True if that is news, and the controller must start again."""
-        if version <= self._version:
-            return False
-        if version // VERSIONS_PER_EPOCH > self._epoch or not self._state.now.caught_up:
-            self._epoch = max(self._epoch, version // VERSIONS_PER_EPOCH) + _EPOCH_GAP
-        self._version, self._start, self._granting = version, 0, (0, 0)
-        return True
-
-    def note_caught_up(self) -> None:
-        self._save(caught_up=True, epoch=max(self._epoch, self._state.now.epoch), version=self._version)
-
-    def measure(self, tick: int, reading: Reading, driven: bool) -> Array:
+    def measure(self, tick: int, reading: Reading, driven: bool, record: Record) -> Array:
         """An inverter that is not `driven` is shown as if it obeyed."""
-        self._epoch, self._version = (
-            max(self._epoch, self._state.now.epoch),
-            max(self._version, self._state.now.version),
-        )
-        if self._granting[0] == self._state.now.epoch == self._epoch:
-            self._start = self._granting[1]
         self._expire(tick)
         own, kw, kvar = self._own, reading.p_kw, reading.q_kvar
-        set_point = self.set_point or self._resumed(reading if driven else reading._replace(p_kw=0, q_kvar=0))
-        self._shown = set_point
+        set_point = self._shown = self.set_point or self._resumed(kw * driven, kvar * driven, record)
         sun_kw = min(reading.sun_kw or 0, own["kw"] * set_point.scale)
         if not driven:
             kw, kvar = set_point.kw, set_point.kvar
@@ -66,7 +34,7 @@ class Terminal:
                 kw = min(max(sun_kw + kw, 0), room_kw) * set_point.enrolled
         measured = np.zeros(1, MEASUREMENT)
         row = measured[0]
-        row["device"], row["tick"], row["epoch"], row["start"] = own["id"], tick, self._epoch, self._start
+        row["device"], row["tick"] = own["id"], tick
         row["v_pu"], row["p_kw"], row["q_kvar"], row["sun_kw"] = reading.v_pu, kw, kvar, sun_kw
         row["cmd_kw"], row["cmd_kvar"], row["version"] = set_point.kw, set_point.kvar, self._version
         if reading.soc is not None:
@@ -78,37 +46,22 @@ class Terminal:
             )
         return measured
 
-    def accept(self, command: np.void, may_begin: bool) -> bool:
-        """Whether it is a set-point, and now in force. A start's first one must wait for a reading of that moment."""
-        epoch, start, version = int(command["epoch"]), int(command["start"]), int(command["version"])
-        if command["action"] == Action.START:
-            if epoch == self._epoch + 1 and self._save(epoch=epoch, version=self._version):
-                self._granting = epoch, start
-            return False
-        if (epoch, start) != (self._epoch, self._start) or not (self.set_point or may_begin):
-            return False
-        if version > self._version:
-            self._save(version=version)
+    def take_over(self, tick: int) -> None:
+        """From the output as just measured, which may move on by a good part of a step before the next poll."""
+        self.set_point, self._cited_tick = self._shown, tick
+
+    def accept(self, command: np.void) -> None:
         kw, kvar, scale = (float(command[name]) for name in ("kw", "kvar", "scale"))
-        if not self.set_point:  # the output that it read may have moved on by a good part of a step
-            kw, kvar = self._shown.kw, self._shown.kvar
-        self.set_point, self._cited_tick = SetPoint(kw, kvar, scale, bool(command["enrolled"])), int(command["tick"])
-        return True
+        self.set_point = SetPoint(kw, kvar, scale, bool(command["enrolled"]))
+        self._cited_tick, self._version = int(command["tick"]), int(command["version"])
 
-    def _save(self, **changes: int) -> bool:
-        """In the background. The command is repeated until a measurement shows it, so a failure needs no more."""
-        if self._saving and not self._saving.done():
-            return False
-        if self._saving and (error := self._saving.exception()) and self._tick % _LOG_GAP_TICKS == 0:
-            log("cannot_save", level="error", problem=str(error))
-        self._saving = self._saver.submit(self._state.save, **changes)
-        return True
-
-    def _resumed(self, reading: Reading) -> SetPoint:
-        """A start takes over from the inverter's own settings, so its ramp begins at the actual output."""
-        own = self._own
-        kw = _within(reading.p_kw, own["kw"]) if own["kind"] == BATTERY else 0
-        return SetPoint(kw, _within(reading.q_kvar, KVAR_SHARE * own["kva"]), 1, own["enrolled"])
+    def _resumed(self, kw: float, kvar: float, record: Record) -> SetPoint:
+        """A start takes over from the inverter's own settings. If those pass a cut, the cut outranks the ramp."""
+        own, share = self._own, record.scale * record.enrolled
+        most_kw = min(own["kw"], own["kva"] * KW_SHARE) * share if own["kind"] == BATTERY else 0
+        return SetPoint(
+            _within(kw, most_kw), _within(kvar, KVAR_SHARE * own["kva"] * share), record.scale, record.enrolled
+        )
 
     def _expire(self, tick: int) -> None:
         ticks, self._tick = tick - max(self._tick, self._cited_tick + COMMAND_LIFE_TICKS), tick

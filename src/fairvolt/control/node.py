@@ -59,7 +59,13 @@ class _Rows(RowState):
 
 class Node:
     def __init__(
-        self, fleet: Fleet, rule: type[Rule], placement: Placement | None = None, seed: int = 0, nonce: int = 0
+        self,
+        fleet: Fleet,
+        rule: type[Rule],
+        placement: Placement | None = None,
+        seed: int = 0,
+        nonce: int = 0,
+        registry: Registry | None = None,
     ) -> None:
         """Rows begin with nothing stored, unless `load` says otherwise. Without `placement` this is the only host.
 
@@ -71,7 +77,7 @@ class Node:
         self._rule = rule
         self._controllers = Controllers(fleet, rule)
         self.frame_type = self._controllers.frame_type
-        self._registry = Registry(fleet, self.placement, seed, nonce)
+        self._registry = registry or Registry(fleet, self.placement, seed, nonce)
         self._state = _Rows(self.ids)
         self._time, self._tick = HostTime(), 0
 
@@ -149,6 +155,10 @@ class Node:
         self._registry.grow(fleet, placement)
         return rows
 
+    def restart_control(self, rows: Array) -> None:
+        """These controllers forget all but their records."""
+        self._controllers.restart(rows)
+
     def save(self, rows: Array) -> Saved:
         """The control state of these rows."""
         return self._controllers.save(rows)
@@ -186,7 +196,7 @@ class Node:
         if self._registry.epochs.held[row] and (not up_to_date or self._tick - status["tick"] > _LIFE_TICKS):
             return status | {"state": "unmeasured"}
         if record is None:
-            return status | {"state": "recovering" if self._registry.epochs.held[row] else "starting"}
+            return status | {"state": self._registry.lacking(row)}
         return status | {
             "state": "enrolled" if record.enrolled else "retired" if record.version else "absent",
             "epoch": int(self._registry.epochs.epoch[row]),

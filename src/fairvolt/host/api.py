@@ -11,7 +11,7 @@ from urllib.parse import unquote
 
 from fairvolt.control.registry.owner import REQUEST_TIMEOUT_TICKS
 from fairvolt.control.registry.records import Request
-from fairvolt.host.api_messages import DEVICES_PATH, REQUESTS_PATH, answer_message, name_field, parse_request
+from fairvolt.host.api_messages import DEVICES_PATH, REQUESTS_PATH, name_field, parse_request
 from fairvolt.host.api_server import Json, JsonServer, Reply, refusal, retry
 from fairvolt.host.directory import NotKnownYet
 from fairvolt.units import TICK_S
@@ -42,13 +42,14 @@ class HostApi:
         names: Mapping[str, int],
         locate: Callable[[str], tuple[str, int] | None],
         pages: Mapping[str, Callable[[], str]] | None = None,
-        actions: Mapping[str, Callable[[Json], Reply]] | None = None,
+        parsers: Mapping[str, Callable[[Json, int], Request]] | None = None,
     ) -> None:
         """`names` gives the ids of this host's devices; `locate` gives the address of any other device's host.
 
-        It returns None only if there is surely no such device, and may raise `NotKnownYet`. `actions` are more POSTs.
+        It returns None only if there is surely no such device, and may raise `NotKnownYet`. `parsers` read more POSTs.
         """
-        self._names, self._locate, self._actions = dict(names), locate, actions or {}
+        self._names, self._locate = dict(names), locate
+        self._parsers = {REQUESTS_PATH: parse_request, **(parsers or {})}
         self._asked: queue.Queue[tuple[Request | int, Future[Json]]] = queue.Queue(_QUEUE_LIMIT)
         self._listings: deque[_Listing] = deque()
         self._submitted: dict[Request, Future[Json]] = {}
@@ -71,7 +72,7 @@ class HostApi:
             else:
                 future.set_result(node.status(question))
         for answer in node.answers():
-            self._submitted.pop(answer.request).set_result(answer_message(answer))
+            self._submitted.pop(answer.request).set_result(node.describe(answer))
         self._list_some(node)
 
     def close(self) -> None:
@@ -98,13 +99,11 @@ class HostApi:
             return retry("the host has no time to list its devices")
 
     def _route(self, path: str, message: Json | None) -> Reply:
-        if message is not None and path in self._actions:
-            return self._actions[path](message)
         if message is None and path == DEVICES_PATH:
             return self._list()
-        if message is not None and path == REQUESTS_PATH:
+        if message is not None and path in self._parsers:
             name = name_field(message)
-            request = parse_request(message, self._names.get(name, -1))
+            request = self._parsers[path](message, self._names.get(name, -1))
         elif message is None and path.startswith(f"{DEVICES_PATH}/") and path.isascii() and path.isprintable():
             name, request = unquote(path.removeprefix(f"{DEVICES_PATH}/")), None
         else:

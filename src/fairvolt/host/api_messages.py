@@ -4,7 +4,7 @@ import math
 from collections.abc import Mapping
 from typing import Any, get_args
 
-from fairvolt.control.registry.records import SCALE_LIMIT, Answer, Kind, Request
+from fairvolt.control.registry.records import LATEST_VERSION, SCALE_LIMIT, Answer, Kind, Request
 from fairvolt.errors import InputError
 
 ID_LIMIT = 128
@@ -40,6 +40,10 @@ def number_field(message: Mapping[str, Any], name: str, most: float) -> float | 
     return float(value) + 0.0  # -0.0 and 0.0 are one request
 
 
+def seen_version_field(message: Mapping[str, Any]) -> int:
+    return int(number_field(message, "seen_version", LATEST_VERSION) or 0)
+
+
 def refuse_unknown_fields(message: Mapping[str, Any], known: set[str]) -> None:
     if unknown := sorted(message.keys() - known):
         raise InputError(f"there is no field {unknown[0][:40]!r}; the fields are {', '.join(sorted(known))}")
@@ -55,7 +59,7 @@ def parse_request(message: Mapping[str, Any], device: int) -> Request:
         raise InputError("a capacity request needs either `scale` or `kva`, and the other kinds take neither")
     if not isinstance(reseed, bool):
         raise InputError("`reseed` must be true or false")
-    seen_version = int(number_field(message, "seen_version", 2**32 - 1) or 0)
+    seen_version = seen_version_field(message)
     return Request(text_field(message, "id", ID_LIMIT), device, message["kind"], scale, kva, reseed, seen_version)
 
 

@@ -12,6 +12,7 @@ from fairvolt.control.registry.placement import Placement, backup_holder
 from fairvolt.control.registry.records import Answer, Entry, Request
 from fairvolt.control.registry.transport import HostMail
 from fairvolt.control.settings import Fleet
+from fairvolt.host.api_messages import answer_message
 from fairvolt.host.store import Disk
 from fairvolt.radio.log import RadioLog
 from fairvolt.units import Array
@@ -87,6 +88,9 @@ class HostedNode:
     def answers(self) -> list[Answer]:
         answers, self._answers = self._answers, []
         return answers
+
+    def describe(self, answer: Answer) -> dict[str, Any]:
+        return answer_message(answer)
 
     def join(self, join: NewDevice) -> bool:
         """Take in a newly installed device, or the links to it. False if there was nothing new for this node."""

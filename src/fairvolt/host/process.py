@@ -18,7 +18,7 @@ from fairvolt.host.directory import Directory, NotKnownYet
 from fairvolt.host.hosted_node import HostedNode
 from fairvolt.host.inbox import Freshness, Inbox
 from fairvolt.host.metrics import StepTimes, exposition
-from fairvolt.host.routes import HOST_LETTER, LETTER, Routes, host_letters, host_mail_of, mail_of
+from fairvolt.host.peer_link import FENCED_EXIT, PeerLink
 from fairvolt.host.scripted_node import ScriptedNode
 from fairvolt.host.share import Share, entry_event, read_share
 from fairvolt.host.store import Disk
@@ -31,16 +31,14 @@ from fairvolt.units import TICKS_PER_S, Array
 from fairvolt.wire.addresses import Address, grid_number, listening
 from fairvolt.wire.answers import answers
 from fairvolt.wire.datagram import Datagram, Kind
-from fairvolt.wire.endpoint import Endpoint, rows_of
+from fairvolt.wire.endpoint import Endpoint
 from fairvolt.wire.folder import ClusterFolder
 from fairvolt.wire.hearing import HearingReports
 from fairvolt.wire.service import Stop, Tail, usage
 
-FENCED_EXIT = 3
 _IDLE_WAKE_S = 0.25
 _GRID_SILENCE_S = 2.0
 _CATCH_UP_S = 0.05
-_DISPLACED_S = 2.5  # a twin that took our place wrongly has found itself fenced by then, and has gone
 _FROM_GRID = {Kind.MEASUREMENTS: MEASUREMENT, Kind.JOIN: np.dtype(np.uint8)}
 
 
@@ -73,7 +71,7 @@ class HostProcess:
             names = dict(zip(share.names, share.fleet.settings["id"].tolist(), strict=True))
             for grid in share.grids:
                 self._endpoint.add_peer(grid_number(grid), self._addresses.grids[grid], _FROM_GRID)
-            self._link()
+            self._link = PeerLink(index, self._endpoint, self._node, self._addresses.hosts)
             self._begin(share)
             with listening(self._endpoint.address):
                 self._api = HostApi(
@@ -94,7 +92,7 @@ class HostProcess:
         self._fenced = False
 
     def serve(self, stop: Stop) -> int:
-        log("ready", devices=len(self._node.fleet), peers=len(self._routes.peers), **usage())
+        log("ready", devices=len(self._node.fleet), peers=len(self._link.peers), **usage())
         if (room := self._endpoint.burst_rows(MEASUREMENT)) < len(self._node.fleet):
             log("small_buffers", level="warning", advice=f"only {room} measurements fit: raise net.core.rmem_max")
         with self._held:
@@ -103,7 +101,7 @@ class HostProcess:
         log(
             "stopped" if stop.asked else "fenced",
             **self._numbers(),
-            peers=len(self._routes.peers),
+            peers=len(self._link.peers),
             dropped=self._endpoint.dropped(),
             **usage(),
         )
@@ -125,26 +123,16 @@ class HostProcess:
             self._endpoint.greet_silent()
 
     def _sort(self, arrived: list[Datagram], now_s: float) -> None:
-        frames: dict[int, list[Datagram]] = {}
-        for datagram in arrived:
+        for datagram in self._link.deliver(arrived):
             if datagram.kind == Kind.MEASUREMENTS:
                 self._inbox.put(datagram, now_s)
-            elif datagram.kind == Kind.FRAMES:
-                frames.setdefault(datagram.tick, []).append(datagram)
-            elif datagram.kind == Kind.JOIN:
-                self._join(datagram.rows)
-            elif datagram.kind == Kind.HOST_MAIL:
-                self._node.arrive_from_hosts(host_mail_of(self._index, rows_of([datagram], HOST_LETTER)))
             else:
-                no_frames = np.empty(0, self._node.frame_type)
-                self._node.arrive(datagram.tick, no_frames, mail_of(rows_of([datagram], LETTER)))
-        for tick, datagrams in frames.items():
-            self._node.arrive(tick, rows_of(datagrams, self._node.frame_type), [])
+                self._join(datagram.rows)
 
     def _idle(self, now_s: float) -> None:
         self._tended_s = now_s
         self._exchange()
-        self._fenced = any(self._endpoint.displaced_for_s(grid) >= _DISPLACED_S for grid in self._grids)
+        self._fenced = bool(self._link.displaced_at(self._grids))
         if self._stepped_s is not None and now_s - self._stepped_s > _GRID_SILENCE_S:
             self._stepped_s = None
             log("waiting_for_grid", level="warning", tick=self._inbox.tick)
@@ -159,7 +147,8 @@ class HostProcess:
         measured = parts[0] if len(parts) == 1 else _by_device(parts)
         output = self._node.step(tick, now_s + self._clock_offset_s, measured)
         self._answer(by_grid, output)
-        self._broadcast(tick, output)
+        self._link.send(tick, output)
+        self._node.arrive(tick, output.frames, output.mail)
         self._report_hearing(tick, now_s)
         self._freshness.step(now_s)
         self._exchange()
@@ -184,28 +173,10 @@ class HostProcess:
             if len(own):
                 self._endpoint.send(grid, Kind.ANSWERS, int(measured["tick"][0]), own)
 
-    def _broadcast(self, tick: int, output: Output) -> None:
-        for peer, frames in self._routes.frames(output.sender_rows, output.frames):
-            self._endpoint.send(peer, Kind.FRAMES, tick, frames)
-        for peer, letters in self._routes.letters(output.mail):
-            self._endpoint.send(peer, Kind.MAIL, tick, letters)
-        for peer, letters in host_letters(output.host_mail):
-            if self._endpoint.knows(peer):
-                self._endpoint.send(peer, Kind.HOST_MAIL, tick, letters)
-        self._node.arrive(tick, output.frames, output.mail)
-
     def _report_hearing(self, tick: int, now_s: float) -> None:
-        heard_s = {peer: self._endpoint.heard_s(peer) for peer in self._routes.peers}
+        heard_s = {peer: self._endpoint.heard_s(peer) for peer in self._link.peers}
         if heard_s and (rows := self._hearing.due(tick, now_s, heard_s)) is not None:
             self._endpoint.send(self._grids[0], Kind.UNHEARD, tick, rows)
-
-    def _link(self) -> None:
-        self._routes = Routes(self._index, self._node.fleet, self._node.placement.neighbor_hosts)
-        accepts = {Kind.FRAMES: self._node.frame_type, Kind.MAIL: LETTER, Kind.HOST_MAIL: HOST_LETTER}
-        backups = self._node.placement.backup_hosts(self._index) + self._node.placement.backed_up_hosts(self._index)
-        for peer in (*self._routes.peers, *backups):
-            if not self._endpoint.knows(peer):
-                self._endpoint.add_peer(peer, self._addresses.hosts[peer], accepts)
 
     def _join(self, description: bytes) -> None:
         try:
@@ -214,7 +185,7 @@ class HostProcess:
             self._endpoint.counts["malformed"] += 1
             return
         if self._node.join(join):
-            self._link()
+            self._link.relink()
             if join.host == self._index:
                 self._api.learn(join.name, join.id)
 
@@ -234,18 +205,14 @@ class HostProcess:
         return self._folder.placement() if self._folder.placement_path.exists() else {}
 
     def _numbers(self) -> dict[str, float]:
-        sent = self._endpoint.counts
         return {
             "tick": self._inbox.tick,
             "grid_heard": int(self._stepped_s is not None),
-            "missing_peers": len(self._endpoint.missing()),
             "ticks_total": sum(self._steps.counts),
             "busiest_second_cpu_seconds": round(self._steps.busiest_second_s, 4),
             "skipped_ticks_total": self._skipped_ticks,
             "stale_measurements_total": self._inbox.stale_rows,
-            "datagrams_sent_total": sent["sent"],
-            "datagrams_received_total": sent["received"],
-            "sent_bytes_total": sent["sent_bytes"],
+            **self._link.numbers(),
             **self._node.counts(),
         }
 

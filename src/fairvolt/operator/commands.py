@@ -156,7 +156,10 @@ def _cluster_path(args: argparse.Namespace) -> Path:
 def _describe(answer: Json, request_id: str) -> str:
     if answer["status"] == "acknowledged":
         state = "enrolled" if answer["enrolled"] else "not enrolled"
-        return f"acknowledged: {state}, at {answer['new_scale']:.6g} of its installed rating"
+        rating = f"{state}, at {answer['new_scale']:.6g} of its installed rating"
+        if answer.get("in_force") is False:
+            return f"recorded, but not in force: {rating}. Its agent does not drive the inverter, so nothing limits it"
+        return f"acknowledged: {rating}"
     if answer["status"] == "retry":
         return f"not acknowledged: {answer['reason']}. Try again with --id {request_id}"
     return f"refused: {answer['reason']}"

@@ -31,6 +31,7 @@ def ask_agents(args: argparse.Namespace, path: str, undone: str, at_once: int | 
         # One that is down must not hold up those whose turn comes after it.
         answer = insist(lambda: client.status(row["device"]), time.monotonic() + _REACH_S) if at_once else {}
         if "status" not in answer:
+            message |= {"seen_version": answer["version"]} if "version" in answer else {}
             answer = insist(lambda: client.call_host(row["device"], path, message), time.monotonic() + args.timeout)
         if answer["status"] != "acknowledged":
             missed.append(row["device"])

@@ -32,8 +32,7 @@ class Kind(IntEnum):
     JOIN = 7
     DISPLACED = 8  # in place of an OFFER: another live process has your number
     HOST_MAIL = 9
-    HELD_VERSIONS = 10
-    WHERE = 11  # where have you heard these processes?
+    WHERE = 11  # where have you heard these processes? (10 is spent)
     WHERE_HEARD = 12
     UNHEARD = 13
 

@@ -108,6 +108,10 @@ class Endpoint:
             self._asked_s = now_s
             self._ask_after_missing()
 
+    def greet_all(self) -> None:
+        for peer in self._peers.values():
+            self._greet(peer)
+
     def missing(self) -> list[int]:
         """The peers that do not even answer greetings."""
         now_s = time.monotonic()

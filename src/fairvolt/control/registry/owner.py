@@ -6,12 +6,21 @@ The inverter's version is the only judge of which record is in force, so a crash
 
 import math
 from collections import deque
-from typing import NamedTuple
+from typing import NamedTuple, get_args
 
 import numpy as np
 
 from fairvolt.control.registry.history import History
-from fairvolt.control.registry.records import VERSIONS_PER_EPOCH, Answer, Record, Request, Status
+from fairvolt.control.registry.records import (
+    MOST_SCALE,
+    VERSIONS_PER_EPOCH,
+    Answer,
+    Engagement,
+    EngagementKind,
+    Record,
+    Request,
+    Status,
+)
 from fairvolt.control.registry.replication import OwnerContext, Replication, Search
 from fairvolt.control.registry.transport import Message, MessageType
 from fairvolt.units import BATTERY, KVAR_SHARE, KW_SHARE, SWITCH
@@ -61,8 +70,10 @@ class RecordOwner:
     def __init__(self, context: OwnerContext, rating: Rating, table: Record, epoch: int, answers: list[Answer]) -> None:
         self.record: Record | None = table  # the one in force; None until found
         self.committing: Record | None = None  # copied and within reach: every command carries it until the echo
+        self.most_scale = MOST_SCALE
         self._context, self._rating, self._table, self._answers = context, rating, table, answers
-        self._epoch, self._proposed = epoch, epoch * VERSIONS_PER_EPOCH
+        self._epoch, self._proposed = epoch, max(epoch * VERSIONS_PER_EPOCH, table.version)
+        self._withdrawn = False  # it was asked to let go of its inverter, and need not wait for the copies to do so
         self._waiting: deque[_Waiting] = deque()
         self._wanted = 0
         self._search: Search | None = None
@@ -82,6 +93,17 @@ class RecordOwner:
     def needs_epoch(self) -> bool:
         """Its epoch has no version left to give."""
         return self._proposed + 1 == (self._epoch + 1) * VERSIONS_PER_EPOCH and not self._change
+
+    @property
+    def engagement(self) -> Engagement | None:
+        """The one to act on."""
+        engagement = self.record.engagement if self.record else None
+        return engagement.released() if engagement and self._withdrawn else engagement
+
+    @property
+    def copied(self) -> Record | None:
+        """The change that has all its copies."""
+        return self._change.record if self._change and self._change.done else None
 
     def allowance(self) -> tuple[bool, float]:
         """Whether the controller may act, and with what multiple of its rating."""
@@ -116,7 +138,7 @@ class RecordOwner:
             self.record, self._wanted = self._context.stored(version), version
         self._search = None if self.record else Search(self._context, version, urgent=True)
         self.committing = self._change = self._suspended = None
-        self._checks = []
+        self._checks, self._withdrawn = [], False
 
     def hear(self, message: Message) -> None:
         if message.kind != MessageType.FOUND:
@@ -181,8 +203,10 @@ class RecordOwner:
             return not self._history.search and self._answer(request, "refused", _CANNOT_TELL)
         if request.kind == "capacity" and self._rating.kind == SWITCH:
             return self._answer(request, "refused", "a regulator or capacitor has no rating to change")
-        if refusal := base.refusal(request, self._rating.kva):
+        if refusal := base.refusal(request, self._rating.kva, self.most_scale):
             return self._answer(request, "refused", refusal)
+        self._withdrawn |= request.kind == "release" or request.engaged is False
+        before, base = base.engagement, base._replace(engagement=self.engagement)
         if self._suspended and self._suspended.record == base.after(request, self._rating.kva, self._proposed):
             self._change = self._suspended
             self._change.hosts.clear()  # they may have lost their copies since
@@ -191,7 +215,7 @@ class RecordOwner:
         elif not self.needs_epoch:
             self._proposed += 1
             proposal = base.after(request, self._rating.kva, self._proposed)
-            self._change = Replication(self._context, proposal, base.version, urgent=True)
+            self._change = Replication(self._context, proposal, base.version, True, proposal.engagement != before)
         self._suspended, self._checks = None, []
         return False
 
@@ -200,6 +224,9 @@ class RecordOwner:
         return True
 
     def _acknowledge(self, request: Request, record: Record, measurement: np.void | None) -> bool:
+        if request.kind in get_args(EngagementKind):  # these promise nothing of the output
+            self._answers.append(Answer(request, "acknowledged", "", record))
+            return True
         if (
             measurement is not None
             and measurement["version"] == record.version

@@ -10,20 +10,29 @@ from typing import Literal, NamedTuple
 import numpy as np
 
 RECORD_FORMAT = 2
+AGENT_RECORD_FORMAT = 3  # format 2, followed by an engagement
 # A version is `epoch * VERSIONS_PER_EPOCH + n`. An epoch is granted once, so no version ever names two contents.
 VERSIONS_PER_EPOCH = 1000
+LATEST_VERSION = 2**32 - 1
 REMEMBERED_REQUESTS = 64  # by a record; see `history` for the earlier ones
 PAGES_LIMIT = 256
-SCALE_LIMIT = 1000.0
+SCALE_LIMIT = 1000.0  # of one request
+MOST_SCALE = 20.0  # of the installed rating
+_MOST_KVA_STEP = 4
+_SCALE_ROUNDING = 1.0001
 ID_BYTES = 6
+NOTE_LIMIT_BYTES = 700
 
-_FIELDS = {1: struct.Struct("<Bf?d"), 2: struct.Struct("<Bf?dBI")}  # by format, which is their first byte
+_PAGED = struct.Struct("<Bf?dBI")
+_FIELDS = {1: struct.Struct("<Bf?d"), 2: _PAGED, 3: _PAGED}  # by format, which is their first byte
+_ENGAGEMENT = struct.Struct("<?BH")  # after `asked_by` and the note, with their lengths
 _CHECK = struct.Struct("<I")
 _HASH_BYTES = 8
 _SUMMARY_HASHES = 4
 RECORD_LIMIT_BYTES = _FIELDS[RECORD_FORMAT].size + REMEMBERED_REQUESTS * _HASH_BYTES + _CHECK.size
 
 Kind = Literal["enroll", "retire", "capacity"]
+EngagementKind = Literal["engage", "release", "note"]  # only agents take these
 Status = Literal["acknowledged", "refused", "retry"]
 
 
@@ -33,17 +42,41 @@ class Request:
 
     id: str
     device: int
-    kind: Kind
+    kind: Kind | EngagementKind
     scale: float | None = None  # multiplies the present rating
     kva: float | None = None  # or sets it
     reseed: bool = False  # if every copy of the record is lost, start again from the table
     seen_version: int = 0  # one that was in force before the first attempt was sent
+    note: bytes = b""  # replaces the engagement's
+    engaged: bool | None = None  # with a note: its probe has passed, or it gives up the engagement
 
     @property
     def hash(self) -> bytes:
         """What a record remembers of it: a hash of its id, then one of what it asks."""
         asks = repr((self.kind, self.scale, self.kva))
         return _digest(self.id, ID_BYTES) + _digest(asks, _HASH_BYTES - ID_BYTES)
+
+
+class Engagement(NamedTuple):
+    """Whether an agent drives its inverter: released, then asked to, then engaged once its probe has passed."""
+
+    asked_by: bytes = b""  # the hash of the `engage`; empty once it is released
+    engaged: bool = False
+    note: bytes = b""  # what its driver has learned of the inverter, and must put back
+
+    def released(self) -> "Engagement":
+        return Engagement(note=self.note)
+
+    def after(self, request: Request) -> "Engagement":
+        if request.kind == "engage" and not self.engaged:
+            return self._replace(asked_by=request.hash)
+        new = self._replace(note=request.note) if request.kind == "note" else self
+        if request.kind == "release" or request.engaged is False:
+            return new.released()
+        return new._replace(engaged=True) if request.engaged and self.asked_by else new
+
+    def encode(self) -> bytes:
+        return self.asked_by + self.note + _ENGAGEMENT.pack(self.engaged, len(self.asked_by), len(self.note))
 
 
 class Record(NamedTuple):
@@ -56,6 +89,7 @@ class Record(NamedTuple):
     page_fill: int = 0  # changes since the previous page
     previous_page: int = 0  # its version; 0 if there is none
     format: int = RECORD_FORMAT  # kept, since a version has only one encoding
+    engagement: Engagement | None = None  # an agent's
 
     @property
     def forgot_up_to(self) -> int:
@@ -63,11 +97,11 @@ class Record(NamedTuple):
         return self.version if self.format == 1 and self.page_fill == REMEMBERED_REQUESTS else 0
 
     def encode(self) -> bytes:
-        content = self._head() + b"".join(self.request_hashes)
+        content = self._head() + b"".join(self.request_hashes) + (self.engagement.encode() if self.engagement else b"")
         return content + _check(self.device, self.version, content)
 
     def summary(self) -> bytes:
-        """The encoding without all but the latest hashes. See `completed`."""
+        """The encoding without the engagement, and with only the latest hashes. See `completed`."""
         return self._head() + b"".join(self.request_hashes[-_SUMMARY_HASHES:]) + self.encode()[-_CHECK.size :]
 
     @classmethod
@@ -77,33 +111,40 @@ class Record(NamedTuple):
         fields = _FIELDS.get(content[0] if content else 0)
         if not fields or len(content) < fields.size or check != _check(device, version, content):
             return None
-        hashes = tuple(content[at : at + _HASH_BYTES] for at in range(fields.size, len(content), _HASH_BYTES))
+        known, engagement = _parts(content)
+        hashes = tuple(known[at : at + _HASH_BYTES] for at in range(0, len(known), _HASH_BYTES))
         form, scale, enrolled, anchor_soc, *paging = fields.unpack_from(content)
         page_fill, previous_page = paging or (len(hashes), 0)
-        return cls(device, version, scale, enrolled, anchor_soc, hashes, page_fill, previous_page, form)
+        return cls(device, version, scale, enrolled, anchor_soc, hashes, page_fill, previous_page, form, engagement)
 
     def has_applied(self, request: Request) -> bool:
         """Lately."""
         return request.hash in self.request_hashes
 
-    def refusal(self, request: Request, table_kva: float) -> str | None:
+    def refusal(self, request: Request, table_kva: float, most_scale: float) -> str | None:
         """Why a new request must be refused."""
         if request.kva is not None and table_kva <= 0:
             return "the device has no rating to set"
-        if not 0 <= self._scale_after(request, table_kva) <= SCALE_LIMIT:
-            return f"the rating must stay between 0 and {SCALE_LIMIT:g} times the installed one"
+        if request.kva is not None and request.kva > _MOST_KVA_STEP * table_kva * max(self.scale, 1):
+            return f"{request.kva:g} kVA is far above its {table_kva:g}; `kva` is in kVA, not watts"
+        if not 0 <= self._scale_after(request, table_kva) <= max(most_scale * _SCALE_ROUNDING, self.scale):
+            return f"its rating cannot be raised past {most_scale * table_kva:.4g} kVA; a `scale` of 0.5 halves it"
         return None
 
     def after(self, request: Request, table_kva: float, version: int) -> "Record":
         return self._replace(
             version=version,
             scale=float(np.float32(self._scale_after(request, table_kva))),
-            enrolled=self.enrolled if request.kind == "capacity" else request.kind == "enroll",
+            enrolled={"enroll": True, "retire": False}.get(request.kind, self.enrolled),
             request_hashes=(*self.request_hashes, request.hash)[-REMEMBERED_REQUESTS:],
             page_fill=self.page_fill % REMEMBERED_REQUESTS + 1,
             previous_page=self.version if self.page_fill == REMEMBERED_REQUESTS else self.previous_page,
-            format=RECORD_FORMAT,
+            format=max(self.format, RECORD_FORMAT),
+            engagement=self.engagement and self.engagement.after(request),
         )
+
+    def with_engagement(self, engagement: Engagement) -> "Record":
+        return self._replace(format=AGENT_RECORD_FORMAT, engagement=engagement)
 
     def _head(self) -> bytes:
         paging = (self.page_fill, self.previous_page) if self.format > 1 else ()
@@ -143,12 +184,24 @@ def completed(device: int, version: int, summary: bytes, earlier: Iterable[bytes
         return None
     head, latest, check = summary[: fields.size], summary[fields.size : -_CHECK.size], summary[-_CHECK.size :]
     for body in earlier:
-        known = body[_FIELDS[body[0]].size : -_CHECK.size]
-        for repeated in range(0, len(latest), _HASH_BYTES):
-            content = head + (known + latest[repeated:])[-REMEMBERED_REQUESTS * _HASH_BYTES :]
+        known, engagement = _parts(body[: -_CHECK.size])
+        tail = engagement.encode() if engagement else b""
+        for repeated in range(0, len(latest) + 1, _HASH_BYTES):
+            content = head + (known + latest[repeated:])[-REMEMBERED_REQUESTS * _HASH_BYTES :] + tail
             if known.endswith(latest[:repeated]) and _check(device, version, content) == check:
                 return content + check
     return None
+
+
+def _parts(content: bytes) -> tuple[bytes, Engagement | None]:
+    """What follows the fields: the hashes, joined, and the engagement."""
+    rest = content[_FIELDS[content[0]].size :]
+    if content[0] != AGENT_RECORD_FORMAT:
+        return rest, None
+    end = len(rest) - _ENGAGEMENT.size
+    engaged, asked_bytes, note_bytes = _ENGAGEMENT.unpack_from(rest, end)
+    note_at = end - note_bytes
+    return rest[: note_at - asked_bytes], Engagement(rest[note_at - asked_bytes : note_at], engaged, rest[note_at:end])
 
 
 def _page_fill(body: bytes) -> int:

@@ -10,6 +10,7 @@ import numpy as np
 from fairvolt.control.controllers import Outcome, Standing
 from fairvolt.control.frames import Mail
 from fairvolt.control.registry.epochs import Epochs
+from fairvolt.control.registry.orphans import Orphans
 from fairvolt.control.registry.owner import Rating, RecordOwner
 from fairvolt.control.registry.placement import Placement, backup_holder
 from fairvolt.control.registry.records import Answer, Entry, Record, Request
@@ -43,6 +44,7 @@ class Registry:
         self.replicas = ReplicaStore(self._answer_as_holder)
         self._start_seed = seed ^ nonce
         self._timers = BackgroundTimers(seed)
+        self._orphans = Orphans()
         self._owners: dict[int, RecordOwner] = {}  # by device id, as is all that outlives a change of rows
         self._busy: set[int] = set()
         self._backed_up: set[int] = set()  # devices that have had a copy stored by a backup host
@@ -53,6 +55,7 @@ class Registry:
     def _allocate_rows(self, fleet: Fleet, placement: Placement) -> None:
         settings = self._settings = fleet.settings
         self._placement = placement
+        self._neighbors = fleet.neighbors
         self._ids = np.ascontiguousarray(settings["id"])
         self.epochs = Epochs(self._ids, self._start_seed)
         self.columns = _Columns(settings)
@@ -78,8 +81,12 @@ class Registry:
             self.transport.forget(device)
 
     def start(self, rows: Array, stored: Iterable[Entry], blank: Array) -> None:
-        self.replicas.load(stored)
+        self.replicas.load(stored := list(stored))
         self.columns.blank[rows] = blank
+        for holder, device in {entry[:2] for entry in stored}:
+            row = self._row(holder)
+            for owners_host in self._placement.neighbor_hosts[row, self._neighbors[row] == device].tolist():
+                self._orphans.note(int(self._placement.hosts[row]), holder, device, owners_host)
 
     def start_backup(self, host: int, stored: Iterable[Entry]) -> None:
         """What this host finds on disk of the copies that it holds for other hosts."""
@@ -121,6 +128,10 @@ class Registry:
         owner = self._owners.get(int(self._ids[row]))
         return owner.record if owner else self._table_record(row)
 
+    def lacking(self, row: int) -> str:
+        """The state of a controller that has no record in force."""
+        return "recovering" if self.epochs.held[row] else "starting"
+
     def see(self, tick: int, measured: Array, fresh: Array) -> None:
         """First in a tick. `fresh` is False for rows that are not running."""
         self._tick = tick
@@ -158,6 +169,8 @@ class Registry:
             if running[row] and (message := self.transport.receive(self._tick, int(self._ids[row]), item)):
                 self._hear(row, message)
         self._announce_lost_copies(running)
+        for to_host, whole in self._orphans.step(self._tick, self._placement, self.replicas):
+            self.transport.send_to_host(to_host, whole)
         for device in self._timers.checks(self._tick):
             self._check_copies(device)
         for device in sorted(self._busy):
@@ -210,7 +223,7 @@ class Registry:
     def _hear(self, row: int, message: Message) -> None:
         device = int(self._ids[row])
         if message.kind in (MessageType.STORE, MessageType.FETCH):
-            self.replicas.serve(device, int(self._placement.hosts[row]), message)
+            self._serve(device, int(self._placement.hosts[row]), message)
         elif message.kind == MessageType.COPIES_LOST:
             if self.columns.version[row]:
                 self._timers.check_soon(self._tick, device)
@@ -219,7 +232,14 @@ class Registry:
 
     def _hear_from_host(self, to_host: int, message: Message, running: Array) -> None:
         if message.kind in (MessageType.STORE, MessageType.FETCH):
-            self.replicas.serve(backup_holder(to_host), to_host, message)
+            self._serve(backup_holder(to_host), to_host, message)
+        elif message.kind == MessageType.PING:
+            self.transport.send_to_host(message.host, message.answer(MessageType.PONG, to_host))
+        elif message.kind == MessageType.PONG:
+            self._orphans.hear(to_host, message.host)
+        elif message.kind == MessageType.HAND_ON:
+            self.replicas.take_over(Entry(backup_holder(to_host), message.device, message.version, message.body))
+            self._orphans.note(to_host, backup_holder(to_host), message.device, message.served_host)
         elif message.kind == MessageType.COPIES_LOST:
             for device in sorted(self._backed_up):
                 if self._placement.hosts[self._row(device)] == to_host:
@@ -227,6 +247,11 @@ class Registry:
         elif message.device in self._owners and running[row := self._row(message.device)]:
             self._backed_up.add(message.device)
             self._hear(row, message)
+
+    def _serve(self, holder: int, host: int, message: Message) -> None:
+        self.replicas.serve(holder, host, message)
+        if message.kind == MessageType.STORE and message.host < self._placement.count:
+            self._orphans.note(host, holder, message.device, message.host)
 
     def _answer_as_holder(self, holder: int, answer: Message, asking_host: int) -> None:
         if holder >= backup_holder(0):
@@ -253,6 +278,7 @@ class Registry:
     def _step_owner(self, row: int, device: int, measurement: np.void | None) -> None:
         owner, columns = self._owners[device], self.columns
         owner.step(self._tick, measurement)
+        self._commit(owner, measurement)
         columns.member[row], columns.scale[row] = owner.allowance()
         record = owner.committing or owner.record
         columns.ready[row] = record is not None
@@ -263,23 +289,33 @@ class Registry:
         if not owner.busy:
             self._busy.discard(device)
             if owner.needs_epoch:
-                self._release(np.array([row]), "")
-                self.epochs.ask(np.array([row]))
+                self._renew_epoch(np.array([row]))
+
+    def _commit(self, owner: RecordOwner, measurement: np.void | None) -> None:
+        """Nothing is left to do: the inverter commits what a command carries."""
+
+    def _renew_epoch(self, rows: Array) -> None:
+        self._release(rows, "")
+        self.epochs.ask(rows)
 
     def _owner(self, row: int) -> RecordOwner:
         device = int(self._ids[row])
         if device not in self._owners:
-            placement, own = self._placement, self._settings[row]
+            placement = self._placement
             host, hops = int(placement.hosts[row]), placement.first_hops(row)
             backups = placement.backup_hosts(host)
             self._owners[device] = RecordOwner(
                 OwnerContext(device, host, placement.other_copies, hops, backups, self.transport, self.replicas),
-                Rating(int(own["kind"]), float(own["kva"]), float(own["kw"])),
+                self._rating(row),
                 self._table_record(row),
                 int(self.epochs.epoch[row]),
                 self._answers,
             )
         return self._owners[device]
+
+    def _rating(self, row: int) -> Rating:
+        own = self._settings[row]
+        return Rating(int(own["kind"]), float(own["kva"]), float(own["kw"]))
 
     def _table_record(self, row: int) -> Record:
         own = self._settings[row]

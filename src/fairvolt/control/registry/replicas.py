@@ -29,19 +29,17 @@ class ReplicaStore:
                 self._synced.setdefault(holder, {}).setdefault(device, {})[version] = body
 
     def find(self, holder: int, device: int, version: int) -> bytes | None:
-        return self._versions(holder, device).get(version)
+        return self.versions(holder, device).get(version)
 
     def keep(self, entry: Entry, committed: int, answer: tuple[Message, int] | None = None) -> bool:
         """Whether the entry is synced. If not, it is written, and `answer` is sent once it is."""
-        versions = self._versions(entry.holder, entry.device)
+        versions = self.versions(entry.holder, entry.device)
         if versions.get(entry.version) == entry.body:
             return True
         syncing = self._syncing.setdefault(entry.holder, {})
         if entry not in syncing:
             self._writes.append(entry)
-            # Whatever else is older was superseded, abandoned or fenced: it can never be in force again.
-            pages = sorted(version for version, body in versions.items() if is_page(body))
-            kept = {committed, *pages[-_PAGES_KEPT:]}
+            kept = self._kept(versions, committed)
             for version in [version for version in versions if version < entry.version and version not in kept]:
                 del versions[version]
                 self._writes.append(entry._replace(version=version, body=None))
@@ -62,6 +60,14 @@ class ReplicaStore:
             if self.keep(Entry(holder, device, version, body), message.committed, answer):
                 self._send(holder, *answer)
 
+    def take_over(self, entry: Entry) -> None:
+        """From another holder, who cannot know which version is in force. So no other is erased."""
+        syncing = self._syncing.setdefault(entry.holder, {})
+        is_new = entry not in syncing and entry.version not in self.versions(entry.holder, entry.device)
+        if is_new and Record.decode(entry.device, entry.version, entry.body or b""):
+            syncing[entry] = None
+            self._writes.append(entry)
+
     def finish(self, entry: Entry, synced: bool, running: bool) -> None:
         """The disk is done with a write, one way or the other."""
         syncing = self._syncing.get(entry.holder, {})
@@ -77,12 +83,17 @@ class ReplicaStore:
         writes, self._writes = self._writes, []
         return writes
 
+    def _kept(self, versions: dict[int, bytes], committed: int) -> set[int]:
+        """Whatever else is older than a new entry was superseded, abandoned or fenced: it is never in force again."""
+        pages = sorted(version for version, body in versions.items() if is_page(body))
+        return {committed, *pages[-_PAGES_KEPT:]}
+
     def _whole(self, holder: int, store: Message) -> bytes | None:
-        device, version, versions = store.device, store.version, self._versions(holder, store.device)
+        device, version, versions = store.device, store.version, self.versions(holder, store.device)
         if Record.decode(device, version, store.body):
             return store.body
         earlier = [versions[known] for known in sorted(versions)[-_SUMMARY_BASES:]]
         return versions.get(version) or completed(device, version, store.body, earlier)
 
-    def _versions(self, holder: int, device: int) -> dict[int, bytes]:
+    def versions(self, holder: int, device: int) -> dict[int, bytes]:
         return self._synced.get(holder, {}).get(device, {})

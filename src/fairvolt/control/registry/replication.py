@@ -23,6 +23,7 @@ class OwnerContext(NamedTuple):
     backup_hosts: list[int]
     transport: Transport
     replicas: ReplicaStore
+    most_hops: int = HOPS_LIMIT
 
     def stored(self, version: int) -> Record | None:
         """From its own disk."""
@@ -54,7 +55,8 @@ class _RepeatedCall:
             hops = HOPS_LIMIT
         elif self._urgent and age < _URGENT_TICKS:
             hops, gap = max(hops, 1 + (age >= _URGENT_TICKS // 2 and not context.backup_hosts)), _URGENT_GAP_TICKS
-        message = message._replace(host=context.host, round=tick % 256, hops=max(hops, message.hops))
+        hops = min(max(hops, message.hops), context.most_hops)
+        message = message._replace(host=context.host, round=tick % 256, hops=hops)
         if not context.transport.send(context.device, message):
             return False
         self._next_call = age + gap
@@ -98,12 +100,15 @@ class Replication(_RepeatedCall):
 
     _widest_gap_ticks = 50
 
-    def __init__(self, context: OwnerContext, record: Record, committed: int, urgent: bool) -> None:
+    def __init__(
+        self, context: OwnerContext, record: Record, committed: int, urgent: bool, whole: bool = False
+    ) -> None:
+        """`whole` if no holder could complete a summary."""
         super().__init__(context, urgent)
         self.record = record
         self.hosts: set[int] = set()
         self._whole = Message(MessageType.STORE, context.device, record.version, committed, body=record.encode())
-        self._summary = self._whole._replace(body=record.summary())
+        self._summary = self._whole if whole else self._whole._replace(body=record.summary())
         self._lacking: dict[int, int] = {}  # hosts that need the whole record, and how many hops away
         self._synced_here = False
 
@@ -126,7 +131,7 @@ class Replication(_RepeatedCall):
             return
         if answer.kind == MessageType.STORED:
             self.hosts.add(answer.host)
-        else:
+        elif answer.kind == MessageType.NEEDS_WHOLE:
             self._lacking[answer.host] = min(self._lacking.get(answer.host, HOPS_LIMIT), answer.hops)
 
     def step(self, tick: int) -> None:

@@ -18,12 +18,12 @@ HOPS_LIMIT = 4
 _HEADER = struct.Struct("<BBIIIHHBBBBB")
 _ID_BYTES = 4
 _PART_BYTES = MAIL_BODY_LIMIT_BYTES - _HEADER.size - (HOPS_LIMIT - 1) * _ID_BYTES
-_PARTS_LIMIT = 16
+_PARTS_LIMIT = 24
 HOST_MAIL_LIMIT_BYTES = _HEADER.size + RECORD_LIMIT_BYTES
 _MEMORY_TICKS = 50
 _MEMORY_PER_ROW = 512
 # Messages a tick, and saved up at most. Apart, so that serving many neighbors never starves a radio's own changes.
-_OWN_BUDGET = 2.4, 96
+_OWN_RATE, _OWN_BURST = 2.4, 96
 _SERVING_BUDGET = 1.6, 112
 _NEW_CHANGE_RESERVE = 48
 _RELAY_RESERVE = 24  # answers finish work, while floods make more
@@ -36,9 +36,16 @@ class MessageType(IntEnum):
     FOUND = 4  # its answer, with the record
     COPIES_LOST = 5  # to the neighbors: `device` has lost the copies that it held
     NEEDS_WHOLE = 6  # the other answer to a summary
+    CLAIM = 7  # an agent to its witnesses: grant me this epoch
+    CONFIRM = 8  # is it still the latest?
+    GRANTED = 9  # their answer, with the newest version that the witness holds
+    OUTRANKED = 10  # the other answer, also to a STORE, with the highest version that it knows
+    PING = 11  # between hosts: are you there?
+    PONG = 12
+    HAND_ON = 13  # to a backup host: keep this whole record of a device on `served_host`, which is gone
 
 
-_ANSWERS = (MessageType.STORED, MessageType.FOUND, MessageType.NEEDS_WHOLE)
+_ANSWERS = (MessageType.STORED, MessageType.FOUND, MessageType.NEEDS_WHOLE, MessageType.GRANTED, MessageType.OUTRANKED)
 
 
 class Message(NamedTuple):
@@ -76,11 +83,11 @@ class HostMail(NamedTuple):
 class Transport:
     """Sends, relays and reassembles messages for a batch of controllers."""
 
-    def __init__(self) -> None:
+    def __init__(self, own_burst: float = _OWN_BURST) -> None:
         self.malformed = 0
         self._outgoing: list[Mail] = []
         self._to_hosts: list[HostMail] = []
-        self._own, self._serving = Budget(*_OWN_BUDGET), Budget(*_SERVING_BUDGET)
+        self._own, self._serving = Budget(_OWN_RATE, own_burst), Budget(*_SERVING_BUDGET)
         # Parts heard lately, in two generations so that forgetting is one swap.
         self._recent: dict[int, dict[tuple, bytes]] = {}
         self._older: dict[int, dict[tuple, bytes]] = {}

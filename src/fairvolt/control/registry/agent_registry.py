@@ -1,0 +1,111 @@
+"""The registry of a box with one controller, whose witnesses stand in for an inverter that remembers nothing."""
+
+from collections.abc import Iterable
+from functools import cached_property
+
+import numpy as np
+
+from fairvolt.control.registry.owner import RecordOwner
+from fairvolt.control.registry.placement import Placement
+from fairvolt.control.registry.records import Engagement, Entry, Request
+from fairvolt.control.registry.recovery import Inheritance, Recovery, Stage
+from fairvolt.control.registry.registry import Registry
+from fairvolt.control.registry.replication import OwnerContext
+from fairvolt.control.registry.transport import Message, MessageType, Transport
+from fairvolt.control.registry.witnesses import WitnessStore, majority
+from fairvolt.control.settings import NOBODY, Fleet
+from fairvolt.signals import Action
+from fairvolt.units import TICKS_PER_S, Array
+
+_ROW = np.array([0])
+_FREEZE_TICKS = TICKS_PER_S  # a replacement needs longer than this to take over the inverter
+_BURST = 480  # messages; an engagement travels whole, in many parts
+_FOR_WITNESSES = (MessageType.STORE, MessageType.FETCH, MessageType.CLAIM, MessageType.CONFIRM)
+
+
+class AgentRegistry(Registry):
+    def __init__(self, fleet: Fleet, placement: Placement, seed: int, nonce: int, inherited: Inheritance) -> None:
+        super().__init__(fleet, placement, seed, nonce)
+        self.most_scale = 1.0  # until the inverter has told its nameplate
+        self.transport = Transport(_BURST)
+        self.replicas = self._store = WitnessStore(self._answer_as_holder)
+        self._device, self._nonce, self._inherited = int(self._ids[0]), nonce, inherited
+        self._witnesses = frozenset(fleet.neighbors[fleet.neighbors != NOBODY].tolist())
+        needed, host = majority(len(self._witnesses)), int(placement.hosts[0])
+        self._context = OwnerContext(self._device, host, needed, 1, [], self.transport, self._store, most_hops=1)
+
+    @cached_property
+    def recovery(self) -> Recovery:
+        """Made at the first step, once the disk has been read."""
+        table = self._table_record(0)
+        return Recovery(self._context, self._store, self._witnesses, table, self._inherited, self._nonce)
+
+    @property
+    def is_current(self) -> bool:
+        return bool(self.columns.ready[0])
+
+    @property
+    def engagement(self) -> Engagement | None:
+        """As last known; None until it has first caught up."""
+        return self._owners[self._device].engagement if self._owners else None
+
+    def doubt(self) -> None:
+        """It neither acts nor answers until its witnesses have confirmed that no later start has taken over."""
+        self.recovery.doubt()
+        self._follow()
+
+    def start(self, rows: Array, stored: Iterable[Entry], blank: Array) -> None:
+        self.replicas.load(stored)
+
+    def submit(self, row: int, request: Request) -> None:
+        if self.is_current:
+            self._owners[self._device].most_scale = self.most_scale
+            super().submit(row, request)
+        else:
+            self.turn_away(request, self.recovery.delay)
+
+    def lacking(self, row: int) -> str:
+        return "recovering"
+
+    def see(self, tick: int, measured: Array, fresh: Array) -> None:
+        if tick - self._tick > _FREEZE_TICKS:
+            self.recovery.doubt()
+        self._tick = tick
+        self.recovery.step(tick)
+        self._follow()
+
+    def _follow(self) -> None:
+        """Brings the row in line with the stage of its recovery."""
+        recovery, epochs, device = self.recovery, self.epochs, self._device
+        if recovery.stage != Stage.CURRENT:
+            self._release(_ROW, recovery.delay)
+            epochs.held[0], epochs.epoch[0], epochs.fenced[0] = False, 0, recovery.stage == Stage.FENCED
+        elif not epochs.held[0]:
+            epochs.held[0], epochs.epoch[0] = True, recovery.epoch
+            self._stamp(_ROW, Action.SET)
+            if self.columns.version[0] < recovery.record.version:
+                owner = RecordOwner(self._context, self._rating(0), recovery.record, recovery.epoch, self._answers)
+                self._owners[device], self.columns.version[0] = owner, recovery.record.version
+                self._timers.check_soon(self._tick, device)
+                self._timers.announce_soon(self._tick, device)  # its copies of others' records may be old or gone
+            self._busy.add(device)
+
+    def _hear(self, row: int, message: Message) -> None:
+        if message.kind in _FOR_WITNESSES:
+            self._store.serve(self._device, self._context.host, message)
+        elif message.kind == MessageType.COPIES_LOST or message.host in self._witnesses:
+            super()._hear(row, message)
+            self.recovery.hear(message)
+            if self.is_current:
+                self._follow()
+
+    def _commit(self, owner: RecordOwner, measurement: np.void | None) -> None:
+        """The copies are the commit. A cut takes effect once the set-point is inside it, if there is a set-point."""
+        owner.committing = owner.committing or (owner.copied if measurement is None else None)
+        if owner.committing:
+            owner.see_version(owner.committing.version)
+            self._timers.check_soon(self._tick, self._device)
+
+    def _renew_epoch(self, rows: Array) -> None:
+        self.recovery.claim()
+        self._follow()

@@ -1,0 +1,74 @@
+"""A node's frames and letters to and from the processes that run its neighbors, be they hosts or agents."""
+
+from collections.abc import Iterable, Mapping, Sequence
+
+from fairvolt.control.node import Output
+from fairvolt.host.hosted_node import HostedNode
+from fairvolt.host.routes import HOST_LETTER, LETTER, Routes, host_letters, host_mail_of, mail_of
+from fairvolt.wire.addresses import Address
+from fairvolt.wire.datagram import Datagram, Kind
+from fairvolt.wire.endpoint import Endpoint, rows_of
+
+FENCED_EXIT = 3
+
+_DISPLACED_S = 2.5  # a twin that took our place wrongly has found itself fenced by then, and has gone
+
+
+class PeerLink:
+    def __init__(
+        self, number: int, endpoint: Endpoint, node: HostedNode, addresses: Mapping[int, Address] | Sequence[Address]
+    ) -> None:
+        self._number, self._endpoint, self._node, self._addresses = number, endpoint, node, addresses
+        self.relink()
+
+    @property
+    def peers(self) -> list[int]:
+        """Those within radio range."""
+        return self._routes.peers
+
+    def relink(self) -> None:
+        """Also after a device has joined."""
+        placement = self._node.placement
+        self._routes = Routes(self._number, self._node.fleet, placement.neighbor_hosts)
+        accepts = {Kind.FRAMES: self._node.frame_type, Kind.MAIL: LETTER, Kind.HOST_MAIL: HOST_LETTER}
+        for peer in (*self.peers, *placement.backup_hosts(self._number), *placement.backed_up_hosts(self._number)):
+            if not self._endpoint.knows(peer):
+                self._endpoint.add_peer(peer, self._addresses[peer], accepts)
+
+    def send(self, tick: int, output: Output) -> None:
+        for peer, frames in self._routes.frames(output.sender_rows, output.frames):
+            self._endpoint.send(peer, Kind.FRAMES, tick, frames)
+        for peer, letters in self._routes.letters(output.mail):
+            self._endpoint.send(peer, Kind.MAIL, tick, letters)
+        for peer, letters in host_letters(output.host_mail):
+            if self._endpoint.knows(peer):
+                self._endpoint.send(peer, Kind.HOST_MAIL, tick, letters)
+
+    def deliver(self, arrived: Iterable[Datagram]) -> list[Datagram]:
+        """Hands the node what its peers sent, and returns the rest."""
+        node, frames, rest = self._node, dict[int, list[Datagram]](), []
+        for datagram in arrived:
+            if datagram.kind == Kind.FRAMES:
+                frames.setdefault(datagram.tick, []).append(datagram)
+            elif datagram.kind == Kind.MAIL:
+                node.arrive(datagram.tick, rows_of([], node.frame_type), mail_of(rows_of([datagram], LETTER)))
+            elif datagram.kind == Kind.HOST_MAIL:
+                node.arrive_from_hosts(host_mail_of(self._number, rows_of([datagram], HOST_LETTER)))
+            else:
+                rest.append(datagram)
+        for tick, datagrams in frames.items():
+            node.arrive(tick, rows_of(datagrams, node.frame_type))
+        return rest
+
+    def displaced_at(self, peers: Iterable[int]) -> int:
+        """How many of these keep saying that they talk to a later start of this process."""
+        return sum(self._endpoint.displaced_for_s(peer) >= _DISPLACED_S for peer in peers)
+
+    def numbers(self) -> dict[str, float]:
+        counts = self._endpoint.counts
+        return {
+            "missing_peers": len(self._endpoint.missing()),
+            "datagrams_sent_total": counts["sent"],
+            "datagrams_received_total": counts["received"],
+            "sent_bytes_total": counts["sent_bytes"],
+        }

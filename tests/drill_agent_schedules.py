@@ -1,0 +1,107 @@
+"""Seeded fault schedules for agents: requests of every kind under faults, then a demand that all is as acknowledged."""
+
+import random
+from collections import Counter
+
+from drill_agents import Street, copy_of
+
+STORM_TICKS = 400
+SETTLE_S = 120
+REPAIR_S = 100
+
+
+class AgentSchedule:
+    """A majority of witnesses outlasts one bad disk, so only one box of a schedule ever has an old or empty one."""
+
+    def __init__(self, seed):
+        self.random = pick = random.Random(seed)
+        self.done = Counter()
+        count, reach = pick.choice(((2, 1), (3, 2), (4, 3), (4, 3), (5, 4), (5, 4), (5, 1), (6, 2), (9, 4)))
+        self.street = Street(count, reach, pick.choice((0, 0.2, 0.2, 0.4)), seed)
+        self.fragile = pick.randrange(count)
+        self.changed = sorted({self.fragile, pick.choice(self.street.neighbors[self.fragile])})
+        self.backups = [copy_of(self.street.disks[self.fragile], self.fragile)]
+
+    def run(self):
+        street, pick = self.street, self.random
+        for device in self.changed:
+            street.order(device, "engage")
+        for action, most in ((self._order, 14), (self._strike, 10), (self._back_up, 5), (self._repeat, 8)):
+            for _ in range(pick.randint(most // 3, most)):
+                street.after(pick.randint(1, STORM_TICKS), action)
+        street.run(STORM_TICKS / 10 + 8)
+        self._settle()
+        street.run_until(self._repaired, REPAIR_S)
+        # Whatever was acknowledged must now outlast a power cut everywhere and the loss of any one disk.
+        unlucky = pick.choice(self.changed)
+        for device in street.devices:
+            street.kill(device, "lost" if device == unlucky else "kept", pick.randint(1, 20))
+        self._settle()
+        kinds = Counter(f"{kind} {answer['status']}" for _, kind, _, answer in street.settled)
+        return self.done + kinds + Counter(ticks=street.tick - 1000)
+
+    def _settle(self):
+        street = self.street
+        street.run_until(lambda: not any(street.errands), SETTLE_S)
+        street.run_until(lambda: all(map(street.is_as_acknowledged, street.devices)), SETTLE_S)
+
+    def _repaired(self):
+        street = self.street
+        return all(
+            device in street.serving and 2 * len(street.copies(device) - {device}) > len(street.neighbors[device])
+            for device in self.changed
+        )
+
+    def _order(self):
+        street, pick = self.street, self.random
+        device = pick.choice(self.changed)
+        kind = pick.choice(("capacity", "capacity", "capacity", "retire", "enroll", "engage", "engage", "release"))
+        planned = street.acknowledged[device].scale
+        for _, message in street.errands[device]:
+            planned *= message.get("scale", 1)
+        scale = pick.choice([scale for scale in (0.3, 0.5, 0.9, 1.5, 3) if planned * scale <= 1])
+        street.order(device, kind, **{"scale": scale} if kind == "capacity" else {})
+
+    def _back_up(self):
+        self.backups.append(copy_of(self.street.disks[self.fragile], self.fragile))
+
+    def _repeat(self):
+        """As a copy that was delayed in the network would, to whichever box listens."""
+        street = self.street
+        if street.settled:
+            device, kind, message, _ = self.random.choice(street.settled)
+            for box in street.boxes:
+                if box.device == device and not box.frozen:
+                    street.send(box, kind, message, lambda answer: None)
+            self.done[f"old {kind} repeated"] += 1
+
+    def _strike(self):
+        street, pick = self.street, self.random
+        device = pick.choice((self.fragile, self.fragile, pick.choice(self.changed), pick.choice(street.devices)))
+        box, ticks = street.serving.get(device), pick.choice((1, 5, 15, 40, 80))
+        if not box or box.frozen:
+            return
+        how = pick.choice(("power cut", "power cut", "freeze", "silence", "slow disk", "full disk"))
+        state, disk = "kept", "kept"
+        if device == self.fragile:
+            how = pick.choice((how, "power cut", "frozen twin", "live twin", "twin cut off"))
+            state = pick.choice(("old", "old", "empty"))
+            disk = copy_of(pick.choice(self.backups) if state == "old" else self.backups[0], device)
+        if how in ("freeze", "frozen twin"):
+            box.frozen = True
+            street.after(ticks, setattr, box, "frozen", False)
+        elif how in ("silence", "twin cut off"):
+            street.silent.add(box)
+            street.after(ticks, street.silent.discard, box)
+        elif how == "slow disk":
+            street.disks[device].slow_ticks[device] = 25
+            street.after(ticks, street.disks[device].slow_ticks.clear)
+        elif how == "full disk":
+            street.disks[device].full.add(device)
+            street.after(ticks, street.disks[device].full.clear)
+        if how == "power cut":
+            street.kill(device, disk, ticks)
+        elif "twin" in how:
+            street.replace_box(device, disk)
+            street.after(ticks + 60, lambda: box in street.boxes and street.boxes.remove(box))
+        self.done[f"{how}, disk {state}" if how == "power cut" or "twin" in how else how] += 1
