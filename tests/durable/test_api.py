@@ -206,7 +206,9 @@ def test_an_installation_is_made_once_and_outlasts_a_restart(site):
         assert call(site.port, "/v1/installations", SOLAR | change)[0] == 409
     assert call(site.port, "/v1/installations", SOLAR | {"bus": "nowhere"})[0] == 404
     assert call(site.port, "/v1/installations", SOLAR | {"kind": "battery"})[1]["reason"].endswith("soc_min, soc_max")
-    for watts in ({"kw": 4000}, {"kva": 5000}):
+    battery = {"kind": "battery", "kwh": 13500, "soc": 0.5, "soc_min": 0.1, "soc_max": 0.9}
+    at_the_source = {"bus": str(WORLD.buses.name[1]), "kva": 5000, "kw": 5000}
+    for watts in ({"kw": 4000}, {"kva": 5000}, {"ramp_kw_s": 2000}, battery, at_the_source):
         assert "not watts" in call(site.port, "/v1/installations", SOLAR | {"device": "big"} | watts)[1]["reason"]
     with closing(InstallApi(("127.0.0.1", 0), TOKEN, WORLD, HOSTS, range(24, 10**6), site._log)) as again:
         assert list(again.poll()) == list(site.poll())

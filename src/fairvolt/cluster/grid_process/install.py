@@ -26,6 +26,8 @@ JOINS_LIMIT = 1000
 
 _LINKS_LIMIT = 16
 _MOST_OWN_SHIFT_PU = 0.25
+_MOST_PER_KVA = {"kw": 10, "kwh": 100, "ramp_kw_s": 200}
+_LEAST_WATTS, _MOST_TIMES_NEAREST = 1000, 4
 _SHARES = ("soc", "soc_min", "soc_max", "efficiency")
 _NEEDED = {"solar": ("kva", "kw", "ramp_kw_s"), "battery": DEVICE_NUMBERS[:-1], "sensor": ()}
 
@@ -56,7 +58,6 @@ def plan_join(scenario: Scenario, hosts: Array, device_id: int, message: Json) -
     name, bus_name = text_field(message, "device", NAME_LIMIT), text_field(message, "bus", NAME_LIMIT)
     kind, ratings = read_ratings(message)
     bus = int(np.flatnonzero(buses.name == bus_name)[0])
-    _check_size(scenario, bus, ratings)
     source = tops(buses.parent)
     eligible = source[devices.bus] == source[bus]
     if "zone" in message:
@@ -65,6 +66,7 @@ def plan_join(scenario: Scenario, hosts: Array, device_id: int, message: Json) -
     nearest = int(nearest_device(scenario, eligible)[bus]) if eligible.any() else -1
     if nearest < 0:
         raise InputError(f"no device{' of that zone' * ('zone' in message)} shares a source with bus {bus_name!r}")
+    _check_size(scenario, bus, ratings, float(devices.kva[nearest]))
     rows = np.flatnonzero(devices.zone == devices.zone[nearest])
     apart_m = np.hypot(buses.x_m[devices.bus[rows]] - buses.x_m[bus], buses.y_m[devices.bus[rows]] - buses.y_m[bus])
     apart_m[rows == nearest] = -1
@@ -72,7 +74,17 @@ def plan_join(scenario: Scenario, hosts: Array, device_id: int, message: Json) -
     return Join(device_id, name, bus_name, kind, ratings, devices.id[rows].tolist(), hosts[rows].tolist())
 
 
-def _check_size(scenario: Scenario, bus: int, ratings: dict[str, float]) -> None:
+def _check_size(scenario: Scenario, bus: int, ratings: dict[str, float], nearest_kva: float) -> None:
+    for name, most_per_kva in _MOST_PER_KVA.items():
+        if ratings[name] > most_per_kva * ratings["kva"] > 0:
+            raise InputError(
+                f"`{name}` is {ratings[name]:g} for {ratings['kva']:g} kVA; it counts kW or kWh, not watts or Wh"
+            )
+    if (size := max(ratings["kva"], ratings["kw"])) >= max(_LEAST_WATTS, _MOST_TIMES_NEAREST * nearest_kva):
+        raise InputError(
+            f"{size:g} beside a device of {nearest_kva:g} kVA: `kw` and `kva` are in kW and kVA, not watts. "
+            "A plant that really is so large belongs in devices.csv"
+        )
     buses = scenario.buses
     drop = buses.r_ohm * ratings["kw"] + buses.x_ohm * KVAR_SHARE * ratings["kva"]
     shift_pu = sums_along(buses.parent, np.where(buses.parent < 0, 0, drop / (1000 * buses.kv**2)))[bus]
