@@ -140,6 +140,13 @@ def test_a_record_that_disagrees_is_unsound_also_where_loads_jump(feeder, model,
     assert ("loads jump" in summary["record"]["problems"][0]["detail"]) == (model == 4)
 
 
+def test_an_honest_run_is_sound_whichever_solution_the_audit_has_found_for_other_cases(feeder):
+    """Over 1.05 pu this load draws fewer vars, which holds it there, so one case has two solutions."""
+    jumping = "new load.mill bus1=far.1 phases=1 kv=7.2 kw=100 kvar=300 model=4 cvrvars=3 vminpu=0.9 vmaxpu=1.05"
+    scenario = feeder(1.106, far=5, extra=jumping, solar=0.0)
+    assert audit(scenario, ratio=steps((0, -1), (3, 0.02)))["record"]["sound"]
+
+
 def test_a_held_bus_makes_no_conflict_to_excuse_unfairness(feeder):
     scenario = feeder(1.056, far=30, extra="new load.near bus1=sourcebus.1 phases=1 kv=7.2 kw=0.001", duration_s=32)
     far_end = np.full(2, list(scenario.buses.name).index("far.1"))

@@ -34,7 +34,7 @@ class Rulings:
         self._kinds: Counter[bool] = Counter()
 
     def add(self, new: Ruling) -> None:
-        key = new.verdict, new.right, new.zone, new.group, new.cut_off, new.enough_with
+        key = new.verdict, new.right, new.zone, new.group, new.worst_pu > 1, new.cut_off, new.enough_with
         place = self._latest.get(key)
         if place is not None and new.from_s - self.listed[place].to_s < _JOINED_WITHIN_S:
             old = self.listed[place]

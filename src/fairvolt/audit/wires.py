@@ -10,6 +10,7 @@ from fairvolt.audit.stretch import Sky, Voltages, cut
 from fairvolt.audit.switching import commanded
 from fairvolt.audit.tally import Tally
 from fairvolt.grid.block import Block
+from fairvolt.grid.network import build_network
 from fairvolt.grid.unbalanced.circuit import Circuit
 from fairvolt.units import Array
 
@@ -25,6 +26,8 @@ class Wires:
         self._has_several_solutions = bool(
             plant.scenario.circuit and Circuit.from_arrays(plant.scenario.circuit).has_jumping_loads
         )
+        # Which one is found depends on the cases solved before, so the run's ticks get a solver that sees no others.
+        self._replay = build_network(plant.scenario) if self._has_several_solutions else plant.network
         self._last_bare: tuple[Sky, Array, Array, Array] | None = None
         # The sums of the steps that switches have made: for their controllers, and in all.
         self._stepped_pu = np.zeros((2, len(plant.scenario.buses)), np.float32)
@@ -39,9 +42,9 @@ class Wires:
         for start, stop in pairwise([0, *switched, len(block)]):
             ticks = slice(start, stop)
             self._note_steps(cut(block, start, start + 1), skies[start], by_controller[start])
-            self._network.switches = block.switches[start].copy()
+            self._replay.switches = self._network.switches = block.switches[start].copy()
             _, load, source_pu = _stacked(skies[ticks])
-            solved[ticks] = self._network.voltages(block.p_kw[ticks], block.q_kvar[ticks], load, source_pu)
+            solved[ticks] = self._replay.voltages(block.p_kw[ticks], block.q_kvar[ticks], load, source_pu)
             bare[ticks] = self._bare(cut(block, start, stop), skies[ticks])
             for less_steps, stepped_pu in zip((uncontrolled, weather), self._stepped_pu, strict=True):
                 if less_steps is not bare:
