@@ -7,12 +7,9 @@ from fairvolt.control.rules import DEFAULT_RULE
 from fairvolt.launch.campaign.draw import draw_case
 from fairvolt.launch.campaign.run import run_seed
 
-ONCE_BROKEN = (1, 12, 31, 35, 66, 72, 77, 115, 123, 128, 130, 167, 199, 275, 281, 288)
+ONCE_BROKEN = (1, 12, 31, 35, 66, 72, 77, 115, 123, 128, 130, 138, 167, 199, 246, 247, 275, 281, 288)
 STILL_BROKEN = {
     88: "fallback: a silent device lets go by 0.07 in steady weather",
-    138: "fairness: a spread just over 0.04, 41 s after a step",
-    246: "fairness: one device is 0.05 from its zone, 31 s after a change",
-    247: "voltage: in an overload, a silent device is not at its limit",
     2011: "voltage: a conflict under cuts or silence",
 }
 SLICE = range(2000, 2012)

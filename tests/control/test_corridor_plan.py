@@ -9,7 +9,6 @@ from fairvolt.control.frames import FRAME_LIMIT_BYTES
 from fairvolt.control.reading import HIGH, LOW
 from fairvolt.control.rules import find_rule, rule_names
 from fairvolt.control.rules.corridor.plan import MARKS, NEVER, SHAPE, VALUE, Plan, choose_ratio, level
-from fairvolt.control.rules.corridor.tuning import Tuning
 
 LANE = np.array([0])
 
@@ -23,7 +22,7 @@ def frames(draw):
 
 
 def merged(*heard):
-    plan = Plan(1, Tuning())
+    plan = Plan(1)
     for levels, marks in heard:
         plan.merge(LANE, levels.copy(), marks.copy())
     return plan.levels, plan.marks
@@ -31,7 +30,7 @@ def merged(*heard):
 
 def rolled(frame, slots):
     levels = frame[0].copy()
-    Plan(1, Tuning()).roll(levels, np.array([slots]))
+    Plan(1).roll(levels, np.array([slots]))
     return levels, frame[1]
 
 
@@ -49,7 +48,7 @@ def test_the_merge_ignores_order_grouping_and_repeats(a, b, c):
 
 @given(frames(), frames(), frames())
 def test_frames_that_come_in_one_tick_merge_as_if_one_by_one(a, b, c):
-    plan = Plan(1, Tuning())
+    plan = Plan(1)
     plan.merge(LANE.repeat(3), *map(np.concatenate, zip(a, b, c, strict=True)))
     assert_same((plan.levels, plan.marks), merged(a, b, c))
 

@@ -4,7 +4,6 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from known_faults import failing
 from zone_runs import needing, play, zone
 
 from fairvolt.commissioning.commission import commission
@@ -12,7 +11,6 @@ from fairvolt.control.droop import Droop
 from fairvolt.control.rule import Lanes, View
 from fairvolt.signals import Why
 
-LEFT_OUT = "it breaks no promise, but a bus is still out of band at times after 10 s"
 SILENCE = [{"at_s": 0, "kind": "silence"}]
 
 
@@ -71,7 +69,7 @@ def test_alone_its_curve_is_flat_in_the_middle_and_at_the_limit_by_the_bands_edg
 
 @pytest.mark.parametrize(
     ("need", "swing_error", "lag_s"),
-    [(-0.5, 0.5, 2.0), failing(0.5, 3.0, 0.2, reason=LEFT_OUT), failing(-1.2, 1.0, 0.2, reason=LEFT_OUT)],
+    [(-0.5, 0.5, 2.0), (0.5, 3.0, 0.2), (-1.2, 1.0, 0.2)],
 )
 def test_a_whole_zone_that_falls_back_at_once_holds_the_band_without_ringing(need, swing_error, lag_s):
     run = play(needing(need, zone(100, swing_error=swing_error, lag_s=lag_s)), 50, SILENCE)

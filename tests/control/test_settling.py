@@ -4,7 +4,6 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from known_faults import failing
 from zone_runs import MILD, needing, play, turning_mild, voltages_pu, zone
 
 SETTLED = 0.05
@@ -19,8 +18,7 @@ def assert_settled(late):
     ("swing_error", "lag_s", "need", "rule"),
     [
         *((3.0, 0.2, need, "corridor") for need in (-1.4, -0.5, 0.5, 1.4)),
-        *((0.5, 2.0, need, "corridor") for need in (-1.4, 0.5, 1.4)),
-        failing(0.5, 2.0, -0.5, "corridor", reason="a rebound of 0.063"),
+        *((0.5, 2.0, need, "corridor") for need in (-1.4, -0.5, 0.5, 1.4)),
         (0.5, 2.0, -0.5, "schedule"),
     ],
 )
@@ -37,7 +35,7 @@ def test_three_thousand_noisy_devices_with_400_ms_delays_settle():
     assert_settled(run[70:])
 
 
-@pytest.mark.parametrize("rule", [failing("corridor", reason="a bus leaves the band after 60 s"), "schedule"])
+@pytest.mark.parametrize("rule", ["corridor", "schedule"])
 def test_letting_go_is_not_mistaken_for_worsening_weather(rule):
     world = zone(100, seed=3, swing_error=0.5, lag_s=2.0, noise_pu=0.0005)
     assert_settled(play(needing(0.5, world), 130, rule=rule)[60:])

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from zone_runs import device_at, needing, play, zone
 
+from fairvolt.control.rules.corridor.urgent import Urgent
 from fairvolt.scenario.links import default_links, pieces
 from fairvolt.signals import Why
 
@@ -23,10 +24,12 @@ def test_a_step_is_back_in_band_within_3_s_and_fair_within_15():
     assert 0 < run.summary["recovery_s"] <= 3 and run.summary["time_to_fair_s"] <= 15
 
 
-def test_a_step_that_reverses_the_sign_resets_the_old_plan():
+def test_a_step_that_reverses_the_sign_resets_the_old_plan(monkeypatch):
     world = needing(-0.5, zone(100))
     events = [{"at_s": 20, "kind": kind, "to": to} for kind, to in (("solar", 0), ("load", 1.0), ("source", 0.99))]
-    run, without = play(world, 55, events), play(world, 55, events, "corridor:sure_shock_pu=1:reversal_pu=1")
+    run = play(world, 55, events)
+    monkeypatch.setattr(Urgent, "_reset", lambda *_: None)
+    without = play(world, 55, events)
     assert not run.broken and run[24:].in_band
     assert run[26:].common.min() > 0.3
     assert run.summary["time_to_fair_s"] < without.summary["time_to_fair_s"]

@@ -5,7 +5,9 @@ It reads the scenario's tables and its opening state, never its weather or fault
 
 import numpy as np
 
+from fairvolt.commissioning.districts import commission_districts
 from fairvolt.commissioning.holding import study_holding
+from fairvolt.commissioning.margins import commission_margins, commission_wards
 from fairvolt.commissioning.mistakes import as_recorded, miscount_hops
 from fairvolt.commissioning.radio import survey_radio
 from fairvolt.commissioning.sections import commission_sections, guardians
@@ -17,14 +19,11 @@ from fairvolt.grid.unbalanced.network import UnbalancedNetwork
 from fairvolt.scenario.links import relay_lanes
 from fairvolt.scenario.model import Scenario
 from fairvolt.table import reach
-from fairvolt.units import SOLAR, Array
+from fairvolt.units import Array
 
 _LEAST_SWING_PU = 0.003
-_TELLING_SAG_PU = 0.018
 _CORNERS = np.array([-2.0, -1.0, 0.0, 1.0, 2.0])
-# The terms of a margin (1, load, sun, headroom, reserve) at which the worst bus is sought, for low and high voltage.
-_STRESS = np.array([[1, 2.0, 0.3, 1, 0.3], [1, 0.25, 1, 1, 0.2]])
-# The same terms, for the days on which a device reads furthest from its neighbors.
+# A strain's terms (1, load, sun, headroom, reserve) on the days when a device reads furthest from its neighbors.
 _HARD_DAYS = np.array([[[1, 5, 0, 0, 0], [1, 5, 0.3, 1, 1]], [[1, 0, 1, 0, 0], [1, 0.5, 1, 1, 0.5]]])
 _WITNESSES = 3  # so that two may be down
 
@@ -87,22 +86,23 @@ def _study_wires(scenario: Scenario, network: Network, settings: Array) -> None:
     low = np.array([-unloaded, sag, -rise, -segments[2], -segments[3]])
     high = np.array([unloaded, -sag, rise, -segments[1], -segments[0]])
     terms = np.array([low, high])
-    margins = _margins(scenario, network, terms, settings["enrolled"])
     own = np.moveaxis(network.at_devices(terms), -1, 0)
-    settings["margin_pu"] = _by_own_voltage(margins, own, scenario.load)
+    nearest = guardians(scenario, settings["enrolled"])
     section = np.zeros(len(devices), int)
     if isinstance(network, UnbalancedNetwork) and len(network.circuit.regulators):
         section = network.ideal_regulators.holder()[devices.bus]
-    settings["lead_pu"] = _leads(scenario, own, section)
-
-
-def _leads(scenario: Scenario, own: Array, section: Array) -> Array:
-    """For each device and side, the most by which it leads its third-nearest neighbor in voltage, on the hard days."""
-    zone = scenario.devices.zone
-    a, b = scenario.links.T
+    zone, (a, b) = devices.zone, scenario.links.T
     links = scenario.links[(zone[a] == zone[b]) & (section[a] == section[b])]
+    settings["lead_pu"] = _leads(links, own)
+    worst_bus = commission_margins(scenario, settings, np.moveaxis(terms, -1, 0), own, nearest)
+    commission_wards(scenario, settings, links, own, kw, kvar, np.moveaxis(terms, -1, 0)[worst_bus, [0, 1]])
+    commission_districts(scenario, settings, worst_bus)
+
+
+def _leads(links: Array, own: Array) -> Array:
+    """For each device and side, the most by which it leads its third-nearest neighbor in voltage, on the hard days."""
     row, other = np.r_[links, links[:, ::-1]].T
-    count = np.bincount(row, minlength=len(zone))
+    count = np.bincount(row, minlength=len(own))
     chosen = (np.cumsum(count) - count + np.minimum(count, _WITNESSES) - 1)[count > 0]
     leads = np.where(count[:, None] > 0, 0, [np.inf, np.inf])  # a neighbor beyond a regulator bears out nothing
     for side, days in enumerate(_HARD_DAYS):
@@ -110,19 +110,6 @@ def _leads(scenario: Scenario, own: Array, section: Array) -> Array:
             lead = strain[row] - strain[other]
             leads[count > 0, side] = np.maximum(leads[count > 0, side], lead[np.lexsort((lead, row))][chosen])
     return leads
-
-
-def _by_own_voltage(margins: Array, own: Array, usual_load: float) -> Array:
-    """A controller cannot see the load, so its margin's load term becomes one in its own strain.
-
-    Near a source its voltage says little about the load, and there the usual load is mostly assumed.
-    """
-    per_load, own_per_load = margins[..., 1], own[..., 1]
-    per_strain = per_load * own_per_load / np.maximum(own_per_load**2, _TELLING_SAG_PU**2)
-    folded = margins - per_strain[..., None] * own
-    folded[..., 0] += folded[..., 1] * max(usual_load, 1) + per_strain * np.array([-1, 1])
-    folded[..., 1] = per_strain
-    return folded
 
 
 def _own_zone_swing(scenario: Scenario, network: Network, kw: Array, kvar: Array) -> Array:
@@ -133,20 +120,3 @@ def _own_zone_swing(scenario: Scenario, network: Network, kw: Array, kvar: Array
             inside = scenario.devices.zone == zone
             swing[:, inside] = network.at_devices(network.response(kw * inside, kvar * inside))[:, inside]
     return swing
-
-
-def _margins(scenario: Scenario, network: Network, terms: Array, enrolled: Array) -> Array:
-    """For each device and side, the terms by which the worst unmetered bus in its care exceeds its own reading."""
-    devices, buses = scenario.devices, scenario.buses
-    nearest = guardians(scenario, enrolled)
-    unmetered = buses.watched & (buses.parent >= 0) & (nearest >= 0)
-    unmetered[devices.bus[enrolled]] = False
-    guardian = nearest[unmetered]
-    excess = terms[..., unmetered] - network.at_devices(terms)[..., guardian]
-    margins = np.zeros((len(buses), *terms.shape[:2]))
-    for side, stress in enumerate(_STRESS):
-        order = np.argsort(stress @ excess[side])
-        margins[devices.bus[guardian[order]], side] = excess[side].T[order]
-    # Only the solar inverter knows the sun that lifts a shared bus.
-    shares_with_solar = np.isin(devices.bus, devices.bus[enrolled & (devices.kind == SOLAR)]) & (devices.kind != SOLAR)
-    return margins[devices.bus] * ~shares_with_solar[:, None, None]

@@ -5,6 +5,7 @@ from dataclasses import dataclass, fields, replace
 import numpy as np
 
 from fairvolt.control import guards
+from fairvolt.control.droop import SILENCE_S
 from fairvolt.control.first_command import FirstCommand
 from fairvolt.control.inverter_model import Hurry, Obedience, Stopping
 from fairvolt.control.resumption import Resumption
@@ -155,7 +156,8 @@ class Controllers:
         kw, kvar = (np.where(standing.member & (wanted == wanted), wanted, 0) for wanted in powers)  # NaN is neutral
         if self._rule.hurries:
             memory.hurry.step(kw, kvar, measured, memory.silent_s < _SOON_ALONE_S)
-        memory.resumption.hold(kw, kvar, decision.ratio, decision.why, standing.member, measured, passed_s)
+        alone = memory.silent_s > SILENCE_S
+        memory.resumption.hold(kw, kvar, decision.ratio, decision.why, standing.member, alone, measured, passed_s)
         ratio, why = decision.ratio[rows] * standing.member, decision.why[rows].copy()
         if len(disobeying := memory.obedience.step(measured)):
             kw[disobeying] = kvar[disobeying] = ratio[disobeying] = 0

@@ -5,6 +5,7 @@ import numpy as np
 from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes, View
 from fairvolt.control.selection import ALL, Selection
+from fairvolt.control.settings import MOST_WARD_MARGIN_PU
 from fairvolt.units import TICK_S, Array
 
 LOW, HIGH = 0, 1
@@ -102,6 +103,7 @@ class Reading(RowState):
         self._last_applied = np.zeros(count, np.float32)
         self._noisy = settings["noise_pu"] > 0
         self._margins = _Margins(settings)
+        self._ward_terms_pu = settings["ward_margin_pu"].copy()
         self.shift_pu = np.asfortranarray(np.round(BAND_PU - abs(settings["band_pu"] - 1), 6))
 
     @property
@@ -137,6 +139,14 @@ class Reading(RowState):
         self._margins.add(self, view.sun, applied, lone_pu)
         self.strain_pu += self.shift_pu
         self.limit_strain_pu += self.shift_pu
+
+    def ward_strain_pu(self, at: Array, side: int, sun: Array, applied: Array) -> Array:
+        """The strain of the worst bus in the care of each lane's ward, if the ward is dead."""
+        base, per_strain, per_sun, per_head, per_reserve = self._ward_terms_pu[at, side].T
+        own_pu, push = DIRECTION[side] * (1 - self.smooth_pu[at]), DIRECTION[side] * applied[at]
+        margin_pu = base + per_strain * own_pu + per_sun * np.fmax(sun[at], 0)
+        margin_pu += per_head * clip(push, -1, 1) + per_reserve * np.maximum(push - 1, 0)
+        return own_pu + np.minimum(margin_pu, MOST_WARD_MARGIN_PU) + self.shift_pu[at, side]
 
 
 class _Margins:

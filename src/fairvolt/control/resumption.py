@@ -28,7 +28,15 @@ class Resumption(RowState):
         return (head * (1 + reserve * (abs(head) > 0.99) * (span_kw > _TINY)) * self.holding).astype(np.float32)
 
     def hold(
-        self, kw: Array, kvar: Array, ratio: Array, why: Array, member: Array, measured: Array, passed_s: Array
+        self,
+        kw: Array,
+        kvar: Array,
+        ratio: Array,
+        why: Array,
+        member: Array,
+        alone: Array,
+        measured: Array,
+        passed_s: Array,
     ) -> None:
         """Puts the command in force in place of what the rule wants, for rows that know no better yet."""
         if not len(at := self._left_s.nonzero()[0]):
@@ -37,8 +45,8 @@ class Resumption(RowState):
         on_its_own = (why[at] == Why.FALLBACK) | (why[at] == Why.DROOP)
         # What it does by its own voltage starts from nothing, so that counts only once it is more, or the other way.
         overtaken = (kvar[at] * held_kvar < 0) | (abs(kvar[at]) > abs(held_kvar))
-        harmful = (why[at] == Why.FALLBACK) & (held_kvar * (1 - measured["v_pu"][at]) <= 0)
-        over = np.where(on_its_own, overtaken | harmful, ratio[at] != 0) | ((held_kw == 0) & (held_kvar == 0))
+        harmful = alone[at] & (held_kvar * (1 - measured["v_pu"][at]) <= 0)
+        over = np.where(on_its_own, overtaken, ratio[at] != 0) | harmful | ((held_kw == 0) & (held_kvar == 0))
         self._left_s[at] = np.maximum(self._left_s[at] - passed_s[at], 0) * ~(over & member[at])
         self.holding[at] = holding = (self._left_s[at] > 0) & member[at]
         kw[at[holding]], kvar[at[holding]] = held_kw[holding], held_kvar[holding]

@@ -22,10 +22,12 @@ class SendingTuning:
     idle_beat_s: float = 11.0
     beacon_s: float = 1.0
     sole_beacon_s: float = 0.3  # for a neighbor's only link: six losses running must be rare
+    call_s: float = 0.5  # between two calls for one neighbor
     ask_after_s: float = 1.3
     answers: float = 2.5  # wanted for a first ask
     echo_share: float = 0.6
     repeats: int = 1  # for each step of thinness
+    reminders: int = 0  # of urgent news, a second apart, in case deaths have left the mesh thinner than surveyed
 
 
 class Sending(RowState):
@@ -46,7 +48,7 @@ class Sending(RowState):
         self._has_news = np.zeros(count, bool)
         beacon_s = np.where(settings["sole_link"], tuning.sole_beacon_s, tuning.beacon_s)
         self._beacon_ticks = np.where(settings["beacon"] & lanes.own, beacon_s * TICKS_PER_S, np.inf).astype(np.float32)
-        self._repeats = np.zeros(count, np.int32)
+        self._repeats, self._reminders = np.zeros((2, count), np.int32)
         self._unanswered = np.zeros(count, np.int32)
         self._ask_wait_ticks = np.zeros(count, np.int32)
 
@@ -60,6 +62,7 @@ class Sending(RowState):
         self._echo_ticks[at] = self._wait_ticks[at] + 2 * self._flight_ticks[at] + 2
         self._echoes[at] = 1
         self._repeats[at] = self._thinness[at] * self._tuning.repeats
+        self._reminders[at[urgent]] = self._tuning.reminders
 
     def count_echoes(self, lane: Array) -> None:
         """Every neighbor passes news on. If few were heard to, the mesh is thinner than surveyed: say it again."""
@@ -85,12 +88,15 @@ class Sending(RowState):
         chosen = chance.uniform(self._dice[at], age_ticks[at]) * 255 < odds
         self._send_within(at[chosen & (self._quiet_ticks[at] > 3)], 0)
 
-    def step(self, age_ticks: Array, active: Array, acting: Array, curious: Array) -> tuple[Array, Array]:
+    def step(
+        self, age_ticks: Array, active: Array, acting: Array, curious: Array, calls: Array | bool = False
+    ) -> tuple[Array, Array]:
         """The lanes that send now, and for each the odds, out of 255, with which its neighbors should answer."""
         self._unanswered *= curious
         self._ask_wait_ticks = self._ask_wait_ticks - (self._ask_wait_ticks > 0)
         asking = curious & (self._ask_wait_ticks == 0) & ~self._has_news
         calling = acting & (self._quiet_ticks >= self._beacon_ticks)
+        calling |= calls & (self._quiet_ticks >= self._tuning.call_s * TICKS_PER_S)
         at = which((self._wait_ticks <= 0) | asking | calling)
         # Two frames in any second bound the burst that a shock causes. A bridge has no other way across.
         at = at[(self._quiet_ticks[at] + self._last_gap_ticks[at] >= TICKS_PER_S) | (self._thinness[at] == 2)]
@@ -110,7 +116,8 @@ class Sending(RowState):
         tuning = self._tuning
         beat_s = np.where(active[at], np.take(tuning.beat_s, self._thinness[at]), tuning.idle_beat_s)
         beat_ticks = beat_s * TICKS_PER_S * (0.6 + 0.8 * chance.uniform(self._dice[at], age_ticks[at] + 2**30))
-        self._wait_ticks[at] = np.where(self._repeats[at] > 0, 2, beat_ticks)
+        self._wait_ticks[at] = np.select([self._repeats[at] > 0, self._reminders[at] > 0], [2, TICKS_PER_S], beat_ticks)
+        self._reminders[at] = np.maximum(self._reminders[at] - 1, 0)
         self._repeats[at] = np.maximum(self._repeats[at] - 1, 0)
         self._last_gap_ticks[at], self._quiet_ticks[at] = self._quiet_ticks[at], 0
         self._since_news_ticks[at] *= ~self._has_news[at]

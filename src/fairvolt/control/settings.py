@@ -7,6 +7,8 @@ import numpy as np
 from fairvolt.units import RATIO_LIMIT, V_HIGH_PU, V_LOW_PU, Array
 
 NOBODY = np.uint32(0xFFFFFFFF)
+DISTRICTS = 16
+MOST_WARD_MARGIN_PU = 0.03  # a bus further off than this cannot be told from a lane's own voltage
 
 SETTINGS = np.dtype(
     [
@@ -40,6 +42,10 @@ SETTINGS = np.dtype(
         # How far the unmetered buses near it lie below [0] and above [1] it: a constant, and a term for each of its own
         # distance from 1.0 pu that way, the sun, and the headroom and the reserve used against it.
         ("margin_pu", "<f4", (2, 5)),
+        ("ward", "<u4", 2),  # the neighbor whose buses it takes into its care while that one is silent
+        ("ward_margin_pu", "<f4", (2, 5)),  # the same terms, for the worst of those
+        ("district", "u1", 2),  # the part of its zone's wires where its worst bus lies
+        ("sway", "<f4", DISTRICTS),  # how much it moves each district, on a log scale
         ("allowance_pu", "<f4"),  # how far the wires let its voltage stray from its neighbors'
         ("lead_pu", "<f4", 2),  # how much lower [0] and higher [1] than its neighbors it reads on a hard day
         ("regulated", "?"),  # a tap changer on its feeder gives back part of whatever the zone does
@@ -56,7 +62,7 @@ def blank_settings(count: int) -> Array:
     """All zero, but for the fields where that would be wrong."""
     settings = np.zeros(count, SETTINGS)
     settings["soc_target"], settings["most_kvar"], settings["band_pu"] = np.nan, np.inf, (V_LOW_PU, V_HIGH_PU)
-    settings["most_absorbed"] = RATIO_LIMIT
+    settings["most_absorbed"], settings["ward"] = RATIO_LIMIT, NOBODY
     return settings
 
 

@@ -58,6 +58,11 @@ def allowance_pu(scenario: Scenario) -> Array:
     return allowance
 
 
+def shared_path(tree: Tree, length: Array, bus_a: Array, bus_b: Array) -> Array:
+    """For each pair of buses, the total `length` of the branches that lie between both and their source."""
+    return np.r_[tree.above(length[tree.bus]), 0][_common_ancestor(tree, tree.place[bus_a], tree.place[bus_b])]
+
+
 def largest_drop_pu(scenario: Scenario, tree: Tree) -> Array:
     """Over the branch to each place, with the devices below it at their ratings or the loads at three times theirs."""
     buses, devices = scenario.buses, scenario.devices

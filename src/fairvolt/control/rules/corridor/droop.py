@@ -1,106 +1,100 @@
-"""What a controller adds by its own voltage: to the group's ratio at the edge of the band, or to 0 when it is alone."""
+"""What a controller does by its own voltage: on top of the group's ratio, or of a fixed curve when it is alone."""
+
+from enum import IntEnum
 
 import numpy as np
 
-from fairvolt.control.droop import SILENCE_S
-from fairvolt.control.guards import QUICK_LAG_S
-from fairvolt.control.reading import BAND_PU, DIRECTION, HIGH, LOW, SMOOTHING_S, clip
+from fairvolt.control.droop import PRESSED_PU, SILENCE_S
+from fairvolt.control.inverter_model import response_s
+from fairvolt.control.reading import BAND_PU, DIRECTION, DIRECTIONS, HIGH, LOW, SMOOTHING_S, Reading, clip
 from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes, View
-from fairvolt.control.rules.corridor.needs import Needs
 from fairvolt.control.selection import which
-from fairvolt.units import KVAR_SHARE, TICK_S, Array
+from fairvolt.units import KVAR_SHARE, RATIO_LIMIT, TICK_S, Array
+
+EDGE_PU = 0.049  # the strain that is aimed for where there is no room for a guard
+LAPSE_S = 4.0  # a silence up to this long is bad luck
+_CURVE_FULL_PU, _CURVE_WIDTH_PU, _CURVE_S = 0.046, 0.016, 1.5
+_CURVE_WIDTH_PER_SWING = 0.12  # any steeper, and a whole zone on the curve would ring
+_HOLD_PU = 0.004  # alone, it holds over this much slack, so that noise moves nothing
+_OWN_SWING_PU = 0.004
+_CREEP_PER_S = 0.25
+
+
+class State(IntEnum):
+    RESTING = 0  # no push
+    PUSHING = 1  # from a pressed bus, until that is back at the edge
+    HOLDING = 2
+    EASING = 3  # its bus has slack
 
 
 class Droop(RowState):
-    """It pushes on while its bus is past one strain, lets go while it is inside another, and holds between them.
-
-    Whether all push at once or it pushes alone changes the effect a hundredfold, and it cannot tell which. So it starts
-    at a pace that is safe for all at once, and quickens for as long as that has not been enough.
-    """
-
     def __init__(self, lanes: Lanes) -> None:
         settings, count = lanes.settings, len(lanes.settings)
         self.applied = np.zeros(count, np.float32)  # the ratio that the ramp limit has let it reach
-        self.push = np.zeros(count, np.float32)  # its own ratio less the base
-        self.inset_pu = np.zeros((count, 2), np.float32, order="F")  # how much further inside each limit it aims
-        self._base, self._silent_s, self._full_s = np.zeros((3, count), np.float32)
-        self._futile_s, self._worst_error_pu = np.zeros((2, count), np.float32)  # of a move that has had little effect
-        self._lag_s = np.maximum(settings["lag_s"] - np.float32(QUICK_LAG_S), 0)
-        self._on_taps = settings["regulated"].copy()
+        self.push = np.zeros(count, np.float32)  # what it adds to its base
+        self.state = np.zeros(count, np.uint8)
+        self._base, self._pushed_s = np.zeros((2, count), np.float32)
+        self._delay_s = response_s(settings) + settings["poll_s"] / 2 + SMOOTHING_S
         self._swing_pu = settings["swing_pu"][:, 1:3].max(axis=1)
+        slowness = 1 + settings["lag_s"] + settings["dead_s"] + settings["poll_s"] / 2
+        self._width_pu = np.maximum(_CURVE_WIDTH_PU, _CURVE_WIDTH_PER_SWING * self._swing_pu * slowness)
         self._slew = TICK_S * clip(settings["ramp_kw_s"] / np.maximum(KVAR_SHARE * settings["kva"], 1e-3), 0.02, 2)
 
-    def step(self, needs: Needs, view: View, common: Array, patient: Array) -> Array:
-        alone = view.silent_s > SILENCE_S
-        base = common * ~alone
-        past_pu = needs.reading.strain_pu + self.inset_pu - needs.tuning.pressed_pu
-        # Its own push lifts its own reading more than the buses in its care, so alone it allows for them at its limit.
-        if len(at := which((view.silent_s > needs.tuning.lapse_s) & (self.push != 0))):
-            past_pu[at] += np.maximum(needs.reading.limit_strain_pu[at] - needs.reading.strain_pu[at], 0)
-        pressed = np.maximum(past_pu[:, LOW], past_pu[:, HIGH]) > 0
-        if len(at := which((pressed & ~patient) | (self.push != 0) | alone)):
-            self._move(needs, view, at, base[at], past_pu[at], patient[at])
-        self._base, self._silent_s = base, view.silent_s.copy()
-        ratio = base + self.push
+    def curve_would_act(self, reading: Reading) -> Array:
+        return np.maximum(*reading.strain_pu.T) > _CURVE_FULL_PU - self._width_pu
+
+    def own_relief_pu(self, at: Array) -> Array:
+        """(side, lanes): roughly what its push does for its own bus and no neighbor's."""
+        return _OWN_SWING_PU * np.maximum(DIRECTIONS * self.push[at], 0)
+
+    def step(self, reading: Reading, view: View, common: Array, on_curve: Array, most_absorbed: Array) -> Array:
+        """Lanes that are `on_curve` follow it although they hear their zone."""
+        alone, base = view.silent_s > SILENCE_S, common.copy()
+        if len(at := which(alone | on_curve)):
+            base[at] = self._follow_curve(reading, view, at, common[at], most_absorbed[at])
+        if len(at := which((np.maximum(*reading.strain_pu.T) > PRESSED_PU) | (self.state != State.RESTING) | alone)):
+            self._move(reading, view, at, base[at], most_absorbed[at])
+        self._base, ratio = base, base + self.push
         self.applied += clip(ratio * view.member - self.applied, -self._slew, self._slew)
         return ratio
 
-    def _move(self, needs: Needs, view: View, at: Array, base: Array, past_pu: Array, patient: Array) -> None:
-        tuning, silent_s, was_silent_s = needs.tuning, view.silent_s[at], self._silent_s[at]
-        alone, push, slew, applied = silent_s > SILENCE_S, self.push[at], self._slew[at], self.applied[at]
-        # What the group takes over, the droop need not do as well. Alone, it starts from what the group was doing.
-        taken = push - (base - self._base[at])
-        push = np.where(alone, taken, clip(taken, np.minimum(push, 0), np.maximum(push, 0)))
-        side = np.where(push == 0, past_pu[:, HIGH] > past_pu[:, LOW], push < 0).astype(np.intp)
-        # However deep it is asked to go, it stops at its own other limit.
-        room_pu = needs.aims.edge_pu[at] - needs.reading.strain_pu[at, 1 - side] - tuning.keep_pu
-        direction, past_pu = np.take(DIRECTION, side), np.minimum(past_pu[np.arange(len(at)), side], room_pu)
-        # If its zone has gone on without it, and its bus has room, a silence leaves nothing behind.
-        back = ~alone & (was_silent_s > SILENCE_S) & ((was_silent_s < tuning.lapse_s) | (base != 0))
-        push = abs(push) * ~(back & (past_pu < 0))
+    def _follow_curve(self, reading: Reading, view: View, at: Array, common: Array, most_absorbed: Array) -> Array:
+        """It moves there from what it was doing, and through a lapse only if that does its bus harm."""
+        silent_s, base = view.silent_s[at], self._base[at]
+        low, high = clip(1 + (reading.strain_pu[at].T - _CURVE_FULL_PU) / self._width_pu[at], 0, 1.5)
+        curve = np.maximum(low - high, -1.5 * most_absorbed)
+        alone, lapsing = silent_s > SILENCE_S, (silent_s > SILENCE_S) & (silent_s < LAPSE_S)
+        curve = np.where(~alone & (common * (common - curve) > 0), common, curve)
+        moved = clip(base + (curve - base) * (TICK_S / _CURVE_S), -1, 1)
+        base = np.where(lapsing, base, np.where(~alone & (abs(common) > 1), common, moved))
+        return base * (abs(base) > 0.002) * view.member[at] * (~alone | (base * (1 - view.v_pu[at]) > 0))
 
-        # Alone, it first moves well inside what it will later tolerate, so that noise cannot set it off again.
-        spilling = (side == HIGH) & (push - base > 1)
-        settling = np.minimum(silent_s, needs.forecast.since_shock_s[at]) < tuning.alone_settles_s
-        edge_pu = tuning.pressed_pu - needs.aims.edge_pu[at]
-        guard_pu = np.where(spilling, edge_pu, tuning.alone_guard_pu)
-        margin_pu = guard_pu * np.where(settling, 1, tuning.alone_lasting_share) * (push > 0)
-        error_pu = past_pu + np.where(alone, margin_pu, edge_pu)
-        hold_pu = (
-            alone * np.where(spilling, tuning.droop_band_pu, tuning.alone_band_pu / 2) * np.where(settling, 1 / 2, 2)
-        )
-        slack_pu = np.minimum(error_pu + hold_pu + needs.reading.meter.step_pu[at], 0)
-        error_pu = np.maximum(error_pu, 0) * ~patient + slack_pu * (~alone | (silent_s > tuning.lapse_s))
-        inset_pu = self.inset_pu[at, side]
-        out = past_pu - inset_pu > np.where(alone, -margin_pu, BAND_PU - tuning.pressed_pu)
-        hasty = np.where(error_pu > 0, out, error_pu < -tuning.droop_band_pu * (~alone | spilling) - inset_pu)
-        push += clip(self._pace(needs, at, error_pu, hasty) * TICK_S, -slew, slew)
+    def _move(self, reading: Reading, view: View, at: Array, base: Array, most_absorbed: Array) -> None:
+        """It cannot tell whether it pushes alone or with thousands. So it starts at the pace that is safe for all."""
+        silent_s, rows = view.silent_s[at], np.arange(len(at))
+        alone, long_alone = silent_s > SILENCE_S, silent_s > LAPSE_S
+        # Its own push lifts its own reading more than the buses in its care, so alone it allows for them at its limit.
+        strains_pu = np.where(long_alone[:, None], reading.limit_strain_pu[at], reading.strain_pu[at])
+        # What its base takes over, it need not do as well.
+        push = self.push[at]
+        push = clip(push - (base - self._base[at]), np.minimum(push, 0), np.maximum(push, 0))
+        side = np.where(push == 0, strains_pu[:, HIGH] > strains_pu[:, LOW], push < 0).astype(np.intp)
+        direction, strain_pu = np.take(DIRECTION, side), strains_pu[rows, side]
+        room_pu = EDGE_PU - reading.strain_pu[at, 1 - side]  # it stops short of its other limit
+        error_pu = np.minimum(strain_pu - EDGE_PU, room_pu - _HOLD_PU)
+        slack_pu = -error_pu - _HOLD_PU * alone - reading.meter.step_pu[at]
+        pushing = error_pu > np.where(self.state[at] == State.PUSHING, 0, PRESSED_PU - EDGE_PU)
+        # Alone, the curve gets the first try, and only the reserve is left to push with.
+        pushing &= ~long_alone | (direction * base > 0.98) | (self._pushed_s[at] > 0) | (strain_pu > BAND_PU)
+        state = np.select([pushing, slack_pu > 0], [State.PUSHING, State.EASING], State.HOLDING)
 
-        # Where buses may be held upstream, it spills solar only once its full vars have had time to show.
-        full_s = (self._full_s[at] + TICK_S) * (applied < tuning.spare_ratio - 1)
-        waiting = (
-            (side == HIGH)
-            & self._on_taps[at]
-            & (full_s < 2 * needs.aims.response_s[at] + needs.reading.meter.poll_s[at])
-        )
-        most = np.minimum(needs.aims.most_own(at, side), np.where(waiting, np.maximum(-applied, 1), np.inf))
-        most = (most - direction * base) * (~alone | (direction * (1 - view.v_pu[at]) > 0))
-        self.push[at] = direction * clip(push, 0, np.maximum(most, 0)) * view.member[at]
-        pushing = self.push[at] != 0
-        self._futile_s[at] *= pushing
-        self._full_s[at] = full_s * (pushing | (base < tuning.spare_ratio - 1))
-
-    def _pace(self, needs: Needs, at: Array, error_pu: Array, hasty: Array) -> Array:
-        """Ratio a second. It quickens only where `hasty`, and starts afresh once the error has halved."""
-        tuning, way, size_pu = needs.tuning, np.sign(error_pu), abs(error_pu)
-        worst_pu = way * self._worst_error_pu[at]
-        futile = hasty & (worst_pu > 0) & (size_pu > worst_pu / 2)
-        self._worst_error_pu[at] = way * np.maximum(worst_pu * futile, size_pu)
-        futile_s = self._futile_s[at] = (self._futile_s[at] + TICK_S) * futile
-        delay_s = tuning.droop_delays * (needs.aims.response_s[at] + needs.reading.meter.poll_s[at] / 2)
-        delay_s += tuning.unhurried_share * self._lag_s[at]
-        # A small error shows late, through the reading's filter.
-        size_pu -= np.minimum(size_pu, tuning.filtered_pu) * (SMOOTHING_S / (SMOOTHING_S + delay_s))
-        haste = (futile_s / (tuning.quicken_delays * (delay_s + SMOOTHING_S))) ** 2
-        return way * (size_pu + haste * (size_pu + tuning.droop_floor_pu)) / (delay_s * self._swing_pu[at])
+        pushed_s = self._pushed_s[at] = (self._pushed_s[at] + TICK_S) * pushing
+        delay_s = self._delay_s[at] * (1 + long_alone)
+        pace = np.where(pushing, error_pu, -np.maximum(slack_pu, 0)) / (self._swing_pu[at] * delay_s)
+        pace += _CREEP_PER_S * (clip(pushed_s / delay_s - 1, 0, 3) - ((state == State.EASING) & ~alone))
+        push = abs(push) + clip(pace * TICK_S, -self._slew[at], self._slew[at])
+        most = np.where(side == HIGH, most_absorbed, RATIO_LIMIT) - direction * base
+        most *= view.member[at] & (~alone | (direction * (1 - view.v_pu[at]) > 0))
+        self.push[at] = direction * clip(push, 0, np.maximum(most, 0))
+        self.state[at] = state * (pushing | (self.push[at] != 0))

@@ -1,114 +1,95 @@
-"""Turns a lane's voltage into the push that it needs from its zone, and puts that into the plan."""
-
-from dataclasses import dataclass
+"""Turns a lane's voltage into the push that it needs from its zone."""
 
 import numpy as np
 
+from fairvolt.control.inverter_model import response_s
 from fairvolt.control.reading import BAND_PU, DIRECTION, HIGH, LOW, Reading
-from fairvolt.control.rules.corridor.aims import Aims
-from fairvolt.control.rules.corridor.forecast import Forecast
+from fairvolt.control.rows import RowState
+from fairvolt.control.rule import Lanes
+from fairvolt.control.rules.corridor.droop import EDGE_PU, Droop
 from fairvolt.control.rules.corridor.neighbors import Neighbors
-from fairvolt.control.rules.corridor.plan import GUARD, KNOT, LIMIT, RESET, VALUE, Plan, level
-from fairvolt.control.rules.corridor.timetable import Timetable
-from fairvolt.control.rules.corridor.tuning import Tuning
+from fairvolt.control.rules.corridor.options import Options
+from fairvolt.control.rules.corridor.plan import GUARD, LIMIT
+from fairvolt.control.rules.corridor.regulated import Regulated
 from fairvolt.control.selection import Selection
-from fairvolt.units import RATIO_LIMIT, TICK_S, Array
+from fairvolt.units import SOLAR, TICK_S, Array
+
+KEEP_PU = 0.001  # slack smaller than this is kept
+_GUARD_PU_PER_S = 0.0003  # more guard for each second that the zone needs to answer
+_RESERVE_GUARD_PU = (0.004, 0.0012)  # charge is cheap, but to spill solar for a bus that is in band is harm
+_FREE_SPILL = 0.025  # under the 5% that counts as harm
+_SPILL_CREDIT = 0.7  # of the reserve's swing, what is surely curtailment's; half that where the sun is unseen
+_SPREAD_SHARE = 0.17  # of a crossing: the time constant with which an unplanned change takes effect
 
 
-@dataclass(frozen=True)
-class Needs:
-    tuning: Tuning
-    aims: Aims
-    reading: Reading
-    neighbors: Neighbors
-    forecast: Forecast
-    timetable: Timetable
-    plan: Plan
+class Needs(RowState):
+    def __init__(self, lanes: Lanes, options: Options) -> None:
+        settings, count, self._options = lanes.settings, len(lanes.settings), options
+        self.reading, self.neighbors = Reading(lanes), Neighbors(lanes)
+        self.regulated, self.droop = Regulated(lanes), Droop(lanes)
+        self.response_s = response_s(settings)
+        self._largest_swing_pu = settings["swing_pu"].max(axis=1)
+        answer_s = settings["hops"] * settings["hop_s"] + self.response_s
+        guard_pu = (options.guard_pu + _GUARD_PU_PER_S * answer_s)[:, None]
+        self.guard_pu = np.minimum(guard_pu, options.guard_per_swing * settings["swing_pu"][:, [2, 1]], order="F")
+        self._spill_credit = np.where(settings["kind"] == SOLAR, _SPILL_CREDIT, _SPILL_CREDIT / 2)
+        self.reached = np.zeros(count, np.float32)  # the ratio that the zone had reached at the last reading
+        self._arriving = np.zeros((count, 2), np.float32, order="F")  # halfway through the inverters, and through them
+        self._unspread = np.zeros(count, np.float32)  # the part of this lane's ratio that the others have yet to hear
+        self.calm_s = np.zeros(count, np.float32)  # since the ratio last left its plan
 
-    def pushes(
-        self, at: Array, side: int, base: Array, ahead_s: Array | float, gain: Array | float, release: Array | float
-    ) -> Array:
-        """(lanes, rank): what its bus will need in `ahead_s`, if the zone's push is `base` now.
+    def follow(self, common: Array, unplanned: Array, crossing_s: Array) -> None:
+        """A planned change happens everywhere at once; any other takes time to spread over the zone."""
+        self._unspread += unplanned - self._unspread * (TICK_S / (0.5 + _SPREAD_SHARE * crossing_s))
+        self._unspread *= abs(self._unspread) > 1e-4
+        self.calm_s = (self.calm_s + TICK_S) * (abs(unplanned) < 0.01)
+        source, rate = common - self._unspread, TICK_S / (self.response_s / 2 + TICK_S)
+        for stage in self._arriving.T:
+            stage += (source - stage) * rate
+            stage *= abs(stage) > 1e-6  # subnormal numbers are slow
+            source = stage
+        self.reached = np.where(self.reading.meter.fresh, source, self.reached)
+
+    def resume(self, at: Array, ratio: Array) -> None:
+        """It has lost track of its zone, and guesses that this is what the others are doing."""
+        self.reached[at], self._arriving[at], self._unspread[at] = ratio, ratio[:, None], 0
+
+    def may_need(self, at: Selection, side: int, push: Array) -> Array:
+        """A cheap bound: False for the many lanes that have room even if the zone's push falls to this."""
+        room_pu = BAND_PU - self.reading.strain_pu[:, side][at] - self.guard_pu[:, side][at]
+        room_pu -= 2 * (KEEP_PU + self.reading.meter.step_pu[at])
+        return room_pu < np.maximum(DIRECTION[side] * self.reached[at] - push, 0) * self._largest_swing_pu[at]
+
+    def pushes(self, at: Array, side: int, base: Array, gain: Array | float, release: Array | float) -> Array:
+        """(lanes, rank): what its bus needs, if the zone's push is `base` now.
 
         A shortfall counts `gain` times, and slack `release` times.
         """
-        tuning, aims, reading, direction = self.tuning, self.aims, self.reading, DIRECTION[side]
+        reading, direction = self.reading, DIRECTION[side]
         base_pu, step_pu = direction * reading.swing.voltage_pu(direction * base, at), reading.meter.step_pu[at]
-        unusual_pu, dismissed_pu = self.neighbors.doubt_pu(reading, at, side)
-        # Taps and the other phases move a regulated feeder more than its weather does, so there no trend is believed.
-        # A narrow zone with members may believe one: its taps can reach their end, and it has little time to ring.
-        believed = ~aims.regulated[at] | (
-            aims.tapped[at] & (self.timetable.crossing_s[at] < tuning.tapped_trend_crossing_s)
-        )
-        drift_pu = np.minimum(self.forecast.trend_pu_s[at, side] * ahead_s, tuning.most_forecast_pu) * believed
-        coming_pu = reading.strain_pu[at, side] + step_pu / 2 + drift_pu
-        # The guard is for a drift that has yet to show, so one that has shown takes the place of some of it.
-        unseen_pu = tuning.guard_pu_per_s * (self.timetable.crossing_s[at] + aims.response_s[at])
-        aim_pu = aims.strain_pu(
-            at, side, tuning.guard_pu + np.maximum(unseen_pu - tuning.drift_guard_share * drift_pu, 0)
-        )
-        borne_out_pu, edge_pu = coming_pu - unusual_pu, aims.edge_pu[at]
-        reserve_pu = BAND_PU - (BAND_PU - edge_pu) * (tuning.battery_edges, tuning.solar_edges)[side]
-        aimed_pu = np.maximum(np.array([aim_pu, reserve_pu, edge_pu]), aim_pu)
-        excess_pu = np.array([coming_pu - dismissed_pu, borne_out_pu, borne_out_pu]) - aimed_pu
+        # Room that its own droop has made is not the zone's to take.
+        unaided_pu = self.droop.own_relief_pu(at)[side]
+        unusual_pu, dismissed_pu = self.neighbors.doubt_pu(reading, at, side, unaided_pu)
+        strain_pu = reading.strain_pu[at, side] + step_pu / 2 + unaided_pu
+        aim_pu = self.regulated.aim_pu(at, side, self.guard_pu[at, side])
+        aims_pu = np.maximum(np.array([[0], [BAND_PU - _RESERVE_GUARD_PU[side]], [EDGE_PU]], np.float32), aim_pu)
+        excess_pu = strain_pu - np.array([dismissed_pu, unusual_pu, unusual_pu]) - aims_pu
         # Slack as small as the meter's doubt is kept, so that noise moves nothing, but no solar is spilled for it.
-        slack_pu = np.minimum(excess_pu + (tuning.keep_pu + step_pu) * ((side == LOW) | (base <= 1)), 0)
-        moved_pu = base_pu + np.maximum(excess_pu, 0) * gain + slack_pu * release
+        slack_pu = np.minimum(excess_pu, 0)
+        slack_pu[:2] = np.minimum(slack_pu[:2] + (KEEP_PU + step_pu) * ((side == LOW) | (base <= 1)), 0)
+        # Only the guard errs on the safe side: an inflated need at the limit could pass for a conflict.
+        shortfall_pu = np.maximum(excess_pu, 0) * np.array([gain, gain, np.minimum(gain, 1)]).reshape(3, -1)
+        moved_pu = base_pu + shortfall_pu + slack_pu * release
         guard, reserve, limit = direction * reading.swing.ratio(direction * moved_pu, at)
-        most = np.maximum(direction * self.forecast.reached[at], 0) + aims.most_step[at, side]
+        pushes = np.array([np.minimum(guard, np.maximum(reserve, 1)), limit]).T
         if side == HIGH:
             # No solar is spilled for a bus that the vars alone might keep in band.
             vars_pu = -reading.swing.voltage_pu(-np.ones(len(at), np.float32), at) - base_pu
-            uncurtailed_pu = borne_out_pu - vars_pu * np.where(vars_pu > 0, tuning.swing_doubt, aims.spill_credit[at])
+            vars_pu *= np.where(vars_pu > 0, self._options.raise_gain, self._spill_credit[at])
             # What is being spilled goes by shares, like any slack, since the swing may be underrated.
-            least_spill = 1 + np.maximum(tuning.free_curtailment, (base - 1) * (1 - release))
-            most = np.where(uncurtailed_pu > BAND_PU, most, np.minimum(most, least_spill))
-        pushes = np.array([np.minimum(guard, np.maximum(reserve, 1)), limit]).T
-        pushes = np.minimum(pushes, np.minimum(aims.most(at, side), most[:, None]))
+            least_spill = 1 + np.maximum(_FREE_SPILL, (base - 1) * (1 - release))
+            most = np.where(strain_pu - unusual_pu - vars_pu > BAND_PU, np.inf, least_spill)
+            pushes = np.minimum(pushes, most[:, None])
+        pushes = np.minimum(pushes, self.regulated.most(at, side, direction * self.reached[at]))
         pushes[:, GUARD] = np.maximum(pushes[:, GUARD], pushes[:, LIMIT])
         return pushes
-
-    def claim(self, at: Array, side: int, levels: Array, first: Array | int, last: Array) -> None:
-        """`levels` is (lanes, rank, knots or 1)."""
-        if len(at):
-            span = (np.reshape(first, (-1, 1)) <= KNOT) & (last[:, None] >= KNOT)
-            self.plan.claim(at, side, (levels * span[:, None]).astype(np.uint8))
-            earlier = self.plan.led_level[at, side] * self.claimed_lately(at, side)
-            self.plan.led_level[at, side] = np.maximum(levels[:, GUARD].max(axis=1), earlier)
-            self.plan.led_tick[at, side] = self.timetable.tick[at]
-
-    def claim_now(self, at: Array, side: int, pushes: Array) -> None:
-        """Each raise is a flood, so it is made only when it matters, and then with something to spare."""
-        if not len(at):
-            return
-        tuning, plan = self.tuning, self.plan
-        held, opposite = (
-            VALUE.take(plan.levels[at, side, :, :2].min(axis=2)),
-            VALUE.take(plan.levels[at, 1 - side, GUARD]),
-        )
-        opposed = opposite[:, 1] >= -RATIO_LIMIT
-        short = (pushes[:, GUARD] > held[:, GUARD]) | (opposed & (pushes[:, LIMIT] > held[:, LIMIT]))
-        short &= pushes[:, GUARD] > -opposite.max(axis=1).clip(0)
-        spare = (
-            tuning.urgent_extra * (abs(pushes) + tuning.urgent_extra) * ~(opposed | self.aims.regulated[at])[:, None]
-        )
-        pushes = np.minimum(pushes + spare, np.where((pushes > 1) & (side == LOW), RATIO_LIMIT, np.maximum(pushes, 1)))
-        # Member regulators take over within seconds, so beside them a claim starts to fade at once.
-        last = np.where(
-            self.aims.tapped[at] & (pushes[:, GUARD] > 0),
-            tuning.tapped_knots,
-            np.ceil(self.timetable.reachable(at)) + 1,
-        )
-        self.claim(at[short], side, level(pushes[short])[..., None], 0, last[short])
-
-    def is_leading(self, at: Array, side: int) -> Array:
-        """Its own claim may be the one in force."""
-        return self.claimed_lately(at, side) & (self.plan.led_level[at, side] >= self.plan.levels[at, side, GUARD, 1])
-
-    def claimed_lately(self, at: Selection, side: int) -> Array:
-        timetable = self.timetable
-        since_s = (timetable.tick[at] - self.plan.led_tick[:, side][at]) * TICK_S
-        return since_s < timetable.crossing_s[at] + 3 * timetable.period_s[at]
-
-    def since_reset_s(self, at: Array, side: int) -> Array:
-        return (self.timetable.tick[at] - self.plan.marks[at, RESET + side]) * TICK_S

@@ -1,87 +1,98 @@
-"""Holds a lane's own voltage against what its neighbors report, so that one bad sensor steers nobody."""
+"""What a lane learns from its neighbors: whether they bear out its voltage, and whether its wards are alive."""
 
 import numpy as np
 
-from fairvolt.control.reading import DIRECTION, DIRECTIONS, HIGH, LOW, Reading
+from fairvolt.control.reading import BAND_PU, DIRECTION, DIRECTIONS, HIGH, LOW, Reading
 from fairvolt.control.rows import RowState
-from fairvolt.control.rule import Lanes
-from fairvolt.control.rules.corridor.tuning import Tuning
-from fairvolt.control.selection import ALL, Selection, at_tick, columns, which
+from fairvolt.control.rule import Lanes, View
+from fairvolt.control.rules.corridor.droop import LAPSE_S, Droop
+from fairvolt.control.selection import ALL, at_tick, columns, which
+from fairvolt.control.settings import MOST_WARD_MARGIN_PU, NOBODY
 from fairvolt.units import TICK_S, TICKS_PER_S, Array
 
+_LEAD_PU = 0.004  # beyond the commissioned lead, for noise and the age of reports
+_MOST_LEAD_PU = 0.03  # no one roof lifts its own voltage further above every neighbor's
+_JUMP_PU = 0.01  # a lead that grows by more at once is doubted, and by twice this it stays so
+_LEAD_DRIFT_PU = 0.001  # a second
+_CALL_AFTER_S, _DEAD_S = 2.0, 6.0  # of a ward's silence
+_REPORT_TICKS = 64  # two such spells are longer than an idle heartbeat
 _NO_REPORT = np.float32(-1)
 _STRAIN, _BEYOND_OWN = 0, 1  # what is kept of a report: its strain, and that less the lane's own at that moment
 
 
 class Neighbors(RowState):
-    def __init__(self, lanes: Lanes, tuning: Tuning) -> None:
+    def __init__(self, lanes: Lanes) -> None:
         settings, count = lanes.settings, len(lanes.settings)
-        self._life_ticks = round(tuning.report_life_s * TICKS_PER_S)
-        self._usual_pu = np.asfortranarray(settings["lead_pu"] + np.float32(tuning.lead_pu))
+        self._usual_pu = np.asfortranarray(settings["lead_pu"] + np.float32(_LEAD_PU))
         # Solar is spilled only where a second device is high too, unless none could be.
-        self._usual_pu[np.isfinite(self._usual_pu[:, HIGH]) & (self._usual_pu[:, HIGH] > tuning.most_lead_pu), HIGH] = (
-            tuning.most_lead_pu
-        )
-        allowed_pu = settings["allowance_pu"][:, None] + np.float32(tuning.lead_pu)
-        self._possible_pu = np.maximum(allowed_pu, self._usual_pu, order="F")
+        high_pu = self._usual_pu[:, HIGH]
+        high_pu[np.isfinite(high_pu) & (high_pu > _MOST_LEAD_PU)] = _MOST_LEAD_PU
+        self._possible_pu = np.maximum(settings["allowance_pu"][:, None] + _LEAD_PU, self._usual_pu, order="F")
         # The most that any neighbor has reported: lately, and in the spell before. At first none bears anything out.
         self._recent_pu = np.full((count, 2, 2), _NO_REPORT, order="F")  # the side is the last axis
         self._earlier_pu = np.zeros_like(self._recent_pu)
-        self._tuning, self._familiar_pu = tuning, np.full((count, 2), np.inf, np.float32, order="F")
-        self._jump_pu = np.zeros(count, np.float32)
+        self._familiar_pu = np.full((count, 2), np.inf, np.float32, order="F")  # the lead that it has lately had
         self._reported = np.zeros(count, bool)
-        self.since_shock_s = np.full((count, 2), np.inf, np.float32, order="F")  # since one told of a shock that way
+        self._ward = np.asfortranarray(settings["ward"])
+        self._ward_silent_s = np.asfortranarray(np.where(self._ward == NOBODY, -np.inf, 0), np.float32)
 
-    def step(self, reading: Reading, age_ticks: Array, lane: Array, v_pu: Array, shocks: Array) -> None:
-        if len(at := which(at_tick(age_ticks, self._life_ticks, self._life_ticks // 2))):
+    def step(self, reading: Reading, droop: Droop, age_ticks: Array, lane: Array, sender: Array, v_pu: Array) -> None:
+        if len(at := which(at_tick(age_ticks, _REPORT_TICKS, _REPORT_TICKS // 2))):
             self._earlier_pu[at[~self._reported[at]]] = -_NO_REPORT  # with no witness to be had, it trusts itself
             at = at[self._recent_pu[at, _STRAIN, LOW] != _NO_REPORT]
             self._earlier_pu[at], self._recent_pu[at] = self._recent_pu[at], _NO_REPORT
-        self.since_shock_s += TICK_S
-        if len(told := which(shocks != 0)):
-            for side in (LOW, HIGH):
-                self.since_shock_s[lane[told[shocks[told] & (1 << side) > 0]], side] = 0
-        if len(at := which((abs(reading.step_pu) > self._tuning.suspect_jump_pu) | (self._jump_pu != 0))):
-            # Its own droop will hide such a jump from the comparison, so it is remembered.
-            step_pu = reading.step_pu[at] * (abs(reading.step_pu[at]) > self._tuning.suspect_jump_pu / 2)
-            jump_pu = self._jump_pu[at] + step_pu
-            shared = self.since_shock_s[at, (jump_pu > 0).astype(np.intp)] < self._tuning.lapse_s
-            self._jump_pu[at] = jump_pu * ((abs(jump_pu) > self._tuning.suspect_jump_pu) & ~shared)
-        lane, v_pu = lane[measuring := v_pu > 0], v_pu[measuring]
+        lane, sender, v_pu = lane[measuring := v_pu > 0], sender[measuring], v_pu[measuring]
         if len(first := lane[~self._reported[lane]]):
             self._earlier_pu[first], self._reported[first] = _NO_REPORT, True
-        for kind, below_pu in ((_STRAIN, 1 - v_pu), (_BEYOND_OWN, reading.smooth_pu[lane] - v_pu)):
-            for side, direction in enumerate(DIRECTION):
+        self._ward_silent_s += TICK_S
+        if len(at := which(at_tick(age_ticks, TICKS_PER_S) & self._reported)):
+            lead_pu, known_pu = (
+                (self._lead_pu(reading, at, ALL) + droop.own_relief_pu(at)).clip(0),
+                columns(self._familiar_pu, ALL, at),
+            )
+            self._familiar_pu.T[:, at] = np.minimum(
+                lead_pu, known_pu + _LEAD_DRIFT_PU * (lead_pu < known_pu + 2 * _JUMP_PU)
+            )
+        for side, direction in enumerate(DIRECTION):
+            self._ward_silent_s[lane[self._ward[:, side][lane] == sender], side] = 0
+            for kind, below_pu in ((_STRAIN, 1 - v_pu), (_BEYOND_OWN, reading.smooth_pu[lane] - v_pu)):
                 np.maximum.at(self._recent_pu[:, kind, side], lane, direction * below_pu)
+
+    def cover(self, reading: Reading, view: View, applied: Array, guard_pu: Array) -> Array:
+        """Takes the buses of silent wards into the reading. Returns the ward that each lane calls, or NOBODY."""
+        called = np.full(len(applied), NOBODY)
+        for side in (LOW, HIGH):
+            silent_s, aim_pu = self._ward_silent_s[:, side], BAND_PU - guard_pu[:, side] - _LEAD_PU
+            near = reading.strain_pu[:, side] > aim_pu - MOST_WARD_MARGIN_PU
+            if len(at := which(near & (silent_s > _CALL_AFTER_S) & view.member & (view.silent_s < LAPSE_S))):
+                ward_pu = reading.ward_strain_pu(at, side, view.sun, applied)
+                at, ward_pu = at[matters := ward_pu > aim_pu[at]], ward_pu[matters]
+                called[at] = self._ward[at, side]
+                reading.strain_pu[at, side] = np.maximum(
+                    reading.strain_pu[at, side], ward_pu * (silent_s[at] > _DEAD_S)
+                )
+        return called
 
     def lone_pu(self, reading: Reading, at: Array) -> Array:
         """The part of a lane's voltage that is its own house's or its own sensor's."""
         unusual_pu, _ = self.doubt_pu(reading, at, ALL)
         return (unusual_pu[HIGH] - unusual_pu[LOW]) * self._reported[at]
 
-    def doubt_pu(self, reading: Reading, at: Array, side: int | slice) -> tuple[Array, Array]:
+    def doubt_pu(
+        self, reading: Reading, at: Array, side: int | slice, unaided_pu: Array | float = 0
+    ) -> tuple[Array, Array]:
         """The part of a lane's strain that the neighbors do not bear out, and the part that is dismissed.
 
         A lead that is unusual but that the wires allow may be a large load at that house, so none of it is dismissed.
+        `unaided_pu` is what the lane adds to its strain for its own droop.
         """
-        lead_pu = self._lead_pu(reading, at, side)
-        usual_pu = np.minimum(columns(self._usual_pu, side, at), columns(self._familiar_pu, side, at))
-        unusual_pu = np.maximum(np.maximum(lead_pu - usual_pu, 0), -DIRECTIONS[side] * self._jump_pu[at])
+        lead_pu = self._lead_pu(reading, at, side) + unaided_pu
+        usual_pu = np.minimum(columns(self._usual_pu, side, at), columns(self._familiar_pu, side, at) + _JUMP_PU)
         impossible = lead_pu > columns(self._possible_pu, side, at)
-        unusual_pu = np.where(impossible, lead_pu, unusual_pu)
+        unusual_pu = np.where(impossible, lead_pu, np.maximum(lead_pu - usual_pu, 0))
         return unusual_pu, unusual_pu * impossible
 
-    def follow_leads(self, reading: Reading, at: Selection, passed_s: float) -> None:
-        """A lead that grows slowly, or in a shock that a neighbor saw too, is the wires' doing. A jump is not."""
-        tuning = self._tuning
-        room_pu, known_pu = self._lead_pu(reading, at, ALL) + tuning.lone_jump_pu, columns(self._familiar_pu, ALL, at)
-        rise_pu = tuning.lead_drift_pu_s * passed_s * (room_pu < known_pu + tuning.lone_jump_pu)
-        shared = (columns(self.since_shock_s, ALL, at) < tuning.lapse_s) | ~self._reported[at]
-        self._familiar_pu.T[:, at] = np.where(
-            shared, np.inf, np.minimum(np.maximum(room_pu, tuning.lone_jump_pu), known_pu + rise_pu)
-        )
-
-    def _lead_pu(self, reading: Reading, at: Selection, side: int | slice) -> Array:
+    def _lead_pu(self, reading: Reading, at: Array, side: int | slice) -> Array:
         most_pu = np.maximum(columns(self._recent_pu, side, at), columns(self._earlier_pu, side, at))
         reported_pu, beyond_pu = most_pu[..., _STRAIN, :], most_pu[..., _BEYOND_OWN, :]
         # The first shows a jump at once. The second is not fooled by reports left over from a real shock.

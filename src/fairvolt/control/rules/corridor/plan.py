@@ -13,7 +13,6 @@ import numpy as np
 
 from fairvolt.control.reading import HIGH, LOW, clip
 from fairvolt.control.rows import RowState
-from fairvolt.control.rules.corridor.tuning import Tuning
 from fairvolt.control.selection import ALL, Selection, columns, which
 from fairvolt.units import RATIO_LIMIT, Array
 
@@ -22,7 +21,7 @@ KNOT = np.arange(KNOTS)
 GUARD, LIMIT = 0, 1
 SHAPE = (2, 2, KNOTS)  # side, rank, knot
 _CELLS = 2 * 2 * KNOTS
-RESET, RECRUIT, CHARGE, SLOW, GIVEN_UP = 0, 2, 4, 6, 7  # columns of marks; add a side to the first three
+RESET, PLACE, CHARGE, SLOW, GIVEN_UP = 0, 2, 4, 6, 7  # columns of marks; add a side to the first three
 MARKS = 8
 NEVER = -(2**60)
 
@@ -30,6 +29,10 @@ NEVER = -(2**60)
 _PUSHES = np.r_[np.arange(40) / 200, 0.2 + np.arange(48) / 60, 1 + np.arange(40) / 39]
 VALUE = np.r_[-2 * RATIO_LIMIT, -_PUSHES[:0:-1], _PUSHES].astype(np.float32)
 _LEAST_GIVE = np.float32(0.005)
+SPARE_RATIO = 0.02  # what a raise has to spare, so that near ties cause no second flood
+
+# What a need that nobody renews is one knot later. Monotone, so it commutes with the merge.
+_LEFT = np.where(VALUE > 1, np.maximum(VALUE * 0.72 - SPARE_RATIO, 1), VALUE * 0.72 - SPARE_RATIO)
 
 
 def level(push: Array) -> Array:
@@ -37,40 +40,47 @@ def level(push: Array) -> Array:
     return VALUE.searchsorted(clip(push, -RATIO_LIMIT, RATIO_LIMIT).astype(np.float32) - 1e-5).astype(np.uint8)
 
 
+_FADED = level(_LEFT) * (_LEFT > 0)
+
+
 def _any_in_row(levels: Array) -> Array:
     """NumPy reduces short rows slowly, so this takes eight bytes at a time, by column."""
     return reduce(np.bitwise_or, levels.reshape(len(levels), _CELLS).view(np.uint64).T) != 0
 
 
-def choose_ratio(guard: Array, limit: Array) -> Array:
+def choose_ratio(guard: Array, limit: Array, lean: Array | float = 0) -> Array:
     """The ratio for these needs, which have the side on their first axis.
 
     It is the one nearest 0 that keeps both guards. If there is none, both sides give up the same share of theirs.
     If not even the limits can both be kept, it is the nearest to 0 between them: no bus is pushed out to help another.
+    From there a lane that leans toward the low bus (up to 1) or the high one (down to -1) goes to meet that one's need.
     """
     give = np.maximum(guard - limit, _LEAST_GIVE)
     kept = guard - give * (np.maximum(guard[LOW] + guard[HIGH], 0) / (give[LOW] + give[HIGH]))
     floor, ceiling = np.minimum(limit[LOW], -limit[HIGH]), np.maximum(limit[LOW], -limit[HIGH])
-    wanted = np.minimum(np.maximum(kept[LOW], 0), -kept[HIGH]) * (limit[LOW] + limit[HIGH] <= 0)
-    return clip(clip(wanted, floor, ceiling), -RATIO_LIMIT, RATIO_LIMIT)
+    crossed = limit[LOW] + limit[HIGH] > 0
+    ratio = clip(np.minimum(np.maximum(kept[LOW], 0), -kept[HIGH]) * ~crossed, floor, ceiling)
+    if np.count_nonzero(lean):
+        # In a deep conflict it keeps some guard again, but little that would drag the other bus along.
+        depth = clip(limit[LOW] + limit[HIGH] - 0.5, 0, 1)
+        low, high = limit + depth * np.maximum(np.minimum(guard, 0) - limit, 0.15 * give)
+        ratio += (np.where(lean > 0, low, -high) - ratio) * abs(lean) * crossed
+    return clip(ratio, -RATIO_LIMIT, RATIO_LIMIT)
 
 
 class Plan(RowState):
-    def __init__(self, count: int, tuning: Tuning) -> None:
+    def __init__(self, count: int) -> None:
         self.levels = np.zeros((count, *SHAPE), np.uint8)
         self.slot = np.full(count, NEVER)  # knot 0 is this slot's start
         self.marks = np.full((count, MARKS), NEVER, order="F")
         self.marked = np.zeros(count, bool)  # it may hold a mark; most lanes seldom do
         self.led_tick = np.full((count, 2), NEVER, order="F")  # when it last made a claim of its own
         self.led_level = np.zeros((count, 2), np.uint8, order="F")  # and the most that it has lately claimed
-        self.reset_tick = np.full((count, 2), NEVER, order="F")  # the last one, even once its mark is forgotten
+        self.lean = np.zeros(count, np.float32)  # see `choose_ratio`
         self.changed = np.zeros(count, bool)  # since the last `choose`, other than by rolling on
         self.ratio = np.zeros((count, KNOTS), np.float32, order="F")
         self.active = np.zeros(count, bool)
-        # What a need that nobody renews is one knot later. Monotone, so it commutes with the merge.
-        faded = VALUE * tuning.fade - tuning.spare_ratio
-        faded = np.where(VALUE > 1, np.maximum(faded, 1), faded)
-        self._faded = (level(faded) * (faded > 0)).tobytes()
+        self.crossed = np.zeros(count, bool)  # no one ratio keeps both limits, now or soon
 
     def level_at(self, at: Selection, side: int, rank: int, knot: Array) -> Array:
         """`levels[at, side, rank, knot]`, with a knot for each lane. One flat index is far quicker than four."""
@@ -84,7 +94,7 @@ class Plan(RowState):
         for passed in range(int(min(slots.max(initial=0), 2 * KNOTS))):
             at = which(slots > passed)
             rows = levels.take(at, axis=0)
-            last = self._fade(rows[..., -1])
+            last = _FADED.take(rows[..., -1])
             rows.reshape(-1)[:-1] = rows.reshape(-1)[1:]
             rows[..., -1] = last
             levels[at] = rows
@@ -105,7 +115,7 @@ class Plan(RowState):
         if marks is not None:
             for column in np.flatnonzero((columns(self.marks, ALL, lane) < marks.T).any(axis=1)).tolist():
                 self.mark(lane, column, marks[:, column])
-            levels[marks[:, :RECRUIT] < columns(self.marks, slice(RECRUIT), lane).T] = 0
+            levels[marks[:, :PLACE] < columns(self.marks, slice(PLACE), lane).T] = 0
         mine = self.levels.take(lane, axis=0)
         if not np.count_nonzero(changes := levels ^ mine):
             return lane[:0]
@@ -121,7 +131,7 @@ class Plan(RowState):
         later = at[tick > self.marks[at, column]]
         np.maximum.at(self.marks[:, column], at, tick)
         self.changed[later] = self.marked[later] = True
-        if column < RECRUIT:
+        if column < PLACE:
             self.levels[later, column] = 0
 
     def forget_marks(self, at: Array, before_tick: Array) -> None:
@@ -138,14 +148,12 @@ class Plan(RowState):
         if raised.any():
             held = np.maximum(held[raised], wanted[raised])
             for knot in range(1, KNOTS):
-                held[..., knot] = np.maximum(held[..., knot], self._fade(held[..., knot - 1]))
+                held[..., knot] = np.maximum(held[..., knot], _FADED.take(held[..., knot - 1]))
             self.levels[at[raised], side], self.changed[at[raised]] = held, True
 
     def choose(self, at: Array) -> None:
         # Lanes go last here, because NumPy is quick only along a long axis.
         needs = VALUE.take(np.ascontiguousarray(self.levels.take(at, axis=0).transpose(2, 1, 3, 0)))
-        ratio = choose_ratio(needs[GUARD], needs[LIMIT])
+        ratio = choose_ratio(needs[GUARD], needs[LIMIT], self.lean[at])
         self.ratio.T[:, at], self.active[at] = ratio, ratio.any(axis=0)
-
-    def _fade(self, levels: Array) -> Array:
-        return np.frombuffer(self._faded, np.uint8).take(levels)
+        self.crossed[at] = (needs[LIMIT, LOW, :3] + needs[LIMIT, HIGH, :3] > 0).any(axis=0)

@@ -6,25 +6,28 @@ from fairvolt.control.reading import clip
 from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes
 from fairvolt.control.rules.corridor.plan import KNOTS, NEVER, SLOW, Plan
-from fairvolt.control.rules.corridor.tuning import Tuning
 from fairvolt.control.selection import ALL, Selection, among
 from fairvolt.control.zone_clock import Clock
 from fairvolt.units import TICK_S, TICKS_PER_S, Array
 
+_RESEND_S = 0.6  # even the narrowest zone may lose a frame
+_SHORTEST_PERIOD_S = 2.0
+_SLOTS_PER_CROSSING = 4.0  # at most, which leaves the later knots for a radio that slows down
+_SLOWER_BY = 1.25  # flights this much longer than allowed for lengthen the horizon
+_FLIGHT_MEMORY = 0.08  # the weight of each flight: about a dozen count
 _GOLDEN = 0.6180339887
 _HOP_FADE = 0.002  # seconds of a hop's extra time that are forgotten each second
 
 
 class Timetable(RowState):
-    def __init__(self, lanes: Lanes, tuning: Tuning) -> None:
+    def __init__(self, lanes: Lanes, period_s: float) -> None:
         settings, count = lanes.settings, len(lanes.settings)
-        self._tuning, self.clock = tuning, Clock(count)
+        self.clock = Clock(count)
         self._hops, self._usual_hop_s = settings["hops"].astype(np.float32), settings["hop_s"].copy()
         self._timed_hop_s = self._usual_hop_s.copy()
-        self.crossing_s = self._hops * self._usual_hop_s + tuning.resend_s
+        self.crossing_s = self._hops * self._usual_hop_s + _RESEND_S
         self.period_s = np.maximum(
-            clip(self.crossing_s, tuning.shortest_period_s, tuning.usual_period_s),
-            self.crossing_s / tuning.slots_per_crossing,
+            clip(self.crossing_s, _SHORTEST_PERIOD_S, period_s), self.crossing_s / _SLOTS_PER_CROSSING
         ).astype(np.float64)
         self._stagger = settings["zone"] * _GOLDEN % 1  # so that zones do not flood at the same instants
         self.tick = np.zeros(count, np.int64)
@@ -57,18 +60,18 @@ class Timetable(RowState):
         youngest_s = np.full(len(self.tick), np.inf)
         np.minimum.at(youngest_s, lane, age_s)
         timed_s = self._timed_hop_s[lane]
-        self._timed_hop_s[lane] += (np.minimum(youngest_s[lane], 3 * timed_s) - timed_s) * self._tuning.flight_memory
+        self._timed_hop_s[lane] += (np.minimum(youngest_s[lane], 3 * timed_s) - timed_s) * _FLIGHT_MEMORY
 
     def follow_radio(self, plan: Plan, at: Selection) -> None:
         """A lane whose frames take much longer than its zone allows for says so, and all look further ahead."""
         hop_s = self._usual_hop_s[at] + self.left(plan, at, SLOW, _HOP_FADE)
-        self.crossing_s[at] = self._tuning.resend_s + self._hops[at] * hop_s
-        if len(slow := among(at, self._timed_hop_s[at] > self._tuning.slower_by * hop_s + TICK_S / 2)):
+        self.crossing_s[at] = _RESEND_S + self._hops[at] * hop_s
+        if len(slow := among(at, self._timed_hop_s[at] > _SLOWER_BY * hop_s + TICK_S / 2)):
             self.raise_to(plan, slow, SLOW, _HOP_FADE, self._timed_hop_s[slow] - self._usual_hop_s[slow])
 
     def extra_knots(self, at: Array) -> Array:
         """By how many the horizon lies further out than it does on the surveyed radio."""
-        extra_s = self.crossing_s[at] - self._tuning.resend_s - self._hops[at] * self._usual_hop_s[at]
+        extra_s = self.crossing_s[at] - _RESEND_S - self._hops[at] * self._usual_hop_s[at]
         return np.minimum(np.ceil(extra_s / self.period_s[at] - 1e-3), np.ceil(self.reachable(at)) - 2).astype(np.intp)
 
     def reachable(self, at: Selection) -> Array:

@@ -1,124 +1,127 @@
-"""Claims on the present. They leave the group unfair while they cross it, but voltage comes first."""
+"""Claims on the present, resets and conflicts. They leave the group unfair, but voltage comes first."""
 
 import numpy as np
 
+from fairvolt.control.droop import PRESSED_PU
 from fairvolt.control.reading import BAND_PU, DIRECTION, HIGH, LOW, clip
 from fairvolt.control.rows import RowState
-from fairvolt.control.rules.corridor.needs import Needs
-from fairvolt.control.rules.corridor.plan import GUARD, LIMIT, NEVER, RECRUIT, RESET, VALUE
-from fairvolt.control.selection import Selection, which
+from fairvolt.control.rule import Lanes
+from fairvolt.control.rules.corridor.droop import EDGE_PU, LAPSE_S
+from fairvolt.control.rules.corridor.plan import GUARD, LIMIT, NEVER, PLACE, RESET, VALUE, level
+from fairvolt.control.rules.corridor.planned import Planner
+from fairvolt.control.selection import which
+from fairvolt.control.settings import DISTRICTS
 from fairvolt.units import RATIO_LIMIT, TICK_S, TICKS_PER_S, Array
 
-_SPELL_ENDS_S = 2.0  # as the promises define a spell
+_SPARE_SHARE = 0.12  # what such a claim has to spare, since a second would come late
+_OVERDUE_GAIN = 3.0  # a bus that stays out asks for this multiple of its excess on top,
+_OVERDUE_PUSH = 0.3  # and for this share of its own droop
+_FAR_OUT_PU = 0.062  # only a new shock takes a bus this far at once
+_UNSETTLED_S = 18.0  # of the 30 after a shock
+_SPILL_RESET_S = 60.0  # so that an underrated swing cannot make the zone ring
+_LEAN_WIDTH = 0.3  # in the log of how much more a lane moves one bus than the other
+_PLACE_TICKS = 30  # between two renewals
+_PLACE_TICKS_PER_PU = 5000  # so that the neediest bus has the latest mark
 
 
 class Urgent(RowState):
-    def __init__(self, count: int) -> None:
-        self.patient = np.zeros(count, bool)  # it has drifted out, and waits for the plan to bring it back fairly
-        self.wants_witness = np.zeros(count, bool)
-        self._spell_s, self._relieved_s, self._droop_s, self._out_s = (
-            np.zeros((count, 2), np.float32, order="F") for _ in range(4)
-        )
+    def __init__(self, lanes: Lanes, planner: Planner) -> None:
+        count, self._planner = len(lanes.settings), planner
+        self._district, self._sway = lanes.settings["district"].copy(), lanes.settings["sway"].copy()
+        self._out_s = np.zeros((count, 2), np.float32, order="F")
         self._known_reset = np.full((count, 2), NEVER, order="F")
 
-    def step(self, needs: Needs, able: Array, push: Array) -> None:
-        """`push` is what this lane's droop adds to the group's ratio."""
-        self.patient[:] = self.wants_witness[:] = False
+    def step(self, able: Array) -> None:
+        needs, plan = self._planner.needs, self._planner.plan
         for side in (LOW, HIGH):
-            if len(at := which(needs.forecast.shocked[:, side] & able)):
-                self._reset(needs, at, side)
-        resets = needs.plan.marks[:, RESET : RESET + 2]
+            pressed = (needs.reading.strain_pu[:, side] > PRESSED_PU) & able
+            self._out_s[:, side] *= pressed
+            if len(at := which(pressed)):
+                unusual_pu, _ = needs.neighbors.doubt_pu(needs.reading, at, side)
+                self._press(at[needs.reading.strain_pu[at, side] - unusual_pu > PRESSED_PU], side)
+        if len(at := which(plan.ratio[:, 1] < -1.04)):
+            self._end_needless_spill(at[able[at]])
+        for side in (LOW, HIGH):
+            # After a reset, everyone says what they still need.
+            if len(at := which((plan.marks[:, RESET + side] > self._known_reset[:, side]) & able)):
+                self._known_reset[at, side] = plan.marks[at, RESET + side]
+                base = DIRECTION[side] * needs.reached[at]
+                pushes = needs.pushes(at, side, base, needs.regulated.gain(at, 1), 1)
+                telling = (pushes[:, GUARD] > 0) | (base <= 0)
+                self.claim(at[telling], side, pushes[telling])
+        if len(at := which(plan.crossed | (plan.lean != 0))):
+            self._take_sides(at, able[at])
+
+    def object(self, at: Array, common: Array) -> None:
+        """The ratio has just left its plan. A bus that it would push out says at once what it can bear."""
+        needs = self._planner.needs
         for side, direction in enumerate(DIRECTION):
-            busy = (needs.reading.strain_pu[:, side] > needs.tuning.pressed_pu) | (direction * push > 0)
-            if len(at := which(busy | (self._spell_s[:, side] > 0))):
-                self._watch(needs, at, side, busy[at], able[at], np.maximum(direction * push[at], 0))
-            if len(at := which((resets[:, side] > self._known_reset[:, side]) & able)):
-                _claim_anew(needs, at, side)
-        self._known_reset[:] = resets
-        np.maximum(needs.plan.reset_tick, resets, out=needs.plan.reset_tick)
+            lanes = at[(direction * common[at] < 0) & needs.may_need(at, side, direction * common[at])]
+            if len(lanes):
+                pushes = needs.pushes(lanes, side, direction * needs.reached[lanes], 1, 1.25)
+                harmed = pushes[:, LIMIT] > direction * common[lanes]
+                self.claim(lanes[harmed], side, pushes[harmed])
 
-    def impatient_s(self, at: Selection, side: int) -> Array:
-        return self._spell_s[at, side] * ~self.patient[at]
-
-    def _watch(self, needs: Needs, at: Array, side: int, busy: Array, able: Array, push: Array) -> None:
-        tuning, aims, forecast = needs.tuning, needs.aims, needs.forecast
-        strain_pu, crossing_s = needs.reading.strain_pu[at, side], needs.timetable.crossing_s[at]
-        response_s = aims.response_s[at] + needs.reading.meter.poll_s[at] / 2
-        relieved_s = self._relieved_s[at, side] = (self._relieved_s[at, side] + TICK_S) * ~busy
-        going_on = relieved_s < _SPELL_ENDS_S
-        spell_s = self._spell_s[at, side] = (self._spell_s[at, side] + TICK_S) * going_on
-        # After a shock the promises allow time to become fair again. Without one, a short spell is the lesser harm.
-        early = spell_s < tuning.patience_s - 2 * response_s - tuning.spread_share * crossing_s
-        own = aims.on_its_own(at, side)
-        patient = early & able & (push == 0) & ~own
-        patient &= forecast.since_shock_s[at] > np.maximum(tuning.settle_s - crossing_s, tuning.settle_s / 3)
-        patient &= strain_pu < np.where(aims.fought[at], tuning.fought_far_out_pu, tuning.far_out_pu)
-        self.patient[at[patient]] = True
-        # A strain that no neighbor shares may be a bad sensor's, so its own droop and the plan get a try first.
-        unusual_pu, dismissed_pu = needs.neighbors.doubt_pu(needs.reading, at, side)
-        credible = (unusual_pu == 0) | ((dismissed_pu == 0) & ~early & (strain_pu > BAND_PU))
-        telling = going_on & able & (unusual_pu == 0) & ~own
-        droop_s = self._droop_s[at, side] = (self._droop_s[at, side] + TICK_S * (push > 0)) * telling
-        out_s = self._out_s[at, side] = (self._out_s[at, side] + TICK_S * (~patient & (strain_pu > BAND_PU))) * telling
-
-        # Member regulators act within seconds, so a claim that must cross a wide zone would land on top of their taps.
-        credible &= ~aims.tapped[at] | (spell_s > crossing_s) | (out_s > tuning.tapped_out_s + 2 * response_s)
-        if len(rows := which(busy & able & credible & ~patient)):
-            _claim(needs, at[rows], side, push[rows], droop_s[rows], out_s[rows], response_s[rows])
-        # With its own droop spent, it keeps a guard: the buses in its care may be worse off than it can tell.
-        spent = (abs(DIRECTION[side] * push + forecast.reached[at]) > 0.95 * RATIO_LIMIT) & telling & (side == LOW)
-        pleading = (out_s > tuning.recruit_after_s + response_s) & (strain_pu > tuning.pressed_pu)
-        _recruit(needs, at[pleading | (spent & (strain_pu > BAND_PU - tuning.guard_pu / 2))], side)
-
-    def _reset(self, needs: Needs, at: Array, side: int) -> None:
-        """A shock toward `side` has left the other side's needs behind."""
-        tuning, other = needs.tuning, 1 - side
-        if not len(at := at[needs.plan.levels[:, other, GUARD, 1][at] > 0]):
+    def claim(self, at: Array, side: int, pushes: Array) -> None:
+        """Each raise is a flood, so it is made only when it matters, and then with something to spare."""
+        if not len(at):
             return
-        strain_pu, wait_s = needs.reading.strain_pu[at], needs.timetable.crossing_s[at] + tuning.lapse_s
-        calm = needs.forecast.calm_s[at] > wait_s + tuning.relief_calm_s
-        relieved = calm & (strain_pu[:, other] < BAND_PU - tuning.relief_pu) & needs.is_leading(at, other)
-        relieved &= DIRECTION[other] * needs.plan.ratio[at, 1] > tuning.lookout_ratio
-        # The last reset's own effects look like a shock too.
-        wait_s = np.where(strain_pu[:, side] > tuning.reversal_pu, tuning.lapse_s, wait_s)
-        rested = (needs.since_reset_s(at, other) > wait_s) & (needs.since_reset_s(at, side) > tuning.lapse_s)
-        at = at[((strain_pu[:, side] > tuning.pressed_pu) | relieved) & rested]
-        witnessed = needs.neighbors.since_shock_s[at, side] < tuning.lapse_s
-        self.wants_witness[at[~witnessed]] = True
-        needs.plan.mark(at[witnessed], RESET + other, needs.timetable.tick[at[witnessed]])
+        planner, guard = self._planner, pushes[:, GUARD].copy()
+        regulated, levels = planner.needs.regulated, planner.plan.levels
+        held, opposite = VALUE.take(levels[at, side, :, :2].min(axis=2)), VALUE.take(levels[at, 1 - side, GUARD])
+        short = (guard > held[:, GUARD]) | ((opposite[:, 1] >= -RATIO_LIMIT) & (pushes[:, LIMIT] > held[:, LIMIT]))
+        short &= guard > -opposite.max(axis=1).clip(0)
+        spare = _SPARE_SHARE * (guard + _SPARE_SHARE) * ((guard > 0) & ~regulated.behind[at])
+        pushes[:, GUARD] = np.minimum(guard + spare, np.where((guard > 1) & (side == LOW), np.inf, guard.clip(1)))
+        # Member regulators take over within seconds, so beside them a claim starts to fade at once.
+        last = np.where(regulated.member[at] & (guard > 0), 1, np.ceil(planner.timetable.reachable(at)) + 1)
+        planner.claim(at[short], side, level(pushes[short])[..., None], 0, last[short])
 
+    def _press(self, at: Array, side: int) -> None:
+        needs, plan, timetable = self._planner.needs, self._planner.plan, self._planner.timetable
+        reading, direction, other = needs.reading, DIRECTION[side], 1 - side
+        out_s = self._out_s[at, side] = self._out_s[at, side] + TICK_S
+        # A bus that stays out shows that the swing is overrated, or that much of the zone is dead.
+        overdue = clip((out_s - 2 * needs.response_s[at] - reading.meter.poll_s[at] - 0.5) / 2, 0, 1)
+        extra = _OVERDUE_GAIN * np.maximum(reading.strain_pu[at, side] - BAND_PU, 0) / reading.swing.inject[at]
+        extra += _OVERDUE_PUSH * np.maximum(direction * needs.droop.push[at], 0)
+        reached, gain = direction * needs.reached[at], needs.regulated.gain(at, 1)
+        # Solar is spilled on that evidence only once the zone's vars have had their try.
+        most = np.where((side == HIGH) & (reached < 0.98), np.maximum(reached, 1 - 1e-3), np.inf)
+        pushes = needs.pushes(at, side, np.minimum(reached + gain * overdue * extra, most), gain, 1)
 
-def _claim(needs: Needs, at: Array, side: int, push: Array, droop_s: Array, out_s: Array, response_s: Array) -> None:
-    """Droop that lasts, or a bus that stays out, shows that the swing is overrated or that others droop too."""
-    tuning, excess_pu = needs.tuning, np.maximum(needs.reading.strain_pu[at, side] - BAND_PU, 0)
-    overdue = clip((out_s - 2 * response_s - tuning.overdue_s) / tuning.escalation_s, 0, 1)
-    extra_pu = tuning.most_overdue * overdue * excess_pu
-    lasted = clip((droop_s - 2 * response_s) / tuning.droop_tells_s, 0, 1)
-    share = np.maximum(tuning.droop_share * lasted, np.minimum(extra_pu / tuning.far_pu, overdue))
-    boldness = np.maximum(needs.aims.boldness[at, side], np.minimum(droop_s / tuning.droop_tells_s, 1) ** 2)
-    boldness *= np.where(needs.aims.tapped[at], tuning.tapped_gain, 1)
-    extra = boldness * (share * push + extra_pu / needs.reading.swing.inject[at])
-    base, ahead_s = (
-        DIRECTION[side] * needs.forecast.reached[at] + extra,
-        response_s + needs.timetable.crossing_s[at] / 2,
-    )
-    needs.claim_now(at, side, needs.pushes(at, side, base, ahead_s, boldness, 1))
+        # Needs that keep it out may be stale, or come from beyond a one-way cut. Those that are real come back.
+        blocked = pushes[:, LIMIT] + VALUE.take(plan.levels[at, other, LIMIT, :2].max(axis=1)) > 0
+        upheld = plan.marks[at, PLACE + other] > timetable.tick[at]
+        upheld &= (reading.strain_pu[at, side] < _FAR_OUT_PU) | (out_s > LAPSE_S)
+        self._reset(at[blocked & ~upheld], other)
+        self.claim(at, side, pushes)
 
+    def _end_needless_spill(self, at: Array) -> None:
+        """To wait for the horizon could take longer than the promises allow a needless spill."""
+        needs = self._planner.needs
+        at = at[self._planner.is_leading(at, HIGH) & (needs.calm_s[at] < _UNSETTLED_S) & (needs.calm_s[at] > LAPSE_S)]
+        self._reset(at[needs.pushes(at, HIGH, -needs.reached[at], 1, 1)[:, LIMIT] < 1], HIGH, _SPILL_RESET_S)
 
-def _claim_anew(needs: Needs, at: Array, side: int) -> None:
-    """After a reset, everyone says what they still need."""
-    base = DIRECTION[side] * needs.forecast.reached[at]
-    pushes = needs.pushes(at, side, base, 0, needs.aims.boldness[at, side], needs.tuning.reset_release)
-    telling = (pushes[:, GUARD] > 0) | (base <= 0)
-    needs.claim_now(at[telling], side, pushes[telling])
+    def _reset(self, at: Array, side: int, rest_s: float = LAPSE_S) -> None:
+        plan, timetable = self._planner.plan, self._planner.timetable
+        at = at[(timetable.tick[at] - plan.marks[at, RESET + side]) * TICK_S > timetable.crossing_s[at] + rest_s]
+        plan.mark(at, RESET + side, timetable.tick[at])
 
-
-def _recruit(needs: Needs, at: Array, side: int) -> None:
-    """A bus that the other side's bound leaves out of band gets help from those nearest it in voltage."""
-    tuning, plan, timetable = needs.tuning, needs.plan, needs.timetable
-    if len(at := at[timetable.tick[at] % TICKS_PER_S == 0]):
-        at = at[VALUE.take(plan.levels[at, :, LIMIT, 0]).sum(axis=1) > 0]
-        depth_pu = timetable.left(plan, at, RECRUIT + side, tuning.recruit_fade_pu_s) + tuning.recruit_pu_s
-        depth_pu += tuning.recruit_gain * np.maximum(needs.reading.strain_pu[at, side] - BAND_PU, 0)
-        depth_pu = np.minimum(depth_pu, tuning.most_recruit_pu)
-        timetable.raise_to(plan, at, RECRUIT + side, tuning.recruit_fade_pu_s, depth_pu)
+    def _take_sides(self, at: Array, able: Array) -> None:
+        """Where the limits cross, each side's neediest bus says where it is, and every lane leans toward the nearer."""
+        needs, plan, timetable = self._planner.needs, self._planner.plan, self._planner.timetable
+        until = timetable.tick[at] + (timetable.crossing_s[at] + LAPSE_S) * TICKS_PER_S + 2 * _PLACE_TICKS
+        for side in (LOW, HIGH):
+            past_pu = needs.reading.strain_pu[at, side] - EDGE_PU
+            mark = (until + np.minimum(past_pu, 0.02) * _PLACE_TICKS_PER_PU).astype(np.int64)
+            if len(rows := which(able & (past_pu > -0.009) & (mark > plan.marks[at, PLACE + side] + _PLACE_TICKS))):
+                lanes, mark = at[rows], mark[rows] // DISTRICTS * DISTRICTS + self._district[at[rows], side]
+                own = needs.pushes(lanes, side, DIRECTION[side] * needs.reached[lanes], 1, 1)[:, LIMIT]
+                crossing = own + VALUE.take(plan.levels[lanes, 1 - side, LIMIT, :3].max(axis=1)) > 0
+                plan.mark(lanes[crossing], PLACE + side, mark[crossing])
+        places = plan.marks[at, PLACE : PLACE + 2]
+        low, high = self._sway[at[:, None], places % DISTRICTS].T
+        lean = clip((low - high) / _LEAN_WIDTH, -1, 1) * (places.min(axis=1) > NEVER)
+        plan.changed[at] |= lean != plan.lean[at]
+        plan.lean[at] = lean

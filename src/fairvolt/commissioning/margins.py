@@ -1,0 +1,86 @@
+"""How much worse off than a device the buses in its care are: the unmetered ones, and those of a silent neighbor.
+
+A strain has five terms: a constant, and one each for the load, the sun, and the zone's headroom and reserve.
+"""
+
+import numpy as np
+
+from fairvolt.control.settings import MOST_WARD_MARGIN_PU
+from fairvolt.grid.balanced import branch_pu
+from fairvolt.grid.distance import shared_path
+from fairvolt.grid.tree import Tree
+from fairvolt.scenario.model import Scenario
+from fairvolt.units import SOLAR, Array
+
+_STRESS = np.array([[1, 2.0, 0.3, 1, 0.3], [1, 0.25, 1, 1, 0.2]])  # where the worst bus is sought: low, and high
+_TELLING_SAG_PU = 0.018
+_GUARDIANS = 4  # of each device
+
+
+def commission_margins(scenario: Scenario, settings: Array, terms: Array, own: Array, nearest: Array) -> Array:
+    """`terms` is (buses, side, term) and `own` the same for devices. Returns each device's worst bus on each side."""
+    devices, buses, enrolled = scenario.devices, scenario.buses, settings["enrolled"]
+    unmetered = buses.watched & (buses.parent >= 0) & (nearest >= 0)
+    unmetered[devices.bus[enrolled]] = False
+    guarded = np.flatnonzero(unmetered)
+    worst = np.arange(len(buses))[:, None].repeat(2, axis=1)
+    for side, stress in enumerate(_STRESS):
+        order = guarded[np.argsort((terms[guarded, side] - own[nearest[guarded], side]) @ stress)]
+        worst[devices.bus[nearest[order]], side] = order
+    # Only the solar inverter knows the sun that lifts a shared bus.
+    shares_with_solar = np.isin(devices.bus, devices.bus[enrolled & (devices.kind == SOLAR)]) & (devices.kind != SOLAR)
+    worst = np.where(shares_with_solar[:, None], devices.bus[:, None], worst[devices.bus])
+    margins = (terms[worst, [0, 1]] - own) * (worst != devices.bus[:, None])[..., None]
+    settings["margin_pu"] = _by_own_voltage(margins, own, scenario.load)
+    return np.where((margins * _STRESS).sum(axis=2) > 0, worst, devices.bus[:, None])
+
+
+def commission_wards(
+    scenario: Scenario, settings: Array, links: Array, own: Array, kw: Array, kvar: Array, worst: Array
+) -> None:
+    """Each device is offered to its electrically nearest neighbors, and each of those takes the worst on offer.
+
+    `kw` and `kvar` are each device's change over the table's four segments, and `worst` the terms of its worst bus.
+    """
+    buses, bus, tree = scenario.buses, scenario.devices.bus, Tree(scenario.buses.parent)
+    ward, guardian = np.r_[links, links[:, ::-1]].T
+    ohm = np.hypot(buses.r_ohm, buses.x_ohm)
+    apart_ohm = shared_path(tree, ohm, bus, bus)[[ward, guardian]].sum(axis=0)
+    order = np.lexsort((apart_ohm - 2 * shared_path(tree, ohm, bus[ward], bus[guardian]), ward))
+    ward, guardian = ward[order], guardian[order]
+    offered = (np.arange(len(ward)) - np.searchsorted(ward, ward) < _GUARDIANS) & settings["enrolled"][ward]
+    ward, guardian = ward[offered], guardian[offered]
+
+    # A dead device no longer helps its own bus over the wires that it does not share with its guardian.
+    r_pu, x_pu = (
+        shared_path(tree, each, bus, bus)[ward] - shared_path(tree, each, bus[ward], bus[guardian])
+        for each in branch_pu(buses)
+    )
+    unaided = own[ward]
+    unaided[..., 3:] += (r_pu * kw[:, ward] + x_pu * kvar[:, ward]).T[:, [[2, 3], [1, 0]]]
+    unmetered_is_worse = ((worst[ward] - unaided) * _STRESS).sum(axis=2, keepdims=True) > 0
+    excess = np.where(unmetered_is_worse, worst[ward], unaided) - own[guardian]
+    margins = np.zeros_like(own)
+    # A guardian that cannot see the sun takes whichever sun makes its ward the better off.
+    sunless = scenario.devices.kind[guardian] != SOLAR
+    excess[sunless, :, 0] += np.minimum(excess[sunless, :, 2], 0)
+    excess[sunless, :, 2] = 0
+    for side, stress in enumerate(_STRESS):
+        order = np.argsort(size_pu := excess[:, side] @ stress)
+        order = order[(size_pu[order] > 0) & (size_pu[order] < MOST_WARD_MARGIN_PU)]
+        settings["ward"][guardian[order], side] = scenario.devices.id[ward[order]]
+        margins[guardian[order], side] = excess[order, side]
+    settings["ward_margin_pu"] = _by_own_voltage(margins, own, scenario.load)
+
+
+def _by_own_voltage(margins: Array, own: Array, usual_load: float) -> Array:
+    """A controller cannot see the load, so its margin's load term becomes one in its own strain.
+
+    Near a source its voltage says little about the load, and there the usual load is mostly assumed.
+    """
+    per_load, own_per_load = margins[..., 1], own[..., 1]
+    per_strain = per_load * own_per_load / np.maximum(own_per_load**2, _TELLING_SAG_PU**2)
+    folded = margins - per_strain[..., None] * own
+    folded[..., 0] += folded[..., 1] * max(usual_load, 1) + per_strain * np.array([-1, 1])
+    folded[..., 1] = per_strain
+    return folded
