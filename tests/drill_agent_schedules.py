@@ -11,7 +11,7 @@ REPAIR_S = 100
 
 
 class AgentSchedule:
-    """A majority of witnesses outlasts one bad disk, so only one box of a schedule ever has an old or empty one."""
+    """A majority of witnesses outlasts one bad disk, so during the storm only one box has old or empty ones."""
 
     def __init__(self, seed):
         self.random = pick = random.Random(seed)
@@ -32,10 +32,10 @@ class AgentSchedule:
         street.run(STORM_TICKS / 10 + 8)
         self._settle()
         street.run_until(self._repaired, REPAIR_S)
-        # Whatever was acknowledged must now outlast a power cut everywhere and the loss of any one disk.
-        unlucky = pick.choice(self.changed)
+        # Whatever was acknowledged must now outlast a power cut everywhere and the loss of two neighbors' disks.
+        unlucky = self.changed if min(map(len, street.neighbors)) > 1 else [pick.choice(self.changed)]
         for device in street.devices:
-            street.kill(device, "lost" if device == unlucky else "kept", pick.randint(1, 20))
+            street.kill(device, "lost" if device in unlucky else "kept", pick.randint(1, 20))
         self._settle()
         kinds = Counter(f"{kind} {answer['status']}" for _, kind, _, answer in street.settled)
         return self.done + kinds + Counter(ticks=street.tick - 1000)
@@ -48,8 +48,8 @@ class AgentSchedule:
     def _repaired(self):
         street = self.street
         return all(
-            device in street.serving and 2 * len(street.copies(device) - {device}) > len(street.neighbors[device])
-            for device in self.changed
+            device in street.serving and street.copies(device) == {device, *street.neighbors[device]}
+            for device in street.devices
         )
 
     def _order(self):

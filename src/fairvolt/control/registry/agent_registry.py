@@ -32,7 +32,8 @@ class AgentRegistry(Registry):
         self._device, self._nonce, self._inherited = int(self._ids[0]), nonce, inherited
         self._witnesses = frozenset(fleet.neighbors[fleet.neighbors != NOBODY].tolist())
         needed, host = majority(len(self._witnesses)), int(placement.hosts[0])
-        self._context = OwnerContext(self._device, host, needed, 1, [], self.transport, self._store, most_hops=1)
+        context = OwnerContext(self._device, host, needed, 1, [], self.transport, self._store)
+        self._context = context._replace(most_hops=1, spare_copies=len(self._witnesses) - needed)
 
     @cached_property
     def recovery(self) -> Recovery:

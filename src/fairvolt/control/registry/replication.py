@@ -24,6 +24,7 @@ class OwnerContext(NamedTuple):
     transport: Transport
     replicas: ReplicaStore
     most_hops: int = HOPS_LIMIT
+    spare_copies: int = 0  # no change waits for these, but the checks make them
 
     def stored(self, version: int) -> Record | None:
         """From its own disk."""
@@ -124,7 +125,7 @@ class Replication(_RepeatedCall):
 
     @property
     def _copied(self) -> bool:
-        return len(self.hosts) >= self._context.other_copies
+        return len(self.hosts) >= self._context.other_copies + (0 if self._urgent else self._context.spare_copies)
 
     def hear(self, answer: Message) -> None:
         if answer.version != self.record.version or answer.host == self._context.host:
