@@ -79,7 +79,8 @@ def call(port, path, message=None, token=TOKEN):
 def raw(port, data):
     with socket.create_connection(("127.0.0.1", port), timeout=30) as connection, suppress(ConnectionError):
         connection.sendall(data)
-        connection.shutdown(socket.SHUT_WR)
+        with suppress(OSError):  # the server may have hung up already
+            connection.shutdown(socket.SHUT_WR)
         return connection.makefile("rb").read()
     return b""
 

@@ -1,8 +1,10 @@
 """A node's frames and letters to and from the processes that run its neighbors, be they hosts or agents."""
 
-from collections.abc import Iterable, Mapping, Sequence
+import contextlib
+from collections.abc import Iterable, Mapping
 
 from fairvolt.control.node import Output
+from fairvolt.errors import InputError
 from fairvolt.host.hosted_node import HostedNode
 from fairvolt.host.routes import HOST_LETTER, LETTER, Routes, host_letters, host_mail_of, mail_of
 from fairvolt.wire.addresses import Address
@@ -15,9 +17,7 @@ _DISPLACED_S = 2.5  # a twin that took our place wrongly has found itself fenced
 
 
 class PeerLink:
-    def __init__(
-        self, number: int, endpoint: Endpoint, node: HostedNode, addresses: Mapping[int, Address] | Sequence[Address]
-    ) -> None:
+    def __init__(self, number: int, endpoint: Endpoint, node: HostedNode, addresses: Mapping[int, Address]) -> None:
         self._number, self._endpoint, self._node, self._addresses = number, endpoint, node, addresses
         self.relink()
 
@@ -30,10 +30,8 @@ class PeerLink:
         """Also after a device has joined."""
         placement = self._node.placement
         self._routes = Routes(self._number, self._node.fleet, placement.neighbor_hosts)
-        accepts = {Kind.FRAMES: self._node.frame_type, Kind.MAIL: LETTER, Kind.HOST_MAIL: HOST_LETTER}
         for peer in (*self.peers, *placement.backup_hosts(self._number), *placement.backed_up_hosts(self._number)):
-            if not self._endpoint.knows(peer):
-                self._endpoint.add_peer(peer, self._addresses[peer], accepts)
+            self._add(peer)
 
     def send(self, tick: int, output: Output) -> None:
         for peer, frames in self._routes.frames(output.sender_rows, output.frames):
@@ -41,12 +39,14 @@ class PeerLink:
         for peer, letters in self._routes.letters(output.mail):
             self._endpoint.send(peer, Kind.MAIL, tick, letters)
         for peer, letters in host_letters(output.host_mail):
-            if self._endpoint.knows(peer):
+            if self._meet(peer):
                 self._endpoint.send(peer, Kind.HOST_MAIL, tick, letters)
 
     def deliver(self, arrived: Iterable[Datagram]) -> list[Datagram]:
         """Hands the node what its peers sent, and returns the rest."""
         node, frames, rest = self._node, dict[int, list[Datagram]](), []
+        while self._endpoint.strangers:
+            self._meet(self._endpoint.strangers.pop())
         for datagram in arrived:
             if datagram.kind == Kind.FRAMES:
                 frames.setdefault(datagram.tick, []).append(datagram)
@@ -72,3 +72,15 @@ class PeerLink:
             "datagrams_received_total": counts["received"],
             "sent_bytes_total": counts["sent_bytes"],
         }
+
+    def _meet(self, peer: int) -> bool:
+        """Any two hosts may have to pass on the records of a third that is gone. They link when one first calls."""
+        if peer in self._addresses and peer != self._number:
+            with contextlib.suppress(InputError):
+                self._add(peer)
+        return self._endpoint.knows(peer)
+
+    def _add(self, peer: int) -> None:
+        if not self._endpoint.knows(peer):
+            accepts = {Kind.FRAMES: self._node.frame_type, Kind.MAIL: LETTER, Kind.HOST_MAIL: HOST_LETTER}
+            self._endpoint.add_peer(peer, self._addresses[peer], accepts)

@@ -71,7 +71,7 @@ class HostProcess:
             names = dict(zip(share.names, share.fleet.settings["id"].tolist(), strict=True))
             for grid in share.grids:
                 self._endpoint.add_peer(grid_number(grid), self._addresses.grids[grid], _FROM_GRID)
-            self._link = PeerLink(index, self._endpoint, self._node, self._addresses.hosts)
+            self._link = PeerLink(index, self._endpoint, self._node, dict(enumerate(self._addresses.hosts)))
             self._begin(share)
             with listening(self._endpoint.address):
                 self._api = HostApi(

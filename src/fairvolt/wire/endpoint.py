@@ -65,6 +65,7 @@ class Endpoint:
     def __init__(self, number: int, address: Address, key: bytes) -> None:
         self.counts: Counter[str] = Counter(dict.fromkeys(("sent", "sent_bytes", "received", *_DROP_REASONS), 0))
         self.has_more = False  # the last `receive` left datagrams unread
+        self.strangers: set[int] = set()  # numbers that have called with the key, and are no peers
         self._number = number
         self._seal = Seal(key)
         self._peers: dict[int, _Peer] = {}
@@ -233,6 +234,8 @@ class Endpoint:
 
     def _admit(self, datagram: Datagram, source: Address, fresh: list[Datagram]) -> None:
         peer = self._peers.get(datagram.sender)
+        if peer is None and datagram.receiver == self._number:
+            self.strangers.add(datagram.sender)
         if peer is None or datagram.receiver != self._number:
             raise Refused("misaddressed")
         if datagram.kind == Kind.OFFER:

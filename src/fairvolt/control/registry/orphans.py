@@ -31,12 +31,15 @@ class Orphans:
             return
         for (host, owners_host), held in self._held.items():
             silent_s = self._silent_s[host, owners_host] = self._silent_s.get((host, owners_host), 0) + 1
+            heirs = [other for other in placement.backup_hosts(owners_host) if other != host]
             if second % _ASKING_GAP_S == 0:
-                yield HostMail(owners_host, Message(MessageType.PING, 0, host=host))
+                # A first call to a host only opens the link, so the heirs are called before they are needed.
+                called = [owners_host, *heirs] if _GONE_S / 2 <= silent_s < _GONE_S else [owners_host]
+                yield from (HostMail(other, Message(MessageType.PING, 0, host=host)) for other in called)
             if silent_s < _GONE_S:
                 continue
             due = [(holder, device) for holder, device in held if (device + second) % _HANDING_GAP_S == 0]
             copies = {(device, *copy) for holder, device in due for copy in replicas.versions(holder, device).items()}
             for device, version, body in sorted(copies):
                 message = Message(MessageType.HAND_ON, device, version, host=host, served_host=owners_host, body=body)
-                yield from (HostMail(other, message) for other in placement.backup_hosts(owners_host) if other != host)
+                yield from (HostMail(other, message) for other in heirs)

@@ -8,7 +8,7 @@ from fairvolt.control.settings import NOBODY, Fleet
 from fairvolt.units import Array
 
 OTHER_COPIES = 2
-BACKUP_HOSTS = 4  # a team has three, so at least two of the next four are outside it
+BACKUP_HOSTS = 4  # its radio neighbors may live on two of them
 
 _FIRST_BACKUP_HOLDER = 0xFFFF0000
 

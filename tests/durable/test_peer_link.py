@@ -1,0 +1,44 @@
+"""Two hosts that are neither radio neighbors nor each other's backup hosts, on real sockets."""
+
+import time
+from contextlib import ExitStack, closing
+from dataclasses import replace
+
+import numpy as np
+from drill import Slam, village
+
+from fairvolt.commissioning.commission import commission
+from fairvolt.control.node import Node
+from fairvolt.control.registry.placement import Placement, backup_holder
+from fairvolt.control.registry.records import Record
+from fairvolt.control.registry.transport import HostMail, Message, MessageType
+from fairvolt.host.hosted_node import HostedNode
+from fairvolt.host.peer_link import PeerLink
+from fairvolt.host.store import VirtualDisk
+from fairvolt.radio.direct import DirectRadio
+from fairvolt.signals import MEASUREMENT
+from fairvolt.wire.addresses import loopback_addresses
+from fairvolt.wire.endpoint import Endpoint
+
+
+def test_hosts_link_when_one_first_hands_the_other_a_record():
+    fleet, addresses = commission(village(12)), dict(enumerate(loopback_addresses(2, 0).hosts))
+    body = Record(99, 1001, 0.5, True, 0.5).encode()
+    handed = HostMail(1, Message(MessageType.HAND_ON, 99, 1001, host=0, served_host=7, body=body))
+    with ExitStack() as held:
+        hosts = []
+        for host in addresses:
+            placement = replace(Placement.of(fleet, np.full(12, host), 2), backups=0)
+            core, endpoint = Node(fleet, Slam, placement), Endpoint(host, addresses[host], bytes(32))
+            held.enter_context(closing(endpoint))
+            node = HostedNode(core, DirectRadio(core.ids, fleet.neighbors, core.frame_type), VirtualDisk())
+            hosts.append((endpoint, node, PeerLink(host, endpoint, node, addresses)))
+            assert not endpoint.knows(1 - host)
+        until_s, tick = time.monotonic() + 20, 0
+        while not (stored := hosts[1][1].disk.load([backup_holder(1)])):
+            assert time.monotonic() < until_s
+            tick += 1
+            for host, (endpoint, node, link) in enumerate(hosts):
+                link.deliver(endpoint.receive(0.02))
+                link.send(tick, node.step(tick, 0, np.empty(0, MEASUREMENT))._replace(host_mail=[handed] * (host == 0)))
+    assert [entry.body for entry in stored] == [body]
