@@ -13,12 +13,13 @@ for package in ("pymodbus", "sunspec2", "opender"):
     pytest.importorskip(package, reason="needs fairvolt[pilot]")
 
 from fairvolt.launch.pilot.der import Der  # noqa: E402
-from fairvolt.launch.pilot.server import InverterServer, Quirks  # noqa: E402
+from fairvolt.launch.pilot.quirks import MAKES, Quirks  # noqa: E402
+from fairvolt.launch.pilot.server import InverterServer  # noqa: E402
 from fairvolt.scenario.generate import harrowmere  # noqa: E402
 from fairvolt.scenario.model import InverterSettings  # noqa: E402
 from fairvolt.units import BATTERY, SOLAR  # noqa: E402
 
-__all__ = ["Bench", "Quirks", "bench", "eventually", "street"]
+__all__ = ["MAKES", "Bench", "Quirks", "bench", "eventually", "street"]
 
 
 def street(devices=4):

@@ -1,83 +1,24 @@
 """An agent's driver against OpenDER inverters with the faults of real ones."""
 
 import time
-from contextlib import ExitStack, closing
 
 import pytest
-from inverter_bench import Quirks, bench, eventually, street
-from local_state import LocalState
-
-from fairvolt.agent.driver import Driver, Order
-from fairvolt.agent.inverter import Reading
-from fairvolt.agent.set_points import ControlValues, SetPoint
-from fairvolt.agent.settings import AgentSettings, InverterAccess
-from fairvolt.agent.state import State
-from fairvolt.commissioning.commission import commission
-from fairvolt.wire.addresses import loopback_addresses
-
-WORLD = street()
-SOLAR_ROW, BATTERY_ROW = 0, 3
-
-
-def settings_of(row, address, **access):
-    inverter = InverterAccess(address, 1, 240.0, **{"revert_s": 2} | access)
-    controller = commission(WORLD).settings[row : row + 1]
-    return AgentSettings("c", "n", "none", 1, bytes(32), "t", address, inverter, controller, [], [], 1)
-
-
-class Box:
-    def __init__(self, held, folder, row, quirks, **access):
-        self._held, self._folder = held, folder
-        (address,) = loopback_addresses(1, 0).hosts
-        self.bench = held.enter_context(bench(WORLD, [row], [quirks], [address]))
-        self.server, self.settings = self.bench.servers[0], settings_of(row, address, **access)
-        self.state = LocalState()
-        self.driver = self.start(self.state)
-
-    def start(self, state):
-        return self._held.enter_context(closing(Driver(self.settings, state)))
-
-    def engage(self, alone=True):
-        """Why not, if not."""
-        self.driver.ask_for_probe(alone)
-        eventually(lambda: not self.driver.probe_wanted, 90)
-        assert self.state.now.engaged != bool(self.driver.refusal)
-        return self.driver.refusal
-
-    def drive(self, kw, kvar, until, drivers=None):
-        def ordered():
-            for driver in drivers or [self.driver]:
-                driver.order = Order(driver.lease, time.monotonic(), SetPoint(kw, kvar, 1, True))
-            return until()
-
-        eventually(ordered)
-
-    def gives(self, kw, kvar):
-        return lambda: abs(self.server.der.w / 1000 - kw) < 0.02 and abs(self.server.der.var / 1000 - kvar) < 0.02
-
-
-@pytest.fixture
-def box(tmp_path):
-    with ExitStack() as held:
-        yield lambda row, quirks, **access: Box(held, tmp_path, row, quirks, **access)
-
-
-def after(seconds):
-    until_s = time.monotonic() + seconds
-    return lambda: time.monotonic() > until_s
+from driver_box import BATTERY_ROW, SOLAR_ROW, after
+from inverter_bench import Quirks, eventually
 
 
 @pytest.mark.parametrize(
     ("row", "quirks"),
     [
-        (SOLAR_ROW, Quirks(reversed_vars=True, hidden=("WAval",))),
+        (SOLAR_ROW, Quirks(reversed_vars=True, hidden=("WAval",), factory_limit=True, enable_in_flash=True)),
         (SOLAR_ROW, Quirks(legacy=True, rescales=True, drops_every_s=0.9)),
         (BATTERY_ROW, Quirks(rescales=True, answer_s=0.04)),
-        (BATTERY_ROW, Quirks(legacy=True, reversed_vars=True)),
+        (BATTERY_ROW, Quirks(legacy=True, reversed_vars=True, enable_timers=True)),
     ],
 )
 def test_an_inverter_is_watched_then_probed_then_driven_then_handed_back(box, row, quirks):
     box = box(row, quirks)
+    as_found = box.server.settings()
     own_kw = 4 * (row == SOLAR_ROW)
     eventually(lambda: box.driver.reading)
     box.drive(-1, 1, until=after(1))
@@ -85,16 +26,15 @@ def test_an_inverter_is_watched_then_probed_then_driven_then_handed_back(box, ro
     assert box.server.writes == 0
     assert box.engage() == ""
     assert box.state.now.var_sign == (-1 if quirks.reversed_vars else 1)
-    setting_writes = box.server.setting_writes
+    setting_writes = box.server.setting_writes + 2 * quirks.enable_in_flash  # each control is enabled once
     box.drive(-1.5, -2, until=box.gives(own_kw - 1.5, -2))
     lease = box.driver.lease
     box.drive(-1.5, -2, until=after(6 if quirks.rescales else 1))
     box.drive(-1.5, -2, until=box.gives(own_kw - 1.5, -2))  # a scale factor may just have changed under a write
     assert (box.driver.lease, box.server.setting_writes) == (lease, setting_writes)
     assert quirks.rescales or not box.server.writes_past_rating
-    box.driver.release_wanted = True
-    eventually(lambda: box.state.now.to_restore is None)
-    assert box.server.get(*((123, "VArPct_RvrtTms") if quirks.legacy else (704, "VarSetRvrtTms"))) == 0
+    box.release()
+    assert box.server.settings() == pytest.approx(as_found)
     eventually(box.gives(own_kw, 0))
 
 
@@ -125,6 +65,7 @@ def test_no_sun_and_an_installers_limit_are_refused(box):
     box.bench.sun = 0.1
     eventually(box.gives(0.5, 0))
     assert "the probe needs 20%" in box.engage()
+    box.server.set(704, "WMaxLimPct", 70)
     box.server.set(704, "WMaxLimPctEna", 1)
     writes = box.server.writes
     assert "another client commands its curtailment" in box.engage()
@@ -140,7 +81,6 @@ def test_a_twin_waits_until_the_first_stalls_and_the_first_then_stays_out(box):
     box.drive(0, -1, after(3), [first, twin])
     assert twin.registers.writes == 0
     assert "another client" in twin.problem
-    assert twin.taken_for_s > 0 == first.taken_for_s
     box.drive(0, 1, box.gives(4, 1), [twin])
     writes = first.registers.writes
     box.drive(0, 1, after(3), [first, twin])
@@ -176,8 +116,21 @@ def test_a_reading_that_turns_not_implemented_is_no_reading(box):
     assert box.driver.reading.v_pu == pytest.approx(1, abs=0.001)
 
 
-def test_a_batterys_last_command_cannot_pass_its_floor():
-    values = ControlValues(settings_of(BATTERY_ROW, ("127.0.0.1", 1), revert_s=30))
-    reading = Reading(0, 1, 0, 0, 0, soc=0.201)
-    kw = values.of(SetPoint(5, 0, 1, True), reading, State())["battery power"]
-    assert 0 < kw * 30 / 3600 < 0.001 * 10
+def test_a_frozen_driver_lands_only_the_write_in_flight(box):
+    box = box(SOLAR_ROW, Quirks())
+    box.assume_probed()
+    box.drive(0, -1, until=box.gives(4, -1))
+    registers, write, frozen_at = box.driver.registers, box.driver.registers.write, []
+
+    def freeze_and_write(address, data):
+        registers.write = write
+        frozen_at.append(box.server.writes)
+        time.sleep(box.settings.inverter.revert_s + 0.5)
+        write(address, data)
+        frozen_at.append(box.server.writes)
+
+    registers.write = freeze_and_write
+    box.drive(0, -1, until=lambda: frozen_at)
+    eventually(lambda: len(frozen_at) == 2)
+    eventually(after(1))
+    assert box.server.writes == frozen_at[0] + 1

@@ -7,6 +7,7 @@ import numpy as np
 
 from fairvolt.agent.driver import Driver, Order
 from fairvolt.agent.engagement import EngagementRequest, Engager
+from fairvolt.agent.set_points import Allowed
 from fairvolt.agent.settings import AgentSettings
 from fairvolt.agent.state import ReplicatedState
 from fairvolt.agent.terminal import Terminal
@@ -68,6 +69,7 @@ class AgentNode(HostedNode):
         self.commanding = driven and bool(terminal.set_point and len(output.commands))
         self.engager.follow(self.registry.engagement)
         driver.controller_waits = not current
+        driver.allowed = Allowed(record.scale, record.enrolled) if (record := self.registry.record(0)) else None
         self._state.write_until_s = now_s + self._settings.wake_s + _STALL_S if current else -math.inf
         if driven and self.is_measured and terminal.set_point:
             driver.order = Order(self._lease or 0, now_s, terminal.set_point)

@@ -2,24 +2,35 @@
 
 The revert timers serve as a lease. The driver begins to write only after it has seen every control lapse, and goes on
 only while it reads back its own last write. So a twin, a thawed process or an installer's limit is never overwritten.
+Where any message restarts the timers, it falls silent whenever a command must lapse.
 """
 
+import contextlib
+import functools
 import random
 import threading
 import time
 from typing import NamedTuple
 
-from fairvolt.agent.inverter import Inverter, NotKept, Reading, Values
-from fairvolt.agent.probe import Probe, Probed, Unfit
-from fairvolt.agent.registers import InverterError, Registers
-from fairvolt.agent.set_points import ControlValues, SetPoint
+from fairvolt.agent.controls import READS_RENEW, Controls, NotKept
+from fairvolt.agent.fitness import BARRED_FROM_GRID, obstacles
+from fairvolt.agent.inverter import Inverter, Reading
+from fairvolt.agent.obedience import Obedience
+from fairvolt.agent.points import BATTERY_CONTROL, VAR_CONTROL
+from fairvolt.agent.probe import LAPSE_MARGIN_S, Probe, Probed, Unfit
+from fairvolt.agent.ratings import Rating, Ratings
+from fairvolt.agent.registers import InverterError, Registers, Values
+from fairvolt.agent.set_points import Allowed, ControlValues, SetPoint
 from fairvolt.agent.settings import AgentSettings
 from fairvolt.agent.state import ReplicatedState
 from fairvolt.logs import log
 from fairvolt.units import TICK_S
 
+RECHECK_S = 3600.0  # how often an idle command is left to lapse, where a poller may have come since the probe
+
 _STALL_S = 0.5  # after that the control loop has stalled, and the timers are left to fire
 _TAKEOVER_S = 1.0
+_IDLE_KW = 0.05
 _FAILURES_BEFORE_DISCOVERY = 3
 
 
@@ -33,27 +44,40 @@ class _Cancelled(Exception):
     pass
 
 
+class _Unit(NamedTuple):
+    inverter: Inverter
+    controls: Controls
+    ratings: Ratings
+
+
 class Driver:
-    """Other threads read its attributes, and set `order`, `controller_waits` and `release_wanted`."""
+    """Other threads read its attributes, and set `order`, `allowed`, `controller_waits` and `release_wanted`."""
 
     def __init__(self, settings: AgentSettings, state: ReplicatedState, waiting: bool = False) -> None:
         self.reading: Reading | None = None
+        self.nameplate: Rating | None = None
         self.order: Order | None = None
+        self.allowed: Allowed | None = Allowed(1, True)  # None while its record is unknown
         self.lease = 0  # counts up each time that it finds the inverter free
         self.has_lease = self.writing = self.probe_wanted = self.release_wanted = False
         self.problem = self.refusal = ""
         self.failures = 0
         self.read_s = 0.0  # when `reading` came
         self.controller_waits = waiting  # then there is no use in taking over yet
-        self.taken_for_s = 0.0  # how long somebody else has been seen to command the inverter
         access = settings.inverter
-        self.registers = Registers(access.address, access.unit, (access.revert_s - settings.poll_s) / 3)
-        self._settings, self._state, self._values = settings, state, ControlValues(settings)
-        self._order_life_s = settings.wake_s + _STALL_S
-        self._inverter: Inverter | None = None
+        first_timeout_s = (access.revert_s - settings.poll_s) / 3
+        self.registers = Registers(access.address, access.unit, first_timeout_s, lambda: state.may_write)
+        self._settings, self._state = settings, state
+        self._values, self._obedience = ControlValues(settings), Obedience(settings)
+        self._unit: _Unit | None = None
+        self._described: object = None
         self._written: Values = {}
         self._alone = True
+        self._believed = False  # its voltage has borne out `nominal_v`
+        self._nominal_habit = f"its nominal is {access.nominal_v:g} V"  # so a restart in a deep sag believes it too
         self._unconfirmed = False  # a write was cut short, so the registers may hold the old values or the new
+        self._must_lapse = False  # an agent's command may be in force, and is not renewed
+        self._disobeyed = ""
         self._written_s = self._rest_until_s = self._leased_s = -float("inf")
         self._beat_s = time.monotonic()
         self._closed, self._asking = threading.Event(), threading.Lock()
@@ -73,150 +97,233 @@ class Driver:
         self._thread.join(self._settings.inverter.revert_s)
 
     def _run(self) -> None:
-        failures_in_a_row = 0
-        while not self._closed.is_set():
+        failures_in_a_row, until_s = 0, time.monotonic() + self._settings.inverter.revert_s + LAPSE_MARGIN_S
+        # Only its record tells whether a first read would keep an earlier start's command alive.
+        while not (self._state.may_write or time.monotonic() > until_s or self._closed.wait(TICK_S / 5)):
+            pass
+        self._must_lapse = self._state.now.to_restore is not None
+        while not self._closed.wait(self._silence_left_s()):
             try:
                 self._note(self._cycle())
                 failures_in_a_row = 0
             except (InverterError, OSError) as error:
                 self.failures, failures_in_a_row = self.failures + 1, failures_in_a_row + 1
-                self._note(str(error) if isinstance(error, InverterError) else f"cannot save its state: {error}")
+                self._note(_cause(error))
                 if failures_in_a_row >= _FAILURES_BEFORE_DISCOVERY:
-                    self._inverter = None  # it may come back with other firmware
+                    self._unit = None  # it may come back with other firmware
                     self._lose_lease()
             self._await_beat()
         self.registers.close()
 
     def _cycle(self) -> str:
         """Returns what is wrong, if anything."""
-        settings, state = self._settings, self._state
+        state, self._must_lapse = self._state, self._must_lapse or self.writing
         with self._asking:
             self.probe_wanted &= not self.release_wanted
-        if not self._inverter:
-            self._inverter = Inverter(self.registers, settings.inverter, int(settings.controller["kind"][0]))
-            log("inverter", identity=self._inverter.identity, lacks=self._inverter.lacking)
-        inverter, problem = self._inverter, ""
-        if state.now.to_restore is not None and inverter.identity != state.now.identity:
-            self.refusal = f"{inverter.identity!r} is not the inverter or firmware that was probed: engage it again"
-            log("disengaged", level="warning", reason=self.refusal)
-            state.save(engaged=False, to_restore=None)
-        if state.now.engaged and not self.release_wanted:
-            problem = self._drive(inverter)
-        elif state.now.to_restore is not None:
-            self._hand_back(inverter)
-        elif self.probe_wanted:
-            self._engage(inverter)
-        self._read(inverter)
-        return problem
+        if self.probe_wanted and self.allowed and state.may_write and state.now.to_restore is None:
+            self._engage()
+        unit, problem = self._unit or self._discover(), ""
+        try:
+            if state.now.to_restore is not None and unit.inverter.identity != state.now.identity:
+                self._part_with(unit.inverter.identity)
+            if state.now.engaged and not self.release_wanted:
+                problem = self._drive(unit)
+            elif state.now.to_restore is not None:
+                self._hand_back(unit.controls)
+            else:
+                self._lose_lease()
+                self._look(unit.controls)
+        finally:
+            self._read(unit.inverter)
+        return problem or (BARRED_FROM_GRID if unit.inverter.barred_from_grid else "")
 
-    def _drive(self, inverter: Inverter) -> str:
-        seen, order, now_s = inverter.read_controls(), self.order, time.monotonic()
-        if not inverter.enabled(seen):
+    def _discover(self) -> _Unit:
+        access, kind = self._settings.inverter, int(self._settings.controller["kind"][0])
+        inverter = Inverter(self.registers, access, kind)
+        controls = Controls(self.registers, access.revert_s, kind, inverter.is_hybrid)
+        self._unit = _Unit(inverter, controls, Ratings(self._settings, inverter))
+        self.nameplate = self._unit.ratings.nameplate
+        if (described := (inverter.identity, controls.lacking)) != self._described:
+            log("inverter", identity=inverter.identity, lacks=controls.lacking)
+        self._described = described
+        return self._unit
+
+    def _part_with(self, identity: str) -> None:
+        if not identity:
+            raise InverterError("it does not say which inverter it is")
+        self._believed = False
+        self._disengage(f"{identity!r} is not the inverter or firmware that was probed", to_restore=None)
+
+    def _disengage(self, reason: str, **changes: None) -> str:
+        self.refusal = f"{reason}: engage it again"
+        log("disengaged", level="warning", reason=self.refusal)
+        self._state.save(engaged=False, **changes)
+        return self.refusal
+
+    def _look(self, controls: Controls) -> Values:
+        seen = controls.read()
+        self._must_lapse = controls.has_agents_command(seen)
+        return seen
+
+    def _drive(self, unit: _Unit) -> str:
+        controls = unit.controls
+        if missing := controls.lacking or [f"it does not show {name}" for name in unit.inverter.unshown]:
+            raise InverterError(missing[0])
+        seen, now_s = self._look(controls), time.monotonic()
+        if not (enabled := controls.enabled(seen)):
             if self._written:
                 self._lose_lease()
             if not (self.has_lease or self.controller_waits):
                 self.lease += 1
                 self.has_lease, self._leased_s = True, now_s
-        elif not self._holds(inverter, seen, now_s):
+        elif not self._holds(controls, seen, now_s):
             if self._written:
                 self._rest()
             self._lose_lease()
-            self.taken_for_s += self._settings.poll_s
-            return f"another client, or an earlier start, commands its {inverter.enabled(seen)[0]}"
-        self.taken_for_s = 0.0
-        if not (order and order.lease == self.lease and now_s - order.at_s < self._order_life_s and self.reading):
+            kept_alive = ", or its polls keep an old command alive" * (READS_RENEW in self._state.now.habits)
+            return f"another client, or an earlier start, commands its {enabled[0]}{kept_alive}"
+        if not ((wanted := self._wanted()) and (reading := self.reading)):
             return ""
-        if not order.set_point.enrolled:
-            inverter.disable(seen)
-            self._written, self.writing = {}, False
-            self._values.forget()
-        elif now_s >= self._rest_until_s and now_s - self.reading.at_s < self._settings.inverter.revert_s:
-            return self._write(inverter, seen, self._values.of(order.set_point, self.reading, self._state.now))
+        if not wanted.enrolled:
+            controls.disable(seen)
+            self._stop_writing()
+        elif now_s >= self._rest_until_s and now_s - reading.at_s < self._settings.inverter.revert_s:
+            return self._write(unit, seen, wanted, reading)
         return ""
 
-    def _holds(self, inverter: Inverter, seen: Values, now_s: float) -> bool:
-        in_time = now_s - self._written_s < self._settings.inverter.revert_s
-        return in_time and (self._unconfirmed or (bool(self._written) and not inverter.differing(self._written, seen)))
+    def _wanted(self) -> SetPoint | None:
+        """The controller's latest set-point, if it is fresh, and no more than the record allows."""
+        order, allowed, life_s = self.order, self.allowed, self._settings.wake_s + _STALL_S
+        if not (order and allowed and order.lease == self.lease and time.monotonic() - order.at_s < life_s):
+            return None
+        if not self._state.may_write:
+            return None
+        wanted = order.set_point
+        return wanted._replace(scale=min(wanted.scale, allowed.scale), enrolled=wanted.enrolled and allowed.enrolled)
 
-    def _write(self, inverter: Inverter, seen: Values, commands: dict[str, float]) -> str:
-        if changed := inverter.setup_changes(seen):
+    def _holds(self, controls: Controls, seen: Values, now_s: float) -> bool:
+        in_time = now_s - self._written_s < self._settings.inverter.revert_s
+        return in_time and (self._unconfirmed or (bool(self._written) and not controls.differing(self._written, seen)))
+
+    def _write(self, unit: _Unit, seen: Values, wanted: SetPoint, reading: Reading) -> str:
+        controls, state = unit.controls, self._state.now
+        if changed := controls.setup_changes(seen):
             # Writing it again at each poll could wear out the inverter's flash.
-            self.refusal = f"its setting {next(iter(changed))[1]} was changed or lost: engage it again"
-            log("disengaged", level="warning", reason=self.refusal)
-            self._state.save(engaged=False)
-            return self.refusal
+            return self._disengage(f"its setting {next(iter(changed))[1]} was changed or lost")
+        is_idle = max(abs(wanted.kw), abs(wanted.kvar)) < _IDLE_KW and wanted.scale >= 1
+        if READS_RENEW in state.habits and self.writing and is_idle and time.monotonic() - self._leased_s > RECHECK_S:
+            self._lose_lease()
+            return ""
+        commands = self._values.of(wanted, reading, unit.ratings, state.quick_battery)
+        fault = self._obedience.judge(reading, commands)
+        if fault and fault.dangerous:
+            return self._disengage(fault.text)
+        if fault and fault.control == BATTERY_CONTROL and unit.inverter.barred_from_grid and wanted.kw < 0:
+            fault = None
+        if fault and fault.control != self._disobeyed:
+            self._unconfirmed = True
+            seen = controls.disable(seen, [fault.control])  # an inverter may take a value when it is enabled anew
+        self._disobeyed = fault.control if fault else ""
         self._unconfirmed = self.writing = True
         self._written_s = time.monotonic()
         try:
-            self._written, self._unconfirmed = inverter.command(commands), False
+            signed = {name: value * (state.var_sign if name == VAR_CONTROL else 1) for name, value in commands.items()}
+            self._written = controls.command(seen, signed, state.habits)
         except NotKept:
             self._rest()
             self._lose_lease()
-            inverter.disable(inverter.read_controls())
+            controls.disable(controls.read())
             raise
-        return ""
+        self._unconfirmed = self._must_lapse = False
+        return fault.text if fault else unit.ratings.oversized(wanted.scale)
 
     def _rest(self) -> None:
         """For a random time, so that twins that began together do not do so again."""
         self._rest_until_s = time.monotonic() + self._settings.inverter.revert_s * random.uniform(1, 3)
 
     def _lose_lease(self) -> None:
-        self.has_lease = self.writing = self._unconfirmed = False
-        self._written = {}
-        self._values.forget()
+        self.has_lease = False
+        self._stop_writing()
 
-    def _engage(self, inverter: Inverter) -> None:
+    def _stop_writing(self) -> None:
+        self._written, self.writing, self._unconfirmed = {}, False, False
+        self._values.forget()
+        self._obedience.forget()
+
+    def _engage(self) -> None:
+        """It probes once for each time that it is asked, whatever goes wrong: a probe writes to flash."""
         try:
-            probed = self._probe(inverter)
+            probed = self._probe(self._discover())
             self._state.save(engaged=True, **probed._asdict())
             log("engaged", **probed._asdict())
-        except (Unfit, NotKept) as reason:
-            self.refusal = str(reason)
+        except (Unfit, InverterError, OSError) as reason:
+            self.refusal = _cause(reason)
             log("refused_to_engage", level="warning", reason=self.refusal)
-            try:
-                if self._state.now.to_restore is not None:
-                    self._hand_back(inverter)
-            finally:
-                self.probe_wanted = False
+            if self._unit and self._state.now.to_restore is not None:
+                self._hand_back(self._unit.controls)
         except _Cancelled:
             pass
-        self.probe_wanted = False
+        finally:
+            self.probe_wanted = False
 
-    def _probe(self, inverter: Inverter) -> Probed:
-        def poll() -> Reading:
-            self._await_beat()
+    def _probe(self, unit: _Unit) -> Probed:
+        (inverter, controls, ratings), allowed = unit, self.allowed
+        poll = functools.partial(self._poll_for_probe, inverter, allowed)
+        if not (allowed and allowed.enrolled):
+            raise Unfit("it is retired: `enroll` it first")
+        inverter.check_nominal(poll(0))
+        if reasons := obstacles(self.registers, inverter, controls, seen := controls.read()):
+            raise Unfit("; ".join(reasons))
+        found = {"identity": inverter.identity, "to_restore": [[*point, value] for point, value in seen.items()]}
+        if not controls.points:
+            self._state.save(**found)
+            return Probed(1, False, [])
+        if oversized := ratings.oversized(allowed.scale):
+            raise Unfit(f"{oversized}: correct that with `set-capacity`")
+        probe = Probe(self._settings, controls, ratings, allowed.scale, poll)
+        trial_kw = probe.plan(may_charge=not inverter.barred_from_grid)
+        self._state.save(**found, habits=[])
+        controls.set_up(controls.read())
+        probed = probe.run(trial_kw, self._alone)
+        return probed._replace(habits=[*probed.habits, self._nominal_habit])
+
+    def _poll_for_probe(self, inverter: Inverter, allowed: Allowed | None, silent_s: float) -> Reading:
+        self._await_beat()
+        while True:
             if self.release_wanted or self._closed.is_set():
                 raise _Cancelled
+            if self.allowed not in (allowed, None):
+                raise Unfit("it was cut or retired while it was probed: engage it again")
+            if (left_s := self.registers.asked_s + silent_s - time.monotonic()) <= 0:
+                break
+            self._closed.wait(min(left_s, TICK_S))
+        with contextlib.suppress(InverterError):  # one bad frame
             return self._read(inverter)
+        self._await_beat()
+        return self._read(inverter)
 
-        if inverter.lacking:
-            raise Unfit(
-                f"it has no control of its {inverter.lacking[0]} with a revert timer, "
-                "so a command could outlive its controller"
-            )
-        if enabled := inverter.enabled(seen := inverter.read_controls()):
-            raise Unfit(f"another client commands its {enabled[0]}")
-        changes = inverter.setup_changes(seen)
-        self._state.save(identity=inverter.identity, to_restore=[[*point, seen[point]] for point in changes])
-        if not inverter.control_names:
-            return Probed(1, False)
-        inverter.write_checked(changes)
-        return Probe(inverter, self._settings, poll).run(self._alone)
-
-    def _hand_back(self, inverter: Inverter) -> None:
+    def _hand_back(self, controls: Controls) -> None:
         self._lose_lease()
-        self.taken_for_s = 0.0
-        inverter.disable(inverter.read_controls())
-        if enabled := inverter.enabled(seen := inverter.read_controls()):
+        as_found = {(model, name): value for model, name, value in self._state.now.to_restore or ()}
+        if not (seen := controls.read()).keys() >= as_found.keys():
+            raise InverterError("it does not show the controls that were probed")
+        controls.disable(seen)
+        self._await_beat()  # a twin may have had a write in flight
+        if enabled := controls.enabled(seen := controls.read()):
             raise InverterError(f"its {enabled[0]} is still commanded after being released")
-        found = {(model, name): value for model, name, value in self._state.now.to_restore or ()}
-        inverter.write({point: value for point, value in found.items() if seen.get(point, value) != value})
+        try:
+            controls.restore(seen, as_found)
+        except NotKept as problem:  # trying for ever would wear out its flash
+            log("not_restored", level="warning", problem=str(problem))
+        self._must_lapse = False
         self._state.save(engaged=False, to_restore=None)
         log("released")
 
     def _read(self, inverter: Inverter) -> Reading:
-        self.reading = self._values.with_sun(inverter.read())
-        self.read_s = time.monotonic()
+        reading = inverter.read()
+        if not (self._believed or (self._state.now.engaged and self._nominal_habit in self._state.now.habits)):
+            inverter.check_nominal(reading)
+        self._believed, self.reading, self.read_s = True, self._values.with_sun(reading), time.monotonic()
         return self.reading
 
     def _await_beat(self) -> None:
@@ -225,7 +332,21 @@ class Driver:
         self._beat_s = max(self._beat_s + (TICK_S if taking_over else self._settings.poll_s), time.monotonic())
         self._closed.wait(self._beat_s - time.monotonic())
 
+    def _silence_left_s(self) -> float:
+        """Until it has been probed, any inverter may be one whose timers its reads would restart."""
+        state = self._state.now
+        reads_renew = state.to_restore is None or (state.engaged and READS_RENEW in state.habits)
+        if self.release_wanted and state.to_restore is not None:
+            return 0
+        if not (reads_renew and (self._must_lapse or (self.writing and not self._wanted()))):
+            return 0
+        return max(self.registers.asked_s + self._settings.inverter.revert_s + LAPSE_MARGIN_S - time.monotonic(), 0)
+
     def _note(self, problem: str) -> None:
         if problem != self.problem:
             log("inverter_problem", level="warning", problem=problem) if problem else log("inverter_well")
         self.problem = problem
+
+
+def _cause(error: Exception) -> str:
+    return f"cannot save its state: {error}" if isinstance(error, OSError) else str(error)

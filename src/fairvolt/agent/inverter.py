@@ -1,168 +1,156 @@
-"""One SunSpec inverter in fairvolt's terms: readings in pu, kW and kvar, and a command for each of its controls."""
+"""One SunSpec inverter in fairvolt's terms: what it is, and its readings in pu, kW and kvar. Nothing here writes."""
 
+import re
 import time
-from collections.abc import Iterable, Mapping
-from typing import Any, NamedTuple
+from collections.abc import Iterable
+from typing import NamedTuple
 
 from fairvolt.agent import points
-from fairvolt.agent.points import BATTERY_CONTROL, CONTROLS, LIMIT_CONTROL, VAR_CONTROL, Control, Point
-from fairvolt.agent.registers import InverterError, Registers
+from fairvolt.agent.points import Point
+from fairvolt.agent.registers import InverterError, Registers, Values
 from fairvolt.agent.settings import InverterAccess
 from fairvolt.units import BATTERY, SOLAR
 
-_NEEDED = {SOLAR: (VAR_CONTROL, LIMIT_CONTROL), BATTERY: (VAR_CONTROL, BATTERY_CONTROL)}
-_WRITE_ATTEMPTS = 3
 _PLAUSIBLE_PU = 0.25  # from 1.0; phase and line voltages lie further apart
+_JUMP_PU = 0.02
+_USUAL_PU = 0.92, 1.09  # 208 V in its band stays below this on a nominal 240, and 240 V above it on a nominal 208
+_SAME_NOMINAL = 0.05  # 230 V and 240 V share the same wires
+_SOLAR_PORT = 0  # of model 714
 
-Values = dict[Point, Any]
-
-
-class NotKept(InverterError):
-    pass
+# How a hybrid labels the rows of model 160.
+_PANELS = re.compile(r"mppt|pv|string|solar", re.IGNORECASE)
+_DISCHARGING, _CHARGING = re.compile(r"discha", re.IGNORECASE), re.compile(r"stcha|\bcharg", re.IGNORECASE)
 
 
 class Reading(NamedTuple):
     at_s: float  # on the monotonic clock, before it was asked for
     v_pu: float
-    p_kw: float
+    p_kw: float  # of a hybrid that stands for a battery, the battery's alone
     q_kvar: float
     sun_kw: float | None  # None unless the inverter tells it
     soc: float | None
 
 
-class _Found(NamedTuple):
-    control: Control
-    per_kw: float  # of its value points, for each kW or kvar
-    setup: tuple[str, ...]  # those that are implemented
+class Nameplate(NamedTuple):
+    """The least of its ratings and its settings; None for what it does not state."""
+
+    kva: float | None
+    kw: float | None
+    inject_kvar: float | None
+    absorb_kvar: float | None
+    charge_kw: float | None
+    discharge_kw: float | None
 
 
 class Inverter:
-    """Finds out, without writing, which models and points this one implements."""
+    """Finds out which models and points this one implements. Only a voltage is needed to watch it."""
 
     def __init__(self, registers: Registers, access: InverterAccess, kind: int) -> None:
-        self._registers, self._access = registers, access
         registers.discover()
-        common = self._fetch((1, name) for name in points.IDENTITY)
+        self._registers, self._access = registers, access
+        common = registers.implemented((1, name) for name in points.IDENTITY)
         self.identity = " ".join(str(value).strip() for value in common.values() if value)
-        volts = self._fetch(points.VOLTAGE)
-        near = [point for point, v in volts.items() if v and abs(v / access.nominal_v - 1) < _PLAUSIBLE_PU]
-        if not near:
-            shown = ", ".join(f"{name} {v:g} V" for (_, name), v in volts.items() if v is not None) or "none"
-            raise InverterError(f"it shows no voltage near `nominal_v` of {access.nominal_v:g} V, but {shown}")
-        self._measured = [near[0], self._first(points.WATTS, "power"), self._first(points.VARS, "vars")]
-        self._charge = self._first(points.CHARGE_PERCENT, "charge") if kind == BATTERY else None
-        self._sun = next(iter(self._implemented(points.AVAILABLE_WATTS)), None) if kind == SOLAR else None
-        found = {name: self._find(name) for name in _NEEDED.get(kind, ())}
-        self.lacking = [name for name, control in found.items() if not control]
-        self._controls = {name: control for name, control in found.items() if control}
-
-    @property
-    def control_names(self) -> list[str]:
-        return list(self._controls)
+        self.make = str(common.get((1, "Mn"), "")).strip()
+        self.volts = registers.implemented(points.VOLTAGE)
+        self.stated_v = next(filter(None, registers.implemented(points.NOMINAL_VOLTAGE).values()), None)
+        self.nameplate = Nameplate(
+            *map(self._least, (points.MOST_VA, points.MOST_WATTS, points.MOST_INJECTED, points.MOST_ABSORBED)),
+            *map(self._least, (points.MOST_CHARGING, points.MOST_DISCHARGING)),
+        )
+        self._voltage = next((point for point, v in self.volts.items() if self._is_plausible(v)), None)
+        self._vars = self._first(points.VARS)
+        self._charge = self._first(points.CHARGE_PERCENT) if kind == BATTERY else None
+        self._sun = self._first(points.AVAILABLE_WATTS) if kind == SOLAR else None
+        labels = registers.implemented((160, f"{row}IDStr") for row in registers.rows(160, "module"))
+        self.is_hybrid = kind == BATTERY and self._has_panels(labels)
+        self._watts = self._battery_watts(labels) if self.is_hybrid else dict.fromkeys(self._one(points.WATTS), 1)
+        shown = {"its battery's power apart from its solar" if self.is_hybrid else "its power": self._watts}
+        has = {**shown, "its vars": self._vars, "its charge": self._charge or kind != BATTERY}
+        self.unshown = [name for name, found in has.items() if not found]
+        self.barred_from_grid = kind == BATTERY and 0 in registers.implemented([points.GRID_CHARGING]).values()
+        self._last_pu: float | None = None
 
     def read(self) -> Reading:
-        at_s, needed = time.monotonic(), [*self._measured, *filter(None, [self._charge])]
-        values = self._fetch([*needed, *filter(None, [self._sun])])
+        """A voltage that jumps is read again at once: one bad frame moves nothing, and a true step loses no poll."""
+        reading = self._read()
+        if self._last_pu is None or abs(reading.v_pu - self._last_pu) > _JUMP_PU:
+            first_pu, reading = reading.v_pu, self._read()
+            if min(abs(reading.v_pu - pu) for pu in (first_pu, self._last_pu or first_pu)) > _JUMP_PU:
+                raise InverterError(f"its voltage read {first_pu:.3f} pu and at once {reading.v_pu:.3f} pu")
+        self._last_pu = reading.v_pu
+        return reading
+
+    def check_nominal(self, reading: Reading) -> None:
+        """Raises unless this reading bears out `nominal_v`. A wrong one would look like a street in trouble."""
+        nominal_v, stated_v = self._access.nominal_v, self.stated_v
+        volts = reading.v_pu * nominal_v
+        if (
+            stated_v
+            and abs(stated_v / nominal_v - 1) > _SAME_NOMINAL
+            and abs(volts - stated_v) < abs(volts - nominal_v)
+        ):
+            raise InverterError(
+                f"it shows {volts:.1f} V and is set for {stated_v:g} V, but `nominal_v` is {nominal_v:g}"
+            )
+        if not _USUAL_PU[0] < reading.v_pu < _USUAL_PU[1]:
+            raise InverterError(
+                f"it shows {volts:.1f} V, which is {reading.v_pu:.3f} pu if `nominal_v` of {nominal_v:g} V is right; "
+                f"it is not believed until it has once been between {_USUAL_PU[0]} and {_USUAL_PU[1]} pu"
+            )
+
+    def _read(self) -> Reading:
+        if not self._voltage:
+            raise self._no_voltage(self.volts)
+        at_s, needed = time.monotonic(), [self._voltage, *self._watts, *filter(None, [self._vars, self._charge])]
+        values = self._registers.fetch([*needed, *filter(None, [self._sun])])
+        if not self._is_plausible(values[self._voltage] or 0):
+            raise self._no_voltage({self._voltage: values[self._voltage] or 0})
         if missing := [name for model, name in needed if values[model, name] is None]:
             raise InverterError(f'it shows {missing[0]} as "not implemented"')
-        volts, watts, var = (values[point] for point in self._measured)
         sun_w = values[self._sun] if self._sun else None
         return Reading(
             at_s,
-            volts / self._access.nominal_v,
-            watts / 1000,
-            var / 1000 * self._access.meter_var_sign,
+            values[self._voltage] / self._access.nominal_v,
+            sum(sign * values[point] for point, sign in self._watts.items()) / 1000,
+            values[self._vars] / 1000 * self._access.meter_var_sign if self._vars else 0.0,
             None if sun_w is None else sun_w / 1000,
             values[self._charge] / 100 if self._charge else None,
         )
 
-    def read_controls(self) -> Values:
-        """Also renews the scale factors for the next write."""
-        return self._fetch(
-            (control.model, name)
-            for control, _, setup in self._controls.values()
-            for name in (*control.values, control.enable, *setup)
+    def _is_plausible(self, volts: float) -> bool:
+        return abs(volts / self._access.nominal_v - 1) < _PLAUSIBLE_PU
+
+    def _no_voltage(self, volts: Values) -> InverterError:
+        if shown := ", ".join(f"{name} {v:g} V" for (_, name), v in volts.items() if v):
+            return InverterError(f"it shows no voltage near `nominal_v` of {self._access.nominal_v:g} V, but {shown}")
+        return InverterError("it shows no voltage; some inverters sleep at night")
+
+    def _has_panels(self, labels: Values) -> bool:
+        ports = self._registers.implemented((714, f"{row}PrtTyp") for row in self._registers.rows(714, "Prt"))
+        return (
+            any(map(_PANELS.search, labels.values()))
+            or _SOLAR_PORT in ports.values()
+            or points.SOLAR_AND_STORAGE in self._registers.implemented([points.DEVICE_TYPE]).values()
         )
 
-    def enabled(self, seen: Values) -> list[str]:
-        return [name for name, (control, *_) in self._controls.items() if seen[control.model, control.enable]]
-
-    def setup_changes(self, seen: Values) -> Values:
-        """What must be written once, before any command."""
-        wanted = {
-            (control.model, name): (control.setup | {control.timer: self._access.revert_s})[name]
-            for control, _, setup in self._controls.values()
-            for name in setup
+    def _battery_watts(self, labels: Values) -> dict[Point, int]:
+        """The points that add up to it, with their signs. A hybrid's `W` has its solar too."""
+        signs = {
+            (160, name.replace("IDStr", "DCW")): 1 if _DISCHARGING.search(label) else -1
+            for (_, name), label in labels.items()
+            if _DISCHARGING.search(label) or _CHARGING.search(label)
         }
-        return {point: value for point, value in wanted.items() if seen[point] != value}
+        if set(signs.values()) == {1, -1} and len(self._registers.implemented(signs)) == len(signs):
+            return signs
+        return dict.fromkeys(self._one([(802, "W")]), 1)
 
-    def command(self, kw_or_kvar: Mapping[str, float]) -> Values:
-        """For each control by name, just after `read_controls`. Returns what was written and read back."""
-        values: Values = {}
-        for name, wanted in kw_or_kvar.items():
-            control, per_kw, _ = self._controls[name]
-            value = min(max(wanted * per_kw, -100), 100) if control.percent_of else wanted * per_kw
-            values |= {(control.model, point): sign * value for point, sign in control.values.items()}
-            values[control.model, control.enable] = control.enabled
-        return self.write_checked(values)
+    def _least(self, candidates: Iterable[Point]) -> float | None:
+        return min(
+            (abs(value) / 1000 for value in self._registers.implemented(candidates).values() if value), default=None
+        )
 
-    def disable(self, seen: Values) -> None:
-        controls = [self._controls[name].control for name in self.enabled(seen)]
-        self.write({(control.model, control.enable): 0 for control in controls})
+    def _first(self, candidates: Iterable[Point]) -> Point | None:
+        return next(iter(self._registers.implemented(candidates)), None)
 
-    def write(self, values: Values) -> Values:
-        return {(model, name): self._registers.store(model, name, value) for (model, name), value in values.items()}
-
-    def write_checked(self, values: Values) -> Values:
-        """A connection may drop, or a scale factor change between the read and the write: it then writes again."""
-        until_s = time.monotonic() + self._access.revert_s / 2  # by then the last command may lapse
-        for _ in range(_WRITE_ATTEMPTS):
-            try:
-                written, failure = self.write(values), None
-            except InverterError as error:
-                written, failure = {}, error
-            wrong = self.differing(written, self.read_controls())
-            if not (failure or wrong):
-                return written
-            if time.monotonic() > until_s:
-                break
-        raise failure or NotKept(f"it does not keep what is written: {wrong[0]}")
-
-    def differing(self, written: Values, seen: Values) -> list[str]:
-        """A scale factor may have become coarser since the write."""
-        return [
-            f"{name} reads {seen[model, name]} after {value:g} was written"
-            for (model, name), value in written.items()
-            if seen[model, name] is None
-            or abs(seen[model, name] - value) >= 0.999 * (self._registers.step(model, name) or 1)
-        ]
-
-    def _find(self, name: str) -> _Found | None:
-        for control in CONTROLS[name]:
-            needed = [(control.model, point) for point in (*control.values, control.enable, control.timer)]
-            have = self._implemented([*needed, *((control.model, point) for point in control.setup)])
-            whole = next(filter(None, self._implemented(control.percent_of).values()), None)
-            if have.keys() >= set(needed) and (whole or not control.percent_of):
-                setup = tuple(point for point in (*control.setup, control.timer) if (control.model, point) in have)
-                return _Found(control, 100_000 / abs(whole) if whole else 1000, setup)
-        return None
-
-    def _first(self, candidates: Iterable[Point], what: str) -> Point:
-        if not (found := self._implemented(candidates)):
-            raise InverterError(f"it shows its {what} in none of the models that the agent knows")
-        return next(iter(found))
-
-    def _implemented(self, candidates: Iterable[Point]) -> Values:
-        return {point: value for point, value in self._fetch(candidates).items() if value is not None}
-
-    def _fetch(self, wanted: Iterable[Point]) -> Values:
-        """A request for each model that it has."""
-        names: dict[int, list[str]] = {}
-        for model, name in wanted:
-            if self._registers.has(model):
-                names.setdefault(model, []).append(name)
-        return {
-            (model, name): value
-            for model, own in names.items()
-            for name, value in self._registers.fetch(model, own).items()
-        }
+    def _one(self, candidates: Iterable[Point]) -> list[Point]:
+        return [*self._registers.implemented(candidates)][:1]

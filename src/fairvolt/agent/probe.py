@@ -1,20 +1,32 @@
-"""Before an inverter is driven: which way do its vars go, and does each command really end by itself?"""
+"""Before an inverter is driven: which way do its vars go, what are its habits, and does each command end by itself?"""
 
+import contextlib
+import math
 import time
 from collections.abc import Callable
 from typing import NamedTuple
 
-from fairvolt.agent.inverter import Inverter, Reading
+from fairvolt.agent.controls import READS_RENEW, VALUES_RENEW, Controls, needs_edge
+from fairvolt.agent.inverter import Reading
 from fairvolt.agent.points import BATTERY_CONTROL, LIMIT_CONTROL, VAR_CONTROL
+from fairvolt.agent.ratings import Commands, Ratings
+from fairvolt.agent.registers import Fenced
 from fairvolt.agent.settings import AgentSettings
 from fairvolt.units import KVAR_SHARE, SOLAR
 
-_LEAST_SUN = 0.2  # of its kva: below that, solar need not give all its vars
+LEAST_SUN = 0.2  # of its kva: below that, solar need not give all its vars
+LAPSE_MARGIN_S = 0.5
+SILENCE_S = 35  # other pollers commonly come every 5, 10 or 30 s
+
+_LEAST_SCALE = 0.25
 _VAR_STEP = 0.5  # of its vars
 _POWER_STEP = 0.1  # of its kw
 _CLEAR_SHARE = 0.6  # of a step, to count as followed or as left
+_UNMOVED_SHARE = 0.15
+_FIRST_MOVE_S = 5.0
 _LONGEST_ANSWER_S = 30.0
 _CLEAR_VOLTAGE_PU = 0.001
+_OUTLIVES = "so a command could outlive its controller"
 
 
 class Unfit(Exception):
@@ -24,85 +36,162 @@ class Unfit(Exception):
 class Probed(NamedTuple):
     var_sign: int
     quick_battery: bool  # its kW follows at once, and not with the lag that the controller counts on
+    habits: list[str]
 
 
 class Probe:
-    def __init__(self, inverter: Inverter, settings: AgentSettings, poll: Callable[[], Reading]) -> None:
-        """`poll` waits for the next beat and reads the inverter. Any exception may leave a command in force."""
-        self._inverter, self._settings, self._poll = inverter, settings, poll
-        self._own, self._slow_writes = settings.controller[0], 0
-        self._step_kvar = _VAR_STEP * KVAR_SHARE * float(self._own["kva"])
-        self._step_kw = _POWER_STEP * float(self._own["kw"])
+    """Its commands keep to the same ratings, cut, charge range and ramp as the controller's."""
 
-    def run(self, alone: bool) -> Probed:
-        """The voltage is a witness only if no neighbor is probed meanwhile."""
-        before = self._poll()
-        if self._own["kind"] == SOLAR and before.p_kw < _LEAST_SUN * self._own["kva"]:
-            raise Unfit(f"it gives only {before.p_kw:.2f} kW, and the probe needs {_LEAST_SUN:.0%} of its rating")
-        step = self._step_kvar
-        neutral = self._hold({VAR_CONTROL: 0}, lambda now: abs(now.q_kvar) < 0.2 * step, VAR_CONTROL)
-        absorbing = self._hold({VAR_CONTROL: -step}, lambda now: abs(now.q_kvar) > _CLEAR_SHARE * step, VAR_CONTROL)
-        sign = 1 if absorbing.q_kvar < 0 else -1
-        # Away from what its own settings give, or their return would not show.
-        kvar = step if before.q_kvar < -0.2 * step else -step
-        control, kw = self._power_step(before)
-        commands = {VAR_CONTROL: sign * kvar, control: kw}
-        self._write(commands)
-        quick = control == BATTERY_CONTROL and abs(self._poll().p_kw - kw) < 0.1 * self._step_kw
-        self._hold(commands, lambda now: abs(now.q_kvar - kvar) < (1 - _CLEAR_SHARE) * step, VAR_CONTROL)
-        held = self._hold(commands, lambda now: abs(now.p_kw - kw) < (1 - _CLEAR_SHARE) * self._step_kw, control)
-        self._await_revert()
-        left = self._await(lambda now: abs(now.q_kvar - kvar) > _CLEAR_SHARE * step, VAR_CONTROL)
-        self._await(lambda now: abs(now.p_kw - kw) > _CLEAR_SHARE * self._step_kw, control)
+    def __init__(
+        self,
+        settings: AgentSettings,
+        controls: Controls,
+        ratings: Ratings,
+        scale: float,
+        poll: Callable[[float], Reading],
+    ) -> None:
+        """`poll` waits for the next beat, in silence for at least that many seconds, and reads the inverter."""
+        self._controls, self._settings, self._ratings, self._scale, self._poll = (
+            controls,
+            settings,
+            ratings,
+            scale,
+            poll,
+        )
+        self._own, self._revert_s = settings.controller[0], settings.inverter.revert_s
+        self._power = LIMIT_CONTROL if self._own["kind"] == SOLAR else BATTERY_CONTROL
+        self._habits, self._sign, self._slow_writes = {VALUES_RENEW}, 1, 0
+        self._commands: Commands = {}  # in force
+        self._written_s = 0.0
+        self._before = self._now = poll(0)
+        most_kvar = min(KVAR_SHARE * float(self._own["kva"]) * scale, *self._own["most_kvar"].tolist())
+        least = self._bounded({VAR_CONTROL: -most_kvar})[VAR_CONTROL]
+        self._steps = {VAR_CONTROL: -_VAR_STEP * least, self._power: _POWER_STEP * float(self._own["kw"]) * scale}
+
+    def plan(self, may_charge: bool) -> float:
+        """The kW to try. Raises Unfit if there is none; nothing has been written by then."""
+        own, before, step = self._own, self._before, self._steps[self._power]
+        if self._scale < _LEAST_SCALE:
+            raise Unfit(f"it is cut to {self._scale:.0%} of its rating, and the probe needs {_LEAST_SCALE:.0%}")
+        if self._power == LIMIT_CONTROL:
+            if before.p_kw < LEAST_SUN * own["kva"] * max(self._scale, 1):
+                raise Unfit(f"it gives only {before.p_kw:.2f} kW, and the probe needs {LEAST_SUN:.0%} of its rating")
+            return (
+                self._bounded({VAR_CONTROL: self._steps[VAR_CONTROL], LIMIT_CONTROL: before.p_kw})[LIMIT_CONTROL] - step
+            )
+        kw = -step if may_charge and (before.soc or 0) < (own["soc_min"] + own["soc_max"]) / 2 else step
+        kw *= 2.5 if abs(before.p_kw - kw) < step else 1  # away from its own output, or its return would not show
+        if self._bounded({BATTERY_CONTROL: kw})[BATTERY_CONTROL] != kw:
+            raise Unfit(f"its battery, at {before.soc or 0:.0%}, has no room for a trial of {kw:.2f} kW")
+        return kw
+
+    def run(self, kw: float, alone: bool) -> Probed:
+        """The voltage is a witness only if no neighbor is probed meanwhile. An exception may leave commands on."""
+        before, power, step = self._before, self._power, self._steps[VAR_CONTROL]
+        self._now = self._poll(0)
+        if power == BATTERY_CONTROL:
+            self._controls.offer(self._controls.read(), power, -self._steps[power])
+        rest = {power: before.p_kw if power == LIMIT_CONTROL else 0}
+        renewed_s = time.monotonic() + self._revert_s + self._settings.poll_s
+        neutral = self._hold(
+            rest | {VAR_CONTROL: 0}, VAR_CONTROL, lambda kvar: abs(kvar) < 0.2 * step and time.monotonic() > renewed_s
+        )
+        absorbing = self._hold(rest | {VAR_CONTROL: -step}, VAR_CONTROL, lambda kvar: abs(kvar) > _CLEAR_SHARE * step)
+        self._sign = 1 if absorbing.q_kvar < 0 else -1
+        self._commands[VAR_CONTROL] *= self._sign
+        kvar = step if before.q_kvar < -0.2 * step else -step  # away from what its own settings give
+        trial = {VAR_CONTROL: kvar, power: kw}
+        quick = abs(self._hold(trial, power, lambda _: True).p_kw - kw) < 0.1 * self._steps[power]
+        for control, wanted in trial.items():
+            held = self._hold(trial, control, self._near(control, wanted, 1 - _CLEAR_SHARE))
+        self._await_lapse()
+        left = self._await_return(VAR_CONTROL, kvar)
+        self._await_return(power, kw)
         if alone and _against(neutral, absorbing) and _against(held, left):
             raise Unfit("its voltage moved against the vars that it shows; if that repeats, flip `meter_var_sign`")
-        return Probed(sign, quick)
+        if READS_RENEW in self._habits:
+            self._show_only_client()
+        return Probed(self._sign, quick and power == BATTERY_CONTROL, sorted(self._habits))
 
-    def _power_step(self, before: Reading) -> tuple[str, float]:
-        if before.soc is None:
-            return LIMIT_CONTROL, before.p_kw - self._step_kw
-        kw = self._step_kw if before.soc > (self._own["soc_min"] + self._own["soc_max"]) / 2 else -self._step_kw
-        return BATTERY_CONTROL, kw * (2.5 if abs(before.p_kw - kw) < self._step_kw else 1)
+    def _bounded(self, commands: Commands) -> Commands:
+        return self._ratings.within(commands, self._scale, self._now.soc)
 
-    def _write(self, commands: dict[str, float]) -> None:
-        began_s, inverter = time.monotonic(), self._inverter
-        inverter.read_controls()
-        inverter.command(commands)
-        taken_s = time.monotonic() - began_s
-        self._slow_writes = self._slow_writes + 1 if taken_s > self._settings.inverter.revert_s / 2 else 0
+    def _near(self, control: str, wanted: float, share: float) -> Callable[[float], bool]:
+        return lambda given: abs(given - wanted) < share * self._steps[control]
+
+    def _output(self, control: str) -> float:
+        return self._now.q_kvar if control == VAR_CONTROL else self._now.p_kw
+
+    def _write(self, wanted: Commands) -> bool:
+        """One step along the ramp, which begins at the actual output. True once it is there."""
+        began_s, seen, poll_s = time.monotonic(), self._controls.read(), self._settings.poll_s
+        since_s = began_s - self._written_s if self._commands else poll_s
+        if self._commands and since_s > self._revert_s + poll_s:
+            raise Unfit(
+                f"{since_s:.1f} s passed between two commands: engage it again, or raise `poll_s` and `revert_s`"
+            )
+        if self._commands.keys() - self._controls.enabled(seen):
+            self._habits.discard(VALUES_RENEW)
+        step, wanted = float(self._own["ramp_kw_s"]) * min(since_s, poll_s), self._bounded(wanted)
+        last = {control: self._commands.get(control, self._output(control)) for control in wanted}
+        ramped = self._bounded(
+            {name: min(max(to, last[name] - step), last[name] + step) for name, to in wanted.items()}
+        )
+        self._controls.command(seen, ramped | {VAR_CONTROL: self._sign * ramped[VAR_CONTROL]}, self._habits)
+        self._commands, self._written_s, taken_s = ramped, began_s, time.monotonic() - began_s
+        self._slow_writes = self._slow_writes + 1 if taken_s > self._revert_s / 2 else 0
         if self._slow_writes > 1:  # one may have met a dead connection
             raise Unfit(f"a command takes {taken_s:.1f} s to write: raise `poll_s` and `revert_s`")
+        return ramped == wanted
 
-    def _hold(self, commands: dict[str, float], reached: Callable[[Reading], bool], control: str) -> Reading:
-        until_s = time.monotonic() + _LONGEST_ANSWER_S
-        while time.monotonic() < until_s:
-            self._write(commands)
-            if reached(now := self._poll()):
-                return now
+    def _hold(self, wanted: Commands, control: str, reached: Callable[[float], bool]) -> Reading:
+        there_s, unmoved = math.inf, self._near(control, self._output(control), _UNMOVED_SHARE)
+        patience_s = _FIRST_MOVE_S + float(self._own["dead_s"]) + self._revert_s + 2 * self._settings.poll_s
+        while (waited_s := time.monotonic() - there_s) < _LONGEST_ANSWER_S:
+            with contextlib.suppress(Fenced) if self._commands else contextlib.nullcontext():
+                if waited_s > patience_s and unmoved(self._output(control)) and needs_edge(control) not in self._habits:
+                    self._controls.disable(self._controls.read(), [control])
+                    self._habits.add(needs_edge(control))
+                    self._commands.pop(control)
+                if self._write(wanted):
+                    there_s = min(there_s, time.monotonic())
+            self._now = self._poll(0)
+            if there_s < math.inf and reached(self._output(control)):
+                return self._now
         raise Unfit(f"its {control} did not follow a command within {_LONGEST_ANSWER_S:g} s")
 
-    def _await_revert(self) -> None:
-        revert_s = self._settings.inverter.revert_s
-        until_s = time.monotonic() + revert_s + 1
-        while True:
-            late = time.monotonic() > until_s
-            if not (enabled := self._inverter.enabled(self._inverter.read_controls())):
+    def _await_lapse(self) -> None:
+        """First while it goes on reading, and then, if the timers seem dead, in silence."""
+        self._commands, until_s = {}, time.monotonic() + self._revert_s + 1
+        while self._controls.enabled(self._controls.read()):
+            if time.monotonic() > until_s:
+                self._now = self._poll(self._revert_s + LAPSE_MARGIN_S)
+                if enabled := self._controls.enabled(self._controls.read()):
+                    raise Unfit(
+                        f"the revert timer of its {enabled[0]} did not fire after {self._revert_s} s, {_OUTLIVES}; "
+                        "it is dead, or another client's polls restart it"
+                    )
+                self._habits.add(READS_RENEW)
                 return
-            if late:
-                raise Unfit(
-                    f"the revert timer of its {enabled[0]} did not fire after {revert_s} s, "
-                    "so a command could outlive its controller"
-                )
-            self._poll()
+            self._now = self._poll(0)
 
-    def _await(self, left: Callable[[Reading], bool], control: str) -> Reading:
-        until_s = time.monotonic() + _LONGEST_ANSWER_S
+    def _await_return(self, control: str, commanded: float) -> Reading:
+        until_s, stays = time.monotonic() + _LONGEST_ANSWER_S, self._near(control, commanded, _CLEAR_SHARE)
         while time.monotonic() < until_s:
-            if left(now := self._poll()):
-                return now
-        raise Unfit(
-            f"the revert timer of its {control} fired but the output stayed, so a command could outlive its controller"
-        )
+            self._now = self._poll(0)
+            if not stays(self._output(control)):
+                return self._now
+        raise Unfit(f"the revert timer of its {control} fired but the output stayed, {_OUTLIVES}")
+
+    def _show_only_client(self) -> None:
+        """A long timer on a neutral command fires on time only if nobody at all has spoken to the inverter."""
+        controls, silence_s = self._controls, max(SILENCE_S, self._revert_s)
+        controls.set_timer(controls.read(), VAR_CONTROL, silence_s)
+        self._hold({VAR_CONTROL: 0}, VAR_CONTROL, lambda _: True)
+        self._poll(silence_s + LAPSE_MARGIN_S)
+        if controls.enabled(seen := controls.read()):
+            raise Unfit(f"any message restarts its revert timers, and another client polls it, {_OUTLIVES}")
+        controls.set_up(seen)
 
 
 def _against(first: Reading, second: Reading) -> bool:

@@ -1,93 +1,150 @@
 """An inverter's SunSpec points by name, in their own units. pysunspec2 knows the models; pymodbus carries them."""
 
+import contextlib
+import math
 import struct
-from collections.abc import Iterable
+import time
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
 from pymodbus.client import ModbusTcpClient
+from pymodbus.constants import ExcCodes
 from pymodbus.exceptions import ModbusException
+from sunspec2.device import ModelError
 from sunspec2.modbus.client import SunSpecModbusClientDevice, SunSpecModbusClientError
 
+from fairvolt.agent.points import Point
 from fairvolt.wire.addresses import Address, address_text
 
-_LAST_TIMEOUT_S = 3.0
+_LAST_TIMEOUT_S = 10.0  # as Fronius asks
+_BUSY_PAUSE_S = 0.1
+_BUSY = (ExcCodes.DEVICE_FAILURE, ExcCodes.DEVICE_BUSY)  # a GEN24 answers so just after a write
+_MEANINGS = {1: "it lacks that function", 2: "no such register", 3: "a value that it does not take", 6: "busy"}
 _MOST_SCALE_FACTOR = 10
 _MOST_MODELS = 200
+_VALUE_AND_FACTOR_BYTES = 4  # so little may well be all zeros
+
+Values = dict[Point, Any]
 
 
 class InverterError(Exception):
     """Its argument says what the inverter did, or failed to do."""
 
 
+class Refused(InverterError):
+    """It answered with a Modbus exception."""
+
+    def __init__(self, what: str, code: int) -> None:
+        meaning = f" ({_MEANINGS[code]})" if code in _MEANINGS else ""
+        super().__init__(f"it refused to {what}, with Modbus exception {code}{meaning}")
+        self.for_good = code not in _BUSY
+
+
+class Fenced(InverterError):
+    """Nothing was sent, since this box may not write just now."""
+
+
 class Registers(SunSpecModbusClientDevice):
     """It keeps one connection, since some inverters allow no more."""
 
-    def __init__(self, address: Address, unit: int, first_timeout_s: float) -> None:
+    def __init__(self, address: Address, unit: int, first_timeout_s: float, may_write: Callable[[], bool]) -> None:
         """A read is tried briefly, twice, so that a dead connection does not cost the lease, and then with patience.
 
         A write is tried once, since its scale factor may have changed by the next time.
         """
         super().__init__()
         self.writes = 0
+        self.asked_s = time.monotonic()  # when the last request ended
+        self.unreadable: set[Point] = set()
         self._read_error: InverterError | None = None  # `scan` hides it
+        self._was_blank: dict[tuple[int, int], bool] = {}
         self._client: ModbusTcpClient | None = None
         self._timeouts_s = first_timeout_s, first_timeout_s, max(first_timeout_s, _LAST_TIMEOUT_S)
-        self._address, self._unit, self._name = address, unit, address_text(address)
+        self._address, self._unit, self._name, self._may_write = address, unit, address_text(address), may_write
 
     def discover(self) -> None:
-        self._read_error = None
+        self._read_error, self.unreadable, self._was_blank = None, set(), {}
         try:
             self.scan(lambda _: len(self.model_list) < _MOST_MODELS, connect=False, full_model_read=False)
-        except SunSpecModbusClientError as error:
-            cause = self._read_error or "its registers are not a SunSpec map"
-            raise InverterError(f"found no inverter at {self._name}, unit {self._unit}: {cause}") from error
+        except (SunSpecModbusClientError, ModelError, Refused) as error:
+            if not self.model_list:  # else its map only ends badly
+                cause = self._read_error or "its registers are not a SunSpec map"
+                raise InverterError(f"found no inverter at {self._name}, unit {self._unit}: {cause}") from error
 
     def has(self, model: int) -> bool:
         return model in self.models
 
-    def fetch(self, model: int, names: Iterable[str]) -> dict[str, Any]:
-        """One request, which takes each value with its scale factor. None stands for "not implemented"."""
-        group = self.models[model][0]
-        wanted = {name: group.points[name] for name in names}
-        points = [*wanted.values(), *(group.points[point.sf] for point in wanted.values() if point.sf)]
-        first = min(point.offset for point in points)
-        data = self.read(group.model_addr + first, max(point.offset + point.len for point in points) - first)
-        for point in points:
-            point.set_mb(data[2 * (point.offset - first) :])
-        return {name: self._scaled(model, name) for name in wanted}
+    def rows(self, model: int, group: str) -> list[str]:
+        """How the names begin in each row of a repeating group."""
+        count = len(self.models[model][0].groups.get(group, ())) if self.has(model) else 0
+        return [f"{group}.{row}." for row in range(count)]
 
-    def step(self, model: int, name: str) -> float | None:
+    def fetch(self, wanted: Iterable[Point]) -> Values:
+        """A request for each model that it has. None stands for "not implemented" or unreadable."""
+        present = [point for point in wanted if self.has(point[0])]
+        values: Values = {}
+        for model in dict.fromkeys(model for model, _ in present):
+            own = [point for point in present if point[0] == model]
+            self._load([*own, *filter(None, map(self._factor, own))])
+            values |= {point: self._scaled(point) for point in own}
+        return values
+
+    def implemented(self, candidates: Iterable[Point]) -> Values:
+        """Those that have a value. A model that it will not read now has none."""
+        candidates = list(candidates)
+        found: Values = {}
+        for model in dict.fromkeys(model for model, _ in candidates):
+            with contextlib.suppress(Refused):
+                found |= self.fetch(point for point in candidates if point[0] == model)
+        return {point: found[point] for point in candidates if found.get(point) is not None}
+
+    def step(self, point: Point) -> float | None:
         """The least change that the point could show when it was last fetched."""
-        points = self.models[model][0].points
-        exponent = points[points[name].sf].value if points[name].sf else 0
+        exponent = self._point(factor).value if (factor := self._factor(point)) else 0
         return None if exponent is None or abs(exponent) > _MOST_SCALE_FACTOR else 10.0**exponent
 
-    def store(self, model: int, name: str, value: float) -> float:
-        """With the scale factor last fetched, and rounded toward 0. Returns what was written."""
-        group, step = self.models[model][0], self.step(model, name)
-        if step is None:
-            raise InverterError(f"the scale factor of {name} is not implemented")
-        point, count = group.points[name], int(round(value / step, 6))
+    def rounded(self, point: Point, value: float) -> float:
+        """Toward 0, with the scale factor last fetched."""
+        if (step := self.step(point)) is None:
+            raise InverterError(f"the scale factor of {point[1]} is not implemented")
+        return int(round(value / step, 6)) * step
+
+    def store(self, adjacent: Values) -> None:
+        """In one request, so that the inverter never holds one without the other."""
+        data, names = b"", " and ".join(name for _, name in adjacent)
+        for point, value in adjacent.items():
+            held, count = self._point(point), round(self.rounded(point, value) / (self.step(point) or 1))
+            try:
+                data += held.info.to_data(count, 2 * held.len)
+            except struct.error as error:
+                raise InverterError(f"{point[1]} cannot hold {value:g}") from error
         try:
-            data = point.info.to_data(count, 2 * point.len)
-        except struct.error as error:
-            raise InverterError(f"{name} cannot hold {value:g}") from error
-        self.write(group.model_addr + point.offset, data)
-        return count * step
+            self.write(self._address_of(next(iter(adjacent))), data)
+        except Refused as refusal:
+            refusal.args = (f"{refusal}, at {names}",)
+            raise
 
     def read(self, addr: float, count: float) -> bytes:
+        """Some inverters answer with all zeros when they time out inside."""
+        span = int(addr), int(count)
+        if not self.model_list and self._read_error and not isinstance(self._read_error, Refused):
+            raise self._read_error  # `scan` would wait as long again at each other place where a map may begin
         try:
-            words = self._request("read", ModbusTcpClient.read_holding_registers, int(addr), count=int(count)).registers
+            if not any(data := self._read(*span)) and not self._was_blank.get(span):
+                data = self._read(*span)
+            if not any(data) and self._was_blank.get(span) is False and len(data) > _VALUE_AND_FACTOR_BYTES:
+                raise InverterError("it answers with all zeros")
         except InverterError as error:
             self._read_error = error
             raise
-        if len(words) != count:
-            raise InverterError(f"it answered a read of {count} registers with {len(words)}")
-        return b"".join(word.to_bytes(2) for word in words)
+        self._was_blank[span] = not any(data)
+        return data
 
     def write(self, addr: int, data: bytes) -> None:
-        self.writes += 1
         words = [int.from_bytes(data[at : at + 2]) for at in range(0, len(data), 2)]
+        if not self._may_write():
+            raise Fenced("it writes nothing until its neighbors have confirmed its record")
+        self.writes += 1
         self._request("write", ModbusTcpClient.write_registers, addr, values=words)
 
     def close(self) -> None:
@@ -95,9 +152,52 @@ class Registers(SunSpecModbusClientDevice):
             self._client.close()
         self._client = None
 
-    def _scaled(self, model: int, name: str) -> Any:
-        value, step = self.models[model][0].points[name].value, self.step(model, name)
-        return None if value is None or step is None else value if step == 1 else value * step
+    def _load(self, points: Sequence[Point]) -> None:
+        """All at once, so that each value comes with its scale factor; one by one in a model that has holes."""
+        if not any(model == points[0][0] for model, _ in self.unreadable):
+            try:
+                return self._load_span(points)
+            except Refused as refusal:
+                if not refusal.for_good:
+                    raise
+        for point in dict.fromkeys(points):
+            try:
+                if point not in self.unreadable:
+                    self._load_span([point])
+            except Refused as refusal:
+                if not refusal.for_good:
+                    raise
+                self.unreadable.add(point)
+                self._point(point).set_value(None)
+
+    def _load_span(self, points: Sequence[Point]) -> None:
+        held = {self._address_of(point): self._point(point) for point in points}
+        first = min(held)
+        data = self.read(first, max(address + point.len for address, point in held.items()) - first)
+        for address, point in held.items():
+            point.set_mb(data[2 * (address - first) :])
+
+    def _point(self, point: Point) -> Any:
+        group, (*row, name) = self.models[point[0]][0], point[1].split(".")
+        return (group.groups[row[0]][int(row[1])] if row else group).points[name]
+
+    def _factor(self, point: Point) -> Point | None:
+        return (point[0], name) if (name := self._point(point).sf) else None
+
+    def _address_of(self, point: Point) -> int:
+        return self.models[point[0]][0].model_addr + self._point(point).offset
+
+    def _scaled(self, point: Point) -> Any:
+        value, step = self._point(point).value, self.step(point)
+        if value is None or step is None or (isinstance(value, float) and not math.isfinite(value)):
+            return None
+        return value if step == 1 else value * step
+
+    def _read(self, address: int, count: int) -> bytes:
+        words = self._request("read", ModbusTcpClient.read_holding_registers, address, count=count).registers
+        if len(words) != count:
+            raise InverterError(f"it answered a read of {count} registers with {len(words)}")
+        return b"".join(word.to_bytes(2) for word in words)
 
     def _request(self, verb: str, send: Any, address: int, **arguments: Any) -> Any:
         for timeout_s in self._timeouts_s[: None if verb == "read" else 1]:
@@ -105,13 +205,16 @@ class Registers(SunSpecModbusClientDevice):
                 name, port = self._address
                 self._client = self._client or ModbusTcpClient(name, port=port, timeout=timeout_s, retries=0)
                 answer = send(self._client, address, device_id=self._unit, **arguments)
-                break
             except (ModbusException, OSError):
                 self.close()  # or a late answer would be taken for the next one's
-        else:
-            raise InverterError(f"no answer from the inverter at {self._name}")
-        if answer.isError():
-            raise InverterError(
-                f"it refused to {verb} register {address}, with Modbus exception {answer.exception_code}"
-            )
-        return answer
+                failure = InverterError(f"no answer from the inverter at {self._name}")
+                continue
+            finally:
+                self.asked_s = time.monotonic()
+            if not answer.isError():
+                return answer
+            failure = refusal = Refused(f"{verb} register {address}", answer.exception_code)
+            if refusal.for_good:
+                break
+            time.sleep(_BUSY_PAUSE_S)
+        raise failure

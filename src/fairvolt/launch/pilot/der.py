@@ -11,7 +11,7 @@ from fairvolt.units import BATTERY, KVAR_SHARE, KW_SHARE, TICK_S
 class Der:
     def __init__(self, scenario: Scenario, row: int) -> None:
         devices = scenario.devices
-        self.is_battery = devices.kind[row] == BATTERY
+        self.is_battery = bool(devices.kind[row] == BATTERY)
         self.volts = float(scenario.buses.kv[devices.bus[row]]) * 1000
         self.most_va, self.most_w = float(devices.kva[row]) * 1000, float(devices.kw[row]) * 1000
         self.most_var = KVAR_SHARE * self.most_va

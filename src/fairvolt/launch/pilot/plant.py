@@ -6,7 +6,8 @@ import numpy as np
 
 from fairvolt.grid.weather import Weather
 from fairvolt.launch.pilot.der import Der
-from fairvolt.launch.pilot.server import InverterServer, Quirks
+from fairvolt.launch.pilot.quirks import Quirks
+from fairvolt.launch.pilot.server import InverterServer
 from fairvolt.opendss.twin import Twin
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import Array

@@ -1,4 +1,4 @@
-"""A SunSpec face on an OpenDER inverter, with revert timers and some faults of real ones. It notes what it is sent.
+"""A SunSpec face on an OpenDER inverter, with revert timers and the quirks of real ones. It notes what it is sent.
 
 It shares no table with the agent, so that the two can disagree.
 """
@@ -13,25 +13,16 @@ from typing import Any, NamedTuple
 from pymodbus.constants import ExcCodes
 from pymodbus.server import ModbusTcpServer
 from pymodbus.simulator import DataType, SimData, SimDevice
-from sunspec2 import mb
-from sunspec2.device import Model
 
 from fairvolt.launch.pilot.der import Der
+from fairvolt.launch.pilot.quirks import Quirks
+from fairvolt.launch.pilot.register_map import BASE, MODULES, RegisterMap
 from fairvolt.wire.addresses import Address
 
-_BASE = 40_000
 _RESCALING_GAP_S = 5.0
-_SCALE_FACTORS = {"V_SF": -1, "Pct_SF": -2, "ChaState_SF": -2}  # the others are 0, or -2 for percentages
-
-
-class Quirks(NamedTuple):
-    legacy: bool = False
-    reversed_vars: bool = False
-    dead_timers: bool = False
-    drops_every_s: float = 0.0  # its connection
-    rescales: bool = False  # its scale factors keep changing
-    answer_s: float = 0.0
-    hidden: tuple[str, ...] = ()  # points that are not implemented
+_WRITE_REGISTERS = 16
+_METERS = (101, 111, 701)
+_SOLAR_AND_STORAGE = 82
 
 
 class _Control(NamedTuple):
@@ -56,40 +47,54 @@ _LEGACY = {
 
 class InverterServer:
     def __init__(self, der: Der, quirks: Quirks, serial: str, noise_pu: float = 0.0) -> None:
-        self.der, self.quirks, self.read_pu = der, quirks, 1.0
-        self.writes = self.setting_writes = self.writes_past_rating = 0
+        self.der, self.quirks, self.serial, self.read_pu = der, quirks, serial, 1.0
+        self.writes = self.setting_writes = self.writes_past_rating = self.standbys = 0
+        self.zero_frames = 0  # so many of the next answers are all zeros
         self.longest_past_rating_s = 0.0
         self._past_rating_s: dict[str, float] = {}  # since when
         self.longest_command_s = 0.0  # after its last write
         self._noise_pu, self._random = noise_pu, random.Random(serial)
+        self._is_hybrid, self._is_busy, self._in_standby = quirks.hybrid and der.is_battery, False, False
+        self.map = RegisterMap(self._models(), quirks.hidden)
+        self.get, self.set, self.blank, self.rescale = self.map.get, self.map.set, self.map.blank, self.map.rescale
         controls = _LEGACY if quirks.legacy else _MODERN
-        self._controls = {name: controls[name] for name in ("var", "battery" if der.is_battery else "limit")}
-        numbers = [1, 101, 120, 122, 123, 124] if quirks.legacy else [1, 701, 702, 704, 122, 713]
-        self._words = [0x5375, 0x6E53]  # "SunS"
-        self._points: dict[tuple[int, str], tuple[int, Any]] = {}
-        self._writable: dict[int, str] = {}
-        for number in numbers[: None if der.is_battery else -1]:
-            self._add_model(number)
-        self._words += [0xFFFF, 0]
-        self._written_s = dict.fromkeys(self._controls, -math.inf)
-        self._dropped_s = self._rescaled_s = time.monotonic()
-        self._describe(serial)
+        self._controls = {
+            name: control
+            for name in ("var", "battery" if der.is_battery else "limit")
+            if (control := controls[name]).model not in quirks.without and control.values[0] not in quirks.hidden
+        }
+        self._written_s, self._renewed_s = (dict.fromkeys(self._controls, -math.inf) for _ in range(2))
+        self._dropped_s = self._rescaled_s = self._zeroed_s = time.monotonic()
+        self._limit_w = der.most_w  # as taken, which the register need not show
+        self._describe()
 
     async def listen(self, address: Address) -> None:
-        data = SimData(_BASE, values=self._words, datatype=DataType.REGISTERS)
-        self._server = ModbusTcpServer(SimDevice(1, data, action=self._serve), address=address)
+        device = SimDevice(1, SimData(BASE, values=self.map.words, datatype=DataType.REGISTERS), action=self._serve)
+        self._server = ModbusTcpServer(
+            device, address=address, max_connections=1 if self.quirks.one_connection else 100
+        )
         await self._server.serve_forever(background=True)
 
     async def close(self) -> None:
         await self._server.shutdown()
 
+    def settings(self) -> dict[tuple[int, str], Any]:
+        """All that a client can write."""
+        return {key: self.get(*key) for key, (address, _) in self.map.points.items() if address in self.map.writable}
+
     def step(self, v_pu: float, sun_w: float) -> None:
+        """A hybrid's `sun_w` is what its roof gives."""
         now_s, quirks = time.monotonic(), self.quirks
         past_s = now_s - min(self._past_rating_s.values(), default=now_s)
         self.longest_past_rating_s = max(self.longest_past_rating_s, past_s)
-        commands = {name: self._in_force(name, now_s) for name in self._controls}
-        var = commands["var"] and commands["var"] * (-1 if quirks.reversed_vars else 1)
-        self.der.step(v_pu, sun_w, var, commands.get("limit"), commands.get("battery"))
+        var, limit_w, battery_w = (self._in_force(name, now_s) for name in ("var", "limit", "battery"))
+        var = 0.0 if quirks.fixed_power_factor else var and var * (-1 if quirks.reversed_vars else 1)
+        in_standby = limit_w is not None and limit_w < quirks.standby_under * math.floor(self.der.most_w) - 1e-6
+        self.standbys += in_standby and not self._in_standby
+        self._in_standby = in_standby
+        if battery_w and quirks.no_grid_charging:
+            battery_w = max(battery_w, -sun_w * self._is_hybrid)
+        self.der.step(v_pu, sun_w, 0 if in_standby else var, 0 if in_standby else limit_w, battery_w)
         if quirks.rescales and now_s - self._rescaled_s > _RESCALING_GAP_S:
             self._rescaled_s = now_s
             self.rescale()
@@ -98,92 +103,66 @@ class InverterServer:
             for connection in [*self._server.active_connections.values()]:
                 connection.close()
 
-    def get(self, model: int, name: str) -> Any:
-        address, point = self._points[model, name]
-        value = point.info.data_to(b"".join(word.to_bytes(2) for word in self._words[address : address + point.len]))
-        return value * 10.0 ** self.get(model, point.sf) if point.sf else value
+    def _models(self) -> list[int]:
+        quirks = self.quirks
+        models = [1, 111 if quirks.floats else 101, 120, 122, 123] if quirks.legacy else [1, 701, 702, 704, 122]
+        if self.der.is_battery:
+            models += [160] * self._is_hybrid + [802 if quirks.charge_in_802 else 124 if quirks.legacy else 713]
+        return [model for model in models if model not in quirks.without]
 
-    def set(self, model: int, name: str, value: Any) -> None:
-        if (model, name) in self._points and name not in self.quirks.hidden:
-            address, point = self._points[model, name]
-            if point.sf:
-                value = round(value / 10.0 ** self.get(model, point.sf))
-            self._put(address, point.info.to_data(value, 2 * point.len))
-
-    def blank(self, model: int, name: str) -> None:
-        address, point = self._points[model, name]
-        self._put(address, mb.create_unimpl_value(point.pdef["type"], 2 * point.len))
-
-    def _add_model(self, number: int) -> None:
-        model, first = Model(model_id=number), len(self._words)
-        self._words += [0] * (len(data := model.get_mb()) // 2)
-        self._put(first, data)
-        self._points |= {(number, name): (first + point.offset, point) for name, point in model.points.items()}
-        self._words[first : first + 2] = number, len(self._words) - first - 2
-        for name, point in model.points.items():
-            if point.pdef["type"] == "sunssf":
-                self.set(number, name, _SCALE_FACTORS.get(name, -2 if "Pct" in name or "InOut" in name else 0))
-            elif point.pdef.get("access") == "RW" and number in (123, 124, 704):
-                self._writable |= dict.fromkeys(range(first + point.offset, first + point.offset + point.len), name)
-                if name not in self.quirks.hidden:
-                    self._put(first + point.offset, bytes(2 * point.len))
-
-    def _describe(self, serial: str) -> None:
-        der = self.der
-        for name, text in (("Mn", "EPRI"), ("Md", "OpenDER"), ("SN", serial)):
-            self.set(1, name, text)
-        for point in ((702, "WMaxRtg"), (120, "WRtg"), (124, "WChaMax")):
-            self.set(*point, math.floor(der.most_w))
-        for point in ((702, "VarMaxInjRtg"), (120, "VArRtgQ1")):
-            self.set(*point, der.most_var)
+    def _describe(self) -> None:
+        der, quirks = self.der, self.quirks
+        for points, value in (
+            ([(1, "Mn")], quirks.make),
+            ([(1, "Md")], "OpenDER"),
+            ([(1, "SN")], self.serial),
+            ([(702, "WMaxRtg"), (120, "WRtg"), (124, "WChaMax")], math.floor(der.most_w)),
+            ([(702, "VAMaxRtg"), (120, "VARtg")], der.most_va),
+            ([(702, "VarMaxInjRtg"), (120, "VArRtgQ1")], der.most_var),
+            ([(704, "WMaxLimPct"), (123, "WMaxLimPct"), (124, "OutWRte"), (124, "InWRte")], 100),
+            ([(704, "WMaxLimPctEna"), (123, "WMaxLim_Ena")], int(quirks.factory_limit)),
+            ([(704, "PFWInjEna"), (123, "OutPFSet_Ena")], int(quirks.fixed_power_factor)),
+            ([(124, "ChaGriSet")], int(not quirks.no_grid_charging)),
+            ([(120, "DERTyp")] * self._is_hybrid, _SOLAR_AND_STORAGE),
+            *(([(160, f"IDStr.{row}")], label) for row, label in enumerate(MODULES)),
+        ):
+            for point in points:
+                self.set(*point, value)
 
     def _measure(self) -> None:
         der = self.der
         volts = round((der.v_pu + self._random.gauss(0, self._noise_pu)) * der.volts, 1)
         self.read_pu = volts / der.volts
+        self.map.hidden, asleep = self.quirks.hidden, self.quirks.sleeps and der.sun_w <= 0
         for points, value in (
-            (((701, "LLV"), (101, "PhVphA")), volts),
+            (((701, "LLV"), (101, "PhVphA"), (111, "PhVphA")), volts),
             (((701, "LNV"),), volts / 2),
-            (((701, "W"), (101, "W")), der.w),
-            (((701, "Var"), (101, "VAr")), der.var),
-            (((122, "WAval"),), der.sun_w),
-            (((713, "SoC"), (124, "ChaState")), der.soc * 100),
+            (((701, "W"), (101, "W"), (111, "W")), der.w + der.sun_w * self._is_hybrid),
+            (((701, "Var"), (101, "VAr"), (111, "VAr")), der.var),
+            (((122, "WAval"), (160, "DCW.0")), der.sun_w),
+            (((160, "DCW.1"),), max(-der.w, 0)),
+            (((160, "DCW.2"),), max(der.w, 0)),
+            (((713, "SoC"), (124, "ChaState"), (802, "SoC")), der.soc * 100),
         ):
             for point in points:
-                self.set(*point, value)
-
-    def rescale(self) -> None:
-        """Between the usual step and a coarser or finer one. What the registers stand for stays the same."""
-        for model, factor, usual, other in (
-            *((model, "V_SF", -1, -2) for model in (101, 701)),
-            *((model, "WMaxLimPct_SF", -2, -1) for model in (123, 704)),
-            (704, "VarSet_SF", 0, -1),
-            (123, "VArPct_SF", -2, -1),
-        ):
-            if (model, factor) in self._points:
-                scaled = [name for (at, name), (_, point) in self._points.items() if (at, point.sf) == (model, factor)]
-                values = {name: self.get(model, name) for name in scaled if name in self._writable.values()}
-                self.set(model, factor, other if self.get(model, factor) == usual else usual)
-                for name, value in values.items():
-                    self.set(model, name, min(max(value, -100), 100) if "Pct" in name else value)
+                self.blank(*point) if asleep else self.set(*point, value)
 
     def _in_force(self, name: str, now_s: float) -> float | None:
         """In W or var."""
-        control, age_s = self._controls[name], now_s - self._written_s[name]
-        if not self.get(control.model, control.enable):
+        if not (control := self._controls.get(name)) or not self.get(control.model, control.enable):
             return None
-        if 0 < self.get(control.model, control.timer) <= age_s and not self.quirks.dead_timers:
-            self.set(control.model, control.enable, 0)
-            return None
-        if not self.quirks.dead_timers:
-            self.longest_command_s = max(self.longest_command_s, age_s)
+        if (timer_s := self.get(control.model, control.timer)) and not self.quirks.dead_timers:
+            if now_s - self._renewed_s[name] >= timer_s:
+                self.set(control.model, control.enable, 0)
+                return None
+            self.longest_command_s = max(self.longest_command_s, now_s - self._written_s[name])
         if control.mode and self.get(control.model, control.mode[0]) != control.mode[1]:
             return None
-        return self._value(name)
+        return self._limit_w if name == "limit" else self._value(name)
 
     def _value(self, name: str) -> float:
         control, der = self._controls[name], self.der
-        values = [self.get(control.model, point) for point in control.values]
+        values = [self.get(control.model, point) or 0 for point in control.values]
         if control.model == 124:  # it idles, as far as its limits for discharging and charging let it
             return min(max(0, -values[1]), values[0]) / 100 * math.floor(der.most_w)
         if name == "limit":
@@ -191,34 +170,69 @@ class InverterServer:
         return values[0] / 100 * der.most_var if self.quirks.legacy else values[0]
 
     async def _serve(
-        self, _: int, start: int, address: int, count: int, registers: list[int], values: Any
+        self, function: int, start: int, address: int, count: int, registers: list[int], values: Any
     ) -> ExcCodes | None:
         if self.quirks.answer_s:
             await asyncio.sleep(self.quirks.answer_s)
         first = address - start
-        if not values:
-            self._measure()
-            registers[first : first + count] = self._words[first : first + count]
-            return None
-        self.writes += 1
-        if not self._writable.keys() >= set(range(first, first + count)):
+        if self.quirks.any_message_timers:
+            self._renewed_s = dict.fromkeys(self._controls, time.monotonic())
+        if values:
+            return self._take_write(function, first, values)
+        if self._is_busy:
+            self._is_busy = False
+            return ExcCodes.DEVICE_FAILURE
+        touched = self.map.within(first, count) if self.quirks.unreadable or self.quirks.zeros_every_s else []
+        if any(name in self.quirks.unreadable for _, name in touched):
             return ExcCodes.ILLEGAL_ADDRESS
-        self._words[first : first + count] = values
-        self._note_write({self._writable[at] for at in range(first, first + count)})
+        is_due = 0 < self.quirks.zeros_every_s < time.monotonic() - self._zeroed_s
+        if is_due and any(model in _METERS and name == "W" for model, name in touched):
+            self._zeroed_s, self.zero_frames = time.monotonic(), 1
+        self._measure()
+        registers[first : first + count] = [0] * count if self.zero_frames else self.map.words[first : first + count]
+        self.zero_frames = max(self.zero_frames - 1, 0)
         return None
 
+    def _take_write(self, function: int, first: int, values: list[int]) -> ExcCodes | None:
+        quirks, words, span = self.quirks, self.map.words, range(first, first + len(values))
+        self.writes += 1
+        if quirks.no_function_16 and function == _WRITE_REGISTERS:
+            return ExcCodes.ILLEGAL_FUNCTION
+        if quirks.control_off or not self.map.writable.keys() >= set(span):
+            return ExcCodes.ILLEGAL_ADDRESS
+        limit = self._controls.get("limit")
+        was_limited, before = limit and self.get(limit.model, limit.enable), words[first : span.stop]
+        words[first : span.stop] = values
+        if self._holds_what_it_refuses():
+            words[first : span.stop] = before
+            return ExcCodes.ILLEGAL_VALUE
+        if limit and not (quirks.stuck_limit or (quirks.limit_on_edge and was_limited)):
+            self._limit_w = self._value("limit")
+        self._is_busy = quirks.busy_after_write
+        self._note_write({self.map.writable[at] for at in span})
+        return None
+
+    def _holds_what_it_refuses(self) -> bool:
+        if "battery" not in self._controls:
+            return False
+        if self.quirks.legacy:
+            return self.quirks.ordered_rates and self.get(124, "OutWRte") + self.get(124, "InWRte") < 0
+        return self.quirks.no_negative_power and self._value("battery") < 0
+
     def _note_write(self, points: Set[str]) -> None:
+        now_s = time.monotonic()
         for name, control in self._controls.items():
+            self.setting_writes += self.quirks.enable_in_flash and control.enable in points
+            if control.timer in points:
+                self._written_s[name] = self._renewed_s[name] = now_s
             if points & (commanding := {*control.values, control.enable}):
-                self._written_s[name], points = time.monotonic(), points - commanding
+                if control.enable in points or not self.quirks.enable_timers:
+                    self._written_s[name] = self._renewed_s[name] = now_s
+                points = points - commanding
                 most = self.der.most_var if name == "var" else self.der.most_w
                 if abs(self._value(name)) > most * (1 + 1e-6):
                     self.writes_past_rating += 1
-                    self._past_rating_s.setdefault(name, time.monotonic())
+                    self._past_rating_s.setdefault(name, now_s)
                 else:
                     self._past_rating_s.pop(name, None)
         self.setting_writes += bool(points)
-
-    def _put(self, address: int, data: bytes) -> None:
-        words = [mb.data_to_u16(data[at : at + 2]) for at in range(0, len(data), 2)]
-        self._words[address : address + len(words)] = words

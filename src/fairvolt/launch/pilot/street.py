@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from fairvolt import files
-from fairvolt.launch.pilot.server import Quirks
+from fairvolt.launch.pilot.quirks import Quirks
 from fairvolt.opendss.importer import FleetOrder, import_feeder
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.model import InverterSettings, Scenario

@@ -1,0 +1,86 @@
+"""The holding registers of one of the pilot's inverters, laid out from the SunSpec models."""
+
+import struct
+from collections.abc import Collection, Sequence
+from typing import Any
+
+from sunspec2 import mb
+from sunspec2.device import Model
+
+BASE = 40_000
+MODULES = ("MPPT 1", "StCha 2", "StDisCha 3")  # the rows of a hybrid's model 160
+
+_SCALE_FACTORS = {"V_SF": -1, "Pct_SF": -2, "ChaState_SF": -2, "SoC_SF": -2}  # the others are 0, or -2 for percentages
+_CONTROL_MODELS = (123, 124, 704)
+_LENGTHS = {160: 8 + 20 * len(MODULES)}
+
+
+class RegisterMap:
+    """A point in a repeating group is named like `DCW.2`."""
+
+    def __init__(self, models: Sequence[int], hidden: Collection[str]) -> None:
+        self.words = [0x5375, 0x6E53]  # "SunS"
+        self.points: dict[tuple[int, str], tuple[int, Any]] = {}
+        self.writable: dict[int, str] = {}
+        self.hidden = hidden
+        for number in models:
+            self._add_model(number)
+        self.words += [0xFFFF, 0]
+
+    def get(self, model: int, name: str) -> Any:
+        address, point = self.points[model, name]
+        value = point.info.data_to(b"".join(word.to_bytes(2) for word in self.words[address : address + point.len]))
+        if value is None or not point.info.is_impl(value):
+            return None
+        return value * 10.0 ** self.get(model, point.sf) if point.sf else value
+
+    def set(self, model: int, name: str, value: Any) -> None:
+        if (model, name) in self.points and name not in self.hidden:
+            address, point = self.points[model, name]
+            if point.sf:
+                value = round(value / 10.0 ** self.get(model, point.sf))
+            self._put(address, point.info.to_data(value, 2 * point.len))
+
+    def blank(self, model: int, name: str) -> None:
+        if (model, name) in self.points:
+            address, point = self.points[model, name]
+            self._put(address, mb.create_unimpl_value(point.pdef["type"], 2 * point.len))
+
+    def within(self, first: int, count: int) -> list[tuple[int, str]]:
+        return [key for key, (address, _) in self.points.items() if first <= address < first + count]
+
+    def rescale(self) -> None:
+        """Between the usual step and a coarser or finer one. What the registers stand for stays the same."""
+        for model, factor, usual, other in (
+            *((model, "V_SF", -1, -2) for model in (101, 701)),
+            *((model, "WMaxLimPct_SF", -2, -1) for model in (123, 704)),
+            (704, "VarSet_SF", 0, -1),
+            (123, "VArPct_SF", -2, -1),
+        ):
+            if (model, factor) in self.points:
+                scaled = [name for (at, name), (_, point) in self.points.items() if (at, point.sf) == (model, factor)]
+                values = {name: self.get(model, name) for name in scaled if name in self.writable.values()}
+                self.set(model, factor, other if self.get(model, factor) == usual else usual)
+                for name, value in values.items():
+                    if value is not None:
+                        self.set(model, name, min(max(value, -100), 100) if "Pct" in name else value)
+
+    def _add_model(self, number: int) -> None:
+        length, first = _LENGTHS.get(number), len(self.words)
+        model = Model(number, model_len=length, data=struct.pack(">HH", number, length)) if length else Model(number)
+        self.words += [0] * (len(data := model.get_mb()) // 2)
+        self._put(first, data)
+        self.words[first : first + 2] = number, len(self.words) - first - 2
+        rows = enumerate(model.groups.get("module", ()))
+        points = model.points | {f"{name}.{row}": point for row, each in rows for name, point in each.points.items()}
+        self.points |= {(number, name): (first + point.offset, point) for name, point in points.items()}
+        for name, point in model.points.items():
+            if point.pdef["type"] == "sunssf":
+                self.set(number, name, _SCALE_FACTORS.get(name, -2 if "Pct" in name or "InOut" in name else 0))
+            elif point.pdef.get("access") == "RW" and number in _CONTROL_MODELS and name not in self.hidden:
+                self.writable |= dict.fromkeys(range(first + point.offset, first + point.offset + point.len), name)
+                self._put(first + point.offset, bytes(2 * point.len))
+
+    def _put(self, address: int, data: bytes) -> None:
+        words = [mb.data_to_u16(data[at : at + 2]) for at in range(0, len(data), 2)]
+        self.words[address : address + len(words)] = words
