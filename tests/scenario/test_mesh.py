@@ -1,16 +1,28 @@
+import json
+import re
 from dataclasses import replace
 from itertools import pairwise
 
 import numpy as np
 import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
 from scenario_folders import load
 from scipy.sparse.csgraph import minimum_spanning_tree
 from scipy.spatial.distance import cdist
 
+from fairvolt.audit.mesh import Mesh
+from fairvolt.commissioning.placement import place
+from fairvolt.commissioning.preflight.crossing import crossing_lines, crossings
+from fairvolt.grid.distance import allowance_pu
+from fairvolt.host.share import entry_event, event_entry
+from fairvolt.radio.fates import Fates
+from fairvolt.radio.links import radio_events
 from fairvolt.scenario.generate import harrowmere
 from fairvolt.scenario.links import default_links, hops_across, installed_links, pieces, relay_lanes
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.model import RadioSettings
+from fairvolt.scenario.planned_mesh import planned_links
 from fairvolt.scenario.regions import split
 
 
@@ -94,3 +106,68 @@ def test_radios_of_a_known_range_stay_within_it_and_need_fewer_hops_with_no_more
     assert abs(np.diff(places[far])).max() <= 1500 and abs(np.diff(places[short])).max() <= 200
     assert len(far) <= len(world.links)
     assert hops_across(far, world.devices.zone).mean() < 0.6 * hops_across(world.links, world.devices.zone).mean()
+
+
+def ranged(world, **radio):
+    radio = replace(world.radio, **radio)
+    return replace(world, radio=radio, links=installed_links(world.buses, world.devices, radio))
+
+
+def test_a_planned_mesh_keeps_its_budget_and_its_near_neighbors_and_outlasts_a_third_of_its_radios():
+    drawn = load_scenario("noon:3000")
+    world, count, zone = ranged(drawn, range_m=1500), 3000, drawn.devices.zone
+    assert np.bincount(world.links.ravel()).max() == 8
+    assert np.median(allowance_pu(world)) < 1.15 * np.median(allowance_pu(drawn))
+    assert hops_across(world.links, zone).mean() < 0.35 * hops_across(drawn.links, zone).mean()
+
+    def stranded(alive):
+        piece = pieces(world.links[alive[world.links].all(axis=1)], count)
+        return alive.sum() - sum(np.bincount(piece[alive & (zone == each)]).max() for each in set(zone))
+
+    assert [stranded(place(world, 3) != dead) for dead in range(3)] == [0, 0, 0]
+    assert np.mean([stranded(alive) for alive in np.random.default_rng(1).random((10, count)) > 1 / 3]) < 0.02 * count
+
+
+@settings(max_examples=60)
+@given(st.integers(0, 2**32), st.integers(1, 60), st.sampled_from([0, 1, 3, 8, 40]), st.sampled_from([0.5, 150, 1e6]))
+def test_a_plan_joins_all_that_the_range_can_join(seed, count, neighbors, range_m):
+    rng = np.random.default_rng(seed)
+    points, zone = rng.integers(0, 8, (count, 2)) * rng.choice([0, 60, 100], 2), rng.integers(3, size=count)
+    links = planned_links(points @ [1, 1j], zone, np.zeros(count, int), neighbors, range_m)
+    reach = cdist(points, points) <= range_m
+    assert reach[tuple(links.T)].all()
+    same_zone = zone[:, None] == zone
+    got, possible = pieces(links, count), pieces(np.argwhere(reach), count)
+    assert np.array_equal((got[:, None] == got) & same_zone, (possible[:, None] == possible) & same_zone)
+
+
+def test_radios_of_another_zone_relay_across_a_gap_and_outlast_the_loss_of_any_one():
+    x_m = np.arange(90) * 50.0
+    buses, devices = scattered(np.c_[x_m, 0 * x_m])
+    devices = replace(devices, zone=((x_m > 1500) & (x_m < 3000)).astype(int))
+    world = ranged(replace(harrowmere(90, feeders=1), buses=buses, devices=devices, zones=("a", "b")), range_m=600)
+    for lost in np.flatnonzero(devices.zone == 1):
+        group = Mesh(world).components(0, np.arange(90) != lost)
+        assert len(set(group[devices.zone == 0])) == 1
+    assert not np.diff(devices.zone[ranged(world, range_m=1600).links]).any()
+
+
+def test_long_links_lose_more_on_any_host():
+    buses, devices = scattered([(0, 0), (0, 0), (500, 0), (1000, 0)])
+    radio = RadioSettings(loss=0.1, duplicate=0, range_m=1000, far_loss=0.6)
+    world = replace(harrowmere(4, feeders=1), buses=buses, devices=devices, radio=radio)
+    for row, expected in ((1, 0.9), (2, 0.75), (3, 0.3)):
+        share = [event.among(devices.id[[0, row]]) for event in radio_events(world)]
+        events = [entry_event(json.loads(json.dumps(event_entry(event)))) for event in share]
+        fates = Fates(devices.id[[row]], devices.id[[[0]]], radio, events, 1)
+        sent = np.arange(5000)
+        assert len(fates.copies(5, 0 * sent, 0 * sent + 1, sent)[0]) / 5000 == pytest.approx(expected, abs=0.02)
+
+
+def test_crossing_times_are_given_with_what_a_range_would_buy():
+    world = load_scenario("noon:1000")
+    title, slowest, rest = crossing_lines(world, 1)
+    now_s, then_s = map(float, re.findall(r"([\d.]+) s", slowest))
+    assert "range_m = 1500" in title and "--all" in rest
+    assert now_s == max(zone.time_s for zone in crossings(world)) > 2 * then_s > 0
+    assert "groups, then" in crossing_lines(ranged(world, range_m=200))[1]

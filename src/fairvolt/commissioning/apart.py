@@ -69,15 +69,16 @@ def beacons_apart(scenario: Scenario) -> csr_array:
     return _BEACON_COST * _within(_sets(hearer[heard], sender[heard], len(scenario.devices)))
 
 
-def cuts_apart(links: Array, lost_in: Array) -> csr_array:
-    """Tests the mesh by losing each class of radios in turn, and finds the sets of them that part it.
+def cuts_apart(links: Array, lane_row: Array, lost_in: Array) -> csr_array:
+    """Tests the lanes' links by losing each class of radios in turn, and finds the sets of them that part it.
 
     Where one radio alone parts it, no placement helps; but the two ends of such a link had better die together.
     """
-    count = len(lost_in)
-    sets = vstack([_parting_sets(links, lost_in == loss) for loss in np.unique(lost_in)], format="csr")
-    alone = np.isin(np.arange(count), sets[np.flatnonzero(np.diff(sets.indptr) == 1)].indices)
-    return _CUT_COST * (_within(sets) - graph(links[alone[links].all(axis=1)], count))
+    lanes = np.arange(len(lane_row))
+    sets = vstack([_parting_sets(links, lost_in[lane_row] == loss) for loss in np.unique(lost_in)], format="csr")
+    alone = np.isin(lanes, sets[np.flatnonzero(np.diff(sets.indptr) == 1)].indices)
+    together = graph(lane_row[links[alone[links[:, 0]] & alone[links[:, 1]]]], len(lost_in))
+    return _CUT_COST * (_within(sets @ _sets(lanes, lane_row, len(lost_in))) - together)
 
 
 def _parting_sets(links: Array, dead: Array) -> csr_array:

@@ -11,6 +11,7 @@ import numpy as np
 from scipy.sparse import csr_array, diags_array, eye_array
 
 from fairvolt.commissioning.apart import beacons_apart, cuts_apart, disks_apart, sensors_apart
+from fairvolt.commissioning.radio import lane_links
 from fairvolt.errors import InputError
 from fairvolt.record.first_placement import STRIPE, by_source, swept
 from fairvolt.scenario.links import graph
@@ -44,10 +45,11 @@ def place(scenario: Scenario, hosts: int) -> Array:
     for _ in range(_FIRST_ROUNDS):
         seating.trade(np.arange(count))
     around, disks = (mesh + eye_array(count)).tocsr(), min(hosts, STRIPE)
+    lanes = lane_links(scenario)
     for test in range(_MOST_TESTS):
         found = disks_apart(around, seating.host, disks)
         if hosts >= STRIPE and test < _MESH_TESTS:
-            found += cuts_apart(scenario.links, rng.permutation(seating.seats)[seating.seat] % min(hosts, _LOSSES))
+            found += cuts_apart(*lanes, rng.permutation(seating.seats)[seating.seat] % min(hosts, _LOSSES))
         if not found.nnz:
             break
         seating.add(found)

@@ -6,6 +6,7 @@ from scipy.sparse.csgraph import connected_components, dijkstra
 
 from fairvolt import chance
 from fairvolt.control.settings import blank_settings
+from fairvolt.radio.links import far_loss
 from fairvolt.scenario.links import relay_lanes
 from fairvolt.scenario.model import RadioSettings, Scenario
 from fairvolt.units import TICK_S, Array
@@ -37,9 +38,11 @@ def survey_radio(scenario: Scenario, settings: Array, ends: Array, relay_rows: A
     widest = np.zeros(family.max() + 1)
     np.maximum.at(widest, family, across)
     settings["hops"] = widest[family[devices.zone]]
-    settings["hop_s"] = _hop_s(scenario.radio)
+    length_m = abs(np.diff((scenario.buses.x_m + 1j * scenario.buses.y_m)[devices.bus[ends]]))
+    loss = min(scenario.radio.loss + far_loss(scenario.radio, length_m).sum() / max(len(ends), 1), 1)
+    settings["hop_s"] = _hop_s(scenario.radio, loss)
 
-    lossy = scenario.radio.loss > _USUAL_LOSS
+    lossy = loss > _USUAL_LOSS
     np.maximum.at(settings["thinness"], lane_row, np.maximum(_thinness(lanes), lossy))
     settings["beacon"] = _beacons(
         lanes[:count, :count], devices.id, _BEACONS_HEARD + (lossy | (settings["hops"] < _FEW_HOPS))
@@ -53,6 +56,13 @@ def beacons(scenario: Scenario) -> Array:
     settings = blank_settings(len(scenario.devices))
     survey_radio(scenario, settings, np.r_[scenario.links, scenario.links[:, ::-1]], *relay_lanes(scenario))
     return settings["beacon"].astype(bool)
+
+
+def lane_links(scenario: Scenario) -> tuple[Array, Array]:
+    """The links between lanes, each once, and each lane's radio. A lane is one radio's part in one zone."""
+    count, (relay_rows, relay_zones) = len(scenario.devices), relay_lanes(scenario)
+    lane_row, lane_zone = np.r_[np.arange(count), relay_rows], np.r_[scenario.devices.zone, relay_zones]
+    return np.column_stack(_lane_graph(count, scenario.links, lane_row, lane_zone).nonzero()), lane_row
 
 
 def _beacons(links: sp.csr_array, ids: Array, heard: Array) -> Array:
@@ -97,5 +107,5 @@ def _lane_graph(count: int, ends: Array, lane_row: Array, lane_zone: Array) -> s
     return sp.csr_array((np.ones(len(rows)), (rows, columns)), shape=(lanes, lanes))
 
 
-def _hop_s(radio: RadioSettings) -> float:
-    return sum(radio.delay_ms) / 2000 + TICK_S / 2 + 0.1 * radio.loss * (1 + radio.burst_s)
+def _hop_s(radio: RadioSettings, loss: float) -> float:
+    return sum(radio.delay_ms) / 2000 + TICK_S / 2 + 0.1 * loss * (1 + radio.burst_s)

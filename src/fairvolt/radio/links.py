@@ -16,6 +16,7 @@ from fairvolt.units import TICKS_PER_S, Array
 
 CHURN_TICKS = 30 * TICKS_PER_S
 _CHURN_PERIODS_PER_MIN = 60 * TICKS_PER_S / CHURN_TICKS
+_PLACES = "places_m"
 _PLAIN_SETTINGS = ("loss", "burst_s", "duplicate", "churn_per_min")
 
 
@@ -30,7 +31,11 @@ class RadioEvent:
 
     def among(self, ids: Array) -> "RadioEvent":
         """The same event for the links between these devices."""
-        return self if self.ids is None else replace(self, ids=np.intersect1d(self.ids, ids))
+        if self.ids is None:
+            return self
+        kept, at, _ = np.intersect1d(self.ids, ids, return_indices=True)
+        places = {_PLACES: np.array(self.fields[_PLACES])[at].tolist()} if _PLACES in self.fields else {}
+        return replace(self, ids=kept, fields={**self.fields, **places})
 
 
 def radio_event(event: Event, scenario: Scenario) -> RadioEvent:
@@ -39,7 +44,17 @@ def radio_event(event: Event, scenario: Scenario) -> RadioEvent:
 
 
 def radio_events(scenario: Scenario) -> list[RadioEvent]:
-    return [radio_event(event, scenario) for event in scenario.events if event.kind in RADIO_KINDS]
+    """Where long links lose more, the first event puts the radios in their places."""
+    events = [radio_event(event, scenario) for event in scenario.events if event.kind in RADIO_KINDS]
+    if not scenario.radio.far_loss or not len(scenario.devices):
+        return events
+    places_m = np.c_[scenario.buses.x_m, scenario.buses.y_m][scenario.devices.bus]
+    return [RadioEvent(0, "radio", scenario.devices.id, {_PLACES: places_m.tolist()}), *events]
+
+
+def far_loss(radio: RadioSettings, length_m: Array) -> Array:
+    """What links of these lengths lose on top of `loss`."""
+    return radio.far_loss * (length_m / (radio.range_m or np.inf)) ** 2
 
 
 def link_names(src_ids: Array, dst_ids: Array) -> Array:
@@ -104,13 +119,17 @@ class LinkStates:
     def setting(self, name: str, links: Array | slice) -> Any:
         """A setting of these links at the tick last asked for: one number while every link shares it."""
         value = self._settings[name]
-        return value[links] if isinstance(value, np.ndarray) else value
+        value = value[links] if isinstance(value, np.ndarray) else value
+        if name == "loss" and self._far_loss is not None:
+            return np.minimum(value + self._far_loss[links], 1)
+        return value
 
     def _rewind(self) -> None:
         self._tick = None
         self._applied = 0
         self._churning = False
         self._cut = np.zeros(len(self._src), bool)
+        self._far_loss: Array | None = None
         self._settings: dict[str, Any] = _link_settings(vars(self._radio))
 
     def _apply(self, event: RadioEvent) -> None:
@@ -125,6 +144,12 @@ class LinkStates:
             self._cut |= sends | hears
         elif event.kind == "partition":
             self._cut |= sends & ~hears if event.fields.get("one_way") else sends != hears
+        elif _PLACES in event.fields:
+            assert event.ids is not None
+            place_m, placed = np.array(event.fields[_PLACES]).reshape(-1, 2) @ [1, 1j], sends & hears
+            src_m, dst_m = (place_m[event.ids.searchsorted(ends[placed])] for ends in (self._src, self._dst))
+            self._far_loss = np.zeros(len(placed))  # for a device that joins later, whose place no host knows
+            self._far_loss[placed] = far_loss(self._radio, abs(src_m - dst_m))
         else:
             for name, value in _link_settings(event.fields).items():
                 old = self._settings[name]

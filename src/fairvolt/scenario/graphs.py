@@ -1,0 +1,92 @@
+"""Graphs as arrays of pairs: their pieces, and the links that join points or pieces."""
+
+from itertools import combinations
+
+import numpy as np
+from scipy.sparse import coo_array, csr_array
+from scipy.sparse.csgraph import connected_components, dijkstra, minimum_spanning_tree
+from scipy.spatial import Delaunay, KDTree
+
+from fairvolt import chance
+from fairvolt.units import Array
+
+_TIE_BREAK_M = 1e-4
+
+
+def graph(links: Array, size: int) -> csr_array:
+    """The adjacency matrix, both ways."""
+    both = np.concatenate([links, links[:, ::-1]]).astype(np.int32)
+    return coo_array((np.ones(len(both)), tuple(both.T)), shape=(size, size)).tocsr()
+
+
+def pieces(links: Array, size: int) -> Array:
+    """A label for each node, equal for those that the links join."""
+    one_way = coo_array((np.ones(len(links)), tuple(links.T.astype(np.int32))), shape=(size, size))
+    return connected_components(one_way, directed=False)[1]
+
+
+def rows_of_each(labels: Array) -> list[Array]:
+    """The ascending rows that hold each label that occurs, in the labels' order."""
+    order = np.argsort(labels, kind="stable")
+    return np.split(order, np.flatnonzero(np.diff(labels[order])) + 1) if len(order) else []
+
+
+def each_once(links: Array) -> Array:
+    """Sorted pairs, without repeats and without links of a device to itself."""
+    low, high = np.minimum(*links.T).astype(int), np.maximum(*links.T)
+    size = high.max(initial=0) + 1
+    pairs = np.sort((low * size + high)[low != high])
+    return np.column_stack(np.divmod(pairs[np.diff(pairs, prepend=-1) > 0], size))
+
+
+def untied(points: Array) -> Array:
+    """Devices at one spot would all pick the same few as their nearest, and make hubs of them."""
+    return points + _TIE_BREAK_M * chance.uniform(chance.keys(0, "ties", np.arange(points.size)), 0).reshape(-1, 2)
+
+
+def nearest_pairs(points: Array, neighbors: int) -> Array:
+    size, apart = len(points), untied(points)
+    count = min(neighbors, size - 1)
+    nearest = KDTree(apart).query(apart, k=count + 1)[1].reshape(size, -1)[:, 1:]
+    return np.column_stack([np.repeat(np.arange(size), count), nearest.ravel()])
+
+
+def spanning_candidates(points: Array) -> Array:
+    """Pairs among which the shortest spanning tree lies: a triangulation, and a chain at each shared spot."""
+    spots, first, spot = np.unique(points, axis=0, return_index=True, return_inverse=True)
+    order = np.argsort(spot.ravel(), kind="stable")
+    chain = np.column_stack([order[:-1], order[1:]])
+    if len(spots) < 5:
+        pairs = np.array(list(combinations(range(len(spots)), 2)), int).reshape(-1, 2)
+    else:
+        pairs = Delaunay(spots, qhull_options="QJ Qbb").simplices[:, [0, 1, 1, 2, 2, 0]].reshape(-1, 2)
+    return np.concatenate([chain, first[pairs]])
+
+
+def shortest_joins(ends: Array, length: Array) -> Array:
+    """Which of these candidates, each between two pieces, form the shortest forest that joins the pieces."""
+    order = np.argsort(length, kind="stable")
+    order = order[ends[order, 0] != ends[order, 1]]
+    if not len(order):
+        return order
+    pairs, rank = np.unique(np.sort(ends[order], axis=1).astype(np.int32), axis=0, return_index=True)
+    size = ends.max() + 1
+    forest = minimum_spanning_tree(coo_array((rank + 1.0, tuple(pairs.T)), shape=(size, size)))
+    return order[forest.data.astype(int) - 1]
+
+
+def bridges(mesh: csr_array, links: Array, carries: Array) -> Array:
+    """Other radios that join the carriers into as few pieces as the mesh allows (Mehlhorn's Steiner tree)."""
+    carriers = np.flatnonzero(carries)
+    count, label = connected_components(mesh[carriers][:, carriers], directed=False)
+    if count == 1:
+        return np.empty(0, int)
+    hops, toward, nearest = dijkstra(mesh, indices=carriers, min_only=True, return_predecessors=True)
+    links = links[nearest[links[:, 0]] >= 0]
+    ends = label[np.searchsorted(carriers, nearest[links])]
+    walkers = links[shortest_joins(ends, hops[links].sum(axis=1))].ravel()
+    on_path = np.zeros(len(carries), bool)
+    while len(walkers := walkers[~carries[walkers]]):
+        on_path[walkers] = True
+        walkers = toward[walkers]
+    return np.flatnonzero(on_path)
