@@ -229,6 +229,12 @@ def test_of_many_short_islands_the_worst_are_listed_and_all_are_counted():
     assert first_breach(audit(star, ratio=steps((0, [1.9] + [2] * 29))), "voltage")["devices"] == ["d0"]
 
 
+def test_a_breach_counts_the_buses_and_devices_that_it_does_not_list():
+    devices, links = [{"bus": bus} for bus in range(1, 21)], [(row, row + 1) for row in range(19)]
+    breach = first_breach(audit(tiny([-1] + [0] * 20, devices, links=links, duration_s=11, load_kw=100)), "voltage")
+    assert [len(breach["buses"]), breach["bus_count"], len(breach["devices"]), breach["device_count"]] == [8, 20, 8, 20]
+
+
 def test_a_device_whose_rating_is_cut_has_the_time_to_reach_its_new_limit():
     line = feeder(load(1, 4.5), event(12, "capacity", devices=[1], scale=0.5), duration_s=22)
     cut, commit = (12, [2, 0.4, 2, 2]), steps((14, (1, 1001, 0.5, True)))

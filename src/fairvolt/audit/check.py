@@ -31,8 +31,13 @@ def check(folder: Path | str, jobs: int | None = None, must_save: bool = False) 
     # An earlier verdict must not outlive a record that can no longer be read.
     with suppress(OSError):
         files.withdraw(record.folder / FILE, "summary")
+    return _saved(folder, *audit_record(record, jobs), must_save)
+
+
+def audit_record(record: Record, jobs: int | None = None) -> tuple[Summary, list[Findings] | None]:
+    """Writes nothing. A light record has no findings, only the verdict that it kept."""
     if record.light:
-        return _saved(folder, record.stored_summary(), None, must_save)
+        return record.stored_summary(), None
     requests = record.requests()
     # The scenario's own operator is known from its events.
     asked = [(r.device, round(r.sent_s * TICKS_PER_S), 0) for r in parse(requests) if _by_hand(r.id, r.refused)]
@@ -45,7 +50,7 @@ def check(folder: Path | str, jobs: int | None = None, must_save: bool = False) 
             asked.append((change["device"], commit_tick - _ASKED_BEFORE_S * TICKS_PER_S, commit_tick))
         findings = _audit_all(record, asked, jobs)
         summary = summarize(findings, requests, record.info)
-    return _saved(folder, summary, findings, must_save)
+    return summary, findings
 
 
 def _saved(folder: Path | str, summary: Summary, findings: list[Findings] | None, must_save: bool) -> Summary:

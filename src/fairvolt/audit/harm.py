@@ -48,7 +48,8 @@ class Harm:
             bus_names = names(plant.scenario.buses.name, buses[worst_first])
             breach = Breach("pushed out of band", stretch.ticks[at].item() / TICKS_PER_S, detail, title, title)
             unseen = stretch.standing.faulty[plant.nearest[buses[own.any(axis=0)]]].all() and number >= 0
-            self.tally.add(replace(breach, buses=bus_names, out_of_reach="unseen" if unseen else None), int(own.sum()))
+            breach = replace(breach, buses=bus_names, bus_count=len(worst_first))
+            self.tally.add(replace(breach, out_of_reach="unseen" if unseen else None), int(own.sum()))
 
 
 class _Spills:

@@ -119,7 +119,12 @@ def _in_reach_first(breach: Breach) -> tuple[bool, float]:
 
 
 def _listed(breaches: list[Breach]) -> list[dict[str, Any]]:
-    return [asdict(breach) | {"devices": [*breach.devices], "buses": [*breach.buses]} for breach in breaches]
+    return [
+        asdict(breach)
+        | {"devices": [*breach.devices], "device_count": breach.device_count or len(breach.devices)}
+        | {"buses": [*breach.buses], "bus_count": breach.bus_count or len(breach.buses)}
+        for breach in breaches
+    ]
 
 
 def _record(findings: Sequence[Findings], info: Mapping[str, Any]) -> Tally:

@@ -24,6 +24,8 @@ class Breach:
     buses: tuple[str, ...] = ()
     crossing_s: float | None = None
     out_of_reach: str | None = None  # why no design could have avoided it
+    bus_count: int = 0  # these two in all, where the lists are cut short; else 0
+    device_count: int = 0
 
 
 @dataclass

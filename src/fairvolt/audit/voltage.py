@@ -228,11 +228,12 @@ class Voltage:
             if self.tally.wants(rule, group or zone, verdict.out_of_reach):
                 span = "over 10 s in one minute" if case.added_up else f"{case.elapsed_s:.1f} s"
                 state = f"{len(buses)} buses out of band for {span}, the worst at {worst_pu:.4f} pu"
-                devices = () if verdict.devices is None else names(scenario.devices.name, verdict.devices)
+                rows = buses[:0] if verdict.devices is None else verdict.devices
                 crossing_s = float(groups.crossing_s[case.group]) if group else None
                 detail = f"{state}{f', held by {verdict.holder}' * bool(verdict.holder)}; {verdict.detail}"
+                who = zone, group, names(scenario.devices.name, rows), bus_names
                 self.tally.show(
-                    Breach(rule, t_s, detail, zone, group, devices, bus_names, crossing_s, verdict.out_of_reach)
+                    Breach(rule, t_s, detail, *who, crossing_s, verdict.out_of_reach, len(buses), len(rows))
                 )
         right = verdict.right is not False
         self._verdicts[verdict.name] += 1
@@ -267,7 +268,8 @@ class Voltage:
             zone, title = groups.title(group) if group >= 0 else ("", "")
             t_s = int(self._fixable_at[own].min()) / TICKS_PER_S
             detail = f"{len(own)} buses in a conflict, which an unequal dispatch would ease or bring back, {how}"
-            self.tally.add(Breach(CONFLICT, t_s, detail, zone, title, (), names(self._plant.scenario.buses.name, own)))
+            bus_names = names(self._plant.scenario.buses.name, own)
+            self.tally.add(Breach(CONFLICT, t_s, detail, zone, title, (), bus_names, bus_count=len(own)))
             self._rulings.overturn_conflicts(zone, t_s)
 
     def _longest_with(self, buses: Array) -> Array:
