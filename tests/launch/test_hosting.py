@@ -198,7 +198,7 @@ def test_it_says_whether_a_cheap_fix_wins():
         payload = [("nothing", "u1")]  # noqa: RUF012
 
     study = hosting(feeder(), ["none", WithRadio], jobs=2, cases=1)
-    assert "The best cheap fix, with no radio, is none" in conclusions(study)[-1]
+    assert conclusions(study)[-1].startswith("The best cheap fix") and "the row none" in conclusions(study)[-1]
     study = hosting(feeder(), ["power_factor:pf=0.99", WithRadio], jobs=2, cases=1)
     assert "A cheap fix wins" in conclusions(study)[-1] and "power_factor:pf=0.99" in conclusions(study)[-1]
 

@@ -125,9 +125,18 @@ def test_rules_that_are_out_all_the_time_get_no_star(stormy, tmp_path, capsys):
 @pytest.mark.parametrize(
     ("cheap", "said"),
     [
-        ("none", f"No cheap fix holds the band here; it takes {DEFAULT_RULE}."),
+        ("none", f"No cheap fix holds the band here. It holds under {DEFAULT_RULE}."),
         ("power_factor:pf=0.9", "cheap fix wins"),
     ],
 )
 def test_it_says_whether_a_cheap_fix_wins(stormy, tmp_path, capsys, cheap, said):
     assert said in printed_comparison(stormy, f"{cheap},{DEFAULT_RULE}", tmp_path, capsys)
+
+
+def test_long_names_and_many_promises_fit_768_px(visit, stormy, tmp_path):
+    rules = ["none", "ieee1547:v3=1.01:v4=1.05:var_response_s=2:watt_response_s=5", DEFAULT_RULE, "central"]
+    fairvolt.compare(replace(stormy, source_pu=1.07, duration_s=13), tmp_path, rules=rules, jobs=2)
+    page = visit(tmp_path / "compare.html")
+    page.set_viewport_size({"width": 768, "height": 720})
+    assert cut_off(page) == []
+    assert page.evaluate("[...document.querySelectorAll('th, td')].every((e) => e.scrollWidth <= e.clientWidth + 1)")

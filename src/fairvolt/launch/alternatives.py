@@ -50,9 +50,9 @@ def is_cheap(rule: str, regulators: str | None) -> bool:
     return regulators != MEMBER and not find_rule(rule).payload
 
 
-def listed(names: Sequence[str], last: str = "and") -> str:
+def listed(names: Sequence[str]) -> str:
     shown = [*names[:_MOST_NAMED], *[f"{len(names) - _MOST_NAMED} more"] * (len(names) > _MOST_NAMED)]
-    return f" {last} ".join(filter(None, [", ".join(shown[:-1]), shown[-1]]))
+    return " and ".join(filter(None, [", ".join(shown[:-1]), shown[-1]]))
 
 
 def _setups(scenario: Scenario, only: str | None) -> dict[str, Scenario]:

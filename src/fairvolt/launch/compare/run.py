@@ -11,7 +11,6 @@ from fairvolt.launch.alternatives import CHEAP_RULES, MEMBER, OWN, Row, folder_n
 from fairvolt.launch.compare.central import CENTRAL, CentralControl
 from fairvolt.launch.compare.page import PAGE, TABLE, write_comparison
 from fairvolt.record import layout
-from fairvolt.record.accounts import read_accounts
 from fairvolt.record.size import require_room
 from fairvolt.scenario.model import Scenario
 from fairvolt.simulation.options import varied
@@ -46,8 +45,8 @@ def compare(
     with files.Claim(out, (PAGE, TABLE), set_aside=(PAGE, TABLE) * unlisted) as claim:
         require_room(out, scenario, "light", len(orders))
         summaries = {
-            row.name: summary | {"regulators": row.regulators or None, "most_lost_share": _most_lost_share(order)}
-            for row, order, summary in zip(rows, orders, simulate_all(orders, jobs), strict=True)
+            row.name: summary | {"regulators": row.regulators or None, "most_lost_share": _most_lost_share(summary)}
+            for row, summary in zip(rows, simulate_all(orders, jobs), strict=True)
         }
         with claim.replacing() as draft:
             write_comparison(scenario, out, summaries, draft)
@@ -63,7 +62,5 @@ def _rows(scenario: Scenario, rules: Sequence[str | type[Rule]], only: str | Non
     return kept
 
 
-def _most_lost_share(order: Order) -> float:
-    accounts = read_accounts(order.out, order.scenario.devices.name)
-    lost_kwh = accounts["curtailed_kwh"] + accounts["tripped_kwh"]
-    return round(float((lost_kwh / accounts["sun_kwh"].clip(min=1e-6)).max(initial=0)), 5)
+def _most_lost_share(summary: dict[str, Any]) -> float:
+    return summary["most_sun_lost"]["share"] if summary["most_sun_lost"] else 0.0

@@ -118,7 +118,7 @@ def conclusion(summaries: Summaries) -> str:
     holding.sort(key=lambda name: (round(_lost_kwh(rows[name]), 2), rows[name]["out_of_band_bus_s"]))
     cheap, dear = [name for name in holding if name in cheap], [name for name in holding if name not in cheap]
     if not cheap:
-        return f"No cheap fix holds the band here; it takes {listed(dear, 'or')}." if dear else "No row holds the band."
+        return f"No cheap fix holds the band here. It holds under {listed(dear)}." if dear else "No row holds the band."
     if not dear:
         return f"A cheap fix wins: the band holds under {listed(cheap)}, and under no row that needs radios."
     if winners := [name for name in cheap if round(_lost_kwh(rows[name]) - _lost_kwh(rows[dear[0]]), 2) <= 0]:

@@ -80,16 +80,20 @@ def conclusions(study: Hosting) -> list[str]:
     told = [f"Today the {study.growing.sum():,} inverters that grow have {study.today_kw:,.0f} kW{beside}."]
     answers = sorted(leading(study), key=lambda answer: (-answer.kw, -answer.up_to_kw))
     if not (best := answers[0]).kw:
-        return [*told, "In no row does the feeder take any solar there in every case."]
-    told.append(f"The most that it takes there is {_range(best)}, under {best.row.name}.")
+        return [*told, "In no row does the feeder take any solar on them in every case."]
+    equals = [answer.row.name for answer in answers if answer.kw == best.kw]
+    told.append(f"The most that the feeder takes on them is {_range(best)}, under {listed(equals)}.")
     cheap = [answer for answer in answers if is_cheap(answer.row.rule, answer.row.regulators)]
     if len(cheap) in (0, len(answers)):
         return told
-    dear = next(answer for answer in answers if not is_cheap(answer.row.rule, answer.row.regulators))
-    if equals := [answer.row.name for answer in cheap if answer.kw * (1 + RESOLUTION) >= dear.kw and answer.kw]:
-        verdict = f"with no radio, the feeder takes as much or more under {listed(equals)}"
-        return [*told, f"A cheap fix wins: {verdict} as under {dear.row.name}, to within {RESOLUTION:.0%}."]
-    return [*told, f"The best cheap fix, with no radio, is {cheap[0].row.name}, at {_range(cheap[0])}."]
+    if equals := [answer.row.name for answer in cheap if answer.kw * (1 + RESOLUTION) >= best.kw]:
+        return [
+            *told,
+            f"A cheap fix wins: with no radio, it is within {RESOLUTION:.0%} of that under {listed(equals)}.",
+        ]
+    if not cheap[0].kw:
+        return [*told, "With a cheap fix, which needs no radio, it takes none."]
+    return [*told, f"The best cheap fix, which needs no radio, takes {_range(cheap[0])}: the row {cheap[0].row.name}."]
 
 
 def _range(answer: Answer) -> str:
