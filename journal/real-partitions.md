@@ -29,4 +29,24 @@ those hosts, and that now cancels the heal.
 **Silence.** The other way to hide was the excuse for a device that has heard nothing for 2 s. On any radio worse than the reference it had no limit, so a rule
 that fell silent was never unfair. It now needs a neighbor to have sent something in the last 10 s. `ieee1547` is reported as unfair, not as too often silent.
 
-**Limits.** A cut of under 3 s is taken for loss. The dashboard's running audit does not read these reports; the verdict at the end does.
+## A second look, with several grid processes
+
+**Three quarters of the reports never reached the audit.** A host reports to its first grid process, and the documented merge of records copied `devices.parquet/` and
+`signals/`, not `hearing.jsonl`. Every test had one grid process or one folder. With four on separate machines, the audit would have blamed the rule for the islands of three.
+
+| mend | verdict |
+|---|---|
+| Add a line to the manual | Rejected. Whoever follows the old one gets a wrong verdict, with no sign of it. |
+| A command that merges records | Rejected for the same reason, and it is one more command. |
+| Every host reports to process 0 | Rejected. That one would need a socket for each host of the whole cluster. |
+| **Later processes write their reports inside `signals/`** | Chosen. The old procedure carries them. Each tick's lag is a signal for the same reason. |
+
+**The false heal could still happen.** It was cancelled only if the later report dated the silence at or before the heal, to the tick, and one time came from the
+host's clock and the other from the grid's. A host now counts a peer that it has never heard as unheard at once. The audit drops cuts under 3 s, so the
+greetings after a start are none, and it keeps the cancelling for records of b27fd7b.
+
+**Checks.** Harrowmere on 996 simulated hosts under `corridor` at 31d1828, with the faults of the drill `cloud-and-step`: told of the cuts by events, the audit counted 84 unfair group-ticks and 197 voltage breaches.
+With the events removed and reports written as the hosts would, it counted the same. With each host's cut and heal at a random time within 30 s, the listed breaches of fairness
+were all in islands of at most 21 devices, and none in a group that was growing back together.
+
+**Limits.** A host that dies within 3 s of a cut has not reported it; the other side has. A cut of under 3 s is taken for loss. The dashboard's running audit does not read these reports; the verdict at the end does.

@@ -55,6 +55,33 @@ stepping host imports anything, and the next drill on fresh machines had no late
 The three full drills also tracked the rule, which was changing. In islands left by a missing host, fairness was broken in 218
 group-ticks, then in 2, then in none. The first also showed in `simulate` under the same faults. The margin is thin.
 
+## The first drills on separate machines
+
+Each column is one run of 11,400 controllers under the rule `schedule`, before member regulators and the sixth promise.
+
+- **`durability`**, 300 s: the cloud and 1,820 operator changes. One disk is capped at 10 operations a second for a minute. One
+  clock steps by an hour, and that machine then loses power. One host is partitioned for 35 s. Then all hosts lose power at once,
+  and one machine is destroyed and replaced.
+- **`cloud-and-step`**, 260 s: half the hosts are cut from the rest at 90 s, and healed at the cloud's peak. A twelfth of them
+  lose power from 140 to 160 s. At 200 s the sun returns at once as the load drops, so every feeder goes from sagging to rising.
+
+| | `durability`, 7 machines | `cloud-and-step`, 100 machines | `cloud-and-step`, 1,000 machines |
+|---|---|---|---|
+| hosts, and controllers on each | 6, 1,900 | 96, 119 | 996, 11 or 12 |
+| grid processes | 1 | 4 | 4 |
+| promises | all five kept | all five kept | four kept; fairness: see below |
+| changes acknowledged | 1,820 of 1,820 | none asked | none asked |
+| longest spell out of band | 2.6 s | 1.6 s | 1.7 s |
+| longest time to fair, nothing excused | 31.1 s | 30.0 s | 24.9 or 28.1 s |
+| messages, mean and worst second, of naive | 5.0%, 11.5% | 4.8%, 23.3% | 4.6%, 23.5% |
+| late ticks, and commands that arrived late | 0, 0 | 0, 0.001% | 0, 0.0002% |
+| measurement to command, median and 99th percentile | 19, 29 ms | 8, 14 ms | 20, 40 ms |
+| a host process, median: share of a core, memory | 10%, 62 MB | 3.5%, 45 MB | 3.2%, 46 MB |
+| a host's whole machine, median: share of its core | 14% | 9% | 7% |
+| a grid process and its recorder: share of a core, memory | 20%, 375 MB | 6%, 325 MB | 17%, 325 MB |
+
+Latencies are those of the slowest grid process. Fairness has little room in all three: it is due 30 s after the last shock.
+
 ## A thousand machines, and a verdict that I could not settle
 
 The run kept real time at the first try, with 55 late commands in 29 million. But the partition took 13 s to reach every machine
@@ -67,7 +94,7 @@ it allows them no time. Told the shortest possible cut, it found no breach. As a
 with that time it keeps the promise, and with 166.3 s it breaks it in 1,435 group-ticks from 157.8 s on.
 
 So the breach is very likely the timing of the note, but the run cannot prove it, and both verdicts are reported. Hosts would have
-to log when each peer falls silent and returns, which needs a heartbeat between them.
+to log when each peer falls silent and returns, which [they now do](real-partitions.md).
 
 ## 1,000 hosts, idle
 

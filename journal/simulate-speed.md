@@ -110,3 +110,25 @@ What did not work, or was left:
 - The droop costs a tenth of the rule on `cloud`, where hardly any lane pushes. Skipping lanes that are alone and idle would change
   the worst error that they remember, and so could change a later move. Not tried.
 - Arithmetic that is in double precision by accident stays so, because single precision would round differently.
+
+## Each command, against the first release
+
+Wall seconds with start-up on `cloud` (11,400 devices, 200 s), held to that many cores by `taskset` on an idle 32-core AMD EPYC.
+Each row's two commits were timed alternately, three times each; the table has the median and the range. Each runs its own default
+rule: `schedule` in 870f34c and `corridor` in the later commit, which also judges a sixth promise. That is d518331 for `simulate`
+and 4af97e1 for the other rows, from before `corridor` was [made quicker](#the-corridor-rule).
+
+| command | cores | 870f34c | later commit | target |
+|---|---|---|---|---|
+| `simulate cloud` | 1 | 20.4 (20.0 to 21.0) | 22.3 (21.4 to 22.7) | 10, missed |
+| `simulate cloud` | 4 | 10.0 (9.9 to 11.0) | 10.7 (10.0 to 11.3) | |
+| `compare cloud`: five rules, now six | 4 | 33.6 (33.5 to 37.0) | 40.4 (40.1 to 41.4) | 15, missed |
+| `compare cloud` | 32 | 13.2 (12.9 to 15.1) | 16.2 (15.7 to 17.5) | |
+| `check` | 4 | 2.2 (2.2 to 2.8) | 2.8 (2.7 to 2.9) | |
+| `report` | 4 | 1.9 (1.8 to 2.1) | 2.3 (2.3 to 2.7) | |
+| `prepare cloud` | 4 | 1.2 (1.2 to 1.4) | 1.5 (1.4 to 1.5) | |
+| `validate cloud` | 4 | 0.8 | 0.8 | |
+
+The IEEE 8500 with 3,000 devices, in 180 s of broken cloud with the light record, on 4 cores and timed in the same way, takes 26.9 s (26.4 to 27.4) at 870f34c and 18.2 s (17.0 to 18.2) at 13eb981,
+or 18.5 s with member regulators. Each commit imported the feeder itself. That is 1.5 times as fast, where the target is 5; at this pace 14 hours would take over an hour, not 20 minutes.
+[The cost of a tick](fixed-costs.md) says why, and has the cost of a small fleet, which is unchanged.
