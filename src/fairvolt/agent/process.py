@@ -30,6 +30,7 @@ from fairvolt.wire.endpoint import Endpoint
 from fairvolt.wire.service import Stop, usage
 
 _GREETING_TICKS = 5
+_LEASES_PER_EPOCH = 1000
 _START_TICKS = 8 * TICKS_PER_S  # it keeps talking this long, so that its neighbors turn an earlier start of it away
 
 
@@ -110,6 +111,8 @@ class AgentProcess:
             command = b""
             if self._node.commanding and (in_force := self._node.terminal.set_point):
                 output.commands["kw"], output.commands["kvar"] = in_force.kw, in_force.kvar
+                # A record tells a new start of the ramp by its epoch, and each lease is one.
+                output.commands["epoch"] = output.commands["epoch"] * _LEASES_PER_EPOCH + self._driver.lease
                 command = output.commands.tobytes()
             with contextlib.suppress(OSError):
                 self._tracer.sendto(tick.to_bytes(4) + output.reports.tobytes() + command, (LOOPBACK, self._trace_port))
