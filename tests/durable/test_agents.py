@@ -14,6 +14,7 @@ from drill_agent_schedules import AgentSchedule
 from drill_agents import KVA, Street, copy_of
 
 from fairvolt.agent.data_folder import claim_folder
+from fairvolt.agent.ratings import Rating
 from fairvolt.agent.state import State
 from fairvolt.control.registry import recovery
 from fairvolt.control.registry.agent_registry import AgentRegistry
@@ -200,6 +201,13 @@ def test_no_rating_is_raised_past_the_inverters_own(rating):
     street = engaged()
     assert street.attempt(0, "capacity", id="up", **rating)["status"] == "refused"
     assert street.is_as_acknowledged(0)
+
+
+def test_a_rating_can_be_raised_up_to_a_larger_nameplate():
+    street = engaged()
+    street.serving[0].driver.nameplate = Rating(2 * KVA, 10)
+    assert street.attempt(0, "capacity", id="up", scale=2.1)["status"] == "refused"
+    assert street.ask(0, "capacity", scale=2)["new_scale"] == 2
 
 
 def test_ids_are_remembered_across_pages_and_lost_disks():

@@ -7,13 +7,14 @@ import numpy as np
 
 from fairvolt.agent.driver import Driver, Order
 from fairvolt.agent.engagement import EngagementRequest, Engager
+from fairvolt.agent.ratings import Rating
 from fairvolt.agent.set_points import Allowed
 from fairvolt.agent.settings import AgentSettings
 from fairvolt.agent.state import ReplicatedState
 from fairvolt.agent.terminal import Terminal
 from fairvolt.control.node import Node, Output
 from fairvolt.control.registry.agent_registry import AgentRegistry
-from fairvolt.control.registry.records import Answer, Request
+from fairvolt.control.registry.records import MOST_SCALE, Answer, Request
 from fairvolt.control.registry.recovery import Inheritance
 from fairvolt.control.rule import Rule
 from fairvolt.host.hosted_node import HostedNode
@@ -76,6 +77,8 @@ class AgentNode(HostedNode):
         return output
 
     def submit(self, request: Request) -> None:
+        if nameplate := self._driver.nameplate:
+            self.registry.most_scale = _most_scale(self._settings.controller[0], nameplate)
         if not isinstance(request, EngagementRequest):
             super().submit(request)
         elif answer := self.engager.admit(self._tick, request):
@@ -127,3 +130,7 @@ class AgentNode(HostedNode):
             return _NO_MEASUREMENT
         handed_back = set_point and not set_point.enrolled and not self._driver.writing
         return self.terminal.measure(tick, reading, driven and not handed_back, record)
+
+
+def _most_scale(own: np.void, nameplate: Rating) -> float:
+    return min(nameplate.kva / float(own["kva"]), MOST_SCALE) if own["kva"] > 0 else 1.0
