@@ -4,6 +4,8 @@
 The simulated inverter grants epochs, refuses a twin, commits versions and ends a command after 2 s. No real inverter does the first three,
 and its revert timer may be missing or dead. The pure step was to stay as it is.
 
+The lease stands. The commit point chosen here lost acknowledged changes, and [witnesses](agent-witnesses.md) replaced it.
+
 ## Options
 Weighed by argument; those in bold were built.
 

@@ -30,3 +30,17 @@ for each changed device in place of 0.14.
 A host stores no installed device; the grid process repeats them. Until then the host denied the name. Waiting a few seconds after a start
 would have been a guess, since repeats can be lost and take 10 s with 1,000 devices. A host now asks the grid processes, and denies a name
 only if all of them do. That also gave redirects for installed devices.
+
+## The lost host's own records
+Only a controller checks its copies, so those of a dead host's own devices were never checked. They stayed on two disks, and on one after the next loss.
+
+| option, weighed by argument | |
+|---|---|
+| A holder acts when it misses the owner's checks | They come every 30 to 90 s, which leaves nothing of the 100 s. |
+| Holders copy to their own backup hosts | A search does not ask those. |
+| **A host pings those whose records it holds, and after 30 s of silence hands the records to the silent host's backup hosts** | A search asks exactly those. A wrong guess costs only copies. |
+
+I first meant to send them as ordinary stores. But a store names the version in force and erases the rest, and a holder does not know which that is:
+one that holds only a proposal would have erased the real record. Handed-on copies erase nothing.
+
+The drill delivers between any two hosts, and so hid that a holder and the lost host's backups need not be peers. Hosts now link at the first call.
