@@ -7,6 +7,7 @@ from scipy.sparse.csgraph import connected_components, dijkstra
 from fairvolt import chance
 from fairvolt.control.settings import blank_settings
 from fairvolt.radio.links import far_loss
+from fairvolt.scenario.graphs import highest_of_each
 from fairvolt.scenario.links import relay_lanes
 from fairvolt.scenario.model import RadioSettings, Scenario
 from fairvolt.units import TICK_S, Array
@@ -23,13 +24,10 @@ def survey_radio(scenario: Scenario, settings: Array, ends: Array, relay_rows: A
     lane_row, lane_zone = np.r_[np.arange(count), relay_rows].astype(np.intp), np.r_[devices.zone, relay_zones]
     lanes = _lane_graph(count, ends, lane_row, lane_zone.astype(np.intp))
     # A few sweeps find the far ends of every piece at once.
-    pieces, piece = connected_components(lanes, directed=False)
+    _, piece = connected_components(lanes, directed=False)
     hops = np.zeros(len(lane_row))
     for _ in range(3):
-        farthest = np.zeros(pieces, np.intp)
-        order = np.argsort(hops, kind="stable")
-        farthest[piece[order]] = order
-        hops = dijkstra(lanes, unweighted=True, indices=farthest, min_only=True)
+        hops = dijkstra(lanes, unweighted=True, indices=highest_of_each(piece, hops), min_only=True)
     across = np.zeros(len(scenario.zones))
     np.maximum.at(across, lane_zone, hops)
     # Zones that radios share keep one timetable, since a relay has one set of settings.

@@ -31,6 +31,15 @@ def rows_of_each(labels: Array) -> list[Array]:
     return np.split(order, np.flatnonzero(np.diff(labels[order])) + 1) if len(order) else []
 
 
+def highest_of_each(labels: Array, values: Array) -> Array:
+    """For each label from 0 up, the last row with its highest value."""
+    most, rows = np.full(labels.max() + 1, -np.inf), np.zeros(labels.max() + 1, np.intp)
+    np.maximum.at(most, labels, values)
+    highest = np.flatnonzero(values == most[labels])
+    rows[labels[highest]] = highest
+    return rows
+
+
 def each_once(links: Array) -> Array:
     """Sorted pairs, without repeats and without links of a device to itself."""
     low, high = np.minimum(*links.T).astype(int), np.maximum(*links.T)

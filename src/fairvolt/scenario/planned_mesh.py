@@ -10,6 +10,7 @@ from fairvolt.scenario.graphs import (
     bridges,
     each_once,
     graph,
+    highest_of_each,
     nearest_pairs,
     pieces,
     rows_of_each,
@@ -34,6 +35,12 @@ class _Plan:
     def __init__(self, place_m: Array, zone: Array, neighbors: int, range_m: float) -> None:
         self.place_m, self.zone, self.neighbors, self.range_m = place_m, zone, neighbors, range_m
         self.links, self.spare = np.empty((0, 2), int), np.full(len(zone), neighbors)
+        # A key runs along strips of the map, each one range high and of one zone, so that a search finds who is near.
+        place = place_m / max(range_m, 1)
+        x, strip = place.real - place.real.min(), np.unique(zone + 1j * np.floor(place.imag), return_inverse=True)[1]
+        self.strip_width = x.max() + 3
+        self.key = strip * self.strip_width + x
+        self.by_key = np.argsort(self.key, kind="stable")
 
     def length_m(self, pairs: Array) -> Array:
         return abs(self.place_m[pairs[:, 0]] - self.place_m[pairs[:, 1]])
@@ -45,7 +52,8 @@ class _Plan:
         """The new ones that are in range; with `room`, in their order while both ends have some."""
         count = len(self.zone)
         pairs = np.sort(pairs[(self.length_m(pairs) <= self.range_m) & (pairs[:, 0] != pairs[:, 1])], axis=1)
-        first = np.unique(np.r_[self.links, pairs] @ [count, 1], return_index=True)[1] - len(self.links)
+        known = self.links[np.bincount(pairs[:, 0], minlength=count)[self.links[:, 0]] > 0]
+        first = np.unique(np.r_[known, pairs] @ [count, 1], return_index=True)[1] - len(known)
         pairs = pairs[np.sort(first[first >= 0])]
         left = np.full(count, len(pairs)) if room is None else room
         while len(pairs := pairs[(left[pairs] > 0).all(axis=1)]):
@@ -112,9 +120,11 @@ def _relay_for_islands(plan: _Plan, source: Array) -> None:
 
 
 def _relay_paths(air: Array, in_zone: Array) -> Array:
-    paths = []
+    paths = [air[:0]]
     for _ in range(_RELAY_PATHS):
         relays = np.isin(np.arange(len(in_zone)), bridges(graph(air, len(in_zone)), air, in_zone))
+        if not relays.any():
+            break
         touching = relays[air].any(axis=1)
         paths.append(air[touching & (relays | in_zone)[air].all(axis=1)])
         air = air[~touching]
@@ -133,6 +143,7 @@ def _mending_links(plan: _Plan, has_room: Array, rng: np.random.Generator) -> Ar
         return np.empty((0, 2), int)
     a, b = _offers(plan, alive & has_room, asking, rng)
     pairs = np.c_[a.repeat(_OFFERS), b.ravel()]
+    pairs = pairs[piece[pairs[:, 0]] != piece[pairs[:, 1]]]
     pairs = pairs[plan.length_m(pairs) <= plan.range_m]
     return pairs[shortest_joins(piece[pairs], -plan.length_m(pairs))]
 
@@ -152,14 +163,9 @@ def _add_shortcuts(plan: _Plan, rounds: int, rng: np.random.Generator) -> None:
 
 def _offers(plan: _Plan, free: Array, asking: Array, rng: np.random.Generator) -> tuple[Array, Array]:
     """Each radio that asks, and a draw of the free ones of its zone from the three strips of the map around it."""
-    rows = np.flatnonzero(free)
-    place = plan.place_m[rows] / max(plan.range_m, 1)
-    x = place.real - place.real.min()
-    strip = np.unique(plan.zone[rows] + 1j * np.floor(place.imag), return_inverse=True)[1]
-    width = x.max() + 3
-    order = np.lexsort((x, strip))
-    rows, key = rows[order], (strip * width + x)[order]
-    askers, middle = rows[asking[rows]], key[asking[rows], None] + width * np.array([-1, 0, 1])
+    rows = plan.by_key[free[plan.by_key]]
+    key = plan.key[rows]
+    askers, middle = rows[asking[rows]], key[asking[rows], None] + plan.strip_width * np.array([-1, 0, 1])
     start, end = key.searchsorted(middle - 1), key.searchsorted(middle + 1, "right")
     so_far = (end - start).cumsum(axis=1)
     nth = (rng.random((len(askers), _OFFERS)) * so_far[:, 2:]).astype(int)
@@ -174,9 +180,6 @@ def hops_apart(plan: _Plan, a: Array, b: Array, rng: np.random.Generator) -> Arr
     mesh, piece = graph(links, count), pieces(links, count)
     hops, apart = np.zeros(count), np.zeros(b.shape)
     for _ in range(3):
-        farthest = np.zeros(piece.max() + 1, int)
-        order = np.argsort(hops + rng.random(count), kind="stable")
-        farthest[piece[order]] = order
-        hops = dijkstra(mesh, indices=farthest, min_only=True)
+        hops = dijkstra(mesh, indices=highest_of_each(piece, hops + rng.random(count)), min_only=True)
         apart = np.maximum(apart, abs(hops[a, None] - hops[b]))
     return apart
