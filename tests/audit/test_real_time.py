@@ -54,6 +54,12 @@ def test_a_grid_that_falls_behind_the_clock_proves_nothing(lag_s, behind):
     assert ("grid simulator" in (unproven(block) or "")) == behind
 
 
+@pytest.mark.parametrize(("lag_s", "verdict"), [(0.4, "kept"), (0.6, "unproven")])
+def test_a_pilot_s_plant_may_lag_less_since_agents_do_not_wait_for_it(lag_s, verdict):
+    block = replace(play(SAG, ratio=steps((0, 0.5))), lag_s=np.full(200, lag_s, np.float32))
+    assert state(judge(SAG, block, mode="pilot"), "voltage") == verdict
+
+
 def test_an_unsafe_command_is_a_breach_however_late_the_machines():
     block = doctored(doctored(play(SAG), "command_age_ticks", 5, 15, EVERY, 2), "cmd_kvar", 2, 3, 0, 9)
     assert exit_code(judge(SAG, block, mode="run")) == 1

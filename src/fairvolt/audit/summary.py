@@ -13,6 +13,7 @@ from fairvolt import files
 from fairvolt.audit.costs import NAIVE_PER_DEVICE_S
 from fairvolt.audit.findings import PROMISES, Findings
 from fairvolt.audit.loading import summarize_loads
+from fairvolt.audit.real_time import fell_behind
 from fairvolt.audit.requests import Ledger, parse
 from fairvolt.audit.series import write_series
 from fairvolt.audit.table import headline, print_table
@@ -55,7 +56,7 @@ def summarize(findings: Sequence[Findings], requests: Iterable[Mapping[str, Any]
     if not has_radio or not any(region.spent.transmissions.any() for region in findings):
         tallies["fallback"] = Tally()
     record = _record(findings, info)
-    behind = _merged([region.real_time for region in findings]).breaches if info.get("mode") == "run" else []
+    behind = fell_behind(_merged([region.real_time for region in findings]), info.get("mode", ""))
     if behind:
         tallies = {name: _without_deadlines(name, tally, behind) for name, tally in tallies.items()}
 
