@@ -9,6 +9,7 @@ from fairvolt.cli import main
 from fairvolt.commissioning.preflight.advice import advised_scenario
 from fairvolt.commissioning.preflight.checks import preflight
 from fairvolt.commissioning.preflight.concern import FIGHTING_CAPACITOR
+from fairvolt.opendss.importer import FleetOrder, import_feeder
 from fairvolt.scenario.members import with_regulators
 from fairvolt.scenario.write import write_scenario
 
@@ -142,3 +143,11 @@ def test_a_capacitor_that_will_close_on_the_fleets_absorption_is_named(imported,
     named = [concern.about for concern in preflight(scenario) if concern.topic == FIGHTING_CAPACITOR]
     assert named == ["'capacitor.bank'"] * closes
     assert fairvolt.simulate(scenario, jobs=1).summary["tap_operations"] == closes
+
+
+def test_noon_is_not_cured_by_leaving_the_evening_to_the_batteries(master):
+    feeder = LONG_LINE.format(source_pu=1.0, town_kw=1200, sun_kw=3500) + "new storage.b bus1=end kv=12.47 "
+    scenario = import_feeder(master(feeder + "kwrated=500 kva=500 kwhrated=4000 %stored=99"), FleetOrder()).scenario
+    scenario = replace(scenario, solar=1, load=0.25, duration_s=2)
+    advised = advised_scenario(scenario)
+    assert advised.source_pu < 1 and out_of_band_pu(advised, 0, 1) < 0.012

@@ -23,6 +23,7 @@ def main(args: argparse.Namespace) -> int:
     from fairvolt.commissioning.preflight.airtime import airtime
     from fairvolt.commissioning.preflight.checks import describe, preflight
     from fairvolt.commissioning.preflight.concern import SETTING
+    from fairvolt.commissioning.preflight.crossing import crossing_lines
     from fairvolt.control.rules import DEFAULT_RULE, find_rule
     from fairvolt.scenario.load import load_scenario
     from fairvolt.units import KINDS, SWITCH
@@ -37,6 +38,8 @@ def main(args: argparse.Namespace) -> int:
     if members:
         print(f"  member regulators and capacitors {members:,}")
     print(f"  buses {len(scenario.buses):,}, radio links {len(scenario.links):,}, events {len(scenario.events):,}")
+    for line in crossing_lines(scenario, None if args.all else _SHOWN_OF_A_TOPIC):
+        print(f"  {line}")
     if air:
         print(f"  {air}")
         concerns += air.concerns()
@@ -57,12 +60,14 @@ def _print_advice(scenario: "Scenario") -> None:
         print(f"\nNo change of the source, the set-points or the capacitors was found to do better {_ALL_DAY}.")
         return
     after = advice.after
-    if after.holds:
+    if advice.holds:
         print(f"\nWith these lines in scenario.toml the fleet can hold every customer {_ALL_DAY},")
         print(f"with {after.spare_pu:.3f} pu to spare:")
     else:
         left = f"a customer {-after.spare_pu:.3f} pu out of band {after.moments[after.spares_pu.argmin()].when}"
         print(f"\nNo settings were found that hold every customer {_ALL_DAY}.")
+        if scenario.regulators.control == "own" and len(after.network.circuit.regulators):
+            print("Member regulators need no set-point that suits the whole day: try --regulators member.")
         print(
             f"These do best, and spoil no weather, but can leave {'switches that never rest' if after.hunts else left}:"
         )

@@ -24,6 +24,8 @@ from fairvolt.units import Array
 _LEAST_SPARE_PU = 0.004  # so that rounding the settings leaves some
 _NEGLIGIBLE_PU = 0.0005
 _ROUNDING_PU = 0.002  # half a step of a setting
+_MOST_LEANING_PU = 0.01  # how far a customer may be moved to where it needs the fleet, whose batteries run out
+_MODEL_ERROR_PU = 0.005  # by which the power flow may find that the linear program has passed this
 _ROUNDS = 3
 _LARGEST_CHANGE_PU = 0.06
 _USUAL_CHANGE_PU = 0.05  # past this, a capacitor may be the real cause
@@ -49,9 +51,15 @@ class Advice:
 
     @property
     def spoils_a_weather(self) -> bool:
-        """Whether some moment is further out of band than with the feeder's own settings."""
+        """Whether some moment is further out of band than with the feeder's own settings, or needs the fleet more."""
         before_pu, after_pu = self.before.spares_pu, self.after.spares_pu
-        return bool((after_pu < np.minimum(before_pu - _ROUNDING_PU, 0)).any())
+        (low_pu, high_pu), neutral_pu = _allowed_neutral_pu(self.before), self.after.neutral_pu
+        leans = (np.maximum(low_pu - neutral_pu, neutral_pu - high_pu) > _MODEL_ERROR_PU).any()
+        return bool(leans or (after_pu < np.minimum(before_pu - _ROUNDING_PU, 0)).any())
+
+    @property
+    def holds(self) -> bool:
+        return self.after.holds and not self.spoils_a_weather
 
     def lines(self) -> Iterator[str]:
         """For scenario.toml."""
@@ -84,16 +92,23 @@ def _advise(now: AtRest) -> Advice | None:
     hunting = np.isin(switches, now.hunts)
     # Other set-points would only hide a capacitor's hunting until the load changes.
     found = [] if hunting.any() else [_with_best_voltages(now, [])]
-    if not (found and found[0].after.holds and found[0].changes_pu.max() <= _USUAL_CHANGE_PU):
+    if not (found and found[0].holds and found[0].changes_pu.max() <= _USUAL_CHANGE_PU):
+        hunting = np.isin(switches, found[0].after.hunts) if found else hunting
         for capacitors in _capacitor_choices(now):
             suspects = list(compress(capacitors, hunting)) or capacitors
             found.append(_without_needless(_with_best_voltages(now, suspects), suspects))
-    if holding := [advice for advice in found if advice.after.holds]:
+    if holding := [advice for advice in found if advice.holds]:
         return min(holding, key=lambda advice: advice.changes_pu.sum() + _COST_OF_OVERRIDE * len(advice.overrides))
     unchanged = Advice(now, now, [])
     found = [advice for advice in found if not advice.spoils_a_weather]
     best = min([unchanged, *found], key=lambda a: (bool(a.after.hunts), round(_shortfall_pu(a) / _NEGLIGIBLE_PU)))
     return None if best.after is now else best
+
+
+def _allowed_neutral_pu(now: AtRest) -> tuple[Array, Array]:
+    """(moments, buses): the lowest and highest that other settings may give with no help from the fleet."""
+    low_pu, high_pu = now.scenario.band_pu
+    return np.minimum(now.neutral_pu - _MOST_LEANING_PU, low_pu), np.maximum(now.neutral_pu + _MOST_LEANING_PU, high_pu)
 
 
 def _shortfall_pu(advice: Advice) -> float:
@@ -139,7 +154,7 @@ def _with_best_voltages(now: AtRest, capacitors: list[Override]) -> Advice:
     names = now.network.circuit.switch_name[own["switch"]].tolist()
     tries = [_tried(now, before.source_pu, capacitors) if capacitors else Advice(now, now, [])]
     change = np.zeros(1 + len(own))
-    for _ in range(0 if tries[0].after.holds else _ROUNDS):
+    for _ in range(0 if tries[0].holds else _ROUNDS):
         proposed = _proposal(tries[-1], change)
         source_steps, target_steps = round(proposed[0] / _SOURCE_STEP_PU), (proposed[1:] / _TARGET_STEP_V).round()
         proposed = np.r_[source_steps * _SOURCE_STEP_PU, target_steps * _TARGET_STEP_V]
@@ -151,15 +166,15 @@ def _with_best_voltages(now: AtRest, capacitors: list[Override]) -> Advice:
             in_reverse = {"reverse_target_v": reverse_v} if np.isfinite(own["reverse_kw"][row]) else {}
             regulators.append({"element": names[row], "target_v": forward_v, **in_reverse})
         tries.append(_tried(now, round(before.source_pu + float(change[0]), 6), regulators + capacitors))
-    return max(reversed(tries), key=lambda each: (each.after.holds, not each.spoils_a_weather, -_shortfall_pu(each)))
+    return max(reversed(tries), key=lambda each: (each.holds, not each.spoils_a_weather, -_shortfall_pu(each)))
 
 
 def _without_needless(advice: Advice, capacitors: list[Override]) -> Advice:
     spare_pu = min(advice.after.spare_pu, EASE_PU) - _NEGLIGIBLE_PU
-    for capacitor in capacitors if advice.after.holds and len(capacitors) > 1 else ():
+    for capacitor in capacitors if advice.holds and len(capacitors) > 1 else ():
         others = [override for override in advice.overrides if override is not capacitor]
         fewer = _tried(advice.before, advice.after.scenario.source_pu, others)
-        if fewer.after.holds and fewer.after.spare_pu >= spare_pu:
+        if fewer.holds and fewer.after.spare_pu >= spare_pu:
             advice = fewer
     return advice
 
@@ -173,7 +188,8 @@ def _proposal(tried: Advice, change: Array) -> Array:
     network, (low_pu, high_pu) = rest.network, rest.scenario.band_pu
     unit = np.r_[1, network.circuit.regulators["target_v"][:, 0]]  # so that every setting is per unit
     moves_pu = np.column_stack([network.held_source_response(), network.ideal_regulators.pu_per_v])[rest.buses] * unit
-    levers, mixes, limits, slack = [], [], [], []
+    levers, mixes, limits, slack, neutral_room = [], [], [], [], []
+    lowest_pu, highest_pu = _allowed_neutral_pu(tried.before)
     for number, (moment, v_pu) in enumerate(zip(rest.moments, rest.v_pu, strict=True)):
         follows = np.r_[(moment.sky[2] == rest.scenario.source_pu).all(), np.ones(len(unit) - 1)]
         for zone in np.unique(rest.zone):
@@ -183,6 +199,8 @@ def _proposal(tried: Advice, change: Array) -> Array:
             levers += [moved_pu, -moved_pu]
             mixes.append(np.vstack([unmoved_pu, -unmoved_pu]))
             limits += [high_pu - inside_pu, -low_pu - inside_pu]
+            neutral_pu = unmoved_pu[:, len(RATIOS) // 2]
+            neutral_room += [highest_pu[number, worst] - neutral_pu, neutral_pu - lowest_pu[number, worst]]
             slack += [number * len(unit) + rest.holder[worst] + 1] * 2
     if not mixes:
         return change
@@ -192,11 +210,12 @@ def _proposal(tried: Advice, change: Array) -> Array:
     most_miss_pu = np.maximum(_LEAST_SPARE_PU - tried.before.spares_pu, 0) + _NEGLIGIBLE_PU
     most = np.r_[_room_pu(tried.before), np.full(sections, EASE_PU - _LEAST_SPARE_PU), most_miss_pu.repeat(len(unit))]
     costs = np.r_[np.ones(2 * len(unit)), np.repeat([_COST_OF_LESS_SPARE, _COST_OF_MISS], sections)]
+    moves = sparse.coo_array(np.hstack([lever, -lever]))
     weights = sparse.block_diag([np.ones((1, len(RATIOS)))] * len(mixes))
     found = linprog(
         np.r_[costs, np.tile(_COST_OF_RATIO * RATIOS**2, len(mixes))],
-        sparse.hstack([sparse.coo_array(np.hstack([lever, -lever, short, short])), sparse.block_diag(mixes)]),
-        np.concatenate(limits),
+        sparse.block_array([[moves, np.hstack([short, short]), sparse.block_diag(mixes)], [moves, None, None]]),
+        np.concatenate(limits + neutral_room),
         sparse.hstack([sparse.coo_array((len(mixes), len(costs))), weights]),
         np.ones(len(mixes)),
         [(0, bound) for bound in np.r_[most, np.ones(weights.shape[1])]],

@@ -52,6 +52,11 @@ class AtRest:
         return -self.excess_pu(self.best_pu).max(axis=1, initial=-1)
 
     @property
+    def neutral_pu(self) -> Array:
+        """(moments, buses), with no help from the fleet."""
+        return self.v_pu[:, len(RATIOS) // 2]
+
+    @property
     def holds(self) -> bool:
         return self.spare_pu >= 0 and not self.hunts
 
