@@ -18,13 +18,22 @@ def usual_kind(scenario: Scenario) -> str:
 
 def require_room(out: Path, scenario: Scenario, kind: str, records: int = 1) -> None:
     """The room that an earlier record takes in `out`, or in a folder in it, counts as free."""
-    needed = records * _BYTES_PER_DEVICE_S[kind] * len(scenario.devices) * scenario.duration_s
+    device_s = records * len(scenario.devices) * scenario.duration_s
+    needed, light = (device_s * _BYTES_PER_DEVICE_S[each] for each in (kind, "light"))
     depth = "" if records == 1 else "*/"
     pieces = (piece for name in (layout.DEVICES, layout.SIGNALS) for piece in out.glob(f"{depth}{name}/region*"))
     free = shutil.disk_usage(out).free + sum(piece.stat().st_size for piece in pieces)
-    if needed > free:
-        advice = "; `fairvolt simulate --record light` needs an eighth of that" if kind == "full" else ""
-        raise InputError(
-            f"{out}: the record would take about {needed / 1e9:,.1f} GB, "
-            f"and the disk has {free / 1e9:,.1f} GB free{advice}"
-        )
+    if needed <= free:
+        return
+    advice = "free some room, choose another disk, or shorten the run"
+    if light <= free:
+        advice = f"`fairvolt simulate --record light` needs about {_size(light)}"
+    elif kind == "full":
+        advice = f"even a light record needs about {_size(light)}, so {advice}"
+    raise InputError(
+        f"{out}: the record would take about {_size(needed)}, and the disk has {_size(free)} free; {advice}"
+    )
+
+
+def _size(count: float) -> str:
+    return f"{count / 1e9:,.1f} GB" if count >= 1e9 else f"{count / 1e6:.{int(count < 1e7)}f} MB"

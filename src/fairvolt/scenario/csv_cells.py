@@ -31,6 +31,7 @@ class Cells:
     columns: dict[str, pa.StringArray]
     rows: Array  # each row's number as a spreadsheet shows it
     delimiter: str
+    ignored: list[str]  # the names in the header that were not asked for
 
 
 @dataclass(frozen=True)
@@ -74,7 +75,7 @@ def read_cells(
     rows = filled + header.row + 1
     if len(rows) and _TOTALS.fullmatch("|".join(column[-1].as_py() for column in columns.values())):
         raise InputError(f"{path}, row {rows[-1]}: looks like a row of totals; delete it")
-    return Cells(columns, rows, header.delimiter)
+    return Cells(columns, rows, header.delimiter, [name for name in header.names if name and name not in wanted])
 
 
 def _parse(body: str, header: _Header, wanted: list[str]) -> pa.Table:

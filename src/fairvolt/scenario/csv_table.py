@@ -29,6 +29,7 @@ class Table:
     def __init__(self, path: Path, cells: Cells, problems: Problems) -> None:
         self.path = path
         self.rows = cells.rows
+        self.ignored = cells.ignored
         self.problems = problems
         self._columns = cells.columns
         self._delimiter = cells.delimiter

@@ -1,6 +1,9 @@
 """How the power flow's inner loops are compiled."""
 
+import logging
+import multiprocessing
 from collections.abc import Callable
+from functools import cache
 from typing import Any, TypeVar, cast
 
 import numba
@@ -16,4 +19,14 @@ def compiled(function: Function) -> Function:
     try:
         return cast(Function, numba.njit(function, cache=True, error_model="numpy"))
     except RuntimeError:
+        _say_how_to_keep()
         return cast(Function, numba.njit(function, error_model="numpy"))
+
+
+@cache
+def _say_how_to_keep() -> None:
+    if multiprocessing.parent_process() is None:  # not once more from each worker
+        logging.getLogger(__name__).warning(
+            "The power flow is compiled anew in each process, since Numba can write neither beside fairvolt nor in "
+            "your home. To keep it, set NUMBA_CACHE_DIR to a folder that you may write"
+        )
