@@ -3,7 +3,7 @@ import re
 import signal
 
 import pytest
-from pages import ABOVE_BAND, pixels, reading, states, text
+from pages import ABOVE_BAND, find, pixels, reading, states, text
 from real_cluster import fairvolt, scenario_folder, started, summary_of, until
 
 
@@ -60,7 +60,38 @@ def test_buttons_send_their_events(visit, live):
 def test_without_the_token_it_only_watches(visit, live):
     page = watch(visit, live, live.dashboard.url.partition("#")[0])
     assert reading(page, "Islands") == "0 groups cut off"
-    assert page.is_disabled("button[value=kill]")
+    assert page.is_disabled("button[value=kill]") and "no token" in text(page, "#no-token")
+    page.goto(live.dashboard.url)
+    page.wait_for_selector("#no-token", state="hidden")
+    assert page.is_enabled("button[value=kill]")
+
+
+def highest_in_history(page):
+    """As the chart's tip gives it at every few pixels."""
+    page.wait_for_selector("#history .legend:has-text('highest')")
+    chart = page.locator("#history canvas").first
+    tips = []
+    for x in range(60, int(chart.bounding_box()["width"]) - 15, 30):
+        chart.hover(position={"x": x, "y": 30})
+        tips.append(page.inner_text("#tip"))
+    return {tip.split("\n")[0]: float(re.search(r"highest: ([\d.]+)", tip)[1]) for tip in tips}
+
+
+def test_a_buss_history_has_what_happened_while_nobody_looked(visit, live, uncontrolled):
+    worst = summary_of(uncontrolled)
+    page = watch(visit, live)
+    page.evaluate("Object.defineProperty(document, 'hidden', { get: () => window.away }); window.away = true")
+    with page.expect_request(re.compile("hidden")):
+        pass
+    live.advance(19)
+    page.evaluate("window.away = false")
+    for _ in ("shown again", "reloaded"):
+        page.wait_for_selector("body[data-drawn-at='19.9']")
+        find(page, worst["v_max_bus"])
+        highest_pu = list(highest_in_history(page).values())
+        assert len(highest_pu) == 20 and max(highest_pu[:3]) < 1.05 < min(highest_pu[3:])
+        assert max(highest_pu) == pytest.approx(worst["v_max_pu"], abs=1.01e-4)
+        page.reload()
 
 
 def checked(folder):

@@ -1,11 +1,14 @@
 import json
+import os
 import shutil
+import subprocess
 from dataclasses import replace
 
 import numpy as np
 import pandas as pd
 import pytest
 from pages import ABOVE_BAND, BELOW_BAND, find, frame_times, pixels, reading, saved, seek, text
+from real_cluster import FAIRVOLT
 from scenario_folders import FILES, load
 from tiny_grids import tiny
 
@@ -156,7 +159,7 @@ def test_an_imported_feeder_is_shown_by_phase(visit, shared, tmp_path):
     seek(page, 3)
     shown = [row.split() for row in page.locator("#feeder-rows tr").all_inner_texts()]
     truth = run.buses(3)[run.scenario.buses.watched].groupby("feeder")["v_pu"].min()
-    assert len(truth) == 3
+    assert list(truth.index) == ["A", "AB", "AC", "B", "BC", "C"]
     assert {row[0]: float(row[1]) for row in shown if row[0] in truth} == pytest.approx(truth.to_dict(), abs=1.01e-4)
 
 
@@ -189,3 +192,17 @@ def test_the_command_names_what_is_wrong(uncontrolled, tmp_path, capsys):
     assert "is not the record of a run" in capsys.readouterr().err
     assert main(["report", str(uncontrolled), "--out", str(tmp_path)]) == 2
     assert f"{tmp_path}: is a folder" in capsys.readouterr().err
+
+
+def test_a_read_only_record_is_reported_elsewhere_though_its_audit_is_out_of_date(uncontrolled, tmp_path):
+    folder, expected = shutil.copytree(uncontrolled, tmp_path / "run"), write_report(uncontrolled, tmp_path / "a.html")
+    (folder / "accounts.npz").unlink()
+    for path in (folder, *folder.rglob("*")):
+        path.chmod(path.stat().st_mode & 0o555)
+    if os.geteuid() == 0 and not shutil.which("setpriv"):
+        pytest.skip("nothing is read-only for root")
+    command = ["setpriv", "--bounding-set=-dac_override"] * (os.geteuid() == 0) + [*FAIRVOLT, "report", folder]
+    refused = subprocess.run(command, capture_output=True, text=True)
+    assert refused.returncode == 2 and "--out" in refused.stderr
+    subprocess.run([*command, "--out", tmp_path / "b.html"], check=True)
+    assert (tmp_path / "b.html").read_text() == expected.read_text() and not (folder / "accounts.npz").exists()

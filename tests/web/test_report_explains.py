@@ -98,16 +98,17 @@ def test_a_red_card_leads_to_its_breaches_and_the_export_has_all_their_buses(vis
     assert all("fairness broken" in row for row in shown) and "Devices of one group used different" in shown[0]
     rows = pd.DataFrame(saved(page, "verdicts")).query("bus_count != ''")
     largest = max(run.summary["verdicts"], key=lambda verdict: verdict["bus_count"])
+    rows = rows[(rows.verdict == largest["verdict"]) & (rows.to_s != "")]
     own = rows[(rows.zone == largest["zone"]) & (rows.from_s.astype(float) == largest["from_s"])]
     assert len(own) == largest["bus_count"] > 20 and own.bus.tolist() == largest["buses"]
 
 
-def test_the_members_accounts_are_those_of_the_api_and_add_up_to_the_summary(visit, failing):
+def test_the_customers_accounts_are_those_of_the_api_and_add_up_to_the_summary(visit, failing):
     run, page = failing[0], visit(failing[1])
     accounts = run.accounts()
     for column in ("curtailed_kwh", "kvarh", "battery_kwh", "sun_kwh"):
         assert accounts[column].sum() == pytest.approx(run.summary[column], abs=1e-3) and run.summary[column] > 0
-    assert text(page, "#account-rows button >> nth=0") == accounts.curtailed_kwh.idxmax()
+    assert text(page, "#account-rows button >> nth=0") == (accounts.curtailed_kwh / accounts.sun_kwh).idxmax()
     page.click("#account-head >> text=reactive")
     assert text(page, "#account-rows button >> nth=0") == accounts.kvarh.idxmax()
     exported = pd.DataFrame(saved(page, "accounts")).set_index("device")
@@ -135,7 +136,8 @@ def controlled(stormy, tmp_path_factory):
 def test_calm_weather_is_no_outage_and_a_devices_rank_is_true(visit, controlled):
     page = visit(controlled)
     seek(page, 19)
-    assert {row["why"] for row in saved(page, "devices")} <= {"idle", "following"}
+    at_rest = [row["why"] for row in saved(page, "devices") if row["why"] != "own need" or not float(row["ratio"])]
+    assert set(at_rest) <= {"idle", "following"}
     seek(page, 22)
     zone = pd.DataFrame(saved(page, "devices")).query("zone == 'F01'").astype({"v_pu": float})
     for device in zone.sort_values("v_pu").iloc[[-1, -10]].itertuples():

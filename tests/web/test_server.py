@@ -65,7 +65,7 @@ def test_a_bad_request_is_refused_with_its_cause(live, body, cause):
     assert not live.injected
 
 
-def test_nothing_is_worked_out_until_someone_watches(live):
+def test_no_frame_is_worked_out_until_someone_watches(live):
     asked = []
     live.advance(3, findings=lambda: asked.append(True))
     assert not asked
@@ -74,6 +74,11 @@ def test_nothing_is_worked_out_until_someone_watches(live):
     state = json.loads(ask(live, "/state")[1])
     assert state["film"]["t_s"] == [3.9]
     assert "film" not in json.loads(ask(live, f"/state?after={state['serial']}")[1])
+
+
+@pytest.mark.parametrize("bus", ["", "-1", "F01", "99999"])
+def test_the_history_of_no_bus_is_refused(live, bus):
+    assert [ask(live, f"/history?bus={each}")[0] for each in (0, bus)] == [200, 400]
 
 
 def test_a_stalled_browser_holds_up_neither_the_run_nor_another_browser(live):

@@ -1,25 +1,50 @@
 """The audit's results for a record: those stored in it, or fresh ones where they are missing or older than it."""
 
 import json
-from typing import Any
+import os
+from typing import Any, NamedTuple
+
+import numpy as np
 
 from fairvolt import files
 from fairvolt.audit import series, summary
-from fairvolt.audit.check import check
+from fairvolt.audit.check import audit_record, check
 from fairvolt.audit.table import lines
 from fairvolt.errors import InputError
 from fairvolt.record import layout
+from fairvolt.record.accounts import read_accounts
 from fairvolt.record.read import Record
+from fairvolt.units import Array
+
+
+class Results(NamedTuple):
+    summary: dict[str, Any]
+    series: list[series.Series]
+    accounts: dict[str, Array] | None  # columns, region after region; an earlier light record has none
 
 
 def audited(record: Record, jobs: int | None = None) -> tuple[dict[str, Any], list[series.Series]]:
+    found = results_of(record, jobs)
+    return found.summary, found.series
+
+
+def results_of(record: Record, jobs: int | None = None) -> Results:
     if not (found := _stored(record)):
         with record.lock(), record.progress("Auditing"):
-            found = check(record.folder, jobs, must_save=True)
+            if os.access(record.folder, os.W_OK):
+                found = check(record.folder, jobs, must_save=True)
+            else:
+                found, findings = audit_record(record, jobs)
+                if findings:
+                    parts = [region.accounts for region in findings]
+                    accounts = {name: np.concatenate([part[name] for part in parts]) for name in parts[0]}
+                    return Results(found, [region.series for region in findings], accounts)
     regions = series.read_series(record.folder)
     if len(regions) != len(record.regions()):
         raise InputError(f"{record.folder / series.FILE}: belongs to another scenario")
-    return found, regions
+    names = np.concatenate([region.devices.name for region in record.regions()])
+    has_accounts = (record.folder / layout.ACCOUNT_ARRAYS).exists()
+    return Results(found, regions, read_accounts(record.folder, names) if has_accounts else None)
 
 
 def _stored(record: Record) -> dict[str, Any] | None:

@@ -17,9 +17,10 @@ from fairvolt.signals import Why
 from fairvolt.units import TICKS_PER_S, Array
 from fairvolt.web.packing import pack_counts, whole
 
+PER_PU = 10_000
 _PER_UNIT = {
-    "bus_v_pu": 10_000,
-    "v_pu": 10_000,
+    "bus_v_pu": PER_PU,
+    "v_pu": PER_PU,
     "sensor_error_pu": 500,  # coarser than the noise, which would not compress
     "p_of_kva": 1000,
     "q_of_kva": 1000,
@@ -58,12 +59,14 @@ class Camera:
     def add(self, event: Event) -> None:
         self._weather.add(event)
 
+    def bus_v_pu(self, block: Block, row: int) -> Array:
+        _, load, source_pu = self._weather.at(block.first_tick + row)
+        self._network.switches = block.switches[row].copy()
+        return self._network.voltages(block.p_kw[row], block.q_kvar[row], load, source_pu)
+
     def take(self, block: Block, row: int, group: Array) -> Frame:
         """`group` labels each device's group, as the audit sees it."""
-        tick = block.first_tick + row
-        _, load, source_pu = self._weather.at(tick)
-        self._network.switches = block.switches[row].copy()
-        bus_v_pu = self._network.voltages(block.p_kw[row], block.q_kvar[row], load, source_pu)
+        tick, bus_v_pu = block.first_tick + row, self.bus_v_pu(block, row)
         values = {
             "bus_v_pu": rounded(bus_v_pu, self._band_pu),
             "v_pu": rounded(block.v_pu[row], self._band_pu),
@@ -105,11 +108,10 @@ class Camera:
 
 def rounded(v_pu: Array, band_pu: tuple[float, float]) -> Array:
     """To the nearest step, but a voltage just outside the band is not shown inside it."""
-    per_unit = _PER_UNIT["v_pu"]
-    steps, low, high = (np.round(np.asarray(v, np.float64) * per_unit, 3) for v in (v_pu, *band_pu))
+    steps, low, high = (np.round(np.asarray(v, np.float64) * PER_PU, 3) for v in (v_pu, *band_pu))
     nearest = np.rint(steps)
     nearest = np.where(steps < low, np.minimum(nearest, np.ceil(low) - 1), nearest)
-    return np.where(steps > high, np.maximum(nearest, np.floor(high) + 1), nearest) / per_unit
+    return np.where(steps > high, np.maximum(nearest, np.floor(high) + 1), nearest) / PER_PU
 
 
 def film_for_page(frames_by_region: Sequence[Sequence[Frame]], threads: int = 1) -> dict[str, Any]:

@@ -1,4 +1,4 @@
-"""The dashboard of a run in progress. It does no work while no browser is watching."""
+"""The dashboard of a run in progress. While no browser is watching it only keeps the history."""
 
 import json
 import logging
@@ -6,7 +6,8 @@ import math
 import secrets
 import threading
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from functools import cache
 from typing import Any
 
@@ -18,6 +19,7 @@ from fairvolt.errors import InputError
 from fairvolt.grid.block import Block
 from fairvolt.scenario.model import Event, Scenario
 from fairvolt.units import TICKS_PER_S, Array
+from fairvolt.web.bus_history import BusHistory
 from fairvolt.web.buttons import event_for
 from fairvolt.web.events import events_for_page
 from fairvolt.web.film import Camera, Frame, film_for_page
@@ -63,7 +65,9 @@ class Dashboard:
         self._latest: list[tuple[Frame, Findings] | None] = [None] * len(regions)
         self._unseen: dict[int, tuple[Block, Callable[[], Findings]]] = {}
         self._summary: Mapping[str, Any] | None = None
-        self._moves = [Moves() for _ in regions]
+        self._moves = [Moves(region) for region in regions]
+        self._first_bus = np.cumsum([0, *(len(region.buses) for region in regions)])
+        self._histories = [BusHistory(region, self._first_bus[-1]) for region in regions]
         self._phase, self._now_s, self._run = RUNNING, 0.0, secrets.token_hex(4)
         self._asked_s = self._present_s = -math.inf
         self._broken = False
@@ -71,14 +75,18 @@ class Dashboard:
         self._state = ("", b"")
         self._ended = threading.Event()
         world = cache(lambda: _json(self._world().for_page(info) | {"run": self._run}))
-        self._server = Server(port, Routes(dashboard_page(scenario.name), world, self._answer_state, self._press))
+        routes = Routes(dashboard_page(scenario.name), world, self._answer_state, self._answer_history, self._press)
+        self._server = Server(port, routes)
         self.url = self._server.url
 
     def show(self, region: int, block: Block, findings: Callable[[], Findings]) -> None:
         """Offers the block that this region's auditor has just been fed."""
         self._unseen[region] = block, findings
         self._now_s = (block.first_tick + len(block)) / TICKS_PER_S
-        self._moves[region].note(block.first_tick + np.arange(len(block)), block.switches)
+        self._moves[region].note(block)
+        if not self._broken:
+            with self._drawing():
+                self._histories[region].note(block, self._camera(region))
         latest = self._latest[region]
         if self._watched() and (not latest or block.first_tick + len(block) > latest[0].tick + _TICKS_BETWEEN_FRAMES):
             self._take_frame(region)
@@ -113,18 +121,32 @@ class Dashboard:
     def _watched(self) -> bool:
         return time.monotonic() - self._asked_s < _WATCHED_FOR_S and not self._broken
 
-    def _take_frame(self, region: int) -> None:
-        block, findings = self._unseen.pop(region)
+    @contextmanager
+    def _drawing(self) -> Iterator[None]:
         try:
-            if region not in self._cameras:
-                self._cameras[region] = Camera(self._regions[region])
-                for event in self._events[region][len(self._regions[region].events) :]:
-                    self._cameras[region].add(event)
-            found = findings()
-            self._latest[region] = self._cameras[region].take(block, len(block) - 1, found.now.device_group), found
+            yield
         except Exception:
             self._broken = True
             _log.exception("the dashboard has stopped drawing; the run and its audit go on")
+
+    def _camera(self, region: int) -> Camera:
+        if region not in self._cameras:
+            self._cameras[region] = Camera(self._regions[region])
+            for event in self._events[region][len(self._regions[region].events) :]:
+                self._cameras[region].add(event)
+        return self._cameras[region]
+
+    def _take_frame(self, region: int) -> None:
+        block, findings = self._unseen.pop(region)
+        with self._drawing():
+            found = findings()
+            self._latest[region] = self._camera(region).take(block, len(block) - 1, found.now.device_group), found
+
+    def _answer_history(self, asked: str) -> bytes:
+        if not (asked.isdecimal() and len(asked) < 10 and int(asked) < self._first_bus[-1]):
+            raise InputError(f"The bus must be a whole number from 0 to {self._first_bus[-1] - 1}.")
+        region = int(np.searchsorted(self._first_bus, int(asked), side="right")) - 1
+        return _json(self._histories[region].for_page(int(asked) - self._first_bus[region]))
 
     def _answer_state(self, after: str) -> bytes:
         self._present_s = time.monotonic()
@@ -158,7 +180,7 @@ class Dashboard:
         if findings:
             told["film"] = film_for_page([[frame] for frame, _ in latest])
             told["trends"] = trends_for_page(self._world(), [found.series for found in findings])
-            told["moves"] = moves_for_page(self._regions, self._moves)
+            told["moves"] = moves_for_page(self._moves)
         return told
 
     def _summary_so_far(self, findings: Sequence[Findings]) -> dict[str, Any]:

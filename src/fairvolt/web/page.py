@@ -19,6 +19,7 @@ _RUN = (
     "layers",
     "map",
     "profile",
+    "switches",
     "device",
     "feeders",
     "trends",

@@ -1,6 +1,7 @@
 """A finished run as one HTML file that needs nothing else."""
 
 import math
+import os
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
@@ -11,16 +12,15 @@ from fairvolt import files
 from fairvolt.audit.series import Series
 from fairvolt.errors import InputError
 from fairvolt.record import layout
-from fairvolt.record.accounts import read_accounts
 from fairvolt.record.read import Record
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import TICKS_PER_S, Array
-from fairvolt.web.audited import audited
+from fairvolt.web.audited import results_of
 from fairvolt.web.events import events_for_page
 from fairvolt.web.film import Camera, Frame, film_for_page
 from fairvolt.web.page import report_page
 from fairvolt.web.standing import standing_for_page
-from fairvolt.web.switches import Moves, moves_for_page
+from fairvolt.web.switches import Moves, moves_for_page, ticks_of_moves
 from fairvolt.web.trends import extremes_to_next_frame, trends_for_page
 from fairvolt.web.world import World
 from fairvolt.workers import in_parallel, job_count
@@ -35,6 +35,8 @@ def write_report(folder: Path | str, out: Path | str | None = None, jobs: int | 
     path = record.folder / layout.REPORT if out is None else Path(out)
     if out is not None:
         files.require_replaceable(path, "report")
+    elif not os.access(record.folder, os.W_OK):
+        raise InputError(f"{record.folder}: is read-only; name another place for the report with --out")
     with record.lock():
         page = report_page(record.scenario.name, _data(record, jobs))
         files.write_text(path, page.html, "report", set_aside=out is None)
@@ -42,7 +44,7 @@ def write_report(folder: Path | str, out: Path | str | None = None, jobs: int | 
 
 
 def _data(record: Record, jobs: int | None) -> dict[str, Any]:
-    summary, series = audited(record, jobs)
+    summary, series, accounts = results_of(record, jobs)
     regions, standing = record.regions(), standing_for_page(summary)
     ticks = _frame_ticks(record, standing)
     tasks = [(record.folder, region, part, ticks) for region, part in zip(regions, series, strict=True)]
@@ -55,20 +57,14 @@ def _data(record: Record, jobs: int | None) -> dict[str, Any]:
         "world": world.for_page(record.info),
         "film": film,
         "toNextFrame": extremes_to_next_frame(world, series, film["t_s"]),
-        "accounts": _accounts(record, world),
+        "accounts": accounts
+        and {name: (column.astype(float).round(6) + 0).tolist() for name, column in accounts.items()},
         "startFrame": _most_stressed(frames),
         "trends": trends_for_page(world, series),
         "standing": standing,
         "events": events_for_page(regions, (region.events for region in regions)),
-        "moves": moves_for_page(regions, moves),
+        "moves": moves_for_page(moves),
     }
-
-
-def _accounts(record: Record, world: World) -> dict[str, list[float]] | None:
-    """An earlier light record has none."""
-    if not (record.folder / layout.ACCOUNT_ARRAYS).exists():
-        return None
-    return {name: column.tolist() for name, column in read_accounts(record.folder, world.of_devices("name")).items()}
 
 
 def _frame_ticks(record: Record, standing: Mapping[str, Any]) -> Array:
@@ -85,12 +81,13 @@ def _frame_ticks(record: Record, standing: Mapping[str, Any]) -> Array:
 def _film(task: tuple[Path, Scenario, Series, Array]) -> tuple[list[Frame], Moves]:
     folder, region, series, wanted = task
     record, camera, (ticks, labels) = Record(folder), Camera(region), series.group_history
-    frames, moves = [], Moves()
-    for block in record.blocks(region, only_ticks=wanted):
-        known = max(int(np.searchsorted(ticks, block.first_tick, side="right")) - 1, 0)
-        frames.append(camera.take(block, 0, labels[known] if len(labels) else np.full(len(region.devices), -1)))
-    for held, positions in record.switches(region) if region.circuit else ():
-        moves.note(held, positions)
+    frames, moves = [], Moves(region)
+    moving = ticks_of_moves(record.switches(region) if region.circuit else ())
+    for block in record.blocks(region, only_ticks=np.union1d(wanted, moving)):
+        moves.note(block)
+        if block.first_tick in wanted:
+            known = max(int(np.searchsorted(ticks, block.first_tick, side="right")) - 1, 0)
+            frames.append(camera.take(block, 0, labels[known] if len(labels) else np.full(len(region.devices), -1)))
     return frames, moves
 
 

@@ -20,6 +20,7 @@ class Routes:
     page: Page
     world: Callable[[], bytes]
     state: Callable[[str], bytes]  # takes the serial of the state that the browser already has
+    history: Callable[[str], bytes]  # takes the number of a bus
     press: Callable[[Any], str]  # raises InputError to refuse
 
 
@@ -47,6 +48,8 @@ class Server(HttpServer):
                 return self._response(HTTPStatus.OK, routes.world())
             case "/state", None:
                 return self._response(HTTPStatus.OK, routes.state(parse_qs(address.query).get("after", [""])[0]))
+            case "/history", None:
+                return self._response(HTTPStatus.OK, routes.history(parse_qs(address.query).get("bus", [""])[0]))
             case "/press", bytes() if request.carries(self._token):
                 return self._message(HTTPStatus.OK, routes.press(request.json_object()))
             case "/press", bytes():

@@ -4,6 +4,7 @@ from collections.abc import Mapping
 from typing import Any
 
 from fairvolt.audit.table import rows
+from fairvolt.audit.tally import NAMES_SHOWN
 
 Summary = Mapping[str, Any]
 
@@ -23,6 +24,9 @@ _MEANINGS = {
     "uncorroborated": "Only one device sees this voltage, so it looks like a bad sensor",
     "new group": "These devices came together under 10 s ago",
     "broken promise": "These buses stayed out of band for over 10 s, though the devices could have brought them back",
+    "out too often": "Short spells out of band added up to over 10 s in a calm minute",
+    "nobody running": "No controller of these buses' zone was running",
+    "not real time": "The machines did not keep real time, so the run cannot show this",
     "late": "Still out of band after 10 s, though the devices could have brought it back",
     "not at limit": "The devices are too small to fix this, yet they did not give all they have",
     "undecided": "The audit could not work out whether the devices could have fixed this",
@@ -45,6 +49,8 @@ _MEANINGS = {
 def standing_for_page(summary: Summary) -> dict[str, Any]:
     promises = summary["promises"]
     remarks = [*summary["notes"], *(problem["detail"] for problem in summary["record"]["problems"])]
+    if behind := summary.get("real_time", {}).get("reason"):
+        remarks.append(f"The machines did not keep real time: {behind}. So the promises about time are unproven.")
     cases = [
         _breach(name, state, breach)
         for name, promise in promises.items()
@@ -89,12 +95,23 @@ def _breach(promise: str, state: str, breach: Summary) -> dict[str, Any]:
         "text": text,
         **dict.fromkeys(("from_s", "shown_s"), breach["t_s"]),
         **{key: breach[key] for key in ("zone", "buses", "devices")},
+        "bus_count": _count(breach, "buses", "bus_count"),
+        "device_count": _count(breach, "devices", "device_count"),
     }
+
+
+def _count(breach: Summary, names: str, count: str) -> int | None:
+    """None where the list may have been cut, and the audit does not say by how much."""
+    return breach.get(count) or (len(breach[names]) if len(breach[names]) < NAMES_SHOWN else None)
 
 
 def _verdict(verdict: Summary) -> dict[str, Any]:
     holder = f" ({verdict['held_by']})" if verdict.get("held_by") else ""
     text = f"{_in_words(verdict['verdict'])}{holder}. The worst was at {verdict['worst_pu']:.4f} pu."
+    if verdict.get("cut_off"):
+        text += " They are cut off from the rest of their zone, which would have had enough."
+    if zones := verdict.get("enough_with"):
+        text += f" With zone{'s' * (len(zones) > 1)} {', '.join(zones)} there would have been enough."
     if not verdict["right"] and verdict["verdict"] != "broken promise":
         text += " That is no excuse, since the devices did not act as this case demands."
     return {
@@ -105,4 +122,5 @@ def _verdict(verdict: Summary) -> dict[str, Any]:
         "shown_s": verdict.get("worst_s", verdict["from_s"]),
         **{key: verdict[key] for key in ("zone", "from_s", "to_s", "buses", "bus_count")},
         "devices": [],
+        "device_count": 0,
     }

@@ -1,27 +1,56 @@
 """Regulators and switched capacitors: where they are, and every move that they made."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any
 
 import numpy as np
 
-from fairvolt.scenario.members import source_side_buses
+from fairvolt.grid.block import Block
+from fairvolt.scenario.members import source_side_buses, switch_rows
 from fairvolt.scenario.model import Scenario
+from fairvolt.signals import Why
 from fairvolt.units import TICKS_PER_S, Array
+
+_WHY_NAMES = {why.value: why.name for why in Why}
+
+Move = tuple[float, int, str]  # t_s, the new position, and why: OWN, DOWN or a name of `Why`
 
 
 class Moves:
     """Of one region. Each switch's first position counts as a move."""
 
-    def __init__(self) -> None:
-        self.made: list[tuple[float, int, int]] = []  # t_s, switch, position
+    def __init__(self, region: Scenario) -> None:
+        self.made: list[list[Move]] = [[] for _ in _names(region)]
+        self._member_rows = switch_rows(region)
         self._last: Array | None = None
 
-    def note(self, ticks: Array, positions: Array) -> None:
-        before = positions[:1] + 1 if self._last is None else self._last
-        for at, switch in np.argwhere(np.diff(positions, axis=0, prepend=before)).tolist():
-            self.made.append((int(ticks[at]) / TICKS_PER_S, switch, int(positions[at, switch])))
-        self._last = positions[-1:].copy()
+    def note(self, block: Block) -> None:
+        """Blocks in which nothing moves may be left out."""
+        for at, switch in _changes(block.switches, self._last).tolist():
+            t_s = (block.first_tick + at) / TICKS_PER_S
+            self.made[switch].append((t_s, int(block.switches[at, switch]), self._why(block, at, switch)))
+        self._last = block.switches[-1:].copy()
+
+    def _why(self, block: Block, at: int, switch: int) -> str:
+        if not len(self._member_rows):
+            return "OWN"
+        row = self._member_rows[switch]
+        if not block.enrolled[at, row]:
+            return Why.RETIRED.name
+        return _WHY_NAMES.get(int(block.why[at, row]), "") if block.running[at, row] else "DOWN"
+
+
+def ticks_of_moves(stretches: Iterable[tuple[Array, Array]]) -> Array:
+    """From ticks, and the positions in them."""
+    found, last = [np.empty(0, int)], None
+    for ticks, positions in stretches:
+        found.append(ticks[_changes(positions, last)[:, 0]])
+        last = positions[-1:]
+    return np.unique(np.concatenate(found))
+
+
+def _changes(positions: Array, last: Array | None) -> Array:
+    return np.argwhere(np.diff(positions, axis=0, prepend=positions[:1] + 1 if last is None else last))
 
 
 def switches_for_page(regions: Sequence[Scenario]) -> list[dict[str, Any]]:
@@ -39,15 +68,8 @@ def switches_for_page(regions: Sequence[Scenario]) -> list[dict[str, Any]]:
     return switches
 
 
-def moves_for_page(regions: Sequence[Scenario], moves: Sequence[Moves]) -> list[list[tuple[float, int]]]:
-    """For each switch, the times and the positions that it took."""
-    told: list[list[tuple[float, int]]] = []
-    for region, own in zip(regions, moves, strict=True):
-        first = len(told)
-        told += [[] for _ in _names(region)]
-        for t_s, switch, position in own.made:
-            told[first + switch].append((t_s, position))
-    return told
+def moves_for_page(moves: Sequence[Moves]) -> list[list[Move]]:
+    return [[*own] for region in moves for own in region.made]
 
 
 def _names(region: Scenario) -> list[str]:

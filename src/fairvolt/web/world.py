@@ -56,6 +56,7 @@ class World:
             "about": [text.format(info[key]) for key, text in about.items() if info.get(key) is not None],
             "hosts": info.get("hosts", 0),
             "duration_s": scenario.duration_s,
+            "starts_at_h": scenario.starts_at_h,
             "band_pu": scenario.band_pu,
             "kinds": ROW_KINDS,
             "whys": {why.value: why.name for why in Why},

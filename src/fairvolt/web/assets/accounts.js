@@ -1,39 +1,78 @@
-// What the whole run cost each member.
+// What the whole run cost each customer, beside what it cost the others of their zone.
 
-// Title and decimals of the columns of accounts.csv that the table shows.
-const ACCOUNT_LOOKS = {
-  sun_kwh: ["sun, kWh", 2],
-  curtailed_kwh: ["curtailed, kWh", 2],
-  kvarh: ["reactive, kvarh", 2],
-  battery_kwh: ["battery, kWh", 2],
-  battery_cycles: ["battery cycles", 3],
-  out_of_band_s: ["out of band, s", 1],
-  trips: ["trips", 0],
-};
+function median(values) {
+  const known = values.filter(Number.isFinite).sort((a, b) => a - b);
+  return (known[Math.floor((known.length - 1) / 2)] + known[Math.floor(known.length / 2)]) / 2;
+}
 
-const members = ({ devices, kinds }) => [...devices.name.keys()].filter((device) => kinds[devices.kind[device]] !== "switch");
+class Accounts {
+  /** `recorded` has the columns of accounts.csv. */
+  constructor(view, recorded) {
+    const { devices, buses, kinds, zones } = view.world;
+    const { sun_kwh, curtailed_kwh, tripped_kwh, battery_cycles } = recorded;
+    const all = [...devices.name.keys()].filter((device) => kinds[devices.kind[device]] !== "switch");
+    const ofZones = (values) => {
+      const own = zones.map(() => []);
+      for (const i of all) own[devices.zone[i]].push(values[i]);
+      const medians = own.map(median);
+      return values.map((value, i) => (Number.isNaN(value) ? NaN : medians[devices.zone[i]]));
+    };
+    const lost = sun_kwh.map((sun, i) => (sun > 0 ? (100 * (curtailed_kwh[i] + tripped_kwh[i])) / sun : NaN));
+    const cycles = battery_cycles.map((count, i) => (devices.kind[i] === BATTERY ? count : NaN));
+    const shares = { sun_lost_percent: lost, zone_median_sun_lost_percent: ofZones(lost), zone_median_battery_cycles: ofZones(cycles) };
+    const names = [
+      { title: "device", isText: true, value: (i) => devices.name[i] },
+      { title: "kind", isText: true, value: (i) => kinds[devices.kind[i]] },
+      { title: "bus", isText: true, value: (i) => buses.name[devices.bus[i]] },
+      { title: "zone", isText: true, value: (i) => zones[devices.zone[i]] },
+    ];
+    const figures = [
+      ["sun lost, %", lost, 1],
+      ["zone's median, %", shares.zone_median_sun_lost_percent, 1],
+      ["sun, kWh", sun_kwh, 2],
+      ["curtailed, kWh", curtailed_kwh, 2],
+      ["tripped, kWh", tripped_kwh, 2],
+      ["trips", recorded.trips, 0],
+      ["battery, kWh", recorded.battery_kwh, 2],
+      ["battery cycles", cycles, 3],
+      ["zone's median cycles", shares.zone_median_battery_cycles, 3],
+      ["reactive, kvarh", recorded.kvarh, 2],
+      ["out of band, s", recorded.out_of_band_s, 1],
+    ].map(([title, values, digits]) => ({ title, digits, value: (i) => values[i] }));
+    this.columns = { ...recorded, ...shares };
 
-function showAccounts(view, accounts) {
-  const { devices, buses, kinds } = view.world;
-  const figures = Object.entries(ACCOUNT_LOOKS).map(([name, [title, digits]]) => ({ title, digits, value: (i) => accounts[name][i] }));
-  const names = [
-    { title: "device", isText: true, value: (i) => devices.name[i] },
-    { title: "kind", isText: true, value: (i) => kinds[devices.kind[i]] },
-    { title: "bus", isText: true, value: (i) => buses.name[devices.bus[i]] },
-  ];
-  const row = (i) =>
-    tableRow([
-      linkButton(devices.name[i], () => view.goTo(-1, devices.bus[i], i)),
-      ...names.slice(1).map(({ value }) => value(i)),
-      ...figures.map(({ value, digits }) => numberCell(fixed(value(i), digits))),
-    ]);
-  const fill = () => fillRows("account-rows", table.sorted(members(view.world)), row, "None.");
-  const table = new SortedTable(byId("account-head"), [...names, ...figures], fill, names.length + 1);
-  fill();
-  byId("accounts").hidden = byId("save-accounts").hidden = false;
-  byId("save-accounts").onclick = () =>
-    saveColumns("accounts.csv", members(view.world), {
-      ...Object.fromEntries(names.map(({ title, value }) => [title, value])),
-      ...Object.fromEntries(Object.entries(accounts).map(([name, column]) => [name, (i) => column[i]])),
-    });
+    const row = (i) =>
+      tableRow([
+        linkButton(devices.name[i], () => view.goTo(-1, devices.bus[i], i)),
+        ...names.slice(1).map(({ value }) => value(i)),
+        ...figures.map(({ value, digits }) => numberCell(fixed(value(i), digits))),
+      ]);
+    const fill = () => {
+      const wanted = byId("find-account").value.trim().toLowerCase();
+      const named = (i) => [devices.name[i], buses.name[devices.bus[i]]].map((name) => name.toLowerCase());
+      const found = table.sorted(all.filter((i) => named(i).some((name) => name.includes(wanted))));
+      if (wanted) found.sort((a, b) => named(b).includes(wanted) - named(a).includes(wanted));
+      fillRows("account-rows", found, row, "No device or bus has this in its name.", "; type a name above to find one");
+    };
+    const table = new SortedTable(byId("account-head"), [...names, ...figures], fill, names.length);
+    byId("find-account").oninput = fill;
+    fill();
+    byId("accounts").hidden = byId("save-accounts").hidden = false;
+    byId("save-accounts").onclick = () =>
+      saveColumns("accounts.csv", all, {
+        ...Object.fromEntries(names.map(({ title, value }) => [title, value])),
+        ...Object.fromEntries(Object.entries(this.columns).map(([name, column]) => [name, (i) => column[i]])),
+      });
+  }
+
+  /** For the panel of the chosen device. */
+  facts(device) {
+    if (device < 0) return [];
+    const own = Object.fromEntries(Object.entries(this.columns).map(([name, column]) => [name, column[device]]));
+    const trips = own.trips ? `, ${fixed(own.tripped_kwh, 2)} kWh of it to ${counted(own.trips, "trip")}` : "";
+    const sun = `${fixed(own.sun_lost_percent, 1)}% of its sun lost${trips}; its zone's median is ${fixed(own.zone_median_sun_lost_percent, 1)}%`;
+    const work = `${fixed(own.battery_kwh, 2)} kWh moved, ${fixed(own.battery_cycles, 3)} cycles; its zone's median is ${fixed(own.zone_median_battery_cycles, 3)}`;
+    if (!Number.isNaN(own.sun_lost_percent)) return [["Whole run", sun]];
+    return Number.isNaN(own.zone_median_battery_cycles) ? [] : [["Whole run", work]];
+  }
 }

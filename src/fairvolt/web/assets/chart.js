@@ -1,6 +1,7 @@
 // Axes, and a chart of lines and areas against time.
 
 const FAIR_LIMIT = { at: 0.04, label: "fair up to 0.04" };
+const CLOCK_STEPS_S = [5, 15, 30, 60, 120, 300, 600, 900, 1800, 3600, 7200, 10800, 21600, 43200, 86400, 172800];
 
 /** Round values that cover `low` to `high` in at most about `most` steps, and the decimals that they need. */
 function roundTicks(low, high, most) {
@@ -10,6 +11,26 @@ function roundTicks(low, high, most) {
   const values = [];
   for (let i = Math.ceil(low / step - 1e-9); i * step <= high + step * 1e-9; i++) values.push(i * step);
   return { values, digits: Math.max(0, -Math.floor(Math.log10(step) + 1e-9)) };
+}
+
+/** Where to mark a range, and with what text. */
+function numberTicks(range, most, unit = 1) {
+  const { values, digits } = roundTicks(range[0] / unit, range[1] / unit, most);
+  return values.map((value) => [value * unit, fixed(value, digits)]);
+}
+
+function timeOfDayTicks([, endS], most) {
+  const step = CLOCK_STEPS_S.find((seconds) => seconds * most >= endS) ?? CLOCK_STEPS_S.at(-1);
+  const ticks = [];
+  for (let at = Math.ceil(START_OF_RUN_S / step) * step; at <= START_OF_RUN_S + endS; at += step) {
+    ticks.push([at - START_OF_RUN_S, step < 86400 ? timeOfDay(at % 86400, step < 60) : `day ${at / 86400 + 1}`]);
+  }
+  return ticks;
+}
+
+function timeAxis(endS) {
+  if (START_OF_RUN_S !== null) return { xLabel: "time", xTicks: timeOfDayTicks };
+  return endS > 7200 ? { xLabel: "time, h", xTicks: (range, most) => numberTicks(range, most, 3600) } : { xLabel: "time, s" };
 }
 
 /** The range `least` widened to hold every finite value of `lists`, with a little room where it grew. */
@@ -26,7 +47,7 @@ function extent(lists, least) {
 }
 
 /** Clears a canvas, draws its axes, and clips to the plot. Returns the pen and the two scales. */
-function drawAxes(canvas, { xRange, yRange, xLabel, yLabel, xUnit = 1, whole = false }) {
+function drawAxes(canvas, { xRange, yRange, xLabel, yLabel, xTicks = numberTicks, whole = false }) {
   const { pen, width, height } = freshCanvas(canvas);
   const box = { left: 52, right: width - 12, top: 7, bottom: height - 20 };
   const x = (value) => box.left + ((value - xRange[0]) / (xRange[1] - xRange[0])) * (box.right - box.left);
@@ -43,11 +64,9 @@ function drawAxes(canvas, { xRange, yRange, xLabel, yLabel, xUnit = 1, whole = f
   pen.textBaseline = "alphabetic";
   pen.fillText(xLabel, width - 2, height - 4);
   const labelStart = width - 2 - pen.measureText(xLabel).width;
-  const columns = roundTicks(xRange[0] / xUnit, xRange[1] / xUnit, (box.right - box.left) / 55);
   pen.textAlign = "center";
-  for (const value of columns.values) {
-    const text = fixed(value, columns.digits);
-    const at = x(value * xUnit);
+  for (const [value, text] of xTicks(xRange, (box.right - box.left) / 55)) {
+    const at = x(value);
     pen.fillRect(Math.round(at), box.bottom, 1, 3);
     if (at + pen.measureText(text).width / 2 + 6 < labelStart) pen.fillText(text, at, height - 4);
   }
@@ -114,13 +133,13 @@ class TimeChart {
 
   /**
    * Each of `lines` has `values` at `times` and a color. One with a label is in the legend and the tip. One with `steps`
-   * holds each value from its time in `starts` to the next, or to `lastS`. `moves` are the times at which switches moved.
+   * holds each value from its time in `starts` to the next, or to `lastS`. One with `dots` is not joined up, since
+   * nothing is known between its values. `moves` are the steps of switches.
    */
   draw({ times, starts, lastS = times.at(-1), endS, lines, area, events, moves = [] }) {
     const { look } = this;
     const yRange = extent(lines.map((line) => line.values), look.least);
-    const time = endS > 7200 ? { xLabel: "time, h", xUnit: 3600 } : { xLabel: "time, s" };
-    const axes = drawAxes(this.canvas, { xRange: [0, endS], yRange, ...time, yLabel: look.unit, whole: look.whole });
+    const axes = drawAxes(this.canvas, { xRange: [0, endS], yRange, ...timeAxis(endS), yLabel: look.unit, whole: look.whole });
     const { pen, box, x, y } = axes;
     const points = ({ values, steps }) =>
       Array.from(values).flatMap((value, i) => (steps ? [starts[i], starts[i + 1] ?? lastS] : [times[i]]).map((t) => [x(t), y(value)]));
@@ -131,7 +150,7 @@ class TimeChart {
       drawStroke(pen, [[at, box.top], [at, box.bottom]], "#8a929d", 1, [1, 3]);
     }
     pen.fillStyle = INK;
-    for (const at of new Set(moves.map((t) => Math.round(x(t))))) pen.fillRect(at, box.bottom - 5, 1, 5);
+    for (const at of new Set(moves.map(({ at_s }) => Math.round(x(at_s))))) pen.fillRect(at, box.bottom - 5, 1, 5);
     if (area) {
       pen.beginPath();
       const outline = [...points(area.low), ...points(area.high).reverse()];
@@ -139,16 +158,20 @@ class TimeChart {
       pen.fillStyle = area.color;
       pen.fill();
     }
-    for (const line of lines) drawStroke(pen, points(line), line.color, line.width ?? 1.6, line.dash);
+    for (const line of lines) {
+      pen.fillStyle = line.color;
+      if (line.dots) for (const [px, py] of points(line)) pen.fillRect(px - 1, py - 1, 2, 2);
+      else drawStroke(pen, points(line), line.color, line.width ?? 1.6, line.dash);
+    }
 
     const labelled = lines.filter((line) => line.label);
     const limit = look.band ? "band" : look.limit?.label;
     refill(this.legend, labelled.map((line) => line.label).join() + !moves.length, () => [
-      ...labelled.map((line) => key(line.label, line.color, line.dash ? "dash" : "line")),
+      ...labelled.map((line) => key(line.label, line.color, line.dots ? "dot" : line.dash ? "dash" : "line")),
       ...(limit ? [key(limit, INK, "dash")] : []),
       ...(moves.length ? [key("taps", INK, "tick")] : []),
     ]);
-    Object.assign(this, { axes, times, starts: lines[0]?.steps && starts, lastS, labelled, events });
+    Object.assign(this, { axes, times, starts: lines[0]?.steps && starts, lastS, labelled, events: [...events, ...moves] });
   }
 
   /** The cursor lies over the canvas, so that moving it draws nothing. */
@@ -174,7 +197,7 @@ class TimeChart {
       event,
       element("b", {}, starts ? `${timeInWords(starts[i], 1)} to ${timeInWords(starts[i + 1] ?? lastS, 1)}` : timeInWords(times[i], 1)),
       ...this.labelled.map((line) => key(`${line.label}: ${fixed(line.values[i], this.look.digits)}`, line.color)),
-      ...near.map(({ at_s, text }) => `At ${fixed(at_s, 1)} s: ${text}`),
+      ...near.map(({ at_s, text }) => `At ${timeInWords(at_s, 1)}: ${text}`),
     );
   }
 }

@@ -25,10 +25,6 @@ function rankInWords(frame, world, device) {
   return `${beyond.length ? fixed(beyond.length) : "none"} of its group ${beyond.length > 1 ? "are" : "is"} at a ${side > 0 ? "higher" : "lower"} voltage`;
 }
 
-function switchFacts({ world, frame, moves }, bus) {
-  return world.switches.flatMap((one, i) => (one.bus === bus ? [[one.name, positionInWords(one, positionAt(moves[i], frame.t_s))]] : []));
-}
-
 function deviceFacts(world, frame, device) {
   const { kind, kva, kw, kwh, soc_min, soc_max } = world.devices;
   const [v, error] = [frame.v_pu[device], frame.sensor_error_pu[device]];
@@ -38,6 +34,7 @@ function deviceFacts(world, frame, device) {
     ["Voltage", `${fixed(v, 4)} pu at bus ${world.buses.name[world.devices.bus[device]]}${misread}`],
     ["Aims for", frame.running[device] ? `ratio ${fixed(frame.ratio[device], 2)}: ${ratioInWords(frame.ratio[device])}` : "–"],
   ];
+  if (world.kinds[kind[device]] === "switch") facts.pop();
   if (kva[device] > 0) {
     const [p, q] = [frame.p_of_kva[device] * kva[device], frame.q_of_kva[device] * kva[device]];
     facts.push(["Output", `${fixed(p, 2)} kW, ${fixed(q, 2)} kvar`]);
@@ -67,7 +64,7 @@ function drawDevice(view) {
     byId("device-title").textContent = title;
     byId("device-kind").textContent = kind;
     byId("device-why").replaceChildren(...why);
-    byId("device-facts").replaceChildren(...[...facts, ...switchFacts(view, bus)].flatMap(([name, text]) => [element("dt", {}, name), element("dd", {}, text)]));
+    byId("device-facts").replaceChildren(...[...switchFacts(view, bus), ...(view.accounts?.facts(device) ?? []), ...facts].flatMap(([name, text]) => [element("dt", {}, name), element("dd", {}, text)]));
   };
   if (device < 0) {
     return show(world.buses.name[bus], "bus", [world.buses.watched[bus] ? "It has no device." : "It has no customer, so the band does not apply."], [["Voltage", `${fixed(frame.bus_v_pu[bus], 4)} pu`]]);

@@ -23,8 +23,16 @@ const withUnit = (value, digits, unit) => (Number.isFinite(value) ? `${fixed(val
 const percent = (share, digits = 0) => withUnit(Number.isFinite(share) ? share * 100 : NaN, digits, "%");
 const counted = (count, one, many = `${one}s`) => `${fixed(count)} ${count === 1 ? one : many}`;
 
-/** From an hour on, also as a clock would count it. */
+let START_OF_RUN_S = null; // after midnight, if the run is of a day
+
+function timeOfDay(afterMidnightS, withSeconds = true) {
+  const clock = new Date(1000 * afterMidnightS).toISOString().slice(11, withSeconds ? 19 : 16);
+  return afterMidnightS < 86400 ? clock : `day ${Math.floor(afterMidnightS / 86400) + 1}, ${clock}`;
+}
+
+/** The time of day if there is one; else seconds, and from an hour on also as a clock would count them. */
 function timeInWords(seconds, digits) {
+  if (START_OF_RUN_S !== null) return timeOfDay(START_OF_RUN_S + seconds);
   const text = `${fixed(seconds, Number.isInteger(seconds) ? 0 : digits)} s`;
   const [hours, minutes] = [Math.floor(seconds / 3600), Math.floor(seconds / 60) % 60];
   return hours ? `${text} (${hours} h ${String(minutes).padStart(2, "0")} min)` : text;
@@ -37,6 +45,8 @@ function tableRow(cells, tag = "td") {
 }
 
 const numberCell = (text, className = "") => element("td", { className: `number ${className}` }, text);
+
+const timeCell = (seconds) => numberCell(Number.isFinite(seconds) ? timeInWords(seconds, 1) : "–");
 
 function linkButton(text, onclick) {
   return element("button", { type: "button", className: "link", onclick }, text);

@@ -72,11 +72,21 @@ function saveDevices({ world, frame }) {
   });
 }
 
+function saveSteps({ world, steps }) {
+  saveColumns("steps.csv", steps, {
+    t_s: ({ at_s }) => at_s,
+    element: ({ which }) => world.switches[which].name,
+    from: ({ from }) => from,
+    to: ({ to }) => to,
+    why: ({ why }) => stepReason(why),
+  });
+}
+
 function saveVerdicts(view) {
   const rows = view.standing.verdicts.flatMap((verdict) => {
     const { promise, state, term, text, zone, from_s, to_s, shown_s, bus_count, devices } = verdict;
     const named = [...verdict.buses.map((bus) => [bus, ""]), ...devices.map((device) => ["", device])];
-    return (named.length ? named : [["", ""]]).map((names) => [promise, state, term, text, zone, from_s, to_s, shown_s, bus_count, ...names]);
+    return (named.length ? named : [["", ""]]).map((names) => [promise, state, term, text, zone, from_s, to_s, shown_s, bus_count || "", ...names]);
   });
   saveCsv("verdicts.csv", ["promise", "result", "verdict", "meaning", "zone", "from_s", "to_s", "t_s", "bus_count", "bus", "device"], rows);
 }

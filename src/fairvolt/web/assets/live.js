@@ -3,7 +3,6 @@
 const POLL_MS = 500;
 const PATIENCE_MS = 5000;
 const ANSWER_MS = 8000;
-const MOST_PAST_CELLS = 20_000_000;
 const PHASE_WORDS = { auditing: "auditing the run", finished: "finished", "cut short": "cut short", lost: "connection lost; retrying" };
 const runToken = () => new URLSearchParams(location.hash.slice(1)).get("token");
 const hasEnded = (phase) => phase === "finished" || phase === "cut short";
@@ -17,7 +16,9 @@ function say(text) {
 
 function showLink(state, text) {
   Object.assign(byId("link"), { className: `pill ${state.replace(" ", "-")}`, textContent: text });
-  byId("actions").disabled = !["live", "stale"].includes(state) || !runToken();
+  const running = ["live", "stale"].includes(state);
+  byId("actions").disabled = !running || !runToken();
+  byId("no-token").hidden = !running || Boolean(runToken());
 }
 
 /** Null if the run does not answer in time. */
@@ -36,23 +37,25 @@ async function press(view, button) {
   say(answer?.message ?? "The run did not answer. The table of events shows whether it heard.");
 }
 
-/** The buses' voltages in the frames that this page has seen. It drops every other one when they grow too many. */
-class SeenFrames {
-  t_s = [];
-  rows = [];
-
-  add({ t_s, bus_v_pu }) {
-    if (this.t_s.at(-1) === t_s) return;
-    if (this.rows.length * bus_v_pu.length > MOST_PAST_CELLS) {
-      for (const name of ["t_s", "rows"]) this[name] = this[name].filter((_, i) => i % 2 === 0);
+/** The run keeps every bus's history. This asks for that of the shown bus, anew with each frame. */
+function historyFromRun(view) {
+  let [asked, busy, known] = ["", false, { bus: -1 }];
+  const fetchFor = async (bus, subject) => {
+    busy = true;
+    const answer = await ask(`history?bus=${bus}`);
+    [asked, busy] = [subject, false];
+    if (answer?.from_s) {
+      const { from_s, last_s, low, high } = await unpack(answer);
+      const lines = [{ label: ", highest", color: ORANGE, values: high, steps: true }, { label: ", lowest", color: BLUE, values: low, steps: true }];
+      known = { bus, times: from_s, starts: from_s, lastS: last_s, lines };
     }
-    this.t_s.push(t_s);
-    this.rows.push(Float32Array.from(bus_v_pu));
-  }
-
-  voltages(bus) {
-    return this.rows.map((row) => row[bus]);
-  }
+    view.redraw();
+  };
+  return (bus) => {
+    const subject = `${bus} ${view.frame.t_s} ${view.phase}`;
+    if (subject !== asked && !busy) fetchFor(bus, subject);
+    return known.bus === bus ? known : { times: [], lines: [] };
+  };
 }
 
 function offerButtons(view) {
@@ -63,7 +66,6 @@ function offerButtons(view) {
   for (const button of byId("actions").querySelectorAll("button")) button.onclick = () => press(view, button);
   view.onSelect = () => (byId("target").textContent = view.feeder < 0 ? "Everywhere:" : `On ${world.feeders[view.feeder]}:`);
   view.onSelect();
-  if (!runToken()) say("To use the buttons, open the whole address that the run printed.");
 }
 
 async function startDashboard() {
@@ -72,7 +74,8 @@ async function startDashboard() {
     showLink("lost", PHASE_WORDS.lost);
     await pause(POLL_MS);
   }
-  const view = new RunView(await unpack(world), new SeenFrames());
+  const view = new RunView(await unpack(world));
+  view.past = historyFromRun(view);
   offerButtons(view);
 
   let [seen, seenAt, mayIdle] = ["", -Infinity, true];
@@ -91,7 +94,7 @@ async function startDashboard() {
       if (state.serial) {
         [seen, seenAt] = [state.serial, Date.now()];
         view.showRun(await unpack(state));
-        if (state.film) view.past.add(view.showFrame(state.film, 0));
+        if (state.film) view.showFrame(state.film, 0);
       }
       view.showPhase(state.phase);
       if (state.phase !== "running") showLink(state.phase, PHASE_WORDS[state.phase]);

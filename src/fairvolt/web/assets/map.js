@@ -157,14 +157,16 @@ class FeederMap {
       ...[...new Set(world.switches.map(({ kind }) => kind))].map((kind) => key(kind, INK, kind)),
       ...(down.length ? [span("key", "× device down")] : []),
     ]);
-    this.drawCrosses(pen, down, Math.max(size * 0.7, 2));
 
     Object.assign(pen, { strokeStyle: INK, fillStyle: "#ffffff", lineWidth: 1.5 });
     for (const bus of visible.filter((bus) => parent[bus] < 0)) {
       pen.fillRect(xs[bus] - 3.5, ys[bus] - 3.5, 7, 7);
       pen.strokeRect(xs[bus] - 3.5, ys[bus] - 3.5, 7, 7);
     }
+    this.drawCrosses(pen, down, Math.max(size * 0.7, 2));
     for (const { bus, kind } of world.switches) drawSwitch(pen, kind, xs[bus], ys[bus]);
+    const switchesDown = frame ? world.switches.filter((one) => isDown(frame, memberOf(world, one))) : [];
+    this.drawCrosses(pen, switchesDown.map(({ bus }) => bus), 7);
     if (chosenBus >= 0) drawRing(pen, xs[chosenBus], ys[chosenBus]);
     this.drawRuler(pen, height);
   }

@@ -8,7 +8,11 @@ async function startReport() {
     slider.value = index;
     view.showFrame(film, slider.valueAsNumber);
   };
-  const past = { t_s: film.t_s, voltages: (bus) => film.t_s.map((_, index) => film.sheets.bus_v_pu.at(index, bus)) };
+  const dots = film.t_s.some((t, index) => t - film.t_s[index - 1] > 1.5);
+  const past = (bus) => ({
+    times: film.t_s,
+    lines: [{ label: dots ? ", in each frame" : "", dots, values: film.t_s.map((_, index) => film.sheets.bus_v_pu.at(index, bus)) }],
+  });
   const view = new RunView(world, past, film, go);
   slider.max = film.t_s.length - 1;
   slider.oninput = () => go(slider.valueAsNumber);
@@ -31,8 +35,9 @@ async function startReport() {
   byId("save-buses").onclick = () => saveBuses(view);
   byId("save-devices").onclick = () => saveDevices(view);
   byId("save-verdicts").onclick = () => saveVerdicts(view);
+  Object.assign(byId("save-steps"), { hidden: !world.switches.length, onclick: () => saveSteps(view) });
   view.showRun(run);
-  if (accounts) showAccounts(view, accounts);
+  if (accounts) view.accounts = new Accounts(view, accounts);
   go(startFrame);
 }
 

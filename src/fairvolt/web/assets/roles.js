@@ -13,7 +13,7 @@ const ROLES = {
   WAITING: { name: "starting", color: "#7a6a00", text: "It holds neutral until it has its epoch and its durable record." },
   RETIRED: { name: "not enrolled", color: MUTED, text: "It is not enrolled, so fairvolt does not drive it." },
   DISOBEYED: { name: "not obeyed", color: "#a65628", text: "Its inverter gave no vars, or the opposite ones, so the controller has stopped driving it for a while." },
-  DOWN: { name: "down", color: "#000000", text: "Its controller is not running. The inverter ramps to neutral." },
+  DOWN: { name: "down", color: "#000000", text: "Its controller is not running. An inverter ramps to neutral, and a regulator or capacitor goes back to its own control." },
   TRIPPED: { name: "tripped", color: "#e0218a", text: "Its overvoltage protection has stopped it." },
   SWITCH: { name: "regulator or capacitor", color: "#8c6d31", text: "It is a member of the consensus, and moves its own switch." },
   OTHER: { name: "other", color: "#7f7fbf", text: "Its rule gives a reason that this page does not know." },

@@ -1,8 +1,13 @@
 // The audit's word: the line on top, the promises, the run's figures, the verdicts and the events.
 
-const STATE_MARKS = { kept: "✓", excused: "!", broken: "✕", unproven: "?", "not exercised": "–" };
+const STATE_MARKS = { kept: "✓", excused: "!", broken: "✕", unproven: "?", "not exercised": "–", "not promised": "–", "seldom due": "!" };
 const MOST_ROWS = 200;
 const MOST_NAMES = 6;
+const BUTS = {
+  "voltage excused": "buses stayed out of band with an excuse",
+  "fairness excused": "the work was shared unfairly with an excuse",
+  "fairness seldom due": "fairness was seldom due",
+};
 const NO_VERDICT = { "cut short": "The run was cut short", lost: "The connection is lost" };
 
 /** Until a run has its final audit, nothing is kept for good; if it never gets one, nothing is proven. */
@@ -20,7 +25,8 @@ function overall(promises, phase) {
   const soFar = phase === "finished" ? "" : " so far";
   if (named("broken")) return ["broken", `Broken${soFar}: ${named("broken")}.`];
   if (named("unproven")) return ["unproven", `Unproven${soFar}: ${named("unproven")}.`];
-  if (named("excused")) return ["excused", `No promise is broken${soFar}, but buses stayed out of band with an excuse.`];
+  const buts = promises.flatMap(({ name, state }) => BUTS[`${name} ${state}`] ?? []);
+  if (buts.length) return ["excused", `No promise is broken${soFar}, but ${buts.join(", and ")}.`];
   return promises.length ? ["kept", `No promise is broken${soFar}.`] : ["", "No verdict yet."];
 }
 
@@ -41,7 +47,7 @@ function headline(view, promises, extremes) {
 }
 
 function promiseCard(view, { name, state, detail, meaning }) {
-  const word = span("state", `${STATE_MARKS[state]} ${state}${state === "kept" && view.phase !== "finished" ? " so far" : ""}`);
+  const word = span("state", `${STATE_MARKS[state] ?? "!"} ${state}${state === "kept" && view.phase !== "finished" ? " so far" : ""}`);
   const cases = view.standing.verdicts.some(({ promise }) => promise === name);
   const link = cases ? [" ", linkButton(state === "broken" ? "Show the breaches" : "Show why", () => showVerdictsOf(view, name))] : [];
   const heading = element("header", {}, element("h2", {}, name), word);
@@ -56,7 +62,7 @@ function showVerdictsOf(view, promise) {
 }
 
 /** A name is a link only if there is a frame that shows its breach. */
-function verdictNames(view, { buses, devices, from_s, to_s, shown_s }) {
+function verdictNames(view, { zone, buses, bus_count, devices, device_count, from_s, to_s, shown_s }) {
   const { world } = view;
   const [first, last] = [from_s - 0.99, (to_s ?? from_s) + 0.99];
   const named = (name, index, bus, device) => (index < 0 ? span("", name) : linkButton(name, () => view.goTo(index, bus, device)));
@@ -66,32 +72,34 @@ function verdictNames(view, { buses, devices, from_s, to_s, shown_s }) {
     return named(name, within >= 0 ? within : view.frameOutOfBand(bus, first, last), bus);
   });
   const near = view.nearestFrame(shown_s);
-  const ofDevices = devices.map((name) => {
+  const ofDevices = devices.slice(0, MOST_NAMES).map((name) => {
     const device = world.deviceByName.get(name);
     return named(name, device === undefined ? -1 : near, world.devices.bus[device], device);
   });
-  const all = [...ofBuses, ...ofDevices];
-  return all.length || near < 0 ? all.slice(0, MOST_NAMES) : [linkButton("go there", () => view.goTo(near, -1))];
+  const listed = (names, count, one, many) => {
+    const more = count === null ? `and other ${many}` : count > names.length ? `and ${counted(count - names.length, `more ${one}`, `more ${many}`)}` : "";
+    return names.length ? [element("div", { className: "names" }, ...names, more)] : [];
+  };
+  const all = [...listed(ofBuses, bus_count, "bus", "buses"), ...listed(ofDevices, device_count, "device", "devices")];
+  return all.length || near < 0 ? all : [linkButton("go there", () => view.goToZone(near, zone))];
 }
 
 function verdictRow(view, verdict) {
-  const names = verdictNames(view, verdict);
-  const more = (verdict.bus_count ?? verdict.buses.length) + verdict.devices.length - names.length;
   return tableRow([
     element("td", { className: verdict.state === "broken" ? "bad" : "" }, `${STATE_MARKS[verdict.state]} ${verdict.promise} ${verdict.state}`),
     element("td", {}, element("b", {}, `${verdict.term}.`), " ", verdict.text),
     verdict.zone,
-    numberCell(fixed(verdict.from_s, 1)),
-    numberCell(fixed(verdict.to_s, 1)),
-    element("td", { className: "names" }, ...names, more > 0 ? `and ${fixed(more)} more` : ""),
+    timeCell(verdict.from_s),
+    timeCell(verdict.to_s),
+    element("td", {}, ...verdictNames(view, verdict)),
   ]);
 }
 
 /** Replaces a table's rows only when they have changed, so that a live table can be clicked and scrolled. */
-function fillRows(id, items, makeRow, emptyText) {
+function fillRows(id, items, makeRow, emptyText, hint = "") {
   const shown = items.slice(0, MOST_ROWS);
-  const note = items.length > MOST_ROWS ? `and ${fixed(items.length - MOST_ROWS)} more` : items.length ? "" : emptyText;
-  const last = note ? [tableRow([element("td", { colSpan: 12, className: "quiet" }, note)])] : [];
+  const note = items.length > MOST_ROWS ? `and ${fixed(items.length - MOST_ROWS)} more${hint}` : items.length ? "" : emptyText;
+  const last = note ? [tableRow([element("td", { colSpan: 20, className: "quiet" }, note)])] : [];
   refill(byId(id), JSON.stringify([shown, note]), () => [...shown.map(makeRow), ...last]);
 }
 
@@ -106,15 +114,15 @@ function drawStanding(view) {
   Object.assign(byId("all-verdicts"), { hidden: !onlyPromise, textContent: `${onlyPromise} only ✕`, onclick: () => showVerdictsOf(view, "") });
   const verdicts = standing.verdicts.filter(({ promise }) => !onlyPromise || promise === onlyPromise);
   fillRows("verdict-rows", verdicts, (verdict) => verdictRow(view, verdict), "None: no bus stayed out of band for 10 s, and no promise was broken.");
-  fillRows("event-rows", view.events, ({ at_s, text }) => tableRow([numberCell(fixed(at_s, 1)), text]), "None.");
+  fillRows("event-rows", view.events, ({ at_s, text }) => tableRow([timeCell(at_s), text]), "None.");
 }
 
 /** The instant shown, in one line. A host counts as up while any of its controllers runs. */
 function drawHealth({ world, frame }) {
   const [hosts, up] = [new Set(), new Set()];
-  let down = 0;
+  const down = [0, 0];
   world.devices.host.forEach((host, device) => {
-    down += isDown(frame, device);
+    down[Number(world.kinds[world.devices.kind[device]] === "switch")] += isDown(frame, device);
     if (host >= 0 && frame.enrolled[device]) hosts.add(host);
     if (host >= 0 && frame.enrolled[device] && frame.running[device]) up.add(host);
   });
@@ -124,6 +132,7 @@ function drawHealth({ world, frame }) {
     fact(out, `${counted(out, "bus", "buses")} out of band`),
     ...(frame.primaryOut ? [fact(false, `${fixed(frame.primaryOut)} more with no customer`)] : []),
     ...(hosts.size ? [fact(up.size < hosts.size, `${fixed(up.size)} of ${counted(hosts.size, "host")} up`)] : []),
-    fact(down, `${counted(down, "device")} down`),
+    fact(down[0], `${counted(down[0], "device")} down`),
+    ...(down[1] ? [fact(true, `${counted(down[1], "regulator or capacitor", "regulators or capacitors")} down`)] : []),
   );
 }

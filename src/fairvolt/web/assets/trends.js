@@ -57,14 +57,14 @@ class Trends {
   }
 
   drawLines() {
-    const { world, trends, events, moveTimes } = this.view;
+    const { world, trends, events, steps } = this.view;
     const areaColors = { voltage: "rgba(93, 104, 119, 0.13)", charge: "rgba(0, 135, 106, 0.09)" };
     const thinned = trends.from_s[1] - trends.from_s[0] > 1;
     for (const [name, plain] of Object.entries(this.lines)) {
       // An extreme or a sum stands for all of its interval.
       const lines = plain.map((line) => ({ ...line, steps: thinned || name === "voltage" || name === "messages" }));
       const area = areaColors[name] && { low: lines.at(-1), high: lines[0], color: areaColors[name] };
-      const moves = name === "voltage" || name === "ratio" ? moveTimes : [];
+      const moves = name === "voltage" || name === "ratio" ? steps : [];
       this[name].draw({ times: trends.t_s, starts: trends.from_s, endS: world.duration_s, events, lines, area, moves });
     }
     this.stale = false;

@@ -1,10 +1,10 @@
 // What the dashboard and the report share: the instant shown, what is chosen, and the panels that draw them.
 
 class RunView {
-  /** `past` has `t_s` and `voltages(bus)`. Where time can be moved, there is a `film`, and `onSeek(index)` shows a frame of it. */
+  /** `past(bus)` gives times and lines for its chart. Where time can be moved, there is a `film`, and `onSeek(index)` shows a frame of it. */
   constructor(world, past, film, onSeek) {
     Object.assign(this, { world: indexWorld(world), past, film, onSeek, frame: null, trends: null, feeder: -1, bus: -1, device: -1 });
-    Object.assign(this, { phase: film ? "finished" : "running", events: [], moves: [], moveTimes: [], onlyPromise: "" });
+    Object.assign(this, { phase: film ? "finished" : "running", events: [], moves: [], steps: [], onlyPromise: "" });
     this.standing = { promises: [], extremes: [], figures: [], remarks: [], verdicts: [] };
     const seekTime = onSeek && ((t) => onSeek(this.nearestFrame(t, Infinity)));
     this.map = new FeederMap(this);
@@ -20,14 +20,14 @@ class RunView {
     });
     byId("scope").onclick = () => this.selectFeeder(-1);
 
+    byId("switches").hidden = !world.switches.length;
     byId("name").textContent = world.name;
     const size = [counted(world.devices.name.length, "device"), counted(world.buses.name.length, "bus", "buses")];
     byId("about").textContent = [...world.about, ...size].join(" · ");
   }
 
   showRun({ trends = this.trends, events, standing = this.standing, moves = this.moves, phase = this.phase }) {
-    const moveTimes = moves.flatMap((own) => own.slice(1).map(([at]) => at));
-    Object.assign(this, { trends, events, standing, moves, moveTimes, phase });
+    Object.assign(this, { trends, events, standing, moves, steps: stepsOf(this.world, moves), phase });
     if (trends) this.charts.prepare();
     this.history.stale = true;
     drawStanding(this);
@@ -43,7 +43,6 @@ class RunView {
   showFrame(film, index) {
     this.frame = frameOf(this.world, film, index);
     this.redraw();
-    return this.frame;
   }
 
   /** The index of the frame nearest to a time, or -1 if there is none within `reachS`. */
@@ -75,6 +74,16 @@ class RunView {
     if (index >= 0) this.onSeek(index);
     if (bus >= 0) this.reveal(bus, device);
     scrollTo({ top: 0 });
+  }
+
+  /** Goes to a frame, and to the device of the named zone that is then furthest from the band's middle. */
+  goToZone(index, name) {
+    this.onSeek(index);
+    const { devices, zones } = this.world;
+    const stress = (device) => Math.abs(this.frame.v_pu[device] - (V_LOW + V_HIGH) / 2);
+    const own = [...devices.name.keys()].filter((device) => zones[devices.zone[device]] === name);
+    const device = own.reduce((a, b) => (stress(b) > stress(a) ? b : a), own[0]);
+    this.goTo(-1, devices.bus[device] ?? -1, device);
   }
 
   /** Until the user chooses, the panels follow the feeder and the device furthest from 1.0 pu. */
@@ -149,8 +158,11 @@ class RunView {
     this.table.draw();
     this.history.draw();
     drawDevice(this);
+    drawSwitches(this);
     drawHealth(this);
-    byId("clock").textContent = `${timeInWords(this.frame.t_s, 1)} of ${fixed(this.world.duration_s)} s`;
+    const { duration_s } = this.world;
+    const end = START_OF_RUN_S === null ? ` of ${fixed(duration_s)} s` : `, ${fixed(this.frame.t_s)} of ${fixed(duration_s)} s`;
+    byId("clock").textContent = timeInWords(this.frame.t_s, 1) + end;
     document.body.dataset.drawnAt = this.frame.t_s;
   }
 }

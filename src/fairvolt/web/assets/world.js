@@ -6,6 +6,7 @@ const KVAR_SHARE = 0.44;
 function indexWorld(world) {
   const { buses, devices } = world;
   [V_LOW, V_HIGH] = world.band_pu;
+  START_OF_RUN_S = world.starts_at_h === null ? null : Math.round(3600 * world.starts_at_h);
   world.busByName = new Map(buses.name.map((name, bus) => [name, bus]));
   world.deviceByName = new Map(devices.name.map((name, device) => [name, device]));
   world.switchBuses = new Set(world.switches.map(({ bus }) => bus));

@@ -1,0 +1,48 @@
+"""Every bus's voltage so far in a live run. It is kept here, since a page that is hidden or reloaded misses frames."""
+
+import math
+from typing import Any
+
+import numpy as np
+
+from fairvolt.grid.block import Block
+from fairvolt.scenario.model import Scenario
+from fairvolt.units import TICKS_PER_S
+from fairvolt.web.film import PER_PU, Camera, rounded
+from fairvolt.web.packing import pack, whole
+
+_INTERVALS = 50, 1000
+_MOST_CELLS = 10_000_000  # intervals times the buses of all regions
+_COUNTS = np.iinfo(np.int16)
+
+
+class BusHistory:
+    """Of one region: each bus's lowest and highest voltage in each interval of a second or more."""
+
+    def __init__(self, region: Scenario, all_buses: int) -> None:
+        most = np.clip(_MOST_CELLS // all_buses, *_INTERVALS)
+        self._band_pu, self._interval_s = region.band_pu, math.ceil(region.duration_s / most)
+        shape = math.ceil(region.duration_s / self._interval_s), len(region.buses)
+        self._low, self._high = np.full(shape, _COUNTS.max, np.int16), np.full(shape, _COUNTS.min, np.int16)
+        self._last_tick = -1
+
+    def note(self, block: Block, camera: Camera) -> None:
+        """Solves the wires at the end of each second, and at the ticks that put a device furthest out of band."""
+        ticks = block.first_tick + np.arange(len(block))
+        wanted = (ticks + 1) % TICKS_PER_S == 0
+        for beyond_pu in (self._band_pu[0] - block.v_pu, block.v_pu - self._band_pu[1]):
+            furthest_pu = beyond_pu.max(axis=1, initial=0)
+            wanted[furthest_pu.argmax()] |= furthest_pu.max() > 0
+        for row in np.flatnonzero(wanted).tolist():
+            counts = whole(rounded(camera.bus_v_pu(block, row), self._band_pu), PER_PU, size=2)
+            at = min(ticks[row] // TICKS_PER_S // self._interval_s, len(self._low) - 1)
+            self._low[at], self._high[at] = np.minimum(self._low[at], counts), np.maximum(self._high[at], counts)
+            self._last_tick = int(ticks[row])
+
+    def for_page(self, bus: int) -> dict[str, Any]:
+        last_s = self._last_tick / TICKS_PER_S
+        count = int(last_s // self._interval_s) + 1
+        low, high = self._low[:count, bus], self._high[:count, bus]
+        low_pu, high_pu = (np.where(low <= high, counts / PER_PU, np.nan) for counts in (low, high))
+        from_s = np.arange(len(low)) * self._interval_s
+        return {"from_s": pack(from_s), "last_s": last_s, "low": pack(low_pu, PER_PU), "high": pack(high_pu, PER_PU)}
