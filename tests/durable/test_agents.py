@@ -23,6 +23,7 @@ from fairvolt.errors import InputError
 from fairvolt.host.store_sqlite import SqliteDisk
 
 RELEASED = Path(__file__).parent / "released"
+ONCE_FAILED = (750, 886)
 
 
 def engaged(*arguments, **options):
@@ -260,6 +261,6 @@ def test_a_data_folder_keeps_its_owner_and_a_damaged_name_is_set_aside(tmp_path)
     assert (tmp_path / "damaged-agent.json").exists()
 
 
-@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("seed", [*range(8), *ONCE_FAILED])
 def test_a_seeded_fault_schedule(seed):
     assert AgentSchedule(seed).run()["engage acknowledged"]

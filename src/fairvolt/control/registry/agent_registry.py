@@ -88,13 +88,14 @@ class AgentRegistry(Registry):
                 owner = RecordOwner(self._context, self._rating(0), recovery.record, recovery.epoch, self._answers)
                 self._owners[device], self.columns.version[0] = owner, recovery.record.version
                 self._timers.check_soon(self._tick, device)
-                self._timers.announce_soon(self._tick, device)  # its copies of others' records may be old or gone
             self._busy.add(device)
 
     def _hear(self, row: int, message: Message) -> None:
         if message.kind in _FOR_WITNESSES:
             self._store.serve(self._device, self._context.host, message)
-        elif message.kind == MessageType.COPIES_LOST or message.host in self._witnesses:
+            if message.kind == MessageType.CLAIM:  # a witness is starting, and its copy may be old or gone
+                self._timers.check_soon(self._tick, self._device)
+        elif message.host in self._witnesses:
             super()._hear(row, message)
             self.recovery.hear(message)
             if self.is_current:

@@ -143,7 +143,8 @@ class Replication(_RepeatedCall):
             lacking = [hops for host, hops in self._lacking.items() if host not in self.hosts]
             if whole := bool(lacking) and self.age_ticks >= _ROUTINE_GAP_TICKS - _URGENT_GAP_TICKS:
                 message = self._whole._replace(hops=min(lacking))
-            if self._call_by_radio(tick, message._replace(served_host=served)) and whole:
+            sent = self._call_by_radio(tick, message._replace(served_host=served))
+            if sent and whole and self._context.most_hops > 1:  # a witness is sent it until it has all the parts
                 self._lacking.clear()
             self._call_backup_hosts(self._whole._replace(served_host=self._context.host), self.hosts)
         self.age_ticks += 1
