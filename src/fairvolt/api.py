@@ -25,13 +25,12 @@ from fairvolt.launch.hosting import table as hosting_table
 from fairvolt.launch.hosting.fleet import USUAL_CASES
 from fairvolt.launch.hosting.limits import Limits
 from fairvolt.record import layout
-from fairvolt.record.accounts import read_accounts
 from fairvolt.record.read import Record
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.model import Scenario
 from fairvolt.simulation import simulate as simulating
 from fairvolt.units import KINDS, SWITCH, TICKS_PER_S
-from fairvolt.web.audited import audited
+from fairvolt.web.audited import results_of
 from fairvolt.web.report import write_report
 
 __all__ = ["CutShort", "InputError", "Run", "Scenario", "compare", "hosting", "load", "simulate"]
@@ -59,7 +58,7 @@ class Run:
         self.folder: Path = self._record.folder
         self.scenario: Scenario = self._record.scenario
         self.summary: dict[str, Any]
-        self.summary, self._series = audited(self._record)
+        self.summary, self._series, self._accounts = results_of(self._record)
 
     def __repr__(self) -> str:
         return f"Run({str(self.folder)!r})"
@@ -93,7 +92,7 @@ class Run:
         return self._each_second("zone", ("ratio", "spread", "islands", "fair", "soc_min", "soc_mean", "soc_max"))
 
     def accounts(self) -> pd.DataFrame:
-        """What the whole run cost each member, by device."""
+        """What the whole run cost each customer, by device."""
         devices = self.scenario.devices
         rows = np.flatnonzero(devices.kind != SWITCH)
         about = {
@@ -102,7 +101,12 @@ class Run:
             "zone": np.array(self.scenario.zones, object)[devices.zone[rows]],
         }
         names = devices.name[rows]
-        return pd.DataFrame(about | read_accounts(self.folder, names), pd.Index(names, name="device"))
+        if self._accounts is None:
+            raise InputError(
+                f"{self.folder / layout.ACCOUNT_ARRAYS}: is missing, and a light record cannot give it again"
+            )
+        in_record = np.concatenate([region.devices.name for region in self._record.regions()])
+        return pd.DataFrame(about, pd.Index(names, name="device")).join(pd.DataFrame(self._accounts, in_record))
 
     def devices(
         self, names: str | Sequence[str] | None = None, from_s: float = 0, to_s: float = np.inf
@@ -159,20 +163,20 @@ def simulate(
     jobs: int | None = None,
     record: Literal["full", "light"] | None = None,
     regulators: Literal["own", "member"] | None = None,
+    parts: int | None = None,
 ) -> Run:
     """Runs a scenario in virtual time and audits it. Without `out`, the record lasts as long as the returned Run."""
-    if out is not None:
-        simulating.simulate(_loaded(scenario), out, control, seed, hosts, jobs, record, regulators=regulators)
-        return Run(out)
-    folder = tempfile.mkdtemp(prefix="fairvolt-")
+    folder = tempfile.mkdtemp(prefix="fairvolt-") if out is None else out
     try:
-        run = simulate(
-            scenario, folder, control=control, seed=seed, hosts=hosts, jobs=jobs, record=record, regulators=regulators
-        )
+        world = _loaded(scenario)
+        simulating.simulate(world, folder, control, seed, hosts, jobs, record, regulators=regulators, parts=parts)
+        run = Run(folder)
     except BaseException:
-        shutil.rmtree(folder, ignore_errors=True)
+        if out is None:
+            shutil.rmtree(folder, ignore_errors=True)
         raise
-    weakref.finalize(run, shutil.rmtree, folder, ignore_errors=True)
+    if out is None:
+        weakref.finalize(run, shutil.rmtree, folder, ignore_errors=True)
     return run
 
 
@@ -184,14 +188,15 @@ def compare(
     seed: int | None = None,
     jobs: int | None = None,
     regulators: Literal["own", "advised", "member"] | None = None,
+    parts: int | None = None,
 ) -> pd.DataFrame:
     """The table of `fairvolt compare`, a row for each rule. With `out`, its files are kept there too."""
     scenario = _loaded(scenario)
     if out is None:
         with tempfile.TemporaryDirectory(prefix="fairvolt-") as folder:
-            summaries = comparing.compare(scenario, Path(folder), rules, seed, jobs, regulators)
+            summaries = comparing.compare(scenario, Path(folder), rules, seed, jobs, regulators, parts)
     else:
-        summaries = comparing.compare(scenario, Path(out), rules, seed, jobs, regulators)
+        summaries = comparing.compare(scenario, Path(out), rules, seed, jobs, regulators, parts)
     return pd.DataFrame(table_rows(summaries)).set_index("rule")
 
 

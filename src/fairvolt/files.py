@@ -94,8 +94,7 @@ class Claim(Lock):
         """
         assert self._handle is not None
         with writing_to(self.folder):
-            for left in self.folder.glob(f".*{_DRAFT}"):
-                _remove_draft(left)
+            remove_drafts(self.folder)
             draft = draft_in(self.folder)
             draft.mkdir()
             try:
@@ -202,6 +201,12 @@ def withdraw(path: Path, kind: str) -> None:
 def draft_in(folder: Path) -> Path:
     """A name that no reader of the folder's tables picks up."""
     return folder / f".{secrets.token_hex(6)}{_DRAFT}"
+
+
+def remove_drafts(folder: Path) -> None:
+    """Those that a killed writer left in a claimed folder."""
+    for left in folder.glob(f".*{_DRAFT}"):
+        _remove_draft(left)
 
 
 def publish(folder: Path, draft: Path, path: Path, kind: str = "") -> None:

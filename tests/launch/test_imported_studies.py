@@ -79,3 +79,16 @@ def test_the_cases_rest_the_taps_at_both_ends_of_their_band(feeder):
     for network in (from_above, from_below):
         rest = network.at_rest(feeder.devices.kw, np.zeros(1), everywhere, feeder.source_pu * everywhere)
         assert rest.switches[0] == network.switches[0]
+
+
+def test_taps_carry_over_into_a_part(feeder, tmp_path, monkeypatch):
+    """The source sags early on. The regulator waits longer than a part warms up, so it could not catch up in one."""
+    for name, seconds in (("parts.WARM_UP_S", 15), ("parts.OVERLAP_S", 12), ("scouting.EVERY_S", 40)):
+        monkeypatch.setattr(f"fairvolt.simulation.{name}", seconds)
+    slow = with_regulator(replace(feeder, duration_s=180), target_v=122, delay_s=20)
+    sagging = with_events(slow, [{"at_s": 1, "kind": "source", "to": 0.98}])
+    serial, cut = (fairvolt.simulate(sagging, control="none", jobs=1, parts=count) for count in (1, 2))
+    assert cut.summary["tap_operations"] == serial.summary["tap_operations"] > 1
+    assert cut.summary["parts"]["tap_gap_most"] == 0
+    assert cut.summary["losses_kwh"] == pytest.approx(serial.summary["losses_kwh"], rel=1e-3)
+    assert cut.summary["loading"]["transformers"] == serial.summary["loading"]["transformers"]

@@ -100,13 +100,13 @@ def test_a_record_that_will_not_fit_is_refused_beforehand_and_a_long_one_is_ligh
     write_scenario(replace(harrowmere(120, feeders=36), duration_s=50_000), tmp_path / "day")
     monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(free=1e8))
     for words, size in (
-        (["simulate"], 0.1),
-        (["simulate", "--record", "full"], 1.0),
-        (["run"], 1.0),
-        (["compare"], 0.9),
+        (["simulate"], "126 MB"),
+        (["simulate", "--record", "full"], "960 MB"),
+        (["run"], "960 MB"),
+        (["compare"], "882 MB"),
     ):
         assert main([*words, str(tmp_path / "day"), "--out", str(tmp_path / "out")]) == 2
-        assert f"would take about {size} GB" in capsys.readouterr().err
+        assert f"would take about {size}" in capsys.readouterr().err
         assert not (tmp_path / "out").exists()
 
 

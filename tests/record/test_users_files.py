@@ -190,7 +190,7 @@ def _run_out_of_memory(*_, **__):
     ("mishap", "said"), [(_kill_self, "was killed"), (_run_out_of_memory, "memory"), (int, "crashed")]
 )
 def test_a_mishap_is_not_a_broken_promise(tmp_path, monkeypatch, capsys, mishap, said):
-    monkeypatch.setattr("fairvolt.simulation.simulate.run_team", mishap)
+    monkeypatch.setattr("fairvolt.simulation.dispatch.run_part", mishap)
     assert command("simulate", "cloud:4500", "--out", tmp_path, "--jobs", 2) == 3
     assert said in capsys.readouterr().err
 

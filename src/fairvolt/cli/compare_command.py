@@ -4,7 +4,7 @@ import argparse
 import sys
 from pathlib import Path
 
-from fairvolt.cli.process_options import add_study_options, chosen_scenario
+from fairvolt.cli.process_options import add_parts_option, add_study_options, chosen_scenario
 
 
 def configure(parser: argparse.ArgumentParser) -> None:
@@ -16,6 +16,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
         metavar="DIR",
         help="for the table, the plot and a light record of each rule (default: out/compare)",
     )
+    add_parts_option(parser)
 
 
 def main(args: argparse.Namespace) -> int:
@@ -26,7 +27,7 @@ def main(args: argparse.Namespace) -> int:
     scenario = chosen_scenario(args)
     size = f"{len(scenario.devices):,} devices for {scenario.duration_s:g} s"
     print(f"Simulating {size} under each rule...", file=sys.stderr)
-    summaries = compare(scenario, args.out, args.rules or USUAL_RULES, None, args.jobs, args.setup)
+    summaries = compare(scenario, args.out, args.rules or USUAL_RULES, None, args.jobs, args.setup, args.parts)
     print(table_text(summaries))
     print(f"\nWrote {args.out / PAGE} and {args.out / TABLE}")
     return 0

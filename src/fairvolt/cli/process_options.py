@@ -61,6 +61,16 @@ def _add_scenario(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--seed", type=int, metavar="N", help="for the radio and the noise (default: the scenario's)")
 
 
+def add_parts_option(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--parts",
+        type=int,
+        metavar="N",
+        help="stretches of time that run side by side, which is approximate; 1 is the serial run "
+        "(default: half hours, from two hours of weather with a light record)",
+    )
+
+
 def add_control_option(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--control", default=DEFAULT_RULE, metavar="NAME", help=control_help())
 

@@ -3,7 +3,7 @@
 import argparse
 from pathlib import Path
 
-from fairvolt.cli.process_options import add_control_option, add_scenario_options, chosen_scenario
+from fairvolt.cli.process_options import add_control_option, add_parts_option, add_scenario_options, chosen_scenario
 
 
 def configure(parser: argparse.ArgumentParser) -> None:
@@ -19,12 +19,14 @@ def configure(parser: argparse.ArgumentParser) -> None:
         choices=("full", "light"),
         help="light keeps one tick a second; the audit still sees every tick (default: light for over an hour)",
     )
+    add_parts_option(parser)
 
 
 def main(args: argparse.Namespace) -> int:
     from fairvolt.audit.summary import exit_code, print_table
     from fairvolt.simulation.simulate import simulate
 
-    summary = simulate(chosen_scenario(args), args.out, args.control, None, args.hosts, args.jobs, args.record)
+    scenario = chosen_scenario(args)
+    summary = simulate(scenario, args.out, args.control, None, args.hosts, args.jobs, args.record, parts=args.parts)
     print_table(summary)
     return exit_code(summary)

@@ -25,7 +25,8 @@ class Checkpoints:
 
     def __init__(self, out: Path | None, inputs: object, rules: Iterable[type[Rule]]) -> None:
         """Without `out`, nothing is kept."""
-        self._folder = out and out / FOLDER / _fingerprint([inputs, _own_source(), *map(_source_of, rules)])
+        self.fingerprint = _fingerprint([inputs, _own_source(), *map(_source_of, rules)]) if out else None
+        self._folder = out and out / FOLDER / str(self.fingerprint)
 
     def __len__(self) -> int:
         return len(self._paths())

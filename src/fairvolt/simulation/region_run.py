@@ -56,13 +56,21 @@ class VirtualCluster:
     def requests(self) -> list[dict[str, Any]]:
         return self.operator.log
 
+    def start_with(self, switches: Array) -> None:
+        """The taps are not where the scenario starts them. Real controllers measure that for themselves."""
+
 
 class RegionRun:
     def __init__(
-        self, region: Scenario, control: Control, sink: Callable[[Block], None], block_ticks: int = 50
+        self,
+        region: Scenario,
+        control: Control,
+        sink: Callable[[Block], None],
+        block_ticks: int = 50,
+        first_tick: int = 0,
     ) -> None:
         self.region, self.control = region, control
-        self.grid = Grid(region, sink, block_ticks)
+        self.grid = Grid(region, sink, block_ticks, first_tick)
 
     def step(self) -> Array:
         """One tick. Returns its measurements."""
@@ -70,8 +78,8 @@ class RegionRun:
         self.grid.accept(*self.control.step(self.grid.tick, measurements))
         return measurements
 
-    def run(self) -> None:
-        """The remaining ticks, all handed to the sink."""
-        while self.grid.tick + 1 < self.region.ticks:
+    def run(self, until_tick: int | None = None) -> None:
+        """The ticks before that one, or else all that remain, handed to the sink."""
+        while self.grid.tick + 1 < (self.region.ticks if until_tick is None else until_tick):
             self.step()
         self.grid.close()

@@ -1,17 +1,19 @@
 """A whole scenario in virtual time: its regions side by side, each recorded and audited as it goes."""
 
+import json
 import math
 import time
 from collections.abc import Callable, Sequence
-from contextlib import ExitStack
-from dataclasses import dataclass
-from functools import partial
+from contextlib import ExitStack, suppress
+from dataclasses import dataclass, replace
+from functools import cached_property, partial
 from operator import itemgetter
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 
+from fairvolt import files
 from fairvolt.audit.summary import summarize, write_summary
 from fairvolt.commissioning.commission import commission
 from fairvolt.commissioning.placement import place
@@ -20,18 +22,21 @@ from fairvolt.control.rules import DEFAULT_RULE, find_rule, rule_name
 from fairvolt.control.settings import Fleet
 from fairvolt.errors import InputError
 from fairvolt.operator.log import append_lines
-from fairvolt.progress import Progress
 from fairvolt.record import layout
 from fairvolt.record.bundles import bundled_regions, merged
 from fairvolt.record.size import usual_kind
 from fairvolt.record.write import claim_record, finish_record, keep_summary, starting_record
 from fairvolt.scenario.limits import MAX_HOSTS
 from fairvolt.scenario.model import Scenario
+from fairvolt.simulation.checkpoints import Checkpoints, discard_checkpoints
+from fairvolt.simulation.dispatch import run_teams
 from fairvolt.simulation.options import varied
+from fairvolt.simulation.parts import Part, cut_into_parts, seam_figures, seam_note
 from fairvolt.simulation.region_run import Control, VirtualCluster
-from fairvolt.simulation.team import Result, Team, run_team
+from fairvolt.simulation.stitch import stitched
+from fairvolt.simulation.team import Result, Team
 from fairvolt.units import TICKS_PER_S, Array
-from fairvolt.workers import in_parallel, job_count
+from fairvolt.workers import job_count
 
 ControlFactory = Callable[[Scenario, str, Array, int], Control]  # as VirtualCluster
 
@@ -51,6 +56,11 @@ class Order:
     record: str
     hosts: int = 3
     node_factory: ControlFactory = VirtualCluster
+    part_count: int | None = None
+
+    @cached_property
+    def parts(self) -> list[Part]:
+        return cut_into_parts(self.scenario, self.record, self.part_count)
 
 
 def simulate(
@@ -63,12 +73,13 @@ def simulate(
     record: str | None = None,
     node_factory: ControlFactory = VirtualCluster,
     regulators: str | None = None,
+    parts: int | None = None,
 ) -> dict[str, Any]:
     """Writes the record and summary.json to `out` and returns the summary. Only `wall_s` depends on `jobs`."""
     scenario = varied(scenario, seed, regulators)
     control = rule_name(control) if node_factory is VirtualCluster else str(control)
-    order = Order(scenario, Path(out), control, record or usual_kind(scenario), hosts, node_factory)
-    return simulate_all([order], jobs)[0]
+    record = record or ("light" if (parts or 1) > 1 else usual_kind(scenario))
+    return simulate_all([Order(scenario, Path(out), control, record, hosts, node_factory, parts)], jobs)[0]
 
 
 def simulate_all(orders: Sequence[Order], jobs: int | None = None) -> list[dict[str, Any]]:
@@ -78,57 +89,82 @@ def simulate_all(orders: Sequence[Order], jobs: int | None = None) -> list[dict[
         if order.hosts > MAX_HOSTS:
             raise InputError(f"hosts: at most {MAX_HOSTS:,}, not {order.hosts:,}")
     # Orders differ in cost, so several are cut finer than one would be.
-    parts = jobs if jobs == 1 or len(orders) == 1 else math.ceil(2 * jobs / len(orders))
+    pieces = jobs if jobs == 1 or len(orders) == 1 else math.ceil(2 * jobs / len(orders))
     placements = [place(order.scenario, order.hosts) for order in orders]
     # Commissioned once, so that not even rounding depends on who shares a process.
     scenarios = {id(order.scenario): order.scenario for order in orders}
     fleets = {key: commission(scenario) for key, scenario in scenarios.items()}
     teams = [
-        _teams(order, fleets[id(order.scenario)], host, parts) for order, host in zip(orders, placements, strict=True)
+        _teams(order, fleets[id(order.scenario)], host, pieces if len(order.parts) == 1 else 1)
+        for order, host in zip(orders, placements, strict=True)
     ]
-    tasks = [team for own in teams for team in own]
     with ExitStack() as held:
         claims = [held.enter_context(claim_record(order.out)) for order in orders]  # all before any is replaced
-        for order, claim, host in zip(orders, claims, placements, strict=True):
-            info = {"mode": "simulate", "control": order.control, "hosts": order.hosts, "radio": _has_radio(order)}
-            with starting_record(claim, order.scenario, order.record, host, info | {"bundle_devices": BUNDLE_DEVICES}):
-                pass
-        with Progress("Simulating", sum(team.whole.ticks * (len(team.hosts) + 1) for team in tasks)):
-            results = list(in_parallel(partial(run_team, core_to_spare=len(tasks) < jobs), tasks[::-1], jobs))
+        kept = [_begin(*each) for each in zip(orders, claims, placements, strict=True)]
+        results = run_teams(teams, kept, jobs)
         wall_s = round(time.monotonic() - began_s, 3)
-        return [_finish(order, [results.pop() for _ in own], wall_s) for order, own in zip(orders, teams, strict=True)]
+        return [_finish(order, own, wall_s) for order, own in zip(orders, results, strict=True)]
 
 
-def _has_radio(order: Order) -> bool:
-    """Whatever stands in for the controllers is held to every promise."""
-    return order.node_factory is not VirtualCluster or bool(find_rule(order.control).payload)
+def _begin(order: Order, claim: files.Claim, host: Array) -> Checkpoints:
+    """Starts the record, unless it holds finished parts of this very order."""
+    is_rule = order.node_factory is VirtualCluster
+    inputs = order.scenario, order.control, order.hosts, order.parts
+    checkpoints = Checkpoints(
+        order.out if len(order.parts) > 1 else None, inputs, [find_rule(order.control)] if is_rule else []
+    )
+    with suppress(OSError, ValueError):
+        earlier = json.loads((order.out / layout.INFO).read_bytes())
+        if len(checkpoints) and earlier.get("fingerprint") == checkpoints.fingerprint and not earlier["complete"]:
+            files.remove_drafts(order.out)
+            return checkpoints
+    info = {"mode": "simulate", "control": order.control, "hosts": order.hosts, "bundle_devices": BUNDLE_DEVICES}
+    info["radio"] = not is_rule or bool(find_rule(order.control).payload)  # a stand-in is held to every promise
+    if checkpoints.fingerprint:
+        info["fingerprint"] = checkpoints.fingerprint
+    with starting_record(claim, order.scenario, order.record, host, info):
+        discard_checkpoints(order.out)
+    return checkpoints
 
 
-def _finish(order: Order, results: list[Result], wall_s: float) -> dict[str, Any]:
-    findings = [found for team_findings, _ in results for found in team_findings]
-    requests = sorted((line for _, log in results for line in log), key=itemgetter("t_s", "device"))
+def _finish(order: Order, teams: list[list[Result]], wall_s: float) -> dict[str, Any]:
+    findings = [stitched(region) for parts in teams for region in zip(*(part.findings for part in parts), strict=True)]
+    requests = [line for parts in teams for part in parts for line in part.requests]
+    requests.sort(key=itemgetter("t_s", "device"))
     append_lines(order.out / layout.REQUESTS, requests)
-    summary = summarize(findings, requests, finish_record(order.out, ticks=order.scenario.ticks, wall_s=wall_s))
+    seams = seam_figures([[part.edges for part in parts] for parts in teams]) if len(order.parts) > 1 else None
+    labels = {"parts": seams, "notes": [seam_note(seams)]} if seams else {}
+    info = finish_record(order.out, ticks=order.scenario.ticks, wall_s=wall_s, **labels)
+    summary = summarize(findings, requests, info) | ({"parts": seams} if seams else {})
     write_summary(order.out, summary, findings)
     if order.record == "light":
         keep_summary(order.out, summary)
+    discard_checkpoints(order.out)
     return summary
 
 
 def _teams(order: Order, fleet: Fleet, host: Array, jobs: int) -> list[Team]:
-    scenario, node_factory = order.scenario, order.node_factory
+    scenario = order.scenario
     regions = bundled_regions(scenario, BUNDLE_DEVICES)
     block_s = _BLOCK_ROWS // (TICKS_PER_S * max(len(region.devices) for region in regions) + 1)
     shares, block_ticks = _share_out(regions, jobs), TICKS_PER_S * min(max(block_s, 1), _LONGEST_BLOCK_S)
-    if node_factory is not VirtualCluster:
+    if order.node_factory is not VirtualCluster:
         shares = [[region] for share in shares for region in share]
-    host_count, teams = len(np.unique(host)), []
+    host_count, light, teams = len(np.unique(host)), order.record == "light", []
     for whole, share in zip(merged(scenario, shares), shares, strict=True):
         rows = np.searchsorted(scenario.devices.id, whole.devices.id)
-        factory = partial(VirtualCluster, fleet=fleet.take(rows)) if node_factory is VirtualCluster else node_factory
-        make_control = partial(factory, whole, order.control, host[rows], host_count)
-        teams.append(Team(whole, share, host[rows], make_control, order.out, order.record == "light", block_ticks))
+        make_control = partial(_control, order, host[rows], host_count, fleet.take(rows))
+        teams.append(Team(whole, share, host[rows], make_control, order.out, light, block_ticks, order.parts))
     return teams
+
+
+def _control(order: Order, hosts: Array, host_count: int, fleet: Fleet, region: Scenario) -> Control:
+    """A later part's region has other charges than those that were commissioned."""
+    if order.node_factory is not VirtualCluster:
+        return order.node_factory(region, order.control, hosts, host_count)
+    settings = fleet.settings.copy()
+    settings["soc"], settings["soc_target"] = region.devices.soc, region.devices.soc_target
+    return VirtualCluster(region, order.control, hosts, host_count, replace(fleet, settings=settings))
 
 
 def _share_out(regions: list[Scenario], jobs: int) -> list[list[Scenario]]:

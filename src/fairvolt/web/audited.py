@@ -23,11 +23,6 @@ class Results(NamedTuple):
     accounts: dict[str, Array] | None  # columns, region after region; an earlier light record has none
 
 
-def audited(record: Record, jobs: int | None = None) -> tuple[dict[str, Any], list[series.Series]]:
-    found = results_of(record, jobs)
-    return found.summary, found.series
-
-
 def results_of(record: Record, jobs: int | None = None) -> Results:
     if not (found := _stored(record)):
         with record.lock(), record.progress("Auditing"):

@@ -60,6 +60,9 @@ class CentralControl(VirtualCluster):
         self._count_members(reports[reports["why"] != Why.WAITING])
         return commands, reports
 
+    def start_with(self, switches: Array) -> None:
+        self._network.switches = switches.copy()
+
     def _see(self, tick: int, measurements: Array) -> None:
         _, self._load, self._source_pu = self._weather.at(tick)
         self._sun_kw = measurements["sun_kw"]

@@ -70,6 +70,7 @@ def write_comparison(scenario: Scenario, out: Path, summaries: Summaries, draft:
         "conclusion": conclusion(summaries),
         "notes": notes(summaries),
         "duration_s": scenario.duration_s,
+        "starts_at_h": scenario.starts_at_h,
         "band_pu": scenario.band_pu,
         "events": events_for_page([scenario], [scenario.events]),
         "columns": [{"title": column.title, "unit": column.unit, "meaning": column.meaning} for column in columns],

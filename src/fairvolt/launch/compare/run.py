@@ -27,6 +27,7 @@ def compare(
     seed: int | None = None,
     jobs: int | None = None,
     regulators: str | None = None,
+    parts: int | None = None,
 ) -> dict[str, dict[str, Any]]:
     """Each row's summary. `out` gets the page, the table and each row's light record."""
     scenario = varied(scenario, seed)
@@ -38,6 +39,7 @@ def compare(
             row.rule,
             "light",
             node_factory=CentralControl if row.rule == CENTRAL else VirtualCluster,
+            part_count=parts,
         )
         for row in rows
     ]

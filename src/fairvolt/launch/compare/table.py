@@ -8,6 +8,7 @@ from typing import Any
 from fairvolt.audit.groups import DEADLINE_TICKS
 from fairvolt.launch.alternatives import ADVISED, is_cheap, listed
 from fairvolt.launch.compare.central import CENTRAL
+from fairvolt.simulation.parts import seam_note
 from fairvolt.units import TICKS_PER_S
 
 Summary = Mapping[str, Any]
@@ -142,6 +143,8 @@ def notes(summaries: Summaries) -> list[str]:
         told.append("A rule that did nothing had no work to share, so it has no figure for fairness.")
     if any(summary["regulators"] == ADVISED for summary in summaries.values()):
         told.append("advised: the source and the switches have the settings that `fairvolt validate` prints.")
+    if seams := [summary["parts"] for summary in summaries.values() if "parts" in summary]:
+        told.append(seam_note({key: max(each[key] for each in seams) for key in seams[0]}))
     for name, summary in summaries.items():
         if summary["control"] == CENTRAL:
             outcome = "It holds the band here." if holds_the_band(summary) else "Even it does not hold the band here."

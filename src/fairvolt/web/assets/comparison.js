@@ -46,6 +46,7 @@ async function startComparison() {
     rule.color = RULE_LOOKS[rule.rule]?.color ?? OTHER_COLORS[others.indexOf(rule.rule) % OTHER_COLORS.length];
     rule.dash = REGULATOR_DASHES[rule.regulators];
   }
+  START_OF_RUN_S = data.starts_at_h === null ? null : Math.round(3600 * data.starts_at_h);
   [V_LOW, V_HIGH] = data.band_pu;
   byId("name").textContent = data.name;
   byId("about").textContent = data.about;

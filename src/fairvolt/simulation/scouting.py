@@ -1,0 +1,67 @@
+"""A quick pass through a long run, to find the charge and the taps with which each of its parts starts.
+
+The real controllers and grid go through a short extract of every few minutes of weather, and the energy that a battery
+moves in an extract counts for all those minutes.
+"""
+
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import replace
+from itertools import pairwise
+
+import numpy as np
+
+from fairvolt.grid.lasting import remembered
+from fairvolt.scenario.model import Event, Scenario
+from fairvolt.simulation.parts import Part, Start
+from fairvolt.simulation.region_run import Control, RegionRun
+from fairvolt.units import BATTERY, TICKS_PER_S, Array
+
+EVERY_S, EXTRACT_S = 450, 20
+BLEND_S = 10  # from one extract's weather to the next
+
+
+def scouted_starts(
+    scenario: Scenario, make_control: Callable[[Scenario], Control], parts: Sequence[Part]
+) -> Iterator[Start]:
+    """One for each part but the first, as soon as it is known."""
+    starts_s = [part.warms_up_from / TICKS_PER_S for part in parts]
+    steps = [np.linspace(a, b, max(round((b - a) / EVERY_S), 1) + 1) for a, b in pairwise(starts_s)]
+    abridged = _abridged(scenario, np.concatenate([ends_s[1:] for ends_s in steps]))
+    run, devices = RegionRun(abridged, make_control(abridged), lambda block: None), scenario.devices
+    moved_kwh, soc = np.zeros((2, len(devices))), devices.soc
+    is_battery, efficiency = devices.kind == BATTERY, np.maximum(devices.efficiency, 1e-9)
+    soc_per_kwh = np.array([efficiency, -1 / efficiency]) * is_battery / np.maximum(devices.kwh, 1e-9)
+    for ends_s in steps:
+        for step_s in np.diff(ends_s):
+            for _ in range((BLEND_S + EXTRACT_S) * TICKS_PER_S):
+                run.step()
+            counters = run.grid.nameplates()
+            extra_kwh = (
+                (np.array([counters["in_kwh"], counters["out_kwh"]]) - moved_kwh) * step_s / (BLEND_S + EXTRACT_S)
+            )
+            change = (extra_kwh * soc_per_kwh).sum(axis=0)
+            room = np.where(change > 0, devices.soc_max - soc, soc - devices.soc_min).clip(min=0)
+            moved_kwh += extra_kwh * np.minimum(room / np.maximum(abs(change), 1e-12), 1)
+            soc = devices.soc + (moved_kwh * soc_per_kwh).sum(axis=0)
+            counters["in_kwh"], counters["out_kwh"] = moved_kwh
+            run.grid.restore(counters)
+        yield Start(soc, remembered(run.grid))
+
+
+def _abridged(scenario: Scenario, ends_s: Array) -> Scenario:
+    """With the weather of the extracts that end at these times, one after the other."""
+    cycle_s = BLEND_S + EXTRACT_S
+    real_s = np.r_[0, np.column_stack([ends_s - EXTRACT_S, ends_s]).ravel()]
+    short_s = np.r_[0, (cycle_s * np.arange(len(ends_s))[:, None] + [BLEND_S, cycle_s]).ravel()]
+    seconds = np.arange(short_s[-1] + 1)
+    shown_s = seconds[(seconds % cycle_s >= BLEND_S) | (seconds % cycle_s == 0)]
+
+    def shortened(event: Event) -> Event:
+        at_s, end_s = np.interp(event.at_s + np.array([0, event.fields.get("over_s", 0)]), real_s, short_s).tolist()
+        if (profile := event.fields.get("profile")) is None:
+            return replace(event, at_s=at_s, fields={**event.fields, "over_s": end_s - at_s})
+        knots_s = np.r_[at_s, shown_s[shown_s > at_s]]
+        values = np.interp(np.interp(knots_s, short_s, real_s) - event.at_s, *np.transpose(profile))
+        return replace(event, at_s=at_s, fields={**event.fields, "profile": np.column_stack([knots_s - at_s, values])})
+
+    return replace(scenario, duration_s=float(short_s[-1]), events=tuple(map(shortened, scenario.events)))

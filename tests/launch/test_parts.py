@@ -1,0 +1,156 @@
+"""A run in parts, held against the serial run. Its parts are a minute long here, in place of half an hour."""
+
+import json
+import pickle
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from tiny_grids import event, tiny
+
+import fairvolt
+from fairvolt.cli import main
+from fairvolt.scenario.write import write_scenario
+from fairvolt.simulation import dispatch, parts, scouting
+from fairvolt.simulation.checkpoints import Checkpoints
+
+
+@pytest.fixture(autouse=True)
+def short_parts(monkeypatch):
+    for module, name, seconds in (
+        (parts, "PART_S", 60),
+        (parts, "WARM_UP_S", 25),
+        (parts, "OVERLAP_S", 12),
+        (scouting, "EVERY_S", 20),
+        (scouting, "EXTRACT_S", 4),
+        (scouting, "BLEND_S", 1),
+    ):
+        monkeypatch.setattr(module, name, seconds)
+
+
+def feeder(*sun, duration_s=240):
+    """Its bus is at 1.06 pu in full sun."""
+    devices = [{"bus": 1, "kind": "solar", "kw": 60, "kva": 70, "ramp_kw_s": 50}, {"bus": 1, "kwh": 0.5, "kva": 1}]
+    profile = event(0, "solar", devices=[0, 1], buses=[0, 1], profile=np.array(sun or [[0, 0.5], [240, 1]], float))
+    return tiny([-1, 0], devices, links=[(0, 1)], events=[profile], duration_s=duration_s, x_ohm=0.1)
+
+
+def both(scenario, control):
+    return [fairvolt.simulate(scenario, control=control, record="light", jobs=1, parts=count) for count in (1, None)]
+
+
+def test_with_nothing_to_carry_over_the_figures_are_those_of_the_serial_run():
+    """The spell goes on over two seams."""
+    serial, cut = both(feeder([0, 0.5], [50, 0.5], [50.1, 1], [170, 1], [170.1, 0.5]), "none")
+    assert cut.summary["parts"]["count"] == 4 and "parts" not in serial.summary
+    assert serial.summary["recovery_s"] == 120
+    for key in ("recovery_s", "out_of_band_bus_s", "v_max_pu", "v_max_s", "duration_s", "record"):
+        assert cut.summary[key] == serial.summary[key]
+    assert cut.summary["sun_kwh"] == pytest.approx(serial.summary["sun_kwh"])
+    assert cut.promises().state.equals(serial.promises().state)
+    assert cut.verdicts()[["from_s", "to_s"]].equals(serial.verdicts()[["from_s", "to_s"]])
+    assert cut.feeders().equals(serial.feeders())
+    assert cut.devices().p_kw.equals(serial.devices().p_kw)
+
+
+def test_a_late_return_is_found_when_its_spell_straddles_a_seam():
+    _, cut = both(feeder([0, 0.5], [54, 0.5], [54.1, 1], [66, 1], [66.1, 0.5]), "none")
+    assert cut.summary["recovery_s"] == 12 and cut.summary["promises"]["voltage"]["state"] == "broken"
+
+
+def test_charge_carries_over_and_the_run_says_how_well():
+    serial, cut = both(feeder([0, 0.9], [240, 1]), "local")
+    charges = [run.devices("d1").soc.to_numpy() for run in (serial, cut)]
+    moved = float(charges[0][-1] - charges[0][0])
+    assert moved > 0.01 and abs(charges[1] - charges[0]).max() < moved / 10
+    gap = abs(np.diff(charges[1])[59::60]).max()
+    assert cut.summary["parts"]["charge_gap_most"] == pytest.approx(gap, abs=moved / 100)
+    assert cut.summary["kvarh"] == pytest.approx(serial.summary["kvarh"], rel=0.01)
+    assert "Approximate: simulated in 4 parts" in cut.summary["notes"][0]
+
+
+def verdict(folder):
+    return json.loads((folder / "summary.json").read_text()) | {"wall_s": 0}
+
+
+def test_an_interrupted_run_goes_on_to_the_same_result_on_any_number_of_cores(tmp_path, capsys, monkeypatch):
+    write_scenario(feeder(), tmp_path / "in")
+    begun, stop_at, run_part = [], 2, dispatch.run_part
+
+    def counted(team, part, *others):
+        if len(begun) == stop_at:
+            raise KeyboardInterrupt
+        begun.append(part.first)
+        return run_part(team, part, *others)
+
+    def simulate(out, *options):
+        return main(
+            [
+                "simulate",
+                str(tmp_path / "in"),
+                "--out",
+                str(tmp_path / out),
+                "--parts",
+                "4",
+                "--control",
+                "local",
+                *options,
+            ]
+        )
+
+    code = simulate("whole", "--jobs", "2")
+    assert "Approximate" in capsys.readouterr().out
+    monkeypatch.setattr(dispatch, "run_part", counted)
+    assert simulate("out", "--jobs", "1") == 130
+    assert "2 of 4 parts are finished and kept; the same command goes on" in capsys.readouterr().err
+    stop_at = None
+    assert simulate("out", "--jobs", "1") == code
+    assert begun == [0, 600, 1200, 1800]
+    assert verdict(tmp_path / "out") == verdict(tmp_path / "whole")
+    assert fairvolt.Run(tmp_path / "out").devices().equals(fairvolt.Run(tmp_path / "whole").devices())
+    assert not (tmp_path / "out/.fairvolt-unfinished").exists()
+
+    begun.clear()
+    stop_at = 1
+    assert simulate("out", "--jobs", "1") == 130
+    stop_at = None
+    simulate("out", "--jobs", "1", "--seed", "2")
+    assert begun == [0, 0, 600, 1200, 1800], "another seed takes over no part"
+
+
+def test_an_interrupted_serial_run_says_that_it_cannot_go_on(tmp_path, capsys, monkeypatch):
+    def interrupted(*_):
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr(dispatch, "run_part", interrupted)
+    assert main(["simulate", "small:24", "--out", str(tmp_path), "--jobs", "1"]) == 130
+    assert "Only a run in parts can go on" in capsys.readouterr().err
+
+
+def test_only_weather_is_cut_and_only_with_a_light_record():
+    crashing = replace(feeder(), events=(event(5, "crash", devices=[1], down_s=1),))
+    assert len(parts.cut_into_parts(crashing, "light", None)) == len(parts.cut_into_parts(feeder(), "full", None)) == 1
+    for scenario, options, cause in (
+        (crashing, {"parts": 2}, "must be weather, not crash"),
+        (feeder(), {"parts": 2, "record": "full"}, "must be light"),
+        (feeder(), {"parts": 5}, "from 1 to 4"),
+        (feeder(), {"parts": 0}, "from 1 to 4"),
+    ):
+        with pytest.raises(fairvolt.InputError, match=cause):
+            fairvolt.simulate(scenario, **options)
+
+
+def test_a_kept_piece_that_is_damaged_or_is_not_plain_data_is_left_out(tmp_path):
+    checkpoints = Checkpoints(tmp_path, "inputs", [])
+    checkpoints.keep("damaged", 1)
+    (path,) = tmp_path.glob("*/*/*.piece")
+    path.write_bytes(pickle.dumps(("damaged", 2)))
+    checkpoints.keep("code", print)
+    checkpoints.keep("sound", parts.Part(0, 1))
+    assert Checkpoints(tmp_path, "inputs", []).load() == {"sound": parts.Part(0, 1)}
+
+
+def test_a_comparison_in_parts_is_labelled(tmp_path):
+    table = fairvolt.compare(feeder(duration_s=100), tmp_path, rules=["none", "central"], jobs=2, parts=2)
+    assert table.promises_broken["central"] == ""
+    assert "Approximate: simulated in 2 parts" in (tmp_path / "compare.html").read_text()
