@@ -85,3 +85,15 @@ the end itself would hold one of the browser's six connections for the whole run
 worker could do it, but it would outlive the run and answer for whatever used that port next. So the launcher prints the verdict and stays while a page is open.
 
 A killed launcher can tell nobody anything. So the page, not the server, turns "kept so far" into "unproven" whenever it has no final audit and no answer.
+
+## A bus's history belongs to the run
+The dashboard drew it from the frames that the page had seen. A hidden tab asks for none, so the chart joined two in-band frames across an excursion, and a reload emptied it.
+
+| option | |
+|---|---|
+| break the line at a gap | true, but it hides what the viewer came back to see |
+| keep the frames in the browser's storage | survives a reload; a hidden tab or a late viewer still has nothing |
+| **the run keeps each bus's lowest and highest sample** | the only one built. It gives up "no work while nobody watches" |
+
+It costs 2 ms for each second of `noon` or of the 8500, beside the 27 to 28 ms of the live audit that runs anyway (CPU time, 16897a5). A report of a long run had the same fault,
+with frames over a minute apart. Solving every second of a day for it would take minutes, so it draws dots there.

@@ -62,6 +62,23 @@ def test_a_customer_and_its_roof_are_across_its_own_conductors(opendss, master, 
 
 
 @pytest.mark.parametrize(
+    ("transformer", "wires"),
+    [
+        (WYE.format(4, 0.4), "1.2.3.4"),
+        (WYE.format(4, 0.4), "1.2.3"),
+        ("buses=[mv lv] conns=[delta delta] kvs=[13.8 .4] kvas=[45 45]", "1.2.3"),
+    ],
+)
+def test_a_roof_at_a_three_phase_load_is_not_wired_to_a_weak_earth(imported, transformer, wires):
+    load, phases = "phases=3 bus1=house kv=.4", len(wires.split("."))
+    scenario = imported(
+        STREET.format(transformer=transformer, phases=phases, wires=wires, load=load, base_kv=0.4), solar=1
+    ).scenario
+    dark_pu, sunny_pu = (customers_pu(scenario, np.array([kw])) for kw in (0.0, 3.0))
+    assert len(dark_pu) == 3 and dark_pu == pytest.approx(0.994, abs=0.002) and 0.003 < max(sunny_pu - dark_pu) < 0.02
+
+
+@pytest.mark.parametrize(
     ("transformer", "load"),
     [
         ("buses=[mid lv] conns=[delta wye] kvs=[12.47 .48] kvas=[90 90]", "bus1=lv.1 kv=.277"),

@@ -80,12 +80,13 @@ def read_loads(feeder: Feeder, wires: Wires, rows: Rows) -> Loads:
         for use in ("yearly", "daily") if is_load else ():
             if shape := feeder.text(use):
                 shapes[element.name] = f"{use} {shape}"
-        for conductors in pairs:
-            pair = tuple(wires.nodes(element)[0, conductors].tolist())
+        wired = [tuple(wires.nodes(element)[0, conductors].tolist()) for conductors in pairs]
+        supplied, supplied_v = rows.as_supplied(wired, rated_v)
+        for conductors, pair, supply in zip(pairs, wired, supplied, strict=True):
             if not (wires.is_live(element.nodes[0, conductors]) and rows.is_powered(pair)):
                 dead.append(element.name)
                 continue
-            row, scale = rows.serve(pair, rated_v, customer=is_load), wires.base_v[max(pair)] / rated_v
+            row, scale = rows.serve(supply, supplied_v, customer=is_load), wires.base_v[max(pair)] / rated_v
             for kva, curve, follows in draws:
                 table.append((pair, scale, kva / len(pairs), curves.setdefault(curve, len(curves)), row, follows))
                 elements.append(element.name)

@@ -73,6 +73,18 @@ class Rows:
         """Whether it runs to the ground from a system that has none."""
         return pair[1] == GROUND and not self._has_neutral[pair[0]]
 
+    def as_supplied(self, pairs: list[Pair], rated_v: float) -> tuple[list[Pair], float]:
+        """Where a load's customer is connected. OpenDSS grounds a three-phase load that names no neutral.
+
+        That is harmless while it is balanced, but without a solid earth one roof to ground would displace all phases.
+        """
+        if len(pairs) != 3 or not all(b == GROUND and self._is_phase[a] and not self._earthed[a] for a, b in pairs):
+            return pairs, rated_v
+        phases = [a for a, _ in pairs]
+        if (neutral := self._neutral.get(self._wires.bus[phases[0]])) is not None:
+            return [(a, neutral) for a in phases], rated_v
+        return list(zip(phases, phases[1:] + phases[:1], strict=True)), rated_v * 3**0.5
+
     def serve(self, pair: Pair, rated_v: float, customer: bool = True) -> int:
         """Apply the band to a load across `pair`. Returns the row that carries it."""
         a, b = pair
