@@ -37,7 +37,8 @@ def commanded_kvar(steps, ratio, why, v_pu=0.97):
     measured["cmd_kvar"], measured["v_pu"] = 1, v_pu
     for _ in range(steps):
         kvar = np.array([2.0 * ratio])
-        resumption.hold(np.zeros(1), kvar, kvar / 2, np.array([why]), np.ones(1, bool), measured, np.array([0.1]))
+        member, alone = np.array([[True], [why == Why.FALLBACK]])
+        resumption.hold(np.zeros(1), kvar, kvar / 2, np.array([why]), member, alone, measured, np.array([0.1]))
     return kvar[0]
 
 
