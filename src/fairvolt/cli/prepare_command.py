@@ -1,5 +1,6 @@
 import argparse
 import shlex
+import sys
 from pathlib import Path
 
 from fairvolt.cli.process_options import add_cluster_options, chosen_scenario
@@ -39,10 +40,13 @@ def _prepare_agents(args: argparse.Namespace) -> int:
     if args.host or args.grid or args.addresses or args.hosts or args.grids:
         raise InputError("--agents has all the addresses, and needs no hosts or grid processes")
     scenario = chosen_scenario(args)
-    prepare_agents(scenario, args.out, args.control, read_sites(scenario, args.agents))
+    sites, warnings = read_sites(scenario, args.agents)
+    prepare_agents(scenario, args.out, args.control, sites)
+    for warning in warnings:
+        print(f"warning: {warning}", file=sys.stderr)
     print(f"Prepared {scenario.name}. Each file holds the secrets. Copy it to its device's box, and start it there:")
-    for row, name in enumerate(scenario.devices.name):
-        print(f"  fairvolt agent {shlex.quote(str(agent_path(args.out, row)))}  # {name!r}")
+    for row in sites:
+        print(f"  fairvolt agent {shlex.quote(str(agent_path(args.out, row)))}  # {scenario.devices.name[row]!r}")
     return 0
 
 

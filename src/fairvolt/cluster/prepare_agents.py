@@ -1,14 +1,15 @@
 """Writes a settings file for each agent, and what the operator's commands need to reach them."""
 
+import ipaddress
 import json
 import os
+import re
 import secrets
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
-from scipy import sparse
-from scipy.sparse import csgraph
 
 from fairvolt import files
 from fairvolt.agent.settings import MODBUS_PORT, AgentSettings, InverterAccess, Neighbor, settings_text, usual_revert_s
@@ -17,13 +18,18 @@ from fairvolt.control.rules import find_rule
 from fairvolt.control.settings import NOBODY
 from fairvolt.errors import InputError
 from fairvolt.scenario.csv_table import read_table
+from fairvolt.scenario.graphs import pieces
 from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.problems import Problems
-from fairvolt.units import SENSOR, TICK_S
+from fairvolt.units import SENSOR, TICK_S, Array
 from fairvolt.wire.addresses import HOST_PORT, MOST_HOSTS, Address, Addresses, parse_address
 from fairvolt.wire.folder import FORMAT, ClusterFolder
 
 Site = tuple[Address, InverterAccess]  # where the agent listens, and its inverter
+
+_COLUMNS, _OPTIONAL_COLUMNS = ("device", "agent", "inverter"), ("unit", "nominal_v")
+_COLUMNS_EXPLAINED = "device, agent and inverter (each address with its port), unit and nominal_v"
+_LIKE_A_SETTING = re.compile(r"unit|slave|modbus|nominal|volt|(?<![a-z])(port|uid|v_?nom|v)(?![a-z])")
 
 
 def agent_path(folder: Path, device: int) -> Path:
@@ -37,49 +43,84 @@ def site(scenario: Scenario, row: int, listen: Address, inverter: Address, unit:
     return listen, InverterAccess(inverter, unit, nominal_v, usual_revert_s(poll_s))
 
 
-def read_sites(scenario: Scenario, path: Path) -> list[Site]:
-    """From a table with a row for each device."""
-    problems, names = Problems(), scenario.devices.name.tolist()
-    table = read_table(
-        path, ["device", "agent", "inverter"], ["unit", "nominal_v"], max_rows=MOST_HOSTS, problems=problems
-    )
+def read_sites(scenario: Scenario, path: Path) -> tuple[dict[int, Site], list[str]]:
+    """From a table of the devices that take part: each one's site by its row in the scenario, and any warnings."""
+    problems, devices, names = Problems(), scenario.devices, scenario.devices.name.tolist()
+    table = read_table(path, _COLUMNS, _OPTIONAL_COLUMNS, max_rows=MOST_HOSTS, problems=problems)
+    for name in filter(_LIKE_A_SETTING.search, table.ignored):
+        problems.add(f"{path}: the column {name!r} is not read; rename it. The columns are {_COLUMNS_EXPLAINED}")
     table.names("device")
     rows = table.lookup("device", {name: row for row, name in enumerate(names)}, "a device of the scenario")
+    table.complain(
+        "device", np.isin(rows, np.flatnonzero(~devices.takes_part)), "has `takes_part = no` in the scenario"
+    )
     agents, inverters = table.text("agent"), table.text("inverter")
     units = table.numbers("unit", 0, 255, needed=False, default=1)
     table.complain("unit", units % 1 > 0, "must be a whole number")
     volts = table.numbers("nominal_v", 50, 50_000, needed=False)
     problems.raise_any()
-    if missing := sorted(set(range(len(names))) - set(rows.tolist())):
+    if len(missing := np.setdiff1d(np.flatnonzero(devices.takes_part & (devices.kind <= SENSOR)), rows)):
         raise InputError(
-            f"{path}: has no row for {len(missing)} of the scenario's devices, such as {names[missing[0]]!r}"
+            f"{path}: has no row for {len(missing)} of the scenario's devices, such as {names[missing[0]]!r}; "
+            "give a device without a box `takes_part = no` in devices.csv"
         )
-    if (np.nan_to_num(scenario.devices.poll_s, nan=scenario.inverters.poll_s) <= TICK_S).any():
-        raise InputError("no inverter can be polled every tick: set `poll_s`, `lag_s` and `step_pu` in [inverters]")
-    sites = []
+    sites: dict[int, Site] = {}
+    first_rows: dict[tuple[str, Address, int], int] = {}
     for at in rows.argsort():
         where = f"{path}, row {table.rows[at]}"
         listen = parse_address(agents[at], HOST_PORT, f"{where}, agent")
-        inverter = parse_address(inverters[at], MODBUS_PORT, f"{where}, inverter")
-        sites.append(site(scenario, rows[at], listen, inverter, int(units[at]), float(volts[at])))
-    if len({(access.address, access.unit) for _, access in sites}) < len(sites):
-        raise InputError(f"{path}: two devices have the same inverter and unit")
-    return sites
+        inverter, unit = parse_address(inverters[at], MODBUS_PORT, f"{where}, inverter"), int(units[at])
+        sites[int(rows[at])] = site(scenario, rows[at], listen, inverter, unit, float(volts[at]))
+        # Each home has its own network, so a private address is the same inverter only from the same box.
+        seen_from = "" if _is_public(inverter[0]) else listen[0]
+        if (first := first_rows.setdefault((seen_from, inverter, unit), table.rows[at])) != table.rows[at]:
+            raise InputError(
+                f"{where}: has the same inverter and unit as row {first}; "
+                "a hybrid is one device, its battery, and its roof has `takes_part = no`"
+            )
+    warnings = [f"{path}: the column {name!r} is not read" for name in table.ignored]
+    if lonely := sorted(sites.keys() - set(_links_between(scenario, sites).ravel().tolist())):
+        warnings.append(
+            f"{len(lonely)} of the boxes, such as {names[lonely[0]]!r}, have no link to another: "
+            "each acts on its own voltage, and keeps the only copy of its record"
+        )
+    return sites, warnings
+
+
+def _is_public(name: str) -> bool:
+    try:
+        return ipaddress.ip_address(name).is_global
+    except ValueError:
+        return False
+
+
+def _links_between(scenario: Scenario, rows: Iterable[int]) -> Array:
+    return scenario.links[np.isin(scenario.links, list(rows)).all(axis=1)]
 
 
 def prepare_agents(
     scenario: Scenario,
     path: Path,
     control: str,
-    sites: Sequence[Site],
+    sites: Mapping[int, Site],
     via: Mapping[tuple[int, int], Address] = {},
     wake_s: float = TICK_S,
 ) -> ClusterFolder:
-    """`via` gives the address at which one agent reaches another, where that is not the other's own."""
+    """Agents are numbered by their rows in the scenario, in which order `sites` must be.
+
+    `via` gives the address at which one agent reaches another, where that is not the other's own.
+    """
     find_rule(control)
-    if not len(scenario.devices) or (scenario.devices.kind > SENSOR).any():
-        raise InputError("agents need a scenario with devices, whose regulators keep their own settings")
-    addresses = Addresses([listen for listen, _ in sites], [])
+    devices, rows = scenario.devices, list(sites)
+    if not sites or (devices.kind > SENSOR).any():
+        raise InputError("agents need a scenario with devices that take part, whose regulators keep their own settings")
+    if rows[-1] >= MOST_HOSTS:
+        raise InputError(f"devices with a box must be among the first {MOST_HOSTS:,} of devices.csv")
+    if (np.nan_to_num(devices.poll_s[rows], nan=scenario.inverters.poll_s) <= TICK_S).any():
+        raise InputError("no inverter can be polled every tick: set `poll_s`, `lag_s` and `step_pu` in [inverters]")
+    scenario = replace(scenario, links=_links_between(scenario, rows))
+    piece = pieces(scenario.links, len(devices))
+    addresses = Addresses([listen for listen, _ in sites.values()], [])
     files.require_new_folder(path)
     with files.Claim(path, ()) as claim, claim.replacing() as draft:
         folder, cluster = ClusterFolder(draft), secrets.token_hex(8)
@@ -87,27 +128,20 @@ def prepare_agents(
         folder.plan_path.write_text(json.dumps(plan | {"hosts": len(sites), "grids": 0}) + "\n", encoding="utf-8")
         folder.make_secrets()
         folder.addresses_path.write_text(addresses.text(), encoding="utf-8")
-        folder.write_placement(scenario.devices.name.tolist(), list(range(len(sites))))
+        folder.write_placement(devices.name[rows].tolist(), list(range(len(sites))))
         agent_path(draft, 0).parent.mkdir()
-        fleet, key, token, sizes = commission(scenario), folder.key(), folder.token(), _mesh_sizes(scenario)
-        for row, (listen, inverter) in enumerate(sites):
+        fleet, key, token = commission(scenario), folder.key(), folder.token()
+        for row, (listen, inverter) in sites.items():
             ids = fleet.neighbors[row][fleet.neighbors[row] != NOBODY].tolist()
             settings = AgentSettings(
-                *(cluster, scenario.devices.name[row], control, scenario.seed, key, token, listen, inverter),
+                *(cluster, devices.name[row], control, scenario.seed, key, token, listen, inverter),
                 controller=fleet.settings[row : row + 1],
                 neighbors=[Neighbor(id_, via.get((row, id_), sites[id_][0])) for id_ in ids],
                 relays=fleet.relays[row][fleet.relays[row] != NOBODY].tolist(),
-                mesh_size=sizes[row],
+                mesh_size=int(np.count_nonzero(piece == piece[row])),
                 wake_s=wake_s,
             )
             private = os.open(agent_path(draft, row), os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
             with open(private, "w", encoding="utf-8") as file:
                 file.write(settings_text(settings))
     return ClusterFolder(path)
-
-
-def _mesh_sizes(scenario: Scenario) -> list[int]:
-    count, links = len(scenario.devices), scenario.links
-    mesh = sparse.csr_array((np.ones(len(links)), (links[:, 0], links[:, 1])), shape=(count, count))
-    _, piece = csgraph.connected_components(mesh, directed=False)
-    return np.bincount(piece)[piece].tolist()

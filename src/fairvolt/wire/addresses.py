@@ -63,7 +63,13 @@ def parse_address(text: str, default_port: int, where: str) -> Address:
     parts = re.fullmatch(r"(?:\[([^][]+)\]|([^][:]+))(?::([0-9]{1,5}))?", text.strip())
     if not parts or not 0 < int(parts[3] or default_port) < 65536:
         raise InputError(f"{where}: {text!r} is not NAME, NAME:PORT or [IPv6]:PORT, with a port from 1 to 65535")
-    return parts[1] or parts[2], int(parts[3] or default_port)
+    name = (parts[1] or parts[2]).strip()
+    # The resolver would read 020 as octal, and fill in the missing parts of 192.168.20.
+    if all(re.fullmatch(r"0x[0-9a-f]+|[0-9]*", part) for part in name.lower().split(".")):
+        if not re.fullmatch(r"([0-9]{1,3}\.){3}[0-9]{1,3}", name) or max(map(int, name.split("."))) > 255:
+            raise InputError(f"{where}: {name!r} is not an IPv4 address, which is four numbers from 0 to 255")
+        name = ".".join(str(int(part)) for part in name.split("."))
+    return name, int(parts[3] or default_port)
 
 
 def read_addresses(path: Path) -> Addresses:

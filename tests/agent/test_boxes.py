@@ -1,0 +1,88 @@
+"""The list of boxes that `prepare --agents` reads. Its addresses are only text: nothing here connects."""
+
+import json
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from fairvolt.agent.settings import read_settings
+from fairvolt.cli import main
+from fairvolt.scenario.generate import harrowmere
+from fairvolt.scenario.model import InverterSettings
+from fairvolt.scenario.write import write_scenario
+
+WORLD = replace(harrowmere(40, seed=1, feeders=1), inverters=InverterSettings(lag_s=2.2, poll_s=1, step_pu=0.0004))
+NAMES, ROWS = WORLD.devices.name.tolist(), [3, 4, 17, 30, 39]
+FIVE = [f"{NAMES[row]},[fd00::{row}],192.168.1.20" for row in ROWS]
+
+
+@pytest.fixture
+def prepare(tmp_path, capsys):
+    def prepare(lines, header="device,agent,inverter", rows=ROWS, links=None):
+        devices = replace(WORLD.devices, takes_part=np.isin(np.arange(40), rows))
+        write_scenario(replace(WORLD, devices=devices), tmp_path / "feeder")
+        (tmp_path / "feeder" / "links.csv").unlink(missing_ok=True)
+        if links:
+            (tmp_path / "feeder" / "links.csv").write_text(
+                "a,b\n" + "".join(f"{NAMES[a]},{NAMES[b]}\n" for a, b in links)
+            )
+        (tmp_path / "boxes.csv").write_text("\n".join([header, *lines]))
+        words = ["prepare", tmp_path / "feeder", "--agents", tmp_path / "boxes.csv", "--out", tmp_path / "out"]
+        code, agents = main([*map(str, words)]), map(read_settings, (tmp_path / "out").glob("agents/*.toml"))
+        return code, {settings.id: settings for settings in agents}, capsys.readouterr().err
+
+    return prepare
+
+
+def test_five_boxes_among_other_roofs_may_each_have_the_same_private_address(prepare, tmp_path):
+    code, agents, _ = prepare(FIVE[::-1])
+    assert (code, sorted(agents)) == (0, ROWS)
+    for row, settings in agents.items():
+        assert (settings.name, settings.mesh_size, settings.inverter.address) == (NAMES[row], 5, ("192.168.1.20", 502))
+        assert dict(settings.neighbors) == {other: (f"fd00::{other}", 7400) for other in ROWS if other != row}
+    assert json.loads((tmp_path / "out" / "placement.json").read_text()) == {NAMES[r]: at for at, r in enumerate(ROWS)}
+
+
+def test_listed_links_to_devices_without_a_box_are_left_out_and_a_lonely_box_is_named(prepare):
+    code, agents, warned = prepare(FIVE, links=[(3, 4), (4, 5), (5, 17), (30, 39)])
+    assert {row: [*dict(each.neighbors)] for row, each in agents.items()} == {
+        3: [4],
+        4: [3],
+        17: [],
+        30: [39],
+        39: [30],
+    }
+    assert (code, f"1 of the boxes, such as {NAMES[17]!r}, have no link" in warned) == (0, True)
+
+
+@pytest.mark.parametrize(
+    ("lines", "message"),
+    [
+        (FIVE[1:], "give a device without a box `takes_part = no`"),
+        ([*FIVE, f"{NAMES[0]},[fd00::99],192.168.1.20"], "row 7, device: has `takes_part = no`"),
+        ([*FIVE[:4], f"{NAMES[39]},[fd00::3]:7401,192.168.001.020"], "row 6: has the same inverter and unit as row 2"),
+        *(
+            ([*FIVE[:4], f"{NAMES[39]},[fd00::39],{text}"], f"row 6, inverter: {text!r} is not an IPv4 address")
+            for text in ("192.168.20", "192.168.1.300", "0xc0.168.1.20", "3232235796", "192.168.1.20.")
+        ),
+    ],
+)
+def test_a_wrong_list_is_refused_with_its_row(prepare, lines, message):
+    code, agents, error = prepare(lines)
+    assert (code, agents) == (2, {})
+    assert message in error
+
+
+def test_a_padded_address_is_decimal_as_an_inverters_display_means_it(prepare):
+    settings = prepare([f"{NAMES[3]},127.000.000.010:17411,127.000.000.020:15502"], rows=[3])[1][3]
+    assert (settings.listen, settings.inverter.address) == (("127.0.0.10", 17411), ("127.0.0.20", 15502))
+
+
+@pytest.mark.parametrize(
+    ("column", "code"), [("Unit ID", 2), ("Slave", 2), ("Modbus address", 2), ("Port", 2), ("Volts", 2), ("Owner", 0)]
+)
+def test_a_column_that_is_not_read_is_named_and_refused_if_it_may_be_a_setting(prepare, column, code):
+    got, _, said = prepare([f"{line},126" for line in FIVE], header=f"device,agent,inverter,{column}")
+    assert got == code
+    assert f"the column {column.lower().replace(' ', '_')!r} is not read" in said
