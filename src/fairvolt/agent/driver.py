@@ -18,6 +18,7 @@ from fairvolt.agent.inverter import Inverter, Reading
 from fairvolt.agent.obedience import Obedience
 from fairvolt.agent.points import BATTERY_CONTROL, VAR_CONTROL
 from fairvolt.agent.probe import LAPSE_MARGIN_S, Probe, Probed, Unfit
+from fairvolt.agent.problems import cause, noted
 from fairvolt.agent.ratings import Rating, Ratings
 from fairvolt.agent.registers import InverterError, Registers, Values
 from fairvolt.agent.set_points import Allowed, ControlValues, SetPoint
@@ -104,11 +105,11 @@ class Driver:
         self._must_lapse = self._state.now.to_restore is not None
         while not self._closed.wait(self._silence_left_s()):
             try:
-                self._note(self._cycle())
+                self.problem = noted(self._cycle(), self.problem)
                 failures_in_a_row = 0
             except (InverterError, OSError) as error:
                 self.failures, failures_in_a_row = self.failures + 1, failures_in_a_row + 1
-                self._note(_cause(error))
+                self.problem = noted(cause(error), self.problem)
                 if failures_in_a_row >= _FAILURES_BEFORE_DISCOVERY:
                     self._unit = None  # it may come back with other firmware
                     self._lose_lease()
@@ -257,7 +258,7 @@ class Driver:
             self._state.save(engaged=True, **probed._asdict())
             log("engaged", **probed._asdict())
         except (Unfit, InverterError, OSError) as reason:
-            self.refusal = _cause(reason)
+            self.refusal = cause(reason)
             log("refused_to_engage", level="warning", reason=self.refusal)
             if self._unit and self._state.now.to_restore is not None:
                 self._hand_back(self._unit.controls)
@@ -341,12 +342,3 @@ class Driver:
         if not (reads_renew and (self._must_lapse or (self.writing and not self._wanted()))):
             return 0
         return max(self.registers.asked_s + self._settings.inverter.revert_s + LAPSE_MARGIN_S - time.monotonic(), 0)
-
-    def _note(self, problem: str) -> None:
-        if problem != self.problem:
-            log("inverter_problem", level="warning", problem=problem) if problem else log("inverter_well")
-        self.problem = problem
-
-
-def _cause(error: Exception) -> str:
-    return f"cannot save its state: {error}" if isinstance(error, OSError) else str(error)

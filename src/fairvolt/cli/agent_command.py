@@ -1,6 +1,7 @@
 """fairvolt agent"""
 
 import argparse
+import logging
 from importlib.util import find_spec
 from pathlib import Path
 
@@ -8,8 +9,12 @@ from fairvolt.errors import InputError
 
 
 def configure(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("file", type=Path, metavar="FILE", help="its settings, from `fairvolt prepare --agents`")
+    what = parser.add_mutually_exclusive_group(required=True)
+    what.add_argument("file", nargs="?", type=Path, metavar="FILE", help="its settings, from `prepare --agents`")
+    what.add_argument("--check", metavar="ADDRESS", help="only read this inverter, and say whether it could be engaged")
     parser.add_argument("--data", type=Path, metavar="DIR", help="for what outlives a restart (default: beside FILE)")
+    parser.add_argument("--unit", type=int, metavar="N", help="with --check: its Modbus unit (default: 1)")
+    parser.add_argument("--nominal-v", type=float, metavar="V", help="with --check: 1.0 pu (default: a guess)")
     parser.add_argument("--trace-port", type=int, help=argparse.SUPPRESS)
     parser.add_argument("--die-with-parent", action="store_true", help=argparse.SUPPRESS)
 
@@ -20,9 +25,29 @@ def main(args: argparse.Namespace) -> int:
 
     if not (find_spec("pymodbus") and find_spec("sunspec2")):
         raise InputError("an agent needs more packages: pip install 'fairvolt[sunspec]'")
+    if args.check is not None:
+        return _check(args)
+    if args.unit is not None or args.nominal_v is not None:
+        raise InputError("--unit and --nominal-v go with --check; an agent has them in its FILE")
     settings = read_settings(args.file)
     with service(args.die_with_parent, agent=settings.id) as stop:
         from fairvolt.agent.process import AgentProcess
 
         data = args.data or args.file.with_name(f"{args.file.stem}-data")
         return AgentProcess(settings, data, args.trace_port).serve(stop)
+
+
+def _check(args: argparse.Namespace) -> int:
+    from fairvolt.agent.check import check
+    from fairvolt.agent.settings import MODBUS_PORT
+    from fairvolt.wire.addresses import parse_address
+
+    unit = 1 if args.unit is None else args.unit
+    if not 0 <= unit <= 255:
+        raise InputError("--unit must be from 0 to 255")
+    if args.nominal_v is not None and not 50 <= args.nominal_v <= 50_000:
+        raise InputError("--nominal-v must be in volts, from 50 to 50000")
+    logging.getLogger("pymodbus").setLevel(logging.CRITICAL)
+    lines, could_be_engaged = check(parse_address(args.check, MODBUS_PORT, "--check"), unit, args.nominal_v)
+    print("\n".join(lines))
+    return 0 if could_be_engaged else 1
