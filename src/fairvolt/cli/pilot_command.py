@@ -1,19 +1,26 @@
 """fairvolt pilot"""
 
 import argparse
+import json
 from importlib.util import find_spec
 from pathlib import Path
 
 from fairvolt.cli.process_options import add_control_option
 from fairvolt.errors import InputError
 
-_USUAL = ("cloud", "noon", "cloud-faults", "noon-faults")
+_USUAL = ("cloud", "noon", "cloud-faults", "noon-faults", "noon-makes")
 _CASES = (*_USUAL, "short")
 
 
 def configure(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("cases", nargs="*", metavar="CASE", help=f"{', '.join(_CASES)} (default: all but short)")
-    parser.add_argument("--out", type=Path, required=True, metavar="DIR", help="for the records")
+    what = parser.add_mutually_exclusive_group(required=True)
+    what.add_argument("--out", type=Path, metavar="DIR", help="for the records")
+    what.add_argument("--report", type=Path, nargs="+", metavar="LOG", help="run nothing: sum up these agents' logs")
+    parser.add_argument("--json", action="store_true", help="with --report: as JSON")
+    parser.add_argument(
+        "--scenario", metavar="DIR", help="in place of the cases: yours, with a box at each that takes part"
+    )
     add_control_option(parser)
     parser.add_argument("--homes", type=int, default=24, metavar="N", help="4 agents for every 3 (default: 24)")
     parser.add_argument("--wake-s", type=float, default=0.1, metavar="S", help="how often agents wake (default: 0.1)")
@@ -21,11 +28,24 @@ def configure(parser: argparse.ArgumentParser) -> None:
 
 
 def main(args: argparse.Namespace) -> int:
+    from fairvolt.launch.pilot.log_report import read_logs, report_lines
+
+    if sum(map(bool, (args.cases, args.scenario, args.report))) > 1:
+        raise InputError("give cases, or --scenario, or --report")
+    if args.json and not args.report:
+        raise InputError("--json goes with --report; a run leaves summary.json and pilot.json in each record")
+    if args.report:
+        report = read_logs(args.report)
+        print(json.dumps(report) if args.json else "\n".join(report_lines(report)))
+        return 0
     if not all(find_spec(name) for name in ("pymodbus", "sunspec2", "opender", "opendssdirect")):
         raise InputError("the pilot needs more packages: pip install 'fairvolt[pilot]'")
-    from fairvolt.audit.summary import exit_code, print_table
+    from fairvolt.audit.summary import print_table
     from fairvolt.control.rules import find_rule
-    from fairvolt.launch.pilot.study import study, table
+    from fairvolt.launch.pilot.street import case, rehearsal, street
+    from fairvolt.launch.pilot.study import exit_code, study, table
+    from fairvolt.record.layout import PILOT_LOG
+    from fairvolt.scenario.load import load_scenario
 
     if unknown := [name for name in args.cases if name not in _CASES]:
         raise InputError(f"there is no case {unknown[0]!r}; choose from {', '.join(_CASES)}")
@@ -34,10 +54,18 @@ def main(args: argparse.Namespace) -> int:
     if not 0.1 <= args.wake_s <= 1:
         raise InputError("--wake-s must be from 0.1 to 1")
     find_rule(args.control)
-    cases = [*dict.fromkeys(args.cases or _USUAL)]
-    print(f"Piloting {', '.join(cases)} in real time; each takes up to 5 minutes", flush=True)
-    results = study(cases, args.control, args.homes, args.out, args.jobs, args.wake_s)
+    if args.scenario:
+        cases = {"rehearsal": rehearsal(load_scenario(args.scenario))}
+    else:
+        feeder = street(args.out, args.homes)
+        cases = {name: case(name, feeder) for name in args.cases or _USUAL}
+    print(f"Piloting {', '.join(cases)} in real time; engaging takes up to 6 minutes, before the weather", flush=True)
+    cases = {name: each._replace(wake_s=args.wake_s) for name, each in cases.items()}
+    results = study(cases, args.control, args.out, args.jobs)
     print("\n".join(table(results)), end="\n\n", flush=True)
     for result in results:
         print_table(result.agents)
-    return max(exit_code(result.agents) or int(bool(result.faults)) for result in results)
+    if args.scenario:
+        print("", *report_lines(read_logs([args.out / "rehearsal" / PILOT_LOG])), sep="\n")
+    codes = set(map(exit_code, results))
+    return 1 if 1 in codes else max(codes)

@@ -5,7 +5,9 @@ import signal
 import subprocess
 import sys
 import time
+from collections.abc import Sequence
 from pathlib import Path
+from typing import NamedTuple
 from urllib.request import ProxyHandler, build_opener
 
 from fairvolt.cluster.prepare_agents import agent_path
@@ -15,12 +17,21 @@ from fairvolt.units import TICKS_PER_S
 from fairvolt.wire.addresses import url
 from fairvolt.wire.folder import ClusterFolder
 
-_USAGE = ("cpu_seconds_total", "peak_memory_bytes")
+_USAGE = ("cpu_seconds_total", "peak_memory_bytes", "ticks_total")
+
+
+class Usage(NamedTuple):
+    process_id: int
+    at_s: float
+    cpu_s: float
+    peak_bytes: float
+    ticks: float
 
 
 class Agents:
-    def __init__(self, folder: ClusterFolder, trace_port: int) -> None:
-        self._folder, self._trace_port = folder, trace_port
+    def __init__(self, folder: ClusterFolder, devices: Sequence[int], trace_port: int) -> None:
+        self._folder, self._devices, self._trace_port = folder, devices, trace_port
+        self._frozen: set[int] = set()
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
         self._back_at_tick: dict[int, int] = {}
 
@@ -39,10 +50,11 @@ class Agents:
         return agent_path(self._folder.path, device).with_suffix(".jsonl")
 
     def suffer(self, event: Event) -> None:
-        for device in event.devices.tolist():
+        for device in self._processes.keys() & event.devices.tolist():
             self._back_at_tick[device] = event.tick + round(event.fields["down_s"] * TICKS_PER_S)
             if event.kind == "pause":
                 self.signal(device, signal.SIGSTOP)
+                self._frozen.add(device)
             else:
                 self.kill(device)
 
@@ -62,15 +74,15 @@ class Agents:
                 last_words = self.log_path(device).read_text(errors="replace")[-1000:]
                 raise CutShort(f"agent {device} has exited with {process.returncode}:\n{last_words}")
 
-    def usage(self) -> dict[int, tuple[int, float, float, float]]:
-        """For each that answers: its process id, the time, its processor seconds and its peak megabytes."""
+    def usage(self) -> dict[int, Usage]:
+        """Of each that answers, and was never frozen."""
         found, direct = {}, build_opener(ProxyHandler({}))
-        for device, address in enumerate(self._folder.addresses().hosts):
+        for device, address in zip(self._devices, self._folder.addresses().hosts, strict=True):
             with contextlib.suppress(OSError, KeyError), direct.open(f"{url(address)}/metrics", timeout=2) as page:
                 numbers = dict(line.split() for line in page.read().decode().splitlines() if line[:1] != "#")
-                cpu_s, peak_bytes = (float(numbers[f"fairvolt_{name}"]) for name in _USAGE)
-                found[device] = self._processes[device].pid, time.monotonic(), cpu_s, peak_bytes / 1e6
-        return found
+                used = (float(numbers[f"fairvolt_{name}"]) for name in _USAGE)
+                found[device] = Usage(self._processes[device].pid, time.monotonic(), *used)
+        return {device: used for device, used in found.items() if device not in self._frozen}
 
     def close(self) -> None:
         for device in [*self._processes]:

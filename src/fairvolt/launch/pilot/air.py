@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import random
 import socket
-from collections.abc import Sequence
+from collections.abc import Mapping
 
 from fairvolt.scenario.model import Scenario
 from fairvolt.wire.addresses import LOOPBACK, Address
@@ -12,12 +12,12 @@ from fairvolt.wire.datagram import MOST_BYTES
 
 
 class Air:
-    def __init__(self, scenario: Scenario, agents: Sequence[Address]) -> None:
+    def __init__(self, scenario: Scenario, agents: Mapping[int, Address]) -> None:
         self.sent = self.lost = 0
         self._radio, self._random, self._agents = scenario.radio, random.Random(scenario.seed), agents
         self._loop = asyncio.get_running_loop()
         self._ports: dict[tuple[int, int], socket.socket] = {}  # where the first reaches the second
-        for a, b in scenario.links.tolist():
+        for a, b in (link for link in scenario.links.tolist() if agents.keys() >= set(link)):
             for link in ((a, b), (b, a)):
                 port = self._ports[link] = socket.socket(type=socket.SOCK_DGRAM)
                 port.bind((LOOPBACK, 0))

@@ -1,35 +1,50 @@
-"""The feeder in OpenDSS with an OpenDER inverter at each device. Only the weather comes from fairvolt."""
-
-from collections.abc import Sequence
+"""The feeder with an OpenDER inverter at each device that has a box. The other roofs give what the sun gives."""
 
 import numpy as np
 
+from fairvolt.grid.inverters import Inverters
+from fairvolt.grid.network import build_network
 from fairvolt.grid.weather import Weather
 from fairvolt.launch.pilot.der import Der
-from fairvolt.launch.pilot.quirks import Quirks
 from fairvolt.launch.pilot.server import InverterServer
+from fairvolt.launch.pilot.street import Case
 from fairvolt.opendss.twin import Twin
-from fairvolt.scenario.model import Scenario
 from fairvolt.units import Array
 
 
 class Plant:
-    def __init__(self, scenario: Scenario, quirks: Sequence[Quirks]) -> None:
-        self.servers = [
-            InverterServer(Der(scenario, row), each, f"pilot-{row}", scenario.inverters.noise_pu)
-            for row, each in enumerate(quirks)
-        ]
-        self._devices, self._twin, self._weather = scenario.devices, Twin(scenario), Weather(scenario)
-        self._v_pu = np.ones(len(quirks))
+    def __init__(self, case: Case) -> None:
+        scenario, devices = case.scenario, case.scenario.devices
+        self.servers = {
+            row: InverterServer(Der(scenario, row), each, f"pilot-{row}", scenario.inverters.noise_pu)
+            for row, each in case.boxes.items()
+        }
+        self._others, self._weather, self._network = Inverters(scenario), Weather(scenario), build_network(scenario)
+        self._twin = Twin(scenario) if case.in_opendss else None
+        self._bus, self._v_pu = devices.bus, np.ones(len(devices))
+        self._has_no_box = ~np.isin(np.arange(len(devices)), list(case.boxes))
+        # What shines on each box: its own panels, or for a hybrid's battery the roof at its bus.
+        self._roofs = {
+            row: np.flatnonzero(self._has_no_box & (devices.bus == devices.bus[row])) if each.der.is_battery else [row]
+            for row, each in self.servers.items()
+        }
 
     def step(self, tick: int) -> dict[str, Array]:
         """A tick in the weather of `tick`. Returns its columns of the record."""
-        sun, load, source_pu = self._weather.at(tick)
-        sun_kw, ders = self._devices.sun_kw(sun), [server.der for server in self.servers]
-        for server, v_pu, own_kw in zip(self.servers, self._v_pu.tolist(), sun_kw.tolist(), strict=True):
-            server.step(v_pu, own_kw * 1000)
-        kw, kvar = np.array([(der.w, der.var) for der in ders]).T / 1000
-        self._v_pu = self._twin.voltages(kw, kvar, load, source_pu, np.empty(0, int))[self._devices.bus]
-        columns = {"v_pu": self._v_pu, "p_kw": kw, "q_kvar": kvar, "sun_kw": sun_kw, "soc": [der.soc for der in ders]}
-        columns["read_pu"] = [server.read_pu for server in self.servers]
-        return {name: np.array(values, np.float32) for name, values in columns.items()}
+        (sun, load, source_pu), others, count = self._weather.at(tick), self._others, len(self._bus)
+        others.step(np.zeros((2, count), np.float32), sun, np.ones(count, np.float32), self._has_no_box)
+        kw, kvar, soc = (column.astype(float) for column in (others.p_kw, others.q_kvar, others.soc))
+        for row, server in self.servers.items():
+            server.step(float(self._v_pu[row]), float(others.sun_kw[self._roofs[row]].sum()) * 1000)
+            kw[row], kvar[row], soc[row] = server.der.w / 1000, server.der.var / 1000, server.der.soc
+        switches = self._network.switches.copy()
+        if self._twin:
+            self._v_pu = self._twin.voltages(kw, kvar, load, source_pu, switches)[self._bus]
+        else:
+            self._v_pu = self._network.at_devices(self._network.voltages(kw, kvar, load, source_pu))
+            self._network.advance()
+        read_pu = self._v_pu.copy()
+        read_pu[list(self.servers)] = [server.read_pu for server in self.servers.values()]
+        columns = {"v_pu": self._v_pu, "read_pu": read_pu, "p_kw": kw, "q_kvar": kvar, "soc": soc}
+        columns["sun_kw"] = others.sun_kw
+        return {name: np.array(values, np.float32) for name, values in columns.items()} | {"switches": switches}

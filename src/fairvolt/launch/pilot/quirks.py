@@ -41,6 +41,10 @@ class Quirks(NamedTuple):
     no_negative_power: bool = False  # it refuses a negative `WSet`
     no_grid_charging: bool = False
 
+    @property
+    def can_be_driven(self) -> bool:
+        return self.make in ("EPRI", "Fronius", "FIMER") and not self.dead_timers
+
 
 _TIMERS = (
     "VArPct_RvrtTms",

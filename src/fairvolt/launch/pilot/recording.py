@@ -60,8 +60,8 @@ def blocks(
             held[name] -= np.clip(held[name], -step_kw, step_kw) * (tick - cited > COMMAND_LIFE_TICKS)
         row = columns | reports.take(tick) | {name: held[name] for name in ("epoch", "version", "scale")}
         row |= {"cmd_kw": held["kw"], "cmd_kvar": held["kvar"], "enrolled": held["enrolled"].astype(bool)}
-        row |= {"command_age_ticks": np.minimum(tick - cited, 255).astype(np.uint8), "switches": np.empty(0, np.int16)}
-        rows.append({name: values.copy() for name, values in row.items()})
+        row |= {"command_age_ticks": np.minimum(tick - cited, 255).astype(np.uint8)}
+        rows.append({name: np.array(values) for name, values in row.items()})
         if len(rows) == TICKS_PER_S or tick + 1 == len(physics):
             yield Block(tick + 1 - len(rows), **{name: np.array([row[name] for row in rows]) for name in rows[0]})
             rows = []

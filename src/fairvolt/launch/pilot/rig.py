@@ -8,6 +8,8 @@ from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 from typing import Any, TypeVar
 
+import numpy as np
+
 from fairvolt.agent.process import present_tick
 from fairvolt.cluster.prepare_agents import prepare_agents, site
 from fairvolt.launch.pilot.agents import Agents
@@ -31,15 +33,14 @@ class Rig:
         self.scenario, self.plant, self.agents, self.air, self.traces = scenario, plant, agents, air, traces
         self.client = client
         self.tick = present_tick()  # the machine's, as last stepped
-        self.late_ticks = 0
 
     async def step(self, weather_tick: int = 0) -> dict[str, Array]:
         self.tick += 1
-        self.late_ticks += self.tick < present_tick()
         await asyncio.sleep(max(self.tick * TICK_S - time.monotonic(), 0.001))
+        lag_s = np.array(max(time.monotonic() - self.tick * TICK_S, 0), np.float32)
         self.traces.read()
         self.agents.tend(weather_tick)
-        return self.plant.step(weather_tick)
+        return self.plant.step(weather_tick) | {"lag_s": lag_s}
 
     async def during(self, work: Callable[..., T], *arguments: Any) -> T:
         """Steps in the first tick's weather until the work is done."""
@@ -54,17 +55,17 @@ async def running_rig(case: Case, control: str, folder: Path, free: Addresses) -
     """`folder` is new, and gets what `prepare` writes. The inverters take the grid addresses of `free`."""
     logging.getLogger("pymodbus").setLevel(logging.CRITICAL)
     allow_many_sockets()
-    scenario, quirks, wake_s = case
-    plant, count = Plant(scenario, quirks), len(quirks)
+    scenario, plant = case.scenario, Plant(case)
+    boxes, inverters = (dict(zip(case.boxes, addresses, strict=True)) for addresses in (free.hosts, free.grids))
     async with contextlib.AsyncExitStack() as held:
-        for server, address in zip(plant.servers, free.grids, strict=True):
-            await server.listen(address)
+        for row, server in plant.servers.items():
+            await server.listen(inverters[row])
             held.push_async_callback(server.close)
-        air, traces = held.enter_context(contextlib.closing(Air(scenario, free.hosts))), Traces()
+        air, traces = held.enter_context(contextlib.closing(Air(scenario, boxes))), Traces()
         held.enter_context(traces.socket)
-        sites = [site(scenario, row, free.hosts[row], free.grids[row]) for row in range(count)]
-        cluster = prepare_agents(scenario, folder, control, sites, air.addresses(), wake_s)
-        agents = held.enter_context(contextlib.closing(Agents(cluster, traces.port)))
-        for device in range(count):
+        sites = {row: site(scenario, row, boxes[row], inverters[row]) for row in boxes}
+        cluster = prepare_agents(scenario, folder, control, sites, air.addresses(), case.wake_s)
+        agents = held.enter_context(contextlib.closing(Agents(cluster, list(boxes), traces.port)))
+        for device in boxes:
             agents.start(device)
         yield Rig(scenario, plant, agents, air, traces, Client(cluster))

@@ -16,6 +16,8 @@ from fairvolt import files
 from fairvolt.audit.check import check
 from fairvolt.errors import CutShort
 from fairvolt.host.api_messages import ENGAGE_PATH, RELEASE_PATH
+from fairvolt.launch.pilot.agents import Usage
+from fairvolt.launch.pilot.lateness import fell_behind
 from fairvolt.launch.pilot.plant import Plant
 from fairvolt.launch.pilot.recording import Traces, blocks
 from fairvolt.launch.pilot.rig import Rig, running_rig
@@ -24,7 +26,7 @@ from fairvolt.operator.client import Client, insist
 from fairvolt.record import layout
 from fairvolt.record.write import Recorder, claim_record, finish_record, start_record
 from fairvolt.scenario.model import Scenario
-from fairvolt.units import TICKS_PER_S, Array
+from fairvolt.units import TICK_S, TICKS_PER_S, Array
 from fairvolt.wire.addresses import Addresses
 
 Json = dict[str, Any]
@@ -48,7 +50,7 @@ def pilot(case: Case, control: str, out: Path, free: Addresses) -> tuple[Json, J
 
 def inverters_alone(case: Case, out: Path) -> Json:
     """The same plant with no agents, as fast as it goes."""
-    plant = Plant(case.scenario, case.quirks)
+    plant = Plant(case)
     for _ in range(_SETTLING_TICKS):
         plant.step(0)
     physics = [plant.step(tick) for tick in range(case.scenario.ticks)]
@@ -78,16 +80,19 @@ async def _run(
 ) -> tuple[Scenario, list[dict[str, Array]], Traces, int, Json]:
     scenario = case.scenario
     async with running_rig(case, control, folder, free) as rig:
-        client, servers = rig.client, rig.plant.servers
+        client, servers = rig.client, [*rig.plant.servers.values()]
+        as_found = [server.settings() for server in servers]
         await rig.during(await_all, client, _START_S, "measuring", lambda state: "v_pu" in state)
         await rig.during(time.sleep, _WATCH_S)
         writes_while_watching = sum(server.writes for server in servers)
         engaged = await rig.during(ask_all, client, ENGAGE_PATH, _ENGAGE_S, max(len(servers) // 4, 4))
-        takes_part = np.array([answer["status"] == "acknowledged" for answer in engaged.values()])
+        takes_part = np.isin(scenario.devices.name, [*engaged.keys() - _reasons(engaged).keys()])
         # A record begins with every command neutral.
-        await rig.during(await_all, client, _QUIET_S, "neutral", _is_neutral)
+        await rig.during(await_all, client, _QUIET_S, "neutral, as the opening weather must leave them", _is_neutral)
         await rig.during(time.sleep, 3 * scenario.inverters.lag_s)
         before, setting_writes = await rig.during(rig.agents.usage), sum(server.setting_writes for server in servers)
+        for server in servers:
+            server.longest_command_s = 0.0  # a probe may set a long timer
         first_tick, physics = await _live_through(rig)
         after = await rig.during(rig.agents.usage)
         setting_writes = sum(server.setting_writes for server in servers) - setting_writes
@@ -104,16 +109,22 @@ async def _run(
             "longest_past_rating_s": round(max(server.longest_past_rating_s for server in servers), 2),
             "longest_command_s": round(max(server.longest_command_s for server in servers), 2),
             "tripped": sum(server.der.tripped for server in servers),
+            "standbys": sum(server.standbys for server in servers),
+            "not_put_back": [
+                server.serial for server, found in zip(servers, as_found, strict=True) if server.settings() != found
+            ],
             "datagrams_lost_share": round(rig.air.lost / max(rig.air.sent, 1), 3),
-            "late_ticks": rig.late_ticks,
-            **_usage(before, after),
+            "late_ticks": int(np.count_nonzero((lag_s := np.array([row["lag_s"] for row in physics])) > TICK_S)),
+            "longest_lag_s": round(float(lag_s.max()), 2),
+            **(usage := _usage(before, after)),
+            "fell_behind": fell_behind(lag_s, usage["skipped_share_most"]),
         }
     scenario = replace(scenario, devices=replace(scenario.devices, takes_part=takes_part))
     return scenario, physics, rig.traces, first_tick, seen
 
 
 async def _live_through(rig: Rig) -> tuple[int, list[dict[str, Array]]]:
-    first_tick, physics, rig.late_ticks = rig.tick + 1, [], 0
+    first_tick, physics = rig.tick + 1, []
     for tick in range(rig.scenario.ticks):
         physics.append(await rig.step(tick))
         for event in rig.scenario.events:
@@ -130,13 +141,19 @@ def _reasons(answers: dict[str, Json]) -> dict[str, str]:
     return {name: answer["reason"] for name, answer in answers.items() if answer["status"] != "acknowledged"}
 
 
-def _usage(before: dict[int, Any], after: dict[int, Any]) -> Json:
-    pairs = [(before[device], last) for device, last in after.items() if before.get(device, [0])[0] == last[0]]
-    shares = [(last[2] - first[2]) / (last[1] - first[1]) for first, last in pairs] or [np.nan]
+def _usage(before: dict[int, Usage], after: dict[int, Usage]) -> Json:
+    pairs = [
+        (before[row], last)
+        for row, last in after.items()
+        if row in before and before[row].process_id == last.process_id
+    ]
+    shares = [(last.cpu_s - first.cpu_s) / (last.at_s - first.at_s) for first, last in pairs] or [np.nan]
+    stepped = [(last.ticks - first.ticks) * TICK_S / (last.at_s - first.at_s) for first, last in pairs]
     return {
         "core_share_mean": round(float(np.mean(shares)), 4),
         "core_share_most": round(max(shares), 4),
-        "peak_mb_most": round(max((last[3] for last in after.values()), default=np.nan), 1),
+        "skipped_share_most": round(max(1 - min(stepped, default=1), 0), 3),
+        "peak_mb_most": round(max((last.peak_bytes / 1e6 for last in after.values()), default=np.nan), 1),
     }
 
 

@@ -80,7 +80,8 @@ class InverterServer:
 
     def settings(self) -> dict[tuple[int, str], Any]:
         """All that a client can write."""
-        return {key: self.get(*key) for key, (address, _) in self.map.points.items() if address in self.map.writable}
+        keys = (key for key, (address, _) in self.map.points.items() if address in self.map.writable)
+        return {key: round(self.get(*key) or 0, 6) for key in keys}
 
     def step(self, v_pu: float, sun_w: float) -> None:
         """A hybrid's `sun_w` is what its roof gives."""

@@ -1,17 +1,20 @@
 """The pilot's own feeder, a long rural single-phase line, and its cases."""
 
 from dataclasses import replace
+from itertools import cycle
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from fairvolt import files
-from fairvolt.launch.pilot.quirks import Quirks
+from fairvolt.errors import InputError
+from fairvolt.launch.pilot.quirks import MAKES, Quirks
 from fairvolt.opendss.importer import FleetOrder, import_feeder
 from fairvolt.scenario.events import with_events
-from fairvolt.scenario.model import InverterSettings, Scenario
-from fairvolt.units import TICK_S
+from fairvolt.scenario.links import installed_links
+from fairvolt.scenario.model import Devices, InverterSettings, Scenario
+from fairvolt.units import BATTERY, SOLAR, TICK_S
 
 _VOLTS = 240
 _HOMES_PER_POLE = 2
@@ -23,11 +26,20 @@ _WEATHER: dict[str, tuple[dict[str, Any], dict[str, Any]]] = {
     "noon": ({"solar": 0.4, "load": 0.25, "duration_s": 90}, {"at_s": 10.7, "to": 1.0}),
     "short": ({"solar": 0.4, "load": 0.25, "duration_s": 20}, {"at_s": 2.7, "to": 1.0}),
 }
+_DRIVEN = ("Fronius GEN24", "Fronius", "FIMER")
+_MIX = {
+    SOLAR: [make for watched in ("SMA", "SolarEdge", "OutBack") for make in (*_DRIVEN, watched, *_DRIVEN, "FIMER")],
+    BATTERY: ["Fronius GEN24", "FIMER", "Kostal", "Fronius GEN24", "FranklinWH", "FIMER", "FIMER", "Fronius GEN24"],
+}
+_EVENTS = ("solar", "load", "source", "crash", "pause")
+_MOST_BOXES, _MOST_KVA, _MOST_KV = 64, 30, 6  # its registers have 16 bits
+_MOST_DEVICE_TICKS = 20_000_000
 
 
 class Case(NamedTuple):
     scenario: Scenario
-    quirks: list[Quirks]
+    boxes: dict[int, Quirks]  # by ascending row of the scenario's devices
+    in_opendss: bool = True  # else in fairvolt's own power flow, whose regulators move
     wake_s: float = TICK_S
 
 
@@ -59,19 +71,62 @@ def street(folder: Path, homes: int) -> Scenario:
 
 def case(name: str, scenario: Scenario) -> Case:
     """Every third inverter has only the legacy models."""
-    weather, _, faults = name.partition("-")
+    weather, _, variant = name.partition("-")
     levels, sun = _WEATHER[weather]
-    names, events = scenario.devices.name.tolist(), [{"kind": "solar", **sun}]
-    quirks = [Quirks(legacy=row % 3 == 1) for row in range(len(names))]
-    if faults:
-        at_s = levels["duration_s"] * 0.4
+    devices, events = scenario.devices, [{"kind": "solar", **sun}]
+    boxes = {row: Quirks(legacy=row % 3 == 1) for row in range(len(devices))}
+    if variant:
+        at_s, names = levels["duration_s"] * 0.4, devices.name.tolist()
         events += [
             {"kind": "crash", "at_s": at_s, "devices": names[3::8], "down_s": 1},
             {"kind": "pause", "at_s": at_s + 4, "devices": names[6::8], "down_s": 6},
         ]
-        quirks = [
-            each._replace(drops_every_s=7.0 * (row % 2), rescales=row % 5 == 0) for row, each in enumerate(quirks)
-        ]
-        quirks[-1], quirks[2] = quirks[-1]._replace(reversed_vars=True), quirks[2]._replace(reversed_vars=True)
-        quirks[1] = quirks[1]._replace(dead_timers=True)
-    return Case(with_events(replace(scenario, name=f"street-{name}", **levels), events), quirks)
+    if variant == "faults":
+        boxes = {
+            row: each._replace(
+                drops_every_s=7.0 * (row % 2),
+                rescales=row % 5 == 0,
+                reversed_vars=row in (2, len(devices) - 1),
+                dead_timers=row == 1,
+            )
+            for row, each in boxes.items()
+        }
+    if variant == "makes":
+        batteries = _mixed(devices, np.flatnonzero(devices.kind == BATTERY).tolist())
+        hybrids = [row for row, each in batteries.items() if each.hybrid]
+        their_roofs = np.isin(devices.bus, devices.bus[hybrids]) & (devices.kind == SOLAR)
+        devices = replace(devices, takes_part=~their_roofs)
+        boxes = _mixed(devices, np.flatnonzero(~their_roofs).tolist())
+        scenario = replace(scenario, devices=devices, links=installed_links(scenario.buses, devices, scenario.radio))
+    return Case(with_events(replace(scenario, name=f"street-{name}", **levels), events), boxes)
+
+
+def rehearsal(scenario: Scenario) -> Case:
+    """A user's own scenario, with a box at each device that takes part."""
+    devices, rows = scenario.devices, np.flatnonzero(scenario.devices.takes_part)
+    if not 1 <= len(rows) <= _MOST_BOXES:
+        raise InputError(
+            f"{len(rows)} devices of {scenario.name} take part, and the rig runs 1 to {_MOST_BOXES} boxes; "
+            "give the others `takes_part = no` in devices.csv"
+        )
+    unlike = ~np.isin(devices.kind, (SOLAR, BATTERY)) | (devices.kva > _MOST_KVA)
+    if (unlike := (unlike | (scenario.buses.kv[devices.bus] > _MOST_KV))[rows]).any():
+        name = devices.name[rows[unlike.argmax()]]
+        raise InputError(f"{name!r}: the rig has only solar and batteries of up to {_MOST_KVA} kVA and {_MOST_KV} kV")
+    for event in scenario.events:
+        if event.kind not in _EVENTS or event.fields.get("disk", "kept") != "kept":
+            raise InputError(
+                f"the rig cannot do the {event.kind} at {event.at_s:g} s; it has {', '.join(_EVENTS)}, and keeps disks"
+            )
+    if scenario.ticks * len(devices) > _MOST_DEVICE_TICKS:
+        raise InputError(
+            f"with so many devices the rig runs at most {_MOST_DEVICE_TICKS * TICK_S / len(devices):.0f} s"
+        )
+    unset = {name: np.full(len(devices), np.nan) for name in ("lag_s", "poll_s", "dead_s")}
+    devices = replace(devices, efficiency=np.ones(len(devices)), **unset)
+    return Case(replace(scenario, devices=devices, inverters=_INVERTERS), _mixed(devices, rows.tolist()), False)
+
+
+def _mixed(devices: Devices, rows: list[int]) -> dict[int, Quirks]:
+    makes = {kind: cycle(names) for kind, names in _MIX.items()}
+    return {row: MAKES[next(makes[devices.kind[row]])] for row in rows}
