@@ -113,10 +113,10 @@ def _sets(label: Array, member: Array, count: int, weight: Array | None = None) 
 
 
 def _within(sets: csr_array) -> csr_array:
-    """A cost of 1 for a set of two, and less for the pairs of a larger one, which is less likely to be lost whole."""
+    """Costs within each small set, such that a member pays 1 if the whole set shares its host."""
     size = np.diff(sets.indptr)
     small = np.flatnonzero((size > 1) & (size <= _LARGEST_SET))
     if not len(small):
         return csr_array((sets.shape[1],) * 2)
     members = sets[small].sign()
-    return members.T @ diags_array(1 / (size[small] - 1.0) ** 2) @ members
+    return members.T @ diags_array(1 / (size[small] - 1.0)) @ members

@@ -26,9 +26,9 @@ __all__ = ["STRIPE", "place"]
 _TEAM, _SMALL_TEAM = 6, 4
 _SMALL_HOST = 30  # devices; below it most radios lie at their patch's edge, and a larger team has too many peers
 _LOSSES = 4  # each test of the mesh loses one host in this many
-_FIRST_ROUNDS = 2
-_MESH_TESTS, _MOST_TESTS = 12, 20  # the last are only for disks, which must not give way to anything
-_TURNS, _OFFERS = 8, 12
+_LEAST_TESTS, _MOST_TESTS = 6, 40
+_MESH_TESTS = 12  # with more hosts than `_LOSSES` each test loses others, so there is always something to find
+_TURNS, _OFFERS = 16, 12
 
 
 def place(scenario: Scenario, hosts: int) -> Array:
@@ -42,19 +42,24 @@ def place(scenario: Scenario, hosts: int) -> Array:
     mesh, rng = graph(scenario.links, count), np.random.default_rng(0)
     seating = _Seating(_patches(scenario, mesh, hosts), hosts, rng)
     seating.add(sensors_apart(scenario) + beacons_apart(scenario))
-    for _ in range(_FIRST_ROUNDS):
-        seating.trade(np.arange(count))
+    seating.trade(np.arange(count))
     around, disks = (mesh + eye_array(count)).tocsr(), min(hosts, STRIPE)
     lanes = lane_links(scenario)
     for test in range(_MOST_TESTS):
         found = disks_apart(around, seating.host, disks)
-        if hosts >= STRIPE and test < _MESH_TESTS:
+        if hosts >= STRIPE and (test < _MESH_TESTS or hosts <= _LOSSES):
             found += cuts_apart(*lanes, rng.permutation(seating.seats)[seating.seat] % min(hosts, _LOSSES))
-        if not found.nnz:
+        if not found.nnz or (found.data.max() < 0 and test >= _LEAST_TESTS):
             break
         seating.add(found)
-        seating.trade(np.flatnonzero(np.diff(found.indptr)))
+        seating.trade(_one_of_each_clash(found, rng))
     return _scattered(hosts)[seating.host].astype(np.int32)
+
+
+def _one_of_each_clash(found: csr_array, rng: np.random.Generator) -> Array:
+    """One move ends a clash, and each further one may start another elsewhere."""
+    rows, luck = np.flatnonzero(np.diff(found.indptr)), rng.random(len(found.indptr))
+    return rows[luck[rows] >= np.maximum.reduceat(luck[found.indices], found.indptr[rows])]
 
 
 def _patches(scenario: Scenario, mesh: csr_array, hosts: int) -> list[Array]:
