@@ -1,0 +1,29 @@
+"""How often the audit excuses a bus that another rule brings back at no other bus's cost.
+
+python benchmarks/audit_excuses.py [SEEDS] [FIRST] [JOBS] [RULE...]
+"""
+
+import sys
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from pathlib import Path
+
+sys.path.append(str(Path(__file__).parents[1] / "tests"))
+
+from audit_excuse_attack import FAMILIES, attack
+
+
+def main(seeds=100, first=1, jobs=2, rules=()):
+    with ProcessPoolExecutor(jobs) as pool:
+        for family in FAMILIES:
+            runs, failed = Counter(), 0
+            for outcomes, wrong in pool.map(partial(attack, family, rules=rules), range(first, first + seeds)):
+                runs, failed = runs + outcomes, failed + bool(wrong)
+                if wrong:
+                    print(f"  {wrong[0]}, and {len(wrong) - 1} more", flush=True)
+            print(f"{family}: a wrong excuse in {failed} of {seeds} cases. Runs by outcome: {dict(runs)}", flush=True)
+
+
+if __name__ == "__main__":
+    main(*map(int, sys.argv[1:4]), rules=sys.argv[4:])
