@@ -125,7 +125,7 @@ def attack(family, seed, rules=()):
             if family == "divided":
                 buses = _with_unnamed_helpers(case, verdict, rivals_pu)
             else:
-                buses = _wrongly_excused(case, verdict, run.now.bus_v_pu, rivals_pu, ratios)
+                buses = _wrongly_excused(case, verdict, run.now.bus_v_pu, rivals_pu, ratios, name in scripts)
             for bus in buses:
                 wrong.append(f"{family} {seed}, {name}: {case.buses.name[bus]} is excused as {verdict['verdict']}")
     return outcomes, wrong
@@ -178,7 +178,7 @@ def _with_unnamed_helpers(case, verdict, rivals_pu):
     return worst if wrong and verdict["verdict"] == "short of capacity" else ()
 
 
-def _wrongly_excused(case, verdict, v_pu, rivals_pu, ratios):
+def _wrongly_excused(case, verdict, v_pu, rivals_pu, ratios, steady):
     """The promise itself excuses a bus that looks like a bad sensor, and one that reserve moves by under 0.005 pu.
 
     Pushing a held bus further out, so that its regulator happens to step, does not count as bringing it back.
@@ -186,7 +186,8 @@ def _wrongly_excused(case, verdict, v_pu, rivals_pu, ratios):
     own_pu, rival_pu = _excess(case, v_pu), _excess(case, rivals_pu)
     at_no_cost = (rival_pu <= np.where(own_pu > 0, own_pu + NO_COST_PU, np.maximum(own_pu, -WELL_INSIDE_PU))).all(1)
     back = (rival_pu < -WELL_INSIDE_PU) & (own_pu > 0)
-    back &= np.isin(case.buses.name, verdict["buses"]) | (verdict["verdict"] == "conflict")
+    # A steady dispatch leaves a bus out for good, listed or not. Under a real rule it may be out for a moment.
+    back &= np.isin(case.buses.name, verdict["buses"]) | (steady and verdict["verdict"] == "conflict")
     if verdict["verdict"] == "held upstream":
         back &= abs(rivals_pu - rivals_pu[2]) >= HELD_PU
         at_no_cost &= (ratios * (verdict["worst_pu"] - 1) <= 0).all(axis=1)

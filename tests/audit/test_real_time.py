@@ -54,10 +54,10 @@ def test_a_grid_that_falls_behind_the_clock_proves_nothing(lag_s, behind):
     assert ("grid simulator" in (unproven(block) or "")) == behind
 
 
-@pytest.mark.parametrize(("lag_s", "verdict"), [(0.4, "kept"), (0.6, "unproven")])
-def test_a_pilot_s_plant_may_lag_less_since_agents_do_not_wait_for_it(lag_s, verdict):
-    block = replace(play(SAG, ratio=steps((0, 0.5))), lag_s=np.full(200, lag_s, np.float32))
-    assert state(judge(SAG, block, mode="pilot"), "voltage") == verdict
+@pytest.mark.parametrize(("reason", "verdict"), [("", "broken"), ("the plant was late", "unproven")])
+def test_a_pilot_s_rig_says_for_itself_whether_it_fell_behind(reason, verdict):
+    summary = judge(SAG, play(SAG), mode="pilot", fell_behind=reason)
+    assert (state(summary, "voltage"), summary["real_time"]["reason"]) == (verdict, reason or None)
 
 
 def test_an_unsafe_command_is_a_breach_however_late_the_machines():

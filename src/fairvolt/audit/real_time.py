@@ -1,6 +1,8 @@
 """Whether the machines kept real time. If they did not, a run shows nothing about the rule's deadlines."""
 
 from collections import deque
+from collections.abc import Mapping
+from typing import Any
 
 import numpy as np
 
@@ -14,14 +16,14 @@ from fairvolt.units import COMMAND_LIFE_TICKS, TICK_S, TICKS_PER_S
 NOT_REAL_TIME = "not real time"
 
 _MOST_LATE_SHARE = 0.1  # of the commands of any 10 s. A host that dies is late for half a second: 4% if it has them all
-# Hosts step when the grid simulator does. A pilot's agents do not wait for their plant, and would read stale voltages.
-_LONGEST_LAG_S = {"grid simulator": COMMAND_LIFE_TICKS * TICK_S, "plant": 0.5}
-_MACHINES = {"run": ("hosts", "grid simulator"), "pilot": ("plant",)}
+_LONGEST_LAG_S = COMMAND_LIFE_TICKS * TICK_S
 
 
-def fell_behind(tally: Tally, mode: str) -> list[Breach]:
-    """What counts in a record of this mode. In virtual time nothing does."""
-    return [breach for breach in tally.breaches if breach.group in _MACHINES.get(mode, ())]
+def fell_behind(tally: Tally, info: Mapping[str, Any]) -> list[Breach]:
+    """`info` is run.json. A pilot's rig times itself, and in virtual time nothing falls behind."""
+    if info.get("fell_behind"):
+        return [Breach(NOT_REAL_TIME, 0.0, str(info["fell_behind"]))]
+    return tally.breaches if info.get("mode") == "run" else []
 
 
 class RealTime:
@@ -45,9 +47,8 @@ class RealTime:
         expected = max(int(np.count_nonzero(block.enrolled[0] & ~self._plant.is_switch)), 1) * DEADLINE_TICKS
         if count and sum(each for _, each in self._recent) > _MOST_LATE_SHARE * expected:
             self._flag(tick, "hosts", f"over {_MOST_LATE_SHARE:.0%} of the commands of 10 s were late")
-        for machine, longest_s in _LONGEST_LAG_S.items():
-            if block.lag_s.max() > longest_s:
-                self._flag(tick, machine, f"the {machine} was over {longest_s:g} s behind the clock")
+        if block.lag_s.max() > _LONGEST_LAG_S:
+            self._flag(tick, "grid", f"the grid simulator was over {_LONGEST_LAG_S:g} s behind the clock")
 
     def _stalled_ticks(self, stretch: Stretch) -> int:
         """A host whose step takes seconds is in no group. It shows as one that keeps coming back, never in time."""

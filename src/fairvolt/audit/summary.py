@@ -56,7 +56,7 @@ def summarize(findings: Sequence[Findings], requests: Iterable[Mapping[str, Any]
     if not has_radio or not any(region.spent.transmissions.any() for region in findings):
         tallies["fallback"] = Tally()
     record = _record(findings, info)
-    behind = fell_behind(_merged([region.real_time for region in findings]), info.get("mode", ""))
+    behind = fell_behind(_merged([region.real_time for region in findings]), info)
     if behind:
         tallies = {name: _without_deadlines(name, tally, behind) for name, tally in tallies.items()}
 
