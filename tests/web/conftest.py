@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from fairvolt.audit.auditor import Auditor
+from fairvolt.cli import main
 from fairvolt.record.read import Record
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.load import load_scenario
@@ -77,6 +78,20 @@ def uncontrolled(stormy, tmp_path_factory):
     folder = tmp_path_factory.mktemp("uncontrolled")
     simulate(stormy, folder, "none", jobs=1)
     return folder
+
+
+@pytest.fixture(scope="session")
+def imported(tmp_path_factory):
+    """From the text of an OpenDSS feeder to its scenario."""
+    pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
+
+    def scenario_of(feeder):
+        folder = tmp_path_factory.mktemp("imported")
+        (folder / "master.dss").write_text(feeder)
+        assert main(["import", str(folder / "master.dss"), "--out", str(folder / "feeder")]) == 0
+        return load_scenario(folder / "feeder")
+
+    return scenario_of
 
 
 @pytest.fixture

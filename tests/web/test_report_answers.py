@@ -9,7 +9,6 @@ import pytest
 from pages import find, frame_times, seek, states, text
 
 import fairvolt
-from fairvolt.cli import main
 from fairvolt.control.rule import Decision, Rule
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.members import with_regulators
@@ -116,12 +115,8 @@ def test_go_there_reaches_the_zone_of_the_breach(visit, stormy, tmp_path):
 
 
 @pytest.fixture(scope="module")
-def regulated(tmp_path_factory):
-    pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
-    folder = tmp_path_factory.mktemp("regulated")
-    (folder / "master.dss").write_text(FEEDER)
-    assert main(["import", str(folder / "master.dss"), "--out", str(folder / "feeder")]) == 0
-    return replace(with_regulators(fairvolt.load(folder / "feeder"), "member"), duration_s=40)
+def regulated(imported):
+    return replace(with_regulators(imported(FEEDER), "member"), duration_s=40)
 
 
 def test_a_day_shows_the_time_of_day(visit, stormy, tmp_path):

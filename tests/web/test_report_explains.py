@@ -8,7 +8,6 @@ import pytest
 from pages import cut_off, drawn_at, find, frame_times, pixels, reading, saved, seek, text
 
 import fairvolt
-from fairvolt.cli import main
 from fairvolt.record.read import Record
 from fairvolt.scenario.events import with_events
 
@@ -189,13 +188,9 @@ def test_a_long_run_has_a_frame_of_its_brief_peak(visit, stormy, tmp_path, monke
 
 
 @pytest.fixture(scope="module")
-def regulated(tmp_path_factory):
-    pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
-    folder = tmp_path_factory.mktemp("regulated")
-    (folder / "master.dss").write_text(FEEDER)
-    assert main(["import", str(folder / "master.dss"), "--out", str(folder / "feeder")]) == 0
+def regulated(imported):
     events = [{"at_s": 1, "kind": "source", "to": 1.06}]
-    return replace(with_events(fairvolt.load(folder / "feeder"), events), duration_s=14)
+    return replace(with_events(imported(FEEDER), events), duration_s=14)
 
 
 def test_regulators_and_primary_buses_are_shown(visit, regulated, tmp_path):

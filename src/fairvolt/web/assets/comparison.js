@@ -30,15 +30,7 @@ function drawComparisonTable({ columns, rules }) {
   }
 }
 
-// The page's content policy allows no second style element.
-function adoptOwnStyle() {
-  const sheet = new CSSStyleSheet();
-  sheet.replaceSync(byId("own-style").textContent);
-  document.adoptedStyleSheets = [sheet];
-}
-
 async function startComparison() {
-  adoptOwnStyle();
   const data = JSON.parse(byId("data").textContent);
   const rules = await Promise.all(data.rules.map(unpack));
   const others = [...new Set(rules.map(({ rule }) => rule))].filter((rule) => !Object.hasOwn(RULE_LOOKS, rule));
