@@ -1,6 +1,7 @@
 """From the controller's set-point to the commands for an inverter's controls."""
 
 import math
+from collections import deque
 from typing import NamedTuple
 
 from fairvolt.agent.inverter import Reading
@@ -10,6 +11,7 @@ from fairvolt.agent.settings import AgentSettings
 from fairvolt.units import BATTERY, SOLAR
 
 _HELD_SHARE = 0.03  # of its kw: an output this near its limit is held by it
+_RISING_SHARE = 0.005  # of its kw, in a poll
 
 
 class SetPoint(NamedTuple):
@@ -30,7 +32,10 @@ class ControlValues:
     def __init__(self, settings: AgentSettings) -> None:
         self._kind, self._kw, self._lag_s = (float(settings.controller[name][0]) for name in ("kind", "kw", "lag_s"))
         self._poll_s = settings.poll_s
-        self._sun_kw = 0.0
+        self._sun_kw = self._last_kw = 0.0
+        self._is_held = False
+        answer_s = float(settings.controller["dead_s"][0]) + self._lag_s
+        self._limits_kw: deque[float] = deque(maxlen=math.ceil(answer_s / self._poll_s) + 2)  # of the last polls
         self._last: Commands = {}
 
     def forget(self) -> None:
@@ -41,8 +46,12 @@ class ControlValues:
         """Few inverters tell what the panels could give. Under a limit, the last free output stands for it."""
         if self._kind != SOLAR:
             return reading._replace(sun_kw=0.0)
-        held = reading.p_kw > self._last.get(LIMIT_CONTROL, math.inf) - _HELD_SHARE * self._kw
-        guess_kw = max(self._sun_kw, reading.p_kw) if held else reading.p_kw
+        # An output that is still on its way up to a raised limit is no measure of the sun either.
+        self._limits_kw.append(self._last.get(LIMIT_CONTROL, math.inf))
+        is_rising = self._is_held and reading.p_kw > self._last_kw + _RISING_SHARE * self._kw
+        self._is_held = is_rising or reading.p_kw > min(self._limits_kw) - _HELD_SHARE * self._kw
+        self._last_kw = reading.p_kw
+        guess_kw = max(self._sun_kw, reading.p_kw) if self._is_held else reading.p_kw
         self._sun_kw = max(guess_kw if reading.sun_kw is None else reading.sun_kw, 0)
         return reading._replace(sun_kw=self._sun_kw)
 
