@@ -177,9 +177,9 @@ class Controls:
         for control in candidates:
             setup = control.setup | {control.timer: self._revert_s}
             have = self._registers.implemented((control.model, at) for at in (*control.values, control.enable, *setup))
-            whole = next(filter(None, self._registers.implemented(control.percent_of).values()), None)
             if not all((control.model, point) in have for point in (*control.values, control.enable)):
                 continue
+            whole = next(filter(None, self._registers.implemented(control.percent_of).values()), None)
             if (control.model, control.timer) not in have:
                 reason = (
                     f"it has no control of its {name} with a revert timer, so a command could outlive its controller"

@@ -3,6 +3,7 @@
 import re
 import time
 from collections.abc import Iterable
+from itertools import chain
 from typing import NamedTuple
 
 from fairvolt.agent import points
@@ -16,6 +17,14 @@ _JUMP_PU = 0.02
 _USUAL_PU = 0.92, 1.09  # 208 V in its band stays below this on a nominal 240, and 240 V above it on a nominal 208
 _SAME_NOMINAL = 0.05  # 230 V and 240 V share the same wires
 _SOLAR_PORT = 0  # of model 714
+_NAMEPLATE = (
+    points.MOST_VA,
+    points.MOST_WATTS,
+    points.MOST_INJECTED,
+    points.MOST_ABSORBED,
+    points.MOST_CHARGING,
+    points.MOST_DISCHARGING,
+)
 
 # How a hybrid labels the rows of model 160.
 _PANELS = re.compile(r"mppt|pv|string|solar", re.IGNORECASE)
@@ -53,10 +62,9 @@ class Inverter:
         self.make = str(common.get((1, "Mn"), "")).strip()
         self.volts = registers.implemented(points.VOLTAGE)
         self.stated_v = next(filter(None, registers.implemented(points.NOMINAL_VOLTAGE).values()), None)
-        self.nameplate = Nameplate(
-            *map(self._least, (points.MOST_VA, points.MOST_WATTS, points.MOST_INJECTED, points.MOST_ABSORBED)),
-            *map(self._least, (points.MOST_CHARGING, points.MOST_DISCHARGING)),
-        )
+        stated = registers.implemented(chain(*_NAMEPLATE))
+        ratings = ([abs(stated[point]) / 1000 for point in part if stated.get(point)] for part in _NAMEPLATE)
+        self.nameplate = Nameplate(*(min(each, default=None) for each in ratings))
         self._voltage = next((point for point, v in self.volts.items() if self._is_plausible(v)), None)
         self._vars = self._first(points.VARS)
         self._charge = self._first(points.CHARGE_PERCENT) if kind == BATTERY else None
@@ -143,11 +151,6 @@ class Inverter:
         if set(signs.values()) == {1, -1} and len(self._registers.implemented(signs)) == len(signs):
             return signs
         return dict.fromkeys(self._one([(802, "W")]), 1)
-
-    def _least(self, candidates: Iterable[Point]) -> float | None:
-        return min(
-            (abs(value) / 1000 for value in self._registers.implemented(candidates).values() if value), default=None
-        )
 
     def _first(self, candidates: Iterable[Point]) -> Point | None:
         return next(iter(self._registers.implemented(candidates)), None)
