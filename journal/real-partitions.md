@@ -49,4 +49,8 @@ greetings after a start are none, and it keeps the cancelling for records of b27
 With the events removed and reports written as the hosts would, it counted the same. With each host's cut and heal at a random time within 30 s, the listed breaches of fairness
 were all in islands of at most 21 devices, and none in a group that was growing back together.
 
+On ten machines with two grid processes, a cut was made in three stages over 30 s, one of them one-way, and healed likewise. One machine was missing throughout and one lost power.
+The hosts dated every stage, 15 s apart as made. At edad6de the audit found a longest spell of 47.9 s, and 47.2 s in `simulate` with the same faults as events;
+both broke voltage, fairness and harm, with three of eight hosts dead or cut off at the step.
+
 **Limits.** A host that dies within 3 s of a cut has not reported it; the other side has. A cut of under 3 s is taken for loss. The dashboard's running audit does not read these reports; the verdict at the end does.

@@ -41,10 +41,10 @@ def test_a_share_keeps_every_setting_that_still_exists(host):
     path = ClusterFolder(SAMPLES / "cluster").share_path(host)
     fleet = read_share(path).fleet
     with np.load(path) as saved:
-        for table in ("settings", "switching"):
-            now = getattr(fleet, table)
-            for name in set(saved[table].dtype.names) & set(now.dtype.names):
-                np.testing.assert_array_equal(now[name], saved[table][name])
+        tables = [(fleet.settings, saved["settings"]), (fleet.switching, saved["switching"])]
+    for now, then in [*tables, (fleet.switching["lanes"], tables[1][1]["lanes"])]:
+        for name in set(then.dtype.names) & set(now.dtype.names) - {"lanes"}:
+            np.testing.assert_array_equal(now[name], then[name])
 
 
 def test_the_cluster_goes_on_with_its_changes_its_request_ids_and_its_members(tmp_path):

@@ -10,7 +10,8 @@ from typing import Any
 import numpy as np
 
 from fairvolt.control.registry.placement import Placement
-from fairvolt.control.settings import SETTINGS, Fleet, blank_settings
+from fairvolt.control.settings import Fleet, blank_settings
+from fairvolt.control.switches.settings import switching_type
 from fairvolt.errors import InputError
 from fairvolt.host.node_faults import Fault
 from fairvolt.radio.links import RadioEvent
@@ -63,9 +64,9 @@ def read_share(path: Path) -> Share:
             rest = json.loads(saved["rest"].tobytes())
             if rest["format"] != FORMAT:
                 raise ValueError("another version of fairvolt wrote it; prepare the cluster again")
-            fleet = Fleet(
-                _current_settings(saved["settings"]), saved["neighbors"], saved["relays"], saved.get("switching")
-            )
+            settings = _filled(blank_settings(len(saved["settings"])), saved["settings"])
+            switching = _current_switching(saved["switching"]) if "switching" in saved else None
+            fleet = Fleet(settings, saved["neighbors"], saved["relays"], switching)
             placement = Placement(np.full(len(fleet), rest["host"]), saved["neighbor_hosts"], rest["hosts"])
     except (OSError, ValueError, KeyError, EOFError, zipfile.BadZipFile, zlib.error) as error:
         raise InputError(f"{path}: cannot read this host's share: {error}") from error
@@ -83,12 +84,17 @@ def read_share(path: Path) -> Share:
     )
 
 
-def _current_settings(stored: Array) -> Array:
+def _current_switching(stored: Array) -> Array:
+    blank = np.zeros(len(stored), switching_type(stored["lanes"].shape[1]))
+    blank["lanes"]["highest_output_pu"] = np.inf
+    return _filled(blank, stored)
+
+
+def _filled(blank: Array, stored: Array) -> Array:
     """By field name, since settings are added and dropped between versions."""
-    settings = blank_settings(len(stored))
-    for name in set(SETTINGS.names or ()) & set(stored.dtype.names or ()):
-        settings[name] = stored[name]
-    return settings
+    for name in set(blank.dtype.names or ()) & set(stored.dtype.names or ()):
+        blank[name] = _filled(blank[name], stored[name]) if blank[name].dtype.names else stored[name]
+    return blank
 
 
 def event_entry(event: RadioEvent | Fault) -> dict[str, Any]:
