@@ -15,7 +15,7 @@ class AgentSchedule:
 
     def __init__(self, seed):
         self.random = pick = random.Random(seed)
-        self.done = Counter()
+        self.done, self.shifts = Counter(), seed % 2
         count, reach = pick.choice(((2, 1), (3, 2), (4, 3), (4, 3), (5, 4), (5, 4), (5, 1), (6, 2), (9, 4)))
         self.street = Street(count, reach, pick.choice((0, 0.2, 0.2, 0.4)), seed)
         self.fragile = pick.randrange(count)
@@ -29,6 +29,8 @@ class AgentSchedule:
         for action, most in ((self._order, 14), (self._strike, 10), (self._back_up, 5), (self._repeat, 8)):
             for _ in range(pick.randint(most // 3, most)):
                 street.after(pick.randint(1, STORM_TICKS), action)
+        for _ in range(2 * self.shifts):
+            street.after(pick.randint(60, STORM_TICKS - 50), self._shift_partition)
         street.run(STORM_TICKS / 10 + 8)
         self._settle()
         street.run_until(self._repaired, REPAIR_S)
@@ -61,6 +63,19 @@ class AgentSchedule:
             planned *= message.get("scale", 1)
         scale = pick.choice([scale for scale in (0.3, 0.5, 0.9, 1.5, 3) if planned * scale <= 1])
         street.order(device, kind, **{"scale": scale} if kind == "capacity" else {})
+
+    def _shift_partition(self):
+        """A change is made among some neighbors, and an empty disk then hears only the others."""
+        street, device = self.street, self.fragile
+        links = [{device, neighbor} for neighbor in street.neighbors[device]]
+        self.random.shuffle(links)
+        split = self.random.randint(0, len(links))
+        street.broken_links = links[:split]
+        street.order(device, "capacity", scale=0.9)
+        street.after(40, street.kill, device, "lost", 1)
+        street.after(40, setattr, street, "broken_links", links[split:])
+        street.after(100, setattr, street, "broken_links", [])
+        self.done["shifting partition"] += 1
 
     def _back_up(self):
         self.backups.append(copy_of(self.street.disks[self.fragile], self.fragile))

@@ -65,6 +65,7 @@ class Street:
         self.errands = [[] for _ in self.devices]  # (kind, message)
         self.settled = []  # (device, kind, message, answer)
         self.boxes, self.serving, self.silent = [], {}, set()
+        self.broken_links = []  # sets of two devices
         self.mail_sent = 0
         self._open, self._later = {}, defaultdict(list)
         self._epochs, self._contents = [{0: None} for _ in self.devices], {}
@@ -173,7 +174,8 @@ class Street:
             self.mail_sent += 1
             for neighbor in self.neighbors[box.device]:
                 for _ in range(self.random.choices((0, 1, 2), (self.loss, 1 - self.loss, 0.02))[0]):
-                    if not {box, self.serving.get(neighbor)} & self.silent:
+                    is_silent = {box, self.serving.get(neighbor)} & self.silent
+                    if not is_silent and {box.device, neighbor} not in self.broken_links:
                         self.after(self.random.choice((1, 1, 1, 2, 4)), self._deliver, neighbor, letter)
         self._see_record(box)
         for answer in node.answers():

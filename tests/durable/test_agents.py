@@ -16,7 +16,7 @@ from drill_agents import KVA, Street, copy_of
 from fairvolt.agent.data_folder import claim_folder
 from fairvolt.agent.ratings import Rating
 from fairvolt.agent.state import State
-from fairvolt.control.registry import recovery
+from fairvolt.control.registry import agent_registry, recovery
 from fairvolt.control.registry.agent_registry import AgentRegistry
 from fairvolt.control.registry.witnesses import WitnessStore
 from fairvolt.errors import InputError
@@ -92,6 +92,29 @@ def test_without_doubt_a_thawed_box_drives_on(monkeypatch):
     monkeypatch.setattr(recovery.Recovery, "doubt", lambda self: None)
     with pytest.raises(AssertionError, match="written to, though released"):
         thaw_a_replaced_box()
+
+
+def change_among_some_neighbors_and_start_among_others():
+    street = engaged(6)
+    street.broken_links = [{0, 1}, {0, 2}]
+    street.ask(0, "capacity", scale=0.5)
+    street.broken_links = [{0, 3}, {0, 4}, {0, 5}]
+    restart(street, "lost")
+    street.run(10)
+    assert street.status(0)["state"] == "recovering"
+    street.broken_links.pop()
+    settle(street)
+
+
+def test_an_empty_disk_waits_for_a_neighbor_that_saw_the_change():
+    change_among_some_neighbors_and_start_among_others()
+
+
+def test_without_a_majority_it_does_not(monkeypatch):
+    for module in (recovery, agent_registry):
+        monkeypatch.setattr(module, "majority", lambda witnesses: 2)
+    with pytest.raises(AssertionError, match="past an acknowledged cut"):
+        change_among_some_neighbors_and_start_among_others()
 
 
 def release_beside_a_twin_that_is_cut_off():
