@@ -103,9 +103,9 @@ class Recovery:
             return "a later start of this agent has taken over"
         if self.stage == Stage.FETCHING:
             return "it is catching up: no neighbor has given its record back yet"
-        if self.stage == Stage.ADOPTING:
-            return f"it is catching up: {self._adoption.missing}"
-        answered, needed = len(self._poll.granted), majority(len(self._witnesses))
+        adopting, needed = self.stage == Stage.ADOPTING, majority(len(self._witnesses))
+        if (answered := len(self._adoption.hosts if adopting else self._poll.granted)) >= needed:
+            return "it is catching up: enough neighbors have answered, and it waits for the rest or for its own disk"
         return f"it is catching up: {answered} of its neighbors have answered, and it needs {needed}"
 
     def claim(self, above: int = 0) -> None:
