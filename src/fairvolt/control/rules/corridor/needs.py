@@ -60,17 +60,22 @@ class Needs(RowState):
         room_pu -= 2 * (KEEP_PU + self.reading.meter.step_pu[at])
         return room_pu < np.maximum(DIRECTION[side] * self.reached[at] - push, 0) * self._largest_swing_pu[at]
 
-    def pushes(self, at: Array, side: int, base: Array, gain: Array | float, release: Array | float) -> Array:
+    def pushes(
+        self, at: Array, side: int, base: Array, gain: Array | float, release: float, extra_pu: Array | float = 0
+    ) -> Array:
         """(lanes, rank): what its bus needs, if the zone's push is `base` now.
 
-        A shortfall counts `gain` times, and slack `release` times.
+        A shortfall counts `gain` times, and slack `release` times. It asks for `extra_pu` on top.
         """
         reading, direction = self.reading, DIRECTION[side]
         base_pu, step_pu = direction * reading.swing.voltage_pu(direction * base, at), reading.meter.step_pu[at]
         # Room that its own droop has made is not the zone's to take.
-        unaided_pu = self.droop.own_relief_pu(at)[side]
-        unusual_pu, dismissed_pu = self.neighbors.doubt_pu(reading, at, side, unaided_pu)
-        strain_pu = reading.strain_pu[at, side] + step_pu / 2 + unaided_pu
+        relief_pu = self.droop.own_relief_pu(at)[side]
+        unusual_pu, dismissed_pu = self.neighbors.doubt_pu(reading, at, side, relief_pu)
+        unaided_pu = direction * (1 - reading.smooth_pu[at]) + reading.shift_pu[at, side] + relief_pu
+        strain_pu = (
+            np.maximum(reading.strain_pu[at, side], unaided_pu * (relief_pu > 0) - (relief_pu == 0)) + step_pu / 2
+        )
         aim_pu = self.regulated.aim_pu(at, side, self.guard_pu[at, side])
         aims_pu = np.maximum(np.array([[0], [BAND_PU - _RESERVE_GUARD_PU[side]], [EDGE_PU]], np.float32), aim_pu)
         excess_pu = strain_pu - np.array([dismissed_pu, unusual_pu, unusual_pu]) - aims_pu
@@ -79,7 +84,7 @@ class Needs(RowState):
         slack_pu[:2] = np.minimum(slack_pu[:2] + (KEEP_PU + step_pu) * ((side == LOW) | (base <= 1)), 0)
         # Only the guard errs on the safe side: an inflated need at the limit could pass for a conflict.
         shortfall_pu = np.maximum(excess_pu, 0) * np.array([gain, gain, np.minimum(gain, 1)]).reshape(3, -1)
-        moved_pu = base_pu + shortfall_pu + slack_pu * release
+        moved_pu = base_pu + shortfall_pu + slack_pu * release + extra_pu
         guard, reserve, limit = direction * reading.swing.ratio(direction * moved_pu, at)
         pushes = np.array([np.minimum(guard, np.maximum(reserve, 1)), limit]).T
         if side == HIGH:

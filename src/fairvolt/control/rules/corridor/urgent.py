@@ -15,7 +15,7 @@ from fairvolt.units import RATIO_LIMIT, TICK_S, TICKS_PER_S, Array
 
 _SPARE_SHARE = 0.12  # what such a claim has to spare, since a second would come late
 _OVERDUE_GAIN = 3.0  # a bus that stays out asks for this multiple of its excess on top,
-_OVERDUE_PUSH = 0.3  # and for this share of its own droop
+_OVERDUE_PU = 0.004  # and this, unless that would spill solar
 _FAR_OUT_PU = 0.062  # only a new shock takes a bus this far at once
 _UNSETTLED_S = 18.0  # of the 30 after a shock
 _SPILL_RESET_S = 60.0  # so that an underrated swing cannot make the zone ring
@@ -83,12 +83,10 @@ class Urgent(RowState):
         out_s = self._out_s[at, side] = self._out_s[at, side] + TICK_S
         # A bus that stays out shows that the swing is overrated, or that much of the zone is dead.
         overdue = clip((out_s - 2 * needs.response_s[at] - reading.meter.poll_s[at] - 0.5) / 2, 0, 1)
-        extra = _OVERDUE_GAIN * np.maximum(reading.strain_pu[at, side] - BAND_PU, 0) / reading.swing.inject[at]
-        extra += _OVERDUE_PUSH * np.maximum(direction * needs.droop.push[at], 0)
         reached, gain = direction * needs.reached[at], needs.regulated.gain(at, 1)
-        # Solar is spilled on that evidence only once the zone's vars have had their try.
-        most = np.where((side == HIGH) & (reached < 0.98), np.maximum(reached, 1 - 1e-3), np.inf)
-        pushes = needs.pushes(at, side, np.minimum(reached + gain * overdue * extra, most), gain, 1)
+        extra_pu = _OVERDUE_GAIN * np.maximum(reading.strain_pu[at, side] - BAND_PU, 0)
+        extra_pu += _OVERDUE_PU * ((side == LOW) | (reached < 0.9))
+        pushes = needs.pushes(at, side, reached, gain, 1, gain * overdue * extra_pu)
 
         # Needs that keep it out may be stale, or come from beyond a one-way cut. Those that are real come back.
         blocked = pushes[:, LIMIT] + VALUE.take(plan.levels[at, other, LIMIT, :2].max(axis=1)) > 0
