@@ -44,6 +44,9 @@ def commission_wards(
     """
     buses, bus, tree = scenario.buses, scenario.devices.bus, Tree(scenario.buses.parent)
     ward, guardian = np.r_[links, links[:, ::-1]].T
+    # A device that shares its bus cannot tell how much its housemate helps it, or whether that one is dead too.
+    alone = np.bincount(bus)[bus[guardian]] == 1
+    ward, guardian = ward[alone], guardian[alone]
     ohm = np.hypot(buses.r_ohm, buses.x_ohm)
     apart_ohm = shared_path(tree, ohm, bus, bus)[[ward, guardian]].sum(axis=0)
     order = np.lexsort((apart_ohm - 2 * shared_path(tree, ohm, bus[ward], bus[guardian]), ward))

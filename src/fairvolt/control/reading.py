@@ -96,6 +96,7 @@ class Reading(RowState):
         self.smooth_pu = np.ones(count, np.float32)
         self.strain_pu = np.zeros((count, 2), np.float32, order="F")
         self.limit_strain_pu = self.strain_pu.copy(order="F")  # with the margin that it would need at its limit
+        self.own_strain_pu = self.strain_pu.copy(order="F")  # of its own bus alone
         self.stuck = np.zeros(count, bool)
         self.seeing = np.zeros(count, bool)
         self._last_pu = np.ones(count, np.float32)
@@ -136,6 +137,7 @@ class Reading(RowState):
         low = (1 - self.smooth_pu) * self.seeing
         self.strain_pu[:, LOW], self.strain_pu[:, HIGH] = low, -low
         self.limit_strain_pu[:] = self.strain_pu
+        np.add(self.strain_pu, self.shift_pu, out=self.own_strain_pu)
         self._margins.add(self, view.sun, applied, lone_pu)
         self.strain_pu += self.shift_pu
         self.limit_strain_pu += self.shift_pu
@@ -146,7 +148,7 @@ class Reading(RowState):
         own_pu, push = DIRECTION[side] * (1 - self.smooth_pu[at]), DIRECTION[side] * applied[at]
         margin_pu = base + per_strain * own_pu + per_sun * np.fmax(sun[at], 0)
         margin_pu += per_head * clip(push, -1, 1) + per_reserve * np.maximum(push - 1, 0)
-        return own_pu + np.minimum(margin_pu, MOST_WARD_MARGIN_PU) + self.shift_pu[at, side]
+        return self.own_strain_pu[at, side] + np.minimum(margin_pu, MOST_WARD_MARGIN_PU)
 
 
 class _Margins:

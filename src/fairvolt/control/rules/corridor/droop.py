@@ -74,8 +74,9 @@ class Droop(RowState):
         """It cannot tell whether it pushes alone or with thousands. So it starts at the pace that is safe for all."""
         silent_s, rows = view.silent_s[at], np.arange(len(at))
         alone, long_alone = silent_s > SILENCE_S, silent_s > LAPSE_S
-        # Its own push lifts its own reading more than the buses in its care, so alone it allows for them at its limit.
-        strains_pu = np.where(long_alone[:, None], reading.limit_strain_pu[at], reading.strain_pu[at])
+        # Its push does little for the buses in its care, so it leaves those to its zone for as long as it has one.
+        own_pu = np.minimum(reading.own_strain_pu[at], reading.strain_pu[at])
+        strains_pu = np.where(long_alone[:, None], reading.limit_strain_pu[at], own_pu)
         # What its base takes over, it need not do as well.
         push = self.push[at]
         push = clip(push - (base - self._base[at]), np.minimum(push, 0), np.maximum(push, 0))

@@ -2,8 +2,9 @@
 
 import numpy as np
 
+from fairvolt.control.droop import PRESSED_PU
 from fairvolt.control.inverter_model import response_s
-from fairvolt.control.reading import BAND_PU, DIRECTION, HIGH, LOW, Reading
+from fairvolt.control.reading import BAND_PU, DIRECTION, HIGH, LOW, Reading, clip
 from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes
 from fairvolt.control.rules.corridor.droop import EDGE_PU, Droop
@@ -72,9 +73,9 @@ class Needs(RowState):
         # Room that its own droop has made is not the zone's to take.
         relief_pu = self.droop.own_relief_pu(at)[side]
         unusual_pu, dismissed_pu = self.neighbors.doubt_pu(reading, at, side, relief_pu)
-        unaided_pu = direction * (1 - reading.smooth_pu[at]) + reading.shift_pu[at, side] + relief_pu
+        strain_pu = reading.strain_pu[at, side]
         strain_pu = (
-            np.maximum(reading.strain_pu[at, side], unaided_pu * (relief_pu > 0) - (relief_pu == 0)) + step_pu / 2
+            strain_pu + clip(reading.own_strain_pu[at, side] + relief_pu - strain_pu, 0, relief_pu) + step_pu / 2
         )
         aim_pu = self.regulated.aim_pu(at, side, self.guard_pu[at, side])
         aims_pu = np.maximum(np.array([[0], [BAND_PU - _RESERVE_GUARD_PU[side]], [EDGE_PU]], np.float32), aim_pu)
@@ -92,8 +93,8 @@ class Needs(RowState):
             vars_pu = -reading.swing.voltage_pu(-np.ones(len(at), np.float32), at) - base_pu
             vars_pu *= np.where(vars_pu > 0, self._options.raise_gain, self._spill_credit[at])
             # What is being spilled goes by shares, like any slack, since the swing may be underrated.
-            least_spill = 1 + np.maximum(_FREE_SPILL, (base - 1) * (1 - release))
-            most = np.where(strain_pu - unusual_pu - vars_pu > BAND_PU, np.inf, least_spill)
+            least_spill = 1 + np.maximum(_FREE_SPILL, np.maximum(base - 1, 0) * (1 - release))
+            most = np.where(strain_pu - unusual_pu - vars_pu > PRESSED_PU, np.inf, least_spill)
             pushes = np.minimum(pushes, most[:, None])
         pushes = np.minimum(pushes, self.regulated.most(at, side, direction * self.reached[at]))
         pushes[:, GUARD] = np.maximum(pushes[:, GUARD], pushes[:, LIMIT])

@@ -18,6 +18,7 @@ _OVERDUE_GAIN = 3.0  # a bus that stays out asks for this multiple of its excess
 _OVERDUE_PU = 0.004  # and this, unless that would spill solar
 _FAR_OUT_PU = 0.062  # only a new shock takes a bus this far at once
 _UNSETTLED_S = 18.0  # of the 30 after a shock
+_SPILL_TRIAL = 2.0  # slack counts this many times there, since only a trial can show that no spill is needed
 _SPILL_RESET_S = 60.0  # so that an underrated swing cannot make the zone ring
 _LEAN_WIDTH = 0.3  # in the log of how much more a lane moves one bus than the other
 _PLACE_TICKS = 30  # between two renewals
@@ -46,7 +47,7 @@ class Urgent(RowState):
             if len(at := which((plan.marks[:, RESET + side] > self._known_reset[:, side]) & able)):
                 self._known_reset[at, side] = plan.marks[at, RESET + side]
                 base = DIRECTION[side] * needs.reached[at]
-                pushes = needs.pushes(at, side, base, needs.regulated.gain(at, 1), 1)
+                pushes = needs.pushes(at, side, base, needs.regulated.gain(at, 1), (1, _SPILL_TRIAL)[side])
                 telling = (pushes[:, GUARD] > 0) | (base <= 0)
                 self.claim(at[telling], side, pushes[telling])
         if len(at := which(plan.crossed | (plan.lean != 0))):
@@ -99,7 +100,7 @@ class Urgent(RowState):
         """To wait for the horizon could take longer than the promises allow a needless spill."""
         needs = self._planner.needs
         at = at[self._planner.is_leading(at, HIGH) & (needs.calm_s[at] < _UNSETTLED_S) & (needs.calm_s[at] > LAPSE_S)]
-        self._reset(at[needs.pushes(at, HIGH, -needs.reached[at], 1, 1)[:, LIMIT] < 1], HIGH, _SPILL_RESET_S)
+        self._reset(at[needs.pushes(at, HIGH, -needs.reached[at], 1, _SPILL_TRIAL)[:, LIMIT] < 1], HIGH, _SPILL_RESET_S)
 
     def _reset(self, at: Array, side: int, rest_s: float = LAPSE_S) -> None:
         plan, timetable = self._planner.plan, self._planner.timetable
