@@ -6,7 +6,7 @@ import numpy as np
 
 from fairvolt.control.droop import PRESSED_PU, SILENCE_S
 from fairvolt.control.inverter_model import response_s
-from fairvolt.control.reading import BAND_PU, DIRECTION, DIRECTIONS, HIGH, LOW, SMOOTHING_S, Reading, clip
+from fairvolt.control.reading import DIRECTION, DIRECTIONS, HIGH, LOW, SMOOTHING_S, Reading, clip
 from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes, View
 from fairvolt.control.selection import which
@@ -86,14 +86,13 @@ class Droop(RowState):
         error_pu = np.minimum(strain_pu - EDGE_PU, room_pu - _HOLD_PU)
         slack_pu = -error_pu - _HOLD_PU * alone - reading.meter.step_pu[at]
         pushing = error_pu > np.where(self.state[at] == State.PUSHING, 0, PRESSED_PU - EDGE_PU)
-        # Alone, the curve gets the first try, and only the reserve is left to push with.
-        pushing &= ~long_alone | (direction * base > 0.98) | (self._pushed_s[at] > 0) | (strain_pu > BAND_PU)
         state = np.select([pushing, slack_pu > 0], [State.PUSHING, State.EASING], State.HOLDING)
 
         pushed_s = self._pushed_s[at] = (self._pushed_s[at] + TICK_S) * pushing
         delay_s = self._delay_s[at] * (1 + long_alone)
         pace = np.where(pushing, error_pu, -np.maximum(slack_pu, 0)) / (self._swing_pu[at] * delay_s)
         pace += _CREEP_PER_S * (clip(pushed_s / delay_s - 1, 0, 3) - ((state == State.EASING) & ~alone))
+        pace *= ~(long_alone & pushing & (pushed_s < 1.5 * _CURVE_S))  # the curve gets the first try
         push = abs(push) + clip(pace * TICK_S, -self._slew[at], self._slew[at])
         most = np.where(side == HIGH, most_absorbed, RATIO_LIMIT) - direction * base
         most *= view.member[at] & (~alone | (direction * (1 - view.v_pu[at]) > 0))

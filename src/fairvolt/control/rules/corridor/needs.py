@@ -17,7 +17,7 @@ from fairvolt.units import SOLAR, TICK_S, Array
 
 KEEP_PU = 0.001  # slack smaller than this is kept
 _GUARD_PU_PER_S = 0.0003  # more guard for each second that the zone needs to answer
-_RESERVE_GUARD_PU = (0.004, 0.0012)  # charge is cheap, but to spill solar for a bus that is in band is harm
+_RESERVE_GUARD_PU = (0.004, 0.002)  # charge is cheap, but to spill solar for a bus that is in band is harm
 _FREE_SPILL = 0.025  # under the 5% that counts as harm
 _SPILL_CREDIT = 0.7  # of the reserve's swing, what is surely curtailment's; half that where the sun is unseen
 _SPREAD_SHARE = 0.17  # of a crossing: the time constant with which an unplanned change takes effect
@@ -85,6 +85,8 @@ class Needs(RowState):
         slack_pu[:2] = np.minimum(slack_pu[:2] + (KEEP_PU + step_pu) * ((side == LOW) | (base <= 1)), 0)
         # Only the guard errs on the safe side: an inflated need at the limit could pass for a conflict.
         shortfall_pu = np.maximum(excess_pu, 0) * np.array([gain, gain, np.minimum(gain, 1)]).reshape(3, -1)
+        # A drift that has got deep into the guard is a fast one.
+        shortfall_pu[0] += 2 * np.maximum(excess_pu[0] - self.guard_pu[at, side] / 3, 0) * (np.asarray(gain) > 1)
         moved_pu = base_pu + shortfall_pu + slack_pu * release + extra_pu
         guard, reserve, limit = direction * reading.swing.ratio(direction * moved_pu, at)
         pushes = np.array([np.minimum(guard, np.maximum(reserve, 1)), limit]).T
@@ -94,7 +96,7 @@ class Needs(RowState):
             vars_pu *= np.where(vars_pu > 0, self._options.raise_gain, self._spill_credit[at])
             # What is being spilled goes by shares, like any slack, since the swing may be underrated.
             least_spill = 1 + np.maximum(_FREE_SPILL, np.maximum(base - 1, 0) * (1 - release))
-            most = np.where(strain_pu - unusual_pu - vars_pu > PRESSED_PU, np.inf, least_spill)
+            most = np.where(strain_pu - unusual_pu + extra_pu - vars_pu > PRESSED_PU, np.inf, least_spill)
             pushes = np.minimum(pushes, most[:, None])
         pushes = np.minimum(pushes, self.regulated.most(at, side, direction * self.reached[at]))
         pushes[:, GUARD] = np.maximum(pushes[:, GUARD], pushes[:, LIMIT])

@@ -14,11 +14,13 @@ from fairvolt.control.settings import DISTRICTS
 from fairvolt.units import RATIO_LIMIT, TICK_S, TICKS_PER_S, Array
 
 _SPARE_SHARE = 0.12  # what such a claim has to spare, since a second would come late
-_OVERDUE_GAIN = 3.0  # a bus that stays out asks for this multiple of its excess on top,
-_OVERDUE_PU = 0.004  # and this, unless that would spill solar
+_OVERDUE_GAIN = 1.5  # for each second that a bus stays out, it asks for this multiple of its excess on top,
+_OVERDUE_PU = 0.001  # and this
+_TELLING_PU = 0.02  # with less strain, and the ratio on the move, a lane can tell little of its need
 _FAR_OUT_PU = 0.062  # only a new shock takes a bus this far at once
 _UNSETTLED_S = 18.0  # of the 30 after a shock
-_SPILL_TRIAL = 2.0  # slack counts this many times there, since only a trial can show that no spill is needed
+_SPILLING = 1.04
+_RELIEVED_PU = 0.035  # a strain that no slow drift leaves while solar is spilled
 _SPILL_RESET_S = 60.0  # so that an underrated swing cannot make the zone ring
 _LEAN_WIDTH = 0.3  # in the log of how much more a lane moves one bus than the other
 _PLACE_TICKS = 30  # between two renewals
@@ -36,18 +38,19 @@ class Urgent(RowState):
         needs, plan = self._planner.needs, self._planner.plan
         for side in (LOW, HIGH):
             pressed = (needs.reading.strain_pu[:, side] > PRESSED_PU) & able
-            self._out_s[:, side] *= pressed
+            self._out_s[:, side] *= needs.reading.strain_pu[:, side] > EDGE_PU
             if len(at := which(pressed)):
                 unusual_pu, _ = needs.neighbors.doubt_pu(needs.reading, at, side)
                 self._press(at[needs.reading.strain_pu[at, side] - unusual_pu > PRESSED_PU], side)
-        if len(at := which(plan.ratio[:, 1] < -1.04)):
+        if len(at := which(plan.ratio[:, 1] < -_SPILLING)):
             self._end_needless_spill(at[able[at]])
         for side in (LOW, HIGH):
             # After a reset, everyone says what they still need.
             if len(at := which((plan.marks[:, RESET + side] > self._known_reset[:, side]) & able)):
                 self._known_reset[at, side] = plan.marks[at, RESET + side]
+                at = at[needs.reading.strain_pu[at, side] > _TELLING_PU]
                 base = DIRECTION[side] * needs.reached[at]
-                pushes = needs.pushes(at, side, base, needs.regulated.gain(at, 1), (1, _SPILL_TRIAL)[side])
+                pushes = needs.pushes(at, side, base, needs.regulated.gain(at, 1), 1)
                 telling = (pushes[:, GUARD] > 0) | (base <= 0)
                 self.claim(at[telling], side, pushes[telling])
         if len(at := which(plan.crossed | (plan.lean != 0))):
@@ -57,7 +60,7 @@ class Urgent(RowState):
         """The ratio has just left its plan. A bus that it would push out says at once what it can bear."""
         needs = self._planner.needs
         for side, direction in enumerate(DIRECTION):
-            lanes = at[(direction * common[at] < 0) & needs.may_need(at, side, direction * common[at])]
+            lanes = at[(direction * common[at] < 0) & (needs.reading.strain_pu[at, side] > _TELLING_PU)]
             if len(lanes):
                 pushes = needs.pushes(lanes, side, direction * needs.reached[lanes], 1, 1.25)
                 harmed = pushes[:, LIMIT] > direction * common[lanes]
@@ -83,11 +86,10 @@ class Urgent(RowState):
         reading, direction, other = needs.reading, DIRECTION[side], 1 - side
         out_s = self._out_s[at, side] = self._out_s[at, side] + TICK_S
         # A bus that stays out shows that the swing is overrated, or that much of the zone is dead.
-        overdue = clip((out_s - 2 * needs.response_s[at] - reading.meter.poll_s[at] - 0.5) / 2, 0, 1)
-        reached, gain = direction * needs.reached[at], needs.regulated.gain(at, 1)
-        extra_pu = _OVERDUE_GAIN * np.maximum(reading.strain_pu[at, side] - BAND_PU, 0)
-        extra_pu += _OVERDUE_PU * ((side == LOW) | (reached < 0.9))
-        pushes = needs.pushes(at, side, reached, gain, 1, gain * overdue * extra_pu)
+        overdue_s = np.maximum(out_s - 2 * needs.response_s[at] - reading.meter.poll_s[at] - 0.5, 0)
+        excess_pu, gain = np.maximum(reading.strain_pu[at, side] - BAND_PU, 0), needs.regulated.gain(at, 1)
+        extra_pu = np.minimum(overdue_s, 2) * _OVERDUE_GAIN * excess_pu + np.minimum(overdue_s, 8) * _OVERDUE_PU
+        pushes = needs.pushes(at, side, direction * needs.reached[at], gain, 1, gain * extra_pu)
 
         # Needs that keep it out may be stale, or come from beyond a one-way cut. Those that are real come back.
         blocked = pushes[:, LIMIT] + VALUE.take(plan.levels[at, other, LIMIT, :2].max(axis=1)) > 0
@@ -99,8 +101,9 @@ class Urgent(RowState):
     def _end_needless_spill(self, at: Array) -> None:
         """To wait for the horizon could take longer than the promises allow a needless spill."""
         needs = self._planner.needs
-        at = at[self._planner.is_leading(at, HIGH) & (needs.calm_s[at] < _UNSETTLED_S) & (needs.calm_s[at] > LAPSE_S)]
-        self._reset(at[needs.pushes(at, HIGH, -needs.reached[at], 1, _SPILL_TRIAL)[:, LIMIT] < 1], HIGH, _SPILL_RESET_S)
+        unsettled = (needs.calm_s[at] < _UNSETTLED_S) | (needs.reading.strain_pu[at, HIGH] < _RELIEVED_PU)
+        at = at[self._planner.is_leading(at, HIGH) & unsettled & (needs.calm_s[at] > LAPSE_S)]
+        self._reset(at[needs.pushes(at, HIGH, -needs.reached[at], 1, 1)[:, LIMIT] < _SPILLING], HIGH, _SPILL_RESET_S)
 
     def _reset(self, at: Array, side: int, rest_s: float = LAPSE_S) -> None:
         plan, timetable = self._planner.plan, self._planner.timetable
@@ -121,6 +124,7 @@ class Urgent(RowState):
                 plan.mark(lanes[crossing], PLACE + side, mark[crossing])
         places = plan.marks[at, PLACE : PLACE + 2]
         low, high = self._sway[at[:, None], places % DISTRICTS].T
-        lean = clip((low - high) / _LEAN_WIDTH, -1, 1) * (places.min(axis=1) > NEVER)
-        plan.changed[at] |= lean != plan.lean[at]
+        low_told, high_told = (places > plan.marks[at, RESET : RESET + 2]).T
+        lean = np.where(low_told & high_told, clip((low - high) / _LEAN_WIDTH, -1, 1), 1.0 * low_told - high_told)
+        plan.changed[at] |= abs(lean - plan.lean[at]) > 1e-3
         plan.lean[at] = lean
