@@ -8,7 +8,7 @@ from fairvolt.control.rule import Lanes, View
 from fairvolt.control.rules.corridor.droop import LAPSE_S, Droop
 from fairvolt.control.selection import ALL, at_tick, columns, which
 from fairvolt.control.settings import MOST_WARD_MARGIN_PU, NOBODY
-from fairvolt.units import TICK_S, TICKS_PER_S, Array
+from fairvolt.units import TICK_S, Array
 
 _LEAD_PU = 0.004  # beyond the commissioned lead, for noise and the age of reports
 _MOST_LEAD_PU = 0.03  # no one roof lifts its own voltage further above every neighbor's
@@ -31,12 +31,12 @@ class Neighbors(RowState):
         # The most that any neighbor has reported: lately, and in the spell before. At first none bears anything out.
         self._recent_pu = np.full((count, 2, 2), _NO_REPORT, order="F")  # the side is the last axis
         self._earlier_pu = np.zeros_like(self._recent_pu)
-        self._familiar_pu = np.full((count, 2), np.inf, np.float32, order="F")  # the lead that it has lately had
+        self._familiar_pu = np.full_like(self._recent_pu, np.inf)  # the neighbors' strain and its own lead, of late
         self._reported = np.zeros(count, bool)
         self._ward = np.asfortranarray(settings["ward"])
         self._ward_silent_s = np.asfortranarray(np.where(self._ward == NOBODY, -np.inf, 0), np.float32)
 
-    def step(self, reading: Reading, droop: Droop, age_ticks: Array, lane: Array, sender: Array, v_pu: Array) -> None:
+    def step(self, reading: Reading, age_ticks: Array, lane: Array, sender: Array, v_pu: Array) -> None:
         if len(at := which(at_tick(age_ticks, _REPORT_TICKS, _REPORT_TICKS // 2))):
             self._earlier_pu[at[~self._reported[at]]] = -_NO_REPORT  # with no witness to be had, it trusts itself
             at = at[self._recent_pu[at, _STRAIN, LOW] != _NO_REPORT]
@@ -45,18 +45,22 @@ class Neighbors(RowState):
         if len(first := lane[~self._reported[lane]]):
             self._earlier_pu[first], self._reported[first] = _NO_REPORT, True
         self._ward_silent_s += TICK_S
-        if len(at := which(at_tick(age_ticks, TICKS_PER_S) & self._reported)):
-            lead_pu, known_pu = (
-                (self._lead_pu(reading, at, ALL) + droop.own_relief_pu(at)).clip(0),
-                columns(self._familiar_pu, ALL, at),
-            )
-            self._familiar_pu.T[:, at] = np.minimum(
-                lead_pu, known_pu + _LEAD_DRIFT_PU * (lead_pu < known_pu + 2 * _JUMP_PU)
-            )
         for side, direction in enumerate(DIRECTION):
             self._ward_silent_s[lane[self._ward[:, side][lane] == sender], side] = 0
             for kind, below_pu in ((_STRAIN, 1 - v_pu), (_BEYOND_OWN, reading.smooth_pu[lane] - v_pu)):
                 np.maximum.at(self._recent_pu[:, kind, side], lane, direction * below_pu)
+
+    def follow_leads(self, reading: Reading, droop: Droop, at: Array) -> None:
+        """Once a second. A lead that grows slowly, or along with the neighbors' strain, is the wires' doing."""
+        at = at[self._reported[at]]
+        lead_pu = (self._lead_pu(reading, at, ALL) + droop.own_relief_pu(at)).clip(0)
+        theirs_pu = np.maximum(self._recent_pu[at, _STRAIN], self._earlier_pu[at, _STRAIN])
+        shared = theirs_pu > self._familiar_pu[at, _STRAIN] + _JUMP_PU / 2
+        seen_pu, known_pu = np.stack([theirs_pu, lead_pu.T], axis=1), self._familiar_pu[at]
+        known_pu[:, _BEYOND_OWN] += np.where(shared, np.inf, 0)
+        known_pu[:, _STRAIN] += _JUMP_PU / 4
+        known_pu[:, _BEYOND_OWN] += _LEAD_DRIFT_PU * (lead_pu.T < known_pu[:, _BEYOND_OWN] + 2 * _JUMP_PU)
+        self._familiar_pu[at] = np.minimum(seen_pu, known_pu)
 
     def cover(self, reading: Reading, view: View, applied: Array, guard_pu: Array) -> Array:
         """Takes the buses of silent wards into the reading. Returns the ward that each lane calls, or NOBODY."""
@@ -87,7 +91,9 @@ class Neighbors(RowState):
         `unaided_pu` is what the lane adds to its strain for its own droop.
         """
         lead_pu = self._lead_pu(reading, at, side) + unaided_pu
-        usual_pu = np.minimum(columns(self._usual_pu, side, at), columns(self._familiar_pu, side, at) + _JUMP_PU)
+        usual_pu = np.minimum(
+            columns(self._usual_pu, side, at), columns(self._familiar_pu[:, _BEYOND_OWN], side, at) + _JUMP_PU
+        )
         impossible = lead_pu > columns(self._possible_pu, side, at)
         unusual_pu = np.where(impossible, lead_pu, np.maximum(lead_pu - usual_pu, 0))
         return unusual_pu, unusual_pu * impossible

@@ -10,7 +10,7 @@ class Options:
     guard_pu: float = 0.012  # headroom is spent this far inside the limit: more than any step that is not a shock
     guard_per_swing: float = 0.6  # the most ratio that the guard may cost
     raise_gain: float = 1.6  # a shortfall counts this many times, in case the swing is overrated
-    release_share: float = 0.48  # of the slack, so that a swing of half the truth cannot make the zone ring
+    release_share: float = 0.45  # of the slack, so that a swing of half the truth cannot make the zone ring
     period_s: float = 5.0  # between two knots, in a zone of usual width. Each knot costs a flood
     most_recharge: float = 0.5  # the ratio that may be spent on returning the batteries
 

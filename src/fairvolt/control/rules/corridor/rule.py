@@ -104,7 +104,9 @@ class Corridor(Rule):
         lone_pu = neighbors.lone_pu(reading, guardians) * (view.silent_s[guardians] < LAPSE_S)
         reading.step(view, needs.droop.applied, lone_pu)
         v_pu = heard.frames["v"] * np.float32(_V_STEP_PU)
-        neighbors.step(reading, needs.droop, self._age_ticks, heard.lane, heard.frames["sender"], v_pu)
+        neighbors.step(reading, self._age_ticks, heard.lane, heard.frames["sender"], v_pu)
+        if len(at := which(at_tick(self._age_ticks, TICKS_PER_S))):
+            neighbors.follow_leads(reading, needs.droop, at)
         self._called = neighbors.cover(reading, view, needs.droop.applied, needs.guard_pu)
         self._doubted[:] = False
         for side in (LOW, HIGH):

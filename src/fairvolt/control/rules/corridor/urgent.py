@@ -18,9 +18,8 @@ _OVERDUE_GAIN = 1.5  # for each second that a bus stays out, it asks for this mu
 _OVERDUE_PU = 0.001  # and this
 _TELLING_PU = 0.02  # with less strain, and the ratio on the move, a lane can tell little of its need
 _FAR_OUT_PU = 0.062  # only a new shock takes a bus this far at once
-_UNSETTLED_S = 18.0  # of the 30 after a shock
 _SPILLING = 1.04
-_RELIEVED_PU = 0.035  # a strain that no slow drift leaves while solar is spilled
+_RELIEF_PU, _PEAK_FADE_PU = 0.005, 3e-5  # a tick
 _SPILL_RESET_S = 60.0  # so that an underrated swing cannot make the zone ring
 _LEAN_WIDTH = 0.3  # in the log of how much more a lane moves one bus than the other
 _PLACE_TICKS = 30  # between two renewals
@@ -32,6 +31,7 @@ class Urgent(RowState):
         count, self._planner = len(lanes.settings), planner
         self._district, self._sway = lanes.settings["district"].copy(), lanes.settings["sway"].copy()
         self._out_s = np.zeros((count, 2), np.float32, order="F")
+        self._peak_pu = np.zeros(count, np.float32)  # of its high strain, lately
         self._known_reset = np.full((count, 2), NEVER, order="F")
 
     def step(self, able: Array) -> None:
@@ -42,6 +42,7 @@ class Urgent(RowState):
             if len(at := which(pressed)):
                 unusual_pu, _ = needs.neighbors.doubt_pu(needs.reading, at, side)
                 self._press(at[needs.reading.strain_pu[at, side] - unusual_pu > PRESSED_PU], side)
+        self._peak_pu = np.maximum(self._peak_pu - _PEAK_FADE_PU, np.minimum(needs.reading.strain_pu[:, HIGH], BAND_PU))
         if len(at := which(plan.ratio[:, 1] < -_SPILLING)):
             self._end_needless_spill(at[able[at]])
         for side in (LOW, HIGH):
@@ -101,8 +102,9 @@ class Urgent(RowState):
     def _end_needless_spill(self, at: Array) -> None:
         """To wait for the horizon could take longer than the promises allow a needless spill."""
         needs = self._planner.needs
-        unsettled = (needs.calm_s[at] < _UNSETTLED_S) | (needs.reading.strain_pu[at, HIGH] < _RELIEVED_PU)
-        at = at[self._planner.is_leading(at, HIGH) & unsettled & (needs.calm_s[at] > LAPSE_S)]
+        strain_pu, peak_pu = needs.reading.strain_pu[at, HIGH], self._peak_pu[at]
+        relieved = (peak_pu - strain_pu > _RELIEF_PU) & (peak_pu > EDGE_PU - _RELIEF_PU)
+        at = at[relieved & self._planner.is_leading(at, HIGH) & (needs.calm_s[at] > LAPSE_S)]
         self._reset(at[needs.pushes(at, HIGH, -needs.reached[at], 1, 1)[:, LIMIT] < _SPILLING], HIGH, _SPILL_RESET_S)
 
     def _reset(self, at: Array, side: int, rest_s: float = LAPSE_S) -> None:
@@ -125,6 +127,12 @@ class Urgent(RowState):
         places = plan.marks[at, PLACE : PLACE + 2]
         low, high = self._sway[at[:, None], places % DISTRICTS].T
         low_told, high_told = (places > plan.marks[at, RESET : RESET + 2]).T
-        lean = np.where(low_told & high_told, clip((low - high) / _LEAN_WIDTH, -1, 1), 1.0 * low_told - high_told)
+        # Those in between help a side that has nothing more to ask for.
+        low_spent, high_spent = (VALUE.take(plan.levels[at, :, LIMIT, 0]) >= RATIO_LIMIT).T
+        lean = np.where(
+            low_told & high_told,
+            clip((low - high) / _LEAN_WIDTH + low_spent - high_spent, -1, 1),
+            1.0 * low_told - high_told,
+        )
         plan.changed[at] |= abs(lean - plan.lean[at]) > 1e-3
         plan.lean[at] = lean
