@@ -34,6 +34,7 @@ class Droop(RowState):
         self.applied = np.zeros(count, np.float32)  # the ratio that the ramp limit has let it reach
         self.push = np.zeros(count, np.float32)  # what it adds to its base
         self.state = np.zeros(count, np.uint8)
+        self.pressed_pu = np.full(count, PRESSED_PU, np.float32)  # here it stops waiting for its zone
         self._base, self._pushed_s = np.zeros((2, count), np.float32)
         self._delay_s = response_s(settings) + settings["poll_s"] / 2 + SMOOTHING_S
         self._swing_pu = settings["swing_pu"][:, 1:3].max(axis=1)
@@ -85,7 +86,9 @@ class Droop(RowState):
         room_pu = EDGE_PU - reading.strain_pu[at, 1 - side]  # it stops short of its other limit
         error_pu = np.minimum(strain_pu - EDGE_PU, room_pu - _HOLD_PU)
         slack_pu = -error_pu - _HOLD_PU * alone - reading.meter.step_pu[at]
-        pushing = error_pu > np.where(self.state[at] == State.PUSHING, 0, PRESSED_PU - EDGE_PU)
+        pushing = error_pu > np.where(
+            self.state[at] == State.PUSHING, 0, np.where(alone, PRESSED_PU, self.pressed_pu[at]) - EDGE_PU
+        )
         state = np.select([pushing, slack_pu > 0], [State.PUSHING, State.EASING], State.HOLDING)
 
         pushed_s = self._pushed_s[at] = (self._pushed_s[at] + TICK_S) * pushing

@@ -2,18 +2,18 @@
 
 import numpy as np
 
-from fairvolt.control.reading import BAND_PU, DIRECTION, DIRECTIONS, HIGH, LOW, Reading
+from fairvolt.control.reading import BAND_PU, DIRECTION, DIRECTIONS, HIGH, LOW, Reading, clip
 from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes, View
-from fairvolt.control.rules.corridor.droop import LAPSE_S, Droop
+from fairvolt.control.rules.corridor.droop import LAPSE_S
 from fairvolt.control.selection import ALL, at_tick, columns, which
 from fairvolt.control.settings import MOST_WARD_MARGIN_PU, NOBODY
 from fairvolt.units import TICK_S, Array
 
 _LEAD_PU = 0.004  # beyond the commissioned lead, for noise and the age of reports
 _MOST_LEAD_PU = 0.03  # no one roof lifts its own voltage further above every neighbor's
-_JUMP_PU = 0.01  # a lead that grows by more at once is doubted, and by twice this it stays so
-_LEAD_DRIFT_PU = 0.001  # a second
+_JUMP_PU = 0.02  # a reading that jumps this far is doubted, unless a neighbor's jumps by a third of that
+_JUMP_FADE_PU = 1e-5  # a tick, since it may be a real load
 _CALL_AFTER_S, _DEAD_S = 2.0, 6.0  # of a ward's silence
 _REPORT_TICKS = 64  # two such spells are longer than an idle heartbeat
 _NO_REPORT = np.float32(-1)
@@ -31,8 +31,8 @@ class Neighbors(RowState):
         # The most that any neighbor has reported: lately, and in the spell before. At first none bears anything out.
         self._recent_pu = np.full((count, 2, 2), _NO_REPORT, order="F")  # the side is the last axis
         self._earlier_pu = np.zeros_like(self._recent_pu)
-        self._familiar_pu = np.full_like(self._recent_pu, np.inf)  # the neighbors' strain and its own lead, of late
         self._reported = np.zeros(count, bool)
+        self._jump_pu, self._jumped_s, self._shared_s = np.zeros((3, count), np.float32)  # the last two count down
         self._ward = np.asfortranarray(settings["ward"])
         self._ward_silent_s = np.asfortranarray(np.where(self._ward == NOBODY, -np.inf, 0), np.float32)
 
@@ -50,17 +50,18 @@ class Neighbors(RowState):
             for kind, below_pu in ((_STRAIN, 1 - v_pu), (_BEYOND_OWN, reading.smooth_pu[lane] - v_pu)):
                 np.maximum.at(self._recent_pu[:, kind, side], lane, direction * below_pu)
 
-    def follow_leads(self, reading: Reading, droop: Droop, at: Array) -> None:
-        """Once a second. A lead that grows slowly, or along with the neighbors' strain, is the wires' doing."""
-        at = at[self._reported[at]]
-        lead_pu = (self._lead_pu(reading, at, ALL) + droop.own_relief_pu(at)).clip(0)
-        theirs_pu = np.maximum(self._recent_pu[at, _STRAIN], self._earlier_pu[at, _STRAIN])
-        shared = theirs_pu > self._familiar_pu[at, _STRAIN] + _JUMP_PU / 2
-        seen_pu, known_pu = np.stack([theirs_pu, lead_pu.T], axis=1), self._familiar_pu[at]
-        known_pu[:, _BEYOND_OWN] += np.where(shared, np.inf, 0)
-        known_pu[:, _STRAIN] += _JUMP_PU / 4
-        known_pu[:, _BEYOND_OWN] += _LEAD_DRIFT_PU * (lead_pu.T < known_pu[:, _BEYOND_OWN] + 2 * _JUMP_PU)
-        self._familiar_pu[at] = np.minimum(seen_pu, known_pu)
+    def follow_jumps(self, reading: Reading, view: View, told: Array) -> Array:
+        """The lanes `told` have heard of a neighbor's jump. Returns which lanes have one of their own to tell of."""
+        self._jumped_s -= TICK_S
+        self._shared_s -= TICK_S
+        self._shared_s[told] = LAPSE_S
+        if len(at := which((abs(reading.step_pu) > _JUMP_PU / 3) | (self._jump_pu != 0))):
+            step_pu = reading.step_pu[at]
+            self._jumped_s[at[abs(step_pu) > _JUMP_PU / 3]] = LAPSE_S
+            jump_pu = self._jump_pu[at] + step_pu * (abs(step_pu) > _JUMP_PU)
+            jump_pu -= clip(jump_pu, -_JUMP_FADE_PU, _JUMP_FADE_PU)
+            self._jump_pu[at] = jump_pu * ((self._shared_s[at] <= 0) & (view.silent_s[at] < 2 * LAPSE_S))
+        return self._jumped_s > 0
 
     def cover(self, reading: Reading, view: View, applied: Array, guard_pu: Array) -> Array:
         """Takes the buses of silent wards into the reading. Returns the ward that each lane calls, or NOBODY."""
@@ -72,9 +73,8 @@ class Neighbors(RowState):
                 ward_pu = reading.ward_strain_pu(at, side, view.sun, applied)
                 at, ward_pu = at[matters := ward_pu > aim_pu[at]], ward_pu[matters]
                 called[at] = self._ward[at, side]
-                reading.strain_pu[at, side] = np.maximum(
-                    reading.strain_pu[at, side], ward_pu * (silent_s[at] > _DEAD_S)
-                )
+                at, ward_pu = at[dead := silent_s[at] > _DEAD_S], ward_pu[dead]
+                reading.strain_pu[at, side] = np.maximum(reading.strain_pu[at, side], ward_pu)
         return called
 
     def lone_pu(self, reading: Reading, at: Array) -> Array:
@@ -83,24 +83,19 @@ class Neighbors(RowState):
         return (unusual_pu[HIGH] - unusual_pu[LOW]) * self._reported[at]
 
     def doubt_pu(
-        self, reading: Reading, at: Array, side: int | slice, unaided_pu: Array | float = 0
+        self, reading: Reading, at: Array, side: int | slice, relief_pu: Array | float = 0
     ) -> tuple[Array, Array]:
         """The part of a lane's strain that the neighbors do not bear out, and the part that is dismissed.
 
         A lead that is unusual but that the wires allow may be a large load at that house, so none of it is dismissed.
-        `unaided_pu` is what the lane adds to its strain for its own droop.
+        `relief_pu` is how much of its lead its own droop hides.
         """
-        lead_pu = self._lead_pu(reading, at, side) + unaided_pu
-        usual_pu = np.minimum(
-            columns(self._usual_pu, side, at), columns(self._familiar_pu[:, _BEYOND_OWN], side, at) + _JUMP_PU
-        )
-        impossible = lead_pu > columns(self._possible_pu, side, at)
-        unusual_pu = np.where(impossible, lead_pu, np.maximum(lead_pu - usual_pu, 0))
-        return unusual_pu, unusual_pu * impossible
-
-    def _lead_pu(self, reading: Reading, at: Array, side: int | slice) -> Array:
         most_pu = np.maximum(columns(self._recent_pu, side, at), columns(self._earlier_pu, side, at))
         reported_pu, beyond_pu = most_pu[..., _STRAIN, :], most_pu[..., _BEYOND_OWN, :]
         # The first shows a jump at once. The second is not fooled by reports left over from a real shock.
         lead_pu = np.maximum(DIRECTIONS[side] * (1 - reading.smooth_pu[at]) - reported_pu, -beyond_pu)
-        return lead_pu - reading.meter.step_pu[at]
+        lead_pu += relief_pu - reading.meter.step_pu[at]
+        unusual_pu = np.maximum(lead_pu - columns(self._usual_pu, side, at), -DIRECTIONS[side] * self._jump_pu[at])
+        impossible = lead_pu > columns(self._possible_pu, side, at)
+        unusual_pu = np.where(impossible, lead_pu, np.maximum(unusual_pu, 0))
+        return unusual_pu, unusual_pu * impossible

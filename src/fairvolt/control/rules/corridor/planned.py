@@ -2,7 +2,6 @@
 
 import numpy as np
 
-from fairvolt.control.droop import PRESSED_PU
 from fairvolt.control.reading import DIRECTION
 from fairvolt.control.rules.corridor.needs import KEEP_PU, Needs
 from fairvolt.control.rules.corridor.options import Options
@@ -58,7 +57,7 @@ class Planner:
         planned, reached = DIRECTION[side] * self.plan.ratio_at(at, far), DIRECTION[side] * needs.reached[at]
         # While a claim on the present spreads, its shortfall must not be counted again.
         opposed, spreading = planned < 0, needs.calm_s[at] < self.timetable.crossing_s[at]
-        spreading |= needs.reading.strain_pu[at, side] > PRESSED_PU
+        spreading |= needs.reading.strain_pu[at, side] > needs.droop.pressed_pu[at]
         gain = needs.regulated.gain(at, np.where(spreading, 1 / options.raise_gain, options.raise_gain))
         exact = needs.pushes(at, side, np.where(opposed & spreading, np.minimum(reached, now), reached), gain, 1)
         exact[:, GUARD] = np.maximum(exact[:, GUARD], recharge)

@@ -17,6 +17,7 @@ _SPARE_SHARE = 0.12  # what such a claim has to spare, since a second would come
 _OVERDUE_GAIN = 1.5  # for each second that a bus stays out, it asks for this multiple of its excess on top,
 _OVERDUE_PU = 0.001  # and this
 _TELLING_PU = 0.02  # with less strain, and the ratio on the move, a lane can tell little of its need
+_PATIENT_PU, _PATIENCE_S = 0.052, 6.0
 _FAR_OUT_PU = 0.062  # only a new shock takes a bus this far at once
 _SPILLING = 1.04
 _RELIEF_PU, _PEAK_FADE_PU = 0.005, 3e-5  # a tick
@@ -36,9 +37,16 @@ class Urgent(RowState):
 
     def step(self, able: Array) -> None:
         needs, plan = self._planner.needs, self._planner.plan
+        # In the reserve there is hardly a guard, so a bus that has only just drifted out gives the plan a little time.
+        patient = (abs(needs.reached) > 0.98) & (needs.calm_s > 2 * LAPSE_S)
+        patient &= np.maximum(*self._out_s.T) < _PATIENCE_S - 2 * needs.response_s
+        needs.droop.pressed_pu[:] = np.where(patient, _PATIENT_PU, PRESSED_PU)
         for side in (LOW, HIGH):
-            pressed = (needs.reading.strain_pu[:, side] > PRESSED_PU) & able
-            self._out_s[:, side] *= needs.reading.strain_pu[:, side] > EDGE_PU
+            strain_pu = needs.reading.strain_pu[:, side]
+            self._out_s[:, side] = (self._out_s[:, side] + TICK_S * (strain_pu > PRESSED_PU)) * (
+                able & (strain_pu > EDGE_PU)
+            )
+            pressed = (strain_pu > needs.droop.pressed_pu) & able
             if len(at := which(pressed)):
                 unusual_pu, _ = needs.neighbors.doubt_pu(needs.reading, at, side)
                 self._press(at[needs.reading.strain_pu[at, side] - unusual_pu > PRESSED_PU], side)
@@ -85,7 +93,7 @@ class Urgent(RowState):
     def _press(self, at: Array, side: int) -> None:
         needs, plan, timetable = self._planner.needs, self._planner.plan, self._planner.timetable
         reading, direction, other = needs.reading, DIRECTION[side], 1 - side
-        out_s = self._out_s[at, side] = self._out_s[at, side] + TICK_S
+        out_s = self._out_s[at, side]
         # A bus that stays out shows that the swing is overrated, or that much of the zone is dead.
         overdue_s = np.maximum(out_s - 2 * needs.response_s[at] - reading.meter.poll_s[at] - 0.5, 0)
         excess_pu, gain = np.maximum(reading.strain_pu[at, side] - BAND_PU, 0), needs.regulated.gain(at, 1)
