@@ -94,7 +94,7 @@ class Droop(RowState):
         pushed_s = self._pushed_s[at] = (self._pushed_s[at] + TICK_S) * pushing
         delay_s = self._delay_s[at] * (1 + long_alone)
         pace = np.where(pushing, error_pu, -np.maximum(slack_pu, 0)) / (self._swing_pu[at] * delay_s)
-        pace += _CREEP_PER_S * (clip(pushed_s / delay_s - 1, 0, 3) - ((state == State.EASING) & ~alone))
+        pace += _CREEP_PER_S * (clip(pushed_s / delay_s - 1, 0, 3) - ((slack_pu > _HOLD_PU / 2) & ~alone))
         pace *= ~(long_alone & pushing & (pushed_s < 1.5 * _CURVE_S))  # the curve gets the first try
         push = abs(push) + clip(pace * TICK_S, -self._slew[at], self._slew[at])
         most = np.where(side == HIGH, most_absorbed, RATIO_LIMIT) - direction * base

@@ -7,7 +7,7 @@ from fairvolt.control.inverter_model import response_s
 from fairvolt.control.reading import BAND_PU, DIRECTION, HIGH, LOW, Reading, clip
 from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes
-from fairvolt.control.rules.corridor.droop import EDGE_PU, Droop
+from fairvolt.control.rules.corridor.droop import EDGE_PU, LAPSE_S, Droop
 from fairvolt.control.rules.corridor.neighbors import Neighbors
 from fairvolt.control.rules.corridor.options import Options
 from fairvolt.control.rules.corridor.plan import GUARD, LIMIT
@@ -17,9 +17,12 @@ from fairvolt.units import SOLAR, TICK_S, Array
 
 KEEP_PU = 0.001  # slack smaller than this is kept
 _GUARD_PU_PER_S = 0.0003  # more guard for each second that the zone needs to answer
-_RESERVE_GUARD_PU = (0.004, 0.002)  # charge is cheap, but to spill solar for a bus that is in band is harm
+_RESERVE_GUARD_PU = (0.004, 0.0012)  # charge is cheap, but to spill solar for a bus that is in band is harm
 _FREE_SPILL = 0.025  # under the 5% that counts as harm
 _SPILL_CREDIT = 0.7  # of the reserve's swing, what is surely curtailment's; half that where the sun is unseen
+_PATIENT_PU, _PATIENCE_S = 0.052, 7.5
+_OVERDUE_GAIN = 1.5  # for each second that a bus stays out, it asks for this multiple of its excess on top,
+_OVERDUE_PU = 0.001  # and this
 _SPREAD_SHARE = 0.17  # of a crossing: the time constant with which an unplanned change takes effect
 
 
@@ -37,6 +40,7 @@ class Needs(RowState):
         self.reached = np.zeros(count, np.float32)  # the ratio that the zone had reached at the last reading
         self._arriving = np.zeros((count, 2), np.float32, order="F")  # halfway through the inverters, and through them
         self._unspread = np.zeros(count, np.float32)  # the part of this lane's ratio that the others have yet to hear
+        self.out_s = np.zeros((count, 2), np.float32, order="F")  # for how long its bus has been pressed
         self.calm_s = np.zeros(count, np.float32)  # since the ratio last left its plan
 
     def follow(self, common: Array, unplanned: Array, crossing_s: Array) -> None:
@@ -51,6 +55,21 @@ class Needs(RowState):
             source = stage
         self.reached = np.where(self.reading.meter.fresh, source, self.reached)
 
+    def time_spells(self, able: Array) -> None:
+        strain_pu = self.reading.strain_pu
+        self.out_s += np.float32(TICK_S) * (strain_pu > PRESSED_PU)
+        self.out_s *= (strain_pu > EDGE_PU) & able[:, None]
+        # In the reserve there is hardly a guard, so a bus that has only just drifted out gives the plan a little time.
+        patient = (abs(self.reached) > 0.98) & (self.calm_s > 2 * LAPSE_S)
+        patient &= np.maximum(*self.out_s.T) < _PATIENCE_S - 2 * self.response_s
+        self.droop.pressed_pu[:] = np.where(patient, _PATIENT_PU, PRESSED_PU)
+
+    def overdue_pu(self, at: Array, side: int) -> Array:
+        """A bus that stays out shows that the swing is overrated, or that much of the zone is dead."""
+        overdue_s = np.maximum(self.out_s[at, side] - 2 * self.response_s[at] - self.reading.meter.poll_s[at] - 0.5, 0)
+        excess_pu = np.maximum(self.reading.strain_pu[at, side] - BAND_PU, 0)
+        return np.minimum(overdue_s, 2) * _OVERDUE_GAIN * excess_pu + np.minimum(overdue_s, 8) * _OVERDUE_PU
+
     def resume(self, at: Array, ratio: Array) -> None:
         """It has lost track of its zone, and guesses that this is what the others are doing."""
         self.reached[at], self._arriving[at], self._unspread[at] = ratio, ratio[:, None], 0
@@ -62,7 +81,13 @@ class Needs(RowState):
         return room_pu < np.maximum(DIRECTION[side] * self.reached[at] - push, 0) * self._largest_swing_pu[at]
 
     def pushes(
-        self, at: Array, side: int, base: Array, gain: Array | float, release: float, extra_pu: Array | float = 0
+        self,
+        at: Array,
+        side: int,
+        base: Array,
+        gain: Array | float,
+        release: float,
+        extra_pu: Array | float = 0,
     ) -> Array:
         """(lanes, rank): what its bus needs, if the zone's push is `base` now.
 
@@ -72,31 +97,31 @@ class Needs(RowState):
         base_pu, step_pu = direction * reading.swing.voltage_pu(direction * base, at), reading.meter.step_pu[at]
         # Room that its own droop has made is not the zone's to take.
         relief_pu = self.droop.own_relief_pu(at)[side]
-        unusual_pu, dismissed_pu = self.neighbors.doubt_pu(reading, at, side, relief_pu)
+        doubt = self.neighbors.doubt_pu(reading, at, side, relief_pu)
         strain_pu = reading.strain_pu[at, side]
         strain_pu = (
             strain_pu + clip(reading.own_strain_pu[at, side] + relief_pu - strain_pu, 0, relief_pu) + step_pu / 2
         )
         aim_pu = self.regulated.aim_pu(at, side, self.guard_pu[at, side])
         aims_pu = np.maximum(np.array([[0], [BAND_PU - _RESERVE_GUARD_PU[side]], [EDGE_PU]], np.float32), aim_pu)
-        excess_pu = strain_pu - np.array([dismissed_pu, unusual_pu, unusual_pu]) - aims_pu
+        excess_pu = strain_pu - np.array([doubt.impossible_pu, doubt.unusual_pu, doubt.suspect_pu]) - aims_pu
         # Slack as small as the meter's doubt is kept, so that noise moves nothing, but no solar is spilled for it.
         slack_pu = np.minimum(excess_pu, 0)
         slack_pu[:2] = np.minimum(slack_pu[:2] + (KEEP_PU + step_pu) * ((side == LOW) | (base <= 1)), 0)
         # Only the guard errs on the safe side: an inflated need at the limit could pass for a conflict.
         shortfall_pu = np.maximum(excess_pu, 0) * np.array([gain, gain, np.minimum(gain, 1)]).reshape(3, -1)
         # A drift that has got deep into the guard is a fast one.
-        shortfall_pu[0] += 2 * np.maximum(excess_pu[0] - self.guard_pu[at, side] / 3, 0) * (np.asarray(gain) > 1)
+        shortfall_pu[:2] += 2 * np.maximum(excess_pu - (BAND_PU - aims_pu) / 3, 0)[:2] * (np.asarray(gain) > 1)
         moved_pu = base_pu + shortfall_pu + slack_pu * release + extra_pu
         guard, reserve, limit = direction * reading.swing.ratio(direction * moved_pu, at)
-        pushes = np.array([np.minimum(guard, np.maximum(reserve, 1)), limit]).T
+        pushes = np.minimum([guard, limit], np.maximum(reserve, 1)).T
         if side == HIGH:
             # No solar is spilled for a bus that the vars alone might keep in band.
             vars_pu = -reading.swing.voltage_pu(-np.ones(len(at), np.float32), at) - base_pu
             vars_pu *= np.where(vars_pu > 0, self._options.raise_gain, self._spill_credit[at])
             # What is being spilled goes by shares, like any slack, since the swing may be underrated.
             least_spill = 1 + np.maximum(_FREE_SPILL, np.maximum(base - 1, 0) * (1 - release))
-            most = np.where(strain_pu - unusual_pu + extra_pu - vars_pu > PRESSED_PU, np.inf, least_spill)
+            most = np.where(strain_pu - doubt.unusual_pu + extra_pu - vars_pu > PRESSED_PU, np.inf, least_spill)
             pushes = np.minimum(pushes, most[:, None])
         pushes = np.minimum(pushes, self.regulated.most(at, side, direction * self.reached[at]))
         pushes[:, GUARD] = np.maximum(pushes[:, GUARD], pushes[:, LIMIT])

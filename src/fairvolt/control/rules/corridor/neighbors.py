@@ -1,5 +1,7 @@
 """What a lane learns from its neighbors: whether they bear out its voltage, and whether its wards are alive."""
 
+from typing import NamedTuple
+
 import numpy as np
 
 from fairvolt.control.reading import BAND_PU, DIRECTION, DIRECTIONS, HIGH, LOW, Reading, clip
@@ -18,6 +20,14 @@ _CALL_AFTER_S, _DEAD_S = 2.0, 6.0  # of a ward's silence
 _REPORT_TICKS = 64  # two such spells are longer than an idle heartbeat
 _NO_REPORT = np.float32(-1)
 _STRAIN, _BEYOND_OWN = 0, 1  # what is kept of a report: its strain, and that less the lane's own at that moment
+
+
+class Doubt(NamedTuple):
+    """Parts of a lane's strain that its neighbors do not bear out. Each includes those before it."""
+
+    impossible_pu: Array  # more than the wires allow: it counts for nothing
+    suspect_pu: Array  # a jump that nobody shares: it counts for the guard only
+    unusual_pu: Array  # more than on a hard day: it does not count for the reserve
 
 
 class Neighbors(RowState):
@@ -79,23 +89,16 @@ class Neighbors(RowState):
 
     def lone_pu(self, reading: Reading, at: Array) -> Array:
         """The part of a lane's voltage that is its own house's or its own sensor's."""
-        unusual_pu, _ = self.doubt_pu(reading, at, ALL)
+        unusual_pu = self.doubt_pu(reading, at, ALL).unusual_pu
         return (unusual_pu[HIGH] - unusual_pu[LOW]) * self._reported[at]
 
-    def doubt_pu(
-        self, reading: Reading, at: Array, side: int | slice, relief_pu: Array | float = 0
-    ) -> tuple[Array, Array]:
-        """The part of a lane's strain that the neighbors do not bear out, and the part that is dismissed.
-
-        A lead that is unusual but that the wires allow may be a large load at that house, so none of it is dismissed.
-        `relief_pu` is how much of its lead its own droop hides.
-        """
+    def doubt_pu(self, reading: Reading, at: Array, side: int | slice, relief_pu: Array | float = 0) -> Doubt:
+        """`relief_pu` is how much of a lane's lead over its neighbors its own droop hides."""
         most_pu = np.maximum(columns(self._recent_pu, side, at), columns(self._earlier_pu, side, at))
         reported_pu, beyond_pu = most_pu[..., _STRAIN, :], most_pu[..., _BEYOND_OWN, :]
         # The first shows a jump at once. The second is not fooled by reports left over from a real shock.
         lead_pu = np.maximum(DIRECTIONS[side] * (1 - reading.smooth_pu[at]) - reported_pu, -beyond_pu)
         lead_pu += relief_pu - reading.meter.step_pu[at]
-        unusual_pu = np.maximum(lead_pu - columns(self._usual_pu, side, at), -DIRECTIONS[side] * self._jump_pu[at])
-        impossible = lead_pu > columns(self._possible_pu, side, at)
-        unusual_pu = np.where(impossible, lead_pu, np.maximum(unusual_pu, 0))
-        return unusual_pu, unusual_pu * impossible
+        impossible_pu = lead_pu * (lead_pu > columns(self._possible_pu, side, at))
+        suspect_pu = np.maximum(impossible_pu, -DIRECTIONS[side] * self._jump_pu[at])
+        return Doubt(impossible_pu, suspect_pu, np.maximum(suspect_pu, lead_pu - columns(self._usual_pu, side, at)))

@@ -59,12 +59,15 @@ class Planner:
         opposed, spreading = planned < 0, needs.calm_s[at] < self.timetable.crossing_s[at]
         spreading |= needs.reading.strain_pu[at, side] > needs.droop.pressed_pu[at]
         gain = needs.regulated.gain(at, np.where(spreading, 1 / options.raise_gain, options.raise_gain))
-        exact = needs.pushes(at, side, np.where(opposed & spreading, np.minimum(reached, now), reached), gain, 1)
+        base = np.where(spreading, np.minimum(reached, now), reached)
+        exact = needs.pushes(at, side, base, gain, 1, needs.overdue_pu(at, side) * ~spreading)
         exact[:, GUARD] = np.maximum(exact[:, GUARD], recharge)
         # A bus that can bear the other side's push stays quiet until that push comes near what it can bear.
         if len(rows := which(exact[:, GUARD] > np.where(opposed, planned - _LOOKOUT_RATIO, -np.maximum(now, 0)))):
             at, exact, opposed = at[rows], exact[rows], opposed[rows]
-            eased = needs.pushes(at, side, np.maximum(reached, now)[rows], 0, options.release_share)
+            eased = needs.pushes(
+                at, side, np.where(spreading, now, np.maximum(reached, now))[rows], 0, options.release_share
+            )
             eased[:, LIMIT] = np.where(self.plan.levels[at, 1 - side, GUARD, 1] > 0, exact[:, LIMIT], eased[:, LIMIT])
             eased = np.where((opposed | needs.regulated.member[at])[:, None], exact, np.maximum(exact, eased))
             self._bid(at, side, exact, eased, far[rows], opposed | (eased[:, GUARD] > 0))

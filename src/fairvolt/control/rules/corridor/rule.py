@@ -83,6 +83,7 @@ class Corridor(Rule):
 
         # A lane on the curve would take its own doing, and its neighbors', for weather.
         able = (self._seen_ticks > _FIRST_TICKS) & ((view.silent_s <= SILENCE_S) | (needs.droop.applied == 0))
+        needs.time_spells(able)
         self._urgent.step(able)
         self._pass_on_news()
         if len(moved := which((abs((common := self._ratio_now()) - planned) > SPARE_RATIO) & able)):
@@ -110,7 +111,7 @@ class Corridor(Rule):
         self._doubted[:] = False
         for side in (LOW, HIGH):
             if len(near := which(reading.strain_pu[:, side] > BAND_PU - needs.guard_pu[:, side])):
-                self._doubted[near] |= neighbors.doubt_pu(reading, near, side)[0] > 0
+                self._doubted[near] |= neighbors.doubt_pu(reading, near, side).unusual_pu > 0
         self._stuck_ticks = (self._stuck_ticks + 1) * reading.stuck
         reading.strain_pu[which((self._stuck_ticks >= _STUCK_TICKS) & hearing)] = 0  # the group is the better guide
         needs.regulated.step(view, reading, needs.reached, self._plan, self._timetable)
@@ -172,7 +173,7 @@ class Corridor(Rule):
     def _speak(self, view: View, ratio: Array) -> tuple[Array, Array]:
         plan, timetable, needs, reading = self._plan, self._timetable, self._needs, self._needs.reading
         acting = (plan.ratio[:, 0] != 0) | (plan.ratio[:, 1] != 0) | (ratio != 0) | needs.regulated.given_up
-        acting |= (plan.levels[:, LOW, GUARD, 1] > 0) & (plan.levels[:, HIGH, GUARD, 1] > 0)
+        acting |= plan.crossed | (plan.levels[:, LOW, GUARD, 1] > 0) & (plan.levels[:, HIGH, GUARD, 1] > 0)
         acting |= (plan.ratio[:, 2] != 0) & ((1 - timetable.phase) * timetable.period_s < SILENCE_S)
         # An idle zone is quiet for seconds on end, so a lane asks before its curve would act.
         lonesome = (view.silent_s > _SENDING.ask_after_s) & (acting | (np.maximum(*reading.strain_pu.T) > EDGE_PU))

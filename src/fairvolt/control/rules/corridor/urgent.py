@@ -14,15 +14,13 @@ from fairvolt.control.settings import DISTRICTS
 from fairvolt.units import RATIO_LIMIT, TICK_S, TICKS_PER_S, Array
 
 _SPARE_SHARE = 0.12  # what such a claim has to spare, since a second would come late
-_OVERDUE_GAIN = 1.5  # for each second that a bus stays out, it asks for this multiple of its excess on top,
-_OVERDUE_PU = 0.001  # and this
 _TELLING_PU = 0.02  # with less strain, and the ratio on the move, a lane can tell little of its need
-_PATIENT_PU, _PATIENCE_S = 0.052, 6.0
 _FAR_OUT_PU = 0.062  # only a new shock takes a bus this far at once
 _SPILLING = 1.04
 _RELIEF_PU, _PEAK_FADE_PU = 0.005, 3e-5  # a tick
 _SPILL_RESET_S = 60.0  # so that an underrated swing cannot make the zone ring
 _LEAN_WIDTH = 0.3  # in the log of how much more a lane moves one bus than the other
+_LEAN_S = 5.0
 _PLACE_TICKS = 30  # between two renewals
 _PLACE_TICKS_PER_PU = 5000  # so that the neediest bus has the latest mark
 
@@ -31,25 +29,17 @@ class Urgent(RowState):
     def __init__(self, lanes: Lanes, planner: Planner) -> None:
         count, self._planner = len(lanes.settings), planner
         self._district, self._sway = lanes.settings["district"].copy(), lanes.settings["sway"].copy()
-        self._out_s = np.zeros((count, 2), np.float32, order="F")
         self._peak_pu = np.zeros(count, np.float32)  # of its high strain, lately
+        self._torn = np.zeros(count, bool)  # both sides have said where they are
         self._known_reset = np.full((count, 2), NEVER, order="F")
 
     def step(self, able: Array) -> None:
         needs, plan = self._planner.needs, self._planner.plan
-        # In the reserve there is hardly a guard, so a bus that has only just drifted out gives the plan a little time.
-        patient = (abs(needs.reached) > 0.98) & (needs.calm_s > 2 * LAPSE_S)
-        patient &= np.maximum(*self._out_s.T) < _PATIENCE_S - 2 * needs.response_s
-        needs.droop.pressed_pu[:] = np.where(patient, _PATIENT_PU, PRESSED_PU)
         for side in (LOW, HIGH):
-            strain_pu = needs.reading.strain_pu[:, side]
-            self._out_s[:, side] = (self._out_s[:, side] + TICK_S * (strain_pu > PRESSED_PU)) * (
-                able & (strain_pu > EDGE_PU)
-            )
-            pressed = (strain_pu > needs.droop.pressed_pu) & able
+            pressed = (needs.reading.strain_pu[:, side] > needs.droop.pressed_pu) & able
             if len(at := which(pressed)):
-                unusual_pu, _ = needs.neighbors.doubt_pu(needs.reading, at, side)
-                self._press(at[needs.reading.strain_pu[at, side] - unusual_pu > PRESSED_PU], side)
+                suspect_pu = needs.neighbors.doubt_pu(needs.reading, at, side).suspect_pu
+                self._press(at[needs.reading.strain_pu[at, side] - suspect_pu > PRESSED_PU], side)
         self._peak_pu = np.maximum(self._peak_pu - _PEAK_FADE_PU, np.minimum(needs.reading.strain_pu[:, HIGH], BAND_PU))
         if len(at := which(plan.ratio[:, 1] < -_SPILLING)):
             self._end_needless_spill(at[able[at]])
@@ -93,17 +83,13 @@ class Urgent(RowState):
     def _press(self, at: Array, side: int) -> None:
         needs, plan, timetable = self._planner.needs, self._planner.plan, self._planner.timetable
         reading, direction, other = needs.reading, DIRECTION[side], 1 - side
-        out_s = self._out_s[at, side]
-        # A bus that stays out shows that the swing is overrated, or that much of the zone is dead.
-        overdue_s = np.maximum(out_s - 2 * needs.response_s[at] - reading.meter.poll_s[at] - 0.5, 0)
-        excess_pu, gain = np.maximum(reading.strain_pu[at, side] - BAND_PU, 0), needs.regulated.gain(at, 1)
-        extra_pu = np.minimum(overdue_s, 2) * _OVERDUE_GAIN * excess_pu + np.minimum(overdue_s, 8) * _OVERDUE_PU
-        pushes = needs.pushes(at, side, direction * needs.reached[at], gain, 1, gain * extra_pu)
+        gain = needs.regulated.gain(at, 1)
+        pushes = needs.pushes(at, side, direction * needs.reached[at], gain, 1, gain * needs.overdue_pu(at, side))
 
         # Needs that keep it out may be stale, or come from beyond a one-way cut. Those that are real come back.
         blocked = pushes[:, LIMIT] + VALUE.take(plan.levels[at, other, LIMIT, :2].max(axis=1)) > 0
         upheld = plan.marks[at, PLACE + other] > timetable.tick[at]
-        upheld &= (reading.strain_pu[at, side] < _FAR_OUT_PU) | (out_s > LAPSE_S)
+        upheld &= (reading.strain_pu[at, side] < _FAR_OUT_PU) | (needs.out_s[at, side] > LAPSE_S)
         self._reset(at[blocked & ~upheld], other)
         self.claim(at, side, pushes)
 
@@ -142,5 +128,8 @@ class Urgent(RowState):
             clip((low - high) / _LEAN_WIDTH + low_spent - high_spent, -1, 1),
             1.0 * low_told - high_told,
         )
-        plan.changed[at] |= abs(lean - plan.lean[at]) > 1e-3
-        plan.lean[at] = lean
+        # Two buses of one side may take turns at being the neediest, so it leans to where they are on average.
+        known = plan.lean[at] * (low_told & high_told & self._torn[at])
+        self._torn[at] = low_told & high_told
+        plan.lean[at] = np.where(known == 0, lean, known + (lean - known) * (TICK_S / _LEAN_S)) * plan.crossed[at]
+        plan.choose(at[~plan.changed[at]])
