@@ -1,17 +1,14 @@
 """Generated scenarios, simulated and audited whole. `fairvolt campaign` runs hundreds more."""
 
 import pytest
-from known_faults import failing
+from known_faults import KnownBreach
 
 from fairvolt.control.rules import DEFAULT_RULE
 from fairvolt.launch.campaign.draw import draw_case
 from fairvolt.launch.campaign.run import run_seed
 
-ONCE_BROKEN = (1, 12, 31, 35, 66, 72, 77, 115, 123, 128, 130, 138, 167, 199, 246, 247, 275, 281, 288)
-STILL_BROKEN = {
-    88: "fallback: a silent device lets go by 0.07 in steady weather",
-    2011: "voltage: a conflict under cuts or silence",
-}
+ONCE_BROKEN = (1, 12, 31, 35, 66, 72, 77, 88, 115, 123, 128, 130, 138, 167, 199, 246, 247, 275, 281, 288)
+STILL_BROKEN = {2011: KnownBreach("voltage", "conflict", 100)}  # under silence, and by `schedule` too
 SLICE = range(2000, 2012)
 MOST_DEVICES = 200  # larger ones are left to the full campaign
 
@@ -28,9 +25,11 @@ def test_a_scenario_that_once_broke_a_promise_keeps_them(seed):
     assert_kept(seed)
 
 
-@pytest.mark.parametrize("seed", [failing(seed, reason=reason) for seed, reason in STILL_BROKEN.items()])
-def test_a_scenario_that_still_breaks_a_promise(seed):
-    assert_kept(seed)
+@pytest.mark.parametrize("seed", STILL_BROKEN)
+def test_a_scenario_that_still_breaks_a_promise_breaks_nothing_more(seed):
+    outcome = run_seed(seed, DEFAULT_RULE)
+    assert not outcome.error, outcome.error
+    STILL_BROKEN[seed].assert_is_all(outcome.summary)
 
 
 @pytest.mark.parametrize("seed", [88, 138, 246, 247])

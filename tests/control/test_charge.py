@@ -7,7 +7,6 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from known_faults import failing
 from zone_runs import needing, play, zone
 
 from fairvolt.control.rules import DEFAULT_RULE, find_rule
@@ -36,7 +35,7 @@ def test_batteries_of_any_size_and_charge_use_up_the_same_share_of_their_room(ne
 
 @pytest.mark.parametrize(
     ("need", "rule"),
-    [(1.9, "corridor"), failing(-1.6, "corridor", reason="the ratio ends at -1.59, not past -1.6"), (-1.6, "schedule")],
+    [(1.9, "corridor"), (-1.6, "corridor"), (-1.6, "schedule")],
 )
 def test_batteries_that_run_out_in_the_reserve_stop_at_the_edge_and_the_rest_carry_on(need, rule):
     world = zone(30, battery_share=0.4)

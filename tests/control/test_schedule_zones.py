@@ -4,11 +4,11 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from known_faults import failing
+from known_faults import KnownBreach
 from zone_runs import device_at, needing, play, zone
 
 SILENCE = [{"at_s": 0, "kind": "silence"}]
-HARMS = "alone, it curtails sun that no bus needs curtailed"
+HARMS = KnownBreach("harm", "needless curtailment", 30)
 
 
 def test_a_step_is_back_in_band_within_3_s_and_fair_within_15():
@@ -26,10 +26,14 @@ def test_a_sensor_that_starts_to_exaggerate_cannot_spend_the_reserve():
 
 
 @pytest.mark.parametrize(
-    ("need", "swing_error", "lag_s"), [failing(-0.5, 0.5, 2.0, reason=HARMS), (0.5, 3.0, 0.2), (-1.2, 1.0, 0.2)]
+    ("need", "swing_error", "lag_s", "known"), [(-0.5, 0.5, 2.0, HARMS), (0.5, 3.0, 0.2, None), (-1.2, 1.0, 0.2, None)]
 )
-def test_a_whole_zone_that_falls_back_at_once_holds_the_band_without_ringing(need, swing_error, lag_s):
+def test_a_whole_zone_that_falls_back_at_once_holds_the_band_without_ringing(need, swing_error, lag_s, known):
     run = play(needing(need, zone(100, swing_error=swing_error, lag_s=lag_s)), 50, SILENCE, "schedule")
-    assert not run.broken and run.summary["promises"]["fallback"]["exercised"]
+    if known:
+        known.assert_is_all(run.summary)
+    else:
+        assert not run.broken
+    assert run.summary["promises"]["fallback"]["exercised"]
     assert run[10:].in_band
     assert np.ptp(run[25:].ratio, axis=0).max() < 0.05
