@@ -30,6 +30,7 @@ def main() -> None:
     parser.add_argument("records", nargs=2)
     serial, parts = runs = [fairvolt.Run(folder) for folder in parser.parse_args().records]
     table = pd.DataFrame([{name: run.summary.get(name) for name in FIGURES} for run in runs], ["serial", "parts"]).T
+    table = table.astype(float)
     print(table.assign(ratio=table.parts / table.serial).to_string(float_format="{:,.4f}".format))
     print(pd.DataFrame({"serial": serial.promises().state, "parts": parts.promises().state}).T.to_string())
     charge = (serial.zones().soc_mean - parts.zones().soc_mean).abs()

@@ -83,7 +83,7 @@ def test_the_cases_rest_the_taps_at_both_ends_of_their_band(feeder):
 
 def test_taps_carry_over_into_a_part(feeder, tmp_path, monkeypatch):
     """The source sags early on. The regulator waits longer than a part warms up, so it could not catch up in one."""
-    for name, seconds in (("parts.WARM_UP_S", 15), ("parts.OVERLAP_S", 12), ("scouting.EVERY_S", 40)):
+    for name, seconds in (("parts.WARM_UP_S", 15), ("parts.OVERLAP_S", 12), ("scouting.EVERY_S", 80)):
         monkeypatch.setattr(f"fairvolt.simulation.{name}", seconds)
     slow = with_regulator(replace(feeder, duration_s=180), target_v=122, delay_s=20)
     sagging = with_events(slow, [{"at_s": 1, "kind": "source", "to": 0.98}])

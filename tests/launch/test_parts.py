@@ -24,6 +24,7 @@ def short_parts(monkeypatch):
         (scouting, "EVERY_S", 20),
         (scouting, "EXTRACT_S", 4),
         (scouting, "BLEND_S", 1),
+        (scouting, "COUNTED_S", 2),
     ):
         monkeypatch.setattr(module, name, seconds)
 

@@ -1,7 +1,7 @@
 """A quick pass through a long run, to find the charge and the taps with which each of its parts starts.
 
 The real controllers and grid go through a short extract of every few minutes of weather, and the energy that a battery
-moves in an extract counts for all those minutes.
+moves at the end of an extract counts for all those minutes.
 """
 
 from collections.abc import Callable, Iterator, Sequence
@@ -16,8 +16,9 @@ from fairvolt.simulation.parts import Part, Start
 from fairvolt.simulation.region_run import Control, RegionRun
 from fairvolt.units import BATTERY, TICKS_PER_S, Array
 
-EVERY_S, EXTRACT_S = 450, 20
-BLEND_S = 10  # from one extract's weather to the next
+EVERY_S, EXTRACT_S = 900, 55
+COUNTED_S = 20  # the end of an extract, when controllers have got over the blend
+BLEND_S = 5  # from one extract's weather to the next
 
 
 def scouted_starts(
@@ -33,12 +34,11 @@ def scouted_starts(
     soc_per_kwh = np.array([efficiency, -1 / efficiency]) * is_battery / np.maximum(devices.kwh, 1e-9)
     for ends_s in steps:
         for step_s in np.diff(ends_s):
-            for _ in range((BLEND_S + EXTRACT_S) * TICKS_PER_S):
-                run.step()
+            run.run(run.grid.tick + 1 + (BLEND_S + EXTRACT_S - COUNTED_S) * TICKS_PER_S)
+            before_kwh = _counters_kwh(run.grid.nameplates())
+            run.run(run.grid.tick + 1 + COUNTED_S * TICKS_PER_S)
             counters = run.grid.nameplates()
-            extra_kwh = (
-                (np.array([counters["in_kwh"], counters["out_kwh"]]) - moved_kwh) * step_s / (BLEND_S + EXTRACT_S)
-            )
+            extra_kwh = (_counters_kwh(counters) - before_kwh) * step_s / COUNTED_S
             change = (extra_kwh * soc_per_kwh).sum(axis=0)
             room = np.where(change > 0, devices.soc_max - soc, soc - devices.soc_min).clip(min=0)
             moved_kwh += extra_kwh * np.minimum(room / np.maximum(abs(change), 1e-12), 1)
@@ -46,6 +46,10 @@ def scouted_starts(
             counters["in_kwh"], counters["out_kwh"] = moved_kwh
             run.grid.restore(counters)
         yield Start(soc, remembered(run.grid))
+
+
+def _counters_kwh(nameplates: Array) -> Array:
+    return np.array([nameplates["in_kwh"], nameplates["out_kwh"]])
 
 
 def _abridged(scenario: Scenario, ends_s: Array) -> Scenario:
