@@ -1,6 +1,7 @@
 """The pilot's rig."""
 
 import json
+import time
 from dataclasses import replace
 
 import numpy as np
@@ -11,6 +12,7 @@ pytest.importorskip("opendssdirect", reason="needs fairvolt[pilot]")
 
 from fairvolt.cli import main
 from fairvolt.launch.pilot.lateness import fell_behind
+from fairvolt.launch.pilot.plant import Plant
 from fairvolt.launch.pilot.street import case, street
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.generate import harrowmere
@@ -63,6 +65,20 @@ def test_a_few_boxes_on_a_feeder_are_rehearsed_and_their_logs_summed_up(tmp_path
     assert {box["name"]: "engaged" in box["parts"] for box in boxes} == dict(
         zip(names, [True, False, True], strict=True)
     )
+
+
+def test_a_run_whose_plant_stalls_proves_nothing_about_time(tmp_path, capsys, monkeypatch):
+    def stalling(plant, tick, step=Plant.step):
+        time.sleep(0.8 * (tick == 10))
+        return step(plant, tick)
+
+    monkeypatch.setattr(Plant, "step", stalling)
+    monkeypatch.setattr("fairvolt.launch.pilot.street._MIX", {SOLAR: ["SolarEdge"]})
+    few_boxes(tmp_path / "feeder", [2])
+    assert main(["pilot", "--scenario", str(tmp_path / "feeder"), "--out", str(tmp_path / "out")]) == 2
+    assert "THE RIG FELL BEHIND, so it shows nothing about deadlines: the plant was up to" in capsys.readouterr().out
+    summary = json.loads((tmp_path / "out" / "rehearsal" / "summary.json").read_text())
+    assert not summary["real_time"]["kept"]
 
 
 def test_a_scenario_without_boxes_is_refused_at_once(tmp_path, capsys):

@@ -60,8 +60,8 @@ class _Box:
             kvar, kw, commanded_kw = (float(line.get(name) or 0) for name in numbers)
             v_pu = math.nan if line.get("v_pu") is None else float(line["v_pu"])
             powers = (kw, 0.0) if is_battery else (0.0, max(-commanded_kw, 0))
-            mode = str(line["mode"])
-            problem = "it is catching up with its neighbors" if mode == "recovering" else str(line.get("problem") or "")
+            mode, is_recovering = str(line["mode"]), line.get("state") == "recovering"
+            problem = "it is catching up with its neighbors" if is_recovering else str(line.get("problem") or "")
             self.statuses[at_s] = _Status(at_s, mode, problem, v_pu, kvar, *powers)
 
 

@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from fairvolt.audit.summary import exit_code as audit_exit_code
+from fairvolt.launch.pilot.quirks import Quirks
 from fairvolt.launch.pilot.run import Json, inverters_alone, pilot
 from fairvolt.launch.pilot.street import Case
 from fairvolt.record.read import Record
@@ -85,7 +86,8 @@ def _three_ways(task: tuple[str, Case, str, Path, Addresses]) -> Result:
     piloted = replace(scenario, devices=Record(out / name).scenario.devices)  # with those that took no part
     simulated = simulate(piloted, out / f"{name}-simulated", control, jobs=1)
     weather = tuple(event for event in scenario.events if event.kind not in ("crash", "pause"))
-    alone = inverters_alone(case._replace(scenario=replace(scenario, events=weather)), out / f"{name}-ieee1547")
+    plain = case._replace(scenario=replace(scenario, events=weather), boxes=dict.fromkeys(case.boxes, Quirks()))
+    alone = inverters_alone(plain, out / f"{name}-ieee1547")
     unfit = {scenario.devices.name[row] for row, quirks in case.boxes.items() if not quirks.can_be_driven}
     faults = [f"{key} is {seen[key]}" for key in _MUST_BE_NONE if seen[key]]
     if seen["longest_past_rating_s"] > scenario.inverters.poll_s:
