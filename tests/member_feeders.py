@@ -18,6 +18,7 @@ from fairvolt.scenario.members import switch_rows, with_regulators
 from fairvolt.simulation.region_run import RegionRun, VirtualCluster
 
 POLES = 8
+SLOW = {"step_pu": 0.1 / 240, "poll_s": 1.0, "dead_s": 0.5, "lag_s": 2.2}
 THREE_WIRE = "new transformer.sub buses=[grid p0] conns=[delta delta] kvs=[12.47 12.47] kvas=[2e4 2e4] xhl=1"
 CONTROL = "winding=2 vreg=122 band=2 delay=5 tapdelay=2"
 

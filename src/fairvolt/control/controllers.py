@@ -188,7 +188,7 @@ class Controllers:
         return replace(
             outcome,
             ratio=outcome.ratio * ~is_switch,
-            why=np.where(is_switch, np.where(switching.leased, Why.FOLLOWING, Why.FALLBACK), outcome.why),
+            why=np.where(is_switch, switching.why, outcome.why),
             sender_rows=np.concatenate([outcome.sender_rows[spoken], switching.sender_rows]),
             frames=carried.joined(outcome.frames[spoken], switching.frames, self.frame_type),
             switching=switching,

@@ -96,7 +96,10 @@ class Corridor(Rule):
 
         common = self._ratio_now()
         needs.follow(common, common - planned, timetable.crossing_s)
-        ratio = needs.droop.step(needs.reading, view, common, needs.regulated.on_curve, needs.regulated.most_absorbed)
+        regulated = needs.regulated
+        ratio = needs.droop.step(
+            needs.reading, view, regulated.base(common), regulated.on_curve, regulated.most_absorbed
+        )
         return Decision(ratio, self._why(view, common, ratio), *self._speak(view, ratio))
 
     def _read(self, view: View, heard: Heard) -> None:

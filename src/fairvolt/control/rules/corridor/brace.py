@@ -1,0 +1,43 @@
+"""Beside member regulators each lane undoes part of a shock by itself, at once, and lets go as the taps take over.
+
+It answers the jump and not the voltage, and then only lets go. A curve that is as quick rings on slow meters.
+"""
+
+import numpy as np
+
+from fairvolt.control.reading import BAND_PU, Reading, clip
+from fairvolt.control.rows import RowState
+from fairvolt.control.rule import Lanes
+from fairvolt.units import TICK_S, Array
+
+_JUMP_PU = 0.012  # a little more than a shock; whatever room it leaves adds to that
+_DRIFT_PU_S = 0.004  # about what the taps can follow
+_AIM_PU = 0.03
+_GAIN, _MOST_GAIN = 4.0, 1.6  # for its excess over the aim, and for the jump: lanes that have room do nothing
+_LASTS_S, _FADES_S = 24.0, 16.0  # of the 30 s in which the group need not be fair
+_EASE_S = 2.0
+
+
+class Brace(RowState):
+    """Arrays are (lanes, side)."""
+
+    def __init__(self, lanes: Lanes) -> None:
+        self._swing_pu = lanes.settings["swing_pu"][:, [2, 1]].copy()
+        self._before_pu = np.full_like(self._swing_pu, np.inf)
+        self._helped_pu, self.left_s, self.push = np.zeros((3, *self._swing_pu.shape), np.float32)
+
+    def step(self, at: Array, reading: Reading, helped: Array) -> None:
+        """`helped` is the push that its zone has reached toward each side."""
+        strain_pu, push, left_s = reading.strain_pu[at], self.push[at], self.left_s[at]
+        before_pu = np.minimum(self._before_pu[at] + _DRIFT_PU_S * TICK_S, strain_pu)
+        zone_pu = np.maximum(self._helped_pu[at] - _DRIFT_PU_S * TICK_S, helped_pu := helped * self._swing_pu[at])
+        self._helped_pu[at] = zone_pu
+        jump_pu = strain_pu - before_pu - _MOST_GAIN * (zone_pu - helped_pu)  # less what its zone may have done
+        # A jump soon after its own push the other way may be that push's doing.
+        shocked = (jump_pu > _JUMP_PU + np.maximum(BAND_PU - strain_pu, 0)) & (left_s[:, ::-1] < _FADES_S)
+        self._before_pu[at] = np.where(reading.seeing[at, None], np.where(shocked, strain_pu, before_pu), np.inf)
+        push -= push * TICK_S / np.maximum(left_s, TICK_S) * (left_s < _FADES_S)
+        undone_pu = shocked * clip(_GAIN * (strain_pu - _AIM_PU), 0, _MOST_GAIN * jump_pu)
+        push += (undone_pu - np.maximum(_AIM_PU - strain_pu, 0) * (TICK_S / _EASE_S)) / self._swing_pu[at]
+        self.push[at] = clip(push, 0, 1) * ~shocked[:, ::-1]
+        self.left_s[at] = np.where(shocked, _LASTS_S, np.maximum(left_s - TICK_S, 0))

@@ -1,0 +1,29 @@
+"""The default rule beside member regulators: a shock is undone at once, and then left to the taps."""
+
+from dataclasses import replace
+
+import numpy as np
+from member_feeders import SLOW, feeder, run
+
+from fairvolt.units import SWITCH
+
+WEAK = "edit line.s2 length=20"
+
+
+def slow(scenario):
+    return replace(scenario, inverters=replace(scenario.inverters, **SLOW))
+
+
+def test_a_shock_ends_sooner_than_under_the_taps_alone_and_the_group_is_fair_in_time():
+    scenario, step = slow(feeder(extra=WEAK, solar=120)), [{"at_s": 10, "kind": "source", "to": 1.06}]
+    found, taps_alone = run(scenario, 60, step), run(scenario, 60, step, "none")
+    assert found.broken == []
+    assert 0 < found.summary["recovery_s"] < taps_alone.summary["recovery_s"] / 2
+
+
+def test_it_does_not_ring_when_the_swing_is_three_times_what_was_commissioned():
+    scenario = slow(feeder(extra=WEAK, solar=120))
+    scenario = replace(scenario, inverters=replace(scenario.inverters, swing_error=1 / 3))
+    v_pu = run(scenario, 70, [{"at_s": 10, "kind": "source", "to": 1.06}]).v_pu[:, scenario.devices.kind != SWITCH]
+    assert abs(v_pu[400:] - 1).max() < 0.05
+    assert np.ptp(v_pu[-100:], axis=0).max() < 0.015
