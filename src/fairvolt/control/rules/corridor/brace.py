@@ -30,14 +30,14 @@ class Brace(RowState):
         """`helped` is the push that its zone has reached toward each side."""
         strain_pu, push, left_s = reading.strain_pu[at], self.push[at], self.left_s[at]
         before_pu = np.minimum(self._before_pu[at] + _DRIFT_PU_S * TICK_S, strain_pu)
-        zone_pu = np.maximum(self._helped_pu[at] - _DRIFT_PU_S * TICK_S, helped_pu := helped * self._swing_pu[at])
-        self._helped_pu[at] = zone_pu
-        jump_pu = strain_pu - before_pu - _MOST_GAIN * (zone_pu - helped_pu)  # less what its zone may have done
+        helped_pu = (helped + push) * self._swing_pu[at]
+        most_helped_pu = self._helped_pu[at] = np.maximum(self._helped_pu[at] - _DRIFT_PU_S * TICK_S, helped_pu)
+        jump_pu = strain_pu - before_pu - _MOST_GAIN * (most_helped_pu - helped_pu)  # help that ends is no shock
         # A jump soon after its own push the other way may be that push's doing.
         shocked = (jump_pu > _JUMP_PU + np.maximum(BAND_PU - strain_pu, 0)) & (left_s[:, ::-1] < _FADES_S)
         self._before_pu[at] = np.where(reading.seeing[at, None], np.where(shocked, strain_pu, before_pu), np.inf)
         push -= push * TICK_S / np.maximum(left_s, TICK_S) * (left_s < _FADES_S)
-        undone_pu = shocked * clip(_GAIN * (strain_pu - _AIM_PU), 0, _MOST_GAIN * jump_pu)
+        undone_pu = shocked * clip(_GAIN * (strain_pu - _AIM_PU), 0, np.minimum(_MOST_GAIN * jump_pu, strain_pu))
         push += (undone_pu - np.maximum(_AIM_PU - strain_pu, 0) * (TICK_S / _EASE_S)) / self._swing_pu[at]
         self.push[at] = clip(push, 0, 1) * ~shocked[:, ::-1]
         self.left_s[at] = np.where(shocked, _LASTS_S, np.maximum(left_s - TICK_S, 0))
