@@ -17,7 +17,8 @@ _GUARD_PU = 0.008  # over one tap, and under the 0.01 that member taps keep by t
 _MOST_DRAG_PU = 0.025  # how much further than its own bus one raise may move the zone's far end
 _WAITING_PU, _WAIT_S = 0.045, 8.0  # member taps that leave a bus this near its limit for this long cannot help it
 _TAPS_PU_S, _MOST_LEEWAY_PU = 0.003, 0.04  # the room that they can make while a push spreads
-_MOST_UNDONE_PU = 0.02  # about one band: how far a zone that has given up may still move its far end
+_OWN_BAND_PU = 0.02  # of a usual control, and so how far a zone that has given up may still move its far end
+_SPILL_FOR_ROOM, _LEAST_ROOM_PU = 0.04, 0.0005  # near a source, the usual room would cost a quarter of the sun
 _TAP_PU = 0.00625
 _GIVEN_UP_S = 600.0  # longer than the gaps in broken cloud
 _CLOUD_SHARE = 0.75  # of the last 10 s of sun
@@ -31,9 +32,12 @@ class Regulated(RowState):
         self.member = self.behind & self._has_members  # and it counts on their taps
         drag_pu = np.maximum(settings["zone_swing_pu"][:, None] - settings["swing_pu"][:, [2, 1]], 1e-6)
         self._most_step = np.where(settings["regulated"][:, None], _MOST_DRAG_PU / drag_pu, np.float32(np.inf))
-        self._most_once_given_up = _MOST_UNDONE_PU / np.maximum(settings["zone_swing_pu"], 1e-6)
-        self._held_by_source = settings["most_absorbed"] == 0
-        self.most_absorbed = np.where(self.behind & ~self.member, settings["most_absorbed"], np.float32(RATIO_LIMIT))
+        self._most_once_given_up = _OWN_BAND_PU / np.maximum(settings["zone_swing_pu"], 1e-6)
+        self._most_if_held = settings["most_absorbed"].copy()
+        self.most_absorbed = np.where(self.behind, np.float32(RATIO_LIMIT), self._most_if_held)
+        self._spill_aim_pu = BAND_PU - np.maximum(_SPILL_FOR_ROOM * settings["swing_pu"][:, 0], _LEAST_ROOM_PU)
+        self._spill_aim_pu *= settings["regulated"]
+        self._spilling = np.zeros(count, bool)
         self._held_terms_pu = settings["held_strain_pu"].copy()
         self._least_aim_pu = np.zeros((count, 2), np.float32, order="F")
         self._brace = Brace(lanes)
@@ -42,8 +46,9 @@ class Regulated(RowState):
         self.on_curve = np.zeros(count, bool)
 
     def step(self, view: View, reading: Reading, reached: Array, plan: Plan, timetable: Timetable) -> None:
-        if len(held := which(self._held_by_source)):  # nothing that the zone can do would help
+        if len(held := which(self._most_if_held == 0)):  # nothing that the zone can do would help
             reading.strain_pu[held, HIGH] = reading.limit_strain_pu[held, HIGH] = -BAND_PU
+        self._spilling = reached < -1
         if len(at := which(self.behind & self._has_members)):
             self._beside_members(at, reading, reached[at], timetable.crossing_s[at])
         if len(at := which(self.behind & ~self._has_members)):
@@ -66,6 +71,9 @@ class Regulated(RowState):
         terms_pu = self._held_terms_pu[at]
         held_pu = terms_pu[..., 0] + terms_pu[..., 1] * np.fmax(sun[:, None], 0) + reading.shift_pu[at]
         self._least_aim_pu[at] = held_pu
+        self.most_absorbed[at] = np.where(
+            held_pu[:, HIGH] > EDGE_PU - _OWN_BAND_PU, self._most_if_held[at], RATIO_LIMIT
+        )
         # The fight is lost where the regulator holds a bus out of band, or has answered the zone with six taps,
         absorbing, jump_pu = reached < -SPARE_RATIO, reading.step_pu[at]
         tap_pu = jump_pu * (abs(abs(jump_pu) - _TAP_PU) < _TAP_PU / 2)
@@ -89,7 +97,8 @@ class Regulated(RowState):
     def aim_pu(self, at: Array, side: int, guard_pu: Array) -> Array:
         """A regulator gives back whatever takes it out of its own band, so to aim further in would wind both up."""
         guard_pu = np.where(self.behind[at], np.minimum(guard_pu, _GUARD_PU), guard_pu)
-        return np.maximum(BAND_PU - guard_pu, self._least_aim_pu[at, side])
+        aim_pu = np.maximum(BAND_PU - guard_pu, self._least_aim_pu[at, side])
+        return np.maximum(aim_pu, self._spill_aim_pu[at] * self._spilling[at]) if side == HIGH else aim_pu
 
     def gain(self, at: Array, gain: Array | float) -> Array:
         """Member taps take half of a shortfall."""
