@@ -3,7 +3,7 @@
 Contiguous placement gives each host one patch of the mesh. It has the least traffic, but copies travel by radio, so they
 need other disks within radio range. Striping deals each patch out to a team of three.
 
-`python benchmarks/placement.py` runs the cloud in virtual time. An operator asks for 100 changes, and every third host dies
+This is the first placement; [placement-for-deaths.md](placement-for-deaths.md) replaced it. At b27fd7b, `python benchmarks/placement.py` ran the cloud in virtual time. An operator asks for 100 changes, and every third host dies
 for 40 s at the peak.
 
 | hosts | placement | peers, mean (most) | links between hosts | three disks in range | changes acknowledged | out of band, bus-s | longest spell |
