@@ -30,7 +30,20 @@ test again. With three hosts on Harrowmere, only cuts of a single radio are left
 A row used to leave few islands because it left nothing of the zones that it hit. Every third host is a real loss: it was the one pattern for
 which teams of three were perfect. I gave it up because racks and random losses happen, and that pattern does not.
 
-DEATHS
+With `corridor` as of c7dcbec, on the first 75 s of the noon step, with hosts dead from 5 s before it; the longest spell in s:
+
+| dead | first placement | new |
+|---|---|---|
+| each of 3 | 3.4, 3.1, 3.2 | 3.2, 3.4, 3.0 |
+| two draws of one of 4 | 1.5, 1.4 | 1.4, 1.3 |
+| nine of 99 in a row | 36.4 | **1.2** |
+| two draws of ten of 99 | **1.4, 1.4** | 3.2, 5.7 |
+| 100 of 999 | 1.2 | 1.2 |
+
+So the row is mended, and elsewhere the rule's cover for the dead matters more than the placement. The two random tenths came out worse. Over 100 such draws
+without simulating, the worst bus lay 0.0025 pu above its own group's highest sensor, against 0.0035 before, and the hardest-hit zone lost 34% against 51%.
+I therefore take those two for chance, but have not shown it. That rule spilled sun needlessly in eight of these nine runs, with either placement, and
+broke fairness in three with the new one and none with the first.
 
 ## Options and wrong guesses
 

@@ -31,7 +31,20 @@ like for like: random picks leave one phase in two halves, with 14% of all radio
 | random picks | 3.9 | 7.0 | 8.2% | 4.8, 7.9, 11.8% |
 | planned | 3.2 | 6.3 | 8.7% | 4.1, 8.2, 11.5% |
 
-CAMPAIGN
+And on seeds 81000 to 81299 of `campaign --family brief --without big-zone`, at 6ce7a94:
+
+| links | missed of 300 | with `far_loss = 0.5` | of those, too often silent | 95th percentile of the longest spell, s |
+|---|---|---|---|---|
+| as drawn | 10 | | | 5.9 |
+| random picks | 6 | 14 | 8 | 5.9, 5.9 |
+| planned | 8 | 17 | 9 | 5.9, 5.2 |
+
+None of the differences between the plans is significant. Most of these zones are a few hops across whatever the links. So the plan buys
+crossing time, whole zones and a kept budget, and not a lower count. With heavy loss on long links its lead in crossing time survives, as does that over
+the drawn links in time to fair; its lead over random picks in time to fair does not.
+
+The new misses were zones of 10 to 35 whose beacons lay at the end of lossy links. A beacon now counts by the logarithm of its link's loss. On 90 fresh small scenarios
+with `far_loss = 0.5`, that took "too often silent" from 8 to 5, for 6% more messages.
 
 ## Wrong guesses
 

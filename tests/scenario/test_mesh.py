@@ -14,6 +14,7 @@ from scipy.spatial.distance import cdist
 from fairvolt.audit.mesh import Mesh
 from fairvolt.commissioning.placement import place
 from fairvolt.commissioning.preflight.crossing import crossing_lines, crossings
+from fairvolt.commissioning.radio import beacons
 from fairvolt.grid.distance import allowance_pu
 from fairvolt.host.share import entry_event, event_entry
 from fairvolt.radio.fates import Fates
@@ -171,3 +172,14 @@ def test_crossing_times_are_given_with_what_a_range_would_buy():
     assert "range_m = 1500" in title and "--all" in rest
     assert now_s == max(zone.time_s for zone in crossings(world)) > 2 * then_s > 0
     assert "groups, then" in crossing_lines(ranged(world, range_m=200))[1]
+
+
+def test_a_radio_hears_enough_beacons_where_long_links_lose_more():
+    world = ranged(load_scenario("noon:1000"), range_m=1500)
+    place_m = (world.buses.x_m + 1j * world.buses.y_m)[world.devices.bus]
+    lossy = replace(world, radio=replace(world.radio, far_loss=0.5))
+    hearer, sender = np.r_[world.links, world.links[:, ::-1]].T
+    loss = 0.2 + 0.5 * (abs(place_m[hearer] - place_m[sender]) / 1500) ** 2
+    all_lost = np.exp(np.bincount(hearer, np.log(loss) * beacons(lossy)[sender]))
+    best = np.exp(np.bincount(hearer, np.log(np.maximum(loss, 0.25))))
+    assert (all_lost <= np.maximum(best, 0.25**3) + 1e-6).all()

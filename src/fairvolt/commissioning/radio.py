@@ -36,14 +36,15 @@ def survey_radio(scenario: Scenario, settings: Array, ends: Array, relay_rows: A
     widest = np.zeros(family.max() + 1)
     np.maximum.at(widest, family, across)
     settings["hops"] = widest[family[devices.zone]]
-    length_m = abs(np.diff((scenario.buses.x_m + 1j * scenario.buses.y_m)[devices.bus[ends]]))
-    loss = min(scenario.radio.loss + far_loss(scenario.radio, length_m).sum() / max(len(ends), 1), 1)
+    loss = _losses(scenario, *ends.T).mean() if scenario.radio.far_loss and len(ends) else scenario.radio.loss
     settings["hop_s"] = _hop_s(scenario.radio, loss)
 
     lossy = loss > _USUAL_LOSS
     np.maximum.at(settings["thinness"], lane_row, np.maximum(_thinness(lanes), lossy))
     settings["beacon"] = _beacons(
-        lanes[:count, :count], devices.id, _BEACONS_HEARD + (lossy | (settings["hops"] < _FEW_HOPS))
+        _by_worth(scenario, lanes[:count, :count]),
+        devices.id,
+        _BEACONS_HEARD + (lossy | (settings["hops"] < _FEW_HOPS)),
     )
     own_zone = lanes[:count, :count]
     settings["sole_link"] = own_zone @ (own_zone.sum(axis=1) == 1) > 0
@@ -63,13 +64,27 @@ def lane_links(scenario: Scenario) -> tuple[Array, Array]:
     return np.column_stack(_lane_graph(count, scenario.links, lane_row, lane_zone).nonzero()), lane_row
 
 
+def _losses(scenario: Scenario, a: Array, b: Array) -> Array:
+    place_m = (scenario.buses.x_m + 1j * scenario.buses.y_m)[scenario.devices.bus]
+    return np.minimum(scenario.radio.loss + far_loss(scenario.radio, abs(place_m[a] - place_m[b])), 1)
+
+
+def _by_worth(scenario: Scenario, links: sp.csr_array) -> sp.csr_array:
+    """A beacon over a long link counts for less: two that each lose half are worth one that loses a quarter."""
+    usual = max(scenario.radio.loss, _USUAL_LOSS)
+    if not scenario.radio.far_loss or usual == 1:
+        return links
+    a, b = links.nonzero()
+    return sp.csr_array((np.log(np.maximum(_losses(scenario, a, b), usual)) / np.log(usual), (a, b)), links.shape)
+
+
 def _beacons(links: sp.csr_array, ids: Array, heard: Array) -> Array:
     """Few radios, such that every radio is in range of `heard` of them: a greedy cover, many choices at a time."""
     degree = links.sum(axis=1)
     sender, hearer = links.nonzero()
     luck = chance.uniform(chance.keys(0, "beacon", ids), 0) * 1e-6
     chosen = np.zeros(len(ids), bool)
-    while (wanting := links @ chosen < np.minimum(degree, heard)).any():
+    while (wanting := links @ chosen < np.minimum(degree, heard) - 1e-9).any():
         served = links @ wanting
         merit = np.where(chosen | (served == 0), 0, served**1.2 / np.maximum(degree, 1) + luck)
         best_offer, best_rival = np.zeros((2, len(ids)))
