@@ -42,7 +42,7 @@ def pilot(case: Case, control: str, out: Path, free: Addresses) -> tuple[Json, J
     with tempfile.TemporaryDirectory() as folder:
         scenario, physics, traces, first_tick, seen = asyncio.run(_run(case, control, Path(folder) / "cluster", free))
         logs = "".join(path.read_text(errors="replace") for path in sorted(Path(folder).glob("*/agents/*.jsonl")))
-    summary = _judged(scenario, physics, traces, first_tick, out, control)
+    summary = _judged(scenario, physics, traces, first_tick, out, control, seen["fell_behind"])
     files.write_text(out / layout.PILOT_LOG, logs, "pilot log", set_aside=True)
     files.write_text(out / layout.PILOT_FINDINGS, json.dumps(seen, indent=2) + "\n", "pilot findings", set_aside=True)
     return summary, seen
@@ -158,7 +158,13 @@ def _usage(before: dict[int, Usage], after: dict[int, Usage]) -> Json:
 
 
 def _judged(
-    scenario: Scenario, physics: list[dict[str, Array]], traces: Traces | None, first_tick: int, out: Path, control: str
+    scenario: Scenario,
+    physics: list[dict[str, Array]],
+    traces: Traces | None,
+    first_tick: int,
+    out: Path,
+    control: str,
+    behind: str = "",
 ) -> Json:
     count = len(scenario.devices)
     with start_record(out, scenario, "full", np.arange(count), mode="pilot", control=control, hosts=count):
@@ -166,5 +172,5 @@ def _judged(
         for block in blocks(scenario, physics, traces, first_tick):
             recorder(block)
         recorder.close()
-        finish_record(out, ticks=scenario.ticks, wall_s=scenario.duration_s)
+        finish_record(out, ticks=scenario.ticks, wall_s=scenario.duration_s, fell_behind=behind)
     return check(out, jobs=1)

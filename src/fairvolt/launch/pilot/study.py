@@ -46,7 +46,7 @@ def study(cases: Mapping[str, Case], control: str, out: Path, jobs: int | None) 
 
 def exit_code(result: Result) -> int:
     """As `check` has it, but what the rig saw counts too."""
-    return 1 if result.faults else audit_exit_code(result.agents) or 2 * bool(result.seen["fell_behind"])
+    return 1 if result.faults else audit_exit_code(result.agents)
 
 
 def table(results: Sequence[Result]) -> list[str]:
