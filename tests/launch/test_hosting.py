@@ -131,6 +131,11 @@ def test_a_size_that_breaks_after_the_scenarios_end_fails():
     assert limit.kind == "voltage" and 25 < float(limit.where.split()[-2]) < 40
 
 
+def test_a_change_in_the_scenarios_last_moments_is_waited_out():
+    late = feeder(duration_s=24, solar=0.5, events=(event(23, "solar", devices=[0], to=1),))
+    assert "'b1' is at 1.055 pu" in tried(late, 75, "none").where
+
+
 def test_a_run_too_short_for_a_spell_goes_on_until_one_would_show(monkeypatch):
     monkeypatch.setattr(settling, "QUIET_S", 20)
     assert tried(feeder(duration_s=1), 75, "none").kind == "voltage"

@@ -58,7 +58,7 @@ def test_hosting_leads_with_loading_and_shows_what_the_answer_by_voltage_overloa
     assert (with_loading.basis, with_loading.binds) == ("with loading", "loading")
     assert with_loading.highest_loading <= 0.2 < by_voltage.highest_loading
     page = (tmp_path / "hosting.html").read_text()
-    assert f"The most that the feeder takes on them is {with_loading.hosting_kw:,.0f} kW" in page
+    assert f"The most that the feeder takes on those inverters is {with_loading.hosting_kw:,.0f} kW" in page
     assert page.index("Within every limit") < page.index("By voltage alone")
     assert f">{by_voltage.highest_loading:.0%}<" in page
     assert fairvolt.load(tmp_path / "at-capacity/none").overrides

@@ -33,8 +33,9 @@ def run_teams(teams: list[list[Team]], kept: list[Checkpoints], jobs: int) -> li
     total = sum((task.part.stop - task.part.first) * (len(teams[task.order][task.team].hosts) + 1) for task in left)
     work, tasks = partial(_run, teams, len(left) < jobs), _with_starts(teams, left, jobs)
     results = on_demand(work, partial(next, tasks, None), min(jobs, len(left)) or 1)
+    label = "Simulating" + f", after {len(every) - len(left):,} kept parts" * (len(left) < len(every))
     try:
-        with Progress("Simulating", total), closing(results):
+        with Progress(label, total), closing(results):
             for task, result in results:
                 done[task.order][task.team, task.part] = result
                 kept[task.order].keep((task.team, task.part), result)

@@ -157,7 +157,9 @@ def _run_trials(
 
     expected = _USUAL_TRIALS * searches[0].cases * len({search.row for search in searches})
     with (
-        Progress("Hosting", max(expected - len(known), 1)) as progress,
+        Progress(
+            "Hosting" + f", after {len(known):,} kept trials" * bool(known), max(expected - len(known), 1)
+        ) as progress,
         closing(on_demand(work, next_trial, jobs)) as done,
     ):
         while searches := [search for search in searches if any(search.wanted(known, 0))]:

@@ -57,14 +57,16 @@ class Settling:
 
     def is_settled(self, now: Point) -> bool:
         """Nothing has moved for QUIET_S, and no switch's own control is counting down to a move."""
-        if self._tick - self._moved_at.max(initial=0) < QUIET_S * TICKS_PER_S or self._swing_pu().max() > _STILL_PU:
+        regulators = self._scenario.regulators
+        quiet_s = max(QUIET_S, 2 * regulators.patience_s * (regulators.control == "member" and len(self._switches) > 0))
+        if self._tick - self._moved_at.max(initial=0) < quiet_s * TICKS_PER_S or self._swing_pu().max() > _STILL_PU:
             return False
         if (
             np.ptp([each[2:] for each in self._extremes], axis=0).max()
             > _STILL_SHARE * self._scenario.devices.kva.sum()
         ):
             return False
-        if self._scenario.regulators.control != "own":
+        if regulators.control == "member":
             return True
         rest = self._network.at_rest(now.kw, now.kvar, now.load, now.source_pu, now.switches)
         return not rest.hunts and np.array_equal(rest.switches, now.switches)

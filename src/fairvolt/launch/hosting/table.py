@@ -31,6 +31,7 @@ def _row(study: Hosting, answer: Answer) -> dict[str, Any]:
         "hosting_kw": round(answer.kw, 1),
         "up_to_kw": round(answer.up_to_kw, 1),
         "today_kw": round(study.today_kw, 1),
+        "fixed_kw": round(study.fixed_kw, 1),
         "from_kw": round(answer.capacity.from_kw, 1) if cases else None,
         "binds": binds.kind if binds else None,
         "where": binds.where if binds else None,
@@ -76,13 +77,14 @@ def heading(study: Hosting, basis: str) -> str:
 
 def conclusions(study: Hosting) -> list[str]:
     """The answer in words: today's solar, the most that any row takes, and how the cheap fixes compare."""
-    beside = f", beside {study.fixed_kw:,.0f} kW that stays as it is" * bool(study.fixed_kw)
-    told = [f"Today the {study.growing.sum():,} inverters that grow have {study.today_kw:,.0f} kW{beside}."]
+    today = f"{study.today_kw:,.0f} kW of solar on the {study.growing.sum():,} inverters that grow"
+    beside = f", and {study.fixed_kw:,.0f} kW that stays as it is and counts in no answer" * bool(study.fixed_kw)
+    told = [f"Today the scenario has {today}{beside}."]
     answers = sorted(leading(study), key=lambda answer: (-answer.kw, -answer.up_to_kw))
     if not (best := answers[0]).kw:
-        return [*told, "In no row does the feeder take any solar on them in every case."]
+        return [*told, "In no row does the feeder take any solar on those inverters in every case."]
     equals = [answer.row.name for answer in answers if answer.kw == best.kw]
-    told.append(f"The most that the feeder takes on them is {_range(best)}, under {listed(equals)}.")
+    told.append(f"The most that the feeder takes on those inverters is {_range(best)}, under {listed(equals)}.")
     cheap = [answer for answer in answers if is_cheap(answer.row.rule, answer.row.regulators)]
     if len(cheap) in (0, len(answers)):
         return told

@@ -66,11 +66,10 @@ def try_fleet(scenario: Scenario, rule: str, limits: Limits, most_loading: Array
     longer = settling.with_weather_held(scenario, scenario.duration_s + settling.MOST_WAIT_S)
     watch = _Watch(longer, limits, most_loading)
     run = _run(longer, rule, watch.see)
-    for ticks in range(1, longer.ticks + 1):
-        run.step()
-        if watch.passed or (watch.settled and ticks >= scenario.ticks):
+    while run.grid.tick + 1 < longer.ticks:
+        run.run(min(run.grid.tick + 1 + settling.BLOCK_S * TICKS_PER_S, longer.ticks))
+        if watch.passed or (watch.settled and run.grid.tick + 1 >= scenario.ticks):
             break
-    run.grid.close()
     return watch.passed or (None if watch.settled else watch.settling.restlessness()) or watch.outcome()
 
 
