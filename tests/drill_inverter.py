@@ -29,7 +29,7 @@ class Driver:
 
     def __init__(self, inverter, state, clock, see_write):
         self.reading = self.order = self.nameplate = self.allowed = None
-        self.lease, self.read_s = 0, 0.0
+        self.lease, self.read_s, self.first_written = 0, 0.0, (0, 0, 0.0)
         self.has_lease = self.writing = self.probe_wanted = self.release_wanted = False
         self.problem = self.refusal = ""
         self.controller_waits = True
@@ -66,6 +66,8 @@ class Driver:
             command = SetPoint(*order.set_point) if order.set_point.enrolled else None
             if (command or seen) and self._write(command=command):
                 self._written, self.writing = command, bool(command)
+                if command and self.first_written[:2] != (self.lease, command.version):
+                    self.first_written = self.lease, command.version, self._clock()
 
     def _probe(self):
         found = [[704, "VarSetRvrtTms", self._inverter.timer_s]]

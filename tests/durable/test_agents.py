@@ -23,7 +23,7 @@ from fairvolt.errors import InputError
 from fairvolt.host.store_sqlite import SqliteDisk
 
 RELEASED = Path(__file__).parent / "released"
-ONCE_FAILED = (750, 886)
+ONCE_FAILED = (499, 750, 769, 886)
 
 
 def engaged(*arguments, **options):

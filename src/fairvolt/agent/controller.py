@@ -129,7 +129,10 @@ class AgentNode(HostedNode):
         if not (reading and record and tick * TICK_S - reading.at_s < self._settings.inverter.revert_s):
             return _NO_MEASUREMENT
         handed_back = set_point and not set_point.enrolled and not self._driver.writing
-        return self.terminal.measure(tick, reading, driven and not handed_back, record)
+        # Until a command has been written and its dead time has passed, an earlier one may yet move the output.
+        lease, version, written_s = self._driver.first_written
+        obeyed = lease == self._lease and reading.at_s >= written_s + float(self._settings.controller["dead_s"][0])
+        return self.terminal.measure(tick, reading, driven and not handed_back, record, version * obeyed)
 
 
 def _most_scale(own: np.void, nameplate: Rating) -> float:

@@ -58,6 +58,7 @@ class Driver:
         self.reading: Reading | None = None
         self.nameplate: Rating | None = None
         self.order: Order | None = None
+        self.first_written = 0, 0, 0.0  # the lease and version of its last command, and when it first wrote such a one
         self.allowed: Allowed | None = Allowed(1, True)  # None while its record is unknown
         self.lease = 0  # counts up each time that it finds the inverter free
         self.has_lease = self.writing = self.probe_wanted = self.release_wanted = False
@@ -236,6 +237,8 @@ class Driver:
             controls.disable(controls.read())
             raise
         self._unconfirmed = self._must_lapse = False
+        if self.first_written[:2] != (self.lease, wanted.version):
+            self.first_written = self.lease, wanted.version, time.monotonic()
         return fault.text if fault else unit.ratings.oversized(wanted.scale)
 
     def _rest(self) -> None:

@@ -19,6 +19,7 @@ class SetPoint(NamedTuple):
     kvar: float
     scale: float
     enrolled: bool
+    version: int = 0  # of the record that it keeps to
 
 
 class Allowed(NamedTuple):

@@ -15,14 +15,14 @@ class Terminal:
     def __init__(self, controller: Array) -> None:
         self.set_point: SetPoint | None = None  # None until it has taken over
         self._own = dict(zip(controller.dtype.names or (), controller[0].tolist(), strict=True))
-        self._version = self._cited_tick = self._tick = 0
+        self._cited_tick = self._tick = 0
         self._shown = SetPoint(0, 0, 1, False)
 
     def restart(self) -> None:
-        self.set_point, self._version = None, 0
+        self.set_point = None
 
-    def measure(self, tick: int, reading: Reading, driven: bool, record: Record) -> Array:
-        """An inverter that is not `driven` is shown as if it obeyed."""
+    def measure(self, tick: int, reading: Reading, driven: bool, record: Record, obeyed: int) -> Array:
+        """`obeyed` is the version that the reading shows. An inverter that is not `driven` is shown as obeying."""
         self._expire(tick)
         own, kw, kvar = self._own, reading.p_kw, reading.q_kvar
         set_point = self._shown = self.set_point or self._resumed(kw * driven, kvar * driven, record)
@@ -36,7 +36,8 @@ class Terminal:
         row = measured[0]
         row["device"], row["tick"] = own["id"], tick
         row["v_pu"], row["p_kw"], row["q_kvar"], row["sun_kw"] = reading.v_pu, kw, kvar, sun_kw
-        row["cmd_kw"], row["cmd_kvar"], row["version"] = set_point.kw, set_point.kvar, self._version
+        row["cmd_kw"], row["cmd_kvar"] = set_point.kw, set_point.kvar
+        row["version"] = obeyed if driven else set_point.version
         if reading.soc is not None:
             # Counters that make the controller's estimate equal the charge that the battery reports.
             gained_kwh = (reading.soc - own["soc"]) * own["kwh"]
@@ -52,8 +53,8 @@ class Terminal:
 
     def accept(self, command: np.void) -> None:
         kw, kvar, scale = (float(command[name]) for name in ("kw", "kvar", "scale"))
-        self.set_point = SetPoint(kw, kvar, scale, bool(command["enrolled"]))
-        self._cited_tick, self._version = int(command["tick"]), int(command["version"])
+        self.set_point = SetPoint(kw, kvar, scale, bool(command["enrolled"]), int(command["version"]))
+        self._cited_tick = int(command["tick"])
 
     def _resumed(self, kw: float, kvar: float, record: Record) -> SetPoint:
         """A start takes over from the inverter's own settings. If those pass a cut, the cut outranks the ramp."""
