@@ -6,7 +6,7 @@ from dataclasses import replace
 import numpy as np
 import pandas as pd
 import pytest
-from pages import find, frame_times, seek, states, text
+from pages import cut_off, find, frame_times, saved, seek, states, text
 
 import fairvolt
 from fairvolt.control.rule import Decision, Rule
@@ -117,6 +117,30 @@ def test_go_there_reaches_the_zone_of_the_breach(visit, stormy, tmp_path):
 @pytest.fixture(scope="module")
 def regulated(imported):
     return replace(with_regulators(imported(FEEDER), "member"), duration_s=40)
+
+
+@pytest.mark.parametrize("record", ["full", "light"])
+def test_a_regulator_says_why_it_stepped_and_when_it_is_down(visit, regulated, tmp_path, record):
+    events = [
+        {"at_s": 2, "kind": "source", "to": 1.07},
+        {"at_s": 20, "kind": "crash", "devices": ["transformer.reg"], "down_s": 60},
+        {"at_s": 24, "kind": "source", "to": 1.0},
+    ]
+    run = fairvolt.simulate(with_events(regulated, events), tmp_path, record=record, jobs=1)
+    page = visit(run.report())
+    seek(page, 19)
+    assert re.search(r"the consensus\s+lowered at [\d.]+ s\s+(a customer|to take over)", text(page, "#switch-rows"))
+    assert "regulator or capacitor down" not in text(page, "#health")
+    seek(page, 39)
+    assert re.search(r"the controller is down\s+raised at .*while its controller was down", text(page, "#switch-rows"))
+    assert "0 devices down" in text(page, "#health") and "1 regulator or capacitor down" in text(page, "#health")
+    page.click("#switch-rows button")
+    assert "while its controller was down" in text(page, "#device-facts")
+    steps = pd.DataFrame(saved(page, "steps")).astype({"t_s": float, "from": int, "to": int})
+    assert (steps.to - steps["from"]).abs().sum() == run.summary["tap_operations"]
+    assert "at a limit" in steps.why[0] and np.array_equal(steps.why.str.contains("was down"), steps.t_s > 20)
+    page.set_viewport_size({"width": 768, "height": 720})
+    assert cut_off(page) == []
 
 
 def test_a_day_shows_the_time_of_day(visit, stormy, tmp_path):
