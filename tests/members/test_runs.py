@@ -4,18 +4,19 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from member_feeders import bank, feeder, ganged, open_delta, run, single_phase
+from member_feeders import SLOW, bank, feeder, ganged, open_delta, run, single_phase
 
 from fairvolt.control.rules import DEFAULT_RULE
+from fairvolt.grid.unbalanced.network import standby_settings
 from fairvolt.scenario.members import with_regulators
 from fairvolt.scenario.regions import take
+from fairvolt.signals import Why
 from fairvolt.units import SWITCH
 
 REGULATOR = ["transformer.reg"]
 SAG = {"at_s": 10, "kind": "source", "to": 0.92, "over_s": 40}  # far more than the inverters can make up
 SWELL = {**SAG, "to": 1.07}
 SERIES = ((ganged, "head", 1), (single_phase, "line", 4))
-SLOW = {"step_pu": 0.1 / 240, "poll_s": 1.0, "dead_s": 0.5, "lag_s": 2.2}
 
 
 def customers_pu(scenario, found):
@@ -151,12 +152,34 @@ def test_a_capacitor_closes_to_relieve_the_inverters_and_never_on_their_absorpti
     assert run(scenario, 85, [{"at_s": 1, "kind": "source", "to": 1.05}], "local").switches.max() == 0
 
 
-def test_a_regulator_does_not_fight_one_below_that_has_gone_back_to_a_high_setting():
+def test_a_regulator_does_not_fight_one_below_that_has_gone_back_to_a_high_setting(monkeypatch):
+    monkeypatch.setattr("fairvolt.grid.unbalanced.network.standby_controls", lambda own, *_: own)
     scenario = feeder(((ganged, "head", 1), (ganged, "line", 4)), "edit regcontrol.line vreg=127.5")
     scenario = replace(scenario, regulators=replace(scenario.regulators, patience_s=3))
     found = run(scenario, 100, [{"at_s": 5, "kind": "crash", "devices": ["transformer.line"], "down_s": 200}], "none")
     assert found.v_pu[-1].max() > 1.05
     assert len(found.step_times_s(0)) == 0
+
+
+@pytest.mark.parametrize("regulators", [((ganged, "reg", 1),), ((single_phase, "reg", 1),), ((open_delta, "reg", 1),)])
+def test_a_dead_regulator_with_a_bad_setting_holds_its_section_from_noon_to_the_evening_peak(regulators):
+    names = feeder(regulators).circuit["switch_name"].tolist()
+    high = "\n".join(f"edit regcontrol.{name.partition('.')[2]} vreg=127.5 delay=30" for name in names)
+    events = [
+        {"at_s": 2, "kind": "crash", "devices": names, "down_s": 200},
+        {"at_s": 5, "kind": "solar", "to": 1, "over_s": 10},
+        {"at_s": 40, "kind": "solar", "to": 0, "over_s": 30},
+        {"at_s": 40, "kind": "load", "to": 1, "over_s": 30},
+    ]
+    found = run(feeder(regulators, high + "\nedit line.s5 length=15"), 90, events, "none")
+    assert found.summary["out_of_band_bus_s"] == 0
+    assert found.summary["tap_operations"] > 0
+
+
+def test_only_a_regulator_whose_own_settings_would_not_do_gets_standby_settings():
+    high = feeder(((single_phase, "reg", 1),), "edit regcontrol.reg1 vreg=126.5")
+    assert list(standby_settings(high)) == ["transformer.reg1"]
+    assert standby_settings(with_regulators(high, "own")) == {}
 
 
 def test_a_regulator_that_hears_only_the_other_phases_returns_to_its_own_setting():
@@ -198,3 +221,11 @@ def test_in_a_section_wider_than_the_band_the_taps_hold_the_near_end_and_leave_t
     v_pu = customers_pu(scenario, run(scenario, 70, [{"at_s": 5, "kind": "load", "to": 1.55, "over_s": 30}], "none"))
     assert v_pu[-1].min() < 0.935
     assert 1.04 < v_pu[-1].max() < 1.05
+
+
+def test_a_member_says_why_it_stepped():
+    assert run(feeder(), 40, [SAG], "none").reasons()[0] == Why.AT_LIMIT
+    eager = replace(feeder(), regulators=replace(feeder().regulators, patience_s=3))
+    assert set(run(eager, 80, [{**SAG, "to": 0.945, "over_s": 70}], "none").reasons()) == {Why.RELIEVING}
+    dead = run(feeder(), 50, [SAG, {"at_s": 5, "kind": "silence", "devices": REGULATOR}], "none")
+    assert set(dead.reasons()) == {Why.FALLBACK}

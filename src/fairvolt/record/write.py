@@ -13,6 +13,7 @@ import pyarrow.parquet as pq
 from fairvolt import files
 from fairvolt.errors import InputError
 from fairvolt.grid.block import Block
+from fairvolt.grid.unbalanced.network import standby_settings
 from fairvolt.record import layout
 from fairvolt.record.size import require_room
 from fairvolt.scenario.model import Scenario
@@ -59,6 +60,8 @@ def starting_record(
         yield draft
         begun = {"fairvolt_record": True, "format": layout.FORMAT, "scenario": scenario.name, "seed": scenario.seed}
         begun |= {"record": record, "complete": False, "notes": [], **info}
+        if standby := standby_settings(scenario):
+            begun["standby"] = standby
         (draft / layout.INFO).write_text(_as_json(begun), encoding="utf-8")
         if placement is not None:
             hosts = dict(zip(scenario.devices.name.tolist(), placement.tolist(), strict=True))

@@ -2,7 +2,8 @@
 
 from collections.abc import Iterator
 from copy import copy
-from functools import cached_property
+from dataclasses import replace
+from functools import cached_property, partial
 from typing import TypeAlias
 
 import numpy as np
@@ -17,12 +18,15 @@ from fairvolt.grid.unbalanced.flow import Case, Flow
 from fairvolt.grid.unbalanced.ideal_regulators import IdealRegulators
 from fairvolt.grid.unbalanced.reduction import reduce
 from fairvolt.grid.unbalanced.sections import Sections, centered, find_sections, tap_margin_pu
+from fairvolt.grid.unbalanced.standby import CORNERS, Corner, changed_settings, standby_controls
 from fairvolt.grid.unbalanced.switches import SwitchControls
+from fairvolt.grid.unbalanced.wishes import forward_sensed_v, placed
 from fairvolt.scenario.members import source_side_buses
 from fairvolt.scenario.model import Buses, Scenario
-from fairvolt.units import Array
+from fairvolt.units import KVAR_SHARE, SWITCH, Array
 
 Matrix: TypeAlias = sparse.csr_array
+Weather: TypeAlias = tuple[Array, Array, Array, Array]  # the arguments of `voltages`
 
 MOST_SETTLING_ROUNDS = 100
 _KEPT_ADMITTANCES = 16
@@ -203,19 +207,39 @@ class UnbalancedNetwork:
                 return tuple(np.flatnonzero(np.ptp(cycle, axis=0)).tolist())
             self.switches = moved
 
-    def _start_as_members(self, scenario: Scenario, case: tuple[Array, Array, Array, Array]) -> None:
+    def _start_as_members(self, scenario: Scenario, case: Weather) -> None:
         """Members' taps start where their controllers would have brought them, as the others do under theirs."""
-
-        def voltages_at(positions: Array) -> Array:
-            self.switches = positions.astype(np.int16)
-            return self.voltages(*case)
-
         circuit, start, watched = self.circuit, self.switches, scenario.buses.watched
         source_side = source_side_buses(scenario.buses, circuit.arrays())
-        self.sections = find_sections(circuit, voltages_at, start, watched, source_side)
-        margin_pu = tap_margin_pu(scenario.regulators.patience_s)
+        self.sections = find_sections(circuit, partial(self._voltages_at, case), start, watched, source_side)
+        if len(circuit.regulators):
+            self._leave_standby_settings(scenario, self.sections, case, start)
+        self._center(scenario, self.sections, case, start)
+
+    def _leave_standby_settings(self, scenario: Scenario, sections: Sections, case: Weather, start: Array) -> None:
+        own, devices = self.circuit.regulators, scenario.devices
+        section = sections.nearest[own["switch"]]
+        customers = section & scenario.buses.watched
+        is_read = (self.at_devices(section * 1.0) * (devices.kind != SWITCH)).any(axis=1) & customers.any(axis=1)
+        corners, nodes = [], self._place[self.circuit.switch_nodes]
+        for sun, load, share in CORNERS:
+            kw, kvar = np.minimum(devices.sun_kw(sun), devices.kva), share * KVAR_SHARE * devices.kva
+            weather = kw, kvar, np.full_like(case[2], load * max(scenario.load, 1)), case[3]
+            v_pu = self._center(scenario, sections, weather, start)
+            sensed_v = partial(_sensed_v, self._place, self.circuit.blocks(self.switches), nodes, self._flow.v.copy())
+            corners.append(Corner(sensed_v, np.where(customers, v_pu, 2).min(axis=1), (customers * v_pu).max(axis=1)))
+        self.circuit = replace(self.circuit, regulators=standby_controls(own, corners, scenario.band_pu, is_read))
+        self._controls = SwitchControls(self.circuit, self._place)
+
+    def _center(self, scenario: Scenario, sections: Sections, case: Weather, start: Array) -> Array:
+        """Puts the taps where members would, and returns the voltages."""
+        margin_pu, voltages_at = tap_margin_pu(scenario.regulators.patience_s), partial(self._voltages_at, case)
         aim_pu = scenario.band_pu[0] + margin_pu, scenario.band_pu[1] - margin_pu
-        voltages_at(centered(circuit, voltages_at, start, self.sections, watched, aim_pu))
+        return voltages_at(centered(self.circuit, voltages_at, start, sections, scenario.buses.watched, aim_pu))
+
+    def _voltages_at(self, case: Weather, positions: Array) -> Array:
+        self.switches = positions.astype(np.int16)
+        return self.voltages(*case)
 
     def _linearize(self, kva: Array, wiring: Matrix, meters: Matrix, fed_branches: Matrix, feed: Matrix) -> None:
         v = self._flow.v
@@ -229,6 +253,13 @@ class UnbalancedNetwork:
         self._read = _as_real(mix @ turn @ meters)[::2]
 
 
+def standby_settings(scenario: Scenario) -> dict[str, dict[str, float]]:
+    """What each member regulator falls back to, unless that is its own settings."""
+    if scenario.circuit is None or scenario.regulators.control != "member":
+        return {}
+    return changed_settings(UnbalancedNetwork(scenario).circuit, scenario.circuit["regulators"])
+
+
 def circuit_rows(circuit: Circuit, buses: Buses) -> Array:
     """The circuit's row for each bus. Edits of buses.csv that would have no effect are refused."""
     rows = {name: row for row, name in enumerate(circuit.row_name.tolist())}
@@ -240,6 +271,10 @@ def circuit_rows(circuit: Circuit, buses: Buses) -> Array:
     for bus in np.flatnonzero(np.abs(kva[row_of_bus] - buses.load_kw - 1j * buses.load_kvar) > 0.01)[:1]:
         raise InputError(f"buses.csv: load_kw or load_kvar of bus {buses.name[bus]!r} was changed, but {AGAIN}")
     return row_of_bus
+
+
+def _sensed_v(place: Array, blocks: Array, switch_nodes: Array, v: Array, controls: Array) -> Array:
+    return forward_sensed_v(placed(controls, place), blocks, switch_nodes, v)
 
 
 def _reduced(circuit: Circuit, branches: sparse.csr_array) -> tuple[Array, sparse.csr_array, sparse.csr_array]:
