@@ -1,6 +1,7 @@
 """An imported feeder, solved in OpenDSS from its own files. Of `circuit.npz` only the master's path and the names
 of the switches are read."""
 
+import json
 import shutil
 import tempfile
 from contextlib import chdir, suppress
@@ -56,9 +57,20 @@ class Circuit:
         self.run("Solve")
         self.controls = {f"regcontrol.{c.Name()}": f"transformer.{c.Transformer()}" for c in self.dss.RegControls}
         self.controls |= {f"capcontrol.{c.Name()}": f"capacitor.{c.Capacitor()}" for c in self.dss.CapControls}
+        self._apply_standby_settings()
         for element in self.dss.Circuit.AllElementNames():
             if element.partition(".")[0].lower() in ("pvsystem", "storage", "invcontrol", "capcontrol", "monitor"):
                 self.run(f"Disable {element}")
+
+    def _apply_standby_settings(self):
+        """Those that the record says its member regulators were left with."""
+        standby = json.loads((self.world.folder.parent / "run.json").read_text()).get("standby", {})
+        for control, element in self.controls.items():
+            if left := standby.get(element):
+                self.dss.RegControls.Name(control.partition(".")[2])
+                r, x = (left[key] * self.dss.RegControls.CTPrimary() for key in ("r_v_per_a", "x_v_per_a"))
+                timing = f"delay={left['delay_s']} reversible=no cogen=no"
+                self.run(f"Edit {control} vreg={left['target_v']} r={r} x={x} ldc_z=0 {timing}")
 
     def _volts(self):
         return np.append(np.array(self.dss.Circuit.AllBusVolts()).view(complex), 0)

@@ -25,7 +25,7 @@ def simulated(folder, settings, events, *options):
 
 @pytest.fixture(scope="module")
 def record(tmp_path_factory):
-    """Phase C's regulator falls silent once it has left its own setting, and so has to tap back."""
+    """Phase C's regulator falls silent away from its standby setting, and so has to tap toward it."""
     events = [{"at_s": 12, "kind": "silence", "devices": ["transformer.regc"]}]
     return simulated(tmp_path_factory.mktemp("members"), MEMBERS, events)
 
@@ -53,7 +53,7 @@ def moved(column, *steps):
 
 
 def stuck(s):
-    s.switches[:, REGULATOR_C] = s.switches[:, REGULATOR_C].min() - 2
+    s.switches[:, REGULATOR_C] = s.switches[:, REGULATOR_C].max() + 2
 
 
 DOCTORED = [
