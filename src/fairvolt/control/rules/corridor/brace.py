@@ -41,3 +41,7 @@ class Brace(RowState):
         push += (undone_pu - np.maximum(_AIM_PU - strain_pu, 0) * (TICK_S / _EASE_S)) / self._swing_pu[at]
         self.push[at] = clip(push, 0, 1) * ~shocked[:, ::-1]
         self.left_s[at] = np.where(shocked, _LASTS_S, np.maximum(left_s - TICK_S, 0))
+
+    def relief_pu(self, at: Array) -> Array:
+        """What it would do if the whole zone did the same."""
+        return self.push[at] * self._swing_pu[at]

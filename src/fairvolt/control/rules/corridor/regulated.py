@@ -20,6 +20,7 @@ _TAPS_PU_S, _MOST_LEEWAY_PU = 0.003, 0.04  # the room that they can make while a
 _OWN_BAND_PU = 0.02  # of a usual control, and so how far a zone that has given up may still move its far end
 _SPILL_FOR_ROOM, _LEAST_ROOM_PU = 0.04, 0.0005  # near a source, the usual room would cost a quarter of the sun
 _TAP_PU = 0.00625
+_W1 = 0.5
 _GIVEN_UP_S = 600.0  # longer than the gaps in broken cloud
 _CLOUD_SHARE = 0.75  # of the last 10 s of sun
 
@@ -37,7 +38,7 @@ class Regulated(RowState):
         self.most_absorbed = np.where(self.behind, np.float32(RATIO_LIMIT), self._most_if_held)
         self._spill_aim_pu = BAND_PU - np.maximum(_SPILL_FOR_ROOM * settings["swing_pu"][:, 0], _LEAST_ROOM_PU)
         self._spill_aim_pu *= settings["regulated"]
-        self._spilling = np.zeros(count, bool)
+        self._spilling_pu = np.zeros(count, np.float32)
         self._held_terms_pu = settings["held_strain_pu"].copy()
         self._least_aim_pu = np.zeros((count, 2), np.float32, order="F")
         self._brace = Brace(lanes)
@@ -48,7 +49,9 @@ class Regulated(RowState):
     def step(self, view: View, reading: Reading, reached: Array, plan: Plan, timetable: Timetable) -> None:
         if len(held := which(self._most_if_held == 0)):  # nothing that the zone can do would help
             reading.strain_pu[held, HIGH] = reading.limit_strain_pu[held, HIGH] = -BAND_PU
-        self._spilling = reached < -1
+        # Such a lane lets go of twice its slack, or a spill that is no longer needed would outlast the promise.
+        slack_pu = np.maximum(self._spill_aim_pu - reading.strain_pu[:, HIGH], 0)
+        self._spilling_pu = (self._spill_aim_pu + slack_pu) * ((reached < -1) & (self._spill_aim_pu > EDGE_PU))
         if len(at := which(self.behind & self._has_members)):
             self._beside_members(at, reading, reached[at], timetable.crossing_s[at])
         if len(at := which(self.behind & ~self._has_members)):
@@ -57,7 +60,7 @@ class Regulated(RowState):
     def _beside_members(self, at: Array, reading: Reading, reached: Array, crossing_s: Array) -> None:
         strain_pu, helped = reading.strain_pu[at], DIRECTIONS.T * reached[:, None]
         self._brace.step(at, reading, helped)
-        worst_pu = np.maximum(*strain_pu.T)
+        worst_pu = np.maximum(*(strain_pu + _W1 * self._brace.relief_pu(at)).T)
         waited_s = self._waited_s[at] + TICK_S * (worst_pu > _WAITING_PU) - TICK_S * (worst_pu < BAND_PU - _GUARD_PU)
         self._waited_s[at], self.member[at] = waited_s.clip(0, 2 * _WAIT_S), waited_s < _WAIT_S
         # Its taps will step away from a push for another section, so it does not hold that push back.
@@ -98,7 +101,7 @@ class Regulated(RowState):
         """A regulator gives back whatever takes it out of its own band, so to aim further in would wind both up."""
         guard_pu = np.where(self.behind[at], np.minimum(guard_pu, _GUARD_PU), guard_pu)
         aim_pu = np.maximum(BAND_PU - guard_pu, self._least_aim_pu[at, side])
-        return np.maximum(aim_pu, self._spill_aim_pu[at] * self._spilling[at]) if side == HIGH else aim_pu
+        return np.maximum(aim_pu, self._spilling_pu[at]) if side == HIGH else aim_pu
 
     def gain(self, at: Array, gain: Array | float) -> Array:
         """Member taps take half of a shortfall."""
