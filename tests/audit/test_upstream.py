@@ -97,7 +97,8 @@ def test_a_shock_of_the_weather_still_counts_beside_a_regulator(feeder):
     assert state(audit(shocked, ratio=TAPS_UP_THEN_PUSH), "harm") == "kept"
 
 
-def test_a_member_regulator_holds_a_bus_only_while_its_controller_is_away(feeder):
+def test_a_member_regulator_holds_a_bus_only_while_its_controller_is_away(feeder, monkeypatch):
+    monkeypatch.setattr("fairvolt.grid.unbalanced.network.standby_controls", lambda own, *_: own)
     scenario = with_regulators(feeder(set_v=128.5, trunk=5), "member")
     line = replace(scenario, events=(event(0, "source", buses=range(len(scenario.buses)), to=1.1),), duration_s=45)
     away = audit(line, down=steps((0, [0, 0, 1])))

@@ -20,7 +20,7 @@ _TAPS_PU_S, _MOST_LEEWAY_PU = 0.003, 0.04  # the room that they can make while a
 _OWN_BAND_PU = 0.02  # of a usual control, and so how far a zone that has given up may still move its far end
 _SPILL_FOR_ROOM, _LEAST_ROOM_PU = 0.04, 0.0005  # near a source, the usual room would cost a quarter of the sun
 _TAP_PU = 0.00625
-_W1 = 0.5
+_BRACE_SHARE = 0.5  # of its own brace, how much the zone is taken to be doing
 _GIVEN_UP_S = 600.0  # longer than the gaps in broken cloud
 _CLOUD_SHARE = 0.75  # of the last 10 s of sun
 
@@ -60,7 +60,7 @@ class Regulated(RowState):
     def _beside_members(self, at: Array, reading: Reading, reached: Array, crossing_s: Array) -> None:
         strain_pu, helped = reading.strain_pu[at], DIRECTIONS.T * reached[:, None]
         self._brace.step(at, reading, helped)
-        worst_pu = np.maximum(*(strain_pu + _W1 * self._brace.relief_pu(at)).T)
+        worst_pu = np.maximum(*(strain_pu + _BRACE_SHARE * self._brace.relief_pu(at)).T)
         waited_s = self._waited_s[at] + TICK_S * (worst_pu > _WAITING_PU) - TICK_S * (worst_pu < BAND_PU - _GUARD_PU)
         self._waited_s[at], self.member[at] = waited_s.clip(0, 2 * _WAIT_S), waited_s < _WAIT_S
         # Its taps will step away from a push for another section, so it does not hold that push back.
