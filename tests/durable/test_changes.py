@@ -96,6 +96,19 @@ def test_a_slow_ramp_delays_the_acknowledgment_of_a_cut():
     assert drill.ask(3, "capacity", scale=0.1).record.scale == pytest.approx(0.1)
 
 
+@pytest.mark.parametrize(("poll_s", "dead_s"), [(1, 0), (1, 0.5), (3, 0.5)])
+def test_a_cut_is_not_acknowledged_on_a_polled_reading_that_the_output_has_left_behind(poll_s, dead_s):
+    """The judge holds each acknowledgment against the true output."""
+    world = replace(
+        WORLD,
+        inverters=replace(WORLD.inverters, poll_s=poll_s, dead_s=dead_s),
+        devices=replace(WORLD.devices, kwh=WORLD.devices.kwh * 100),
+    )
+    cuts = [(at_s + row / 8, "capacity", [row], {"scale": 0.6}) for at_s in (5, 15) for row in range(24)]
+    drill = Drill(story(world, *cuts))
+    drill.run_until(lambda: sum(line["status"] == "acknowledged" for line in drill.operator.log) == len(cuts), 40)
+
+
 def test_a_device_gives_no_power_before_it_is_enrolled_or_after_it_is_retired():
     drill = started(story(WORLD, (2, "enroll", [3], {}), (6, "retire", [3], {})))
     seen = []

@@ -85,7 +85,8 @@ class AgentRegistry(Registry):
             epochs.held[0], epochs.epoch[0] = True, recovery.epoch
             self._stamp(_ROW, Action.SET)
             if self.columns.version[0] < recovery.record.version:
-                owner = RecordOwner(self._context, self._rating(0), recovery.record, recovery.epoch, self._answers)
+                rating = self._rating(0)._replace(reading_delay_ticks=0)  # its driver knows when it wrote
+                owner = RecordOwner(self._context, rating, recovery.record, recovery.epoch, self._answers)
                 self._owners[device], self.columns.version[0] = owner, recovery.record.version
                 self._timers.check_soon(self._tick, device)
             self._busy.add(device)

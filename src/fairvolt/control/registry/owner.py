@@ -46,6 +46,7 @@ class Rating(NamedTuple):
     kind: int
     kva: float
     kw: float
+    reading_delay_ticks: int = 0  # the longest from a set-point to a reading that shows the output following it
 
     def holds_command(self, record: Record, kw: float, kvar: float) -> bool:
         """The limits are a box, so a ramp from inside it to a point inside it stays inside."""
@@ -73,6 +74,8 @@ class RecordOwner:
         self.most_scale = MOST_SCALE
         self._context, self._rating, self._table, self._answers = context, rating, table, answers
         self._epoch, self._proposed = epoch, max(epoch * VERSIONS_PER_EPOCH, table.version)
+        self._unsettled_ticks = 0  # while a set-point from outside a tighter rating may yet move the output unseen
+        self._followed = 0, 0  # the change whose set-point was last looked at, and when
         self._withdrawn = False  # it was asked to let go of its inverter, and need not wait for the copies to do so
         self._waiting: deque[_Waiting] = deque()
         self._wanted = 0
@@ -85,9 +88,8 @@ class RecordOwner:
 
     @property
     def busy(self) -> bool:
-        return bool(
-            self._waiting or self._search or self._change or self._checks or self._ramp_target or self._history.search
-        )
+        calling = self._search or self._change or self._checks or self._history.search
+        return bool(calling or self._waiting or self._ramp_target or self._unsettled_ticks)
 
     @property
     def needs_epoch(self) -> bool:
@@ -136,6 +138,7 @@ class RecordOwner:
             self.record = self.committing
         else:
             self.record, self._wanted = self._context.stored(version), version
+            self._unsettled_ticks = self._rating.reading_delay_ticks
         self._search = None if self.record else Search(self._context, version, urgent=True)
         self.committing = self._change = self._suspended = None
         self._checks, self._withdrawn = [], False
@@ -156,7 +159,7 @@ class RecordOwner:
     def step(self, tick: int, measurement: np.void | None) -> None:
         """`measurement` is this tick's, if there is one."""
         self._give_up(tick)
-        self._ramp_target = None
+        self._ramp_target, self._unsettled_ticks = None, max(self._unsettled_ticks - 1, 0)
         if self._search:
             self._search.step(tick)
         if self.record:
@@ -229,6 +232,7 @@ class RecordOwner:
             return True
         if (
             measurement is not None
+            and not self._unsettled_ticks
             and measurement["version"] == record.version
             and self._rating.holds_output(record, measurement["p_kw"], measurement["q_kvar"])
         ):
@@ -244,7 +248,11 @@ class RecordOwner:
         # Ramping while the copies are made saves time, but an island must not stay derated for a change it cannot make.
         if tighter and (change.done or change.age_ticks <= REQUEST_TIMEOUT_TICKS):
             self._ramp_target = new
-        if not change.done or measurement is None:
-            return
-        if not tighter or self._rating.holds_command(new, measurement["cmd_kw"], measurement["cmd_kvar"]):
+        inside = measurement is not None and (
+            not tighter or self._rating.holds_command(new, measurement["cmd_kw"], measurement["cmd_kvar"])
+        )
+        if tighter and not (inside and self._followed == (new.version, tick - 1)):
+            self._unsettled_ticks = self._rating.reading_delay_ticks
+        self._followed = new.version, tick
+        if change.done and inside:
             self.committing, self._search = new, None

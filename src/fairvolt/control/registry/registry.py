@@ -21,7 +21,7 @@ from fairvolt.control.registry.transport import HostMail, Message, MessageType, 
 from fairvolt.control.rows import RowState
 from fairvolt.control.settings import Fleet
 from fairvolt.signals import COMMAND, Action
-from fairvolt.units import BATTERY, Array
+from fairvolt.units import BATTERY, TICK_S, Array
 
 
 class _Columns(RowState):
@@ -315,7 +315,9 @@ class Registry:
 
     def _rating(self, row: int) -> Rating:
         own = self._settings[row]
-        return Rating(int(own["kind"]), float(own["kva"]), float(own["kw"]))
+        # A polled inverter takes a set-point at one beat, and shows the outcome at a later one.
+        delay_s = 2 * max(float(own["poll_s"]) - TICK_S, 0) + float(own["dead_s"])
+        return Rating(int(own["kind"]), float(own["kva"]), float(own["kw"]), round(delay_s / TICK_S))
 
     def _table_record(self, row: int) -> Record:
         own = self._settings[row]
