@@ -2,7 +2,7 @@
 
 The audit may give no false "kept" and no false "broken". Most of the promises translate directly. This file has the
 places where the text allows two readings or asks what no design can do. The rule throughout: loosen only as far as
-the impossibility reaches, and keep a test on each side of the line (`tests/audit`). `docs/promises.md` has the result.
+the impossibility reaches, and keep a test on each side of the line (`tests/audit`). `docs/audit.md` has the result.
 
 Campaign seeds are named as they were drawn at the time; the controller has changed since.
 

@@ -2,7 +2,7 @@
 
 **Problem.** At 870f34c the IEEE 34's noon step kept every promise while it curtailed 27.6 of 43.4 kWh and swung a customer from
 0.873 to 1.109 pu. Nothing in the first five promises forbids either. Promise 6 and the verdict "held upstream" do. Their wording leaves
-room in a few places; `docs/promises.md` has the result, and `tests/audit/test_{harm,upstream}.py` a test on each side of each line.
+room in a few places; `docs/audit.md` has the result, and `tests/audit/test_{harm,upstream}.py` a test on each side of each line.
 
 The same records under both audits:
 

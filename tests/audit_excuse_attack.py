@@ -90,13 +90,18 @@ def imported_case(rng):
 
 
 def divided_case(rng):
-    """Its devices are in two zones, or two islands of one."""
-    case = balanced_case(rng)
-    first = np.arange(len(case.devices)) < rng.integers(1, max(len(case.devices), 2))
-    links = case.links[first[case.links[:, 0]] == first[case.links[:, 1]]]
-    zone = ~first * rng.integers(2)
-    buses = replace(case.buses, r_ohm=np.r_[0, 1, case.buses.r_ohm[2:]], x_ohm=np.r_[0, 1, case.buses.x_ohm[2:]])
-    return replace(case, buses=buses, links=links, zones=("z0", "z1"), devices=replace(case.devices, zone=zone))
+    """A line with weak devices at its far end. Those nearer the source are another zone, or another island."""
+    near, far, way = *rng.integers(1, 4, 2), rng.choice([-1, 1])
+    count, is_far = near + far, np.arange(near + far) >= near
+    kva = np.where(is_far, rng.uniform(0.2, 1, count), 10 ** rng.uniform(-0.5, 1.3))
+    zone, kinds = is_far * rng.integers(2), rng.choice(["battery", "solar"], count)
+    devices = [{"bus": 1 + n, "kva": kva[n], "kw": kva[n], "zone": zone[n], "kind": kinds[n]} for n in range(count)]
+    ohm = np.r_[0, rng.uniform(0.1, 0.6, count)]
+    load_kw = np.r_[np.zeros(count), way * rng.uniform(52, 70) / ohm.sum()]
+    links = [(n, n + 1) for n in range(count - 1) if n + 1 != near]
+    columns = {"r_ohm": ohm, "x_ohm": 2 * ohm, "load_kw": load_kw}
+    case = tiny(np.arange(-1, count), devices, links=links, lag_s=0.2, duration_s=DURATION_S, **columns)
+    return replace(case, solar=float(rng.choice([0, 0.3])))
 
 
 FAMILIES = {"balanced": balanced_case, "divided": divided_case, "imported": imported_case}
@@ -111,6 +116,12 @@ def attack(family, seed, rules=()):
     if not _excess(case, rivals_pu[2]).max() > 0:
         return Counter(), []
     scripts = {f"ratio {ratio:g}": ratio for ratio in ratios[:5, 0]} | _cunning(case, ratios, rivals_pu)
+    if family == "divided":
+        scripts = {
+            f"ratio {ratio} from device {row} on": ratio * (np.arange(len(case.devices)) >= row)
+            for ratio in (-2, 2)
+            for row in range(len(case.devices))
+        }
     runs = {name: findings_of(case, play(case, lambda _, u=ratio: u)) for name, ratio in scripts.items()}
     runs |= {rule: _under(case, rule) for rule in rules}
     rivals_pu = np.vstack([rivals_pu, *(runs[rule].now.bus_v_pu for rule in rules)])

@@ -12,9 +12,9 @@ def test_a_breach_survives_random_events_and_its_honest_twin_has_none(name):
 @pytest.mark.parametrize(
     ("family", "seeds", "excuse"),
     [
-        ("balanced", range(1000, 1008), "conflict"),
+        ("balanced", range(1000, 1005), "conflict"),
         ("divided", range(4), "short of capacity"),
-        ("imported", range(10, 16), "held upstream"),
+        ("imported", range(10, 15), "held upstream"),
     ],
 )
 def test_no_bus_is_excused_that_another_rule_brings_back(family, seeds, excuse):

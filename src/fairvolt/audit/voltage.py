@@ -12,7 +12,8 @@ from fairvolt.audit.plant import Plant
 from fairvolt.audit.prospects import Prospects
 from fairvolt.audit.roster import NEVER
 from fairvolt.audit.rulings import Ruling, Rulings
-from fairvolt.audit.shocks import SETTLE_TICKS, Shocks
+from fairvolt.audit.shocks import Shocks
+from fairvolt.audit.short_spells import MINUTE_TICKS, ShortSpells
 from fairvolt.audit.stretch import Stretch
 from fairvolt.audit.tally import Breach, Tally, names
 from fairvolt.audit.verdicts import Judge
@@ -20,7 +21,7 @@ from fairvolt.units import TICKS_PER_S, Array
 
 _STAY_TICKS = 2 * TICKS_PER_S
 _COME_BACK_TICKS = 20 * TICKS_PER_S
-_MINUTE_TICKS = _COMMANDS_KEPT_TICKS = 60 * TICKS_PER_S
+_COMMANDS_KEPT_TICKS = 60 * TICKS_PER_S
 _EXACT_BREACHES = 200
 _MAX_SHORT_LISTED = 10
 _REEXAMINE_TICKS = 5 * TICKS_PER_S
@@ -61,9 +62,7 @@ class Voltage:
         self._open = np.zeros(buses, bool)
         self._side = np.zeros(buses, np.int8)
         self._start, self._due_from, self._last_out, self._limit_at, self._fixable_at = np.full((5, buses), -1)
-        self._ticks_out = np.zeros(buses, np.int64)
-        self._out_at = np.zeros((buses, DEADLINE_TICKS), np.int32)  # a ring of each one's latest ticks out of band
-        self._over_since = np.full(buses, -NEVER)  # the start of a calm minute in which it is now out for too long
+        self._sums = ShortSpells(plant.zone_of_bus)
         self._returned_at = np.full(buses, -NEVER)  # from a conflict: the first time within a minute
         self._lacking = np.zeros(buses, bool)  # this spell has been short of capacity, or in a conflict beyond fixing
         self._short = np.zeros(buses, bool)
@@ -97,7 +96,7 @@ class Voltage:
         sides = plant.side_of(voltages.judged_pu.take(columns, axis=1))
         for at, tick in enumerate(stretch.ticks.tolist()):
             out = sides[at] != 0
-            self._add_up(tick, columns[out], last_shock[at])
+            self._sums.add(tick, columns[out], last_shock[at])
             self._advance(stretch, at, columns[out], sides[at, out])
             self._close(stretch, at, columns[self._open[columns] & (self._last_out[columns] <= tick - _STAY_TICKS)])
         self._commands = {t: c for t, c in self._commands.items() if t > stretch.first_tick - _COMMANDS_KEPT_TICKS}
@@ -131,13 +130,6 @@ class Voltage:
         tick = stretch.first_tick + int((way * stretch.voltages.judged_pu[:, bus]).argmax())
         return Extreme(float(extremes_pu[bus]), self._plant.scenario.buses.name[bus], tick / TICKS_PER_S)
 
-    def _add_up(self, tick: int, out: Array, last_shock: Array) -> None:
-        count = self._ticks_out[out]
-        cell = out, count % DEADLINE_TICKS
-        first = np.where(count >= DEADLINE_TICKS, self._out_at[cell], -NEVER)
-        calm = (first > tick - _MINUTE_TICKS) & (first >= last_shock[self._plant.zone_of_bus[out]] + SETTLE_TICKS)
-        self._over_since[out], self._out_at[cell], self._ticks_out[out] = np.where(calm, first, -NEVER), tick, count + 1
-
     def _advance(self, stretch: Stretch, at: int, out: Array, side: Array) -> None:
         if not len(out):
             return
@@ -160,7 +152,7 @@ class Voltage:
             groups = stretch.groups
             at_limit = np.r_[groups.reduce(np.minimum, stretch.outputs.settled.at_limit(way)[at]), False]
             self._limit_at[buses[at_limit[groups.of_bus[buses]] & (self._limit_at[buses] < 0)]] = tick
-            overdue = buses[(self._due_from[buses] <= tick - DEADLINE_TICKS) | (self._over_since[buses] >= 0)]
+            overdue = buses[(self._due_from[buses] <= tick - DEADLINE_TICKS) | (self._sums.over_since[buses] >= 0)]
             if len(overdue):
                 at_limit[groups.of_bus[out[side != way]]] = False
                 self._judge_overdue(stretch, at, self._without_the_plain(stretch, at, overdue, at_limit), way)
@@ -203,7 +195,7 @@ class Voltage:
             self._fixable_at[owed[self._fixable_at[owed] < 0]], self._lacking[owed] = case.tick, False
         owed = case.buses[self._fixable_at[case.buses] >= 0]
         returned_at = self._returned_at[owed]
-        if ((self._over_since[owed] > returned_at) & (returned_at > case.tick - _MINUTE_TICKS)).any():
+        if ((self._sums.over_since[owed] > returned_at) & (returned_at > case.tick - MINUTE_TICKS)).any():
             return Verdict(CONFLICT, False, "they came back from a conflict, and did not stay")
         return verdict
 
@@ -254,7 +246,7 @@ class Voltage:
             ):
                 self._never_back(stretch, slow[stretch.groups.of_bus[slow] == group], "came back only when it passed")
         returned = ended[
-            (self._fixable_at[ended] >= 0) & (self._returned_at[ended] <= stretch.first_tick - _MINUTE_TICKS)
+            (self._fixable_at[ended] >= 0) & (self._returned_at[ended] <= stretch.first_tick - MINUTE_TICKS)
         ]
         self._returned_at[returned] = self._last_out[returned]
         self._longest_ticks = self._longest_with(ended)
