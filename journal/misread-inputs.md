@@ -52,7 +52,7 @@ The same cause made the audit call honest runs unsound, four of those six with t
 it solves the cases in another order than the
 simulator, and found the other solution. For a while it accepted a gap of up to 0.03 pu on such feeders and judged the recorded value. That
 was fifteen times its tolerance, for a whole feeder, on account of one load, so it was taken back. At 0.002 pu, one of 28 runs on J1 (four rules, seven cases) is called unsound:
-`ieee1547` in measured sun, with a gap of 0.0076 pu. "Unproven" for an honest run is the lesser fault. The cure is for the audit to start its solve from the recorded voltages; that is not built.
+`ieee1547` in measured sun, with a gap of 0.0076 pu. "Unproven" for an honest run is the lesser fault. `audit-excuses.md` has the cure.
 
 ## Replay could not disagree
 
