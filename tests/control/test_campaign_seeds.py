@@ -8,7 +8,7 @@ from fairvolt.launch.campaign.draw import draw_case
 from fairvolt.launch.campaign.run import run_seed
 
 ONCE_BROKEN = (1, 12, 31, 35, 66, 72, 77, 88, 115, 123, 128, 130, 138, 167, 199, 246, 247, 275, 281, 288)
-STILL_BROKEN = {2011: KnownBreach("voltage", "conflict", 100)}  # under silence, and by `schedule` too
+STILL_BROKEN = {2011: KnownBreach("voltage", "conflict", 11)}  # under silence, and by `schedule` too
 SLICE = range(2000, 2012)
 MOST_DEVICES = 200  # larger ones are left to the full campaign
 

@@ -8,7 +8,7 @@ from known_faults import KnownBreach
 from zone_runs import device_at, needing, play, zone
 
 SILENCE = [{"at_s": 0, "kind": "silence"}]
-HARMS = KnownBreach("harm", "needless curtailment", 30)
+HARMS = KnownBreach("harm", "needless curtailment", 12)
 
 
 def test_a_step_is_back_in_band_within_3_s_and_fair_within_15():

@@ -86,7 +86,7 @@ class Needs(RowState):
         side: int,
         base: Array,
         gain: Array | float,
-        release: float,
+        release: Array | float,
         extra_pu: Array | float = 0,
     ) -> Array:
         """(lanes, rank): what its bus needs, if the zone's push is `base` now.

@@ -50,7 +50,7 @@ class Urgent(RowState):
                 at = at[needs.reading.strain_pu[at, side] > _TELLING_PU]
                 base = DIRECTION[side] * needs.reached[at]
                 pushes = needs.pushes(at, side, base, needs.regulated.gain(at, 1), 1)
-                telling = (pushes[:, GUARD] > 0) | (base <= 0)
+                telling = pushes[:, GUARD] > 0
                 self.claim(at[telling], side, pushes[telling])
         if len(at := which(plan.crossed | (plan.lean != 0))):
             self._take_sides(at, able[at])
@@ -61,7 +61,9 @@ class Urgent(RowState):
         for side, direction in enumerate(DIRECTION):
             lanes = at[(direction * common[at] < 0) & (needs.reading.strain_pu[at, side] > _TELLING_PU)]
             if len(lanes):
-                pushes = needs.pushes(lanes, side, direction * needs.reached[lanes], 1, 1.25)
+                # In a wide zone much of the change has come before the news of it.
+                release = 1.25 + self._planner.timetable.crossing_s[lanes] / 10
+                pushes = needs.pushes(lanes, side, direction * needs.reached[lanes], 1, release)
                 harmed = pushes[:, LIMIT] > direction * common[lanes]
                 self.claim(lanes[harmed], side, pushes[harmed])
 
