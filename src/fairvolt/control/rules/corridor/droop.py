@@ -43,7 +43,7 @@ class Droop(RowState):
         self._slew = TICK_S * clip(settings["ramp_kw_s"] / np.maximum(KVAR_SHARE * settings["kva"], 1e-3), 0.02, 2)
 
     def curve_would_act(self, reading: Reading) -> Array:
-        return np.maximum(*reading.strain_pu.T) > _CURVE_FULL_PU - self._width_pu
+        return (np.maximum(*reading.strain_pu.T) > _CURVE_FULL_PU - self._width_pu) | reading.stuck
 
     def own_relief_pu(self, at: Array) -> Array:
         """(side, lanes): roughly what its push does for its own bus and no neighbor's."""
@@ -77,7 +77,8 @@ class Droop(RowState):
         alone, long_alone = silent_s > SILENCE_S, silent_s > LAPSE_S
         # Its push does little for the buses in its care, so it leaves those to its zone for as long as it has one.
         own_pu = np.minimum(reading.own_strain_pu[at], reading.strain_pu[at])
-        strains_pu = np.where(long_alone[:, None], reading.limit_strain_pu[at], own_pu)
+        cared_pu = np.c_[reading.limit_strain_pu[at, LOW], reading.strain_pu[at, HIGH]]
+        strains_pu = np.where(long_alone[:, None], cared_pu, own_pu)
         # What its base takes over, it need not do as well.
         push = self.push[at]
         push = clip(push - (base - self._base[at]), np.minimum(push, 0), np.maximum(push, 0))
@@ -85,7 +86,7 @@ class Droop(RowState):
         direction, strain_pu = np.take(DIRECTION, side), strains_pu[rows, side]
         room_pu = EDGE_PU - reading.strain_pu[at, 1 - side]  # it stops short of its other limit
         error_pu = np.minimum(strain_pu - EDGE_PU, room_pu - _HOLD_PU)
-        slack_pu = -error_pu - _HOLD_PU * alone - reading.meter.step_pu[at]
+        slack_pu = -error_pu - np.take([_HOLD_PU, _HOLD_PU / 2], side) * alone - reading.meter.step_pu[at]
         pushing = error_pu > np.where(
             self.state[at] == State.PUSHING, 0, np.where(alone, PRESSED_PU, self.pressed_pu[at]) - EDGE_PU
         )

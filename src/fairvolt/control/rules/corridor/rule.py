@@ -103,9 +103,9 @@ class Corridor(Rule):
         return Decision(ratio, self._why(view, common, ratio), *self._speak(view, ratio))
 
     def _read(self, view: View, heard: Heard) -> None:
-        needs, hearing = self._needs, view.silent_s <= SILENCE_S
+        needs, hearing = self._needs, view.silent_s < LAPSE_S
         reading, neighbors, guardians = needs.reading, needs.neighbors, needs.reading.guardians
-        lone_pu = neighbors.lone_pu(reading, guardians) * (view.silent_s[guardians] < LAPSE_S)
+        lone_pu = neighbors.lone_pu(reading, guardians) * hearing[guardians]
         reading.step(view, needs.droop.applied, lone_pu)
         v_pu = heard.frames["v"] * np.float32(_V_STEP_PU)
         neighbors.step(reading, self._age_ticks, heard.lane, heard.frames["sender"], v_pu)

@@ -10,7 +10,7 @@ from fairvolt.control.selection import ALL, Selection, among
 from fairvolt.control.zone_clock import Clock
 from fairvolt.units import TICK_S, TICKS_PER_S, Array
 
-_RESEND_S = 0.6  # even the narrowest zone may lose a frame
+_RESEND_S = 1.2  # even the narrowest zone may lose a frame, or some of its radios
 _SHORTEST_PERIOD_S = 2.0
 _SLOTS_PER_CROSSING = 4.0  # at most, which leaves the later knots for a radio that slows down
 _SLOWER_BY = 1.25  # flights this much longer than allowed for lengthen the horizon

@@ -18,7 +18,7 @@ _TELLING_PU = 0.02  # with less strain, and the ratio on the move, a lane can te
 _FAR_OUT_PU = 0.062  # only a new shock takes a bus this far at once
 _SPILLING = 1.04
 _RELIEF_PU, _PEAK_FADE_PU = 0.005, 3e-5  # a tick
-_SPILL_RESET_S = 60.0  # so that an underrated swing cannot make the zone ring
+_SURE_RELEASE, _SPILL_RESET_S = 0.5, 60.0
 _LEAN_WIDTH = 0.3  # in the log of how much more a lane moves one bus than the other
 _LEAN_S = 5.0
 _PLACE_TICKS = 30  # between two renewals
@@ -89,7 +89,7 @@ class Urgent(RowState):
         pushes = needs.pushes(at, side, direction * needs.reached[at], gain, 1, gain * needs.overdue_pu(at, side))
 
         # Needs that keep it out may be stale, or come from beyond a one-way cut. Those that are real come back.
-        blocked = pushes[:, LIMIT] + VALUE.take(plan.levels[at, other, LIMIT, :2].max(axis=1)) > 0
+        blocked = pushes[:, LIMIT] + VALUE.take(plan.levels[at, other, LIMIT].max(axis=1)) > 0
         upheld = plan.marks[at, PLACE + other] > timetable.tick[at]
         upheld &= (reading.strain_pu[at, side] < _FAR_OUT_PU) | (needs.out_s[at, side] > LAPSE_S)
         self._reset(at[blocked & ~upheld], other)
@@ -101,7 +101,9 @@ class Urgent(RowState):
         strain_pu, peak_pu = needs.reading.strain_pu[at, HIGH], self._peak_pu[at]
         relieved = (peak_pu - strain_pu > _RELIEF_PU) & (peak_pu > EDGE_PU - _RELIEF_PU)
         at = at[relieved & self._planner.is_leading(at, HIGH) & (needs.calm_s[at] > LAPSE_S)]
-        self._reset(at[needs.pushes(at, HIGH, -needs.reached[at], 1, 1)[:, LIMIT] < _SPILLING], HIGH, _SPILL_RESET_S)
+        # It trusts its swing only now and then, so that an underrated one cannot make the zone ring.
+        for release, rest_s in ((_SURE_RELEASE, LAPSE_S), (1, _SPILL_RESET_S)):
+            self._reset(at[needs.pushes(at, HIGH, -needs.reached[at], 1, release)[:, LIMIT] < _SPILLING], HIGH, rest_s)
 
     def _reset(self, at: Array, side: int, rest_s: float = LAPSE_S) -> None:
         plan, timetable = self._planner.plan, self._planner.timetable
