@@ -26,7 +26,6 @@ class SendingTuning:
     ask_after_s: float = 1.3
     answers: float = 2.5  # wanted for a first ask
     echo_share: float = 0.6
-    repeats: int = 1  # for each step of thinness
     reminders: int = 0  # of urgent news, a second apart, in case deaths have left the mesh thinner than surveyed
 
 
@@ -45,7 +44,7 @@ class Sending(RowState):
         self._quiet_ticks = np.full(count, _LONGEST_WAIT_TICKS, np.int32)
         self._since_news_ticks = self._quiet_ticks.copy()
         self._last_gap_ticks = self._quiet_ticks.copy()
-        self._has_news = np.zeros(count, bool)
+        self._has_news, self._lately_thin = np.zeros((2, count), bool)
         beacon_s = np.where(settings["sole_link"], tuning.sole_beacon_s, tuning.beacon_s)
         self._beacon_ticks = np.where(settings["beacon"] & lanes.own, beacon_s * TICKS_PER_S, np.inf).astype(np.float32)
         self._repeats, self._reminders = np.zeros((2, count), np.int32)
@@ -61,7 +60,7 @@ class Sending(RowState):
         self._has_news[at] = True
         self._echo_ticks[at] = self._wait_ticks[at] + 2 * self._flight_ticks[at] + 2
         self._echoes[at] = 1
-        self._repeats[at] = self._thinness[at] * self._tuning.repeats
+        self._repeats[at] = np.maximum(self._thinness[at], self._lately_thin[at] * (self._tuning.reminders > 0))
         self._reminders[at[urgent]] = self._tuning.reminders
 
     def count_echoes(self, lane: Array) -> None:
@@ -71,7 +70,8 @@ class Sending(RowState):
             return
         np.add.at(self._echoes, lane[waiting[lane]], np.int32(1))
         at = which(self._echo_ticks == 1)
-        self._send_within(at[self._echoes[at] < self._echoes_wanted[at]], 0)
+        self._lately_thin[at] = self._echoes[at] < self._echoes_wanted[at]
+        self._send_within(at[self._lately_thin[at]], 0)
         self._echo_ticks -= waiting
 
     def correct(self, at: Array, frame_age_ticks: Array, age_ticks: Array) -> None:

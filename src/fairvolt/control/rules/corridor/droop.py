@@ -14,8 +14,9 @@ from fairvolt.units import KVAR_SHARE, RATIO_LIMIT, TICK_S, Array
 
 EDGE_PU = 0.049  # the strain that is aimed for where there is no room for a guard
 LAPSE_S = 4.0  # a silence up to this long is bad luck
-_CURVE_FULL_PU, _CURVE_WIDTH_PU, _CURVE_S = 0.046, 0.016, 1.5
-_CURVE_WIDTH_PER_SWING = 0.12  # any steeper, and a whole zone on the curve would ring
+_CURVE_FULL_PU, _CURVE_WIDTH_PU, _CURVE_S = 0.046, 0.02, 1.0
+_CURVE_TRY_S = 2.0  # alone, the curve gets the first try
+_CURVE_WIDTH_PER_SWING = 0.18  # any steeper, and a whole zone on the curve would ring
 _HOLD_PU = 0.004  # alone, it holds over this much slack, so that noise moves nothing
 _OWN_SWING_PU = 0.004
 _CREEP_PER_S = 0.25
@@ -35,7 +36,7 @@ class Droop(RowState):
         self.push = np.zeros(count, np.float32)  # what it adds to its base
         self.state = np.zeros(count, np.uint8)
         self.pressed_pu = np.full(count, PRESSED_PU, np.float32)  # here it stops waiting for its zone
-        self._base, self._pushed_s = np.zeros((2, count), np.float32)
+        self._base, self._moved_s = np.zeros((2, count), np.float32)
         self._delay_s = response_s(settings) + settings["poll_s"] / 2 + SMOOTHING_S
         self._swing_pu = settings["swing_pu"][:, 1:3].max(axis=1)
         slowness = 1 + settings["lag_s"] + settings["dead_s"] + settings["poll_s"] / 2
@@ -90,13 +91,15 @@ class Droop(RowState):
         pushing = error_pu > np.where(
             self.state[at] == State.PUSHING, 0, np.where(alone, PRESSED_PU, self.pressed_pu[at]) - EDGE_PU
         )
-        state = np.select([pushing, slack_pu > 0], [State.PUSHING, State.EASING], State.HOLDING)
+        state = np.select(
+            [pushing, (slack_pu > 0) & (alone == long_alone)], [State.PUSHING, State.EASING], State.HOLDING
+        )
 
-        pushed_s = self._pushed_s[at] = (self._pushed_s[at] + TICK_S) * pushing
-        delay_s = self._delay_s[at] * (1 + long_alone)
-        pace = np.where(pushing, error_pu, -np.maximum(slack_pu, 0)) / (self._swing_pu[at] * delay_s)
-        pace += _CREEP_PER_S * (clip(pushed_s / delay_s - 1, 0, 3) - ((slack_pu > _HOLD_PU / 2) & ~alone))
-        pace *= ~(long_alone & pushing & (pushed_s < 1.5 * _CURVE_S))  # the curve gets the first try
+        moved_s = self._moved_s[at] = (self._moved_s[at] + TICK_S) * (state == self.state[at])
+        delay_s, way = self._delay_s[at] * (1 + long_alone), 1.0 * pushing - (state == State.EASING)
+        pace = np.where(pushing, error_pu, slack_pu) / (self._swing_pu[at] * delay_s)
+        pace = way * (pace + _CREEP_PER_S * clip(moved_s / delay_s - 1, 0, 3))
+        pace *= ~(long_alone & pushing & (moved_s < _CURVE_TRY_S))
         push = abs(push) + clip(pace * TICK_S, -self._slew[at], self._slew[at])
         most = np.where(side == HIGH, most_absorbed, RATIO_LIMIT) - direction * base
         most *= view.member[at] & (~alone | (direction * (1 - view.v_pu[at]) > 0))

@@ -16,7 +16,8 @@ _LEAD_PU = 0.004  # beyond the commissioned lead, for noise and the age of repor
 _MOST_LEAD_PU = 0.03  # no one roof lifts its own voltage further above every neighbor's
 _JUMP_PU = 0.02  # a reading that jumps this far is doubted, unless a neighbor's jumps by a third of that
 _JUMP_FADE_PU = 1e-5  # a tick, since it may be a real load
-_CALL_AFTER_S, _DEAD_S = 2.0, 6.0  # of a ward's silence
+_CALL_AFTER_S = 2.0  # of a ward's silence
+_DEAD_S = (3.5, 6.0)  # the shorter just after urgent news, which everyone passes on
 _REPORT_TICKS = 64  # two such spells are longer than an idle heartbeat
 _NO_REPORT = np.float32(-1)
 _STRAIN, _BEYOND_OWN = 0, 1  # what is kept of a report: its strain, and that less the lane's own at that moment
@@ -73,18 +74,20 @@ class Neighbors(RowState):
             self._jump_pu[at] = jump_pu * ((self._shared_s[at] <= 0) & (view.silent_s[at] < 2 * LAPSE_S))
         return self._jumped_s > 0
 
-    def cover(self, reading: Reading, view: View, applied: Array, guard_pu: Array) -> Array:
+    def cover(self, reading: Reading, view: View, applied: Array, guard_pu: Array, calm_s: Array) -> Array:
         """Takes the buses of silent wards into the reading. Returns the ward that each lane calls, or NOBODY."""
         called = np.full(len(applied), NOBODY)
         for side in (LOW, HIGH):
             silent_s, aim_pu = self._ward_silent_s[:, side], BAND_PU - guard_pu[:, side] - _LEAD_PU
+            uncalled = silent_s > LAPSE_S
             near = reading.strain_pu[:, side] > aim_pu - MOST_WARD_MARGIN_PU
             if len(at := which(near & (silent_s > _CALL_AFTER_S) & view.member & (view.silent_s < LAPSE_S))):
                 ward_pu = reading.ward_strain_pu(at, side, view.sun, applied)
                 at, ward_pu = at[matters := ward_pu > aim_pu[at]], ward_pu[matters]
-                called[at] = self._ward[at, side]
-                at, ward_pu = at[dead := silent_s[at] > _DEAD_S], ward_pu[dead]
+                called[at], uncalled[at] = self._ward[at, side], False
+                at, ward_pu = at[dead := silent_s[at] > np.clip(calm_s[at], *_DEAD_S)], ward_pu[dead]
                 reading.strain_pu[at, side] = np.maximum(reading.strain_pu[at, side], ward_pu)
+            silent_s[uncalled] = LAPSE_S  # a longer silence counts only if it was called
         return called
 
     def lone_pu(self, reading: Reading, at: Array) -> Array:

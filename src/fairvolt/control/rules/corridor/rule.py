@@ -110,7 +110,7 @@ class Corridor(Rule):
         v_pu = heard.frames["v"] * np.float32(_V_STEP_PU)
         neighbors.step(reading, self._age_ticks, heard.lane, heard.frames["sender"], v_pu)
         self._jumped = neighbors.follow_jumps(reading, view, heard.lane[heard.frames["flags"] & _JUMPED > 0])
-        self._called = neighbors.cover(reading, view, needs.droop.applied, needs.guard_pu)
+        self._called = neighbors.cover(reading, view, needs.droop.applied, needs.guard_pu, needs.calm_s)
         self._doubted[:] = False
         for side in (LOW, HIGH):
             if len(near := which(reading.strain_pu[:, side] > BAND_PU - needs.guard_pu[:, side])):
