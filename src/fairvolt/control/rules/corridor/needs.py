@@ -120,7 +120,7 @@ class Needs(RowState):
             vars_pu = -reading.swing.voltage_pu(-np.ones(len(at), np.float32), at) - base_pu
             vars_pu *= np.where(vars_pu > 0, self._options.raise_gain, self._spill_credit[at])
             # What is being spilled goes by shares, like any slack, since the swing may be underrated.
-            least_spill = 1 + np.maximum(_FREE_SPILL, (base - 1).clip(0) * (1 - release))
+            least_spill = 1 + np.maximum(_FREE_SPILL, (base - 1).clip(0) * (1 - release) - _FREE_SPILL)
             most = np.where(strain_pu - doubt.unusual_pu + extra_pu - vars_pu > PRESSED_PU, np.inf, least_spill)
             pushes = np.minimum(pushes, most[:, None])
         pushes = np.minimum(pushes, self.regulated.most(at, side, direction * self.reached[at]))

@@ -18,7 +18,7 @@ _TELLING_PU = 0.02  # with less strain, and the ratio on the move, a lane can te
 _FAR_OUT_PU = 0.062  # only a new shock takes a bus this far at once
 _SPILLING = 1.04
 _RELIEF_PU, _PEAK_FADE_PU = 0.005, 3e-5  # a tick
-_SPILL_RESET_S = 60.0
+_SPILL_RESET_S = 60.0  # between two, so that an underrated swing cannot make the zone ring
 _LEAN_WIDTH = 0.3  # in the log of how much more a lane moves one bus than the other
 _LEAN_S = 5.0
 _PLACE_TICKS = 30  # between two renewals
@@ -30,7 +30,6 @@ class Urgent(RowState):
         count, self._planner = len(lanes.settings), planner
         self._district, self._sway = lanes.settings["district"].copy(), lanes.settings["sway"].copy()
         self._peak_pu = np.zeros(count, np.float32)  # of its high strain, lately
-        self._pressed_tick = np.full(count, NEVER)
         self._torn = np.zeros(count, bool)  # both sides have said where they are
         self._known_reset = np.full((count, 2), NEVER, order="F")
 
@@ -86,7 +85,7 @@ class Urgent(RowState):
     def _press(self, at: Array, side: int) -> None:
         needs, plan, timetable = self._planner.needs, self._planner.plan, self._planner.timetable
         reading, direction, other = needs.reading, DIRECTION[side], 1 - side
-        gain, self._pressed_tick[at] = needs.regulated.gain(at, 1), timetable.tick[at]
+        gain = needs.regulated.gain(at, 1)
         pushes = needs.pushes(at, side, direction * needs.reached[at], gain, 1, gain * needs.overdue_pu(at, side))
 
         # Needs that keep it out may be stale, or come from beyond a one-way cut. Those that are real come back.
@@ -103,12 +102,10 @@ class Urgent(RowState):
         relieved = (peak_pu - strain_pu > _RELIEF_PU) & (peak_pu > EDGE_PU - _RELIEF_PU)
         at = at[relieved & self._planner.is_leading(at, HIGH) & (needs.calm_s[at] > LAPSE_S)]
         at = at[needs.pushes(at, HIGH, -needs.reached[at], 1, 1)[:, LIMIT] < _SPILLING]
-        # If its last try left it pressed, its swing is underrated, and to go on trying would make the zone ring.
-        mistaken = self._pressed_tick[at] > self._planner.plan.marks[at, RESET + HIGH]
-        at = self._reset(at, HIGH, np.where(mistaken, _SPILL_RESET_S, LAPSE_S))
+        at = self._reset(at, HIGH, _SPILL_RESET_S)
         self.claim(at, HIGH, np.tile([1.0, 0.0], (len(at), 1)))
 
-    def _reset(self, at: Array, side: int, rest_s: Array | float = LAPSE_S) -> Array:
+    def _reset(self, at: Array, side: int, rest_s: float = LAPSE_S) -> Array:
         plan, timetable = self._planner.plan, self._planner.timetable
         at = at[(timetable.tick[at] - plan.marks[at, RESET + side]) * TICK_S > timetable.crossing_s[at] + rest_s]
         plan.mark(at, RESET + side, timetable.tick[at])
