@@ -24,7 +24,7 @@ Weighed by argument; only the last was built, in fb6c227.
 [Before](agent-fencing.md) I had refused a vote because an island could never restart. That is now the price: an island cannot tell its disk from an old one,
 so no design can both restart there and keep the promise. Its inverter falls back to its own settings. A running agent needs no vote, and drives on.
 
-With 8 neighbors and 20% loss, a start takes 2.1 s at the median and 2.9 s at most, of 30; with one neighbor dead, 2.8 and 3.6 s. That overlaps the 3 s for which it must
+With 8 neighbors and 20% loss, a start takes 2.2 s at the median and 2.9 s at most, of 30; with one neighbor dead, 2.8 and 3.6 s. That overlaps the 3 s for which it must
 wait for its last command to lapse. Confirming the new lease does not overlap.
 
 ## Decisions inside it
@@ -39,8 +39,23 @@ wait for its last command to lapse. Confirming the new lease does not overlap.
 - **A cut outranks the ramp at a takeover.** If the inverter's own settings have gone past the cut, no command can keep both.
 
 ## What the schedules found
-Nothing: the first 400 passed. That is also what a blind judge would say, so three tests each take one part away, and each is caught: the witnesses' versions, all doubt,
-and the confirmation of a lease. Reading the code found what they could not, because they let only one box lose disks: a witness that missed a change never got it, so the loss of a box
-and one neighbor could lose it for good. Since 10332ef the checks copy to every witness, and each schedule ends by losing two neighbors' disks at once.
+The first 400 passed, which is also what a blind judge would say. So I took parts away, and counted the failures in 50 schedules:
+
+| without | as first written | with partitions that shift under an empty disk (fdc6178) |
+|---|---|---|
+| the witnesses' versions | 50 | 50 |
+| all doubt | 9 | 10 |
+| the confirmation of a lease | 1 | 2 |
+| a majority: one witness will do | **0** | 12 |
+
+I had thought that a quorum of one must fail at once. But a broadcast reaches nearly every neighbor, and a start waits for them all, so only a partial partition tells the two apart.
+
+| found in | fault | fix |
+|---|---|---|
+| reading the code | A witness that missed a change never got it, so the loss of a box and one neighbor could lose it for good. | The checks copy to every witness, and each schedule ends by losing two disks (10332ef). |
+| 2 of 1,000, at 40% loss | A witness stayed without a copy for over 100 s. Its one notice was lost, or parts of the one whole record that was sent. | A claim, which is repeated, is the notice. The whole record is sent until it is stored (26dc463). |
+| 2 of the next 1,000 | A cut was acknowledged on a reading inside the new rating, while the command before was still moving the output out of it. | The version is echoed only with a reading from after its first write and the dead time (8463c9b). |
+| hosts, on looking for the same | With one poll a second, 9 of 12 runs of 48 cuts had one acknowledged early. The hosts' schedules never poll. | The acknowledgment waits out two polls and the dead time (eaca9a7). Then none of 12. |
+| the pilot | A thawed agent keeps its epoch now, so the audit counted its first command's ramp from neutral, not from the output. | The pilot's record numbers each lease. |
 
 Not covered: the Modbus driver, which has threads and is a stand-in in the schedules, and a write that is in flight at a freeze.
