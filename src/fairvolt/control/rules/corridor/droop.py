@@ -56,7 +56,7 @@ class Droop(RowState):
         if len(at := which(alone | on_curve)):
             base[at] = self._follow_curve(reading, view, at, common[at], most_absorbed[at])
         if len(at := which((np.maximum(*reading.strain_pu.T) > PRESSED_PU) | (self.state != State.RESTING) | alone)):
-            self._move(reading, view, at, base[at], most_absorbed[at])
+            self._move(reading, view, at, base[at], on_curve[at], most_absorbed[at])
         self._base, ratio = base, base + self.push
         self.applied += clip(ratio * view.member - self.applied, -self._slew, self._slew)
         return ratio
@@ -72,7 +72,9 @@ class Droop(RowState):
         base = np.where(lapsing, base, np.where(~alone & (abs(common) > 1), common, moved))
         return base * (abs(base) > 0.002) * view.member[at] * (~alone | (base * (1 - view.v_pu[at]) > 0))
 
-    def _move(self, reading: Reading, view: View, at: Array, base: Array, most_absorbed: Array) -> None:
+    def _move(
+        self, reading: Reading, view: View, at: Array, base: Array, on_curve: Array, most_absorbed: Array
+    ) -> None:
         """It cannot tell whether it pushes alone or with thousands. So it starts at the pace that is safe for all."""
         silent_s, rows = view.silent_s[at], np.arange(len(at))
         alone, long_alone = silent_s > SILENCE_S, silent_s > LAPSE_S
@@ -87,7 +89,7 @@ class Droop(RowState):
         direction, strain_pu = np.take(DIRECTION, side), strains_pu[rows, side]
         room_pu = EDGE_PU - reading.strain_pu[at, 1 - side]  # it stops short of its other limit
         error_pu = np.minimum(strain_pu - EDGE_PU, room_pu - _HOLD_PU)
-        slack_pu = -error_pu - np.take([_HOLD_PU, _HOLD_PU / 2], side) * alone - reading.meter.step_pu[at]
+        slack_pu = -error_pu - np.take([_HOLD_PU, _HOLD_PU / 2], side) * (alone | on_curve) - reading.meter.step_pu[at]
         pushing = error_pu > np.where(
             self.state[at] == State.PUSHING, 0, np.where(alone, PRESSED_PU, self.pressed_pu[at]) - EDGE_PU
         )
@@ -96,7 +98,7 @@ class Droop(RowState):
         )
 
         moved_s = self._moved_s[at] = (self._moved_s[at] + TICK_S) * (state == self.state[at])
-        delay_s, way = self._delay_s[at] * (1 + long_alone), 1.0 * pushing - (state == State.EASING)
+        delay_s, way = self._delay_s[at] * (1 + (long_alone | on_curve)), 1.0 * pushing - (state == State.EASING)
         pace = np.where(pushing, error_pu, slack_pu) / (self._swing_pu[at] * delay_s)
         pace = way * (pace + _CREEP_PER_S * clip(moved_s / delay_s - 1, 0, 3))
         pace *= ~(long_alone & pushing & (moved_s < _CURVE_TRY_S))

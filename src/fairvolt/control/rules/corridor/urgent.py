@@ -17,8 +17,9 @@ _SPARE_SHARE = 0.12  # what such a claim has to spare, since a second would come
 _TELLING_PU = 0.02  # with less strain, and the ratio on the move, a lane can tell little of its need
 _FAR_OUT_PU = 0.062  # only a new shock takes a bus this far at once
 _SPILLING = 1.04
-_RELIEF_PU, _PEAK_FADE_PU = 0.005, 3e-5  # a tick
-_SPILL_RESET_S = 60.0  # between two, so that an underrated swing cannot make the zone ring
+_WIDE_S = 3.0  # of crossing: in a narrower zone the plan is quick enough
+_RELIEF_PU, _PEAK_FADE_PU = 0.005, 5e-5  # a tick
+_SPILL_RESET_S = 20.0  # and a crossing between two, so that an underrated swing cannot make the zone ring
 _LEAN_WIDTH = 0.3  # in the log of how much more a lane moves one bus than the other
 _LEAN_S = 5.0
 _PLACE_TICKS = 30  # between two renewals
@@ -41,7 +42,7 @@ class Urgent(RowState):
                 suspect_pu = needs.neighbors.doubt_pu(needs.reading, at, side).suspect_pu
                 self._press(at[needs.reading.strain_pu[at, side] - suspect_pu > PRESSED_PU], side)
         self._peak_pu = np.maximum(self._peak_pu - _PEAK_FADE_PU, np.minimum(needs.reading.strain_pu[:, HIGH], BAND_PU))
-        if len(at := which(plan.ratio[:, 1] < -_SPILLING)):
+        if len(at := which((plan.ratio[:, 1] < -_SPILLING) & (self._planner.timetable.crossing_s > _WIDE_S))):
             self._end_needless_spill(at[able[at]])
         for side in (LOW, HIGH):
             # After a reset, everyone says what they still need.
@@ -50,6 +51,9 @@ class Urgent(RowState):
                 at = at[needs.reading.strain_pu[at, side] > _TELLING_PU]
                 base = DIRECTION[side] * needs.reached[at]
                 pushes = needs.pushes(at, side, base, needs.regulated.gain(at, 1), 1)
+                if side == HIGH:  # a bus with room tries doing without a spill
+                    near = needs.reading.strain_pu[at, side] > EDGE_PU - 2 * _RELIEF_PU
+                    pushes[~near] = np.minimum(pushes[~near], 1)
                 telling = pushes[:, GUARD] > 0
                 self.claim(at[telling], side, pushes[telling])
         if len(at := which(plan.crossed | (plan.lean != 0))):
