@@ -17,7 +17,7 @@ from fairvolt.units import SOLAR, TICK_S, Array
 
 KEEP_PU = 0.001  # slack smaller than this is kept
 _GUARD_PU_PER_S = 0.0003  # more guard for each second that the zone needs to answer
-_RESERVE_GUARD_PU = (0.004, 0.0012)  # charge is cheap, but to spill solar for a bus that is in band is harm
+_RESERVE_GUARD_PU = 0.004  # less for the first of a spill, since to spill for a bus that would be in band is harm
 _FREE_SPILL = 0.025  # under the 5% that counts as harm
 _SPILL_CREDIT = 0.7  # of the reserve's swing, what is surely curtailment's; half that where the sun is unseen
 _PATIENT_PU, _PATIENCE_S = 0.052, 7.5
@@ -60,7 +60,8 @@ class Needs(RowState):
         self.out_s += np.float32(TICK_S) * (strain_pu > PRESSED_PU)
         self.out_s *= (strain_pu > EDGE_PU) & able[:, None]
         # In the reserve there is hardly a guard, so a bus that has only just drifted out gives the plan a little time.
-        patient = (abs(self.reached) > 0.98) & (self.calm_s > 2 * LAPSE_S)
+        patient = (abs(self.reached) > 0.98) & (np.minimum(self.calm_s, self.neighbors.since_shock_s) > 2 * LAPSE_S)
+        patient &= ~self.neighbors.covering
         patient &= np.maximum(*self.out_s.T) < _PATIENCE_S - 2 * self.response_s
         self.droop.pressed_pu[:] = np.where(patient, _PATIENT_PU, PRESSED_PU)
 
@@ -103,7 +104,8 @@ class Needs(RowState):
             strain_pu + clip(reading.own_strain_pu[at, side] + relief_pu - strain_pu, 0, relief_pu) + step_pu / 2
         )
         aim_pu = self.regulated.aim_pu(at, side, self.guard_pu[at, side])
-        aims_pu = np.maximum(np.array([[0], [BAND_PU - _RESERVE_GUARD_PU[side]], [EDGE_PU]], np.float32), aim_pu)
+        reserve_pu = BAND_PU - _RESERVE_GUARD_PU * (clip(base - 0.8, 0.3, 0.8) if side == HIGH else np.ones_like(base))
+        aims_pu = np.maximum(np.array([aim_pu, reserve_pu, np.full_like(aim_pu, EDGE_PU)]), aim_pu)
         excess_pu = strain_pu - np.array([doubt.impossible_pu, doubt.unusual_pu, doubt.suspect_pu]) - aims_pu
         # Slack as small as the meter's doubt is kept, so that noise moves nothing, but no solar is spilled for it.
         slack_pu = np.minimum(excess_pu, 0)
@@ -118,7 +120,9 @@ class Needs(RowState):
         if side == HIGH:
             # No solar is spilled for a bus that the vars alone might keep in band.
             vars_pu = -reading.swing.voltage_pu(-np.ones(len(at), np.float32), at) - base_pu
-            vars_pu *= np.where(vars_pu > 0, self._options.raise_gain, self._spill_credit[at])
+            vars_pu *= np.where(
+                vars_pu > 0, self._options.raise_gain, self._spill_credit[at] / (1 + self.neighbors.covering[at])
+            )
             # What is being spilled goes by shares, like any slack, since the swing may be underrated.
             least_spill = 1 + np.maximum(_FREE_SPILL, (base - 1).clip(0) * (1 - release) - _FREE_SPILL)
             most = np.where(strain_pu - doubt.unusual_pu + extra_pu - vars_pu > PRESSED_PU, np.inf, least_spill)

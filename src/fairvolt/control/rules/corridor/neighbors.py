@@ -14,7 +14,8 @@ from fairvolt.units import TICK_S, Array
 
 _LEAD_PU = 0.004  # beyond the commissioned lead, for noise and the age of reports
 _MOST_LEAD_PU = 0.03  # no one roof lifts its own voltage further above every neighbor's
-_JUMP_PU = 0.02  # a reading that jumps this far is doubted, unless a neighbor's jumps by a third of that
+_JUMP_PU = 0.02  # a reading that jumps this far is doubted, unless a neighbor tells of a shock
+_SHOCK_PU = 0.0105  # in one reading
 _JUMP_FADE_PU = 1e-5  # a tick, since it may be a real load
 _CALL_AFTER_S = 2.0  # of a ward's silence
 _DEAD_S = (3.5, 7.5)  # the shorter just after urgent news, which everyone passes on
@@ -43,7 +44,9 @@ class Neighbors(RowState):
         self._recent_pu = np.full((count, 2, 2), _NO_REPORT, order="F")  # the side is the last axis
         self._earlier_pu = np.zeros_like(self._recent_pu)
         self._reported = np.zeros(count, bool)
-        self._jump_pu, self._jumped_s, self._shared_s = np.zeros((3, count), np.float32)  # the last two count down
+        self._jump_pu = np.zeros(count, np.float32)
+        self.since_shock_s, self._since_told_s = np.full((2, count), np.inf, np.float32)
+        self.covering = np.zeros(count, bool)  # for a ward that seems dead
         self._ward = np.asfortranarray(settings["ward"])
         self._ward_silent_s = np.asfortranarray(np.where(self._ward == NOBODY, -np.inf, 0), np.float32)
 
@@ -61,22 +64,25 @@ class Neighbors(RowState):
             for kind, below_pu in ((_STRAIN, 1 - v_pu), (_BEYOND_OWN, reading.smooth_pu[lane] - v_pu)):
                 np.maximum.at(self._recent_pu[:, kind, side], lane, direction * below_pu)
 
-    def follow_jumps(self, reading: Reading, view: View, told: Array) -> Array:
-        """The lanes `told` have heard of a neighbor's jump. Returns which lanes have one of their own to tell of."""
-        self._jumped_s -= TICK_S
-        self._shared_s -= TICK_S
-        self._shared_s[told] = LAPSE_S
-        if len(at := which((abs(reading.step_pu) > _JUMP_PU / 3) | (self._jump_pu != 0))):
+    def follow_jumps(self, reading: Reading, view: View, told: Array) -> None:
+        """The lanes `told` have just heard of a neighbor's shock."""
+        self.since_shock_s += TICK_S
+        self._since_told_s += TICK_S
+        self._since_told_s[told] = 0
+        if len(at := which((abs(reading.step_pu) > _SHOCK_PU) | (self._jump_pu != 0))):
             step_pu = reading.step_pu[at]
-            self._jumped_s[at[abs(step_pu) > _JUMP_PU / 3]] = LAPSE_S
+            self.since_shock_s[at[abs(step_pu) > _SHOCK_PU + reading.meter.step_pu[at]]] = 0
             jump_pu = self._jump_pu[at] + step_pu * (abs(step_pu) > _JUMP_PU)
             jump_pu -= clip(jump_pu, -_JUMP_FADE_PU, _JUMP_FADE_PU)
-            self._jump_pu[at] = jump_pu * ((self._shared_s[at] <= 0) & (view.silent_s[at] < 2 * LAPSE_S))
-        return self._jumped_s > 0
+            self._jump_pu[at] = jump_pu * ((self._since_told_s[at] > LAPSE_S) & (view.silent_s[at] < 2 * LAPSE_S))
+
+    def in_shock(self) -> Array:
+        """It has just seen one, and so has a neighbor. Nobody need be fair for a while."""
+        return np.maximum(self.since_shock_s, self._since_told_s) < LAPSE_S
 
     def cover(self, reading: Reading, view: View, applied: Array, guard_pu: Array, calm_s: Array) -> Array:
         """Takes the buses of silent wards into the reading. Returns the ward that each lane calls, or NOBODY."""
-        called = np.full(len(applied), NOBODY)
+        called, self.covering[:] = np.full(len(applied), NOBODY), False
         for side in (LOW, HIGH):
             silent_s, aim_pu = self._ward_silent_s[:, side], BAND_PU - guard_pu[:, side] - _LEAD_PU
             uncalled = silent_s > LAPSE_S
@@ -86,6 +92,7 @@ class Neighbors(RowState):
                 at, ward_pu = at[matters := ward_pu > aim_pu[at]], ward_pu[matters]
                 called[at], uncalled[at] = self._ward[at, side], False
                 at, ward_pu = at[dead := silent_s[at] > np.clip(calm_s[at], *_DEAD_S)], ward_pu[dead]
+                self.covering[at] = True
                 reading.strain_pu[at, side] = np.maximum(reading.strain_pu[at, side], ward_pu)
             silent_s[uncalled] = LAPSE_S  # a longer silence counts only if it was called
         return called

@@ -38,7 +38,7 @@ _MARK_LIFE_TICKS = 120 * TICKS_PER_S
 _PLANNING_TICKS = 4
 _FIRST_TICKS = 2  # before the median of three readings means anything
 _STUCK_TICKS = 3  # among thousands, some sound meter repeats itself once in every second
-_RESUMING, _JUMPED, _CALL_SIGNS = 128, 64, 63
+_RESUMING, _SHOCKED, _CALL_SIGNS = 128, 64, 63
 _SENDING = SendingTuning(reminders=2)
 
 
@@ -52,7 +52,7 @@ class Corridor(Rule):
         ("levels", "u1", SHAPE),
         ("marks", "<i2", MARKS),  # in ticks from the stamp
         ("v", "<u2"),  # in steps of 0.0001 pu; 0 if it has no reading
-        ("flags", "u1"),  # a bit each for resuming and a jump, and the call sign of a ward that should answer
+        ("flags", "u1"),  # a bit each for resuming and a shock, and the call sign of a ward that should answer
         ("answer_odds", "u1"),  # out of 255; 0 unless it asks
     ]
     hurries = True
@@ -63,7 +63,7 @@ class Corridor(Rule):
         super().__init__(lanes)
         count = len(lanes.settings)
         self._age_ticks, self._seen_ticks, self._stuck_ticks = np.zeros((3, count), np.int64)
-        self._doubted, self._jumped = np.zeros((2, count), bool)
+        self._doubted = np.zeros(count, bool)
         self._called, self._call_sign = np.full(count, NOBODY), _call_sign(lanes.settings["id"])
         self._plan, self._timetable = Plan(count), Timetable(lanes, self.options.period_s)
         self._needs = Needs(lanes, self.options)
@@ -109,7 +109,7 @@ class Corridor(Rule):
         reading.step(view, needs.droop.applied, lone_pu)
         v_pu = heard.frames["v"] * np.float32(_V_STEP_PU)
         neighbors.step(reading, self._age_ticks, heard.lane, heard.frames["sender"], v_pu)
-        self._jumped = neighbors.follow_jumps(reading, view, heard.lane[heard.frames["flags"] & _JUMPED > 0])
+        neighbors.follow_jumps(reading, view, heard.lane[heard.frames["flags"] & _SHOCKED > 0])
         self._called = neighbors.cover(reading, view, needs.droop.applied, needs.guard_pu, needs.calm_s)
         self._doubted[:] = False
         for side in (LOW, HIGH):
@@ -195,7 +195,7 @@ class Corridor(Rule):
         frames["flags"] = _RESUMING * np.broadcast_to(view.resuming, acting.shape)[senders] + _call_sign(
             self._called[senders]
         )
-        frames["flags"] |= np.uint8(_JUMPED) * self._jumped[senders]
+        frames["flags"] |= np.uint8(_SHOCKED) * (needs.neighbors.since_shock_s[senders] < LAPSE_S)
         frames["answer_odds"] = odds
         return senders, frames
 

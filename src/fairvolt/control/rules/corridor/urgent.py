@@ -7,7 +7,7 @@ from fairvolt.control.reading import BAND_PU, DIRECTION, HIGH, LOW, clip
 from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes
 from fairvolt.control.rules.corridor.droop import EDGE_PU, LAPSE_S
-from fairvolt.control.rules.corridor.plan import GUARD, LIMIT, NEVER, PLACE, RESET, VALUE, level
+from fairvolt.control.rules.corridor.plan import GUARD, KNOT, LIMIT, NEVER, PLACE, RESET, VALUE, level
 from fairvolt.control.rules.corridor.planned import Planner
 from fairvolt.control.selection import which
 from fairvolt.control.settings import DISTRICTS
@@ -36,11 +36,14 @@ class Urgent(RowState):
 
     def step(self, able: Array) -> None:
         needs, plan = self._planner.needs, self._planner.plan
+        shocked = needs.neighbors.in_shock()
         for side in (LOW, HIGH):
-            pressed = (needs.reading.strain_pu[:, side] > needs.droop.pressed_pu) & able
-            if len(at := which(pressed)):
+            bearable_pu = np.where(shocked, BAND_PU - needs.guard_pu[:, side], needs.droop.pressed_pu)
+            if len(at := which((needs.reading.strain_pu[:, side] > bearable_pu) & able)):
                 suspect_pu = needs.neighbors.doubt_pu(needs.reading, at, side).suspect_pu
-                self._press(at[needs.reading.strain_pu[at, side] - suspect_pu > PRESSED_PU], side)
+                self._press(
+                    at[needs.reading.strain_pu[at, side] - suspect_pu > np.minimum(bearable_pu[at], PRESSED_PU)], side
+                )
         self._peak_pu = np.maximum(self._peak_pu - _PEAK_FADE_PU, np.minimum(needs.reading.strain_pu[:, HIGH], BAND_PU))
         if len(at := which((plan.ratio[:, 1] < -_SPILLING) & (self._planner.timetable.crossing_s > _WIDE_S))):
             self._end_needless_spill(at[able[at]])
@@ -77,13 +80,14 @@ class Urgent(RowState):
             return
         planner, guard = self._planner, pushes[:, GUARD].copy()
         regulated, levels = planner.needs.regulated, planner.plan.levels
-        held, opposite = VALUE.take(levels[at, side, :, :2].min(axis=2)), VALUE.take(levels[at, 1 - side, GUARD])
+        # Member regulators take over within seconds, so beside them a claim starts to fade at once.
+        last = np.where(regulated.member[at] & (guard > 0), 1, np.ceil(planner.timetable.reachable(at)) + 1)
+        held = VALUE.take(np.where(np.maximum(last - 2, 1)[:, None, None] >= KNOT, levels[at, side], 255).min(axis=2))
+        opposite = VALUE.take(levels[at, 1 - side, GUARD])
         short = (guard > held[:, GUARD]) | ((opposite[:, 1] >= -RATIO_LIMIT) & (pushes[:, LIMIT] > held[:, LIMIT]))
         short &= guard > -opposite.max(axis=1).clip(0)
         spare = _SPARE_SHARE * (guard + _SPARE_SHARE) * ((guard > 0) & ~regulated.behind[at])
         pushes[:, GUARD] = np.minimum(guard + spare, np.where((guard > 1) & (side == LOW), np.inf, guard.clip(1)))
-        # Member regulators take over within seconds, so beside them a claim starts to fade at once.
-        last = np.where(regulated.member[at] & (guard > 0), 1, np.ceil(planner.timetable.reachable(at)) + 1)
         planner.claim(at[short], side, level(pushes[short])[..., None], 0, last[short])
 
     def _press(self, at: Array, side: int) -> None:
@@ -103,7 +107,7 @@ class Urgent(RowState):
         """To wait for the horizon could take longer than the promises allow a needless spill."""
         needs = self._planner.needs
         strain_pu, peak_pu = needs.reading.strain_pu[at, HIGH], self._peak_pu[at]
-        relieved = (peak_pu - strain_pu > _RELIEF_PU) & (peak_pu > EDGE_PU - _RELIEF_PU)
+        relieved = (peak_pu - strain_pu > _RELIEF_PU) & (peak_pu > EDGE_PU - 3 * _RELIEF_PU)
         at = at[relieved & self._planner.is_leading(at, HIGH) & (needs.calm_s[at] > LAPSE_S)]
         at = at[needs.pushes(at, HIGH, -needs.reached[at], 1, 1)[:, LIMIT] < _SPILLING]
         at = self._reset(at, HIGH, _SPILL_RESET_S)
