@@ -96,6 +96,7 @@ class Corridor(Rule):
 
         common = self._ratio_now()
         needs.follow(common, common - planned, timetable.crossing_s)
+        common = self._urgent.in_step(common)
         regulated = needs.regulated
         ratio = needs.droop.step(
             needs.reading, view, regulated.base(common), regulated.on_curve, regulated.most_absorbed

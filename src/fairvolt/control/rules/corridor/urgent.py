@@ -20,6 +20,7 @@ _SPILLING = 1.04
 _WIDE_S = 3.0  # of crossing: in a narrower zone the plan is quick enough
 _RELIEF_PU, _PEAK_FADE_PU = 0.005, 1e-4  # a tick
 _SPILL_RESET_S = 20.0  # and a crossing between two, so that an underrated swing cannot make the zone ring
+_NOTICE_TICKS = 20
 _LEAN_WIDTH = 0.3  # in the log of how much more a lane moves one bus than the other
 _LEAN_S = 5.0
 _PLACE_TICKS = 30  # between two renewals
@@ -30,7 +31,7 @@ class Urgent(RowState):
     def __init__(self, lanes: Lanes, planner: Planner) -> None:
         count, self._planner = len(lanes.settings), planner
         self._district, self._sway = lanes.settings["district"].copy(), lanes.settings["sway"].copy()
-        self._peak_pu = np.zeros(count, np.float32)  # of its high strain, lately
+        self._peak_pu, self._last_common = np.zeros((2, count), np.float32)  # the first is of its high strain
         self._torn = np.zeros(count, bool)  # both sides have said where they are
         self._known_reset = np.full((count, 2), NEVER, order="F")
 
@@ -61,6 +62,14 @@ class Urgent(RowState):
                 self.claim(at[telling], side, pushes[telling])
         if len(at := which(plan.crossed | (plan.lean != 0))):
             self._take_sides(at, able[at])
+
+    def in_step(self, common: Array) -> Array:
+        """The ratio to apply. A withdrawn spill ends a moment later, for all that have heard by then at once."""
+        plan, tick = self._planner.plan, self._planner.timetable.tick
+        if len(at := which((common <= -1) & (tick < plan.marks[:, RESET + HIGH] + _NOTICE_TICKS))):
+            common[at] = np.minimum(common[at], self._last_common[at])
+        self._last_common = common.copy()
+        return common
 
     def object(self, at: Array, common: Array) -> None:
         """The ratio has just left its plan. A bus that it would push out says at once what it can bear."""
