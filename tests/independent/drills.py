@@ -98,6 +98,16 @@ def member_drills():
     return dict(sorted(found.items()))
 
 
+def third_at_noon(seed):
+    """At each of two steps another third of the hosts has just died. Operators keep changing the others' devices."""
+    hosts, faults = random.Random(seed).sample(range(6), 6), []
+    for step_s, ahead_s, dead in (30.7, 4.7, hosts[:2]), (130.7, 0.5, hosts[2:4]):
+        faults += [fault for host in dead for fault in outage(step_s - ahead_s, host, 40)]
+        faults.append((step_s - ahead_s, "keep_changing", 20, *(set(hosts) - set(dead))))
+    steps = [SUN | {"at_s": at_s, "to": to} for at_s, to in ((30.7, 1.0), (105, 0.4), (130.7, 1.0))]
+    return Drill("noon:2280", 6, NOON | {"duration_s": 215}, steps, faults, 150)
+
+
 def drills(seed):
     chance = random.Random(seed)
     full_size = [(100 + 6 * n, "kill", n % 4) for n in range(0, 9, 2)]
@@ -108,6 +118,7 @@ def drills(seed):
             Launched, contested=120,
         ),
         "storm": Drill("cloud:1140", 6, AFTERNOON | {"duration_s": 140}, [CLOUD], storm(chance, 25, 95, 6), 98),
+        "third-at-noon": third_at_noon(seed),
         "disks": Drill(
             "small", 5, NOON | {"duration_s": 140}, [SUN],
             [

@@ -31,6 +31,17 @@ class Errands:
         for name in set(self._on(*hosts).device) - set(self.operators.kva):
             self.operators.in_background(self._scale, name, "once")
 
+    def keep_changing(self, seconds, *hosts):
+        """The ordinary clients soon all wait for a host that is down."""
+        end_s = time.monotonic() + seconds
+
+        def job(name):
+            while time.monotonic() < end_s:
+                self._scale(name, f"meanwhile {time.monotonic()}")
+
+        for name in self.chance.sample(sorted(set(self._on(*hosts).device) - set(self.operators.kva)), 8):
+            self.operators.in_background(job, name)
+
     def retire_and_enroll(self, *names):
         def job(name):
             for number, kind in enumerate(["retire", "enroll", "retire"]):
