@@ -12,6 +12,20 @@ from .relay import LOOPBACK
 from .world import TICK_S
 
 
+def http(port, path, body, token, timeout_s):
+    """The code and the answer; 0 if none came."""
+    connection = HTTPConnection(LOOPBACK, port, timeout=timeout_s)
+    try:
+        headers = {"Authorization": f"Bearer {token}"}
+        connection.request("POST" if body else "GET", path, body and json.dumps(body), headers)
+        response = connection.getresponse()
+        return response.status, json.loads(response.read())
+    except (OSError, HTTPException):
+        return 0, {}
+    finally:
+        connection.close()
+
+
 class Operators:
     def __init__(self, cluster, devices, seed):
         """`devices` is the part of devices.csv that the clients fight over."""
@@ -22,16 +36,7 @@ class Operators:
         self.tick, self._threads = None, []
 
     def _http(self, port, path, body=None, token=None, timeout_s=6):
-        connection = HTTPConnection(LOOPBACK, port, timeout=timeout_s)
-        try:
-            headers = {"Authorization": f"Bearer {token or self.cluster.token}"}
-            connection.request("POST" if body else "GET", path, body and json.dumps(body), headers)
-            response = connection.getresponse()
-            return response.status, json.loads(response.read())
-        except (OSError, HTTPException):
-            return 0, {}
-        finally:
-            connection.close()
+        return http(port, path, body, token or self.cluster.token, timeout_s)
 
     def call(self, request, port=None, **options):
         """One attempt: a change if the request has an id, and otherwise a look at the device."""

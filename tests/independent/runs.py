@@ -3,6 +3,7 @@
 import json
 import traceback
 
+from .agents.drills import agent_drills, perform_on_agents
 from .cluster import fairvolt
 from .drills import drills
 from .judge import judge
@@ -50,6 +51,8 @@ def pilot(name, work, options):
 def examine(name, work, seed, options):
     """Our verdicts on one run, and the audit's."""
     try:
+        if name.startswith("agents-"):
+            return perform_on_agents(agent_drills(seed)[name], work, seed, options), {}
         if name in SIMULATED:
             verdicts = simulate(name, work, seed, options)
         elif name in PILOTS:

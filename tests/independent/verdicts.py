@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 import numpy as np
 
 SIX_PROMISES = ["safety", "voltage", "fairness", "durability", "fallback", "harm"]
-PROMISES = [*SIX_PROMISES, "idempotence", "epochs", "physics", "operation"]
+PROMISES = [*SIX_PROMISES, "idempotence", "epochs", "physics", "operation", "timing"]
 
 
 @dataclass
@@ -16,6 +16,7 @@ class Verdicts:
     most: dict = field(default_factory=dict)
     sums: Counter = field(default_factory=Counter)
     excused: Counter = field(default_factory=Counter)  # group-ticks out of band, by their right verdict
+    unproven: dict = field(default_factory=dict)  # promise -> why
 
     def expect(self, promise, rule, holds, words=""):
         self.cases[promise, rule] += 1
@@ -43,6 +44,7 @@ class Verdicts:
         self.cases.update(other.cases)
         self.sums.update(other.sums)
         self.excused.update(other.excused)
+        self.unproven |= other.unproven
         for key, (count, words) in other.breaches.items():
             self.breach(*key, count, words)
         for name, value in other.most.items():
@@ -50,6 +52,8 @@ class Verdicts:
         return self
 
     def state(self, promise):
+        if promise in self.unproven:
+            return "UNPROVEN"
         if any(key[0] == promise for key in self.breaches):
             return "BROKEN"
         if promise == "voltage" and self.excused.total():

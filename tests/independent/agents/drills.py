@@ -1,0 +1,173 @@
+"""What is done to the street in each drill, and performing it."""
+
+import json
+import random
+import time
+from contextlib import ExitStack, closing
+from itertools import cycle
+from typing import NamedTuple
+
+from ..drills import outage, pause
+from .air import Air
+from .boxes import Boxes
+from .clients import Clients
+from .rules import judge_street
+from .street import HOMES, QUICK, REAL, Pace, prepare
+
+WEATHER_PU, WEATHER_S = (1.065, 0.93, 1.04, 1.065, 1.0), 13  # mostly so far out that every cut binds
+CALM_S = 20
+
+
+class Drill(NamedTuple):
+    steps: list  # (a method of the boxes or the clients, its arguments), one after another
+    pace: Pace = QUICK
+    lossy: bool = True  # else they use each other's real addresses
+    homes: list = HOMES
+    released: tuple = ()  # these rows are released and engaged again at random
+
+
+def in_turn(timetable):
+    steps, now_s = [], 0
+    for at_s, *step in sorted(timetable, key=lambda fault: fault[0]):
+        steps += [("wait", at_s - now_s), tuple(step)]
+        now_s = at_s
+    return steps
+
+
+def storm(chance, rows, end_s):
+    """Kills and freezes that overlap, at times of most of the street."""
+    faults = []
+    for row in rows:
+        at_s = chance.uniform(0, 15)
+        while at_s < end_s:
+            down_s = chance.choice([0.1, 0.5, 1.5, 3, 8])
+            faults += chance.choice([outage, pause])(at_s, row, down_s)
+            at_s += down_s + chance.uniform(2, 30)
+    return in_turn(faults)
+
+
+def bounce(row, disk="kept"):
+    return [("kill", row), ("restart", row, disk)]
+
+
+def disks(chance, rows):
+    """One disk at a time is old or empty. A neighbor may be down meanwhile, and the box killed as it catches up."""
+    steps = [step for row in rows for step in bounce(row)]
+    for row, disk in chance.sample([(row, disk) for row in rows for disk in ("old", "empty")], 2 * len(rows)):
+        other = chance.choice([other for other in rows if other != row])
+        again = [("wait", chance.uniform(0.5, 3)), *bounce(row)] * (chance.random() < 0.4)
+        steps += [("wait", 8), ("kill", other), *bounce(row, disk), *again, ("wait", 4), ("restart", other)]
+    power_cut = [("kill", row) for row in rows] + [("restart", row, "kept" if row else "old") for row in rows]
+    return [*steps, ("wait", 10), *power_cut]
+
+
+def replace_frozen(row, disk, release, in_mid_write=True):
+    """A frozen box is replaced, cut and perhaps released. It thaws, and later its supervisor restarts it."""
+    return [
+        ("freeze", row, in_mid_write),
+        ("start_twin", row, disk),
+        ("cut", row),
+        *[("ask", row, "release")] * release,
+        ("thaw", row, True),
+        ("wait", 6),
+        ("restart_displaced", row),
+        ("repeat_all", row, "engage", "capacity"),
+        ("wait", 4),
+    ]
+
+
+def twins(chance, rows):
+    steps = [step for row in rows for step in bounce(row)]
+    for row in chance.sample(rows, len(rows)):
+        disk = chance.choice(["old", "empty"])
+        steps += [("wait", 6), ("start_twin", row, disk), ("cut", row), ("wait", 6)]
+        steps += replace_frozen(row, chance.choice(["old", "empty"]), row % 2 == 0, chance.random() < 0.7)
+    return steps
+
+
+def islands(chance, rows):
+    """A box that is cut off goes on running while it is replaced, cut and released. Then the street is halved."""
+    steps = []
+    for row in chance.sample(rows, 4):
+        steps += [("wait", 8), ("cut_off", row), ("wait", 2), ("start_twin", row), ("cut", row), ("wait", 6)]
+        steps += [("ask", row, "release"), ("wait", 4), ("cut_off",), ("wait", 8)]
+    halved = [("cut_off", *rows[::2]), ("wait", 5), *bounce(rows[0]), *bounce(rows[1], "empty"), ("wait", 15)]
+    return [*steps, *halved, ("cut_off",)]
+
+
+def agent_drills(seed):
+    chance, rows = random.Random(seed), list(range(len(HOMES)))
+    return {
+        "agents-storm": Drill(storm(chance, rows, 150), released=rows[:4]),
+        "agents-disks": Drill(disks(chance, rows), REAL, released=rows[:4]),
+        "agents-twins": Drill(twins(chance, rows), lossy=False),
+        "agents-lossy-twins": Drill(twins(chance, rows), REAL),
+        "agents-islands": Drill(islands(chance, rows)),
+    }
+
+
+class Street:
+    def __init__(self, boxes, clients):
+        self.boxes, self.clients = boxes, clients
+
+    def wait(self, seconds):
+        time.sleep(seconds)
+
+    def cut(self, row):
+        self.clients.ask(row, "capacity", scale=0.5)
+
+    def weather(self):
+        for source_pu in cycle(WEATHER_PU):
+            self.boxes.plant.source_pu = source_pu
+            if self.clients.no_new_work.wait(WEATHER_S):
+                self.boxes.plant.source_pu = WEATHER_PU[0]
+                return
+
+    def on_each(self, job, *arguments):
+        for row in self.clients.rows:
+            self.clients.in_background(job, row, *arguments)
+
+    def follow(self, drill):
+        """Gives the end of the calm after the last fault, when every engaged box should be driving again."""
+        clients = self.clients
+        clients.watch()
+        self.on_each(clients.engage)
+        clients.finish_work()
+        clients.in_background(self.weather)
+        for number in range(2):
+            self.on_each(clients.keep_changing, number)
+        for row in drill.released:
+            clients.in_background(clients.keep_releasing, row)
+        self.wait(3)
+        for action, *arguments in drill.steps:
+            doer = next(each for each in (self, self.boxes, clients) if hasattr(each, action))
+            getattr(doer, action)(*arguments)
+        clients.no_new_work.set()
+        calm_from_s = time.monotonic()
+        clients.finish_work()
+        self.on_each(clients.ask, "enroll")
+        clients.finish_work()
+        self.wait(max(calm_from_s + CALM_S * drill.pace.poll_s - time.monotonic(), 4 * self.boxes.revert_s))
+        calm_s = time.monotonic()
+        self.on_each(clients.ask, "release")
+        clients.finish_work()
+        self.wait(1)
+        return calm_s
+
+
+def perform_on_agents(drill, work, seed, options=()):
+    from .plant import Plant  # it needs the extra `pilot`
+
+    ports = prepare(work, drill.homes, drill.pace, seed, options)
+    with ExitStack() as held:
+        plant = held.enter_context(closing(Plant(work / "as-built", drill.homes, drill.pace)))
+        air = held.enter_context(closing(Air(plant.loop, len(ports), seed))) if drill.lossy else None
+        boxes = held.enter_context(closing(Boxes(work, ports, plant, air, seed)))
+        token = (work / "pilot" / "token").read_text().strip()
+        clients = held.enter_context(closing(Clients(boxes, drill.homes, token, seed)))
+        calm_s = Street(boxes, clients).follow(drill)
+        starts = [start.facts() for start in boxes.starts]
+    seen = {"homes": drill.homes, "pace": drill.pace, "revert_s": boxes.revert_s, "calm_s": calm_s, "starts": starts}
+    seen |= {name: getattr(plant, name) for name in ("as_found", "worst_lag_s", "writes", "samples")}
+    (work / "street.json").write_text(json.dumps(seen | {"calls": clients.calls}))
+    return judge_street(json.loads((work / "street.json").read_text()))

@@ -1,0 +1,248 @@
+"""The promises for agents, held against one drill's calls, writes and outputs. All are on one clock."""
+
+from bisect import bisect
+from collections import defaultdict
+from math import hypot, inf
+from typing import NamedTuple
+
+from ..durability import changes_of, judge_order, judge_versions
+from ..history import SETTLED
+from ..linear import Sighting, unexplained
+from ..verdicts import Verdicts
+from .clients import ENGAGEMENTS
+from .commands import CONTROLS, commands_in, share_of_rating
+from .street import CEILING, FLOOR, Home, Pace
+
+ROUNDING = 0.001  # of a rating: a register holds whole watts
+MOST_LAG_S = 0.5  # of the plant behind the clock
+JITTER_S = 0.25  # between a controller's tick and its write
+FENCED_EXIT = 3
+LAPSES = "a command outlives its last write by the revert time and no longer"
+RAMP, FIRST_RAMP = "ramp", "ramp from the output after a restart"
+
+
+class Needs(Sighting):
+    """A command or an output, which any rating that is large enough explains."""
+
+    def shows(self, scale, enrolled):
+        return enrolled and scale >= self.scale - ROUNDING
+
+
+class Asked(NamedTuple):
+    kind: str
+    sent_s: float
+    settled_s: float
+    acknowledged_s: float
+
+
+def judge_street(seen):
+    verdicts = Verdicts()
+    for row in range(len(seen["homes"])):
+        box = Box(seen, row, verdicts)
+        for rule in (box.changes, box.cuts, box.engagement, box.twins, box.lapses, box.ramp, box.charge, box.service):
+            rule()
+    verdicts.sums.update(calls=len(seen["calls"]), writes=len(seen["writes"]), starts=len(seen["starts"]))
+    verdicts.note_most("plant_lag_s", round(seen["worst_lag_s"], 2))
+    if seen["worst_lag_s"] > MOST_LAG_S:
+        verdicts.unproven |= dict.fromkeys(["timing"], f"the plant was {seen['worst_lag_s']:.1f} s behind the clock")
+    return verdicts
+
+
+class Box:
+    def __init__(self, seen, row, verdicts):
+        self.seen, self.row, self.verdicts = seen, row, verdicts
+        self.home, self.pace, self.revert_s = Home(*seen["homes"][row]), Pace(*seen["pace"]), seen["revert_s"]
+        self.calls, self.writes, self.samples, self.starts = (
+            [each for each in seen[name] if each["row"] == row] for name in ("calls", "writes", "samples", "starts")
+        )
+        self.calls.sort(key=lambda call: call["sent_s"])
+        self._sampled_s = [sample["t_s"] for sample in self.samples]
+        self.commands = commands_in(self.writes, self.home)
+        self.in_flight = [write for start in self.starts for write in self._in_flight(start)]
+        self.timely = [command for command in self.commands if command.write not in self.in_flight]
+        self.of_rating = [call for call in self.calls if call["request"].get("kind") not in ENGAGEMENTS]
+        self.acknowledgments = [call for call in self.of_rating if "new_scale" in call["answer"]]
+
+    def _in_flight(self, start):
+        """The first write that lands after a freeze began, if it lands at once or with the thaw."""
+        for from_s, until_s in start["frozen"]:
+            first = next((w for w in self.writes if w["start"] == start["number"] and w["t_s"] > from_s), None)
+            if first and first["t_s"] < (until_s or inf) + MOST_LAG_S:
+                yield first
+
+    def at(self, t_s):
+        return f"{self.home.name} at {t_s - self.seen['starts'][0]['started_s']:.2f} s"
+
+    def describe(self, write):
+        values = {point: write["after"].get(point) for point in write["points"]}
+        return f"{self.at(write['t_s'])}: start {write['start']} wrote {values}"
+
+    def start_of(self, call):
+        return [
+            each for each in self.starts if each["port"] == call["port"] and each["started_s"] < call["answered_s"]
+        ][-1]
+
+    def outputs(self, from_s, until_s):
+        return self.samples[max(bisect(self._sampled_s, from_s) - 1, 0) : bisect(self._sampled_s, until_s) + 1]
+
+    def shown(self, calls):
+        for call in (call for call in calls if "version" in call["answer"]):
+            answer = call["answer"]
+            state = (
+                answer.get("new_scale", answer.get("scale")),
+                answer.get("enrolled", answer.get("state") == "enrolled"),
+            )
+            yield Sighting(call["sent_s"], call["answered_s"], *state, f"{self.at(call['answered_s'])}: {answer}")
+
+    def changes(self):
+        """Every answer, whichever start gave it and on whatever disk."""
+        name = self.home.name
+        self.asked_changes, repeats = changes_of(name, self.of_rating, self.home.kva, self.verdicts)
+        judge_order(name, (1.0, True), self.asked_changes, repeats, list(self.shown(self.of_rating)), self.verdicts)
+        judge_versions(name, self.of_rating, self.verdicts)
+        self.verdicts.sums["acknowledged"] += len({call["request"]["id"] for call in self.acknowledgments})
+        for later in self.acknowledgments:
+            raised = later["answer"]["new_scale"] > max(self.home.nameplate, 1) + ROUNDING
+            self.verdicts.expect("safety", "no rating above the nameplate", not raised, f"{name}: {later['answer']}")
+
+    def _fits_some_order(self, rule, needs):
+        acknowledged = list(self.shown(self.acknowledgments))
+        self.verdicts.cases["safety", rule] += len(needs)
+        if not unexplained((1.0, True), self.asked_changes, acknowledged):  # else it is a breach of durability
+            if stuck := unexplained((1.0, True), self.asked_changes, acknowledged + needs):
+                self.verdicts.breach("safety", rule, 1, stuck.source)
+
+    def cuts(self):
+        home, needs = self.home, []
+        for control, amount, write in self.commands:
+            share = share_of_rating(control.name, amount, home)
+            fits = share <= home.nameplate + ROUNDING
+            self.verdicts.expect("safety", "no write passes the nameplate", fits, self.describe(write))
+            if write not in self.in_flight:  # an inverter that is not cut may have its limit at 100%
+                share = min(share, 1) if control.name == "limit" else share
+                needs.append(Needs(write["t_s"], write["t_s"], share, True, self.describe(write)))
+        self._fits_some_order("no write passes an acknowledged cut or retirement", needs)
+
+        for call in self.acknowledgments:
+            if call["answer"]["in_force"] and call["answer"]["enrolled"] and call["answer"]["new_scale"] < 1:
+                lately = self.outputs(call["sent_s"] - self.pace.poll_s, call["answered_s"])
+                share = min(map(self._share_of_output, lately))
+                words = f"{self.at(call['answered_s'])}: the output is {share:.3f} of the rating at {call['answer']}"
+                fits = share <= call["answer"]["new_scale"] + ROUNDING
+                self.verdicts.expect("safety", "acknowledged only inside the new rating", fits, words)
+
+    def _share_of_output(self, sample):
+        shares = (share_of_rating(name, sample[unit], self.home) for name, unit in (("var", "kvar"), ("limit", "kw")))
+        return max(*shares, hypot(sample["kw"], sample["kvar"]) / self.home.kva)
+
+    def _asked(self):
+        attempts = defaultdict(list)
+        for call in (call for call in self.calls if "id" in call["request"]):
+            attempts[call["request"]["kind"], call["request"]["id"]].append(call)
+        for (kind, _), calls in attempts.items():
+            ends_s = (
+                min((c["answered_s"] for c in calls if c["code"] in codes), default=inf) for codes in (SETTLED, [200])
+            )
+            yield Asked(kind, calls[0]["sent_s"], *ends_s)
+
+    def _spans(self, kind):
+        """When an acknowledged engage or release must hold: until one of the other kind may come after it."""
+        asked = [each for each in self._asked() if each.kind in ENGAGEMENTS]
+        for one in [Asked("release", -inf, -inf, -inf), *asked]:
+            rivals_s = [other.sent_s for other in asked if other.kind != kind and other.settled_s > one.sent_s]
+            if one.kind == kind and one.acknowledged_s < (until_s := min(rivals_s, default=inf)):
+                yield one.acknowledged_s, until_s
+
+    def engagement(self):
+        expect = self.verdicts.expect
+        for kind, mode in ("release", "watching"), ("engage", "engaged"):
+            for from_s, until_s in self._spans(kind):
+                self.verdicts.sums[f"{kind}s"] += from_s > -inf
+                for call in (c for c in self.calls if from_s < c["sent_s"] and c["answered_s"] < until_s):
+                    holds = call["answer"].get("mode", mode) in (mode, "recovering")
+                    words = (
+                        f"{self.at(call['answered_s'])}: start {self.start_of(call)['number']}: {call['answer']}"
+                        if not holds
+                        else ""
+                    )
+                    expect("durability", f"an acknowledged {kind} shows in every answer", holds, words)
+        for from_s, until_s in self._spans("release"):
+            late = [w for w in self.writes if from_s < w["t_s"] < until_s and w not in self.in_flight]
+            expect("durability", "nothing is written after a release", not late, late and self.describe(late[0]))
+            if last := [write for write in self.writes if write["t_s"] < from_s and write not in self.in_flight]:
+                left = {k: v for k, v in last[-1]["after"].items() if v != self.seen["as_found"][self.row][k]}
+                expect("durability", "a release leaves the settings as found", not left, f"{self.at(from_s)}: {left}")
+
+    def twins(self):
+        epochs = defaultdict(list)
+        for call in (call for call in self.calls if "epoch" in call["answer"] and "version" in call["answer"]):
+            epochs[self.start_of(call)["number"]].append((call["answered_s"], call["answer"]["epoch"]))
+        for start in self.starts:
+            before = [epoch for shown in epochs.values() for t_s, epoch in shown if t_s < start["started_s"]]
+            for t_s, epoch in epochs.get(start["number"], [])[:1]:
+                words = f"{self.at(t_s)}: start {start['number']} has epoch {epoch}"
+                self.verdicts.expect("epochs", "higher after a restart", epoch > max(before, default=0), words)
+            replaced_s = min((shown[0][0] for number, shown in epochs.items() if number > start["number"]), default=inf)
+            for from_s, _ in (span for span in start["frozen"] if span[0] < replaced_s < (span[1] or inf)):
+                landed = [w for w in self.writes if w["start"] == start["number"] and w["t_s"] > from_s + MOST_LAG_S]
+                self.verdicts.sums["writes in flight"] += len(landed[:1])
+                words = landed[1:] and self.describe(landed[1])
+                self.verdicts.expect("safety", "a thawed twin lands one write at most", not landed[1:], words)
+            is_last, words = start is self.starts[-1], f"{self.home.name}: start {start['number']}, {start['exit']}"
+            if is_last:
+                self.verdicts.expect("operation", "the latest start runs on", start["exit"] is None, words)
+            elif not start["killed"]:
+                self.verdicts.expect("epochs", "a twin that was replaced exits", start["exit"] == FENCED_EXIT, words)
+
+    def lapses(self):
+        for control in CONTROLS:
+            own = [command for command in self.commands if command.control == control]
+            written_s = [command.write["t_s"] for command in own]
+            for sample in (sample for sample in self.samples if control.enable in sample["on"] and own):
+                _, amount, write = own[max(bisect(written_s, sample["t_s"] + 0.05) - 1, 0)]
+                age_s, is_neutral = sample["t_s"] - write["t_s"], control.name == "var" and amount == 0
+                lapses = age_s <= self.revert_s + JITTER_S or (
+                    is_neutral and write["after"][control.timer] > self.revert_s
+                )
+                self.verdicts.expect(
+                    "timing", LAPSES, lapses, "" if lapses else f"{self.describe(write)}, in force {age_s:.1f} s later"
+                )
+
+    def ramp(self):
+        for name, unit in ("var", "kvar"), ("battery", "kw"):
+            last = None
+            for command in (command for command in self.commands if command.control.name == name):
+                control, amount, write = command
+                if write in self.in_flight:
+                    last = command
+                    continue
+                gone_s = write["t_s"] - last.write["t_s"] if last else inf
+                if last and gone_s < JITTER_S and amount == last.amount:  # its enable
+                    continue
+                was_on = control.enable in self.outputs(write["t_s"] - 0.05, write["t_s"])[0]["on"]
+                if was_on and last:
+                    rule, origins, took_s = RAMP, [last.amount], gone_s
+                else:  # a cut outranks the ramp, so there it may also begin nearer to zero
+                    lately = self.outputs(write["t_s"] - 2 * self.pace.poll_s, write["t_s"])
+                    rule, origins, took_s = FIRST_RAMP, [0, *(sample[unit] for sample in lately)], self.pace.poll_s
+                beyond = max(min(origins) - amount, amount - max(origins)) - self.home.ramp_kw_s * (took_s + JITTER_S)
+                words = f"{self.describe(write)}: {amount:.3f}, {took_s:.2f} s after {origins[-1]:.3f}"
+                self.verdicts.expect("timing", rule, beyond <= ROUNDING, words)
+                last = command
+
+    def charge(self):
+        if self.home.kind == "battery" and self.pace.speed == 1:  # a quick one also charges more quickly
+            worst = max(self.samples, key=lambda sample: max(sample["soc"] - CEILING, FLOOR - sample["soc"]))
+            inside = FLOOR - 1e-4 <= worst["soc"] <= CEILING + 1e-4  # as finely as its register shows
+            self.verdicts.expect(
+                "safety", "charge inside its range", inside, f"{self.at(worst['t_s'])}: {worst['soc']}"
+            )
+
+    def service(self):
+        expect, calm_s = self.verdicts.expect, self.seen["calm_s"]
+        for each in self._asked():
+            words = f"{self.at(each.sent_s)}: {each.kind}"
+            expect("operation", "every request is settled", each.settled_s < inf, words)
+        if any(from_s < calm_s - 2 * self.revert_s and calm_s <= until_s for from_s, until_s in self._spans("engage")):
+            drives = any(0 < calm_s - command.write["t_s"] < self.revert_s for command in self.commands)
+            expect("operation", "an engaged box drives again after the faults", drives, self.at(calm_s))
