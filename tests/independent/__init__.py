@@ -1,4 +1,4 @@
-"""A check of the promises from outside: it runs the `fairvolt` command and imports nothing from the package."""
+"""A check of the promises from outside: it runs the `fairvolt` command and imports only its model inverters."""
 
 import os
 

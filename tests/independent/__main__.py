@@ -1,11 +1,11 @@
-"""Repeats the whole independent check: `python -m tests.independent`. Exits with 1 if a promise is broken."""
+"""Repeats the whole independent check: `python -m tests.independent`. Exits with 1 if a promise is not kept."""
 
 import argparse
 import shutil
 import sys
 import tempfile
 import time
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, as_completed
 from multiprocessing import get_context
 from pathlib import Path
 
@@ -20,12 +20,14 @@ EVERYTHING = [*SIMULATED, *drills(0), *agent_drills(0), *PILOTS]
 
 
 def report(name, verdicts, audit):
-    states = ", ".join(
-        f"{promise} {verdicts.state(promise)}" for promise in PROMISES if verdicts.state(promise) != "kept"
-    )
-    print(f"{name}: {states or 'all kept'}")
+    states = {promise: verdicts.state(promise) for promise in PROMISES}
+    notable = ", ".join(f"{each} {state}" for each, state in states.items() if state not in ("kept", "not exercised"))
+    print(f"{name}: {notable or 'kept'}")
+    print("    not exercised: " + ", ".join(each for each, state in states.items() if state == "not exercised"))
     figures = verdicts.most | verdicts.sums | verdicts.excused
     print("    " + ", ".join(f"{key} {value:,.6g}" for key, value in figures.items() if value))
+    for reason in set(verdicts.unproven.values()):
+        print(f"    UNPROVEN {reason}")
     for line in verdicts.breach_lines():
         print(f"    BREACH {line}")
     for line in differences(verdicts, audit) if audit else []:
@@ -51,19 +53,19 @@ def main():
         virtual, real = (ProcessPoolExecutor(jobs, get_context("spawn")) for jobs in (options.jobs, options.drills))
         with virtual, real:
             runs = {
-                n: (virtual if n in SIMULATED else real).submit(examine, n, work / n, options.seed, rule) for n in names
+                (virtual if n in SIMULATED else real).submit(examine, n, work / n, options.seed, rule): n for n in names
             }
-            for name, run in runs.items():
-                report(name, *run.result())
+            for run in as_completed(runs):
+                report(runs[run], *run.result())
                 total.add(run.result()[0])
-        if total.breaches or options.keep:
+        if total.breaches or total.unproven or options.keep:
             print(f"The records are in {work}")
         else:
             shutil.rmtree(work)
     print(f"\nVerdicts, after {time.monotonic() - start_s:.0f} s")
     for promise in PROMISES:
         print(f"  {promise:12} {total.state(promise):14} {total.count(promise):>14,} cases")
-    return int(bool(total.breaches))
+    return int(bool(total.breaches or total.unproven))
 
 
 if __name__ == "__main__":

@@ -95,6 +95,9 @@ def member_drills():
         found[f"{name}-lost"] = Drill(
             FEEDERS[name], 6, settings | {"duration_s": 235}, steps, faults, 185, Relayed, contested=20
         )
+    found["hill-grid"] = Drill(
+        FEEDERS["hill"], 4, settings | {"duration_s": 110}, steps[:1], outage(70, "grid", 2), 60, contested=20
+    )
     return dict(sorted(found.items()))
 
 
@@ -196,6 +199,20 @@ def drills(seed):
                 *outage(200, 1, 1, "lost"), *outage(200, 2, 1, "lost"),
             ],
             170,
+        ),
+        "orphans": Drill(
+            "small", 6, NOON | {"duration_s": 170}, [SUN],
+            [
+                (3, "change_once", 0), (5, "slip_units"), (20, "kill", 0),
+                *(fault for host in chance.sample(range(1, 6), 2) for fault in outage(120, host, 1, "lost")),
+                (125, "move", 0),
+            ],
+            0, clients=0,
+        ),
+        "blackout": Drill(
+            "small", 4, NOON | {"duration_s": 110, "load": 0.8, "source_pu": 1.04},
+            [SUN, {"at_s": 40.5, "kind": "solar", "to": 0.1}, {"at_s": 40.5, "kind": "source", "to": 1.0}],
+            [*outage(40, 0, 0.3), *(fault for host in (1, 2, 3) for fault in outage(40, host, 25))], 30,
         ),
         "corners": Drill(
             "small", 4, NOON | {"duration_s": 170}, [SUN],

@@ -42,6 +42,14 @@ class Errands:
         for name in self.chance.sample(sorted(set(self._on(*hosts).device) - set(self.operators.kva)), 8):
             self.operators.in_background(job, name)
 
+    def slip_units(self):
+        """Watts for kVA, in a rating and in an installation."""
+        device = self.devices.iloc[0]
+        request = {"id": "in watts", "device": device.device, "kind": "capacity", "kva": device.kva * 500}
+        self.operators.slips.append(self.operators.insist(request, self.chance))
+        new = {"device": "in watts", "bus": device.bus, "kind": "solar", "kva": 6000, "kw": 5000, "ramp_kw_s": 2000}
+        self.operators.slips.append(self.operators.post_installation(new)[0])
+
     def retire_and_enroll(self, *names):
         def job(name):
             for number, kind in enumerate(["retire", "enroll", "retire"]):

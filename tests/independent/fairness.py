@@ -3,16 +3,15 @@
 from itertools import takewhile
 
 import numpy as np
-import pandas as pd
 from scipy.ndimage import maximum_filter1d, minimum_filter1d
 
 from .history import SETTLED
 from .ratio import TOLERANCE
-from .recording import before, last_true, ticks_since
+from .recording import SILENCE_TICKS, before, last_true, ticks_since
 from .whatif import WhatIf
 
 SHOCK_PU, SHOCK_TICKS = 0.01, 100
-GRACE_TICKS, SILENCE_TICKS = 300, 20
+GRACE_TICKS = 300
 ACTIVE_RATIO = 1e-3
 SILENT_SHARE = 0.001
 EXCUSE_TICKS = 30
@@ -31,11 +30,13 @@ def shocks(v_pu):
 
 
 def last_shock_by_zone(world, bus_pu, never):
-    """Each device's zone, each bus's, and for each zone and tick the row of its last shock."""
-    zone, names = pd.factorize(world.devices.zone)
-    bus_zone = zone[world.nearest_device(~world.is_kind("switch"))]
-    shocked = [shocks(bus_pu[:, (bus_zone == index) & world.customer]) for index in range(len(names))]
-    return zone, bus_zone, [last_true(each, never) for each in shocked]
+    """For each zone and tick, the row of its last shock."""
+    zones = range(world.zone_of.max() + 1)
+    return np.array([last_true(shocks(bus_pu[:, (world.bus_zone == zone) & world.customer]), never) for zone in zones])
+
+
+def without_control_pu(s):
+    return s.weather_pu if s.world.has_members else s.uncontrolled_pu  # members' steps are control
 
 
 def excuse_ticks(s):
@@ -108,8 +109,7 @@ def excused_by_conflict(s, group, rows):
 
 
 def judge_fairness(s, ratios, eras, history, verdicts):
-    without_pu = s.weather_pu if s.world.has_members else s.uncontrolled_pu  # members' steps are control
-    zone, _, last_shock = last_shock_by_zone(s.world, without_pu, never=0)
+    zone, last_shock = s.world.zone_of, last_shock_by_zone(s.world, without_control_pu(s), never=0)
     groups = [(era, slice(era.start, era.end), members) for era in eras for members in era.groups() if len(members) > 1]
     group_ratio, grouped = ratios.point.copy(), np.zeros(s.v_pu.shape, bool)
     for _, rows, members in groups:

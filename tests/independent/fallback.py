@@ -2,8 +2,7 @@
 
 import numpy as np
 
-from .fairness import SILENCE_TICKS
-from .recording import before, ticks_since
+from .recording import SILENCE_TICKS, before, ticks_since
 from .world import TICK_S
 
 SETTLE_TICKS = 200

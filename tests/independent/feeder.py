@@ -235,7 +235,10 @@ class Circuit:
                     control.ForwardBand(2 * step / FINE * control.ForwardVreg())
                     control.MaxTapChange(32 * FINE)
 
-    def come_to_rest(self):
+    def come_to_rest(self, steered):
+        for control, name in self.controls.items():
+            if name in self.tap_changers:
+                self.run(f"{'Disable' if name in steered else 'Enable'} {control}")
         self.run("Set ControlMode=Static")
         with suppress(DSSException):  # regulators that hunt stay where they are
             self.dss.Solution.Solve()
@@ -311,16 +314,13 @@ class FeederWires:
         circuit.make_regulators_ideal()
         return circuit
 
-    def moves_at_rest(self, row, curtailed):
-        """How far all the sun of these devices moves each bus once the regulators rest: with their dead bands, and
-        without. Members have no settings that hold a bus, so they stay as recorded."""
-        s = self.s
-        outputs = [np.where(curtailed, kw, s.p_kw[row]) for kw in (s.neutral_kw[row], 0)]
-        if s.world.has_members:
-            return abs(np.diff(self.voltages([row, row], outputs, [s.q_kvar[row]] * 2), axis=0))
-        moves = []
+    def at_rest(self, row, first, then):
+        """The voltages at these two outputs once the regulators rest: with their dead bands, and without.
+        A member that is in control has no setting that holds a bus, and stays as recorded."""
+        s, rested = self.s, []
+        steered = {name for name in s.world.switch_names if s.world.has_members and not s.has_lapsed(name)[row]}
         for circuit in self.circuit, self._ideal:
-            before_pu = self._put(circuit, row, outputs[0], s.q_kvar[row]).come_to_rest()
-            circuit.set_outputs(outputs[1], s.q_kvar[row])
-            moves.append(abs(circuit.come_to_rest() - before_pu))
-        return np.array(moves)
+            first_pu = self._put(circuit, row, *first).come_to_rest(steered)
+            circuit.set_outputs(*then)
+            rested.append((first_pu, circuit.come_to_rest(steered)))
+        return np.swapaxes(rested, 0, 1)

@@ -22,7 +22,7 @@ class Era:
 
     def nearest_member(self, world):
         if self._nearest is None:
-            self._nearest = world.nearest_device(self.label >= 0)
+            self._nearest = world.nearest_in_zone(self.label >= 0)
         return self._nearest
 
     def groups(self):

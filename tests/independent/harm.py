@@ -13,8 +13,8 @@ def judge_harm(s, ratios, eras, verdicts):
     side = s.outside(s.bus_pu, HARM_PU)
     harmed = (side != 0) & (s.outside(s.uncontrolled_pu, -2 * s.wires.edge_pu) != side)
     if harmed.any():
-        _, bus_zone, last_shock = last_shock_by_zone(s.world, s.weather_pu, never=-2 * SHOCK_TICKS)
-        harmed &= (np.arange(len(s.tick)) - np.array(last_shock) > SHOCK_TICKS).T[:, bus_zone]
+        last_shock = last_shock_by_zone(s.world, s.weather_pu, never=-2 * SHOCK_TICKS)
+        harmed &= (np.arange(len(s.tick)) - last_shock > SHOCK_TICKS).T[:, s.world.bus_zone]
     acts = (np.maximum(abs(s.cmd_kw), abs(s.cmd_kvar)) > s.rounding_kw).any(axis=1)[:, None] & s.world.customer
     shown = {"names": s.world.buses.index, "v_pu": s.bus_pu, "without": s.uncontrolled_pu}
     verdicts.forbid("harm", "no bus is put out of band", s, harmed, acts, **shown)

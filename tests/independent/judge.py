@@ -12,8 +12,8 @@ from .physics import judge_physics
 from .ratio import Ratios
 from .recording import read_stretches, region_files
 from .safety import judge_safety
-from .service import judge_driven, judge_messages
-from .switches import judge_switches
+from .service import judge_driven, judge_messages, judge_real_time
+from .switches import judge_kept_taps, judge_switches
 from .verdicts import Verdicts
 from .voltage import judge_voltage
 from .world import World
@@ -36,6 +36,7 @@ def judge(record: Path) -> Verdicts:
 def judge_region(stretches, history, verdicts):
     for s in stretches:
         ratios, groups = Ratios(s), eras(s)
+        judge_real_time(s, verdicts)
         judge_physics(s, verdicts)
         judge_safety(s, verdicts)
         judge_switches(s, verdicts)
@@ -48,6 +49,7 @@ def judge_region(stretches, history, verdicts):
         judge_messages(s, verdicts)
         judge_totals(s, groups, verdicts)
     judge_history(stretches, history, verdicts)
+    judge_kept_taps(stretches, verdicts)
 
 
 def judge_answers(world, history, verdicts):

@@ -32,6 +32,7 @@ class Operators:
         self.cluster, self.seed, self.buses = cluster, seed, list(devices.bus)
         self.kva = dict(zip(devices.device, devices.kva, strict=True))
         self.calls, self.installed, self.acknowledged = [], [], []
+        self.slips = []  # the codes of requests in the wrong unit
         self.no_new_work, self.over = threading.Event(), threading.Event()
         self.tick, self._threads = None, []
 
@@ -142,6 +143,9 @@ class Operators:
             if self.over.wait(0.2) or self.is_gone(request["device"]):
                 return
 
+    def post_installation(self, new):
+        return self._http(self.cluster.ports["grid"], "/v1/installations", new)
+
     def install(self, name, bus, chance):
         battery = {
             "kind": "battery",
@@ -153,7 +157,7 @@ class Operators:
         new = {"device": name, "bus": bus, "kva": 6, "kw": 5, "ramp_kw_s": 2, "efficiency": 0.95}
         new |= chance.choice([battery, {"kind": "solar"}])
         while not self.over.wait(0.2):
-            code, answer = self._http(self.cluster.ports["grid"], "/v1/installations", new)
+            code, answer = self.post_installation(new)
             if code == 200:
                 self.installed.append(new | {key: answer[key] for key in ("zone", "neighbors")})
                 self.cluster.placement[name] = answer["host"]

@@ -42,6 +42,8 @@ def perform(drill, work, seed, options=()):
         cluster.close()
     save(cluster, operators)
     judge_service(cluster, operators.calls, verdicts)
+    for code in operators.slips:
+        verdicts.expect("safety", "watts are not taken for kW", code in (400, 409), f"the answer was {code}")
     if drill.steady_between_s:
         judge_steady_rate(operators.calls, drill.steady_between_s, verdicts)
     verdicts.sums.update(calls=len(operators.calls), outages=len(cluster.outages), installed=len(operators.installed))

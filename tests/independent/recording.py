@@ -17,6 +17,7 @@ FLOAT_SIGNALS = ["read_pu", "scale", "soc_estimate", "total_kvar"]
 WHOLE_SIGNALS = ["enrolled", "running", "command_age_ticks", "silent_ticks", "messages"]
 BEFORE_JOINING = {"scale": 1, "soc_estimate": np.nan, "total_kvar": np.nan, "command_age_ticks": 255}
 LAGS_TO_SETTLE = 5
+LIFE_TICKS = SILENCE_TICKS = 20
 
 
 def read_piece(path: Path):
@@ -144,6 +145,11 @@ class Stretch:
         """Whether the inverter took a new command for this tick."""
         age = self.command_age_ticks
         return (age <= before(age, 255)) & (age < 255)
+
+    def has_lapsed(self, name):
+        """At each tick, whether this member's controller is dead or hears nobody."""
+        device = self.world.devices.index.get_loc(name)
+        return (self.command_age_ticks[:, device] > LIFE_TICKS) | (self.silent_ticks[:, device] >= SILENCE_TICKS)
 
     @cached_property
     def faulty_sensor(self):

@@ -2,10 +2,9 @@
 
 import numpy as np
 
-from .recording import before, last_true
+from .recording import LIFE_TICKS, before, last_true
 from .world import ticks
 
-LIFE_TICKS = 20
 SOC_ROUNDING = 2e-7
 
 

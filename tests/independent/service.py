@@ -7,7 +7,7 @@ from math import inf
 import numpy as np
 
 from .history import SETTLED, by_device, clock_of
-from .safety import LIFE_TICKS
+from .recording import LIFE_TICKS
 from .world import TICK_S, World, ticks
 
 BACK_S = {"kept": 10, "other": 30}  # from a start until it drives its devices, by the state of its disk
@@ -16,6 +16,8 @@ RETRY_S = 5  # "within about 4 s"
 CURRENT_S = 3
 NAIVE_MESSAGES_PER_S = 80
 STEADY_SHARE = 0.7
+MOST_LATE_SHARE = 0.1
+TIMED = ["voltage", "fairness", "fallback", "harm"]
 
 
 def radio_cuts_s(world):
@@ -41,6 +43,16 @@ def judge_driven(s, history, verdicts):
         hit = s.world.devices.index.isin(outage["devices"]) | installed | (outage.get("node") == "grid")
         due &= ~(away[:, None] & hit)
     verdicts.forbid("operation", "a host that is up drives its devices", s, s.command_age_ticks > LIFE_TICKS, due)
+
+
+def judge_real_time(s, verdicts):
+    """Where the machine fell behind, no promise with a deadline is proven, kept or not."""
+    commands, late = s.accepted.sum(axis=1), (s.accepted & (s.command_age_ticks > 1)).sum(axis=1)
+    commands, late = (np.convolve(each, np.ones(ticks(10)))[ticks(10) - 1 : len(each)] for each in (commands, late))
+    share = float((late / np.maximum(commands, 1)).max(initial=0))
+    verdicts.note_most("late_share_of_10_s", share)
+    if share > MOST_LATE_SHARE and not s.world.is_pilot:
+        verdicts.unproven |= dict.fromkeys(TIMED, f"{share:.0%} of the commands of 10 s were late")
 
 
 def judge_messages(s, verdicts):

@@ -1,10 +1,10 @@
 """Regulators and capacitors: their limits, from the feeder's own files, and a member's return to its own settings."""
 
+from itertools import pairwise
+
 import numpy as np
 
-from .fairness import SILENCE_TICKS
 from .recording import before, last_true, ticks_since
-from .safety import LIFE_TICKS
 from .world import ticks
 
 HANDED_BACK_TICKS = 100  # after a member's controller has died or fallen silent
@@ -31,11 +31,18 @@ def judge_switches(s, verdicts):
             judge_own_settings(s, column, name, step[:, column], limits[column], verdicts)
 
 
+def judge_kept_taps(stretches, verdicts):
+    """A killed grid process loses the last seconds of its record, and in them a tap moves no faster than it can."""
+    for earlier, later in pairwise(stretches if stretches[0].switches.size else []):
+        for name, left, found in zip(later.world.switch_names, earlier.switches[-1], later.switches[0], strict=True):
+            most = 1 + abs(later.tick[0] - earlier.tick[-1]) / 10 / max(later.wires.circuit.limits_of(name).step_s, 1)
+            words = f"{name} went from {left} to {found}"
+            verdicts.expect("durability", "taps outlive the grid simulator", abs(found - left) <= most, words)
+
+
 def judge_own_settings(s, column, name, step, limits, verdicts):
     """OpenDSS says which way its own control would move it. It moves no other way, and does not wait too long."""
-    device = s.world.devices.index.get_loc(name)
-    lapsed = (s.command_age_ticks[:, device] > LIFE_TICKS) | (s.silent_ticks[:, device] >= SILENCE_TICKS)
-    on_its_own = ticks_since(~lapsed) > HANDED_BACK_TICKS
+    on_its_own = ticks_since(~s.has_lapsed(name)) > HANDED_BACK_TICKS
     for row in np.flatnonzero(on_its_own & (step != 0)):
         wanted = any(
             s.wires.own_wish(earlier, column) == np.sign(step[row]) for earlier in (row - 1, row - 2, row - 10)

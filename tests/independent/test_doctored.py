@@ -81,6 +81,11 @@ def let_go(rows):
     return doctor
 
 
+def stop_a_zone(s, history):
+    s.running[200:, (s.world.devices.zone == "F01").to_numpy()] = False
+    let_go(slice(200, None))(s, history)
+
+
 def overwhelm_and_idle(s, history):
     s.world.settings["source_pu"] = 1.2
 
@@ -131,6 +136,8 @@ DOCTORED = [
     ("safety", "output inside the largest rating so far", put("p_kw", PLAIN, 400, -50)),
     ("voltage", "back in band within 10 s, where capacity suffices", let_go(slice(200, 301))),
     ("voltage", "back in band within 10 s, where capacity suffices", let_go(np.r_[200:260, 279:310])),
+    ("voltage", "back in band within 10 s, where capacity suffices", let_go(np.r_[400:460, 500:560])),
+    ("voltage", "somebody in the zone of a late bus is running", stop_a_zone),
     ("voltage", "short of capacity, with every device at its limit", overwhelm_and_idle),
     ("fairness", "fair 30 s after a shock", put("q_kvar", PLAIN, 580, lambda kvar: kvar * 0.85)),
     ("fairness", "fair 30 s after a shock", put("p_kw", PLAIN, 580, lambda kw: kw * 0.85)),
@@ -164,22 +171,22 @@ DOCTORED = [
 ]
 
 
-def breaches_after(doctor, record):
+def verdicts_after(doctor, record):
     (files,), verdicts = region_files(record), Verdicts()
     stretches, history = read_stretches(record, files), deepcopy(History.read(record, World.read(record)))
     doctor(stretches[0], history)
     judge_region(stretches, history, verdicts)
-    return verdicts.breaches
+    return verdicts
 
 
 @pytest.mark.parametrize(("promise", "rule", "doctor"), DOCTORED, ids=[rule for _, rule, _ in DOCTORED])
 def test_a_doctored_record_is_caught(record, promise, rule, doctor):
-    assert (promise, rule) in breaches_after(doctor, record)
+    assert (promise, rule) in verdicts_after(doctor, record).breaches
 
 
 @pytest.mark.parametrize("rows", [slice(200, 300), np.r_[200:260, 280:340]], ids=["10 s", "2 s apart"])
 def test_a_spell_that_just_meets_the_deadline_is_no_breach(record, rows):
-    assert "voltage" not in {promise for promise, _ in breaches_after(let_go(rows), record)}
+    assert "voltage" not in {promise for promise, _ in verdicts_after(let_go(rows), record).breaches}
 
 
 @pytest.mark.parametrize(
@@ -208,6 +215,31 @@ def test_a_conflict_that_nobody_works_on_is_no_excuse(tmp_path, solar_kw, load_k
     assert ("voltage", "in conflict, as near the band as any dispatch") in judge(tmp_path / "record").breaches
 
 
-def test_the_checker_imports_nothing_from_the_package():
-    for module in Path(__file__).parent.glob("*.py"):
-        assert not re.search(r"^\s*(from|import) fairvolt\b", module.read_text(), re.MULTILINE), module.name
+def test_a_hopeless_bus_excuses_no_other(tmp_path):
+    """Nothing can lift the mill, which is the worst by far. The roof could be brought in, and is not."""
+    (tmp_path / "scenario.toml").write_text("duration_s = 40\n")
+    (tmp_path / "buses.csv").write_text(
+        "bus,parent,feeder,kv,r_ohm,x_ohm,x_m,y_m,load_kw,load_kvar\n"
+        "pole,,,0.24,0,0,0,0,0,0\ntee,pole,F,0.24,0.001,0.001,1,0,0,0\n"
+        "sunny,tee,F,0.24,0.25,0.1,9,0,0,0\nmill,tee,F,0.24,0.25,0.1,0,9,25,0\n"
+    )
+    (tmp_path / "devices.csv").write_text("device,bus,kind,kva,kw,ramp_kw_s\nroof,sunny,solar,15,14,9\n")
+    fairvolt("simulate", tmp_path, "--out", tmp_path / "record", "--control", "none", check=False)
+    assert ("voltage", "a hopeless bus excuses no other") in judge(tmp_path / "record").breaches
+
+
+def test_late_commands_leave_the_deadlines_unproven(record):
+    def delay(s, history):
+        s.command_age_ticks[300:330] = 3
+
+    assert verdicts_after(delay, record).state("voltage") == "UNPROVEN"
+
+
+def test_the_checker_imports_nothing_from_the_package_but_model_inverters():
+    found = {
+        (module.name, name)
+        for module in Path(__file__).parent.rglob("*.py")
+        for name in re.findall(r"^\s*(?:from|import) (fairvolt\b\S*)", module.read_text(), re.MULTILINE)
+    }
+    inverters = [*(f"launch.pilot.{name}" for name in ("der", "quirks", "server")), "scenario.load"]
+    assert found == {("plant.py", f"fairvolt.{name}") for name in inverters}

@@ -73,13 +73,13 @@ def test_a_doctored_switch_is_caught(record, promise, rule, doctor):
 
 
 def test_a_bus_that_its_regulator_holds_is_excused_unless_reserve_is_spent_on_it(tmp_path):
-    record = simulated(tmp_path, {"solar": 0.05}, [], "--control", "none")
+    record = simulated(tmp_path, {"solar": 0.05, "load": 0.6}, [])
     assert list(judge(record).excused) == ["held upstream"]
 
     def curtail(s):
         phase = (s.world.devices.zone == "C").to_numpy()
         s.q_kvar[:, phase] = -0.44 * s.kva[:, phase]
         s.p_kw[:, phase] = np.where(s.solar, 0.5 * s.sun_kw, -s.kw)[:, phase]
-        s.switches[:, REGULATOR_C] += 5  # as it would tap to give that back
+        s.switches[:, REGULATOR_C] += 2  # as it would tap to give that back
 
     assert ("voltage", "held upstream, with no reserve spent on it") in breaches_after(curtail, record)

@@ -52,9 +52,10 @@ class Verdicts:
         return self
 
     def state(self, promise):
+        broken = any(key[0] == promise for key in self.breaches)
         if promise in self.unproven:
-            return "UNPROVEN"
-        if any(key[0] == promise for key in self.breaches):
+            return "UNPROVEN, with breaches" if broken else "UNPROVEN"
+        if broken:
             return "BROKEN"
         if promise == "voltage" and self.excused.total():
             return "excused"

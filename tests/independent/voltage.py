@@ -4,18 +4,22 @@ from itertools import pairwise
 
 import numpy as np
 
-from .fairness import SILENCE_TICKS, being_changed, excuse_ticks
+from .fairness import GRACE_TICKS, being_changed, excuse_ticks, last_shock_by_zone, without_control_pu
 from .ratio import TOLERANCE
-from .recording import before, last_true, ticks_since
+from .recording import SILENCE_TICKS, before, last_true, ticks_since
 from .whatif import WhatIf
 from .world import TICK_S
 
 DEADLINE_TICKS, STAY_TICKS, COME_BACK_TICKS = 100, 20, 200
+MINUTE_TICKS = 600
 PROGRAM_EVERY_TICKS = 50
+EASIEST_BUSES = 3
 NEAR_EDGE_PU = 0.005
 IN_TIME = "back in band within 10 s, where capacity suffices"
 AT_LIMIT = "short of capacity, with every device at its limit"
 BEST = "in conflict, as near the band as any dispatch"
+NO_OTHER = "a hopeless bus excuses no other"
+SOMEBODY = "somebody in the zone of a late bus is running"
 NO_RESERVE = "held upstream, with no reserve spent on it"
 
 
@@ -32,13 +36,26 @@ def judge_voltage(s, ratios, eras, history, verdicts):
     lasted = np.where(out, np.arange(1, len(out) + 1)[:, None] - last_true(begins), 0)
     verdicts.note_most("recovery_s", round(lasted.max(initial=0) * TICK_S, 1))
     late = np.zeros(side.shape, np.int8)
-    late[:, buses] = side[:, buses] * (lasted > DEADLINE_TICKS)
+    late[:, buses] = side[:, buses] * ((lasted > DEADLINE_TICKS) | out_too_often(s, buses, out))
     if not late.any():
         return
     bound = had_their_time(s, eras, history)
     for era in (era for era in eras if late[era.start : era.end].any()):
+        orphaned = late[era.start : era.end].any(axis=0) & (era.nearest_member(s.world) < 0)
+        words = f"{s.world.buses.index[orphaned.argmax()]} after {s.tick[era.start] / 10} s"
+        verdicts.expect("voltage", SOMEBODY, not orphaned.any(), words)
         for members in era.groups():
             LateGroup(s, ratios, era, members).judge(side, late, bound, verdicts)
+
+
+def out_too_often(s, buses, out):
+    """Short spells add up: over 10 s of a minute that begins 30 s or more after the last shock."""
+    so_far, rows = np.pad(out.cumsum(axis=0, dtype=np.int32), ((1, 0), (0, 0))), np.arange(len(out))[:, None]
+    if so_far[-1].max(initial=0) <= DEADLINE_TICKS:
+        return False
+    last_shock = last_shock_by_zone(s.world, without_control_pu(s), never=-GRACE_TICKS).T[:, s.world.bus_zone[buses]]
+    first = np.clip(last_shock + GRACE_TICKS, np.maximum(rows + 1 - MINUTE_TICKS, 0), rows + 1)
+    return out & (so_far[1:] - np.take_along_axis(so_far, first, axis=0) > DEADLINE_TICKS)
 
 
 def had_their_time(s, eras, history):
@@ -62,6 +79,7 @@ class LateGroup(WhatIf):
 
     def judge(self, side, late, bound, verdicts):
         self.side, self.bound, self._best, self._reserve_since = side, bound, {}, None
+        self._asked_of_each = set()
         rows = self.era.start + np.flatnonzero(late[self.era.start : self.era.end, self.buses].any(axis=1))
         stride = self.s.wires.stride_ticks
         for done, row in enumerate(rows[::stride]):
@@ -74,16 +92,18 @@ class LateGroup(WhatIf):
             verdicts.excused[verdict] += stride
 
     def verdict(self, row, needy):
-        held = self.held(row) & (needy > 0)
+        held = self.held(row) & (needy != 0)
         if not (needy * ~held).any():
             return "held upstream", NO_RESERVE, not self.spends_reserve_in_vain(row)
-        needy = needy * ~held
+        needy[held] = 0
         sides = np.unique(needy[needy != 0]).tolist()
         short = len(sides) == 1 and self.is_short(row, -sides[0], needy != 0)
         if short and self.are_at_limit(row, -sides[0]).all():
             return "short of capacity", AT_LIMIT, True
         if self.in_conflict(row):
-            return "conflict", BEST, self.come_back(row, needy != 0) or self.best_possible(row)
+            if not (self.come_back(row, needy != 0) or self.best_possible(row)):
+                return "conflict", BEST, False
+            return "conflict", NO_OTHER, not self.leaves_one_out(row, needy)
         return "broken promise", AT_LIMIT if short else IN_TIME, False
 
     def is_short(self, row, sign, needy):
@@ -118,16 +138,31 @@ class LateGroup(WhatIf):
         back = np.flatnonzero(ticks_since(self.side[row:, needy].any(axis=1)) >= STAY_TICKS) - STAY_TICKS
         return len(back) > 0 and (back[0] <= COME_BACK_TICKS or self.in_conflict(row + back[0]))
 
+    def leaves_one_out(self, row, needy):
+        """Whether one of the late buses nearest to the band could come back at no other's cost, and does not.
+        It is then left alone in `needy`."""
+        if row // PROGRAM_EVERY_TICKS in self._asked_of_each:
+            return False
+        self._asked_of_each.add(row // PROGRAM_EVERY_TICKS)
+        for side in -1, 1:
+            buses = np.flatnonzero(needy == side)
+            for bus in buses[np.argsort(abs(self.s.bus_pu[row, buses] - 1))[:EASIEST_BUSES]]:
+                if not self.come_back(row, [bus]) and self.could_come_back(row, bus):
+                    needy[np.arange(len(needy)) != bus] = 0
+                    return True
+        return False
+
     def best_possible(self, row):
         if row // PROGRAM_EVERY_TICKS not in self._best:
             self._best[row // PROGRAM_EVERY_TICKS] = self.is_best_possible(row)
         return self._best[row // PROGRAM_EVERY_TICKS]
 
     def spends_reserve_in_vain(self, row):
-        """For over 10 s, although with headroom alone no bus but the held ones would be near the top of the band."""
-        spends = self.ratios.high[row, self.members].min() < -1 - TOLERANCE
-        if spends:
+        """For over 10 s, although with headroom alone no bus but the held ones would be near that edge of the band."""
+        low, high = self.ratios.low[row, self.members].max(), self.ratios.high[row, self.members].min()
+        spends = sign = int(low > 1 + TOLERANCE) - int(high < -1 - TOLERANCE)
+        if sign:
             others = self.buses & ~self.held(row, surely=True)
-            spends = not (self.s.outside(self.at_ratio(row, -1), -NEAR_EDGE_PU)[others] > 0).any()
+            spends = not (self.s.outside(self.at_ratio(row, sign), -NEAR_EDGE_PU)[others] == -sign).any()
         self._reserve_since = (self._reserve_since or row) if spends else None
         return spends and row - self._reserve_since > DEADLINE_TICKS

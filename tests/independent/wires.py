@@ -30,7 +30,3 @@ class BalancedWires:
         """What a kW and a kvar of each member add to each bus, as members by buses."""
         each = np.eye(len(self.world.devices))[members]
         return self.world.rise_pu(each, 0 * each), self.world.rise_pu(0 * each, each)
-
-    def moves_at_rest(self, row, curtailed):
-        """Nothing holds a bus of a balanced network."""
-        return np.full((1, len(self.world.buses)), np.inf)

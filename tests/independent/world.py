@@ -138,6 +138,22 @@ class World:
         *_, start = dijkstra(wires, directed=False, indices=starts, min_only=True, return_predecessors=True)
         return np.where(start >= 0, device_at[np.maximum(start, 0)], -1)
 
+    @cached_property
+    def zone_of(self):
+        return pd.factorize(self.devices.zone)[0]
+
+    @cached_property
+    def bus_zone(self):
+        return self.zone_of[self.nearest_device(~self.is_kind("switch"))]
+
+    def nearest_in_zone(self, present):
+        """As `nearest_device`, but a bus never leaves its zone, whoever is absent."""
+        nearest = self.nearest_device(present)
+        for zone in np.unique(self.bus_zone[self.zone_of[nearest] != self.bus_zone]):
+            own = present & (self.zone_of == zone)
+            nearest = np.where(self.bus_zone == zone, self.nearest_device(own) if own.any() else -1, nearest)
+        return nearest
+
     def selected(self, event):
         """The buses and the devices that an event hits."""
         if not event.keys() & {"feeders", "buses", "devices", "box"}:

@@ -48,9 +48,10 @@ class Boxes:
         return (self.work / "pilot" / "agents" / f"agent-{row}.toml").read_text()
 
     def _launch(self, row, port, data, disk):
-        """Nobody is told that a box has moved."""
+        """It is told where its neighbors are now. They are not told if it has moved."""
         number, text = len(self.starts), self._prepared(row)
         ports = dict(zip(self._prepared_ports, self.air.ports if self.air else self._prepared_ports, strict=True))
+        ports |= {} if self.air else {self._prepared_ports[other]: start.port for other, start in self.newest.items()}
         ports[self._prepared_ports[row]] = port
         ports[int(tomllib.loads(text)["inverter"]["address"].split(":")[1])] = self.plant.tap(row, number)
         settings = self.work / f"start-{number}.toml"

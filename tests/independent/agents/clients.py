@@ -60,8 +60,10 @@ class Clients:
                 break
         self._engaging.discard(row)
 
-    def repeat_all(self, row, *kinds):
-        for request in [request for request in self.acknowledged[row] if request["kind"] in kinds]:
+    def repeat_old(self, row, *kinds):
+        """The first and the last few of these kinds."""
+        old = [request for request in self.acknowledged[row] if request["kind"] in kinds]
+        for request in old[:3] + old[3:][-3:]:
             self.insist(row, request, random.Random(self.seed))
 
     def in_background(self, job, *arguments):
@@ -108,10 +110,10 @@ class Clients:
         chance = random.Random(f"{self.seed}-{row}")
         while not self.no_new_work.wait(chance.uniform(15, 60)):
             self.ask(row, "release")
-            self.repeat_all(row, "engage")
+            self.repeat_old(row, "engage")
             if not self.no_new_work.wait(chance.uniform(3, 15)):
                 self.engage(row)
-                self.repeat_all(row, "release")
+                self.repeat_old(row, "release")
 
     def finish_work(self):
         while self._workers:

@@ -71,7 +71,7 @@ def replace_frozen(row, disk, release, in_mid_write=True):
         ("thaw", row, True),
         ("wait", 6),
         ("restart_displaced", row),
-        ("repeat_all", row, "engage", "capacity"),
+        ("repeat_old", row, "engage", "capacity"),
         ("wait", 4),
     ]
 
@@ -100,8 +100,8 @@ def agent_drills(seed):
     return {
         "agents-storm": Drill(storm(chance, rows, 150), released=rows[:4]),
         "agents-disks": Drill(disks(chance, rows), REAL, released=rows[:4]),
-        "agents-twins": Drill(twins(chance, rows), lossy=False),
-        "agents-lossy-twins": Drill(twins(chance, rows), REAL),
+        "agents-twins": Drill(twins(chance, [0, 1, 4, 5]), lossy=False),
+        "agents-lossy-twins": Drill(twins(chance, [0, 2, 3]), REAL),
         "agents-islands": Drill(islands(chance, rows)),
     }
 

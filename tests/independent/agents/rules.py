@@ -2,6 +2,7 @@
 
 from bisect import bisect
 from collections import defaultdict
+from itertools import pairwise
 from math import hypot, inf
 from typing import NamedTuple
 
@@ -59,7 +60,6 @@ class Box:
         self._sampled_s = [sample["t_s"] for sample in self.samples]
         self.commands = commands_in(self.writes, self.home)
         self.in_flight = [write for start in self.starts for write in self._in_flight(start)]
-        self.timely = [command for command in self.commands if command.write not in self.in_flight]
         self.of_rating = [call for call in self.calls if call["request"].get("kind") not in ENGAGEMENTS]
         self.acknowledgments = [call for call in self.of_rating if "new_scale" in call["answer"]]
 
@@ -82,6 +82,16 @@ class Box:
             each for each in self.starts if each["port"] == call["port"] and each["started_s"] < call["answered_s"]
         ][-1]
 
+    def known_from_s(self, call):
+        """A box that keeps running cannot know at once that it has been replaced, and may answer as things then stood.
+        One that was frozen meanwhile can."""
+        start = self.start_of(call)
+        replaced_s = min((each["started_s"] for each in self.starts if each["number"] > start["number"]), default=inf)
+        if call["sent_s"] < replaced_s or any(until_s > replaced_s for _, until_s in start["frozen"]):
+            return call["sent_s"]
+        self.verdicts.note_most("answers_after_replacement_s", round(call["sent_s"] - replaced_s, 1))
+        return replaced_s
+
     def outputs(self, from_s, until_s):
         return self.samples[max(bisect(self._sampled_s, from_s) - 1, 0) : bisect(self._sampled_s, until_s) + 1]
 
@@ -92,7 +102,9 @@ class Box:
                 answer.get("new_scale", answer.get("scale")),
                 answer.get("enrolled", answer.get("state") == "enrolled"),
             )
-            yield Sighting(call["sent_s"], call["answered_s"], *state, f"{self.at(call['answered_s'])}: {answer}")
+            yield Sighting(
+                self.known_from_s(call), call["answered_s"], *state, f"{self.at(call['answered_s'])}: {answer}"
+            )
 
     def changes(self):
         """Every answer, whichever start gave it and on whatever disk."""
@@ -108,9 +120,9 @@ class Box:
     def _fits_some_order(self, rule, needs):
         acknowledged = list(self.shown(self.acknowledgments))
         self.verdicts.cases["safety", rule] += len(needs)
-        if not unexplained((1.0, True), self.asked_changes, acknowledged):  # else it is a breach of durability
-            if stuck := unexplained((1.0, True), self.asked_changes, acknowledged + needs):
-                self.verdicts.breach("safety", rule, 1, stuck.source)
+        stuck = unexplained((1.0, True), self.asked_changes, acknowledged + needs)
+        if stuck and not unexplained((1.0, True), self.asked_changes, acknowledged):  # else durability is broken
+            self.verdicts.breach("safety", rule, 1, stuck.source)
 
     def cuts(self):
         home, needs = self.home, []
@@ -155,11 +167,12 @@ class Box:
 
     def engagement(self):
         expect = self.verdicts.expect
+        with_modes = [c for c in self.calls if "mode" in c["answer"] and c["answer"].get("state") != "recovering"]
         for kind, mode in ("release", "watching"), ("engage", "engaged"):
             for from_s, until_s in self._spans(kind):
                 self.verdicts.sums[f"{kind}s"] += from_s > -inf
-                for call in (c for c in self.calls if from_s < c["sent_s"] and c["answered_s"] < until_s):
-                    holds = call["answer"].get("mode", mode) in (mode, "recovering")
+                for call in (c for c in with_modes if from_s < self.known_from_s(c) and c["answered_s"] < until_s):
+                    holds = call["answer"]["mode"] == mode
                     words = (
                         f"{self.at(call['answered_s'])}: start {self.start_of(call)['number']}: {call['answer']}"
                         if not holds
@@ -195,40 +208,40 @@ class Box:
                 self.verdicts.expect("epochs", "a twin that was replaced exits", start["exit"] == FENCED_EXIT, words)
 
     def lapses(self):
+        """A probe is there to find out whether its own reads keep a command alive."""
+        probing_s = sorted(call["answered_s"] for call in self.calls if call["answer"].get("mode") == "probing")
         for control in CONTROLS:
-            own = [command for command in self.commands if command.control == control]
-            written_s = [command.write["t_s"] for command in own]
-            for sample in (sample for sample in self.samples if control.enable in sample["on"] and own):
-                _, amount, write = own[max(bisect(written_s, sample["t_s"] + 0.05) - 1, 0)]
-                age_s, is_neutral = sample["t_s"] - write["t_s"], control.name == "var" and amount == 0
-                lapses = age_s <= self.revert_s + JITTER_S or (
-                    is_neutral and write["after"][control.timer] > self.revert_s
-                )
-                self.verdicts.expect(
-                    "timing", LAPSES, lapses, "" if lapses else f"{self.describe(write)}, in force {age_s:.1f} s later"
-                )
+            own = [command.write for command in self.commands if command.control == control]
+            written_s = [write["t_s"] for write in own]
+            for t_s in (sample["t_s"] for sample in self.samples if control.enable in sample["on"] and own):
+                write = own[max(bisect(written_s, t_s + 0.05) - 1, 0)]
+                tended_s = max([write["t_s"], *probing_s[: bisect(probing_s, t_s)][-1:]])
+                is_neutral = control.name == "var" and not write["after"][control.values[0]]
+                life_s = max(self.revert_s, write["after"][control.timer] * is_neutral)
+                if t_s - tended_s > life_s + JITTER_S:
+                    words = f"{self.describe(write)}, still in force at {self.at(t_s)}"
+                    self.verdicts.breach("timing", LAPSES, 1, words)
+                self.verdicts.cases["timing", LAPSES] += 1
 
     def ramp(self):
         for name, unit in ("var", "kvar"), ("battery", "kw"):
-            last = None
-            for command in (command for command in self.commands if command.control.name == name):
-                control, amount, write = command
+            commands = [command for command in self.commands if command.control.name == name]
+            for last, (control, amount, write) in pairwise([None, *commands]):
                 if write in self.in_flight:
-                    last = command
                     continue
-                gone_s = write["t_s"] - last.write["t_s"] if last else inf
-                if last and gone_s < JITTER_S and amount == last.amount:  # its enable
-                    continue
+                ways = []  # from where, in how long
+                if last and last.write["start"] == write["start"]:
+                    ways.append(([last.amount], write["t_s"] - last.write["t_s"]))
                 was_on = control.enable in self.outputs(write["t_s"] - 0.05, write["t_s"])[0]["on"]
-                if was_on and last:
-                    rule, origins, took_s = RAMP, [last.amount], gone_s
-                else:  # a cut outranks the ramp, so there it may also begin nearer to zero
+                if not (was_on and ways):  # a cut outranks the ramp, so it may also begin nearer to zero
                     lately = self.outputs(write["t_s"] - 2 * self.pace.poll_s, write["t_s"])
-                    rule, origins, took_s = FIRST_RAMP, [0, *(sample[unit] for sample in lately)], self.pace.poll_s
-                beyond = max(min(origins) - amount, amount - max(origins)) - self.home.ramp_kw_s * (took_s + JITTER_S)
-                words = f"{self.describe(write)}: {amount:.3f}, {took_s:.2f} s after {origins[-1]:.3f}"
-                self.verdicts.expect("timing", rule, beyond <= ROUNDING, words)
-                last = command
+                    ways.append(([0, *(sample[unit] for sample in lately)], self.pace.poll_s))
+                beyond = min(
+                    max(min(origins) - amount, amount - max(origins)) - self.home.ramp_kw_s * (took_s + JITTER_S)
+                    for origins, took_s in ways
+                )
+                words = f"{self.describe(write)}: {amount:.3f} {unit}, which is {beyond:.3f} too far"
+                self.verdicts.expect("timing", RAMP if was_on else FIRST_RAMP, beyond <= ROUNDING, words)
 
     def charge(self):
         if self.home.kind == "battery" and self.pace.speed == 1:  # a quick one also charges more quickly
