@@ -1,7 +1,6 @@
 """An imported feeder, solved in OpenDSS from its own files. Of `circuit.npz` only the master's path and the names
 of the switches are read."""
 
-import json
 import shutil
 import tempfile
 from contextlib import chdir, suppress
@@ -63,10 +62,8 @@ class Circuit:
                 self.run(f"Disable {element}")
 
     def _apply_standby_settings(self):
-        """Those that the record says its member regulators were left with."""
-        standby = json.loads((self.world.folder.parent / "run.json").read_text()).get("standby", {})
         for control, element in self.controls.items():
-            if left := standby.get(element):
+            if left := self.world.standby.get(element):
                 self.dss.RegControls.Name(control.partition(".")[2])
                 r, x = (left[key] * self.dss.RegControls.CTPrimary() for key in ("r_v_per_a", "x_v_per_a"))
                 timing = f"delay={left['delay_s']} reversible=no cogen=no"
@@ -316,9 +313,10 @@ class FeederWires:
 
     def at_rest(self, row, first, then):
         """The voltages at these two outputs once the regulators rest: with their dead bands, and without.
-        A member that is in control has no setting that holds a bus, and stays as recorded."""
+        A member holds no bus while it is in control, or on settings that the product chose. It stays as recorded."""
         s, rested = self.s, []
         steered = {name for name in s.world.switch_names if s.world.has_members and not s.has_lapsed(name)[row]}
+        steered.update(s.world.standby)
         for circuit in self.circuit, self._ideal:
             first_pu = self._put(circuit, row, *first).come_to_rest(steered)
             circuit.set_outputs(*then)

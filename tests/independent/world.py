@@ -90,6 +90,11 @@ class World:
         return self.settings.get("regulators", {}).get("control") == "member"
 
     @cached_property
+    def standby(self):
+        """The settings that the record says its member regulators were left with."""
+        return json.loads((self.folder.parent / "run.json").read_text()).get("standby", {})
+
+    @cached_property
     def master(self):
         return Path(str(np.load(self.folder / "circuit.npz")["master"]))
 

@@ -89,7 +89,7 @@ def islands(chance, rows):
     """A box that is cut off goes on running while it is replaced, cut and released. Then the street is halved."""
     steps = []
     for row in chance.sample(rows, 4):
-        steps += [("wait", 8), ("cut_off", row), ("wait", 2), ("start_twin", row), ("cut", row), ("wait", 6)]
+        steps += [("wait", 8), ("cut_off", row), ("wait", 2), ("start_twin", row), ("begin_cut", row), ("wait", 8)]
         steps += [("ask", row, "release"), ("wait", 4), ("cut_off",), ("wait", 8)]
     halved = [("cut_off", *rows[::2]), ("wait", 5), *bounce(rows[0]), *bounce(rows[1], "empty"), ("wait", 15)]
     return [*steps, *halved, ("cut_off",)]
@@ -115,6 +115,9 @@ class Street:
 
     def cut(self, row):
         self.clients.ask(row, "capacity", scale=0.5)
+
+    def begin_cut(self, row):
+        self.clients.in_background(self.cut, row)
 
     def weather(self):
         for source_pu in cycle(WEATHER_PU):

@@ -18,7 +18,7 @@ ROUNDING = 0.001  # of a rating: a register holds whole watts
 MOST_LAG_S = 0.5  # of the plant behind the clock
 JITTER_S = 0.25  # between a controller's tick and its write
 FENCED_EXIT = 3
-LAPSES = "a command outlives its last write by the revert time and no longer"
+LAPSES = "a command outlives its controller by the revert time and no longer"
 RAMP, FIRST_RAMP = "ramp", "ramp from the output after a restart"
 
 
@@ -218,7 +218,7 @@ class Box:
                 tended_s = max([write["t_s"], *probing_s[: bisect(probing_s, t_s)][-1:]])
                 is_neutral = control.name == "var" and not write["after"][control.values[0]]
                 life_s = max(self.revert_s, write["after"][control.timer] * is_neutral)
-                if t_s - tended_s > life_s + JITTER_S:
+                if t_s - tended_s > life_s + self.pace.poll_s + JITTER_S:  # it lived up to a poll after that write
                     words = f"{self.describe(write)}, still in force at {self.at(t_s)}"
                     self.verdicts.breach("timing", LAPSES, 1, words)
                 self.verdicts.cases["timing", LAPSES] += 1
@@ -227,7 +227,7 @@ class Box:
         for name, unit in ("var", "kvar"), ("battery", "kw"):
             commands = [command for command in self.commands if command.control.name == name]
             for last, (control, amount, write) in pairwise([None, *commands]):
-                if write in self.in_flight:
+                if write in self.in_flight or (name == "battery" and self._fills_too_fast(write["t_s"])):
                     continue
                 ways = []  # from where, in how long
                 if last and last.write["start"] == write["start"]:
@@ -243,8 +243,12 @@ class Box:
                 words = f"{self.describe(write)}: {amount:.3f} {unit}, which is {beyond:.3f} too far"
                 self.verdicts.expect("timing", RAMP if was_on else FIRST_RAMP, beyond <= ROUNDING, words)
 
+    def _fills_too_fast(self, t_s):
+        """A quick inverter also charges more quickly than its agent can know, and is then stopped short."""
+        return self.pace.speed > 1 and not FLOOR + 0.01 < self.outputs(t_s, t_s)[0]["soc"] < CEILING - 0.01
+
     def charge(self):
-        if self.home.kind == "battery" and self.pace.speed == 1:  # a quick one also charges more quickly
+        if self.home.kind == "battery" and self.pace.speed == 1:
             worst = max(self.samples, key=lambda sample: max(sample["soc"] - CEILING, FLOOR - sample["soc"]))
             inside = FLOOR - 1e-4 <= worst["soc"] <= CEILING + 1e-4  # as finely as its register shows
             self.verdicts.expect(
