@@ -16,10 +16,11 @@ from fairvolt.units import RATIO_LIMIT, TICK_S, Array
 _GUARD_PU = 0.008  # over one tap, and under the 0.01 that member taps keep by themselves
 _MOST_DRAG_PU = 0.025  # how much further than its own bus one raise may move the zone's far end
 _WAITING_PU, _WAIT_S = 0.045, 8.0  # member taps that leave a bus this near its limit for this long cannot help it
-_TAPS_PU_S, _MOST_LEEWAY_PU = 0.003, 0.04  # the room that they can make while a push spreads
+_TAPS_PU_S, _MOST_LEEWAY_PU = 0.003, 0.02  # the room that they can make while a push spreads
 _OWN_BAND_PU = 0.02  # of a usual control, and so how far a zone that has given up may still move its far end
 _SPILL_FOR_ROOM, _LEAST_ROOM_PU = 0.04, 0.0005  # near a source, the usual room would cost a quarter of the sun
 _TAP_PU = 0.00625
+_LOST_TAPS, _RECALL_S = 5.5, 120.0
 _BRACE_SHARE = 0.5  # of its own brace, how much the zone is taken to be doing
 _GIVEN_UP_S = 600.0  # longer than the gaps in broken cloud
 _CLOUD_SHARE = 0.75  # of the last 10 s of sun
@@ -36,22 +37,23 @@ class Regulated(RowState):
         self._most_once_given_up = _OWN_BAND_PU / np.maximum(settings["zone_swing_pu"], 1e-6)
         self._most_if_held = settings["most_absorbed"].copy()
         self.most_absorbed = np.where(self.behind, np.float32(RATIO_LIMIT), self._most_if_held)
-        self._spill_aim_pu = BAND_PU - np.maximum(_SPILL_FOR_ROOM * settings["swing_pu"][:, 0], _LEAST_ROOM_PU)
-        self._spill_aim_pu *= settings["regulated"]
+        room_pu = (_SPILL_FOR_ROOM * settings["swing_pu"][:, 0]).clip(_LEAST_ROOM_PU, BAND_PU - EDGE_PU)
+        self._spill_aim_pu = (BAND_PU - room_pu) * settings["regulated"]
         self._spilling_pu = np.zeros(count, np.float32)
         self._held_terms_pu = settings["held_strain_pu"].copy()
         self._least_aim_pu = np.zeros((count, 2), np.float32, order="F")
         self._brace = Brace(lanes)
-        self._answered_pu, self._recent_sun, self._waited_s = np.zeros((3, count), np.float32)
+        self._answered_pu, self._drift_pu, self._recall_s, self._waited_s = np.zeros((4, count), np.float32)
+        self._was_fresh = np.zeros(count, bool)
         self.given_up = np.zeros(count, bool)  # its zone has stopped fighting own taps
         self.on_curve = np.zeros(count, bool)
 
     def step(self, view: View, reading: Reading, reached: Array, plan: Plan, timetable: Timetable) -> None:
         if len(held := which(self._most_if_held == 0)):  # nothing that the zone can do would help
             reading.strain_pu[held, HIGH] = reading.limit_strain_pu[held, HIGH] = -BAND_PU
-        # Such a lane lets go of twice its slack, or a spill that is no longer needed would outlast the promise.
+        # It lets go of twice its slack, or a spill that a tap or a cloud has made needless would outlast the promise.
         slack_pu = np.maximum(self._spill_aim_pu - reading.strain_pu[:, HIGH], 0)
-        self._spilling_pu = (self._spill_aim_pu + slack_pu) * ((reached < -1) & (self._spill_aim_pu > EDGE_PU))
+        self._spilling_pu = (self._spill_aim_pu + slack_pu) * (reached < -1)
         if len(at := which(self.behind & self._has_members)):
             self._beside_members(at, reading, reached[at], timetable.crossing_s[at])
         if len(at := which(self.behind & ~self._has_members)):
@@ -77,15 +79,19 @@ class Regulated(RowState):
         self.most_absorbed[at] = np.where(
             held_pu[:, HIGH] > EDGE_PU - _OWN_BAND_PU, self._most_if_held[at], RATIO_LIMIT
         )
-        # The fight is lost where the regulator holds a bus out of band, or has answered the zone with six taps,
-        absorbing, jump_pu = reached < -SPARE_RATIO, reading.step_pu[at]
-        tap_pu = jump_pu * (abs(abs(jump_pu) - _TAP_PU) < _TAP_PU / 2)
-        self._answered_pu[at] = np.maximum(self._answered_pu[at] + tap_pu, 0) * absorbing
+        # The fight is lost where the regulator holds a bus out of band, or its taps have climbed since the zone began to
+        # absorb, as they do under a cloud. The zone would never let them come down.
+        needy = (reached < -SPARE_RATIO) & (reading.strain_pu[at, HIGH] > BAND_PU - 1.5 * _GUARD_PU)
+        recall_s = np.where(needy, _RECALL_S, self._recall_s[at] - TICK_S)
+        jump_pu, drift_pu = reading.step_pu[at], self._drift_pu[at]
+        is_tap = (abs(abs(jump_pu) - _TAP_PU) < _TAP_PU / 2) & (abs(drift_pu) < _TAP_PU / 3)
+        self._drift_pu[at] = np.where(self._was_fresh[at], jump_pu * ~is_tap, drift_pu)
+        self._was_fresh[at], self._recall_s[at] = reading.meter.fresh[at], recall_s
+        self._answered_pu[at] = np.maximum(
+            self._answered_pu[at] + jump_pu * is_tap * (1 + (reached > -SPARE_RATIO)), 0
+        ) * (recall_s > 0)
         lost = (held_pu[:, HIGH] > EDGE_PU) & (reading.strain_pu[at, HIGH] > PRESSED_PU)
-        lost |= self._answered_pu[at] > 6 * _TAP_PU
-        # or when a cloud arrives: the taps climb under it, and the zone would never let them come down.
-        self._recent_sun[at] += (sun - self._recent_sun[at]) * (TICK_S / 10)
-        lost |= absorbing & (sun < _CLOUD_SHARE * self._recent_sun[at])
+        lost |= self._answered_pu[at] > _LOST_TAPS * _TAP_PU
         left_s = timetable.left(plan, at, GIVEN_UP, 1)
         if len(renewing := at[lost & (left_s < _GIVEN_UP_S / 2)]):
             timetable.raise_to(plan, renewing, GIVEN_UP, 1, np.full(len(renewing), _GIVEN_UP_S))
