@@ -15,7 +15,7 @@ _URGENT_BALANCE_STEPS = 1.2
 _TREND_S = 8.0
 _LOOKAHEAD_S = 10.0
 _USUAL_AHEAD_PU, _MOST_AHEAD_PU = 0.01, 0.03
-_UNUSED_ROOM_PU = 0.035  # the other side keeps this much when it looks further ahead than usual
+_KEPT_PU, _KEPT_AFTER_A_JUMP_PU = 0.01, 0.035  # by the other side. A jump looks like a trend, but is over
 _NEAR_PU, _NEAR_WEIGHT = -0.003, 4.0  # beyond this, the side nearer to it counts so many more times,
 _OFF_CENTER_PU = 0.03  # if its output lies this far from its section's middle
 _FORGETTING_S = 120.0
@@ -50,7 +50,8 @@ class Regulator(RowState):
         self._out_s *= relieved == 0
         own = outlook.measured & outlook.served
         read_pu, coming_pu = highest(outlook.read_pu, own), highest(outlook.coming_pu, own).clip(0)
-        urgent = self._is_urgent(outlook, read_pu, self._ahead_pu(read_pu, relieved, passed_s, starting), passed_s)
+        ahead_pu = self._ahead_pu(read_pu, relieved, passed_s, starting, outlook.calm_s)
+        urgent = self._is_urgent(outlook, read_pu, ahead_pu, passed_s)
 
         strain_pu = self._strain_pu(outlook, passed_s)
         worst_pu = highest(strain_pu, own) + coming_pu - coming_pu[:, ::-1]
@@ -123,7 +124,7 @@ class Regulator(RowState):
         roomy_pu = outlook.read_pu + _DRAG_ROOM_PU * outlook.served[..., None]
         return np.where(outlook.dragged[:, None, None], roomy_pu, strain_pu)
 
-    def _ahead_pu(self, read_pu: Array, relieved: Array, passed_s: Array, starting: Array) -> Array:
+    def _ahead_pu(self, read_pu: Array, relieved: Array, passed_s: Array, starting: Array, calm_s: Array) -> Array:
         """How much worse each side will soon be, by its trend without this regulator's own steps."""
         slow_pu = self._slow_pu - relieved * self._size_pu
         slow_pu += (read_pu - slow_pu) * np.minimum(passed_s / _TREND_S, 1)
@@ -131,7 +132,8 @@ class Regulator(RowState):
         trend_pu_s = ((read_pu - self._slow_pu) / _TREND_S).clip(0)
         usual_pu = np.minimum(trend_pu_s * _LOOKAHEAD_S, _USUAL_AHEAD_PU)
         # A drift as quick as its steps is never caught up with, so it starts early where the other side has room.
-        room_pu = np.minimum(-read_pu[:, ::-1] - _UNUSED_ROOM_PU, _MOST_AHEAD_PU)
+        kept_pu = np.where(calm_s > _TREND_S, _KEPT_PU, _KEPT_AFTER_A_JUMP_PU)[:, None]
+        room_pu = np.minimum(-read_pu[:, ::-1] - kept_pu, _MOST_AHEAD_PU)
         return np.maximum(usual_pu, np.minimum(trend_pu_s * self._answer_s, room_pu))
 
 
