@@ -97,10 +97,12 @@ class Outlook(RowState):
         age_ticks = np.rint(age_s[..., : UNAIDED.stop] / TICK_S).astype(int)
         steps = self._change(_POSITION, age_ticks + _READING_LAG_TICKS - 1)
         terminal_pu = self._change(_TERMINAL, age_ticks + 1 - self._poll_ticks[:, None, None])
-        # A real change for the worse soon brings new entries. A large one that does not is its own sensor's fault.
         sides = np.tile(RAISES, 2)
-        worse_pu = np.minimum(terminal_pu * sides, _MOST_UNCONFIRMED_PU) * self._follows_terminal[..., None]
         stepped_pu = steps * self.step_pu[..., None] * sides
+        # A real change for the worse soon brings new entries, unless its own steps hide it. One that does not is its
+        # sensor's fault.
+        believed_pu = np.maximum(_MOST_UNCONFIRMED_PU, -stepped_pu)
+        worse_pu = np.minimum(terminal_pu * sides, believed_pu) * self._follows_terminal[..., None]
         # Under load its first customers are the highest, and the devices that answer for them may lie further out.
         unseen_pu = self.output_pu() - self._highest_output_pu - value_pu[..., HIGH] - stepped_pu[..., HIGH]
         worse_pu[..., HIGH] = np.fmax(worse_pu[..., HIGH], np.minimum(unseen_pu, _MOST_UNCONFIRMED_PU))

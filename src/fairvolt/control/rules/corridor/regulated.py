@@ -20,10 +20,9 @@ _TAPS_PU_S, _MOST_LEEWAY_PU = 0.003, 0.02  # the room that they can make while a
 _OWN_BAND_PU = 0.02  # of a usual control, and so how far a zone that has given up may still move its far end
 _SPILL_FOR_ROOM, _LEAST_ROOM_PU = 0.04, 0.0005  # near a source, the usual room would cost a quarter of the sun
 _TAP_PU = 0.00625
-_LOST_TAPS, _RECALL_S = 5.5, 120.0
+_LOST_TAPS, _RECALL_S = 5.5, 120.0  # since its bus last needed the zone to absorb
 _BRACE_SHARE = 0.5  # of its own brace, how much the zone is taken to be doing
 _GIVEN_UP_S = 600.0  # longer than the gaps in broken cloud
-_CLOUD_SHARE = 0.75  # of the last 10 s of sun
 
 
 class Regulated(RowState):
@@ -43,7 +42,7 @@ class Regulated(RowState):
         self._held_terms_pu = settings["held_strain_pu"].copy()
         self._least_aim_pu = np.zeros((count, 2), np.float32, order="F")
         self._brace = Brace(lanes)
-        self._answered_pu, self._drift_pu, self._recall_s, self._waited_s = np.zeros((4, count), np.float32)
+        self._climbed_pu, self._drift_pu, self._recall_s, self._waited_s = np.zeros((4, count), np.float32)
         self._was_fresh = np.zeros(count, bool)
         self.given_up = np.zeros(count, bool)  # its zone has stopped fighting own taps
         self.on_curve = np.zeros(count, bool)
@@ -73,30 +72,32 @@ class Regulated(RowState):
     def _beside_own_controls(
         self, at: Array, sun: Array, reading: Reading, reached: Array, plan: Plan, timetable: Timetable
     ) -> None:
-        terms_pu = self._held_terms_pu[at]
+        terms_pu, strain_pu = self._held_terms_pu[at], reading.strain_pu[at, HIGH]
         held_pu = terms_pu[..., 0] + terms_pu[..., 1] * np.fmax(sun[:, None], 0) + reading.shift_pu[at]
-        self._least_aim_pu[at] = held_pu
-        self.most_absorbed[at] = np.where(
-            held_pu[:, HIGH] > EDGE_PU - _OWN_BAND_PU, self._most_if_held[at], RATIO_LIMIT
-        )
-        # The fight is lost where the regulator holds a bus out of band, or its taps have climbed since the zone began to
-        # absorb, as they do under a cloud. The zone would never let them come down.
-        needy = (reached < -SPARE_RATIO) & (reading.strain_pu[at, HIGH] > BAND_PU - 1.5 * _GUARD_PU)
-        recall_s = np.where(needy, _RECALL_S, self._recall_s[at] - TICK_S)
-        jump_pu, drift_pu = reading.step_pu[at], self._drift_pu[at]
-        is_tap = (abs(abs(jump_pu) - _TAP_PU) < _TAP_PU / 2) & (abs(drift_pu) < _TAP_PU / 3)
-        self._drift_pu[at] = np.where(self._was_fresh[at], jump_pu * ~is_tap, drift_pu)
-        self._was_fresh[at], self._recall_s[at] = reading.meter.fresh[at], recall_s
-        self._answered_pu[at] = np.maximum(
-            self._answered_pu[at] + jump_pu * is_tap * (1 + (reached > -SPARE_RATIO)), 0
-        ) * (recall_s > 0)
-        lost = (held_pu[:, HIGH] > EDGE_PU) & (reading.strain_pu[at, HIGH] > PRESSED_PU)
-        lost |= self._answered_pu[at] > _LOST_TAPS * _TAP_PU
+        self._least_aim_pu[at], may_be_held = held_pu, held_pu[:, HIGH] > EDGE_PU - _OWN_BAND_PU
+        self.most_absorbed[at] = np.where(may_be_held, self._most_if_held[at], RATIO_LIMIT)
+
+        # The fight is lost where the regulator holds a bus out of band, or its taps have climbed against the zone.
+        # Those that climb under a cloud count double, since the zone would never let them come down.
+        absorbing = reached < -SPARE_RATIO
+        needy = absorbing & (strain_pu > BAND_PU - 1.5 * _GUARD_PU)
+        self._recall_s[at] = np.where(needy, _RECALL_S, self._recall_s[at] - TICK_S)
+        climbed_pu = self._climbed_pu[at] + self._tap_pu(at, reading) * (2 - absorbing)
+        self._climbed_pu[at] = np.maximum(climbed_pu, 0) * (self._recall_s[at] > 0)
+        lost = ((held_pu[:, HIGH] > EDGE_PU) & (strain_pu > PRESSED_PU)) | (self._climbed_pu[at] > _LOST_TAPS * _TAP_PU)
         left_s = timetable.left(plan, at, GIVEN_UP, 1)
         if len(renewing := at[lost & (left_s < _GIVEN_UP_S / 2)]):
             timetable.raise_to(plan, renewing, GIVEN_UP, 1, np.full(len(renewing), _GIVEN_UP_S))
         self.given_up[at] = lost | (left_s > 0)
         self.on_curve[at] = self.given_up[at] | (held_pu[:, LOW] > EDGE_PU)
+
+    def _tap_pu(self, at: Array, reading: Reading) -> Array:
+        """This tick's jump if it is a tap. A polled drift has jumps of that size too, but one after another."""
+        jump_pu, drift_pu = reading.step_pu[at], self._drift_pu[at]
+        is_tap = (abs(abs(jump_pu) - _TAP_PU) < _TAP_PU / 2) & (abs(drift_pu) < _TAP_PU / 3)
+        self._drift_pu[at] = np.where(self._was_fresh[at], jump_pu * ~is_tap, drift_pu)
+        self._was_fresh[at] = reading.meter.fresh[at]  # a new reading shows in `step_pu` one tick later
+        return jump_pu * is_tap
 
     def base(self, common: Array) -> Array:
         """The group's ratio with each lane's brace, which never reaches into the reserve."""
