@@ -10,6 +10,7 @@ from inverter_bench import MAKES, Quirks, eventually
 from fairvolt.agent import driver, probe
 from fairvolt.agent.controls import READS_RENEW, needs_edge
 from fairvolt.agent.registers import InverterError, Refused, Registers
+from fairvolt.launch.pilot.server import InverterServer
 
 FRONIUS, GEN24 = MAKES["Fronius"]._replace(zeros_every_s=1.3), MAKES["Fronius GEN24"]
 NO_TIMER = "with a revert timer, so a command could outlive its controller"
@@ -169,6 +170,21 @@ def test_holes_in_a_model_hide_only_themselves(box):
     box = box(SOLAR_ROW, Quirks(legacy=True, unreadable=("OutPFSet_WinTms", "Hz", "WAval"), hidden=("VAr",)))
     assert box.engage() == "it does not show its vars"
     assert box.driver.reading[1:4] == pytest.approx((1, 4, 0), abs=0.001)
+
+
+@pytest.mark.parametrize("model", [202, 213])
+def test_a_meter_is_watched(box, monkeypatch, model):
+    monkeypatch.setattr(InverterServer, "_models", lambda _: [1, model])
+    box = box(SOLAR_ROW, Quirks(without=(704,)), prepare=lambda bench: bench.servers[0].set(model, "PhV", 246))
+    eventually(lambda: box.driver.reading)
+    assert box.driver.reading[1:4] == pytest.approx((1.025, 0, 0))
+
+
+def test_a_hybrid_may_show_its_batterys_power_in_model_802(box, monkeypatch):
+    monkeypatch.setattr(InverterServer, "_models", lambda _: [1, 111, 120, 123, 124, 802])
+    box = box(BATTERY_ROW, GEN24, prepare=lambda bench: bench.servers[0].set(802, "W", -700))
+    eventually(lambda: box.driver.reading)
+    assert (box.server.get(111, "W"), box.driver.reading.p_kw) == (4000, -0.7)
 
 
 def test_a_solaredge_keeps_the_agents_connection_and_turns_a_second_away(box):
