@@ -36,8 +36,13 @@ asked is let go, since that can pass its floor.
 - That rehearsal also missed fairness, by 0.041 of ratio against 0.04. The guess at the sun is the last free output, and the inverter's own
   volt-watt curve had already taken some of it. The highest recent output would overshoot under a cloud, and then delay a needed curtailment, so I
   left it.
+- The independent check saw a quick battery's written kW move 1.30 kW in a second, on a ramp of 1. The value lags the set-point on purpose, and
+  the bound of a new cut snapped it in. It now ramps in, and the cut's acknowledgment waits for that.
 - The rig reported a command that outlived its write by 36 s. It was the probe's own long timer.
 
 ## Left open
+A new box that looks at a Fronius just after its running twin has died restarts the timer: the check measured 3.6 s on a timer of 2. Disabling the
+command instead would also disable an installer's limit, which then has the same timer. A battery's last command allows for it.
+
 A poller that comes after the probe is found only at the hourly lapse. One public driver waits a second between the off and the on of a GEN24's
 limit; ours does not, and the probe will refuse an inverter that needs it.

@@ -1,9 +1,10 @@
-"""The sun that an inverter does not tell."""
+"""From set-points to what is written."""
 
+from itertools import pairwise
 from types import SimpleNamespace
 
 import pytest
-from driver_box import SOLAR_ROW, settings_of
+from driver_box import BATTERY_ROW, SOLAR_ROW, settings_of
 
 from fairvolt.agent.inverter import Nameplate, Reading
 from fairvolt.agent.ratings import Ratings
@@ -28,3 +29,15 @@ def test_less_curtailment_never_gives_less_output():
 
 def test_a_cloud_under_a_limit_is_seen():
     assert [*outputs([0.5] * 30, [4] * 10 + [1] * 20)][-1] == pytest.approx(0.5)
+
+
+def test_a_quick_batterys_lagging_value_ramps_into_a_cut():
+    settings = settings_of(BATTERY_ROW, ("127.0.0.1", 1), told={"ramp_kw_s": 1, "poll_s": 1, "lag_s": 2.2})
+    values, written = ControlValues(settings), []
+    ratings = Ratings(settings, SimpleNamespace(nameplate=Nameplate(*[None] * 6), make=""))
+    for kw, scale in [(-5, 1), (-4, 1), (-3, 1), (-2, 1), *[(-1, 0.2)] * 4]:
+        commands = values.of(SetPoint(kw, 0, scale, True), Reading(0, 1, -5, 0, 0, 0.5), ratings, True)
+        written.append(commands["battery power"])
+        assert (values.scale == scale) == (abs(written[-1]) <= 5 * scale)
+    assert max(abs(b - a) for a, b in pairwise(written)) <= 1 + 1e-9
+    assert written[-1] == -1

@@ -237,7 +237,7 @@ class Driver:
             controls.disable(controls.read())
             raise
         self._unconfirmed = self._must_lapse = False
-        if self.first_written[:2] != (self.lease, wanted.version):
+        if self.first_written[:2] != (self.lease, wanted.version) and self._values.scale == wanted.scale:
             self.first_written = self.lease, wanted.version, time.monotonic()
         return fault.text if fault else unit.ratings.oversized(wanted.scale)
 

@@ -38,6 +38,8 @@ class ControlValues:
         answer_s = float(settings.controller["dead_s"][0]) + self._lag_s
         self._limits_kw: deque[float] = deque(maxlen=math.ceil(answer_s / self._poll_s) + 2)  # of the last polls
         self._last: Commands = {}
+        self._step_kw = float(settings.controller["ramp_kw_s"][0]) * self._poll_s
+        self.scale = 1.0  # that its last commands were inside
 
     def forget(self) -> None:
         """No command is in force."""
@@ -67,5 +69,11 @@ class ControlValues:
         elif self._kind == SOLAR:
             limit_kw = min(self._sun_kw, self._kw * wanted.scale) + wanted.kw if wanted.kw < 0 else math.inf
             commands = {VAR_CONTROL: wanted.kvar, LIMIT_CONTROL: limit_kw}
-        self._last = ratings.within(commands, wanted.scale, reading.soc)
-        return self._last
+        bounded, scale = ratings.within(commands, wanted.scale, reading.soc), wanted.scale
+        # What is written may lag a set-point that is already inside a new cut. It then ramps in too.
+        last_kw = self._last.get(BATTERY_CONTROL)
+        if scale < self.scale and last_kw is not None and abs(bounded[BATTERY_CONTROL] - last_kw) > self._step_kw:
+            kw, scale = last_kw + math.copysign(self._step_kw, bounded[BATTERY_CONTROL] - last_kw), self.scale
+            bounded = ratings.within(bounded | {BATTERY_CONTROL: kw}, scale, reading.soc)
+        self._last, self.scale = bounded, scale
+        return bounded
