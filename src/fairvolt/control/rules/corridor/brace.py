@@ -13,9 +13,9 @@ from fairvolt.units import TICK_S, Array
 _JUMP_PU = 0.012  # a little more than a shock; whatever room it leaves adds to that
 _DRIFT_PU_S = 0.004  # about what the taps can follow
 _AIM_PU = 0.03
-_GAIN, _MOST_GAIN = 4.0, 1.6  # for its excess over the aim, and for the jump: lanes that have room do nothing
+_GAIN, _MOST_GAIN = 4.0, 2.0  # for its excess over the aim, and for the jump: lanes that have room do nothing
 _LASTS_S, _FADES_S = 24.0, 16.0  # of the 30 s in which the group need not be fair
-_EASE_S = 2.0
+_EASE_PU, _EASE_S = 0.02, 2.0  # with more room than this it lets go sooner
 
 
 class Brace(RowState):
@@ -38,7 +38,7 @@ class Brace(RowState):
         self._before_pu[at] = np.where(reading.seeing[at, None], np.where(shocked, strain_pu, before_pu), np.inf)
         push -= push * TICK_S / np.maximum(left_s, TICK_S) * (left_s < _FADES_S)
         undone_pu = shocked * clip(_GAIN * (strain_pu - _AIM_PU), 0, np.minimum(_MOST_GAIN * jump_pu, strain_pu))
-        push += (undone_pu - np.maximum(_AIM_PU - strain_pu, 0) * (TICK_S / _EASE_S)) / self._swing_pu[at]
+        push += (undone_pu - np.maximum(_EASE_PU - strain_pu, 0) * (TICK_S / _EASE_S)) / self._swing_pu[at]
         self.push[at] = clip(push, 0, 1) * ~shocked[:, ::-1]
         self.left_s[at] = np.where(shocked, _LASTS_S, np.maximum(left_s - TICK_S, 0))
 
