@@ -18,9 +18,10 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from fairvolt.control.rules import DEFAULT_RULE
+from fairvolt.scenario.events import with_events
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.members import with_regulators
-from fairvolt.scenario.model import Scenario
+from fairvolt.scenario.model import Event, Scenario
 from fairvolt.simulation.simulate import simulate
 from fairvolt.workers import in_parallel
 
@@ -43,7 +44,15 @@ class Row(NamedTuple):
     case: str
     rule: str
     mode: str  # own, member, or member:PATIENCE_S
+    fault: str  # KIND:ELEMENT:AT_S:FOR_S, or none
     slow: bool
+
+
+def with_fault(scenario: Scenario, kind: str, element: str, at_s: str, for_s: str) -> tuple[Event, ...]:
+    fault = {"at_s": float(at_s), "kind": kind, "devices": [element]}
+    healed = [fault, {"at_s": float(at_s) + float(for_s), "kind": "heal"}]
+    added = with_events(scenario, healed if kind == "silence" else [{**fault, "down_s": float(for_s)}]).events
+    return tuple(sorted(scenario.events + added, key=lambda event: event.at_s))
 
 
 def scenario_of(row: Row) -> Scenario:
@@ -51,6 +60,8 @@ def scenario_of(row: Row) -> Scenario:
     scenario = with_regulators(load_scenario(row.feeder if row.case == "cloud" else row.feeder / row.case), control)
     if patience_s:
         scenario = replace(scenario, regulators=replace(scenario.regulators, patience_s=float(patience_s)))
+    if row.fault:
+        scenario = replace(scenario, events=with_fault(scenario, *row.fault.split(":")))
     return replace(scenario, inverters=replace(scenario.inverters, **SLOW_METERS)) if row.slow else scenario
 
 
@@ -62,7 +73,7 @@ def summary_of(run: tuple[Row, int]) -> dict[str, Any]:
 
 def line(row: Row, summaries: list[dict[str, Any]]) -> str:
     broken = Counter(name for found in summaries for name, promise in found["promises"].items() if not promise["kept"])
-    cells = [row.feeder.name, row.case, row.rule, row.mode]
+    cells = [row.feeder.name, row.case, row.rule, f"{row.mode} {row.fault}".strip()]
     cells.append(", ".join(f"{name} {count}/{len(summaries)}" for name, count in broken.items()) or "none")
     for _, key, combine, form in COLUMNS:
         values = [found[key] for found in summaries if found.get(key) is not None]
@@ -76,6 +87,9 @@ def main() -> None:
     parser.add_argument("--cases", nargs="+", default=["cloud", "noon"], help="those that a feeder lacks are skipped")
     parser.add_argument("--rules", nargs="+", default=[DEFAULT_RULE])
     parser.add_argument("--modes", nargs="+", default=["own", "member"], help="member:120 sets patience_s")
+    parser.add_argument(
+        "--faults", nargs="+", default=[""], help="as crash:transformer.reg1a:29:120; or pause, silence"
+    )
     parser.add_argument("--seeds", type=int, default=1, help="how many")
     parser.add_argument("--first-seed", type=int, default=1)
     parser.add_argument("--slow", action="store_true", help="0.1 V steps, a poll a second, 0.5 s dead time, 2.2 s lag")
@@ -83,7 +97,9 @@ def main() -> None:
     parser.add_argument("--summaries", type=Path, help="also append each run's summary to this file, a line each")
     args = parser.parse_args()
 
-    rows = [Row(*row, args.slow) for row in itertools.product(args.feeders, args.cases, args.rules, args.modes)]
+    rows = [
+        Row(*row, args.slow) for row in itertools.product(args.feeders, args.cases, args.rules, args.modes, args.faults)
+    ]
     rows = [row for row in rows if row.case == "cloud" or (row.feeder / row.case).is_dir()]
     seeds = range(args.first_seed, args.first_seed + args.seeds)
     results = in_parallel(summary_of, list(itertools.product(rows, seeds)), args.jobs)

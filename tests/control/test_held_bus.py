@@ -25,3 +25,17 @@ def test_the_zone_spends_nothing_on_it(tmp_path):
     assert run.kept
     assert {verdict["verdict"] for verdict in run.summary["verdicts"]} == {"held upstream"}
     assert run.summary["curtailed_kwh"] == run.summary["battery_kwh"] == run.summary["kvarh"] == 0
+
+
+def test_a_bus_that_vars_can_move_is_not_written_off(tmp_path):
+    """Behind a transformer, power hardly moves a bus. At night the vars are all that there is."""
+    pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
+    from fairvolt.opendss.importer import FleetOrder, import_feeder
+
+    (tmp_path / "master.dss").write_text(FEEDER.replace("mvasc3=2000 mvasc1=2100", "r1=0.2 x1=15 r0=0.2 x0=15"))
+    scenario = import_feeder(tmp_path / "master.dss", FleetOrder(solar=4, batteries=1, solar_kw=50)).scenario
+    night = replace(scenario, events=(), duration_s=40, solar=0.0, load=0.1)
+    assert fairvolt.simulate(night, control="none", jobs=1).summary["recovery_s"] == 40
+    run = fairvolt.simulate(night, jobs=1)
+    assert run.kept
+    assert run.summary["recovery_s"] < 10

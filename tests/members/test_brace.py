@@ -3,8 +3,10 @@
 from dataclasses import replace
 
 import numpy as np
+import pytest
 from member_feeders import SLOW, feeder, run
 
+from fairvolt.control.rules.corridor.brace import Brace
 from fairvolt.units import SWITCH
 
 WEAK = "edit line.s2 length=20"
@@ -27,3 +29,13 @@ def test_it_does_not_ring_when_the_swing_is_three_times_what_was_commissioned():
     v_pu = run(scenario, 70, [{"at_s": 10, "kind": "source", "to": 1.06}]).v_pu[:, scenario.devices.kind != SWITCH]
     assert abs(v_pu[400:] - 1).max() < 0.05
     assert np.ptp(v_pu[-100:], axis=0).max() < 0.015
+
+
+@pytest.mark.parametrize(("poll_s", "over_s", "braces"), [(0.1, 0, True), (1, 0, True), (1, 20, False), (5, 20, False)])
+def test_it_answers_a_jump_and_never_a_polled_drift(poll_s, over_s, braces, monkeypatch):
+    pushes, step = [], Brace.step
+    monkeypatch.setattr(Brace, "step", lambda brace, *args: (step(brace, *args), pushes.append(brace.push.max())))
+    scenario = replace(feeder(), inverters=replace(feeder().inverters, poll_s=poll_s))
+    run(scenario, 40, [{"at_s": 10, "kind": "source", "to": 1.06, "over_s": over_s}])
+    assert (max(pushes) > 0) == braces
+    assert pushes[-1] == 0

@@ -33,8 +33,9 @@ class Brace(RowState):
         helped_pu = (helped + push) * self._swing_pu[at]
         most_helped_pu = self._helped_pu[at] = np.maximum(self._helped_pu[at] - _DRIFT_PU_S * TICK_S, helped_pu)
         jump_pu = strain_pu - before_pu - _MOST_GAIN * (most_helped_pu - helped_pu)  # help that ends is no shock
+        least_pu = np.maximum(_JUMP_PU, _DRIFT_PU_S * reading.meter.poll_s[at, None])  # a polled drift is no jump
         # A jump soon after its own push the other way may be that push's doing.
-        shocked = (jump_pu > _JUMP_PU + np.maximum(BAND_PU - strain_pu, 0)) & (left_s[:, ::-1] < _FADES_S)
+        shocked = (jump_pu > least_pu + np.maximum(BAND_PU - strain_pu, 0)) & (left_s[:, ::-1] < _FADES_S)
         self._before_pu[at] = np.where(reading.seeing[at, None], np.where(shocked, strain_pu, before_pu), np.inf)
         push -= push * TICK_S / np.maximum(left_s, TICK_S) * (left_s < _FADES_S)
         undone_pu = shocked * clip(_GAIN * (strain_pu - _AIM_PU), 0, np.minimum(_MOST_GAIN * jump_pu, strain_pu))
