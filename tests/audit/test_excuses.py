@@ -69,3 +69,11 @@ def test_a_fleet_that_keeps_restarting_does_not_cost_one_device_the_excuse_of_it
     ratio = steps((0, 2), (25.5, [0.5, 2, 2, 2]), (27.5, 2))
     summary = audit(feeder(load(1, 4.5), *request, duration_s=32), ratio=ratio, epoch=lambda t_s: int(t_s // 4))
     assert broken(summary, "voltage") == breaches
+
+
+@pytest.mark.parametrize(("late_s", "breaches"), [(0.2, set()), (0.3, {"not at limit"})])
+def test_a_fleet_that_keeps_restarting_is_not_judged_by_a_first_command(late_s, breaches):
+    ratio = steps((0, 2), (24, [1.9, 2, 2, 2]), (24 + late_s, 2))
+    epoch = steps(*((4 * starts, [starts] * 4) for starts in range(6)), (24, [6, 5, 5, 5]), (25, [6] * 4))
+    summary = audit(feeder(load(1, 4.5), duration_s=27), ratio=ratio, epoch=epoch)
+    assert broken(summary, "voltage") == breaches

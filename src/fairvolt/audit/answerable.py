@@ -62,5 +62,7 @@ class Answerable:
             return rows
         # The zone's restarts then count no more, but a device that is dead or being re-rated just now cannot answer.
         commanded = stretch.block.command_age_ticks[case.at, members] <= LATE_AGE_TICKS
-        able = members[commanded & (self._rerated_until[members] < tick)]
+        # Nor can one at its first command, which does not yet show how fast it moves.
+        begun = stretch.before("epoch")[case.at, members] == stretch.block.epoch[case.at, members]
+        able = members[commanded & begun & (self._rerated_until[members] < tick)]
         return able if len(able) else members
