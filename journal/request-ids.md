@@ -24,3 +24,18 @@ About 8.4 bytes for each change on each holder, up to 170 kB for a device. Each 
 Without that, losing the three disks one after another would lose the pages, though never the record.
 
 A record of format 1 with all 64 hashes may have dropped some, so it counts as a gap. One with fewer is whole.
+
+## Refusals are remembered too
+On agents the highest rating is the inverter's own, so `scale = 1.12` is often refused. The independent check then saw a delayed repeat of such a request
+arrive after a cut to half. It now fitted, was acknowledged, and raised the device past the cut, though its sender had been told that nothing changed.
+We had assumed that a refusal depends on the request alone.
+
+| option | why not, or why |
+|---|---|
+| Refuse every `scale` above 1 | Stateless, but a script that halves and doubles a rating stops working, and the limit on `kva` changes too once the nameplate is read. |
+| Remember refused ids in memory | The repeat that was seen had hung on a frozen twin, and reached the next start. |
+| Store the id as refused | A user could not correct a slip of units under the same ticket number. |
+| **Store a change of nothing, whose id is made from the request's hash** | No new format or message, and only that very request stays refused. |
+
+Only the last was built. A refusal now takes as long as a change, uses a version, and is "try again" where a change would be.
+A device whose record is lost everywhere refuses without storing, since storing would reseed it.

@@ -227,6 +227,24 @@ def test_no_rating_is_raised_past_the_inverters_own(rating):
     assert street.is_as_acknowledged(0)
 
 
+def test_a_late_repeat_of_a_refused_request_does_not_undo_a_cut_even_on_an_empty_disk():
+    street = engaged()
+    assert street.attempt(0, "capacity", id="up", scale=1.1)["status"] == "refused"
+    street.ask(0, "capacity", scale=0.5)
+    restart(street, "lost")
+    street.run(5)
+    assert street.attempt(0, "capacity", id="up", scale=1.1)["status"] == "refused"
+    assert street.is_as_acknowledged(0)
+
+
+def test_a_repeated_retirement_is_not_in_force_on_a_watching_agent_that_is_enrolled_again():
+    street = Street()
+    assert street.ask(0, "retire", id="old")["in_force"]
+    street.ask(0, "enroll")
+    answer = street.attempt(0, "retire", id="old")
+    assert (answer["enrolled"], answer["in_force"]) == (True, False)
+
+
 def test_a_rating_can_be_raised_up_to_a_larger_nameplate():
     street = engaged()
     street.serving[0].driver.nameplate = Rating(2 * KVA, 10)

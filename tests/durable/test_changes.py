@@ -75,9 +75,19 @@ def test_a_rating_can_be_set_outright_within_limits():
 )
 def test_watts_and_percent_are_refused_and_change_nothing(rating, hint):
     drill = started()
+    before = drill.status(3)
     answer = drill.ask(3, "capacity", **rating)
     assert (answer.status, hint in answer.reason) == ("refused", True)
-    assert (drill.status(3)["version"], drill.status(3)["scale"]) == (0, 1)
+    assert (drill.status(3)["state"], drill.status(3)["scale"]) == ("enrolled", 1)
+    assert (drill.status(3)["kva"], drill.status(3)["kw"]) == (before["kva"], before["kw"])
+
+
+def test_a_refused_request_stays_refused_once_it_would_fit_and_its_id_can_be_corrected():
+    drill = started()
+    assert drill.ask(3, "capacity", id="slip", scale=50).status == "refused"
+    assert drill.ask(3, "capacity", id="cut", scale=0.25).status == "acknowledged"
+    assert drill.ask(3, "capacity", id="slip", scale=50).status == "refused"
+    assert drill.ask(3, "capacity", id="slip", scale=0.5).record.scale == 0.125
 
 
 def test_a_rating_that_an_earlier_release_let_grow_can_still_be_cut_and_retired():

@@ -103,7 +103,8 @@ class AgentNode(HostedNode):
             return message
         if isinstance(request, EngagementRequest):
             return {"status": answer.status, "mode": self.engager.mode, "vars_reversed": self._state.now.var_sign < 0}
-        in_force = request.kind == "retire" or (self._lease is not None and answer.record.enrolled)
+        drives = self._lease is not None and self.engager.mode == "engaged"
+        in_force = drives if answer.record.enrolled else request.kind == "retire"
         return message | {"mode": self.engager.mode, "in_force": in_force}
 
     def status(self, device: int) -> dict[str, Any]:

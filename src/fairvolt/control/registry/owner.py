@@ -34,6 +34,7 @@ _RESEED_AFTER_TICKS = 100
 _TRIM = 0.99  # a lagging output only nears its set-point, so aim just inside a new rating
 _ROUNDING = 1e-5
 _RADIO_BUSY = "the device's radio is busy with earlier changes"
+_REFUSED_BEFORE = "it was out of range when first asked; if it is still wanted, send it with a new id"
 _CANNOT_TELL = (
     "the device no longer knows the ids of its oldest changes, and this may be one of them; "
     "if it is new, send it with `seen_version`, or from the command line without --id"
@@ -206,18 +207,21 @@ class RecordOwner:
             return not self._history.search and self._answer(request, "refused", _CANNOT_TELL)
         if request.kind == "capacity" and self._rating.kind == SWITCH:
             return self._answer(request, "refused", "a regulator or capacitor has no rating to change")
-        if refusal := base.refusal(request, self._rating.kva, self.most_scale):
-            return self._answer(request, "refused", refusal)
+        # A refusal depends on the present rating, so it is stored first: a late repeat might otherwise be taken.
+        refusal = base.refusal(request, self._rating.kva, self.most_scale)
+        if self._history.hash_with_id_of(request.refusal_mark, base) or (refusal and self._search):
+            return self._answer(request, "refused", refusal or _REFUSED_BEFORE)
+        change = request.refusal_mark if refusal else request
         self._withdrawn |= request.kind == "release" or request.engaged is False
         before, base = base.engagement, base._replace(engagement=self.engagement)
-        if self._suspended and self._suspended.record == base.after(request, self._rating.kva, self._proposed):
+        if self._suspended and self._suspended.record == base.after(change, self._rating.kva, self._proposed):
             self._change = self._suspended
             self._change.hosts.clear()  # they may have lost their copies since
         elif wait_ticks := self._context.transport.ticks_until_room_for_change(self._context.device):
             return wait_ticks > _ROOM_WAIT_TICKS and self._answer(request, "retry", _RADIO_BUSY)
         elif not self.needs_epoch:
             self._proposed += 1
-            proposal = base.after(request, self._rating.kva, self._proposed)
+            proposal = base.after(change, self._rating.kva, self._proposed)
             self._change = Replication(self._context, proposal, base.version, True, proposal.engagement != before)
         self._suspended, self._checks = None, []
         return False

@@ -56,6 +56,11 @@ class Request:
         asks = repr((self.kind, self.scale, self.kva))
         return _digest(self.id, ID_BYTES) + _digest(asks, _HASH_BYTES - ID_BYTES)
 
+    @property
+    def refusal_mark(self) -> "Request":
+        """A change of nothing, by which a record remembers that it refused this. The id stays free for a correction."""
+        return Request(f"refused\0{self.hash.hex()}", self.device, "capacity")
+
 
 class Engagement(NamedTuple):
     """Whether an agent drives its inverter: released, then asked to, then engaged once its probe has passed."""
@@ -118,8 +123,8 @@ class Record(NamedTuple):
         return cls(device, version, scale, enrolled, anchor_soc, hashes, page_fill, previous_page, form, engagement)
 
     def has_applied(self, request: Request) -> bool:
-        """Lately."""
-        return request.hash in self.request_hashes
+        """Lately, or has marked it as refused."""
+        return request.hash in self.request_hashes or request.refusal_mark.hash in self.request_hashes
 
     def refusal(self, request: Request, table_kva: float, most_scale: float) -> str | None:
         """Why a new request must be refused."""
