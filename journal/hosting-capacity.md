@@ -13,17 +13,31 @@ And on one feeder every promise was kept at 13 MW with a third of the transforme
 | What of equipment that is overloaded already? | It may carry 1.1 times what it does with no solar added | Holding it to its rating makes the answer 0; leaving it out lets solar load it without limit. |
 | Which passing size is the answer? | The last before the first failure | Passing is not monotonic, so the largest passing size would reward luck with the taps. |
 
-Both answers share their trials, so a row costs about 15 simulations.
+## What 130 s hid
+At b27fd7b a size passed if the scenario's own 130 s did. On a public feeder such an answer broke at 162 s of steady sun, for 414 s, with two customers losing 93% of their solar; its answer with
+members was a lasting oscillation; and one size passed at 15,179.3 kW and failed at 15,179.0. The table led with the answer by voltage, at 431% of a rating.
+
+| question | chosen | not chosen, and why |
+|---|---|---|
+| How long is a trial? | Until nothing has moved for two minutes, and no own control is counting down | A fixed half hour costs ten times as much for most trials, and is still too short for a slow control. Most rest by 250 s; the slowest answer took 810 s. |
+| What of batteries, which take hours to fill? | One case starts with them full | Waiting for them makes every trial a day. |
+| What is "the total time out"? | Seconds with any customer out, in any ten minutes | A total for the run would punish a trial for being slow to settle. |
+| Over what time is sun lost? | The whole run or its settled end, whichever is worse | The whole run alone dilutes a lasting loss with the minutes before the step. |
+| What is the range? | Two searches: every case passes, and any case passes | The least and most of a search for each case: then the low end has not been tried in the other cases, and passing is not monotonic. |
+| What is another placement? | Roofs dealt again by load, each device taking the new roof nearest its old one | Shuffling sizes alone never reaches a transformer that has no roof yet. Importing again needs the feeder's files, and loses edits. |
+| What is shared out over the cores? | Single trials, with idle cores guessing ahead | A core for each row used 8 of 16, and one for a single row. |
+
+`benchmarks/hosting_hold.py` simulates each answer by voltage again for half an hour. At 69b1d48 all 15 lasted: `ieee1547`, `local` and `corridor` with each setup of the regulators, on J1 and the IEEE 123, one case each.
+
+A trial that heeds loading ends at the first overload, which takes a third of the time of one that passes. The search by voltage uses those that did not end so.
 
 ## What it showed
 The figures are in [docs/hosting.md](../docs/hosting.md). The goal by voltage was twice IEEE 1547's, and over three times no control on J1.
 
-- Against IEEE 1547 with the feeder's own regulators, which is today's practice, fairvolt with members meets the first goal everywhere. It meets the second in added solar (3.7), but not in total solar (2.7).
-- Like for like it does not. With own regulators it takes 2.0 and 1.7 times IEEE 1547's on J1, and 3.6 times on the 8500. With members, 0.9 to 1.0 times. I expected the inverters' rule to decide; the regulators do.
-- With members, J1 ends at about 10 MW under every rule, for one reason: the 46 customers of one regulator then span the whole band, 0.948 to 1.050 pu. No tap helps, and no common ratio. The low customer has no
-  meter, and its guardian's margin reckons with 0.031 pu of the 0.038 between them. Fitting that margin through full sun, in place of its slope, did not close the gap and was dropped. An unequal dispatch would help.
-- The earlier rule, `schedule`, reached 6,330 and 12,319 kW at J1's noon on an earlier commit, more than `corridor`'s 5,817 and 10,266. It was not measured again.
-- The answers move by a tenth or more between commits that differ only in tuning, because one tap at one moment decides them. Differences of that size between rules mean little.
+- At 6fdfa4f, with 130 s and no limit on the peak, `corridor` with members took 3.4 to 6 times what IEEE 1547 took with own regulators, and 0.9 to 1.0 times what it took with members. I expected the inverters' rule
+  to decide; the regulators did.
+- Those answers had peaks of 1.13 pu. With the peak limited, J1's answers with members fell from about 10 MW to about 6, under every rule: the peak comes in the tick of the step, before anything can act.
+- The answers move by a tenth or more between commits that differ only in tuning, because one tap at one moment decides them. The range now shows that.
 
 ## What failed
 A failing size was audited to the end of its 10 s block. On the 8500, far out of band, the audit's linear programs then ran for over seven minutes to explain a size that had already failed.

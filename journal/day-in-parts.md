@@ -1,0 +1,40 @@
+# A day on every core
+
+**Problem.** A day took 16 minutes for 240 devices and 43 for the 8500, on two cores however many there were, and Ctrl-C lost all of it. A feeder is one region, and
+[a tick cannot be made much cheaper](simulate-speed.md). What is left is to cut time. Controllers forget within a minute or two; batteries and taps do not.
+
+## Carrying the charge
+| option | cost, in serial runs without the audit | verdict |
+|---|---|---|
+| Every part starts with the scenario's charge | 0 | Rejected on paper. A zone returns its batteries when it is idle, and a part that starts at the target never would: on `day:small` that is most of the evening's work. |
+| Run all parts twice, the second time from the first's sums | 1, side by side | Rejected on paper. It misses the return for the same reason, and leaves at most about 5 times on 16 cores. |
+| A static estimate from the audit's least ratio | small | Rejected on paper. The default rule moves ten to seventeen times the least battery energy on that day, and a user's rule may do anything. |
+| **A scout: the real controllers, serially, through extracts of the weather** | 1/15, of which most overlaps the parts | Chosen. It sees feedback, and works for any rule. |
+
+The scout's extracts mattered more than I expected. A zone's mean charge at the parts' starts against the serial run, on `day:small` with the rule of b27fd7b, where it drifts 1.9 points on average:
+
+| one extract in | blend + extract, s | counted, s | mean error, points | worst |
+|---|---|---|---|---|
+| 450 s | 10 + 20 | all 30 | 1.4 (over the whole run) | 8.5 |
+| 450 s | 5 + 25 | last 5 | 1.35 | 9.1 |
+| 450 s | 2 + 28 | last 10 | 1.27 | 7.8 |
+| **900 s** | **5 + 55** | **last 20** | **0.80** | **3.3** |
+| 1,800 s | 10 + 110 | last 70 | 0.81 | 4.9 |
+
+I had guessed that many short extracts would be best, since they sample the clouds better. But a rule takes up work quickly and lets it go slowly, so weather that changes too
+often overcharges the batteries. Each part then spent the surplus: the first row gave 26% more kvarh than the serial run. The chosen row gives 1.7% less, on the rewritten rule (69b1d48).
+
+## The audit
+One audit over the joined blocks would be exact, but it is a third of the work, which caps the gain at three. An audit that begins at the seam would start every deadline afresh there, and pass a
+spell of 12 s that straddles it. So each begins 70 s early, more than the longest window of any promise, and its counts at the seam are taken off. `stitch.py` refuses a field
+that it has no rule for, so a new finding cannot be dropped unnoticed.
+
+## What was given up
+- Parts are the default, because a planner should not need to know of them, but they are labelled, and the cut is fixed so that no result depends on the cores. On one core they cost about a tenth more.
+- A rare event can be missed. With the rule of b27fd7b, three hours of J1 with its own regulators reached 0.973 and 1.087 pu serially, and only 1.004 and 1.067 in parts: own controls
+  remember for hours which side of their bands they came from. The promises' states were the same.
+- Faults and requests would need the registry's state carried too, so such runs stay serial.
+- 28 parts on 16 cores are two waves behind the scout, and keep 11.5 cores busy. The [figures](../docs/days.md#speed) are short of what 16 would give.
+
+Kept parts are pickles of the audit's findings, since a second format would have to follow every change of the audit. They count only for the same inputs and source code, so they need no
+migration, and are read with a list of allowed types, since a folder may come from somebody else.
