@@ -13,6 +13,8 @@ class CutShort(Exception):
     """The work did not reach its end, through no fault of the input. The command line exits with 3."""
 
 
-def require_format(where: object, found: object, readable: int) -> None:
-    if found != readable:
-        raise InputError(f"{where}: has format {found!r}, and this fairvolt reads only {readable}")
+def require_format(where: object, found: object, *readable: int) -> None:
+    if found not in readable:
+        raise InputError(
+            f"{where} has format {found!r}, and this fairvolt reads only {' or '.join(map(str, readable))}"
+        )

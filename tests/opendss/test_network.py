@@ -132,7 +132,7 @@ def test_edits_that_would_have_no_effect_are_refused(scenario):
 
 
 def test_an_unknown_format_is_refused(scenario):
-    with pytest.raises(InputError, match="not of format 1 or 2"):
+    with pytest.raises(InputError, match="reads only 1 or 2"):
         build_network(replace(scenario, circuit={**scenario.circuit, "format": np.array(3)}))
 
 

@@ -132,7 +132,7 @@ def test_embedded_scenarios_tell_the_reference_stories(shared, name):
         (with_toml("[radio]\nloss = 20"), "[radio], loss: 20 looks like a percentage; write 0.2"),
         (with_toml("[radio]\ndelay_ms = [400, 20]"), "the shorter delay comes first"),
         (with_toml("[event]\nat_s = 1"), "each event starts with [[event]]"),
-        (with_toml("format = 2"), "format 2 needs a newer fairvolt"),
+        (with_toml("format = 2"), "has format 2, and this fairvolt reads only 1"),
         (with_toml("tables = 'nowhere'"), "there is no folder nowhere"),
         ({"scenario.toml": "duration_s = 1e9"}, "duration_s: 1000000000.0 is outside the limits of 0.1 to 604,800"),
     ],

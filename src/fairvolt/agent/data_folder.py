@@ -24,8 +24,7 @@ def claim_folder(folder: Path, owner: str) -> Inheritance:
     folder.mkdir(parents=True, exist_ok=True)
     try:
         fields = json.loads(path.read_bytes())
-        if fields["format"] != 1:
-            require_format(path, fields["format"], FORMAT)
+        require_format(path, fields["format"], 1, FORMAT)
         if fields["owner"] != owner:
             raise InputError(f"{folder}: holds the data of another agent or cluster; choose another --data")
         if fields["format"] == FORMAT:

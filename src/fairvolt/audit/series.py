@@ -15,7 +15,7 @@ from fairvolt.audit.groups import Groups, Partition
 from fairvolt.audit.plant import Plant
 from fairvolt.audit.ratios import Span, nearest_zero
 from fairvolt.audit.stretch import Stretch
-from fairvolt.errors import InputError
+from fairvolt.errors import InputError, require_format
 from fairvolt.units import TICKS_PER_S, Array
 
 FILE = "series.npz"
@@ -159,8 +159,7 @@ def read_series(folder: Path | str) -> list[Series]:
     path = Path(folder) / FILE
     try:
         with np.load(path) as arrays:
-            if arrays["format"] != FORMAT:
-                raise InputError(f"{path}: has format {arrays['format']}, and this fairvolt reads only {FORMAT}")
+            require_format(path, arrays["format"].tolist(), FORMAT)
             regions = []
             for number in range(int(arrays["regions"])):
                 values = {column.name: arrays[f"{number}/{column.name}"] for column in fields(Series)}

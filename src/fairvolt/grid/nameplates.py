@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from fairvolt.errors import InputError
+from fairvolt.errors import InputError, require_format
 from fairvolt.grid.lasting import Memory
 from fairvolt.units import Array
 
@@ -52,8 +52,9 @@ def load(path: Path) -> Saved:
     try:
         with np.load(path) as file:
             arrays = dict(file)
-        if (version := int(arrays.pop("format"))) == FORMAT:
-            return Saved(arrays.pop("nameplates"), int(arrays.pop("tick")), arrays)
+        require_format(path, int(arrays.pop("format")), FORMAT)
+        return Saved(arrays.pop("nameplates"), int(arrays.pop("tick")), arrays)
+    except InputError:
+        raise
     except (OSError, ValueError, KeyError, EOFError, zipfile.BadZipFile) as error:
         raise InputError(f"{path}: cannot read the inverters' saved numbers: {error}") from error
-    raise InputError(f"{path}: has format {version}, and this version of fairvolt reads only {FORMAT}")

@@ -12,7 +12,7 @@ import numpy as np
 from fairvolt.control.registry.placement import Placement
 from fairvolt.control.settings import Fleet, blank_settings
 from fairvolt.control.switches.settings import switching_type
-from fairvolt.errors import InputError
+from fairvolt.errors import InputError, require_format
 from fairvolt.host.node_faults import Fault
 from fairvolt.radio.links import RadioEvent
 from fairvolt.scenario.model import RadioSettings
@@ -62,14 +62,13 @@ def read_share(path: Path) -> Share:
     try:
         with np.load(path) as saved:
             rest = json.loads(saved["rest"].tobytes())
-            if rest["format"] != FORMAT:
-                raise ValueError("another version of fairvolt wrote it; prepare the cluster again")
+            require_format("it", rest["format"], FORMAT)
             settings = _filled(blank_settings(len(saved["settings"])), saved["settings"])
             switching = _current_switching(saved["switching"]) if "switching" in saved else None
             fleet = Fleet(settings, saved["neighbors"], saved["relays"], switching)
             placement = Placement(np.full(len(fleet), rest["host"]), saved["neighbor_hosts"], rest["hosts"])
     except (OSError, ValueError, KeyError, EOFError, zipfile.BadZipFile, zlib.error) as error:
-        raise InputError(f"{path}: cannot read this host's share: {error}") from error
+        raise InputError(f"{path}: cannot read this host's share ({error}); `fairvolt prepare` writes it") from error
     events = [entry_event(entry) for entry in rest["events"]]
     return Share(
         cluster=rest["cluster"],

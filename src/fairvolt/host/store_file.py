@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from fairvolt.control.registry.records import Entry, Record
-from fairvolt.errors import InputError
+from fairvolt.errors import require_format
 from fairvolt.logs import log
 
 STORE_FORMAT = 1
@@ -132,7 +132,7 @@ def _read_checked(connection: sqlite3.Connection, path: Path, writable: bool, en
     (verdict,) = connection.execute("PRAGMA integrity_check(1)").fetchone()
     looks_ours = schema in ({_TABLE}, {_TABLE, _INDEX}) and rows == len(entries)
     if found in _LATER_FORMATS and verdict == "ok" and not looks_ours:
-        raise InputError(f"{path} has format {found}; this version of fairvolt reads format {STORE_FORMAT}")
+        require_format(path, found, STORE_FORMAT)
     if verdict != "ok":
         raise sqlite3.DatabaseError(verdict)
     if found != STORE_FORMAT or not looks_ours or not writable:

@@ -5,7 +5,7 @@ from dataclasses import asdict, dataclass, fields, replace
 
 import numpy as np
 
-from fairvolt.errors import InputError
+from fairvolt.errors import InputError, require_format
 from fairvolt.scenario.model import DEVICE_DEFAULTS, RADIO_KINDS, Devices, Event, Scenario
 
 JOIN_FORMAT = 1
@@ -34,8 +34,7 @@ class Join:
     def decode(cls, data: bytes) -> "Join":
         try:
             fields = json.loads(data)
-            if (found := fields.pop("format")) != JOIN_FORMAT:
-                raise ValueError(f"it has format {found!r}, and this version of fairvolt reads {JOIN_FORMAT}")
+            require_format("it", fields.pop("format"), JOIN_FORMAT)
             return cls(**fields)
         except (ValueError, TypeError, KeyError, AttributeError) as error:
             raise InputError(f"cannot read the description of a joined device: {error}") from error

@@ -11,7 +11,7 @@ from typing import Any
 
 import numpy as np
 
-from fairvolt.errors import InputError
+from fairvolt.errors import InputError, require_format
 from fairvolt.scenario import keys, limits
 from fairvolt.scenario.day import SKIES, Day, with_day
 from fairvolt.scenario.events import parse_events
@@ -120,8 +120,7 @@ def _read_day(document: Mapping[str, Any], where: str, problems: Problems) -> tu
 def _read_settings(document: Mapping[str, Any], where: str, problems: Problems) -> dict[str, Any]:
     """The checked keys of a scenario.toml, with defaults for those left out. Events stay as they were written."""
     top = _DEFAULTS | keys.check_keys(document, _TOP_KEYS, where, problems)
-    if top.pop("format", FORMAT) != FORMAT:
-        raise InputError(f"{where}: format {document['format']} needs a newer fairvolt; this one reads format {FORMAT}")
+    require_format(where, top.pop("format", FORMAT), FORMAT)
     radio = keys.check_keys(top.get("radio", {}), _RADIO_KEYS, f"{where}, [radio]", problems)
     if radio.get("far_loss") and not radio.get("range_m"):
         problems.add(f"{where}, [radio], far_loss: needs range_m, the length of a link that loses this much more")

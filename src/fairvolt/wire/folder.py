@@ -6,7 +6,7 @@ import secrets
 from pathlib import Path
 from typing import Any
 
-from fairvolt.errors import InputError
+from fairvolt.errors import InputError, require_format
 from fairvolt.wire.addresses import Addresses, read_addresses
 from fairvolt.wire.datagram import KEY_BYTES
 
@@ -31,11 +31,11 @@ class ClusterFolder:
     def plan(self) -> dict[str, Any]:
         try:
             plan = json.loads(self.plan_path.read_bytes())
-            if plan["format"] == FORMAT:
-                return plan
+            found = plan["format"]
         except (OSError, ValueError, KeyError, TypeError) as error:
             raise InputError(f"{self.plan_path}: cannot be read ({error}); `fairvolt prepare` writes it") from error
-        raise InputError(f"{self.plan_path}: has format {plan['format']!r}, and this fairvolt reads only {FORMAT}")
+        require_format(self.plan_path, found, FORMAT)
+        return plan
 
     def addresses(self) -> Addresses:
         path, plan = self.addresses_path, self.plan()

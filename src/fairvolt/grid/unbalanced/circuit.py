@@ -10,7 +10,7 @@ from dataclasses import MISSING, dataclass, fields
 import numpy as np
 from scipy import sparse
 
-from fairvolt.errors import InputError
+from fairvolt.errors import InputError, require_format
 from fairvolt.units import Array
 
 FORMAT = 2  # 1 had curves in steps of 0.005 pu
@@ -123,11 +123,10 @@ class Circuit:
     @classmethod
     def from_arrays(cls, arrays: Mapping[str, Array]) -> "Circuit":
         names = [field.name for field in fields(cls) if field.default is MISSING or field.name in arrays]
-        found = np.asarray(arrays.get("format", -1)).tolist()
-        if found not in (1, FORMAT) or any(name not in arrays for name in names):
-            raise InputError(
-                f"circuit.npz is not of format 1 or {FORMAT}, which this version reads; import the feeder again"
-            )
+        found = np.asarray(arrays.get("format", None)).tolist()
+        require_format("circuit.npz", found, 1, FORMAT)
+        if any(name not in arrays for name in names):
+            raise InputError("circuit.npz is incomplete; import the feeder again")
         own = {name: arrays[name] for name in names}
         if found == 1:
             finer = [np.interp(CURVE_PU, CURVE_PU[::5], curve) for curve in own["curves"]]
