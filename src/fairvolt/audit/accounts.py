@@ -1,4 +1,4 @@
-"""Each member's account: what control cost it, how long its voltage was out of band, and its trips."""
+"""Each customer's account: what control cost its device, how long its voltage was out of band, and its trips."""
 
 import numpy as np
 

@@ -45,11 +45,11 @@ class Answerable:
             self._rerated_until = np.maximum(self._rerated_until, np.where(lagging.any(axis=0), tick, -1))
             self._requests.used_ticks += lagging.sum(axis=0)
 
-    def among(self, case: Overdue, members: Array) -> Array:
-        """The members that nothing excuses. The others are held as they are, like another group."""
+    def among(self, case: Overdue, devices: Array) -> Array:
+        """The devices that nothing excuses. The others are held as they are, like another group."""
         stretch, tick = case.stretch, case.tick
         bound = self._grouping.long_with(case.buses[0], tick, self._excuse_ticks) & (self._rerated_until < tick)
-        rows = members[(bound & (stretch.standing.back_at + self._excuse_ticks < tick))[members]]
+        rows = devices[(bound & (stretch.standing.back_at + self._excuse_ticks < tick))[devices]]
         knows = case.is_out(stretch.block.v_pu[case.at, rows]) & ~stretch.standing.faulty[rows]
         heeding = rows[knows | (self._astray_until[rows] < tick)]
         if len(rows):
@@ -58,11 +58,11 @@ class Answerable:
         # Excuses that follow each other must not leave a bus with nobody to answer for it.
         overdue_since = tick - round(case.elapsed_s * TICKS_PER_S) + DEADLINE_TICKS
         unjudged_ticks = tick - max(self._last_judged[case.buses].min(), overdue_since)
-        if unjudged_ticks <= max(DEADLINE_TICKS, self._excuse_ticks[members].max()):
+        if unjudged_ticks <= max(DEADLINE_TICKS, self._excuse_ticks[devices].max()):
             return rows
         # The zone's restarts then count no more, but a device that is dead or being re-rated just now cannot answer.
-        commanded = stretch.block.command_age_ticks[case.at, members] <= LATE_AGE_TICKS
+        commanded = stretch.block.command_age_ticks[case.at, devices] <= LATE_AGE_TICKS
         # Nor can one at its first command, which does not yet show how fast it moves.
-        begun = stretch.before("epoch")[case.at, members] == stretch.block.epoch[case.at, members]
-        able = members[commanded & begun & (self._rerated_until[members] < tick)]
-        return able if len(able) else members
+        begun = stretch.before("epoch")[case.at, devices] == stretch.block.epoch[case.at, devices]
+        able = devices[commanded & begun & (self._rerated_until[devices] < tick)]
+        return able if len(able) else devices

@@ -22,7 +22,7 @@ from fairvolt.audit.loading import Loading
 from fairvolt.audit.mesh import Mesh
 from fairvolt.audit.plant import Plant
 from fairvolt.audit.prospects import Prospects
-from fairvolt.audit.ratios import LATE_TICKS, nearest_zero
+from fairvolt.audit.ratios import LATE_TICKS
 from fairvolt.audit.real_time import RealTime
 from fairvolt.audit.recovery import Recovery
 from fairvolt.audit.roster import Roster
@@ -204,9 +204,8 @@ class Auditor:
     def _now(self) -> Now:
         scenario, last = self._plant.scenario, self._last
         if last is None:
-            return Now(np.ones(len(scenario.buses)), self._grouping.current.label, np.zeros(len(scenario.devices)))
-        span = last.outputs.exact
-        return Now(last.voltages.judged_pu[-1].copy(), last.groups.label, nearest_zero(span.low[-1], span.high[-1]))
+            return Now(np.ones(len(scenario.buses)), self._grouping.current.label)
+        return Now(last.voltages.judged_pu[-1].copy(), last.groups.label)
 
 
 def _joined(first: Block, second: Block) -> Block:

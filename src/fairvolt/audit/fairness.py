@@ -1,4 +1,4 @@
-"""Promise 3: from 30 s after its last shock and change of members, a group shares one ratio to within 0.02."""
+"""Promise 3: from 30 s after its last shock and its last change, a group shares one ratio to within 0.02."""
 
 from collections import Counter
 from copy import deepcopy
@@ -20,7 +20,7 @@ from fairvolt.units import TICKS_PER_S, Array
 _WIDTH = 2 * TOLERANCE
 _MAX_CASES_ONCE_BROKEN = 64
 _REEXAMINE_TICKS = 5 * TICKS_PER_S
-_FEW = 0.1  # of a group's members
+_FEW = 0.1  # of a group's devices
 _FRESH = dict.fromkeys(("conflict_until", "misled", "first_churn", "last_churn"), -NEVER) | {"examine_at": 0}
 _CLOCKS = np.dtype([(name, int) for name in ("since", "last_fair", *_FRESH)])
 
@@ -39,7 +39,7 @@ class Shares:
 
 
 def bounds(groups: Groups, span: Span) -> tuple[Array, Array]:
-    """(ticks, groups): the ratios that every member's output fits."""
+    """(ticks, groups): the ratios that every device's output fits."""
     return groups.reduce(np.maximum, span.low), groups.reduce(np.minimum, span.high)
 
 
@@ -180,7 +180,7 @@ class Fairness:
                 detail = (
                     f"{ahead} is at {span.low[at, ends[0]]:.4f} or more and {behind} at {span.high[at, ends[1]]:.4f} or"
                     f" less (median {np.median(span.low[at, rows]):.4f}, {len(rows)} devices),"
-                    f" {(stretch.ticks[at] - since[at]) / TICKS_PER_S} s after the last shock or change of members"
+                    f" {(stretch.ticks[at] - since[at]) / TICKS_PER_S} s after the last shock or change of the group"
                 )
                 t_s = int(stretch.ticks[at]) / TICKS_PER_S
                 self.tally.show(Breach("unfair", t_s, detail, zone, title, devices, (), crossing_s, reason))

@@ -18,7 +18,6 @@ PROMISES = ("safety", "voltage", "fairness", "durability", "fallback", "harm")
 class Now:
     bus_v_pu: Array
     device_group: Array  # -1 for a device in none
-    device_ratio: Array  # from its actual output
 
 
 @dataclass(frozen=True)

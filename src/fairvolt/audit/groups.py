@@ -54,7 +54,7 @@ class Groups(Partition):
 
     @cached_property
     def nearest(self) -> Array:
-        """Each bus's electrically nearest member, or -1."""
+        """Each bus's electrically nearest device that is in a group, or -1."""
         return self._nearest()
 
     @cached_property
@@ -82,7 +82,7 @@ class Groups(Partition):
         return self._scenario.zones[self.zone[group]], self._scenario.devices.name[self.first[group]]
 
     def kept_from(self, old: "Groups") -> Array:
-        """For each group, its number among the old ones if its members are the same; else -1."""
+        """For each group, its number among the old ones if its devices are the same; else -1."""
         was = old.label[self.first]
         same = self.reduce(np.minimum, old.label) == self.reduce(np.maximum, old.label)
         return np.where(same & (np.r_[old.size, 0][was] == self.size), was, -1)

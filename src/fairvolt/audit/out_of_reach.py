@@ -8,21 +8,21 @@ from fairvolt.audit.whatif import WhatIf
 from fairvolt.units import TICK_S, Array
 
 
-def why_not_at_limit(case: Overdue, members: Array, behind: Array) -> str | None:
-    if _unseen(case, members):
+def why_not_at_limit(case: Overdue, devices: Array, behind: Array) -> str | None:
+    if _unseen(case, devices):
         return "unseen"
-    return "crossing" if (_heard_s(case, members)[behind] > case.judged_s).all() else None
+    return "crossing" if (_heard_s(case, devices)[behind] > case.judged_s).all() else None
 
 
-def why_late(case: Overdue, members: Array, what_if: WhatIf) -> str | None:
-    if _unseen(case, members):
+def why_late(case: Overdue, devices: Array, what_if: WhatIf) -> str | None:
+    if _unseen(case, devices):
         return "unseen"
     # A slow drift can be seen coming, so only a shock can leave the radio and the inverters too little time.
     warning_s = case.calm_s - case.elapsed_s
     if case.commands_then is None or warning_s > case.stretch.groups.crossing_s[case.group]:
         return None
     places = np.searchsorted(what_if.buses, case.buses)
-    for reason, heard_s in (("inverters", 2 * TICK_S), ("crossing", _heard_s(case, members)[what_if.rows])):
+    for reason, heard_s in (("inverters", 2 * TICK_S), ("crossing", _heard_s(case, devices)[what_if.rows])):
         fastest = (
             _ramped(
                 case.stretch.plant,
@@ -38,19 +38,19 @@ def why_late(case: Overdue, members: Array, what_if: WhatIf) -> str | None:
     return None
 
 
-def _heard_s(case: Overdue, members: Array) -> Array:
+def _heard_s(case: Overdue, devices: Array) -> Array:
     """The soonest that each device could have a command in force, after the voltage left the band."""
     groups = case.stretch.groups
-    return groups.flood.arrival_s(np.r_[case.witnesses(members), groups.nearest[case.buses]]) + 2 * TICK_S
+    return groups.flood.arrival_s(np.r_[case.witnesses(devices), groups.nearest[case.buses]]) + 2 * TICK_S
 
 
-def _unseen(case: Overdue, members: Array) -> bool:
+def _unseen(case: Overdue, devices: Array) -> bool:
     """No sound sensor of the group is out of band, and the feeder's model could not have told either.
 
     A dead controller is no such reason: its neighbors can tell that it is gone.
     """
     stretch, nearest = case.stretch, case.stretch.plant.nearest
-    if not stretch.standing.faulty[case.witnesses(members)].all():
+    if not stretch.standing.faulty[case.witnesses(devices)].all():
         return False
     load, watchers = stretch.skies[case.at][1], nearest[case.buses]
     uneven = np.zeros(len(case.stretch.plant.kind), bool)

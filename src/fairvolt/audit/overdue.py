@@ -48,8 +48,8 @@ class Overdue:
         """The time at which to ask what any design could have done: the deadline, or a little before now."""
         return max(DEADLINE_TICKS / TICKS_PER_S, self.elapsed_s - _BEHIND_THE_BEST_S)
 
-    def witnesses(self, members: Array) -> Array:
-        return members[self.is_out(self.stretch.block.v_pu[self.at, members])]
+    def witnesses(self, devices: Array) -> Array:
+        return devices[self.is_out(self.stretch.block.v_pu[self.at, devices])]
 
     def is_out(self, v_pu: Array) -> Array:
         return v_pu < self.stretch.plant.low_pu if self.side > 0 else v_pu > self.stretch.plant.high_pu

@@ -57,7 +57,7 @@ class Plant:
         self._always_connected = ~devices.takes_part
 
     def connected(self, enrolled: Array) -> Array:
-        """The roof of a member who takes no part produces all the same."""
+        """The roof of a customer who takes no part produces all the same."""
         return enrolled | self._always_connected
 
     def voltages(self, point: Point) -> Array:

@@ -57,7 +57,7 @@ class Roster:
         insort(self._asked, (tick, row, commit_tick))
 
     def step(self, block: Block, at: int) -> Array:
-        """Which devices are members of a group at this tick."""
+        """Which devices are in a group at this tick."""
         tick, age_ticks, epoch = block.first_tick + at, block.command_age_ticks[at], block.epoch[at]
         while self._coming and self._coming[0].tick <= tick:
             self._begin(self._coming.pop(0))
@@ -66,7 +66,7 @@ class Roster:
             self._note("faulty", tick < self._faulty_until)
         self._follow_requests(tick, block.version[at])
 
-        # A restart too quick to miss a report is no change of members. It excuses that device alone.
+        # A restart too quick to miss a report is no change of its group. It excuses that device alone.
         restarted = epoch > self._epoch
         if restarted.any():
             self._note("back_at", np.where(restarted & (self._epoch > 0) & ~self._waiting, tick, self.standing.back_at))

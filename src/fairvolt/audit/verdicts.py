@@ -66,8 +66,8 @@ class Judge:
         stretch, at, side = case.stretch, case.at, case.side
         if case.must_come_back and (case.group, side) in self._waiting:
             return Verdict(CONFLICT, None)
-        members = stretch.groups.rows(case.group)
-        rows = self._answerable.among(case, members)
+        devices = stretch.groups.rows(case.group)
+        rows = self._answerable.among(case, devices)
         if not len(rows):
             return Verdict(NEW_GROUP, True)
         room_pu = self._room_pu(case.v_pu[buses], side)
@@ -88,24 +88,24 @@ class Judge:
         # A bus that the limit itself would bring in waits only for devices that a worse bus has sent there.
         if short.any() and not len(behind):
             return Verdict(SHORT, True)
-        lone = self._lone_witness(case, members)
+        lone = self._lone_witness(case, devices)
         if lone is not None:
             right = bool(stretch.outputs.arriving.at_limit(side)[at, lone[0]])
             return Verdict(UNCORROBORATED, right, "the only device that sees it is not at its limit", lone)
         if short.any():
-            return self._not_at_limit(case, members, behind)
+            return self._not_at_limit(case, devices, behind)
         best_pu = what_if.at_limit_pu(side)[np.searchsorted(buses, case.buses[0])]
         detail = f"the group's limit would give {best_pu:.4f} pu"
-        return Verdict(BROKEN, False, detail, None, why_late(case, members, what_if))
+        return Verdict(BROKEN, False, detail, None, why_late(case, devices, what_if))
 
     def _conflicts(self, case: Overdue, what_if: WhatIf, short: Array, precision: Precision) -> bool:
         if what_if.conflict:
             return True
         # Devices that are excused are held as they are, and a conflict is the whole group's all the same.
-        members = case.stretch.groups.rows(case.group)
+        devices = case.stretch.groups.rows(case.group)
         if (
-            len(what_if.rows) < len(members)
-            and self._prospects.what_if(case.stretch, case.at, members, what_if.buses, precision).conflict
+            len(what_if.rows) < len(devices)
+            and self._prospects.what_if(case.stretch, case.at, devices, what_if.buses, precision).conflict
         ):
             return True
         # So is one with a bus that it cannot move at all, while its limit would leave another out on the far side.
@@ -123,20 +123,20 @@ class Judge:
             return Verdict(SHORT, True)
         return Verdict(NOBODY, False, "no controller of its zone is running on its wires", np.flatnonzero(own))
 
-    def _lone_witness(self, case: Overdue, members: Array) -> Array | None:
-        witnesses, links = case.witnesses(members), self._plant.scenario.links
+    def _lone_witness(self, case: Overdue, devices: Array) -> Array | None:
+        witnesses, links = case.witnesses(devices), self._plant.scenario.links
         if len(witnesses) != 1 or (case.stretch.groups.nearest[case.buses] != witnesses[0]).any():
             return None
         (row,), v_pu = witnesses, case.stretch.block.v_pu[case.at]
-        neighbors = np.intersect1d(links[links[:, ::-1] == row], members)
+        neighbors = np.intersect1d(links[links[:, ::-1] == row], devices)
         apart = len(neighbors) and abs(v_pu[neighbors] - v_pu[row]).min() > self._allowance.of(row)
         return witnesses if apart else None
 
-    def _not_at_limit(self, case: Overdue, members: Array, behind: Array) -> Verdict:
+    def _not_at_limit(self, case: Overdue, devices: Array, behind: Array) -> Verdict:
         span = case.stretch.outputs.settled
         ratio = (span.high if case.side > 0 else span.low)[case.at]
         behind = behind[np.argsort(case.side * ratio[behind])]
         detail = (
-            f"{len(behind)} of {len(members)} devices are not at their limit, the furthest at {ratio[behind[0]]:.3f}"
+            f"{len(behind)} of {len(devices)} devices are not at their limit, the furthest at {ratio[behind[0]]:.3f}"
         )
-        return Verdict(SHORT, False, detail, behind, why_not_at_limit(case, members, behind))
+        return Verdict(SHORT, False, detail, behind, why_not_at_limit(case, devices, behind))

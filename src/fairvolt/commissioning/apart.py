@@ -107,13 +107,13 @@ def disks_apart(around: csr_array, host: Array, wanted: int) -> csr_array:
 
 
 def _sets(label: Array, member: Array, count: int, weight: Array | None = None) -> csr_array:
-    """A row for each label, with its members."""
+    """A row for each label, with the devices that have it."""
     ones = np.ones(len(label)) if weight is None else weight
     return csr_array((ones, (label, member)), shape=(label.max(initial=0) + 1, count))
 
 
 def _within(sets: csr_array) -> csr_array:
-    """Costs within each small set, such that a member pays 1 if the whole set shares its host."""
+    """Costs within each small set, such that a device pays 1 if the whole set shares its host."""
     size = np.diff(sets.indptr)
     small = np.flatnonzero((size > 1) & (size <= _LARGEST_SET))
     if not len(small):

@@ -14,7 +14,7 @@ _WAITING_PER_LINK = 16
 
 class DirectRadio:
     def __init__(self, ids: Array, neighbors: Array, frame_type: np.dtype) -> None:
-        self.log, self.overflowed = RadioLog(ids, neighbors), 0
+        self.log = RadioLog(ids, neighbors)
         self._frame_type = frame_type
         self._frames: list[Array] = []
         self._mail: list[Mail] = []
@@ -30,7 +30,6 @@ class DirectRadio:
     def arrive(self, sent_tick: int, frames: Array, mail: Sequence[Mail] = ()) -> None:
         count = len(frames) + len(mail)
         if self._waiting + count > _WAITING_PER_LINK * (len(self._link_row) + len(self._ids)):
-            self.overflowed += count
             return
         self._waiting += count
         self._frames += [frames] if len(frames) else []

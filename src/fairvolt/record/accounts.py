@@ -1,4 +1,4 @@
-"""What a run cost each member, as the audit counted it over every tick.
+"""What a run cost each customer, as the audit counted it over every tick.
 
 The CSV is for people, whose spreadsheets may save it in any form. fairvolt reads only the arrays.
 """

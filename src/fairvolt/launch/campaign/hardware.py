@@ -15,7 +15,7 @@ _OWN_MESHES = {"sparse-mesh", "long-range-mesh", "planned-mesh", "shared-radio"}
 
 
 def draw_hardware(world: Scenario, dice: Dice) -> Scenario:
-    world = _draw_members(_draw_timing(world, dice), dice)
+    world = _draw_participation(_draw_timing(world, dice), dice)
     wrong = {
         f"{what}_error": dice.up_to(1.3, 3.0) ** dice.sign()
         for what in ("lag", "noise", "hops")
@@ -49,7 +49,7 @@ def _draw_timing(world: Scenario, dice: Dice) -> Scenario:
     return replace(world, inverters=inverters, devices=devices)
 
 
-def _draw_members(world: Scenario, dice: Dice) -> Scenario:
+def _draw_participation(world: Scenario, dice: Dice) -> Scenario:
     """Inverters that disobey, roofs that take no part, and radios of a known range."""
     devices, links = world.devices, world.links
     free = np.isin(devices.kind, (SOLAR, BATTERY))

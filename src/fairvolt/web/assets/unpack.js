@@ -41,7 +41,7 @@ async function unpackArray({ packed, shape, per_unit, bytes }) {
   return shape.length === 2 ? sheet : sheet.row(0);
 }
 
-/** Replaces, in place, each packed array among an object's members at any depth. */
+/** Replaces, in place, each packed array among an object's properties at any depth. */
 async function unpack(data) {
   await Promise.all(
     Object.entries(data).map(async ([key, value]) => {
