@@ -9,12 +9,14 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
+from arguments import arguments
+
 sys.path.append(str(Path(__file__).parents[1] / "tests"))
 
 from audit_excuse_attack import FAMILIES, attack
 
 
-def main(seeds=100, first=1, jobs=2, rules=()):
+def main(seeds, first, jobs, rules):
     with ProcessPoolExecutor(jobs) as pool:
         for family in FAMILIES:
             runs, failed = Counter(), 0
@@ -26,4 +28,4 @@ def main(seeds=100, first=1, jobs=2, rules=()):
 
 
 if __name__ == "__main__":
-    main(*map(int, sys.argv[1:4]), rules=sys.argv[4:])
+    main(**vars(arguments(__doc__, seeds=100, first=1, jobs=2, rules=[])))

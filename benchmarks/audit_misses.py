@@ -7,12 +7,14 @@ import sys
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
+from arguments import arguments
+
 sys.path.append(str(Path(__file__).parents[1] / "tests"))
 
 from audit_attack import FAULTS, verdicts
 
 
-def main(seeds=20, first=1, jobs=2):
+def main(seeds, first, jobs):
     seeds, missed_in_all, blamed_in_all = range(first, first + seeds), 0, 0
     with ProcessPoolExecutor(jobs) as pool:
         for name, fault in FAULTS.items():
@@ -28,4 +30,4 @@ def main(seeds=20, first=1, jobs=2):
 
 
 if __name__ == "__main__":
-    main(*map(int, sys.argv[1:]))
+    main(**vars(arguments(__doc__, seeds=20, first=1, jobs=2)))

@@ -3,9 +3,10 @@
 python benchmarks/audit_share.py SCENARIO [RULE] [own|member]
 """
 
-import sys
 import time
 from dataclasses import replace
+
+from arguments import arguments
 
 from fairvolt.audit.auditor import Auditor
 from fairvolt.commissioning.placement import place
@@ -37,7 +38,7 @@ def ms_per_tick(scenario, rule):
     return 1000 * (whole_s - audit_s) / scenario.ticks, 1000 * audit_s / scenario.ticks, out_of_band_bus_s
 
 
-def main(name, rule=DEFAULT_RULE, regulators=None):
+def main(name, rule, regulators):
     scenario = load_scenario(name)
     scenario = with_regulators(scenario, regulators) if regulators else scenario
     totals = []
@@ -51,4 +52,4 @@ def main(name, rule=DEFAULT_RULE, regulators=None):
 
 
 if __name__ == "__main__":
-    main(*sys.argv[1:])
+    main(*vars(arguments(__doc__, scenario=..., rule=DEFAULT_RULE, regulators=None)).values())

@@ -3,11 +3,11 @@
 python benchmarks/audit_speed.py RECORD
 """
 
-import sys
 import time
 from unittest.mock import patch
 
 import numpy as np
+from arguments import arguments
 
 from fairvolt.audit.auditor import Auditor
 from fairvolt.audit.plant import Plant
@@ -53,7 +53,7 @@ def fairness_ms_per_tick(record, method):
 
 
 def main():
-    record = Record(sys.argv[1])
+    record = Record(arguments(__doc__, record=...).record)
     print(f"{min(audit_ms_per_tick(record) for _ in range(3)):8.2f} ms a tick: the audit, reading aside (best of 3)")
     for name, (target, stand_in) in WITHOUT.items():
         with patch(target, stand_in):

@@ -10,6 +10,7 @@ import timeit
 from unittest.mock import patch
 
 import numpy as np
+from arguments import arguments
 
 from fairvolt.signals import MEASUREMENT
 from fairvolt.wire import port
@@ -46,6 +47,7 @@ def mac_us(keyed):
 
 
 if __name__ == "__main__":
+    arguments(__doc__)
     print(f"in trains:      {each_datagram_us():.1f} µs a datagram, both ends")
     with patch.object(port, "_kernel_splits_trains", lambda: False):
         print(f"one at a time:  {each_datagram_us():.1f} µs")

@@ -10,6 +10,7 @@ import time
 from unittest import mock
 
 import numpy as np
+from arguments import arguments
 
 import fairvolt
 from fairvolt.grid.network import build_network
@@ -42,8 +43,9 @@ def solve(scenario, cases):
 
 
 if __name__ == "__main__":
-    scenario = fairvolt.load(sys.argv[1])
-    for kind, cases in questions(scenario, np.random.default_rng(int(sys.argv[2]) if sys.argv[2:] else 1)).items():
+    asked = arguments(__doc__, scenario=..., seed=1)
+    scenario = fairvolt.load(asked.scenario)
+    for kind, cases in questions(scenario, np.random.default_rng(asked.seed)).items():
         solver = next(module for name, module in sys.modules.items() if name.endswith("flow") and "fairvolt" in name)
         with mock.patch.object(solver, "TOLERANCE_PU", 1e-7):
             truth = solve(scenario, cases[:100])[1]

@@ -10,6 +10,7 @@ import time
 from pathlib import Path
 
 import numpy as np
+from arguments import arguments
 
 OPENDSS = "import sys, opendssdirect as d; d.Text.Command(f'redirect {sys.argv[1]}'); d.Text.Command('solve')"
 
@@ -48,7 +49,7 @@ def seconds(*command):
 
 
 if __name__ == "__main__":
-    lines, seed = [*map(int, sys.argv[1:]), *(100_000, 1)[len(sys.argv) - 1 :]]
+    lines, seed = vars(arguments(__doc__, lines=100_000, seed=1)).values()
     with tempfile.TemporaryDirectory() as folder:
         master = Path(folder) / "master.dss"
         write_feeder(master, lines, seed)

@@ -5,12 +5,12 @@ python benchmarks/merge_kernel.py [SCENARIO]
 
 import ctypes
 import subprocess
-import sys
 import tempfile
 import time
 from pathlib import Path
 
 import numpy as np
+from arguments import arguments
 
 from fairvolt.commissioning.placement import place
 from fairvolt.control.controllers import Controllers
@@ -45,7 +45,7 @@ def compiled():
 
 
 def main():
-    scenario, kernel = load_scenario(sys.argv[1] if len(sys.argv) > 1 else "cloud"), compiled()
+    scenario, kernel = load_scenario(arguments(__doc__, scenario="cloud").scenario), compiled()
     spent_s = dict.fromkeys(("NumPy merge", "compiled merge", "whole controller step"), 0.0)
     numpy_merge, step = Bounds.merge, Controllers.step
     checking_s = 0.0

@@ -3,12 +3,12 @@
 python benchmarks/mesh_plans.py [SCENARIO [RANGE_M]]
 """
 
-import sys
 import time
 from dataclasses import replace
 from unittest.mock import patch
 
 import numpy as np
+from arguments import arguments
 from scipy.spatial import KDTree
 
 from fairvolt.audit.mesh import Mesh
@@ -94,5 +94,6 @@ def report(world):
 
 
 if __name__ == "__main__":
-    chosen = load_scenario(sys.argv[1] if len(sys.argv) > 1 else "noon")
-    report(replace(chosen, radio=replace(chosen.radio, range_m=float(sys.argv[2]) if len(sys.argv) > 2 else 1500)))
+    asked = arguments(__doc__, scenario="noon", range_m=1500.0)
+    chosen = load_scenario(asked.scenario)
+    report(replace(chosen, radio=replace(chosen.radio, range_m=asked.range_m)))

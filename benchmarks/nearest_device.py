@@ -1,8 +1,7 @@
 """Which length of a branch finds the device that best sees a bus: `python benchmarks/nearest_device.py [SCENARIO]`."""
 
-import sys
-
 import numpy as np
+from arguments import arguments
 
 from fairvolt.grid.balanced import branch_pu
 from fairvolt.grid.distance import largest_drop_pu, nearest_by
@@ -12,7 +11,7 @@ from fairvolt.scenario.load import load_scenario
 from fairvolt.units import SOLAR
 
 if __name__ == "__main__":
-    scenario = load_scenario(sys.argv[1] if sys.argv[1:] else "cloud")
+    scenario = load_scenario(arguments(__doc__, scenario="cloud").scenario)
     buses, devices, tree = scenario.buses, scenario.devices, Tree(scenario.buses.parent)
     lengths = {
         "per-unit impedance": np.hypot(*branch_pu(buses)),

@@ -3,11 +3,11 @@
 python benchmarks/placement.py [SCENARIO [RANGE_M]]
 """
 
-import sys
 import time
 from dataclasses import replace
 
 import numpy as np
+from arguments import arguments
 
 from fairvolt.commissioning import placement
 from fairvolt.commissioning.radio import beacons
@@ -71,8 +71,9 @@ def report(scenario):
 
 
 if __name__ == "__main__":
-    chosen = load_scenario(sys.argv[1] if len(sys.argv) > 1 else "noon")
-    if len(sys.argv) > 2:
-        radio = replace(chosen.radio, range_m=float(sys.argv[2]))
+    asked = arguments(__doc__, scenario="noon", range_m=0.0)
+    chosen = load_scenario(asked.scenario)
+    if asked.range_m:
+        radio = replace(chosen.radio, range_m=asked.range_m)
         chosen = replace(chosen, radio=radio, links=installed_links(chosen.buses, chosen.devices, radio))
     report(chosen)

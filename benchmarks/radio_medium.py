@@ -3,6 +3,7 @@
 import time
 
 import numpy as np
+from arguments import arguments
 
 from fairvolt.control.rule import FRAME_HEADER
 from fairvolt.control.settings import NOBODY
@@ -34,5 +35,6 @@ def time_tick(rows: int, senders: int, radio: RadioSettings, ticks: int = 300) -
 
 
 if __name__ == "__main__":
+    arguments(__doc__)
     for rows, senders in (12, 0), (12, 1), (11_400, 0), (11_400, 600), (11_400, 11_400), (15_000, 15_000):
         print(time_tick(rows, senders, PLAIN), "| bursts and churn:", time_tick(rows, senders, FADING))

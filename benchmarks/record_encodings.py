@@ -7,12 +7,15 @@ from functools import partial
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
+from arguments import arguments
 
 from fairvolt.commissioning.placement import place
 from fairvolt.record.layout import PUBLIC_COLUMNS, SIGNAL_COLUMNS
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.regions import split
 from fairvolt.simulation.region_run import RegionRun, VirtualCluster
+
+NOT_BY_DEVICE = ("switches", "lag_s")
 
 
 def parquet(table, **options):
@@ -51,6 +54,7 @@ def required(columns):
 
 
 if __name__ == "__main__":
+    arguments(__doc__)
     pa.set_cpu_count(1)
     region, blocks = split(load_scenario("cloud"))[0], []
     run = RegionRun(region, VirtualCluster(region, "ratio", place(region, 3), 3), blocks.append, 50)
@@ -61,7 +65,7 @@ if __name__ == "__main__":
     index = {"t_s": np.repeat(np.arange(50) / 10, count), "device": names}
     columns = index | {name: getattr(block, name).ravel() for name in PUBLIC_COLUMNS}
     public, floats = required(columns), list(PUBLIC_COLUMNS)[:-1]
-    signals = required({name: getattr(block, name).ravel() for name in SIGNAL_COLUMNS if name != "switches"})
+    signals = required({name: getattr(block, name).ravel() for name in SIGNAL_COLUMNS if name not in NOT_BY_DEVICE})
     lean = partial(parquet, use_dictionary=["device"], write_statistics=False, write_batch_size=16384)
     methods = {
         "public: pyarrow's defaults": partial(parquet, pa.table(columns | {"device": names.cast(pa.string())})),

@@ -1,11 +1,11 @@
 """What durability costs in virtual time: python benchmarks/registry_costs.py [latency] [quiet] [ticks]"""
 
-import sys
 import time
 from collections import defaultdict
 from dataclasses import replace
 
 import numpy as np
+from arguments import arguments
 
 from fairvolt.commissioning.placement import place
 from fairvolt.control.controllers import Controllers
@@ -118,6 +118,6 @@ def ticks() -> None:
 
 
 if __name__ == "__main__":
-    for part in (latency, quiet, ticks):
-        if part.__name__ in sys.argv or len(sys.argv) == 1:
-            part()
+    parts = {part.__name__: part for part in (latency, quiet, ticks)}
+    for name in arguments(__doc__, parts=list(parts)).parts:
+        parts[name]()

@@ -1,11 +1,11 @@
 """Times opening and redrawing a report in Chromium, with no GPU: `python benchmarks/report_drawing.py FILE`."""
 
 import shutil
-import sys
 import time
 from pathlib import Path
 
 import numpy as np
+from arguments import arguments
 from playwright.sync_api import sync_playwright
 
 QUIET = ["--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking"]
@@ -43,4 +43,4 @@ def main(path):
 
 
 if __name__ == "__main__":
-    main(sys.argv[1])
+    main(arguments(__doc__, file=...).file)

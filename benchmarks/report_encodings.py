@@ -1,11 +1,11 @@
 """Ways to put a run's frames into the report: `python benchmarks/report_encodings.py RECORD`."""
 
 import json
-import sys
 import time
 import zlib
 
 import numpy as np
+from arguments import arguments
 
 from fairvolt.audit.series import read_series
 from fairvolt.record.read import Record
@@ -45,4 +45,4 @@ def main(folder):
 
 
 if __name__ == "__main__":
-    main(sys.argv[1])
+    main(arguments(__doc__, record=...).record)

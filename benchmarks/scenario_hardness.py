@@ -1,17 +1,16 @@
 """How hard scenarios' tables are, in radio hops and in voltage without control.
 
-python benchmarks/scenario_hardness.py cloud ../shared/scenarios/cloud
+python benchmarks/scenario_hardness.py [SCENARIO...]
 """
 
-import sys
-
 import numpy as np
+from arguments import arguments
 
 from fairvolt.launch.campaign.world import uncontrolled_pu
 from fairvolt.scenario.links import hops_across
 from fairvolt.scenario.load import load_scenario
 
-for name in sys.argv[1:]:
+for name in arguments(__doc__, scenarios=["cloud"]).scenarios:
     world = load_scenario(name)
     hops = hops_across(world.links, world.devices.zone)
     cloud, noon = uncontrolled_pu(world, 0.3, 1.3, 1.01), uncontrolled_pu(world, 1, 0.25, 1.03)

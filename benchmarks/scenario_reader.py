@@ -5,12 +5,12 @@ python benchmarks/scenario_reader.py [DEVICES]
 
 import csv
 import gc
-import sys
 import tempfile
 import time
 from pathlib import Path
 
 import numpy as np
+from arguments import arguments
 
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.tables import BUS_NUMBERS, DEVICE_NUMBERS, rows_by_name
@@ -37,7 +37,7 @@ def with_the_csv_module(folder):
     return [np.fromiter(map(float, cells), float) for cells in numbers], [rows_of(*pair) for pair in references]
 
 
-def main(devices="114000"):
+def main(devices):
     scenario = load_scenario(f"cloud:{devices}")
     with tempfile.TemporaryDirectory() as folder:
         steps = {
@@ -56,4 +56,4 @@ def main(devices="114000"):
 
 
 if __name__ == "__main__":
-    main(*sys.argv[1:])
+    main(arguments(__doc__, devices=114_000).devices)

@@ -5,6 +5,7 @@ from functools import partial
 from itertools import pairwise
 
 import numpy as np
+from arguments import arguments
 from scipy import sparse
 from scipy.sparse.linalg import splu
 
@@ -85,6 +86,7 @@ def path_matrix(scenario):
 
 
 if __name__ == "__main__":
+    arguments(__doc__)
     cloud = load_scenario("cloud")
     cases = [(split(cloud)[0], 1), (split(cloud)[0], 50), (cloud, 1), (load_scenario("cloud:114000"), 1)]
     print("microseconds a tick, for buses x ticks:", *(f"{len(case.buses)}x{ticks}" for case, ticks in cases))

@@ -5,11 +5,11 @@
 The sun falls to 30% over 1,200 ticks while every inverter goes from no vars to half of its limit. Switches stay put.
 """
 
-import sys
 import time
 from unittest import mock
 
 import numpy as np
+from arguments import arguments
 
 from fairvolt.grid.unbalanced import flow as unbalanced_flow
 from fairvolt.grid.unbalanced import network as unbalanced
@@ -47,7 +47,7 @@ def chosen(network, first):
 
 
 def main():
-    scenario = load_scenario(sys.argv[1])
+    scenario = load_scenario(arguments(__doc__, scenario=...).scenario)
     devices, ones, watched = scenario.devices, np.ones(len(scenario.buses)), scenario.buses.watched
     sun_kw, kvar = devices.kw * (devices.kind == SOLAR), KVAR_SHARE * devices.kva
     weather = scenario.load * ones, scenario.source_pu * ones

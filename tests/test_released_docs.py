@@ -32,6 +32,7 @@ OPTIONS = {
     "campaign": "--first --count --jobs --control --results --list --write",
     "bench": "--control --shrink --logs",
 }
+SCRIPTS = Path(__file__).parents[1] / "benchmarks"
 BENCHMARKS = (
     "audit_speed control_liars control_rules control_stability control_targets fault_schedules field_drill host_kills "
     "invcontrol radio_medium ratio_sweep registry_costs report_drawing scenario_hardness scenario_reader"
@@ -45,9 +46,9 @@ def test_a_command_has_all_its_options(command, capsys):
     assert set(OPTIONS[command].split()) <= set(capsys.readouterr().out.replace(",", " ").split())
 
 
-@pytest.mark.parametrize("script", BENCHMARKS.split())
+@pytest.mark.parametrize("script", sorted({*BENCHMARKS.split(), *(path.stem for path in SCRIPTS.glob("*.py"))}))
 def test_a_benchmark_finds_what_it_imports(script):
-    tree = ast.parse((Path(__file__).parents[1] / "benchmarks" / f"{script}.py").read_text(encoding="utf-8"))
+    tree = ast.parse((SCRIPTS / f"{script}.py").read_text(encoding="utf-8"))
     for line in ast.walk(tree):
         if isinstance(line, ast.ImportFrom) and line.module.startswith("fairvolt"):
             for alias in line.names:
