@@ -33,7 +33,7 @@ which sent debugging the wrong way. Counts are now exact for the first 200.
 
 ## A feeder that stays out of band
 
-`cases/audit-slow` has 5,400 customers on three zones, with buses at 0.78 and 1.25 pu throughout. At 870f34c the audit took 80% of the run. The stricter
+One feeder has 5,400 customers on three zones, with buses at 0.78 and 1.25 pu throughout. At 870f34c the audit took 80% of the run. The stricter
 conflict and "held upstream" at first made that worse, since each needs more what-ifs. Profiled, in ms for each tick of the audit:
 
 | step | ms | why |
@@ -50,7 +50,7 @@ Whole runs under `schedule` with `--jobs 1`, alternately on an idle machine: 152
 **The target of 1.5 times a run that stays in band is missed.** With the band widened so that no bus leaves it as the comparison, the ratio is 1.63 to 1.75 with no control and 2.53 to 2.75 under
 `corridor`. Under `corridor` the simulation alone takes 2.3 times as long, because the controllers work and their moves need more steps of the power flow, so a free audit would not meet it. The audit
 repeats those solutions. With no control, the extra 1.8 ms is spread over the least effort, the searches for rest, the corners and the verdicts themselves. The audit is quicker
-than the simulation under `corridor`, and twice as slow as a simulation that has no control.
+than the simulation under `corridor`, and twice as slow as a simulation that has no control: at b682c2b, 4.7 against 7.9 ms a tick, and 3.1 against 1.6.
 
 ## A linear program that would not settle
 

@@ -1,10 +1,10 @@
 # The baseline
 
-The commit tagged `baseline` is the first with the whole path working at full size. Its default rule is [`ratio`](ratio-consensus.md).
+The first version with the whole path working at full size, as measured for commit a585215. Its default rule is [`ratio`](ratio-consensus.md).
 
-    fairvolt simulate ../shared/scenarios/NAME --out DIR --control ratio --jobs 1
+    fairvolt simulate NAME --out DIR --control ratio --jobs 1
 
-Seed 1, full record. Wall time is on one core of a busy 32-core AMD EPYC machine, audit included.
+On Harrowmere's reference tables, seed 1, full record. Wall time is on one core of a busy 32-core AMD EPYC machine, audit included.
 
 | | cloud | noon | split | short | big-zone |
 |---|---|---|---|---|---|

@@ -11,6 +11,13 @@ band. No controller was run to choose it. Its F03 is weaker than the reference's
 The reference big zone is not a nearest-8 mesh: only 3,345 of its 14,752 links are among the nearest 8. Its links reach 1.5 km,
 which is why 3,000 devices are only 22 hops across. The embedded one draws five links a device from within 1.3 km.
 
+The reference tables, measured as [the embedded ones](../docs/scenario-format.md#embedded-scenarios) are:
+
+| tables | hops across a zone: least / median / most | in the cloud: lowest pu, buses low | at noon: highest pu, buses high |
+|---|---|---|---|
+| Harrowmere | 22 / 40 / 64 | 0.933, 2,645 | 1.083, 11,980 |
+| one big zone | 22 | 0.939, 1,160 | 1.084, 3,130 |
+
 ## The campaign
 
 **Problem.** Feeders built by Harrowmere's formula get mild as they get small. At noon, 50 devices reached 1.053 pu and 10

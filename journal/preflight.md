@@ -21,6 +21,9 @@ Nine of the ten misses have a cut or a silent zone, where an island or a lone de
 tenth starts with full and empty batteries. Four of the five lone warnings of conflict have a cut or a silence too. Following the
 groups through every cut would be most of an audit, so the check leaves it out and the manual says so.
 
+On the IEEE 8500 the capacitors that it says will close on the fleet's absorption, three in full sun at full load and eight at noon, are just those that
+close in 330 s of simulation (67916d6).
+
 ## What failed
 - Thinning a long profile evenly stepped over a one-second peak. Each event's highest and lowest points now go first.
 - On an unbalanced feeder the phases push against each other, so all at their limit is not the best that one can do. Trying

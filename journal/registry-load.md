@@ -34,3 +34,5 @@ Only 2 of 4,444 requests were shed. So the summary is the cure, and the budget i
   a whole page. A request now waits if there will be room within a second.
 - Floods backed off to one in 30 s because nothing else bounded them. A copy four hops down a lossy chain then missed a test's 300 s.
   With the budget, a change floods every 5 s.
+
+On a running `cloud`, `status --all` took 0.6 to 0.9 s for the 11,400 devices.

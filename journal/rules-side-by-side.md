@@ -6,7 +6,7 @@ of commit `16b3368` unless another is named. [The baseline](baseline.md) has the
 
 ## The targets
 
-    python benchmarks/control_targets.py ../shared/scenarios/{cloud,noon,split,short,big-zone}
+    python benchmarks/control_targets.py REFERENCE/{cloud,noon,split,short,big-zone}
 
 Worst zone, worst of seeds 1 to 10.
 
@@ -161,7 +161,7 @@ and 10. In 4 of them a bus left the band for up to 2 s during the host's 3 s out
 
 ## What each part buys
 
-    python benchmarks/control_ablation.py ../shared/scenarios/{cloud,noon,big-zone} --campaign 60
+    python benchmarks/control_ablation.py REFERENCE/{cloud,noon,big-zone} --campaign 60
 
 At `e0dacd7`, seed 1. A cell is the longest spell, time to fair, fair group-seconds, messages (mean / worst second) and kvarh over the
 least. The last column is the campaign's first seeds. A difference of one or two there is chance, and so is much of the time to fair on
