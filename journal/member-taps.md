@@ -62,7 +62,7 @@ a customer at 0.949 pu for good. After 5 s it now steps anyway, and the one belo
 **Capacitors** on the 8500 move the far end by up to 0.06 pu, more than the room in the band. Those stay as they are. Over an afternoon and evening squeezed into 40 minutes,
 three of the six smaller ones closed, once each, at the peak.
 
-## What remains
+## What remained at 6fdfa4f
 Of the campaign's seeds 1000 to 1059 with members, 57 have a regulator or capacitor, and at 6fdfa4f four broke fairness and none another promise. Seeds from 7000 did worse (`docs/campaign.md`).
 
 **The IEEE 34 with its source at 1.05 pu.** Bus 808 lies above both regulators. Holding it takes a ratio of -1, which sinks the far end by 0.11 pu unless the taps rise
@@ -81,6 +81,5 @@ Over the whole half hour, six of ten seeds are also unfair for a few seconds muc
 **Its cloud takes the taps to their end.** Beside members the rule believed no trend, and was unfair in five of ten seeds once they stood at +16. A higher gain left one to three.
 Zones that cross in under 5 s now believe it, which leaves one.
 
-**A dead controller on the 8500.** Its regulators' own settings, 125 and 126.5 V, put customers out of band at noon. Seventeen seconds after its controller dies a regulator taps back up to them,
-and its section is in the fight that own controls always have. Its devices learn that from the `leased` entry and stop dragging the zone, which ended the harm: before, a customer was taken to
-0.939 pu. But they then droop by their own voltage, which is not fair. Holding the last position would keep every promise here, and would leave a regulator blind through an evening peak.
+What came next is in [shocks-beside-members.md](shocks-beside-members.md) and [standby-settings.md](standby-settings.md). The IEEE 34's figures above are from imports that
+put its customers between two phases on one of them. Imported as wired, its zones are smaller and drag less.

@@ -34,8 +34,26 @@ J1, 700 s of measured sun:
 The last is the default. It gives up fairness, a promise, for voltage, which comes first; the audit reports that as broken and nothing excuses it. The mark is zone-wide and lasts
 600 s, because lanes that gave up one by one left the others fighting, and shorter marks ended between two clouds.
 
+### Giving up later, under the rule with a wide guard
+
+| it gives up | J1, 700 s: customer-s, kvarh | IEEE 34 in broken cloud | J1 at noon |
+|---|---|---|---|
+| when a cloud arrives while it absorbs, or after six taps | 1, 78 | unfair, with nobody near a limit | all kept |
+| only after six taps while it absorbs | 206, 197; a tap runs to +16; needless curtailment | all kept | |
+| after three taps within 2 minutes of absorbing | 1, 77 | all kept | unfair |
+| **after six taps within 2 minutes of its own bus needing the zone; those under a cloud count double** | 121 to 143, 121 | all kept | all kept |
+
+The last gives up on evidence alone, so it keeps fairness in more cases, and costs J1 a spell of 3 s. Of 22 generated feeders that broke a promise, never giving up for taps would have
+mended 3, and trying for longer on a held bus 3. The latter raised the 8500's customer-seconds in its cloud from 221 to 404, and was dropped.
+
+## Buses near a source
+
+- **Held or not.** Commissioning wrote a bus off if *power* could not move it. Behind a transformer vars move it seven times as far, and a town stayed out of band all night. It now counts both.
+- **Room costs sun.** The IEEE 34's bus 808 moves 0.013 pu for all of its zone's sun, so the usual 0.002 pu of room spilled a sixth of it, and slowly given back that was needless curtailment.
+  While they spill, lanes on a regulated feeder keep 0.0005 to 0.001 pu, and let go of twice their slack.
+- **The reserve** was barred wherever taps would take it back, which left customers at 1.065 pu for the 15 s that those taps wait. It is now barred only where the setting may hold the bus out of band.
+
 ## What remains
 
-- The target, half the customer-seconds of the better rival in every case, is met on the 8500 at noon (about 26,000 against 51,681) and missed in its cloud (about 300 against 141) and on J1.
-- On IEEE 34 in broken cloud the audit still finds needless curtailment for a few ticks, 56 s into the run, while the zone works on the buses near the source (6fdfa4f, seed 1).
 - A fair design that beats `local` here would have to know which devices the regulator cannot see, and share among those only. That changes the fairness promise, and was not tried.
+- Capacitors under kvar control close on any rule's absorption. On the 8500 eight close within 20 s, and lift the far end past 1.15 pu for a second. No inverter can prevent that and stay in band; `validate` names them.
