@@ -5,6 +5,7 @@ It answers the jump and not the voltage, and then only lets go. A curve that is 
 
 import numpy as np
 
+from fairvolt.control.inverter_model import response_s
 from fairvolt.control.reading import BAND_PU, Reading, clip
 from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes
@@ -23,6 +24,7 @@ class Brace(RowState):
 
     def __init__(self, lanes: Lanes) -> None:
         self._swing_pu = lanes.settings["swing_pu"][:, [2, 1]].copy()
+        self._arrival_s = 1 + response_s(lanes.settings)
         self._before_pu = np.full_like(self._swing_pu, np.inf)
         self._helped_pu, self.left_s, self.push = np.zeros((3, *self._swing_pu.shape), np.float32)
 
@@ -42,6 +44,9 @@ class Brace(RowState):
         push += (undone_pu - np.maximum(_EASE_PU - strain_pu, 0) * (TICK_S / _EASE_S)) / self._swing_pu[at]
         self.push[at] = clip(push, 0, 1) * ~shocked[:, ::-1]
         self.left_s[at] = np.where(shocked, _LASTS_S, np.maximum(left_s - TICK_S, 0))
+
+    def is_arriving(self, at: Array) -> Array:
+        return self.left_s[at] > _LASTS_S - self._arrival_s[at, None]
 
     def relief_pu(self, at: Array) -> Array:
         """What it would do if the whole zone did the same."""

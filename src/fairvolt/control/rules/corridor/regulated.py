@@ -61,6 +61,8 @@ class Regulated(RowState):
     def _beside_members(self, at: Array, reading: Reading, reached: Array, crossing_s: Array) -> None:
         strain_pu, helped = reading.strain_pu[at], DIRECTIONS.T * reached[:, None]
         self._brace.step(at, reading, helped)
+        # No reserve is spent before the brace has shown what the vars can do.
+        self.most_absorbed[at] = np.where(self._brace.is_arriving(at)[:, HIGH] & (reached >= -1), 1, RATIO_LIMIT)
         worst_pu = np.maximum(*(strain_pu + _BRACE_SHARE * self._brace.relief_pu(at)).T)
         waited_s = self._waited_s[at] + TICK_S * (worst_pu > _WAITING_PU) - TICK_S * (worst_pu < BAND_PU - _GUARD_PU)
         self._waited_s[at], self.member[at] = waited_s.clip(0, 2 * _WAIT_S), waited_s < _WAIT_S
