@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from zone_runs import device_at, needing, play, zone
 
-from fairvolt.control.rules.corridor.urgent import Urgent
+from fairvolt.control.rules.corridor.claims import Claims
 from fairvolt.scenario.links import default_links, pieces
 from fairvolt.signals import Why
 
@@ -28,7 +28,7 @@ def test_a_step_that_reverses_the_sign_resets_the_old_plan(monkeypatch):
     world = needing(-0.5, zone(100))
     events = [{"at_s": 20, "kind": kind, "to": to} for kind, to in (("solar", 0), ("load", 1.0), ("source", 0.99))]
     run = play(world, 55, events)
-    monkeypatch.setattr(Urgent, "_reset", lambda *_: None)
+    monkeypatch.setattr(Claims, "reset", lambda _, at, *__: at[:0])
     without = play(world, 55, events)
     assert not run.broken and run[24:].in_band
     assert run[26:].common.min() > 0.3

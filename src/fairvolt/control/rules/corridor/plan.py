@@ -76,6 +76,7 @@ class Plan(RowState):
         self.marked = np.zeros(count, bool)  # it may hold a mark; most lanes seldom do
         self.led_tick = np.full((count, 2), NEVER, order="F")  # when it last made a claim of its own
         self.led_level = np.zeros((count, 2), np.uint8, order="F")  # and the most that it has lately claimed
+        self.voided = np.zeros((count, 2), bool, order="F")  # by a reset that it has yet to answer
         self.lean = np.zeros(count, np.float32)  # see `choose_ratio`
         self.changed = np.zeros(count, bool)  # since the last `choose`, other than by rolling on
         self.ratio = np.zeros((count, KNOTS), np.float32, order="F")
@@ -132,7 +133,7 @@ class Plan(RowState):
         np.maximum.at(self.marks[:, column], at, tick)
         self.changed[later] = self.marked[later] = True
         if column < PLACE:
-            self.levels[later, column] = 0
+            self.levels[later, column], self.voided[later, column] = 0, True
 
     def forget_marks(self, at: Array, before_tick: Array) -> None:
         marks = columns(self.marks, ALL, at)

@@ -3,12 +3,12 @@
 import numpy as np
 
 from fairvolt.control.reading import DIRECTION
-from fairvolt.control.rules.corridor.needs import KEEP_PU, Needs
+from fairvolt.control.rules.corridor.claims import Claims
+from fairvolt.control.rules.corridor.needs import KEEP_PU
 from fairvolt.control.rules.corridor.options import Options
-from fairvolt.control.rules.corridor.plan import CHARGE, GUARD, KNOT, LIMIT, SPARE_RATIO, VALUE, Plan, level
-from fairvolt.control.rules.corridor.timetable import Timetable
+from fairvolt.control.rules.corridor.plan import CHARGE, GUARD, KNOT, LIMIT, SPARE_RATIO, VALUE, level
 from fairvolt.control.selection import Selection, among, which
-from fairvolt.units import TICK_S, Array
+from fairvolt.units import Array
 
 _LOOKOUT_RATIO = 0.25  # a bus tells what it can bear once the plan comes this near
 _FIRST_TURN = 0.7  # in slots: how long the others leave a renewal to the lane that set the bound,
@@ -18,99 +18,81 @@ _RECHARGE_GAIN = 25.0  # a gentler one saves nothing, since the vars for each kW
 _CHARGE_FADE_PER_S = 0.0002  # slow enough for rare renewals, and quick enough to fit a frame
 
 
-class Planner:
-    def __init__(self, options: Options, needs: Needs, plan: Plan, timetable: Timetable) -> None:
-        self._options, self.needs, self.plan, self.timetable = options, needs, plan, timetable
+def plan_ahead(
+    claims: Claims, options: Options, at: Selection, able: Array, common: Array, charge_drift: Array
+) -> None:
+    plan, far, able = claims.plan, np.ceil(claims.timetable.reachable(at)).astype(np.intp), able[at]
+    for side, direction in enumerate(DIRECTION):
+        recharge = _recharge(claims, options, at, side, np.where(able, direction * drift[at], -np.inf), far)
+        planned, held = direction * plan.ratio_at(at, far), VALUE.take(plan.level_at(at, side, LIMIT, far))
+        floor = np.where(planned < 0, planned - _LOOKOUT_RATIO, np.maximum(held, 0))
+        bidding = ((claims.needs.may_need(at, side, floor) | claims.made_lately(at, side)) & able) | (recharge > 0)
+        if len(rows := which(bidding)):
+            lanes = among(at, bidding)
+            _plan_side(claims, options, lanes, side, far[rows], direction * common[lanes], recharge[rows])
 
-    def step(self, at: Selection, able: Array, common: Array, charge_drift: Array) -> None:
-        plan, far, able = self.plan, np.ceil(self.timetable.reachable(at)).astype(np.intp), able[at]
-        for side, direction in enumerate(DIRECTION):
-            recharge = self._recharge(at, side, np.where(able, direction * charge_drift[at], -np.inf), far)
-            planned, held = direction * plan.ratio_at(at, far), VALUE.take(plan.level_at(at, side, LIMIT, far))
-            floor = np.where(planned < 0, planned - _LOOKOUT_RATIO, np.maximum(held, 0))
-            bidding = ((self.needs.may_need(at, side, floor) | self._claimed_lately(at, side)) & able) | (recharge > 0)
-            if len(rows := which(bidding)):
-                lanes = among(at, bidding)
-                self._plan_side(lanes, side, far[rows], direction * common[lanes], recharge[rows])
 
-    def is_leading(self, at: Array, side: int) -> Array:
-        """Its own claim may be the one in force."""
-        plan = self.plan
-        return self._claimed_lately(at, side) & (plan.led_level[at, side] >= plan.levels[at, side, GUARD, 1])
-
-    def claim(self, at: Array, side: int, levels: Array, first: Array | int, last: Array) -> None:
-        """`levels` is (lanes, rank, knots or 1)."""
-        if len(at):
-            plan, span = self.plan, (np.reshape(first, (-1, 1)) <= KNOT) & (last[:, None] >= KNOT)
-            plan.claim(at, side, (levels * span[:, None]).astype(np.uint8))
-            earlier = plan.led_level[at, side] * self._claimed_lately(at, side)
-            plan.led_level[at, side] = np.maximum(levels[:, GUARD].max(axis=1), earlier)
-            plan.led_tick[at, side] = self.timetable.tick[at]
-
-    def _claimed_lately(self, at: Selection, side: int) -> Array:
-        timetable = self.timetable
-        since_s = (timetable.tick[at] - self.plan.led_tick[:, side][at]) * TICK_S
-        return since_s < timetable.crossing_s[at] + 3 * timetable.period_s[at]
-
-    def _plan_side(self, at: Array, side: int, far: Array, now: Array, recharge: Array) -> None:
-        options, needs = self._options, self.needs
-        planned, reached = DIRECTION[side] * self.plan.ratio_at(at, far), DIRECTION[side] * needs.reached[at]
-        # While a claim on the present spreads, its shortfall must not be counted again.
-        opposed, spreading = planned < 0, needs.calm_s[at] < self.timetable.crossing_s[at]
-        spreading |= needs.reading.strain_pu[at, side] > needs.droop.pressed_pu[at]
-        gain = needs.regulated.gain(at, np.where(spreading, 1 / options.raise_gain, options.raise_gain))
-        base = np.where(spreading, np.minimum(reached, now), reached)
-        exact = needs.pushes(at, side, base, gain, 1, needs.overdue_pu(at, side) * ~spreading)
-        exact[:, GUARD] = np.maximum(exact[:, GUARD], recharge)
-        # A bus that can bear the other side's push stays quiet until that push comes near what it can bear.
-        if len(rows := which(exact[:, GUARD] > np.where(opposed, planned - _LOOKOUT_RATIO, -np.maximum(now, 0)))):
-            at, exact, opposed = at[rows], exact[rows], opposed[rows]
-            eased = needs.pushes(
-                at, side, np.where(spreading, now, np.maximum(reached, now))[rows], 0, options.release_share
-            )
-            eased[:, LIMIT] = np.where(self.plan.levels[at, 1 - side, GUARD, 1] > 0, exact[:, LIMIT], eased[:, LIMIT])
-            eased = np.where((opposed | needs.regulated.member[at])[:, None], exact, np.maximum(exact, eased))
-            self._bid(at, side, exact, eased, far[rows], opposed | (eased[:, GUARD] > 0))
-
-    def _bid(self, at: Array, side: int, exact: Array, eased: Array, far: Array, may: Array) -> None:
-        plan, timetable = self.plan, self.timetable
-        held, after = (
-            VALUE.take([plan.level_at(at, side, rank, knot) for rank in (GUARD, LIMIT)]).T for knot in (far, far + 1)
+def _plan_side(claims: Claims, options: Options, at: Array, side: int, far: Array, now: Array, recharge: Array) -> None:
+    needs = claims.needs
+    planned, reached = DIRECTION[side] * claims.plan.ratio_at(at, far), DIRECTION[side] * needs.reached[at]
+    # While a claim on the present spreads, its shortfall must not be counted again.
+    opposed, spreading = planned < 0, needs.calm_s[at] < claims.timetable.crossing_s[at]
+    spreading |= needs.reading.strain_pu[at, side] > needs.droop.pressed_pu[at]
+    gain = needs.regulated.gain(at, np.where(spreading, 1 / options.raise_gain, options.raise_gain))
+    base = np.where(spreading, np.minimum(reached, now), reached)
+    exact = needs.pushes(at, side, base, gain, 1, needs.overdue_pu(at, side) * ~spreading)
+    exact[:, GUARD] = np.maximum(exact[:, GUARD], recharge)
+    # A bus that can bear the other side's push stays quiet until that push comes near what it can bear.
+    if len(rows := which(exact[:, GUARD] > np.where(opposed, planned - _LOOKOUT_RATIO, -np.maximum(now, 0)))):
+        at, exact, opposed = at[rows], exact[rows], opposed[rows]
+        eased = needs.pushes(
+            at, side, np.where(spreading, now, np.maximum(reached, now))[rows], 0, options.release_share
         )
-        # Its need at the limit matters only against the other side. Until then it is told roughly, and is no news.
-        binds = np.array([may, may & (plan.level_at(at, 1 - side, GUARD, far) > 0)]).T
-        short = (binds & (exact > held + 1e-4)).any(axis=1)
-        spare = np.minimum(SPARE_RATIO, KEEP_PU / self.needs.reading.swing.inject[at])[:, None]
-        bid = np.where(short[:, None], np.minimum(eased + spare, np.maximum(eased, 1)), np.minimum(eased, held))
-        bid[:, LIMIT] = np.minimum(bid[:, LIMIT], eased[:, LIMIT])
-        bid[:, GUARD] = bid.max(axis=1)
-        bid[:, LIMIT] -= bid[:, LIMIT] % _LOOKOUT_RATIO * ~binds[:, LIMIT]
-        # Whoever set the bound renews it first, so that the others find their need met. The neediest follow.
-        turn = _TURN_PER_RATIO * (held[:, GUARD] - exact[:, GUARD]) + _FIRST_TURN
-        turn = np.where(self.is_leading(at, side), np.minimum(turn / 7, _FIRST_TURN), turn)
-        renewing = (binds & (bid > after + 1e-4)).any(axis=1) & (timetable.reachable(at) + 1 - far > turn)
-        if not len(rows := which(short | renewing)):
-            return
-        # It holds for a knot more than it must, so that a late renewal is harmless, and for two in steady weather.
-        last = far + 1 + (~short & (bid[:, GUARD] >= held[:, GUARD]))
-        at, levels, far = at[rows], level(bid[rows])[..., None], far[rows]
-        # When a slow radio has pushed the horizon out, the knots in between have had no claim. They must not dip.
-        first = far - timetable.extra_knots(at)
-        between = np.minimum(levels, plan.levels[at, side, GUARD, first - 1][:, None, None])
-        self.claim(at, side, np.where(far[:, None, None] > KNOT, between, levels), first, last[rows])
+        eased[:, LIMIT] = np.where(claims.plan.levels[at, 1 - side, GUARD, 1] > 0, exact[:, LIMIT], eased[:, LIMIT])
+        eased = np.where((opposed | needs.regulated.member[at])[:, None], exact, np.maximum(exact, eased))
+        _bid(claims, at, side, exact, eased, far[rows], opposed | (eased[:, GUARD] > 0))
 
-    def _recharge(self, at: Selection, side: int, drift: Array, far: Array) -> Array:
-        """The battery furthest from its target asks for a gentle push, while the opposite ones are nearer theirs."""
-        plan, timetable, wanted = self.plan, self.timetable, np.full(len(far), -np.inf, np.float32)
-        if not len(rows := which(drifted := drift > _RECHARGE_DEADBAND)):
-            return wanted
-        lanes, drift, fade = among(at, drifted), drift[rows], _CHARGE_FADE_PER_S
-        news = drift > timetable.left(plan, lanes, CHARGE + side, fade)
-        timetable.raise_to(plan, lanes[news], CHARGE + side, fade, drift[news] + _RECHARGE_DEADBAND / 2)
-        lead = drift - timetable.left(plan, lanes, CHARGE + 1 - side, fade) - _RECHARGE_DEADBAND
-        reached = DIRECTION[side] * self.needs.reached[lanes]
-        most = np.minimum(self._options.most_recharge, self.needs.regulated.most(lanes, side, reached)[:, GUARD] / 2)
-        push = np.minimum(np.minimum(_RECHARGE_GAIN * lead, most), reached + _LOOKOUT_RATIO / 2)
-        free = (push > 2 * SPARE_RATIO) & (VALUE.take(plan.levels[lanes, 1 - side, GUARD, far[rows]]) <= 0)
-        wanted[rows[free]] = push[free]
+
+def _bid(claims: Claims, at: Array, side: int, exact: Array, eased: Array, far: Array, may: Array) -> None:
+    plan, timetable = claims.plan, claims.timetable
+    held, after = (
+        VALUE.take([plan.level_at(at, side, rank, knot) for rank in (GUARD, LIMIT)]).T for knot in (far, far + 1)
+    )
+    # Its need at the limit matters only against the other side. Until then it is told roughly, and is no news.
+    binds = np.array([may, may & (plan.level_at(at, 1 - side, GUARD, far) > 0)]).T
+    short = (binds & (exact > held + 1e-4)).any(axis=1)
+    spare = np.minimum(SPARE_RATIO, KEEP_PU / claims.needs.reading.swing.inject[at])[:, None]
+    bid = np.where(short[:, None], np.minimum(eased + spare, np.maximum(eased, 1)), np.minimum(eased, held))
+    bid[:, LIMIT] = np.minimum(bid[:, LIMIT], eased[:, LIMIT])
+    bid[:, GUARD] = bid.max(axis=1)
+    bid[:, LIMIT] -= bid[:, LIMIT] % _LOOKOUT_RATIO * ~binds[:, LIMIT]
+    # Whoever set the bound renews it first, so that the others find their need met. The neediest follow.
+    turn = _TURN_PER_RATIO * (held[:, GUARD] - exact[:, GUARD]) + _FIRST_TURN
+    turn = np.where(claims.is_leading(at, side), np.minimum(turn / 7, _FIRST_TURN), turn)
+    renewing = (binds & (bid > after + 1e-4)).any(axis=1) & (timetable.reachable(at) + 1 - far > turn)
+    if not len(rows := which(short | renewing)):
+        return
+    # It holds for a knot more than it must, so that a late renewal is harmless, and for two in steady weather.
+    last = far + 1 + (~short & (bid[:, GUARD] >= held[:, GUARD]))
+    at, levels, far = at[rows], level(bid[rows])[..., None], far[rows]
+    # When a slow radio has pushed the horizon out, the knots in between have had no claim. They must not dip.
+    first = far - timetable.extra_knots(at)
+    between = np.minimum(levels, plan.levels[at, side, GUARD, first - 1][:, None, None])
+    claims.make(at, side, np.where(far[:, None, None] > KNOT, between, levels), first, last[rows])
+
+
+def _recharge(claims: Claims, options: Options, at: Selection, side: int, drift: Array, far: Array) -> Array:
+    """The battery furthest from its target asks for a gentle push, while the opposite ones are nearer theirs."""
+    plan, timetable, wanted = claims.plan, claims.timetable, np.full(len(far), -np.inf, np.float32)
+    if not len(rows := which(drifted := drift > _RECHARGE_DEADBAND)):
         return wanted
+    lanes, drift, fade = among(at, drifted), drift[rows], _CHARGE_FADE_PER_S
+    news = drift > timetable.left(plan, lanes, CHARGE + side, fade)
+    timetable.raise_to(plan, lanes[news], CHARGE + side, fade, drift[news] + _RECHARGE_DEADBAND / 2)
+    lead = drift - timetable.left(plan, lanes, CHARGE + 1 - side, fade) - _RECHARGE_DEADBAND
+    reached = DIRECTION[side] * claims.needs.reached[lanes]
+    most = np.minimum(options.most_recharge, claims.needs.regulated.most(lanes, side, reached)[:, GUARD] / 2)
+    push = np.minimum(np.minimum(_RECHARGE_GAIN * lead, most), reached + _LOOKOUT_RATIO / 2)
+    free = (push > 2 * SPARE_RATIO) & (VALUE.take(plan.levels[lanes, 1 - side, GUARD, far[rows]]) <= 0)
+    wanted[rows[free]] = push[free]
+    return wanted

@@ -8,6 +8,8 @@ from fairvolt.control.droop import SILENCE_S
 from fairvolt.control.reading import BAND_PU, DIRECTION, HIGH, LOW
 from fairvolt.control.rows import every
 from fairvolt.control.rule import Decision, Heard, Lanes, Rule, View
+from fairvolt.control.rules.corridor.claims import Claims
+from fairvolt.control.rules.corridor.conflict import Conflict
 from fairvolt.control.rules.corridor.droop import EDGE_PU, LAPSE_S
 from fairvolt.control.rules.corridor.needs import Needs
 from fairvolt.control.rules.corridor.options import Options
@@ -23,9 +25,10 @@ from fairvolt.control.rules.corridor.plan import (
     VALUE,
     Plan,
 )
-from fairvolt.control.rules.corridor.planned import Planner
+from fairvolt.control.rules.corridor.planned import plan_ahead
+from fairvolt.control.rules.corridor.spill import Spill
 from fairvolt.control.rules.corridor.timetable import Timetable
-from fairvolt.control.rules.corridor.urgent import Urgent
+from fairvolt.control.rules.corridor.urgent import claim_anew, object_to, press
 from fairvolt.control.selection import ALL, at_tick, columns, select, which
 from fairvolt.control.sending import Sending, SendingTuning
 from fairvolt.control.settings import NOBODY
@@ -39,6 +42,7 @@ _PLANNING_TICKS = 4
 _FIRST_TICKS = 2  # before the median of three readings means anything
 _STUCK_TICKS = 3  # among thousands, some sound meter repeats itself once in every second
 _RESUMING, _SHOCKED, _CALL_SIGNS = 128, 64, 63
+_HELD_SHARES = np.array([0.89, 0.5])  # claimed for each rank; a claim adds its spare to the first
 _SENDING = SendingTuning(reminders=2)
 
 
@@ -67,11 +71,11 @@ class Corridor(Rule):
         self._called, self._call_sign = np.full(count, NOBODY), _call_sign(lanes.settings["id"])
         self._plan, self._timetable = Plan(count), Timetable(lanes, self.options.period_s)
         self._needs = Needs(lanes, self.options)
-        self._planner = Planner(self.options, self._needs, self._plan, self._timetable)
-        self._urgent, self._sending = Urgent(lanes, self._planner), Sending(lanes, _SENDING)
+        self._claims = Claims(self._needs, self._plan, self._timetable)
+        self._conflict, self._spill, self._sending = Conflict(lanes), Spill(count), Sending(lanes, _SENDING)
 
     def step(self, view: View, heard: Heard) -> Decision:
-        needs, plan, timetable = self._needs, self._plan, self._timetable
+        claims, needs, plan, timetable = self._claims, self._needs, self._plan, self._timetable
         self._age_ticks += 1
         self._seen_ticks = (self._seen_ticks + 1) * view.member
         stamp_s = heard.frames["stamp_s"].copy()
@@ -84,19 +88,22 @@ class Corridor(Rule):
         # A lane on the curve would take its own doing, and its neighbors', for weather.
         able = (self._seen_ticks > _FIRST_TICKS) & ((view.silent_s <= SILENCE_S) | (needs.droop.applied == 0))
         needs.time_spells(able)
-        self._urgent.step(able)
+        press(claims, able)
+        self._spill.withdraw(claims, able)
+        claim_anew(claims, able)
+        self._conflict.step(claims, able)
         self._pass_on_news()
         if len(moved := which((abs((common := self._ratio_now()) - planned) > SPARE_RATIO) & able)):
-            self._urgent.object(moved, common)
+            object_to(claims, moved, common)
             self._pass_on_news()
         if np.count_nonzero(due := at_tick(self._age_ticks, _PLANNING_TICKS)):
             timetable.follow_radio(plan, at := select(due))
-            self._planner.step(at, able, self._ratio_now(), view.charge_drift)
+            plan_ahead(claims, self.options, at, able, self._ratio_now(), view.charge_drift)
             self._pass_on_news()
 
         common = self._ratio_now()
         needs.follow(common, common - planned, timetable.crossing_s)
-        common = self._urgent.in_step(common)
+        common = self._spill.with_notice(claims, common)
         regulated = needs.regulated
         ratio = needs.droop.step(
             needs.reading, view, regulated.base(common), regulated.on_curve, regulated.most_absorbed
@@ -132,8 +139,7 @@ class Corridor(Rule):
         self._needs.resume(at, view.held_ratio[at])
         for side, direction in enumerate(DIRECTION):
             held = at[direction * view.held_ratio[at] > 0]
-            pushes = direction * view.held_ratio[held, None] * np.array([0.89, 0.5])
-            self._urgent.claim(held, side, pushes)
+            self._claims.make_now(held, side, direction * view.held_ratio[held, None] * _HELD_SHARES)
 
     def _ratio_now(self) -> Array:
         ratio = self._plan.ratio

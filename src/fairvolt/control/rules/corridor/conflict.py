@@ -1,0 +1,59 @@
+"""Where no one ratio keeps both limits, each side's neediest bus names its district, and lanes lean to the nearer."""
+
+import numpy as np
+
+from fairvolt.control.reading import DIRECTION, clip
+from fairvolt.control.rows import RowState
+from fairvolt.control.rule import Lanes
+from fairvolt.control.rules.corridor.claims import Claims
+from fairvolt.control.rules.corridor.droop import EDGE_PU, LAPSE_S
+from fairvolt.control.rules.corridor.plan import LIMIT, PLACE, RESET, VALUE
+from fairvolt.control.selection import which
+from fairvolt.control.settings import DISTRICTS
+from fairvolt.units import RATIO_LIMIT, TICK_S, TICKS_PER_S, Array
+
+_RENEWAL_TICKS = 30
+_NEEDY_PU = (-0.009, 0.02)  # past the edge: from where a bus names its district, and up to where it outranks others
+_TICKS_PER_PU = 5000  # so that the neediest has the latest mark
+_LEAN_WIDTH = 0.3  # in the log of how much more a lane moves one district than the other
+_LEAN_S = 5.0
+
+
+class Conflict(RowState):
+    def __init__(self, lanes: Lanes) -> None:
+        self._district, self._sway = lanes.settings["district"].copy(), lanes.settings["sway"].copy()
+        self._torn = np.zeros(len(lanes.settings), bool)  # both sides have said where they are
+
+    def step(self, claims: Claims, able: Array) -> None:
+        if len(at := which(claims.plan.crossed | (claims.plan.lean != 0))):
+            self._name_districts(claims, at, able[at])
+            self._lean(claims, at)
+
+    def _name_districts(self, claims: Claims, at: Array, able: Array) -> None:
+        """A place's mark is the tick at which it lapses, with the district for its last four bits."""
+        needs, plan, timetable = claims.needs, claims.plan, claims.timetable
+        until = timetable.tick[at] + (timetable.crossing_s[at] + LAPSE_S) * TICKS_PER_S + 2 * _RENEWAL_TICKS
+        for side, direction in enumerate(DIRECTION):
+            past_pu = needs.reading.strain_pu[at, side] - EDGE_PU
+            mark = (until + np.minimum(past_pu, _NEEDY_PU[1]) * _TICKS_PER_PU).astype(np.int64)
+            due = able & (past_pu > _NEEDY_PU[0]) & (mark > plan.marks[at, PLACE + side] + _RENEWAL_TICKS)
+            if len(lanes := at[due]):
+                mark = mark[due] // DISTRICTS * DISTRICTS + self._district[lanes, side]
+                own = needs.pushes(lanes, side, direction * needs.reached[lanes], 1, 1)[:, LIMIT]
+                crossing = own + VALUE.take(plan.levels[lanes, 1 - side, LIMIT, :3].max(axis=1)) > 0
+                plan.mark(lanes[crossing], PLACE + side, mark[crossing])
+
+    def _lean(self, claims: Claims, at: Array) -> None:
+        """A side that has named no district since its reset is stale or cannot hear, so all follow the other."""
+        plan = claims.plan
+        places = plan.marks[at, PLACE : PLACE + 2]
+        low, high = self._sway[at[:, None], places % DISTRICTS].T
+        low_named, high_named = (places > plan.marks[at, RESET : RESET + 2]).T
+        # Those in between help a side that has nothing more to ask for.
+        low_spent, high_spent = (VALUE.take(plan.levels[at, :, LIMIT, 0]) >= RATIO_LIMIT).T
+        by_wires, torn = clip((low - high) / _LEAN_WIDTH + low_spent - high_spent, -1, 1), low_named & high_named
+        lean = np.where(torn, by_wires, 1.0 * low_named - high_named)
+        # Two buses of one side may take turns at being the neediest, so it leans to where they are on average.
+        known, self._torn[at] = plan.lean[at] * (torn & self._torn[at]), torn
+        plan.lean[at] = np.where(known == 0, lean, known + (lean - known) * (TICK_S / _LEAN_S)) * plan.crossed[at]
+        plan.choose(at[~plan.changed[at]])
