@@ -5,6 +5,7 @@ A strain has five terms: a constant, and one each for the load, the sun, and the
 
 import numpy as np
 
+from fairvolt.control.reading import HIGH
 from fairvolt.control.settings import MOST_WARD_MARGIN_PU
 from fairvolt.grid.balanced import branch_pu
 from fairvolt.grid.distance import shared_path
@@ -31,7 +32,7 @@ def commission_margins(scenario: Scenario, settings: Array, terms: Array, own: A
     shares_with_solar = np.isin(devices.bus, devices.bus[enrolled & (devices.kind == SOLAR)]) & (devices.kind != SOLAR)
     worst = np.where(shares_with_solar[:, None], devices.bus[:, None], worst[devices.bus])
     margins = (terms[worst, [0, 1]] - own) * (worst != devices.bus[:, None])[..., None]
-    settings["margin_pu"] = _by_own_voltage(margins, own, max(scenario.load, 1))
+    settings["margin_pu"] = _by_own_voltage(margins, own, scenario.load)
     return np.where((margins * _STRESS).sum(axis=2) > 0, worst, devices.bus[:, None])
 
 
@@ -73,10 +74,13 @@ def commission_wards(
         order = order[(size_pu[order] > 0) & (size_pu[order] < MOST_WARD_MARGIN_PU)]
         settings["ward"][guardian[order], side] = scenario.devices.id[ward[order]]
         margins[guardian[order], side] = excess[order, side]
-    settings["ward_margin_pu"] = _by_own_voltage(margins, own, np.array([max(scenario.load, 1), _STRESS[1, 1]]))
+    # A high voltage tells little of the load, and less in an island, whose swing is not the commissioned one.
+    margins[:, HIGH, 0] += margins[:, HIGH, 1] * _STRESS[HIGH, 1]
+    margins[:, HIGH, 1] = 0
+    settings["ward_margin_pu"] = _by_own_voltage(margins, own, scenario.load)
 
 
-def _by_own_voltage(margins: Array, own: Array, usual_load: Array | float) -> Array:
+def _by_own_voltage(margins: Array, own: Array, usual_load: float) -> Array:
     """A controller cannot see the load, so its margin's load term becomes one in its own strain.
 
     Near a source its voltage says little about the load, and there the usual load is mostly assumed.
@@ -84,6 +88,6 @@ def _by_own_voltage(margins: Array, own: Array, usual_load: Array | float) -> Ar
     per_load, own_per_load = margins[..., 1], own[..., 1]
     per_strain = per_load * own_per_load / np.maximum(own_per_load**2, _TELLING_SAG_PU**2)
     folded = margins - per_strain[..., None] * own
-    folded[..., 0] += folded[..., 1] * usual_load + per_strain * np.array([-1, 1])
+    folded[..., 0] += folded[..., 1] * max(usual_load, 1) + per_strain * np.array([-1, 1])
     folded[..., 1] = per_strain
     return folded

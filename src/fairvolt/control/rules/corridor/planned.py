@@ -23,7 +23,7 @@ def plan_ahead(
 ) -> None:
     plan, far, able = claims.plan, np.ceil(claims.timetable.reachable(at)).astype(np.intp), able[at]
     for side, direction in enumerate(DIRECTION):
-        recharge = _recharge(claims, options, at, side, np.where(able, direction * drift[at], -np.inf), far)
+        recharge = _recharge(claims, options, at, side, np.where(able, direction * charge_drift[at], -np.inf), far)
         planned, held = direction * plan.ratio_at(at, far), VALUE.take(plan.level_at(at, side, LIMIT, far))
         floor = np.where(planned < 0, planned - _LOOKOUT_RATIO, np.maximum(held, 0))
         bidding = ((claims.needs.may_need(at, side, floor) | claims.made_lately(at, side)) & able) | (recharge > 0)

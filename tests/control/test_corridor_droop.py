@@ -1,0 +1,77 @@
+"""The corridor's droop and fallback, for one controller whose voltage the test dictates."""
+
+import numpy as np
+import pytest
+from zone_runs import zone
+
+from fairvolt.commissioning.commission import commission
+from fairvolt.control.reading import Reading
+from fairvolt.control.rule import Lanes, View
+from fairvolt.control.rules import find_rule
+from fairvolt.control.rules.corridor.droop import Droop, State
+from fairvolt.errors import InputError
+
+ONE, NO = np.ones(1, np.float32), np.zeros(1, bool)
+
+
+class Bench:
+    def __init__(self):
+        fleet = commission(zone(10)).take(np.array([9]))
+        fleet.settings["margin_pu"] = 0
+        lanes = Lanes(fleet.settings, fleet.neighbors, ~NO)
+        self.reading, self.droop, self.silent_s = Reading(lanes), Droop(lanes), 0.0
+        self.rng = np.random.default_rng(0)
+
+    def hold(self, v_pu, seconds, common=0.0, hearing=True):
+        """The last ratio and state."""
+        for _ in range(round(10 * seconds)):
+            self.silent_s = 0.0 if hearing else self.silent_s + 0.1
+            view = View(ONE, ONE * (v_pu + 1e-4 * self.rng.normal()), ~NO, ONE * self.silent_s, ONE, 0 * ONE, None)
+            self.reading.step(view, self.droop.applied)
+            (ratio,) = self.droop.step(self.reading, view, common * ONE, NO, 2 * ONE)
+        return ratio, self.droop.state[0]
+
+
+@pytest.mark.parametrize("v_pu", [0.952, 1.0, 1.048])
+def test_in_band_it_follows_its_group_exactly(v_pu):
+    assert Bench().hold(v_pu, 10, common=0.25) == (0.25, State.RESTING)
+
+
+@pytest.mark.parametrize(("v_pu", "limit"), [(0.94, 2), (1.06, -2)])
+def test_out_of_band_it_pushes_to_its_limit_then_eases_and_rests(v_pu, limit):
+    bench = Bench()
+    assert bench.hold(v_pu, 8) == (limit, State.PUSHING)
+    ratio, state = bench.hold(1.0, 1)
+    assert 0 < ratio / limit < 1 and state == State.EASING
+    assert bench.hold(1.0, 5) == (0, State.RESTING)
+
+
+def test_alone_it_holds_a_push_over_a_little_slack():
+    bench = Bench()
+    bench.hold(0.948, 7, hearing=False)
+    ratio, state = bench.hold(0.953, 5, hearing=False)
+    assert ratio > 1 and state == State.HOLDING
+    assert bench.hold(0.953, 20, hearing=False) == (pytest.approx(ratio, abs=0.01), State.HOLDING)
+
+
+@pytest.mark.parametrize("v_pu", [0.96, 0.99, 1.035, 1.045])
+def test_the_fallback_has_no_memory(v_pu):
+    ratios = []
+    for before_pu, common in ((1.0, 0.0), (0.94, 1.5), (1.06, -1.5)):
+        bench = Bench()
+        bench.hold(before_pu, 5, common)
+        ratios.append(bench.hold(v_pu, 20, common, hearing=False)[0])
+    assert np.ptp(ratios) < 0.01 and (ratios[0] == 0) == (v_pu == 0.99) and ratios[0] * (1 - v_pu) >= 0
+
+
+def test_a_lapse_changes_nothing_unless_the_ratio_pushes_its_bus_away():
+    for v_pu, expected in ((0.99, 0.8), (1.01, 0)):
+        bench = Bench()
+        bench.hold(v_pu, 5, common=0.8)
+        assert bench.hold(v_pu, 2.1, common=0.8, hearing=False)[0] == pytest.approx(expected)
+
+
+@pytest.mark.parametrize("option", ["guard_pu=-5", "release_share=2", "period_s=0", "sure_shock_pu=1"])
+def test_an_option_that_makes_no_sense_is_refused_by_name(option):
+    with pytest.raises(InputError, match=option.partition("=")[0]):
+        find_rule(f"corridor:{option}")

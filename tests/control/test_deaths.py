@@ -1,0 +1,53 @@
+"""Controllers that die at the peak take their sensors with them."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from zone_runs import host_devices, needing, play, voltages_pu, zone
+
+from fairvolt.commissioning.commission import commission
+from fairvolt.control.settings import NOBODY
+
+STEP = {"at_s": 15.7, "kind": "solar", "to": 1.0}
+
+
+def dead(devices, at_s=11, down_s=1000):
+    return {"at_s": at_s, "kind": "crash", "devices": list(devices), "down_s": down_s}
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_the_worst_buses_stay_in_band_without_their_sensors_even_in_the_reserve(seed):
+    world = needing(-1.2, zone(100, seed))
+    worst = world.devices.name[np.argsort(voltages_pu(world, -1.2)[world.devices.bus])[-3:]]
+    world, events = replace(world, solar=0.4), [dead(worst), STEP]
+    run = play(world, 55, events)
+    assert not run.broken and run[26:].in_band
+
+    unguarded = commission(world)
+    unguarded.settings["ward"] = NOBODY
+    assert not play(world, 55, events, fleet=unguarded)[26:].in_band
+
+
+@pytest.mark.parametrize("host", [0, 1, 2])
+def test_a_third_of_the_hosts_dies_just_before_the_sun_breaks_through(host):
+    world = replace(needing(-0.55, zone(300)), solar=0.4)
+    run = play(world, 95, [dead(host_devices(world, 3, host), down_s=40), STEP])
+    assert not run.broken and run.summary["recovery_s"] < 5
+    assert not run[90:].curtailed_kw.any()
+
+
+def test_wards_that_are_alive_cost_nothing():
+    world = needing(-1.2, zone(100))
+    unguarded = commission(world)
+    unguarded.settings["ward"] = NOBODY
+    assert play(world, 80).common[-1] == pytest.approx(play(world, 80, fleet=unguarded).common[-1], abs=0.03)
+
+
+def test_a_restart_into_silence_does_not_go_on_absorbing_under_a_cloud():
+    world = needing(-0.5, zone(60))
+    names = world.devices.name
+    cloud = [{"at_s": 30.2, "kind": kind, "to": to} for kind, to in (("solar", 0.1), ("load", 1.0))]
+    run = play(world, 40, [dead(names[1:], 30), dead(names[:1], 30, 0.5), *cloud])
+    assert run[29:30].q_kvar[:, 0].max() < 0 and run[33:].v_pu[:, 0].max() < 1
+    assert "fallback" not in run.broken and run[34:].q_kvar[:, 0].min() > -0.01
