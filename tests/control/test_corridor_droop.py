@@ -55,13 +55,20 @@ def test_alone_it_holds_a_push_over_a_little_slack():
 
 
 @pytest.mark.parametrize("v_pu", [0.96, 0.99, 1.035, 1.045])
-def test_the_fallback_has_no_memory(v_pu):
+def test_the_fallback_forgets_what_it_did_before(v_pu):
     ratios = []
     for before_pu, common in ((1.0, 0.0), (0.94, 1.5), (1.06, -1.5)):
         bench = Bench()
         bench.hold(before_pu, 5, common)
         ratios.append(bench.hold(v_pu, 20, common, hearing=False)[0])
     assert np.ptp(ratios) < 0.01 and (ratios[0] == 0) == (v_pu == 0.99) and ratios[0] * (1 - v_pu) >= 0
+
+
+def test_once_settled_the_fallback_ignores_small_moves_but_not_large_ones():
+    bench = Bench()
+    settled = bench.hold(1.036, 20, hearing=False)[0]
+    assert [bench.hold(v_pu, 5, hearing=False)[0] for v_pu in (1.04, 1.032)] == pytest.approx([settled] * 2, abs=0.01)
+    assert bench.hold(1.0495, 5, hearing=False)[0] == pytest.approx(-1) and bench.hold(1.01, 10, hearing=False)[0] == 0
 
 
 def test_a_lapse_changes_nothing_unless_the_ratio_pushes_its_bus_away():

@@ -15,6 +15,7 @@ from fairvolt.units import KVAR_SHARE, RATIO_LIMIT, TICK_S, Array
 EDGE_PU = 0.049  # the strain that is aimed for where there is no room for a guard
 LAPSE_S = 4.0  # a silence up to this long is bad luck
 _CURVE_FULL_PU, _CURVE_WIDTH_PU, _CURVE_S = 0.046, 0.02, 1.0
+_PLAY_PU, _SETTLED_S = 0.006, 12.0  # once settled, it does not follow every small move of those who hear each other
 _CURVE_TRY_S = 2.0  # alone, the curve gets the first try
 _CURVE_WIDTH_PER_SWING = 0.18  # any steeper, and a whole zone on the curve would ring
 _HOLD_PU = 0.004  # alone, it holds over this much slack, so that noise moves nothing
@@ -40,7 +41,10 @@ class Droop(RowState):
         self._delay_s = response_s(settings) + settings["poll_s"] / 2 + SMOOTHING_S
         self._swing_pu = settings["swing_pu"][:, 1:3].max(axis=1)
         slowness = 1 + settings["lag_s"] + settings["dead_s"] + settings["poll_s"] / 2
-        self._width_pu = np.maximum(_CURVE_WIDTH_PU, _CURVE_WIDTH_PER_SWING * self._swing_pu * slowness)
+        steady_pu = _CURVE_WIDTH_PER_SWING * settings["zone_swing_pu"] * slowness
+        self._width_pu = clip(steady_pu, _CURVE_WIDTH_PU, 2 * _CURVE_WIDTH_PU)
+        self._curve_s = _CURVE_S * np.maximum(steady_pu / self._width_pu, 1) ** 2
+        self._felt_pu = np.zeros((count, 2), np.float32)  # the strains that the curve follows
         self._slew = TICK_S * clip(settings["ramp_kw_s"] / np.maximum(KVAR_SHARE * settings["kva"], 1e-3), 0.02, 2)
 
     def curve_would_act(self, reading: Reading) -> Array:
@@ -64,11 +68,14 @@ class Droop(RowState):
     def _follow_curve(self, reading: Reading, view: View, at: Array, common: Array, most_absorbed: Array) -> Array:
         """It moves there from what it was doing, and through a lapse only if that does its bus harm."""
         silent_s, base = view.silent_s[at], self._base[at]
-        low, high = clip(1 + (reading.strain_pu[at].T - _CURVE_FULL_PU) / self._width_pu[at], 0, 1.5)
+        strain_pu, play_pu = reading.strain_pu[at], _PLAY_PU * (silent_s[:, None] > _SETTLED_S)
+        least_pu = strain_pu - clip(PRESSED_PU - strain_pu, 0, play_pu)
+        self._felt_pu[at] = clip(self._felt_pu[at], least_pu, strain_pu + play_pu)
+        low, high = clip(1 + (self._felt_pu[at].T - _CURVE_FULL_PU) / self._width_pu[at], 0, 1.5)
         curve = np.maximum(low - high, -1.5 * most_absorbed)
         alone, lapsing = silent_s > SILENCE_S, (silent_s > SILENCE_S) & (silent_s < LAPSE_S)
         curve = np.where(~alone & (common * (common - curve) > 0), common, curve)
-        moved = clip(base + (curve - base) * (TICK_S / _CURVE_S), -1, 1)
+        moved = clip(base + (curve - base) * (TICK_S / self._curve_s[at]), -1, 1)
         base = np.where(lapsing, base, np.where(~alone & (abs(common) > 1), common, moved))
         return base * (abs(base) > 0.002) * view.member[at] * (~alone | (base * (1 - view.v_pu[at]) > 0))
 

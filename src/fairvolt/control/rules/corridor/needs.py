@@ -22,7 +22,7 @@ _FREE_SPILL = 0.025  # under the 5% that counts as harm
 _SPILL_CREDIT = 0.7  # of the reserve's swing, what is surely curtailment's; half that where the sun is unseen
 _PATIENT_PU, _PATIENCE_S = 0.052, 7.5
 _OVERDUE_GAIN = 1.5  # for each second that a bus stays out, it asks for this multiple of its excess on top,
-_OVERDUE_PU = 0.001  # and this
+_OVERDUE_PU = 0.0003  # and this for the square of those seconds, as the deadline nears
 _SPREAD_SHARE = 0.17  # of a crossing: the time constant with which an unplanned change takes effect
 
 
@@ -69,7 +69,7 @@ class Needs(RowState):
         """A bus that stays out shows that the swing is overrated, or that much of the zone is dead."""
         overdue_s = np.maximum(self.out_s[at, side] - 2 * self.response_s[at] - self.reading.meter.poll_s[at] - 0.5, 0)
         excess_pu = np.maximum(self.reading.strain_pu[at, side] - BAND_PU, 0)
-        return np.minimum(overdue_s, 2) * _OVERDUE_GAIN * excess_pu + np.minimum(overdue_s, 8) * _OVERDUE_PU
+        return np.minimum(overdue_s, 2) * _OVERDUE_GAIN * excess_pu + np.minimum(overdue_s, 8) ** 2 * _OVERDUE_PU
 
     def resume(self, at: Array, ratio: Array) -> None:
         """It has lost track of its zone, and guesses that this is what the others are doing."""
@@ -124,7 +124,7 @@ class Needs(RowState):
                 vars_pu > 0, self._options.raise_gain, self._spill_credit[at] / (1 + self.neighbors.covering[at])
             )
             # What is being spilled goes by shares, like any slack, since the swing may be underrated.
-            least_spill = 1 + np.maximum(_FREE_SPILL, (base - 1).clip(0) * (1 - release) - _FREE_SPILL)
+            least_spill = 1 + np.maximum(_FREE_SPILL, (base - 1) * _SPILL_CREDIT * (release < 1) - _FREE_SPILL)
             most = np.where(strain_pu - doubt.unusual_pu + extra_pu - vars_pu > PRESSED_PU, np.inf, least_spill)
             pushes = np.minimum(pushes, most[:, None])
         pushes = np.minimum(pushes, self.regulated.most(at, side, direction * self.reached[at]))

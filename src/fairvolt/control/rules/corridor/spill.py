@@ -14,6 +14,7 @@ _SPILLING = 1.04
 _WIDE_S = 3.0  # of crossing
 _RELIEF_PU = 0.005  # a drop by this much more than a drift could make
 _DRIFT_PU = 1e-4  # a tick
+_UNSETTLED_S = 12.0  # after a claim on the present
 _REST_S = 20.0  # between two tries, so that an underrated swing cannot make the zone ring
 _NOTICE_TICKS = 20
 
@@ -26,7 +27,9 @@ class Spill(RowState):
         needs, strain_pu = claims.needs, claims.needs.reading.strain_pu[:, HIGH]
         peak_pu = self._peak_pu = np.maximum(self._peak_pu - _DRIFT_PU, np.minimum(strain_pu, BAND_PU))
         if len(at := which((claims.plan.ratio[:, 1] < -_SPILLING) & (claims.timetable.crossing_s > _WIDE_S) & able)):
-            relieved = (peak_pu[at] - strain_pu[at] > _RELIEF_PU) & (peak_pu[at] > EDGE_PU - 3 * _RELIEF_PU)
+            # Either shows that the group need not be fair just now.
+            relieved = (peak_pu[at] - strain_pu[at] > _RELIEF_PU) | (needs.calm_s[at] < _UNSETTLED_S)
+            relieved &= peak_pu[at] > EDGE_PU - 3 * _RELIEF_PU
             at = at[relieved & claims.is_leading(at, HIGH) & (needs.calm_s[at] > LAPSE_S)]
             at = claims.reset(at[needs.pushes(at, HIGH, -needs.reached[at], 1, 1)[:, LIMIT] < _SPILLING], HIGH, _REST_S)
             claims.make_now(at, HIGH, np.tile([1.0, 0.0], (len(at), 1)))  # the vars stay

@@ -12,7 +12,7 @@ from fairvolt.units import Array
 
 _TELLING_PU = 0.02  # with less strain, and the ratio on the move, a lane can tell little of its need
 _FAR_OUT_PU = 0.062  # only a new shock takes a bus this far at once
-_ROOM_PU = 0.01  # with this much, a bus tries doing without a spill
+_ROOM_PU = 0.003  # with this much, a bus tries doing without a spill
 
 
 def press(claims: Claims, able: Array) -> None:
