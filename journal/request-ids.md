@@ -39,3 +39,4 @@ We had assumed that a refusal depends on the request alone.
 
 Only the last was built. A refusal now takes as long as a change, uses a version, and is "try again" where a change would be.
 A device whose record is lost everywhere refuses without storing, since storing would reseed it.
+The audit had to learn of this: it took the refusal's version for a later `enroll`, which fits a change of nothing, and then had no cause for the real one.

@@ -91,6 +91,16 @@ def test_a_refused_request_changes_nothing():
     assert broken(audit(LINE, halving(status="refused"), commit=steps(HALVED)), "durability") == {"change undone"}
 
 
+def test_the_version_of_a_stored_refusal_is_not_taken_for_a_later_enrollment():
+    def asked(kind, tick, version):
+        fields = {"id": kind, "kind": kind, "scale": None, "new_scale": 1, "enrolled": kind == "enroll"}
+        return [line | fields | {"version": version} for line in halving(tick)]
+
+    requests = [*halving(status="refused"), *asked("retire", 80, 1002), *asked("enroll", 100, 1003)]
+    commits = steps((5, (0, 1001, 1, True)), (7, (0, 1002, 1, False)), (9, (0, 1003, 1, True)))
+    assert state(audit(LINE, requests, commit=commits), "durability") == "kept"
+
+
 def test_a_live_run_counts_changes_that_nobody_logged():
     summary = judge(LINE, play(LINE, commit=steps(HALVED)), mode="run")
     assert (broken(summary, "durability"), summary["requests"]["unlogged_changes"]) == (set(), 1)

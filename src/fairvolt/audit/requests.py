@@ -80,18 +80,22 @@ class Ledger:
     def _judge_device(self, device: str, requests: list[Request], states: list[State], kva: float) -> None:
         waiting = [request for request in requests if request.answer or not request.refused]
         done: dict[str, State] = {}
+        refusals = len(requests) - len(waiting)
         for old, new in pairwise(states):
             change = f"scale {old.scale:.6g} became {new.scale:.6g}, enrolled {old.enrolled} became {new.enrolled}"
             fitting = [request for request in requests if _same(request.applied(old, kva), new)]
             cause = next((request for request in waiting if request in fitting), None)
+            same = _same((old.scale, old.enrolled), new)
             if new.version <= old.version:
                 self._broken(
                     "change undone", new.tick, device, f"{change}, as version {old.version} became {new.version}"
                 )
+            elif same and refusals and not (cause and cause.answer and cause.answer.version == new.version):
+                refusals -= 1  # a stored refusal takes a version, which must not use up a later request
             elif cause:
                 waiting.remove(cause)
                 done[cause.id] = new
-            elif _same((old.scale, old.enrolled), new):
+            elif same:
                 continue
             elif repeat := next((r for r in fitting if r.id in done and self._repeats(r, done[r.id], new)), None):
                 self._broken("applied twice", new.tick, device, f"{change}, by request {repeat.id} again")
