@@ -1,4 +1,4 @@
-"""A rule of one's own: fairvolt simulate noon --control my_rule:WorstVoltage"""
+"""A rule of one's own: fairvolt simulate noon:300 --out result --control my_rule:WorstVoltage"""
 
 from typing import ClassVar
 

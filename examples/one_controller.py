@@ -12,7 +12,7 @@ settings = blank_settings(1)
 settings[["kind", "enrolled", "kva", "kw", "ramp_kw_s", "lag_s"]] = (SOLAR, True, 7.6, 7.0, 2.0, 0.2)
 settings["swing_pu"], settings["hops"], settings["hop_s"] = 0.02, 1, 0.2
 nobody = np.empty((1, 0), np.uint32)
-node = Node(Fleet(settings, neighbors=nobody, relays=nobody), find_rule("schedule"))
+node = Node(Fleet(settings, neighbors=nobody, relays=nobody), find_rule("corridor"))
 
 inverter = np.zeros(1, MEASUREMENT)
 inverter[["p_kw", "sun_kw"]] = (6.0, 6.0)
