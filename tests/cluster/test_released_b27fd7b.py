@@ -9,12 +9,9 @@ import pandas as pd
 import pytest
 from real_cluster import PATIENCE_S, logged, started, until
 from real_cluster import fairvolt as command
+from released import assert_behaves_as_then, audited_again
 
-import fairvolt
 from fairvolt.audit.hearing import host_links
-from fairvolt.cli import main
-from fairvolt.grid.network import build_network
-from fairvolt.grid.weather import Weather
 from fairvolt.host.share import read_share
 from fairvolt.record.read import Record
 from fairvolt.scenario.load import load_scenario
@@ -27,13 +24,7 @@ SAMPLES = Path(__file__).with_name("written_by_b27fd7b")
 
 def test_its_circuit_behaves_as_it_did():
     scenario, then = load_scenario(SAMPLES / "cluster/scenario"), json.loads((SAMPLES / "at-40-s.json").read_text())
-    network, weather = build_network(scenario), Weather(scenario)
-    for tick in range(400):
-        sun, load, source_pu = weather.at(tick)
-        v_pu = network.voltages(scenario.devices.sun_kw(sun), 0 * sun, load, source_pu)
-        network.advance()
-    assert v_pu == pytest.approx(then["v_pu"], abs=5e-5)
-    assert (network.switches.tolist(), scenario.links.tolist()) == (then["switches"], then["links"])
+    assert_behaves_as_then(scenario, then)
 
 
 @pytest.mark.parametrize("host", range(3))
@@ -90,10 +81,5 @@ def test_a_record_opens_whole(old):
 
 
 def test_a_record_gets_its_verdict_its_report_and_its_tables(old):
-    then = json.loads((old / "summary.json").read_bytes())
-    assert main(["check", str(old), "--jobs", "1"]) == 0
-    assert main(["report", str(old), "--jobs", "1"]) == 0
-    run = fairvolt.Run(old)
-    for figure in ("recovery_s", "out_of_band_bus_s", "kvarh", "messages_peak_per_s", "restarts"):
-        assert run.summary[figure] == pytest.approx(then[figure])
+    run = audited_again(old)
     assert len(run.accounts()) == 12

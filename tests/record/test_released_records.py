@@ -7,6 +7,7 @@ from pathlib import Path
 import numpy as np
 import pandas as pd
 import pytest
+from released import audited_again
 
 import fairvolt
 from fairvolt.cli import main
@@ -34,12 +35,7 @@ def test_it_opens_whole(old):
 
 
 def test_it_gets_its_verdict_its_report_and_its_tables(old):
-    then = json.loads((old / "summary.json").read_bytes())
-    assert main(["check", str(old), "--jobs", "1"]) == 0
-    assert main(["report", str(old), "--jobs", "1"]) == 0
-    run = fairvolt.Run(old)
-    for figure in ("recovery_s", "out_of_band_bus_s", "kvarh", "messages_peak_per_s", "restarts"):
-        assert run.summary[figure] == pytest.approx(then[figure])
+    run = audited_again(old)
     assert run.kept
     assert run.feeders().v_max_pu.max() > 1.05
     assert len(run.zones()) == 4 * len(run.scenario.zones)

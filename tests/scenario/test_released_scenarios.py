@@ -5,12 +5,11 @@ from dataclasses import replace
 from pathlib import Path
 
 import pytest
+from released import assert_behaves_as_then
 from scenario_folders import assert_same
 
 from fairvolt.cli import main
-from fairvolt.grid.network import build_network
 from fairvolt.grid.unbalanced.circuit import Circuit
-from fairvolt.grid.weather import Weather
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.members import with_regulators
 from fairvolt.scenario.overrides import with_overrides
@@ -23,15 +22,8 @@ THEN = json.loads((SAMPLES / "at-40-s.json").read_text())
 @pytest.mark.parametrize("name", THEN)
 def test_it_opens_whole_and_behaves_as_it_did(tmp_path, name):
     scenario, then = load_scenario(SAMPLES / name), THEN[name]
-    assert scenario.links.tolist() == then["links"]
     assert [[event.at_s, event.kind, event.devices.tolist()] for event in scenario.events] == then["events"]
-    network, weather = build_network(scenario), Weather(scenario)
-    for tick in range(400):
-        sun, load, source_pu = weather.at(tick)
-        v_pu = network.voltages(scenario.devices.sun_kw(sun), 0 * sun, load, source_pu)
-        network.advance()
-    assert v_pu == pytest.approx(then["v_pu"], abs=5e-5)
-    assert network.switches.tolist() == then["switches"]
+    assert_behaves_as_then(scenario, then)
     write_scenario(scenario, tmp_path)
     assert_same(scenario, load_scenario(tmp_path))
 
