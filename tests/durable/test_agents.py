@@ -188,6 +188,18 @@ def test_an_engaged_agent_drives_on_in_an_island_and_lets_go_there_when_released
     street.run_until(lambda: not street.errands[0], 20)
 
 
+def test_a_cut_is_not_acknowledged_until_a_released_inverter_is_handed_back(monkeypatch):
+    street = engaged()
+    with monkeypatch.context() as stuck:
+        stuck.setattr(street.serving[0].driver, "_write", lambda **registers: False)
+        assert street.attempt(0, "release", id="let go")["status"] == "retry"
+        answer = street.attempt(0, "capacity", id="cut", scale=0.5)
+        assert (answer["status"], answer["reason"]) == ("retry", "its inverter is still being handed back")
+    street.run_until(lambda: street.serving[0].node.engager.mode == "watching", 10)
+    answer = street.attempt(0, "capacity", id="cut", scale=0.5)
+    assert (answer["new_scale"], answer["in_force"]) == (0.5, False)
+
+
 def test_an_agent_restarts_and_changes_with_fewer_than_half_of_its_neighbors_gone():
     street = engaged(6)
     for device in (1, 2):

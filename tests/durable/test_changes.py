@@ -138,6 +138,18 @@ def test_an_island_does_not_acknowledge_or_stay_derated_and_writes_its_change_on
     drill.run_until(lambda: drill.operator.log[-1]["status"] == "acknowledged", 8)
 
 
+def test_an_island_dips_only_for_the_first_of_the_changes_that_it_cannot_store():
+    drill = started(story(WORLD, (0, "silence", [3], {})))
+    drill.run(15)
+    share_kvar = abs(drill.judge.block.cmd_kvar[0, 3])
+    assert share_kvar > 1
+    assert drill.ask(3, "retire", id="first").status == "retry"
+    drill.run(6)
+    for kind, fields in (("capacity", {"scale": 0.5}), ("retire", {})):
+        assert drill.ask(3, kind, id=kind, **fields).status == "retry"
+        assert abs(drill.judge.block.cmd_kvar[0, 3]) == pytest.approx(share_kvar, rel=0.02)
+
+
 @pytest.mark.parametrize("trouble", ["full", "slow"])
 @pytest.mark.parametrize("whose", [0, 1])
 def test_a_bad_disk_stops_acknowledgments_but_not_control(trouble, whose):

@@ -93,6 +93,8 @@ class AgentNode(HostedNode):
                 self._state.hear(answer)
             elif isinstance(answer.request, EngagementRequest):
                 self.engager.hear(answer)
+            elif answer.record and self.engager.mode == "releasing":  # an agent's command may still be in force
+                answers.append(Answer(answer.request, "retry", "its inverter is still being handed back"))
             else:
                 answers.append(answer)
         return answers + self.engager.answers(self._tick)

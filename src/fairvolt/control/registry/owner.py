@@ -78,6 +78,7 @@ class RecordOwner:
         self._unsettled_ticks = 0  # while a set-point from outside a tighter rating may yet move the output unseen
         self._followed = 0, 0  # the change whose set-point was last looked at, and when
         self._withdrawn = False  # it was asked to let go of its inverter, and need not wait for the copies to do so
+        self._stranded = False  # its last change gave up waiting for its copies
         self._waiting: deque[_Waiting] = deque()
         self._wanted = 0
         self._search: Search | None = None
@@ -179,7 +180,7 @@ class RecordOwner:
             self._answers.append(Answer(self._waiting.popleft().request, "retry", self._delay()))
         change = self._change
         if change and not change.done and not any(change.record.has_applied(w.request) for w in self._waiting):
-            self._suspended, self._change = change, None
+            self._suspended, self._change, self._stranded = change, None, True
 
     def _delay(self) -> str:
         if self._search:
@@ -249,8 +250,9 @@ class RecordOwner:
         change.step(tick)
         new = change.record
         tighter = self.record is None or new.scale < self.record.scale or not new.enrolled
-        # Ramping while the copies are made saves time, but an island must not stay derated for a change it cannot make.
-        if tighter and (change.done or change.age_ticks <= REQUEST_TIMEOUT_TICKS):
+        # Ramping while the copies are made saves time, but an island must not dip at each try of what it cannot store.
+        self._stranded = not change.done and (self._stranded or change.age_ticks > REQUEST_TIMEOUT_TICKS)
+        if tighter and not self._stranded:
             self._ramp_target = new
         inside = measurement is not None and (
             not tighter or self._rating.holds_command(new, measurement["cmd_kw"], measurement["cmd_kvar"])
