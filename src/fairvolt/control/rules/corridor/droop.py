@@ -18,6 +18,7 @@ _CURVE_FULL_PU, _CURVE_WIDTH_PU, _CURVE_S = 0.046, 0.02, 1.0
 _PLAY_PU, _SETTLED_S = 0.006, 12.0  # once settled, it does not follow every small move of those who hear each other
 _CURVE_TRY_S = 2.0  # alone, the curve gets the first try
 _CURVE_WIDTH_PER_SWING = 0.18  # any steeper, and a whole zone on the curve would ring
+_TWO_TAPS_PU = 0.014
 _HOLD_PU = 0.004  # alone, it holds over this much slack, so that noise moves nothing
 _OWN_SWING_PU = 0.004
 _CREEP_PER_S = 0.25
@@ -44,11 +45,12 @@ class Droop(RowState):
         steady_pu = _CURVE_WIDTH_PER_SWING * settings["zone_swing_pu"] * slowness
         self._width_pu = clip(steady_pu, _CURVE_WIDTH_PU, 2 * _CURVE_WIDTH_PU)
         self._curve_s = _CURVE_S * np.maximum(steady_pu / self._width_pu, 1) ** 2
+        self._taps_pu = np.float32(_TWO_TAPS_PU) * settings["regulated"]  # which may put it on the curve at once
         self._felt_pu = np.zeros((count, 2), np.float32)  # the strains that the curve follows
         self._slew = TICK_S * clip(settings["ramp_kw_s"] / np.maximum(KVAR_SHARE * settings["kva"], 1e-3), 0.02, 2)
 
     def curve_would_act(self, reading: Reading) -> Array:
-        return (np.maximum(*reading.strain_pu.T) > _CURVE_FULL_PU - self._width_pu) | reading.stuck
+        return (np.maximum(*reading.strain_pu.T) > _CURVE_FULL_PU - self._width_pu - self._taps_pu) | reading.stuck
 
     def own_relief_pu(self, at: Array) -> Array:
         """(side, lanes): roughly what its push does for its own bus and no neighbor's."""
@@ -74,7 +76,8 @@ class Droop(RowState):
         low, high = clip(1 + (self._felt_pu[at].T - _CURVE_FULL_PU) / self._width_pu[at], 0, 1.5)
         curve = np.maximum(low - high, -1.5 * most_absorbed)
         alone, lapsing = silent_s > SILENCE_S, (silent_s > SILENCE_S) & (silent_s < LAPSE_S)
-        curve = np.where(~alone & (common * (common - curve) > 0), common, curve)
+        beside_common = np.where(common * curve < 0, curve + common, np.where(abs(common) > abs(curve), common, curve))
+        curve = np.where(alone, curve, beside_common)
         moved = clip(base + (curve - base) * (TICK_S / self._curve_s[at]), -1, 1)
         base = np.where(lapsing, base, np.where(~alone & (abs(common) > 1), common, moved))
         return base * (abs(base) > 0.002) * view.member[at] * (~alone | (base * (1 - view.v_pu[at]) > 0))

@@ -14,6 +14,7 @@ from fairvolt.control.selection import which
 from fairvolt.units import RATIO_LIMIT, TICK_S, Array
 
 _GUARD_PU = 0.008  # over one tap, and under the 0.01 that member taps keep by themselves
+_OWN_GUARD_PU = 0.01  # the most that own taps can move a bus without its being a shock
 _MOST_DRAG_PU = 0.025  # how much further than its own bus one raise may move the zone's far end
 _WAITING_PU, _WAIT_S = 0.045, 8.0  # member taps that leave a bus this near its limit for this long cannot help it
 _TAPS_PU_S, _MOST_LEEWAY_PU = 0.003, 0.02  # the room that they can make while a push spreads
@@ -41,6 +42,8 @@ class Regulated(RowState):
         self._spilling_pu = np.zeros(count, np.float32)
         self._held_terms_pu = settings["held_strain_pu"].copy()
         self._least_aim_pu = np.zeros((count, 2), np.float32, order="F")
+        guard_pu = np.where(self._has_members, _GUARD_PU, _OWN_GUARD_PU)
+        self._most_guard_pu = np.where(self.behind, guard_pu, np.inf).astype(np.float32)
         self._brace = Brace(lanes)
         self._climbed_pu, self._drift_pu, self._recall_s, self._waited_s = np.zeros((4, count), np.float32)
         self._was_fresh = np.zeros(count, bool)
@@ -76,7 +79,9 @@ class Regulated(RowState):
     ) -> None:
         terms_pu, strain_pu = self._held_terms_pu[at], reading.strain_pu[at, HIGH]
         held_pu = terms_pu[..., 0] + terms_pu[..., 1] * np.fmax(sun[:, None], 0) + reading.shift_pu[at]
-        self._least_aim_pu[at], may_be_held = held_pu, held_pu[:, HIGH] > EDGE_PU - _OWN_BAND_PU
+        # A bus that the taps leave in band still needs its guard, or their next step would put it out.
+        self._least_aim_pu[at] = held_pu * ((held_pu > EDGE_PU) | self.given_up[at, None])
+        may_be_held = held_pu[:, HIGH] > EDGE_PU - _OWN_BAND_PU
         self.most_absorbed[at] = np.where(may_be_held, self._most_if_held[at], RATIO_LIMIT)
 
         # The fight is lost where the regulator holds a bus out of band, or its taps have climbed against the zone.
@@ -87,6 +92,7 @@ class Regulated(RowState):
         climbed_pu = self._climbed_pu[at] + self._tap_pu(at, reading) * (2 - absorbing)
         self._climbed_pu[at] = np.maximum(climbed_pu, 0) * (self._recall_s[at] > 0)
         lost = ((held_pu[:, HIGH] > EDGE_PU) & (strain_pu > PRESSED_PU)) | (self._climbed_pu[at] > _LOST_TAPS * _TAP_PU)
+        lost |= self.given_up[at] & (strain_pu > BAND_PU - _OWN_BAND_PU)  # or its curve would let go at once
         left_s = timetable.left(plan, at, GIVEN_UP, 1)
         if len(renewing := at[lost & (left_s < _GIVEN_UP_S / 2)]):
             timetable.raise_to(plan, renewing, GIVEN_UP, 1, np.full(len(renewing), _GIVEN_UP_S))
@@ -108,7 +114,7 @@ class Regulated(RowState):
 
     def aim_pu(self, at: Array, side: int, guard_pu: Array) -> Array:
         """A regulator gives back whatever takes it out of its own band, so to aim further in would wind both up."""
-        guard_pu = np.where(self.behind[at], np.minimum(guard_pu, _GUARD_PU), guard_pu)
+        guard_pu = np.minimum(guard_pu, self._most_guard_pu[at])
         aim_pu = np.maximum(BAND_PU - guard_pu, self._least_aim_pu[at, side])
         return np.maximum(aim_pu, self._spilling_pu[at]) if side == HIGH else aim_pu
 
