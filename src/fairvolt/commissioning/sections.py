@@ -60,7 +60,7 @@ def commission_sections(scenario: Scenario, network: Network) -> Array | None:
     lanes["inside"] = section[:, None] == np.arange(len(sections))
     _note_upstream(scenario, found, lanes, rows)
     _note_highest_output(scenario, network, lanes, states_pu[_STATES.index((0, 1, 0))], customers)
-    lanes["regulated"] = lanes["served"].any(axis=0)
+    lanes["has_regulator"] = lanes["served"].any(axis=0)
     carried, hops = _carriers(scenario, lanes)
     lanes["section"] = np.where(carried, np.arange(len(sections)), NO_SECTION)
     lanes["crossing_s"] = _START_S + hops * _HOP_S

@@ -71,7 +71,7 @@ class SwitchLayer:
         lanes, self._ids = table[self._lane_row, slot], fleet.settings["id"][self._lane_row]
         self._section, self._inside = lanes["section"].astype(np.int64), np.flatnonzero(lanes["inside"])
         self._is_inside = lanes["inside"].copy()
-        self._regulated = np.flatnonzero(lanes["inside"] & lanes["regulated"])
+        self._regulated = np.flatnonzero(lanes["inside"] & lanes["has_regulator"])
         self._crossing_s = lanes["crossing_s"][self._regulated]
         self._names = self._lane_row << 16 | self._section  # ascending
         self.switches = np.flatnonzero(fleet.settings["kind"] == SWITCH)

@@ -12,7 +12,7 @@ SECTION_LANE = np.dtype(
     [
         ("section", "<u2"),
         ("inside", "?"),  # its own reading counts
-        ("regulated", "?"),  # the section has a regulator upstream
+        ("has_regulator", "?"),  # upstream of the section
         ("repeats", "u1"),  # extra copies of its news, where the mesh is thin
         ("crossing_s", "<f4"),  # for news from the section's farthest device to reach its switch
         # The rest is for a switch.
