@@ -27,7 +27,7 @@ The figures here are from the work: single runs on a busy machine, on seeds 7000
 | option | what happened |
 |---|---|
 | No doubt of jumps, only of leads beyond the commissioned one | A sensor that turned 0.03 pu low took a zone of 60 to a ratio of 2. |
-| A tracker of the usual lead, rising slowly | The liar's own droop hid enough of its lead to be believed within 3 s. With a latch, real leads that grew during a silence stayed doubted for good. |
+| A tracker of the usual lead, rising slowly | The liar's own droop hid enough of its lead to be believed within 3 s. Letting it also rise with the neighbors' strain believed the liar again. |
 | Doubting an unusual lead at the limit too | With opposed branches the worst bus was doubted, and rode the limit on its own droop, half the time outside. Now only the reserve ignores it. |
 | Droop for the unmetered buses in a lane's care | A lane's own push lowers its own reading, not theirs, so it ran to its limit and stayed there. It now leaves them to the zone unless it is alone. |
 | A curve with no memory at all | A silent device followed its zone's slow release by 0.127 of ratio in steady weather; the promise allows 0.05. After 12 s alone the curve has 0.006 pu of play. |
@@ -37,7 +37,7 @@ The figures here are from the work: single runs on a busy machine, on seeds 7000
 ## Wrong guesses
 
 - **That 700 lines would do.** The first version had 1,029, and lost seeds to each thing that the table above says came back. Wards, districts, and the brace beside member
-  regulators are new. The rule's folder ends at about 1,350 lines against 1,405, with 6 options and about 60 named constants against 94 options. The target of half is missed.
+  regulators are new. The rule's folder ends at about 1,350 lines against 1,405, with 6 checked options and about 90 named constants against 94 unchecked options. The targets of 700 and 40 are missed: it is no smaller, though it does more.
 - **That the wide guard would settle wide zones.** With links as drawn, 11 of 36 zones of 700 to 3,000 devices still missed a promise. They take 14 to 44 s to cross, so a
   planned claim lands 30 to 60 s after it is made, and a cloud uses up any guard by then. Only shorter crossings help: see [the planned mesh](../docs/radio.md).
 - **That effort would stay in proportion.** On a mild day the guard is nearly all of the effort: `day:small` spends 18 times the least kvarh, against 8 before. It is now fair throughout.

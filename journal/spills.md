@@ -11,7 +11,7 @@ evidence, and the second rings if it is.
 | Leave it to the plan | harm | settles |
 | Reset once the linear estimate says that no spill is needed, at any time | better | rang every 16 s, since the reset dropped the ratio to 0 |
 | Allow a second reset unless this lane was pressed since the first | better | still rang: lanes that were never pressed did the resetting |
-| Count the slack twice | no better: the overshoot was the cause | |
+| Count the slack twice | dropped: the answers to the reset also let go of headroom that was needed | |
 | **Reset on a sudden relief or within 12 s of an urgent claim, at most every 20 s and a crossing, and keep the vars** | chosen | one extra spell at the start, then it settles |
 
 The two conditions both mean that the group need not be fair just then. A lane that covers for the dead halves the swing that it credits to the spill. After the reset only lanes within 0.003 pu of their
@@ -27,4 +27,4 @@ unfair for a few ticks whenever the hosts around them came back.
 | A spill of 5.1% stayed for ever: 55% of it, rounded up to a level, is 5.1% | The share that is kept is rounded down. |
 | Letting go to 55% overshot where the swing was double | 70%. |
 
-A guard of 0.002 pu in the whole of the solar reserve made 5 of 400 scenarios spill needlessly. It is 0.0012 pu for the first tenth, and grows to 0.0032 at 60%, where some spill is certainly needed.
+With a guard of 0.002 pu in the whole of the solar reserve, 5 of 400 scenarios spilled needlessly, three of them by just 5%. It is now 0.0012 pu for the first tenth, and grows to 0.0032 at 60%, where some spill is certainly needed.
