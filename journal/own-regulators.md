@@ -46,6 +46,12 @@ The last is the default. It gives up fairness, a promise, for voltage, which com
 The last gives up on evidence alone, so it keeps fairness in more cases, and costs J1 a spell of 3 s. Of 22 generated feeders that broke a promise, never giving up for taps would have
 mended 3, and trying for longer on a held bus 3. The latter raised the 8500's customer-seconds in its cloud from 221 to 404, and was dropped.
 
+Those J1 figures hid two faults that only the whole half hour showed, with 2,476 customer-seconds. A ratio of +0.001, for recharging, replaced a curve of -0.3;
+and when the 600 s mark ran out, every lane dropped its curve in one tick. A lane now adds the two, and renews the mark while its curve is at work: 900 s then cost 33, from 1,103.
+
+At noon J1 was unfair in 7 of 8 seeds, since lanes aimed where the taps would leave them, 0.003 pu inside the limit, and one step put them out. Less gain or less guard
+mended none. Ignoring that floor while it lies in band left 1 of 5, and a guard of 0.010 pu in place of 0.008 none of 8.
+
 ## Buses near a source
 
 - **Held or not.** Commissioning wrote a bus off if *power* could not move it. Behind a transformer vars move it seven times as far, and a town stayed out of band all night. It now counts both.

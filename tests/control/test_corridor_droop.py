@@ -22,13 +22,13 @@ class Bench:
         self.reading, self.droop, self.silent_s = Reading(lanes), Droop(lanes), 0.0
         self.rng = np.random.default_rng(0)
 
-    def hold(self, v_pu, seconds, common=0.0, hearing=True):
+    def hold(self, v_pu, seconds, common=0.0, hearing=True, on_curve=NO):
         """The last ratio and state."""
         for _ in range(round(10 * seconds)):
             self.silent_s = 0.0 if hearing else self.silent_s + 0.1
             view = View(ONE, ONE * (v_pu + 1e-4 * self.rng.normal()), ~NO, ONE * self.silent_s, ONE, 0 * ONE, None)
             self.reading.step(view, self.droop.applied)
-            (ratio,) = self.droop.step(self.reading, view, common * ONE, NO, 2 * ONE)
+            (ratio,) = self.droop.step(self.reading, view, common * ONE, on_curve, 2 * ONE)
         return ratio, self.droop.state[0]
 
 
@@ -82,3 +82,9 @@ def test_a_lapse_changes_nothing_unless_the_ratio_pushes_its_bus_away():
 def test_an_option_that_makes_no_sense_is_refused_by_name(option):
     with pytest.raises(InputError, match=option.partition("=")[0]):
         find_rule(f"corridor:{option}")
+
+
+def test_on_the_curve_a_ratio_of_the_other_sign_is_added_and_does_not_replace_it():
+    curve, _ = Bench().hold(1.04, 20, on_curve=~NO)
+    assert curve < -0.3
+    assert Bench().hold(1.04, 20, common=0.01, on_curve=~NO)[0] == pytest.approx(curve + 0.01, abs=0.01)
