@@ -40,9 +40,27 @@ asked is let go, since that can pass its floor.
   the bound of a new cut snapped it in. It now ramps in, and the cut's acknowledgment waits for that.
 - The rig reported a command that outlived its write by 36 s. It was the probe's own long timer.
 
-## Left open
-A new box that looks at a Fronius just after its running twin has died restarts the timer: the check measured 3.6 s on a timer of 2. Disabling the
-command instead would also disable an installer's limit, which then has the same timer. A battery's last command allows for it.
+## A twin's last command
+A new box looked at a Fronius, saw its running twin's command, fell silent, and looked again just after the twin had been fenced. That look
+restarted the timer: the independent check measured 3.6 s on a timer of 2.
 
+| option | |
+|---|---|
+| A longer silence | A twin that is cut off may die at any time, so any look may come just after. |
+| Disable whatever has our timer | An installer's limit has it too, and the hourly lapse would no longer find a poller. |
+| Every start disables another's command | A stale twin would end its successor's. |
+| **A start that has caught up and has not yet commanded disables a command that has vars** | It then takes a lease, so it asks its witnesses again, and rests until the twin has seen the lapse and asked too. It lets its own command lapse when first idle, since it has seen none do so. |
+
+A box that may not write no longer looks, since it could not end what its look prolongs. Before, one that could not catch up did so every few
+seconds. The price is that it logs no readings meanwhile.
+
+**No design meets the bare revert time here.** A successor cannot know when its twin last wrote, so its first message may come just before the
+timer fires, and restarts it. Even if that message is a blind disable, it ends one control of two. The strictest bound is the revert time plus the
+successor's requests up to its last disable; ours are the discovery, one read, and a write for each control. If the successor dies among them, the
+timer runs once more. So a battery's last command still allows for twice the revert time.
+
+An installer's limit that is in force together with an agent's vars at a start is disabled with them. It needs a second client, which the probe refuses.
+
+## Left open
 A poller that comes after the probe is found only at the hourly lapse. One public driver waits a second between the off and the on of a GEN24's
 limit; ours does not, and the probe will refuse an inverter that needs it.

@@ -1,11 +1,13 @@
 """Each make's habits, as the pilot's servers have them: what the server does, and what the agent makes of it."""
 
 import threading
+import time
 from contextlib import closing, contextmanager
 
 import pytest
 from driver_box import BATTERY_ROW, SOLAR_ROW, after
 from inverter_bench import MAKES, Quirks, eventually
+from local_state import LocalState
 
 from fairvolt.agent import driver, probe
 from fairvolt.agent.controls import READS_RENEW, needs_edge
@@ -91,6 +93,66 @@ def test_a_fronius_drops_a_command_after_a_stall_a_restart_and_a_lost_disk(box):
     box.restart()
     eventually(lambda: not is_commanded(box))
     assert box.server.writes == writes
+
+
+def twin_of(box, may_write=True):
+    state = LocalState()
+    state.now, state.may_write = box.state.now, may_write
+    return box.start(state)
+
+
+@pytest.mark.parametrize(("row", "quirks", "kw"), [(SOLAR_ROW, FRONIUS, 4), (BATTERY_ROW, GEN24, 0)])
+@pytest.mark.parametrize("caught_up", [True, False])
+def test_a_new_start_does_not_prolong_the_last_command_of_its_twin(box, row, quirks, kw, caught_up):
+    box = box(row, quirks)
+    box.assume_probed(READS_RENEW)
+    box.drive(0, -1, box.gives(kw, -1))
+    twin, revert_s = twin_of(box, caught_up), box.settings.inverter.revert_s
+    box.drive(0, -1, after(revert_s - 0.5))  # so it ends a second before the twin's first look
+    box.driver.close()
+    eventually(lambda: not is_commanded(box))
+    assert box.server.longest_command_s <= revert_s + box.settings.poll_s
+    if caught_up:
+        box.drive(0, 1, box.gives(kw, 1), [twin])
+    else:
+        assert (twin.registers.writes, twin.reading) == (0, None)
+
+
+def test_a_new_start_ends_a_running_twins_command_and_lets_it_see_that(box):
+    box = box(SOLAR_ROW, FRONIUS)
+    box.assume_probed(READS_RENEW)
+    box.drive(0, -1, box.gives(4, -1))
+    first, lease, twin = box.driver, box.driver.lease, twin_of(box)
+
+    def first_doubts():  # a new lease sends its controller to the witnesses, who know of the later start
+        first.order = driver.Order(lease, time.monotonic(), driver.SetPoint(0, -1, 1, True))
+        return first.lease > lease
+
+    box.drive(0, 1, first_doubts, [twin])
+    box.state.may_write = False
+    assert not box.written("VArMaxPct")[-1] > 0
+    box.drive(0, 1, box.gives(4, 1), [twin])
+
+
+def test_a_new_start_leaves_an_installers_limit_on_a_fronius(box):
+    box = box(SOLAR_ROW, FRONIUS)
+    box.assume_probed(READS_RENEW)
+    with poller(box, 0.5):
+        eventually(after(0.6))
+        box.server.set(123, "WMaxLim_Ena", 1)
+        box.restart()
+        box.drive(0, -1, lambda: "another client" in box.driver.problem)
+        assert (box.server.get(123, "WMaxLim_Ena"), box.server.writes) == (1, 0)
+
+
+def test_a_poller_is_found_after_a_start_has_ended_the_command_that_it_kept_alive(box):
+    box = box(SOLAR_ROW, FRONIUS)
+    box.assume_probed(READS_RENEW)
+    box.drive(0, -1, box.gives(4, -1))
+    with poller(box, 0.5):
+        box.restart()
+        eventually(lambda: not is_commanded(box))
+        box.drive(0, 0, lambda: "its polls keep an old command alive" in box.driver.problem)
 
 
 @pytest.mark.parametrize(("every_s", "cause"), [(0.5, "another client's polls"), (4, "another client polls it")])

@@ -76,8 +76,9 @@ class Controls:
             and not (found.control.limits and not seen[found.timer] and all(seen[at] >= 100 for at in found.values))
         ]
 
-    def has_agents_command(self, seen: Values) -> bool:
-        return any(seen[self._found[name].timer] == self._revert_s for name in self.enabled(seen))
+    def has_agents_command(self, seen: Values, control: str | None = None) -> bool:
+        names = (name for name in self.enabled(seen) if control in (name, None))
+        return any(seen[self._found[name].timer] == self._revert_s for name in names)
 
     def setup_changes(self, seen: Values) -> Values:
         """What must be written once, before any command."""

@@ -2,7 +2,8 @@
 
 The revert timers serve as a lease. The driver begins to write only after it has seen every control lapse, and goes on
 only while it reads back its own last write. So a twin, a thawed process or an installer's limit is never overwritten.
-Where any message restarts the timers, it falls silent whenever a command must lapse.
+Where any message restarts the timers, it falls silent whenever a command must lapse, and looks only while it may write:
+a new start's look would prolong an earlier one's command, so it ends that command.
 """
 
 import contextlib
@@ -79,6 +80,7 @@ class Driver:
         self._nominal_habit = f"its nominal is {access.nominal_v:g} V"  # so a restart in a deep sag believes it too
         self._unconfirmed = False  # a write was cut short, so the registers may hold the old values or the new
         self._must_lapse = False  # an agent's command may be in force, and is not renewed
+        self._has_evicted = False  # so no lapse has shown that it is the only client
         self._disobeyed = ""
         self._written_s = self._rest_until_s = self._leased_s = -float("inf")
         self._beat_s = time.monotonic()
@@ -99,12 +101,15 @@ class Driver:
         self._thread.join(self._settings.inverter.revert_s)
 
     def _run(self) -> None:
-        failures_in_a_row, until_s = 0, time.monotonic() + self._settings.inverter.revert_s + LAPSE_MARGIN_S
+        failures_in_a_row = 0
         # Only its record tells whether a first read would keep an earlier start's command alive.
-        while not (self._state.may_write or time.monotonic() > until_s or self._closed.wait(TICK_S / 5)):
+        while not (self._state.may_write or self._closed.wait(TICK_S / 5)):
             pass
         self._must_lapse = self._state.now.to_restore is not None
         while not self._closed.wait(self._silence_left_s()):
+            if self._reads_renew and not self._state.may_write:  # it could not end a command that its look prolongs
+                self._closed.wait(TICK_S / 5)
+                continue
             try:
                 self.problem = noted(self._cycle(), self.problem)
                 failures_in_a_row = 0
@@ -172,8 +177,11 @@ class Driver:
         if missing := controls.lacking or [f"it does not show {name}" for name in unit.inverter.unshown]:
             raise InverterError(missing[0])
         seen, now_s = self._look(controls), time.monotonic()
+        is_new = self._written_s == -float("inf")
+        if is_new and self._reads_renew and controls.has_agents_command(seen, VAR_CONTROL):
+            seen = self._evict(controls, seen)
         if not (enabled := controls.enabled(seen)):
-            if self._written:
+            if self._written or self._leased_s < self._rest_until_s <= now_s:  # after a rest the ramp begins anew
                 self._lose_lease()
             if not (self.has_lease or self.controller_waits):
                 self.lease += 1
@@ -192,6 +200,19 @@ class Driver:
         elif now_s >= self._rest_until_s and now_s - reading.at_s < self._settings.inverter.revert_s:
             return self._write(unit, seen, wanted, reading)
         return ""
+
+    def _evict(self, controls: Controls, seen: Values) -> Values:
+        """Ends an earlier start's command, which has vars, unlike an installer's limit.
+
+        The new lease that follows makes each start ask its witnesses, so only the latest goes on.
+        """
+        self._lose_lease()
+        seen = controls.disable(seen)
+        self._must_lapse, self._has_evicted = False, True
+        seen_by_twin_s = self._settings.poll_s + self._settings.inverter.revert_s + LAPSE_MARGIN_S
+        self._rest_until_s = time.monotonic() + seen_by_twin_s
+        log("ended_earlier_command")
+        return seen
 
     def _wanted(self) -> SetPoint | None:
         """The controller's latest set-point, if it is fresh, and no more than the record allows."""
@@ -213,7 +234,9 @@ class Driver:
             # Writing it again at each poll could wear out the inverter's flash.
             return self._disengage(f"its setting {next(iter(changed))[1]} was changed or lost")
         is_idle = max(abs(wanted.kw), abs(wanted.kvar)) < _IDLE_KW and wanted.scale >= 1
-        if READS_RENEW in state.habits and self.writing and is_idle and time.monotonic() - self._leased_s > RECHECK_S:
+        is_due = self._has_evicted or time.monotonic() - self._leased_s > RECHECK_S
+        if READS_RENEW in state.habits and self.writing and is_idle and is_due:
+            self._has_evicted = False
             self._lose_lease()
             return ""
         commands = self._values.of(wanted, reading, unit.ratings, state.quick_battery)
@@ -336,12 +359,15 @@ class Driver:
         self._beat_s = max(self._beat_s + (TICK_S if taking_over else self._settings.poll_s), time.monotonic())
         self._closed.wait(self._beat_s - time.monotonic())
 
-    def _silence_left_s(self) -> float:
+    @property
+    def _reads_renew(self) -> bool:
         """Until it has been probed, any inverter may be one whose timers its reads would restart."""
         state = self._state.now
-        reads_renew = state.to_restore is None or (state.engaged and READS_RENEW in state.habits)
-        if self.release_wanted and state.to_restore is not None:
+        return state.to_restore is None or (state.engaged and READS_RENEW in state.habits)
+
+    def _silence_left_s(self) -> float:
+        if self.release_wanted and self._state.now.to_restore is not None:
             return 0
-        if not (reads_renew and (self._must_lapse or (self.writing and not self._wanted()))):
+        if not (self._reads_renew and (self._must_lapse or (self.writing and not self._wanted()))):
             return 0
         return max(self.registers.asked_s + self._settings.inverter.revert_s + LAPSE_MARGIN_S - time.monotonic(), 0)

@@ -26,7 +26,7 @@ class Ratings:
         self._stated = stated = inverter.nameplate
         self.nameplate = Rating(stated.kva or max(own["kva"], stated.kw or 0), stated.kw or stated.kva or own["kw"])
         self._least_limit_kw = _FRONIUS_LEAST_LIMIT * self.nameplate.kw * ("fronius" in inverter.make.lower())
-        # A twin's read may restart the timer once.
+        # A new start may restart the timer by its look, and die before it has ended the command.
         self._longest_flow_s = 2 * settings.inverter.revert_s + 2 * settings.poll_s + own["dead_s"] + 2 * own["lag_s"]
 
     def oversized(self, scale: float) -> str:
