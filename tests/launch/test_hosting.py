@@ -13,9 +13,9 @@ from fairvolt.control.rule import Decision, Rule
 from fairvolt.control.rules import rule_name
 from fairvolt.launch.hosting import run, settling
 from fairvolt.launch.hosting.fleet import as_case
-from fairvolt.launch.hosting.limits import Limits
+from fairvolt.launch.hosting.limits import Limit, Limits
 from fairvolt.launch.hosting.run import hosting
-from fairvolt.launch.hosting.search import RESOLUTION
+from fairvolt.launch.hosting.search import RESOLUTION, Search, Trial
 from fairvolt.launch.hosting.table import conclusions, table_rows, table_text
 from fairvolt.launch.hosting.trial import Figures, try_fleet
 from fairvolt.scenario.write import write_scenario
@@ -196,6 +196,15 @@ def test_the_answer_is_a_range_over_placements_and_its_scenario_is_saved(tmp_pat
     assert saved.scenario.devices.kw.sum() == pytest.approx(row.hosting_kw, abs=0.1)
     assert list(saved.scenario.devices.bus) == [1, 3, 5] and saved.summary["recovery_s"] == 0
     assert "today: 18 kW" in (tmp_path / "hosting.html").read_text()
+
+
+def test_the_answer_by_voltage_does_not_step_over_a_size_that_is_known_to_fail():
+    """Loading ends at 90 kW, and an unlucky tap spoils 70 to 80."""
+    known = {}
+    for kw in np.arange(0, 800.1, 100 / 64):
+        known[Trial(0, 0, kw, False)] = limit = Limit("voltage", "") if 70 < kw < 80 or kw > 150 else None
+        known[Trial(0, 0, kw, True)] = limit or (Limit("loading", "") if kw > 90 else None)
+    assert Search(0, 1, 100, heeds_loading=False, in_every_case=True).capacity(known).kw == just_under(70)
 
 
 def test_it_says_whether_a_cheap_fix_wins():

@@ -6,7 +6,7 @@ can run in any order, also ahead of need, and no answer depends on how many ran 
 
 from collections import ChainMap
 from collections.abc import Callable, Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any, NamedTuple
 
 from fairvolt.launch.hosting.limits import LOADING, VOLTAGE, Limit
@@ -54,6 +54,11 @@ class Search:
                 return next((limit for limit in limits if isinstance(limit, Limit)), None)
             return self.outcome(known, 0, added_kw) if all(isinstance(limit, Limit) for limit in limits) else None
 
+        if self.in_every_case and not self.heeds_loading:
+            # The search with loading tries sizes that this one would step over, and may meet another limit there.
+            smaller = replace(self, heeds_loading=True).capacity(known)
+            if smaller.kw is not None and smaller.binds and smaller.binds.kind != LOADING:
+                return smaller
         return _first_limit(limit_at, self.load_kw)
 
     def outcome(self, known: Known, case: int, added_kw: float) -> Any:
