@@ -33,6 +33,8 @@ that it has no rule for, so a new finding cannot be dropped unnoticed.
 - Parts are the default, because a planner should not need to know of them, but they are labelled, and the cut is fixed so that no result depends on the cores. On one core they cost about a tenth more.
 - A rare event can be missed. With the rule of b27fd7b, three hours of J1 with its own regulators reached 0.973 and 1.087 pu serially, and only 1.004 and 1.067 in parts: own controls
   remember for hours which side of their bands they came from. The promises' states were the same.
+- With the rewritten rule (6ec18bc) the same hours broke the harm promise serially and kept it in parts, with a quarter of the curtailment. The scout gives a wind-up of taps a fifteenth of its time.
+  A label does not mend a wrong verdict, so with own controls the default is serial, and the 8500's day gains its speed only with `--parts`.
 - Faults and requests would need the registry's state carried too, so such runs stay serial.
 - 28 parts on 16 cores are two waves behind the scout, and keep 11.5 cores busy. The [figures](../docs/days.md#speed) are short of what 16 would give.
 

@@ -12,7 +12,9 @@ from fairvolt.launch.hosting.fleet import as_case
 from fairvolt.launch.hosting.limits import Limits
 from fairvolt.launch.hosting.trial import try_fleet
 from fairvolt.scenario.events import with_events
+from fairvolt.scenario.members import with_regulators
 from fairvolt.scenario.overrides import with_overrides
+from fairvolt.simulation.parts import cut_into_parts
 
 FEEDER = """
 new circuit.test basekv=12.47 pu=1.02 mvasc3=200 mvasc1=210
@@ -92,3 +94,9 @@ def test_taps_carry_over_into_a_part(feeder, tmp_path, monkeypatch):
     assert cut.summary["parts"]["tap_gap_most"] == 0
     assert cut.summary["losses_kwh"] == pytest.approx(serial.summary["losses_kwh"], rel=1e-3)
     assert cut.summary["loading"]["transformers"] == serial.summary["loading"]["transformers"]
+
+
+def test_a_day_with_regulators_under_their_own_control_is_cut_only_on_request(feeder):
+    day = replace(feeder, duration_s=50_400)
+    assert len(cut_into_parts(day, "light", None)) == 1
+    assert len(cut_into_parts(day, "light", 28)) == len(cut_into_parts(with_regulators(day, "member"), "light", None))

@@ -67,7 +67,7 @@ def add_parts_option(parser: argparse.ArgumentParser) -> None:
         type=int,
         metavar="N",
         help="stretches of time that run side by side, which is approximate; 1 is the serial run "
-        "(default: half hours, from two hours of weather with a light record)",
+        "(default: half hours, from two hours of weather, unless regulators keep their own control)",
     )
 
 

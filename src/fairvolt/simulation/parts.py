@@ -63,7 +63,7 @@ def cut_into_parts(scenario: Scenario, record: str, count: int | None) -> list[P
     most = max(seconds // (2 * WARM_UP_S), 1)
     if count is None:
         count = seconds // PART_S
-        count = 1 if count < _FEWEST_USUAL_PARTS or others or record != "light" else count
+        count = 1 if count < _FEWEST_USUAL_PARTS or others or record != "light" or has_own_switches(scenario) else count
     if not 1 <= count <= most:
         raise InputError(f"parts: must be from 1 to {most:,} for a run of {scenario.duration_s:g} s, not {count}")
     if count > 1 and others:
@@ -72,6 +72,12 @@ def cut_into_parts(scenario: Scenario, record: str, count: int | None) -> list[P
         raise InputError("parts: the record must be light, since a full one would not pass `check` at the seams")
     seams = [seconds * number // count * TICKS_PER_S for number in range(count)]
     return [Part(first, stop) for first, stop in pairwise([*seams, scenario.ticks])]
+
+
+def has_own_switches(scenario: Scenario) -> bool:
+    """Their controls can wind up against the inverters for hours, which no scout follows well enough for a verdict."""
+    has_switches = scenario.circuit is not None and len(scenario.circuit["switch_name"]) > 0
+    return has_switches and scenario.regulators.control == "own"
 
 
 def seam_figures(teams: Sequence[Sequence[tuple[Edge, Edge]]]) -> dict[str, Any]:
