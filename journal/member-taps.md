@@ -34,6 +34,9 @@ The same half hour, at commit d86d645:
 version left a spell of 18 s with taps alone, against under 3 s now. Under a local curve the inverters act well inside the band, and members step to relieve them, so they take four times the steps
 that they do under `corridor`.
 
+Fourteen hours of broken cloud on the 8500 (commit 35d996f, one seed, as five parts that each began with the switches at rest) kept every promise:
+45 customer-seconds out of band, 99.9% fair, 567 operations, 497 kvarh, and none of 64,875 kWh curtailed.
+
 ## What each part bought
 Means of two or three seeds on the 8500. The rule beside the taps changed from one group of rows to the next, so compare within a group.
 

@@ -51,6 +51,8 @@ and when the 600 s mark ran out, every lane dropped its curve in one tick. A lan
 
 At noon J1 was unfair in 7 of 8 seeds, since lanes aimed where the taps would leave them, 0.003 pu inside the limit, and one step put them out. Less gain or less guard
 mended none. Ignoring that floor while it lies in band left 1 of 5, and a guard of 0.010 pu in place of 0.008 none of 8.
+These changes together have a price that I saw only afterwards, on one seed each. J1's half hour of broken cloud went from a spell of 3.9 s and 270 customer-seconds (549287c)
+to 33 s and 2,233 (2f75a33), and the IEEE 34's now breaks voltage too. Which of them costs that has not been traced.
 
 ## Buses near a source
 
@@ -62,4 +64,4 @@ mended none. Ignoring that floor while it lies in band left 1 of 5, and a guard 
 ## What remains
 
 - A fair design that beats `local` here would have to know which devices the regulator cannot see, and share among those only. That changes the fairness promise, and was not tried.
-- Capacitors under kvar control close on any rule's absorption. On the 8500 eight close within 20 s, and lift the far end past 1.15 pu for a second. No inverter can prevent that and stay in band; `validate` names them.
+- Capacitors under kvar control close on any rule's absorption. On the 8500 most of the nine close within 20 s, and lift the far end past 1.15 pu for a second. No inverter can prevent that and stay in band; `validate` names them.
