@@ -86,7 +86,7 @@ def read_share(path: Path) -> Share:
 def _current_switching(stored: Array) -> Array:
     blank = np.zeros(len(stored), switching_type(stored["lanes"].shape[1]))
     blank["lanes"]["highest_output_pu"] = np.inf
-    if "regulated" in stored["lanes"].dtype.names:
+    if "regulated" in (stored["lanes"].dtype.names or ()):
         blank["lanes"]["has_regulator"] = stored["lanes"]["regulated"]
     return _filled(blank, stored)
 
