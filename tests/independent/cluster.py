@@ -241,7 +241,10 @@ class Launched(Cluster):
 
 
 def spare_port():
-    with socket.socket() as tcp, socket.socket(type=socket.SOCK_DGRAM) as udp:
-        tcp.bind((LOOPBACK, 0))
-        udp.bind(tcp.getsockname())
-        return tcp.getsockname()[1]
+    """Free for TCP and for UDP."""
+    while True:
+        with socket.socket() as tcp, socket.socket(type=socket.SOCK_DGRAM) as udp:
+            tcp.bind((LOOPBACK, 0))
+            with suppress(OSError):
+                udp.bind(tcp.getsockname())
+                return tcp.getsockname()[1]
