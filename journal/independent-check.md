@@ -91,7 +91,7 @@ wakes before its successor has an epoch may still command.
 - **`guards.resumed`.** As strict as promise 1: the first command is within one step of the actual output, and of the set-point too. The property held for
   5,000 examples. It caught six of six wrong versions: ramping from the set-point alone, the output alone or zero, a step 5% too long,
   never resuming and always resuming. It does not show that the caller stays silent when nothing fits; the drills do.
-- **Agreement of `ratio` within ten minutes.** Nothing promises a deadline for it, and the tests of the totals ask what they should. But the helper
+- **Agreement of `ratio` within ten minutes.** Nothing promises a deadline for it, and the tests of the totals ask what they should. But the test
   returned at the first sample that agreed. On the bad radio that was at 170 s, and the ratios were 0.04 apart again at 570 s, so it did not
   show that they settle. After healing only the headroom total was asserted, and under churn only the median error.
 - **A radio slower than surveyed.** Giving the 30 slow frames one at a time kept the frames and the threshold, and dropped on purpose the
@@ -228,3 +228,71 @@ before the rule's last changes, and failed twice after them. The IEEE 34 moved i
 - **0.03 pu between the audit's solution and the record, where loads jump** (since taken back). Weaker. One 1 kW load of model 4 gives a whole feeder that
   tolerance, whether or not any load is near its jump, and it is six times what `replay` allows. A simulator that was 0.02 pu off there would
   go unseen by the audit. The checker holds such records to 0.005 pu in OpenDSS, and the worst in the last check was 0.0012.
+
+## The fifth check: agents
+
+**Problem.** Four checks had held hosts to the promises, and agents only through two pilots with a kill and a freeze. Agents then turned out to lose
+acknowledged changes to old disks and twins. Their recovery was rewritten, and another model, which had written none of it, checked the result.
+Unlike the earlier ones it read the agent's source and parts of the registry and the audit, to aim faults and to name causes. The rules come from the promises' text.
+
+### Seeing what an inverter is written
+
+| option | verdict |
+|---|---|
+| The agents' logs, or the pilot's record | Rejected: both are what controllers say of themselves. |
+| The counters of the pilot's servers | Rejected: they cannot tell which of two twins wrote. |
+| A Modbus server of the checker's own | Rejected: a second set of makes to keep true. The pilot's shares no table with the agent. |
+| A TCP tap for each start of an agent, before the pilot's server | Chosen. It names the writer. It can also stop the process as a write arrives and hold that write until the thaw, so the write in flight is made and not hoped for. |
+
+A write is judged by the same search as an answer: it is a sighting of "enrolled, and rated at least this much". So a write that races a cut is right if
+some order explains it, and no tolerance in time is needed.
+
+### The checker's own mistakes
+
+Each of these first showed as a breach.
+
+- **Stale answers of a running twin.** For 4 to 6 s after its replacement started, the old box still showed its own last state; in an island, for as long as
+  that lasted. No design can prevent it and also let a box in an island drive on. Such answers may now be as old as the replacement. Those of a thawed box may not.
+- **`mode: engaged` beside `state: recovering`.** The state already says that it does not know.
+- **A twin that could never catch up.** All five of its neighbors had moved, and it was given their old addresses. A new start now gets the present ones; they are still not told of it.
+- **A cut that was never acknowledged.** A box in an island drove on, so its replacement rightly held the cut back. The drill had waited for it.
+- **Lapses.** A probe's own reads keep a Fronius's command alive on purpose, and a controller lives for up to a poll after its last write.
+- **A battery stopped short of its ramp.** The quick plant runs eight times as fast, and so does its charge. Near the edges of the range, the ramp is judged only at real speed.
+
+### Stricter promises
+
+Short spells add up; a hopeless bus excuses no other, by a linear program for each of the three easiest buses on a side; a bus stays with its zone; and
+a run with late commands is unproven. "Held upstream" now counts vars, and low buses. With vars a regulator's dead band nearly always lets a bus move
+by 0.005 pu, so "both readings" would seldom have counted against a group. It now counts if the ideal regulator holds the bus and the real one leaves it out.
+The test of that verdict had used `none`, under which two more buses are now rightly late. It uses the default rule and a heavier load.
+
+Hosts' teams are laid out differently now, and with 240 devices all six hosts share every zone. So `gone` wipes two of five hosts that hold
+copies, where it had wiped the only two.
+
+### Found before the last check
+
+| run, commit | breach | cause |
+|---|---|---|
+| `third-at-noon`, `bf1f67c` | three zones curtailed up to 31% for no bus, and an island of 207 was unfair by 0.28 | An island spilled at -1.28. After the hosts came back, the whole zone stayed there for 16 s with its highest home at 1.018 pu. `simulate` showed the same harm. |
+| `drained`, `bf1f67c` | the audit: "not at limit" | It judged devices by their first command after a restart. Fixed in `daf3412`. |
+| `test_agents.py`, `054a174` | a refused rise took effect after a cut | A retry of its id had hung on a frozen twin. By then it fitted, and the refusal was not remembered. Fixed in `8765b57`. |
+| `agents-lossy-twins`, `054a174` | a battery moved by 1.30 kW in 1 s, at a ramp of 1 | Its written value lags the set-point, and snapped into a cut. Fixed in `2808ec7`. |
+| the same | a watching agent called a rating "in force" | A repeated `retire` was answered by its kind, not by the present record. Fixed in `8765b57`. |
+| `agents-twins`, `054a174` and `8765b57` | a Fronius's command outlived its controller by 3.6 s, with a timer of 2 | The replacement's look, to see whether the twin has stopped, restarts the timer. |
+| `agents-islands`, `8765b57` | a box in an island wrote past an acknowledged cut for 1.6 s | Its replacement was being released, and so acknowledged the cut as "not in force" before it had disabled anything. |
+| `test_doctored.py`, `234893b` | a silent device drifted by 0.127 | It followed its zone's slow letting go. The audit allows for what other devices do to a voltage; the promise does not. |
+| `ieee8500-lost`, `d7f1956` | a silent device flapped between 0 and 0.57 | Each retry of a retirement that could not be copied ramped it down, and 3 s later back. |
+| `d7f1956`, `928262f` | `hill`, the 8500, `j1-noon`, `ieee123-cloud` and `ieee34-noon` with their own regulators | The first two had always failed. The last three were new. |
+
+All other runs of those commits were kept: the 13 older drills with a fleet of 2,280 or fewer, `orphans`, `blackout`, six of the seven drills of members,
+`agents-storm` twice, `agents-disks`, `agents-lossy-twins` after its fixes, and `pilot-noon-faults`. One start of `agents-islands` failed before any agent ran, probably on a port that was taken.
+
+### Tests reviewed
+
+Every changed or deleted line of an existing test since `b27fd7b` was read.
+
+- **Easier: calm weather in the report.** It had asserted that every device is idle or following. It then left out any device that acts on its own need (`16897a5`).
+- **Easier: a hosting answer's tolerance,** from 4% to the search's resolution of 5% (`763b8ae`).
+- **Narrower:** two tests of a regulator that goes back to a high setting now switch standby settings off, so they no longer test the default.
+- **Stricter:** expected failures became one exact breach with a ceiling, and all but two of those cases pass outright.
+- **As strict:** the rest, among them the slips of units, which no longer assert a version, since a refusal now takes one.

@@ -22,7 +22,7 @@ def judge_harm(s, ratios, eras, verdicts):
 
 
 def judge_curtailment(s, ratios, eras, verdicts):
-    """The 30 s are counted for each device, so that a change of members does not start them again."""
+    """The 30 s are counted for each device, so that a change of the group does not start them again."""
     curtailed_kw, in_vain_ticks = (s.neutral_kw - s.p_kw) * s.solar, np.zeros(len(s.world.devices), int)
     verdicts.sums["curtailed_kwh"] += float(curtailed_kw.sum()) / 36000
     curtailed_kw *= ~s.faulty_sensor  # promise 2 wants it at its limit, since what it reads may be true
