@@ -210,7 +210,7 @@ All at seed 1. "Quiet" runs were on separate 6-core machines, side by side. The 
 | `a5b4a2b` | `j1-killed`, `ieee8500-killed` | the 8500 unfair by 0.13 for 10 s |
 | `e7eb951` | `twins` 3 times, `restarts` | kept |
 | `6fdfa4f` | everything, with `full-size` 10 times | `full-size` kept everything 10 times. The eight runs of the next row failed, though not on fallback, and so did `ieee34-noon` (spread 0.93) and `ieee8500-killed` (0.043). The audit failed `drained` over a device whose rating had just been raised. |
-| `d518331` | the same | [the manual page](../docs/independent-check.md#result) has it |
+| `d518331` | the same | `full-size` kept everything 10 times. `hill-cloud`, `hill-noon`, `hill-lost` and `ieee8500-noon` broke voltage and fairness; `ieee34-cloud`, `ieee8500-cloud`, `ieee8500-lost` and `j1-noon+members+slow` broke fairness, and `ieee8500-lost` fallback. |
 
 One more batch was started by mistake before its fixes had landed, and stopped within a minute with no verdict.
 
@@ -273,23 +273,40 @@ copies, where it had wiped the only two.
 
 | run, commit | breach | cause |
 |---|---|---|
-| `third-at-noon`, `bf1f67c` | three zones curtailed up to 31% for no bus, and an island of 207 was unfair by 0.28 | An island spilled at -1.28. After the hosts came back, the whole zone stayed there for 16 s with its highest home at 1.018 pu. `simulate` showed the same harm. |
+| `third-at-noon`, `bf1f67c` | three zones curtailed up to 31% for no bus, and an island of 207 was unfair by 0.28 | An island spilled at -1.28. After the hosts came back, the whole zone stayed there for 16 s with its highest home at 1.018 pu. `simulate` showed the same harm. Kept from `928262f` on. |
 | `drained`, `bf1f67c` | the audit: "not at limit" | It judged devices by their first command after a restart. Fixed in `daf3412`. |
 | `test_agents.py`, `054a174` | a refused rise took effect after a cut | A retry of its id had hung on a frozen twin. By then it fitted, and the refusal was not remembered. Fixed in `8765b57`. |
 | `agents-lossy-twins`, `054a174` | a battery moved by 1.30 kW in 1 s, at a ramp of 1 | Its written value lags the set-point, and snapped into a cut. Fixed in `2808ec7`. |
 | the same | a watching agent called a rating "in force" | A repeated `retire` was answered by its kind, not by the present record. Fixed in `8765b57`. |
-| `agents-twins`, `054a174` and `8765b57` | a Fronius's command outlived its controller by 3.6 s, with a timer of 2 | The replacement's look, to see whether the twin has stopped, restarts the timer. |
-| `agents-islands`, `8765b57` | a box in an island wrote past an acknowledged cut for 1.6 s | Its replacement was being released, and so acknowledged the cut as "not in force" before it had disabled anything. |
-| `test_doctored.py`, `234893b` | a silent device drifted by 0.127 | It followed its zone's slow letting go. The audit allows for what other devices do to a voltage; the promise does not. |
-| `ieee8500-lost`, `d7f1956` | a silent device flapped between 0 and 0.57 | Each retry of a retirement that could not be copied ramped it down, and 3 s later back. |
+| `agents-twins`, `054a174` and `8765b57` | a Fronius's command outlived its controller by 3.6 s, with a timer of 2 | The replacement's look, to see whether the twin has stopped, restarts the timer. Fixed in `f68d723`: it disables that command. |
+| `agents-islands`, `8765b57` | a box in an island wrote past an acknowledged cut for 1.6 s | Its replacement was being released, and so acknowledged the cut as "not in force" before it had disabled anything. Fixed by `a2bf41d`. |
+| `test_doctored.py`, `234893b` | a silent device drifted by 0.127 | It followed its zone's slow letting go. The audit allows for what other devices do to a voltage; the promise does not. It passed again at `a2bf41d`. |
+| `ieee8500-lost`, `d7f1956` | a silent device flapped between 0 and 0.57 | Each retry of a retirement that could not be copied ramped it down, and 3 s later back. Fixed by `a2bf41d`. |
 | `d7f1956`, `928262f` | `hill`, the 8500, `j1-noon`, `ieee123-cloud` and `ieee34-noon` with their own regulators | The first two had always failed. The last three were new. |
 
 All other runs of those commits were kept: the 13 older drills with a fleet of 2,280 or fewer, `orphans`, `blackout`, six of the seven drills of members,
 `agents-storm` twice, `agents-disks`, `agents-lossy-twins` after its fixes, and `pilot-noon-faults`. One start of `agents-islands` failed before any agent ran, probably on a port that was taken.
 
+At `ad8097a`, `full-size` and `agents-disks` were kept at seed 2. At `a2bf41d`, so were `ieee8500-lost` and `agents-islands` at seed 1.
+
+### The last check
+
+[The manual page](../docs/independent-check.md#result) has the result. Nine drills and four simulations ran at once, and the machine's load reached 48.
+
+- **Three drills lost real time** by the audit's measure: `ieee8500-killed`, `j1-killed` and `frozen-installs`. They were unproven, so each was run once more at a
+  load of 20 to 28. The first two were then kept. `frozen-installs` was unproven again, and was not run a third time. Its own freeze and its 36 installations
+  may be what makes it late; that was not found out. The breaches of its first run stand.
+- **`drained`.** A battery near its floor had been easing down along its charge guard when its host froze for 0.2 s. It then heard its neighbors, but no command of its
+  was accepted for 3.6 s, and its vars expired with its kW. The guess is that no kW fitted both the ramp and the charge, so it sent nothing. Only the audit
+  saw it: the checker gives a host 10 s after any outage. The audit's other breach there is its own mistake. It judged four devices on the second tick after their restart.
+- **`short+slow`.** As the zone let go of its reserve, a solar inverter's lagging vars were at 0.979 of full, under a command that was full again. The
+  table then allows it no ratio over 0.979, and the batteries were at 1.14. The rule was left as it was.
+- **`ieee34-noon`** had been unfair for two ticks at `d7f1956`. Now it was fair, and the audit found reserve spent in vain.
+- `j1-noon` and `ieee123-cloud` were kept again. `hill-lost` and `ieee8500-lost`, which failed the fourth check, were kept.
+
 ### Tests reviewed
 
-Every changed or deleted line of an existing test since `b27fd7b` was read.
+Every changed or deleted line of an existing test from `b27fd7b` to `e5a06b4` was read.
 
 - **Easier: calm weather in the report.** It had asserted that every device is idle or following. It then left out any device that acts on its own need (`16897a5`).
 - **Easier: a hosting answer's tolerance,** from 4% to the search's resolution of 5% (`763b8ae`).
