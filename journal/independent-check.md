@@ -294,8 +294,8 @@ At `ad8097a`, `full-size` and `agents-disks` were kept at seed 2. At `a2bf41d`, 
 [The manual page](../docs/independent-check.md#result) has the result. Nine drills and four simulations ran at once, and the machine's load reached 48.
 
 - **Three drills lost real time** by the audit's measure: `ieee8500-killed`, `j1-killed` and `frozen-installs`. They were unproven, so each was run once more at a
-  load of 20 to 28. The first two were then kept. `frozen-installs` was unproven again, and was not run a third time. Its own freeze and its 36 installations
-  may be what makes it late; that was not found out. The breaches of its first run stand.
+  load of 20 to 28. The first two were then kept. `frozen-installs` was unproven again, and was not run a third time. Both times that was 2 to 3 s into its own freeze, which
+  the audit may be taking for lateness; that was not found out. The breaches of its first run stand.
 - **`drained`.** A battery near its floor had been easing down along its charge guard when its host froze for 0.2 s. It then heard its neighbors, but no command of its
   was accepted for 3.6 s, and its vars expired with its kW. The guess is that no kW fitted both the ramp and the charge, so it sent nothing. Only the audit
   saw it: the checker gives a host 10 s after any outage. The audit's other breach there is its own mistake. It judged four devices on the second tick after their restart.
