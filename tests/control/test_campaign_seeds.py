@@ -37,6 +37,13 @@ def test_schedule_keeps_the_promises_there(seed):
     assert_kept(seed, "schedule")
 
 
+@pytest.mark.parametrize(("seed", "family"), [(90295, "balanced"), (90295, "hardware"), (90256, "hardware")])
+def test_solar_that_restarts_below_its_sun_keeps_the_ramp(seed, family):
+    # A curtailment has just expired in the first two, and the inverter has tripped in the last.
+    safety = run_seed(seed, DEFAULT_RULE, family).summary["promises"]["safety"]
+    assert safety["kept"] and safety["exercised"]
+
+
 def test_a_slice_of_the_campaign_keeps_the_promises():
     small = [
         seed for seed in SLICE if seed not in STILL_BROKEN and len(draw_case(seed).scenario.devices) <= MOST_DEVICES

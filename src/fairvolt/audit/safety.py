@@ -93,6 +93,8 @@ class Safety:
             )
             # A command that curtails more than the sun gives shows as no output at all.
             least_kw = np.where(plant.is_solar & (stretch.before("p_kw") <= plant.rounding_kw), -np.inf, least_kw)
+            # Solar that has tripped or is re-entering is held down by its inverter, and not by any command.
+            most_kw = np.where(plant.is_solar & (stretch.before("service") != 0), 0, most_kw)
             least_kvar = most_kvar = stretch.before("q_kvar")
             if seen := stretch.delayed:
                 # A polled controller knows the output only as of its last poll.

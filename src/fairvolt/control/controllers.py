@@ -16,7 +16,7 @@ from fairvolt.control.switches import frames as carried
 from fairvolt.control.switches.layer import Switching, SwitchLayer
 from fairvolt.signals import Why
 from fairvolt.table import Reach, reach
-from fairvolt.units import BATTERY, SOLAR, SWITCH, TICK_S, Array
+from fairvolt.units import BATTERY, COMMAND_LIFE_TICKS, SOLAR, SWITCH, TICK_S, Array
 
 MEASUREMENT_LIFE_S = 1.0
 _SOON_ALONE_S = 1.8
@@ -48,7 +48,7 @@ class _Memory(RowState):
     def __init__(self, settings: Array) -> None:
         rows = len(settings)
         self.counted_s = np.full(rows, np.nan)  # at its last step
-        self.silent_s = np.zeros(rows, np.float32)
+        self.silent_s, self.running_s = np.zeros((2, rows), np.float32)
         self.unmeasured_s = np.full(rows, np.inf, np.float32)
         self.first_command = FirstCommand(rows)
         self.resumption = Resumption(rows)
@@ -73,6 +73,9 @@ class Controllers:
         self._has_panels = np.where(self._is_solar & (self._own["kw"] > 0), np.float32(1), np.float32("nan"))
         self._soc_target = np.where(np.isnan(self._own["soc_target"]), self._own["soc"], self._own["soc_target"])
         self._ramp_step = self._own["ramp_kw_s"] * np.float32(TICK_S)
+        self._settling_s = (
+            COMMAND_LIFE_TICKS * TICK_S + 4 * self._own["lag_s"] + self._own["poll_s"] + self._own["dead_s"]
+        )
         self._memory = _Memory(fleet.settings)
         self._rule = self._new_rule(np.arange(len(self._lane_row)))
 
@@ -125,6 +128,7 @@ class Controllers:
         passed_s = (counted - memory.counted_s).astype(np.float32)
         passed_s[np.isnan(passed_s)] = TICK_S
         memory.counted_s[:] = counted
+        memory.running_s += passed_s
         memory.silent_s = (memory.silent_s + passed_s) * ~hearing
         memory.unmeasured_s = np.where(fresh, np.float32(0), memory.unmeasured_s + passed_s)
 
@@ -221,8 +225,13 @@ class Controllers:
         return Heard(lane, frames) if every(known) else Heard(lane[known], frames[known])
 
     def _actual_kw(self, measured: Array, at: Array) -> Array:
-        """The output as a command would put it. Solar that only its rating holds back is not being curtailed."""
-        uncurtailed_kw = np.where(measured["cmd_kw"] < 0, measured["sun_kw"], measured["p_kw"])
+        """The output as a command would put it. Solar that only its rating holds back is not being curtailed.
+
+        A curtailment that has just expired still shows in the output, for as long as the inverter lags.
+        """
+        lingering = (self._memory.running_s[at] < self._settling_s[at]) & (measured["p_kw"] > 0)
+        lingering &= np.hypot(measured["p_kw"], measured["q_kvar"]) < 0.999 * self._own["kva"][at]
+        uncurtailed_kw = np.where((measured["cmd_kw"] < 0) | lingering, measured["sun_kw"], measured["p_kw"])
         return measured["p_kw"] - uncurtailed_kw * self._is_solar[at]
 
     def _guarded(
