@@ -44,7 +44,13 @@ Harrowmere's links as drawn have 187 radios that each part a zone alone, so deat
   need be fair after a shock, so such a lane now claims the present. Curtailment in the independent check's drill fell from 13 to 2 kWh, and harm from every seed to none.
 - **Repeat urgent news** twice, a second apart, and planned news once where few echoes came last time. The survey of thin links is of the whole mesh, and no longer true.
 
+## On real machines
+
+The drill `cloud-and-step` cuts off a tenth of the hosts and kills another tenth at the step. Its first run on 100 machines (4189535) broke no harm once, in an island of two, as its simulated twin did on some seeds. That led to the last row
+of the table above, and the second run (928262f) kept every promise. The one run on 1,000 machines, on the same commit, broke fairness for 12 group-ticks, which its twin had not. It was not traced: the ticks stayed on the machines.
+
 ## What is left
 
+- In 4 of 80 simulated deaths a zone was briefly unfair. Twice it was 35 s or more after the shock, by 0.04, as a planned claim that comes late over a thinned mesh would be. Not tried: a guardian that finds its ward dead lengthens the zone's horizon, as a slow radio does.
 - A ward that is cut off but alive is covered for too. The estimate is then too high by its own help, and in a small zone at the end of its headroom that can spill needlessly.
 - With links as drawn and a third dead, the longest spell is up to 8 s, not 2. Those buses are out by under 0.003 pu, in islands that must spill, and spilling sooner did harm.
