@@ -311,5 +311,7 @@ Every changed or deleted line of an existing test from `b27fd7b` to `e5a06b4` wa
 - **Easier: calm weather in the report.** It had asserted that every device is idle or following. It then left out any device that acts on its own need (`16897a5`).
 - **Easier: a hosting answer's tolerance,** from 4% to the search's resolution of 5% (`763b8ae`).
 - **Narrower:** two tests of a regulator that goes back to a high setting now switch standby settings off, so they no longer test the default.
+- **The audit's ramp after a restart** (`dff7db9`) is a little easier, with cause: solar that has tripped or is re-entering may begin at any curtailment
+  down to none, since its inverter holds the output and no command does. The checker has no trips, so it cannot test that.
 - **Stricter:** expected failures became one exact breach with a ceiling, and all but two of those cases pass outright.
 - **As strict:** the rest, among them the slips of units, which no longer assert a version, since a refusal now takes one.
