@@ -41,3 +41,8 @@ The figures here are from the work: single runs on a busy machine, on seeds 7000
 - **That the wide guard would settle wide zones.** With links as drawn, 11 of 36 zones of 700 to 3,000 devices still missed a promise. They take 14 to 44 s to cross, so a
   planned claim lands 30 to 60 s after it is made, and a cloud uses up any guard by then. Only shorter crossings help: see [the planned mesh](../docs/radio.md).
 - **That effort would stay in proportion.** On a mild day the guard is nearly all of the effort: `day:small` spends 18 times the least kvarh, against 8 before. It is now fair throughout.
+
+## Speed
+
+`fairvolt simulate cloud --jobs 1 --record light`, timed in turn on an idle AMD EPYC, three runs each: 20.1 to 25.0 s at b27fd7b, and 24.3 to 26.0 s at 2d980c8. The medians differ by 6%, which is inside the first range, so it is no
+quicker and may be a little slower. 35 devices take 3.7 to 4.2 s and 3.8 to 4.9 s. Idle lanes that have heard nothing for 2 s still go through the fallback's arithmetic, which is a sixth of the rule's time in the cloud.

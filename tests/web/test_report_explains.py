@@ -135,8 +135,11 @@ def controlled(stormy, tmp_path_factory):
 def test_calm_weather_is_no_outage_and_a_devices_rank_is_true(visit, controlled):
     page = visit(controlled)
     seek(page, 19)
-    at_rest = [row["why"] for row in saved(page, "devices") if row["why"] != "own need" or not float(row["ratio"])]
-    assert set(at_rest) <= {"idle", "following"}
+    calm = pd.DataFrame(saved(page, "devices")).astype({"ratio": float})
+    assert set(calm.why) <= {"idle", "following", "own need"}
+    # The guard is at work even now: a few devices set their zone's ratio, and none acts apart from it.
+    assert (calm.why == "own need").mean() < 0.1 and (calm.ratio[calm.why == "own need"] != 0).all()
+    assert calm.groupby("zone").ratio.agg(lambda ratios: ratios.max() - ratios.min()).max() < 0.02
     seek(page, 22)
     zone = pd.DataFrame(saved(page, "devices")).query("zone == 'F01'").astype({"v_pu": float})
     for device in zone.sort_values("v_pu").iloc[[-1, -10]].itertuples():
