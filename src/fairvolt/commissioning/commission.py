@@ -86,7 +86,7 @@ def _study_wires(scenario: Scenario, network: Network, settings: Array) -> None:
     low = np.array([-unloaded, sag, -rise, -segments[2], -segments[3]])
     high = np.array([unloaded, -sag, rise, -segments[1], -segments[0]])
     terms = np.array([low, high])
-    own = np.moveaxis(network.at_devices(terms), -1, 0)
+    own, by_bus = np.moveaxis(network.at_devices(terms), -1, 0), np.moveaxis(terms, -1, 0)
     nearest = guardians(scenario, settings["enrolled"])
     section = np.zeros(len(devices), int)
     if isinstance(network, UnbalancedNetwork) and len(network.circuit.regulators):
@@ -94,8 +94,8 @@ def _study_wires(scenario: Scenario, network: Network, settings: Array) -> None:
     zone, (a, b) = devices.zone, scenario.links.T
     links = scenario.links[(zone[a] == zone[b]) & (section[a] == section[b])]
     settings["lead_pu"] = _leads(links, own)
-    worst_bus = commission_margins(scenario, settings, np.moveaxis(terms, -1, 0), own, nearest)
-    commission_wards(scenario, settings, links, own, kw, kvar, np.moveaxis(terms, -1, 0)[worst_bus, [0, 1]])
+    worst_bus = commission_margins(scenario, settings, by_bus, own, nearest)
+    commission_wards(scenario, settings, links, own, kw, kvar, by_bus[worst_bus, [0, 1]])
     commission_districts(scenario, settings, worst_bus)
 
 

@@ -144,11 +144,17 @@ class Reading(RowState):
 
     def ward_strain_pu(self, at: Array, side: int, sun: Array, applied: Array) -> Array:
         """The strain of the worst bus in the care of each lane's ward, if the ward is dead."""
-        base, per_strain, per_sun, per_head, per_reserve = self._ward_terms_pu[at, side].T
         own_pu, push = DIRECTION[side] * (1 - self.smooth_pu[at]), DIRECTION[side] * applied[at]
-        margin_pu = base + per_strain * own_pu + per_sun * np.fmax(sun[at], 0)
-        margin_pu += per_head * clip(push, -1, 1) + per_reserve * np.maximum(push - 1, 0)
+        margin_pu, _ = _margins_pu(self._ward_terms_pu[at, side].T, own_pu, sun[at], push)
         return self.own_strain_pu[at, side] + np.minimum(margin_pu, MOST_WARD_MARGIN_PU)
+
+
+def _margins_pu(terms_pu: Array, strain_pu: Array, sun: Array, push: Array) -> tuple[Array, Array]:
+    """What a commissioned margin comes to at this push, and at the limit."""
+    base, per_strain, per_sun, per_head, per_reserve = terms_pu
+    idle_pu = base + per_strain * strain_pu + per_sun * np.fmax(sun, 0)
+    pushed_pu = per_head * clip(push, -1, 1) + per_reserve * np.maximum(push - 1, 0)
+    return idle_pu + pushed_pu, idle_pu + per_head + per_reserve
 
 
 class _Margins:
@@ -163,11 +169,9 @@ class _Margins:
         at, cells = self.at, self._cells
         if not len(at):
             return
-        base, per_strain, per_sun, per_head, per_reserve = self._terms_pu
         strains_pu, limit_strains_pu = reading.strain_pu.ravel("F"), reading.limit_strain_pu.ravel("F")  # views
         strain_pu, push, seeing = strains_pu[cells], DIRECTIONS * applied[at], reading.seeing[at]
         shared_pu = strain_pu - np.maximum(np.array([-lone_pu, lone_pu]).reshape(2, -1), 0)
-        margin = base + per_strain * shared_pu + per_sun * np.fmax(sun[at], 0)
-        limit_strains_pu[cells] = strain_pu + np.maximum(margin + per_head + per_reserve, 0) * seeing
-        margin += per_head * clip(push, -1, 1) + per_reserve * np.maximum(push - 1, 0)
-        strains_pu[cells] = strain_pu + np.maximum(margin, 0) * seeing
+        margin_pu, limit_margin_pu = _margins_pu(self._terms_pu, shared_pu, sun[at], push)
+        limit_strains_pu[cells] = strain_pu + np.maximum(limit_margin_pu, 0) * seeing
+        strains_pu[cells] = strain_pu + np.maximum(margin_pu, 0) * seeing
