@@ -36,7 +36,9 @@ class Claims:
             return
         regulated, levels, guard = self.needs.regulated, self.plan.levels, pushes[:, GUARD].copy()
         # Member regulators take over within seconds, so beside them a claim starts to fade at once.
-        last = np.where(regulated.member[at] & (guard > 0), 1, np.ceil(self.timetable.reachable(at)) + 1)
+        last = np.where(
+            regulated.members.counts_on_taps[at] & (guard > 0), 1, np.ceil(self.timetable.reachable(at)) + 1
+        )
         held = VALUE.take(np.where(np.maximum(last - 2, 1)[:, None, None] >= KNOT, levels[at, side], 255).min(axis=2))
         opposite = VALUE.take(levels[at, 1 - side, GUARD])
         short = (guard > held[:, GUARD]) | ((opposite[:, 1] >= -RATIO_LIMIT) & (pushes[:, LIMIT] > held[:, LIMIT]))

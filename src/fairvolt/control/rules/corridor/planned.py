@@ -38,7 +38,7 @@ def _plan_side(claims: Claims, options: Options, at: Array, side: int, far: Arra
     # While a claim on the present spreads, its shortfall must not be counted again.
     opposed, spreading = planned < 0, needs.calm_s[at] < claims.timetable.crossing_s[at]
     spreading |= needs.reading.strain_pu[at, side] > needs.droop.pressed_pu[at]
-    gain = needs.regulated.gain(at, np.where(spreading, 1 / options.raise_gain, options.raise_gain))
+    gain = needs.regulated.members.gain(at, np.where(spreading, 1 / options.raise_gain, options.raise_gain))
     base = np.where(spreading, np.minimum(reached, now), reached)
     exact = needs.pushes(at, side, base, gain, 1, needs.overdue_pu(at, side) * ~spreading)
     exact[:, GUARD] = np.maximum(exact[:, GUARD], recharge)
@@ -49,7 +49,9 @@ def _plan_side(claims: Claims, options: Options, at: Array, side: int, far: Arra
             at, side, np.where(spreading, now, np.maximum(reached, now))[rows], 0, options.release_share
         )
         eased[:, LIMIT] = np.where(claims.plan.levels[at, 1 - side, GUARD, 1] > 0, exact[:, LIMIT], eased[:, LIMIT])
-        eased = np.where((opposed | needs.regulated.member[at])[:, None], exact, np.maximum(exact, eased))
+        eased = np.where(
+            (opposed | needs.regulated.members.counts_on_taps[at])[:, None], exact, np.maximum(exact, eased)
+        )
         _bid(claims, at, side, exact, eased, far[rows], opposed | (eased[:, GUARD] > 0))
 
 

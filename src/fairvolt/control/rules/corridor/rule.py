@@ -106,7 +106,7 @@ class Corridor(Rule):
         common = self._spill.with_notice(claims, common)
         regulated = needs.regulated
         ratio = needs.droop.step(
-            needs.reading, view, regulated.base(common), regulated.on_curve, regulated.most_absorbed
+            needs.reading, view, regulated.members.base(common), regulated.own_taps.on_curve, regulated.most_absorbed
         )
         return Decision(ratio, self._why(view, common, ratio), *self._speak(view, ratio))
 
@@ -182,7 +182,7 @@ class Corridor(Rule):
 
     def _speak(self, view: View, ratio: Array) -> tuple[Array, Array]:
         plan, timetable, needs, reading = self._plan, self._timetable, self._needs, self._needs.reading
-        acting = (plan.ratio[:, 0] != 0) | (plan.ratio[:, 1] != 0) | (ratio != 0) | needs.regulated.given_up
+        acting = (plan.ratio[:, 0] != 0) | (plan.ratio[:, 1] != 0) | (ratio != 0) | needs.regulated.own_taps.given_up
         acting |= plan.crossed | (plan.levels[:, LOW, GUARD, 1] > 0) & (plan.levels[:, HIGH, GUARD, 1] > 0)
         acting |= (plan.ratio[:, 2] != 0) & ((1 - timetable.phase) * timetable.period_s < SILENCE_S)
         # An idle zone is quiet for seconds on end, so a lane asks before its curve would act.

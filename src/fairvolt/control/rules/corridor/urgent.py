@@ -26,7 +26,7 @@ def press(claims: Claims, able: Array) -> None:
             continue
         suspect_pu = needs.neighbors.doubt_pu(reading, at, side).suspect_pu
         at = at[strain_pu[at] - suspect_pu > np.minimum(bearable_pu[at], PRESSED_PU)]
-        gain = needs.regulated.gain(at, 1)
+        gain = needs.regulated.members.gain(at, 1)
         pushes = needs.pushes(at, side, direction * needs.reached[at], gain, 1, gain * needs.overdue_pu(at, side))
         # Needs that keep it out may be stale, or come from beyond a one-way cut. Those that are real come back.
         blocked = pushes[:, LIMIT] + VALUE.take(plan.levels[at, other, LIMIT].max(axis=1)) > 0
@@ -43,7 +43,7 @@ def claim_anew(claims: Claims, able: Array) -> None:
         if len(at := which(voided[:, side] & able)):
             voided[at, side], strain_pu = False, needs.reading.strain_pu[:, side]
             at = at[strain_pu[at] > _TELLING_PU]
-            pushes = needs.pushes(at, side, direction * needs.reached[at], needs.regulated.gain(at, 1), 1)
+            pushes = needs.pushes(at, side, direction * needs.reached[at], needs.regulated.members.gain(at, 1), 1)
             roomy = (strain_pu[at] <= EDGE_PU - _ROOM_PU) & (side == HIGH)
             pushes[roomy] = np.minimum(pushes[roomy], 1)
             claims.make_now(at[needy := pushes[:, GUARD] > 0], side, pushes[needy])
