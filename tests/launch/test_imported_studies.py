@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from interrupted_runs import stopped_at_every_piece
 
 import fairvolt
 from fairvolt.grid.network import build_network
@@ -94,6 +95,14 @@ def test_taps_carry_over_into_a_part(feeder, tmp_path, monkeypatch):
     assert cut.summary["parts"]["tap_gap_most"] == 0
     assert cut.summary["losses_kwh"] == pytest.approx(serial.summary["losses_kwh"], rel=1e-3)
     assert cut.summary["loading"]["transformers"] == serial.summary["loading"]["transformers"]
+
+
+@pytest.mark.parametrize("regulators", ["own", "member"])
+def test_a_run_with_regulators_goes_on_to_the_very_same_record(feeder, tmp_path, monkeypatch, regulators):
+    slow = with_regulator(replace(feeder, duration_s=45), target_v=122, delay_s=12)
+    sagging = with_events(slow, [{"at_s": 1, "kind": "source", "to": 0.93}])
+    whole, stopped, stops = stopped_at_every_piece(monkeypatch, tmp_path, sagging, regulators=regulators)
+    assert stops == 4 and stopped == whole and whole["summary.json"]["tap_operations"]
 
 
 def test_a_day_with_regulators_under_their_own_control_is_cut_only_on_request(feeder):

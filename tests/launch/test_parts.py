@@ -1,18 +1,17 @@
 """A run in parts, held against the serial run. Its parts are a minute long here, in place of half an hour."""
 
 import json
-import pickle
 from dataclasses import replace
 
 import numpy as np
 import pytest
+from interrupted_runs import stopped_at_every_piece
 from tiny_grids import event, tiny
 
 import fairvolt
 from fairvolt.cli import main
 from fairvolt.scenario.write import write_scenario
 from fairvolt.simulation import dispatch, parts, scouting
-from fairvolt.simulation.checkpoints import Checkpoints
 
 
 @pytest.fixture(autouse=True)
@@ -103,7 +102,7 @@ def test_an_interrupted_run_goes_on_to_the_same_result_on_any_number_of_cores(tm
     assert "Approximate" in capsys.readouterr().out
     monkeypatch.setattr(dispatch, "run_part", counted)
     assert simulate("out", "--jobs", "1") == 130
-    assert "2 of 4 parts are finished and kept; the same command goes on" in capsys.readouterr().err
+    assert "The same command goes on from what was kept" in capsys.readouterr().err
     stop_at = None
     assert simulate("out", "--jobs", "1") == code
     assert begun == [0, 600, 1200, 1800]
@@ -119,15 +118,6 @@ def test_an_interrupted_run_goes_on_to_the_same_result_on_any_number_of_cores(tm
     assert begun == [0, 0, 600, 1200, 1800], "another seed takes over no part"
 
 
-def test_an_interrupted_serial_run_says_that_it_cannot_go_on(tmp_path, capsys, monkeypatch):
-    def interrupted(*_):
-        raise KeyboardInterrupt
-
-    monkeypatch.setattr(dispatch, "run_part", interrupted)
-    assert main(["simulate", "small:24", "--out", str(tmp_path), "--jobs", "1"]) == 130
-    assert "Only a run in parts can go on" in capsys.readouterr().err
-
-
 def test_only_weather_is_cut_and_only_with_a_light_record():
     crashing = replace(feeder(), events=(event(5, "crash", devices=[1], down_s=1),))
     assert len(parts.cut_into_parts(crashing, "light", None)) == len(parts.cut_into_parts(feeder(), "full", None)) == 1
@@ -141,14 +131,9 @@ def test_only_weather_is_cut_and_only_with_a_light_record():
             fairvolt.simulate(scenario, **options)
 
 
-def test_a_kept_piece_that_is_damaged_or_is_not_plain_data_is_left_out(tmp_path):
-    checkpoints = Checkpoints(tmp_path, "inputs", [])
-    checkpoints.keep("damaged", 1)
-    (path,) = tmp_path.glob("*/*/*.piece")
-    path.write_bytes(pickle.dumps(("damaged", 2)))
-    checkpoints.keep("code", print)
-    checkpoints.keep("sound", parts.Part(0, 1))
-    assert Checkpoints(tmp_path, "inputs", []).load() == {"sound": parts.Part(0, 1)}
+def test_a_part_goes_on_from_its_middle(tmp_path, monkeypatch):
+    whole, stopped, stops = stopped_at_every_piece(monkeypatch, tmp_path, feeder(duration_s=210), parts=2)
+    assert stops == 2 and stopped == whole
 
 
 def test_a_comparison_in_parts_is_labelled(tmp_path):

@@ -1,7 +1,6 @@
 """Whether any unequal dispatch of a group could keep each of its buses within given limits: a linear program."""
 
 from dataclasses import dataclass
-from functools import lru_cache
 
 import numpy as np
 
@@ -52,7 +51,8 @@ class Dispatch:
     """
 
     def __init__(self, plant: Plant) -> None:
-        self._gradient = lru_cache(_GRADIENTS_KEPT)(lambda bus: np.array(plant.network.sensitivity(bus), np.float32))
+        self._network = plant.network
+        self._gradients: dict[int, Array] = {}
         self._proofs: dict[int, _Proof] = {}  # these two by the first of the devices
         self._fruitless: dict[int, tuple[int, Array, bool | None]] = {}
 
@@ -126,3 +126,10 @@ class Dispatch:
         binding = weight.sum(axis=0) > 0
         proof = _Proof(buses[binding], weight[:, binding], np.tensordot(weight[1] - weight[0], gradients, 1))
         return best.x[:-1].reshape(2, -1), best.x[-1], proof
+
+    def _gradient(self, bus: int) -> Array:
+        if bus not in self._gradients:
+            if len(self._gradients) >= _GRADIENTS_KEPT:
+                self._gradients.clear()
+            self._gradients[bus] = np.array(self._network.sensitivity(bus), np.float32)
+        return self._gradients[bus]

@@ -2,7 +2,7 @@
 
 from collections import deque
 from collections.abc import Callable
-from functools import cached_property
+from functools import cached_property, partial
 
 import numpy as np
 
@@ -147,7 +147,7 @@ class Grouping:
         return stayed
 
     def _groups(self, tick: int, label: Array) -> Groups:
-        return Groups(self._scenario, tick, label, self.mesh.flood(), lambda: self._nearest_of(label >= 0))
+        return Groups(self._scenario, tick, label, self.mesh.flood(), partial(self._nearest_of, label >= 0))
 
     def _nearest_of(self, member: Array) -> Array:
         if self._nearest is None or not np.array_equal(member, self._nearest[0]):

@@ -30,7 +30,7 @@ def main(args: argparse.Namespace) -> int:
 
     scenario = chosen_scenario(args)
     if args.parts is None and has_own_switches(scenario) and (count := int(scenario.duration_s // PART_S)) > 2:
-        rough = f"`--parts {count}` uses every core and can go on after an interrupt, but is only a rough guide here"
+        rough = f"`--parts {count}` uses every core, but is only a rough guide here"
         print(f"note: with regulators under their own control this run is serial; {rough}", file=sys.stderr)
     summary = simulate(scenario, args.out, args.control, None, args.hosts, args.jobs, args.record, parts=args.parts)
     print_table(summary)

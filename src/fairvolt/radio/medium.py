@@ -54,7 +54,7 @@ class Medium:
         self._radio, self._seed, self._frame_type = radio, seed, frame_type
         self._raw_type = np.dtype((np.void, frame_type.itemsize))  # NumPy copies these whole, not field by field
         self._tick: int | None = None
-        self._waiting: dict[int, tuple[list[Array], list[Mail]]] = defaultdict(lambda: ([], []))
+        self._waiting: dict[int, tuple[list[Array], list[Mail]]] = defaultdict(_nothing_waiting)
         self._flights: dict[int, list[_Flight]] = defaultdict(list)
         self._waiting_count = self._flight_count = 0
         self._connect(ids, neighbors, events)
@@ -177,3 +177,7 @@ class Medium:
         rows = self._fates.row[link]
         heard = listening[rows] if self._fates.states.all_up else listening[rows] & up[link]
         return (rows, raw) if every(heard) else (rows[heard], raw.compress(heard))
+
+
+def _nothing_waiting() -> tuple[list[Array], list[Mail]]:
+    return [], []

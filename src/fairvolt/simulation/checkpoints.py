@@ -1,23 +1,29 @@
-"""The finished pieces of a long command, kept in its folder so that the same command can go on after an interrupt."""
+"""How far the pieces of a long command have come, kept in its folder so that it can go on after an interrupt."""
 
 import hashlib
+import hmac
 import inspect
 import io
+import os
 import pickle
+import secrets
 import shutil
+import sys
 from collections.abc import Iterable
 from contextlib import suppress
-from dataclasses import is_dataclass
 from functools import cache
 from pathlib import Path
 from typing import Any
+
+import numpy as np
+import scipy
 
 from fairvolt import files
 from fairvolt.control.rule import Rule
 
 FOLDER = ".fairvolt-unfinished"
 
-_PLAIN_TYPES = {"Counter", "dtype", "ndarray", "scalar", "_reconstruct", "_frombuffer"}
+_SEAL_BYTES = 32
 
 
 class Checkpoints:
@@ -25,28 +31,38 @@ class Checkpoints:
 
     def __init__(self, out: Path | None, inputs: object, rules: Iterable[type[Rule]]) -> None:
         """Without `out`, nothing is kept."""
-        self.fingerprint = _fingerprint([inputs, _own_source(), *map(_source_of, rules)]) if out else None
-        self._folder = out and out / FOLDER / str(self.fingerprint)
+        code = [sys.version, np.__version__, scipy.__version__, _own_source(), *map(_source_of, rules)]
+        self.fingerprint = _fingerprint([inputs, code]) if out else None
+        self._secret = _users_secret() if out else b""
+        self._folder = out / FOLDER / str(self.fingerprint) if out and self._secret else None
 
     def __len__(self) -> int:
         return len(self._paths())
 
     def load(self) -> dict[Any, Any]:
-        """A damaged piece is left out, and so done again."""
+        """A piece can run code, so one that is damaged or is somebody else's is left out, and done again."""
         pieces: dict[Any, Any] = {}
         for path in self._paths():
-            data = path.read_bytes()
-            with suppress(pickle.UnpicklingError):
-                if hashlib.sha256(data).hexdigest() == path.stem:
-                    pieces.update([_DataOnly(io.BytesIO(data)).load()])
+            data = memoryview(path.read_bytes())
+            if hmac.compare_digest(self._seal(data[_SEAL_BYTES:]), data[:_SEAL_BYTES]):
+                pieces.update([pickle.loads(data[_SEAL_BYTES:])])
         return pieces
 
     def keep(self, key: object, piece: object) -> None:
-        if self._folder:
-            data = pickle.dumps((key, piece))
-            with files.writing_to(self._folder):
-                self._folder.mkdir(parents=True, exist_ok=True)
-                (self._folder / f"{hashlib.sha256(data).hexdigest()}.piece").write_bytes(data)
+        """In place of what was kept for that key. Work goes on if there is no room for it."""
+        if not self._folder:
+            return
+        data, draft = pickle.dumps((key, piece)), files.draft_in(self._folder)
+        with suppress(OSError):
+            self._folder.mkdir(parents=True, exist_ok=True)
+            try:
+                draft.write_bytes(self._seal(data) + data)
+                draft.replace(self._folder / f"{_fingerprint(key)}.piece")
+            finally:
+                draft.unlink(missing_ok=True)
+
+    def _seal(self, data: bytes | memoryview) -> bytes:
+        return hmac.digest(self._secret + str(self.fingerprint).encode(), data, "sha256")
 
     def _paths(self) -> list[Path]:
         return sorted(self._folder.glob("*.piece")) if self._folder else []
@@ -56,17 +72,16 @@ def discard_checkpoints(out: Path) -> None:
     shutil.rmtree(out / FOLDER, ignore_errors=True)
 
 
-class _DataOnly(pickle.Unpickler):
-    """A folder may have come from somebody else, so nothing in it can run code."""
-
-    def find_class(self, module: str, name: str) -> Any:
-        package = module.partition(".")[0]
-        if package in ("numpy", "collections") and name in _PLAIN_TYPES:
-            return super().find_class(module, name)
-        ours = package == "fairvolt" and not module.endswith("__main__") and "." not in name
-        if ours and is_dataclass(found := super().find_class(module, name)):
-            return found
-        raise pickle.UnpicklingError(f"{module}.{name} is no plain data")
+def _users_secret() -> bytes:
+    """Made at the first use. Empty if the user has no cache that may be written."""
+    with suppress(OSError, RuntimeError):
+        path = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "fairvolt" / "resume-key"
+        if not path.exists() or not path.stat().st_size:
+            path.parent.mkdir(parents=True, exist_ok=True)
+            path.touch(0o600)
+            path.write_bytes(secrets.token_bytes(_SEAL_BYTES))
+        return path.read_bytes()
+    return b""
 
 
 def _fingerprint(content: object) -> str:

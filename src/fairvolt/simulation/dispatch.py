@@ -6,59 +6,62 @@ from functools import partial
 from typing import NamedTuple
 
 from fairvolt.progress import Progress
-from fairvolt.simulation.checkpoints import Checkpoints
 from fairvolt.simulation.parts import Part, Start
 from fairvolt.simulation.scouting import scouted_starts
-from fairvolt.simulation.team import Result, Team, run_part
+from fairvolt.simulation.team import Origin, Reached, Result, Team, run_part
 from fairvolt.workers import in_parallel, on_demand
 
 
 class _Task(NamedTuple):
-    order: int
     team: int
     part: Part
-    start: Start | None = None
+    origin: Origin = None
+    core_to_spare: bool = False
+
+    @property
+    def ticks_left(self) -> int:
+        return self.part.stop - (self.origin.tick if isinstance(self.origin, Reached) else self.part.first)
 
 
-def run_teams(teams: list[list[Team]], kept: list[Checkpoints], jobs: int) -> list[list[list[Result]]]:
+def run_teams(orders: list[list[Team]], jobs: int) -> list[list[list[Result]]]:
     """For each order, each of its teams and each part. The last order starts first."""
-    done = [checkpoints.load() for checkpoints in kept]
+    teams = [team for own in reversed(orders) for team in own]
+    kept = {own[0].kept: own[0].kept.load() for own in orders}
     every = [
-        _Task(order, number, part)
-        for order, own in reversed(list(enumerate(teams)))
-        for number, team in enumerate(own)
-        for part in team.parts
+        (number, part, kept[team.kept].get(team.key(part))) for number, team in enumerate(teams) for part in team.parts
     ]
-    left = [task for task in every if (task.team, task.part) not in done[task.order]]
-    total = sum((task.part.stop - task.part.first) * (len(teams[task.order][task.team].hosts) + 1) for task in left)
-    work, tasks = partial(_run, teams, len(left) < jobs), _with_starts(teams, left, jobs)
+    left = [_Task(*each) for each in every if not isinstance(each[2], Result)]
+    total = sum(task.ticks_left * (len(teams[task.team].hosts) + 1) for task in left)
+    work, tasks = partial(_run, teams), _with_starts(teams, _with_spare_cores(left, jobs), jobs)
     results = on_demand(work, partial(next, tasks, None), min(jobs, len(left)) or 1)
-    label = "Simulating" + f", after {len(every) - len(left):,} kept parts" * (len(left) < len(every))
+    label = "Simulating what is left" if any(piece for *_, piece in every) else "Simulating"
     try:
         with Progress(label, total), closing(results):
             for task, result in results:
-                done[task.order][task.team, task.part] = result
-                kept[task.order].keep((task.team, task.part), result)
+                team = teams[task.team]
+                kept[team.kept][team.key(task.part)] = result
+                team.kept.keep(team.key(task.part), result)
     except KeyboardInterrupt as interrupt:
-        interrupt.add_note(_what_is_kept(kept, len(every)))
+        goes_on = any(map(len, kept))
+        interrupt.add_note("The same command goes on from what was kept." if goes_on else "Nothing was kept yet.")
         raise
-    return [
-        [[done[order][number, part] for part in team.parts] for number, team in enumerate(own)]
-        for order, own in enumerate(teams)
-    ]
+    return [[[kept[team.kept][team.key(part)] for part in team.parts] for team in own] for own in orders]
 
 
-def _with_starts(teams: list[list[Team]], tasks: list[_Task], jobs: int) -> Iterator[_Task]:
+def _with_spare_cores(tasks: list[_Task], jobs: int) -> list[_Task]:
+    """The last wave leaves cores idle, so each of its tasks is audited on another."""
+    return [task._replace(core_to_spare=at >= len(tasks) - len(tasks) % jobs) for at, task in enumerate(tasks)]
+
+
+def _with_starts(teams: list[Team], tasks: list[_Task], jobs: int) -> Iterator[_Task]:
     """One team's parts begin while its scout goes on. Several teams are scouted first, side by side."""
-    cut = list(dict.fromkeys((task.order, task.team) for task in tasks if task.part.first))
-    scouted = [teams[order][number] for order, number in cut]
+    cut = list(dict.fromkeys(task.team for task in tasks if task.part.first and not task.origin))
+    scouted = [teams[number] for number in cut]
     scouts = in_parallel(_scouted_whole, scouted, jobs) if len(cut) > 1 else map(_scouted, scouted)
     starts = dict(zip(cut, scouts, strict=True))
     for task in tasks:
-        if task.part.first:
-            task = task._replace(
-                start=next(start for part, start in starts[task.order, task.team] if part == task.part)
-            )
+        if task.part.first and not task.origin:
+            task = task._replace(origin=next(start for part, start in starts[task.team] if part == task.part))
         yield task
 
 
@@ -70,13 +73,5 @@ def _scouted_whole(team: Team) -> Iterable[tuple[Part, Start]]:
     return list(_scouted(team))
 
 
-def _run(teams: list[list[Team]], core_to_spare: bool, task: _Task) -> Result:
-    return run_part(teams[task.order][task.team], task.part, task.start, core_to_spare)
-
-
-def _what_is_kept(kept: list[Checkpoints], parts: int) -> str:
-    if finished := sum(map(len, kept)):
-        return f"{finished:,} of {parts:,} parts are finished and kept; the same command goes on from them."
-    if any(checkpoints.fingerprint for checkpoints in kept):
-        return "No part had finished yet."
-    return "What was recorded stays, with no verdict. Only a run in parts can go on after an interrupt."
+def _run(teams: list[Team], task: _Task) -> Result:
+    return run_part(teams[task.team], task.part, task.origin, task.core_to_spare)

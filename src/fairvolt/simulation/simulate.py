@@ -62,6 +62,11 @@ class Order:
     def parts(self) -> list[Part]:
         return cut_into_parts(self.scenario, self.record, self.part_count)
 
+    @cached_property
+    def kept(self) -> Checkpoints:
+        rules = [find_rule(self.control)] if self.node_factory is VirtualCluster else []
+        return Checkpoints(self.out, (self.scenario, self.control, self.record, self.hosts, self.parts), rules)
+
 
 def simulate(
     scenario: Scenario,
@@ -100,37 +105,32 @@ def simulate_all(orders: Sequence[Order], jobs: int | None = None) -> list[dict[
     ]
     with ExitStack() as held:
         claims = [held.enter_context(claim_record(order.out)) for order in orders]  # all before any is replaced
-        kept = [_begin(*each) for each in zip(orders, claims, placements, strict=True)]
-        results = run_teams(teams, kept, jobs)
+        for each in zip(orders, claims, placements, strict=True):
+            _begin(*each)
+        results = run_teams(teams, jobs)
         wall_s = round(time.monotonic() - began_s, 3)
         return [_finish(order, own, wall_s) for order, own in zip(orders, results, strict=True)]
 
 
-def _begin(order: Order, claim: files.Claim, host: Array) -> Checkpoints:
-    """Starts the record, unless it holds finished parts of this very order."""
-    is_rule = order.node_factory is VirtualCluster
-    inputs = order.scenario, order.control, order.hosts, order.parts
-    checkpoints = Checkpoints(
-        order.out if len(order.parts) > 1 else None, inputs, [find_rule(order.control)] if is_rule else []
-    )
+def _begin(order: Order, claim: files.Claim, host: Array) -> None:
+    """Starts the record, unless it holds the beginning of this very order."""
     with suppress(OSError, ValueError):
         earlier = json.loads((order.out / layout.INFO).read_bytes())
-        if len(checkpoints) and earlier.get("fingerprint") == checkpoints.fingerprint and not earlier["complete"]:
+        if len(order.kept) and earlier.get("fingerprint") == order.kept.fingerprint and not earlier["complete"]:
             files.remove_drafts(order.out)
-            return checkpoints
+            return
     info = {"mode": "simulate", "control": order.control, "hosts": order.hosts, "bundle_devices": BUNDLE_DEVICES}
+    is_rule = order.node_factory is VirtualCluster
     info["radio"] = not is_rule or bool(find_rule(order.control).payload)  # a stand-in is held to every promise
-    if checkpoints.fingerprint:
-        info["fingerprint"] = checkpoints.fingerprint
-    with starting_record(claim, order.scenario, order.record, host, info):
+    with starting_record(claim, order.scenario, order.record, host, info | {"fingerprint": order.kept.fingerprint}):
         discard_checkpoints(order.out)
-    return checkpoints
 
 
 def _finish(order: Order, teams: list[list[Result]], wall_s: float) -> dict[str, Any]:
     findings = [stitched(region) for parts in teams for region in zip(*(part.findings for part in parts), strict=True)]
     requests = [line for parts in teams for part in parts for line in part.requests]
     requests.sort(key=itemgetter("t_s", "device"))
+    (order.out / layout.REQUESTS).unlink(missing_ok=True)  # of a command that was killed just here
     append_lines(order.out / layout.REQUESTS, requests)
     seams = seam_figures([[part.edges for part in parts] for parts in teams]) if len(order.parts) > 1 else None
     labels = {"parts": seams, "notes": [seam_note(seams)]} if seams else {}
@@ -154,7 +154,19 @@ def _teams(order: Order, fleet: Fleet, host: Array, jobs: int) -> list[Team]:
     for whole, share in zip(merged(scenario, shares), shares, strict=True):
         rows = np.searchsorted(scenario.devices.id, whole.devices.id)
         make_control = partial(_control, order, host[rows], host_count, fleet.take(rows))
-        teams.append(Team(whole, share, host[rows], make_control, order.out, light, block_ticks, order.parts))
+        teams.append(
+            Team(
+                whole,
+                share,
+                host[rows],
+                make_control,
+                order.out,
+                light,
+                block_ticks,
+                order.parts,
+                order.kept,
+            )
+        )
     return teams
 
 

@@ -1,7 +1,9 @@
 """One process's share of a simulation, recorded and audited as it goes, on another core if there is one."""
 
+import logging
+import time
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -17,13 +19,18 @@ from fairvolt.record import layout
 from fairvolt.record.joined import share_of
 from fairvolt.record.write import Recorder
 from fairvolt.scenario.model import Scenario
+from fairvolt.simulation.checkpoints import Checkpoints
 from fairvolt.simulation.parts import Edge, Part, Start
 from fairvolt.simulation.region_run import Control, RegionRun, VirtualCluster
+from fairvolt.simulation.snapshots import frozen, thawed
 from fairvolt.simulation.stitch import since_seam
 from fairvolt.units import BATTERY, Array
 from fairvolt.workers import piped
 
+KEEP_EVERY_S = 30.0  # on the clock, at the next end of a piece of the record
 _PIECE_BLOCKS = 10
+
+_log = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -38,6 +45,15 @@ class Team:
     light: bool
     block_ticks: int
     parts: list[Part]
+    kept: Checkpoints
+
+    @property
+    def piece_ticks(self) -> int:
+        return _PIECE_BLOCKS * self.block_ticks * (layout.LIGHT_EVERY_TICKS if self.light else 1)
+
+    def key(self, part: Part) -> tuple:
+        """Of its checkpoint. Another number of jobs may make other teams."""
+        return tuple(map(layout.region_prefix, self.regions)), part.first
 
 
 @dataclass(frozen=True)
@@ -47,17 +63,46 @@ class Result:
     requests: list[dict[str, Any]]  # the operator's log
 
 
-def run_part(team: Team, part: Part, start: Start | None, core_to_spare: bool) -> Result:
-    step = partial(_step, team, part, start)
+@dataclass(frozen=True)
+class Reached:
+    """Snapshots of a part that is under way. Its record is on disk up to `tick`."""
+
+    tick: int
+    run: bytes
+    audit: bytes = b""
+
+
+Origin = Start | Reached | None
+
+
+def run_part(team: Team, part: Part, origin: Origin, core_to_spare: bool) -> Result:
+    step = partial(_step, team, part, origin)
     if core_to_spare:
-        requests, judged = piped(step, partial(_judge_all, team, part, start))
+        requests, judged = piped(step, partial(_judge_all, team, part, origin))
         return Result(*judged, requests)
-    judge = _Judge(team, part, start)
+    judge = _Judge(team, part, origin)
     requests = step(judge.take)
     return Result(*judge.finish(), requests)
 
 
-def _step(team: Team, part: Part, start: Start | None, sink: Callable[[Block], None]) -> list[dict[str, Any]]:
+def _step(team: Team, part: Part, origin: Origin, sink: Callable[[Block | Reached], None]) -> list[dict[str, Any]]:
+    run: RegionRun = thawed(origin.run, sink) if isinstance(origin, Reached) else _warmed_up(team, part, origin, sink)
+    kept_s = time.monotonic()
+    for until_tick in range(run.grid.tick + 1 + team.piece_ticks, part.stop, team.piece_ticks):
+        run.run(until_tick)
+        if time.monotonic() - kept_s >= KEEP_EVERY_S:
+            try:
+                snapshot = frozen(run, sink)
+            except Exception as error:  # a user's rule may hold anything
+                _log.warning("This run could not go on after an interrupt, since its state cannot be saved: %s", error)
+                break
+            sink(Reached(until_tick, snapshot))
+            kept_s = time.monotonic()
+    run.run(part.stop)
+    return run.control.requests()
+
+
+def _warmed_up(team: Team, part: Part, start: Start | None, sink: Callable[[Block], None]) -> RegionRun:
     whole = start.applied(team.whole) if start else team.whole
     control = team.make_control(whole)
     run = RegionRun(whole, control, sink, team.block_ticks, part.warms_up_from)
@@ -65,15 +110,15 @@ def _step(team: Team, part: Part, start: Start | None, sink: Callable[[Block], N
         recall(run.grid, start.equipment)
         if isinstance(control, VirtualCluster):
             control.start_with(run.grid.switches)
-    for until_tick in (part.audited_from, part.first, part.stop):
-        run.run(until_tick)
-    return control.requests()
+    run.run(part.audited_from)
+    run.run(part.first)
+    return run
 
 
 def _judge_all(
-    team: Team, part: Part, start: Start | None, blocks: Iterator[Block]
+    team: Team, part: Part, origin: Origin, blocks: Iterator[Block | Reached]
 ) -> tuple[list[Findings], tuple[Edge, Edge]]:
-    judge = _Judge(team, part, start)
+    judge = _Judge(team, part, origin)
     for block in blocks:
         judge.take(block)
     return judge.finish()
@@ -82,20 +127,26 @@ def _judge_all(
 class _Judge:
     """Records and audits each region's share of a team's blocks."""
 
-    def __init__(self, team: Team, part: Part, start: Start | None) -> None:
-        self._out, self._part, regions = team.out, part, team.regions
-        piece_ticks = _PIECE_BLOCKS * team.block_ticks * (layout.LIGHT_EVERY_TICKS if team.light else 1)
-        self._recorders = [Recorder(team.out, region, light=team.light, piece_ticks=piece_ticks) for region in regions]
+    def __init__(self, team: Team, part: Part, origin: Origin) -> None:
+        self._team, self._part, regions = team, part, team.regions
+        self._recorders = [Recorder(team.out, each, light=team.light, piece_ticks=team.piece_ticks) for each in regions]
         self._shares = [np.searchsorted(team.whole.devices.id, region.devices.id) for region in regions]
-        self._auditors = [
-            Auditor(Start(start.soc[rows], {}).applied(region) if start else region, team.hosts[rows])
-            for region, rows in zip(regions, self._shares, strict=True)
-        ]
         self._is_battery = team.whole.devices.kind == BATTERY
         self._at_seam: list[Findings] = []
         self._edges: list[Edge] = []
+        if isinstance(origin, Reached):
+            self._auditors, self._at_seam, self._edges = thawed(origin.audit)
+        else:
+            self._auditors = [
+                Auditor(Start(origin.soc[rows], {}).applied(region) if origin else region, team.hosts[rows])
+                for region, rows in zip(regions, self._shares, strict=True)
+            ]
 
-    def take(self, block: Block) -> None:
+    def take(self, block: Block | Reached) -> None:
+        if isinstance(block, Reached):
+            audit = frozen((self._auditors, self._at_seam, self._edges))
+            self._team.kept.keep(self._team.key(self._part), replace(block, audit=audit))
+            return
         if block.first_tick < self._part.audited_from:
             return
         if block.first_tick == self._part.first:
@@ -104,14 +155,14 @@ class _Judge:
         for rows, recorder, auditor in zip(self._shares, self._recorders, self._auditors, strict=True):
             auditor.feed(share := share_of(block, rows))
             if self._edges:
-                with files.writing_to(self._out):
+                with files.writing_to(self._team.out):
                     recorder(share)
         if self._edges:
             self._edges[1:] = [self._edge(block, -1)]
             progress.advance(block.v_pu.size + len(block))
 
     def finish(self) -> tuple[list[Findings], tuple[Edge, Edge]]:
-        with files.writing_to(self._out):
+        with files.writing_to(self._team.out):
             for recorder in self._recorders:
                 recorder.close()
         findings, (first, last) = [auditor.findings() for auditor in self._auditors], self._edges

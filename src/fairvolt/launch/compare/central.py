@@ -4,6 +4,7 @@ It needs no radio and no estimate. Its ratios still pass through each device's g
 has the same ramp limits, lag and crashes as any rule. It knows the present exactly, and nothing of the future.
 """
 
+from collections.abc import Callable
 from dataclasses import fields
 
 import numpy as np
@@ -30,6 +31,14 @@ _HURRY_TICKS = 10 * TICKS_PER_S
 _LEAST_STEP = 0.02
 
 
+class _Told(Rule):
+    decide: Callable[[View], Array]
+
+    def step(self, view: View, heard: Heard) -> Decision:
+        ratio = self.decide(view)[self.lanes.settings["zone"]]
+        return Decision(ratio, np.where(ratio == 0, Why.IDLE, Why.FOLLOWING).astype(np.uint8))
+
+
 class CentralControl(VirtualCluster):
     def __init__(self, region: Scenario, control: str, hosts: Array, host_count: int) -> None:
         plant, zones = Plant(region), len(region.zones)
@@ -44,14 +53,7 @@ class CentralControl(VirtualCluster):
         self._hurry_ticks = np.full(zones, _HURRY_TICKS)
         self._enrolled = np.ones(len(region.devices), bool)
         self._obeying = np.zeros(len(region.devices), bool)
-        decide = self._decide
-
-        class Told(Rule):
-            def step(self, view: View, heard: Heard) -> Decision:
-                ratio = decide(view)[self.lanes.settings["zone"]]
-                return Decision(ratio, np.where(ratio == 0, Why.IDLE, Why.FOLLOWING).astype(np.uint8))
-
-        super().__init__(region, Told, hosts, host_count)
+        super().__init__(region, type("Told", (_Told,), {"decide": self._decide}), hosts, host_count)
 
     def step(self, tick: int, measurements: Array) -> tuple[Array, Array]:
         self._see(tick, measurements)
