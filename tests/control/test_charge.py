@@ -45,8 +45,24 @@ def test_batteries_that_run_out_in_the_reserve_stop_at_the_edge_and_the_rest_car
     left = (run.soc - fleet.soc_min if need > 0 else fleet.soc_max - run.soc)[:, run.batteries]
     assert not run.broken
     assert left.min() >= -1e-6 and left[-1].max() < 0.0002
-    assert abs(run.common[-1]) > abs(need)
+    if need > 0:
+        assert run.common[-1] > need
+    else:  # the source is the worst bus at `need`, so less than that holds the others
+        assert run.common[-1] < run[30:].common[0] - 0.1 and run[10:].in_band
     assert run.exchanged_kw.max() < 0.01
+
+
+@pytest.mark.parametrize("down_s", [0.2, 1.4])
+def test_a_battery_that_is_running_out_goes_on_with_its_vars_after_a_pause(down_s):
+    world = zone(30, battery_share=0.4)
+    fleet = world.devices
+    room = np.linspace(5, 25, 30) * fleet.kw / 3600 / np.maximum(fleet.kwh, 1) * (fleet.kwh > 0)
+    world = needing(2, replace(world, devices=replace(fleet, soc=fleet.soc_min + room)))
+    pause = {"at_s": 14, "kind": "pause", "devices": fleet.name[fleet.kwh > 0].tolist(), "down_s": down_s}
+    run = play(replace(world, source_pu=world.source_pu - 0.1), 20, [pause])[13:]
+    assert np.count_nonzero((run.cmd_kw[10] < run.cmd_kw[0] - 0.3)[run.batteries]) > 3
+    assert (run.q_kvar / (0.44 * fleet.kva))[:, run.batteries].min() > 0.99
+    assert "safety" not in run.broken
 
 
 @pytest.mark.parametrize("drift", [-0.2, 0.2])

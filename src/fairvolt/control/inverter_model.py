@@ -13,6 +13,8 @@ _OBEYED_SHARE = 0.2
 _LOW_SUN = 0.2  # of its rating, under which solar may rightly give fewer vars
 _GRACE_S = 3.0
 _RETRY_S = 600.0
+_LAPSE_S = 1.5  # without a command, after which a battery near its edge can still be given another
+_MOST_SPARE = 0.0005  # of its capacity, kept in hand for such a lapse
 
 
 def _delay_s(settings: Array) -> Array:
@@ -58,21 +60,27 @@ class _Batteries:
         self.at = which(settings["kind"] == BATTERY)
         self.efficiency, self.ramp_kw_s = settings["efficiency"][self.at], settings["ramp_kw_s"][self.at]
         self.lag_s, self.delay_s = settings["lag_s"][self.at], _delay_s(settings)[self.at]
+        # Three cases: as it is, after a lapse, and less all that it may keep in hand.
+        self.held_s = self.delay_s + np.array([[0], [_LAPSE_S], [0]], np.float32)
+        self.spare_kwh = settings["kwh"][self.at] * np.array([[0], [0], [_MOST_SPARE]], np.float32)
 
 
 class Stopping(RowState):
-    """The most that each battery may give and take, if this command is its last."""
+    """The most that each battery may give and take, if this command is its last.
+
+    It aims a little inside that. Right on the limit, one missed tick would leave no safe command within a ramp's step.
+    """
 
     def __init__(self, settings: Array) -> None:
         self._batteries = _Batteries(settings)
         self._recent_kw = np.zeros((len(settings), 2), np.float32)
 
-    def limits_kw(self, above_kwh: Array, below_kwh: Array, measured: Array) -> tuple[Array, Array, Array]:
-        """The batteries' rows, and the least and the most for each."""
+    def limits_kw(self, above_kwh: Array, below_kwh: Array, measured: Array) -> tuple[Array, list[Array], list[Array]]:
+        """The batteries' rows; the least and the most that each may be asked; and those that it should aim within."""
         batteries = self._batteries
         at, efficiency, delay_s = batteries.at, batteries.efficiency, batteries.delay_s
         actual_kw, lag_s = measured["p_kw"][at], batteries.lag_s + delay_s
-        limits = []
+        limits, aims = [], []
         for column, (way, room_kwh) in enumerate(((-1, below_kwh[at] / efficiency), (1, above_kwh[at] * efficiency))):
             flowing_kw = way * actual_kw
             if np.count_nonzero(delay_s):
@@ -80,8 +88,12 @@ class Stopping(RowState):
                 faded_kw = self._recent_kw[at, column] * (1 - TICK_S / (8 * delay_s + TICK_S))
                 recent_kw = self._recent_kw[at, column] = np.maximum(faded_kw, way * measured["cmd_kw"][at])
                 flowing_kw = np.maximum(flowing_kw, np.exp(2 / 8) * recent_kw * (delay_s > 0))
-            limits.append(way * guards.stoppable_kw(room_kwh, flowing_kw, batteries.ramp_kw_s, lag_s, delay_s))
-        return at, limits[0], limits[1]
+            limit_kw, after_lapse_kw, less_spare_kw = guards.stoppable_kw(
+                room_kwh - batteries.spare_kwh, flowing_kw, batteries.ramp_kw_s, lag_s, batteries.held_s
+            )
+            limits.append(way * limit_kw)
+            aims.append(way * np.maximum(after_lapse_kw, less_spare_kw))
+        return at, limits, aims
 
 
 class Obedience(RowState):
