@@ -52,8 +52,18 @@ def commanded_kvar(steps, ratio, why, v_pu=0.97):
         (1, 0.7, Why.FALLBACK, 0.97, 1.4),
         (1, -0.1, Why.DROOP, 1.05, -0.2),
         (1, 0, Why.FALLBACK, 1.01, 0),
+        (1, 0.1, Why.DOUBTED, 0.94, 1),
     ],
-    ids=["no plan", "for too long", "a plan", "alone", "alone and more", "the other way", "alone and above 1 pu"],
+    ids=[
+        "no plan",
+        "for too long",
+        "a plan",
+        "alone",
+        "alone and more",
+        "the other way",
+        "alone and above 1 pu",
+        "doubted",
+    ],
 )
 def test_what_ends_the_hold(steps, ratio, why, v_pu, kvar):
     assert commanded_kvar(steps, ratio, why, v_pu) == pytest.approx(kvar)

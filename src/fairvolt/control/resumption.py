@@ -10,6 +10,7 @@ from fairvolt.units import Array
 HOLD_S = 5.0
 
 _TINY = 1e-3  # kW or kvar
+_BY_OWN_VOLTAGE = (Why.FALLBACK, Why.DROOP, Why.DOUBTED)  # it doubts any breach until it has heard a neighbor
 
 
 class Resumption(RowState):
@@ -42,7 +43,7 @@ class Resumption(RowState):
         if not len(at := self._left_s.nonzero()[0]):
             return
         held_kw, held_kvar = measured["cmd_kw"][at], measured["cmd_kvar"][at]
-        on_its_own = (why[at] == Why.FALLBACK) | (why[at] == Why.DROOP)
+        on_its_own = np.isin(why[at], _BY_OWN_VOLTAGE)
         # What it does by its own voltage starts from nothing, so that counts only once it is more, or the other way.
         overtaken = (kvar[at] * held_kvar < 0) | (abs(kvar[at]) > abs(held_kvar))
         harmful = alone[at] & (held_kvar * (1 - measured["v_pu"][at]) <= 0)
