@@ -71,9 +71,9 @@ def test_a_fleet_that_keeps_restarting_does_not_cost_one_device_the_excuse_of_it
     assert broken(summary, "voltage") == breaches
 
 
-@pytest.mark.parametrize(("late_s", "breaches"), [(0.2, set()), (0.3, {"not at limit"})])
-def test_a_fleet_that_keeps_restarting_is_not_judged_by_a_first_command(late_s, breaches):
+@pytest.mark.parametrize(("late_s", "breaches"), [(1.1, set()), (1.2, {"not at limit"})])
+def test_a_fleet_that_keeps_restarting_is_not_judged_by_a_device_in_its_first_second(late_s, breaches):
     ratio = steps((0, 2), (24, [1.9, 2, 2, 2]), (24 + late_s, 2))
-    epoch = steps(*((4 * starts, [starts] * 4) for starts in range(6)), (24, [6, 5, 5, 5]), (25, [6] * 4))
+    epoch = steps(*((4 * starts, [starts] * 4) for starts in range(6)), (24, [6, 5, 5, 5]), (26, [6] * 4))
     summary = audit(feeder(load(1, 4.5), duration_s=27), ratio=ratio, epoch=epoch)
     assert broken(summary, "voltage") == breaches

@@ -28,6 +28,14 @@ def test_a_polled_device_may_be_behind_by_what_its_command_has_just_moved_and_no
     assert state(audit(line, ratio=lambda t_s: t_s / 60 - np.array([0.06, 0, 0, 0])), "fairness") == "broken"
 
 
+@pytest.mark.parametrize("silent", [True, False])
+def test_a_dip_that_shows_only_after_a_silence_has_ended_is_that_silence_s(silent):
+    line = with_inverters(feeder(duration_s=40, lag_s=2.2, ramp_kw_s=2), poll_s=1.0, dead_s=0.5)
+    ratio = steps((0, 1.15), (32, [1.15, 0.8, 1.15, 1.15]), (33, 1.15))
+    summary = audit(line, ratio=ratio, silent=steps((30, [0, silent, 0, 0]), (33, 0)))
+    assert broken(summary, "fairness") == {"too often silent" if silent else "unfair"}
+
+
 def test_a_polled_device_turns_its_command_in_time_and_its_output_later():
     line = with_inverters(feeder(load(0, 2), duration_s=14), poll_s=1.0, dead_s=1.5)
     assert state(audit(line, ratio=steps((0, -1), (6.9, 0.2)), silent=steps((5, 1))), "fallback") == "kept"

@@ -11,6 +11,7 @@ from fairvolt.audit.stretch import Stretch
 from fairvolt.units import TICKS_PER_S, Array
 
 _LONGEST_LAPSE_TICKS = 30 * TICKS_PER_S
+_HEARING_TICKS = TICKS_PER_S  # for a controller that has just started to hear from its group
 
 
 class Answerable:
@@ -62,7 +63,8 @@ class Answerable:
             return rows
         # The zone's restarts then count no more, but a device that is dead or being re-rated just now cannot answer.
         commanded = stretch.block.command_age_ticks[case.at, devices] <= LATE_AGE_TICKS
-        # Nor can one at its first command, which does not yet show how fast it moves.
+        # Nor can one at its first command, which does not yet show how fast it moves, or one that has just started.
         begun = stretch.before("epoch")[case.at, devices] == stretch.block.epoch[case.at, devices]
+        begun &= stretch.standing.back_at[devices] + _HEARING_TICKS <= tick
         able = devices[commanded & begun & (self._rerated_until[devices] < tick)]
         return able if len(able) else devices
