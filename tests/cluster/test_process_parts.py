@@ -16,7 +16,7 @@ from fairvolt.control.rules import find_rule
 from fairvolt.control.settings import NOBODY
 from fairvolt.errors import InputError
 from fairvolt.grid import nameplates
-from fairvolt.host.inbox import PATIENCE_S, Freshness, Inbox
+from fairvolt.host.inbox import PATIENCE_S, Inbox
 from fairvolt.host.routes import LETTER, Routes, mail_of
 from fairvolt.host.scripted_node import ScriptedNode
 from fairvolt.host.share import read_share
@@ -35,12 +35,18 @@ def measurements(grid, tick, devices, total):
     return Datagram(Kind.MEASUREMENTS, grid, 0, 0, tick, total, 0, rows.tobytes())
 
 
-def taken(inbox):
-    return [(int(row["device"]), int(row["tick"])) for rows in inbox.take().values() for row in rows]
+def taken(inbox, now_s=0):
+    return [(int(row["device"]), int(row["tick"])) for rows in inbox.take(now_s).values() for row in rows]
+
+
+def emptied_inbox(*grids):
+    inbox = Inbox(list(grids))
+    inbox.emptied(0)
+    return inbox
 
 
 def test_a_host_steps_once_the_tick_is_whole_or_its_patience_ends():
-    inbox = Inbox([7])
+    inbox = emptied_inbox(7)
     assert not inbox.due(100)
     inbox.put(measurements(7, 0, [1], 2), 0)
     assert not inbox.due(0)
@@ -53,7 +59,7 @@ def test_a_host_steps_once_the_tick_is_whole_or_its_patience_ends():
 
 
 def test_a_host_that_fell_behind_answers_only_the_newest_tick():
-    inbox = Inbox([7])
+    inbox = emptied_inbox(7)
     for tick in (3, 4, 9, 5):
         inbox.put(measurements(7, tick, [1], 1), 0)
     assert taken(inbox) == [(1, 9)]
@@ -63,7 +69,7 @@ def test_a_host_that_fell_behind_answers_only_the_newest_tick():
 
 
 def test_a_grid_process_that_lags_is_still_answered():
-    inbox = Inbox([7, 8])
+    inbox = emptied_inbox(7, 8)
     for tick in range(10, 13):
         inbox.put(measurements(8, tick - 5, [2], 1), tick)
         inbox.put(measurements(7, tick, [1], 1), tick)
@@ -198,11 +204,19 @@ def test_what_cannot_be_prepared_is_refused(prepared, tmp_path):
 
 
 def test_measurements_are_current_only_while_they_keep_coming():
-    freshness = Freshness()
-    assert not freshness.is_current(0)
-    freshness.step(0)
-    assert freshness.is_current(0.5) and not freshness.is_current(1.5)
-    freshness.step(540)  # a backlog, read on waking
-    assert not freshness.is_current(540) and not freshness.is_current(540.5)
-    freshness.step(540.5)
-    assert freshness.is_current(540.5)
+    inbox = emptied_inbox(7)
+    assert not inbox.is_current(0)
+    inbox.put(measurements(7, 0, [1], 1), 0)
+    assert taken(inbox) == [(1, 0)]
+    assert inbox.is_current(0.5) and not inbox.is_current(1.5)
+
+
+def test_a_backlog_that_is_read_on_waking_is_neither_answered_nor_shown_however_long_the_reading_takes():
+    inbox = emptied_inbox(7)
+    for tick in range(1, 9):
+        inbox.put(measurements(7, tick, [1], 1), now_s := 540 + tick / 10)
+        assert taken(inbox, now_s) == [] and not inbox.is_current(now_s) and not inbox.due(now_s + 1)
+    inbox.emptied(541)
+    inbox.put(measurements(7, 5411, [1], 1), 541.1)
+    assert taken(inbox, 541.1) == [(1, 5411)] and inbox.is_current(541.1)
+    assert inbox.stale_rows == 8

@@ -49,7 +49,8 @@ def test_one_node_for_all_acts_as_one_for_each_controller():
 
 
 @pytest.mark.parametrize("rule", rule_names())
-def test_devices_from_no_table_join_find_their_neighbors_and_take_their_share(rule):
+@pytest.mark.parametrize("together", [False, True])
+def test_devices_from_no_table_join_find_their_neighbors_and_take_their_share(rule, together):
     blocks, cluster, world, hosts = [], VirtualCluster(WORLD, rule, HOSTS, 3), WORLD, HOSTS
     node, run, answers = cluster.node, RegionRun(WORLD, cluster, blocks.append, block_ticks=1), []
     cluster.operator.step = lambda tick, node: answers.extend(node.answers())
@@ -66,7 +67,8 @@ def test_devices_from_no_table_join_find_their_neighbors_and_take_their_share(ru
         world, hosts = with_device(world, joins[-1]), np.append(hosts, joins[-1].host)
         run.grid.grow(world)
     # They come in any order, and again and again.
-    assert [sum(node.join(join) for join in reversed(joins)) > 0 for _ in range(4)][-1] is False
+    batches = [joins[::-1]] if together else [[join] for join in reversed(joins)]
+    assert [sum(node.join(*batch) for batch in batches) > 0 for _ in range(4)][-1] is False
     steps(5)
     assert not blocks[-1].enrolled[0, 24:].any()
     for join in joins:

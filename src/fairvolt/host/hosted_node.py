@@ -92,12 +92,16 @@ class HostedNode:
     def describe(self, answer: Answer) -> dict[str, Any]:
         return answer_message(answer)
 
-    def join(self, join: NewDevice) -> bool:
-        """Take in a newly installed device, or the links to it. False if there was nothing new for this node."""
-        if (grown := joined(self.fleet, self.placement, join)) is None:
-            return False
-        self._grow(*grown)
-        return True
+    def join(self, *joins: NewDevice) -> bool:
+        """Take in newly installed devices, or the links to them. False if there was nothing new for this node."""
+        fleet, placement, relinked = self.fleet, self.placement, list[int]()
+        for join in joins:
+            if grown := joined(fleet, placement, join):
+                fleet, placement, ids = grown
+                relinked += ids
+        if relinked:
+            self._grow(fleet, placement, relinked)
+        return bool(relinked)
 
     def status(self, device: int) -> dict[str, Any]:
         return self.core.status(device, self.up_to_date)
@@ -108,7 +112,7 @@ class HostedNode:
     def _grow(self, fleet: Fleet, placement: Placement, relinked: Sequence[int]) -> Array:
         old_rows = self.core.grow(fleet, placement, relinked)
         self.radio.relink(self.core.ids, fleet.neighbors)
-        self._load(np.setdiff1d(np.arange(len(fleet)), old_rows))
+        self._load(np.delete(np.arange(len(fleet)), old_rows))
         return old_rows
 
     def _reclaim(self, tick: int) -> None:

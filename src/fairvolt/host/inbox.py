@@ -10,30 +10,39 @@ from fairvolt.wire.datagram import Datagram
 from fairvolt.wire.endpoint import rows_of
 
 PATIENCE_S = 0.04  # for the rest of a tick's measurements, once some have come
-_BACKLOG_S = 0.3
 
 
 @dataclass
 class _Batch:
     tick: int = -1
     missing_rows: int = 0
+    since_s: float = -math.inf  # it came no earlier
     datagrams: list[Datagram] = field(default_factory=list)
 
 
 class Inbox:
-    """Holds only the newest tick of each grid process, so a host that falls behind skips to the present."""
+    """Holds only the newest tick of each grid process, so a host that falls behind skips to the present.
+
+    A full socket keeps its oldest datagrams, so after a freeze even the newest may be old. All that a host knows of
+    their age is that they came after it last found its sockets empty.
+    """
 
     def __init__(self, grids: list[int]) -> None:
         self.tick = -1  # the last one taken
         self.stale_rows = 0
         self.deadline_s: float | None = None
         self._batches = {grid: _Batch() for grid in grids}
+        self._emptied_s = self._taken_since_s = -math.inf
+
+    def emptied(self, at_s: float) -> None:
+        """Whatever had come by `at_s` has been `put`."""
+        self._emptied_s = at_s
 
     def put(self, datagram: Datagram, now_s: float) -> None:
         batch, rows = self._batches[datagram.sender], len(datagram.rows) // MEASUREMENT.itemsize
         if datagram.tick > batch.tick:
-            self.stale_rows += sum(len(old.rows) for old in batch.datagrams) // MEASUREMENT.itemsize
-            batch = self._batches[datagram.sender] = _Batch(datagram.tick, datagram.total_rows)
+            self._discard(batch)
+            batch = self._batches[datagram.sender] = _Batch(datagram.tick, datagram.total_rows, self._emptied_s)
         if datagram.tick < batch.tick or rows > batch.missing_rows:
             self.stale_rows += rows
             return
@@ -48,29 +57,27 @@ class Inbox:
         whole = all(batch.tick > self.tick and not batch.missing_rows for batch in self._batches.values())
         return whole or now_s >= self.deadline_s
 
-    def take(self) -> dict[int, Array]:
-        """The measurements from each grid process that has sent any. One that lags goes along with the others."""
-        self.tick, self.deadline_s = max(batch.tick for batch in self._batches.values()), None
-        taken = {
-            grid: rows_of(batch.datagrams, MEASUREMENT) for grid, batch in self._batches.items() if batch.datagrams
-        }
-        for batch in self._batches.values():
+    def take(self, now_s: float) -> dict[int, Array]:
+        """The current measurements from each grid process that has any. One that lags goes along with the others."""
+        self.deadline_s = None
+        current = {}
+        for grid, batch in self._batches.items():
+            if now_s - batch.since_s > MEASUREMENT_LIFE_S:
+                self._discard(batch)
+            elif batch.datagrams:
+                current[grid] = batch
+        if current:
+            self.tick = max(batch.tick for batch in self._batches.values())
+            self._taken_since_s = min(batch.since_s for batch in current.values())
+        taken = {grid: rows_of(batch.datagrams, MEASUREMENT) for grid, batch in current.items()}
+        for batch in current.values():
             batch.datagrams = []
         return taken
 
-
-class Freshness:
-    """Whether the last measurements show the present. Those read just after a freeze may have waited for any time."""
-
-    def __init__(self) -> None:
-        self._stepped_s: float | None = None
-        self._doubted_until_s = -math.inf
-
-    def step(self, now_s: float) -> None:
-        if self._stepped_s is not None and now_s - self._stepped_s > MEASUREMENT_LIFE_S:
-            self._doubted_until_s = now_s + _BACKLOG_S
-        self._stepped_s = now_s
-
     def is_current(self, now_s: float) -> bool:
-        stepped_s = self._stepped_s
-        return stepped_s is not None and stepped_s >= self._doubted_until_s and now_s - stepped_s <= MEASUREMENT_LIFE_S
+        """Whether the measurements last taken still show the present."""
+        return now_s - self._taken_since_s <= MEASUREMENT_LIFE_S
+
+    def _discard(self, batch: _Batch) -> None:
+        self.stale_rows += sum(len(datagram.rows) for datagram in batch.datagrams) // MEASUREMENT.itemsize
+        batch.datagrams = []

@@ -4,6 +4,7 @@ import json
 import secrets
 import time
 from contextlib import ExitStack
+from itertools import islice
 from pathlib import Path
 
 import numpy as np
@@ -16,7 +17,7 @@ from fairvolt.errors import InputError
 from fairvolt.host.api import HostApi
 from fairvolt.host.directory import Directory, NotKnownYet
 from fairvolt.host.hosted_node import HostedNode
-from fairvolt.host.inbox import Freshness, Inbox
+from fairvolt.host.inbox import Inbox
 from fairvolt.host.metrics import StepTimes, exposition
 from fairvolt.host.peer_link import FENCED_EXIT, PeerLink
 from fairvolt.host.scripted_node import ScriptedNode
@@ -30,7 +31,7 @@ from fairvolt.signals import MEASUREMENT
 from fairvolt.units import TICKS_PER_S, Array
 from fairvolt.wire.addresses import Address, grid_number, listening
 from fairvolt.wire.answers import answers
-from fairvolt.wire.datagram import Datagram, Kind
+from fairvolt.wire.datagram import Kind
 from fairvolt.wire.endpoint import Endpoint
 from fairvolt.wire.folder import ClusterFolder
 from fairvolt.wire.hearing import HearingReports
@@ -39,6 +40,7 @@ from fairvolt.wire.service import Stop, Tail, usage
 _IDLE_WAKE_S = 0.25
 _GRID_SILENCE_S = 2.0
 _CATCH_UP_S = 0.05
+_JOINS_PER_TICK = 16
 _FROM_GRID = {Kind.MEASUREMENTS: MEASUREMENT, Kind.JOIN: np.dtype(np.uint8)}
 
 
@@ -82,7 +84,8 @@ class HostProcess:
 
     def _begin(self, share: Share) -> None:
         self._grids = [grid_number(grid) for grid in share.grids]
-        self._inbox, self._freshness = Inbox(self._grids), Freshness()
+        self._inbox = Inbox(self._grids)
+        self._announced: dict[bytes, None] = {}  # descriptions of installed devices, in their order
         self._hearing = HearingReports()
         self._live_events = Tail(self._folder.live_events_path)
         self._clock_offset_s = time.time() - time.monotonic()
@@ -110,10 +113,10 @@ class HostProcess:
     def _turn(self) -> None:
         inbox = self._inbox
         timeout_s = _IDLE_WAKE_S if inbox.deadline_s is None else inbox.deadline_s - time.monotonic()
-        self._sort(self._endpoint.receive(timeout_s), now_s := time.monotonic())
+        now_s = self._receive(timeout_s)
         # After a stall, older ticks lie in front of the present one: read on before answering any.
-        while self._endpoint.has_more and time.monotonic() - now_s < _CATCH_UP_S:
-            self._sort(self._endpoint.receive(0), now_s)
+        while self._endpoint.has_more() and time.monotonic() - now_s < _CATCH_UP_S:
+            self._receive(0)
         if inbox.due(now_s):
             self._step(time.monotonic())
         elif now_s - self._tended_s >= _IDLE_WAKE_S:
@@ -122,12 +125,18 @@ class HostProcess:
             self._greeted_s = now_s
             self._endpoint.greet_silent()
 
-    def _sort(self, arrived: list[Datagram], now_s: float) -> None:
+    def _receive(self, timeout_s: float) -> float:
+        """Returns when the wait ended."""
+        began_s = time.monotonic()
+        arrived, now_s = self._endpoint.receive(timeout_s), time.monotonic()
         for datagram in self._link.deliver(arrived):
             if datagram.kind == Kind.MEASUREMENTS:
                 self._inbox.put(datagram, now_s)
             else:
-                self._join(datagram.rows)
+                self._announced[bytes(datagram.rows)] = None
+        if not any(map(self._endpoint.has_more, self._grids)):
+            self._inbox.emptied(began_s)
+        return now_s
 
     def _idle(self, now_s: float) -> None:
         self._tended_s = now_s
@@ -138,7 +147,11 @@ class HostProcess:
             log("waiting_for_grid", level="warning", tick=self._inbox.tick)
 
     def _step(self, now_s: float) -> None:
-        before, by_grid = self._inbox.tick, self._inbox.take()
+        before, by_grid = self._inbox.tick, self._inbox.take(now_s)
+        if not by_grid:
+            self._exchange()
+            self._tended_s = now_s
+            return
         tick = self._inbox.tick
         if isinstance(self._node, ScriptedNode):
             for line in self._live_events.lines():
@@ -150,7 +163,8 @@ class HostProcess:
         self._link.send(tick, output)
         self._node.arrive(tick, output.frames, output.mail)
         self._report_hearing(tick, now_s)
-        self._freshness.step(now_s)
+        if self._announced:
+            self._take_in_installed()
         self._exchange()
         self._steps.add(time.monotonic() - now_s)
         if self._stepped_s is None:
@@ -163,7 +177,7 @@ class HostProcess:
         self._fenced = bool(self._node.fenced.all())
 
     def _exchange(self) -> None:
-        self._node.up_to_date = self._freshness.is_current(time.monotonic())
+        self._node.up_to_date = self._inbox.is_current(time.monotonic())
         self._api.exchange(self._node)
 
     def _answer(self, by_grid: dict[int, Array], output: Output) -> None:
@@ -178,16 +192,20 @@ class HostProcess:
         if heard_s and (rows := self._hearing.due(tick, now_s, heard_s)) is not None:
             self._endpoint.send(self._grids[0], Kind.UNHEARD, tick, rows)
 
-    def _join(self, description: bytes) -> None:
-        try:
-            join = Join.decode(description)
-        except InputError:
-            self._endpoint.counts["malformed"] += 1
-            return
-        if self._node.join(join):
+    def _take_in_installed(self) -> None:
+        """Together, and after this tick's commands have gone, since it rebuilds every row."""
+        joins = []
+        for description in list(islice(self._announced, _JOINS_PER_TICK)):
+            del self._announced[description]
+            try:
+                joins.append(Join.decode(description))
+            except InputError:
+                self._endpoint.counts["malformed"] += 1
+        if self._node.join(*joins):
             self._link.relink()
-            if join.host == self._index:
-                self._api.learn(join.name, join.id)
+            for join in joins:
+                if join.id in self._node.core.ids:
+                    self._api.learn(join.name, join.id)
 
     def _add_event(self, node: ScriptedNode, line: bytes) -> None:
         try:

@@ -64,7 +64,6 @@ class _Peer:
 class Endpoint:
     def __init__(self, number: int, address: Address, key: bytes) -> None:
         self.counts: Counter[str] = Counter(dict.fromkeys(("sent", "sent_bytes", "received", *_DROP_REASONS), 0))
-        self.has_more = False  # the last `receive` left datagrams unread
         self.strangers: set[int] = set()  # numbers that have called with the key, and are no peers
         self._number = number
         self._seal = Seal(key)
@@ -72,6 +71,7 @@ class Endpoint:
         self._selector = selectors.DefaultSelector()
         self._junk: Counter[socket.socket] = Counter()
         self._resting: dict[socket.socket, float] = {}
+        self._unread: set[socket.socket] = set()
         self._port = Port(resolve(address))
         self.address = self._port.address
         self._open = self._new_socket()
@@ -141,10 +141,14 @@ class Endpoint:
         if self._resting:
             timeout_s = min(timeout_s, self._wake_rested())
         fresh: list[Datagram] = []
-        self.has_more = False
+        self._unread.clear()
         for key, _ in self._selector.select(max(timeout_s, 0)):
             self._read(key.data, fresh)
         return fresh
+
+    def has_more(self, number: int | None = None) -> bool:
+        """The last `receive` left datagrams unread: from that peer, or from anyone."""
+        return bool(self._unread) if number is None else self._peers[number].sock in self._unread
 
     def close(self) -> None:
         self._selector.close()
@@ -230,7 +234,7 @@ class Endpoint:
             if self._junk[sock] >= _JUNK_ALLOWANCE:
                 self._rest(sock)
                 return
-        self.has_more = True
+        self._unread.add(sock)
 
     def _admit(self, datagram: Datagram, source: Address, fresh: list[Datagram]) -> None:
         peer = self._peers.get(datagram.sender)
