@@ -1,6 +1,6 @@
 """OpenDSS's InvControl with the IEEE 1547-2018 defaults against fairvolt, on one imported feeder, fleet and weather.
 
-    fairvolt import ../shared/feeders/ieee8500/Run.dss --out ieee8500 --solar 2400 --batteries 600
+    fairvolt import path/to/ieee8500/Run.dss --out ieee8500 --solar 2400 --batteries 600
     python benchmarks/invcontrol.py ieee8500
 
 Both start from the same tap and capacitor positions with inverters at unity power factor, and run on one core.

@@ -19,5 +19,8 @@ The device borrows the settings of the electrically nearest one, since a host ha
 state afresh, because a rule may keep it in the order of their links; they keep their epochs and go on commanding.
 
 ## What it costs
+Taking one in rebuilds every row: 19 ms on a host of 2,850. A host that thawed to 36 of them spent 0.7 s on that before it answered a tick, and the audit rightly
+found it behind real time. It now takes in up to 16 at once, after the tick's commands have gone. In one drill each, the thawed host drove again after 1.2 s and after 0.2 s.
+
 The first repeat of a description can come in any order, so applying it compares links rather than remembering what was seen.
 Hosts know a scenario's faults by device id, so one aimed at a feeder does not hit a device that joined it.

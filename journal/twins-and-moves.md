@@ -35,3 +35,13 @@ from the output. And a controller that wanted a whole step down found no command
 A woken twin first reads its backlog, and those measurements look new. So a reading counts as current only if the host has stepped within
 the last second, and has kept stepping for 0.3 s since any gap. I first meant to work out a measurement's age from its tick. But a restarted
 grid resumes at the tick where it stopped, so every later reading would have seemed as old as the outage.
+
+The 0.3 s was a guess at how long a backlog takes to read, and on a busy machine it was too short. A full socket keeps its oldest datagrams, so a host
+that had been frozen for 3 s stepped on a tick from the start of the freeze, and showed it as current. That probably also explains two commands that pushed
+away from 1.0 pu: the next step saw little time pass, while the radio's log saw 3 s of silence. I did not reproduce those.
+
+| option | verdict |
+|---|---|
+| A longer doubt | The same guess, and the host would still command from the backlog. |
+| The kernel's time of arrival | Exact, but not given by every kernel and sandbox. |
+| **A datagram came after the host last found that socket empty** | Chosen. It is a bound and no guess. What may be over 1 s old is dropped, which costs a thawed host at most one tick. |
