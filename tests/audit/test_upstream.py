@@ -7,6 +7,7 @@ from tiny_grids import event
 
 from fairvolt.audit.table import lines
 from fairvolt.opendss.importer import FleetOrder, import_feeder
+from fairvolt.scenario.events import with_events
 from fairvolt.scenario.members import with_regulators
 
 FEEDER = """
@@ -54,6 +55,13 @@ def test_a_held_bus_is_excused_only_while_no_reserve_is_spent_on_it(feeder, sett
     assert f"held upstream by {holder}" in "".join(lines(summary))
     assert summary["least"]["curtailed_kwh"] == summary["least"]["kvarh"] == 0
     assert broken(audit(scenario, ratio=steps((0, -1.3))), "voltage") == {"reserve spent in vain"}
+
+
+@pytest.mark.parametrize(("duration_s", "rules"), [(22, set()), (26, {"reserve spent in vain"})])
+def test_reserve_is_in_vain_only_ten_seconds_after_another_bus_last_needed_it(feeder, duration_s, rules):
+    scenario = feeder(1.056, duration_s=duration_s, extra="new load.near bus1=sourcebus.1 phases=1 kv=7.2 kw=1", far=8)
+    scenario = with_events(scenario, [{"at_s": 14, "kind": "solar", "to": 0.3}])
+    assert broken(audit(scenario, ratio=steps((0, -1.3))), "voltage") == rules
 
 
 @pytest.mark.parametrize("source_pu", [1.056, 0.944])

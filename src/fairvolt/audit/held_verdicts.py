@@ -8,6 +8,7 @@ from fairvolt.audit.plant import Plant
 from fairvolt.audit.ratios import TOLERANCE
 from fairvolt.audit.roster import NEVER
 from fairvolt.audit.upstream import HELD_PU, Held, Upstream
+from fairvolt.units import TICKS_PER_S
 
 
 class HeldVerdicts:
@@ -26,13 +27,15 @@ class HeldVerdicts:
         headroom_kw = (stretch.outputs.table.inject_kw if side > 0 else stretch.outputs.table.absorb_kw)[at, rows]
         beyond_kw = side * stretch.outputs.kw[side < 0][at, rows] - headroom_kw
         spending = (ratio > 1 + TOLERANCE) & (beyond_kw > 0) & ~stretch.standing.faulty[rows]
-        if not spending.any() or case.tick - self._reserve_needed_at[rows].max() < DEADLINE_TICKS:
+        needless_ticks = case.tick - self._reserve_needed_at[rows].max()
+        if not spending.any() or needless_ticks < TICKS_PER_S:
             return Verdict(HELD, True, holder=holder)
         kw = np.zeros(len(self._plant.kind))
         kw[rows] = -side * np.maximum(beyond_kw, 0)
         without_pu = case.v_pu[free] + self._plant.network.response(kw, 0 * kw)[free]
         if case.is_out(without_pu - side * HELD_PU).any():
-            self._reserve_needed_at[rows] = case.tick
+            self._reserve_needed_at[rows], needless_ticks = case.tick, 0
+        if needless_ticks < DEADLINE_TICKS:
             return Verdict(HELD, True, holder=holder)
         detail = f"{np.count_nonzero(spending)} of {len(rows)} devices spend reserve that no other bus needs"
         return Verdict(HELD, False, detail, rows[spending][np.argsort(-ratio[spending])], holder=holder)
