@@ -70,7 +70,10 @@ def _study_wires(scenario: Scenario, network: Network, settings: Array) -> None:
     kw, kvar = reach(devices.kind, devices.kva, devices.kw, above, below, sun_kw).power(_CORNERS[:, None])
     kw, kvar = np.diff(kw, axis=0), np.diff(kvar.clip(-devices.kvar_absorb, devices.kvar_inject), axis=0)
     segments = network.response(kw, kvar)
-    swing = np.maximum(network.at_devices(segments), _own_zone_swing(scenario, network, kw, kvar))
+    alone = _own_zone_swing(scenario, network, kw, kvar)
+    swing = np.maximum(network.at_devices(segments), alone)
+    if scenario.circuit is not None:
+        settings["others_spill_share"] = 1 - (alone[0] / np.maximum(swing[0], 1e-9)).clip(0.2, 1)
     settings["swing_pu"] = np.maximum(swing, _LEAST_SWING_PU).T * scenario.inverters.swing_error
     widest = np.zeros(len(scenario.zones))
     np.maximum.at(widest, devices.zone, settings["swing_pu"][:, 1:3].max(axis=1))

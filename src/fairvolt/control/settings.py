@@ -34,6 +34,7 @@ SETTINGS = np.dtype(
         ("band_pu", "<f4", 2),
         ("swing_pu", "<f4", 4),  # its voltage's rise over each of -2..-1, -1..0, 0..1 and 1..2, in full sun
         ("zone_swing_pu", "<f4"),  # the largest swing over the headroom of any device in its zone
+        ("others_spill_share", "<f4"),  # of the first swing, what it owes to other zones that curtail with its own
         ("behind_regulator", "?"),
         ("has_members", "?"),  # its feeder's regulators are members
         # The next two hold while its regulator keeps its own settings. Sides are low [0] and high [1].

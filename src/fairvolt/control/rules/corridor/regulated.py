@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from fairvolt.control.droop import PRESSED_PU
 from fairvolt.control.reading import BAND_PU, HIGH, Reading
 from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes, View
@@ -10,10 +11,11 @@ from fairvolt.control.rules.corridor.droop import EDGE_PU
 from fairvolt.control.rules.corridor.plan import Plan
 from fairvolt.control.rules.corridor.timetable import Timetable
 from fairvolt.control.selection import which
-from fairvolt.units import RATIO_LIMIT, Array
+from fairvolt.units import RATIO_LIMIT, TICK_S, Array
 
 _MOST_DRAG_PU = 0.025  # how much further than its own bus one raise may move the zone's far end
-_SPILL_FOR_ROOM, _LEAST_ROOM_PU = 0.04, 0.0005  # near a source, the usual room would cost a quarter of the sun
+_FEEBLE_PU = 0.02  # of swing for all of the sun. Near a source, room is so dear that a lane keeps less
+_SUN_MEMORY_S = 1200.0
 
 
 class Regulated(RowState):
@@ -26,9 +28,9 @@ class Regulated(RowState):
         self._most_step = np.where(settings["regulated"][:, None], _MOST_DRAG_PU / drag_pu, np.float32(np.inf))
         self._held_by_source = settings["most_absorbed"] == 0
         self.most_absorbed = np.where(self.behind, np.float32(RATIO_LIMIT), settings["most_absorbed"])
-        room_pu = (_SPILL_FOR_ROOM * settings["swing_pu"][:, 0]).clip(_LEAST_ROOM_PU, BAND_PU - EDGE_PU)
-        self._spill_aim_pu = (BAND_PU - room_pu) * settings["regulated"]
-        self._spilling_pu = np.zeros(count, np.float32)
+        self._regulated = settings["regulated"].copy()
+        self._feeble = self._regulated & (settings["swing_pu"][:, 0] < _FEEBLE_PU)
+        self._spilling_pu, self._brightest = np.zeros((2, count), np.float32)
         self._least_aim_pu = np.zeros((count, 2), np.float32, order="F")
         guard_pu = np.where(self._has_members, members.GUARD_PU, own_taps.GUARD_PU)
         self._most_guard_pu = np.where(self.behind, guard_pu, np.inf).astype(np.float32)
@@ -36,15 +38,23 @@ class Regulated(RowState):
     def step(self, view: View, reading: Reading, reached: Array, plan: Plan, timetable: Timetable) -> None:
         if len(held := which(self._held_by_source)):  # nothing that the zone can do would help
             reading.strain_pu[held, HIGH] = reading.limit_strain_pu[held, HIGH] = -BAND_PU
-        # It lets go of twice its slack, or a spill that a tap or a cloud has made needless would outlast the promise.
-        slack_pu = np.maximum(self._spill_aim_pu - reading.strain_pu[:, HIGH], 0)
-        self._spilling_pu = (self._spill_aim_pu + slack_pu) * (reached < -1)
+        if np.count_nonzero(self._regulated):
+            self._weigh_spill(view, reading, reached)
         if len(at := which(self.behind & self._has_members)):
             bounds = self.members.step(at, reading, reached[at], timetable.crossing_s[at])
             self._least_aim_pu[at], self.most_absorbed[at] = bounds
         if len(at := which(self.behind & ~self._has_members)):
             bounds = self.own_taps.step(at, view.sun[at], reading, reached[at], plan, timetable)
             self._least_aim_pu[at], self.most_absorbed[at] = bounds
+
+    def _weigh_spill(self, view: View, reading: Reading, reached: Array) -> None:
+        reading.strain_pu[:, HIGH] -= np.float32(BAND_PU - PRESSED_PU) * self._feeble
+        # Its own roof may be under a cloud while its zone is not. It would then underrate the swing, and ring.
+        self._brightest = np.fmax(self._brightest * np.float32(1 - TICK_S / _SUN_MEMORY_S), view.sun)
+        reading.swing.follow_sun(np.where(self._regulated, (view.sun + self._brightest) / 2, view.sun))
+        # It lets go of twice its slack, or a spill that a tap or a cloud has made needless would outlast the promise.
+        slack_pu = np.maximum(EDGE_PU - reading.strain_pu[:, HIGH], 0)
+        self._spilling_pu = (EDGE_PU + slack_pu) * (self._regulated & (reached < -1))
 
     def aim_pu(self, at: Array, side: int, guard_pu: Array) -> Array:
         """A regulator gives back whatever takes it out of its own band, so to aim further in would wind both up."""
