@@ -80,6 +80,6 @@ def test_a_bus_that_its_regulator_holds_is_excused_unless_reserve_is_spent_on_it
         phase = (s.world.devices.zone == "C").to_numpy()
         s.q_kvar[:, phase] = -0.44 * s.kva[:, phase]
         s.p_kw[:, phase] = np.where(s.solar, 0.5 * s.sun_kw, -s.kw)[:, phase]
-        s.switches[:, REGULATOR_C] += 2  # as it would tap to give that back
+        s.switches[:, REGULATOR_C] = s.switches[0, REGULATOR_C] + 3  # as it would tap to give that back
 
     assert ("voltage", "held upstream, with no reserve spent on it") in breaches_after(curtail, record)

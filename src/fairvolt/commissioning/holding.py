@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from fairvolt.control.reading import HIGH
 from fairvolt.grid.network import Network
 from fairvolt.grid.unbalanced.network import UnbalancedNetwork
 from fairvolt.scenario.model import Scenario
@@ -36,6 +37,9 @@ def study_holding(scenario: Scenario, network: Network, settings: Array, kw: Arr
         strain_pu = way * (network.at_devices(rest.v_pu) - 1) - band_pu / 2 + _DOUBT_PU - worth * lasting_pu[segment]
         # A battery cannot see the sun, so it takes the worst.
         strain_pu += np.maximum(way * rise_pu, 0) * (devices.kind != SOLAR)
+        if side == HIGH:  # a bus that is in band wherever its regulator rests is never held out of it
+            top_pu = network.at_devices(rest.v_pu) + band_pu / 2 + np.maximum(rise_pu, 0) + _DOUBT_PU
+            settings["most_absorbed"][behind & (top_pu < scenario.band_pu[1])] = RATIO_LIMIT
         terms = np.c_[strain_pu, way * rise_pu * (devices.kind == SOLAR)]
         settings["held_strain_pu"][:, side] = terms * (behind & (worth < 1))[:, None]
 

@@ -106,7 +106,7 @@ class Corridor(Rule):
         common = self._spill.with_notice(claims, common)
         regulated = needs.regulated
         ratio = needs.droop.step(
-            needs.reading, view, regulated.members.base(common), regulated.own_taps.on_curve, regulated.most_absorbed
+            needs.reading, view, regulated.members.base(common), regulated.own_taps.given_up, regulated.most_absorbed
         )
         return Decision(ratio, self._why(view, common, ratio), *self._speak(view, ratio))
 

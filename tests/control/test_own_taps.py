@@ -1,0 +1,43 @@
+"""The default rule behind regulators that keep their own settings."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from member_feeders import feeder, ganged, run
+
+from fairvolt.control.rules.corridor.own_taps import BesideOwnTaps
+from fairvolt.scenario.members import with_regulators
+
+
+def own(scenario, **changes):
+    return replace(with_regulators(scenario, "own"), **changes)
+
+
+def test_a_weak_zone_stays_fair_against_a_high_set_point_and_brings_its_buses_in():
+    found = run(own(feeder(extra="edit regcontrol.reg vreg=126.5", solar=200), solar=0.8, load=0.3), 80)
+    assert found.broken == []
+    assert found.summary["promises"]["fairness"]["exercised"]
+
+
+@pytest.mark.parametrize("taps", [32, 64])
+def test_a_strong_zone_gives_up_when_taps_of_either_size_climb_against_it(taps, monkeypatch):
+    given_up, step = [], BesideOwnTaps.step
+
+    def watched(own_taps, *args):
+        given_up.append(own_taps.given_up.all())
+        return step(own_taps, *args)
+
+    monkeypatch.setattr(BesideOwnTaps, "step", watched)
+    weak = f"edit regcontrol.reg vreg=125\nedit line.s1 length=30\nedit transformer.reg wdg=2 numtaps={taps}"
+    run(own(feeder(extra=weak, solar=240), solar=0.8, load=0.3), 50)
+    assert not given_up[50] and given_up[-1]
+
+
+def test_a_spill_for_a_roof_under_a_cloud_does_not_ring():
+    scenario = own(feeder(((ganged, "reg", 3),), solar=240), source_pu=1.047, solar=1.0, load=0.2)
+    near = [name for name in scenario.buses.name if name.startswith(("p2.", "p3."))]
+    found = run(scenario, 110, [{"at_s": 20, "kind": "solar", "to": 0.2, "over_s": 20, "buses": near}])
+    assert found.summary["curtailed_kwh"] > 0.05 * found.summary["sun_kwh"]
+    assert found.broken == []
+    assert np.ptp(found.v_pu[-400:], axis=0).max() < 0.001
