@@ -6,7 +6,6 @@ each lane follows a curve of its own voltage, which acts mostly at the far roofs
 
 import numpy as np
 
-from fairvolt.control.droop import PRESSED_PU
 from fairvolt.control.reading import BAND_PU, HIGH, LOW, Reading
 from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes
@@ -43,9 +42,10 @@ class BesideOwnTaps(RowState):
         held_pu = terms_pu[..., 0] + terms_pu[..., 1] * np.fmax(sun[:, None], 0) + reading.shift_pu[at]
         self._held_low[at] = held_pu[:, LOW] > EDGE_PU
 
-        lost = self._overpowers[at] & (held_pu[:, HIGH] > EDGE_PU) & (strain_pu > PRESSED_PU)
+        # It renews the mark while its curve is at work, or that would let go at once.
+        hopeless = self.given_up[at] | (self._overpowers[at] & (held_pu[:, HIGH] > EDGE_PU))
+        lost = hopeless & (strain_pu > BAND_PU - _OWN_BAND_PU)
         lost |= self._can_wind[at] & (self._count_climbs(at, reading, reached) > _LOST_PU)
-        lost |= self.given_up[at] & (strain_pu > BAND_PU - _OWN_BAND_PU)  # or its curve would let go at once
         left_s = timetable.left(plan, at, GIVEN_UP, 1)
         if len(renewing := at[lost & (left_s < _GIVEN_UP_S / 2)]):
             timetable.raise_to(plan, renewing, GIVEN_UP, 1, np.full(len(renewing), _GIVEN_UP_S))
