@@ -153,7 +153,8 @@ class Controllers:
         if self._switches:
             (heard_rows, frames), heard_of_sections = carried.sorted_apart(heard_rows, frames, self._rule_frame_type)
             member, is_own = own_view.member & (own["kind"] != SWITCH), self._switches.regulator_is_own()
-            view = self._for_lanes(replace(own_view, member=member, regulator_is_own=is_own))
+            told = replace(own_view, regulator_is_own=is_own, section_strain_pu=self._switches.section_strain_pu())
+            view = self._for_lanes(replace(told, member=member))
         decision = self._rule.step(view, self._sorted_into_lanes(heard_rows, frames))
         rows = slice(len(self.fleet))
         powers = (wanted[rows] for wanted in self._rule.power(view, decision))
@@ -212,6 +213,7 @@ class Controllers:
             reach=Reach(*(getattr(view.reach, corner.name)[row] for corner in fields(Reach))),
             resuming=self._memory.resumption.holding[row] & self._rule.lanes.own,
             held_ratio=None if view.held_ratio is None else view.held_ratio[row] * self._rule.lanes.own,
+            section_strain_pu=None if view.section_strain_pu is None else view.section_strain_pu[row],
             regulator_is_own=None if view.regulator_is_own is None else view.regulator_is_own[row],
         )
 

@@ -38,6 +38,7 @@ class View:
     resuming: Array | bool = False  # it has restarted, and holds its last command until the rule gives it a ratio
     held_ratio: Array | None = None  # what that command stands for, and 0 in other lanes; None while none resumes
     regulator_is_own: Array | None = None  # with members: its nearest regulator has gone back to its own settings
+    section_strain_pu: Array | None = None  # with members, (lanes, side): the worst that it has heard of its section
 
 
 @dataclass(frozen=True)

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from fairvolt.control.droop import SILENCE_S
+from fairvolt.control.reading import BAND_PU
 from fairvolt.control.rows import RowState, Saved
 from fairvolt.control.rule import FRAME_HEADER, View
 from fairvolt.control.settings import NOBODY, Fleet
@@ -96,6 +97,12 @@ class SwitchLayer:
 
     def regulator_is_own(self) -> Array:
         return self._rows.regulator.is_own
+
+    def section_strain_pu(self) -> Array:
+        """(rows, side): how far below and above 1.0 pu the customers of its regulator lie, as far as each has heard."""
+        strain_pu = np.full((len(self._fleet), 2), NOTHING_PU)
+        strain_pu[self._lane_row[self._regulated]] = self._lanes.envelope.value_pu[self._regulated, READ] + BAND_PU
+        return strain_pu
 
     def step(self, view: View, measured: Array, ratio: Array, heard_rows: Array, frames: Array) -> Switching:
         """`view` and the rule's `ratio` have a value for each row. `frames[i]` reached `heard_rows[i]`."""

@@ -26,7 +26,7 @@ _AMPLE_PU = 0.012  # beyond its margin
 _DRAG_ROOM_PU = 0.025
 _SHAKEN_S = 10.0
 _INSIST_S = 5.0
-_COVER_S = 30.0
+_COVER_S, _COVER_AT_LIMIT_S = 30.0, 12.0  # it hears of the steps below only once that section has read them
 
 
 class Regulator(RowState):
@@ -109,7 +109,7 @@ class Regulator(RowState):
         below_pu = highest(strain_pu, below)
         need_steps = ((below_pu + self._margin_pu) / self._size_pu - 0.5).clip(0, 2)
         wanted = (need_steps > 0) & (below_pu - whole_pu[:, ::-1] > _BALANCE_STEPS * self._size_pu)
-        haste = np.where(highest(outlook.read_pu, below) > AT_LIMIT_PU, wait_s / _INSIST_S, need_steps)
+        haste = np.where(highest(outlook.read_pu, below) > AT_LIMIT_PU, wait_s / _COVER_AT_LIMIT_S, need_steps)
         self._owed_below_s = (self._owed_below_s + haste * passed_s) * wanted
         return self._owed_below_s > wait_s
 

@@ -9,13 +9,17 @@ from fairvolt.control.inverter_model import response_s
 from fairvolt.control.reading import BAND_PU, Reading, clip
 from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes
+from fairvolt.control.rules.corridor.plan import SPARE_RATIO
 from fairvolt.units import TICK_S, Array
 
 _JUMP_PU = 0.012  # a little more than a shock; whatever room it leaves adds to that
 _DRIFT_PU_S = 0.004  # about what the taps can follow
+_SOUND_S = 0.25  # a reading is the median of three
 _AIM_PU = 0.03
 _GAIN, _MOST_GAIN = 4.0, 2.0  # for its excess over the aim, and for the jump: lanes that have room do nothing
-_LASTS_S, _FADES_S = 24.0, 16.0  # of the 30 s in which the group need not be fair
+_UNFAIR_S = 30.0  # after a shock, the group need not be fair for this long
+_LASTS_S, _FADES_S = 24.0, 16.0
+_REBOUND_PU, _REBOUND_S = 0.062, 6.0  # taps and pushes that overshoot leave less strain, and get a short brace
 _EASE_PU, _EASE_S = 0.02, 2.0  # with more room than this it lets go sooner
 
 
@@ -23,27 +27,40 @@ class Brace(RowState):
     """Arrays are (lanes, side)."""
 
     def __init__(self, lanes: Lanes) -> None:
+        count = len(lanes.settings)
         self._swing_pu = lanes.settings["swing_pu"][:, [2, 1]].copy()
         self._arrival_s = 1 + response_s(lanes.settings)
-        self._before_pu = np.full_like(self._swing_pu, np.inf)
-        self._helped_pu, self.left_s, self.push = np.zeros((3, *self._swing_pu.shape), np.float32)
+        self._sound_s = np.zeros(count, np.float32)  # since its reading was last missing or stuck
+        self._before_pu, self._helped_pu, self._helped, self._shaken_s = np.zeros((4, count, 2), np.float32)
+        self.left_s, self.push = np.zeros((2, count, 2), np.float32)
 
     def step(self, at: Array, reading: Reading, helped: Array) -> None:
         """`helped` is the push that its zone has reached toward each side."""
         strain_pu, push, left_s = reading.strain_pu[at], self.push[at], self.left_s[at]
-        before_pu = np.minimum(self._before_pu[at] + _DRIFT_PU_S * TICK_S, strain_pu)
-        helped_pu = (helped + push) * self._swing_pu[at]
-        most_helped_pu = self._helped_pu[at] = np.maximum(self._helped_pu[at] - _DRIFT_PU_S * TICK_S, helped_pu)
-        jump_pu = strain_pu - before_pu - _MOST_GAIN * (most_helped_pu - helped_pu)  # help that ends is no shock
-        least_pu = np.maximum(_JUMP_PU, _DRIFT_PU_S * reading.meter.poll_s[at, None])  # a polled drift is no jump
-        # A jump soon after its own push the other way may be that push's doing.
-        shocked = (jump_pu > least_pu + np.maximum(BAND_PU - strain_pu, 0)) & (left_s[:, ::-1] < _FADES_S)
-        self._before_pu[at] = np.where(reading.seeing[at, None], np.where(shocked, strain_pu, before_pu), np.inf)
+        jump_pu, least_pu = self._jump_pu(at, reading, helped), _DRIFT_PU_S * reading.meter.poll_s[at, None]
+        beyond_pu = jump_pu - np.maximum(_JUMP_PU, least_pu)  # a polled drift is no jump
+        # What control itself does is no shock, so a long brace for it would be unfair.
+        rebound = ((self._shaken_s[at, ::-1] > 0) | (helped < -SPARE_RATIO)) & (strain_pu < _REBOUND_PU)
+        self._shaken_s[at] = np.where((beyond_pu > 0) & ~rebound, _UNFAIR_S, self._shaken_s[at] - TICK_S)
+        shocked = (beyond_pu > np.maximum(BAND_PU - strain_pu, 0)) & (~rebound | (strain_pu > BAND_PU))
+        self._before_pu[at] = np.where(shocked, reading.own_strain_pu[at], self._before_pu[at])
+
+        push -= np.maximum(helped - self._helped[at], 0)  # what its zone takes over, it need not do as well
         push -= push * TICK_S / np.maximum(left_s, TICK_S) * (left_s < _FADES_S)
         undone_pu = shocked * clip(_GAIN * (strain_pu - _AIM_PU), 0, np.minimum(_MOST_GAIN * jump_pu, strain_pu))
         push += (undone_pu - np.maximum(_EASE_PU - strain_pu, 0) * (TICK_S / _EASE_S)) / self._swing_pu[at]
-        self.push[at] = clip(push, 0, 1) * ~shocked[:, ::-1]
-        self.left_s[at] = np.where(shocked, _LASTS_S, np.maximum(left_s - TICK_S, 0))
+        self.push[at], self._helped[at] = clip(push, 0, 1) * ~shocked[:, ::-1], helped
+        self.left_s[at] = np.maximum(left_s - TICK_S, shocked * np.where(rebound, _REBOUND_S, _LASTS_S))
+
+    def _jump_pu(self, at: Array, reading: Reading, helped: Array) -> Array:
+        """How far its own bus has lately outrun a drift. Those in its care jump whenever a neighbor falls silent."""
+        own_pu, helped_pu = reading.own_strain_pu[at], (helped + self.push[at]) * self._swing_pu[at]
+        self._sound_s[at] = (self._sound_s[at] + TICK_S) * (reading.seeing & ~reading.stuck)[at]
+        # A jump soon after its own push the other way may be that push's doing.
+        blind = (self.left_s[at, ::-1] >= _FADES_S) | (self._sound_s[at, None] < _SOUND_S)
+        self._before_pu[at] = np.where(blind, own_pu, np.minimum(self._before_pu[at] + _DRIFT_PU_S * TICK_S, own_pu))
+        self._helped_pu[at] = np.maximum(self._helped_pu[at] - _DRIFT_PU_S * TICK_S, helped_pu)
+        return own_pu - self._before_pu[at] - _MOST_GAIN * (self._helped_pu[at] - helped_pu)  # help that ends is none
 
     def is_arriving(self, at: Array) -> Array:
         return self.left_s[at] > _LASTS_S - self._arrival_s[at, None]

@@ -1,52 +1,86 @@
-"""What a lane does differently behind a member regulator, whose taps work for it."""
+"""What a lane does differently on a feeder whose regulators are members, and so work for it."""
 
 import numpy as np
 
-from fairvolt.control.droop import PRESSED_PU
 from fairvolt.control.reading import BAND_PU, DIRECTIONS, HIGH, Reading, clip
 from fairvolt.control.rows import RowState
-from fairvolt.control.rule import Lanes
+from fairvolt.control.rule import Lanes, View
 from fairvolt.control.rules.corridor.brace import Brace
-from fairvolt.control.rules.corridor.droop import EDGE_PU
-from fairvolt.control.rules.corridor.plan import SPARE_RATIO
+from fairvolt.control.rules.corridor.drag import NEAR_PU, TAPS_AIM_PU, TAPS_PU_S, Drag
+from fairvolt.control.rules.corridor.plan import GUARD, LIMIT, SPARE_RATIO
+from fairvolt.control.selection import which
 from fairvolt.units import RATIO_LIMIT, TICK_S, Array
 
-GUARD_PU = 0.008  # over one tap, and under the 0.01 that member taps keep by themselves
-_WAITING_PU, _WAIT_S = 0.045, 8.0  # member taps that leave a bus this near its limit for this long cannot help it
-_TAPS_PU_S, _MOST_LEEWAY_PU = 0.003, 0.02  # the room that they can make while a push spreads
-_BRACE_SHARE = 0.5  # of its own brace, how much the zone is taken to be doing
+GUARD_PU = 0.014  # two taps, for a bus that the taps cannot help
+_WAIT_S = 8.0  # taps that leave a bus near its limit for this long cannot help it,
+_CRAMPED_PU = 0.073  # nor can they take over from a brace in a section this wide
+_EASY_PU, _FORGETS = 0.032, 0.3  # with less strain it slowly comes to count on them again
+_BRACE_SHARE = 0.25  # of its own brace, how much the zone is taken to be doing
+_HEDGE_PU = 0.02  # the most that it plans for a shock, in case the taps cannot take it all
+_SUDDEN_GUARD_PU = 0.004
+_BEARS_ALL_PU = 5.0  # an aim so far out that no ratio reaches it
 
 
 class BesideMembers(RowState):
     def __init__(self, lanes: Lanes) -> None:
-        self.counts_on_taps = lanes.settings["behind_regulator"] & lanes.settings["has_members"]
-        self._brace = Brace(lanes)
-        self._waited_s = np.zeros(len(lanes.settings), np.float32)
+        settings = lanes.settings
+        beside = settings["regulated"] & settings["has_members"]
+        self._behind, self._above = beside & settings["behind_regulator"], beside & ~settings["behind_regulator"]
+        self.counts_on_taps = self._behind.copy()
+        self._brace, self._drag = Brace(lanes), Drag(lanes)
+        self._waited_s = np.zeros((len(settings), 2), np.float32)
+        self._swing_pu = settings["swing_pu"][:, [2, 1]].clip(1e-6)
+        self._ratio_per_s = np.where(beside, TAPS_PU_S / settings["zone_swing_pu"].clip(1e-6), np.float32(np.inf))
 
-    def step(self, at: Array, reading: Reading, reached: Array, crossing_s: Array) -> tuple[Array, Array]:
+    def step(self, at: Array, view: View, reading: Reading, reached: Array) -> tuple[Array, Array]:
         """Returns the least strain that each lane aims for on each side, and the most ratio that it absorbs."""
-        strain_pu, helped = reading.strain_pu[at], DIRECTIONS.T * reached[:, None]
-        self._brace.step(at, reading, helped)
+        brace, strain_pu, helped = self._brace, reading.strain_pu[at], DIRECTIONS.T * reached[:, None]
+        section_pu = 0 * strain_pu if view.section_strain_pu is None else view.section_strain_pu[at]
+        brace.step(at, reading, helped)
+        opposed, arriving, relief_pu = helped < -SPARE_RATIO / 5, brace.is_arriving(at), brace.relief_pu(at)
+
+        worst_pu, waited_s = strain_pu + _BRACE_SHARE * relief_pu, self._waited_s[at]
+        easy = worst_pu < np.where(waited_s < _WAIT_S, TAPS_AIM_PU, _EASY_PU)
+        waited_s += TICK_S * ((worst_pu > NEAR_PU) - _FORGETS * easy)
+        waited_s[(relief_pu > 0) & ~arriving & (strain_pu + section_pu[:, ::-1] > _CRAMPED_PU)] = 2 * _WAIT_S
+        self._waited_s[at] = waited_s.clip(0, 2 * _WAIT_S) * ~opposed
+        counting = self._waited_s[at] < _WAIT_S
+        self.counts_on_taps[at] = counting.all(axis=1)
+
+        # Its taps will step away from a push for another section, unless a great shock has made that push stale.
+        unhelped = opposed | ((helped < SPARE_RATIO / 5) & (strain_pu < TAPS_AIM_PU))
+        bearing = self._drag.step(at, strain_pu, section_pu) & unhelped & (relief_pu < BAND_PU)
         # No reserve is spent before the brace has shown what the vars can do.
-        most_absorbed = np.where(self._brace.is_arriving(at)[:, HIGH] & (reached >= -1), 1, RATIO_LIMIT)
-        worst_pu = np.maximum(*(strain_pu + _BRACE_SHARE * self._brace.relief_pu(at)).T)
-        waited_s = self._waited_s[at] + TICK_S * (worst_pu > _WAITING_PU) - TICK_S * (worst_pu < BAND_PU - GUARD_PU)
-        self._waited_s[at], self.counts_on_taps[at] = waited_s.clip(0, 2 * _WAIT_S), waited_s < _WAIT_S
-        # Its taps will step away from a push for another section, so it does not hold that push back.
-        bearing = (helped < -SPARE_RATIO / 5) | ((helped < SPARE_RATIO / 5) & (strain_pu < BAND_PU - GUARD_PU))
-        bearing &= (strain_pu < PRESSED_PU) & self.counts_on_taps[at, None]
-        return bearing * (EDGE_PU + np.minimum(_TAPS_PU_S * crossing_s, _MOST_LEEWAY_PU))[:, None], most_absorbed
+        most_absorbed = np.where(arriving[:, HIGH] & (reached >= -1), 1, RATIO_LIMIT)
+        return np.where(bearing, _BEARS_ALL_PU, TAPS_AIM_PU * counting), most_absorbed
 
     def base(self, common: Array) -> Array:
-        """The group's ratio with each lane's brace, which never reaches into the reserve."""
-        low, high = self._brace.push.T
-        return clip(common + low - high, np.minimum(common, -1), np.maximum(common, 1))
+        """The group's ratio as far as each lane can bear it, and its brace, which never reaches into the reserve."""
+        if not len(at := which(self._behind)):
+            return common
+        base, borne, (low, high) = common.copy(), self._drag.borne(at, common[at]), self._brace.push[at].T
+        base[at] = clip(borne + low - high, np.minimum(borne, -1), np.maximum(borne, 1))
+        return base
 
     def gain(self, at: Array, gain: Array | float) -> Array:
         """Member taps take half of a shortfall."""
         return np.where(self.counts_on_taps[at], 0.5, gain).astype(np.float32)
 
     def limit(self, most: Array, at: Array, side: int, reached: Array) -> None:
-        """A claim for a shock that the brace and the taps are answering would land on top of them."""
-        waiting = self.counts_on_taps[at] & (self._brace.left_s[at, side] > 0)
-        most[waiting] = np.maximum(reached[waiting, None], 0)
+        """A full claim for a shock that the brace and the taps are answering would land on top of them."""
+        waiting = self._is_waiting(at, side)
+        most[waiting] = (np.maximum(reached[waiting], 0) + _HEDGE_PU / self._swing_pu[at[waiting], side])[:, None]
+
+    def limit_planned(self, pushes: Array, at: Array, before: Array, period_s: Array) -> None:
+        """From the knot `before`, a plan moves the zone's far end no faster than the taps can follow."""
+        np.minimum(pushes, (np.maximum(before, 0) + self._ratio_per_s[at] * period_s)[:, None], out=pushes)
+
+    def limit_sudden(self, pushes: Array, at: Array, side: int, reached: Array) -> None:
+        """No taps can follow a claim on the present. So a bus above them leaves most of its guard to the plan."""
+        above, waiting = self._above[at], self._is_waiting(at, side)
+        most = pushes[above, LIMIT] + _SUDDEN_GUARD_PU / self._swing_pu[at[above], side]
+        pushes[above, GUARD] = np.minimum(pushes[above, GUARD], most)
+        pushes[waiting] = np.minimum(pushes[waiting], np.maximum(reached[waiting, None], 0))
+
+    def _is_waiting(self, at: Array, side: int) -> Array:
+        return self.counts_on_taps[at] & (self._brace.left_s[at, side] > 0)

@@ -42,6 +42,8 @@ def _plan_side(claims: Claims, options: Options, at: Array, side: int, far: Arra
     base = np.where(spreading, np.minimum(reached, now), reached)
     exact = needs.pushes(at, side, base, gain, 1, needs.overdue_pu(at, side) * ~spreading)
     exact[:, GUARD] = np.maximum(exact[:, GUARD], recharge)
+    before = np.maximum(DIRECTION[side] * claims.plan.ratio_at(at, far - 1), reached)
+    needs.regulated.members.limit_planned(exact, at, before, claims.timetable.period_s[at])
     # A bus that can bear the other side's push stays quiet until that push comes near what it can bear.
     if len(rows := which(exact[:, GUARD] > np.where(opposed, planned - _LOOKOUT_RATIO, -np.maximum(now, 0)))):
         at, exact, opposed = at[rows], exact[rows], opposed[rows]

@@ -41,7 +41,7 @@ class Regulated(RowState):
         if np.count_nonzero(self._regulated):
             self._weigh_spill(view, reading, reached)
         if len(at := which(self.behind & self._has_members)):
-            bounds = self.members.step(at, reading, reached[at], timetable.crossing_s[at])
+            bounds = self.members.step(at, view, reading, reached[at])
             self._least_aim_pu[at], self.most_absorbed[at] = bounds
         if len(at := which(self.behind & ~self._has_members)):
             bounds = self.own_taps.step(at, view.sun[at], reading, reached[at], plan, timetable)

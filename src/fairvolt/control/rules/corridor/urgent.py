@@ -28,6 +28,7 @@ def press(claims: Claims, able: Array) -> None:
         at = at[strain_pu[at] - suspect_pu > np.minimum(bearable_pu[at], PRESSED_PU)]
         gain = needs.regulated.members.gain(at, 1)
         pushes = needs.pushes(at, side, direction * needs.reached[at], gain, 1, gain * needs.overdue_pu(at, side))
+        needs.regulated.members.limit_sudden(pushes, at, side, direction * needs.reached[at])
         # Needs that keep it out may be stale, or come from beyond a one-way cut. Those that are real come back.
         blocked = pushes[:, LIMIT] + VALUE.take(plan.levels[at, other, LIMIT].max(axis=1)) > 0
         upheld = plan.marks[at, PLACE + other] > claims.timetable.tick[at]
