@@ -39,3 +39,10 @@ def test_it_answers_a_jump_and_never_a_polled_drift(poll_s, over_s, braces, monk
     run(scenario, 40, [{"at_s": 10, "kind": "source", "to": 1.06, "over_s": over_s}])
     assert (max(pushes) > 0) == braces
     assert pushes[-1] == 0
+
+
+def test_a_sensor_that_sticks_and_recovers_is_no_shock():
+    scenario = feeder()
+    device = str(scenario.devices.name[np.flatnonzero(scenario.devices.kind != SWITCH)[-1]])
+    stuck = {"at_s": 35, "kind": "sensor", "fault": "stuck", "pu": 1.06, "devices": [device], "down_s": 5}
+    assert run(scenario, 60, [stuck]).broken == []
