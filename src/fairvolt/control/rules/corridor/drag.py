@@ -11,7 +11,7 @@ from fairvolt.control.reading import BAND_PU, DIRECTIONS, HIGH, LOW, SMOOTHING_S
 from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes
 from fairvolt.control.rules.corridor.plan import SPARE_RATIO
-from fairvolt.units import TICK_S, Array
+from fairvolt.units import RATIO_LIMIT, TICK_S, Array
 
 TAPS_PU_S = 0.003  # a tap every two seconds
 TAPS_AIM_PU = 0.042  # over one tap from the limit, and nearer than member taps keep a bus by themselves
@@ -37,7 +37,8 @@ class Drag(RowState):
         borne_s = self._borne_s[at] + TICK_S * (_OUT_WEIGHT * out + (strain_pu > NEAR_PU) - (strain_pu < TAPS_AIM_PU))
         self._borne_s[at] = borne_s.clip(0, 1.25 * _BEARS_S)
         room_pu = NEAR_PU - np.maximum(strain_pu, section_pu - _STALE_PU)
-        self._bearable[at] = np.maximum(_ROOM_SHARE * room_pu / swing_pu - DIRECTIONS.T * self._shown[at, None], 0)
+        bearable = np.maximum(_ROOM_SHARE * room_pu / swing_pu - DIRECTIONS.T * self._shown[at, None], 0)
+        self._bearable[at] = np.where(strain_pu[:, ::-1] > TAPS_AIM_PU, RATIO_LIMIT, bearable)  # it needs that push
         # Taps step only for a bus at its limit, so it goes on at their pace even without room.
         self._withheld[at] = np.maximum(self._withheld[at] - TAPS_PU_S * TICK_S * ~out / swing_pu, 0)
         return borne_s < _BEARS_S
