@@ -18,6 +18,8 @@ _LONGEST_WAIT_TICKS = 120
 class SendingTuning:
     urgent_gap_s: float = 0.6  # between two frames with news of the present
     planned_gap_s: float = 1.2  # or of the future
+    planned_gaps_s: float = np.inf  # over all hops: news that meets other news may wait at each
+    two_frames_s: float = 1.0  # at most two in this time, which bounds the burst that a shock causes
     beat_s: tuple[float, float, float] = (8.0, 5.0, 1.0)  # by thinness
     idle_beat_s: float = 11.0
     beacon_s: float = 1.0
@@ -35,6 +37,8 @@ class Sending(RowState):
         self._tuning = tuning
         self._dice = chance.keys(0, "voice", settings["id"].astype(np.uint64) << np.uint64(16) | settings["zone"])
         self._thinness = settings["thinness"].astype(np.int32)
+        gap_s = tuning.planned_gaps_s / np.maximum(settings["hops"], 1)
+        self._planned_gap_s = gap_s.clip(tuning.planned_gap_s / 2, tuning.planned_gap_s)
         self._flight_ticks = np.ceil(1.5 * settings["hop_s"] * TICKS_PER_S).astype(np.int32)
         links = np.maximum((lanes.neighbors != NOBODY).sum(axis=1), 1)
         self._answer_odds = (255 * np.minimum(tuning.answers / links, 1)).astype(np.uint8)
@@ -55,7 +59,7 @@ class Sending(RowState):
         np.minimum.at(self._wait_ticks, at, ticks)
 
     def tell(self, at: Array, urgent: Array) -> None:
-        gap_ticks = np.where(urgent, self._tuning.urgent_gap_s, self._tuning.planned_gap_s) * TICKS_PER_S
+        gap_ticks = np.where(urgent, self._tuning.urgent_gap_s, self._planned_gap_s[at]) * TICKS_PER_S
         self._send_within(at, np.maximum(np.rint(gap_ticks).astype(np.int32) - self._since_news_ticks[at], 0))
         self._has_news[at] = True
         self._echo_ticks[at] = self._wait_ticks[at] + 2 * self._flight_ticks[at] + 2
@@ -98,8 +102,8 @@ class Sending(RowState):
         calling = acting & (self._quiet_ticks >= self._beacon_ticks)
         calling |= calls & (self._quiet_ticks >= self._tuning.call_s * TICKS_PER_S)
         at = which((self._wait_ticks <= 0) | asking | calling)
-        # Two frames in any second bound the burst that a shock causes. A bridge has no other way across.
-        at = at[(self._quiet_ticks[at] + self._last_gap_ticks[at] >= TICKS_PER_S) | (self._thinness[at] == 2)]
+        rested = self._quiet_ticks[at] + self._last_gap_ticks[at] >= round(self._tuning.two_frames_s * TICKS_PER_S)
+        at = at[rested | (self._thinness[at] == 2)]  # a bridge has no other way across
         odds = self._send(at, age_ticks, active, asking) if len(at) else at
         self._since_news_ticks += 1
         self._wait_ticks -= 1
