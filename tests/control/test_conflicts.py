@@ -64,3 +64,15 @@ def test_a_hopeless_branch_costs_the_other_nothing(tmp_path):
     run = play(forked(tmp_path, 55, with_batteries=False))
     assert not run.broken and run.summary["v_min_pu"] < 0.92
     assert run[:10].v_pu.max() < 1.06 and run[16:].v_pu.max() < 1.05
+
+
+def test_homes_beside_a_hopeless_branch_stay_in_band_as_well_as_on_a_local_curve(tmp_path):
+    world = forked(tmp_path, 55, with_batteries=False)
+    ours, local = (play(world, rule=rule).summary["out_of_band_bus_s"] for rule in ("corridor", "local"))
+    assert ours <= local
+
+
+def test_a_deep_conflict_keeps_as_much_guard_as_it_has_room_for():
+    limit = np.float32([[2] * 3, [0.3] * 3])
+    ratio = choose_ratio(limit + 0.2, limit, np.float32([-1] * 3), np.float32([0, 0.1, 1]))
+    np.testing.assert_allclose(ratio, [-0.3, -0.4, -0.5], atol=1e-6)

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from fairvolt.control.reading import DIRECTION, clip
+from fairvolt.control.reading import DIRECTION, HIGH, LOW, clip
 from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes
 from fairvolt.control.rules.corridor.claims import Claims
@@ -17,6 +17,9 @@ _NEEDY_PU = (-0.009, 0.02)  # past the edge: from where a bus names its district
 _TICKS_PER_PU = 5000  # so that the neediest has the latest mark
 _LEAN_WIDTH = 0.3  # in the log of how much more a lane moves one district than the other
 _LEAN_S = 5.0
+_ROOM_PU = 0.002  # the most that one side's guard may cost the other's bus,
+_ROOM_SHARE = 0.25  # or this share of how far out that bus is anyway
+_AMPLE_PU = 0.01
 
 
 class Conflict(RowState):
@@ -26,24 +29,26 @@ class Conflict(RowState):
 
     def step(self, claims: Claims, able: Array) -> None:
         if len(at := which(claims.plan.crossed | (claims.plan.lean != 0))):
-            self._name_districts(claims, at, able[at])
-            self._lean(claims, at)
+            timetable = claims.timetable
+            until = timetable.tick[at] + (timetable.crossing_s[at] + LAPSE_S) * TICKS_PER_S + 2 * _RENEWAL_TICKS
+            self._name_districts(claims, at, able[at], until)
+            self._lean(claims, at, until)
 
-    def _name_districts(self, claims: Claims, at: Array, able: Array) -> None:
-        """A place's mark is the tick at which it lapses, with the district for its last four bits."""
-        needs, plan, timetable = claims.needs, claims.plan, claims.timetable
-        until = timetable.tick[at] + (timetable.crossing_s[at] + LAPSE_S) * TICKS_PER_S + 2 * _RENEWAL_TICKS
+    def _name_districts(self, claims: Claims, at: Array, able: Array, until: Array) -> None:
+        """A place's mark is the tick at which it lapses, `until` at the edge, with the district in four bits."""
+        needs, plan = claims.needs, claims.plan
         for side, direction in enumerate(DIRECTION):
             past_pu = needs.reading.strain_pu[at, side] - EDGE_PU
-            mark = (until + np.minimum(past_pu, _NEEDY_PU[1]) * _TICKS_PER_PU).astype(np.int64)
-            due = able & (past_pu > _NEEDY_PU[0]) & (mark > plan.marks[at, PLACE + side] + _RENEWAL_TICKS)
+            mark = (until + clip(past_pu, *_NEEDY_PU) * _TICKS_PER_PU).astype(np.int64)
+            due = able & ((past_pu > _NEEDY_PU[0]) | (plan.apart[at] & claims.is_leading(at, side)))
+            due &= mark > plan.marks[at, PLACE + side] + _RENEWAL_TICKS
             if len(lanes := at[due]):
                 mark = mark[due] // DISTRICTS * DISTRICTS + self._district[lanes, side]
                 own = needs.pushes(lanes, side, direction * needs.reached[lanes], 1, 1)[:, LIMIT]
                 crossing = own + VALUE.take(plan.levels[lanes, 1 - side, LIMIT, :3].max(axis=1)) > 0
                 plan.mark(lanes[crossing], PLACE + side, mark[crossing])
 
-    def _lean(self, claims: Claims, at: Array) -> None:
+    def _lean(self, claims: Claims, at: Array, until: Array) -> None:
         """A side that has named no district since its reset is stale or cannot hear, so all follow the other."""
         plan = claims.plan
         places = plan.marks[at, PLACE : PLACE + 2]
@@ -53,6 +58,12 @@ class Conflict(RowState):
         low_spent, high_spent = (VALUE.take(plan.levels[at, :, LIMIT, 0]) >= RATIO_LIMIT).T
         by_wires, torn = clip((low - high) / _LEAN_WIDTH + low_spent - high_spent, -1, 1), low_named & high_named
         lean = np.where(torn, by_wires, 1.0 * low_named - high_named)
+        # It keeps as much guard as costs the other side little, by how much less it moves that side.
+        past_pu = (np.where(lean > 0, places[:, HIGH], places[:, LOW]) - until) / _TICKS_PER_PU
+        room_pu = clip(_ROOM_SHARE * past_pu, 0, _ROOM_PU) * np.exp(abs(low - high))
+        room_pu += _ROOM_PU * ~np.where(lean > 0, high_spent, low_spent)
+        plan.room[at] = np.where(torn, room_pu / claims.needs.reading.swing.inject[at], 2 * RATIO_LIMIT)
+        plan.apart[at] = torn & plan.crossed[at] & (room_pu > _AMPLE_PU)
         # Two buses of one side may take turns at being the neediest, so it leans to where they are on average.
         known, self._torn[at] = plan.lean[at] * (torn & self._torn[at]), torn
         plan.lean[at] = np.where(known == 0, lean, known + (lean - known) * (TICK_S / _LEAN_S)) * plan.crossed[at]

@@ -18,12 +18,13 @@ from fairvolt.units import SOLAR, TICK_S, Array
 KEEP_PU = 0.001  # slack smaller than this is kept
 _GUARD_PU_PER_S = 0.0003  # more guard for each second that the zone needs to answer
 _RESERVE_GUARD_PU = 0.004  # less for the first of a spill, since to spill for a bus that would be in band is harm
-_FREE_SPILL = 0.025  # under the 5% that counts as harm
+FREE_SPILL = 0.025  # under the 5% that counts as harm
 _DROPPED_SPILL = 0.15  # beside taps, so much of a needless spill goes at once: by shares it would outlast the promise
 _SPILL_CREDIT = 0.7  # of the reserve's swing, what is surely curtailment's; half that where the sun is unseen
 _PATIENT_PU, _PATIENCE_S = 0.052, 7.5
 _OVERDUE_GAIN = 1.5  # for each second that a bus stays out, it asks for this multiple of its excess on top,
 _OVERDUE_PU = 0.0003  # and this for the square of those seconds, as the deadline nears
+_LASTING_S = 8.0
 _SPREAD_SHARE = 0.17  # of a crossing: the time constant with which an unplanned change takes effect
 
 
@@ -39,8 +40,9 @@ class Needs(RowState):
         self.guard_pu = np.minimum(guard_pu, options.guard_per_swing * settings["swing_pu"][:, [2, 1]], order="F")
         self._spill_credit = np.where(settings["kind"] == SOLAR, _SPILL_CREDIT, _SPILL_CREDIT / 2)
         self._spill_credit *= 1 - settings["others_spill_share"]
-        self._dropped_spill = np.where(settings["regulated"], _DROPPED_SPILL, _FREE_SPILL)
+        self._dropped_spill = np.where(settings["regulated"], _DROPPED_SPILL, FREE_SPILL)
         self.reached = np.zeros(count, np.float32)  # the ratio that the zone had reached at the last reading
+        self.lasting = np.zeros(count, np.float32)  # and its mean over the last seconds
         self._arriving = np.zeros((count, 2), np.float32, order="F")  # halfway through the inverters, and through them
         self._unspread = np.zeros(count, np.float32)  # the part of this lane's ratio that the others have yet to hear
         self.out_s = np.zeros((count, 2), np.float32, order="F")  # for how long its bus has been pressed
@@ -57,6 +59,7 @@ class Needs(RowState):
             stage *= abs(stage) > 1e-6  # subnormal numbers are slow
             source = stage
         self.reached = np.where(self.reading.meter.fresh, source, self.reached)
+        self.lasting += (self.reached - self.lasting) * (TICK_S / _LASTING_S)
 
     def time_spells(self, able: Array) -> None:
         strain_pu = self.reading.strain_pu
@@ -128,7 +131,7 @@ class Needs(RowState):
             )
             # What is being spilled goes by shares, like any slack, since the swing may be underrated.
             kept_spill = (base - 1) * _SPILL_CREDIT * (release < 1) - self._dropped_spill[at]
-            least_spill = 1 + np.maximum(_FREE_SPILL, kept_spill)
+            least_spill = 1 + np.maximum(FREE_SPILL, kept_spill)
             most = np.where(strain_pu - doubt.unusual_pu + extra_pu - vars_pu > PRESSED_PU, np.inf, least_spill)
             pushes = np.minimum(pushes, most[:, None])
         pushes = np.minimum(pushes, self.regulated.most(at, side, direction * self.reached[at]))

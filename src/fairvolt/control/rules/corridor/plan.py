@@ -48,12 +48,13 @@ def _any_in_row(levels: Array) -> Array:
     return reduce(np.bitwise_or, levels.reshape(len(levels), _CELLS).view(np.uint64).T) != 0
 
 
-def choose_ratio(guard: Array, limit: Array, lean: Array | float = 0) -> Array:
+def choose_ratio(guard: Array, limit: Array, lean: Array | float = 0, room: Array | float = 0) -> Array:
     """The ratio for these needs, which have the side on their first axis.
 
     It is the one nearest 0 that keeps both guards. If there is none, both sides give up the same share of theirs.
     If not even the limits can both be kept, it is the nearest to 0 between them: no bus is pushed out to help another.
-    From there a lane that leans toward the low bus (up to 1) or the high one (down to -1) goes to meet that one's need.
+    From there a lane that leans toward the low bus (up to 1) or the high one (down to -1) goes to meet that one's need,
+    and on toward its guard by as much as `room`.
     """
     give = np.maximum(guard - limit, _LEAST_GIVE)
     kept = guard - give * (np.maximum(guard[LOW] + guard[HIGH], 0) / (give[LOW] + give[HIGH]))
@@ -61,9 +62,9 @@ def choose_ratio(guard: Array, limit: Array, lean: Array | float = 0) -> Array:
     crossed = limit[LOW] + limit[HIGH] > 0
     ratio = clip(np.minimum(np.maximum(kept[LOW], 0), -kept[HIGH]) * ~crossed, floor, ceiling)
     if np.count_nonzero(lean):
-        # In a deep conflict it keeps some guard again, but little that would drag the other bus along.
+        # In a shallow conflict it keeps no guard: that drags the other bus along, and the conflict would never end.
         depth = clip(limit[LOW] + limit[HIGH] - 0.5, 0, 1)
-        low, high = limit + depth * np.maximum(np.minimum(guard, 0) - limit, 0.15 * give)
+        low, high = np.minimum(np.maximum(guard, 0), limit + depth * room)
         ratio += (np.where(lean > 0, low, -high) - ratio) * abs(lean) * crossed
     return clip(ratio, -RATIO_LIMIT, RATIO_LIMIT)
 
@@ -77,7 +78,8 @@ class Plan(RowState):
         self.led_tick = np.full((count, 2), NEVER, order="F")  # when it last made a claim of its own
         self.led_level = np.zeros((count, 2), np.uint8, order="F")  # and the most that it has lately claimed
         self.voided = np.zeros((count, 2), bool, order="F")  # by a reset that it has yet to answer
-        self.lean = np.zeros(count, np.float32)  # see `choose_ratio`
+        self.lean, self.room = np.zeros((2, count), np.float32)  # see `choose_ratio`
+        self.apart = np.zeros(count, bool)  # in a conflict, it hardly moves the other side: it keeps its whole guard
         self.changed = np.zeros(count, bool)  # since the last `choose`, other than by rolling on
         self.ratio = np.zeros((count, KNOTS), np.float32, order="F")
         self.active = np.zeros(count, bool)
@@ -155,6 +157,6 @@ class Plan(RowState):
     def choose(self, at: Array) -> None:
         # Lanes go last here, because NumPy is quick only along a long axis.
         needs = VALUE.take(np.ascontiguousarray(self.levels.take(at, axis=0).transpose(2, 1, 3, 0)))
-        ratio = choose_ratio(needs[GUARD], needs[LIMIT], self.lean[at])
+        ratio = choose_ratio(needs[GUARD], needs[LIMIT], self.lean[at], self.room[at])
         self.ratio.T[:, at], self.active[at] = ratio, ratio.any(axis=0)
         self.crossed[at] = (needs[LIMIT, LOW, :3] + needs[LIMIT, HIGH, :3] > 0).any(axis=0)

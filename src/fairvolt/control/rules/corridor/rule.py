@@ -43,7 +43,7 @@ _FIRST_TICKS = 2  # before the median of three readings means anything
 _STUCK_TICKS = 3  # among thousands, some sound meter repeats itself once in every second
 _RESUMING, _SHOCKED, _CALL_SIGNS = 128, 64, 63
 _HELD_SHARES = np.array([0.89, 0.5])  # claimed for each rank; a claim adds its spare to the first
-_SENDING = SendingTuning(reminders=2)
+_SENDING = SendingTuning(urgent_gap_s=0.3, planned_gaps_s=27, two_frames_s=0.6, reminders=2)
 
 
 def _call_sign(ids: Array) -> Array:
@@ -88,7 +88,7 @@ class Corridor(Rule):
         # A lane on the curve would take its own doing, and its neighbors', for weather.
         able = (self._seen_ticks > _FIRST_TICKS) & ((view.silent_s <= SILENCE_S) | (needs.droop.applied == 0))
         needs.time_spells(able)
-        press(claims, able)
+        press(claims, self.options.raise_gain, able)
         self._spill.withdraw(claims, able)
         claim_anew(claims, able)
         self._conflict.step(claims, able)

@@ -6,6 +6,7 @@ from fairvolt.control.reading import BAND_PU, HIGH
 from fairvolt.control.rows import RowState
 from fairvolt.control.rules.corridor.claims import Claims
 from fairvolt.control.rules.corridor.droop import EDGE_PU, LAPSE_S
+from fairvolt.control.rules.corridor.needs import FREE_SPILL
 from fairvolt.control.rules.corridor.plan import LIMIT, RESET
 from fairvolt.control.selection import which
 from fairvolt.units import Array
@@ -32,7 +33,7 @@ class Spill(RowState):
             relieved &= peak_pu[at] > EDGE_PU - 3 * _RELIEF_PU
             at = at[relieved & claims.is_leading(at, HIGH) & (needs.calm_s[at] > LAPSE_S)]
             at = claims.reset(at[needs.pushes(at, HIGH, -needs.reached[at], 1, 1)[:, LIMIT] < _SPILLING], HIGH, _REST_S)
-            claims.make_now(at, HIGH, np.tile([1.0, 0.0], (len(at), 1)))  # the vars stay
+            claims.make_now(at, HIGH, np.tile([1 + FREE_SPILL, 0], (len(at), 1)))  # what does no harm stays
 
     def with_notice(self, claims: Claims, common: Array) -> Array:
         """The ratio to apply: a withdrawn spill ends a moment later, at once for all that have heard by then."""

@@ -12,27 +12,30 @@ from fairvolt.units import Array
 
 _TELLING_PU = 0.02  # with less strain, and the ratio on the move, a lane can tell little of its need
 _FAR_OUT_PU = 0.062  # only a new shock takes a bus this far at once
+_LASTING_PUSH = 0.1
 _ROOM_PU = 0.003  # with this much, a bus tries doing without a spill
 
 
-def press(claims: Claims, able: Array) -> None:
-    """A bus claims the present at its limit; after a shock, when nobody need be fair, already at its guard."""
+def press(claims: Claims, raise_gain: float, able: Array) -> None:
+    """A bus claims the present at its limit. Where nobody need be fair, it does so already at its guard."""
     needs, plan, reading = claims.needs, claims.plan, claims.needs.reading
-    shocked = needs.neighbors.in_shock()
+    unbound = needs.neighbors.in_shock() | plan.apart
     for side, direction in enumerate(DIRECTION):
         strain_pu, other = reading.strain_pu[:, side], 1 - side
-        bearable_pu = np.where(shocked, BAND_PU - needs.guard_pu[:, side], needs.droop.pressed_pu)
+        bearable_pu = np.where(unbound, BAND_PU - needs.guard_pu[:, side], needs.droop.pressed_pu)
         if not len(at := which((strain_pu > bearable_pu) & able)):
             continue
         suspect_pu = needs.neighbors.doubt_pu(reading, at, side).suspect_pu
         at = at[strain_pu[at] - suspect_pu > np.minimum(bearable_pu[at], PRESSED_PU)]
-        gain = needs.regulated.members.gain(at, 1)
+        gain = needs.regulated.members.gain(at, np.where(plan.apart[at], raise_gain, 1))
         pushes = needs.pushes(at, side, direction * needs.reached[at], gain, 1, gain * needs.overdue_pu(at, side))
         needs.regulated.members.limit_sudden(pushes, at, side, direction * needs.reached[at])
         # Needs that keep it out may be stale, or come from beyond a one-way cut. Those that are real come back.
         blocked = pushes[:, LIMIT] + VALUE.take(plan.levels[at, other, LIMIT].max(axis=1)) > 0
         upheld = plan.marks[at, PLACE + other] > claims.timetable.tick[at]
         upheld &= (strain_pu[at] < _FAR_OUT_PU) | (needs.out_s[at, side] > LAPSE_S)
+        # Those that have only just come are as new as its own. A reset would leave their buses unprotected for a while.
+        upheld |= (direction * needs.lasting[at] > -_LASTING_PUSH) & (needs.out_s[at, side] < LAPSE_S)
         claims.reset(at[blocked & ~upheld], other)
         claims.make_now(at, side, pushes)
 
