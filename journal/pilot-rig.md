@@ -29,3 +29,14 @@ Of about 4.1%, the pure step takes 2.7, the rest of the loop 0.6 and Modbus 0.8.
 I expected batching to halve the cost. While a zone acts, the rule does more in each step than my idle test had shown. It buys a sixth,
 and costs the figure that matters most, so it is only a setting. Not built: a compiled step, since loading Numba would break the limit of
 60 MB, and a second rule in plain Python for one row, since the pilot's point is to run the same code.
+
+## Five boxes on a real feeder
+
+IEEE 8500, imported with `--solar 600 --batteries 150 --seed 5150`, at 0.7 of its load, with the noon step at 10.7 s of 90. Only `solar231`, `solar266`,
+`solar435`, `battery53` and `battery54` take part. All five were engaged and released, and safety and no harm were kept.
+
+**Five boxes do not hold a feeder.** It had 25,985 bus-seconds out of band, against 25,883 in `simulate` and 27,048 with those five on IEEE 1547.
+Their own homes were out for up to 15 s. Two promises were broken:
+
+- Voltage, as in `simulate`: the boxes were not yet at their limit 10 s after the step.
+- Fairness, by ratios 0.044 apart where 0.04 is allowed. The roofs had never given their full sun before they were curtailed, so the agents guessed it too low.
