@@ -6,7 +6,9 @@ import numpy as np
 import pytest
 from member_feeders import feeder, ganged, run
 
+from fairvolt.control.rules import DEFAULT_RULE
 from fairvolt.control.rules.corridor.own_taps import BesideOwnTaps
+from fairvolt.launch.campaign.run import run_seed
 from fairvolt.scenario.members import with_regulators
 
 
@@ -41,3 +43,10 @@ def test_a_spill_for_a_roof_under_a_cloud_does_not_ring():
     assert found.summary["curtailed_kwh"] > 0.05 * found.summary["sun_kwh"]
     assert found.broken == []
     assert np.ptp(found.v_pu[-400:], axis=0).max() < 0.001
+
+
+def test_a_strong_zone_drags_no_bus_out_by_spilling_against_a_high_set_point():
+    pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
+    outcome = run_seed(111063, DEFAULT_RULE, "feeders", "own")
+    assert not outcome.error, outcome.error
+    assert outcome.summary["promises"]["harm"]["kept"]

@@ -28,7 +28,7 @@ class BesideOwnTaps(RowState):
         settings, count, swing_pu = lanes.settings, len(lanes.settings), lanes.settings["zone_swing_pu"]
         # A weaker zone runs out of headroom before the taps are far up, so it can afford to stay fair.
         self._can_wind, self._overpowers = swing_pu > _TAP_RANGE_PU / 2, swing_pu > _TAP_RANGE_PU
-        self._most_once_given_up = np.where(self._overpowers, _OWN_BAND_PU / np.maximum(swing_pu, 1e-6), RATIO_LIMIT)
+        self._most_once_given_up = np.where(self._overpowers, _OWN_BAND_PU / np.maximum(swing_pu, 1e-6), 1)
         self._most_if_held = settings["most_absorbed"].copy()
         self._held_terms_pu = settings["held_strain_pu"].copy()
         self._climbed_pu, self._drift_pu, self._recall_s = np.zeros((3, count), np.float32)
@@ -43,7 +43,8 @@ class BesideOwnTaps(RowState):
         self._held_low[at] = held_pu[:, LOW] > EDGE_PU
 
         # It renews the mark while its curve is at work, or that would let go at once.
-        hopeless = self.given_up[at] | (self._overpowers[at] & (held_pu[:, HIGH] > EDGE_PU))
+        outmatched = self._overpowers[at] | (self._can_wind[at] & (reached < -1))
+        hopeless = self.given_up[at] | (outmatched & (held_pu[:, HIGH] > EDGE_PU))
         lost = hopeless & (strain_pu > BAND_PU - _OWN_BAND_PU)
         lost |= self._can_wind[at] & (self._count_climbs(at, reading, reached) > _LOST_PU)
         left_s = timetable.left(plan, at, GIVEN_UP, 1)
