@@ -142,8 +142,10 @@ class Corridor(Rule):
             self._claims.make_now(held, side, direction * view.held_ratio[held, None] * _HELD_SHARES)
 
     def _ratio_now(self) -> Array:
-        ratio = self._plan.ratio
-        return ratio[:, 0] + (ratio[:, 1] - ratio[:, 0]) * self._timetable.phase
+        """A slow inverter is sent the plan early, so that all outputs move together."""
+        ratio, phase = self._plan.ratio, self._timetable.phase + self._timetable.head_start
+        now, then = np.minimum(phase, 1), np.maximum(phase - 1, 0)
+        return ratio[:, 0] + (ratio[:, 1] - ratio[:, 0]) * now + (ratio[:, 2] - ratio[:, 1]) * then
 
     def _listen(self, heard: Heard, stamp_s: Array) -> None:
         plan, timetable, sending, lane, frames = self._plan, self._timetable, self._sending, heard.lane, heard.frames

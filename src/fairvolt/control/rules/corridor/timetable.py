@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from fairvolt.control.inverter_model import response_s
 from fairvolt.control.reading import clip
 from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes
@@ -15,6 +16,7 @@ _SHORTEST_PERIOD_S = 2.0
 _SLOTS_PER_CROSSING = 4.0  # at most, which leaves the later knots for a radio that slows down
 _SLOWER_BY = 1.25  # flights this much longer than allowed for lengthen the horizon
 _FLIGHT_MEMORY = 0.08  # the weight of each flight: about a dozen count
+_QUICK_S = 0.25  # the response of an inverter that is not polled
 _GOLDEN = 0.6180339887
 _HOP_FADE = 0.002  # seconds of a hop's extra time that are forgotten each second
 
@@ -29,6 +31,8 @@ class Timetable(RowState):
         self.period_s = np.maximum(
             clip(self.crossing_s, _SHORTEST_PERIOD_S, period_s), self.crossing_s / _SLOTS_PER_CROSSING
         ).astype(np.float64)
+        late_s = response_s(settings) - _QUICK_S
+        self.head_start = (late_s / self.period_s).clip(0, 1).astype(np.float32)  # in slots
         self._stagger = settings["zone"] * _GOLDEN % 1  # so that zones do not flood at the same instants
         self.tick = np.zeros(count, np.int64)
         self.phase = np.zeros(count, np.float32)  # the share of the slot that has passed
@@ -76,4 +80,4 @@ class Timetable(RowState):
 
     def reachable(self, at: Selection) -> Array:
         """In knots from the slot's start: the first instant that news can move with nobody starting late."""
-        return np.minimum(self.phase[at] + self.crossing_s[at] / self.period_s[at] + 1, KNOTS - 2.01)
+        return np.minimum(self.phase[at] + self.head_start[at] + self.crossing_s[at] / self.period_s[at] + 1, KNOTS - 2.01)
