@@ -24,6 +24,10 @@ def forked(folder, load_kw, with_batteries=True, events=""):
         devices.append(f"pv{i},s{i},solar,45,40,,,,,20")
         if with_batteries:
             devices.append(f"b{i},l{i},battery,30,25,60,0.8,0.2,0.95,15")
+    return sun_and_load_rise(folder, buses, devices, events)
+
+
+def sun_and_load_rise(folder, buses, devices, events=""):
     (folder / "buses.csv").write_text("\n".join(buses))
     (folder / "devices.csv").write_text("\n".join(devices))
     moves = "".join(f'[[event]]\nat_s = 10\nkind = "{kind}"\nto = 1.0\nover_s = 3\n' for kind in ("solar", "load"))
@@ -66,10 +70,16 @@ def test_a_hopeless_branch_costs_the_other_nothing(tmp_path):
     assert run[:10].v_pu.max() < 1.06 and run[16:].v_pu.max() < 1.05
 
 
-def test_homes_beside_a_hopeless_branch_stay_in_band_as_well_as_on_a_local_curve(tmp_path):
-    world = forked(tmp_path, 55, with_batteries=False)
-    ours, local = (play(world, rule=rule).summary["out_of_band_bus_s"] for rule in ("corridor", "local"))
-    assert ours <= local
+def test_homes_beside_a_hopeless_pump_are_held_as_well_as_by_a_local_curve(tmp_path):
+    buses = ["bus,parent,feeder,kv,r_ohm,x_ohm,x_m,y_m,load_kw,load_kvar", "sub,,,12.47,,,0,0,0,0"]
+    buses += ["fork,sub,F,12.47,1,1,0,100,0,0", "pump,fork,F,12.47,20,20,-3000,0,500,120"]
+    buses += ["h0,fork,F,12.47,30,40,3000,0,0,0"]
+    buses += [f"h{i + 1},h{i},F,12.47,0.2,0.2,{3050 + 50 * i},0,1,0" for i in range(20)]
+    devices = ["device,bus,kind,kva,kw,ramp_kw_s", *(f"pv{i},h{i + 1},solar,22,20,8" for i in range(20))]
+    world = sun_and_load_rise(tmp_path, buses, devices)
+    run, local = play(world), play(world, rule="local")
+    assert not run.broken and run.v_pu.max() < 1.05
+    assert run.summary["out_of_band_bus_s"] <= local.summary["out_of_band_bus_s"]
 
 
 def test_a_deep_conflict_keeps_as_much_guard_as_it_has_room_for():

@@ -93,7 +93,9 @@ class Corridor(Rule):
         claim_anew(claims, able)
         self._conflict.step(claims, able)
         self._pass_on_news()
-        if len(moved := which((abs((common := self._ratio_now()) - planned) > SPARE_RATIO) & able)):
+        # What a bus can bear shows better and better as the change arrives.
+        arriving = (abs((common := self._ratio_now()) - planned) > SPARE_RATIO) | (needs.calm_s < SILENCE_S)
+        if len(moved := which(arriving & able)):
             object_to(claims, moved, common)
             self._pass_on_news()
         if np.count_nonzero(due := at_tick(self._age_ticks, _PLANNING_TICKS)):
