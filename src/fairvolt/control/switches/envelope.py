@@ -5,6 +5,8 @@ value, less a slow decay with age. That is a total order, so neither the order o
 cannot fall by itself: the device that set it starts a new generation when its own value has fallen.
 """
 
+from typing import NamedTuple
+
 import numpy as np
 
 from fairvolt.control.rows import RowState
@@ -30,6 +32,14 @@ _LIFE_S = 100.0
 _RENEWED_BY_S = 80.0
 _UNHEARD_S = 18.0
 _FALLEN_STEPS = 1.5
+_URGENT_PU = -0.013
+
+
+class Young(NamedTuple):
+    cell: tuple[Array, Array]  # lanes and entries
+    value_pu: Array
+    age_s: Array
+    mine: Array
 
 
 def resolution_pu(value_pu: Array) -> Array:
@@ -77,6 +87,19 @@ class Envelope(RowState):
         self._note_news(at)
         lacking: Array = best[place] - offered > 1.5 * resolution_pu(self.value_pu[lane])
         return lacking.sum(axis=1) > 0
+
+    def young(self, at: Array) -> Young:
+        """The entries of these lanes that may still be on their way to the switch."""
+        row, entry = np.nonzero((self.age_s[at] < self._crossing_s[at, None]) & (self.value_pu[at] > _URGENT_PU))
+        cell = at[row[read := entry < UNAIDED.stop]], entry[read]
+        return Young(cell, self.value_pu[cell], self.age_s[cell], self._mine[cell])
+
+    def offer_again(self, young: Young) -> None:
+        """Whoever began a new generation since had not heard of them. Their devices would answer two crossings late."""
+        held_pu, offered_pu = _decayed_pu(self.value_pu[young.cell], self.age_s[young.cell]), _decayed_pu(*young[1:3])
+        lost = offered_pu > held_pu - UNIT_PU
+        cell = young.cell[0][lost], young.cell[1][lost]
+        self.value_pu[cell], self.age_s[cell], self._mine[cell] = (part[lost] for part in young[1:])
 
     def would_tell(self, at: Array, entries: slice, own_pu: Array) -> Array:
         return own_pu - self._decayed_pu(at)[:, entries] > resolution_pu(own_pu)

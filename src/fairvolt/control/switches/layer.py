@@ -156,7 +156,9 @@ class SwitchLayer:
         lane, row, frames = lane[carried], heard_rows[carried], frames[carried]
         rows.clock.follow(row, frames["stamp_s"])
         flight_s = (rows.clock.time_s[row] - frames["stamp_s"]).clip(TICK_S, _LONGEST_FLIGHT_S)
+        young = lanes.envelope.young(np.unique(lane))
         lanes.sending.correct(lane[lanes.envelope.merge(lane, frames, flight_s)])
+        lanes.envelope.offer_again(young)
         lanes.unheard_s[lane] = 0
         inside = self._is_inside[lane]
         np.maximum.at(rows.reporter.witnessed_pu, row[inside], frames["own"][inside] * UNIT_PU)

@@ -62,6 +62,10 @@ class Brace(RowState):
         self._helped_pu[at] = np.maximum(self._helped_pu[at] - _DRIFT_PU_S * TICK_S, helped_pu)
         return own_pu - self._before_pu[at] - _MOST_GAIN * (self._helped_pu[at] - helped_pu)  # help that ends is none
 
+    def was_shaken(self, at: Array) -> Array:
+        """A shock has lately thrown it toward that side."""
+        return self._shaken_s[at] > 0
+
     def is_arriving(self, at: Array) -> Array:
         return self.left_s[at] > _LASTS_S - self._arrival_s[at, None]
 

@@ -48,8 +48,9 @@ class BesideMembers(RowState):
         self.counts_on_taps[at] = counting.all(axis=1)
 
         # Its taps will step away from a push for another section, unless a great shock has made that push stale.
-        unhelped = opposed | ((helped < SPARE_RATIO / 5) & (strain_pu < TAPS_AIM_PU))
-        bearing = self._drag.step(at, strain_pu, section_pu) & unhelped & (relief_pu < BAND_PU)
+        shaken = brace.was_shaken(at)
+        unhelped = opposed | ((helped < SPARE_RATIO / 5) & ((strain_pu < TAPS_AIM_PU) | shaken[:, ::-1] & ~shaken))
+        bearing = self._drag.step(at, strain_pu, section_pu) & unhelped & ~(shaken & (relief_pu > BAND_PU))
         # No reserve is spent before the brace has shown what the vars can do.
         most_absorbed = np.where(arriving[:, HIGH] & (reached >= -1), 1, RATIO_LIMIT)
         return np.where(bearing, _BEARS_ALL_PU, TAPS_AIM_PU * counting), most_absorbed
