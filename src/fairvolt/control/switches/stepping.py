@@ -10,7 +10,7 @@ from fairvolt.control.switches.regulator import Regulator
 from fairvolt.signals import Why
 from fairvolt.units import TICKS_PER_S, Array
 
-_ROOM_PU = -0.003  # no step that can wait takes a bus nearer to a limit
+_ROOM_PU = -0.005  # no step that can wait takes a bus nearer to a limit
 _SPARE_PU = 0.008  # what regulators need in order to make room: they move in steps too
 _MAIN_SHARE = 0.3
 _ASKING_S = 1.0  # for a position, since a command may be lost

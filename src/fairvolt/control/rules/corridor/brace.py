@@ -19,7 +19,9 @@ _AIM_PU = 0.03
 _GAIN, _MOST_GAIN = 4.0, 2.0  # for its excess over the aim, and for the jump: lanes that have room do nothing
 _UNFAIR_S = 30.0  # after a shock, the group need not be fair for this long
 _LASTS_S, _FADES_S = 24.0, 16.0
-_REBOUND_PU, _REBOUND_S = 0.062, 6.0  # taps and pushes that overshoot leave less strain, and get a short brace
+_BRIEF_S = 6.0  # for what may be control's own doing:
+_REBOUND_PU = 0.062  # taps and pushes that overshoot leave less strain than this,
+_TAPS_JUMP_PU = 0.026  # and regulators in series that step at once make less of a jump
 _EASE_PU, _EASE_S = 0.02, 2.0  # with more room than this it lets go sooner
 
 
@@ -50,7 +52,8 @@ class Brace(RowState):
         undone_pu = shocked * clip(_GAIN * (strain_pu - _AIM_PU), 0, np.minimum(_MOST_GAIN * jump_pu, strain_pu))
         push += (undone_pu - np.maximum(_EASE_PU - strain_pu, 0) * (TICK_S / _EASE_S)) / self._swing_pu[at]
         self.push[at], self._helped[at] = clip(push, 0, 1) * ~shocked[:, ::-1], helped
-        self.left_s[at] = np.maximum(left_s - TICK_S, shocked * np.where(rebound, _REBOUND_S, _LASTS_S))
+        brief = rebound | ((strain_pu < BAND_PU) & (jump_pu < _TAPS_JUMP_PU))
+        self.left_s[at] = np.maximum(left_s - TICK_S, shocked * np.where(brief, _BRIEF_S, _LASTS_S))
 
     def _jump_pu(self, at: Array, reading: Reading, helped: Array) -> Array:
         """How far its own bus has lately outrun a drift. Those in its care jump whenever a neighbor falls silent."""

@@ -14,7 +14,7 @@ from fairvolt.units import RATIO_LIMIT, TICK_S, Array
 GUARD_PU = 0.014  # two taps, for a bus that the taps cannot help
 _WAIT_S = 8.0  # taps that leave a bus near its limit for this long cannot help it,
 _CRAMPED_PU = 0.073  # nor can they take over from a brace in a section this wide
-_EASY_PU, _FORGETS = 0.032, 0.3  # with less strain it slowly comes to count on them again
+_EASY_PU, _FORGETS = 0.032, 0.1  # with less strain it slowly comes to count on them again
 _BRACE_SHARE = 0.25  # of its own brace, how much the zone is taken to be doing
 _HEDGE_PU = 0.02  # the most that it plans for a shock, in case the taps cannot take it all
 _SUDDEN_GUARD_PU = 0.004
