@@ -79,3 +79,16 @@ def test_a_value_that_falls_as_slowly_as_entries_decay_never_lapses():
     for second in range(220):
         exchange(held, [-0.2, -0.2, -0.06 - 1.4e-4 * second], 1)
         assert (held.value_pu[0] > -0.1).all()
+
+
+@pytest.mark.parametrize(("age_s", "kept"), [(1, True), (CROSSING_S + 1, False)])
+def test_urgent_news_that_is_still_on_its_way_outlives_a_new_generation(age_s, kept):
+    held, relay = envelope(2), np.array([0])
+    held.offer(relay, np.full((1, ENTRIES), 0.002, np.float32))
+    held.grow_older(np.full(2, age_s, np.float32))
+    held.void(np.array([1]), np.array([0]))
+    young = held.young(relay)
+    held.merge(relay, frames_of(held, [1]), np.array([0.1]))
+    held.offer_again(young)
+    held.merge(np.array([1]), frames_of(held, [0]), np.array([0.1]))
+    assert is_known(held.value_pu[1, 0]) == kept

@@ -26,6 +26,7 @@ _AMPLE_PU = 0.012  # beyond its margin
 _DRAG_ROOM_PU = 0.025
 _SHAKEN_S = 10.0
 _INSIST_S = 5.0
+_ABOVE_FIRST_S = 1.0
 _COVER_S, _COVER_AT_LIMIT_S = 30.0, 12.0  # it hears of the steps below only once that section has read them
 
 
@@ -89,7 +90,10 @@ class Regulator(RowState):
         # A section below may be too wide to make room. Then its regulator answers the step instead.
         self._out_s = (self._out_s + passed_s) * (urgent & (read_pu > AT_LIMIT_PU))
         below_pu = highest(outlook.read_pu, _members_below(outlook))
-        return urgent & ((read_pu + ahead_pu > below_pu[:, ::-1] + 0.5 * self._size_pu) | (self._out_s > _INSIST_S))
+        bearable_pu = np.maximum(read_pu, np.minimum(read_pu + ahead_pu, -self._size_pu))
+        # After a jump at its source side, those above may be about to answer the same one.
+        urgent &= (read_pu > _NEAR_PU) | (outlook.calm_s > _ABOVE_FIRST_S)[:, None]
+        return urgent & ((bearable_pu > below_pu[:, ::-1] + 0.5 * self._size_pu) | (self._out_s > _INSIST_S))
 
     def _gain_pu(self, outlook: Outlook, read_pu: Array) -> Array:
         """How much worse each side is than a step for it would leave the other.

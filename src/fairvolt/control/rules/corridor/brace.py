@@ -19,9 +19,8 @@ _AIM_PU = 0.03
 _GAIN, _MOST_GAIN = 4.0, 2.0  # for its excess over the aim, and for the jump: lanes that have room do nothing
 _UNFAIR_S = 30.0  # after a shock, the group need not be fair for this long
 _LASTS_S, _FADES_S = 24.0, 16.0
-_BRIEF_S = 6.0  # for what may be control's own doing:
-_REBOUND_PU = 0.062  # taps and pushes that overshoot leave less strain than this,
-_TAPS_JUMP_PU = 0.026  # and regulators in series that step at once make less of a jump
+_REBOUND_PU, _BRIEF_S = 0.07, 6.0  # taps and pushes that overshoot leave less strain, and get a brief brace
+_TAPS_JUMP_PU = 0.026  # regulators in series that step at once make less of a jump
 _EASE_PU, _EASE_S = 0.02, 2.0  # with more room than this it lets go sooner
 
 
@@ -44,7 +43,8 @@ class Brace(RowState):
         # What control itself does is no shock, so a long brace for it would be unfair.
         rebound = ((self._shaken_s[at, ::-1] > 0) | (helped < -SPARE_RATIO)) & (strain_pu < _REBOUND_PU)
         self._shaken_s[at] = np.where((beyond_pu > 0) & ~rebound, _UNFAIR_S, self._shaken_s[at] - TICK_S)
-        shocked = (beyond_pu > np.maximum(BAND_PU - strain_pu, 0)) & (~rebound | (strain_pu > BAND_PU))
+        shocked = beyond_pu > np.maximum(BAND_PU - strain_pu, 0)
+        shocked &= (strain_pu > BAND_PU) | (~rebound & (jump_pu > _TAPS_JUMP_PU))
         self._before_pu[at] = np.where(shocked, reading.own_strain_pu[at], self._before_pu[at])
 
         push -= np.maximum(helped - self._helped[at], 0)  # what its zone takes over, it need not do as well
@@ -52,8 +52,7 @@ class Brace(RowState):
         undone_pu = shocked * clip(_GAIN * (strain_pu - _AIM_PU), 0, np.minimum(_MOST_GAIN * jump_pu, strain_pu))
         push += (undone_pu - np.maximum(_EASE_PU - strain_pu, 0) * (TICK_S / _EASE_S)) / self._swing_pu[at]
         self.push[at], self._helped[at] = clip(push, 0, 1) * ~shocked[:, ::-1], helped
-        brief = rebound | ((strain_pu < BAND_PU) & (jump_pu < _TAPS_JUMP_PU))
-        self.left_s[at] = np.maximum(left_s - TICK_S, shocked * np.where(brief, _BRIEF_S, _LASTS_S))
+        self.left_s[at] = np.maximum(left_s - TICK_S, shocked * np.where(rebound, _BRIEF_S, _LASTS_S))
 
     def _jump_pu(self, at: Array, reading: Reading, helped: Array) -> Array:
         """How far its own bus has lately outrun a drift. Those in its care jump whenever a neighbor falls silent."""

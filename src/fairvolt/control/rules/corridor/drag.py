@@ -16,7 +16,7 @@ from fairvolt.units import RATIO_LIMIT, TICK_S, Array
 TAPS_PU_S = 0.003  # a tap every two seconds
 TAPS_AIM_PU = 0.042  # over one tap from the limit, and nearer than member taps keep a bus by themselves
 NEAR_PU = 0.045
-_BEARS_S, _OUT_WEIGHT = 20.0, 6.0  # near its limit; time past the limit counts so many more times
+_BEARS_S, _BEARS_OUT_S = 20.0, 3.3  # near its limit, and past it
 _ROOM_SHARE = 0.4  # that it takes at a time, since the swing may be underrated and lanes above take it all
 _STALE_PU = 0.005  # by which its section's worst may have eased unheard
 
@@ -28,13 +28,17 @@ class Drag(RowState):
         settings, count = lanes.settings, len(lanes.settings)
         self._swing_pu = settings["swing_pu"][:, [1, 2]].clip(1e-6)
         self._rate = TICK_S / (1.5 * response_s(settings) + settings["poll_s"] / 2 + SMOOTHING_S)
+        # A reset would come too late in a wide zone, and then land on top of the taps.
+        self._out_weight = _BEARS_S / np.maximum(settings["hops"] * settings["hop_s"], _BEARS_OUT_S)[:, None]
         self._borne_s, self._withheld, self._bearable = np.zeros((3, count, 2), np.float32)
         self._common, self._shown = np.zeros((2, count), np.float32)  # the latter: its ratio that readings show by now
 
     def step(self, at: Array, strain_pu: Array, section_pu: Array) -> Array:
         """Returns whether it still expects its taps to make room."""
         out, swing_pu = strain_pu > BAND_PU, self._swing_pu[at]
-        borne_s = self._borne_s[at] + TICK_S * (_OUT_WEIGHT * out + (strain_pu > NEAR_PU) - (strain_pu < TAPS_AIM_PU))
+        borne_s = self._borne_s[at] + TICK_S * (
+            self._out_weight[at] * out + (strain_pu > NEAR_PU) - (strain_pu < TAPS_AIM_PU)
+        )
         self._borne_s[at] = borne_s.clip(0, 1.25 * _BEARS_S)
         room_pu = NEAR_PU - np.maximum(strain_pu, section_pu - _STALE_PU)
         bearable = np.maximum(_ROOM_SHARE * room_pu / swing_pu - DIRECTIONS.T * self._shown[at, None], 0)
