@@ -30,6 +30,9 @@ a resolution of 0.002 to 0.008 pu, and the echo fault below, idled at 6 to 7% be
 - **A tap ran away.** The independent check killed two hosts in turn every 3 s on J1. The device that had set the noon peak restarted and never took it
   back, and the regulator restarted and forgot the steps that it had made for it. It ran to -16 and left customers at 0.944 pu. A regulator
   now voids an entry that it cannot correct, or that should have been taken back by now. On the test feeder that is 4 steps at most, against 18.
+- **The cure for that blinded a regulator.** On the 8500's evening a step of the load ate a tap, so the far end's entry was never taken back, and the regulator voided it.
+  The news of the next sag was 5 s along its 8 s way, and was voided too: the regulator believed in 0.03 pu of room for 13 s while customers were out of band. A radio now offers
+  again, in the new generation, any entry near a limit that is younger than a crossing. The merge itself is unchanged.
 - **Guardians across a regulator.** A device answered for unmetered customers beyond a regulator, with a margin worked out at the opening taps. On
   an evening on J1 a customer sat at 1.057 pu unseen. Guardians now stop at regulators.
 

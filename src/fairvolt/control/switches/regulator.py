@@ -20,6 +20,7 @@ _NEAR_PU, _NEAR_WEIGHT = -0.003, 4.0  # beyond this, the side nearer to it count
 _OFF_CENTER_PU = 0.03  # if its output lies this far from its section's middle
 _FORGETTING_S = 120.0
 _CARRIED_SHARE = 0.8  # of its patience stays spent after a step, so that it follows a lasting drift
+_EXPOSED_PU, _EXPOSED_HASTE = -0.009, 5.0  # a step of the load too small to be a shock would put this bus out
 _MAKING_ROOM_S = 2.0
 _LETTING_GO_S = 30.0  # a rule has given up help that nobody needs by then
 _AMPLE_PU = 0.012  # beyond its margin
@@ -59,6 +60,7 @@ class Regulator(RowState):
         need_steps = ((worst_pu + self._margin_pu) / self._size_pu).clip(0)
         wanted = (need_steps > 0) & (worst_pu - worst_pu[:, ::-1] > _BALANCE_STEPS * self._size_pu)
         haste = np.maximum(need_steps * need_steps.clip(1), (coming_pu > 0) * self._patience_s / _MAKING_ROOM_S)
+        haste *= np.where(read_pu > _EXPOSED_PU, _EXPOSED_HASTE, 1)
         owed_s = self._owed_s * (1 - passed_s / _FORGETTING_S) + haste * wanted * passed_s
         self._owed_s = np.where(urgent, self._patience_s, np.minimum(owed_s, self._patience_s))
 

@@ -81,6 +81,8 @@ class BesideMembers(RowState):
         above, waiting = self._above[at], self._is_waiting(at, side)
         most = pushes[above, LIMIT] + _SUDDEN_GUARD_PU / self._swing_pu[at[above], side]
         pushes[above, GUARD] = np.minimum(pushes[above, GUARD], most)
+        # A jump that calls for no brace may be taps in series, and then fairness is still due.
+        waiting |= self._behind[at] & (self._brace.left_s[at, side] == 0) & (pushes[:, LIMIT] < reached)
         pushes[waiting] = np.minimum(pushes[waiting], np.maximum(reached[waiting, None], 0))
 
     def _is_waiting(self, at: Array, side: int) -> Array:
