@@ -43,14 +43,17 @@ class BesideMembers(RowState):
         easy = worst_pu < np.where(waited_s < _WAIT_S, TAPS_AIM_PU, _EASY_PU)
         waited_s += TICK_S * ((worst_pu > NEAR_PU) - _FORGETS * easy)
         waited_s[(relief_pu > 0) & ~arriving & (strain_pu + section_pu[:, ::-1] > _CRAMPED_PU)] = 2 * _WAIT_S
-        self._waited_s[at] = waited_s.clip(0, 2 * _WAIT_S) * ~opposed
+        patient = self._drag.step(at, strain_pu, section_pu)
+        self._waited_s[at] = np.where(
+            opposed, _WAIT_S * (~patient & (strain_pu > BAND_PU)), waited_s.clip(0, 2 * _WAIT_S)
+        )
         counting = self._waited_s[at] < _WAIT_S
         self.counts_on_taps[at] = counting.all(axis=1)
 
         # Its taps will step away from a push for another section, unless a great shock has made that push stale.
         shaken = brace.was_shaken(at)
         unhelped = opposed | ((helped < SPARE_RATIO / 5) & ((strain_pu < TAPS_AIM_PU) | shaken[:, ::-1] & ~shaken))
-        bearing = self._drag.step(at, strain_pu, section_pu) & unhelped & ~(shaken & (relief_pu > BAND_PU))
+        bearing = patient & unhelped & ~(shaken & (relief_pu > BAND_PU))
         # No reserve is spent before the brace has shown what the vars can do.
         most_absorbed = np.where(arriving[:, HIGH] & (reached >= -1), 1, RATIO_LIMIT)
         return np.where(bearing, _BEARS_ALL_PU, TAPS_AIM_PU * counting), most_absorbed
