@@ -28,8 +28,8 @@ Inverters are three times as strong at the far end, so the taps now hold the nea
 - The zone stayed at a ratio of 0.04 while the far end asked for 0.25. Lanes in the sections below had said what they could bear at a passing peak, which their taps then
   stepped away, and that bound stood for 30 s. Such lanes now bear 0.02 pu more.
 
-Fairness still fails there in some seeds. The last step of the load leaves 12 s to find a ratio, since the zone needs 18 s to cross and is due at 30.
-A wider guard for such lanes (0.013 and 0.018 pu), or asking for what the brace below is doing, made the taps and the three phases ring, and did harm in some seeds of each trial.
+Fairness still failed there in 4 of 10 seeds. A wider guard alone (0.013 and 0.018 pu), or asking for what the brace below is doing, made the taps and the three phases ring.
+[room-from-taps.md](room-from-taps.md) has what replaced the 0.02 pu.
 
 ## The shock: answer the jump, not the voltage
 News takes 8 s to reach the substation, and the zone's own claim lands on top of the taps. So each lane should act at once by itself.
