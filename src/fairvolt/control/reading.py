@@ -16,6 +16,7 @@ BAND_PU = 0.05
 SMOOTHING_S = 0.5
 _LEAST_SUN = 0.2
 _GUESSED_SUN = 0.8
+_TELLING_PU, _TELLING_STEPS = 0.008, 4
 _SLOWEST_POLL_S = 10.0
 _COARSEST_STEP_PU = 0.0045  # a volt in 230
 
@@ -102,6 +103,9 @@ class Reading(RowState):
         self._last_pu = np.ones(count, np.float32)
         self._before_pu = np.ones(count, np.float32)
         self._last_applied = np.zeros(count, np.float32)
+        self._helped_pu = np.zeros(count, np.float32)  # by its zone, when its reading last changed
+        self._unmoved_s = np.zeros(count, np.float32)  # since the reading should have
+        self._delay_s = settings["lag_s"] + settings["dead_s"]
         self._noisy = settings["noise_pu"] > 0
         self._margins = _Margins(settings)
         self._ward_terms_pu = settings["ward_margin_pu"].copy()
@@ -123,9 +127,7 @@ class Reading(RowState):
         if np.count_nonzero(opening):
             self._last_pu[opening] = self._before_pu[opening] = self.smooth_pu[opening] = read[opening]
         self.meter.step(read - self._last_pu)
-        # Only a meter that is quick and fine has no honest reason to repeat itself.
-        repeated = (read == self._last_pu) & ~opening & (self.meter.poll_s < 1.5 * TICK_S) & (self.meter.step_pu < 1e-4)
-        self.stuck = repeated & (self.stuck | self._noisy | (abs(applied - self._last_applied) > 0.01))
+        self._find_stuck((read == self._last_pu) & ~opening, applied)
         # The median of three readings ignores a spike, and costs one tick.
         v_pu = clip(read, np.minimum(self._last_pu, self._before_pu), np.maximum(self._last_pu, self._before_pu))
         self.v_pu, self.step_pu = v_pu, (v_pu - self.v_pu) * (view.member & ~opening)
@@ -141,6 +143,16 @@ class Reading(RowState):
         self._margins.add(self, view.sun, applied, lone_pu)
         self.strain_pu += self.shift_pu
         self.limit_strain_pu += self.shift_pu
+
+    def _find_stuck(self, repeated: Array, applied: Array) -> None:
+        """A quick, fine meter has no honest reason to repeat itself. Any other has none once its zone has moved far."""
+        meter, helped_pu = self.meter, self.swing.voltage_pu(applied)
+        fine = (meter.poll_s < 1.5 * TICK_S) & (meter.step_pu < 1e-4)
+        self.stuck = repeated & fine & (self.stuck | self._noisy | (abs(applied - self._last_applied) > 0.01))
+        np.copyto(self._helped_pu, helped_pu, where=~repeated)
+        moved = abs(helped_pu - self._helped_pu) > _TELLING_PU + _TELLING_STEPS * meter.step_pu
+        self._unmoved_s = (self._unmoved_s + TICK_S) * (repeated & self.seeing & (moved | (self._unmoved_s > 0)))
+        self.stuck |= self._unmoved_s > 2 * (self._delay_s + meter.poll_s)
 
     def ward_strain_pu(self, at: Array, side: int, sun: Array, applied: Array) -> Array:
         """The strain of the worst bus in the care of each lane's ward, if the ward is dead."""

@@ -80,4 +80,6 @@ class Timetable(RowState):
 
     def reachable(self, at: Selection) -> Array:
         """In knots from the slot's start: the first instant that news can move with nobody starting late."""
-        return np.minimum(self.phase[at] + self.head_start[at] + self.crossing_s[at] / self.period_s[at] + 1, KNOTS - 2.01)
+        return np.minimum(
+            self.phase[at] + self.head_start[at] + self.crossing_s[at] / self.period_s[at] + 1, KNOTS - 2.01
+        )
