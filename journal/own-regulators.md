@@ -78,6 +78,8 @@ J1's long spells had two causes, and the guard was neither. Three of its regulat
 And a zone that gave up cut its common ratio to 0.15 while the wound-up taps waited 45 s to come down. It may now use all its headroom for a bus at the limit, unless its swing is over 0.2.
 With the reserve allowed too, J1 was the same, but two of 80 generated feeders dragged a bus above their regulator out of band.
 
+On 70 fresh seeds from 112000 the gain was much smaller. `feeders` went from 14 broken to 13, where `schedule` has 11, and `feeders+hardware` from 24 to 21, where it has 25.
+
 A weak zone pays for staying fair. Behind a set-point that is too high it absorbs with all its headroom for good, and spills wherever that would bring a bus in, as promise 2 asks.
 
 | also tried | result |
@@ -85,7 +87,7 @@ A weak zone pays for staying fair. Behind a set-point that is too high it absorb
 | Give up after three taps | J1 at noon was unfair, for no fewer customer-seconds in cloud. |
 | No gain above 1, so that no overshoot sets off a tap | 20 broken with hardware against 22, and J1 no better: too little to tell. |
 | Let a bus that one tap has put out wait for the plan | 9 and 21 broken against 11 and 22, but more harm, and 18% more customer-seconds on `feeders`. |
-| A curve half as wide, once given up | The 8500's noon peaks at 1.150 pu and curtails 17 kWh, and its cloud takes half the kvarh. But its longest spell doubles, to 57 s. |
+| A curve half as wide, once given up | The 8500's noon peaks at 1.150 pu and curtails 17 kWh, and its cloud takes half the kvarh. With real meters it ends the harm at noon. But the longest spell at noon doubles, and broken cloud has five times the customer-seconds and 147 kWh curtailed for 119. |
 
 ## Buses near a source
 
@@ -96,6 +98,8 @@ A weak zone pays for staying fair. Behind a set-point that is too high it absorb
 
 ## What remains
 
+- With real meters the 8500's noon does harm: it sags a bus to 0.89 pu.
+- If J1's noon goes on for ten minutes, the taps wind up before the zones give up, and spells reach 8 to 17 s.
 - `local` leaves fewer customer-seconds on J1 in broken cloud (90, in a spell of 55 s) and in measured sun (1). Only a zone that is always on its curve did as well, and that gives up fairness in J1's cloud and noon too, where every promise is now kept.
 - A fair design that beats `local` here would have to know which devices the regulator cannot see, and share among those only. That changes the fairness promise, and was not tried.
 - Capacitors under kvar control close on any rule's absorption. On the 8500 most of the nine close within 20 s, and lift the far end past 1.15 pu for a second. Under `local` the peak is 1.143 pu, and under the default 1.154 to 1.172. `validate` names them.
