@@ -69,18 +69,23 @@ def being_changed(s, history):
 
 
 def until_back(s, ratios, group_ratio, apart):
-    """While `apart`, and then until the device is back at the group's ratio or out of time to ramp there."""
-    away = (ratios.low > group_ratio + TOLERANCE / 2) | (ratios.high < group_ratio - TOLERANCE / 2)
+    """While `apart`, and then until the device's output is back at the group's ratio or out of time to ramp there.
+
+    It is not back while a command of that time has yet to pass its inverter's poll and dead time.
+    """
+    low, high = ratios.actual
+    away = (low > group_ratio + TOLERANCE / 2) | (high < group_ratio - TOLERANCE / 2)
     ramp_ticks = (
         abs(group_ratio - ratios.point) * np.maximum(ratios.most_kvar, ratios.limit_kw) / np.maximum(s.step_kw, 1e-9)
     )
-    excused, deadline = apart.copy(), np.zeros(apart.shape[1])
+    unseen = ticks_since(apart, never=-(10**6)) < s.waiting_ticks
+    not_back, deadline = apart.copy(), np.zeros(apart.shape[1])
     for row in range(1, len(apart)):
         deadline = np.where(
             apart[row - 1] & ~apart[row], row + ramp_ticks[row] + s.settling_ticks + EXCUSE_TICKS, deadline
         )
-        excused[row] |= excused[row - 1] & away[row] & (row <= deadline)
-    return excused
+        not_back[row] |= not_back[row - 1] & (away[row] | unseen[row]) & (row <= deadline)
+    return not_back & (apart | away)
 
 
 def holding_through_restart(s, ratios, group_ratio):

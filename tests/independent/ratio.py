@@ -4,7 +4,7 @@ from functools import cached_property
 
 import numpy as np
 
-from .world import TICK_S, ticks
+from .world import TICK_S
 
 VAR_SHARE = 0.44
 TOLERANCE = 0.02
@@ -26,8 +26,9 @@ class Ratios:
         kw_high, kw_low = self._furthest(+1), -self._furthest(-1)
         kvar_high, kvar_low = (sign * self._furthest_by_kvar(sign) for sign in (+1, -1))
         self.low, self.high = np.maximum(kw_low, kvar_low), np.minimum(kw_high, kvar_high)
-        if waits := ticks(world.inverters("poll_s") + world.inverters("dead_s")) - 1:
-            behind = self._commanded_move(waits + 1)
+        self.actual = self.low, self.high
+        if s.waiting_ticks:
+            behind = self._commanded_move(s.waiting_ticks + 1)
             self.low, self.high = self.low + np.minimum(behind, 0), self.high + np.maximum(behind, 0)
 
     def _commanded_move(self, within_ticks):

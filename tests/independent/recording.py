@@ -10,7 +10,7 @@ import pyarrow.parquet as parquet
 
 from .inverters import find_beats, lagged
 from .wires import BalancedWires
-from .world import TICK_S, World
+from .world import TICK_S, World, ticks
 
 PUBLIC = ["v_pu", "cmd_kw", "cmd_kvar", "p_kw", "q_kvar", "soc", "epoch"]
 FLOAT_SIGNALS = ["read_pu", "scale", "soc_estimate", "total_kvar"]
@@ -101,6 +101,11 @@ class Stretch:
 
     lagged_kw = property(lambda self: self._lagged[0])
     lagged_kvar = property(lambda self: self._lagged[1])
+
+    @cached_property
+    def waiting_ticks(self):
+        """The longest that a command waits for its inverter's poll and dead time."""
+        return ticks(self.world.inverters("poll_s") + self.world.inverters("dead_s")) - 1
 
     @cached_property
     def settling_ticks(self):
