@@ -23,42 +23,45 @@ class Ratios:
             -1: np.maximum(world.column("soc_max") - s.soc, 0) * world.column("kwh"),
         }
         self.headroom_kw = {sign: np.minimum(self.limit_kw, room / 2) for sign, room in self.room_kwh.items()}
-        kw_high, kw_low = self._furthest(+1), -self._furthest(-1)
-        kvar_high, kvar_low = (sign * self._furthest_by_kvar(sign) for sign in (+1, -1))
-        self.low, self.high = np.maximum(kw_low, kvar_low), np.minimum(kw_high, kvar_high)
-        self.actual = self.low, self.high
+        self.low, self.high = self.actual = self._span(0, 0)
         if s.waiting_ticks:
-            behind = self._commanded_move(s.waiting_ticks + 1)
-            self.low, self.high = self.low + np.minimum(behind, 0), self.high + np.maximum(behind, 0)
+            self.low, self.high = self._span(self._commanded_move(s.cmd_kw), self._commanded_move(s.cmd_kvar))
 
-    def _commanded_move(self, within_ticks):
-        """How far the commanded ratio has lately moved. A polled inverter may not have begun to follow that."""
-        s = self.s
-        reserve_kw = np.where(s.cmd_kw > 0, *(self.limit_kw - self.headroom_kw[sign] for sign in (+1, -1)))
-        past_kw = np.maximum(abs(s.cmd_kw) - (self.limit_kw - reserve_kw), 0)
-        reserve = np.minimum(past_kw / np.maximum(np.where(s.solar, s.sun_kw, reserve_kw), s.rounding_kw * 1e3), 1)
-        ratio = s.cmd_kvar / np.maximum(self.most_kvar, 1e-12) + np.sign(s.cmd_kw) * reserve
-        return ratio - ratio[np.maximum(np.arange(len(ratio)) - within_ticks, 0)]
+    def _commanded_move(self, command):
+        """How far the command has lately moved. A polled inverter may not have begun to follow that."""
+        return command - command[np.maximum(np.arange(len(command)) - self.s.waiting_ticks - 1, 0)]
 
-    def _furthest_by_kvar(self, sign):
+    def _span(self, coming_kw, coming_kvar):
+        """The least and the greatest ratio, if kW and kvar may each be on by so much."""
+        return tuple(
+            sign
+            * np.minimum(
+                self._furthest(sign, np.maximum(sign * coming_kw, 0)),
+                self._furthest_by_kvar(sign, np.maximum(sign * coming_kvar, 0)),
+            )
+            for sign in (-1, +1)
+        )
+
+    def _furthest_by_kvar(self, sign, coming_kvar):
         """How far toward `sign` the ratio can be, given the kvar."""
-        share = (sign * self.s.q_kvar + self.s.rounding_kw) / np.maximum(self.most_kvar, 1e-12)
+        share = (sign * self.s.q_kvar + coming_kvar + self.s.rounding_kw) / np.maximum(self.most_kvar, 1e-12)
         commanded = sign * self.s.cmd_kvar + self.s.rounding_kw >= self.most_kvar  # the lag never quite arrives
         clipped = sign * self.s.q_kvar + self.s.rounding_kw >= self.s.own_kvar[sign]
         return np.where((share >= 1) | clipped | (commanded & (share >= 1 - TOLERANCE)), 2, np.maximum(share, -1))
 
-    def _furthest(self, sign):
+    def _furthest(self, sign, coming_kw):
         """How far toward `sign` the ratio can be, given the kW."""
         s = self.s
-        kw = sign * s.p_kw + 5 * s.rounding_kw  # near its floor, a battery's whole headroom is a few roundings
+        now_kw = sign * s.p_kw + 5 * s.rounding_kw  # near its floor, a battery's whole headroom is a few roundings
+        kw = now_kw + coming_kw
         headroom = np.where(kw >= 0, self.headroom_kw[sign], self.headroom_kw[-sign])
         reserve = (abs(kw) - headroom) / np.maximum(self.limit_kw - headroom, 1e-12)
         size = np.where(abs(kw) <= headroom, abs(kw) / np.maximum(headroom, 1e-12), np.minimum(1 + reserve, 2))
-        battery = np.where(self.held_by_charge(sign, kw), 2, np.copysign(size, kw))
+        battery = np.where(self.held_by_charge(sign, now_kw), 2, np.copysign(size, kw))
 
-        share = (s.p_kw + sign * s.rounding_kw) / np.maximum(s.sun_kw, 1e-12)
+        share = (s.p_kw + sign * (coming_kw + s.rounding_kw)) / np.maximum(s.sun_kw, 1e-12)
         uncurtailed = np.minimum(s.sun_kw, np.sqrt(np.maximum(s.kva**2 - s.q_kvar**2, 0)))
-        gives_all = s.p_kw + s.rounding_kw >= uncurtailed
+        gives_all = s.p_kw + coming_kw + s.rounding_kw >= uncurtailed
         solar = np.where(gives_all, 2, share - 2) if sign > 0 else 2 - np.clip(share, 0, 1)
         return np.where(s.battery, battery, np.where(s.solar, solar, 2)).astype(np.float32)
 
