@@ -40,7 +40,8 @@ Each mends a failure that was traced, and none is shown by counts alone.
 
 - A jump of under 0.026 pu that leaves the bus in band gets no brace, and no claim on the present. An overshoot gets a brace of 6 s.
 - A regulator that only looks ahead waits 2 s after a jump at its source side, and spares the sections below.
-- It is five times less patient for a bus within 0.009 pu of its limit.
+- It is five times less patient for a bus within 0.009 pu of its limit. That is dear: half an hour of broken cloud on the 8500 takes 64 operations, against 46 (one seed).
+  With another placement of the fleet, the evening broke fairness in 0 of 8 seeds with it, and 2 of 6 without.
 - In a wide zone a dragged lane bears being out of band for a crossing. Its reset came too late, and took the whole ratio away.
 
 ## What remains
@@ -58,3 +59,13 @@ A margin of 0.016 pu should cure that, at a cost in operations that I have not m
 
 The early steps that J1 does not need are those that save the 8500, and the longest spell comes first.
 The 8500's noon spell stayed at 2.4 or 3.6 s, by seed, with a brace that began at 0.02 pu or was half as strong again.
+
+## Generated feeders
+Scenarios that broke a promise, with members, from seed 121000, on which nothing was tuned. The release b27fd7b is under its own audit.
+
+| family | seeds | `corridor` at 74346fe | `schedule` | b27fd7b |
+|---|---|---|---|---|
+| `feeders` | 60 | 1 | 4 | 4 |
+| `feeders+hardware` | 100 | 12 | 19 | 12 |
+
+None of the 13 did harm. On earlier seeds the commonest cause left was a planned ramp too steep for inverters of mixed makes, and the next a stuck sensor on a polled meter.
