@@ -68,6 +68,11 @@ def being_changed(s, history):
     return changing
 
 
+def ratio_of_group(points, astray):
+    """The median of those that have not just been silent, if there are any. In a small group they may be the fewer."""
+    return np.nanmedian(np.where(astray & ~astray.all(axis=1, keepdims=True), np.nan, points), axis=1)
+
+
 def until_back(s, ratios, group_ratio, apart):
     """While `apart`, and then until the device's output is back at the group's ratio or out of time to ramp there.
 
@@ -117,8 +122,9 @@ def judge_fairness(s, ratios, eras, history, verdicts):
     zone, last_shock = s.world.zone_of, last_shock_by_zone(s.world, without_control_pu(s), never=0)
     groups = [(era, slice(era.start, era.end), members) for era in eras for members in era.groups() if len(members) > 1]
     group_ratio, grouped = ratios.point.copy(), np.zeros(s.v_pu.shape, bool)
+    astray = ticks_since(s.silent_ticks >= SILENCE_TICKS, never=-(10**6)) <= EXCUSE_TICKS
     for _, rows, members in groups:
-        group_ratio[rows, members] = np.median(ratios.point[rows][:, members], axis=1)[:, None]
+        group_ratio[rows, members] = ratio_of_group(ratios.point[rows][:, members], astray[rows][:, members])[:, None]
         grouped[rows, members] = True
     silent = until_back(s, ratios, group_ratio, s.silent_ticks >= SILENCE_TICKS)
     changing = until_back(s, ratios, group_ratio, being_changed(s, history) | s.faulty_sensor)

@@ -9,6 +9,7 @@ import pytest
 
 from independent.cluster import fairvolt
 from independent.drills import NOON, SUN
+from independent.fairness import ratio_of_group
 from independent.history import History
 from independent.judge import judge, judge_region
 from independent.recording import read_stretches, region_files
@@ -226,6 +227,11 @@ def test_a_hopeless_bus_excuses_no_other(tmp_path):
     (tmp_path / "devices.csv").write_text("device,bus,kind,kva,kw,ramp_kw_s\nroof,sunny,solar,15,14,9\n")
     fairvolt("simulate", tmp_path, "--out", tmp_path / "record", "--control", "none", check=False)
     assert ("voltage", "a hopeless bus excuses no other") in judge(tmp_path / "record").breaches
+
+
+def test_the_silent_do_not_outvote_the_rest_on_their_groups_ratio():
+    points, astray = np.array([[0.0, 0.1, 0.5]] * 3), np.array([[1, 1, 0], [0, 0, 0], [1, 1, 1]], bool)
+    assert ratio_of_group(points, astray).tolist() == [0.5, 0.1, 0.1]
 
 
 def test_late_commands_leave_the_deadlines_unproven(record):
