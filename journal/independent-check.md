@@ -269,7 +269,7 @@ The test of that verdict had used `none`, under which two more buses are now rig
 Hosts' teams are laid out differently now, and with 240 devices all six hosts share every zone. So `gone` wipes two of five hosts that hold
 copies, where it had wiped the only two.
 
-### Found before the last check
+### Found before that check
 
 | run, commit | breach | cause |
 |---|---|---|
@@ -289,9 +289,9 @@ All other runs of those commits were kept: the 13 older drills with a fleet of 2
 
 At `ad8097a`, `full-size` and `agents-disks` were kept at seed 2. At `a2bf41d`, so were `ieee8500-lost` and `agents-islands` at seed 1.
 
-### The last check
+### The check at `8f5304e`
 
-[The manual page](../docs/independent-check.md#result) has the result. Nine drills and four simulations ran at once, and the machine's load reached 48.
+Nine drills and four simulations ran at once, and the machine's load reached 48.
 
 - **Three drills lost real time** by the audit's measure: `ieee8500-killed`, `j1-killed` and `frozen-installs`. They were unproven, so each was run once more at a
   load of 20 to 28. The first two were then kept. `frozen-installs` was unproven again, and was not run a third time. Both times that was 2 to 3 s into its own freeze, which
@@ -315,3 +315,34 @@ Every changed or deleted line of an existing test from `b27fd7b` to `e5a06b4` wa
   down to none, since its inverter holds the output and no command does. The checker has no trips, so it cannot test that.
 - **Stricter:** expected failures became one exact breach with a ceiling, and all but two of those cases pass outright.
 - **As strict:** the rest, among them the slips of units, which no longer assert a version, since a refusal now takes one.
+
+## The check at `39095b7`
+
+[The manual page](../docs/independent-check.md#result) has the present result. Seven drills and four simulations ran at once, at a load of about 33. It took 17 minutes, and
+at most 0.7% of the commands of any 10 s were late. `drained` and `frozen-installs`, which had failed, were kept. So were `hill-noon` and `ieee34-noon`, with voltage excused.
+
+| run | what happened |
+|---|---|
+| `short+slow` | A zone stayed at its limit for 22 s after its load fell, and so left its reserve when fairness was due. A nearly empty battery's kW was still above its headroom while all vars had fallen to 0.96. Kept just before `e3144d2`, and broken by it. |
+| `ieee8500-killed` | Restarted devices near their low limit crept from 0 to their zone's ratio at 0.016 a second. Their held command hid that for 5 s, and then they dropped. From the code: a lane took the first plan that it heard for a sudden push, and withheld it. |
+| `ieee8500-lost`, `j1-lost` | In steady weather, islands let go over 15 to 20 s, and moved a silent device's voltage by 0.010 and 0.016 pu. That is more than its curve's play, so it followed. Nothing rang, but the promise counts peak to peak, and makes no allowance for neighbors. The rule was left as it was. |
+
+### Three mistakes of the checker
+
+| mistake | how it showed | now |
+|---|---|---|
+| A silent device's excuse ended at the first tick at which it looked right. | The earlier breach in `short+slow`: behind a poll and a dead time, the dip began 0.4 s after the silence. The promise excuses it until it has ramped back. | The excuse stays open for the poll and the dead time, and ends by the actual output. Its longest length is unchanged. That record is now kept, with a spread of 0.014. |
+| A battery's kW was credited with the move of its kvar command. | It kept the new `short+slow`, which the audit found broken. | Each has its own allowance, and both judges find the same seven ticks. |
+| A group's ratio was the median of all its devices. | Two unfair ticks in `ieee8500-lost`: of three devices two had been silent, so one that was ramping back counted as back. | Devices that have just been silent have no vote. That record was judged again, and is fair. |
+
+### Tests reviewed
+
+Every changed or deleted line of the audit and of an existing test from `2e05a07` to `39095b7` was read.
+
+- **Easier, and within the promises: a restart in a zone that keeps restarting** is spared for 1 s, where it was one command. The promises allow 3 s.
+- **Easier, with cause: reserve spent in vain** (`31542d5`) gets 10 s from the last need, where it got 0 to 10 s by chance. The promises name no such time, and both judges grant it.
+- **Rightly changed: batteries that fill up.** The test asked for a ratio past -1.6, but the source was the worst bus, and -1.4 holds all others.
+  It now asks that the ratio deepens by 0.1 and that the band holds.
+- **As strict as at first:** a hosting answer's tolerance is 4% again (`2f76961`).
+- **Easier than at first, with cause: calm weather in the report.** Under a tenth of the devices may lead, which no promise forbids. It now also asks that each zone's ratios agree within 0.02.
+- **As strict or stricter:** a host's backlog on waking, kept pieces of a run, and the doctored taps of a held bus.
