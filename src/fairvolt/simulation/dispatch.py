@@ -49,8 +49,10 @@ def run_teams(orders: list[list[Team]], jobs: int) -> list[list[list[Result]]]:
 
 
 def _with_spare_cores(tasks: list[_Task], jobs: int) -> list[_Task]:
-    """The last wave leaves cores idle, so each of its tasks is audited on another."""
-    return [task._replace(core_to_spare=at >= len(tasks) - len(tasks) % jobs) for at, task in enumerate(tasks)]
+    """Cores are idle while one scout hands out the first wave, and in the last. Those tasks are audited on another."""
+    is_staggered = len({task.team for task in tasks if task.part.first and not task.origin}) == 1
+    first, last = jobs // 2 * is_staggered, len(tasks) - len(tasks) % jobs
+    return [task._replace(core_to_spare=not first <= at < last) for at, task in enumerate(tasks)]
 
 
 def _with_starts(teams: list[Team], tasks: list[_Task], jobs: int) -> Iterator[_Task]:
