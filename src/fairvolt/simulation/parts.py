@@ -7,6 +7,7 @@ from typing import Any
 
 import numpy as np
 
+from fairvolt.audit.findings import Findings
 from fairvolt.errors import InputError
 from fairvolt.grid.lasting import Memory
 from fairvolt.scenario.keys import LEVELS
@@ -17,6 +18,7 @@ PART_S = 1800
 WARM_UP_S = 180  # of which the audit sees the last OVERLAP_S, so that no deadline starts afresh at a seam
 OVERLAP_S = 70
 _FEWEST_USUAL_PARTS = 4
+_CALM_LOSS = 0.001  # of the sun
 
 
 @dataclass(frozen=True)
@@ -74,10 +76,20 @@ def cut_into_parts(scenario: Scenario, record: str, count: int | None) -> list[P
     return [Part(first, stop) for first, stop in pairwise([*seams, scenario.ticks])]
 
 
+def has_switches(scenario: Scenario) -> bool:
+    return scenario.circuit is not None and len(scenario.circuit["switch_name"]) > 0
+
+
 def has_own_switches(scenario: Scenario) -> bool:
     """Their controls can wind up against the inverters for hours, which no scout follows well enough for a verdict."""
-    has_switches = scenario.circuit is not None and len(scenario.circuit["switch_name"]) > 0
-    return has_switches and scenario.regulators.control == "own"
+    return has_switches(scenario) and scenario.regulators.control == "own"
+
+
+def is_calm(found: Findings) -> bool:
+    """Far enough from any breach that a few taps more or less at the part's start should not matter."""
+    lost_kwh, sun_kwh = found.accounts["curtailed_kwh"].sum(), found.accounts["sun_kwh"].sum()
+    breaches = any(tally.counts for tally in found.promises.values())
+    return not breaches and not found.spells.longest_s and lost_kwh <= _CALM_LOSS * sun_kwh
 
 
 def seam_figures(teams: Sequence[Sequence[tuple[Edge, Edge]]]) -> dict[str, Any]:

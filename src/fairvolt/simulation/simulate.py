@@ -1,6 +1,7 @@
 """A whole scenario in virtual time: its regions side by side, each recorded and audited as it goes."""
 
 import json
+import logging
 import math
 import time
 from collections.abc import Callable, Sequence
@@ -31,7 +32,7 @@ from fairvolt.scenario.model import Scenario
 from fairvolt.simulation.checkpoints import Checkpoints, discard_checkpoints
 from fairvolt.simulation.dispatch import run_teams
 from fairvolt.simulation.options import varied
-from fairvolt.simulation.parts import Part, cut_into_parts, seam_figures, seam_note
+from fairvolt.simulation.parts import Part, cut_into_parts, has_switches, seam_figures, seam_note
 from fairvolt.simulation.region_run import Control, VirtualCluster
 from fairvolt.simulation.stitch import stitched
 from fairvolt.simulation.team import Result, Team
@@ -44,6 +45,12 @@ BUNDLE_DEVICES = 2_000
 _TEAM_DEVICES = 12_000
 _BLOCK_ROWS = 150_000
 _LONGEST_BLOCK_S = 60
+_NOT_CALM = (
+    "note: a customer left the band or lost sun, or a promise broke. What happens then depends on the taps of earlier "
+    "hours, so the day starts again as one serial run. `--parts N` keeps to parts, as a rough guide"
+)
+
+_log = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -61,6 +68,15 @@ class Order:
     @cached_property
     def parts(self) -> list[Part]:
         return cut_into_parts(self.scenario, self.record, self.part_count)
+
+    @property
+    def only_if_calm(self) -> bool:
+        """Parts that nobody asked for do not judge a hard day on a feeder with taps."""
+        return self.part_count is None and len(self.parts) > 1 and has_switches(self.scenario)
+
+    @cached_property
+    def serial(self) -> "Order":
+        return replace(self, part_count=1)
 
     @cached_property
     def kept(self) -> Checkpoints:
@@ -93,6 +109,23 @@ def simulate_all(orders: Sequence[Order], jobs: int | None = None) -> list[dict[
     for order in orders:
         if order.hosts > MAX_HOSTS:
             raise InputError(f"hosts: at most {MAX_HOSTS:,}, not {order.hosts:,}")
+    orders = [order.serial if order.only_if_calm and len(order.serial.kept) else order for order in orders]
+    with ExitStack() as held:
+        claims = [held.enter_context(claim_record(order.out)) for order in orders]  # all before any is replaced
+        results = _run(orders, claims, jobs)
+        if again := [number for number, own in enumerate(results) if own is None]:
+            _log.warning(_NOT_CALM)
+            for number in again:
+                claims[number].close()
+                orders[number] = orders[number].serial
+            claims = [held.enter_context(claim_record(orders[number].out)) for number in again]
+            for number, own in zip(again, _run([orders[number] for number in again], claims, jobs), strict=True):
+                results[number] = own
+        wall_s = round(time.monotonic() - began_s, 3)
+        return [_finish(order, own or [], wall_s) for order, own in zip(orders, results, strict=True)]
+
+
+def _run(orders: list[Order], claims: list[files.Claim], jobs: int) -> list[list[list[Result]] | None]:
     # Orders differ in cost, so several are cut finer than one would be.
     pieces = jobs if jobs == 1 or len(orders) == 1 else math.ceil(2 * jobs / len(orders))
     placements = [place(order.scenario, order.hosts) for order in orders]
@@ -103,13 +136,9 @@ def simulate_all(orders: Sequence[Order], jobs: int | None = None) -> list[dict[
         _teams(order, fleets[id(order.scenario)], host, pieces if len(order.parts) == 1 else 1)
         for order, host in zip(orders, placements, strict=True)
     ]
-    with ExitStack() as held:
-        claims = [held.enter_context(claim_record(order.out)) for order in orders]  # all before any is replaced
-        for each in zip(orders, claims, placements, strict=True):
-            _begin(*each)
-        results = run_teams(teams, jobs)
-        wall_s = round(time.monotonic() - began_s, 3)
-        return [_finish(order, own, wall_s) for order, own in zip(orders, results, strict=True)]
+    for each in zip(orders, claims, placements, strict=True):
+        _begin(*each)
+    return run_teams(teams, jobs)
 
 
 def _begin(order: Order, claim: files.Claim, host: Array) -> None:
@@ -165,6 +194,7 @@ def _teams(order: Order, fleet: Fleet, host: Array, jobs: int) -> list[Team]:
                 block_ticks,
                 order.parts,
                 order.kept,
+                order.only_if_calm,
             )
         )
     return teams

@@ -46,6 +46,7 @@ class Team:
     block_ticks: int
     parts: list[Part]
     kept: Checkpoints
+    only_if_calm: bool  # or else its parts are given up
 
     @property
     def piece_ticks(self) -> int:
