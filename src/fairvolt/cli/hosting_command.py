@@ -31,7 +31,7 @@ def main(args: argparse.Namespace) -> int:
     limits = Limits(args.curtailed, args.loading, args.customer_loss, args.time_out_s, args.peak_pu)
     scenario, rules = chosen_scenario(args), args.rules or USUAL_RULES
     with files.Claim(args.out, FILES) as claim:
-        print("Simulating about 14 sizes for each row and case, each until it has settled...", file=sys.stderr)
+        print("Simulating about 20 sizes for each row and case, each until it has settled...", file=sys.stderr)
         study = hosting(scenario, rules, limits, args.grow, args.setup, args.jobs, args.master, args.cases, args.out)
         print(table_text(study))
         write_hosting(study, claim)

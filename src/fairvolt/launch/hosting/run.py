@@ -1,5 +1,6 @@
 """The hosting capacity under each rule and setup of the regulators, with loading and by voltage alone."""
 
+from collections import Counter
 from collections.abc import Callable, Sequence
 from contextlib import closing
 from dataclasses import dataclass, replace
@@ -30,7 +31,7 @@ USUAL_RULES = (*CHEAP_RULES, DEFAULT_RULE)
 WITH_LOADING, BY_VOLTAGE = "with loading", "by voltage"
 OVER_ITS_OWN = 1.1  # equipment that is past the limit without the added solar may carry this much of what it does then
 
-_USUAL_TRIALS = 14  # for one row and case
+_USUAL_TRIALS = 20  # for one row and case
 _MOST_GUESSES = 5
 
 
@@ -155,17 +156,17 @@ def _run_trials(
             begun.add(trial)
         return trial
 
-    expected = _USUAL_TRIALS * searches[0].cases * len({search.row for search in searches})
-    with (
-        Progress(
-            "Hosting" + f", after {len(known):,} kept trials" * bool(known), max(expected - len(known), 1)
-        ) as progress,
-        closing(on_demand(work, next_trial, jobs)) as done,
-    ):
+    def still_expected() -> int:
+        """A row that is not finished always has a few trials to go."""
+        tried, cases = Counter(trial.row for trial in known), searches[0].cases if searches else 0
+        return sum(max(_USUAL_TRIALS * cases - tried[row], 2 * cases) for row in {search.row for search in searches})
+
+    label, expected = "Hosting" + f", after {len(known):,} kept trials" * bool(known), still_expected()
+    with Progress(label, expected) as progress, closing(on_demand(work, next_trial, jobs)) as done:
         while searches := [search for search in searches if any(search.wanted(known, 0))]:
             trial, known[trial] = next(done)
             checkpoints.keep(tuple(trial), known[trial])
-            progress.advance()
+            progress.advance(expected - (expected := still_expected()))
     return known
 
 
