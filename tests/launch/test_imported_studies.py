@@ -8,6 +8,7 @@ from interrupted_runs import contents, stopped_at_every_piece
 
 import fairvolt
 from fairvolt.grid.network import build_network
+from fairvolt.launch.alternatives import rows_of
 from fairvolt.launch.hosting import settling
 from fairvolt.launch.hosting.fleet import as_case
 from fairvolt.launch.hosting.limits import Limits
@@ -119,6 +120,12 @@ def test_with_members_parts_stand_only_for_a_calm_day(feeder, tmp_path, monkeypa
     assert ("parts" in contents(usual)["summary.json"]) == stands
     assert stands or contents(usual) == contents(serial)
     assert fairvolt.simulate(day, jobs=2, parts=4).summary["parts"]["count"] == 4
+
+
+def test_a_row_with_members_says_so_also_where_the_scenario_has_them(feeder):
+    """Or "it holds under none" would hide what has to be bought."""
+    names = {row.regulators: row.name for row in rows_of(with_regulators(feeder, "member"), ["none"])}
+    assert (names["own"], names["member"]) == ("none", "none+member")
 
 
 def test_a_day_with_regulators_under_their_own_control_is_cut_only_on_request(feeder):

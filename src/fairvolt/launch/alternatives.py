@@ -8,6 +8,7 @@ from fairvolt.control.rules import find_rule
 from fairvolt.errors import InputError
 from fairvolt.scenario.model import Scenario
 from fairvolt.simulation.options import varied
+from fairvolt.simulation.parts import has_switches
 
 OWN, ADVISED, MEMBER = SETUPS = ("own", "advised", "member")
 CHEAP_RULES = ("none", "power_factor", "ieee1547", "local")
@@ -19,7 +20,7 @@ _MOST_NAMED = 4
 class Row:
     rule: str
     regulators: str  # one of SETUPS; empty for the own settings of a feeder that has no switches
-    name: str  # it tells the regulators where they are not the scenario's
+    name: str  # it tells the regulators unless they are on their own settings, or the same in every row
     scenario: Scenario
 
 
@@ -29,7 +30,7 @@ def rows_of(scenario: Scenario, rules: Sequence[str], only: str | None = None) -
         raise InputError("rules: name at least one")
     if only not in (None, *SETUPS):
         raise InputError(f"regulators: must be {', '.join(SETUPS[:-1])} or {SETUPS[-1]}, not {only!r}")
-    usual, setups = only or scenario.regulators.control, _setups(scenario, only)
+    usual, setups = only or OWN, _setups(scenario, only)
     return [
         Row(rule, setup, rule if setup in (usual, "") else f"{rule}+{setup}", world)
         for setup, world in setups.items()
@@ -39,10 +40,6 @@ def rows_of(scenario: Scenario, rules: Sequence[str], only: str | None = None) -
 
 def folder_name(row_name: str) -> str:
     return row_name.replace(":", "-")
-
-
-def has_switches(scenario: Scenario) -> bool:
-    return scenario.circuit is not None and len(scenario.circuit["switch_name"]) > 0
 
 
 def is_cheap(rule: str, regulators: str | None) -> bool:
