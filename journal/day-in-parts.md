@@ -38,5 +38,32 @@ that it has no rule for, so a new finding cannot be dropped unnoticed.
 - Faults and requests would need the registry's state carried too, so such runs stay serial.
 - 28 parts on 16 cores are two waves behind the scout, and keep 11.5 cores busy. The [figures](../docs/days.md#speed) are short of what 16 would give.
 
-Kept parts are pickles of the audit's findings, since a second format would have to follow every change of the audit. They count only for the same inputs and source code, so they need no
-migration, and are read with a list of allowed types, since a folder may come from somebody else.
+## Taps that remember
+
+J1 from 11 to 14 h with own regulators, at 6cdde14:
+
+| run | longest spell, s | curtailed kWh | taps | harm |
+|---|---|---|---|---|
+| serial | 45.3 | 26 | 82 | broken |
+| serial, only the radio's seed changed to 2 | 7.6 | 63 | 118 | kept |
+| the same, 3 | 7.4 | 75 | 108 | broken |
+| 6 parts | 21.2 | 101 | 158 | kept |
+| a scout that sees a third of the time | 10.4 | 32 | 130 | kept |
+| parareal: parts redone from the true state before them, 5 rounds | 7.6 | 84 | 97 | kept |
+
+I had blamed the scout. But two serial runs that differ only in lost frames have other taps after five minutes and do not meet again in three hours, so only a run that is exact to the
+bit gives a seed's verdict. Parareal settled one seam a round, which is no gain, and with its fresh controllers still missed the breach.
+
+An exact pipeline was not built: each tick of the controllers needs the grid's and the other way round. On the 8500 the grid takes 1.5 ms and the controllers 3.8, so even free controllers give
+3.5 times. The target is missed by default, and such days stay serial.
+
+Members remember too. On J1's day with 9,000 kW added, parts broke the voltage promise in half hours in which the serial run had nobody out of band. So default parts now stand only for a calm day.
+That is a screen and no proof. `benchmarks/calm_days.py` looks for a calm run in parts that hides a breach; it has no result yet, since both sweeps ran past their time limit.
+
+Auditing the first and last parts on idle cores took the 8500's 28 parts to 555 and 580 s, with 12.5 cores busy. 42 parts had not finished after 640 s, with a later rule on another machine of that kind.
+
+## Going on
+
+Every part, and a serial run is one, pickles its grid, controllers and audit at the end of a piece of the record. Hand-written saving would have to follow every change of a rule, and a restart with fresh
+controllers gives another result. Plain pickling turns views into copies, so `snapshots.py` keeps each array's place in its memory. A list of allowed types cannot make such state safe to read, so it is sealed with a key
+of the user's. It counts only for the same inputs and source code, and so needs no migration.
