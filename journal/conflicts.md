@@ -37,3 +37,21 @@ About one in ten scenarios with opposed branches still misses a promise.
 - Where the low side is spent, the best dispatch has the high side curtail in place of absorbing vars. That is off the ratio table.
 - Under a one-way cut, a foreign side that has a conflict of its own still names its district, and is followed.
 - A reset is forgotten after 120 s, so needs from beyond a lasting one-way cut return that often, until they are voided again.
+
+## A guard in a conflict
+
+Beside a hopeless pump, twenty homes had 46 bus-seconds out of band where `local` has 3. The zone pushed them up for the pump, which they move a thirtieth as much as themselves, and kept 15% of their guard.
+
+| option | that case, bus-seconds (`local`: 112) | misses of 150, opposed branches (before: 18) |
+|---|---|---|
+| a guard that may cost the other bus 0.001 pu, and a quick drift counts as a shock | 119 to 124 | 23: a bus that was out by less than that had to come back |
+| **it may cost a quarter of how far out that bus is anyway**, read from the age of its mark | | 21 |
+| and no resets at all: follow the side that names a district | | 14, but reversals went from 5 to 33 of 100 |
+| **and no reset in a spell's first 4 s, unless the zone had been pushing the other way** | 118 | 16 |
+| **and a lane that keeps its whole guard claims it at once, with the usual gain** | 109 | 14 to 16 |
+| the same for every lane that leans | 109 | 14, but stale needs after a reversal look like a conflict, and wide zones got worse |
+
+The last digit of those counts is noise; what went for certain is "too often silent". In a wide zone each side used to reset the other, and the plan was empty for seconds.
+Letting a district's name lapse did harm in 4 of 150, unless far more lanes named one, and that made false conflicts.
+
+On three other forked feeders the default is within 4 bus-seconds of `local`, either way, of about 690.

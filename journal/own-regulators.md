@@ -103,3 +103,16 @@ A weak zone pays for staying fair. Behind a set-point that is too high it absorb
 - `local` leaves fewer customer-seconds on J1 in broken cloud (90, in a spell of 55 s) and in measured sun (1). Only a zone that is always on its curve did as well, and that gives up fairness in J1's cloud and noon too, where every promise is now kept.
 - A fair design that beats `local` here would have to know which devices the regulator cannot see, and share among those only. That changes the fairness promise, and was not tried.
 - Capacitors under kvar control close on any rule's absorption. On the 8500 most of the nine close within 20 s, and lift the far end past 1.15 pu for a second. Under `local` the peak is 1.143 pu, and under the default 1.154 to 1.172. `validate` names them.
+
+## Giving up later, to break fewer scenarios
+
+On 100 generated feeders with own regulators the default broke 22 and `schedule` 16. About ten of the 22 are zones that gave up, most with an overrated swing.
+
+| option | broken | bus-seconds | J1 in measured sun; 8500 at noon, customer-s |
+|---|---|---|---|
+| **as it is** | 22 | 4,254 | 55; 22,000 |
+| give up only with a bus at its limit | 20 | 4,948 | 617; 24,000 |
+| only with a held bus 0.01 pu out | 18 | 5,499 | 299; 29,000 |
+| knots 5 s apart; or twice the allowance for a lost frame | 24; 25 | 4,486; 5,558 | |
+
+Each buys fairness with voltage, which comes first, so none was taken. `schedule` never gives up, and 4 of its 16 do harm.

@@ -51,6 +51,6 @@ of the table above, and the second run (928262f) kept every promise. The one run
 
 ## What is left
 
-- In 4 of 80 simulated deaths a zone was briefly unfair. Twice it was 35 s or more after the shock, by 0.04, as a planned claim that comes late over a thinned mesh would be. Not tried: a guardian that finds its ward dead lengthens the zone's horizon, as a slow radio does.
+- In 4 of 80 simulated deaths a zone was briefly unfair. That was [late news](late-news.md), and is mended.
 - A ward that is cut off but alive is covered for too. The estimate is then too high by its own help, and in a small zone at the end of its headroom that can spill needlessly.
 - With links as drawn and a third dead, the longest spell is up to 8 s, not 2. Those buses are out by under 0.003 pu, in islands that must spill, and spilling sooner did harm.
