@@ -80,3 +80,11 @@ def test_the_ratio_keeps_guards_then_limits_and_pushes_no_side_out_for_the_other
 @pytest.mark.parametrize("rule", rule_names())
 def test_a_frame_fits_the_radio(rule):
     assert find_rule(rule).frame_type().itemsize <= FRAME_LIMIT_BYTES < 100
+
+
+def test_a_fading_need_dwells_at_the_end_of_the_headroom():
+    """A slow battery near its floor takes that long to leave its reserve."""
+    plan = Plan(1)
+    plan.claim(np.array([0]), LOW, level(np.float32([[[2] + [-2] * (KNOTS - 1)] * 2])))
+    faded = VALUE[plan.levels[0, LOW, 0]]
+    assert np.count_nonzero((faded <= 1) & (faded > 0.98)) == 2 and faded[-1] < 0.2

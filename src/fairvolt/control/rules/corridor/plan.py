@@ -33,6 +33,7 @@ SPARE_RATIO = 0.02  # what a raise has to spare, so that near ties cause no seco
 
 # What a need that nobody renews is one knot later. Monotone, so it commutes with the merge.
 _LEFT = np.where(VALUE > 1, np.maximum(VALUE * 0.72 - SPARE_RATIO, 1), VALUE * 0.72 - SPARE_RATIO)
+_LEFT[VALUE == 1] = VALUE[VALUE < 1].max()  # it dwells there, until slow batteries have left their reserve
 
 
 def level(push: Array) -> Array:
