@@ -21,10 +21,11 @@ def drag():
     return Drag(Lanes(settings, np.full((1, 1), NOBODY), np.ones(1, bool)))
 
 
-def follow(lane, v_pu, commons):
+def follow(lane, v_pu, commons, resuming=False):
     """What it follows of each ratio, and whether it then still bears the push."""
     strain_pu = np.array([[1 - v_pu, v_pu - 1]], np.float32)
-    steps = [(lane.step(ONE, strain_pu, NO_NEWS)[0, 0], lane.borne(ONE, np.float32([u]))[0]) for u in commons]
+    seen = strain_pu, NO_NEWS, np.array([resuming])
+    steps = [(lane.step(ONE, *seen)[0, 0], lane.borne(ONE, np.float32([u]))[0]) for u in commons]
     return [ratio for _, ratio in steps], steps[-1][0]
 
 
@@ -39,6 +40,14 @@ def test_it_follows_a_planned_push_and_one_that_helps_it_in_full():
     ramp = np.linspace(0, -0.3, 100)
     assert follow(drag(), 0.954, ramp)[0] == pytest.approx(ramp, abs=1e-6)
     assert follow(drag(), 0.954, [0.6])[0] == pytest.approx([0.6])
+
+
+def test_it_is_back_with_its_group_before_fairness_is_due():
+    assert follow(drag(), 0.954, [-2.0] * round(28 / TICK_S))[0][-1] == pytest.approx(-2, abs=0.02)
+
+
+def test_after_a_restart_the_plan_is_no_sudden_push():
+    assert follow(drag(), 0.954, [-0.6], resuming=True)[0] == pytest.approx([-0.6])
 
 
 def test_out_of_band_it_takes_no_more_and_soon_stops_bearing():

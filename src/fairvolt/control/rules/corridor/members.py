@@ -43,7 +43,7 @@ class BesideMembers(RowState):
         easy = worst_pu < np.where(waited_s < _WAIT_S, TAPS_AIM_PU, _EASY_PU)
         waited_s += TICK_S * ((worst_pu > NEAR_PU) - _FORGETS * easy)
         waited_s[(relief_pu > 0) & ~arriving & (strain_pu + section_pu[:, ::-1] > _CRAMPED_PU)] = 2 * _WAIT_S
-        patient = self._drag.step(at, strain_pu, section_pu)
+        patient = self._drag.step(at, strain_pu, section_pu, np.broadcast_to(view.resuming, view.member.shape)[at])
         self._waited_s[at] = np.where(
             opposed, _WAIT_S * (~patient & (strain_pu > BAND_PU)), waited_s.clip(0, 2 * _WAIT_S)
         )
