@@ -8,7 +8,7 @@ from hypothesis import strategies as st
 from fairvolt.control.frames import FRAME_LIMIT_BYTES
 from fairvolt.control.reading import HIGH, LOW
 from fairvolt.control.rules import find_rule, rule_names
-from fairvolt.control.rules.corridor.plan import MARKS, NEVER, SHAPE, VALUE, Plan, choose_ratio, level
+from fairvolt.control.rules.corridor.plan import KNOTS, MARKS, NEVER, SHAPE, VALUE, Plan, choose_ratio, level
 
 LANE = np.array([0])
 
