@@ -2,10 +2,12 @@
 
 python benchmarks/field_drill.py scenario cloud-and-step DIR
 python benchmarks/field_drill.py faults RECORD --killed 3 8 9 --wiped 4
+python benchmarks/field_drill.py simulate --draws 40
 """
 
 import argparse
 import random
+import tempfile
 from collections import defaultdict
 from dataclasses import replace
 from pathlib import Path
@@ -13,12 +15,15 @@ from pathlib import Path
 import numpy as np
 
 from fairvolt.audit.hearing import host_links
+from fairvolt.commissioning.placement import place
 from fairvolt.record.read import Record
 from fairvolt.record.write import append_event
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.write import write_scenario
+from fairvolt.simulation.simulate import simulate
 from fairvolt.units import TICKS_PER_S
+from fairvolt.workers import in_parallel
 
 CLOUD = {"at_s": 30, "kind": "solar", "to": 0.3, "over_s": 120}
 # The cloud leaves at once, as the load drops: every feeder goes from sagging to rising.
@@ -48,6 +53,35 @@ def write(args):
     else:
         duration_s, events = 310, [CLOUD, *STEP]
     write_scenario(replace(with_events(scenario, events), name=args.drill, duration_s=duration_s), args.folder)
+
+
+def simulated(case):
+    """`cloud-and-step` in virtual time. The seed also draws the hosts that each fault strikes."""
+    base, hosts, seed = case
+    scenario, chance = load_scenario(base), random.Random(seed)
+    names, host_of = scenario.devices.name, place(scenario, hosts)
+    half, struck = chance.sample(range(hosts), hosts // 2), chance.sample(range(hosts), 2 * round(hosts / 10))
+    events = [
+        CLOUD,
+        {"at_s": 70, "kind": "partition", "devices": names[np.isin(host_of, half)].tolist()},
+        {"at_s": 150, "kind": "heal"},
+        {"at_s": 150.1, "kind": "partition", "devices": names[np.isin(host_of, struck[::2])].tolist()},
+        {"at_s": 204, "kind": "kill", "hosts": struck[1::2], "down_s": 40},
+        *STEP,
+        {"at_s": 244, "kind": "heal"},
+    ]
+    scenario = replace(with_events(scenario, events), duration_s=310, seed=seed)
+    with tempfile.TemporaryDirectory() as out:
+        return simulate(scenario, out, hosts=hosts, jobs=1, record="light")
+
+
+def draws(args):
+    seeds = range(args.first_seed, args.first_seed + args.draws)
+    summaries = in_parallel(simulated, [(args.base, args.hosts, seed) for seed in seeds], args.jobs)
+    print("| seed | promises broken | longest spell, s | kWh curtailed |\n|---|---|---|---|")
+    for seed, summary in zip(seeds, summaries, strict=True):
+        broken = ", ".join(name for name, promise in summary["promises"].items() if not promise["kept"])
+        print(f"| {seed} | {broken or 'none'} | {summary['recovery_s']} | {summary['curtailed_kwh']:.1f} |", flush=True)
 
 
 def outages(record):
@@ -104,5 +138,12 @@ if __name__ == "__main__":
             name, type=int, nargs="+", default=[], metavar="HOST", help="added to the record; give once"
         )
     command.set_defaults(main=faults)
+    command = commands.add_parser("simulate")
+    command.add_argument("--draws", type=int, default=10, help="how many choices of the hosts that are struck")
+    command.add_argument("--first-seed", type=int, default=1)
+    command.add_argument("--hosts", type=int, default=96)
+    command.add_argument("--base", default="cloud", help="the scenario that gives the tables")
+    command.add_argument("--jobs", type=int, help="processes (default: one for each core)")
+    command.set_defaults(main=draws)
     arguments = parser.parse_args()
     arguments.main(arguments)
