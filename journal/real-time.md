@@ -101,3 +101,32 @@ to log when each peer falls silent and returns, which [they now do](real-partiti
 With the hosts yielding to the grid processes and nothing else on the machine, `cloud` on 1,000 host processes kept real time: no late
 tick and no broken promise, on 25 of 32 cores. The run differs from the failed one in load, scenario and priority, so it does not show
 which of them mattered.
+
+## A zone that lost half its controllers
+
+`cloud-and-step` on 100 machines kept every promise at 928262f. At 39095b7, with other hosts drawn, it kept real time and broke the voltage promise in zone F11.
+
+F11 lives on eight hosts. The draw killed three and cut off a fourth, which is 183 of its 333 controllers, and the living fell into 46 islands. The zone's ticks show:
+
+| s | what happened |
+|---|---|
+| 210.7 to 213 | The step takes 321 devices' buses out, and the islands bring all back. |
+| 214 to 215 | They give back their overshoot, and 19 are out again, too soon for the spell to have ended. Four of the five largest islands settle at -0.22 to -0.40 and stay there. |
+| 217 to 221 | The few buses still out have dead controllers. Two islands, of 16 and 10, work for them. Each waits near -1 for about 3 s before it spends its reserve. |
+| 220.7 | Three buses have been out for 10 s, by 0.0005 to 0.0031 pu. |
+| 225 to 226 | The island of 10 is at -2, and the last bus comes back. |
+
+So a small island must do slowly, by spilling, what its large neighbors could do with vars if they heard of it. That is the third of the [wards' open ends](wards.md#what-is-left), past its 10 s.
+
+A new breach after a change of the rule looks like a regression, or like an effect of real time. It is neither: simulated with the same hosts, F11 breaks the promise in six seeds of six, at both commits.
+The earlier pass was a lucky draw. Runs that break each promise, of 40 paired draws:
+
+| draws | commit | voltage | fairness | no harm | any |
+|---|---|---|---|---|---|
+| `field_drill.py simulate --draws 40 --first-seed 201` | 928262f | 16 | 13 | 2 | 23 |
+| | 39095b7 | 14 | 0 | 0 | 14 |
+| | ee2a320 | 15 | 0 | 1 | 15 |
+| 40 others, with the real run's times | 928262f | 12 | 23 | 2 | 28 |
+| | 39095b7 | 12 | 0 | 1 | 12 |
+
+Fairness was mended in between, and voltage was not. Only F11 was traced, and no remedy was tried. The audit calls that breach neither short of capacity nor out of reach, so it stands as a broken promise.
