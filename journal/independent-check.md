@@ -316,9 +316,9 @@ Every changed or deleted line of an existing test from `b27fd7b` to `e5a06b4` wa
 - **Stricter:** expected failures became one exact breach with a ceiling, and all but two of those cases pass outright.
 - **As strict:** the rest, among them the slips of units, which no longer assert a version, since a refusal now takes one.
 
-## The check at `39095b7`
+## The checks at `39095b7` and `8667c1b`
 
-[The manual page](../docs/independent-check.md#result) has the present result. Seven drills and four simulations ran at once, at a load of about 33. It took 17 minutes, and
+In the first, seven drills and four simulations ran at once, at a load of about 33. It took 17 minutes, and
 at most 0.7% of the commands of any 10 s were late. `drained` and `frozen-installs`, which had failed, were kept. So were `hill-noon` and `ieee34-noon`, with voltage excused.
 
 | run | what happened |
@@ -326,6 +326,10 @@ at most 0.7% of the commands of any 10 s were late. `drained` and `frozen-instal
 | `short+slow` | A zone stayed at its limit for 22 s after its load fell, and so left its reserve when fairness was due. A nearly empty battery's kW was still above its headroom while all vars had fallen to 0.96. Kept just before `e3144d2`, and broken by it. |
 | `ieee8500-killed` | Restarted devices near their low limit crept from 0 to their zone's ratio at 0.016 a second. Their held command hid that for 5 s, and then they dropped. From the code: a lane took the first plan that it heard for a sudden push, and withheld it. |
 | `ieee8500-lost`, `j1-lost` | In steady weather, islands let go over 15 to 20 s, and moved a silent device's voltage by 0.010 and 0.016 pu. That is more than its curve's play, so it followed. Nothing rang, but the promise counts peak to peak, and makes no allowance for neighbors. The rule was left as it was. |
+
+`23c6e3a` and `ee2a320` answered the first two, and all 69 runs were made again at `8667c1b`, where both were kept. [The manual page](../docs/independent-check.md#result)
+has that result. The two fallback breaches came again, so they are no accident of timing. In `ieee8500-lost`, 15 silent devices moved by 0.07 to 0.29 in the
+last 10 s of the cut, each one way only; the breach counts only the part that came after 20 s without a tap.
 
 ### Three mistakes of the checker
 
@@ -337,7 +341,7 @@ at most 0.7% of the commands of any 10 s were late. `drained` and `frozen-instal
 
 ### Tests reviewed
 
-Every changed or deleted line of the audit and of an existing test from `2e05a07` to `39095b7` was read.
+Every changed or deleted line of the audit and of an existing test from `2e05a07` to `8667c1b` was read.
 
 - **Easier, and within the promises: a restart in a zone that keeps restarting** is spared for 1 s, where it was one command. The promises allow 3 s.
 - **Easier, with cause: reserve spent in vain** (`31542d5`) gets 10 s from the last need, where it got 0 to 10 s by chance. The promises name no such time, and both judges grant it.
