@@ -101,6 +101,8 @@ def main() -> None:
         Row(*row, args.slow) for row in itertools.product(args.feeders, args.cases, args.rules, args.modes, args.faults)
     ]
     rows = [row for row in rows if row.case == "cloud" or (row.feeder / row.case).is_dir()]
+    if missing := set(args.cases) - {row.case for row in rows}:
+        parser.error(f"no feeder has a folder for the case {', '.join(sorted(missing))}")
     seeds = range(args.first_seed, args.first_seed + args.seeds)
     results = in_parallel(summary_of, list(itertools.product(rows, seeds)), args.jobs)
     headings = ["feeder", "case", "rule", "regulators", "broken", *(column[0] for column in COLUMNS)]

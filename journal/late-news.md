@@ -39,6 +39,19 @@ Zones of 300 devices or more with short links are a fifth of the family `brief`,
 
 What is left takes 14 to 55 s to cross. A drift just under a shock uses up any guard in that time, and a second claim after a shock lands past the 30 s.
 
+## A tenth dead and a tenth cut off
+
+The drill on 100 machines broke voltage in a zone that had lost 55% of its controllers, to deaths and a cut, and had 46 islands. Simulated, 12 of 40 draws of the hosts do so, as they did at 928262f, whose
+one real run was a lucky draw. Islands that are content hold a third of their headroom, and the guardian's own island creeps into the reserve. On 36 shorter runs of that kind:
+
+| escalation in the last 5 s before the deadline | voltage broken | harm |
+|---|---|---|
+| **none** | 9 | 0 |
+| up to 0.075 pu more | 7 | 4 |
+| up to 0.15 pu more | 7 | 4 |
+
+In 13 of those runs the audit also found a silent device moving by over 0.05. The one that was traced followed its curve, rightly, when dead neighbors stopped helping its bus.
+
 ## Two seconds, with a third dead
 
 The target is missed, and these did not approach it (mean and worst longest spell):

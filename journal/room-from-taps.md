@@ -69,3 +69,8 @@ Scenarios that broke a promise, with members, from seed 121000, on which nothing
 | `feeders+hardware` | 100 | 12 | 19 | 12 |
 
 None of the 13 did harm. On earlier seeds the commonest cause left was a planned ramp too steep for inverters of mixed makes, and the next a stuck sensor on a polled meter.
+
+## Two faults of withholding
+
+- After a restart, the first plan that a lane heard counted as a sudden push, and the lane took 10 s to reach its zone. The independent check found it, with a host killed every 3 s.
+- On the IEEE 34 a whole ratio of 2 was withheld, and the taps' pace gave it back in 21 s, just past the 30 s. After 12 s a lane now catches up, unless its bus is out: 40 of 40 seeds then kept every promise at noon.
