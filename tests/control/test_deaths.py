@@ -51,3 +51,10 @@ def test_a_restart_into_silence_does_not_go_on_absorbing_under_a_cloud():
     run = play(world, 40, [dead(names[1:], 30), dead(names[:1], 30, 0.5), *cloud])
     assert run[29:30].q_kvar[:, 0].max() < 0 and run[33:].v_pu[:, 0].max() < 1
     assert "fallback" not in run.broken and run[34:].q_kvar[:, 0].min() > -0.01
+
+
+def test_a_zone_that_has_lost_half_its_radios_spends_all_its_headroom_after_a_shock():
+    world = replace(needing(-0.15, zone(100)), solar=0.4)
+    whole, thinned = (play(world, 25, [*deaths, STEP]) for deaths in ([], [dead(world.devices.name[::2])]))
+    assert whole.ratio[-1].min() > -0.8 and np.median(thinned.ratio[-1, 1::2]) == -1
+    assert not thinned.broken and not thinned[20:].curtailed_kw.any()

@@ -26,6 +26,7 @@ from fairvolt.control.rules.corridor.plan import (
     Plan,
 )
 from fairvolt.control.rules.corridor.planned import plan_ahead
+from fairvolt.control.rules.corridor.roll_call import RollCall
 from fairvolt.control.rules.corridor.spill import Spill
 from fairvolt.control.rules.corridor.timetable import Timetable
 from fairvolt.control.rules.corridor.urgent import claim_anew, object_to, press
@@ -73,6 +74,7 @@ class Corridor(Rule):
         self._needs = Needs(lanes, self.options)
         self._claims = Claims(self._needs, self._plan, self._timetable)
         self._conflict, self._spill, self._sending = Conflict(lanes), Spill(count), Sending(lanes, _SENDING)
+        self._roll_call = RollCall(lanes)
 
     def step(self, view: View, heard: Heard) -> Decision:
         claims, needs, plan, timetable = self._claims, self._needs, self._plan, self._timetable
@@ -89,6 +91,7 @@ class Corridor(Rule):
         able = (self._seen_ticks > _FIRST_TICKS) & ((view.silent_s <= SILENCE_S) | (needs.droop.applied == 0))
         needs.time_spells(able)
         press(claims, self.options.raise_gain, able)
+        self._roll_call.step(claims, heard, able)
         self._spill.withdraw(claims, able)
         claim_anew(claims, able)
         self._conflict.step(claims, able)

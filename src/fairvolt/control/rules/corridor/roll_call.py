@@ -1,0 +1,42 @@
+"""After a shock every radio speaks. A lane that then misses many of its neighbors takes its zone to be in pieces.
+
+Another piece may need help that it cannot ask for, and would otherwise spill sun for it. So this one spends all its
+headroom, until that claim fades.
+"""
+
+import numpy as np
+
+from fairvolt.control.reading import DIRECTION
+from fairvolt.control.rows import RowState
+from fairvolt.control.rule import Heard, Lanes
+from fairvolt.control.rules.corridor.claims import Claims
+from fairvolt.control.selection import which
+from fairvolt.control.settings import NOBODY
+from fairvolt.units import RATIO_LIMIT, TICK_S, Array
+
+_CALL_S = 3.0  # in which urgent news is sent three times
+_MISSING_SHARE, _LEAST_MISSING = 0.35, 3
+_PUSHING = 0.1
+
+
+class RollCall(RowState):
+    def __init__(self, lanes: Lanes) -> None:
+        self._links = lanes.neighbors.copy()
+        self._unheard = np.zeros(self._links.shape, bool)
+        too_many = np.maximum(_MISSING_SHARE * (self._links != NOBODY).sum(axis=1), _LEAST_MISSING)
+        self._too_many = np.where(lanes.settings["regulated"], np.inf, too_many)  # taps would answer such a push
+
+    def step(self, claims: Claims, heard: Heard, able: Array) -> None:
+        plan, since_s = claims.plan, claims.needs.neighbors.since_shock_s
+        if not len(at := which(since_s < _CALL_S + TICK_S / 2)):
+            return
+        shocked = at[since_s[at] == 0]
+        self._unheard[shocked] = self._links[shocked] != NOBODY
+        delivery, link = np.nonzero(self._links[heard.lane] == heard.frames["sender"][:, None])
+        self._unheard[heard.lane[delivery], link] = False
+        # Without urgent news, its neighbors had no reason to speak.
+        at = at[(since_s[at] > _CALL_S - TICK_S / 2) & (claims.needs.calm_s[at] < _CALL_S) & able[at]]
+        at = at[(self._unheard[at].sum(axis=1) >= self._too_many[at]) & ~plan.crossed[at]]
+        for side, direction in enumerate(DIRECTION):
+            lanes = at[direction * plan.ratio[at, 1] > _PUSHING]
+            claims.make_now(lanes, side, np.tile([1.0, -RATIO_LIMIT], (len(lanes), 1)))
