@@ -76,6 +76,7 @@ class Plan(RowState):
         self.slot = np.full(count, NEVER)  # knot 0 is this slot's start
         self.marks = np.full((count, MARKS), NEVER, order="F")
         self.marked = np.zeros(count, bool)  # it may hold a mark; most lanes seldom do
+        self.places_at_shock = np.full((count, 2), NEVER)  # those marks as they were at its last shock
         self.led_tick = np.full((count, 2), NEVER, order="F")  # when it last made a claim of its own
         self.led_level = np.zeros((count, 2), np.uint8, order="F")  # and the most that it has lately claimed
         self.voided = np.zeros((count, 2), bool, order="F")  # by a reset that it has yet to answer

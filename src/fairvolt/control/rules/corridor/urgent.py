@@ -12,7 +12,7 @@ from fairvolt.units import Array
 
 _TELLING_PU = 0.02  # with less strain, and the ratio on the move, a lane can tell little of its need
 _FAR_OUT_PU = 0.062  # only a new shock takes a bus this far at once
-_LASTING_PUSH = 0.1
+_LASTING_PUSH, _RENEWED_S = 0.1, 4.5
 _ROOM_PU = 0.003  # with this much, a bus tries doing without a spill
 
 
@@ -20,6 +20,8 @@ def press(claims: Claims, raise_gain: float, able: Array) -> None:
     """A bus claims the present at its limit. Where nobody need be fair, it does so already at its guard."""
     needs, plan, reading = claims.needs, claims.plan, claims.needs.reading
     unbound = needs.neighbors.in_shock() | plan.apart
+    at = which(needs.neighbors.since_shock_s == 0)
+    plan.places_at_shock[at] = plan.marks[at, PLACE : PLACE + 2]
     for side, direction in enumerate(DIRECTION):
         strain_pu, other = reading.strain_pu[:, side], 1 - side
         bearable_pu = np.where(unbound, BAND_PU - needs.guard_pu[:, side], needs.droop.pressed_pu)
@@ -34,6 +36,9 @@ def press(claims: Claims, raise_gain: float, able: Array) -> None:
         blocked = pushes[:, LIMIT] + VALUE.take(plan.levels[at, other, LIMIT].max(axis=1)) > 0
         upheld = plan.marks[at, PLACE + other] > claims.timetable.tick[at]
         upheld &= (strain_pu[at] < _FAR_OUT_PU) | (needs.out_s[at, side] > LAPSE_S)
+        # A real conflict renews its mark every few seconds. One from before the last shock may have ended with it.
+        unrenewed = plan.marks[at, PLACE + other] == plan.places_at_shock[at, other]
+        upheld &= ~(unrenewed & (needs.neighbors.since_shock_s[at] > _RENEWED_S))
         # Those that have only just come are as new as its own. A reset would leave their buses unprotected for a while.
         upheld |= (direction * needs.lasting[at] > -_LASTING_PUSH) & (needs.out_s[at, side] < LAPSE_S)
         claims.reset(at[blocked & ~upheld], other)
