@@ -15,7 +15,7 @@ from fairvolt.units import KVAR_SHARE, RATIO_LIMIT, TICK_S, Array
 EDGE_PU = 0.049  # the strain that is aimed for where there is no room for a guard
 LAPSE_S = 4.0  # a silence up to this long is bad luck
 _CURVE_FULL_PU, _CURVE_WIDTH_PU, _CURVE_S = 0.046, 0.02, 1.0
-_PLAY_PU, _SETTLED_S = 0.018, 12.0  # once settled, it does not follow every small move of those who hear each other
+_PLAY_PU, _SETTLED_S = 0.014, 12.0  # once settled, it does not follow every small move of those who hear each other
 _CURVE_TRY_S = 2.0  # alone, the curve gets the first try
 _CURVE_WIDTH_PER_SWING = 0.18  # any steeper, and a whole zone on the curve would ring
 _TWO_TAPS_PU = 0.014
