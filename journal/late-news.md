@@ -44,13 +44,21 @@ What is left takes 14 to 55 s to cross. A drift just under a shock uses up any g
 The drill on 100 machines broke voltage in a zone that had lost 55% of its controllers, to deaths and a cut, and had 46 islands. Simulated, 12 of 40 draws of the hosts do so, as they did at 928262f, whose
 one real run was a lucky draw. Islands that are content hold a third of their headroom, and the guardian's own island creeps into the reserve. On 36 shorter runs of that kind:
 
-| escalation in the last 5 s before the deadline | voltage broken | harm |
+| option | voltage broken | harm |
 |---|---|---|
-| **none** | 9 | 0 |
-| up to 0.075 pu more | 7 | 4 |
+| as it was | 9 | 0 |
+| up to 0.075 pu more escalation in the last 5 s before the deadline | 7 | 4 |
 | up to 0.15 pu more | 7 | 4 |
+| a roll call: a lane that misses half its neighbors after a shock claims all the headroom | 2 | 0 |
+| **the same at 35%** | 1 | 0 |
 
-In 13 of those runs the audit also found a silent device moving by over 0.05. The one that was traced followed its curve, rightly, when dead neighbors stopped helping its bus.
+I had kept looking at the island that was out of band. The help lay in the islands beside it, which saw no need and could not be told. The roll call also took the mean longest spell from 6.4 s to 2.9 and the spill from 136 kWh to 115, for 5% more kvarh.
+On a whole mesh it never fired at `noon`. It does nothing without a shock, and is off on feeders with taps, where it was not tried.
+
+It moved one campaign seed past its deadline, which showed an older fault: a district's mark from before a reversal kept stale needs from being reset. Such a mark now counts for 4.5 s.
+
+In 13 of those runs the audit also found a silent device moving by over 0.05, and the independent check found the same beside member regulators. Those that were traced followed their curve, one way, as their neighbors stopped helping.
+With a play of 0.018 pu in place of 0.006, 3 of 18 runs did so, not 8, and 240 scenarios with a silent zone broke 27 against 26. But a relieved device then kept a tenth of its push, so the play is 0.014.
 
 ## Two seconds, with a third dead
 
