@@ -126,7 +126,8 @@ The earlier pass was a lucky draw. Runs that break each promise, of 40 paired dr
 | `field_drill.py simulate --draws 40 --first-seed 201` | 928262f | 16 | 13 | 2 | 23 |
 | | 39095b7 | 14 | 0 | 0 | 14 |
 | | ee2a320 | 15 | 0 | 1 | 15 |
+| | 884668a, with [the roll call](late-news.md#a-tenth-dead-and-a-tenth-cut-off) | 1 | 0 | 0 | 1 |
 | 40 others, with the real run's times | 928262f | 12 | 23 | 2 | 28 |
 | | 39095b7 | 12 | 0 | 1 | 12 |
 
-Fairness was mended in between, and voltage was not. Only F11 was traced, and no remedy was tried. The audit calls that breach neither short of capacity nor out of reach, so it stands as a broken promise.
+Fairness was mended first, and voltage only by the roll call, which has not run on separate machines. Only F11 was traced. The audit calls that breach neither short of capacity nor out of reach, so it stands as a broken promise.
