@@ -29,6 +29,9 @@ One audit over the joined blocks would be exact, but it is a third of the work, 
 spell of 12 s that straddles it. So each begins 70 s early, more than the longest window of any promise, and its counts at the seam are taken off. `stitch.py` refuses a field
 that it has no rule for, so a new finding cannot be dropped unnoticed.
 
+## The planner's page
+Its commands took 15 min 29 s on 16 cores at 8667c1b, over the fifteen that it is meant to take. The page now leaves `local` out of `hosting`, where it beat no other row of the first table on J1, and took 14 min 31 s. Both are single runs.
+
 ## What was given up
 - Parts are the default, because a planner should not need to know of them, but they are labelled, and the cut is fixed so that no result depends on the cores. On one core they cost about a tenth more.
 - A rare event can be missed. With the rule of b27fd7b, three hours of J1 with its own regulators reached 0.973 and 1.087 pu serially, and only 1.004 and 1.067 in parts: own controls
