@@ -30,7 +30,7 @@ spell of 12 s that straddles it. So each begins 70 s early, more than the longes
 that it has no rule for, so a new finding cannot be dropped unnoticed.
 
 ## The planner's page
-Its commands took 15 min 29 s on 16 cores at 8667c1b, over the fifteen that it is meant to take. The page now leaves `local` out of `hosting`, where on J1 it was never ahead of IEEE 1547, and took 14 min 31 s. Both are single runs.
+Its commands took 15 min 29 s on 16 cores at 8667c1b, over the fifteen that it is meant to take. Leaving `local` out of `hosting` gave 14 min 31 s, but that only drops the strongest rival from the answer, so the page keeps it. Both are single runs.
 
 ## What was given up
 - Parts are the default, because a planner should not need to know of them, but they are labelled, and the cut is fixed so that no result depends on the cores. On one core they cost about a tenth more.
