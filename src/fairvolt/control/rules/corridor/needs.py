@@ -60,6 +60,7 @@ class Needs(RowState):
             source = stage
         self.reached = np.where(self.reading.meter.fresh, source, self.reached)
         self.lasting += (self.reached - self.lasting) * (TICK_S / _LASTING_S)
+        self.lasting *= abs(self.lasting) > 1e-6
 
     def time_spells(self, able: Array) -> None:
         strain_pu = self.reading.strain_pu

@@ -34,15 +34,21 @@ def press(claims: Claims, raise_gain: float, able: Array) -> None:
         needs.regulated.members.limit_sudden(pushes, at, side, direction * needs.reached[at])
         # Needs that keep it out may be stale, or come from beyond a one-way cut. Those that are real come back.
         blocked = pushes[:, LIMIT] + VALUE.take(plan.levels[at, other, LIMIT].max(axis=1)) > 0
-        upheld = plan.marks[at, PLACE + other] > claims.timetable.tick[at]
-        upheld &= (strain_pu[at] < _FAR_OUT_PU) | (needs.out_s[at, side] > LAPSE_S)
-        # A real conflict renews its mark every few seconds. One from before the last shock may have ended with it.
-        unrenewed = plan.marks[at, PLACE + other] == plan.places_at_shock[at, other]
-        upheld &= ~(unrenewed & (needs.neighbors.since_shock_s[at] > _RENEWED_S))
-        # Those that have only just come are as new as its own. A reset would leave their buses unprotected for a while.
-        upheld |= (direction * needs.lasting[at] > -_LASTING_PUSH) & (needs.out_s[at, side] < LAPSE_S)
-        claims.reset(at[blocked & ~upheld], other)
+        claims.reset(at[blocked & ~_is_upheld(claims, at, side)], other)
         claims.make_now(at, side, pushes)
+
+
+def _is_upheld(claims: Claims, at: Array, side: int) -> Array:
+    """Whether the other side's needs, which keep these buses out, still count as real."""
+    needs, plan, other = claims.needs, claims.plan, 1 - side
+    place, out_s = plan.marks[at, PLACE + other], needs.out_s[at, side]
+    named = place > claims.timetable.tick[at]
+    named &= (needs.reading.strain_pu[at, side] < _FAR_OUT_PU) | (out_s > LAPSE_S)
+    # A real conflict renews its mark every few seconds. One from before the last shock may have ended with it.
+    outdated = (place == plan.places_at_shock[at, other]) & (needs.neighbors.since_shock_s[at] > _RENEWED_S)
+    # Those that have only just come are as new as its own. A reset would leave their buses unprotected for a while.
+    just_come = (DIRECTION[side] * needs.lasting[at] > -_LASTING_PUSH) & (out_s < LAPSE_S)
+    return (named & ~outdated) | just_come
 
 
 def claim_anew(claims: Claims, able: Array) -> None:
