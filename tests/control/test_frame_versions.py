@@ -1,0 +1,37 @@
+"""A zone in mid-upgrade: some controllers still send the frames of an earlier release."""
+
+import numpy as np
+import pytest
+from zone_runs import zone
+
+from fairvolt.commissioning.commission import commission
+from fairvolt.control.controllers import Controllers, Standing
+from fairvolt.control.rule import FRAME_VERSION
+from fairvolt.control.rules import find_rule
+from fairvolt.signals import MEASUREMENT
+
+RELEASED_VERSION = 1  # of b27fd7b and 00ae572, whose frames differ from each other and from today's
+
+
+def ratio_beside_a_low_neighbor(version):
+    """Of a controller at 1.0 pu, whose neighbor's frames all carry `version`."""
+    fleet = commission(zone(10)).take(np.arange(2))
+    controllers, both = Controllers(fleet, find_rule("corridor")), np.ones(2, bool)
+    standing, measured = Standing(both, np.ones(2, np.float32), fleet.settings["soc"]), np.zeros(2, MEASUREMENT)
+    measured["v_pu"] = 1.0, 0.94
+    frames = np.empty(0, controllers.frame_type)
+    for tick in range(50):
+        rows = np.zeros(len(frames), np.intp)
+        outcome = controllers.step(np.full(2, tick / 10), measured, both, standing, rows, frames, both)
+        frames = outcome.frames[outcome.sender_rows == 1]
+        frames["version"] = version
+    return outcome.ratio[0]
+
+
+def test_a_frame_of_this_version_is_followed():
+    assert ratio_beside_a_low_neighbor(FRAME_VERSION) > 0.1
+
+
+@pytest.mark.parametrize("version", [RELEASED_VERSION, FRAME_VERSION + 1])
+def test_a_frame_of_another_version_moves_nobody(version):
+    assert ratio_beside_a_low_neighbor(version) == 0
