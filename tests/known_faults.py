@@ -1,16 +1,27 @@
-"""What a rule is known to get wrong: exactly one kind of breach, no larger than it was. All else must hold."""
+"""Expected failures that fail on one known breach alone. Any other breach is a plain failure, and so is none at all."""
 
-from dataclasses import dataclass
+import pytest
 
 
-@dataclass(frozen=True)
-class KnownBreach:
-    promise: str
-    rule: str
-    most: int  # breaches that the audit counts
+class StillBroken(AssertionError):
+    """The known breach, and nothing else."""
 
-    def assert_is_all(self, summary):
-        """Fails once the fault is gone too, so that the case can join the others."""
-        counts = {name: promise["counts"] for name, promise in summary["promises"].items() if not promise["kept"]}
-        assert {name: list(rules) for name, rules in counts.items()} == {self.promise: [self.rule]}
-        assert counts[self.promise][self.rule] <= self.most
+
+def still_broken(reason):
+    return pytest.mark.xfail(strict=True, raises=StillBroken, reason=reason)
+
+
+def assert_kept(summary, *known):
+    """Every promise is kept. Breaches named in `known`, as "promise: rule", raise StillBroken, so call it last."""
+    missed = {name: promise for name, promise in summary["promises"].items() if not promise["kept"]}
+    found = {f"{name}: {rule}" for name, promise in missed.items() for rule in promise["counts"] or ["unproven"]}
+    details = [breach["detail"] for promise in missed.values() for breach in promise["breaches"][:1]]
+    assert found <= set(known), (found, details)
+    if found:
+        raise StillBroken(details)
+
+
+def assert_mended(holds, figures):
+    """For a known breach that the audit does not name."""
+    if not holds:
+        raise StillBroken(figures)

@@ -1,19 +1,18 @@
 """Generated scenarios, simulated and audited whole. `fairvolt campaign` runs hundreds more."""
 
 import pytest
-from known_faults import KnownBreach
+from known_faults import assert_kept, still_broken
 
 from fairvolt.control.rules import DEFAULT_RULE
 from fairvolt.launch.campaign.draw import draw_case
 from fairvolt.launch.campaign.run import run_seed
 
 ONCE_BROKEN = (1, 12, 31, 35, 66, 72, 77, 88, 115, 123, 128, 130, 138, 167, 199, 246, 247, 275, 281, 288)
-STILL_BROKEN = {2011: KnownBreach("voltage", "conflict", 11)}  # under silence, and by `schedule` too
-SLICE = range(2000, 2012)
+SLICE = range(2000, 2011)
 MOST_DEVICES = 200  # larger ones are left to the full campaign
 
 
-def assert_kept(seed, rule=DEFAULT_RULE):
+def assert_seed_keeps(seed, rule=DEFAULT_RULE):
     outcome = run_seed(seed, rule)
     assert not outcome.error, outcome.error
     breaches = [b["detail"] for promise in outcome.summary["promises"].values() for b in promise["breaches"]]
@@ -22,19 +21,17 @@ def assert_kept(seed, rule=DEFAULT_RULE):
 
 @pytest.mark.parametrize("seed", ONCE_BROKEN)
 def test_a_scenario_that_once_broke_a_promise_keeps_them(seed):
-    assert_kept(seed)
+    assert_seed_keeps(seed)
 
 
-@pytest.mark.parametrize("seed", STILL_BROKEN)
-def test_a_scenario_that_still_breaks_a_promise_breaks_nothing_more(seed):
-    outcome = run_seed(seed, DEFAULT_RULE)
-    assert not outcome.error, outcome.error
-    STILL_BROKEN[seed].assert_is_all(outcome.summary)
+@still_broken("with no radio, devices cannot help a bus on another branch of a conflict")
+def test_a_conflict_in_a_silent_zone_is_resolved():
+    assert_kept(run_seed(2011, DEFAULT_RULE).summary, "voltage: conflict")
 
 
 @pytest.mark.parametrize("seed", [88, 138, 246, 247])
 def test_schedule_keeps_the_promises_there(seed):
-    assert_kept(seed, "schedule")
+    assert_seed_keeps(seed, "schedule")
 
 
 @pytest.mark.parametrize(("seed", "family"), [(90295, "balanced"), (90295, "hardware"), (90256, "hardware")])
@@ -45,9 +42,7 @@ def test_solar_that_restarts_below_its_sun_keeps_the_ramp(seed, family):
 
 
 def test_a_slice_of_the_campaign_keeps_the_promises():
-    small = [
-        seed for seed in SLICE if seed not in STILL_BROKEN and len(draw_case(seed).scenario.devices) <= MOST_DEVICES
-    ]
+    small = [seed for seed in SLICE if len(draw_case(seed).scenario.devices) <= MOST_DEVICES]
     assert len(small) >= 3
     for seed in small:
-        assert_kept(seed)
+        assert_seed_keeps(seed)

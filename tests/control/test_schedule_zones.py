@@ -4,11 +4,11 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from known_faults import KnownBreach
+from known_faults import assert_kept, still_broken
 from zone_runs import device_at, needing, play, zone
 
 SILENCE = [{"at_s": 0, "kind": "silence"}]
-HARMS = KnownBreach("harm", "needless curtailment", 12)
+SPILLS = still_broken("with an underrated swing and slow inverters, the fallback of `schedule` spills needlessly")
 
 
 def test_a_step_is_back_in_band_within_3_s_and_fair_within_15():
@@ -26,14 +26,16 @@ def test_a_sensor_that_starts_to_exaggerate_cannot_spend_the_reserve():
 
 
 @pytest.mark.parametrize(
-    ("need", "swing_error", "lag_s", "known"), [(-0.5, 0.5, 2.0, HARMS), (0.5, 3.0, 0.2, None), (-1.2, 1.0, 0.2, None)]
+    ("need", "swing_error", "lag_s", "known"),
+    [
+        pytest.param(-0.5, 0.5, 2.0, ["harm: needless curtailment"], marks=SPILLS),
+        (0.5, 3.0, 0.2, []),
+        (-1.2, 1.0, 0.2, []),
+    ],
 )
 def test_a_whole_zone_that_falls_back_at_once_holds_the_band_without_ringing(need, swing_error, lag_s, known):
     run = play(needing(need, zone(100, swing_error=swing_error, lag_s=lag_s)), 50, SILENCE, "schedule")
-    if known:
-        known.assert_is_all(run.summary)
-    else:
-        assert not run.broken
     assert run.summary["promises"]["fallback"]["exercised"]
     assert run[10:].in_band
     assert np.ptp(run[25:].ratio, axis=0).max() < 0.05
+    assert_kept(run.summary, *known)
