@@ -8,7 +8,7 @@ from .verdicts import SIX_PROMISES
 def differences(verdicts, summary):
     for promise in SIX_PROMISES if not verdicts.sums["grid_restarts"] else []:  # these leave all unproven
         theirs, ours = summary["promises"].get(promise, {"state": "missing", "detail": ""}), verdicts.state(promise)
-        if {theirs["state"], ours.lower()} - {"kept", "not exercised", "seldom due"} and theirs[
+        if {theirs["state"], ours.lower()} - {"kept", "not exercised", "not promised", "seldom due"} and theirs[
             "state"
         ] != ours.lower():
             yield f"on {promise}: `fairvolt check` says {theirs['state']}, {theirs['detail']}"

@@ -119,6 +119,8 @@ def excused_by_conflict(s, group, rows):
 
 
 def judge_fairness(s, ratios, eras, history, verdicts):
+    if not s.world.has_radio:
+        return
     zone, last_shock = s.world.zone_of, last_shock_by_zone(s.world, without_control_pu(s), never=0)
     groups = [(era, slice(era.start, era.end), members) for era in eras for members in era.groups() if len(members) > 1]
     group_ratio, grouped = ratios.point.copy(), np.zeros(s.v_pu.shape, bool)

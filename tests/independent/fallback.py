@@ -11,7 +11,7 @@ STEADY_PU_PER_S = 0.001 / 60
 
 
 def judge_fallback(s, ratios, verdicts):
-    if not s.messages.any():  # a rule that has no radio
+    if not s.world.has_radio:
         return
     alone = (s.silent_ticks >= SILENCE_TICKS) & s.running & s.enrolled
     answered = np.maximum(np.arange(len(s.tick))[:, None] - s.command_age_ticks, 0)

@@ -25,7 +25,8 @@ def judge_curtailment(s, ratios, eras, verdicts):
     """The 30 s are counted for each device, so that a change of the group does not start them again."""
     curtailed_kw, in_vain_ticks = (s.neutral_kw - s.p_kw) * s.solar, np.zeros(len(s.world.devices), int)
     verdicts.sums["curtailed_kwh"] += float(curtailed_kw.sum()) / 36000
-    curtailed_kw *= ~s.faulty_sensor  # promise 2 wants it at its limit, since what it reads may be true
+    reads_high = s.faulty_sensor & (s.read_pu > s.world.band_pu[1] - HARM_PU)
+    curtailed_kw *= ~reads_high  # promise 2 wants it to act, since what it reads may be true
     rule, stride = "no sun is spilled in vain", 10
     for era in eras:
         rows = np.arange(era.start + -era.start % stride, era.end, stride)

@@ -82,6 +82,10 @@ class Stretch:
         return np.minimum(panels_kw, column("kw_max")) * (panels_kw >= column("kw_min")) * self.scale
 
     @cached_property
+    def brightest_sun(self):
+        return self.world.weather("solar", self.tick).max(axis=0, initial=1)
+
+    @cached_property
     def own_kvar(self):
         """By sign: the inverter's own limit, beside its share of the rating."""
         limits = {+1: self.world.column("kvar_inject"), -1: self.world.column("kvar_absorb")}

@@ -10,6 +10,7 @@ SOC_ROUNDING = 2e-7
 
 def outside_rating(s, kw, kvar, scale, as_command):
     most_kva, most_kw = (s.world.column(name) * scale + s.rounding_kw for name in ("kva", "kw"))
+    most_kw = np.where(s.solar, most_kw * s.brightest_sun, most_kw)  # a roof's `kw` is what it gives in a sun of 1
     inside = (abs(kvar) <= 0.44 * most_kva) & (abs(kw) <= most_kw)
     if as_command:  # a solar command is minus the kW curtailed
         return ~(inside & np.where(s.solar, kw <= s.rounding_kw, np.hypot(kw, kvar) <= most_kva))

@@ -1,5 +1,6 @@
 """The independent checker can fail: each rule catches a record or a history that was doctored to break it."""
 
+import json
 import re
 from copy import deepcopy
 from pathlib import Path
@@ -194,7 +195,6 @@ def test_a_spell_that_just_meets_the_deadline_is_no_breach(record, rows):
     ("control", "broken"),
     [
         ("none", ("voltage", "back in band within 10 s, where capacity suffices")),
-        ("ieee1547", ("fairness", "under 0.1% excused as silent")),
         ("average", ("durability", "no total stays wrong")),
     ],
 )
@@ -202,31 +202,71 @@ def test_a_weaker_rule_is_caught(tmp_path, control, broken):
     assert broken in judge(simulated(tmp_path, "--control", control)).breaches
 
 
+@pytest.mark.parametrize("control", ["ieee1547", "local"])
+def test_fairness_is_asked_of_a_rule_with_a_radio_however_mute_and_of_no_other(tmp_path, control):
+    record = simulated(tmp_path, "--control", control)
+    assert judge(record).state("fairness") == "not exercised"
+    run = json.loads((record / "run.json").read_text())
+    (record / "run.json").write_text(json.dumps(run | {"control": "corridor"}))
+    assert ("fairness", "under 0.1% excused as silent") in judge(record).breaches
+
+
+def judged(folder, settings, buses, devices, control):
+    """Forty seconds on 240 V wires under a source named `pole`."""
+    (folder / "scenario.toml").write_text(f"duration_s = 40\n{settings}")
+    head = ["bus,parent,feeder,kv,r_ohm,x_ohm,x_m,y_m,load_kw,load_kvar", "pole,,,0.24,0,0,0,0,0,0"]
+    (folder / "buses.csv").write_text("\n".join(head + buses))
+    (folder / "devices.csv").write_text("\n".join(["device,bus,kind,kva,kw,ramp_kw_s", *devices]))
+    fairvolt("simulate", folder, "--out", folder / "record", "--control", control, check=False)
+    return judge(folder / "record")
+
+
+HOME, ROOF = ["home,pole,F,0.24,0.01,0.01,9,0,0,0"], ["roof,home,solar,8,5,9"]
+TINY_BIAS = 'event = [{at_s = 0, kind = "sensor", fault = "bias", pu = 0.0001}]'
+
+
+def test_a_roof_may_give_more_than_its_kw_in_a_brighter_sun(tmp_path):
+    assert judged(tmp_path, "solar = 1.2", HOME, ROOF, "none").breach_lines() == []
+
+
+def test_a_source_out_of_band_holds_its_own_bus(tmp_path):
+    verdicts = judged(tmp_path, "source_pu = 1.052", ["home,pole,F,0.24,0.1,0.1,9,0,20,0"], ROOF, "none")
+    assert (verdicts.breach_lines(), list(verdicts.excused)) == ([], ["held upstream"])
+
+
+@pytest.mark.parametrize("settings", ["", TINY_BIAS], ids=["no radio", "a faulty sensor"])
+def test_an_idle_device_whose_own_bus_is_in_band_is_capacity_all_the_same(tmp_path, settings):
+    buses = ["tee,pole,F,0.24,0.1,0.1,9,0,0,0", "mill,tee,F,0.24,0.1,0.1,19,0,16,0"]
+    verdicts = judged(tmp_path, settings, buses, ["shed,tee,solar,30,0.1,9"], "none")
+    assert ("voltage", "back in band within 10 s, where capacity suffices") in verdicts.breaches
+
+
+def test_a_faulty_sensor_that_reads_in_band_excuses_no_spill(record):
+    def doctor(s, history):
+        s.world.events.append({"at_s": 0, "kind": "sensor", "fault": "bias", "pu": 0.0001})
+        s.read_pu[:] = 1.01
+        spill_the_sun(s, history)
+
+    assert ("harm", "no sun is spilled in vain") in verdicts_after(doctor, record).breaches
+
+
 @pytest.mark.parametrize(("solar_kw", "load_kw"), [(30, 20), (18, 14)], ids=["beyond any dispatch", "within reach"])
 def test_a_conflict_that_nobody_works_on_is_no_excuse(tmp_path, solar_kw, load_kw):
-    (tmp_path / "scenario.toml").write_text("duration_s = 40\n")
-    (tmp_path / "buses.csv").write_text(
-        "bus,parent,feeder,kv,r_ohm,x_ohm,x_m,y_m,load_kw,load_kvar\n"
-        f"pole,,,0.24,0,0,0,0,0,0\nsunny,pole,F,0.24,0.25,0.1,9,0,0,0\nmill,pole,F,0.24,0.25,0.1,0,9,{load_kw},0\n"
-    )
-    (tmp_path / "devices.csv").write_text(
-        f"device,bus,kind,kva,kw,ramp_kw_s\nroof,sunny,solar,{solar_kw},{solar_kw},9\nshed,mill,solar,16,0.1,9\n"
-    )
-    fairvolt("simulate", tmp_path, "--out", tmp_path / "record", "--control", "none", check=False)
-    assert ("voltage", "in conflict, as near the band as any dispatch") in judge(tmp_path / "record").breaches
+    buses = ["sunny,pole,F,0.24,0.25,0.1,9,0,0,0", f"mill,pole,F,0.24,0.25,0.1,0,9,{load_kw},0"]
+    devices = [f"roof,sunny,solar,{solar_kw},{solar_kw},9", "shed,mill,solar,16,0.1,9"]
+    verdicts = judged(tmp_path, "", buses, devices, "none")
+    assert ("voltage", "in conflict, as near the band as any dispatch") in verdicts.breaches
 
 
 def test_a_hopeless_bus_excuses_no_other(tmp_path):
     """Nothing can lift the mill, which is the worst by far. The roof could be brought in, and is not."""
-    (tmp_path / "scenario.toml").write_text("duration_s = 40\n")
-    (tmp_path / "buses.csv").write_text(
-        "bus,parent,feeder,kv,r_ohm,x_ohm,x_m,y_m,load_kw,load_kvar\n"
-        "pole,,,0.24,0,0,0,0,0,0\ntee,pole,F,0.24,0.001,0.001,1,0,0,0\n"
-        "sunny,tee,F,0.24,0.25,0.1,9,0,0,0\nmill,tee,F,0.24,0.25,0.1,0,9,25,0\n"
-    )
-    (tmp_path / "devices.csv").write_text("device,bus,kind,kva,kw,ramp_kw_s\nroof,sunny,solar,15,14,9\n")
-    fairvolt("simulate", tmp_path, "--out", tmp_path / "record", "--control", "none", check=False)
-    assert ("voltage", "a hopeless bus excuses no other") in judge(tmp_path / "record").breaches
+    buses = [
+        "tee,pole,F,0.24,0.001,0.001,1,0,0,0",
+        "sunny,tee,F,0.24,0.25,0.1,9,0,0,0",
+        "mill,tee,F,0.24,0.25,0.1,0,9,25,0",
+    ]
+    verdicts = judged(tmp_path, "", buses, ["roof,sunny,solar,15,14,9"], "none")
+    assert ("voltage", "a hopeless bus excuses no other") in verdicts.breaches
 
 
 def test_the_silent_do_not_outvote_the_rest_on_their_groups_ratio():

@@ -61,8 +61,9 @@ def out_too_often(s, buses, out):
 def had_their_time(s, eras, history):
     """A device that returns or is changed has its excuse. One that joins a larger group has the 10 s."""
     fresh = ~(s.running & s.enrolled) | (s.epoch != before(s.epoch)) | being_changed(s, history)
-    fresh |= (s.command_age_ticks > SILENCE_TICKS) | s.faulty_sensor
-    fresh |= (s.silent_ticks >= SILENCE_TICKS) & (s.outside(s.bus_pu)[:, s.world.bus_of] == 0)  # promise 5 binds it
+    fresh |= s.command_age_ticks > SILENCE_TICKS
+    if s.world.has_radio:  # promise 5 binds a silent device
+        fresh |= (s.silent_ticks >= SILENCE_TICKS) & (s.outside(s.bus_pu)[:, s.world.bus_of] == 0)
     joins = np.zeros_like(fresh)
     for earlier, era in pairwise(eras):
         for members in era.groups():

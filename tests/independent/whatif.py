@@ -25,8 +25,8 @@ class WhatIf:
         """The buses that are held upstream. "At rest" can be read with the regulators' dead bands or without.
         Either reading excuses a group. It counts against one (`surely`) only if no dead band lets the bus in."""
         key, s = row // HELD_EVERY_TICKS, self.s
-        if not s.world.is_imported:
-            return np.zeros(len(s.world.buses), bool)
+        if not s.world.is_imported:  # only a source's own bus
+            return (s.world.buses.parent == "").to_numpy()
         if key not in self._held:
             neutral = self._outputs_at(row, 0)
             lowered, raised = (s.wires.at_rest(row, neutral, self._outputs_at(row, ratio)) for ratio in (-2, 2))

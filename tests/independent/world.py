@@ -15,6 +15,7 @@ from scipy.sparse.linalg import splu
 TICK_S = 0.1
 NAMES = dict.fromkeys(["bus", "parent", "feeder", "device", "kind", "zone", "a", "b"], str)
 OPTIONAL = {"kw_min": 0, "kw_max": np.inf, "kvar_inject": np.inf, "kvar_absorb": np.inf}
+WITHOUT_RADIO = ("none", "ieee1547", "local", "power_factor", "schedule")
 
 
 def ticks(seconds):
@@ -90,9 +91,18 @@ class World:
         return self.settings.get("regulators", {}).get("control") == "member"
 
     @cached_property
+    def _run(self):
+        return json.loads((self.folder.parent / "run.json").read_text())
+
+    @property
+    def has_radio(self):
+        """By the rule's name, so that a rule is not let off for sending nothing."""
+        return self._run["control"].partition(":")[0] not in WITHOUT_RADIO
+
+    @property
     def standby(self):
         """The settings that the record says its member regulators were left with."""
-        return json.loads((self.folder.parent / "run.json").read_text()).get("standby", {})
+        return self._run.get("standby", {})
 
     @cached_property
     def master(self):
