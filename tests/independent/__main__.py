@@ -10,13 +10,14 @@ from multiprocessing import get_context
 from pathlib import Path
 
 from .agents.drills import agent_drills
+from .aimed.drills import AIMED
 from .compare import differences
 from .drills import drills
 from .judge import judge
 from .runs import PILOTS, SIMULATED, audit_of, examine
 from .verdicts import PROMISES, Verdicts
 
-EVERYTHING = [*SIMULATED, *drills(0), *agent_drills(0), *PILOTS]
+EVERYTHING = [*SIMULATED, *drills(0), *AIMED, *agent_drills(0), *PILOTS]
 
 
 def report(name, verdicts, audit):

@@ -2,6 +2,7 @@
 
 import json
 import os
+import resource
 import shutil
 import signal
 import socket
@@ -22,6 +23,11 @@ def fairvolt(*arguments, check=True):
     return subprocess.run([FAIRVOLT, *map(str, arguments)], capture_output=True, text=True, check=check)
 
 
+def limit_files(pid, size_bytes):
+    """As a full disk: no file of this process, its log included, takes a write past that size."""
+    resource.prlimit(pid, resource.RLIMIT_FSIZE, (size_bytes, resource.RLIM_INFINITY))
+
+
 def listed_ports(folder):
     lines = [
         line.split() for line in (folder / "addresses.txt").read_text().splitlines() if line[:4] in ("grid", "host")
@@ -29,7 +35,11 @@ def listed_ports(folder):
     grids, hosts = (
         [int(address.split(":")[1]) for role, address in lines if role == wanted] for wanted in ("grid", "host")
     )
-    return dict(enumerate(hosts)) | {"grid": grids[0]}
+    return dict(enumerate(hosts)) | {f"grid{number or ''}": port for number, port in enumerate(grids)}
+
+
+def is_grid(node):
+    return isinstance(node, str)
 
 
 class Twin(NamedTuple):
@@ -39,7 +49,7 @@ class Twin(NamedTuple):
 
 
 class Cluster:
-    """What both ways of starting have in common. A node is a host's number, or "grid"."""
+    """What both ways of starting have in common. A node is a host's number, or "grid", "grid1" and so on."""
 
     def __init__(self, work, scenario, hosts, options):
         self.work, self.scenario, self.hosts, self.options = work, scenario, hosts, options
@@ -99,23 +109,37 @@ class ByHand(Cluster):
     def _launch(self, node, port):
         self.ports[node] = port
         addresses, ports = self.work / f"addresses-{port}.txt", self._ports_told_to(node, port)
-        lines = (f"{'grid' if other == 'grid' else 'host'} {LOOPBACK}:{ports[other]}\n" for other in ports)
+        lines = (f"{'grid' if is_grid(other) else 'host'} {LOOPBACK}:{ports[other]}\n" for other in ports)
         addresses.write_text("".join(lines))
-        role = ("grid", self.folder, "--out", self.record) if node == "grid" else ("host", self.folder, "--index", node)
+        role = ("host", self.folder, "--index", node)
+        if is_grid(node):
+            role = ("grid", self.folder, "--index", node.removeprefix("grid") or 0, "--out", self.record)
         self.processes[node] = self._spawn(f"node-{node}", *role, "--data", self.data(node), "--addresses", addresses)
         self._all.append(self.processes[node])
 
-    def kill(self, node):
-        self.processes[node].kill()
+    def kill(self, node, how=signal.SIGKILL):
+        self.processes[node].send_signal(how)
         self.processes[node].wait()
         self._went_down(node)
+
+    def cut_power(self, node):
+        """A grid process's recorder dies with it."""
+        with suppress(ProcessLookupError):
+            os.killpg(self.pid(node), signal.SIGKILL)
+        self.kill(node)
+
+    def fill_disk(self, node, size_bytes=0):
+        limit_files(self.pid(node), size_bytes)
+
+    def free_disk(self, node):
+        limit_files(self.pid(node), resource.RLIM_INFINITY)
 
     def lose_for_good(self, node):
         self.gone.add(node)
         self.kill(node)
 
     def restart(self, node, disk="kept"):
-        """`disk` is kept, lost, old, or one of the kinds of damage."""
+        """`disk` is kept, lost, old, full, or one of the kinds of damage."""
         if disk in ("lost", "old"):
             shutil.rmtree(self.data(node))
         if disk == "old":
@@ -124,6 +148,8 @@ class ByHand(Cluster):
             damage(self.data(node) / "records.sqlite", disk)
         self._came_up(node, restarts=True, disk=disk)
         self._launch(node, self.ports[node])
+        if disk == "full":
+            self.fill_disk(node)
 
     def move(self, node):
         """Replaces a dead host's machine: a new port and an empty disk."""
@@ -137,6 +163,7 @@ class ByHand(Cluster):
 
     def back_up(self, node):
         self.freeze(node)
+        shutil.rmtree(self.work / f"backup-{node}", ignore_errors=True)
         self._copy_frozen(node, self.data(node), self.work / f"backup-{node}")
         self.thaw(node)
 

@@ -115,11 +115,14 @@ def in_answers(calls, clock):
         answer = call["answer"]
         if call["code"] == 200 and "version" in answer:
             start_s = min(call["sent_s"], clock.earliest_s(answer["tick"]))  # a host that was frozen may show old news
-            scale, enrolled = (
-                answer.get("new_scale", answer.get("scale")),
-                answer.get("enrolled", answer.get("state") == "enrolled"),
-            )
-            yield Sighting(start_s, call["answered_s"], scale, enrolled, f"the answer {answer}")
+            yield shown_in(call, start_s)
+
+
+def shown_in(call, start_s):
+    answer = call["answer"]
+    scale = answer.get("new_scale", answer.get("scale"))
+    enrolled = answer.get("enrolled", answer.get("state") == "enrolled")
+    return Sighting(start_s, call["answered_s"], scale, enrolled, f"the answer {answer}")
 
 
 def in_record(stretches, column, clock):

@@ -33,8 +33,9 @@ class Operators:
         self.kva = dict(zip(devices.device, devices.kva, strict=True))
         self.calls, self.installed, self.acknowledged = [], [], []
         self.slips = []  # the codes of requests in the wrong unit
+        self.extra_fields = {}  # of the clients' new requests
         self.no_new_work, self.over = threading.Event(), threading.Event()
-        self.tick, self._threads = None, []
+        self.tick, self._threads, self._watchers = None, [], []
 
     def _http(self, port, path, body=None, token=None, timeout_s=6):
         return http(port, path, body, token or self.cluster.token, timeout_s)
@@ -76,7 +77,12 @@ class Operators:
     def in_background(self, job, *arguments):
         thread = threading.Thread(target=job, args=arguments, daemon=True)
         thread.start()
-        self._threads.append(thread)
+        (self._watchers if job == self._watch else self._threads).append(thread)
+
+    def await_work(self, seconds):
+        end_s = time.monotonic() + seconds
+        for thread in list(self._threads):
+            thread.join(max(end_s - time.monotonic(), 0))
 
     def start(self, clients):
         names = {host: name for name, host in self.cluster.placement.items() if name not in self.kva}
@@ -88,7 +94,7 @@ class Operators:
     def stop(self):
         self.no_new_work.set()
         self.over.set()
-        for thread in self._threads:
+        for thread in self._threads + self._watchers:
             thread.join()
 
     def _watch(self, name):
@@ -104,6 +110,7 @@ class Operators:
             count += 1
             name, draw = chance.choice(list(self.kva)), chance.random()
             request = {"id": f"client {number}, #{count}", "device": name} | self._some_change(name, chance)
+            request |= self.extra_fields
             if draw < 0.15:
                 self.call({"device": name})
             elif draw < 0.30 and self.acknowledged:
@@ -143,10 +150,10 @@ class Operators:
             if self.over.wait(0.2) or self.is_gone(request["device"]):
                 return
 
-    def post_installation(self, new):
-        return self._http(self.cluster.ports["grid"], "/v1/installations", new)
+    def post_installation(self, new, grid="grid"):
+        return self._http(self.cluster.ports[grid], "/v1/installations", new)
 
-    def install(self, name, bus, chance):
+    def install(self, name, bus, chance, grid="grid"):
         battery = {
             "kind": "battery",
             "kwh": 10,
@@ -157,7 +164,9 @@ class Operators:
         new = {"device": name, "bus": bus, "kva": 6, "kw": 5, "ramp_kw_s": 2, "efficiency": 0.95}
         new |= chance.choice([battery, {"kind": "solar"}])
         while not self.over.wait(0.2):
-            code, answer = self.post_installation(new)
+            code, answer = self.post_installation(new, grid)
+            if code in (400, 404, 409):
+                return
             if code == 200:
                 self.installed.append(new | {key: answer[key] for key in ("zone", "neighbors")})
                 self.cluster.placement[name] = answer["host"]

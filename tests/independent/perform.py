@@ -83,6 +83,10 @@ def save(cluster, operators):
         "checker-installations": operators.installed,
         "checker-cuts": [{"at_s": clock.tick_at(at_s) / 10} | event for at_s, event in cluster.cuts],
     }
+    save_lines(cluster.record, files)
+
+
+def save_lines(folder, files):
     for name, lines in files.items():
-        with (cluster.record / f"{name}.jsonl").open("a") as file:
+        with (folder / f"{name}.jsonl").open("a") as file:
             file.writelines(json.dumps(line) + "\n" for line in lines)

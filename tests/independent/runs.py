@@ -4,6 +4,8 @@ import json
 import traceback
 
 from .agents.drills import agent_drills, perform_on_agents
+from .aimed.drills import AIMED
+from .aimed.stage import perform_aimed
 from .cluster import fairvolt
 from .drills import drills
 from .judge import judge
@@ -53,6 +55,8 @@ def examine(name, work, seed, options):
     try:
         if name.startswith("agents-"):
             return perform_on_agents(agent_drills(seed)[name], work, seed, options), {}
+        if name in AIMED:
+            return perform_aimed(AIMED[name], work, seed, options), {}
         if name in SIMULATED:
             verdicts = simulate(name, work, seed, options)
         elif name in PILOTS:

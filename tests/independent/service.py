@@ -76,11 +76,15 @@ def judge_service(cluster, calls, verdicts):
         down_s = [(outage["down_s"], outage["up_s"]) for outage in outages]
         judge_settling(name, its_calls, down_s + cuts_s, cluster.placement[name] in cluster.gone, verdicts)
         judge_known(name, its_calls, verdicts)
-        for call in (call for call in its_calls if call["code"] == 503 and call["own_host"]):
-            took_s = longest_calm_s(call["sent_s"], call["answered_s"], down_s)
-            verdicts.expect("operation", "a retry comes soon", took_s < RETRY_S, f"{name}, after {took_s:.1f} s")
+        judge_retries(name, its_calls, down_s, verdicts)
     judge_refusals(cluster, calls, verdicts)
     judge_status(cluster, calls, clock, verdicts)
+
+
+def judge_retries(name, calls, down_s, verdicts):
+    for call in (call for call in calls if call["code"] == 503 and call["own_host"]):
+        took_s = longest_calm_s(call["sent_s"], call["answered_s"], down_s)
+        verdicts.expect("operation", "a retry comes soon", took_s < RETRY_S, f"{name}, after {took_s:.1f} s")
 
 
 def longest_calm_s(start_s, end_s, troubles_s):

@@ -2,6 +2,7 @@
 
 import random
 import re
+import resource
 import shutil
 import signal
 import subprocess
@@ -11,7 +12,7 @@ import tomllib
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from ..cluster import FAIRVOLT, spare_port
+from ..cluster import FAIRVOLT, limit_files, spare_port
 from ..relay import LOOPBACK
 
 TRAP_S = 3
@@ -79,13 +80,21 @@ class Boxes:
             self._backups[row].append(shutil.copytree(start.data, self.work / f"backup-{start.number}"))
 
     def restart(self, row, disk="kept"):
-        """`disk` is kept, empty, or old: as it was at some earlier kill."""
+        """`disk` is kept, full, empty, or old: as it was at some earlier kill."""
         start = self.newest[row]
-        if disk != "kept":
+        if disk in ("empty", "old"):
             shutil.rmtree(start.data)
         if disk == "old":
             shutil.copytree(self._chance.choice(self._backups[row][:-1]), start.data)
         self._launch(row, start.port, start.data, disk)
+        if disk == "full":
+            self.fill_disk(row)
+
+    def fill_disk(self, row):
+        limit_files(self.newest[row].process.pid, 0)
+
+    def free_disk(self, row):
+        limit_files(self.newest[row].process.pid, resource.RLIM_INFINITY)
 
     def freeze(self, row, in_mid_write=False):
         """In mid-write, that write is held on its way until the thaw. A box that does not write is frozen anyway."""

@@ -16,6 +16,7 @@ from .street import HOMES, QUICK, REAL, Pace, prepare
 
 WEATHER_PU, WEATHER_S = (1.065, 0.93, 1.04, 1.065, 1.0), 13  # mostly so far out that every cut binds
 CALM_S = 20
+CATCH_UP_S = 60
 
 
 class Drill(NamedTuple):
@@ -24,6 +25,7 @@ class Drill(NamedTuple):
     lossy: bool = True  # else they use each other's real addresses
     homes: list = HOMES
     released: tuple = ()  # these rows are released and engaged again at random
+    clients: int = 2  # for each box
 
 
 def in_turn(timetable):
@@ -95,6 +97,37 @@ def islands(chance, rows):
     return [*steps, *halved, ("cut_off",)]
 
 
+def blank_witnesses(chance, rows):
+    """A neighbor misses a cut. Then the box and another lose their disks, and the only one that has it boots last."""
+    steps = []
+    for turn, release in enumerate([False, True, False]):
+        box, blank, holder, absent = rows[turn:] + rows[:turn]
+        steps += [("kill", absent), *bounce(box), ("cut", box), *[("ask", box, "release")] * release, ("wait", 8)]
+        steps += [("kill", row) for row in (box, blank, holder)]
+        steps += [("restart", blank, "empty"), ("restart", absent), ("wait", chance.uniform(1, 3))]
+        steps += [("restart", box, "empty"), ("wait", 12), ("restart", holder), ("await_all",), ("wait", 12)]
+        steps += [*bounce(box), ("await_all",), ("repeat_old", box, "engage", "capacity")]
+    return steps
+
+
+def rolling_disks(rows):
+    """Each disk is replaced as soon as the box before it answers again."""
+    round_ = [step for row in rows for step in (*bounce(row, "empty"), ("await_all",))]
+    return [*(("cut", row) for row in rows), ("ask", rows[0], "release"), ("wait", 12), *round_ * 4]
+
+
+def full_disks(chance, rows):
+    """A box's disk fills up as it runs, or is full as it starts. So are its witnesses', until it has lost its own."""
+    steps = []
+    for row in chance.sample(rows, 2):
+        others = [other for other in rows if other != row]
+        steps += [("fill_disk", row), ("begin_cut", row), ("wait", 6), *bounce(row, "full"), ("wait", 8)]
+        steps += [("free_disk", row), ("await_all",), ("cut", row), ("wait", 8)]
+        steps += [*(step for other in others for step in bounce(other, "full")), *bounce(row, "empty"), ("wait", 12)]
+        steps += [*(("free_disk", other) for other in others), ("await_all",)]
+    return steps
+
+
 def agent_drills(seed):
     chance, rows = random.Random(seed), list(range(len(HOMES)))
     return {
@@ -103,6 +136,9 @@ def agent_drills(seed):
         "agents-twins": Drill(twins(chance, [0, 1, 4, 5]), lossy=False),
         "agents-lossy-twins": Drill(twins(chance, [0, 2, 3]), REAL),
         "agents-islands": Drill(islands(chance, rows)),
+        "agents-blank-witnesses": Drill(blank_witnesses(chance, rows[:4]), homes=HOMES[:4]),
+        "agents-rolling-disks": Drill(rolling_disks(rows[:2]), lossy=False, homes=HOMES[:2], clients=0),
+        "agents-full-disks": Drill(full_disks(chance, rows[:4]), homes=HOMES[:4], released=rows[:2]),
     }
 
 
@@ -118,6 +154,13 @@ class Street:
 
     def begin_cut(self, row):
         self.clients.in_background(self.cut, row)
+
+    def await_all(self):
+        """Until every box shows its record. One that never does fails at the drill's last requests."""
+        until_s = time.monotonic() + CATCH_UP_S
+        for row, start in self.boxes.newest.items():
+            while "version" not in self.clients.call(row, {}, start)[1] and time.monotonic() < until_s:
+                time.sleep(0.05)
 
     def weather(self):
         for source_pu in cycle(WEATHER_PU):
@@ -137,7 +180,7 @@ class Street:
         self.on_each(clients.engage)
         clients.finish_work()
         clients.in_background(self.weather)
-        for number in range(2):
+        for number in range(drill.clients):
             self.on_each(clients.keep_changing, number)
         for row in drill.released:
             clients.in_background(clients.keep_releasing, row)

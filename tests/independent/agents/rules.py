@@ -6,7 +6,7 @@ from itertools import pairwise
 from math import hypot, inf
 from typing import NamedTuple
 
-from ..durability import changes_of, judge_order, judge_versions
+from ..durability import changes_of, judge_order, judge_versions, shown_in
 from ..history import SETTLED
 from ..linear import Sighting, unexplained
 from ..verdicts import Verdicts
@@ -97,14 +97,8 @@ class Box:
 
     def shown(self, calls):
         for call in (call for call in calls if "version" in call["answer"]):
-            answer = call["answer"]
-            state = (
-                answer.get("new_scale", answer.get("scale")),
-                answer.get("enrolled", answer.get("state") == "enrolled"),
-            )
-            yield Sighting(
-                self.known_from_s(call), call["answered_s"], *state, f"{self.at(call['answered_s'])}: {answer}"
-            )
+            source = f"{self.at(call['answered_s'])}: {call['answer']}"
+            yield shown_in(call, self.known_from_s(call))._replace(source=source)
 
     def changes(self):
         """Every answer, whichever start gave it and on whatever disk."""

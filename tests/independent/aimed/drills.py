@@ -1,0 +1,265 @@
+"""The aimed drills. Each ends as `Stage.finish` says."""
+
+import shutil
+import signal
+import time
+from collections import Counter
+
+import pandas as pd
+
+from ..cluster import Relayed
+from ..service import BACK_S, SETTLE_S
+from ..world import read_table
+from .stage import Aimed, until
+
+SEARCH_S = 10  # before `reseed` applies
+COPIED_AGAIN_S = 10  # "within seconds"
+VERSIONS_PER_EPOCH = 1000
+BAD_INPUT_EXIT = 2
+
+
+def change_quiet_devices(stage, request_id, *hosts):
+    """Cuts them all, and retires every other one."""
+    names = stage.quiet_devices(*hosts)
+    stage.for_each(names, lambda name: stage.ask(name, request_id, scale=round(stage.chance.uniform(0.6, 0.9), 3)))
+    stage.for_each(names[::2], lambda name: stage.ask(name, f"{request_id}, retired", "retire"))
+    return names
+
+
+def begin_installing(stage, label, count, grid="grid", buses=None):
+    for number in range(count):
+        bus = stage.chance.choice(buses or list(stage.devices.bus))
+        stage.operators.in_background(stage.operators.install, f"{label}/{number}", bus, stage.chance, grid)
+
+
+def installations(stage):
+    """The grid process loses power as it installs, its disk fills up in mid-line, and it loses its record."""
+    cluster = stage.cluster
+    for turn, room_bytes in enumerate([100, None, 0, None]):
+        if room_bytes is not None:
+            stored = [path for folder in (cluster.record, cluster.data("grid")) for path in folder.glob("*.jsonl")]
+            sizes = [path.stat().st_size for path in stored if path.name.startswith(("joins", "install"))]
+            cluster.fill_disk("grid", max(sizes, default=0) + room_bytes)
+            begin_installing(stage, f"on a full disk {turn}", 3)
+            time.sleep(4)
+            cluster.free_disk("grid")
+            time.sleep(3)
+        begin_installing(stage, f"at a power cut {turn}", 6)
+        time.sleep(stage.chance.uniform(0.2, 0.3))
+        cluster.cut_power("grid")
+        if turn == 3:  # the record is not synced
+            shutil.rmtree(cluster.record)
+        cluster.restart("grid")
+        stage.await_devices(f"after the grid's power cut {turn}")
+
+
+def restart_grid_on(stage, disk, grid="grid"):
+    """It may catch up, or refuse such data. Then it gets its own back."""
+    cluster, own = stage.cluster, stage.cluster.work / "own-data"
+    shutil.copytree(cluster.data(grid), own)
+    cluster.restart(grid, disk)
+    if until(lambda: cluster.processes[grid].poll() is not None, 15):
+        code = cluster.processes[grid].returncode
+        stage.verdicts.expect("operation", "a refused start exits with 2", code == BAD_INPUT_EXIT, f"it gave {code}")
+        stage.verdicts.sums[f"grid refused {disk} data"] += 1
+        cluster.cut_power(grid)
+        shutil.rmtree(cluster.data(grid), ignore_errors=True)
+        shutil.copytree(own, cluster.data(grid))
+        cluster.restart(grid)
+    shutil.rmtree(own)
+    stage.await_devices(f"after the grid's start on {disk} data")
+
+
+def grid_data(disk, with_record=False):
+    """Alone, and then in a power cut everywhere. `with_record`, its record was on the same disk."""
+
+    def script(stage):
+        cluster = stage.cluster
+        for everywhere in False, True:
+            cluster.back_up("grid")
+            if with_record:
+                cluster.freeze("grid")
+                shutil.copytree(cluster.record, cluster.work / "old-record", ignore=shutil.ignore_patterns("*.parquet"))
+                cluster.thaw("grid")
+            begin_installing(stage, f"before the loss {everywhere}", 3)
+            cluster.kill(0)
+            cluster.restart(0)
+            change_quiet_devices(stage, f"before the loss {everywhere}")
+            stage.cut_all_power() if everywhere else cluster.cut_power("grid")
+            if everywhere:
+                stage.restart_all(but={"grid"})
+            if with_record:
+                shutil.rmtree(cluster.record)
+                old = cluster.work / "old-record"
+                old.rename(cluster.record) if disk == "old" else shutil.rmtree(old)
+            restart_grid_on(stage, disk)
+            begin_installing(stage, f"after the loss {everywhere}", 3)
+            change_quiet_devices(stage, f"after the loss {everywhere}")
+
+    return script
+
+
+def add_a_region(scenario):
+    """The same network again, under a source of its own."""
+    for file, names in ("buses.csv", ["bus", "parent", "feeder"]), ("devices.csv", ["device", "bus", "zone"]):
+        table = read_table(scenario / file)
+        copy = table.assign(**{name: table[name].where(table[name] == "", "B" + table[name]) for name in names})
+        pd.concat([table, copy]).to_csv(scenario / file, index=False)
+
+
+def two_grids(stage):
+    """Both are asked for the same names at once, also while one is down or frozen."""
+    cluster, buses = stage.cluster, {}
+    for grid in "grid", "grid1":
+        for bus in stage.devices.bus.iloc[[0, -1]]:
+            sensor = {"device": f"which {grid} {bus}", "bus": bus, "kind": "sensor"}
+            if until(lambda s=sensor, g=grid: (stage.operators.post_installation(s, g)[0] or 503) % 503, 30) == 200:
+                buses[grid] = [bus]
+    for turn, fault in enumerate([None, (cluster.freeze, cluster.thaw), (cluster.cut_power, cluster.restart), None]):
+        if fault:
+            fault[0]("grid1")
+        for grid in buses:
+            begin_installing(stage, f"for both {turn}", 6, grid, buses[grid])
+            begin_installing(stage, f"for {grid} {turn}", 2, grid, buses[grid])
+        time.sleep(4)
+        if fault:
+            fault[1]("grid1")
+        time.sleep(8)
+    stage.operators.await_work(SETTLE_S)
+    counts = Counter(new["device"] for new in stage.operators.installed)
+    for name, count in counts.items():
+        stage.verdicts.expect("idempotence", "a name belongs to one device", count == 1, name)
+    stage.verdicts.expect("operation", "a free name is installed", len(counts) == 4 * 10, f"{len(counts)} of 40")
+    stage.for_each(list(counts), lambda name: stage.ask(name, "cut", scale=0.5))
+
+
+def reseed_findable(stage):
+    """A host loses its disk while it is cut off. Requests with `reseed` are under way as it is heard again."""
+    stage.operators.extra_fields = {"reseed": True}
+    for host in stage.hosts:
+        names = change_quiet_devices(stage, f"before {host}", host)
+        stage.cluster.cut_off(host)
+        stage.cluster.kill(host)
+        stage.cluster.restart(host, "lost")
+        time.sleep(SEARCH_S + 4)
+        for name in names:
+            stage.begin(name, "with reseed", scale=0.9, reseed=True)
+            time.sleep(stage.chance.uniform(0, 0.2))
+        stage.cluster.cut_off()
+        stage.await_devices(f"after host {host} was heard again")
+        time.sleep(5)
+
+
+def reseed_lost(stage):
+    """Every host loses its disk at once. Only `reseed` brings a changed device back, from its row."""
+    names, expect = change_quiet_devices(stage, "doomed", 0), stage.verdicts.expect
+    stage.reseeded.update(names)
+    for host in stage.hosts:
+        stage.cluster.kill(host)
+    for host in stage.hosts:
+        stage.cluster.restart(host, "lost")
+    started_s = time.monotonic()
+
+    def reseed(name):
+        plain = stage.ask(name, "plain", scale=0.5, patience_s=6 if name in names[::2] else SEARCH_S + 6)
+        expect("durability", "a lost record takes no plain request", plain.get("status") == "retry", f"{plain}")
+        expect("durability", "a lost record shows as recovering", stage.status(name)["state"] == "recovering", name)
+        answer = stage.ask(name, "again", scale=0.25, reseed=True)
+        expect("operation", "`reseed` applies to the table's row", answer.get("new_scale") == 0.25, f"{answer}")
+        expect("durability", "`reseed` waits for the search", time.monotonic() - started_s > SEARCH_S, name)
+
+    stage.for_each(names, reseed)
+    stage.cut_all_power()
+    stage.restart_all(but={0})
+    stage.cluster.restart(0, "lost")
+    stage.await_devices("after a reseeded host's second loss")
+    for name in names:
+        answer = stage.ask(name, "again", scale=0.25, reseed=True)
+        expect("idempotence", "a repeated `reseed` takes effect once", answer.get("new_scale") == 0.25, f"{answer}")
+
+
+def keep_busy(stage, name, changes, clients):
+    """Each client sends its next change at once, so that one is always waiting."""
+
+    def work(client):
+        for number in range(client, changes, clients):
+            kva = round(stage.devices.kva[name] * (1 + number / 10_000), 4)
+            answer = stage.ask(name, f"busy {number}", kva=kva, patience_s=SETTLE_S)
+            taken = answer.get("status") == "acknowledged"
+            stage.verdicts.expect("operation", "a busy device acknowledges in 30 s", taken, f"{number}: {answer}")
+            if not taken:
+                return
+
+    stage.for_each(range(clients), work)
+
+
+def busy_device(stage):
+    keep_busy(stage, stage.quiet_devices()[0], VERSIONS_PER_EPOCH + 40, clients=4)
+
+
+def busy_then_wiped(stage):
+    """After several pages of ids, the disks go one by one. Old ids stay known, and new ones are taken."""
+    name = stage.quiet_devices(0)[0]
+    keep_busy(stage, name, 200, clients=2)
+    for host in 1, 2, 0:
+        stage.cluster.kill(host)
+        stage.cluster.restart(host, "lost")
+        time.sleep(15)
+    for request_id, fields in ("busy 0", {"kva": round(stage.devices.kva[name], 4)}), ("new", {"scale": 0.5}):
+        answer = stage.ask(name, request_id, **fields)
+        stage.verdicts.expect("durability", "no id is lost", answer.get("status") == "acknowledged", f"{answer}")
+
+
+def full_disks(stage):
+    """Disks fill up under running hosts, and are full when hosts start. `reseed` is no way round that."""
+    cluster = stage.cluster
+    change_quiet_devices(stage, "with room")
+    for hosts in [0], [1, 2]:
+        for host in hosts:
+            cluster.fill_disk(host)
+        name = stage.quiet_devices(hosts[0])[-1]
+        answer = stage.ask(name, "without room", scale=0.7, patience_s=6)
+        stage.verdicts.expect("durability", "a full disk acknowledges nothing", answer["status"] == "retry", name)
+        stage.verdicts.expect("operation", "control goes on on a full disk", "ratio" in stage.status(name), name)
+        for host in hosts:
+            cluster.free_disk(host)
+        stage.ask(name, "without room", scale=0.7)
+    for how in signal.SIGTERM, signal.SIGKILL:
+        for host in stage.hosts:
+            cluster.kill(host, how)
+        for host in stage.hosts:
+            cluster.restart(host, "full")
+        time.sleep(SEARCH_S + BACK_S["kept"] / 2)
+        for name in stage.quiet_devices()[::3]:
+            stage.begin(name, f"with reseed {how}", scale=0.9, reseed=True)
+        time.sleep(2)
+        for host in stage.hosts:
+            cluster.free_disk(host)
+            time.sleep(stage.chance.uniform(0, 1))
+        stage.await_devices("once there was room")
+
+
+def rolling_disks(stage):
+    """Each host's disk is replaced once the last one has had some seconds to get its copies."""
+    change_quiet_devices(stage, "before")
+    for host in [*stage.hosts] * 2:
+        stage.cluster.kill(host)
+        stage.cluster.restart(host, "lost")
+        stage.await_devices(f"after host {host} got a new disk")
+        time.sleep(COPIED_AGAIN_S)
+
+
+AIMED = {
+    "installations": Aimed(installations, 4),
+    "grid-empty": Aimed(grid_data("lost"), 4),
+    "grid-old": Aimed(grid_data("old"), 4),
+    "grid-machine-empty": Aimed(grid_data("lost", with_record=True), 4),
+    "grid-machine-old": Aimed(grid_data("old", with_record=True), 4),
+    "two-grids": Aimed(two_grids, 4, clients=0, edit=add_a_region, options=("--grids", 2)),
+    "reseed-findable": Aimed(reseed_findable, 3, Relayed, contested=6),
+    "reseed-lost": Aimed(reseed_lost, 3, clients=0),
+    "busy-device": Aimed(busy_device, 1, clients=0),
+    "busy-wiped": Aimed(busy_then_wiped, 3, clients=0),
+    "full-disks": Aimed(full_disks, 3),
+    "rolling-disks": Aimed(rolling_disks, 3),
+}

@@ -1,0 +1,138 @@
+"""What an aimed drill works with: a cluster, its operators, and ways to wait for them."""
+
+import random
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+
+from ..cluster import ByHand
+from ..drills import NOON, SUN
+from ..operators import Operators
+from ..perform import START_TIMEOUT_S, save_lines
+from ..scenarios import write_scenario
+from ..service import BACK_S, SETTLE_S
+from ..verdicts import Verdicts
+from ..world import read_table
+from .answers import judge_answers_alone
+
+
+@dataclass
+class Aimed:
+    script: Callable
+    hosts: int
+    cluster: type = ByHand
+    clients: int = 6
+    contested: int = 12
+    events: list = field(default_factory=list)
+    edit: Callable | None = None  # changes the scenario's folder
+    options: tuple = ()  # of `prepare`
+
+
+class Abandoned(Exception):
+    """The cluster did not come back, so the rest of the drill would show nothing."""
+
+
+def until(test, seconds):
+    """Its first true value, or its last false one."""
+    end_s = time.monotonic() + seconds
+    while not (found := test()) and time.monotonic() < end_s:
+        time.sleep(0.1)
+    return found
+
+
+class Stage:
+    def __init__(self, cluster, devices, operators, seed):
+        self.cluster, self.devices, self.operators = cluster, devices.set_index("device"), operators
+        self.chance, self.verdicts, self.hosts = random.Random(seed), Verdicts(), range(cluster.hosts)
+        self.reseeded = set()  # devices whose every copy the drill has erased
+
+    def quiet_devices(self, *hosts):
+        """Those that no client fights over."""
+        names = (name for name in self.devices.index if name not in self.operators.kva)
+        return [name for name in names if self.cluster.placement[name] in (hosts or self.hosts)]
+
+    def status(self, name):
+        return self.operators.call({"device": name})[1]
+
+    def ask(self, name, request_id, kind="capacity", patience_s=SETTLE_S + BACK_S["other"], **fields):
+        """The answer that settles it, or the last "retry"."""
+        request, answers = {"id": request_id, "device": name, "kind": kind} | fields, []
+
+        def is_settled():
+            answers.append(self.operators.call(request)[1])
+            return answers[-1].get("status") in ("acknowledged", "refused") or self.operators.over.is_set()
+
+        until(is_settled, patience_s)
+        if answers[-1].get("status") == "acknowledged":
+            self.operators.acknowledged.append(request)
+        return answers[-1]
+
+    def begin(self, name, request_id, kind="capacity", **fields):
+        self.operators.in_background(lambda: self.ask(name, request_id, kind, 4 * SETTLE_S, **fields))
+
+    @staticmethod
+    def for_each(names, job):
+        with ThreadPoolExecutor(32) as pool:
+            return list(pool.map(job, names))
+
+    def await_devices(self, when, seconds=BACK_S["other"]):
+        """Every device that was ever changed or installed shows its record."""
+        names, end_s = list(self.operators.changed()), time.monotonic() + seconds
+        back = self.for_each(
+            names, lambda name: until(lambda: "version" in self.status(name), end_s - time.monotonic())
+        )
+        away = [name for name, is_back in zip(names, back, strict=True) if not is_back]
+        words = away and f"{len(away)} not {when}, such as {away[0]}: {self.status(away[0])}"
+        self.verdicts.expect("operation", "every device has its record again in 30 s", not away, words)
+        if away:
+            raise Abandoned
+
+    def cut_all_power(self):
+        for node in self.cluster.ports:
+            self.cluster.cut_power(node)
+
+    def restart_all(self, but=()):
+        for node in self.cluster.ports.keys() - but:
+            self.cluster.restart(node)
+
+    def finish(self):
+        """Whatever the drill did, all that was acknowledged outlasts a power cut that takes one host's disk."""
+        self.await_devices("after the faults")
+        self.operators.no_new_work.set()
+        self.operators.await_work(SETTLE_S)
+        self.cut_all_power()
+        lost = {self.chance.choice(self.hosts)} if len(self.hosts) > 1 else set()
+        self.restart_all(but=lost)
+        for host in lost:
+            self.cluster.restart(host, "lost")
+        self.await_devices("after the last power cut")
+        old = {(request["device"], request["id"]): request for request in self.operators.acknowledged}
+        for_repeats = [request for request in old.values() if request["device"] not in self.reseeded]
+        repeats = self.chance.sample(for_repeats, min(len(for_repeats), 40))
+        self.for_each(repeats, lambda request: until(lambda: self.operators.call(request)[0] in (200, 409), SETTLE_S))
+
+
+def perform_aimed(drill, work, seed, options=()):
+    work.mkdir(parents=True)
+    write_scenario(work / "scenario", "", NOON | {"duration_s": 1800, "seed": seed}, [SUN, *drill.events])
+    if drill.edit:
+        drill.edit(work / "scenario")
+    cluster = drill.cluster(work, work / "scenario", drill.hosts, (*drill.options, *options))
+    devices = read_table(work / "scenario" / "devices.csv")
+    operators = Operators(cluster, devices.sample(drill.contested, random_state=seed), seed)
+    stage = Stage(cluster, devices, operators, seed)
+    try:
+        cluster.start()
+        operators.start(drill.clients)
+        stage.await_devices("at the start", START_TIMEOUT_S)
+        drill.script(stage)
+        stage.finish()
+    except Abandoned:
+        pass
+    finally:
+        operators.stop()
+        cluster.close()
+    save_lines(work, {"calls": operators.calls, "outages": cluster.outages, "installations": operators.installed})
+    judge_answers_alone(stage)
+    return stage.verdicts
