@@ -2,20 +2,24 @@
 
 import numpy as np
 
+from fairvolt.control import guards
 from fairvolt.control.rows import RowState, every
-from fairvolt.units import COMMAND_LIFE_TICKS, Array
+from fairvolt.units import COMMAND_LIFE_TICKS, TICK_S, Array
 
 # A set-point that stays this long is being renewed, or is neutral and has been reached.
 _STEADY_TICKS = COMMAND_LIFE_TICKS + 5
+_REACHED_KW = 1e-6
+_SAME_STEP = 1e-3
 
 
 class FirstCommand(RowState):
     """Any command may be lost, so the second one sent may be the first that the inverter sees."""
 
-    def __init__(self, rows: int) -> None:
+    def __init__(self, settings: Array) -> None:
+        rows, self._step = len(settings), settings["ramp_kw_s"] * np.float32(TICK_S)
         self._taken = np.zeros(rows, bool)
         self._epoch = np.zeros(rows, np.uint32)
-        self._sent = np.full((rows, 2), np.nan, np.float32)  # the last command that would move the set-point
+        self._sent = np.full((rows, 2), np.nan, np.float32)  # the last command whose echo would prove it taken
         self._steady_ticks = np.zeros(rows, np.uint8)
 
     def awaited(self, measured: Array) -> Array:
@@ -29,12 +33,18 @@ class FirstCommand(RowState):
             at = at[~self._taken[at]]
         return at
 
-    def note(self, at: Array, kw: Array, kvar: Array, sent: Array, measured: Array) -> None:
-        """`at` is what `awaited` gave; the other arrays have every row."""
+    def note(self, at: Array, kw: Array, kvar: Array, sent: Array, measured: Array, actual_kw: Array) -> None:
+        """`at` is what `awaited` gave, and `actual_kw` their output; the other arrays have every row."""
         command = np.stack([kw[at], kvar[at]], axis=1).astype(np.float32)
-        moves = (command != _in_force(measured, at)).any(axis=1)
-        self._sent[at[moves & sent[at]]] = command[moves & sent[at]]
-        self._steady_ticks[at] = (self._steady_ticks[at] + 1) * (sent[at] & ~moves)
+        in_force, step = _in_force(measured, at), self._step[at, None]
+        moves = (command != in_force).any(axis=1)
+        # Expiry moves a set-point too, and would echo a lost command that does the same.
+        expired = guards.ramped(np.zeros_like(in_force), in_force, step)
+        telling = sent[at] & moves & (abs(command - expired) > _SAME_STEP * step).any(axis=1)
+        self._sent[at[telling]] = command[telling]
+        reached = (abs(actual_kw) <= _REACHED_KW) & (abs(measured["q_kvar"][at]) <= _REACHED_KW)
+        steady = sent[at] & ~moves & (in_force.any(axis=1) | reached)
+        self._steady_ticks[at] = (self._steady_ticks[at] + 1) * steady
 
 
 def _in_force(measured: Array, at: Array) -> Array:

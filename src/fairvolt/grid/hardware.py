@@ -31,6 +31,12 @@ def var_share(power_share: Array) -> Array:
     return np.minimum(power_share / _LEAST_POWER_FOR_ALL_VARS, 1) * (power_share >= _LEAST_POWER_FOR_VARS)
 
 
+def gained_kvar(asked_kvar: Array, gain: Array, kva: Array) -> Array:
+    """What an inverter aims for. Its own gain takes it no further than its rating; a command past that still shows."""
+    most_kvar = np.maximum(abs(asked_kvar), KVAR_SHARE * kva)
+    return np.clip(asked_kvar * gain, -most_kvar, most_kvar)
+
+
 class KvarLimits:
     """What the hardware lets through, whatever is asked: its own limits, and vars that fade at low sun."""
 

@@ -179,7 +179,9 @@ class Registry:
                 self._step_owner(row, device, measured[row] if fresh[row] else None)
         soc, rows = self.columns.anchor_soc.copy(), self._batteries
         soc[rows] += measured["in_kwh"][rows] * self._soc_per_kwh_in - measured["out_kwh"][rows] * self._soc_per_kwh_out
-        return Standing(self.columns.member & running, self.columns.scale, soc)
+        commands = self.columns.commands
+        inverter_scale = np.where(commands["version"] == measured["version"], commands["scale"], np.nan)
+        return Standing(self.columns.member & running, self.columns.scale, soc, inverter_scale)
 
     def commands(self, measured: Array, fresh: Array, outcome: Outcome) -> tuple[Array, Array]:
         """Last in a tick: a command for every row, and which of them to send."""
