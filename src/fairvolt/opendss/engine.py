@@ -2,7 +2,8 @@
 
 import re
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -51,17 +52,48 @@ class Engine:
         self._index: dict[str, int] = {}
         self._of_kind: dict[str, list[tuple[int, str]]] = {}
         self._scratch = tempfile.TemporaryDirectory(prefix="fairvolt-")
-        self._stage = Stage(Path(self._scratch.name))
+        self.stage = Stage(Path(self._scratch.name), self.master)
+        self.allows_duplicates = False  # by the script's own wish
+        self.first_not_utf8 = ""  # a file and a line
         self.dss.Basic.DataPath(self._scratch.name)
 
     def command(self, text: str) -> None:
+        """One of fairvolt's own. Whatever it holds of the feeder's names must be `quoted`."""
         try:
-            self.dss.Text.Command(text)
+            self.send(text.encode())
+        except InputError as error:
+            raise InputError(f"{self.master}: {error}") from None
+
+    def send(self, command: bytes) -> None:
+        try:
+            self.dss.Text.Command(command)
         except UnicodeDecodeError as error:
-            said = error.object.decode(errors="replace")
-            raise InputError(f"{self.master}: OpenDSS says: {self._stage.as_users(said)}") from None
+            raise InputError(f"OpenDSS says: {self.stage.as_users(error.object.decode(errors='replace'))}") from None
         except self._errors as error:
-            raise InputError(f"{self.master}: OpenDSS says: {self._stage.as_users(str(error))}") from None
+            raise InputError(f"OpenDSS says: {self.stage.as_users(str(error))}") from None
+
+    def result(self) -> bytes:
+        return _as_bytes(self.dss.Text.Result)
+
+    def active_name(self) -> bytes:
+        return _as_bytes(self.dss.ActiveClass.Name)
+
+    def property_names(self, kind: str) -> list[str]:
+        """OpenDSS tells them only of an element, so one is made in a circuit apart."""
+        if kind not in map(str.lower, self.dss.Basic.Classes()):
+            raise InputError(f"OpenDSS knows no class {kind!r}")
+        apart = self.dss.NewContext()
+        apart.Text.Command("new circuit.apart")
+        with suppress(self._errors):  # a control complains that it has nothing to control
+            apart.Text.Command(f"new {kind}.sample")
+        apart.Basic.SetActiveClass(kind)
+        apart.ActiveClass.First()
+        return apart.Element.AllPropertyNames()
+
+    def not_utf8(self) -> InputError:
+        """For a name that OpenDSS hands back and that cannot be decoded."""
+        where = self.first_not_utf8 or self.master
+        return InputError(f"{where}: a name is not UTF-8 text; save the feeder's files as UTF-8")
 
     def solve(self) -> None:
         """A load that sits on a jump in its curve makes OpenDSS chatter, and then a looser tolerance has to do."""
@@ -125,7 +157,7 @@ class Engine:
             names = [name.lower() for name in self.dss.Circuit.AllElementNames()]
             self._listed, self._index, self._of_kind = len(names), {}, {}
             for index, name in enumerate(names):
-                if self._index.setdefault(name, index) != index and not self._stage.allows_duplicates:
+                if self._index.setdefault(name, index) != index and not self.allows_duplicates:
                     raise InputError(f"{self.master}: {name} is defined twice; rename one, or use Edit for the second")
                 self._of_kind.setdefault(name.partition(".")[0], []).append((index, name))
 
@@ -150,7 +182,7 @@ class Engine:
         try:
             return self.dss.Properties.Value(name).lower()
         except UnicodeDecodeError:
-            raise self._stage.not_utf8() from None
+            raise self.not_utf8() from None
 
     def properties(self) -> dict[str, str]:
         return {name.lower(): self.text(name) for name in self.dss.CktElement.AllPropertyNames()}
@@ -177,3 +209,10 @@ class Engine:
 
     def flag(self, name: str) -> bool:
         return self.text(name).startswith(("y", "t"))
+
+
+def _as_bytes(get: Callable[[], str]) -> bytes:
+    try:
+        return get().encode()
+    except UnicodeDecodeError as error:
+        return error.object

@@ -7,6 +7,8 @@ from pathlib import Path
 
 from fairvolt.errors import InputError
 from fairvolt.opendss.engine import ITERATIONS, Engine
+from fairvolt.opendss.script import Script
+from fairvolt.opendss.syntax import joined, quoted
 from fairvolt.units import KW_SHARE
 
 CONTROL_ITERATIONS = 200
@@ -29,18 +31,23 @@ class Feeder(Engine):
         self.warnings: list[str] = []
         self.buses_without_base: set[str] = set()
         self.as_solar: list[str] = []
-        read = f'redirect "{self._stage.script(self.master)}"'
-        self.command(read)
+        script = self._read()
         if not self.dss.Basic.NumCircuits():
             raise InputError(f"{master}: this file defines no circuit; give the feeder's master file")
-        self._agree_on_frequency(read)
+        self._agree_on_frequency()
         self.command("makebuslist")
         try:
             self.dss.Circuit.AllBusNames()
             self._list_elements()
         except UnicodeDecodeError:
-            raise self._stage.not_utf8() from None
-        self.note("Files of shapes that were not found, and are not needed", self._stage.missing_shapes)
+            raise self.not_utf8() from None
+        self.note("Files of shapes that were not found, and are not needed", script.missing_shapes)
+        self.note("Commands that only show, write or run something, and are skipped", list(script.skipped))
+        self.note("Coordinate files that were not found", script.missing_coordinates)
+        self.note(
+            "Not in the folder where OpenDSS looks, so taken from beside the script or the master file",
+            list(dict.fromkeys(self.stage.found_elsewhere)),
+        )
         for pattern in as_solar:
             self._turn_into_solar(pattern.lower())
         self._solve_as_shipped()
@@ -50,13 +57,19 @@ class Feeder(Engine):
         if names:
             self.notes.append(f"{what} ({len(names)}): {', '.join(names)}")
 
-    def _agree_on_frequency(self, read: str) -> None:
+    def _read(self) -> Script:
+        script = Script(self)
+        script.run(self.master)
+        return script
+
+    def _agree_on_frequency(self) -> None:
         """What is defined before the frequency is set keeps 60 Hz, and a source of another frequency gives nothing."""
         if len(stated := self._frequencies_hz()) == 1:
             return
         hz = max(stated, key=lambda each: each != _DEFAULT_HZ)
-        for command in ("clear", f"set defaultbasefrequency={hz}", read):
-            self.command(command)
+        self.command("clear")
+        self.command(f"set defaultbasefrequency={hz}")
+        self._read()
         if len(stated := self._frequencies_hz()) > 1:
             raise InputError(
                 f"{self.master}: its source and its solution are at {' and '.join(f'{each:g}' for each in stated)} Hz; "
@@ -75,13 +88,13 @@ class Feeder(Engine):
                 kw = self.number("kw") * (1 if element.kind == "generator" else -1)
                 if kw > 0:
                     kva = max(self.number("kva"), kw) if element.kind == "generator" else kw / KW_SHARE
-                    wiring = " ".join(f'{key}="{self.text(key)}"' for key in ("phases", "bus1", "kv", "conn"))
+                    wiring = joined((key, self.text(key)) for key in ("phases", "bus1", "kv", "conn"))
                     found[element.name] = f"{wiring} kva={kva} pmpp={kw} %cutin=0 %cutout=0"
         if not found and not any(fnmatchcase(name, f"*{pattern}") for name in self.as_solar):
             raise InputError(f"--as-solar: {self.master} has no generator or negative load named {pattern!r}")
         for name, settings in found.items():
-            self.command(f'disable "{name}"')
-            self.command(f'new "pvsystem.{name.replace(".", "_")}" {settings}')
+            self.command(f"disable {quoted(name)}")
+            self.command(f"new {quoted('pvsystem.' + name.replace('.', '_'))} {settings}")
         self.command("makebuslist")
         self.as_solar += found
 
@@ -114,20 +127,19 @@ class Feeder(Engine):
         self.command(f"set voltagebases={sorted(levels | {kv * 3**0.5 for kv in given.values()})}")
         self.command("calcvoltagebases")
         for name, kv in given.items():
-            self.command(f'setkvbase bus="{name}" kvln={kv}')
+            self.command(f"setkvbase bus={quoted(name)} kvln={kv}")
         self.notes.append("Some buses had no voltage base; theirs come from the ratings of sources and transformers")
 
     def _load_coordinates(self, path: Path | None) -> None:
-        self.note("Coordinate files that were not found", self._stage.missing_coordinates)
         if path:
-            self.command(f'buscoords "{self._stage.data(path)}"')
+            self.command(f"buscoords {self.stage.copy(path)}")
             if not self._has_coordinates():
                 raise InputError(f"{path}: no line names a bus of the feeder; each is bus, x, y, with commas or spaces")
             return
         for beside in sorted(self.master.parent.iterdir()):
             if COORDINATE_FILE.search(beside.name) and beside.is_file() and not self._has_coordinates():
                 try:
-                    self.command(f'buscoords "{self._stage.data(beside)}"')
+                    self.command(f"buscoords {self.stage.copy(beside)}")
                 except InputError:
                     continue
                 if self._has_coordinates():

@@ -9,6 +9,7 @@ from fairvolt.grid.unbalanced import circuit
 from fairvolt.grid.unbalanced.circuit import GROUND
 from fairvolt.opendss.engine import Element
 from fairvolt.opendss.feeder import Feeder
+from fairvolt.opendss.syntax import quoted
 from fairvolt.opendss.wires import Wires
 from fairvolt.units import Array
 
@@ -35,7 +36,7 @@ class Switch:
         return int(sum(feeder.numbers("states")))
 
     def move(self, feeder: Feeder, position: int) -> None:
-        name = self.element.name
+        name = quoted(self.element.name)
         if self.winding:
             feeder.command(f"edit {name} wdg={self.winding} tap={1 + position * self.step_pu!r}")
             return
@@ -103,9 +104,9 @@ class Switches:
         if not self._can_act(control, transformer) or own["maxtapchange"] == "0":
             return None
         sensed, tapped = int(own["winding"]), int(own["tapwinding"])
-        feeder.command(f"edit {transformer.name} wdg={sensed}")
+        feeder.command(f"edit {quoted(transformer.name)} wdg={sensed}")
         delta, winding_kv = feeder.text("conn").startswith("d"), feeder.number("kv")
-        feeder.command(f"edit {transformer.name} wdg={tapped}")
+        feeder.command(f"edit {quoted(transformer.name)} wdg={tapped}")
         lowest, highest, tap = feeder.number("mintap"), feeder.number("maxtap"), feeder.number("tap")
         step_pu = (highest - lowest) / max(feeder.number("numtaps"), 1)
         if step_pu <= 0:

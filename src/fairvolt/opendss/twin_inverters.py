@@ -13,6 +13,7 @@ from fairvolt.grid.unbalanced.circuit import DEVICE_LOWEST_PU
 from fairvolt.opendss.feeder import Feeder
 from fairvolt.opendss.fleet import own_units
 from fairvolt.opendss.rows import Rows
+from fairvolt.opendss.syntax import quoted
 from fairvolt.opendss.wires import Wires
 from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.tables import rows_by_name
@@ -37,12 +38,12 @@ class TwinInverters:
         self.own = _unchanged_inverters(scenario, feeder, wires)
         self.replaced = [e.name for e in feeder.elements("pvsystem", "storage") if e.name not in self.own]
         for name in self.replaced:
-            feeder.command(f'disable "{name}"')
+            feeder.command(f"disable {quoted(name)}")
         self._panels = {
             element.name: (feeder.number("pmpp"), feeder.number("%pmpp")) for element in feeder.elements("pvsystem")
         }
         for name in self.own:
-            feeder.command(f'edit "{name}" {_AT_ANY_VOLTAGE} {"" if name in self._panels else _ANY_DISPATCH}')
+            feeder.command(f"edit {quoted(name)} {_AT_ANY_VOLTAGE} {'' if name in self._panels else _ANY_DISPATCH}")
         stands_in = np.ones(len(self._devices))
         stands_in[list(self.own.values())] = 0
         self._wiring = sparse.csr_array(sparse.diags_array(stands_in) @ wiring)
@@ -58,7 +59,7 @@ class TwinInverters:
                 if kw[row] < sun_kw[row] * (1 - _ROUNDING):
                     cap = min(cap, 100 * kw[row] / pmpp)
                 settings = f"irradiance={irradiance[row]} %pmpp={cap}"
-            self._feeder.command(f'edit "{name}" {settings} kvar={kvar[row]}')
+            self._feeder.command(f"edit {quoted(name)} {settings} kvar={kvar[row]}")
         self._set_generators((kw @ self._wiring)[self._fed], (kvar @ self._wiring)[self._fed])
 
     def _set_generators(self, kw: Array, kvar: Array) -> None:
@@ -68,7 +69,7 @@ class TwinInverters:
             for row in self._fed:
                 bus, kv = self._connection(row)
                 self._feeder.command(
-                    f'new generator.fairvolt_{row} phases=1 bus1="{bus}" kv={kv} kw=0 kvar=0 '
+                    f"new generator.fairvolt_{row} phases=1 bus1={quoted(bus)} kv={kv} kw=0 kvar=0 "
                     f"status=fixed {_AT_ANY_VOLTAGE}"
                 )
         for number, (p, q) in enumerate(zip(kw, kvar, strict=True), generators.Count() - len(kw) + 1):
