@@ -54,7 +54,7 @@ def main(argv: Sequence[str] | None = None) -> int:
     except InputError as error:
         return _failed(BAD_INPUT, *error.problems)
     except BrokenPipeError:
-        return BAD_INPUT
+        return _failed(BAD_INPUT)
     except OSError as error:
         return _failed(BAD_INPUT, str(error))
     except CutShort as error:
@@ -71,6 +71,12 @@ def _failed(code: int, *problems: str) -> int:
     with suppress(OSError):
         for problem in problems:
             print(f"fairvolt: {problem}", file=sys.stderr)
+    for stream in (sys.stdout, sys.stderr):
+        try:
+            stream.flush()
+        except OSError:
+            with suppress(OSError):  # or Python tries again as it exits, and puts 120 in place of the code
+                stream.close()
     return code
 
 

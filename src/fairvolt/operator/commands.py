@@ -5,12 +5,13 @@ import json
 import os
 import secrets
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from fairvolt.errors import InputError
+from fairvolt.errors import CutShort, InputError
 from fairvolt.operator.log import LOG_NAME, Json, append_lines, log_line
 
 if TYPE_CHECKING:
@@ -111,15 +112,26 @@ def change(args: argparse.Namespace, kind: str, rows: Sequence[Json], installs: 
             append_lines(log, [log_line(request, sent_s)])
         answer = insist(lambda: client.attempt(request), deadline_s)
         if log:
-            answered_s = max(sent_s + time.monotonic() - began_s, answer.get("tick", 0) / 10)
+            # The run's clock may have stood still meanwhile, so the answer's own tick goes first.
+            answered_s = answer["tick"] / 10 if "tick" in answer else sent_s + time.monotonic() - began_s
             append_lines(log, [log_line(request, answered_s, answer)])
         return {**answer, "id": request_id}
 
-    try:
+    with sending(f"Repeat with --id {request_id}"):
         return report(args, requests, settle, lambda answer: _describe(answer, request_id))
-    except KeyboardInterrupt:
-        print(f"interrupted: some changes may have been made. Repeat with --id {request_id}")
+
+
+@contextmanager
+def sending(advice: str) -> Iterator[None]:
+    """From here on no failure may pass for bad input, which tells the operator that nothing was sent."""
+    doubt = f"Some changes may have been made. {advice}"
+    try:
+        yield
+    except KeyboardInterrupt as interrupt:
+        interrupt.add_note(doubt)
         raise
+    except Exception as error:
+        raise CutShort(f"{error}. {doubt}") from error
 
 
 def report(
