@@ -13,6 +13,7 @@ import logging
 import os
 import secrets
 import shutil
+import stat
 import weakref
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
@@ -52,7 +53,7 @@ class Lock:
             self._release()
 
     def _take(self, flags: int, how: int, refusal: str) -> None:
-        handle = os.open(self.folder / LIST, flags, 0o666)
+        handle = _open_list(self.folder / LIST, flags)
         self._release = weakref.finalize(self, os.close, handle)
         try:
             fcntl.flock(handle, how | fcntl.LOCK_NB)
@@ -123,6 +124,7 @@ class Claim(Lock):
         _set_aside(self.folder, [path for name in aside for path in self.folder.glob(name)])
         lines = [_line(self.folder, target, path) for path, target in new.items() if path.is_file()]
         _append(self.folder, lines)
+        sync(self.folder / LIST, *filter(Path.is_file, new))
         for path in old.difference(new.values()):
             path.unlink()
             _remove_empty(path.parent, self.folder)
@@ -130,10 +132,13 @@ class Claim(Lock):
             if path.is_dir():
                 target.mkdir(exist_ok=True)
             else:
-                _rename(path, target)
+                path.replace(target)
         gone = {path.relative_to(self.folder).as_posix() for path in old.union(new.values())}
         kept = [line for line in listed.lines if "file" in line and line["file"] not in gone]
-        (self.folder / LIST).write_bytes(_encoded(kept + lines))  # in place, since it is the lock
+        with open(self.folder / LIST, "r+b", opener=_open_list) as file:  # in place, since it is the lock
+            file.write(_encoded(kept + lines))
+            file.truncate()
+        sync(self.folder / LIST, *{path.parent for path in (*new.values(), *self._made)})
 
 
 @contextmanager
@@ -168,10 +173,10 @@ def replacing_file(path: Path, kind: str, set_aside: bool = False) -> Iterator[P
     A file that is not replaceable is refused or, where the user cannot choose another name, set aside.
     """
     with writing_to(path):
-        if path.exists() and not path.is_file() and not path.is_dir():  # such as /dev/stdout
-            yield path
-            return
         if not set_aside:
+            if path.exists() and not path.is_file() and not path.is_dir():  # such as /dev/stdout
+                yield path
+                return
             require_replaceable(path, kind)
             path = path.resolve()
         path.parent.mkdir(parents=True, exist_ok=True)
@@ -182,7 +187,9 @@ def replacing_file(path: Path, kind: str, set_aside: bool = False) -> Iterator[P
                 _set_aside_if_changed(path, kind)
             else:
                 require_replaceable(path, kind)
+            sync(draft)
             publish(path.parent, draft, path, kind)
+            sync(path.parent / LIST, path.parent)
         finally:
             _remove_draft(draft)
 
@@ -212,7 +219,30 @@ def remove_drafts(folder: Path) -> None:
 def publish(folder: Path, draft: Path, path: Path, kind: str = "") -> None:
     """Lists a finished draft as `path`, which lies in or under a claimed folder, and gives it that name."""
     _append(folder, [_line(folder, path, draft, kind)])
-    _rename(draft, path)
+    if path.exists():  # or a power cut could leave neither the old file nor the new
+        sync(draft)
+    draft.replace(path)
+
+
+def sync(*paths: Path) -> None:
+    """Returns once these files, or the names in these folders, would survive a power cut."""
+    for path in paths:
+        handle = os.open(path, os.O_RDONLY)
+        try:
+            os.fsync(handle)
+        finally:
+            os.close(handle)
+
+
+def note_sources(folder: Path, name: str, sources: Iterable[str]) -> None:
+    """The file `name` has just been worked out from these files and folders."""
+    _append(folder, [{"derived": name, "from": _stamp(folder, sources)}])
+
+
+def has_same_sources(folder: Path, name: str, sources: Iterable[str]) -> bool:
+    """None of them has been written, replaced, added or removed since `note_sources`."""
+    noted = [line.get("from") for line in _List(folder).lines if line.get("derived") == name]
+    return noted[-1:] == [_stamp(folder, sources)]
 
 
 def start_growing(folder: Path, patterns: Iterable[str]) -> None:
@@ -238,8 +268,8 @@ def was_changed(path: Path) -> bool:
 class _List:
     def __init__(self, folder: Path) -> None:
         self.folder, self.lines = folder, []
-        with suppress(FileNotFoundError, NotADirectoryError):
-            for text in (folder / LIST).read_bytes().splitlines():
+        with suppress(FileNotFoundError, NotADirectoryError), open(folder / LIST, "rb", opener=_open_list) as file:
+            for text in file.read().splitlines():
                 with suppress(ValueError):  # a damaged line only makes its file count as somebody else's
                     self.lines.append(json.loads(text))
         self.lines = [line for line in self.lines if isinstance(line, dict)]
@@ -257,12 +287,12 @@ class _List:
         """The file is just as fairvolt wrote it."""
         if path.is_symlink() or not path.is_file():
             return False
-        name, stat = path.relative_to(self.folder).as_posix(), path.stat()
+        name, found = path.relative_to(self.folder).as_posix(), path.stat()
         if kind is None and any(fnmatchcase(name, pattern) for pattern in self._growing):
             return True
         lines = [line for line in self.files.get(name, ()) if kind in (None, line.get("kind"))]
-        lines = [line for line in lines if line.get("bytes") == stat.st_size]
-        if stat.st_size > _BIG_BYTES and any(line.get("time_ns") == stat.st_mtime_ns for line in lines):
+        lines = [line for line in lines if line.get("bytes") == found.st_size]
+        if found.st_size > _BIG_BYTES and any(line.get("time_ns") == found.st_mtime_ns for line in lines):
             return True
         return bool(lines) and _checksum(path) in [line.get("sha256") for line in lines]
 
@@ -310,13 +340,24 @@ def _set_aside(folder: Path, paths: Sequence[Path]) -> None:
 
 
 def _has_room(place: Path, paths: Sequence[Path]) -> bool:
-    return not os.path.lexists(place) or (place.is_dir() and not any(os.path.lexists(place / p.name) for p in paths))
+    if place.is_symlink():
+        return False
+    return not place.exists() or (place.is_dir() and not any(os.path.lexists(place / path.name) for path in paths))
 
 
 def _line(folder: Path, path: Path, content: Path, kind: str = "") -> dict[str, Any]:
-    stat = content.stat()
-    line = {"file": path.relative_to(folder).as_posix(), "bytes": stat.st_size, "time_ns": stat.st_mtime_ns}
+    found = content.stat()
+    line = {"file": path.relative_to(folder).as_posix(), "bytes": found.st_size, "time_ns": found.st_mtime_ns}
     return line | {"sha256": _checksum(content), "kind": kind}
+
+
+def _stamp(folder: Path, names: Iterable[str]) -> str:
+    """By the time of each file's last change of status, which `mv`, `cp -a` and `rsync -a` cannot set back."""
+    found = [path for name in names for path in folder.glob(name)]
+    found += [inner for path in found if path.is_dir() for inner in path.iterdir()]
+    states = {path.relative_to(folder).as_posix(): path.stat() for path in found if path.is_file()}
+    facts = sorted((name, state.st_ino, state.st_size, state.st_ctime_ns) for name, state in states.items())
+    return hashlib.sha256(json.dumps(facts).encode()).hexdigest()
 
 
 def _checksum(path: Path) -> str:
@@ -329,15 +370,16 @@ def _encoded(lines: Iterable[dict[str, Any]]) -> bytes:
 
 
 def _append(folder: Path, lines: Iterable[dict[str, Any]]) -> None:
-    with open(folder / LIST, "ab") as file:
+    with open(folder / LIST, "ab", opener=_open_list) as file:
         file.write(_encoded(lines))
 
 
-def _rename(draft: Path, path: Path) -> None:
-    if path.exists():  # or a power cut could leave neither the old file nor the new
-        with draft.open("rb") as file:
-            os.fsync(file.fileno())
-    draft.replace(path)
+def _open_list(path: Path | str, flags: int) -> int:
+    """A folder from somebody else may have a link or a pipe under the list's name."""
+    with suppress(FileNotFoundError):
+        if not stat.S_ISREG(os.lstat(path).st_mode):
+            raise InputError(f"{path}: is not a plain file, as fairvolt's list is; remove it, or choose another folder")
+    return os.open(path, flags | os.O_NOFOLLOW, 0o666)
 
 
 def _is_plumbing(path: Path) -> bool:

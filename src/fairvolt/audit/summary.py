@@ -19,6 +19,7 @@ from fairvolt.audit.series import write_series
 from fairvolt.audit.table import headline, print_table
 from fairvolt.audit.tally import Breach, Tally
 from fairvolt.audit.voltage import Extreme
+from fairvolt.record import layout
 from fairvolt.record.accounts import write_accounts
 from fairvolt.units import TICKS_PER_S, Array
 
@@ -95,6 +96,7 @@ def write_summary(folder: Path | str, summary: Summary, findings: Sequence[Findi
         write_series(Path(folder), [region.series for region in findings])
         write_accounts(Path(folder), [(region.devices, region.accounts) for region in findings])
     files.write_text(Path(folder) / FILE, json.dumps(summary, indent=2) + "\n", "summary", set_aside=True)
+    files.note_sources(Path(folder), FILE, layout.AUDITED)
 
 
 def exit_code(summary: Mapping[str, Any]) -> int:

@@ -28,6 +28,7 @@ PILOT_FINDINGS, PILOT_LOG = "pilot.json", "agents.jsonl"
 
 GROWING = (EVENTS, REQUESTS, JOINS, HEARING, OTHER_HEARING)
 EVIDENCE = (SCENARIO, DEVICES, SIGNALS, HOSTS, PILOT_FINDINGS, PILOT_LOG, *GROWING)
+AUDITED = (INFO, *EVIDENCE)  # all that the verdict of a full record rests on
 DERIVED = ("summary.json", "series.npz", ACCOUNTS, ACCOUNT_ARRAYS, REPORT, "replay.json")
 
 LIGHT_EVERY_TICKS = TICKS_PER_S

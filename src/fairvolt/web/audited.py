@@ -1,4 +1,4 @@
-"""The audit's results for a record: those stored in it, or fresh ones where they are missing or older than it."""
+"""The audit's results for a record: those stored in it, or fresh ones where they are missing or it has changed."""
 
 import json
 import os
@@ -43,17 +43,15 @@ def results_of(record: Record, jobs: int | None = None) -> Results:
 
 
 def _stored(record: Record) -> dict[str, Any] | None:
-    evidence = [record.folder / name for name in layout.EVIDENCE]
-    evidence += [inner for path in evidence if path.is_dir() for inner in path.iterdir()]
+    folder = record.folder
     try:
-        audited_ns = min((record.folder / name).stat().st_mtime_ns for name in (summary.FILE, series.FILE))
-        stored = json.loads((record.folder / summary.FILE).read_bytes())
+        stored = json.loads((folder / summary.FILE).read_bytes())
         lines(stored)  # fails on a damaged summary
     except (OSError, ValueError, LookupError, TypeError, AttributeError):
         return None
-    if not record.light and not (record.folder / layout.ACCOUNT_ARRAYS).exists():  # audited by an earlier fairvolt
+    needed = [series.FILE] if record.light else [series.FILE, layout.ACCOUNT_ARRAYS]
+    if not all((folder / name).exists() for name in needed) or files.was_changed(folder / summary.FILE):
         return None
-    if files.was_changed(record.folder / summary.FILE):
-        return None
-    current = all(path.stat().st_mtime_ns <= audited_ns for path in evidence if path.exists())
+    # An unfinished record may have grown while it was being audited.
+    current = record.info.get("complete") and files.has_same_sources(folder, summary.FILE, layout.AUDITED)
     return stored if current and stored.get("format") == summary.FORMAT else None
