@@ -14,10 +14,10 @@ from .aimed.drills import AIMED
 from .compare import differences
 from .drills import drills
 from .judge import judge
-from .runs import PILOTS, SIMULATED, audit_of, examine
+from .runs import PILOTS, SIMULATED, USAGE, audit_of, examine
 from .verdicts import PROMISES, Verdicts
 
-EVERYTHING = [*SIMULATED, *drills(0), *AIMED, *agent_drills(0), *PILOTS]
+EVERYTHING = [*SIMULATED, *drills(0), *AIMED, *agent_drills(0), *PILOTS, *USAGE]
 
 
 def report(name, verdicts, audit):

@@ -19,8 +19,9 @@ from .relay import LOOPBACK, Relay
 FAIRVOLT = shutil.which("fairvolt", path=f"{Path(sys.executable).parent}{os.pathsep}{os.environ.get('PATH', '')}")
 
 
-def fairvolt(*arguments, check=True):
-    return subprocess.run([FAIRVOLT, *map(str, arguments)], capture_output=True, text=True, check=check)
+def fairvolt(*arguments, check=True, timeout_s=None, **options):
+    command = [FAIRVOLT, *map(str, arguments)]
+    return subprocess.run(command, capture_output=True, text=True, check=check, timeout=timeout_s, **options)
 
 
 def limit_files(pid, size_bytes):
@@ -56,6 +57,7 @@ class Cluster:
         self.record = work / "record"
         self.outages, self.cuts, self.ports, self._down = [], [], {}, {}
         self.twins, self.gone = [], set()
+        self.environment = None  # of the processes that start from now on
 
     def _read_folder(self, folder):
         self.token = (folder / "token").read_text().strip()
@@ -64,7 +66,7 @@ class Cluster:
     def _spawn(self, log, *arguments):
         with (self.work / f"{log}.log").open("ab") as output:
             command = [FAIRVOLT, *map(str, arguments)]
-            return subprocess.Popen(command, stdout=output, stderr=output, start_new_session=True)
+            return subprocess.Popen(command, stdout=output, stderr=output, env=self.environment, start_new_session=True)
 
     def _went_down(self, node):
         devices = [name for name, host in list(self.placement.items()) if host == node]
@@ -90,7 +92,8 @@ class ByHand(Cluster):
 
     def start(self):
         self.folder, self.processes, self._all = self.work / "cluster", {}, []
-        fairvolt("prepare", self.scenario, "--out", self.folder, "--hosts", self.hosts, *self.options)
+        options = "--out", self.folder, "--hosts", self.hosts, *self.options
+        fairvolt("prepare", self.scenario, *options, env=self.environment)
         self._read_folder(self.folder)
         self.prepared_ports = listed_ports(self.folder)
         for node, port in self.prepared_ports.items():

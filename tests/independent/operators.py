@@ -80,9 +80,11 @@ class Operators:
         (self._watchers if job == self._watch else self._threads).append(thread)
 
     def await_work(self, seconds):
+        """Whether it all ended in that time."""
         end_s = time.monotonic() + seconds
         for thread in list(self._threads):
             thread.join(max(end_s - time.monotonic(), 0))
+        return not any(thread.is_alive() for thread in self._threads)
 
     def start(self, clients):
         names = {host: name for name, host in self.cluster.placement.items() if name not in self.kva}

@@ -5,12 +5,15 @@ import traceback
 
 from .agents.drills import agent_drills, perform_on_agents
 from .aimed.drills import AIMED
-from .aimed.stage import perform_aimed
+from .aimed.stage import Aimed, perform_aimed
 from .cluster import fairvolt
 from .drills import drills
 from .judge import judge
 from .perform import perform
 from .scenarios import FEEDERS, MEMBERS, SHARED, SLOW_METERS, create, read_settings, write_settings
+from .usage.api import try_the_api
+from .usage.commands import AT_THE_DESK
+from .usage.desk import try_at_the_desk
 from .verdicts import Verdicts
 
 REFERENCE = ["crashes", "short", "cloud", "split", "noon", "big-zone"]
@@ -23,6 +26,7 @@ SIMULATED = [
     *(f"{name}+slow" for name in REFERENCE),
     *(f"{name}+members+slow" for name in ON_FEEDERS if name.startswith(("j1", "ieee8500"))),
 ]
+USAGE = ["api", *AT_THE_DESK]
 PILOTS = ["pilot-noon-faults", "pilot-cloud-faults"]
 CHANGES = {"no-churn": {"radio": {"churn_per_min": 0.0}}, "members": MEMBERS, "slow": SLOW_METERS}
 
@@ -57,6 +61,10 @@ def examine(name, work, seed, options):
             return perform_on_agents(agent_drills(seed)[name], work, seed, options), {}
         if name in AIMED:
             return perform_aimed(AIMED[name], work, seed, options), {}
+        if name == "api":
+            return perform_aimed(Aimed(try_the_api, 3, clients=0), work, seed, options), {}
+        if name in AT_THE_DESK:
+            return try_at_the_desk(AT_THE_DESK[name], work), {}
         if name in SIMULATED:
             verdicts = simulate(name, work, seed, options)
         elif name in PILOTS:

@@ -37,7 +37,8 @@ class Start:
 
 
 class Boxes:
-    def __init__(self, work, ports, plant, air, seed):
+    def __init__(self, work, ports, plant, air, seed, environment):
+        self.environment = environment  # of the agents that start from now on
         self.work, self.plant, self.air, self._chance = work, plant, air, random.Random(seed)
         self.starts, self.newest, self.displaced = [], {}, {}
         self._prepared_ports, self._backups = ports, {row: [] for row in range(len(ports))}
@@ -60,7 +61,9 @@ class Boxes:
         if self.air:
             self.air.rows[port] = row
         with (self.work / f"start-{number}.log").open("wb") as log:
-            process = subprocess.Popen([FAIRVOLT, "agent", settings, "--data", data], stdout=log, stderr=log)
+            process = subprocess.Popen(
+                [FAIRVOLT, "agent", settings, "--data", data], stdout=log, stderr=log, env=self.environment
+            )
         self.starts.append(Start(number, row, port, disk, data, process))
         self.newest[row] = self.starts[-1]
 
@@ -89,6 +92,9 @@ class Boxes:
         self._launch(row, start.port, start.data, disk)
         if disk == "full":
             self.fill_disk(row)
+
+    def upgrade(self):
+        self.environment = None
 
     def fill_disk(self, row):
         limit_files(self.newest[row].process.pid, 0)

@@ -8,6 +8,7 @@ from itertools import cycle
 from typing import NamedTuple
 
 from ..drills import outage, pause
+from ..releases import environment_of
 from .air import Air
 from .boxes import Boxes
 from .clients import Clients
@@ -26,6 +27,7 @@ class Drill(NamedTuple):
     homes: list = HOMES
     released: tuple = ()  # these rows are released and engaged again at random
     clients: int = 2  # for each box
+    release: str | None = None  # the commit that it begins on
 
 
 def in_turn(timetable):
@@ -128,6 +130,14 @@ def full_disks(chance, rows):
     return steps
 
 
+def upgrade(rows):
+    """An earlier release wrote the settings and the disks. One box comes back on an empty one."""
+    steps = [*(("cut", row) for row in rows), ("ask", rows[0], "release"), ("wait", 10)]
+    steps += [*(("kill", row) for row in rows), ("upgrade",)]
+    steps += [*(("restart", row, "empty" if row == rows[1] else "kept") for row in rows), ("await_all",), ("wait", 10)]
+    return [*steps, *(("repeat_old", row, "engage", "capacity") for row in rows), *bounce(rows[2], "empty")]
+
+
 def agent_drills(seed):
     chance, rows = random.Random(seed), list(range(len(HOMES)))
     return {
@@ -139,6 +149,7 @@ def agent_drills(seed):
         "agents-blank-witnesses": Drill(blank_witnesses(chance, rows[:4]), homes=HOMES[:4]),
         "agents-rolling-disks": Drill(rolling_disks(rows[:2]), lossy=False, homes=HOMES[:2], clients=0),
         "agents-full-disks": Drill(full_disks(chance, rows[:4]), homes=HOMES[:4], released=rows[:2]),
+        "agents-upgrade": Drill(upgrade(rows[:4]), homes=HOMES[:4], release="00ae572"),
     }
 
 
@@ -204,11 +215,12 @@ class Street:
 def perform_on_agents(drill, work, seed, options=()):
     from .plant import Plant  # it needs the extra `pilot`
 
-    ports = prepare(work, drill.homes, drill.pace, seed, options)
+    environment = environment_of(drill.release, work)
+    ports = prepare(work, drill.homes, drill.pace, seed, options, environment)
     with ExitStack() as held:
         plant = held.enter_context(closing(Plant(work / "as-built", drill.homes, drill.pace)))
         air = held.enter_context(closing(Air(plant.loop, len(ports), seed))) if drill.lossy else None
-        boxes = held.enter_context(closing(Boxes(work, ports, plant, air, seed)))
+        boxes = held.enter_context(closing(Boxes(work, ports, plant, air, seed, environment)))
         token = (work / "pilot" / "token").read_text().strip()
         clients = held.enter_context(closing(Clients(boxes, drill.homes, token, seed)))
         calm_s = Street(boxes, clients).follow(drill)

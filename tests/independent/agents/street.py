@@ -54,12 +54,14 @@ def write_street(folder, homes, pace, seed, as_built=False):
     write_settings(folder, {"duration_s": 60, "seed": seed, "inverters": inverters}, [])
 
 
-def prepare(work, homes, pace, seed, options):
+def prepare(work, homes, pace, seed, options, environment):
     """Gives each box's port. Each start gets its inverter's port when it is made."""
     write_street(work / "street", homes, pace, seed)
     write_street(work / "as-built", homes, pace, seed, as_built=True)
     ports = [spare_port() for _ in homes]
     rows = [f"{home.name},{LOOPBACK}:{port},{LOOPBACK}:{spare_port()}" for home, port in zip(homes, ports, strict=True)]
     (work / "boxes.csv").write_text("\n".join(["device,agent,inverter", *rows]))
-    fairvolt("prepare", work / "street", "--agents", work / "boxes.csv", "--out", work / "pilot", *options)
+    fairvolt(
+        "prepare", work / "street", "--agents", work / "boxes.csv", "--out", work / "pilot", *options, env=environment
+    )
     return ports

@@ -8,6 +8,8 @@ from collections import Counter
 import pandas as pd
 
 from ..cluster import Relayed
+from ..releases import RELEASES
+from ..scenarios import SLOW_METERS
 from ..service import BACK_S, SETTLE_S
 from ..world import read_table
 from .stage import Aimed, until
@@ -153,7 +155,7 @@ def reseed_findable(stage):
 def reseed_lost(stage):
     """Every host loses its disk at once. Only `reseed` brings a changed device back, from its row."""
     names, expect = change_quiet_devices(stage, "doomed", 0), stage.verdicts.expect
-    stage.reseeded.update(names)
+    stage.unordered.update(names)
     for host in stage.hosts:
         stage.cluster.kill(host)
     for host in stage.hosts:
@@ -249,6 +251,66 @@ def rolling_disks(stage):
         time.sleep(COPIED_AGAIN_S)
 
 
+def quicken_the_table(scenario):
+    read_table(scenario / "devices.csv").assign(lag_s=0.2, poll_s=0.1, dead_s=0).to_csv(
+        scenario / "devices.csv", index=False
+    )
+
+
+def installed_batteries(stage):
+    """They have the scenario's slow hardware, among quick neighbors, and are run down to their floor at full power."""
+    names = [f"nearly flat {number}" for number in range(4)]
+    for number, name in enumerate(names):
+        new = {
+            "device": name,
+            "bus": stage.chance.choice(list(stage.devices.bus)),
+            "kind": "battery",
+            "kva": 6,
+            "kw": 5,
+        }
+        new |= {"ramp_kw_s": 2, "kwh": 2, "soc": 0.205 + 0.002 * number, "soc_min": 0.2, "soc_max": 0.9}
+        stage.cluster.placement[name] = stage.operators.post_installation(new)[1]["host"]
+        stage.unordered.add(name)
+        stage.operators.installed.append(new)
+        stage.ask(name, "first", "enroll")
+    for second in range(45):
+        if second == 12:
+            stage.cluster.kill(host := stage.cluster.placement[names[-1]])
+            stage.cluster.restart(host, "lost")
+        for answer in (answer for answer in map(stage.status, names) if answer.get("soc")):
+            stage.verdicts.expect("safety", "charge inside its range", answer["soc"] > 0.2 - 1e-6, f"{answer}")
+        time.sleep(1)
+
+
+def make_devices_odd(scenario):
+    devices = read_table(scenario / "devices.csv")
+    devices["kvar_gain"] = [[1, 1.3, 0, -1, 0.5][row % 5] for row in devices.index]
+    devices["takes_part"] = ["no" if kind == "solar" and row % 4 == 0 else "yes" for row, kind in devices.kind.items()]
+    devices.to_csv(scenario / "devices.csv", index=False)
+
+
+def odd_devices(stage):
+    """Roofs that take no part and inverters that give other vars than they are asked for, in a sun over 1."""
+    change_quiet_devices(stage, "odd")
+    time.sleep(30)
+
+
+def upgrade(stage):
+    """An earlier release prepared the cluster and wrote its disks. It loses power, and today's code starts."""
+    cluster = stage.cluster
+    begin_installing(stage, "before", 4)
+    change_quiet_devices(stage, "before")
+    time.sleep(5)
+    stage.cut_all_power()
+    cluster.environment = None
+    stage.restart_all()
+    stage.await_devices("after the upgrade")
+    for name in stage.quiet_devices()[:6]:
+        stage.ask(name, "before", scale=0.123)
+    begin_installing(stage, "after", 4)
+    change_quiet_devices(stage, "after")
+
+
 AIMED = {
     "installations": Aimed(installations, 4),
     "grid-empty": Aimed(grid_data("lost"), 4),
@@ -262,4 +324,8 @@ AIMED = {
     "busy-wiped": Aimed(busy_then_wiped, 3, clients=0),
     "full-disks": Aimed(full_disks, 3),
     "rolling-disks": Aimed(rolling_disks, 3),
-}
+    "installed-batteries": Aimed(
+        installed_batteries, 3, clients=0, settings=SLOW_METERS | {"source_pu": 0.85}, edit=quicken_the_table
+    ),
+    "odd-devices": Aimed(odd_devices, 3, contested=24, settings={"solar": 1.2}, edit=make_devices_odd),
+} | {f"upgrade-{release}": Aimed(upgrade, 4, release=release) for release in RELEASES}

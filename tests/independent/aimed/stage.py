@@ -8,8 +8,10 @@ from dataclasses import dataclass, field
 
 from ..cluster import ByHand
 from ..drills import NOON, SUN
+from ..history import SETTLED
 from ..operators import Operators
 from ..perform import START_TIMEOUT_S, save_lines
+from ..releases import environment_of
 from ..scenarios import write_scenario
 from ..service import BACK_S, SETTLE_S
 from ..verdicts import Verdicts
@@ -24,7 +26,8 @@ class Aimed:
     cluster: type = ByHand
     clients: int = 6
     contested: int = 12
-    events: list = field(default_factory=list)
+    settings: dict = field(default_factory=dict)
+    release: str | None = None  # the commit that it begins on
     edit: Callable | None = None  # changes the scenario's folder
     options: tuple = ()  # of `prepare`
 
@@ -42,10 +45,11 @@ def until(test, seconds):
 
 
 class Stage:
-    def __init__(self, cluster, devices, operators, seed):
+    def __init__(self, cluster, devices, operators, settings, seed):
+        self.settings = settings
         self.cluster, self.devices, self.operators = cluster, devices.set_index("device"), operators
         self.chance, self.verdicts, self.hosts = random.Random(seed), Verdicts(), range(cluster.hosts)
-        self.reseeded = set()  # devices whose every copy the drill has erased
+        self.unordered = set()  # devices whose calls do not tell their whole history
 
     def quiet_devices(self, *hosts):
         """Those that no client fights over."""
@@ -100,7 +104,9 @@ class Stage:
         """Whatever the drill did, all that was acknowledged outlasts a power cut that takes one host's disk."""
         self.await_devices("after the faults")
         self.operators.no_new_work.set()
-        self.operators.await_work(SETTLE_S)
+        settled = self.operators.await_work(SETTLE_S)
+        waiting = [call for call in self.operators.calls[-300:] if call["code"] == 503][-1:]
+        self.verdicts.expect("operation", "every request is settled", settled, f"{waiting}")
         self.cut_all_power()
         lost = {self.chance.choice(self.hosts)} if len(self.hosts) > 1 else set()
         self.restart_all(but=lost)
@@ -108,20 +114,31 @@ class Stage:
             self.cluster.restart(host, "lost")
         self.await_devices("after the last power cut")
         old = {(request["device"], request["id"]): request for request in self.operators.acknowledged}
-        for_repeats = [request for request in old.values() if request["device"] not in self.reseeded]
+        for_repeats = [request for request in old.values() if request["device"] not in self.unordered]
         repeats = self.chance.sample(for_repeats, min(len(for_repeats), 40))
-        self.for_each(repeats, lambda request: until(lambda: self.operators.call(request)[0] in (200, 409), SETTLE_S))
+        self.for_each(repeats, self._repeat)
+
+    def _repeat(self, request):
+        until(lambda: self.operators.call(request)[0] in SETTLED, SETTLE_S)
+        code, answer = self.operators.call(request)
+        self.verdicts.expect("durability", "no id is lost", code != 409, f"{request}: {answer}")
 
 
 def perform_aimed(drill, work, seed, options=()):
     work.mkdir(parents=True)
-    write_scenario(work / "scenario", "", NOON | {"duration_s": 1800, "seed": seed}, [SUN, *drill.events])
+    write_scenario(
+        work / "scenario",
+        "",
+        NOON | {"duration_s": 1800, "seed": seed} | drill.settings,
+        [SUN] * ("solar" not in drill.settings),
+    )
     if drill.edit:
         drill.edit(work / "scenario")
     cluster = drill.cluster(work, work / "scenario", drill.hosts, (*drill.options, *options))
+    cluster.environment = environment_of(drill.release, work)
     devices = read_table(work / "scenario" / "devices.csv")
     operators = Operators(cluster, devices.sample(drill.contested, random_state=seed), seed)
-    stage = Stage(cluster, devices, operators, seed)
+    stage = Stage(cluster, devices, operators, drill.settings, seed)
     try:
         cluster.start()
         operators.start(drill.clients)
