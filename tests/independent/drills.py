@@ -166,6 +166,19 @@ def drills(seed):
             "small", 4, NOON | {"duration_s": 100}, [SUN],
             [*outage(15, "grid", 4), *outage(35, "grid", 0.5), *outage(45, 1, 1, "lost")], 55,
         ),
+        "grid-disks": Drill(
+            "small", 4, NOON | {"duration_s": 110}, [SUN],
+            [(8, "back_up", "grid"), *outage(20, "grid", 1, "old"), *outage(40, "grid", 1, "lost"), *outage(55, 1, 1)],
+            65,
+        ),
+        "cramped": Drill(
+            "small", 5, NOON | {"duration_s": 110}, [SUN],
+            [
+                (10, "fill_disk", 0), (22, "free_disk", 0), *outage(30, 1, 1, "full"), (38, "free_disk", 1),
+                (50, "fill_disk", "grid"), (56, "free_disk", "grid"),
+            ],
+            65,
+        ),
         "frozen-installs": Drill(
             "cloud", 4, AFTERNOON | {"duration_s": 190}, [CLOUD | {"at_s": 30, "over_s": 120}],
             [*pause(90, 1, 3), (90.5, "install_beside", 1)], 0, Launched, clients=0,

@@ -16,6 +16,7 @@ from .stage import Aimed, until
 
 SEARCH_S = 10  # before `reseed` applies
 COPIED_AGAIN_S = 10  # "within seconds"
+GRID_WAIT_S = 60  # for hosts that do not answer
 VERSIONS_PER_EPOCH = 1000
 BAD_INPUT_EXIT = 2
 
@@ -99,6 +100,42 @@ def grid_data(disk, with_record=False):
             change_quiet_devices(stage, f"after the loss {everywhere}")
 
     return script
+
+
+def grid_lost_in_mid_change(stage):
+    """Power cuts everywhere under many clients, each of which takes the grid's data. A host has just restarted."""
+    cluster = stage.cluster
+    for turn in range(8):
+        cluster.back_up("grid")
+        time.sleep(1)
+        cluster.kill(host := stage.chance.choice(stage.hosts))
+        cluster.restart(host)
+        begin_installing(stage, f"turn {turn}", 2)
+        time.sleep(stage.chance.uniform(0.3, 3))
+        stage.cut_all_power()
+        shutil.rmtree(cluster.record)
+        stage.restart_all(but={"grid"})
+        cluster.restart("grid", ["lost", "old"][turn % 2])
+        stage.await_devices(f"after power cut {turn}")
+
+
+def grid_lost_without_a_host(stage):
+    """The grid process begins on empty data while a host is down, and then while one is frozen. It tires of waiting."""
+    cluster = stage.cluster
+    for host, (leave, come_back) in enumerate([(cluster.kill, cluster.restart), (cluster.freeze, cluster.thaw)]):
+        begin_installing(stage, f"turn {host}", 6)
+        change_quiet_devices(stage, f"turn {host}")
+        leave(host)
+        cluster.cut_power("grid")
+        cluster.restart("grid", "lost")
+        other = stage.quiet_devices(3)[0]
+        until(lambda name=other: time.sleep(2) or "version" in stage.status(name), GRID_WAIT_S + BACK_S["kept"])
+        begin_installing(stage, f"meanwhile {host}", 3)
+        time.sleep(5)
+        cluster.cut_power("grid")
+        come_back(host)
+        cluster.restart("grid")
+        stage.await_devices(f"once host {host} was back")
 
 
 def add_a_region(scenario):
@@ -317,6 +354,8 @@ AIMED = {
     "grid-old": Aimed(grid_data("old"), 4),
     "grid-machine-empty": Aimed(grid_data("lost", with_record=True), 4),
     "grid-machine-old": Aimed(grid_data("old", with_record=True), 4),
+    "grid-lost-busy": Aimed(grid_lost_in_mid_change, 4, clients=30, contested=28),
+    "grid-lost-alone": Aimed(grid_lost_without_a_host, 4),
     "two-grids": Aimed(two_grids, 4, clients=0, edit=add_a_region, options=("--grids", 2)),
     "reseed-findable": Aimed(reseed_findable, 3, Relayed, contested=6),
     "reseed-lost": Aimed(reseed_lost, 3, clients=0),

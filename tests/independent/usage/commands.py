@@ -106,16 +106,13 @@ def spreadsheets(desk):
 
 def going_on(desk):
     """It is killed once it has saved its state."""
-    desk.scenario("long", like="noon:1140", duration_s=1500)
+    desk.scenario("long", like="noon:1140", duration_s=2000)
     words = "simulate", "long", "--record", "light", "--jobs", 1, "--out"
     with desk.running(*words, "resumed") as process:
         until(lambda: (desk.work / "resumed/run.json").exists(), 60)
         desk.gives(2, "a folder in use is refused", *words, "resumed")
         saved = desk.work / "resumed/.fairvolt-unfinished"
-        until(
-            lambda: process.poll() is not None or any(p.stat().st_size > 1e5 for p in saved.glob("[!.]*")), PATIENCE_S
-        )
-        time.sleep(1)
+        until(lambda: process.poll() is not None or any(saved.glob("*/*.piece")), PATIENCE_S)
         desk.expect("a long run saves its state", process.poll() is None)
     desk.gives(2, UNPROVEN, "check", "resumed")
     with desk.running(*words, "resumed") as process:
