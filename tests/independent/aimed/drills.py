@@ -138,6 +138,20 @@ def grid_lost_without_a_host(stage):
         stage.await_devices(f"once host {host} was back")
 
 
+def shared_machine(stage):
+    """The grid process and a host run on one machine, which gets a new disk."""
+    cluster = stage.cluster
+    begin_installing(stage, "before the loss", 8)
+    change_quiet_devices(stage, "before the loss")
+    time.sleep(COPIED_AGAIN_S)
+    cluster.cut_power("grid")
+    cluster.cut_power(0)
+    shutil.rmtree(cluster.record)
+    cluster.restart(0, "lost")
+    restart_grid_on(stage, "lost")
+    change_quiet_devices(stage, "after the loss")
+
+
 def add_a_region(scenario):
     """The same network again, under a source of its own."""
     for file, names in ("buses.csv", ["bus", "parent", "feeder"]), ("devices.csv", ["device", "bus", "zone"]):
@@ -356,6 +370,7 @@ AIMED = {
     "grid-machine-old": Aimed(grid_data("old", with_record=True), 4),
     "grid-lost-busy": Aimed(grid_lost_in_mid_change, 4, clients=30, contested=28),
     "grid-lost-alone": Aimed(grid_lost_without_a_host, 4),
+    "shared-machine": Aimed(shared_machine, 4),
     "two-grids": Aimed(two_grids, 4, clients=0, edit=add_a_region, options=("--grids", 2)),
     "reseed-findable": Aimed(reseed_findable, 3, Relayed, contested=6),
     "reseed-lost": Aimed(reseed_lost, 3, clients=0),
