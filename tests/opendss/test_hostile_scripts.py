@@ -16,6 +16,8 @@ new load.a bus1=end kv=12.47 kw=500
 new energymeter.m line.trunk
 new loadshape.s npts=2 interval=12 mult=[1 2]
 new generator.g bus1=end kv=12.47 kw=10
+new transformer.r buses=[end out] kvs=[12.47 12.47]
+new regcontrol.r transformer=r
 """
 
 
@@ -59,6 +61,7 @@ def files(home):
 )
 def test_no_spelling_of_a_command_writes_a_file(master, home, lines):
     found = import_feeder(master(BODY, "solve\n" + lines.format(home=home)), FleetOrder(solar=2))
+    assert not [*home.glob("fairvolt-*/*")]  # nor in the scratch folder, which a name with `../` would leave
     compare_with_opendss(found.scenario)  # reads the files again, as replay and hosting do
     assert files(home) == {"mine.csv": b"mine"}
     assert found.load_kw == pytest.approx(500)

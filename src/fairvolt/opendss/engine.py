@@ -12,9 +12,11 @@ import numpy as np
 
 from fairvolt.errors import InputError
 from fairvolt.opendss.staging import Stage
+from fairvolt.opendss.syntax import quoted
 from fairvolt.units import Array
 
 ITERATIONS = 500
+UNLIMITED_A = 1e12  # stands for a line's normamps=0, since OpenDSS also gives 0 to one whose wires have no rating
 TRIES = ((1e-7, False), (1e-4, False), (1e-4, True), (1e-3, True))  # tolerance, and whether to start anew
 
 
@@ -50,6 +52,7 @@ class Engine:
         self._by_index = self.dss.to_dss_python().ActiveCircuit.CktElements
         self._listed = 0
         self._index: dict[str, int] = {}
+        self._spelling: list[str] = []
         self._of_kind: dict[str, list[tuple[int, str]]] = {}
         self._scratch = tempfile.TemporaryDirectory(prefix="fairvolt-")
         self.stage = Stage(Path(self._scratch.name), self.master)
@@ -152,9 +155,15 @@ class Engine:
         self._list_elements()
         self._by_index[self._index[name.lower()]]
 
+    def in_command(self, name: str) -> str:
+        """An element's name, as a command needs it. OpenDSS ignores an edit of one that it does not find."""
+        self._list_elements()
+        return quoted(self._spelling[self._index[name]])
+
     def _list_elements(self) -> None:
         if self._listed != self.dss.Circuit.NumCktElements():
-            names = [name.lower() for name in self.dss.Circuit.AllElementNames()]
+            self._spelling = self.dss.Circuit.AllElementNames()
+            names = [name.lower() for name in self._spelling]
             self._listed, self._index, self._of_kind = len(names), {}, {}
             for index, name in enumerate(names):
                 if self._index.setdefault(name, index) != index and not self.allows_duplicates:

@@ -6,10 +6,12 @@ import numpy as np
 
 from fairvolt.grid.unbalanced.circuit import GROUND
 from fairvolt.grid.unbalanced.equipment import Ratings
+from fairvolt.opendss.engine import UNLIMITED_A
 from fairvolt.opendss.feeder import Feeder
 from fairvolt.opendss.wires import Wires
 from fairvolt.units import Array
 
+_DEFAULT_LINE_A = 400.0  # OpenDSS's own, which a line of wires with no rating does not get
 _RATED = ("line.", "transformer.", "autotrans.")
 # A delta winding carries a third of the difference of two line currents, and is rated at 1/√3 of a line's.
 _INSIDE_DELTA = (np.eye(3) - np.roll(np.eye(3), 1, axis=1)) / 3**0.5
@@ -22,7 +24,7 @@ def gauges(feeder: Feeder, name: str) -> Array:
     """
     element = feeder.element(name)
     (terminals, width), phases = element.nodes.shape, element.phases
-    normal_a = feeder.dss.CktElement.NormalAmps()
+    normal_a = _normal_a(feeder, name)
     if normal_a <= 0:
         return np.empty((0, terminals * width))
     conductors = np.eye(terminals * width).reshape(terminals, width, -1)
@@ -39,16 +41,33 @@ def gauges(feeder: Feeder, name: str) -> Array:
     return lines.reshape(-1, terminals * width)
 
 
+def _normal_a(feeder: Feeder, name: str) -> float:
+    """Of the active element; 0 if its file says that it has no limit."""
+    if _has_unrated_wires(feeder, name):
+        return _DEFAULT_LINE_A
+    normal_a = feeder.dss.CktElement.NormalAmps()
+    return normal_a if normal_a < UNLIMITED_A else 0
+
+
+def _has_unrated_wires(feeder: Feeder, name: str) -> bool:
+    unrated = name.startswith("line.") and feeder.dss.CktElement.NormalAmps() <= 0
+    return unrated and bool(feeder.text("geometry") or feeder.text("spacing"))
+
+
 def read_ratings(feeder: Feeder, wires: Wires, switch_names: list[str]) -> Ratings:
     switch_of = {name: switch for switch, name in enumerate(switch_names)}
     amps_per_unit = 1000 / np.append(wires.base_v, np.inf)
     names, first_gauge, nodes, values = [], [0], [], []
     switched: list[tuple[int, int, int]] = []
-    switched_scale = []
+    switched_scale, by_default, unlimited = [], [], []
     for part in wires.parts:
         if not part.name.startswith(_RATED):
             continue
         weights = gauges(feeder, part.name) * amps_per_unit[part.nodes.ravel()]
+        if _has_unrated_wires(feeder, part.name):
+            by_default.append(part.name)
+        if not len(weights):
+            unlimited.append(part.name)
         if part.name in switch_of:  # its admittance moves with its tap, so a gauge is one conductor's current
             weights = weights[np.count_nonzero(weights, axis=1) == 1]
             for gauge, conductor in zip(*np.nonzero(weights), strict=True):
@@ -59,6 +78,8 @@ def read_ratings(feeder: Feeder, wires: Wires, switch_names: list[str]) -> Ratin
             first_gauge.append(first_gauge[-1] + len(weights))
             nodes += [part.nodes.ravel()] * len(weights)
             values.append((weights @ part.y).ravel() * (part.name not in switch_of))
+    feeder.note(f"Their wires have no rating, so they get OpenDSS's default of {_DEFAULT_LINE_A:g} A", by_default)
+    feeder.note("Their rating is 0, so their loading is not judged", unlimited)
     gauge = np.repeat(np.arange(len(nodes)), np.array([len(each) for each in nodes], int))
     node, y = _joined(nodes, int), _joined(values, complex)
     kept = (node != GROUND) & (y != 0)

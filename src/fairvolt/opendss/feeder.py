@@ -32,15 +32,13 @@ class Feeder(Engine):
         self.buses_without_base: set[str] = set()
         self.as_solar: list[str] = []
         script = self._read()
-        if not self.dss.Basic.NumCircuits():
-            raise InputError(f"{master}: this file defines no circuit; give the feeder's master file")
-        self._agree_on_frequency()
-        self.command("makebuslist")
-        try:
-            self.dss.Circuit.AllBusNames()
-            self._list_elements()
-        except UnicodeDecodeError:
-            raise self.not_utf8() from None
+        if hz := self._other_frequency_hz():
+            script = self._read(hz)
+            self._require_one_frequency(hz)
+        # A series of solutions can take minutes, and matters only if its last taps and capacitors are kept.
+        if script.skipped_series and self._holds_a_control():
+            script = self._read(hz, with_series=True)
+            self._end_series()
         self.note("Files of shapes that were not found, and are not needed", script.missing_shapes)
         self.note("Commands that only show, write or run something, and are skipped", list(script.skipped))
         self.note("Coordinate files that were not found", script.missing_coordinates)
@@ -57,19 +55,41 @@ class Feeder(Engine):
         if names:
             self.notes.append(f"{what} ({len(names)}): {', '.join(names)}")
 
-    def _read(self) -> Script:
-        script = Script(self)
+    def _read(self, hz: float | None = None, with_series: bool = False) -> Script:
+        self.command("clear")
+        self.command(f"set defaultbasefrequency={hz or _DEFAULT_HZ}")
+        script = Script(self, with_series)
         script.run(self.master)
+        if not self.dss.Basic.NumCircuits():
+            raise InputError(f"{self.master}: this file defines no circuit; give the feeder's master file")
+        self.command("makebuslist")
+        try:
+            self.dss.Circuit.AllBusNames()
+            self._list_elements()
+        except UnicodeDecodeError:
+            raise self.not_utf8() from None
         return script
 
-    def _agree_on_frequency(self) -> None:
+    def _holds_a_control(self) -> bool:
+        kinds = ("regcontrol", "capcontrol")
+        return (
+            (self.dss.Solution.ControlMode() < 0 and any(self.elements(*kinds)))
+            or any(self.elements(*kinds, enabled=False))
+            or any(self.number("maxtapchange") == 0 for _ in self.elements("regcontrol"))
+        )
+
+    def _end_series(self) -> None:
+        """A change of mode resets the controls that are enabled, and with them their switches."""
+        controls = [self.in_command(control.name) for control in self.elements(*self.classes("TControlClass"))]
+        for command in (*(f"disable {c}" for c in controls), "set mode=snapshot", *(f"enable {c}" for c in controls)):
+            self.command(command)
+
+    def _other_frequency_hz(self) -> float | None:
         """What is defined before the frequency is set keeps 60 Hz, and a source of another frequency gives nothing."""
-        if len(stated := self._frequencies_hz()) == 1:
-            return
-        hz = max(stated, key=lambda each: each != _DEFAULT_HZ)
-        self.command("clear")
-        self.command(f"set defaultbasefrequency={hz}")
-        self._read()
+        stated = self._frequencies_hz()
+        return None if len(stated) == 1 else max(stated, key=lambda each: each != _DEFAULT_HZ)
+
+    def _require_one_frequency(self, hz: float) -> None:
         if len(stated := self._frequencies_hz()) > 1:
             raise InputError(
                 f"{self.master}: its source and its solution are at {' and '.join(f'{each:g}' for each in stated)} Hz; "
@@ -93,14 +113,14 @@ class Feeder(Engine):
         if not found and not any(fnmatchcase(name, f"*{pattern}") for name in self.as_solar):
             raise InputError(f"--as-solar: {self.master} has no generator or negative load named {pattern!r}")
         for name, settings in found.items():
-            self.command(f"disable {quoted(name)}")
+            self.command(f"disable {self.in_command(name)}")
             self.command(f"new {quoted('pvsystem.' + name.replace('.', '_'))} {settings}")
         self.command("makebuslist")
         self.as_solar += found
 
     def _solve_as_shipped(self) -> None:
         self.controls_are_off = self.dss.Solution.ControlMode() < 0
-        self.command(f"set mode=snapshot maxiterations={ITERATIONS} maxcontroliter={CONTROL_ITERATIONS}")
+        self.command(f"set maxiterations={ITERATIONS} maxcontroliter={CONTROL_ITERATIONS}")
         self.command("makebuslist")
         self._ensure_bases()
         self.command(f"set controlmode={'off' if self.controls_are_off else 'static'}")

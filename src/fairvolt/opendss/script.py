@@ -6,11 +6,12 @@ names spelled out and its values quoted, so OpenDSS cannot take it for anything 
 
 import codecs
 import re
+from contextlib import suppress
 from pathlib import Path
 
 from fairvolt.errors import InputError
 from fairvolt.opendss import harmless
-from fairvolt.opendss.engine import Engine
+from fairvolt.opendss.engine import UNLIMITED_A, Engine
 from fairvolt.opendss.staging import as_typed
 from fairvolt.opendss.syntax import Setting, Vocabulary, joined, quoted, split
 
@@ -18,6 +19,7 @@ _PADDING = "\0\x1a"  # what old editors leave at the end of a line or a file
 _SHAPES = ("loadshape", "tshape", "priceshape", "growthshape", "spectrum")  # a snapshot does not need their data
 _VARIABLE = re.compile(r"""(?<![^ \t,=|(\[{"'])@[^ \t,=|)\]}"'.^]+""")
 _ARRAY_FILES = Vocabulary(["file", "dblfile", "sngfile"])
+_SERIES = {"da": "daily", "du": "dutycycle", "p": "peakday", "t": "time", "y": "yearly"}  # by how their names begin
 _DEEPEST = 100  # of scripts within scripts, and of variables within variables
 
 
@@ -26,7 +28,11 @@ class _Located(InputError):
 
 
 class Script:
-    def __init__(self, engine: Engine) -> None:
+    """Only power flows are solved, since other studies write files, and series of them only `with_series`."""
+
+    def __init__(self, engine: Engine, with_series: bool) -> None:
+        self._with_series, self._mode = with_series, "snapshot"
+        self.skipped_series = False  # while the controls were on
         self._engine, self._stage, self._dss = engine, engine.stage, engine.dss
         executive = self._dss.Executive
         self._commands = Vocabulary([*map(executive.Command, range(1, executive.NumCommands() + 1)), "guids"])
@@ -100,7 +106,10 @@ class Script:
                 self._set(rest)
             case "solve" | "solveall":
                 self._set([(name, value) for name, value in rest if name or value.lower() != "all"])
-                self._send("makebuslist")
+                self._solve()
+            case "estimate" | "allocateloads":  # the first also exports
+                self._send("allocateloads")
+                self._mode = "snapshot"
             case "buscoords" | "latlongcoords":
                 for _, name in rest[:1]:
                     if (found := self._find(name)) and found.is_file():
@@ -138,7 +147,9 @@ class Script:
         self._has_equations |= kind == "dynamicexp"
         is_dynamic = self._has_equations and kind in ("generator", "pvsystem", "storage")
         for name, value in self._properties[kind].spell_out(settings, others_too=is_dynamic):
-            if name in harmless.PROPERTIES and "=" not in value:
+            if name == "normamps" and kind == "line" and not value.strip("0."):
+                passed.append((name, str(UNLIMITED_A)))
+            elif name in harmless.PROPERTIES and "=" not in value:
                 passed.append((name, value))
             elif checked := self._checked(subject, name, value):
                 passed.append((name, checked))
@@ -180,11 +191,25 @@ class Script:
             if name == "datapath":
                 folder = self._find(value)
                 self._stage.folder = folder if folder and folder.is_dir() else self._stage.folder
-            elif name == "mode":  # some modes write files
-                self._send("set mode=snapshot")
+            elif name == "mode":  # any mode also puts switches back to their normal state
+                series = [mode for start, mode in _SERIES.items() if value.lower().startswith(start)]
+                self._mode = "snapshot" if value[0] in "sS" else series[0] if series else as_typed(value)
+                self._send(f"set mode={series[0] if series and self._with_series else 'snapshot'}")
             elif name in harmless.OPTIONS:
                 self._engine.allows_duplicates |= name == "allowduplicates" and value[0] in "yYtT"
                 self._send(f"set {name}={quoted(self._with_file_staged(('', ''), value) or value)}")
+
+    def _solve(self) -> None:
+        is_series = self._mode in _SERIES.values()
+        if self._mode == "snapshot" or (is_series and self._with_series):
+            with suppress(InputError):  # the last solution has higher limits, and tells what is still wrong
+                self._send("solve")
+            if not self._dss.Solution.Converged():
+                self._send("init")
+        else:
+            self.skipped[f"solve mode={self._mode}"] = None
+            self.skipped_series |= is_series and self._dss.Solution.ControlMode() >= 0
+            self._send("makebuslist")
 
     def _find(self, name: str) -> Path | None:
         return self._stage.find(name, self._reading[-1])

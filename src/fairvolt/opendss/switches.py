@@ -9,7 +9,6 @@ from fairvolt.grid.unbalanced import circuit
 from fairvolt.grid.unbalanced.circuit import GROUND
 from fairvolt.opendss.engine import Element
 from fairvolt.opendss.feeder import Feeder
-from fairvolt.opendss.syntax import quoted
 from fairvolt.opendss.wires import Wires
 from fairvolt.units import Array
 
@@ -33,10 +32,10 @@ class Switch:
         feeder.element(self.element.name)
         if self.winding:
             return round((feeder.numbers("taps")[self.winding - 1] - 1) / self.step_pu)
-        return int(sum(feeder.numbers("states")))
+        return _steps_closed(feeder, self.element)
 
     def move(self, feeder: Feeder, position: int) -> None:
-        name = quoted(self.element.name)
+        name = feeder.in_command(self.element.name)
         if self.winding:
             feeder.command(f"edit {name} wdg={self.winding} tap={1 + position * self.step_pu!r}")
             return
@@ -101,12 +100,15 @@ class Switches:
         own = feeder.properties()
         name = f"transformer.{own['transformer']}"
         transformer = feeder.element(name if feeder.exists(name) else f"autotrans.{own['transformer']}")
-        if not self._can_act(control, transformer) or own["maxtapchange"] == "0":
+        if not self._can_act(control, transformer):
+            return None
+        if own["maxtapchange"] == "0":
+            self._hold("Held as shipped, since their maxtapchange is 0", control)
             return None
         sensed, tapped = int(own["winding"]), int(own["tapwinding"])
-        feeder.command(f"edit {quoted(transformer.name)} wdg={sensed}")
+        feeder.command(f"edit {feeder.in_command(transformer.name)} wdg={sensed}")
         delta, winding_kv = feeder.text("conn").startswith("d"), feeder.number("kv")
-        feeder.command(f"edit {quoted(transformer.name)} wdg={tapped}")
+        feeder.command(f"edit {feeder.in_command(transformer.name)} wdg={tapped}")
         lowest, highest, tap = feeder.number("mintap"), feeder.number("maxtap"), feeder.number("tap")
         step_pu = (highest - lowest) / max(feeder.number("numtaps"), 1)
         if step_pu <= 0:
@@ -155,15 +157,18 @@ class Switches:
         feeder, wires = self._feeder, self._wires
         own = feeder.properties()
         capacitor = feeder.element(f"capacitor.{own['capacitor']}")
-        states = feeder.numbers("states")
+        steps, start = len(feeder.numbers("states")), _steps_closed(feeder, capacitor)
         if not self._can_act(control, capacitor):
             return None
-        watched = feeder.element(own["element"])
-        if own["type"] not in _CAPACITOR_TYPES or not watched.nodes.size or watched.kind in ("load", "generator"):
+        if len(set(_open_phases(feeder, capacitor))) > 1:
+            self._hold("Held as in the feeder's solution, since only some of the bank's phases are open", control)
+            return None
+        watched = feeder.element(own["element"]) if own["type"] in _CAPACITOR_TYPES else None
+        if watched is None or not watched.nodes.size or watched.kind in ("load", "generator"):
             self._hold("Held as in the feeder's solution: only control by a branch's volts, amps or kvar acts", control)
             return None
         y = wires.per_unit(watched, feeder.siemens())
-        self.all.append(Switch(capacitor, control.name, 0, len(states), int(sum(states))))
+        self.all.append(Switch(capacitor, control.name, 0, steps, start))
 
         nodes, end = wires.nodes(watched), int(own["terminal"]) - 1
         measured = _phases("all" if own["type"] == "kvar" else own["ctphase"], watched.phases)
@@ -199,6 +204,15 @@ class Switches:
         bus, *numbers = spec.split(".")
         names = [f"{bus}.{number}" for number in [*numbers, *"123"[len(numbers) :]][:3]]
         return np.array([next(iter(np.flatnonzero(self._wires.name == name)), GROUND) for name in names])
+
+
+def _open_phases(feeder: Feeder, capacitor: Element) -> list[bool]:
+    return [feeder.dss.CktElement.IsOpen(1, phase) for phase in range(1, capacitor.phases + 1)]
+
+
+def _steps_closed(feeder: Feeder, capacitor: Element) -> int:
+    """Of the active bank. The command Open leaves its `states` as they were."""
+    return 0 if all(_open_phases(feeder, capacitor)) else int(sum(feeder.numbers("states")))
 
 
 def _both(settings: dict[str, str], forward: str, reverse: str) -> Array:

@@ -11,7 +11,6 @@ from fairvolt.opendss.engine import NoSolution
 from fairvolt.opendss.equipment import gauges
 from fairvolt.opendss.feeder import Feeder
 from fairvolt.opendss.switches import Switches
-from fairvolt.opendss.syntax import quoted
 from fairvolt.opendss.twin_inverters import TwinInverters
 from fairvolt.opendss.wires import Wires
 from fairvolt.scenario.model import Scenario
@@ -128,10 +127,12 @@ class Twin:
         shares = load[[bus for _, bus, *_ in self._loads]] / most if most else self._shares
         for index in np.flatnonzero(shares != self._shares).tolist():
             name, _, kw, kvar = self._loads[index]
-            self.feeder.command(f"edit {quoted(name)} kw={kw * shares[index]} kvar={kvar * shares[index]}")
+            self.feeder.command(
+                f"edit {self.feeder.in_command(name)} kw={kw * shares[index]} kvar={kvar * shares[index]}"
+            )
         self._shares = shares
         for index, (name, bus, shipped_pu) in enumerate(self._sources):
             wanted = shipped_pu * source_pu[bus] / self._sources[0][2]
             if abs(wanted - self._source_pu[index]) > 1e-12:
-                self.feeder.command(f"edit {quoted(name)} pu={wanted}")
+                self.feeder.command(f"edit {self.feeder.in_command(name)} pu={wanted}")
                 self._source_pu[index] = wanted

@@ -13,7 +13,7 @@ from fairvolt.grid.unbalanced.circuit import DEVICE_LOWEST_PU
 from fairvolt.opendss.feeder import Feeder
 from fairvolt.opendss.fleet import own_units
 from fairvolt.opendss.rows import Rows
-from fairvolt.opendss.syntax import quoted
+from fairvolt.opendss.syntax import joined, quoted
 from fairvolt.opendss.wires import Wires
 from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.tables import rows_by_name
@@ -22,6 +22,11 @@ from fairvolt.units import Array
 _AT_ANY_VOLTAGE = f"vminpu={DEVICE_LOWEST_PU} vmaxpu=2 model=1"
 _ANY_DISPATCH = "dispmode=external %stored=50 %reserve=0 %idlingkw=0 %cutin=0 %cutout=0"  # the audit judges the charge
 _ROUNDING = 1e-5
+_INVERTER = "kva kvarmax kvarmaxabs effcurve %cutin %cutout varfollowinverter %pminnovars %pminkvarmax wattpriority"
+_MAKE_UP = {
+    "pvsystem": f"phases bus1 kv conn pmpp %pmpp temperature p-tcurve {_INVERTER} pfpriority balanced limitcurrent",
+    "storage": f"phases bus1 kv conn kwrated %kwrated kwhrated {_INVERTER} pfpriority balanced limitcurrent",
+}
 
 
 class TwinInverters:
@@ -38,12 +43,17 @@ class TwinInverters:
         self.own = _unchanged_inverters(scenario, feeder, wires)
         self.replaced = [e.name for e in feeder.elements("pvsystem", "storage") if e.name not in self.own]
         for name in self.replaced:
-            feeder.command(f"disable {quoted(name)}")
+            feeder.command(f"disable {feeder.in_command(name)}")
         self._panels = {
             element.name: (feeder.number("pmpp"), feeder.number("%pmpp")) for element in feeder.elements("pvsystem")
         }
-        for name in self.own:
-            feeder.command(f"edit {quoted(name)} {_AT_ANY_VOLTAGE} {'' if name in self._panels else _ANY_DISPATCH}")
+        has_controls = any(feeder.elements("invcontrol")) or any(feeder.elements("invcontrol", enabled=False))
+        self._in_command = {
+            name: _made_anew(feeder, name, row) if has_controls else feeder.in_command(name)
+            for name, row in self.own.items()
+        }
+        for name, element in self._in_command.items():
+            feeder.command(f"edit {element} {_AT_ANY_VOLTAGE} {'' if name in self._panels else _ANY_DISPATCH}")
         stands_in = np.ones(len(self._devices))
         stands_in[list(self.own.values())] = 0
         self._wiring = sparse.csr_array(sparse.diags_array(stands_in) @ wiring)
@@ -59,7 +69,7 @@ class TwinInverters:
                 if kw[row] < sun_kw[row] * (1 - _ROUNDING):
                     cap = min(cap, 100 * kw[row] / pmpp)
                 settings = f"irradiance={irradiance[row]} %pmpp={cap}"
-            self._feeder.command(f"edit {quoted(name)} {settings} kvar={kvar[row]}")
+            self._feeder.command(f"edit {self._in_command[name]} {settings} kvar={kvar[row]}")
         self._set_generators((kw @ self._wiring)[self._fed], (kvar @ self._wiring)[self._fed])
 
     def _set_generators(self, kw: Array, kvar: Array) -> None:
@@ -76,6 +86,15 @@ class TwinInverters:
             generators.Idx(number)
             generators.kW(p)
             generators.kvar(q)
+
+
+def _made_anew(feeder: Feeder, name: str, row: int) -> str:
+    """An inverter keeps the limit that an InvControl gave it, and so does one that is made `like` it."""
+    kind, old = feeder.element(name).kind, feeder.in_command(name)
+    settings = joined((key, value) for key in _MAKE_UP[kind].split() if (value := feeder.text(key)))
+    feeder.command(f"disable {old}")
+    feeder.command(f"new {kind}.fairvolt_{row} {settings}")
+    return f"{kind}.fairvolt_{row}"
 
 
 def _unchanged_inverters(scenario: Scenario, feeder: Feeder, wires: Wires) -> dict[str, int]:
