@@ -12,6 +12,7 @@ from fairvolt.cluster.grid_process.timing import Timing
 from fairvolt.cluster.prepare import prepare
 from fairvolt.commissioning.commission import commission
 from fairvolt.control.frames import Mail
+from fairvolt.control.rule import FRAME_VERSION
 from fairvolt.control.rules import find_rule
 from fairvolt.control.settings import NOBODY
 from fairvolt.errors import InputError
@@ -173,7 +174,7 @@ def test_any_bytes_as_frames_or_mail_leave_commands_within_the_rating(prepared, 
         frames, letters = (np.frombuffer(bytearray(rng.bytes(8 * t.itemsize)), t) for t in (node.frame_type, LETTER))
         for rows in (frames, letters):
             rows["sender"], rows["to"] = share.fleet.neighbors[0, :8], NOBODY
-        frames["version"], frames["zone"] = 1, own["zone"][0]
+        frames["version"], frames["zone"] = FRAME_VERSION, own["zone"][0]
         node.arrive(tick - 1, frames, mail_of(letters))
         measured["tick"] = tick
         with np.errstate(all="ignore"):

@@ -200,7 +200,7 @@ def test_a_device_that_joined_is_absent_until_then(tmp_path):
     recorder = Recorder(tmp_path, scenario)
     driver = Driver(scenario, recorder)
     driver.hold(5, kw=2)
-    (tmp_path / "joins.jsonl").write_bytes(join.encode() + b"\n")
+    (tmp_path / "joins.jsonl").write_bytes(join.for_record() + b"\n")
     driver.grid.grow(with_device(scenario, join))
     recorder.widen(with_device(scenario, join))
     driver.step()
@@ -227,7 +227,7 @@ def test_a_device_that_has_yet_to_join_sees_the_taps_move(tmp_path):
     ratings = dict.fromkeys(("kva", "kw", "kwh", "soc", "soc_min", "soc_max", "ramp_kw_s", "efficiency"), 1)
     last = len(scenario.devices) - 1
     join = Join(last + 1, "new", scenario.buses.name[scenario.devices.bus[last]], BATTERY, ratings, [last], [0])
-    (tmp_path / "joins.jsonl").write_bytes(join.encode() + b"\n")
+    (tmp_path / "joins.jsonl").write_bytes(join.for_record() + b"\n")
     (block,) = read(tmp_path)[0]
     assert np.ptp(block.switches, axis=0).any()
     np.testing.assert_allclose(block.v_pu[:, -1], block.v_pu[:, last], atol=1e-4)

@@ -21,7 +21,8 @@ def recall(part: object, memory: Mapping[str, Array], prefix: str = "") -> None:
     for key, owner, name in _arrays(part, prefix):
         if key in memory:
             values = getattr(owner, name).copy()
-            values[..., : memory[key].shape[-1]] = memory[key]
+            both = slice(min(values.shape[-1], memory[key].shape[-1]))
+            values[..., both] = memory[key][..., both]
             setattr(owner, name, values)
 
 

@@ -1,7 +1,6 @@
 """The numbers that an inverter keeps through a restart of the grid simulator, and the file of all that it keeps."""
 
-import os
-import zipfile
+import io
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -9,6 +8,7 @@ import numpy as np
 
 from fairvolt.errors import InputError, require_format
 from fairvolt.grid.lasting import Memory
+from fairvolt.saving import set_aside, write_whole
 from fairvolt.units import Array
 
 FORMAT = 1
@@ -24,6 +24,11 @@ NAMEPLATE = np.dtype(
         ("out_kwh", "<f8"),
     ]
 )
+SHOWN = np.dtype([*NAMEPLATE.descr, ("tick", "<u4")])  # as a host last saw them
+
+
+class Damaged(InputError):
+    """The file can be read, but is not as it was written."""
 
 
 class Saved(NamedTuple):
@@ -34,27 +39,32 @@ class Saved(NamedTuple):
 
 def save(path: Path, saved: Saved) -> None:
     """Replaces the file whole, and returns once that would survive a power loss."""
-    draft = path.with_name(f".{path.name}.draft")
     arrays: dict[str, Any] = {"format": FORMAT, "tick": saved.tick, "nameplates": saved.nameplates, **saved.memory}
-    with draft.open("wb") as file:
-        np.savez(file, **arrays)
-        file.flush()
-        os.fsync(file.fileno())
-    draft.replace(path)
-    folder = os.open(path.parent, os.O_RDONLY)
-    try:
-        os.fsync(folder)
-    finally:
-        os.close(folder)
+    np.savez(content := io.BytesIO(), **arrays)
+    write_whole(path, content.getvalue())
 
 
 def load(path: Path) -> Saved:
+    problem = f"{path}: cannot read the inverters' saved numbers"
     try:
-        with np.load(path) as file:
+        content = path.read_bytes()
+    except OSError as error:
+        raise InputError(f"{problem}: {error}") from error
+    try:
+        with np.load(io.BytesIO(content)) as file:
             arrays = dict(file)
         require_format(path, int(arrays.pop("format")), FORMAT)
         return Saved(arrays.pop("nameplates"), int(arrays.pop("tick")), arrays)
     except InputError:
         raise
-    except (OSError, ValueError, KeyError, EOFError, zipfile.BadZipFile) as error:
-        raise InputError(f"{path}: cannot read the inverters' saved numbers: {error}") from error
+    except Exception as error:  # zipfile and NumPy have a dozen kinds for a changed byte
+        raise Damaged(f"{problem}: {error}") from error
+
+
+def recover(path: Path) -> Saved | None:
+    """None if it is missing or damaged, since grid processes and hosts give each other back what they have lost."""
+    try:
+        return load(path) if path.exists() else None
+    except Damaged as error:
+        set_aside(path, str(error.__cause__))
+        return None

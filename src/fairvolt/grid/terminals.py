@@ -77,6 +77,15 @@ class Terminals:
         self.set_epoch[rows] = self.epoch[rows]
         self._echoed_since_tick[rows] = now_tick + 1
 
+    def catch_up(self, rows: Array, shown: Array) -> None:
+        """Takes whichever epochs and versions are later than those held. No start and no change is ever taken back."""
+        for names in (("epoch", "start"), ("version", "scale", "enrolled")):
+            later = shown[names[0]] > getattr(self, names[0])[rows]
+            for name in names:
+                getattr(self, name)[rows[later]] = shown[name][later]
+            self.set_epoch[rows[later]] = self.epoch[rows[later]]
+            self.commits += int(later.sum())
+
     def _grant(self, rows: Array, commands: Array) -> None:
         granted = commands["epoch"] == self.epoch[rows].astype(np.int64) + 1
         self.epoch[rows[granted]] = commands["epoch"][granted]

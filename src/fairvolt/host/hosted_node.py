@@ -1,6 +1,6 @@
 """A node joined to a radio and a disk. This is all that a real host needs around the pure step."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any, Protocol
 
 import numpy as np
@@ -9,7 +9,7 @@ from fairvolt.control.frames import Delivery, Mail
 from fairvolt.control.node import Inputs, Node, Output
 from fairvolt.control.registry.join import NewDevice, joined
 from fairvolt.control.registry.placement import Placement, backup_holder
-from fairvolt.control.registry.records import Answer, Entry, Request
+from fairvolt.control.registry.records import Answer, Entry, Record, Request
 from fairvolt.control.registry.transport import HostMail
 from fairvolt.control.settings import Fleet
 from fairvolt.host.api_messages import answer_message
@@ -18,6 +18,7 @@ from fairvolt.radio.log import RadioLog
 from fairvolt.units import Array
 
 _RECLAIM_TICKS = 100
+_NOTING_TICKS = 20
 _HOST_MAIL_LIMIT = 2000  # for one tick; calls are repeated
 
 
@@ -36,6 +37,9 @@ class HostedNode:
         self.core, self.radio, self.disk = core, radio, disk
         self.frame_type = core.frame_type
         self.up_to_date = True  # whoever has a real clock clears this when the last measurements are old
+        # Whether this host's disk says that the record is in force, should the inverter forget it.
+        self.is_noted: Callable[[Record], bool] = lambda record: True
+        self._tick = 0
         self._answers: list[Answer] = []
         self._host_mail: list[HostMail] = []
         self._split_ticks = 0
@@ -58,6 +62,7 @@ class HostedNode:
 
     def step(self, tick: int, clock_s: float, measurements: Array) -> Output:
         """One tick. The caller sends the commands, frames and mail; the writes are begun here."""
+        self._tick = tick
         self._reclaim(tick)
         heard = self.radio.deliver(tick, self.core.running)
         host_mail, self._host_mail = self._host_mail, []
@@ -86,8 +91,19 @@ class HostedNode:
             self._answers.append(Answer(request, "retry", "its host has no current measurements of the inverter"))
 
     def answers(self) -> list[Answer]:
-        answers, self._answers = self._answers, []
+        waiting, self._answers, answers = self._answers, [], []
+        for answer in waiting:
+            if answer.status != "acknowledged" or answer.record is None or self.is_noted(answer.record):
+                answers.append(answer)
+            elif self._tick - answer.tick < _NOTING_TICKS:
+                self._answers.append(answer)
+            else:
+                answers.append(Answer(answer.request, "retry", "its host cannot write to its disk"))
         return answers
+
+    @property
+    def holds_answers(self) -> bool:
+        return bool(self._answers)
 
     def describe(self, answer: Answer) -> dict[str, Any]:
         return answer_message(answer)

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 from fairvolt.control.controllers import MEASUREMENT_LIFE_S
 from fairvolt.signals import MEASUREMENT
-from fairvolt.units import Array
+from fairvolt.units import TICKS_PER_S, Array
 from fairvolt.wire.datagram import Datagram
 from fairvolt.wire.endpoint import rows_of
 
@@ -30,6 +30,7 @@ class Inbox:
     def __init__(self, grids: list[int]) -> None:
         self.tick = -1  # the last one taken
         self.stale_rows = 0
+        self.gone_back: set[int] = set()  # grid processes that have sent a tick of a second that is past
         self.deadline_s: float | None = None
         self._batches = {grid: _Batch() for grid in grids}
         self._emptied_s = self._taken_since_s = -math.inf
@@ -45,6 +46,8 @@ class Inbox:
             batch = self._batches[datagram.sender] = _Batch(datagram.tick, datagram.total_rows, self._emptied_s)
         if datagram.tick < batch.tick or rows > batch.missing_rows:
             self.stale_rows += rows
+            if datagram.tick < batch.tick - TICKS_PER_S:
+                self.gone_back.add(datagram.sender)
             return
         batch.datagrams.append(datagram)
         batch.missing_rows -= rows

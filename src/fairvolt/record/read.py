@@ -20,7 +20,7 @@ from fairvolt.grid.weather import Weather
 from fairvolt.record import joined, layout, public
 from fairvolt.record.bundles import bundled_regions
 from fairvolt.scenario.events import parse_event
-from fairvolt.scenario.join import Join, with_device
+from fairvolt.scenario.join import Join, read_joins, with_device
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import Array
@@ -49,13 +49,20 @@ class Record:
             raise InputError(f"{self.folder / layout.SCENARIO} is missing")
         scenario = load_scenario(self.folder / layout.SCENARIO, any_units=True)
         tables, first_number = self._lines(layout.EVENTS), len(scenario.events)
-        for entry in sorted(self._lines(layout.JOINS), key=lambda entry: entry.get("id", 0)):
+        for join in self.joins():
             try:
-                scenario = with_device(scenario, Join.decode(json.dumps(entry).encode()))
+                scenario = with_device(scenario, join)
             except (ValueError, LookupError, TypeError) as error:
-                raise InputError(f"{self.folder / layout.JOINS}: cannot add {entry.get('name')!r}: {error}") from error
+                raise InputError(f"{self.folder / layout.JOINS}: cannot add {join.name!r}: {error}") from error
         live = [parse_event(table, scenario, number) for number, table in enumerate(tables, first_number)]
         return replace(scenario, events=tuple(sorted([*scenario.events, *live], key=lambda event: event.tick)))
+
+    def joins(self) -> list[Join]:
+        path = self.folder / layout.JOINS
+        try:
+            return read_joins(path.read_bytes() + b"\n" * bool(self.info.get("complete"))) if path.exists() else []
+        except (InputError, TypeError) as error:
+            raise InputError(f"{path}: {error}") from error
 
     def lock(self) -> files.Lock:
         """While it is held, no new run replaces this record."""
@@ -73,7 +80,7 @@ class Record:
             return None
         host = _parsed(path.read_bytes(), str(path))
         names = self.scenario.devices.name.tolist()
-        host |= {entry["name"]: entry["neighbor_hosts"][0] for entry in self._lines(layout.JOINS)}
+        host |= {join.name: join.host for join in self.joins()}
         if not all(type(number) is int and 0 <= number < 2**31 for number in host.values()):
             raise InputError(f"{path}: a host must be a whole number from 0")
         return np.array([host.get(name, -1) for name in names], int)
@@ -113,6 +120,13 @@ class Record:
             for _, path in self._pieces(region):
                 for ticks, read in _signals(path):
                     yield ticks, read(["switches"])["switches"]
+
+    def end_tick(self, region: Scenario) -> int:
+        """The one after the last that it holds of this region."""
+        with self._readable():
+            return max(
+                (int(ticks[-1]) + 1 for _, path in self._pieces(region)[-1:] for ticks, _ in _signals(path)), default=0
+            )
 
     @contextmanager
     def _readable(self) -> Iterator[None]:

@@ -1,5 +1,6 @@
 """Where each process of a cluster listens."""
 
+import ipaddress
 import random
 import re
 import socket
@@ -104,6 +105,25 @@ def resolve(address: Address, wanted: socket.AddressFamily = socket.AF_UNSPEC) -
         kind = {socket.AF_INET: "IPv4 ", socket.AF_INET6: "IPv6 "}.get(wanted, "")
         raise InputError(f"cannot find the {kind}address of {address[0]!r}: {error}") from error
     return str(min(found, key=lambda one: one[0] != socket.AF_INET)[4][0]), address[1]
+
+
+def is_numeric(address: Address) -> bool:
+    """Resolving it asks nobody."""
+    try:
+        ipaddress.ip_address(address[0])
+    except ValueError:
+        return False
+    return True
+
+
+def own_address(address: Address) -> Address:
+    """While no name server answers, as early in a boot, it exits with 1: a service manager then tries again."""
+    try:
+        return resolve(address)
+    except InputError as error:
+        if isinstance(error.__cause__, socket.gaierror) and error.__cause__.errno == socket.EAI_AGAIN:
+            raise SystemExit(str(error)) from error
+        raise
 
 
 def loopback_addresses(hosts: int, grids: int) -> Addresses:

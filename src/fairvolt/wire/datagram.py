@@ -29,12 +29,16 @@ class Kind(IntEnum):
     FRAMES = 4
     MAIL = 5
     PACE = 6
-    JOIN = 7
     DISPLACED = 8  # in place of an OFFER: another live process has your number
     HOST_MAIL = 9
-    WHERE = 11  # where have you heard these processes? (10 is spent)
+    WHERE = 11  # where have you heard these processes? (7 and 10 are spent)
     WHERE_HEARD = 12
     UNHEARD = 13
+    RECALL = 14  # what have your inverters shown you?
+    SHOWN = 15
+    LEDGER_HELD = 16
+    LEDGER_PIECES = 17
+    NAME = 18  # has one of your installations this name?
 
 
 class Datagram(NamedTuple):

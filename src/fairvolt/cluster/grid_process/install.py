@@ -1,29 +1,34 @@
 """Installing a device that was in no table. Wires and radio range are physics, so the grid process serves this."""
 
 import math
-import os
 import threading
-from collections import deque
-from collections.abc import Container, Iterator
+from bisect import bisect_right
+from collections.abc import Callable, Container, Sequence
+from dataclasses import dataclass
 from http import HTTPStatus
 from pathlib import Path
 from urllib.parse import unquote
 
 import numpy as np
 
+from fairvolt.cluster.grid_process.backing import Backing, Send
+from fairvolt.cluster.grid_process.names import Names, Verdict, digest
+from fairvolt.cluster.grid_process.newcomers import commissioned
 from fairvolt.errors import InputError
 from fairvolt.grid.distance import nearest_device
 from fairvolt.host.api_messages import INSTALL_PATH, NAME_LIMIT, number_field, refuse_unknown_fields, text_field
 from fairvolt.host.api_server import Json, JsonServer, Reply, refusal, retry
-from fairvolt.host.store_file import sync_folder
 from fairvolt.scenario.join import Join, with_device
 from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.tables import DEFAULT_EFFICIENCY, DEVICE_NUMBERS
 from fairvolt.scenario.tree import sums_along, tops
 from fairvolt.units import BATTERY, KINDS, KVAR_SHARE, SENSOR, Array
+from fairvolt.wire.ledger import Ledger
 
 JOINS_LIMIT = 1000
 
+_PATIENCE_S = 1.5  # for the other grid processes, and again for the disks
+_CATCHING_UP = "the grid process has just started, and too few of its hosts have told it what was installed before"
 _LINKS_LIMIT = 16
 _MOST_OWN_SHIFT_PU = 0.25
 _MOST_PER_KVA = {"kw": 10, "kwh": 100, "ramp_kw_s": 200}
@@ -71,7 +76,8 @@ def plan_join(scenario: Scenario, hosts: Array, device_id: int, message: Json) -
     apart_m = np.hypot(buses.x_m[devices.bus[rows]] - buses.x_m[bus], buses.y_m[devices.bus[rows]] - buses.y_m[bus])
     apart_m[rows == nearest] = -1
     rows = rows[apart_m.argsort(kind="stable")[: np.clip(scenario.radio.neighbors, 1, _LINKS_LIMIT)]]
-    return Join(device_id, name, bus_name, kind, ratings, devices.id[rows].tolist(), hosts[rows].tolist())
+    join = Join(device_id, name, bus_name, kind, ratings, devices.id[rows].tolist(), hosts[rows].tolist())
+    return commissioned(with_device(scenario, join), [join])[0]
 
 
 def _check_size(scenario: Scenario, bus: int, ratings: dict[str, float], nearest_kva: float) -> None:
@@ -94,6 +100,16 @@ def _check_size(scenario: Scenario, bus: int, ratings: dict[str, float], nearest
         )
 
 
+@dataclass(frozen=True)
+class Company:
+    """The processes that have a say in an installation, by their numbers on the wire."""
+
+    hosts: Sequence[int] = ()
+    grids: Sequence[int] = ()
+    send: Send = lambda *_: None
+    wake: Callable[[], None] = lambda: None  # has the simulator's loop call `tend` soon
+
+
 class InstallApi:
     """Plans and stores each installation on its HTTP thread; the simulator's loop takes them from `poll`."""
 
@@ -106,83 +122,120 @@ class InstallApi:
         ids: range,
         log: Path,
         taken: Container[str] = (),
+        company: Company | None = None,
     ) -> None:
         """`ids` are for this process to give out. `taken` has the names in other parts of the scenario."""
-        self.scenario = self._planned = scenario
-        self.joins: list[Join] = []
-        self._hosts, self._ids, self._log, self._taken = hosts, ids, log, taken
-        self._installed = 0
-        self._news: deque[tuple[Join, Scenario]] = deque()
-        self._lock = threading.Lock()
-        for join in self._logged():
-            if join.id in ids:
-                self._add(join)
+        company = company or Company()
+        self._planned, self._hosts, self._ids, self._log, self._taken = scenario, hosts, ids, log, taken
+        self._table_rows, self._polled = len(scenario.devices), 0
+        self._joins: list[Join] = []
+        self._digests: set[bytes] = set()
+        self._planning, self._reading = threading.RLock(), threading.Lock()  # the loop never waits for the first
+        self._ledger = Ledger(log, company.wake if company.hosts else lambda: self.backing.tend())
+        self.backing = Backing(self._ledger, company.hosts, company.send)
+        self.names = Names(company.grids, self._verdict, company.send, company.wake)
         self._server = JsonServer(address, token, self._route)
         self.port = self._server.port
 
-    def poll(self) -> Iterator[Join]:
-        """The installations since the last call, or since the run began. `scenario` ends with the one just yielded."""
-        while self._news:
-            join, self.scenario = self._news.popleft()
-            self.joins.append(join)
-            yield join
+    @property
+    def scenario(self) -> Scenario:
+        """With every installation that is stored, or about to be."""
+        with self._planning:
+            for join in self._stored()[len(self._hosts) - self._table_rows :]:
+                self._planned, self._hosts = with_device(self._planned, join), np.append(self._hosts, join.host)
+            return self._planned
+
+    def tend(self, now_s: float) -> None:
+        self.backing.tend()
+        self.names.tend(now_s)
+
+    def poll(self) -> list[Join]:
+        """The installations that have come into force since the last call, or since the run began."""
+        first, self._polled = self._polled, self.backing.in_force
+        return self._stored()[first : self._polled] if first < self._polled else []
 
     def close(self) -> None:
         self._server.close()
+        self._ledger.close()
 
-    def _logged(self) -> list[Join]:
-        lines = self._log.read_bytes().split(b"\n")[:-1] if self._log.exists() else []
-        return [Join.decode(line) for line in lines]
+    def _stored(self) -> list[Join]:
+        with self._reading:
+            for join in map(Join.decode, self._ledger.lines[len(self._joins) :]):
+                self._joins.append(join)
+                self._digests.add(digest(join.name))
+            return self._joins.copy()
 
-    def _add(self, join: Join) -> None:
-        self._planned, self._hosts = with_device(self._planned, join), np.append(self._hosts, join.host)
-        self._installed += 1
-        self._news.append((join, self._planned))
+    def _verdict(self, name: bytes) -> Verdict:
+        settled = self.backing.settled
+        self._stored()
+        return Verdict.TAKEN if name in self._digests else Verdict.FREE if settled else Verdict.UNSURE
 
     def _route(self, path: str, message: Json | None) -> Reply:
         if message is None and path.startswith(f"{INSTALL_PATH}/"):
             return self._find(unquote(path.removeprefix(f"{INSTALL_PATH}/")))
         if message is None or path != INSTALL_PATH:
             return refusal(HTTPStatus.NOT_FOUND, f"there are only POST {INSTALL_PATH} and GET {INSTALL_PATH}/NAME")
-        name, bus = text_field(message, "device"), text_field(message, "bus")
-        with self._lock:
-            if bus not in self._planned.buses.name:
-                return refusal(HTTPStatus.NOT_FOUND, f"there is no bus {bus!r}")
-            if name not in self._planned.devices.name:
-                if name in self._taken or any(join.name == name for join in self._logged()):
-                    return refusal(HTTPStatus.CONFLICT, "another substation has a device of that name")
-                if self._installed >= JOINS_LIMIT:
-                    return refusal(HTTPStatus.CONFLICT, f"at most {JOINS_LIMIT} devices can join one grid process")
-                join = plan_join(self._planned, self._hosts, self._ids[self._installed], message)
-                try:
-                    _append_synced(self._log, join.encode() + b"\n")
-                except OSError as error:
-                    return retry(f"cannot store the installation: {error.strerror}")
-                self._add(join)
-            return self._describe(name, bus, message)
-
-    def _find(self, name: str) -> Reply:
-        with self._lock:
-            hosts = self._hosts[self._planned.devices.name == name].tolist()
-        if not hosts:
-            return refusal(HTTPStatus.NOT_FOUND, f"there is no device {name!r}")
-        return Reply(HTTPStatus.OK, {"device": name, "status": "installed", "host": hosts[0]})
-
-    def _describe(self, name: str, bus: str, message: Json) -> Reply:
-        devices, links = self._planned.devices, self._planned.links
-        row = int(np.flatnonzero(devices.name == name)[0])
-        kind, ratings = read_ratings(message)
-        same = all(math.isclose(getattr(devices, key)[row], ratings[key]) for key in _NEEDED[KINDS[kind]])
-        if not same or (devices.kind[row], self._planned.buses.name[devices.bus[row]]) != (kind, bus):
+        name, bus = text_field(message, "device", NAME_LIMIT), text_field(message, "bus")
+        if bus not in self._planned.buses.name:
+            return refusal(HTTPStatus.NOT_FOUND, f"there is no bus {bus!r}")
+        read_ratings(message)
+        if name not in self.scenario.devices.name and (obstacle := self._install(name, message)):
+            return obstacle
+        scenario = self.scenario
+        row = int(np.flatnonzero(scenario.devices.name == name)[0])
+        if not _is_described(scenario, row, message):
             return refusal(HTTPStatus.CONFLICT, "a different device already has that name")
+        if not self.backing.wait_for(row + 1 - self._table_rows, _PATIENCE_S):
+            problem = self._ledger.problem
+            return retry(f"cannot store the installation: {problem.strerror if problem else 'too few disks have it'}")
+        devices, links = scenario.devices, scenario.links
         neighbors = devices.name[links[:, ::-1][links == row]].tolist()
-        place = {"host": int(self._hosts[row]), "zone": self._planned.zones[devices.zone[row]], "neighbors": neighbors}
+        place = {"host": int(self._hosts[row]), "zone": scenario.zones[devices.zone[row]], "neighbors": neighbors}
         return Reply(HTTPStatus.OK, {"device": name, "status": "installed", **place})
 
+    def _install(self, name: str, message: Json) -> Reply | None:
+        """Adds it to the ledger, or says why not."""
+        elsewhere = refusal(HTTPStatus.CONFLICT, "another substation has a device of that name")
+        if name in self._taken:
+            return elsewhere
+        if not self.backing.settled:
+            return retry(_CATCHING_UP)
+        with self.names.holding(name, _PATIENCE_S) as verdict, self._planning:
+            if name in (scenario := self.scenario).devices.name:
+                return None
+            if verdict == Verdict.TAKEN:
+                return elsewhere
+            if verdict == Verdict.UNSURE:
+                return retry("another grid process cannot say yet whether that name is free")
+            count, last_id = len(scenario.devices) - self._table_rows, int(scenario.devices.id[-1])
+            if count >= JOINS_LIMIT:
+                return refusal(HTTPStatus.CONFLICT, f"at most {JOINS_LIMIT} devices can join one grid process")
+            if not (free := self._ids[bisect_right(self._ids, last_id) :]):
+                return refusal(HTTPStatus.CONFLICT, "no id is left above the last `fleet_row` of devices.csv")
+            join = plan_join(scenario, self._hosts, free[0], message)
+            return None if self._ledger.append(join.encode(), count) else retry(_CATCHING_UP)
 
-def _append_synced(path: Path, line: bytes) -> None:
-    with open(path, "ab") as file:
-        file.write(line)
-        file.flush()
-        os.fsync(file.fileno())
-    sync_folder(path.parent)
+    def _find(self, name: str) -> Reply:
+        settled, table = self.backing.settled, slice(self._table_rows)
+        hosts = self._hosts[table][self._planned.devices.name[table] == name].tolist()
+        for number, join in enumerate(self._stored()):
+            if join.name == name:
+                if number >= self.backing.in_force:
+                    return retry("its installation is not stored yet")
+                hosts = [join.host]
+        if hosts:
+            return Reply(HTTPStatus.OK, {"device": name, "status": "installed", "host": hosts[0]})
+        return refusal(HTTPStatus.NOT_FOUND, f"there is no device {name!r}") if settled else retry(_CATCHING_UP)
+
+
+def _is_described(scenario: Scenario, row: int, message: Json) -> bool:
+    devices, (kind, ratings) = scenario.devices, read_ratings(message)
+    zone = scenario.zones[devices.zone[row]]
+    found = devices.kind[row], scenario.buses.name[devices.bus[row]], zone
+    numbers = DEVICE_NUMBERS if kind == BATTERY else _NEEDED[KINDS[kind]]
+    same = all(math.isclose(getattr(devices, key)[row], ratings[key]) for key in numbers)
+    return same and found == (
+        kind,
+        text_field(message, "bus"),
+        text_field(message, "zone") if "zone" in message else zone,
+    )

@@ -13,17 +13,21 @@ from pathlib import Path
 import numpy as np
 
 from fairvolt.cluster.grid_process.feed import Feed
-from fairvolt.cluster.grid_process.install import InstallApi
+from fairvolt.cluster.grid_process.install import Company, InstallApi
 from fairvolt.cluster.grid_process.keeper import Keeper
+from fairvolt.cluster.grid_process.names import NAME
 from fairvolt.cluster.grid_process.pace import PACE, Pace
 from fairvolt.cluster.grid_process.part import Part
-from fairvolt.cluster.grid_process.record import close_record, note_restart, open_record
+from fairvolt.cluster.grid_process.recollection import Recollection
+from fairvolt.cluster.grid_process.record import close_record, note_restart, open_record, recorded_end_tick
 from fairvolt.cluster.grid_process.recording import Brief
 from fairvolt.cluster.grid_process.timing import Timing
+from fairvolt.cluster.grid_process.upgrade import LEDGER_MARK, take_over_joins
 from fairvolt.errors import InputError
 from fairvolt.grid import nameplates
 from fairvolt.logs import log
 from fairvolt.record import layout
+from fairvolt.saving import log_failure
 from fairvolt.scenario.events import parse_event
 from fairvolt.scenario.load import load_scenario
 from fairvolt.units import TICK_S, TICKS_PER_S
@@ -33,6 +37,7 @@ from fairvolt.wire.datagram import Datagram, Kind
 from fairvolt.wire.endpoint import Endpoint, rows_of
 from fairvolt.wire.folder import ClusterFolder
 from fairvolt.wire.hearing import UNHEARD, HearingLog
+from fairvolt.wire.ledger import HELD, PIECE
 from fairvolt.wire.service import Stop, Tail, usage
 
 CUT_SHORT_EXIT = 3
@@ -40,7 +45,15 @@ _RECORDER = "from fairvolt.cluster.grid_process.recording import main; raise Sys
 _RECORD_BACKLOG_S = 20  # past this the ticks wait for the disk, since a record with holes proves nothing
 _MOST_ANSWERS_PER_DEVICE = 32  # between two ticks
 _CATCH_UP_GAP_S = TICK_S / 4  # hosts still get to answer while a grid that was held up makes good the time
-_JOINS_PER_TICK = 10
+_END_OF_IDS = 0xFFFF0000  # where those of backup hosts begin
+_GRACE_S = 1.0  # for its hosts to answer, once another grid process has begun
+_FROM_HOST = {
+    Kind.ANSWERS: ANSWER,
+    Kind.UNHEARD: UNHEARD,
+    Kind.SHOWN: nameplates.SHOWN,
+    Kind.LEDGER_HELD: HELD,
+    Kind.LEDGER_PIECES: PIECE,
+}
 
 
 class GridProcess:
@@ -60,22 +73,21 @@ class GridProcess:
         name, port = addresses.grids[index]
         self._folder, self._index, self._out = folder, index, out
         self._numbers = [number for number, grid in enumerate(plan["region_grids"]) if grid == index]
+        others = {grid_number(other): address for other, address in enumerate(addresses.grids) if other != index}
+        self._others = list(others)
+        self._pace, self._timing, self._stepping = Pace(self._others), Timing(), False
         with ExitStack() as self._held:
             self._endpoint = Endpoint(grid_number(index), (listen or name, port), folder.key())
             self._held.callback(self._endpoint.close)
             self._start_recorder(watch_fd)
-            self._load(folder.claim_data("grid", index, data) / "inverters.npz", watch_fd)
+            self._load(folder.claim_data("grid", index, data), watch_fd)
             for host in self._part.host_rows:
-                self._endpoint.add_peer(host, addresses.hosts[host], {Kind.ANSWERS: ANSWER, Kind.UNHEARD: UNHEARD})
-            others = {grid_number(other): address for other, address in enumerate(addresses.grids) if other != index}
+                self._endpoint.add_peer(host, addresses.hosts[host], _FROM_HOST)
             for number, address in others.items():
-                self._endpoint.add_peer(number, address, {Kind.PACE: PACE})
+                self._endpoint.add_peer(number, address, {Kind.PACE: PACE, Kind.NAME: NAME})
             self._recorder_ready.read()
             self._held = self._held.pop_all()
-        self._others = list(others)
-        self._pace, self._timing = Pace(self._others), Timing()
         self._live_events, self._event_number = Tail(out / layout.EVENTS), len(self._scenario.events)
-        self._hearing = HearingLog(resumed=self._first_tick > 0)
         self._answers: list[Datagram] = []
         self._answer_rows = 0
         self._heard: set[int] = set()
@@ -91,40 +103,52 @@ class GridProcess:
         self._feed = Feed(self._recorder.stdin, _RECORD_BACKLOG_S * (len(self._numbers) + 1))
         self._held.callback(self._feed.close)
 
-    def _load(self, saved_path: Path, watch_fd: int | None) -> None:
+    def _load(self, data: Path, watch_fd: int | None) -> None:
         folder, index, out = self._folder, self._index, self._out
         self._scenario = scenario = load_scenario(folder.scenario_path)
-        saved = nameplates.load(saved_path) if saved_path.exists() else None
-        self._first_tick = self._tick = math.ceil((saved.tick + 1) / TICKS_PER_S) * TICKS_PER_S if saved else 0
-        if self._tick >= scenario.ticks:
-            raise InputError(f"{folder.path}: this cluster has run its scenario to the end; prepare a new one")
+        saved = nameplates.recover(saved_path := data / "inverters.npz")
+        self._first_tick = self._tick = _whole_second_from(saved.tick + 1) if saved else 0
+        self._require_time_left()
         placement = folder.placement()
         host = np.array([placement[name] for name in scenario.devices.name.tolist()])
-        self._held.enter_context(open_record(out, scenario, self._plan, host))
         self._part = part = Part(
             scenario, host, self._numbers, lambda *sunk: self._feed.put("block", *sunk), self._tick
         )
+        own, address, hosts = part.as_scenario(), self._endpoint.address, list(part.host_rows)
+        if saved and LEDGER_MARK not in saved.memory:
+            take_over_joins(out, self._plan["cluster"], own, saved, data / layout.JOINS)
+        self._held.enter_context(open_record(out, scenario, self._plan, host))
         self._feed.put(Brief(index, out, dict(part.regions), watch_fd, (scenario, folder) if index == 0 else None))
 
-        own, address = part.as_scenario(), self._endpoint.address
-        ids = range(len(scenario.devices) + index, 2**31, self._plan["grids"])
+        ids = range(int(scenario.devices.id[-1]) + 1 + index, _END_OF_IDS, self._plan["grids"])
+        company = Company(hosts, self._others, self._endpoint.send, self._endpoint.wake)
         with listening(address):
             self._site = InstallApi(
-                address, folder.token(), own, part.hosts_of(own), ids, out / layout.JOINS, placement
+                address, folder.token(), own, part.hosts_of(own), ids, data / layout.JOINS, placement, company
             )
         self._held.callback(self._site.close)
+        self._recollection = Recollection(hosts, self._endpoint.send)
         self._install()
         if saved is not None:
             part.restore(saved)
-            note_restart(out, index, self._tick)
+        self._hearing = HearingLog(resumed=self._tick > 0)
+        self._skip_to(_whole_second_from(recorded_end_tick(out, list(part.regions.values()))))
         self._offered = part.urgent_state
-        self._keeper = Keeper(saved_path, part.state(self._tick - 1).nameplates, part.commits, self._cannot_save)
+        self._keeper = Keeper(saved_path, part.state(self._tick - 1).nameplates, part.commits, log_failure)
         self._held.callback(self._keeper.close)
+
+    def _require_time_left(self) -> None:
+        if self._tick >= self._scenario.ticks:
+            raise InputError(f"{self._folder.path}: this cluster has run its scenario to the end; prepare a new one")
 
     def serve(self, stop: Stop, wait_s: float) -> int:
         log("ready", hosts=len(self._part.host_rows), first_tick=self._tick, **usage())
         with self._held:
             self._gather(stop, time.monotonic() + wait_s)
+            self._require_time_left()
+            self._first_tick, self._stepping = self._tick, True
+            if self._tick:
+                note_restart(self._out, self._index, self._tick)
             began_s, stepped_s = time.monotonic(), -math.inf
             while self._tick < self._scenario.ticks and not stop.asked and not self._feed.broken:
                 self._listen(stepped_s + _CATCH_UP_GAP_S)
@@ -133,7 +157,7 @@ class GridProcess:
             wall_s = time.monotonic() - began_s
             self._part.close()
             if self._tick > self._first_tick:
-                self._keeper.offer(self._part.state(self._tick - 1), self._part.commits)
+                self._save()
         if whole := self._tick >= self._scenario.ticks and self._recorder.returncode == 0:
             close_record(self._out, self._tick, wall_s)
         figures = self._timing.figures() | {"refused": self._part.refused, "dropped": self._endpoint.dropped()}
@@ -141,21 +165,29 @@ class GridProcess:
         return 0 if whole else CUT_SHORT_EXIT
 
     def _gather(self, stop: Stop, until_s: float) -> None:
-        """Wait for the hosts, and then for the other grid processes, unless one of those has begun."""
-        silent = list(self._part.host_rows)
-        while self._pace.origin_s is None and not stop.asked:
+        """Catch up with the hosts, and then wait for the other grid processes, unless one of those has begun."""
+        silent, backing = list(self._part.host_rows), self._site.backing
+        while not stop.asked:
             self._endpoint.greet_silent()
-            turn_ends_s = time.monotonic() + TICK_S
-            while self._pace.origin_s is None and time.monotonic() < turn_ends_s:
+            self._recollection.ask()
+            begun, turn_ends_s = self._pace.origin_s is not None, time.monotonic() + TICK_S
+            while time.monotonic() < turn_ends_s and (begun or self._pace.origin_s is None):
                 self._receive(turn_ends_s)
-            silent = [host for host in silent if not self._endpoint.reaches(host)]
-            if (not silent and self._pace.others_ready) or turn_ends_s >= until_s:
+            self._catch_up()
+            silent = [h for h in silent if not (self._recollection.has_all_of(h) and backing.has_all_of(h))]
+            overdue = turn_ends_s >= until_s
+            if (not silent and self._pace.others_ready) or overdue:
                 self._pace.begin(self._tick, time.monotonic() + TICK_S)
-            if not silent or turn_ends_s >= until_s:
+            if not silent or overdue:
                 self._tell_pace()
+            if self._pace.origin_s is not None:
+                if not silent or overdue:
+                    break
+                until_s = min(until_s, turn_ends_s + _GRACE_S)
         if (origin_s := self._pace.origin_s) is not None:
             origin_time = round(time.time() - time.monotonic() + origin_s, 3)
-            log("started", origin_time=origin_time, origin_monotonic_s=origin_s, silent_hosts=silent[:100])
+            beat = {"origin_time": origin_time, "origin_monotonic_s": origin_s}
+            log("started", first_tick=self._tick, **beat, silent_hosts=silent[:100])
 
     def _listen(self, at_least_until_s: float) -> None:
         self._receive(0)
@@ -168,6 +200,12 @@ class GridProcess:
         for datagram in arrived:
             if datagram.kind == Kind.PACE:
                 self._pace.hear(datagram.sender, float(rows_of([datagram], PACE)[0]), now_s)
+            elif datagram.kind == Kind.NAME:
+                self._site.names.hear(datagram)
+            elif datagram.kind == Kind.SHOWN:
+                self._recollection.hear(datagram)
+            elif datagram.kind in (Kind.LEDGER_HELD, Kind.LEDGER_PIECES):
+                self._site.backing.hear(datagram)
             elif datagram.kind == Kind.UNHEARD:
                 if line := self._hearing.line(datagram.sender, datagram.tick, rows_of([datagram], UNHEARD)):
                     self._feed.put("hearing", line)
@@ -176,6 +214,7 @@ class GridProcess:
                 self._answer_rows += (rows := len(datagram.rows) // ANSWER.itemsize)
                 self._heard.add(datagram.sender)
                 self._timing.answered(datagram.tick, rows, now_s)
+        self._site.tend(now_s)
 
     def _step(self) -> None:
         part, tick = self._part, self._tick
@@ -191,15 +230,18 @@ class GridProcess:
         for host, rows in part.for_hosts(measured):
             self._endpoint.send(host, Kind.MEASUREMENTS, tick, rows)
         self._tick += 1
-        if (urgent := part.urgent_state) != self._offered or self._tick % TICKS_PER_S == 0:
-            self._keeper.offer(part.state(tick), commits)
-            self._offered = urgent
-        self._install()
-        self._announce_joins()
+        if part.urgent_state != self._offered or self._tick % TICKS_PER_S == 0:
+            self._save()
+        self._catch_up()
         if tick == self._first_tick or self._tick % TICKS_PER_S == 0:
             self._report()
 
+    def _save(self) -> None:
+        state, self._offered = self._part.state(self._tick - 1), self._part.urgent_state
+        self._keeper.offer(state._replace(memory=state.memory | {LEDGER_MARK: np.array(True)}), self._part.commits)
+
     def _report(self) -> None:
+        self._recollection.ask()
         self._tell_pace()
         self._endpoint.greet_silent()
         self._feed.put("origin", self._pace.origin_s)
@@ -211,19 +253,33 @@ class GridProcess:
         for other in self._others:
             self._endpoint.send(other, Kind.PACE, 0, self._pace.word(time.monotonic()))
 
-    def _install(self) -> None:
-        for join in self._site.poll():
-            number = self._part.grow(join)
-            self._feed.put("widen", number, self._part.regions[number])
-            log("installed", device=join.name, host=join.host)
+    def _install(self) -> bool:
+        if joins := self._site.poll():
+            grown = self._part.grow(joins)
+            self._feed.put("joins", joins)
+            for number in grown:
+                self._feed.put("widen", number, self._part.regions[number])
+            for join in joins:
+                log("installed", device=join.name, host=join.host)
+        return bool(joins)
 
-    def _announce_joins(self) -> None:
-        """Over and over, since hosts store nothing of them."""
-        joins = self._site.joins
-        turns = max(TICKS_PER_S, math.ceil(len(joins) / _JOINS_PER_TICK))
-        for join in joins[self._tick % turns :: turns]:
-            for host in set(join.neighbor_hosts):
-                self._endpoint.send(host, Kind.JOIN, self._tick, np.frombuffer(join.encode(), np.uint8))
+    def _catch_up(self) -> None:
+        """With new installations, and with whatever hosts know of that this process does not."""
+        if len(shown := self._recollection.take(everything=self._install())):
+            commits, latest_tick = self._part.commits, self._part.catch_up(shown)
+            if self._part.commits > commits:
+                log("caught_up", level="warning", epochs_and_versions=self._part.commits - commits)
+            self._skip_to(latest_tick - latest_tick % TICKS_PER_S)
+
+    def _skip_to(self, tick: int) -> None:
+        """A second that has been lived through is never run again."""
+        if tick > self._tick:
+            log("skipped", level="warning", from_tick=self._tick, to_tick=tick)
+            self._tick, self._hearing = tick, HearingLog(resumed=True)
+            self._part.skip_to(tick)
+            self._pace.skip_to(tick, time.monotonic())
+            if self._stepping:
+                self._feed.put("restart", tick)
 
     def _add_event(self, line: bytes) -> None:
         self._event_number += 1
@@ -235,5 +291,6 @@ class GridProcess:
         self._part.add(event)
         self._feed.put("event", event)
 
-    def _cannot_save(self, error: OSError) -> None:
-        log("cannot_save", level="error", problem=str(error))
+
+def _whole_second_from(tick: int) -> int:
+    return math.ceil(tick / TICKS_PER_S) * TICKS_PER_S

@@ -27,6 +27,10 @@ class Pace:
         if self.origin_s is None:
             self.origin_s = now_s - tick * TICK_S
 
+    def skip_to(self, tick: int, now_s: float) -> None:
+        if self.origin_s is not None:
+            self.origin_s = min(self.origin_s, now_s - tick * TICK_S)
+
     def due_s(self, tick: int) -> float:
         assert self.origin_s is not None
         return self.origin_s + tick * TICK_S

@@ -1,7 +1,7 @@
 """The regions that one grid process simulates, as one set of devices that it sorts to and from their hosts."""
 
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
 from functools import partial
 
@@ -84,14 +84,26 @@ class Part:
             for number, grid in self._grids.items():
                 grid.add(every_region[number].events[0])
 
-    def grow(self, join: Join) -> int:
-        """Returns the number of the region that has gained the device."""
-        number = next(n for n, region in self.regions.items() if join.neighbors[0] in region.devices.id)
-        self.regions[number] = with_device(self.regions[number], join)
-        self._hosts[number] = np.append(self._hosts[number], join.host)
-        self._grids[number].grow(self.regions[number])
+    def catch_up(self, shown: Array) -> int:
+        """As `Grid.catch_up`."""
+        return max(grid.catch_up(shown) for grid in self._grids.values())
+
+    def skip_to(self, tick: int) -> None:
+        for grid in self._grids.values():
+            grid.skip_to(tick)
+
+    def grow(self, joins: Sequence[Join]) -> set[int]:
+        """Returns the numbers of the regions that have gained devices."""
+        grown = set()
+        for join in joins:
+            number = next(n for n, region in self.regions.items() if join.neighbors[0] in region.devices.id)
+            self.regions[number] = with_device(self.regions[number], join)
+            self._hosts[number] = np.append(self._hosts[number], join.host)
+            grown.add(number)
+        for number in grown:
+            self._grids[number].grow(self.regions[number])
         self._index()
-        return number
+        return grown
 
     def accept(self, answers: Array) -> None:
         for grid, rows in zip(self._grids.values(), self._by_region(answers), strict=True):

@@ -2,15 +2,18 @@
 
 import fcntl
 import os
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
 from fairvolt.errors import InputError
 from fairvolt.files import Lock
+from fairvolt.record import layout
 from fairvolt.record.read import Record
 from fairvolt.record.write import finish_record, start_record
+from fairvolt.saving import write_whole
+from fairvolt.scenario.join import Join, read_joins
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import TICKS_PER_S, Array
 
@@ -27,6 +30,28 @@ def open_record(out: Path, scenario: Scenario, plan: dict[str, Any], host: Array
             if Record(out).info.get("cluster") == plan["cluster"]:
                 return Lock(out)
         return start_record(out, scenario, placement=host, mode="run", **run_info(plan))
+
+
+def recorded_end_tick(out: Path, regions: Sequence[Scenario]) -> int:
+    """How far earlier lives of this process have come."""
+    with suppress(InputError):  # the hosts know it too
+        return max(map(Record(out).end_tick, regions))
+    return 0
+
+
+def recorded_joins(out: Path) -> list[Join]:
+    path = out / layout.JOINS
+    return read_joins(path.read_bytes()) if path.exists() else []
+
+
+def note_joins(out: Path, joins: Sequence[Join]) -> None:
+    """The record's list is only a copy. Each process puts its own installations there at each start."""
+    with _locked(out):
+        known: list[Join] = []
+        with suppress(InputError):
+            known = recorded_joins(out)
+        by_id = {join.id: join.for_record() + b"\n" for join in (*known, *joins)}
+        write_whole(out / layout.JOINS, b"".join(by_id.values()))
 
 
 def note_restart(out: Path, index: int, tick: int) -> None:

@@ -13,6 +13,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from fairvolt.cluster.grid_process.feed import Feed, messages
+from fairvolt.cluster.grid_process.record import note_joins, note_restart
 from fairvolt.logs import json_log, log
 from fairvolt.operator.log import append_lines
 from fairvolt.operator.scripted import HttpOperator
@@ -73,6 +74,10 @@ def _serve(brief: Brief, inbox: Iterator[tuple]) -> None:
                         log("dashboard_dropped", level="warning")
                     if watcher:
                         watcher.put(part, block)
+                case ("joins", joins):
+                    note_joins(brief.out, joins)
+                case ("restart", tick):
+                    note_restart(brief.out, brief.index, tick)
                 case ("widen", part, region):
                     recorders[part].widen(region)
                 case ("hearing", line):

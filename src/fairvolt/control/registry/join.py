@@ -1,12 +1,18 @@
 """Making room in a batch of controllers for a device that was in no table."""
 
 from dataclasses import replace
-from typing import Protocol
+from typing import Any, Protocol
 
 import numpy as np
 
 from fairvolt.control.registry.placement import Placement
-from fairvolt.control.settings import NOBODY, Fleet
+from fairvolt.control.settings import NOBODY, SETTINGS, Fleet, blank_settings
+
+# The other controllers keep the districts and the survey of the mesh that they were given, so a newcomer shares those.
+_LENT = ("zone", "district", "sway", "hops", "hop_s", "thinness")
+# Duties were dealt among the table's devices. A second guardian would take a ward that it cannot hear for a dead one.
+_DUTIES = ("ward", "ward_margin_pu", "beacon", "sole_link")
+OWN_SETTINGS = tuple(name for name in SETTINGS.names or () if name not in (*_LENT, *_DUTIES))
 
 
 class NewDevice(Protocol):
@@ -15,13 +21,13 @@ class NewDevice(Protocol):
     @property
     def id(self) -> int: ...
     @property
-    def kind(self) -> int: ...
-    @property
     def host(self) -> int: ...
     @property
-    def ratings(self) -> dict[str, float]: ...
+    def settings(self) -> dict[str, Any]: ...  # its OWN_SETTINGS
     @property
-    def neighbors(self) -> list[int]: ...  # the first lends its settings
+    def shares_section(self) -> bool: ...
+    @property
+    def neighbors(self) -> list[int]: ...  # the first is the nearest
     @property
     def neighbor_hosts(self) -> list[int]: ...
 
@@ -42,9 +48,7 @@ def joined(fleet: Fleet, placement: Placement, join: NewDevice) -> tuple[Fleet, 
         rows = np.insert(rows, new, ids.searchsorted(join.neighbors[0]))
     fleet, placement = fleet.take(rows), placement.take(rows)
     if hosting:
-        for name, value in {**join.ratings, "id": join.id, "kind": join.kind, "enrolled": 0, "beacon": 0}.items():
-            fleet.settings[name][new] = value
-        fleet.relays[new] = NOBODY
+        _set_up(fleet, new, join)
 
     padding = (0, 0), (0, max(0, max(map(len, links.values())) - fleet.neighbors.shape[1]))
     neighbors = np.pad(fleet.neighbors, padding, constant_values=NOBODY)
@@ -54,6 +58,16 @@ def joined(fleet: Fleet, placement: Placement, join: NewDevice) -> tuple[Fleet, 
         neighbors[row], hosts[row] = NOBODY, -1
         neighbors[row, : len(ends)], hosts[row, : len(ends)] = zip(*sorted(ends), strict=True)
     return replace(fleet, neighbors=neighbors), replace(placement, neighbor_hosts=hosts), [*links]
+
+
+def _set_up(fleet: Fleet, row: int, join: NewDevice) -> None:
+    """The row begins as a copy of the nearest device's."""
+    blank = blank_settings(1)[0]
+    for name in (*OWN_SETTINGS, *_DUTIES):
+        fleet.settings[name][row] = join.settings.get(name, blank[name])
+    fleet.relays[row] = NOBODY
+    if fleet.switching is not None and not join.shares_section:
+        fleet.switching["lanes"]["inside"][row] = False
 
 
 def _links(fleet: Fleet, placement: Placement, row: int) -> list[tuple[int, int]]:

@@ -1,0 +1,86 @@
+"""Gives a name to one device only, among grid processes that share no disk.
+
+A process holds a name back from the moment that it asks the others about it until it has stored or given up the
+installation. So of two that ask at once, at least one hears that the name is not free.
+"""
+
+import hashlib
+import secrets
+import threading
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from enum import IntEnum
+
+import numpy as np
+
+from fairvolt.cluster.grid_process.backing import Send
+from fairvolt.wire.datagram import Datagram, Kind
+from fairvolt.wire.endpoint import rows_of
+
+_DIGEST_BYTES = 16
+NAME = np.dtype([("question", "<u8"), ("digest", f"V{_DIGEST_BYTES}"), ("verdict", "u1")])
+_ASKING_GAP_S = 0.1
+
+
+class Verdict(IntEnum):
+    ASKED = 0
+    FREE = 1
+    UNSURE = 2
+    TAKEN = 3
+
+
+@dataclass
+class _Question:
+    digest: bytes
+    verdicts: dict[int, int] = field(default_factory=dict)
+    answered: threading.Event = field(default_factory=threading.Event)
+    asked_s: float = -np.inf
+
+
+class Names:
+    def __init__(
+        self, others: Sequence[int], own: Callable[[bytes], Verdict], send: Send, wake: Callable[[], None]
+    ) -> None:
+        """`own` judges the digest of a name by this process's installations."""
+        self._others, self._own, self._send, self._wake = others, own, send, wake
+        self._questions: dict[int, _Question] = {}
+
+    @contextmanager
+    def holding(self, name: str, timeout_s: float) -> Iterator[Verdict]:
+        """What the others say. For any thread but the simulator's."""
+        number, question = secrets.randbits(64), _Question(digest(name))
+        self._questions[number] = question
+        try:
+            if self._others:
+                self._wake()
+                question.answered.wait(timeout_s)
+            verdicts = (question.verdicts.get(other, Verdict.UNSURE) for other in self._others)
+            yield Verdict(max(verdicts, default=Verdict.FREE))
+        finally:
+            del self._questions[number]
+
+    def tend(self, now_s: float) -> None:
+        for number, question in list(self._questions.items()):
+            if now_s - question.asked_s >= _ASKING_GAP_S:
+                question.asked_s = now_s
+                for other in set(self._others).difference(question.verdicts):
+                    self._tell(other, number, question.digest, Verdict.ASKED)
+
+    def hear(self, datagram: Datagram) -> None:
+        for number, name, verdict in rows_of([datagram], NAME).tolist():
+            if verdict == Verdict.ASKED:
+                # In this order, since a name is stored before it is let go.
+                wanted = any(question.digest == name for question in list(self._questions.values()))
+                self._tell(datagram.sender, number, name, max(self._own(name), Verdict.UNSURE * wanted))
+            elif question := self._questions.get(number):
+                question.verdicts[datagram.sender] = verdict
+                if len(question.verdicts) == len(self._others):
+                    question.answered.set()
+
+    def _tell(self, other: int, number: int, name: bytes, verdict: int) -> None:
+        self._send(other, Kind.NAME, 0, np.array([(number, name, verdict)], NAME))
+
+
+def digest(name: str) -> bytes:
+    return hashlib.blake2b(name.encode(), digest_size=_DIGEST_BYTES).digest()

@@ -1,0 +1,109 @@
+"""All that a host keeps for its grid processes, so that none of them depends on its own disk alone."""
+
+import math
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+import numpy as np
+
+from fairvolt.control.settings import NOBODY
+from fairvolt.grid.nameplates import SHOWN
+from fairvolt.host.shown import Shown
+from fairvolt.saving import set_aside
+from fairvolt.scenario.join import Join
+from fairvolt.units import Array
+from fairvolt.wire.addresses import grid_number
+from fairvolt.wire.datagram import Datagram, Kind
+from fairvolt.wire.endpoint import rows_of
+from fairvolt.wire.ledger import HELD, PIECE, Ledger
+
+FROM_GRID = {Kind.RECALL: np.dtype("u1"), Kind.LEDGER_HELD: HELD, Kind.LEDGER_PIECES: PIECE}
+
+_TELLING_GAP_S = 1.0
+_REPEATING_GAP_S = 0.2
+_JOINS_AT_ONCE = 100
+
+
+class Superseded(Exception):
+    """This host runs an installation that was never acknowledged, and another has its id. It must start again."""
+
+
+class _Site:
+    """One grid process's installations, as this host has them."""
+
+    def __init__(self, path: Path, saved: Callable[[], None]) -> None:
+        self.path, self.ledger = path, Ledger(path, saved)
+        self.taken = 0
+        self.told, self.told_s, self.alike = b"", -math.inf, False
+        self.reminded_s = -math.inf
+
+
+class GridCopy:
+    def __init__(
+        self, data: Path, grids: Sequence[int], send: Callable[[int, Kind, int, Array], None], saved: Callable[[], None]
+    ) -> None:
+        """`saved` is called, on another thread, whenever something has been synced."""
+        self.shown = Shown(data / "inverters.npz", saved)
+        self._sites = {grid_number(grid): _Site(data / f"joins-{grid}.jsonl", saved) for grid in grids}
+        self._send = send
+
+    def hear(self, datagram: Datagram, now_s: float) -> None:
+        grid, site = datagram.sender, self._sites[datagram.sender]
+        if datagram.kind == Kind.RECALL:
+            self.remind(grid, now_s)
+        elif datagram.kind == Kind.LEDGER_PIECES:
+            site.ledger.take(rows_of([datagram], PIECE))
+        else:
+            self._compare(grid, site, rows_of([datagram], HELD)[0])
+
+    def sound(self, grid: int, measured: Array, now_s: float) -> Array:
+        """Those of its measurements that may be acted on."""
+        if len(sound := self.shown.sound(measured)) < len(measured):
+            self.remind(grid, now_s)
+        return sound
+
+    def remind(self, grid: int, now_s: float) -> None:
+        """Tell a grid process that has just started, or has gone back, what it has shown."""
+        site = self._sites[grid]
+        if now_s - site.reminded_s >= _REPEATING_GAP_S:
+            site.reminded_s, site.told = now_s, b""
+            nothing = np.zeros(1, SHOWN)
+            nothing["device"] = NOBODY
+            self._send(grid, Kind.SHOWN, 0, self.shown.rows if len(self.shown.rows) else nothing)
+
+    def tend(self, now_s: float) -> None:
+        for grid, site in self._sites.items():
+            held = site.ledger.held()
+            if held.tobytes() != site.told or now_s - site.told_s >= (
+                _TELLING_GAP_S if site.alike else _REPEATING_GAP_S
+            ):
+                site.told, site.told_s, site.alike = held.tobytes(), now_s, False
+                self._send(grid, Kind.LEDGER_HELD, 0, held)
+
+    def new_joins(self) -> list[Join]:
+        """The next installations, each of them once."""
+        joins: list[Join] = []
+        for site in self._sites.values():
+            lines = site.ledger.lines[site.taken : site.taken + _JOINS_AT_ONCE]
+            site.taken += len(lines)
+            joins += map(Join.decode, lines)
+        return joins
+
+    def close(self) -> None:
+        self.shown.close()
+        for site in self._sites.values():
+            site.ledger.close()
+
+    def _compare(self, grid: int, site: _Site, theirs: np.void) -> None:
+        ledger, count = site.ledger, int(theirs["count"])
+        if ledger.begins_with(count, theirs["check"]):
+            site.alike = count == len(ledger)
+            if not site.alike:
+                self._send(grid, Kind.LEDGER_PIECES, 0, ledger.pieces(count, len(ledger)))
+            return
+        denied = theirs["answered_count"] and ledger.begins_with(theirs["answered_count"], theirs["answered_check"])
+        if theirs["settled"] and (count <= len(ledger) or denied):
+            ledger.close()
+            if site.path.exists():
+                set_aside(site.path, "it holds an installation that was never acknowledged")
+            raise Superseded

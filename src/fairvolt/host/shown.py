@@ -1,0 +1,80 @@
+"""A host's own copy of what its inverters have shown it: epoch, version, charge counters and tick.
+
+The grid process keeps these, but its disk may be lost or old. A host acts on no measurement that has gone back on
+them, and gives the grid process the copy to catch up from.
+"""
+
+from collections.abc import Callable
+from pathlib import Path
+
+import numpy as np
+
+from fairvolt.control.registry.records import Record
+from fairvolt.grid import nameplates
+from fairvolt.grid.nameplates import SHOWN
+from fairvolt.saving import Saver, log_failure
+from fairvolt.signals import Action
+from fairvolt.units import TICKS_PER_S, Array
+
+_RISING = ("epoch", "version", "in_kwh", "out_kwh")
+_SAVING_GAP_TICKS = 5 * TICKS_PER_S  # while no epoch or version changes
+
+
+class Shown:
+    def __init__(self, path: Path, saved: Callable[[], None]) -> None:
+        found = nameplates.recover(path)
+        self.rows = found.nameplates if found else np.zeros(0, SHOWN)  # ascending by device
+        self._path = path
+        self._saver = Saver(self._save, self.rows.copy(), log_failure, saved)
+        self._changed, self._ticks_unsaved = False, 0
+
+    def sound(self, measured: Array) -> Array:
+        """Those of the measurements that have not gone back."""
+        at = self._places(measured["device"])
+        behind = np.logical_or.reduce([measured[name] < self.rows[name][at] for name in _RISING])
+        if behind.any():
+            measured = measured.compress(~behind)
+            at = self._places(measured["device"])
+        self._changed |= bool((measured["epoch"] > self.rows["epoch"][at]).any())
+        for name in ("epoch", "start", "in_kwh", "out_kwh", "tick"):
+            self.rows[name][at] = measured[name]
+        return measured
+
+    def note(self, measured: Array, commands: Array) -> None:
+        """After each step. A measurement names the version in force, and the answer to it says what that holds."""
+        newer = measured["version"] > self.rows["version"][self._places(measured["device"])]
+        if newer.any():
+            new = measured.compress(newer)
+            _, ours, theirs = np.intersect1d(new["device"], commands["device"], return_indices=True)
+            answers = commands[theirs]
+            answers = answers[(answers["action"] == Action.SET) & (answers["version"] == new["version"][ours])]
+            at = self._places(answers["device"])
+            for name in ("version", "scale", "enrolled"):
+                self.rows[name][at] = answers[name]
+            self._changed |= len(answers) > 0
+        self._ticks_unsaved += 1
+        if self._changed or self._ticks_unsaved >= _SAVING_GAP_TICKS:
+            self._saver.offer(self.rows.copy())
+            self._changed, self._ticks_unsaved = False, 0
+
+    def has_synced(self, record: Record) -> bool:
+        saved = self._saver.saved
+        return bool((saved["version"][saved["device"] == record.device] >= record.version).any())
+
+    def close(self) -> None:
+        if self._ticks_unsaved:
+            self._saver.offer(self.rows.copy())
+        self._saver.close()
+
+    def _places(self, devices: Array) -> Array | slice:
+        """Their rows, which are made for those that have none."""
+        if np.array_equal(devices, self.rows["device"]):
+            return slice(None)
+        if len(unknown := np.setdiff1d(devices, self.rows["device"])):
+            new = np.zeros(len(unknown), SHOWN)
+            new["device"] = unknown
+            self.rows = np.insert(self.rows, self.rows["device"].searchsorted(unknown), new)
+        return self.rows["device"].searchsorted(devices)
+
+    def _save(self, rows: Array) -> None:
+        nameplates.save(self._path, nameplates.Saved(rows, int(rows["tick"].max(initial=0)), {}))

@@ -1,0 +1,89 @@
+"""State that must outlive a power cut, saved without a tick ever waiting for the disk."""
+
+import itertools
+import threading
+from collections.abc import Callable
+from pathlib import Path
+from typing import Generic, TypeVar
+
+from fairvolt.files import sync
+from fairvolt.logs import log
+
+State = TypeVar("State")
+
+_REST_AFTER_FAILURE_S = 0.25
+
+
+class Saver(Generic[State]):
+    """Saves the newest state that it was offered, on a thread of its own, and tries again until that works."""
+
+    def __init__(
+        self,
+        save: Callable[[State], None],
+        saved: State,
+        failed: Callable[[OSError], None],
+        done: Callable[[], None] = lambda: None,
+    ) -> None:
+        """`failed` hears of the first failure in a row, and `done` of each change of `saved`."""
+        self.saved = self._newest = saved
+        self.problem: OSError | None = None  # of the latest attempt
+        self._save, self._failed, self._done = save, failed, done
+        self._closing = False
+        self._change = threading.Condition()
+        self._writer = threading.Thread(target=self._write, daemon=True)
+        self._writer.start()
+
+    def offer(self, state: State) -> None:
+        """It must not be changed afterwards."""
+        with self._change:
+            self._newest = state
+            self._change.notify()
+
+    def close(self) -> None:
+        """After one last attempt."""
+        with self._change:
+            self._closing = True
+            self._change.notify()
+        self._writer.join()
+
+    def _write(self) -> None:
+        last = False
+        while not last:
+            with self._change:
+                if self.problem:
+                    self._change.wait_for(lambda: self._closing, _REST_AFTER_FAILURE_S)
+                self._change.wait_for(lambda: self._newest is not self.saved or self._closing)
+                state, last = self._newest, self._closing
+            if state is not self.saved:
+                self._attempt(state)
+
+    def _attempt(self, state: State) -> None:
+        try:
+            self._save(state)
+        except OSError as error:
+            if not self.problem:
+                self._failed(error)
+            self.problem = error
+        else:
+            self.saved, self.problem = state, None
+            self._done()
+
+
+def log_failure(error: OSError) -> None:
+    log("cannot_save", level="error", problem=str(error))
+
+
+def write_whole(path: Path, content: bytes) -> None:
+    """Replaces the file whole or not at all, and returns once that would survive a power cut."""
+    draft = path.with_name(f".{path.name}.draft")
+    draft.write_bytes(content)
+    sync(draft)
+    draft.replace(path)
+    sync(*path.absolute().parents[:2])  # the folder may be new, too
+
+
+def set_aside(path: Path, problem: str) -> None:
+    """For a file whose content other processes can give back. Nothing is deleted."""
+    places = (path.with_name(f"damaged-{count}-{path.name}") for count in itertools.count(1))
+    place = path.rename(next(place for place in places if not place.exists()))
+    log("store_damaged", level="error", file=str(path), problem=problem, kept_as=place.name)

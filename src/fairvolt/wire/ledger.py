@@ -1,0 +1,138 @@
+"""A list of lines that only grows, kept on disk, and the rows by which two processes make theirs alike.
+
+Each says how many lines it holds, with a checksum of them all. Whoever has those and more sends the rest.
+"""
+
+import json
+import threading
+import zlib
+from collections.abc import Callable
+from pathlib import Path
+
+import numpy as np
+
+from fairvolt.errors import InputError, require_format
+from fairvolt.saving import Saver, log_failure, set_aside, write_whole
+from fairvolt.units import Array
+
+FORMAT = 1
+_PIECE_BYTES = 256
+HELD = np.dtype(
+    [
+        ("count", "<u4"),
+        ("check", "<u4"),
+        ("synced", "<u4"),
+        ("settled", "?"),  # from a grid process: it has all that was ever acknowledged
+        ("answered_count", "<u4"),  # and what the host said, if it holds other lines than those
+        ("answered_check", "<u4"),
+    ]
+)
+# A part of the line that turns one checksum into the next, so it fits in one place only, however late it comes.
+PIECE = np.dtype(
+    [("before", "<u4"), ("after", "<u4"), ("start", "<u2"), ("length", "<u2"), ("text", f"V{_PIECE_BYTES}")]
+)
+_LINES_AT_ONCE = 100
+_MOST_UNFINISHED = 20 * _LINES_AT_ONCE
+
+
+class Ledger:
+    """Any thread may append."""
+
+    def __init__(self, path: Path, saved: Callable[[], None] = lambda: None) -> None:
+        self.lines: list[bytes] = []
+        self._path, self._checks = path, [0]
+        self._unfinished: dict[int, dict[int, dict[int, bytes]]] = {}  # by the checksums before and after, and start
+        self._lock = threading.Lock()
+        for line in _read(path):
+            self._add(line)
+        self._saver = Saver(self._save, len(self), log_failure, saved)
+
+    def __len__(self) -> int:
+        return len(self.lines)
+
+    @property
+    def synced(self) -> int:
+        return self._saver.saved
+
+    @property
+    def problem(self) -> OSError | None:
+        return self._saver.problem
+
+    def append(self, line: bytes, after: int) -> bool:
+        """Only if the ledger still has that many lines."""
+        with self._lock:
+            if fits := after == len(self):
+                self._add(line)
+                self._saver.offer(len(self))
+        return fits
+
+    def held(self) -> Array:
+        held, synced, count = np.zeros(1, HELD), self.synced, len(self)
+        held["count"], held["check"], held["synced"] = count, self._checks[count], synced
+        return held
+
+    def begins_with(self, count: int, check: int) -> bool:
+        return count <= len(self) and self._checks[count] == check
+
+    def pieces(self, first: int, end: int) -> Array:
+        """Of the first of these lines."""
+        rows = [
+            (self._checks[at], self._checks[at + 1], start, len(line), line[start : start + _PIECE_BYTES])
+            for at, line in enumerate(self.lines[first : min(end, first + _LINES_AT_ONCE)], first)
+            for start in range(0, len(line), _PIECE_BYTES)
+        ]
+        return np.array(rows, PIECE)
+
+    def take(self, pieces: Array) -> bool:
+        """Whether it has grown."""
+        if len(self._unfinished) > _MOST_UNFINISHED:
+            self._unfinished.clear()
+        for before, after, start, length, text in pieces.tolist():
+            self._unfinished.setdefault(before, {}).setdefault(after, {})[start] = text[: length - start]
+        grown = False
+        while line := self._next_line(count := len(self)):
+            grown |= self.append(line, count)
+        return grown
+
+    def close(self) -> None:
+        self._saver.close()
+
+    def _next_line(self, count: int) -> bytes | None:
+        before = self._checks[count]
+        for after, parts in self._unfinished.get(before, {}).items():
+            if zlib.crc32(line := b"".join(parts[start] for start in sorted(parts)), before) == after:
+                del self._unfinished[before]
+                return line
+        return None
+
+    def _add(self, line: bytes) -> None:
+        self._checks.append(zlib.crc32(line, self._checks[-1]))
+        self.lines.append(line)
+
+    def _save(self, count: int) -> None:
+        write_ledger(self._path, self.lines[:count])
+
+
+def write_ledger(path: Path, lines: list[bytes]) -> None:
+    """The last line of the file vouches for the others."""
+    seal = json.dumps({"format": FORMAT, "crc32": zlib.crc32(b"".join(lines))}).encode()
+    write_whole(path, b"\n".join([*lines, seal, b""]))
+
+
+def _read(path: Path) -> list[bytes]:
+    try:
+        *lines, last = path.read_bytes().removesuffix(b"\n").split(b"\n")
+    except FileNotFoundError:
+        return []
+    except OSError as error:
+        raise InputError(f"{path}: cannot be read: {error.strerror}") from error
+    try:
+        seal = json.loads(last)
+        found, sound = seal["format"], seal["crc32"] == zlib.crc32(b"".join(lines))
+    except (ValueError, KeyError, TypeError):
+        sound = False
+    if not sound:
+        set_aside(path, "its checksum is wrong")
+        return []
+    require_format(path, found, FORMAT)
+    return lines
