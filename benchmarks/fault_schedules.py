@@ -12,11 +12,13 @@ sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 
 from drill_agent_schedules import AgentSchedule
 from drill_schedules import Schedule
+from drill_witness_schedules import WitnessSchedule
 
 
 def outcome(agents: bool, control: str | None, seed: int) -> Counter[str] | str:
     try:
-        return (AgentSchedule(seed) if agents else Schedule(seed, control=control)).run()
+        for_agents = WitnessSchedule if seed % 4 > 1 else AgentSchedule
+        return (for_agents(seed) if agents else Schedule(seed, control=control)).run()
     except Exception as error:
         where = error.__traceback__.tb_next.tb_next if error.__traceback__ and error.__traceback__.tb_next else None
         return f"seed {seed}, line {where and where.tb_lineno}: {error!r}"

@@ -11,7 +11,7 @@ REPAIR_S = 100
 
 
 class AgentSchedule:
-    """A majority of witnesses outlasts one bad disk, so during the storm only one box has old or empty ones."""
+    """During the storm one box has old or empty disks, and twins. `WitnessSchedule` strikes its neighbors' too."""
 
     def __init__(self, seed):
         self.random = pick = random.Random(seed)
@@ -32,6 +32,10 @@ class AgentSchedule:
         for _ in range(2 * self.shifts):
             street.after(pick.randint(60, STORM_TICKS - 50), self._shift_partition)
         street.run(STORM_TICKS / 10 + 8)
+        return self._finish()
+
+    def _finish(self):
+        street, pick = self.street, self.random
         self._settle()
         street.run_until(self._repaired, REPAIR_S)
         # Whatever was acknowledged must now outlast a power cut everywhere and the loss of two neighbors' disks.

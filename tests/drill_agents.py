@@ -54,11 +54,13 @@ class Box:
 class Street:
     """Each device has an operator who repeats one request at a time until it is settled."""
 
-    def __init__(self, count=4, reach=None, loss=0.2, seed=0):
-        """The boxes stand in a row, and each hears those up to `reach` places away."""
+    def __init__(self, count=4, reach=None, loss=0.2, seed=0, links=None):
+        """The boxes stand in a row, and each hears those up to `reach` places away, unless `links` lists the pairs."""
         self.random, self.loss, self.tick = random.Random(seed), loss, 1000
         self.devices = range(count)
         self.neighbors = [[n for n in self.devices if 0 < abs(n - d) <= (reach or count)] for d in self.devices]
+        if links:
+            self.neighbors = [[n for n in self.devices if (d, n) in links or (n, d) in links] for d in self.devices]
         self.inverters = [Inverter(KVA, KW) for _ in self.devices]
         self.disks = [VirtualDisk() for _ in self.devices]
         self.acknowledged = [Standing() for _ in self.devices]

@@ -16,7 +16,7 @@ from drill_agents import KVA, Street, copy_of
 from fairvolt.agent.data_folder import claim_folder
 from fairvolt.agent.ratings import Rating
 from fairvolt.agent.state import State
-from fairvolt.control.registry import agent_registry, recovery
+from fairvolt.control.registry import agent_registry, polls, recovery
 from fairvolt.control.registry.agent_registry import AgentRegistry
 from fairvolt.control.registry.witnesses import WitnessStore
 from fairvolt.errors import InputError
@@ -111,8 +111,9 @@ def test_an_empty_disk_waits_for_a_neighbor_that_saw_the_change():
 
 
 def test_without_a_majority_it_does_not(monkeypatch):
-    for module in (recovery, agent_registry):
+    for module in (polls, agent_registry):
         monkeypatch.setattr(module, "majority", lambda witnesses: 2)
+    monkeypatch.setattr(polls.Poll, "_meets_every_majority", lambda self, count: count > 0)
     with pytest.raises(AssertionError, match="past an acknowledged cut"):
         change_among_some_neighbors_and_start_among_others()
 

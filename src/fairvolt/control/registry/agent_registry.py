@@ -7,12 +7,13 @@ import numpy as np
 
 from fairvolt.control.registry.owner import RecordOwner
 from fairvolt.control.registry.placement import Placement
+from fairvolt.control.registry.polls import Witnesses
 from fairvolt.control.registry.records import Engagement, Entry, Request
 from fairvolt.control.registry.recovery import Inheritance, Recovery, Stage
 from fairvolt.control.registry.registry import Registry
 from fairvolt.control.registry.replication import OwnerContext
 from fairvolt.control.registry.transport import Message, MessageType, Transport
-from fairvolt.control.registry.witnesses import WitnessStore, majority
+from fairvolt.control.registry.witnesses import Memory, WitnessStore, claimant, is_from, majority, start_of
 from fairvolt.control.settings import NOBODY, Fleet
 from fairvolt.signals import Action
 from fairvolt.units import TICKS_PER_S, Array
@@ -28,12 +29,13 @@ class AgentRegistry(Registry):
         super().__init__(fleet, placement, seed, nonce)
         self.most_scale = 1.0  # until the inverter has told its nameplate
         self.transport = Transport(_BURST)
-        self.replicas = self._store = WitnessStore(self._answer_as_holder)
+        self.replicas = self._store = WitnessStore(self._answer_as_holder, nonce)
         self._device, self._nonce, self._inherited = int(self._ids[0]), nonce, inherited
-        self._witnesses = frozenset(fleet.neighbors[fleet.neighbors != NOBODY].tolist())
-        needed, host = majority(len(self._witnesses)), int(placement.hosts[0])
+        ids = frozenset(fleet.neighbors[fleet.neighbors != NOBODY].tolist())
+        self._witnesses, self._has_had_lease = Witnesses(ids, nonce), False
+        needed, host = majority(len(ids)), int(placement.hosts[0])
         context = OwnerContext(self._device, host, needed, 1, [], self.transport, self._store)
-        self._context = context._replace(most_hops=1, spare_copies=len(self._witnesses) - needed)
+        self._context = context._replace(most_hops=1, spare_copies=len(ids) - needed)
 
     @cached_property
     def recovery(self) -> Recovery:
@@ -51,12 +53,16 @@ class AgentRegistry(Registry):
         return self._owners[self._device].engagement if self._owners else None
 
     def doubt(self) -> None:
-        """It neither acts nor answers until its witnesses have confirmed that no later start has taken over."""
-        self.recovery.doubt()
+        """At each lease. It neither acts nor answers until its witnesses confirm that no later start has taken over."""
+        if self._has_had_lease:
+            self.recovery.doubt()
+        else:  # the first is part of its start
+            self.recovery.confirm()
+        self._has_had_lease = True
         self._follow()
 
     def start(self, rows: Array, stored: Iterable[Entry], blank: Array) -> None:
-        self.replicas.load(stored)
+        self._store.start(self._device, stored)
 
     def submit(self, row: int, request: Request) -> None:
         if self.is_current:
@@ -72,7 +78,8 @@ class AgentRegistry(Registry):
         if tick - self._tick > _FREEZE_TICKS:
             self.recovery.doubt()
         self._tick = tick
-        self.recovery.step(tick)
+        owner = self._owners.get(self._device)
+        self.recovery.step(tick, owner and (owner.copied or owner.record))
         self._follow()
 
     def _follow(self) -> None:
@@ -94,13 +101,27 @@ class AgentRegistry(Registry):
     def _hear(self, row: int, message: Message) -> None:
         if message.kind in _FOR_WITNESSES:
             self._store.serve(self._device, self._context.host, message)
-            if message.kind == MessageType.CLAIM:  # a witness is starting, and its copy may be old or gone
-                self._timers.check_soon(self._tick, self._device)
-        elif message.host in self._witnesses:
-            super()._hear(row, message)
+        if message.host not in self._witnesses.ids:
+            return
+        if message.kind == MessageType.CLAIM:
+            if (start := claimant(message)) is not None:
+                self._meet(message.host, start, caught_up=False)
+            return
+        self.recovery.hear_from(message.host)
+        if message.kind not in _FOR_WITNESSES:
+            self._meet(message.host, start_of(message), is_from(Memory.CAUGHT_UP, message))
+            if self._witnesses.counts(message):
+                super()._hear(row, message)
             self.recovery.hear(message)
             if self.is_current:
                 self._follow()
+
+    def _meet(self, witness: int, start: int, caught_up: bool) -> None:
+        if self._witnesses.meet(self._tick, witness, start, caught_up):  # its copies may be old or gone
+            self._timers.check_soon(self._tick, self._device)
+            self.recovery.forget_copy_on(witness)
+            for owner in self._owners.values():
+                owner.forget_copy_on(witness)
 
     def _commit(self, owner: RecordOwner, measurement: np.void | None) -> None:
         """The copies are the commit. A cut takes effect once the set-point is inside it, if there is a set-point."""

@@ -1,22 +1,22 @@
 """How an agent's start comes to hold an epoch and the record in force, and notices that it no longer does.
 
-    CLAIMING -> FETCHING -> ADOPTING -> CURRENT <-> CONFIRMING -> FENCED
+    CLAIMING -> FETCHING -> ADOPTING -> COLLECTING -> CURRENT <-> CONFIRMING -> FENCED
 
 A disk cannot tell that it is old, so every start goes through all of it. It acts only while CURRENT.
 """
 
-import struct
 from enum import Enum, auto
 from typing import NamedTuple
 
+from fairvolt.control.registry.briefing import Briefing
+from fairvolt.control.registry.polls import Poll, Witnesses
 from fairvolt.control.registry.records import VERSIONS_PER_EPOCH, Engagement, Record
 from fairvolt.control.registry.replication import OwnerContext, Replication, Search
 from fairvolt.control.registry.transport import Message, MessageType
-from fairvolt.control.registry.witnesses import WitnessStore, claim, epoch_of, majority
+from fairvolt.control.registry.witnesses import Memory, WitnessStore, claim, epoch_of
 
-_PATIENCE_TICKS = 10  # for the rest of the witnesses, once a majority has answered: some may have lost their disks too
-_EAGER_TICKS = 20
-_EAGER_GAP_TICKS, _LATER_GAP_TICKS = 2, 5
+_SILENCE_TICKS = 50  # then a neighbor is down, or not able to brief anybody
+_COLLECTING_TICKS = 300
 _SEARCH_TICKS = 100  # then the only holder has gone, and another majority will do
 
 
@@ -24,6 +24,7 @@ class Stage(Enum):
     CLAIMING = auto()  # a majority grants it an epoch, and says which version is the newest
     FETCHING = auto()  # that version, from its own disk or a witness
     ADOPTING = auto()  # stores it again under the new epoch, so that every later start finds it
+    COLLECTING = auto()  # catches up as a witness too, so that the next disk may be lost
     CURRENT = auto()
     CONFIRMING = auto()  # it may have been replaced meanwhile
     FENCED = auto()  # it has been
@@ -36,51 +37,12 @@ class Inheritance(NamedTuple):
     engagement: Engagement = Engagement()
 
 
-class _Poll:
-    """One question, repeated until the witnesses have answered it."""
-
-    def __init__(self, context: OwnerContext, witnesses: frozenset[int], question: Message) -> None:
-        self.granted: dict[int, int] = {}  # by witness: the version in its answer
-        self.refused: dict[int, int] = {}
-        self._context, self._witnesses, self._question = context, witnesses, question._replace(host=context.host)
-        self._age_ticks = self._majority_ticks = 0
-
-    @property
-    def won(self) -> bool:
-        complete = len(self.granted) + len(self.refused) == len(self._witnesses)
-        return self._has_majority and (complete or self._majority_ticks >= _PATIENCE_TICKS)
-
-    @property
-    def lost(self) -> bool:
-        return len(self._witnesses) - len(self.refused) < majority(len(self._witnesses))
-
-    @property
-    def _has_majority(self) -> bool:
-        return len(self.granted) >= majority(len(self._witnesses))
-
-    def hear(self, answer: Message) -> None:
-        if answer.body != self._question.body or answer.host not in self._witnesses:
-            return
-        if answer.kind == MessageType.OUTRANKED:
-            self.granted.pop(answer.host, None)
-            self.refused[answer.host] = answer.version
-        elif answer.kind == MessageType.GRANTED and answer.host not in self.refused:
-            self.granted[answer.host] = max(self.granted.get(answer.host, 0), answer.version)
-
-    def step(self, tick: int) -> None:
-        eager = self._age_ticks < _EAGER_TICKS or self._has_majority
-        if self._age_ticks % (_EAGER_GAP_TICKS if eager else _LATER_GAP_TICKS) == 0:
-            self._context.transport.send(self._context.device, self._question._replace(round=tick % 256))
-        self._age_ticks += 1
-        self._majority_ticks += self._has_majority
-
-
 class Recovery:
     def __init__(
         self,
         context: OwnerContext,
         store: WitnessStore,
-        witnesses: frozenset[int],
+        witnesses: Witnesses,
         table: Record,
         inherited: Inheritance,
         nonce: int,
@@ -89,9 +51,14 @@ class Recovery:
         self.record = table  # as adopted
         self._context, self._store, self._witnesses = context, store, witnesses
         self._table, self._inherited, self._nonce = table, inherited, nonce
-        self._questions = 0
+        self._briefing = Briefing(context, witnesses)
+        self._last_version = 0  # in force, as far as it knows
+        self._must_be_remembered = False  # it may have been replaced, which witnesses on empty disks would not know
+        self._heard_ticks: dict[int, int] = {}
+        self._tick: int | None = None
+        self._collect_until_tick: int | None = None
         self.stage: Stage
-        self._poll: _Poll
+        self._poll: Poll
         self._search: Search
         self._adoption: Replication
         self.claim()
@@ -103,25 +70,43 @@ class Recovery:
             return "a later start of this agent has taken over"
         if self.stage == Stage.FETCHING:
             return "it is catching up: no neighbor has given its record back yet"
-        adopting, needed = self.stage == Stage.ADOPTING, majority(len(self._witnesses))
-        if (answered := len(self._adoption.hosts if adopting else self._poll.granted)) >= needed:
-            return "it is catching up: enough neighbors have answered, and it waits for the rest or for its own disk"
-        return f"it is catching up: {answered} of its neighbors have answered, and it needs {needed}"
+        if self.stage == Stage.COLLECTING:
+            return f"it is catching up: it collects its copies of the records of {self._awaited()}"
+        if self.stage == Stage.ADOPTING:
+            return f"it is catching up: {self._adoption.missing}"
+        if self._is_forgotten():
+            return (
+                "its neighbors have lost their disks, so it cannot tell whether another box has replaced it; "
+                "if none has, restart it"
+            )
+        return f"it is catching up: {self._poll.missing}"
 
     def claim(self, above: int = 0) -> None:
         device = self._context.device
         self.epoch = max(self.epoch, above, epoch_of(self._store.highest(device, device))) + 1
         self._claim = claim(device, self.epoch, self._nonce)
-        self._ask(Stage.CLAIMING, MessageType.CLAIM, self._claim.encode())
+        question = Message(MessageType.CLAIM, device, self._claim.version, body=self._claim.encode())
+        self.stage, self._poll = Stage.CLAIMING, Poll(self._context, self._witnesses, question)
 
     def doubt(self) -> None:
         """It was frozen, or has lost its inverter for a while. Answers from before now prove nothing."""
-        if self.stage in (Stage.CLAIMING, Stage.FENCED):
-            return
-        self._questions += 1
-        self._ask(Stage.CONFIRMING, MessageType.CONFIRM, struct.pack("<II", self._nonce, self._questions))
+        self._must_be_remembered |= self.stage != Stage.CLAIMING and self._last_version > 0
+        self.confirm()
+
+    def confirm(self) -> None:
+        if self.stage not in (Stage.CLAIMING, Stage.FENCED):
+            self.stage, self._poll = Stage.CONFIRMING, Poll.confirming(self._context, self._witnesses, self.epoch)
+
+    def hear_from(self, neighbor: int) -> None:
+        """Anything but a claim. While it talks, it may be about to brief this start."""
+        self._heard_ticks[neighbor] = self._tick or 0
+
+    def forget_copy_on(self, witness: int) -> None:
+        if self.stage == Stage.ADOPTING:
+            self._adoption.hosts.discard(witness)
 
     def hear(self, answer: Message) -> None:
+        self._briefing.hear(answer)
         if self.stage in (Stage.CLAIMING, Stage.CONFIRMING):
             self._poll.hear(answer)
         elif answer.kind == MessageType.OUTRANKED:
@@ -129,10 +114,16 @@ class Recovery:
                 self.doubt()
         elif self.stage == Stage.FETCHING and answer.kind == MessageType.FOUND:
             self._search.hear(answer)
-        elif self.stage == Stage.ADOPTING:
+        elif self.stage == Stage.ADOPTING and self._witnesses.counts(answer):
             self._adoption.hear(answer)
 
-    def step(self, tick: int) -> None:
+    def step(self, tick: int, copied: Record | None) -> None:
+        """`copied` is the last change that a majority has stored, if it has made one."""
+        if self._tick is None:
+            self._heard_ticks = {id_: tick for id_ in self._witnesses.ids if self._store.memory(id_) == Memory.BLANK}
+        self._tick = tick
+        latest = copied if copied and copied.version > self.record.version else self.record
+        self._last_version = latest.version
         if self.stage == Stage.CLAIMING:
             self._step_claiming(tick)
         elif self.stage == Stage.CONFIRMING:
@@ -142,17 +133,21 @@ class Recovery:
         if self.stage == Stage.ADOPTING:
             self._adoption.step(tick)
             if self._adoption.done:
-                self.record, self.stage = self._adoption.record, Stage.CURRENT
-
-    def _ask(self, stage: Stage, kind: MessageType, body: bytes) -> None:
-        question = Message(kind, self._context.device, self.epoch * VERSIONS_PER_EPOCH, body=body)
-        self.stage, self._poll = stage, _Poll(self._context, self._witnesses, question)
+                self.record, self.stage = self._adoption.record, Stage.COLLECTING
+                latest = self.record
+        if self.stage == Stage.COLLECTING:
+            self._step_collecting(tick)
+        if self.stage in (Stage.ADOPTING, Stage.COLLECTING, Stage.CURRENT):
+            self._briefing.step(tick, self.epoch, None if self.stage == Stage.ADOPTING else latest)
+        else:
+            self._briefing.stop()
 
     def _step_claiming(self, tick: int) -> None:
         poll, device = self._poll, self._context.device
         if poll.refused:
             self.claim(above=epoch_of(max(poll.refused.values())))
-        elif self._context.save(self._claim, committed=0) and poll.won:
+        elif self._context.save(self._claim, committed=0) and poll.won(tick) and poll.has_waited:
+            poll.admit()
             newest = max((self._store.newest(device, device), *poll.granted.values()))
             self.stage, self._search = Stage.FETCHING, Search(self._context, newest, urgent=True)
             self._search.record = self._context.stored(newest) if newest else self._table
@@ -170,14 +165,32 @@ class Recovery:
         else:
             self._search.step(tick)
 
+    def _step_collecting(self, tick: int) -> None:
+        if self._collect_until_tick is None:
+            self._collect_until_tick = tick + _COLLECTING_TICKS
+        if tick >= self._collect_until_tick or not self._awaited():
+            self.stage, self._collect_until_tick = Stage.CURRENT, 0
+
+    def _awaited(self) -> list[int]:
+        talking = (id_ for id_, tick in self._heard_ticks.items() if (self._tick or 0) - tick < _SILENCE_TICKS)
+        return sorted(id_ for id_ in talking if self._store.memory(id_) != Memory.CAUGHT_UP)
+
+    def _is_forgotten(self) -> bool:
+        confirming = self.stage == Stage.CONFIRMING and self._must_be_remembered
+        return confirming and self._poll.is_complete and not self._poll.remembers(self._last_version)
+
     def _step_confirming(self, tick: int) -> None:
         poll = self._poll
-        if poll.lost:
+        won = poll.won(tick) and poll.has_waited and not self._is_forgotten()
+        later = max(poll.refused.values(), default=0)
+        if poll.lost or (poll.is_split and any(version % VERSIONS_PER_EPOCH for version in poll.refused.values())):
             self.stage = Stage.FENCED
-        elif not poll.won:
+        elif not (won or poll.is_split):
             poll.step(tick)
-        elif poll.refused or epoch_of(self.record.version) < self.epoch:
+        elif later or epoch_of(self.record.version) < self.epoch:
             # A few remember the claim of a start that came to nothing, or this one had not got as far as CURRENT.
-            self.claim(above=epoch_of(max(poll.refused.values(), default=0)))
+            self._must_be_remembered = False
+            self.claim(above=epoch_of(later))
         else:
-            self.stage = Stage.CURRENT
+            poll.admit()
+            self.stage, self._must_be_remembered = Stage.COLLECTING, False

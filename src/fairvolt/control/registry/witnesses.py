@@ -1,11 +1,35 @@
 """An agent's neighbors as witnesses. A real inverter keeps no epoch and no version, so a majority of them does.
 
 A witness that has granted an epoch, or holds a record of it, stores nothing more for an earlier one.
+It cannot tell that its own disk is old, so every answer says which start gives it, and whether that has caught up.
 """
+
+from collections.abc import Callable, Iterable
+from enum import IntEnum
 
 from fairvolt.control.registry.records import VERSIONS_PER_EPOCH, Entry, Record
 from fairvolt.control.registry.replicas import ReplicaStore
 from fairvolt.control.registry.transport import Message, MessageType
+
+_START_BYTES = 4
+_STARTS_IN_A_PART = 12
+
+
+class Memory(IntEnum):
+    """What one start of a witness knows of one record."""
+
+    UNPROVEN = 0  # it found a copy on its disk, which may be old
+    BLANK = 1  # it found none
+    CAUGHT_UP = 2  # the record's owner has briefed it since
+
+
+def start_of(answer: Message) -> int:
+    """The nonce of the witness's start. An answer has no other use for this field, nor for the next."""
+    return answer.committed
+
+
+def is_from(memory: Memory, answer: Message) -> bool:
+    return answer.served_host == memory
 
 
 def majority(witnesses: int) -> int:
@@ -21,7 +45,32 @@ def claim(device: int, epoch: int, nonce: int) -> Record:
     return Record(device, epoch * VERSIONS_PER_EPOCH, 0.0, False, 0.0, (nonce.to_bytes(8),))
 
 
+def claimant(message: Message) -> int | None:
+    """The nonce of the start that sent this CLAIM, unless it is damaged."""
+    record = Record.decode(message.device, message.version, message.body)
+    return int.from_bytes(record.request_hashes[0]) if record and record.request_hashes else None
+
+
+def last_word(record: Record, starts: list[int]) -> Message:
+    """Tells these starts of witnesses that they have caught up, if they hold this version or a later one."""
+    named = b"".join(start.to_bytes(_START_BYTES) for start in starts[:_STARTS_IN_A_PART])
+    return Message(MessageType.CONFIRM, record.device, record.version, body=named)
+
+
 class WitnessStore(ReplicaStore):
+    def __init__(self, send: Callable[[int, Message, int], None], nonce: int) -> None:
+        super().__init__(lambda holder, answer, host: send(holder, self._signed(answer), host))
+        self._nonce = nonce
+        self._memory: dict[int, Memory] = {}
+
+    def start(self, holder: int, stored: Iterable[Entry]) -> None:
+        self.load(stored)
+        held = self._synced.get(holder, {})
+        self._memory = {device: Memory.UNPROVEN for device, versions in held.items() if _newest(versions)}
+
+    def memory(self, device: int) -> Memory:
+        return self._memory.get(device, Memory.BLANK)
+
     def newest(self, holder: int, device: int) -> int:
         """The highest version of the record that is synced."""
         return _newest(self.versions(holder, device))
@@ -33,13 +82,15 @@ class WitnessStore(ReplicaStore):
 
     def serve(self, holder: int, host: int, message: Message) -> None:
         device = message.device
-        if message.kind == MessageType.CLAIM and not Record.decode(device, message.version, message.body):
+        if message.kind == MessageType.CLAIM and claimant(message) is None:
             return
         if message.kind != MessageType.FETCH and self._outranks(holder, message):
             self._reply(holder, host, message, MessageType.OUTRANKED, self.highest(holder, device))
         elif message.kind in (MessageType.STORE, MessageType.FETCH):
             super().serve(holder, host, message)
         elif message.kind == MessageType.CONFIRM or self.keep(_entry(holder, message), 0):
+            if self._is_last_word(holder, message):
+                self._memory[device] = Memory.CAUGHT_UP
             self._reply(holder, host, message, MessageType.GRANTED, self.newest(holder, device))
 
     def keep(self, entry: Entry, committed: int, answer: tuple[Message, int] | None = None) -> bool:
@@ -48,6 +99,17 @@ class WitnessStore(ReplicaStore):
             if other.device == entry.device and epoch_of(other.version) < epoch_of(entry.version):
                 syncing[other] = None  # the later start may be told of neither, so the earlier must not count on it
         return super().keep(entry, committed, answer)
+
+    def _is_last_word(self, holder: int, message: Message) -> bool:
+        named = [
+            int.from_bytes(message.body[at : at + _START_BYTES]) for at in range(0, len(message.body), _START_BYTES)
+        ]
+        names_a_record = message.version % VERSIONS_PER_EPOCH > 0
+        holds_it = _newest(self.versions(holder, message.device)) >= message.version
+        return names_a_record and holds_it and self._nonce in named
+
+    def _signed(self, answer: Message) -> Message:
+        return answer._replace(committed=self._nonce, served_host=self.memory(answer.device))
 
     def _outranks(self, holder: int, message: Message) -> bool:
         highest = self.highest(holder, message.device)

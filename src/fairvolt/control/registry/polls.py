@@ -1,0 +1,174 @@
+"""Which answers of an agent's witnesses count, and when there are enough of them.
+
+A witness that has started may have forgotten what it granted and stored. Its copies count only once it is admitted:
+the others, asked after it started, know of no later epoch. Its word counts in full only then, or once it has caught up.
+"""
+
+import struct
+from dataclasses import dataclass
+from typing import NamedTuple, Self
+
+from fairvolt.control.registry.records import VERSIONS_PER_EPOCH
+from fairvolt.control.registry.replication import OwnerContext
+from fairvolt.control.registry.transport import Message, MessageType
+from fairvolt.control.registry.witnesses import Memory, is_from, majority, start_of
+
+_OLD_DISKS = 1  # among the witnesses that have not caught up, as well as any that are empty and the agent's own
+_PATIENCE_TICKS = 10  # for the rest of the witnesses, once a majority has answered
+_SPLIT_TICKS = 50  # for the rest, where only they could tell whether a later claim came to anything
+_FRESH_TICKS = 50  # after that the witness may have lost the disk with its grant
+_EAGER_TICKS = 20
+_EAGER_GAP_TICKS, _LATER_GAP_TICKS = 2, 5
+
+
+@dataclass
+class Start:
+    """One start of a witness."""
+
+    met_tick: int
+    heard_tick: int
+    admitted: bool = False
+    caught_up: bool = False
+
+    @property
+    def trusted(self) -> bool:
+        return self.admitted or self.caught_up
+
+
+class Witnesses:
+    def __init__(self, ids: frozenset[int], nonce: int) -> None:
+        self.ids = ids
+        self.starts: dict[tuple[int, int], Start] = {}  # by witness and nonce: a witness may have a twin
+        self._nonce, self._questions = nonce, 0
+
+    def meet(self, tick: int, witness: int, nonce: int, caught_up: bool) -> bool:
+        """Whether that start is new."""
+        if is_new := (witness, nonce) not in self.starts:
+            for earlier in [key for key in self.starts if key[0] == witness][:-1]:
+                del self.starts[earlier]
+        start = self.starts.setdefault((witness, nonce), Start(tick, tick))
+        start.heard_tick, start.caught_up = tick, start.caught_up or caught_up
+        return is_new
+
+    def start_behind(self, answer: Message) -> Start:
+        return self.starts[answer.host, start_of(answer)]
+
+    def counts(self, answer: Message) -> bool:
+        """Anybody may give a record back, or ask for one."""
+        return answer.kind != MessageType.STORED or self.start_behind(answer).trusted
+
+    def new_question(self) -> bytes:
+        self._questions += 1
+        return struct.pack("<II", self._nonce, self._questions)
+
+
+class _Grant(NamedTuple):
+    version: int  # the newest that the witness holds
+    start: Start
+    blank: bool
+    asked_tick: int
+
+
+class Poll:
+    """One question, repeated until the witnesses have answered it."""
+
+    def __init__(self, context: OwnerContext, witnesses: Witnesses, question: Message) -> None:
+        self.refused: dict[int, int] = {}  # by witness: the highest version that it knows
+        self._context, self._witnesses, self._question = context, witnesses, question._replace(host=context.host)
+        self._grants: dict[int, _Grant] = {}
+        self._asked_ticks: dict[int, int] = {}  # by round
+        self._majority = majority(len(witnesses.ids))
+        self._age_ticks = self._majority_ticks = self._tick = 0
+
+    @classmethod
+    def confirming(cls, context: OwnerContext, witnesses: Witnesses, epoch: int) -> Self:
+        version, body = epoch * VERSIONS_PER_EPOCH, witnesses.new_question()
+        return cls(context, witnesses, Message(MessageType.CONFIRM, context.device, version, body=body))
+
+    @property
+    def granted(self) -> dict[int, int]:
+        """By witness: the newest version that it holds."""
+        return {witness: grant.version for witness, grant in self._valid().items()}
+
+    def won(self, tick: int) -> bool:
+        """A majority agrees, and it would know of any change or epoch that another majority has stored."""
+        self._tick = tick
+        grants = self._valid().values()
+        trusted = sum(grant.start.trusted for grant in grants)
+        unproven = sum(not (grant.start.trusted or grant.blank) for grant in grants)
+        knows = self._meets_every_majority(trusted + max(unproven - _OLD_DISKS, 0))
+        return len(grants) >= self._majority and (knows or self.is_complete)
+
+    def remembers(self, version: int) -> bool:
+        """Not so many have plainly lost their disks that they could have forgotten a later start."""
+        kept = [grant for grant in self._valid().values() if grant.start.trusted or not grant.blank]
+        holds = any(grant.start.trusted or grant.version >= version for grant in kept)
+        return not self._witnesses.ids or (holds and self._meets_every_majority(len(kept)))
+
+    @property
+    def is_complete(self) -> bool:
+        return not self._silent()
+
+    @property
+    def has_waited(self) -> bool:
+        return self.is_complete or self._majority_ticks >= _PATIENCE_TICKS
+
+    @property
+    def lost(self) -> bool:
+        return len(self._witnesses.ids) - len(self.refused) < self._majority
+
+    @property
+    def is_split(self) -> bool:
+        """A majority has answered, some one way and some the other, and the rest stay silent."""
+        return bool(self.refused) and self._majority_ticks >= _SPLIT_TICKS
+
+    @property
+    def missing(self) -> str:
+        if (answered := len(self._grants)) < self._majority:
+            return f"{answered} of its neighbors have answered, and it needs {self._majority}"
+        if self.won(self._tick):
+            return "enough neighbors have answered, and it waits for the rest or for its own disk"
+        return f"too many of its neighbors have yet to catch up themselves, so it also needs one of {self._silent()}"
+
+    def admit(self) -> None:
+        """Once it is won."""
+        for grant in self._valid().values():
+            grant.start.admitted = True
+
+    def hear(self, answer: Message) -> None:
+        if answer.body != self._question.body or answer.round not in self._asked_ticks:
+            return
+        if answer.kind == MessageType.OUTRANKED:
+            self._grants.pop(answer.host, None)
+            self.refused[answer.host] = answer.version
+        elif answer.kind == MessageType.GRANTED and answer.host not in self.refused:
+            start, blank = self._witnesses.start_behind(answer), is_from(Memory.BLANK, answer) or not answer.version
+            grant = _Grant(answer.version, start, blank, self._asked_ticks[answer.round])
+            if grant.asked_tick >= self._grants.get(answer.host, grant).asked_tick:
+                self._grants[answer.host] = grant
+
+    def step(self, tick: int) -> None:
+        self._tick = tick
+        self._grants = {id_: grant for id_, grant in self._grants.items() if tick - grant.asked_tick <= _FRESH_TICKS}
+        eager = self._age_ticks < _EAGER_TICKS or 0 < self._majority_ticks < _EAGER_TICKS
+        if self._age_ticks % (_EAGER_GAP_TICKS if eager else _LATER_GAP_TICKS) == 0:
+            self._asked_ticks[tick % 256] = tick
+            self._context.transport.send(self._context.device, self._question._replace(round=tick % 256))
+        self._age_ticks += 1
+        self._majority_ticks += len(self._grants) + len(self.refused) >= self._majority
+
+    def _valid(self) -> dict[int, _Grant]:
+        """A grant says nothing of what another witness, which has started since, may have forgotten."""
+        fresh = {id_: grant for id_, grant in self._grants.items() if self._tick - grant.asked_tick <= _FRESH_TICKS}
+        strangers = {id_: grant.start.met_tick for id_, grant in fresh.items() if not grant.start.trusted}
+        return {
+            id_: grant
+            for id_, grant in fresh.items()
+            if all(grant.asked_tick > met_tick for other, met_tick in strangers.items() if other != id_)
+        }
+
+    def _silent(self) -> list[int]:
+        return sorted(self._witnesses.ids - self._valid().keys() - self.refused.keys())
+
+    def _meets_every_majority(self, count: int) -> bool:
+        return count + self._majority > len(self._witnesses.ids)
