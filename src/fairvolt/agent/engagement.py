@@ -1,5 +1,6 @@
 """The operator's `engage` and `release`: each changes the record, and is answered once the driver has followed."""
 
+from concurrent.futures import Future
 from dataclasses import dataclass
 
 from fairvolt.agent.driver import Driver
@@ -10,6 +11,7 @@ from fairvolt.host.api_messages import ID_LIMIT, refuse_unknown_fields, seen_ver
 from fairvolt.host.api_server import Json
 
 _ANSWER_TICKS = REQUEST_TIMEOUT_TICKS + 5
+_NOT_WITHDRAWN = "the refusal of an `engage` is not stored yet"
 
 
 @dataclass(frozen=True, eq=False)
@@ -20,8 +22,9 @@ class EngagementRequest(Request):
 def parse_engagement(kind: EngagementKind, message: Json, device: int) -> Request:
     refuse_unknown_fields(message, {"id", "device", "alone", "seen_version"})
     request_id = f"{kind}\0{text_field(message, 'id', ID_LIMIT)}"  # one id may serve an engage and its release
-    # A release that cannot be told from a forgotten one is carried out.
-    seen_version = LATEST_VERSION if kind == "release" else seen_version_field(message)
+    # A release that says nothing of its age, and cannot be told from a forgotten one, is carried out.
+    is_ageless = kind == "release" and message.get("seen_version") is None
+    seen_version = LATEST_VERSION if is_ageless else seen_version_field(message)
     return EngagementRequest(
         request_id, device, kind, seen_version=seen_version, alone=message.get("alone") is not False
     )
@@ -32,6 +35,7 @@ class Engager:
         self._driver, self._state = driver, state
         self._engagement: Engagement | None = None
         self._probed_for = b""  # a request's hash: repeating it must not repeat the probe
+        self._withdrawal: Future[None] | None = None  # of an `engage` that has come to nothing
         self._until_tick: dict[Request, int] = {}
         self._recorded: list[Answer] = []
 
@@ -45,6 +49,10 @@ class Engager:
             return "engaged"
         return "watching" if self._state.now.to_restore is None else "releasing"
 
+    @property
+    def _is_withdrawing(self) -> bool:
+        return self._withdrawal is not None and not self._withdrawal.done()
+
     def follow(self, engagement: Engagement | None) -> None:
         self._engagement = engagement
         if engagement:
@@ -55,6 +63,8 @@ class Engager:
         """An answer if it must not reach the record yet."""
         if request.kind == "engage" and self.mode == "releasing":
             return Answer(request, "retry", self._driver.problem or "it is still being released")
+        if request.kind == "engage" and self._is_withdrawing:
+            return Answer(request, "retry", _NOT_WITHDRAWN)
         self._until_tick[request] = tick + _ANSWER_TICKS
         return None
 
@@ -66,7 +76,7 @@ class Engager:
             return
         if request.kind == "release":
             self._driver.refusal = ""
-        elif engagement.asked_by == request.hash != self._probed_for:
+        elif engagement.asked_by == request.hash != self._probed_for and not self._is_withdrawing:
             self._probed_for = request.hash
             if self.mode == "watching":
                 self._driver.ask_for_probe(request.alone)
@@ -95,6 +105,11 @@ class Engager:
         elif answer.status == "acknowledged" and mode == "probing":
             return Answer(request, "retry", driver.problem or "its inverter is being probed")
         elif answer.status == "acknowledged" and mode != "engaged":
+            if self._engagement and self._engagement.asked_by == request.hash:
+                # While the record names it, a repeat after a restart would be probed for again.
+                if mode == "watching" and not self._is_withdrawing:
+                    self._withdrawal = self._state.begin_saving(engaged=False)
+                return Answer(request, "retry", _NOT_WITHDRAWN)
             return Answer(
                 request, "refused", driver.refusal or "it was released or restarted since this was first asked"
             )

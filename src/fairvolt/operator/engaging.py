@@ -28,18 +28,19 @@ def ask_agents(args: argparse.Namespace, path: str, undone: str, at_once: int | 
 
     def ask(row: Json) -> Json:
         message = {"id": request_id, **row, **fields}
-        # One that is down must not hold up those whose turn comes after it.
-        answer = insist(lambda: client.status(row["device"]), time.monotonic() + _REACH_S) if at_once else {}
-        if "status" not in answer:
+        # One that is down must not hold up those whose turn comes after it. A release is tried whatever its state.
+        answer = insist(lambda: client.status(row["device"]), time.monotonic() + (_REACH_S if at_once else 0))
+        if "status" not in answer or not at_once:
             message |= {"seen_version": answer["version"]} if "version" in answer else {}
             answer = insist(lambda: client.call_host(row["device"], path, message), time.monotonic() + args.timeout)
         if answer["status"] != "acknowledged":
             missed.append(row["device"])
         return answer
 
-    code = commands.report(args, rows, ask, _describe, at_once)
-    if missed:
-        print(f"{len(missed)} of {len(rows)} {undone}: {', '.join(map(repr, sorted(missed)))}", file=sys.stderr)
+    with commands.sending("Repeat the command"):
+        code = commands.report(args, rows, ask, _describe, at_once)
+        if missed:
+            print(f"{len(missed)} of {len(rows)} {undone}: {', '.join(map(repr, sorted(missed)))}", file=sys.stderr)
     return code
 
 

@@ -106,9 +106,7 @@ class AgentRegistry(Registry):
         if message.kind == MessageType.CLAIM:
             if (start := claimant(message)) is not None:
                 self._meet(message.host, start, caught_up=False)
-            return
-        self.recovery.hear_from(message.host)
-        if message.kind not in _FOR_WITNESSES:
+        elif message.kind not in _FOR_WITNESSES:
             self._meet(message.host, start_of(message), is_from(Memory.CAUGHT_UP, message))
             if self._witnesses.counts(message):
                 super()._hear(row, message)

@@ -7,7 +7,7 @@ from fairvolt.control.registry.transport import Message, MessageType
 from fairvolt.control.registry.witnesses import last_word, start_of
 
 _SILENCE_TICKS = 50  # then it has gone again; its next answer will show if it has not
-_WORD_GAP_TICKS, _COPY_GAP_TICKS = 4, 5
+_WORD_GAP_TICKS, _REMINDER_GAP_TICKS, _COPY_GAP_TICKS = 4, 10, 5
 _TRY_TICKS, _REST_TICKS = 200, 400  # a witness whose disk is full must not take up the radio for good
 
 
@@ -58,8 +58,10 @@ class Briefing:
         if age_ticks % (_TRY_TICKS + _REST_TICKS) >= _TRY_TICKS:
             return
         lacking = {key for key in pupils if self._held.get(key, record.version) < record.version}
-        if lacking != pupils and age_ticks % _WORD_GAP_TICKS == 0:
-            self._send(tick, last_word(record, [nonce for _, nonce in sorted(pupils - lacking)]))
+        if age_ticks % (_WORD_GAP_TICKS if lacking != pupils else _REMINDER_GAP_TICKS) == 0:
+            self._send(
+                tick, last_word(record, [key[1] for key in sorted(pupils, key=lambda key: (key in lacking, key))])
+            )
         if (
             lacking
             and tick >= self._next_copy_tick

@@ -29,6 +29,7 @@ class Start:
     heard_tick: int
     admitted: bool = False
     caught_up: bool = False
+    replaced: bool = False  # a twin of it has answered since, and may have stored what this one has not
 
     @property
     def trusted(self) -> bool:
@@ -44,10 +45,13 @@ class Witnesses:
     def meet(self, tick: int, witness: int, nonce: int, caught_up: bool) -> bool:
         """Whether that start is new."""
         if is_new := (witness, nonce) not in self.starts:
-            for earlier in [key for key in self.starts if key[0] == witness][:-1]:
-                del self.starts[earlier]
+            earlier = [key for key in self.starts if key[0] == witness]
+            self.starts = {key: start for key, start in self.starts.items() if key not in earlier}
+            if earlier:
+                self.starts[earlier[-1]] = Start(tick, 0, replaced=True)
         start = self.starts.setdefault((witness, nonce), Start(tick, tick))
-        start.heard_tick, start.caught_up = tick, start.caught_up or caught_up
+        start.heard_tick = tick
+        start.caught_up |= caught_up and (start.admitted or not start.replaced)
         return is_new
 
     def start_behind(self, answer: Message) -> Start:
@@ -66,6 +70,7 @@ class _Grant(NamedTuple):
     version: int  # the newest that the witness holds
     start: Start
     blank: bool
+    doubtful: bool
     asked_tick: int
 
 
@@ -110,6 +115,11 @@ class Poll:
         return not self._silent()
 
     @property
+    def is_doubtful(self) -> bool:
+        holders = [grant for grant in self._valid().values() if not grant.blank]
+        return bool(holders) and all(grant.doubtful for grant in holders)
+
+    @property
     def has_waited(self) -> bool:
         return self.is_complete or self._majority_ticks >= _PATIENCE_TICKS
 
@@ -143,7 +153,9 @@ class Poll:
             self.refused[answer.host] = answer.version
         elif answer.kind == MessageType.GRANTED and answer.host not in self.refused:
             start, blank = self._witnesses.start_behind(answer), is_from(Memory.BLANK, answer) or not answer.version
-            grant = _Grant(answer.version, start, blank, self._asked_ticks[answer.round])
+            grant = _Grant(
+                answer.version, start, blank, is_from(Memory.DOUBTFUL, answer), self._asked_ticks[answer.round]
+            )
             if grant.asked_tick >= self._grants.get(answer.host, grant).asked_tick:
                 self._grants[answer.host] = grant
 

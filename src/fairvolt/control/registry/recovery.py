@@ -15,8 +15,8 @@ from fairvolt.control.registry.replication import OwnerContext, Replication, Sea
 from fairvolt.control.registry.transport import Message, MessageType
 from fairvolt.control.registry.witnesses import Memory, WitnessStore, claim, epoch_of
 
-_SILENCE_TICKS = 50  # then a neighbor is down, or not able to brief anybody
-_COLLECTING_TICKS = 300
+_BRIEFING_BEGINS_TICKS = 50  # or that neighbor is down, or lacks witnesses; it then cannot start without them either
+_BRIEFING_ENDS_TICKS = 300
 _SEARCH_TICKS = 100  # then the only holder has gone, and another majority will do
 
 
@@ -53,10 +53,7 @@ class Recovery:
         self._table, self._inherited, self._nonce = table, inherited, nonce
         self._briefing = Briefing(context, witnesses)
         self._last_version = 0  # in force, as far as it knows
-        self._must_be_remembered = False  # it may have been replaced, which witnesses on empty disks would not know
-        self._heard_ticks: dict[int, int] = {}
-        self._tick: int | None = None
-        self._collect_until_tick: int | None = None
+        self._collecting_ticks = 0
         self.stage: Stage
         self._poll: Poll
         self._search: Search
@@ -74,6 +71,8 @@ class Recovery:
             return f"it is catching up: it collects its copies of the records of {self._awaited()}"
         if self.stage == Stage.ADOPTING:
             return f"it is catching up: {self._adoption.missing}"
+        if self._is_misled():
+            return "it is catching up: its neighbors must first learn that no other boxes have replaced them"
         if self._is_forgotten():
             return (
                 "its neighbors have lost their disks, so it cannot tell whether another box has replaced it; "
@@ -90,16 +89,12 @@ class Recovery:
 
     def doubt(self) -> None:
         """It was frozen, or has lost its inverter for a while. Answers from before now prove nothing."""
-        self._must_be_remembered |= self.stage != Stage.CLAIMING and self._last_version > 0
+        self._store.may_be_replaced |= self.stage != Stage.CLAIMING and self._last_version > 0
         self.confirm()
 
     def confirm(self) -> None:
         if self.stage not in (Stage.CLAIMING, Stage.FENCED):
             self.stage, self._poll = Stage.CONFIRMING, Poll.confirming(self._context, self._witnesses, self.epoch)
-
-    def hear_from(self, neighbor: int) -> None:
-        """Anything but a claim. While it talks, it may be about to brief this start."""
-        self._heard_ticks[neighbor] = self._tick or 0
 
     def forget_copy_on(self, witness: int) -> None:
         if self.stage == Stage.ADOPTING:
@@ -119,9 +114,6 @@ class Recovery:
 
     def step(self, tick: int, copied: Record | None) -> None:
         """`copied` is the last change that a majority has stored, if it has made one."""
-        if self._tick is None:
-            self._heard_ticks = {id_: tick for id_ in self._witnesses.ids if self._store.memory(id_) == Memory.BLANK}
-        self._tick = tick
         latest = copied if copied and copied.version > self.record.version else self.record
         self._last_version = latest.version
         if self.stage == Stage.CLAIMING:
@@ -136,7 +128,7 @@ class Recovery:
                 self.record, self.stage = self._adoption.record, Stage.COLLECTING
                 latest = self.record
         if self.stage == Stage.COLLECTING:
-            self._step_collecting(tick)
+            self._step_collecting()
         if self.stage in (Stage.ADOPTING, Stage.COLLECTING, Stage.CURRENT):
             self._briefing.step(tick, self.epoch, None if self.stage == Stage.ADOPTING else latest)
         else:
@@ -146,7 +138,12 @@ class Recovery:
         poll, device = self._poll, self._context.device
         if poll.refused:
             self.claim(above=epoch_of(max(poll.refused.values())))
-        elif self._context.save(self._claim, committed=0) and poll.won(tick) and poll.has_waited:
+        elif (
+            self._context.save(self._claim, committed=0)
+            and poll.won(tick)
+            and poll.has_waited
+            and not self._is_misled()
+        ):
             poll.admit()
             newest = max((self._store.newest(device, device), *poll.granted.values()))
             self.stage, self._search = Stage.FETCHING, Search(self._context, newest, urgent=True)
@@ -165,18 +162,24 @@ class Recovery:
         else:
             self._search.step(tick)
 
-    def _step_collecting(self, tick: int) -> None:
-        if self._collect_until_tick is None:
-            self._collect_until_tick = tick + _COLLECTING_TICKS
-        if tick >= self._collect_until_tick or not self._awaited():
-            self.stage, self._collect_until_tick = Stage.CURRENT, 0
+    def _step_collecting(self) -> None:
+        self._collecting_ticks += 1
+        if not self._awaited():
+            self.stage, self._collecting_ticks = Stage.CURRENT, _BRIEFING_ENDS_TICKS
 
     def _awaited(self) -> list[int]:
-        talking = (id_ for id_, tick in self._heard_ticks.items() if (self._tick or 0) - tick < _SILENCE_TICKS)
-        return sorted(id_ for id_ in talking if self._store.memory(id_) != Memory.CAUGHT_UP)
+        store, ticks, met = self._store, self._collecting_ticks, {witness for witness, _ in self._witnesses.starts}
+        expected = met | {id_ for id_ in self._witnesses.ids if store.memory(id_) == Memory.BLANK}
+        briefers = expected | store.briefers if ticks < _BRIEFING_BEGINS_TICKS else store.briefers
+        return sorted(id_ for id_ in briefers if store.memory(id_) != Memory.CAUGHT_UP and ticks < _BRIEFING_ENDS_TICKS)
+
+    def _is_misled(self) -> bool:
+        """It has no record of its own, and would have to take the word of boxes that may have been replaced."""
+        device = self._context.device
+        return self.stage == Stage.CLAIMING and self._poll.is_doubtful and not self._store.newest(device, device)
 
     def _is_forgotten(self) -> bool:
-        confirming = self.stage == Stage.CONFIRMING and self._must_be_remembered
+        confirming = self.stage == Stage.CONFIRMING and self._store.may_be_replaced
         return confirming and self._poll.is_complete and not self._poll.remembers(self._last_version)
 
     def _step_confirming(self, tick: int) -> None:
@@ -189,8 +192,8 @@ class Recovery:
             poll.step(tick)
         elif later or epoch_of(self.record.version) < self.epoch:
             # A few remember the claim of a start that came to nothing, or this one had not got as far as CURRENT.
-            self._must_be_remembered = False
+            self._store.may_be_replaced = False
             self.claim(above=epoch_of(later))
         else:
             poll.admit()
-            self.stage, self._must_be_remembered = Stage.COLLECTING, False
+            self.stage, self._store.may_be_replaced = Stage.COLLECTING, False

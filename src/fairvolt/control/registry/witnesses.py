@@ -21,6 +21,7 @@ class Memory(IntEnum):
     UNPROVEN = 0  # it found a copy on its disk, which may be old
     BLANK = 1  # it found none
     CAUGHT_UP = 2  # the record's owner has briefed it since
+    DOUBTFUL = 3  # it may have been replaced by a twin, which would know more
 
 
 def start_of(answer: Message) -> int:
@@ -60,6 +61,8 @@ def last_word(record: Record, starts: list[int]) -> Message:
 class WitnessStore(ReplicaStore):
     def __init__(self, send: Callable[[int, Message, int], None], nonce: int) -> None:
         super().__init__(lambda holder, answer, host: send(holder, self._signed(answer), host))
+        self.may_be_replaced = False
+        self.briefers: set[int] = set()  # devices that have admitted this start
         self._nonce = nonce
         self._memory: dict[int, Memory] = {}
 
@@ -89,8 +92,7 @@ class WitnessStore(ReplicaStore):
         elif message.kind in (MessageType.STORE, MessageType.FETCH):
             super().serve(holder, host, message)
         elif message.kind == MessageType.CONFIRM or self.keep(_entry(holder, message), 0):
-            if self._is_last_word(holder, message):
-                self._memory[device] = Memory.CAUGHT_UP
+            self._hear_last_word(holder, message)
             self._reply(holder, host, message, MessageType.GRANTED, self.newest(holder, device))
 
     def keep(self, entry: Entry, committed: int, answer: tuple[Message, int] | None = None) -> bool:
@@ -100,16 +102,19 @@ class WitnessStore(ReplicaStore):
                 syncing[other] = None  # the later start may be told of neither, so the earlier must not count on it
         return super().keep(entry, committed, answer)
 
-    def _is_last_word(self, holder: int, message: Message) -> bool:
-        named = [
-            int.from_bytes(message.body[at : at + _START_BYTES]) for at in range(0, len(message.body), _START_BYTES)
-        ]
-        names_a_record = message.version % VERSIONS_PER_EPOCH > 0
-        holds_it = _newest(self.versions(holder, message.device)) >= message.version
-        return names_a_record and holds_it and self._nonce in named
+    def _hear_last_word(self, holder: int, message: Message) -> None:
+        """Unlike a poll, it names the version of a record."""
+        body, device = message.body, message.device
+        named = [int.from_bytes(body[at : at + _START_BYTES]) for at in range(0, len(body), _START_BYTES)]
+        if message.version % VERSIONS_PER_EPOCH and self._nonce in named:
+            self.briefers.add(device)
+            if _newest(self.versions(holder, device)) >= message.version:
+                self._memory[device] = Memory.CAUGHT_UP
 
     def _signed(self, answer: Message) -> Message:
-        return answer._replace(committed=self._nonce, served_host=self.memory(answer.device))
+        memory = self.memory(answer.device)
+        doubtful = self.may_be_replaced and memory != Memory.BLANK
+        return answer._replace(committed=self._nonce, served_host=Memory.DOUBTFUL if doubtful else memory)
 
     def _outranks(self, holder: int, message: Message) -> bool:
         highest = self.highest(holder, message.device)
