@@ -79,7 +79,7 @@ class AgentRegistry(Registry):
             self.recovery.doubt()
         self._tick = tick
         owner = self._owners.get(self._device)
-        self.recovery.step(tick, owner and (owner.copied or owner.record))
+        self.recovery.step(tick, (owner.copied or owner.record) if owner else None)
         self._follow()
 
     def _follow(self) -> None:
