@@ -1,4 +1,4 @@
-"""Whatever excuses a device does so for 3 s and the 4 s that these inverters need, and no longer."""
+"""Whatever excuses a device does so for 3 s, its lag and the ramp that it uses, and no longer."""
 
 import pytest
 from audit_runs import EVERY_DEVICE, audit, broken, feeder, first_breach, load, state, steps
@@ -20,7 +20,7 @@ def test_a_request_that_is_never_answered(kind):
 def test_a_request_that_arrives_late_still_has_its_excuse():
     line = feeder(event(5, "capacity", devices=[0], scale=0.5), duration_s=45)
     assert first_breach(audit(line, ratio=steps((0, 0.5), (35, FIRST_BEHIND))), "fairness")["t_s"] == pytest.approx(
-        35 + 7, abs=0.5
+        35 + 4, abs=0.5
     )
 
 
@@ -74,6 +74,6 @@ def test_a_fleet_that_keeps_restarting_does_not_cost_one_device_the_excuse_of_it
 @pytest.mark.parametrize(("late_s", "breaches"), [(1.1, set()), (1.2, {"not at limit"})])
 def test_a_fleet_that_keeps_restarting_is_not_judged_by_a_device_in_its_first_second(late_s, breaches):
     ratio = steps((0, 2), (24, [1.9, 2, 2, 2]), (24 + late_s, 2))
-    epoch = steps(*((4 * starts, [starts] * 4) for starts in range(6)), (24, [6, 5, 5, 5]), (26, [6] * 4))
+    epoch = steps(*((2 * starts, [starts] * 4) for starts in range(12)), (24, [12, 11, 11, 11]), (25.5, [12] * 4))
     summary = audit(feeder(load(1, 4.5), duration_s=27), ratio=ratio, epoch=epoch)
     assert broken(summary, "voltage") == breaches

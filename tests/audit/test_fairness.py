@@ -160,7 +160,7 @@ def test_a_restart_too_quick_to_miss_a_report_is_no_change_of_members():
     block = play(line, ratio=steps((0, FIRST_BEHIND)))
     assert first_breach(judge(line, block), "fairness")["t_s"] == 30.2
     assert first_breach(judge(line, doctored(block, "epoch", 10, 48, 3, 2)), "fairness")["t_s"] == 30.2
-    assert first_breach(judge(line, doctored(block, "epoch", 29, 48, 0, 2)), "fairness")["t_s"] == 29 + 3 + 4.1
+    assert first_breach(judge(line, doctored(block, "epoch", 29, 48, 0, 2)), "fairness")["t_s"] == 29 + 3 + 0.9
 
 
 @pytest.mark.parametrize(

@@ -101,16 +101,16 @@ def test_a_late_creep_one_way():
     assert first_breach(summary, "fallback")["t_s"] == pytest.approx(76, abs=1)
 
 
-def test_a_device_may_take_over_what_those_that_hear_let_go():
-    def run(others):
-        ratio = steps((0, [0.5, 0.5, 0.5, 0.2]), (35, [others, others, others, 0.6]))
-        return audit(feeder(load(0, 2), duration_s=40), ratio=ratio, silent=steps((5, [0, 0, 0, 1])))
-
-    assert (state(run(0), "fallback"), state(run(0.5), "fallback")) == ("kept", "broken")
+@pytest.mark.parametrize(("load_to", "others", "verdict"), [(2.4, 0, "kept"), (2.4, 0.5, "broken"), (2, 0, "broken")])
+def test_a_device_may_take_over_what_those_that_hear_let_go_only_if_its_bus_needs_it(load_to, others, verdict):
+    ratio = steps((0, [0.5, 0.5, 0.5, 0.2]), (35, [others, others, others, 0.6]))
+    summary = audit(feeder(load(0, load_to), duration_s=40), ratio=ratio, silent=steps((5, [0, 0, 0, 1])))
+    assert state(summary, "fallback") == verdict
 
 
 def test_a_rule_that_has_no_radio_is_not_judged():
     line = sagging(duration_s=12)
     block = play(line, ratio=steps((0, -1)), silent=SILENT)
     assert state(judge(line, block), "fallback") == "broken"
-    assert state(judge(line, doctored(block, "transmissions", 0, 12, slice(None), 0)), "fallback") == "not exercised"
+    assert state(judge(line, block, radio=False), "fallback") == "not exercised"
+    assert state(judge(line, doctored(block, "transmissions", 0, 12, slice(None), 0)), "fallback") == "broken"

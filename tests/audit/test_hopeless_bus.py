@@ -40,8 +40,8 @@ def test_a_return_may_cost_another_bus_five_thousandths(out_pu, verdict):
     assert state(audit(see_saw(out_pu)), "voltage") == verdict
 
 
-@pytest.mark.parametrize(("out_pu", "verdict"), [(0.008, "excused"), (0.0115, "broken")])
-def test_the_worst_may_be_a_hundredth_from_the_best_only_to_keep_another_in(out_pu, verdict):
+@pytest.mark.parametrize(("out_pu", "verdict"), [(0.004, "excused"), (0.008, "broken"), (0.0115, "broken")])
+def test_the_worst_may_be_five_thousandths_from_the_best_even_to_keep_another_in(out_pu, verdict):
     ratio = (out_pu + 0.0002) / 0.0108  # a ratio of 1 moves both by 0.0108 pu
     assert state(audit(see_saw(out_pu), ratio=steps((0, min(ratio, 1.2)))), "voltage") == verdict
     assert state(audit(see_saw(0.02), ratio=steps((0, 0.6))), "voltage") == "broken"

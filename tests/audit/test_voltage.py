@@ -108,15 +108,15 @@ def test_a_battery_held_by_its_floor_counts_as_at_its_limit():
 def test_a_restarted_controller_has_three_seconds_and_its_ramp():
     line = feeder(load(1, 4.5), event(12, "crash", devices=[0], down_s=4.0), duration_s=30)
     script = {"down": steps((12, [1, 0, 0, 0]), (16, 0)), "epoch": steps((16, [1, 0, 0, 0]))}
-    assert state(audit(line, ratio=steps((1, 2), (16, [0, 2, 2, 2]), (23, 2)), **script), "voltage") == "excused"
+    assert state(audit(line, ratio=steps((1, 2), (16, [0, 2, 2, 2]), (19, 2)), **script), "voltage") == "excused"
     assert broken(audit(line, ratio=steps((1, 2), (16, [0, 2, 2, 2])), **script), "voltage") == {"not at limit"}
 
 
-def test_capacity_that_a_heal_brings_is_due_ten_seconds_later():
+def test_capacity_that_a_heal_brings_is_due_once_the_news_has_crossed_and_the_excuse_has_ended():
     line = feeder(event(0, "partition", devices=[3]), load(1, 2.7), event(15, "heal"), duration_s=30)
     alone = (1, [0, 0, 0, 2])
-    assert verdicts(audit(line, ratio=steps(alone, (22, 2)))) == {("short of capacity", True)}
-    assert first_breach(audit(line, ratio=steps(alone)), "voltage")["t_s"] == 25
+    assert verdicts(audit(line, ratio=steps(alone, (19, 2)))) == {("short of capacity", True)}
+    assert first_breach(audit(line, ratio=steps(alone)), "voltage")["t_s"] == pytest.approx(19.7, abs=0.6)
     assert first_breach(audit(line, ratio=steps(alone, (17, 0))), "voltage")["t_s"] == pytest.approx(17.1)
 
 

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from interrupted_runs import contents, stopped_at_every_piece
+from interrupted_runs import stopped_at_every_piece
 
 import fairvolt
 from fairvolt.grid.network import build_network
@@ -106,29 +106,14 @@ def test_a_run_with_regulators_goes_on_to_the_very_same_record(feeder, tmp_path,
     assert stops == 4 and stopped == whole and whole["summary.json"]["tap_operations"]
 
 
-@pytest.mark.parametrize(("source_pu", "stands"), [(1.0, True), (0.9, False)])
-def test_with_members_parts_stand_only_for_a_calm_day(feeder, tmp_path, monkeypatch, source_pu, stands):
-    for name, seconds in (("PART_S", 30), ("WARM_UP_S", 15), ("OVERLAP_S", 12)):
-        monkeypatch.setattr(f"fairvolt.simulation.parts.{name}", seconds)
-    day = with_regulators(replace(feeder, duration_s=120, solar=0.1), "member")
-    day = with_events(day, [{"at_s": 50, "kind": "source", "to": source_pu}])
-    serial, usual, stopped = (tmp_path / name for name in ("serial", "whole", "stopped"))
-    *_, stops = stopped_at_every_piece(monkeypatch, tmp_path, day, record="light")
-    assert contents(stopped) == contents(usual) and stops == (not stands)
-    monkeypatch.setattr("fairvolt.simulation.team.KEEP_EVERY_S", 1e9)
-    fairvolt.simulate(day, serial, jobs=1, record="light", parts=1)
-    assert ("parts" in contents(usual)["summary.json"]) == stands
-    assert stands or contents(usual) == contents(serial)
-    assert fairvolt.simulate(day, jobs=2, parts=4).summary["parts"]["count"] == 4
-
-
 def test_a_row_with_members_says_so_also_where_the_scenario_has_them(feeder):
     """Or "it holds under none" would hide what has to be bought."""
     names = {row.regulators: row.name for row in rows_of(with_regulators(feeder, "member"), ["none"])}
     assert (names["own"], names["member"]) == ("none", "none+member")
 
 
-def test_a_day_with_regulators_under_their_own_control_is_cut_only_on_request(feeder):
+def test_a_day_with_regulators_is_cut_only_on_request(feeder):
     day = replace(feeder, duration_s=50_400)
     assert len(cut_into_parts(day, "light", None)) == 1
-    assert len(cut_into_parts(day, "light", 28)) == len(cut_into_parts(with_regulators(day, "member"), "light", None))
+    assert len(cut_into_parts(with_regulators(day, "member"), "light", None)) == 1
+    assert len(cut_into_parts(day, "light", 28)) == 28

@@ -17,7 +17,6 @@ from fairvolt.simulation import dispatch, parts, scouting
 @pytest.fixture(autouse=True)
 def short_parts(monkeypatch):
     for module, name, seconds in (
-        (parts, "PART_S", 60),
         (parts, "WARM_UP_S", 25),
         (parts, "OVERLAP_S", 12),
         (scouting, "EVERY_S", 20),
@@ -36,7 +35,7 @@ def feeder(*sun, duration_s=240):
 
 
 def both(scenario, control):
-    return [fairvolt.simulate(scenario, control=control, record="light", jobs=1, parts=count) for count in (1, None)]
+    return [fairvolt.simulate(scenario, control=control, record="light", jobs=1, parts=count) for count in (None, 4)]
 
 
 def test_with_nothing_to_carry_over_the_figures_are_those_of_the_serial_run():
@@ -47,7 +46,9 @@ def test_with_nothing_to_carry_over_the_figures_are_those_of_the_serial_run():
     for key in ("recovery_s", "out_of_band_bus_s", "v_max_pu", "v_max_s", "duration_s", "record"):
         assert cut.summary[key] == serial.summary[key]
     assert cut.summary["sun_kwh"] == pytest.approx(serial.summary["sun_kwh"])
-    assert cut.promises().state.equals(serial.promises().state)
+    for name, promise in serial.summary["promises"].items():
+        stands = promise["state"] in ("broken", "not promised")
+        assert cut.summary["promises"][name]["state"] == (promise["state"] if stands else "unproven")
     assert cut.verdicts()[["from_s", "to_s"]].equals(serial.verdicts()[["from_s", "to_s"]])
     assert cut.feeders().equals(serial.feeders())
     assert cut.devices().p_kw.equals(serial.devices().p_kw)
@@ -67,6 +68,19 @@ def test_charge_carries_over_and_the_run_says_how_well():
     assert cut.summary["parts"]["charge_gap_most"] == pytest.approx(gap, abs=moved / 100)
     assert cut.summary["kvarh"] == pytest.approx(serial.summary["kvarh"], rel=0.01)
     assert "Approximate: simulated in 4 parts" in cut.summary["notes"][0]
+
+
+def test_a_long_run_is_serial_unless_parts_are_asked_for():
+    assert len(parts.cut_into_parts(feeder(duration_s=86_400), "light", None)) == 1
+
+
+def test_a_run_in_parts_proves_no_promise_whichever_version_stored_it(tmp_path):
+    summary = fairvolt.simulate(feeder([0, 0.5], [100, 0.5], duration_s=100), tmp_path, jobs=1, parts=2).summary
+    assert {(each["state"], each["kept"]) for each in summary["promises"].values()} == {("unproven", False)}
+    for promise in summary["promises"].values():
+        promise |= {"state": "kept", "kept": True}
+    (tmp_path / "live-summary.json").write_text(json.dumps(summary))
+    assert main(["check", str(tmp_path)]) == 2
 
 
 def verdict(folder):
@@ -120,7 +134,6 @@ def test_an_interrupted_run_goes_on_to_the_same_result_on_any_number_of_cores(tm
 
 def test_only_weather_is_cut_and_only_with_a_light_record():
     crashing = replace(feeder(), events=(event(5, "crash", devices=[1], down_s=1),))
-    assert len(parts.cut_into_parts(crashing, "light", None)) == len(parts.cut_into_parts(feeder(), "full", None)) == 1
     for scenario, options, cause in (
         (crashing, {"parts": 2}, "must be weather, not crash"),
         (feeder(), {"parts": 2, "record": "full"}, "must be light"),
@@ -138,5 +151,5 @@ def test_a_part_goes_on_from_its_middle(tmp_path, monkeypatch):
 
 def test_a_comparison_in_parts_is_labelled(tmp_path):
     table = fairvolt.compare(feeder(duration_s=100), tmp_path, rules=["none", "central"], jobs=2, parts=2)
-    assert table.promises_broken["central"] == ""
+    assert "voltage" in table.promises_broken["central"]
     assert "Approximate: simulated in 2 parts" in (tmp_path / "compare.html").read_text()

@@ -20,7 +20,7 @@ class Accounts:
     def feed(self, stretch: Stretch) -> None:
         plant, block, sums = self._plant, stretch.block, self._sums
         sun_kw = block.sun_kw * plant.connected(block.enrolled)
-        lost_kw = (sun_kw - block.p_kw) * plant.is_solar
+        lost_kw = (plant.neutral_kw(sun_kw, block.scale) - block.p_kw) * plant.is_solar
         if block.service.any():
             sums["tripped_kwh"] += (lost_kw * (block.service != Service.IN_SERVICE)).sum(axis=0) * _TICK_H
             lost_kw *= block.service == Service.IN_SERVICE
@@ -33,8 +33,8 @@ class Accounts:
             sums["out_of_band_s"] += (
                 np.count_nonzero(plant.side_of(block.v_pu) * plant.connected(block.enrolled), axis=0) * TICK_S
             )
-        if not plant.obeys.all():
-            sums["driven_in_vain_s"] += np.count_nonzero(block.cmd_kvar, axis=0) * ~plant.obeys * TICK_S
+        if (useless := plant.useful_kvar == 0).any():
+            sums["driven_in_vain_s"] += np.count_nonzero(block.cmd_kvar, axis=0) * useless * TICK_S
 
     def columns(self) -> dict[str, Array]:
         """A value for each of the region's devices."""

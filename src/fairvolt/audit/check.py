@@ -12,7 +12,7 @@ from fairvolt.audit.findings import Findings
 from fairvolt.audit.hearing import host_links
 from fairvolt.audit.requests import parse
 from fairvolt.audit.roster import loses_disks
-from fairvolt.audit.summary import FILE, Summary, exit_code, summarize, write_summary
+from fairvolt.audit.summary import FILE, Summary, exit_code, summarize, without_proof, write_summary
 from fairvolt.errors import InputError
 from fairvolt.record import first_placement, layout
 from fairvolt.record.read import Record
@@ -29,7 +29,7 @@ def check(folder: Path | str, jobs: int | None = None, must_save: bool = False) 
     """Returns the summary, and writes it and the series into the record. A read-only one still gets its verdict."""
     record = Record(folder)
     # An earlier verdict must not outlive a record that can no longer be read.
-    with suppress(OSError):
+    with suppress(OSError, InputError):
         files.withdraw(record.folder / FILE, "summary")
     return _saved(folder, *audit_record(record, jobs), must_save)
 
@@ -37,7 +37,8 @@ def check(folder: Path | str, jobs: int | None = None, must_save: bool = False) 
 def audit_record(record: Record, jobs: int | None = None) -> tuple[Summary, list[Findings] | None]:
     """Writes nothing. A light record has no findings, only the verdict that it kept."""
     if record.light:
-        return record.stored_summary(), None
+        stored = record.stored_summary()
+        return without_proof(stored) if "parts" in stored else stored, None
     requests = record.requests()
     # The scenario's own operator is known from its events.
     asked = [(r.device, round(r.sent_s * TICKS_PER_S), 0) for r in parse(requests) if _by_hand(r.id, r.refused)]

@@ -12,6 +12,7 @@ from fairvolt.units import TICKS_PER_S, Array
 
 CLOSE_PU = 0.005  # to the best dispatch; also what one bus's return may cost another
 
+_EASED_PU = 0.0005
 _SEARCH_EVERY_TICKS = 5 * TICKS_PER_S
 _EASIEST, _IN_TURN = 2, 2  # the buses that one search tries to bring back
 _OUTWARD = np.array([[-1], [1]])
@@ -19,11 +20,11 @@ _UNDECIDED = Verdict(UNDECIDED, True, "the linear program for its conflict has n
 
 
 class Conflicts:
-    """A bus's return may cost the worst one CLOSE_PU, so the worst may be twice that from the best for its sake."""
+    """The worst bus must be within CLOSE_PU of the best dispatch, and a bus that can return for less than that must."""
 
     def __init__(self, plant: Plant) -> None:
         self._plant, self._band_pu = plant, np.array([[plant.low_pu], [plant.high_pu]])
-        self._gentle, self._best, self._rescue = Dispatch(plant), Dispatch(plant), Dispatch(plant)
+        self._gentle, self._best, self._rescue, self._easing = (Dispatch(plant) for _ in range(4))
         self._tried_at = np.full(len(plant.scenario.buses), -NEVER)
         self._searched: dict[tuple[int, int], tuple[int, Verdict]] = {}  # by the group's first device, and the side
 
@@ -35,8 +36,8 @@ class Conflicts:
         worst_pu, margin_pu = excess_pu.max(), what_if.margin_pu
         stays_in_pu = np.where(excess_pu > 0, np.inf, np.maximum(excess_pu / 2, -margin_pu))
         unharmed_pu = np.where(_OUTWARD * (what_if.bare_pu[what_if.buses] - self._band_pu) > 0, np.inf, PUSHED_PU)
-        gentle_pu = self._limits(np.minimum(stays_in_pu, max(-margin_pu, worst_pu - CLOSE_PU)))
-        best_pu = self._limits(np.minimum(unharmed_pu, max(-margin_pu, worst_pu - 2 * CLOSE_PU)))
+        better_pu = max(-margin_pu, worst_pu - CLOSE_PU)
+        gentle_pu, best_pu = (self._limits(np.minimum(each, better_pu)) for each in (stays_in_pu, unharmed_pu))
         for dispatch, limits_pu in ((self._gentle, gentle_pu), (self._best, best_pu)):
             if (better := dispatch.reaches(what_if, limits_pu)) is not False:
                 return Verdict(CONFLICT, None) if better else _UNDECIDED
@@ -44,11 +45,22 @@ class Conflicts:
             return Verdict(CONFLICT, True)
         key = int(case.stretch.groups.first[case.group]), case.side
         if case.tick - self._searched.get(key, (-NEVER,))[0] >= _SEARCH_EVERY_TICKS:
-            ceiling_pu = max(worst_pu + max(self._best.floor_pu(what_if, best_pu), 0), 2 * CLOSE_PU - margin_pu)
+            ceiling_pu = np.inf
+            if self._pays_for_another(what_if, worst_pu, stays_in_pu, unharmed_pu):
+                # Return upon return would lead away from the best dispatch, and then no state would be right.
+                ceiling_pu = better_pu + max(self._best.floor_pu(what_if, best_pu), 0) + CLOSE_PU
             allowed_pu = np.minimum(stays_in_pu, np.minimum(np.maximum(excess_pu, 0) + CLOSE_PU, ceiling_pu))
             self._searched[key] = case.tick, self._one_that_could_return(case, what_if, allowed_pu)
         tick, verdict = self._searched[key]
         return verdict if tick == case.tick else Verdict(CONFLICT, True)
+
+    def _pays_for_another(self, what_if: WhatIf, worst_pu: float, stays_in_pu: Array, unharmed_pu: Array) -> bool:
+        """Whether the worst bus could be eased, but only by putting out one that is in band."""
+
+        def eased(allowed_pu: Array) -> bool | None:
+            return self._easing.reaches(what_if, self._limits(np.minimum(allowed_pu, worst_pu - _EASED_PU)))
+
+        return bool(eased(unharmed_pu)) and not eased(stays_in_pu)
 
     def _one_that_could_return(self, case: Overdue, what_if: WhatIf, allowed_pu: Array) -> Verdict:
         """A hopeless bus excuses no other. All are tried together, then the easiest alone, and the rest in turn."""

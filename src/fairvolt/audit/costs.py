@@ -88,7 +88,9 @@ class Costs:
         self._solved_until, self._solved_pu = stretch.first_tick + _STEADY_TICKS, bare_pu
         connected, enrolled = plant.connected(block.enrolled[at]), block.enrolled[at]
         scale, sun_kw = block.scale[at] * connected, block.sun_kw[at] * connected
-        if self._upstream.applies:
+        if plant.scenario.circuit is None:
+            watched = watched & (plant.scenario.buses.parent >= 0)  # a source's own bus is held
+        else:
             # Taps that the run's own fight wound up would excuse that fight, so these follow the weather alone.
             kw = plant.output_kw(0 * sun_kw, 0 * sun_kw, sun_kw, scale)
             neutral = Point(kw, 0 * kw, *stretch.skies[at][1:], self._switches)
@@ -105,7 +107,7 @@ class Costs:
         kw, kvar = table.power(self._least.solve(table, sun_kw, *stretch.skies[at][1:], scale, watched)[devices.zone])
         battery_kw = kw * plant.is_battery
         given_kw, kvar = plant.output(kw, kvar, sun_kw, scale)
-        curtailed_kw = (sun_kw - given_kw) * plant.is_solar
+        curtailed_kw = (plant.neutral_kw(sun_kw, scale) - given_kw) * plant.is_solar
         efficiency = np.maximum(devices.efficiency, 1e-9)
         drain = np.where(kw > 0, battery_kw / efficiency, battery_kw * efficiency) / np.maximum(plant.kwh, 1e-9)
         self._least_power = np.array([abs(kvar).sum(), abs(battery_kw).sum(), curtailed_kw.sum()], float), drain

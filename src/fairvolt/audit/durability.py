@@ -6,6 +6,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
+from fairvolt.audit.excuses import LATE_AGE_TICKS
 from fairvolt.audit.groups import Groups
 from fairvolt.audit.plant import CHARGE_ERROR, Plant
 from fairvolt.audit.ratio_table import VAR_SHARE
@@ -100,7 +101,12 @@ class Durability:
         estimate, soc = block.soc_estimate.take(rows, axis=1), block.soc.take(rows, axis=1)
         # An estimate answers the tick before its row, and a tiny battery moves by more than the tolerance in one.
         answered = stretch.before("soc").take(rows, axis=1)
-        error = np.minimum(abs(estimate - soc), abs(estimate - answered)) * block.running.take(rows, axis=1)
+        # A report has no time of its own. Only the command that is accepted with it shows that it is new.
+        age_ticks, unchanged = block.command_age_ticks, block.soc_estimate == stretch.before("soc_estimate")
+        fresh = block.running & stretch.accepted & ~(unchanged & (stretch.before("command_age_ticks") > LATE_AGE_TICKS))
+        late_by = abs(soc - answered) * (np.maximum(age_ticks.take(rows, axis=1), 1) - 1)
+        error = np.maximum(np.minimum(abs(estimate - soc), abs(estimate - answered)) - late_by, 0)
+        error *= fresh.take(rows, axis=1)
         if not error.max(initial=0) <= self.worst_charge_error:
             self.worst_charge_error = float(np.fmax.reduce(error, axis=None, initial=self.worst_charge_error))
             driven = abs(block.cmd_kw) > abs(stretch.before("cmd_kw"))

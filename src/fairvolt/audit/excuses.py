@@ -23,9 +23,8 @@ class Excused:
 
 class Excuses:
     def __init__(self, plant: Plant) -> None:
-        self._plant = plant
         count = len(plant.kind)
-        self._until = np.full(count, -1)  # the latest that its ramp could take to bring it back
+        self._caused_at = np.full(count, -NEVER)  # unless it has come back since
         self._last_away = np.full(count, -1)
         self._by_silence = np.zeros(count, bool)
         self._requests = RequestExcuse(count)
@@ -38,23 +37,23 @@ class Excuses:
 
     def clear(self) -> None:
         """Every output is neutral, so nobody has anywhere to come back from."""
-        self._until[:] = -1
+        self._caused_at[:] = -NEVER
 
     def feed(self, stretch: Stretch, span: Span, doubted: Array) -> Excused | None:
         groups, scale, standing = stretch.groups, stretch.block.scale, stretch.standing
         silent = stretch.silent & stretch.talked_to
-        cause = silent | (scale != stretch.before("scale")) | standing.faulty | doubted | ~stretch.able
-        excuse_ticks = self._plant.excuse_ticks(scale[-1])
+        cause = silent | (scale != stretch.before("scale")) | stretch.misled | doubted | ~stretch.able
+        excuse_ticks = stretch.excuse_ticks
         asked = self._requests.pending(standing) & (self._requests.used_ticks < excuse_ticks)
         # A restarted device joins with its first command, but its excuse runs from its start.
         restarted = self._joined_at - standing.back_at <= EXCUSE_TICKS + 1
         restart_until = np.where(restarted, standing.back_at, self._joined_at) + excuse_ticks
         busy = groups.spread(groups.reduce(np.maximum, stretch.active), False)
-        self._until[~busy] = -1
+        self._caused_at[~busy] = -NEVER
         # A controller that has just died still counts as running, and only its next epoch will show the restart.
         age_ticks = stretch.block.command_age_ticks
         stopped = (age_ticks > LATE_AGE_TICKS) & (age_ticks <= TICKS_PER_S)
-        running_on = np.maximum(self._until, restart_until) >= stretch.first_tick
+        running_on = np.maximum(self._caused_at + excuse_ticks, restart_until) >= stretch.first_tick
         rows = np.flatnonzero(busy & ((cause | stopped).any(axis=0) | asked | running_on))
         if not len(rows):
             return None
@@ -68,12 +67,12 @@ class Excuses:
         apart |= (others_low == -2) & (others_high == 2) & ((own_low > 0) | (own_high < 0))
 
         excuse_ticks, used_ticks = excuse_ticks[rows], self._requests.used_ticks[rows]
-        until, last_away, by_silence = self._until[rows], self._last_away[rows], self._by_silence[rows]
+        caused_at, last_away, by_silence = self._caused_at[rows], self._last_away[rows], self._by_silence[rows]
         cause, silent, stay_ticks = cause[:, rows], silent[:, rows], self._stay_ticks[rows]
         excused, for_silence = np.zeros((2, len(stretch), len(rows)), bool)
         for at, tick in enumerate(stretch.ticks):
-            until = np.where(cause[at], tick + excuse_ticks, np.where(tick - last_away > stay_ticks, -1, until))
-            excused[at] = tick <= until
+            caused_at = np.where(cause[at], tick, np.where(tick - last_away > stay_ticks, -NEVER, caused_at))
+            excused[at] = tick <= caused_at + excuse_ticks
             away = cause[at] | (excused[at] & apart[at])
             last_away = np.where(away, tick, last_away)
             by_silence = np.where(cause[at], silent[at], by_silence)
@@ -82,7 +81,7 @@ class Excuses:
             used_ticks += requested & apart[at] & ~excused[at]
             excused[at] |= requested | stopped[at, rows] | (tick <= restart_until[rows])
         self._requests.used_ticks[rows] = used_ticks
-        self._until[rows], self._last_away[rows], self._by_silence[rows] = until, last_away, by_silence
+        self._caused_at[rows], self._last_away[rows], self._by_silence[rows] = caused_at, last_away, by_silence
         result = Excused(*np.zeros((2, *cause.shape[:1], len(groups.label)), bool))
         result.any_reason[:, rows], result.silence[:, rows] = excused, for_silence
         return result

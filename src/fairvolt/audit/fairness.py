@@ -10,6 +10,7 @@ from fairvolt.audit.excuses import Excused, Excuses
 from fairvolt.audit.groups import DEADLINE_TICKS, Groups
 from fairvolt.audit.plant import Plant
 from fairvolt.audit.prospects import Prospects
+from fairvolt.audit.ramps import Ramps
 from fairvolt.audit.ratios import TOLERANCE, Span
 from fairvolt.audit.roster import NEVER
 from fairvolt.audit.shocks import SETTLE_TICKS
@@ -49,7 +50,7 @@ class Fairness:
         self._plant, self._groups, self._excuses = plant, groups, Excuses(plant)
         self._clocks = np.zeros(0, _CLOCKS)
         self._powered = np.zeros(0, int)
-        self._faulty = np.zeros(len(plant.kind), bool)
+        self._misled, self._ramps = np.zeros(len(plant.kind), bool), Ramps(plant)
         zones = len(plant.scenario.zones)
         self._ticks_to_fair, self._group_ticks, self._fair_ticks = np.zeros((3, zones), np.int64)
         self._crossing_s, self._largest = np.zeros(zones), np.zeros(zones, int)
@@ -65,9 +66,9 @@ class Fairness:
         if stretch.first_tick - groups.tick >= TICKS_PER_S and self._measured is not groups:
             self._measure_crossing(groups)
         clocks = self._clocks
-        if (faulty := stretch.standing.faulty) is not self._faulty:
-            clocks["misled"][groups.reduce(np.maximum, faulty & ~self._faulty)] = stretch.first_tick
-            self._faulty = faulty
+        if (newly := stretch.misled & ~self._misled).any():
+            clocks["misled"][groups.reduce(np.maximum, newly)] = stretch.first_tick
+        self._misled = (self._misled | newly) & stretch.standing.faulty
         since = np.maximum(last_shock[:, groups.zone], clocks["since"])
         due = ticks - since >= SETTLE_TICKS
         fair = np.ones(since.shape, bool)
@@ -75,10 +76,12 @@ class Fairness:
             span = stretch.outputs.exact
             low, high = bounds(groups, span)
             fair = low - high <= _WIDTH
+            excused = self._excuses.feed(stretch, span if fair.all() else stretch.outputs.settled, doubted)
             if not fair.all():
-                span, fair = stretch.outputs.settled, np.subtract(*bounds(groups, stretch.outputs.moving)) <= _WIDTH
-            excused = self._excuses.feed(stretch, span, doubted)
-            self._judge(stretch, since, fair, _not_zero(low, high), excused)
+                bound = groups.spread(due, False)
+                span = self._ramps.credited(stretch, bound if excused is None else bound & ~excused.any_reason)
+                fair = np.subtract(*bounds(groups, span)) <= _WIDTH
+            self._judge(stretch, since, fair, _not_zero(low, high), excused, span)
         else:
             self._excuses.clear()
 
@@ -121,15 +124,17 @@ class Fairness:
             if groups.size[group] > self._largest[zone]:
                 self._largest[zone], self._crossing_s[zone] = groups.size[group], groups.crossing_s[group]
 
-    def _judge(self, stretch: Stretch, since: Array, fair: Array, acting: Array, excused: Excused | None) -> None:
-        groups, span = stretch.groups, stretch.outputs.exact
+    def _judge(
+        self, stretch: Stretch, since: Array, fair: Array, acting: Array, excused: Excused | None, credited: Span
+    ) -> None:
+        groups = stretch.groups
         due, unfair = stretch.ticks[:, None] - since >= SETTLE_TICKS, ~fair
         bound = np.broadcast_to(self._powered, due.shape)
         if excused is not None:
             powered = self._plant.kva > 0
             away = groups.reduce(np.add, (excused.any_reason & powered).view(np.uint8).astype(np.int32))
             bound = bound - away
-            low, high = bounds(groups, _without(span, excused.any_reason))
+            low, high = bounds(groups, stretch.outputs.exact.without(excused.any_reason))
             acting = np.where(bound > 0, _not_zero(low, high), acting)
             silent = groups.reduce(np.add, (excused.silence & powered).view(np.uint8).astype(np.int32))
             silent *= acting & (groups.size > 1)
@@ -140,7 +145,7 @@ class Fairness:
         self.tally.exercised |= bool((due & acting & (bound > 1)).any())
         if not (due & unfair).any():
             return
-        span = stretch.outputs.moving if excused is None else _without(stretch.outputs.moving, excused.any_reason)
+        span = credited if excused is None else credited.without(excused.any_reason)
         wrong = due & (np.subtract(*bounds(groups, span)) > _WIDTH)
         for number, group in enumerate(np.flatnonzero(wrong.any(axis=0)).tolist()):
             if number >= _MAX_CASES_ONCE_BROKEN and self.tally.broken_in_reach:
@@ -188,7 +193,3 @@ class Fairness:
 
 def _not_zero(low: Array, high: Array) -> Array:
     return (low > TOLERANCE) | (high < -TOLERANCE)
-
-
-def _without(span: Span, excused: Array) -> Span:
-    return Span(np.where(excused, np.float32(-2), span.low), np.where(excused, np.float32(2), span.high))

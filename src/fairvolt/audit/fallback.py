@@ -10,7 +10,6 @@ from fairvolt.audit.tally import Tally
 from fairvolt.units import COMMAND_LIFE_TICKS, TICK_S, TICKS_PER_S, Array
 
 _REACTION_STEPS = 2  # a reading reaches the inverter as a command a tick later, or two
-_NOISE_MULTIPLE = 5
 _OUTPUT_SLACK = 0.005  # of kva
 
 
@@ -48,7 +47,7 @@ class _Direction:
         plant, block, earlier = self._plant, stretch.block, stretch.earlier
         read_pu = stretch.before("read_pu")[:, rows]
         v_pu = np.where(stretch.standing.faulty[rows], read_pu, stretch.before("v_pu")[:, rows])
-        doubt_pu = _NOISE_MULTIPLE * plant.noise_pu + 1e-6
+        doubt_pu = plant.doubt_pu
         sides = np.stack([np.minimum(v_pu, read_pu) > 1 + doubt_pu, np.maximum(v_pu, read_pu) < 1 - doubt_pu], axis=1)
         barred = (sides & stretch.silent[:, None, rows])[:, :, None]
 
@@ -67,7 +66,8 @@ class _Direction:
         wrong = np.zeros((len(stretch), len(rows)), bool)
         rounding, slack = 10 * plant.rounding_kw[rows], _OUTPUT_SLACK * plant.kva[rows]
         # An inverter that is delayed, or does not do as told, is judged by its command alone.
-        slack[(plant.delay_ticks[rows] > 0) | ~stretch.able[:, rows].all(axis=0)] = np.inf
+        wayward = (plant.delay_ticks > 0) | (plant.kvar_gain != plant.useful_kvar) | ~stretch.able.all(axis=0)
+        slack[wayward[rows]] = np.inf
         for at in range(len(stretch)):
             command_cap = np.where(
                 barred[at], np.maximum(command_cap - steps[at], 0), command[at] + _REACTION_STEPS * step

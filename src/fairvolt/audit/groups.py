@@ -130,16 +130,17 @@ class Grouping:
     def long_with(self, bus: int, tick: int, excuse_ticks: Array) -> Array:
         """For each device, whether it has been in this bus's group for long enough to be bound by its verdict.
 
-        Where groups have merged the news must cross, and that has 10 s. One that comes back alone has its excuse.
+        One that was down, or comes back alone, has its excuse. Where groups have merged the news must cross first.
         """
         stayed, until = np.ones(len(self.current.label), bool), tick
         for groups in reversed(self._recent):
             if groups.tick <= tick:
                 group = groups.of_bus[bus]
-                had_time = np.zeros_like(stayed)
-                if group >= 0 and groups.size[group] > 1:
-                    had_time = (groups.spread(groups.size, 0) <= 1) & (tick - until >= excuse_ticks)
-                stayed &= groups.member & (groups.label == group) | had_time
+                if (apart := stayed & ~(groups.member & (groups.label == group))).any() and until < tick:
+                    alone = (groups.spread(groups.size, 0) == 1) & (group >= 0 and groups.size[group] > 1)
+                    crossing_ticks = self.current.spread(self.current.crossing_s, 0) * TICKS_PER_S
+                    apart &= tick - until < excuse_ticks + crossing_ticks * (groups.member & ~alone)
+                stayed &= ~apart
                 until = groups.tick
             # Those that start with the run count as having been there from its first tick.
             if groups.tick <= max(tick - DEADLINE_TICKS, TICKS_PER_S):

@@ -41,13 +41,13 @@ class Harm:
         for number in np.unique(zone[wrong.any(axis=0)]).tolist():
             own = wrong & (zone == number)
             at = int(own.any(axis=1).argmax())
-            worst_first = np.flatnonzero(own[at])[np.argsort(-abs(v_pu[at, own[at]] - 1))]
+            worst_first = np.flatnonzero(own[at])[np.argsort(-abs(v_pu[at, own[at]] - plant.middle_pu))]
             worst = worst_first[0]
             detail = f"it is at {v_pu[at, worst]:.4f} pu, and would be at {bare_pu[at, worst]:.4f} without control"
             title = plant.scenario.zones[number] if number >= 0 else ""
             bus_names = names(plant.scenario.buses.name, buses[worst_first])
             breach = Breach("pushed out of band", stretch.ticks[at].item() / TICKS_PER_S, detail, title, title)
-            unseen = stretch.standing.faulty[plant.nearest[buses[own.any(axis=0)]]].all() and number >= 0
+            unseen = stretch.misled[plant.nearest[buses[own.any(axis=0)]]].all() and number >= 0
             breach = replace(breach, buses=bus_names, bus_count=len(worst_first))
             self.tally.add(replace(breach, out_of_reach="unseen" if unseen else None), int(own.sum()))
 
@@ -64,8 +64,8 @@ class _Spills:
         groups, last_tick = stretch.groups, stretch.ticks[-1]
         spilling = np.zeros((1, len(groups)), bool)
         if stretch.active.any():
-            # A misled device must do what the voltage promise asks of one that alone sees a high bus.
-            could_kw, sound_solar = self._could_kw(stretch), self._plant.is_solar & ~stretch.standing.faulty
+            # One that falsely reads high must do what the voltage promise asks of one that alone sees a high bus.
+            could_kw, sound_solar = self._could_kw(stretch), self._plant.is_solar & ~stretch.misled_toward(-1)
             sound_solar = sound_solar & (stretch.block.service == 0)
             spilled_kw = groups.reduce(np.add, (could_kw - stretch.block.p_kw) * sound_solar)
             spilling = spilled_kw > SPILLED_SHARE * groups.reduce(np.add, could_kw) + 1e-3
@@ -106,14 +106,12 @@ class _Spills:
     def _could_kw(self, stretch: Stretch) -> Array:
         """What each solar inverter would give if it were neutral."""
         plant, block = self._plant, stretch.block
-        return np.minimum(block.sun_kw, plant.kva * stretch.scale) * (
-            plant.is_solar & block.enrolled & (block.service == 0)
-        )
+        return plant.neutral_kw(block.sun_kw, stretch.scale) * (plant.is_solar & block.enrolled & (block.service == 0))
 
     def _needless(self, stretch: Stretch, at: int, rows: Array) -> bool:
         """Solar curtails when told to, and when its rating needs room for kvar. Either may be needless."""
         plant, block = self._plant, stretch.block
-        solar = plant.is_solar & block.enrolled[at] & (block.service[at] == 0) & ~stretch.standing.faulty
+        solar = plant.is_solar & block.enrolled[at] & (block.service[at] == 0) & ~stretch.misled_toward(-1)
         could_kw, kva, kvar = self._could_kw(stretch)[at], plant.kva * block.scale[at], block.q_kvar[at]
         beside_kvar_kw = np.minimum(could_kw, np.sqrt(np.maximum(kva**2 - kvar**2, 0)))
         room_kvar = np.sqrt(np.maximum(kva**2 - could_kw**2, 0))
@@ -140,6 +138,6 @@ class _Spills:
         v_pu = plant.voltages(uncurtailed)
         side = plant.side_of(v_pu) * plant.scenario.buses.watched
         helped = side * (stretch.voltages.solved_pu[at] - v_pu) > _HELPED_PU
-        if helped.any() and self._upstream.applies:
+        if helped.any():
             helped &= self._upstream.held(stretch, at, rows, uncurtailed, stretch.commanded_switches[at]).side != side
         return helped

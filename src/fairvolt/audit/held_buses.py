@@ -17,8 +17,9 @@ class HeldBuses:
 
     def of(self, stretch: Stretch, at: int, rows: Array, oldest_ticks: int) -> Held | None:
         """None if no bus is held."""
-        if not self.upstream.applies:
-            return None
+        if stretch.plant.scenario.circuit is None:  # nothing to solve, so nothing to keep
+            held = self.upstream.held(stretch, at, rows, stretch.point(at))
+            return held if held.side.any() else None
         tick = stretch.first_tick + at
         if stretch is not self._stretch:
             self._forget_the_outdated(stretch)

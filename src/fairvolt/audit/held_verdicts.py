@@ -3,10 +3,11 @@
 import numpy as np
 
 from fairvolt.audit.groups import DEADLINE_TICKS
-from fairvolt.audit.overdue import HELD, Overdue, Verdict
+from fairvolt.audit.overdue import BROKEN, HELD, Overdue, Verdict
 from fairvolt.audit.plant import Plant
 from fairvolt.audit.ratios import TOLERANCE
 from fairvolt.audit.roster import NEVER
+from fairvolt.audit.shocks import SHOCK_PU
 from fairvolt.audit.upstream import HELD_PU, Held, Upstream
 from fairvolt.units import TICKS_PER_S
 
@@ -19,14 +20,16 @@ class HeldVerdicts:
     def verdict(self, case: Overdue, held: Held) -> Verdict:
         """Reserve is spent on a held bus if no other has needed it for 10 s."""
         stretch, at, side = case.stretch, case.at, case.side
-        buses, holder = stretch.groups.buses(case.group), self._upstream.holders.name(held.terminal[case.buses[0]])
+        buses, holder = stretch.groups.buses(case.group), self._upstream.name(held.terminal[case.buses[0]])
+        if self._set_badly(case, held):
+            return Verdict(BROKEN, False, "it is on the standby settings that fairvolt left in it", holder=holder)
         free = buses[held.side[buses] == 0]
         rows, span = stretch.groups.rows(case.group), stretch.outputs.exact
         ratio = (span.low if side > 0 else -span.high)[at, rows]
         # Where kW and kvar disagree, the kW decides.
         headroom_kw = (stretch.outputs.table.inject_kw if side > 0 else stretch.outputs.table.absorb_kw)[at, rows]
         beyond_kw = side * stretch.outputs.kw[side < 0][at, rows] - headroom_kw
-        spending = (ratio > 1 + TOLERANCE) & (beyond_kw > 0) & ~stretch.standing.faulty[rows]
+        spending = (ratio > 1 + TOLERANCE) & (beyond_kw > 0) & ~stretch.misled_toward(side)[rows]
         needless_ticks = case.tick - self._reserve_needed_at[rows].max()
         if not spending.any() or needless_ticks < TICKS_PER_S:
             return Verdict(HELD, True, holder=holder)
@@ -39,3 +42,11 @@ class HeldVerdicts:
             return Verdict(HELD, True, holder=holder)
         detail = f"{np.count_nonzero(spending)} of {len(rows)} devices spend reserve that no other bus needs"
         return Verdict(HELD, False, detail, rows[spending][np.argsort(-ratio[spending])], holder=holder)
+
+    def _set_badly(self, case: Overdue, held: Held) -> bool:
+        """The product's own settings are no excuse, unless the regulator's other customers leave no room for better."""
+        for terminal in filter(self._upstream.on_standby, np.unique(held.terminal[case.buses]).tolist()):
+            section_pu = case.v_pu[(held.terminal == terminal) & self._plant.scenario.buses.watched]
+            if not (self._plant.side_of(section_pu + case.side * SHOCK_PU) == -case.side).any():
+                return True
+        return False

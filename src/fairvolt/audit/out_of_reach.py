@@ -50,12 +50,12 @@ def _unseen(case: Overdue, devices: Array) -> bool:
     A dead controller is no such reason: its neighbors can tell that it is gone.
     """
     stretch, nearest = case.stretch, case.stretch.plant.nearest
-    if not stretch.standing.faulty[case.witnesses(devices)].all():
+    if len(case.seeing(devices)):
         return False
     load, watchers = stretch.skies[case.at][1], nearest[case.buses]
     uneven = np.zeros(len(case.stretch.plant.kind), bool)
     uneven[nearest[(load != load[case.stretch.plant.scenario.devices.bus[nearest]]) & (nearest >= 0)]] = True
-    return bool((stretch.standing.faulty | uneven)[watchers].all())
+    return bool((stretch.misled | uneven)[watchers].all())
 
 
 def _ramped(plant: Plant, start: Array, limit: Array, rows: Array, time_s: Array | float) -> Array:

@@ -51,6 +51,11 @@ class Overdue:
     def witnesses(self, devices: Array) -> Array:
         return devices[self.is_out(self.stretch.block.v_pu[self.at, devices])]
 
+    def seeing(self, devices: Array) -> Array:
+        """The witnesses, but for those whose faulty sensor hides it."""
+        rows = self.witnesses(devices)
+        return rows[~self.stretch.misled[rows] | self.is_out(self.stretch.block.read_pu[self.at, rows])]
+
     def is_out(self, v_pu: Array) -> Array:
         return v_pu < self.stretch.plant.low_pu if self.side > 0 else v_pu > self.stretch.plant.high_pu
 

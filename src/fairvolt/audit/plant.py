@@ -19,6 +19,7 @@ SILENT_TICKS = 2 * TICKS_PER_S
 EXCUSE_TICKS = 3 * TICKS_PER_S  # and the time that a device's ramp and lag need
 
 _LAGS_TO_SETTLE = 4  # to within 2%
+_NOISE_MULTIPLE = 5
 
 
 @dataclass(frozen=True)
@@ -48,10 +49,13 @@ class Plant:
         self.step_kw = self.ramp_kw_s * np.float32(TICK_S)
         self.rounding_kw = np.maximum(self.kva, self.kw) * np.float32(1e-5) + np.float32(1e-6)
         self.low_pu, self.high_pu = scenario.band_pu[0] - ROUNDING_PU, scenario.band_pu[1] + ROUNDING_PU
+        self.middle_pu = sum(scenario.band_pu) / 2
         self.lag_s, self.noise_pu = scenario.inverters.lag_s, scenario.inverters.noise_pu
+        self.doubt_pu = _NOISE_MULTIPLE * self.noise_pu + ROUNDING_PU  # how far a sound sensor's noise reaches
         self.own_lag_s, self.beats = hardware.lag_s(scenario).astype(np.float32), Beats(scenario)
         self.delay_ticks = self.beats.period_ticks - 1 + self.beats.dead_ticks  # that polling and dead time can add
-        self.obeys, self.kvar_limits = devices.kvar_gain == 1, hardware.KvarLimits(scenario)
+        self.kvar_gain, self.kvar_limits = devices.kvar_gain.astype(np.float32), hardware.KvarLimits(scenario)
+        self.useful_kvar = np.clip(self.kvar_gain, 0, 1)  # the share of the table's vars that it can give
         own_limits = np.isfinite([devices.kvar_inject, devices.kvar_absorb]).any()
         self.limits_kvar = bool(own_limits or scenario.inverters.vars_fade)
         self._always_connected = ~devices.takes_part
@@ -80,7 +84,7 @@ class Plant:
 
     def output(self, kw: Array, kvar: Array, sun_kw: Array, scale: Array | float) -> tuple[Array, Array]:
         """The kW and kvar that flow once a command has settled, within what the hardware can give."""
-        kvar = self.kvar_limits.clip(kvar * self.obeys, sun_kw, np.asarray(scale, np.float32))
+        kvar = self.kvar_limits.clip(kvar * self.useful_kvar, sun_kw, np.asarray(scale, np.float32))
         return self.output_kw(kw, kvar, sun_kw, scale), kvar
 
     def output_kw(self, kw: Array, kvar: Array, sun_kw: Array, scale: Array | float) -> Array:
@@ -88,14 +92,14 @@ class Plant:
         room_kw = np.sqrt(np.maximum((self.kva * scale) ** 2 - kvar**2, 0))
         return np.where(self.is_solar, np.minimum(np.maximum(sun_kw + kw, 0), room_kw), kw)
 
-    def settle_s(self, scale: Array) -> Array:
-        """The time that each inverter needs to get from one limit to the other."""
-        span_kw = np.maximum(2 * VAR_SHARE * self.kva, self.kw * (1 + self.is_battery)) * scale
-        return span_kw / np.maximum(self.ramp_kw_s, 1e-6) + _LAGS_TO_SETTLE * self.own_lag_s + self.delay_ticks * TICK_S
+    def neutral_kw(self, sun_kw: Array, scale: Array) -> Array:
+        """What solar gives without control: an inverter clips panels that are larger than it."""
+        return np.minimum(sun_kw, self.kva * scale)
 
-    def excuse_ticks(self, scale: Array) -> Array:
-        """The longest that a request, a restart or a silence that is over excuses each device."""
-        return EXCUSE_TICKS + np.ceil(self.settle_s(np.maximum(scale, 1)) * TICKS_PER_S - 1e-3).astype(np.int64)
+    def settle_s(self, scale: Array, way_kw: Array | float = np.inf) -> Array:
+        """The time that each inverter needs to go this far, or else from one limit to the other."""
+        span_kw = np.minimum(np.maximum(2 * VAR_SHARE * self.kva, self.kw * (1 + self.is_battery)) * scale, way_kw)
+        return span_kw / np.maximum(self.ramp_kw_s, 1e-6) + _LAGS_TO_SETTLE * self.own_lag_s + self.delay_ticks * TICK_S
 
     @property
     def nearest(self) -> Array:

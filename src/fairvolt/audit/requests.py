@@ -72,7 +72,7 @@ class Ledger:
 
     def judge(self, requests: list[Request], states: Mapping[str, list[State]], table_kva: Mapping[str, float]) -> None:
         by_device = defaultdict(list)
-        for request in sorted(requests, key=lambda request: (request.acknowledged_s, request.sent_s)):
+        for request in sorted(requests, key=_order_of_commits):
             by_device[request.device].append(request)
         for device in sorted(by_device.keys() | states.keys()):
             self._judge_device(device, by_device[device], states.get(device, [_UNTOUCHED]), table_kva.get(device, 0))
@@ -134,6 +134,12 @@ class Ledger:
 
     def _broken(self, rule: str, tick: int, device: str, detail: str) -> None:
         self.durability.add(Breach(rule, tick / TICKS_PER_S, detail, devices=(device,)))
+
+
+def _order_of_commits(request: Request) -> tuple[float, ...]:
+    """By the version that its answer cites. Clients log by clocks of their own, which only break ties."""
+    version = request.answer.version if request.answer else math.inf
+    return version, request.acknowledged_s, request.sent_s
 
 
 def _same(wanted: tuple[float, bool], state: State) -> bool:

@@ -25,6 +25,7 @@ class Ruling:
     held_by: str  # the source or regulator, if the verdict is "held upstream"
     cut_off: bool  # these two as in `Enough`
     enough_with: tuple[str, ...]
+    high: bool  # its buses are above the band
 
 
 class Rulings:
@@ -34,11 +35,11 @@ class Rulings:
         self._kinds: Counter[bool] = Counter()
 
     def add(self, new: Ruling) -> None:
-        key = new.verdict, new.right, new.zone, new.group, new.worst_pu > 1, new.cut_off, new.enough_with
+        key = new.verdict, new.right, new.zone, new.group, new.high, new.cut_off, new.enough_with
         place = self._latest.get(key)
         if place is not None and new.from_s - self.listed[place].to_s < _JOINED_WITHIN_S:
             old = self.listed[place]
-            worse = max(old, new, key=lambda ruling: abs(ruling.worst_pu - 1))
+            worse = max(old, new, key=lambda ruling: ruling.worst_pu if ruling.high else -ruling.worst_pu)
             count = max(old.bus_count, new.bus_count)
             self.listed[place] = replace(worse, from_s=old.from_s, to_s=new.to_s, bus_count=count)
         elif self._kinds[new.right] < _MAX_OF_A_KIND:

@@ -17,6 +17,8 @@ from fairvolt.units import Array
 COLUMNS = [column.name for column in fields(Block) if column.name != "first_tick"]
 NO_COMMAND_AGE = 255
 
+_AIM_INSIDE_PU = 0.005  # a controller must act a little before the edge of the band
+
 Sky = tuple[Array, Array, Array]  # the sun's share, the load multiplier and source_pu
 
 
@@ -31,10 +33,10 @@ class Voltages:
     solved_pu: Array  # from the recorded outputs and the weather
     judged_pu: Array  # the same, or the recorded voltage where that differs and is worse
     bare_pu: Array  # with every inverter neutral, and the switches as recorded
-    uncontrolled_pu: Array  # the same, less every step that a controller has made a switch take
+    uncontrolled_pu: Array  # the same, less every step of a switch that the weather did not ask for
     weather_pu: Array  # less every step of any switch
     earlier_bare_pu: Array  # (buses,) at the tick before
-    lowest_pu: Array  # (buses,) of `judged_pu`; 1 where the band does not apply
+    lowest_pu: Array  # (buses,) of `judged_pu`; the band's middle where the band does not apply
     highest_pu: Array
 
 
@@ -49,6 +51,7 @@ class Stretch:
     voltages: Voltages
     delayed: Delayed | None
     talked_to: Array  # for each device: a neighbor has lately sent a frame
+    excuse_ticks: Array  # for each device: how long an excuse lasts once its cause is over
 
     def __len__(self) -> int:
         return len(self.block)
@@ -103,6 +106,24 @@ class Stretch:
     @cached_property
     def silent(self) -> Array:
         return (self.block.silent_ticks >= SILENT_TICKS) & self.groups.member
+
+    @cached_property
+    def misled(self) -> Array:
+        """For each device, whether a fault takes its reading further from the truth than a sound sensor's strays."""
+        plant, faulty = self.plant, self.standing.faulty
+        if not faulty.any():
+            return faulty
+        error_pu = abs(self.block.read_pu - self.block.v_pu).max(axis=0)
+        return faulty & (error_pu > plant.doubt_pu + plant.scenario.inverters.step_pu / 2)
+
+    def misled_toward(self, side: int) -> Array:
+        """For each device, whether its false reading asks it to move that way: out of band, or so without control."""
+        if not self.misled.any():
+            return self.misled
+        plant, block = self.plant, self.block
+        without_control_pu = block.read_pu + plant.network.at_devices(self.voltages.bare_pu) - block.v_pu
+        sides = plant.side_of(np.concatenate([block.read_pu, without_control_pu]) - side * _AIM_INSIDE_PU)
+        return self.misled & (sides == side).any(axis=0)
 
     @cached_property
     def accepted(self) -> Array:

@@ -53,9 +53,7 @@ def summarize(findings: Sequence[Findings], requests: Iterable[Mapping[str, Any]
     tallies = {name: _merged([*(r.promises[name] for r in findings), extra.get(name, Tally())]) for name in PROMISES}
     has_radio = info.get("radio", str(info.get("control")).partition(":")[0] not in _WITHOUT_RADIO)
     if not has_radio:
-        tallies["fairness"] = Tally()
-    if not has_radio or not any(region.spent.transmissions.any() for region in findings):
-        tallies["fallback"] = Tally()
+        tallies |= {"fairness": Tally(), "fallback": Tally()}
     record = _record(findings, info)
     behind = fell_behind(_merged([region.real_time for region in findings]), info)
     if behind:
@@ -87,6 +85,15 @@ def summarize(findings: Sequence[Findings], requests: Iterable[Mapping[str, Any]
     summary["notes"] = list(info.get("notes", []))
     for name, promise in summary["promises"].items():
         promise["detail"] = headline(name, summary)
+    return without_proof(summary) if info.get("parts") else summary
+
+
+def without_proof(summary: Summary) -> Summary:
+    """A run in parts is approximate: what it breaks is broken, and what it keeps is unproven."""
+    for name, promise in summary["promises"].items():
+        if promise["state"] not in ("broken", "not promised"):
+            promise |= {"kept": False, "state": "unproven"}
+            promise["detail"] = headline(name, summary)
     return summary
 
 
@@ -203,7 +210,7 @@ def _voltage(findings: Sequence[Findings]) -> Summary:
         **_extreme("v_max", max((part.highest for part in spells), key=lambda extreme: extreme.v_pu)),
         "verdict_group_ticks": dict(sum((part.verdicts for part in spells), Counter[str]())),
         "verdicts": [
-            asdict(ruling)
+            {name: value for name, value in asdict(ruling).items() if name != "high"}
             | {"buses": [*ruling.buses], "worst_pu": round(ruling.worst_pu, 5), "enough_with": [*ruling.enough_with]}
             for ruling in rulings[:_MAX_VERDICTS]
         ],

@@ -10,6 +10,7 @@ from fairvolt.audit.plant import Plant, Point
 from fairvolt.audit.stretch import Stretch
 from fairvolt.audit.whatif import CORNERS, WhatIf
 from fairvolt.grid.network import Rest
+from fairvolt.grid.unbalanced.network import UnbalancedNetwork
 from fairvolt.units import Array
 
 HELD_PU = 0.005
@@ -46,20 +47,35 @@ class Resting:
 class Upstream:
     def __init__(self, plant: Plant) -> None:
         self._plant = plant
-        self.applies = plant.scenario.circuit is not None
         self._resting = {int(ratio): Resting(plant) for ratio in CORNERS}
 
     @cached_property
     def holders(self) -> Holders:
         return Holders(self._plant.scenario)
 
+    def on_standby(self, terminal: int) -> bool:
+        """Whether its holder is a regulator on settings that fairvolt has left in it."""
+        own, network = self._plant.scenario.circuit, self._plant.network
+        if own is None or not isinstance(network, UnbalancedNetwork):
+            return False
+        regulators = network.circuit.regulators
+        return self.holders.switch_of[terminal] in regulators["switch"][regulators != own["regulators"]]
+
+    def name(self, terminal: int) -> str:
+        scenario = self._plant.scenario
+        return f"source {scenario.buses.name[terminal]}" if scenario.circuit is None else self.holders.name(terminal)
+
     def held(self, stretch: Stretch, at: int, rows: Array, point: Point, commanded: Array | None = None) -> Held:
         """As `rows` see it, with all else as at `point`. A `commanded` switch's setting holds nothing."""
-        plant, what_if = self._plant, WhatIf(stretch, at, rows, rows[:0])
+        plant, buses = self._plant, self._plant.scenario.buses
+        if plant.scenario.circuit is None:  # only a source's own bus, which no device moves at all
+            sides = plant.side_of(stretch.voltages.solved_pu[at]) * (buses.watched & (buses.parent < 0))
+            return Held(sides, np.arange(len(buses)))
+        what_if = WhatIf(stretch, at, rows, rows[:0])
         neutral = what_if.at_ratio(0, point, rows)
         neutral_pu, switches, _ = self._resting[0].at(neutral)
         neutral, terminal = replace(neutral, switches=switches), self.holders.terminals(switches)
-        sides = plant.side_of(neutral_pu) * plant.scenario.buses.watched
+        sides = plant.side_of(neutral_pu) * buses.watched
         if commanded is not None and commanded.any():
             sides *= ~self.holders.below(commanded)
         for side in np.unique(sides[sides != 0]).tolist():

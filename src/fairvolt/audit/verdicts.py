@@ -71,7 +71,7 @@ class Judge:
         if not len(rows):
             return Verdict(NEW_GROUP, True)
         room_pu = self._room_pu(case.v_pu[buses], side)
-        if room_pu >= 0 and stretch.outputs.settled.at_limit(side)[at, rows].all():
+        if room_pu >= 0 and stretch.outputs.arrived.at_limit(side)[at, rows].all():
             return Verdict(SHORT, True)
 
         what_if = self._prospects.what_if(stretch, at, rows, buses, precision)

@@ -1,7 +1,7 @@
 """Promise 2: a bus is out of band for at most 10 s in one spell or one calm minute, or has a right verdict."""
 
 from collections import Counter
-from dataclasses import astuple, dataclass
+from dataclasses import dataclass
 
 import numpy as np
 
@@ -66,6 +66,7 @@ class Voltage:
         self._returned_at = np.full(buses, -NEVER)  # from a conflict: the first time within a minute
         self._lacking = np.zeros(buses, bool)  # this spell has been short of capacity, or in a conflict beyond fixing
         self._short = np.zeros(buses, bool)
+        self._answered = np.zeros(buses, bool)  # on its present side, its group has done what could be done
         self._commands: dict[int, tuple[Array, Array]] = {}
         self._longest_ticks = np.full(3, -1)  # of any spell, of one with capacity, and to a short group's limit
         self._out_ticks = 0
@@ -98,6 +99,7 @@ class Voltage:
             out = sides[at] != 0
             self._sums.add(tick, columns[out], last_shock[at])
             self._advance(stretch, at, columns[out], sides[at, out])
+            self._note_returns(stretch, at, columns[self._open[columns] & ~out])
             self._close(stretch, at, columns[self._open[columns] & (self._last_out[columns] <= tick - _STAY_TICKS)])
         self._commands = {t: c for t, c in self._commands.items() if t > stretch.first_tick - _COMMANDS_KEPT_TICKS}
         if stretch.ticks[-1] == self._plant.scenario.ticks - 1:
@@ -137,9 +139,9 @@ class Voltage:
         self._out_ticks += len(out)
         self.buses_out = max(self.buses_out, len(out))
         new = ~self._open[out]
-        # A shock that throws a bus from one side of the band to the other starts a new deadline.
+        # A shock that throws a bus across the band starts a new deadline, if no group could have ended its spell first.
         shocked = self._shocks.of_bus[out] > np.maximum(self._due_from[out], tick - _STAY_TICKS)
-        thrown = shocked & (self._side[out] != side)
+        thrown = shocked & (self._side[out] != side) & self._answered[out]
         if (new | thrown).any():
             self._start[out[new]], self._due_from[out[new | thrown]] = tick, tick
             self._commands[tick] = stretch.block.cmd_kw[at].copy(), stretch.block.cmd_kvar[at].copy()
@@ -150,19 +152,34 @@ class Voltage:
             if not len(buses):
                 continue
             groups = stretch.groups
-            at_limit = np.r_[groups.reduce(np.minimum, stretch.outputs.settled.at_limit(way)[at]), False]
+            at_limit, on_its_way = (
+                np.r_[groups.reduce(np.minimum, span.at_limit(way)[at]), False]
+                for span in (stretch.outputs.arrived, stretch.outputs.arriving)
+            )
+            self._answered[buses] = on_its_way[groups.of_bus[buses]]
             self._limit_at[buses[at_limit[groups.of_bus[buses]] & (self._limit_at[buses] < 0)]] = tick
             overdue = buses[(self._due_from[buses] <= tick - DEADLINE_TICKS) | (self._sums.over_since[buses] >= 0)]
             if len(overdue):
                 at_limit[groups.of_bus[out[side != way]]] = False
                 self._judge_overdue(stretch, at, self._without_the_plain(stretch, at, overdue, at_limit), way)
 
+    def _note_returns(self, stretch: Stretch, at: int, back: Array) -> None:
+        """Control has answered if it holds a bus in, and took no longer than its radio and its inverters need."""
+        back = back[~self._answered[back]]
+        back = back[self._plant.side_of(stretch.voltages.bare_pu[at, back]) == self._side[back]]
+        if len(back):
+            groups, settle_s = stretch.groups, self._plant.settle_s(stretch.block.scale[at])
+            needed_s = np.r_[groups.crossing_s + groups.reduce(np.maximum, settle_s), 0][groups.of_bus[back]]
+            self._answered[back] = self._last_out[back] - self._due_from[back] < needed_s * TICKS_PER_S
+
     def _without_the_plain(self, stretch: Stretch, at: int, overdue: Array, at_limit: Array) -> Array:
         """Groups at their limit are short of capacity. A silent zone makes thousands, so only the worst are listed."""
         group = stretch.groups.of_bus[overdue]
         plain = at_limit[group]
         self._short[overdue[plain]] = self._lacking[overdue[plain]] = True
-        worst_first = group[plain][np.argsort(-abs(stretch.voltages.judged_pu[at, overdue[plain]] - 1))]
+        worst_first = group[plain][
+            np.argsort(-abs(stretch.voltages.judged_pu[at, overdue[plain]] - self._plant.middle_pu))
+        ]
         unlisted = worst_first[np.sort(np.unique(worst_first, return_index=True)[1])[_MAX_SHORT_LISTED:]]
         self._verdicts[SHORT] += len(unlisted)
         return overdue[~np.isin(group, unlisted)] if len(unlisted) else overdue
@@ -228,10 +245,23 @@ class Voltage:
                     Breach(rule, t_s, detail, *who, crossing_s, verdict.out_of_reach, len(buses), len(rows))
                 )
         right = verdict.right is not False
+        self._answered[buses] |= right
         self._verdicts[verdict.name] += 1
         enough = self._elsewhere.enough(case) if right and verdict.name in (SHORT, HELD) else Enough()
         where = zone, group, t_s, (tick + 1) / TICKS_PER_S, scenario.buses.name[buses], len(buses)
-        self._rulings.add(Ruling(verdict.name, right, *where, worst_pu, t_s, verdict.holder, *astuple(enough)))
+        self._rulings.add(
+            Ruling(
+                verdict.name,
+                right,
+                *where,
+                worst_pu,
+                t_s,
+                verdict.holder,
+                enough.cut_off,
+                enough.enough_with,
+                case.side < 0,
+            )
+        )
 
     def _close(self, stretch: Stretch, at: int, ended: Array) -> None:
         if not len(ended):

@@ -46,8 +46,8 @@ class WhatIf:
         commands[0][..., self.rows], commands[1][..., self.rows] = kw, kvar
         free = np.zeros(len(plant.kind), bool)
         free[self.rows] = self._stretch.able[at, self.rows]
-        p_kw, q_kvar = plant.output(commands[0], commands[1], block.sun_kw[at], block.scale[at])
-        return np.where(free, p_kw, block.p_kw[at]), np.where(free, q_kvar, block.q_kvar[at])
+        p_kw = plant.output_kw(commands[0], commands[1], block.sun_kw[at], block.scale[at])
+        return np.where(free, p_kw, block.p_kw[at]), np.where(free, commands[1], block.q_kvar[at])
 
     def at_ratio(self, ratio: int, point: Point, rows: Array) -> Point:
         """`point`, with these of the rows at a corner of the table."""
@@ -66,7 +66,7 @@ class WhatIf:
 
     @cached_property
     def commands(self) -> tuple[Array, Array]:
-        """The rows' kW and kvar at each corner of the table."""
+        """The rows' kW, and the kvar that their hardware gives, at each corner of the table."""
         outputs, cell = self._stretch.outputs, (self._at, self.rows)
         table, (absorb_kw, inject_kw) = outputs.table, outputs.stoppable_kw
         kvar = np.broadcast_to(table.kvar, absorb_kw.shape)[cell]
@@ -74,7 +74,7 @@ class WhatIf:
         kw = np.clip(np.stack([*corners, table.inject_limit_kw[cell]]), -absorb_kw[cell], inject_kw[cell])
         block, able = self._stretch.block, self._stretch.able[cell]
         every_kvar = np.zeros((len(CORNERS), len(self.plant.kind)), np.float32)
-        every_kvar[:, self.rows] = np.clip(CORNERS, -1, 1)[:, None] * kvar
+        every_kvar[:, self.rows] = np.clip(CORNERS, -1, 1)[:, None] * kvar * self.plant.useful_kvar[self.rows]
         every_kvar = self.plant.kvar_limits.clip(every_kvar, block.sun_kw[self._at], block.scale[self._at])
         return kw * able, every_kvar[:, self.rows] * able
 

@@ -29,15 +29,17 @@ class Wires:
         # Which one is found depends on the cases solved before, so the run's ticks get a solver that sees no others.
         self._replay = build_network(plant.scenario) if self._has_several_solutions else plant.network
         self._last_bare: tuple[Sky, Array, Array, Array] | None = None
-        # The sums of the steps that switches have made: for their controllers, and in all.
+        # The sums of the steps that switches have made: by control's doing, and in all.
         self._stepped_pu = np.zeros((2, len(plant.scenario.buses)), np.float32)
+        # Where the weather alone would have left the switches, and where the steps that it asked for have.
+        self._left_alone: tuple[Array, Array] | None = None
 
     def solve(self, block: Block, earlier: Block, skies: list[Sky]) -> Voltages:
         plant, earlier_bare = self._plant, self._last_bare[3] if self._last_bare else None
         switched = np.flatnonzero((block.switches[1:] != block.switches[:-1]).any(axis=1)) + 1
         solved, bare = np.empty((2, len(block), len(plant.scenario.buses)), np.float32)
         weather = np.empty_like(bare) if block.switches.size else bare
-        uncontrolled = np.empty_like(bare) if len(plant.switch_rows) else bare
+        uncontrolled = np.empty_like(bare) if block.switches.size else bare
         by_controller = np.concatenate([commanded(plant, earlier)[-1:], commanded(plant, block)])
         for start, stop in pairwise([0, *switched, len(block)]):
             ticks = slice(start, stop)
@@ -50,7 +52,7 @@ class Wires:
                 if less_steps is not bare:
                     less_steps[ticks] = bare[ticks] - stepped_pu
         judged, watched = self._with_recorded(block, solved), plant.scenario.buses.watched
-        lowest, highest = (np.where(watched, extreme(axis=0), 1) for extreme in (judged.min, judged.max))
+        lowest, highest = (np.where(watched, extreme(axis=0), plant.middle_pu) for extreme in (judged.min, judged.max))
         earlier_bare = bare[0] if earlier_bare is None else earlier_bare
         return Voltages(solved, judged, bare, uncontrolled, weather, earlier_bare, lowest, highest)
 
@@ -58,10 +60,23 @@ class Wires:
         if self._last_bare is None or np.array_equal(self._last_bare[2], tick.switches[0]):
             return
         old, new, bare_pu = self._last_bare[2], tick.switches[0], []
-        for switches in (old, np.where(by_controller, new, old), new):
+        by_weather = self._asked_by_weather(tick, sky, old, (new - old) * ~by_controller)
+        for switches in (old, np.where(by_weather, old, new), new):
             self._network.switches = switches.copy()
             bare_pu.append(self._bare(tick, [sky]).reshape(-1))
         self._stepped_pu += np.array(bare_pu[1:]) - bare_pu[0]
+
+    def _asked_by_weather(self, tick: Block, sky: Sky, old: Array, steps: Array) -> Array:
+        """Which of these steps a switch would also have made had every inverter been neutral all along."""
+        if not steps.any():
+            return steps != 0
+        at_rest, reached = self._left_alone or (old, old)
+        kw = self._plant.neutral_kw(tick.sun_kw[0], tick.scale[0]) * self._plant.connected(tick.enrolled[0])
+        kw = np.where(tick.service[0] == 0, kw, tick.p_kw[0] * self._plant.is_solar)
+        at_rest = self._network.at_rest(kw, 0 * kw, *sky[1:], at_rest).switches
+        asked = steps * (at_rest - reached) > 0
+        self._left_alone = at_rest, reached + steps * asked
+        return asked
 
     def _bare(self, block: Block, skies: list[Sky]) -> Array:
         """An inverter that is out of service stays so, as the switches stay where they are."""
@@ -104,8 +119,9 @@ class Wires:
         )
         tick, row = np.nonzero(differs)
         bus, recorded = self._plant.scenario.devices.bus[row], block.v_pu[tick, row]
-        worst_last = np.argsort(abs(recorded - 1))
-        worst_last = worst_last[(abs(recorded - 1) > abs(solved[tick, bus] - 1))[worst_last]]
+        off_pu = abs(recorded - self._plant.middle_pu)
+        worst_last = np.argsort(off_pu)
+        worst_last = worst_last[(off_pu > abs(solved[tick, bus] - self._plant.middle_pu))[worst_last]]
         judged = solved.copy()
         judged[tick[worst_last], bus[worst_last]] = recorded[worst_last]
         return judged

@@ -66,8 +66,7 @@ def add_parts_option(parser: argparse.ArgumentParser) -> None:
         "--parts",
         type=int,
         metavar="N",
-        help="stretches of time that run side by side, which is approximate; 1 is the serial run "
-        "(default: half hours, from two hours of weather, unless regulators keep their own control)",
+        help="stretches of time that run side by side, which is approximate and proves no promise (default: 1)",
     )
 
 

@@ -1,7 +1,6 @@
 """fairvolt simulate"""
 
 import argparse
-import sys
 from pathlib import Path
 
 from fairvolt.cli.process_options import add_control_option, add_parts_option, add_scenario_options, chosen_scenario
@@ -25,13 +24,9 @@ def configure(parser: argparse.ArgumentParser) -> None:
 
 def main(args: argparse.Namespace) -> int:
     from fairvolt.audit.summary import exit_code, print_table
-    from fairvolt.simulation.parts import PART_S, has_own_switches
     from fairvolt.simulation.simulate import simulate
 
     scenario = chosen_scenario(args)
-    if args.parts is None and has_own_switches(scenario) and (count := int(scenario.duration_s // PART_S)) > 2:
-        rough = f"`--parts {count}` uses every core, but is only a rough guide here"
-        print(f"note: with regulators under their own control this run is serial; {rough}", file=sys.stderr)
     summary = simulate(scenario, args.out, args.control, None, args.hosts, args.jobs, args.record, parts=args.parts)
     print_table(summary)
     return exit_code(summary)

@@ -2,14 +2,13 @@
 
 import hashlib
 import hmac
-import inspect
 import io
 import os
 import pickle
 import secrets
 import shutil
 import sys
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
@@ -20,6 +19,7 @@ import scipy
 
 from fairvolt import files
 from fairvolt.control.rule import Rule
+from fairvolt.simulation.rule_source import makings_of
 
 FOLDER = ".fairvolt-unfinished"
 
@@ -29,9 +29,12 @@ _SEAL_BYTES = 32
 class Checkpoints:
     """Pieces count only for the same `inputs`, rules and source code. Hold the folder's claim while using it."""
 
-    def __init__(self, out: Path | None, inputs: object, rules: Iterable[type[Rule]]) -> None:
-        """Without `out`, nothing is kept."""
-        code = [sys.version, np.__version__, scipy.__version__, _own_source(), *map(_source_of, rules)]
+    def __init__(
+        self, out: Path | None, inputs: object, rules: Iterable[type[Rule]], written: Sequence[str] = ()
+    ) -> None:
+        """Without `out`, nothing is kept. `written` names what the work puts in it as it goes, and builds on."""
+        self._written = [out / name for name in written] if out else []
+        code = [sys.version, np.__version__, scipy.__version__, _own_source(), *map(makings_of, rules)]
         self.fingerprint = _fingerprint([inputs, code]) if out else None
         self._secret = _users_secret() if out else b""
         self._folder = out / FOLDER / str(self.fingerprint) if out and self._secret else None
@@ -40,19 +43,18 @@ class Checkpoints:
         return len(self._paths())
 
     def load(self) -> dict[Any, Any]:
-        """A piece can run code, so one that is damaged or is somebody else's is left out, and done again."""
-        pieces: dict[Any, Any] = {}
-        for path in self._paths():
-            data = memoryview(path.read_bytes())
-            if hmac.compare_digest(self._seal(data[_SEAL_BYTES:]), data[:_SEAL_BYTES]):
-                pieces.update([pickle.loads(data[_SEAL_BYTES:])])
-        return pieces
+        return {key: piece for key, piece, _ in self._pieces()}
+
+    def can_go_on(self) -> bool:
+        """Whether there are pieces, and all that had been written when they were kept is still there."""
+        now, earlier = self._sizes(), [sizes for *_, sizes in self._pieces()]
+        return bool(earlier) and all(sizes.items() <= now.items() for sizes in earlier)
 
     def keep(self, key: object, piece: object) -> None:
         """In place of what was kept for that key. Work goes on if there is no room for it."""
         if not self._folder:
             return
-        data, draft = pickle.dumps((key, piece)), files.draft_in(self._folder)
+        data, draft = pickle.dumps((key, piece, self._sizes())), files.draft_in(self._folder)
         with suppress(OSError):
             self._folder.mkdir(parents=True, exist_ok=True)
             try:
@@ -60,6 +62,17 @@ class Checkpoints:
                 draft.replace(self._folder / f"{_fingerprint(key)}.piece")
             finally:
                 draft.unlink(missing_ok=True)
+
+    def _pieces(self) -> Iterator[tuple[Any, Any, dict[str, int]]]:
+        """A piece can run code, so one that is damaged or is somebody else's is left out, and done again."""
+        for path in self._paths():
+            data = memoryview(path.read_bytes())
+            if hmac.compare_digest(self._seal(data[_SEAL_BYTES:]), data[:_SEAL_BYTES]):
+                yield pickle.loads(data[_SEAL_BYTES:])
+
+    def _sizes(self) -> dict[str, int]:
+        found = ((top, path) for top in self._written for path in (top, *top.rglob("[!.]*")) if path.is_file())
+        return {path.relative_to(top.parent).as_posix(): path.stat().st_size for top, path in found}
 
     def _seal(self, data: bytes | memoryview) -> bytes:
         return hmac.digest(self._secret + str(self.fingerprint).encode(), data, "sha256")
@@ -94,11 +107,3 @@ def _fingerprint(content: object) -> str:
 @cache
 def _own_source() -> list[bytes]:
     return [path.read_bytes() for path in sorted(Path(files.__file__).parent.rglob("*.py"))]
-
-
-def _source_of(rule: type[Rule]) -> bytes:
-    """The file that a rule steps by. One that was typed at a prompt is known only as that object."""
-    try:
-        return Path(inspect.getfile(rule.step)).read_bytes()
-    except (OSError, TypeError):
-        return repr(rule.step).encode()

@@ -6,7 +6,7 @@ from functools import partial
 from typing import NamedTuple
 
 from fairvolt.progress import Progress
-from fairvolt.simulation.parts import Part, Start, is_calm
+from fairvolt.simulation.parts import Part, Start
 from fairvolt.simulation.scouting import scouted_starts
 from fairvolt.simulation.team import Origin, Reached, Result, Team, run_part
 from fairvolt.workers import in_parallel, on_demand
@@ -23,13 +23,8 @@ class _Task(NamedTuple):
         return self.part.stop - (self.origin.tick if isinstance(self.origin, Reached) else self.part.first)
 
 
-def run_teams(orders: list[list[Team]], jobs: int) -> list[list[list[Result]] | None]:
-    """For each order, each of its teams and each part; None if it was given up. The last order starts first."""
-
-    def is_given_up(team: Team) -> bool:
-        results = (piece for piece in kept[team.kept].values() if isinstance(piece, Result))
-        return team.only_if_calm and not all(is_calm(found) for result in results for found in result.findings)
-
+def run_teams(orders: list[list[Team]], jobs: int) -> list[list[list[Result]]]:
+    """For each order, each of its teams and each part. The last order starts first."""
     teams = [team for own in reversed(orders) for team in own]
     kept = {own[0].kept: own[0].kept.load() for own in orders}
     every = [
@@ -37,8 +32,7 @@ def run_teams(orders: list[list[Team]], jobs: int) -> list[list[list[Result]] | 
     ]
     left = [_Task(*each) for each in every if not isinstance(each[2], Result)]
     total = sum(task.ticks_left * (len(teams[task.team].hosts) + 1) for task in left)
-    started = _with_starts(teams, _with_spare_cores(left, jobs), jobs)
-    tasks = (task for task in started if not is_given_up(teams[task.team]))
+    tasks = _with_starts(teams, _with_spare_cores(left, jobs), jobs)
     results = on_demand(partial(_run, teams), partial(next, tasks, None), min(jobs, len(left)) or 1)
     label = "Simulating what is left" if any(piece for *_, piece in every) else "Simulating"
     try:
@@ -47,16 +41,11 @@ def run_teams(orders: list[list[Team]], jobs: int) -> list[list[list[Result]] | 
                 team = teams[task.team]
                 kept[team.kept][team.key(task.part)] = result
                 team.kept.keep(team.key(task.part), result)
-                if all(map(is_given_up, teams)):
-                    break
     except KeyboardInterrupt as interrupt:
         goes_on = any(map(len, kept))
         interrupt.add_note("The same command goes on from what was kept." if goes_on else "Nothing was kept yet.")
         raise
-    return [
-        None if is_given_up(own[0]) else [[kept[team.kept][team.key(part)] for part in team.parts] for team in own]
-        for own in orders
-    ]
+    return [[[kept[team.kept][team.key(part)] for part in team.parts] for team in own] for own in orders]
 
 
 def _with_spare_cores(tasks: list[_Task], jobs: int) -> list[_Task]:

@@ -7,18 +7,14 @@ from typing import Any
 
 import numpy as np
 
-from fairvolt.audit.findings import Findings
 from fairvolt.errors import InputError
 from fairvolt.grid.lasting import Memory
 from fairvolt.scenario.keys import LEVELS
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import TICKS_PER_S, Array
 
-PART_S = 1800
 WARM_UP_S = 180  # of which the audit sees the last OVERLAP_S, so that no deadline starts afresh at a seam
 OVERLAP_S = 70
-_FEWEST_USUAL_PARTS = 4
-_CALM_LOSS = 0.001  # of the sun
 
 
 @dataclass(frozen=True)
@@ -59,13 +55,11 @@ class Edge:
 
 
 def cut_into_parts(scenario: Scenario, record: str, count: int | None) -> list[Part]:
-    """Without `count`, half hours if the run is long and can be cut. The cut never depends on the cores."""
+    """Without `count` the run is serial. The cut never depends on the cores."""
     others = sorted({event.kind for event in scenario.events} - set(LEVELS))
     seconds = int(scenario.duration_s)
     most = max(seconds // (2 * WARM_UP_S), 1)
-    if count is None:
-        count = seconds // PART_S
-        count = 1 if count < _FEWEST_USUAL_PARTS or others or record != "light" or has_own_switches(scenario) else count
+    count = 1 if count is None else count
     if not 1 <= count <= most:
         raise InputError(f"parts: must be from 1 to {most:,} for a run of {scenario.duration_s:g} s, not {count}")
     if count > 1 and others:
@@ -78,18 +72,6 @@ def cut_into_parts(scenario: Scenario, record: str, count: int | None) -> list[P
 
 def has_switches(scenario: Scenario) -> bool:
     return scenario.circuit is not None and len(scenario.circuit["switch_name"]) > 0
-
-
-def has_own_switches(scenario: Scenario) -> bool:
-    """Their controls can wind up against the inverters for hours, which no scout follows well enough for a verdict."""
-    return has_switches(scenario) and scenario.regulators.control == "own"
-
-
-def is_calm(found: Findings) -> bool:
-    """Far enough from any breach that a few taps more or less at the part's start should not matter."""
-    lost_kwh, sun_kwh = found.accounts["curtailed_kwh"].sum(), found.accounts["sun_kwh"].sum()
-    breaches = any(tally.counts for tally in found.promises.values())
-    return not breaches and not found.spells.longest_s and lost_kwh <= _CALM_LOSS * sun_kwh
 
 
 def seam_figures(teams: Sequence[Sequence[tuple[Edge, Edge]]]) -> dict[str, Any]:
@@ -112,5 +94,5 @@ def seam_note(seams: dict[str, Any]) -> str:
         gaps += f", and taps by {seams['tap_gap_mean']:g} and {seams['tap_gap_most']}"
     return (
         f"Approximate: simulated in {seams['count']} parts side by side. Where they meet, {gaps}. "
-        "`--parts 1` gives the serial run."
+        "Only the serial run, without `--parts`, can prove a promise."
     )

@@ -1,7 +1,6 @@
 """A whole scenario in virtual time: its regions side by side, each recorded and audited as it goes."""
 
 import json
-import logging
 import math
 import time
 from collections.abc import Callable, Sequence
@@ -32,7 +31,7 @@ from fairvolt.scenario.model import Scenario
 from fairvolt.simulation.checkpoints import Checkpoints, discard_checkpoints
 from fairvolt.simulation.dispatch import run_teams
 from fairvolt.simulation.options import varied
-from fairvolt.simulation.parts import Part, cut_into_parts, has_switches, seam_figures, seam_note
+from fairvolt.simulation.parts import Part, cut_into_parts, seam_figures, seam_note
 from fairvolt.simulation.region_run import Control, VirtualCluster
 from fairvolt.simulation.stitch import stitched
 from fairvolt.simulation.team import Result, Team
@@ -45,12 +44,6 @@ BUNDLE_DEVICES = 2_000
 _TEAM_DEVICES = 12_000
 _BLOCK_ROWS = 150_000
 _LONGEST_BLOCK_S = 60
-_NOT_CALM = (
-    "note: a customer left the band or lost sun, or a promise broke. What happens then depends on the taps of earlier "
-    "hours, so the day starts again as one serial run. `--parts N` keeps to parts, as a rough guide"
-)
-
-_log = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -69,19 +62,11 @@ class Order:
     def parts(self) -> list[Part]:
         return cut_into_parts(self.scenario, self.record, self.part_count)
 
-    @property
-    def only_if_calm(self) -> bool:
-        """Parts that nobody asked for do not judge a hard day on a feeder with taps."""
-        return self.part_count is None and len(self.parts) > 1 and has_switches(self.scenario)
-
-    @cached_property
-    def serial(self) -> "Order":
-        return replace(self, part_count=1)
-
     @cached_property
     def kept(self) -> Checkpoints:
         rules = [find_rule(self.control)] if self.node_factory is VirtualCluster else []
-        return Checkpoints(self.out, (self.scenario, self.control, self.record, self.hosts, self.parts), rules)
+        inputs = self.scenario, self.control, self.record, self.hosts, self.parts
+        return Checkpoints(self.out, inputs, rules, (layout.SCENARIO, layout.HOSTS, layout.DEVICES, layout.SIGNALS))
 
 
 def simulate(
@@ -109,23 +94,14 @@ def simulate_all(orders: Sequence[Order], jobs: int | None = None) -> list[dict[
     for order in orders:
         if order.hosts > MAX_HOSTS:
             raise InputError(f"hosts: at most {MAX_HOSTS:,}, not {order.hosts:,}")
-    orders = [order.serial if order.only_if_calm and len(order.serial.kept) else order for order in orders]
     with ExitStack() as held:
         claims = [held.enter_context(claim_record(order.out)) for order in orders]  # all before any is replaced
         results = _run(orders, claims, jobs)
-        if again := [number for number, own in enumerate(results) if own is None]:
-            _log.warning(_NOT_CALM)
-            for number in again:
-                claims[number].close()
-                orders[number] = orders[number].serial
-            claims = [held.enter_context(claim_record(orders[number].out)) for number in again]
-            for number, own in zip(again, _run([orders[number] for number in again], claims, jobs), strict=True):
-                results[number] = own
         wall_s = round(time.monotonic() - began_s, 3)
-        return [_finish(order, own or [], wall_s) for order, own in zip(orders, results, strict=True)]
+        return [_finish(order, own, wall_s) for order, own in zip(orders, results, strict=True)]
 
 
-def _run(orders: list[Order], claims: list[files.Claim], jobs: int) -> list[list[list[Result]] | None]:
+def _run(orders: Sequence[Order], claims: list[files.Claim], jobs: int) -> list[list[list[Result]]]:
     # Orders differ in cost, so several are cut finer than one would be.
     pieces = jobs if jobs == 1 or len(orders) == 1 else math.ceil(2 * jobs / len(orders))
     placements = [place(order.scenario, order.hosts) for order in orders]
@@ -142,10 +118,10 @@ def _run(orders: list[Order], claims: list[files.Claim], jobs: int) -> list[list
 
 
 def _begin(order: Order, claim: files.Claim, host: Array) -> None:
-    """Starts the record, unless it holds the beginning of this very order."""
+    """Starts the record, unless it holds the whole beginning of this very order."""
     with suppress(OSError, ValueError):
         earlier = json.loads((order.out / layout.INFO).read_bytes())
-        if len(order.kept) and earlier.get("fingerprint") == order.kept.fingerprint and not earlier["complete"]:
+        if earlier.get("fingerprint") == order.kept.fingerprint and not earlier["complete"] and order.kept.can_go_on():
             files.remove_drafts(order.out)
             return
     info = {"mode": "simulate", "control": order.control, "hosts": order.hosts, "bundle_devices": BUNDLE_DEVICES}
@@ -179,34 +155,23 @@ def _teams(order: Order, fleet: Fleet, host: Array, jobs: int) -> list[Team]:
     shares, block_ticks = _share_out(regions, jobs), TICKS_PER_S * min(max(block_s, 1), _LONGEST_BLOCK_S)
     if order.node_factory is not VirtualCluster:
         shares = [[region] for share in shares for region in share]
-    host_count, light, teams = len(np.unique(host)), order.record == "light", []
+    light, teams = order.record == "light", []
     for whole, share in zip(merged(scenario, shares), shares, strict=True):
         rows = np.searchsorted(scenario.devices.id, whole.devices.id)
-        make_control = partial(_control, order, host[rows], host_count, fleet.take(rows))
+        make_control = partial(_control, order, host[rows], fleet.take(rows))
         teams.append(
-            Team(
-                whole,
-                share,
-                host[rows],
-                make_control,
-                order.out,
-                light,
-                block_ticks,
-                order.parts,
-                order.kept,
-                order.only_if_calm,
-            )
+            Team(whole, share, host[rows], make_control, order.out, light, block_ticks, order.parts, order.kept)
         )
     return teams
 
 
-def _control(order: Order, hosts: Array, host_count: int, fleet: Fleet, region: Scenario) -> Control:
+def _control(order: Order, hosts: Array, fleet: Fleet, region: Scenario) -> Control:
     """A later part's region has other charges than those that were commissioned."""
     if order.node_factory is not VirtualCluster:
-        return order.node_factory(region, order.control, hosts, host_count)
+        return order.node_factory(region, order.control, hosts, order.hosts)
     settings = fleet.settings.copy()
     settings["soc"], settings["soc_target"] = region.devices.soc, region.devices.soc_target
-    return VirtualCluster(region, order.control, hosts, host_count, replace(fleet, settings=settings))
+    return VirtualCluster(region, order.control, hosts, order.hosts, replace(fleet, settings=settings))
 
 
 def _share_out(regions: list[Scenario], jobs: int) -> list[list[Scenario]]:

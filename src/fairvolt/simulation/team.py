@@ -46,7 +46,6 @@ class Team:
     block_ticks: int
     parts: list[Part]
     kept: Checkpoints
-    only_if_calm: bool  # or else its parts are given up
 
     @property
     def piece_ticks(self) -> int:

@@ -1,0 +1,81 @@
+"""All that a user's rule is made of, so that work which was done with it is not carried over an edit."""
+
+import ast
+import re
+import site
+import sys
+from collections.abc import Iterator
+from contextlib import suppress
+from importlib.machinery import ModuleSpec, PathFinder
+from importlib.util import resolve_name
+from pathlib import Path
+from types import FunctionType
+
+import numpy as np
+
+from fairvolt.control.rule import Rule
+
+_ADDRESS = re.compile(r" at 0x[0-9a-f]+")
+_PLAIN = (int, float, str, bytes, tuple, list, dict, np.ndarray, np.generic)
+
+
+def makings_of(rule: type[Rule]) -> list[object]:
+    """Its classes, their modules and what those import. Their values too, which may come from files of any kind."""
+    classes = [each for each in rule.__mro__ if _is_users(each.__module__)]
+    packages = {each.__module__.partition(".")[0] for each in classes}
+    found: list[object] = [_values(each) for each in classes]
+    waiting, seen = [each.__module__ for each in classes], set()
+    while waiting:
+        if (name := waiting.pop()) in seen or not _is_users(name):
+            continue
+        seen.add(name)
+        if not (path := _file_of(name)) or (_is_installed(path) and name.partition(".")[0] not in packages):
+            continue
+        found += [name, source := path.read_bytes()]
+        if name in sys.modules and name != "__main__":  # a script's values include its own clock and results
+            found.append(_values(sys.modules[name]))
+        waiting += _imports(source, name if path.stem == "__init__" else name.rpartition(".")[0])
+    # One that was typed at a prompt is known only as those objects.
+    typed = (each for each in classes if not _file_of(each.__module__))
+    return found + [repr(value) for each in typed for value in vars(each).values() if isinstance(value, FunctionType)]
+
+
+def _is_users(module: str) -> bool:
+    return module.partition(".")[0] not in {"fairvolt", *sys.stdlib_module_names}
+
+
+def _is_installed(path: Path) -> bool:
+    return any(map(path.is_relative_to, site.getsitepackages()))
+
+
+def _file_of(name: str) -> Path | None:
+    file = getattr(sys.modules[name], "__file__", None) if name in sys.modules else getattr(_spec(name), "origin", None)
+    return Path(file) if file and Path(file).is_file() else None
+
+
+def _spec(name: str) -> ModuleSpec | None:
+    """Imports nothing, since a function may import a module only when it is called."""
+    parent, _, own = name.rpartition(".")
+    if not parent:
+        return PathFinder.find_spec(name)
+    folders = getattr(_spec(parent), "submodule_search_locations", None)
+    return PathFinder.find_spec(own, list(folders)) if folders else None
+
+
+def _imports(source: bytes, package: str) -> Iterator[str]:
+    with suppress(SyntaxError, ValueError, ImportError):  # compiled, or never to be run
+        for node in ast.walk(ast.parse(source)):
+            if isinstance(node, ast.Import):
+                yield from (alias.name for alias in node.names)
+            elif isinstance(node, ast.ImportFrom):
+                yield (module := resolve_name("." * node.level + (node.module or ""), package))
+                yield from (f"{module}.{alias.name}" for alias in node.names)
+    if package:
+        yield package
+
+
+def _values(owner: object) -> list[str]:
+    plain = [(name, value) for name, value in vars(owner).items() if isinstance(value, _PLAIN) and name[:2] != "__"]
+    with np.printoptions(threshold=sys.maxsize, floatmode="unique"):
+        # An address differs from one process to the next.
+        return [_ADDRESS.sub("", repr(each)) for each in plain]
