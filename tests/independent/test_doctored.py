@@ -288,4 +288,5 @@ def test_the_checker_imports_nothing_from_the_package_but_model_inverters():
         for name in re.findall(r"^\s*(?:from|import) (fairvolt\b\S*)", module.read_text(), re.MULTILINE)
     }
     inverters = [*(f"launch.pilot.{name}" for name in ("der", "quirks", "server")), "scenario.load"]
-    assert found == {("plant.py", f"fairvolt.{name}") for name in inverters}
+    users_programs = {("wild.py", "fairvolt.control.rule"), ("study.py", "fairvolt")}  # it runs them, as a user would
+    assert found == {("plant.py", f"fairvolt.{name}") for name in inverters} | users_programs

@@ -6,11 +6,15 @@ import re
 import resource
 import shutil
 import signal
+import subprocess
+import sys
 import time
+from pathlib import Path
 
 import pandas as pd
 
 from ..aimed.stage import until
+from ..judge import judge
 from ..operators import http
 from ..scenarios import HILL
 from .desk import PATIENCE_S, children_of, is_alive
@@ -19,6 +23,7 @@ EXIT = "commands exit as listed"
 YOURS = "a command removes only what fairvolt wrote"
 UNPROVEN = "no verdict is right by default"
 TABLES = "**/*.parquet"
+PROGRAMS = Path(__file__).with_name("programs")
 
 
 def exit_codes(desk):
@@ -176,9 +181,28 @@ def studies(desk):
     desk.gives(1, EXIT, "campaign", "--count", 4, "--family", "brief", "--control", "none")
 
 
+def own_rule(desk):
+    shutil.copy(PROGRAMS / "wild.py", desk.work)
+    faults = [{"at_s": 10, "kind": "crash", "down_s": 1}, {"at_s": 15, "kind": "capacity", "scale": 0.3}]
+    desk.scenario("faults", faults)
+    desk.gives(1, EXIT, "simulate", "faults", "--out", "wild", "--control", "wild:Wild")
+    desk.expect("any rule passes the same guards", judge(desk.work / "wild").state("safety") == "kept")
+    (desk.work / "wild.py").write_text("open('loaded', 'w')")
+    desk.gives(1, EXIT, "check", "wild")
+    desk.gives(0, EXIT, "report", "wild")
+    desk.expect("`check` and `report` never load a rule", not (desk.work / "loaded").exists())
+
+
+def python_api(desk):
+    done = subprocess.run([sys.executable, PROGRAMS / "study.py"], capture_output=True, text=True, **desk.options)
+    desk.expect("the Python API is silent", (done.returncode, done.stdout, done.stderr) == (0, "", ""), done.stderr)
+    same = desk.contents("by-api", TABLES) == desk.contents("alone", TABLES)
+    desk.expect("the Python API gives the command's result", same)
+
+
 AT_THE_DESK = {
     "files": [exit_codes, doubtful_records, users_files, spreadsheets],
     "going-on": [going_on],
     "launcher": [launcher],
-    "studies": [studies],
+    "studies": [studies, own_rule, python_api],
 }

@@ -39,7 +39,9 @@ class Desk:
         """Its output goes to `running.log`."""
         with (self.work / "running.log").open("w") as log:
             command = [FAIRVOLT, *map(str, words)]
-            process = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True, **self.options)
+            hear_ctrl_c = partial(signal.signal, signal.SIGINT, signal.SIG_DFL)  # a shell's background job ignores it
+            options = self.options | {"start_new_session": True, "preexec_fn": hear_ctrl_c}
+            process = subprocess.Popen(command, stdout=log, stderr=log, **options)
         try:
             yield process
         finally:
