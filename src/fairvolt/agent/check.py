@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from dataclasses import replace
 
 from fairvolt.agent import points
-from fairvolt.agent.controls import Controls
+from fairvolt.agent.controls import Controls, Memory
 from fairvolt.agent.fitness import BARRED_FROM_GRID, obstacles
 from fairvolt.agent.inverter import Inverter, Reading
 from fairvolt.agent.probe import LEAST_SUN
@@ -18,7 +18,7 @@ from fairvolt.units import BATTERY, SOLAR
 from fairvolt.wire.addresses import Address, address_text
 
 _USUAL_NOMINALS_V = (120, 208, 230, 240, 277, 400, 480)
-_REQUESTS_A_POLL = 10
+_REQUESTS_A_POLL = 12
 _PLATE = ("kVA", "kW", "kvar injected", "kvar absorbed", "kW charging", "kW discharging")
 _ONLY_THE_PROBE = (
     "Only the probe, at `engage`, can tell whether it takes writes and obeys them, and whether its timers fire."
@@ -69,7 +69,7 @@ def _description(registers: Registers, inverter: Inverter, access: InverterAcces
 
 def _verdict(registers: Registers, access: InverterAccess, kind: int) -> tuple[list[str], bool]:
     inverter = Inverter(registers, access, kind)
-    controls = Controls(registers, access.revert_s, kind, inverter.is_hybrid)
+    controls = Controls(registers, access.revert_s, kind, inverter, Memory(dict, {}))
     reasons = obstacles(registers, inverter, controls, controls.read())
     lines = ["", "As a battery:" if kind == BATTERY else "As solar:"]
     try:

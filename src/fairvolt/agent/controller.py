@@ -95,6 +95,8 @@ class AgentNode(HostedNode):
                 self.engager.hear(answer)
             elif answer.record and self.engager.mode == "releasing":  # an agent's command may still be in force
                 answers.append(Answer(answer.request, "retry", "its inverter is still being handed back"))
+            elif answer.record and self.engager.mode == "probing" and answer.request.kind != "enroll":
+                answers.append(Answer(answer.request, "retry", "the probe of its inverter has not ended yet"))
             else:
                 answers.append(answer)
         return answers + self.engager.answers(self._tick)
@@ -115,8 +117,9 @@ class AgentNode(HostedNode):
         status = super().status(device)
         if "p_kw" in status and (reading := driver.reading):  # and not as if it obeyed
             status |= {"p_kw": round(reading.p_kw, 4), "q_kvar": round(reading.q_kvar, 4), **command}
-        problem = driver.problem or driver.refusal if self.registry.is_current else self.registry.recovery.delay
-        return status | {"mode": self.engager.mode, "problem": problem or None}
+        if not self.registry.is_current:  # a replacement may have released it
+            return status | {"mode": "recovering", "problem": self.registry.recovery.delay or None}
+        return status | {"mode": self.engager.mode, "problem": driver.problem or driver.refusal or None}
 
     def _follow_lease(self, lease: int | None) -> None:
         if lease == self._lease:

@@ -8,16 +8,17 @@ a new start's look would prolong an earlier one's command, so it ends that comma
 
 import contextlib
 import functools
+import math
 import random
 import threading
 import time
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
-from fairvolt.agent.controls import READS_RENEW, Controls, NotKept
+from fairvolt.agent.controls import READS_RENEW, Controls, Memory, NotKept
 from fairvolt.agent.fitness import BARRED_FROM_GRID, obstacles
-from fairvolt.agent.inverter import Inverter, Reading
+from fairvolt.agent.inverter import Inverter, Reading, states
 from fairvolt.agent.obedience import Obedience
-from fairvolt.agent.points import BATTERY_CONTROL, VAR_CONTROL
+from fairvolt.agent.points import BATTERY_CONTROL, LIMIT_CONTROL, VAR_CONTROL
 from fairvolt.agent.probe import LAPSE_MARGIN_S, Probe, Probed, Unfit
 from fairvolt.agent.problems import cause, noted
 from fairvolt.agent.ratings import Rating, Ratings
@@ -33,6 +34,7 @@ RECHECK_S = 3600.0  # how often an idle command is left to lapse, where a poller
 _STALL_S = 0.5  # after that the control loop has stalled, and the timers are left to fire
 _TAKEOVER_S = 1.0
 _IDLE_KW = 0.05
+_CLEAR_OF_LIMIT = 0.8  # of a limit: below it, an output is not held by it
 _FAILURES_BEFORE_DISCOVERY = 3
 
 
@@ -73,6 +75,7 @@ class Driver:
         self._settings, self._state = settings, state
         self._values, self._obedience = ControlValues(settings), Obedience(settings)
         self._unit: _Unit | None = None
+        self._memory = Memory(self._as_found, {})
         self._described: object = None
         self._written: Values = {}
         self._alone = True
@@ -132,7 +135,7 @@ class Driver:
         unit, problem = self._unit or self._discover(), ""
         try:
             if state.now.to_restore is not None and unit.inverter.identity != state.now.identity:
-                self._part_with(unit.inverter.identity)
+                self._part_with(unit)
             if state.now.engaged and not self.release_wanted:
                 problem = self._drive(unit)
             elif state.now.to_restore is not None:
@@ -140,6 +143,7 @@ class Driver:
             else:
                 self._lose_lease()
                 self._look(unit.controls)
+                self._read_nameplate(unit)
         finally:
             self._read(unit.inverter)
         return problem or (BARRED_FROM_GRID if unit.inverter.barred_from_grid else "")
@@ -147,7 +151,7 @@ class Driver:
     def _discover(self) -> _Unit:
         access, kind = self._settings.inverter, int(self._settings.controller["kind"][0])
         inverter = Inverter(self.registers, access, kind)
-        controls = Controls(self.registers, access.revert_s, kind, inverter.is_hybrid)
+        controls = Controls(self.registers, access.revert_s, kind, inverter, self._memory)
         self._unit = _Unit(inverter, controls, Ratings(self._settings, inverter))
         self.nameplate = self._unit.ratings.nameplate
         if (described := (inverter.identity, controls.lacking)) != self._described:
@@ -155,13 +159,29 @@ class Driver:
         self._described = described
         return self._unit
 
-    def _part_with(self, identity: str) -> None:
+    def _read_nameplate(self, unit: _Unit) -> None:
+        state = self._state.now
+        unit.inverter.read_nameplate(state.habits if state.engaged else ())
+        self.nameplate = unit.ratings.nameplate
+
+    def _as_found(self) -> Values:
+        return {(model, name): value for model, name, value in self._state.now.to_restore or ()}
+
+    def _part_with(self, unit: _Unit) -> None:
+        """New firmware keeps the old settings, so those that it still has are then handed back."""
+        identity, state = unit.inverter.identity, self._state.now
         if not identity:
             raise InverterError("it does not say which inverter it is")
-        self._believed = False
-        self._disengage(f"{identity!r} is not the inverter or firmware that was probed", to_restore=None)
+        self._believed, reason = False, f"{identity!r} is not the inverter or firmware that was probed"
+        if not unit.inverter.is_same_unit(state.identity):
+            self._memory.commanded.clear()
+            self._disengage(reason, to_restore=None)
+            return
+        shown = self._as_found() if unit.controls.lacking else unit.controls.read()  # it may still be starting
+        kept = [[*point, value] for point, value in self._as_found().items() if point in shown]
+        self._disengage(reason, identity=identity, to_restore=kept)
 
-    def _disengage(self, reason: str, **changes: None) -> str:
+    def _disengage(self, reason: str, **changes: Any) -> str:
         self.refusal = f"{reason}: engage it again"
         log("disengaged", level="warning", reason=self.refusal)
         self._state.save(engaged=False, **changes)
@@ -176,6 +196,7 @@ class Driver:
         controls = unit.controls
         if missing := controls.lacking or [f"it does not show {name}" for name in unit.inverter.unshown]:
             raise InverterError(missing[0])
+        self._read_nameplate(unit)
         seen, now_s = self._look(controls), time.monotonic()
         is_new = self._written_s == -float("inf")
         if is_new and self._reads_renew and controls.has_agents_command(seen, VAR_CONTROL):
@@ -187,6 +208,8 @@ class Driver:
                 self.lease += 1
                 self.has_lease, self._leased_s = True, now_s
         elif not self._holds(controls, seen, now_s):
+            if controls.has_lost_its_timer(seen):
+                return self._disengage("the timer of its last command was changed or lost")
             if self._written:
                 self._rest()
             self._lose_lease()
@@ -195,7 +218,7 @@ class Driver:
         if not ((wanted := self._wanted()) and (reading := self.reading)):
             return ""
         if not wanted.enrolled:
-            controls.disable(seen)
+            controls.disable(seen, controls.perhaps_agents(seen))
             self._stop_writing()
         elif now_s >= self._rest_until_s and now_s - reading.at_s < self._settings.inverter.revert_s:
             return self._write(unit, seen, wanted, reading)
@@ -207,7 +230,7 @@ class Driver:
         The new lease that follows makes each start ask its witnesses, so only the latest goes on.
         """
         self._lose_lease()
-        seen = controls.disable(seen)
+        seen = controls.disable(seen, controls.perhaps_agents(seen))
         self._must_lapse, self._has_evicted = False, True
         seen_by_twin_s = self._settings.poll_s + self._settings.inverter.revert_s + LAPSE_MARGIN_S
         self._rest_until_s = time.monotonic() + seen_by_twin_s
@@ -233,9 +256,8 @@ class Driver:
         if changed := controls.setup_changes(seen):
             # Writing it again at each poll could wear out the inverter's flash.
             return self._disengage(f"its setting {next(iter(changed))[1]} was changed or lost")
-        is_idle = max(abs(wanted.kw), abs(wanted.kvar)) < _IDLE_KW and wanted.scale >= 1
         is_due = self._has_evicted or time.monotonic() - self._leased_s > RECHECK_S
-        if READS_RENEW in state.habits and self.writing and is_idle and is_due:
+        if READS_RENEW in state.habits and self.writing and is_due and _is_idle(wanted, reading, unit.ratings):
             self._has_evicted = False
             self._lose_lease()
             return ""
@@ -257,7 +279,7 @@ class Driver:
         except NotKept:
             self._rest()
             self._lose_lease()
-            controls.disable(controls.read())
+            controls.disable(seen := controls.read(), controls.perhaps_agents(seen))
             raise
         self._unconfirmed = self._must_lapse = False
         if self.first_written[:2] != (self.lease, wanted.version) and self._values.scale == wanted.scale:
@@ -310,9 +332,8 @@ class Driver:
         probe = Probe(self._settings, controls, ratings, allowed.scale, poll)
         trial_kw = probe.plan(may_charge=not inverter.barred_from_grid)
         self._state.save(**found, habits=[])
-        controls.set_up(controls.read())
         probed = probe.run(trial_kw, self._alone)
-        return probed._replace(habits=[*probed.habits, self._nominal_habit])
+        return probed._replace(habits=[*probed.habits, *map(states, inverter.stated), self._nominal_habit])
 
     def _poll_for_probe(self, inverter: Inverter, allowed: Allowed | None, silent_s: float) -> Reading:
         self._await_beat()
@@ -331,15 +352,22 @@ class Driver:
 
     def _hand_back(self, controls: Controls) -> None:
         self._lose_lease()
-        as_found = {(model, name): value for model, name, value in self._state.now.to_restore or ()}
-        if not (seen := controls.read()).keys() >= as_found.keys():
+        if not (seen := controls.read()).keys() >= self._as_found().keys():
             raise InverterError("it does not show the controls that were probed")
-        controls.disable(seen)
+        controls.disable(seen, controls.surely_agents(seen))
         self._await_beat()  # a twin may have had a write in flight
-        if enabled := controls.enabled(seen := controls.read()):
+        seen = controls.read()
+        if not controls.surely_agents(seen) and set(controls.perhaps_agents(seen)) & set(controls.asking(seen)):
+            # What is left of an agent's command lapses, and what another client renews does not.
+            if self._closed.wait(self._settings.inverter.revert_s + LAPSE_MARGIN_S):
+                return
+            seen = controls.read()
+        if enabled := controls.surely_agents(seen):
             raise InverterError(f"its {enabled[0]} is still commanded after being released")
+        if others := controls.asking(seen):
+            log("left_to_another_client", level="warning", controls=others)
         try:
-            controls.restore(seen, as_found)
+            controls.restore(seen)
         except NotKept as problem:  # trying for ever would wear out its flash
             log("not_restored", level="warning", problem=str(problem))
         self._must_lapse = False
@@ -371,3 +399,10 @@ class Driver:
         if not (self._reads_renew and (self._must_lapse or (self.writing and not self._wanted()))):
             return 0
         return max(self.registers.asked_s + self._settings.inverter.revert_s + LAPSE_MARGIN_S - time.monotonic(), 0)
+
+
+def _is_idle(wanted: SetPoint, reading: Reading, ratings: Ratings) -> bool:
+    """Whether its command may lapse for a moment. Only the command holds an inverter inside a cut."""
+    limit_kw = ratings.within({LIMIT_CONTROL: math.inf}, wanted.scale, None)[LIMIT_CONTROL]
+    is_uncut = wanted.scale == 1 or not ratings.is_cut(wanted.scale)
+    return is_uncut and reading.p_kw < _CLEAR_OF_LIMIT * limit_kw and max(abs(wanted.kw), abs(wanted.kvar)) < _IDLE_KW

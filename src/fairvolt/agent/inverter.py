@@ -1,8 +1,9 @@
 """One SunSpec inverter in fairvolt's terms: what it is, and its readings in pu, kW and kvar. Nothing here writes."""
 
+import math
 import re
 import time
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from itertools import chain
 from typing import NamedTuple
 
@@ -14,6 +15,7 @@ from fairvolt.units import BATTERY, SOLAR
 
 _PLAUSIBLE_PU = 0.25  # from 1.0; phase and line voltages lie further apart
 _JUMP_PU = 0.02
+_WORSE_PU = 0.005  # so that a high and a low phase do not take turns at each poll
 _USUAL_PU = 0.92, 1.09  # 208 V in its band stays below this on a nominal 240, and 240 V above it on a nominal 208
 _SAME_NOMINAL = 0.05  # 230 V and 240 V share the same wires
 _SOLAR_PORT = 0  # of model 714
@@ -25,6 +27,7 @@ _NAMEPLATE = (
     points.MOST_CHARGING,
     points.MOST_DISCHARGING,
 )
+_BATTERY_LIMITS = {*points.MOST_CHARGING, *points.MOST_DISCHARGING}  # these may fall to 0
 
 # How a hybrid labels the rows of model 160.
 _PANELS = re.compile(r"mppt|pv|string|solar", re.IGNORECASE)
@@ -51,6 +54,15 @@ class Nameplate(NamedTuple):
     discharge_kw: float | None
 
 
+def is_fronius(make: str) -> bool:
+    return "fronius" in make.lower()
+
+
+def states(point: Point) -> str:
+    """A habit, so that a later start does not take a failed read for an inverter without that limit."""
+    return f"it states {point[1]} of model {point[0]}"
+
+
 class Inverter:
     """Finds out which models and points this one implements. Only a voltage is needed to watch it."""
 
@@ -60,12 +72,14 @@ class Inverter:
         common = registers.implemented((1, name) for name in points.IDENTITY)
         self.identity = " ".join(str(value).strip() for value in common.values() if value)
         self.make = str(common.get((1, "Mn"), "")).strip()
-        self.volts = registers.implemented(points.VOLTAGE)
+        self._model, self._serial = (str(common.get((1, name)) or "").strip() for name in ("Md", "SN"))
+        self.volts = registers.implemented(chain(*points.VOLTAGES))
         self.stated_v = next(filter(None, registers.implemented(points.NOMINAL_VOLTAGE).values()), None)
-        stated = registers.implemented(chain(*_NAMEPLATE))
-        ratings = ([abs(stated[point]) / 1000 for point in part if stated.get(point)] for part in _NAMEPLATE)
-        self.nameplate = Nameplate(*(min(each, default=None) for each in ratings))
-        self._voltage = next((point for point, v in self.volts.items() if self._is_plausible(v)), None)
+        self._limits = [point for point in chain(*_NAMEPLATE) if kind == BATTERY or point not in _BATTERY_LIMITS]
+        self.stated: Values = {}  # the points of its nameplate, in W, var and VA
+        self.read_nameplate()
+        live = ({at: self.volts[at] for at in alike if self.volts.get(at)} for alike in points.VOLTAGES)
+        self._phases = next(([*volts] for volts in live if volts and all(map(self._is_plausible, volts.values()))), [])
         self._vars = self._first(points.VARS)
         self._charge = self._first(points.CHARGE_PERCENT) if kind == BATTERY else None
         self._sun = self._first(points.AVAILABLE_WATTS) if kind == SOLAR else None
@@ -77,6 +91,26 @@ class Inverter:
         self.unshown = [name for name, found in has.items() if not found]
         self.barred_from_grid = kind == BATTERY and 0 in registers.implemented([points.GRID_CHARGING]).values()
         self._last_pu: float | None = None
+
+    @property
+    def nameplate(self) -> Nameplate:
+        parts = ([self.stated[point] / 1000 for point in part if point in self.stated] for part in _NAMEPLATE)
+        return Nameplate(*(min(part, default=None) for part in parts))
+
+    def read_nameplate(self, habits: Collection[str] = ()) -> None:
+        """Its settings may change at any time. A 0 stands for "not stated", unless it has been seen to state that."""
+        known = [point for point in self._limits if point in self.stated or states(point) in habits]
+        shown, may_be_zero = self._registers.implemented(self._limits), _BATTERY_LIMITS.intersection(known)
+        stated = {point: abs(value) for point, value in shown.items() if value or point in may_be_zero}
+        if missing := [name for model, name in known if (model, name) not in stated]:
+            raise InverterError(f"it no longer shows {missing[0]}, which bounds what may be written")
+        self.stated = stated
+
+    def is_same_unit(self, identity: str) -> bool:
+        """As the one that had this identity, whatever its firmware."""
+        if self._serial:
+            return identity.startswith(self.make) and f" {identity}".endswith(f" {self._serial}")
+        return f"{identity} ".startswith(f"{self.make} {self._model} ")
 
     def read(self) -> Reading:
         """A voltage that jumps is read again at once: one bad frame moves nothing, and a true step loses no poll."""
@@ -107,23 +141,29 @@ class Inverter:
             )
 
     def _read(self) -> Reading:
-        if not self._voltage:
+        if not self._phases:
             raise self._no_voltage(self.volts)
-        at_s, needed = time.monotonic(), [self._voltage, *self._watts, *filter(None, [self._vars, self._charge])]
+        at_s, needed = time.monotonic(), [*self._phases, *self._watts, *filter(None, [self._vars, self._charge])]
         values = self._registers.fetch([*needed, *filter(None, [self._sun])])
-        if not self._is_plausible(values[self._voltage] or 0):
-            raise self._no_voltage({self._voltage: values[self._voltage] or 0})
+        if not all(self._is_plausible(values[phase] or 0) for phase in self._phases):
+            raise self._no_voltage({phase: values[phase] or 0 for phase in self._phases})
         if missing := [name for model, name in needed if values[model, name] is None]:
             raise InverterError(f'it shows {missing[0]} as "not implemented"')
         sun_w = values[self._sun] if self._sun else None
         return Reading(
             at_s,
-            values[self._voltage] / self._access.nominal_v,
+            self._worst([values[phase] / self._access.nominal_v for phase in self._phases]),
             sum(sign * values[point] for point, sign in self._watts.items()) / 1000,
             values[self._vars] / 1000 * self._access.meter_var_sign if self._vars else 0.0,
             None if sun_w is None else sun_w / 1000,
             values[self._charge] / 100 if self._charge else None,
         )
+
+    def _worst(self, phases_pu: list[float]) -> float:
+        high_pu, low_pu = max(phases_pu), min(phases_pu)
+        staying_pu = 0 if self._last_pu is None else math.copysign(_WORSE_PU, self._last_pu - 1)
+        is_high = high_pu - 1 + staying_pu * (low_pu < 1 < high_pu) >= 1 - low_pu
+        return high_pu if is_high else low_pu
 
     def _is_plausible(self, volts: float) -> bool:
         return abs(volts / self._access.nominal_v - 1) < _PLAUSIBLE_PU

@@ -7,10 +7,22 @@ Point = tuple[int, str]  # model and name; in a repeating group the name is like
 _INVERTERS = (101, 102, 103, 111, 112, 113)
 _METERS = (201, 202, 203, 204, 211, 212, 213, 214)
 
-VOLTAGE = (
-    *((701, name) for name in ("LNV", "LLV", "VL1", "VL1L2")),
-    *((model, name) for model in _INVERTERS for name in ("PhVphA", "PPVphAB")),
-    *((model, name) for model in _METERS for name in ("PhVphA", "PhV", "PPV")),
+_TO_NEUTRAL, _BETWEEN_LINES = ("PhVphA", "PhVphB", "PhVphC"), ("PPVphAB", "PPVphBC", "PPVphCA")
+_IN_MODELS_202_TO_204 = ("PhVphAB", "PhVphBC", "PhVphCA")
+
+USED_MODELS = frozenset((1, *_INVERTERS, 120, 121, 122, 123, 124, 160, *_METERS, 701, 702, 704, 713, 714, 802))
+
+
+def _voltages(model: int) -> tuple[tuple[str, ...], ...]:
+    """The phases that are measured alike, and then the averages, which would hide the worst of them."""
+    if model == 701:
+        return ("VL1", "VL2", "VL3"), ("VL1L2", "VL2L3", "VL3L1"), ("LNV",), ("LLV",)
+    between_lines = _IN_MODELS_202_TO_204 if 202 <= model <= 204 else _BETWEEN_LINES
+    return (_TO_NEUTRAL, between_lines, ("PhV",), ("PPV",)) if model in _METERS else (_TO_NEUTRAL, between_lines)
+
+
+VOLTAGES = tuple(
+    tuple((model, name) for name in names) for model in (701, *_INVERTERS, *_METERS) for names in _voltages(model)
 )
 NOMINAL_VOLTAGE = ((702, "VNom"), (121, "VRef"), (702, "VNomRtg"))
 WATTS = ((701, "W"), *((model, "W") for model in _INVERTERS))
@@ -40,21 +52,30 @@ class Control(NamedTuple):
     percent_of: tuple[Point, ...] = ()  # else in W or var
     enabled: int = 1
     limits: bool = False  # so at 100% it asks for nothing
+    or_percent_of: tuple[Point, ...] = ()  # in the other direction
+    priority: str = ""  # set to `VARS_FIRST` once, if the inverter lets it be
 
 
 VAR_CONTROL, LIMIT_CONTROL, BATTERY_CONTROL = "vars", "curtailment", "battery power"
+VARS_FIRST = 1  # else a roof in full sun has no room for vars
 
 # Both limits at once leave the battery only that one power. No other control is sure to mean the battery of a hybrid.
 BATTERY_RATES = Control(
     124, {"OutWRte": 1, "InWRte": -1}, "StorCtl_Mod", "InOutWRte_RvrtTms", {}, ((124, "WChaMax"),), 3, limits=True
+)._replace(or_percent_of=MOST_DISCHARGING)
+_VAR_SET = Control(
+    704, {"VarSet": 1}, "VarSetEna", "VarSetRvrtTms", {"VarSetMod": 4, "VarSetEnaRvrt": 0}, priority="VarSetPri"
 )
 CONTROLS = {
     VAR_CONTROL: (
-        Control(704, {"VarSet": 1}, "VarSetEna", "VarSetRvrtTms", {"VarSetMod": 4, "VarSetEnaRvrt": 0}),
-        Control(
-            704, {"VarSetPct": 1}, "VarSetEna", "VarSetRvrtTms", {"VarSetMod": 1, "VarSetEnaRvrt": 0}, MOST_INJECTED
+        _VAR_SET,
+        *(
+            control._replace(percent_of=MOST_INJECTED, or_percent_of=MOST_ABSORBED)
+            for control in (
+                _VAR_SET._replace(values={"VarSetPct": 1}, setup=_VAR_SET.setup | {"VarSetMod": 1}),
+                Control(123, {"VArMaxPct": 1}, "VArPct_Ena", "VArPct_RvrtTms", {"VArPct_Mod": 2}),
+            )
         ),
-        Control(123, {"VArMaxPct": 1}, "VArPct_Ena", "VArPct_RvrtTms", {"VArPct_Mod": 2}, MOST_INJECTED),
     ),
     LIMIT_CONTROL: (
         Control(

@@ -6,23 +6,25 @@ import time
 from collections.abc import Callable
 from typing import NamedTuple
 
-from fairvolt.agent.controls import READS_RENEW, VALUES_RENEW, Controls, needs_edge
+from fairvolt.agent.controls import READS_RENEW, SILENCE_S, VALUES_RENEW, Controls, needs_edge
 from fairvolt.agent.inverter import Reading
+from fairvolt.agent.percentages import counts_from_lesser
 from fairvolt.agent.points import BATTERY_CONTROL, LIMIT_CONTROL, VAR_CONTROL
 from fairvolt.agent.ratings import Commands, Ratings
-from fairvolt.agent.registers import Fenced
+from fairvolt.agent.registers import Fenced, Values
 from fairvolt.agent.settings import AgentSettings
 from fairvolt.units import KVAR_SHARE, SOLAR
 
 LEAST_SUN = 0.2  # of its kva: below that, solar need not give all its vars
 LAPSE_MARGIN_S = 0.5
-SILENCE_S = 35  # other pollers commonly come every 5, 10 or 30 s
 
 _LEAST_SCALE = 0.25
 _VAR_STEP = 0.5  # of its vars
 _POWER_STEP = 0.1  # of its kw
 _CLEAR_SHARE = 0.6  # of a step, to count as followed or as left
 _UNMOVED_SHARE = 0.15
+_SAME_WHOLE = 0.99
+_SETTLING_LAGS = 6
 _FIRST_MOVE_S = 5.0
 _LONGEST_ANSWER_S = 30.0
 _CLEAR_VOLTAGE_PU = 0.001
@@ -88,17 +90,23 @@ class Probe:
     def run(self, kw: float, alone: bool) -> Probed:
         """The voltage is a witness only if no neighbor is probed meanwhile. An exception may leave commands on."""
         before, power, step = self._before, self._power, self._steps[VAR_CONTROL]
+        self._controls.set_up(self._read_unclaimed())
         self._now = self._poll(0)
         if power == BATTERY_CONTROL:
             self._controls.offer(self._controls.read(), power, -self._steps[power])
+        self._controls.put_vars_first(self._controls.read())
         rest = {power: before.p_kw if power == LIMIT_CONTROL else 0}
         renewed_s = time.monotonic() + self._revert_s + self._settings.poll_s
+        least = step * self._controls.least_var_share
         neutral = self._hold(
-            rest | {VAR_CONTROL: 0}, VAR_CONTROL, lambda kvar: abs(kvar) < 0.2 * step and time.monotonic() > renewed_s
+            rest | {VAR_CONTROL: 0}, VAR_CONTROL, lambda kvar: abs(kvar) < 0.2 * least and time.monotonic() > renewed_s
         )
-        absorbing = self._hold(rest | {VAR_CONTROL: -step}, VAR_CONTROL, lambda kvar: abs(kvar) > _CLEAR_SHARE * step)
+        absorbing = self._hold(rest | {VAR_CONTROL: -step}, VAR_CONTROL, lambda kvar: abs(kvar) > _CLEAR_SHARE * least)
         self._sign = 1 if absorbing.q_kvar < 0 else -1
         self._commands[VAR_CONTROL] *= self._sign
+        if self._controls.least_var_share < _SAME_WHOLE:
+            for kvar in (step, -step):
+                self._learn_whole(self._bounded(rest | {VAR_CONTROL: kvar}))
         kvar = step if before.q_kvar < -0.2 * step else -step  # away from what its own settings give
         trial = {VAR_CONTROL: kvar, power: kw}
         quick = abs(self._hold(trial, power, lambda _: True).p_kw - kw) < 0.1 * self._steps[power]
@@ -113,6 +121,24 @@ class Probe:
             self._show_only_client()
         return Probed(self._sign, quick and power == BATTERY_CONTROL, sorted(self._habits))
 
+    def _learn_whole(self, wanted: Commands) -> None:
+        """Percentages count from the greater limit of vars, until a settled output has shown that to be too little."""
+        kvar, share = wanted[VAR_CONTROL], self._controls.least_var_share
+        self._hold(wanted, VAR_CONTROL, lambda given: given / kvar > _CLEAR_SHARE * share)
+        settling_s = float(self._own["dead_s"] + _SETTLING_LAGS * self._own["lag_s"]) + 2 * self._settings.poll_s
+        until_s = time.monotonic() + settling_s
+        while self._hold(wanted, VAR_CONTROL, lambda _: True).at_s < until_s:
+            pass
+        if abs(self._now.q_kvar / kvar - share) < min((1 - share) / 4, 0.1 * share):
+            self._habits.add(counts_from_lesser(self._sign * kvar))
+            self._commands[VAR_CONTROL] *= share  # the ramp goes on from what is in force
+
+    def _read_unclaimed(self) -> Values:
+        controls, seen = self._controls, self._controls.read()
+        if others := [name for name in controls.enabled(seen) if name not in controls.perhaps_agents(seen)]:
+            raise Unfit(f"another client commands its {others[0]}")
+        return seen
+
     def _bounded(self, commands: Commands) -> Commands:
         return self._ratings.within(commands, self._scale, self._now.soc)
 
@@ -124,7 +150,7 @@ class Probe:
 
     def _write(self, wanted: Commands) -> bool:
         """One step along the ramp, which begins at the actual output. True once it is there."""
-        began_s, seen, poll_s = time.monotonic(), self._controls.read(), self._settings.poll_s
+        began_s, seen, poll_s = time.monotonic(), self._read_unclaimed(), self._settings.poll_s
         since_s = began_s - self._written_s if self._commands else poll_s
         if self._commands and since_s > self._revert_s + poll_s:
             raise Unfit(

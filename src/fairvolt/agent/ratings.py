@@ -3,13 +3,14 @@
 import math
 from typing import NamedTuple
 
-from fairvolt.agent.inverter import Inverter
+from fairvolt.agent.inverter import Inverter, is_fronius
 from fairvolt.agent.points import BATTERY_CONTROL, LIMIT_CONTROL, VAR_CONTROL
 from fairvolt.agent.settings import AgentSettings
 from fairvolt.units import KVAR_SHARE
 
 _INSIDE_A_CUT = 0.995  # so that a meter's rounding shows the output inside the new rating
 _OVERSIZED = 1.1
+_SAME_RATING = 0.999  # a nameplate's registers round it
 _FRONIUS_LEAST_LIMIT = 0.1  # below it a Fronius may go to standby, which no probe should try out
 
 Commands = dict[str, float]  # kW or kvar for each control; injecting and discharging are positive
@@ -23,11 +24,19 @@ class Rating(NamedTuple):
 class Ratings:
     def __init__(self, settings: AgentSettings, inverter: Inverter) -> None:
         self._own = own = {name: float(settings.controller[name][0]) for name in _USED}
-        self._stated = stated = inverter.nameplate
-        self.nameplate = Rating(stated.kva or max(own["kva"], stated.kw or 0), stated.kw or stated.kva or own["kw"])
-        self._least_limit_kw = _FRONIUS_LEAST_LIMIT * self.nameplate.kw * ("fronius" in inverter.make.lower())
+        self._inverter, self._least_limit = inverter, _FRONIUS_LEAST_LIMIT * is_fronius(inverter.make)
         # A new start may restart the timer by its look, and die before it has ended the command.
         self._longest_flow_s = 2 * settings.inverter.revert_s + 2 * settings.poll_s + own["dead_s"] + 2 * own["lag_s"]
+
+    @property
+    def nameplate(self) -> Rating:
+        own, stated = self._own, self._inverter.nameplate
+        return Rating(stated.kva or max(own["kva"], stated.kw or 0), stated.kw or stated.kva or own["kw"])
+
+    def is_cut(self, scale: float, kvar: float = 0) -> bool:
+        """Whether its own bounds would let it pass the device's rating, while it gives these vars."""
+        rated_kw = _room_kw(Rating(self._own["kva"] * scale, self._own["kw"] * scale), kvar)
+        return scale < 1 or rated_kw < _SAME_RATING * _room_kw(self.nameplate, kvar)
 
     def oversized(self, scale: float) -> str:
         """What is wrong, if the device is taken for more than the inverter is."""
@@ -38,25 +47,30 @@ class Ratings:
 
     def within(self, commands: Commands, scale: float, soc: float | None) -> Commands:
         """Inside the device's rating times `scale`, its charge range, and the inverter's nameplate."""
-        own, stated = self._own, self._stated
-        kva, kw = min(own["kva"] * scale, self.nameplate.kva), min(own["kw"] * scale, self.nameplate.kw)
+        own, stated, nameplate = self._own, self._inverter.nameplate, self.nameplate
+        kva, kw = min(own["kva"] * scale, nameplate.kva), min(own["kw"] * scale, nameplate.kw)
         inject, absorb = (
-            min(KVAR_SHARE * own["kva"] * scale, kva, most or KVAR_SHARE * self.nameplate.kva)
+            min(KVAR_SHARE * own["kva"] * scale, kva, most or KVAR_SHARE * nameplate.kva)
             for most in (stated.inject_kvar, stated.absorb_kvar or stated.inject_kvar)
         )
         kvar = min(max(commands.get(VAR_CONTROL, 0), -absorb), inject)
-        most_kw = min(kw, math.sqrt(kva**2 - kvar**2))
+        most_kw = _room_kw(Rating(kva, kw), kvar)
         bounded = {VAR_CONTROL: kvar}
         if LIMIT_CONTROL in commands:
-            highest_kw = most_kw * _INSIDE_A_CUT if scale < 1 else math.inf  # else 100%
-            bounded[LIMIT_CONTROL] = min(max(commands[LIMIT_CONTROL], self._least_limit_kw), highest_kw)
+            highest_kw = most_kw * _INSIDE_A_CUT if self.is_cut(scale, kvar) else math.inf  # else 100%
+            bounded[LIMIT_CONTROL] = min(max(commands[LIMIT_CONTROL], self._least_limit * nameplate.kw), highest_kw)
         if BATTERY_CONTROL in commands:
             # This may be the last write, and it then lasts longer than the controller's own guard allows for.
             kw_per_soc, soc = own["kwh"] * 3600 / self._longest_flow_s, soc or 0
-            out_kw = min(max(soc - own["soc_min"], 0) * kw_per_soc * own["efficiency"], stated.discharge_kw or kw)
-            in_kw = min(max(own["soc_max"] - soc, 0) * kw_per_soc, stated.charge_kw or kw)
+            out_kw, in_kw = (kw if most is None else most for most in (stated.discharge_kw, stated.charge_kw))
+            out_kw = min(max(soc - own["soc_min"], 0) * kw_per_soc * own["efficiency"], out_kw)
+            in_kw = min(max(own["soc_max"] - soc, 0) * kw_per_soc, in_kw)
             bounded[BATTERY_CONTROL] = min(max(commands[BATTERY_CONTROL], -in_kw, -most_kw), out_kw, most_kw)
         return {name: bounded[name] for name in commands}
+
+
+def _room_kw(rating: Rating, kvar: float) -> float:
+    return min(rating.kw, math.sqrt(max(rating.kva**2 - kvar**2, 0)))
 
 
 _USED = ("kva", "kw", "kwh", "soc_min", "soc_max", "efficiency", "lag_s", "dead_s")

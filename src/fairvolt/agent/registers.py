@@ -1,27 +1,35 @@
 """An inverter's SunSpec points by name, in their own units. pysunspec2 knows the models; pymodbus carries them."""
 
-import contextlib
 import math
 import struct
 import time
 from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
-from pymodbus.client import ModbusTcpClient
 from pymodbus.constants import ExcCodes
 from pymodbus.exceptions import ModbusException
 from sunspec2.device import ModelError
 from sunspec2.modbus.client import SunSpecModbusClientDevice, SunSpecModbusClientError
 
+from fairvolt.agent.connection import Connection
+from fairvolt.agent.models import scanned_model
 from fairvolt.agent.points import Point
 from fairvolt.wire.addresses import Address, address_text
 
 _LAST_TIMEOUT_S = 10.0  # as Fronius asks
 _BUSY_PAUSE_S = 0.1
-_BUSY = (ExcCodes.DEVICE_FAILURE, ExcCodes.DEVICE_BUSY)  # a GEN24 answers so just after a write
+_BUSY = (
+    ExcCodes.DEVICE_FAILURE,  # a GEN24 answers so just after a write
+    ExcCodes.ACKNOWLEDGE,
+    ExcCodes.DEVICE_BUSY,
+    ExcCodes.MEMORY_PARITY_ERROR,
+    ExcCodes.GATEWAY_PATH_UNAVIABLE,
+    ExcCodes.GATEWAY_NO_RESPONSE,
+)
 _MEANINGS = {1: "it lacks that function", 2: "no such register", 3: "a value that it does not take", 6: "busy"}
 _MOST_SCALE_FACTOR = 10
 _MOST_MODELS = 200
+_MOST_READ, _ADDRESSES = 125, 2**16  # registers, by Modbus
 _VALUE_AND_FACTOR_BYTES = 4  # so little may well be all zeros
 
 Values = dict[Point, Any]
@@ -52,24 +60,26 @@ class Registers(SunSpecModbusClientDevice):
 
         A write is tried once, since its scale factor may have changed by the next time.
         """
-        super().__init__()
-        self.writes = 0
+        super().__init__(model_class=scanned_model)
+        self.may_write, self.writes = may_write, 0
         self.asked_s = time.monotonic()  # when the last request ended
         self.unreadable: set[Point] = set()
         self._read_error: InverterError | None = None  # `scan` hides it
         self._was_blank: dict[tuple[int, int], bool] = {}
-        self._client: ModbusTcpClient | None = None
+        self._client: Connection | None = None
         self._timeouts_s = first_timeout_s, first_timeout_s, max(first_timeout_s, _LAST_TIMEOUT_S)
-        self._address, self._unit, self._name, self._may_write = address, unit, address_text(address), may_write
+        self._address, self._unit, self._name = address, unit, address_text(address)
 
     def discover(self) -> None:
         self._read_error, self.unreadable, self._was_blank = None, set(), {}
         try:
             self.scan(lambda _: len(self.model_list) < _MOST_MODELS, connect=False, full_model_read=False)
         except (SunSpecModbusClientError, ModelError, Refused) as error:
-            if not self.model_list:  # else its map only ends badly
+            if not self.model_list:
                 cause = self._read_error or "its registers are not a SunSpec map"
                 raise InverterError(f"found no inverter at {self._name}, unit {self._unit}: {cause}") from error
+            if isinstance(error, Refused) and not error.for_good:  # else its map only ends badly
+                raise
 
     def has(self, model: int) -> bool:
         return model in self.models
@@ -90,12 +100,8 @@ class Registers(SunSpecModbusClientDevice):
         return values
 
     def implemented(self, candidates: Iterable[Point]) -> Values:
-        """Those that have a value. A model that it will not read now has none."""
-        candidates = list(candidates)
-        found: Values = {}
-        for model in dict.fromkeys(model for model, _ in candidates):
-            with contextlib.suppress(Refused):
-                found |= self.fetch(point for point in candidates if point[0] == model)
+        """Those that have a value. Raises while it is busy, which says nothing of what it has."""
+        found = self.fetch(candidates := list(candidates))
         return {point: found[point] for point in candidates if found.get(point) is not None}
 
     def step(self, point: Point) -> float | None:
@@ -111,18 +117,15 @@ class Registers(SunSpecModbusClientDevice):
 
     def store(self, adjacent: Values) -> None:
         """In one request, so that the inverter never holds one without the other."""
-        data, names = b"", " and ".join(name for _, name in adjacent)
-        for point, value in adjacent.items():
-            held, count = self._point(point), round(self.rounded(point, value) / (self.step(point) or 1))
-            try:
-                data += held.info.to_data(count, 2 * held.len)
-            except struct.error as error:
-                raise InverterError(f"{point[1]} cannot hold {value:g}") from error
         try:
-            self.write(self._address_of(next(iter(adjacent))), data)
+            self.write(*self._encoded(adjacent))
         except Refused as refusal:
-            refusal.args = (f"{refusal}, at {names}",)
+            refusal.args = (f"{refusal}, at {' and '.join(name for _, name in adjacent)}",)
             raise
+
+    def undo(self, adjacent: Values) -> None:
+        """Like `store`, but for a box that may not write. Only to put back what its own late write has changed."""
+        self._write(*self._encoded(adjacent), may_write=lambda: True)
 
     def read(self, addr: float, count: float) -> bytes:
         """Some inverters answer with all zeros when they time out inside."""
@@ -141,16 +144,31 @@ class Registers(SunSpecModbusClientDevice):
         return data
 
     def write(self, addr: int, data: bytes) -> None:
-        words = [int.from_bytes(data[at : at + 2]) for at in range(0, len(data), 2)]
-        if not self._may_write():
-            raise Fenced("it writes nothing until its neighbors have confirmed its record")
-        self.writes += 1
-        self._request("write", ModbusTcpClient.write_registers, addr, values=words)
+        self._write(addr, data, self.may_write)
 
     def close(self) -> None:
         if self._client:
             self._client.close()
         self._client = None
+
+    def _encoded(self, adjacent: Values) -> tuple[int, bytes]:
+        data = b""
+        for point, value in adjacent.items():
+            held, count = self._point(point), round(self.rounded(point, value) / (self.step(point) or 1))
+            try:
+                data += held.info.to_data(count, 2 * held.len)
+            except struct.error as error:
+                raise InverterError(f"{point[1]} cannot hold {value:g}") from error
+        return self._address_of(next(iter(adjacent))), data
+
+    def _write(self, address: int, data: bytes, may_write: Callable[[], bool]) -> None:
+        def send(client: Connection, address: int, **arguments: Any) -> Any:
+            if not may_write():  # only now, since connecting takes time
+                raise Fenced("it writes nothing until its neighbors have confirmed its record")
+            self.writes += 1
+            return client.write_registers(address, **arguments)
+
+        self._request("write", send, address, values=[word for (word,) in struct.iter_unpack(">H", data)])
 
     def _load(self, points: Sequence[Point]) -> None:
         """All at once, so that each value comes with its scale factor; one by one in a model that has holes."""
@@ -194,7 +212,9 @@ class Registers(SunSpecModbusClientDevice):
         return value if step == 1 else value * step
 
     def _read(self, address: int, count: int) -> bytes:
-        words = self._request("read", ModbusTcpClient.read_holding_registers, address, count=count).registers
+        if count > _MOST_READ or address + count > _ADDRESSES:  # as the inverter would, if pymodbus could ask
+            raise Refused(f"read register {address}", ExcCodes.ILLEGAL_ADDRESS)
+        words = self._request("read", Connection.read_holding_registers, address, count=count).registers
         if len(words) != count:
             raise InverterError(f"it answered a read of {count} registers with {len(words)}")
         return b"".join(word.to_bytes(2) for word in words)
@@ -202,8 +222,10 @@ class Registers(SunSpecModbusClientDevice):
     def _request(self, verb: str, send: Any, address: int, **arguments: Any) -> Any:
         for timeout_s in self._timeouts_s[: None if verb == "read" else 1]:
             try:
-                name, port = self._address
-                self._client = self._client or ModbusTcpClient(name, port=port, timeout=timeout_s, retries=0)
+                self._client = self._client or Connection(self._address, timeout_s)
+                self._client.resend_s = timeout_s
+                if not self._client.connect():
+                    raise ConnectionError
                 answer = send(self._client, address, device_id=self._unit, **arguments)
             except (ModbusException, OSError):
                 self.close()  # or a late answer would be taken for the next one's

@@ -38,6 +38,7 @@ class Quirks(NamedTuple):
     factory_limit: bool = False  # enabled, at 100%
     fixed_power_factor: bool = False  # enabled, and it overrides any command of vars
     ordered_rates: bool = False  # it refuses a write that leaves its least battery power above its most
+    rates_of_charge_limit: bool = False  # `OutWRte` counts from `WChaMax`, and not from the discharge rate
     no_negative_power: bool = False  # it refuses a negative `WSet`
     no_grid_charging: bool = False
 
@@ -58,7 +59,7 @@ _NO_SUN = ("WAval",)  # no dump of a real inverter has it
 
 _FRONIUS = Quirks(
     "Fronius", legacy=True, floats=True, hidden=_NO_SUN, zeros_every_s=11, any_message_timers=True, standby_under=0.1
-)
+)._replace(rates_of_charge_limit=True)
 _PROFILE_1547 = Quirks(
     "OutBack", hidden=(*_NO_SUN, *_TIMERS, "WSet", "WSetPct", "VarSet", "VarSetPct"), factory_limit=True
 )

@@ -23,6 +23,7 @@ _RESCALING_GAP_S = 5.0
 _WRITE_REGISTERS = 16
 _METERS = (101, 111, 701)
 _SOLAR_AND_STORAGE = 82
+_WATTS_FIRST = 0
 
 
 class _Control(NamedTuple):
@@ -95,6 +96,10 @@ class InverterServer:
         self._in_standby = in_standby
         if battery_w and quirks.no_grid_charging:
             battery_w = max(battery_w, -sun_w * self._is_hybrid)
+        if var and self._stated(704, "VarSetPri") == _WATTS_FIRST:
+            w = min(abs(battery_w or 0) if self.der.is_battery else sun_w, self.der.most_w)
+            room_var = math.sqrt(max(self.der.most_va**2 - min(w, w if limit_w is None else limit_w) ** 2, 0))
+            var = min(max(var, -room_var), room_var)
         self.der.step(v_pu, sun_w, 0 if in_standby else var, 0 if in_standby else limit_w, battery_w)
         if quirks.rescales and now_s - self._rescaled_s > _RESCALING_GAP_S:
             self._rescaled_s = now_s
@@ -165,10 +170,15 @@ class InverterServer:
         control, der = self._controls[name], self.der
         values = [self.get(control.model, point) or 0 for point in control.values]
         if control.model == 124:  # it idles, as far as its limits for discharging and charging let it
-            return min(max(0, -values[1]), values[0]) / 100 * math.floor(der.most_w)
+            in_w = math.floor(der.most_w)
+            out_w = in_w if self.quirks.rates_of_charge_limit else self._stated(120, "MaxDisChaRte") or in_w
+            return min(max(0, -values[1] * in_w), values[0] * out_w) / 100
         if name == "limit":
             return values[0] / 100 * math.floor(der.most_w)
         return values[0] / 100 * der.most_var if self.quirks.legacy else values[0]
+
+    def _stated(self, model: int, name: str) -> Any:
+        return self.get(model, name) if (model, name) in self.map.points else None
 
     async def _serve(
         self, function: int, start: int, address: int, count: int, registers: list[int], values: Any

@@ -1,0 +1,35 @@
+"""What 100% of a control stands for. Most such wholes are settings, which may change at any time."""
+
+from collections.abc import Collection
+
+from fairvolt.agent.inverter import Inverter, is_fronius
+from fairvolt.agent.points import BATTERY_RATES, Control, Point
+
+_FIRST_MODERN_MODEL = 700
+
+
+def counts_from_lesser(sign: float) -> str:
+    """A habit. SunSpec does not say which "maximum reactive power" is meant where the two directions differ."""
+    return f"a {'negative' if sign < 0 else 'positive'} percentage of vars counts from the lesser limit"
+
+
+def wholes(control: Control, inverter: Inverter) -> tuple[float, ...]:
+    """In W or var: the one that it needs, and its alternative or the same again. Empty without the first."""
+
+    def first_stated(points: Collection[Point]) -> float:
+        is_modern = control.model >= _FIRST_MODERN_MODEL
+        own_series_first = sorted(points, key=lambda point: (point[0] >= _FIRST_MODERN_MODEL) != is_modern)
+        return next(filter(None, map(inverter.stated.get, own_series_first)), 0)
+
+    needed = first_stated(control.percent_of)
+    return (needed, first_stated(control.or_percent_of) or needed) if needed else ()
+
+
+def percentage(control: Control, name: str, w_or_var: float, inverter: Inverter, habits: Collection[str]) -> float:
+    """For the point `name`. In doubt it takes the greater whole, so that the inverter gives too little."""
+    needed, alternative = wholes(control, inverter)
+    if control is BATTERY_RATES:  # the standard counts `OutWRte` from the discharge rate; Fronius's register map not
+        whole = alternative if name == "OutWRte" and not is_fronius(inverter.make) else needed
+    else:
+        whole = min(needed, alternative) if counts_from_lesser(w_or_var) in habits else max(needed, alternative)
+    return min(max(100 * w_or_var / whole, -100), 100)

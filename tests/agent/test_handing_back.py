@@ -1,0 +1,214 @@
+"""After a release, nothing of an agent's is in force or on its way, and all that is another client's stays."""
+
+import ctypes
+import socket
+import struct
+import threading
+from contextlib import closing, contextmanager, suppress
+
+import pytest
+from driver_box import BATTERY_ROW, SOLAR_ROW, after
+from inverter_bench import MAKES, Quirks, eventually
+from local_state import LocalState
+
+from fairvolt.agent.controls import READS_RENEW
+from fairvolt.agent.registers import InverterError, Registers
+from fairvolt.launch.pilot.server import InverterServer
+
+SO_ATTACH_FILTER, SO_DETACH_FILTER, BPF_RETURN = 26, 27, 6
+LIMIT, ENABLE, TIMER = ((704, f"WMaxLimPct{part}") for part in ("", "Ena", "RvrtTms"))
+
+
+@contextmanager
+def client_of(box, timeout_s=1):
+    with closing(Registers(box.address, 1, timeout_s, lambda: True)) as registers:
+        registers.discover()
+        registers.fetch([LIMIT])
+        yield registers
+
+
+@contextmanager
+def outage(server):
+    """The bench's own sockets drop every packet."""
+    keep_nothing = ctypes.create_string_buffer(struct.pack("HBBI", BPF_RETURN, 0, 0, 0))
+    sockets = [each.transport.get_extra_info("socket") for each in server._server.active_connections.values()]
+    for each in sockets:
+        each.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(keep_nothing)))
+    yield
+    for each in sockets:
+        each.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
+
+
+@pytest.mark.parametrize("still_waits", [False, True])
+def test_a_write_that_an_outage_has_held_up_never_lands(box, still_waits):
+    """A box that still waits, as a frozen one does, cannot close its connection."""
+    box = box(SOLAR_ROW, Quirks())
+    box.driver.close()
+    with client_of(box, 0.3) as registers:
+        if still_waits:  # it keeps the connection of its most patient try
+            box.server.quirks = Quirks(answer_s=0.5)
+            registers.fetch([LIMIT])
+            box.server.quirks = Quirks()
+        eventually(lambda: len(box.server._server.active_connections) == 1)
+
+        def write():
+            with suppress(InverterError):
+                registers.store({LIMIT: 20})
+
+        with outage(box.server):
+            (writer := threading.Thread(target=write)).start()
+            eventually(after(1.2))
+        writer.join()
+        eventually(after(2.5))
+    assert (registers.writes, box.server.writes) == (1, 0)
+
+
+def driven(box, row, quirks, **options):
+    box = box(row, quirks, **options)
+    box.as_found = box.server.settings()
+    assert box.engage() == ""
+    box.drive(-1, -1, box.gives(3 if row == SOLAR_ROW else -1, -1))
+    return box
+
+
+@pytest.mark.parametrize(
+    ("row", "quirks", "point", "writes_after"),
+    [
+        (SOLAR_ROW, Quirks(enable_timers=True), "WMaxLimPctEna", 0),  # a limit of 100% asks for nothing
+        (SOLAR_ROW, Quirks(enable_timers=True), "VarSetEna", 1),
+        (SOLAR_ROW, Quirks(factory_limit=True), "WMaxLimPct", 1),
+        (BATTERY_ROW, Quirks(enable_timers=True), "WSetEna", 1),
+        (BATTERY_ROW, Quirks(), "WSet", 0),
+    ],
+)
+def test_a_frozen_boxs_write_that_lands_after_a_release_does_not_last(box, row, quirks, point, writes_after):
+    box = driven(box, row, quirks)
+    old, old_state, write = box.driver.registers, box.state, box.driver.registers.write
+    frozen, thaw, landed = threading.Event(), threading.Event(), []
+
+    def freeze_in_mid_write(address, data):
+        if address != 40_000 + box.server.map.points[704, point][0]:
+            return write(address, data)
+        frozen.set()
+        thaw.wait(30)
+        write(address, data)
+        landed.append(box.server.writes)
+        old_state.may_write = False
+
+    old.write = freeze_in_mid_write
+    box.drive(-1, -1, frozen.is_set)
+    box.state = LocalState()
+    box.state.now = old_state.now
+    box.driver = box.start(box.state)
+    box.release()
+    box.driver.close()
+    thaw.set()
+    eventually(lambda: landed)
+    eventually(after(box.settings.inverter.revert_s))
+    assert [box.server._in_force(name, 0) for name in ("var", "battery")] == [None, None]
+    assert (box.server.get(*LIMIT), box.server.writes) == (100, landed[0] + writes_after)
+
+
+def set_limit(box, percent, timer_s=0):
+    """All at once, as on the inverter's own display."""
+    for point, value in {TIMER: timer_s, LIMIT: percent, ENABLE: 1}.items():
+        box.server.set(*point, value)
+
+
+def changed(box):
+    return {point: value for point, value in box.server.settings().items() if value != box.as_found[point]}
+
+
+def stand_still(box):
+    """No order, so no write is under way, while its command is still in force."""
+    box.driver.order = None
+    polls = {box.driver.read_s}
+    eventually(lambda: polls.add(box.driver.read_s) or len(polls) > 2)
+
+
+@pytest.mark.parametrize(("timer_s", "restarts"), [(0, False), (0, True), (900, False)])
+def test_a_release_leaves_a_limit_that_was_set_since(box, timer_s, restarts):
+    box = driven(box, SOLAR_ROW, Quirks())
+    stand_still(box)
+    set_limit(box, 45, timer_s)
+    if restarts:
+        box.restart()
+    box.release()
+    assert changed(box) == {LIMIT: 45, ENABLE: 1} | ({TIMER: timer_s} if timer_s else {})
+
+
+def test_a_release_leaves_a_limit_that_another_client_renews_under_the_agents_timer(box):
+    box = driven(box, SOLAR_ROW, Quirks())
+    stand_still(box)
+    with client_of(box) as limiter:
+        limiter.store({LIMIT: 45})
+        box.driver.release_wanted = True
+        eventually(lambda: limiter.store({LIMIT: 45}) or box.state.now.to_restore is None)
+    assert changed(box) == {LIMIT: 45, ENABLE: 1}
+
+
+def test_a_limit_that_is_set_during_the_probe_ends_it_and_stays(box):
+    box = box(SOLAR_ROW, Quirks())
+    box.as_found, store = box.server.settings(), box.driver.registers.store
+
+    def set_limit_after_the_first_command(adjacent):
+        store(adjacent)
+        if box.written("VarSetEna") == box.written("WMaxLimPctEna") == [1]:
+            box.driver.registers.store = store
+            box.driver.registers.fetch = set_limit_after_the_read_back
+
+    def set_limit_after_the_read_back(points, fetch=box.driver.registers.fetch):
+        box.driver.registers.fetch, values = fetch, fetch(points)
+        set_limit(box, 45)
+        return values
+
+    box.driver.registers.store = set_limit_after_the_first_command
+    assert box.engage() == "another client commands its curtailment"
+    assert changed(box) == {LIMIT: 45, ENABLE: 1}
+
+
+def test_a_new_start_ends_its_twins_vars_and_not_a_lasting_limit_beside_them(box):
+    box = box(SOLAR_ROW, MAKES["Fronius"])
+    box.assume_probed(READS_RENEW)
+    box.driver.close()
+    box.server.quirks = box.server.quirks._replace(dead_timers=True)  # as if a poller kept them alive
+    for name, value in {"VArPct_Ena": 1, "WMaxLimPct_RvrtTms": 0, "WMaxLimPct": 45, "WMaxLim_Ena": 1}.items():
+        box.server.set(123, name, value)
+    box.restart()
+    eventually(lambda: "another client" in box.driver.problem or "WMaxLim_Ena" in [name for _, name, _ in box.sent])
+    assert (box.server.get(123, "VArPct_Ena"), box.server.get(123, "WMaxLim_Ena")) == (0, 1)
+
+
+def test_its_own_command_is_ended_if_the_inverter_loses_the_timer(box):
+    box = driven(box, SOLAR_ROW, Quirks())
+    stand_still(box)
+    box.server.set(*TIMER, 0)
+    eventually(lambda: box.state.now.to_restore is None, 10)
+    assert changed(box) == {}
+
+
+@pytest.mark.parametrize(("point", "is_handed_back"), [("Vr", True), ("SN", False)])
+def test_new_firmware_is_handed_back_and_another_inverter_is_not_touched(box, point, is_handed_back):
+    box = driven(box, SOLAR_ROW, Quirks())
+    box.driver.close()
+    box.server.set(1, point, "7.1 beta")
+    writes = box.server.writes
+    box.restart()
+    eventually(lambda: box.state.now.to_restore is None)
+    assert "is not the inverter or firmware that was probed" in box.driver.refusal
+    assert (changed(box) == {}, box.server.writes > writes) == (is_handed_back, is_handed_back)
+
+
+def test_the_old_controls_are_handed_back_when_new_firmware_adds_others(box, monkeypatch):
+    monkeypatch.setattr(InverterServer, "_models", lambda _: [1, 101, 120, 123, 704])
+
+    def renumber(server, model):
+        server.map.words[server.map.points[704, "ID"][0]] = model
+
+    box = driven(box, SOLAR_ROW, Quirks(legacy=True), prepare=lambda bench: renumber(bench.servers[0], 64_999))
+    box.driver.close()
+    renumber(box.server, 704)
+    box.server.set(1, "Vr", "2")
+    box.restart()
+    eventually(lambda: box.state.now.to_restore is None)
+    assert changed(box) == {}
