@@ -158,6 +158,8 @@ class Engine:
     def in_command(self, name: str) -> str:
         """An element's name, as a command needs it. OpenDSS ignores an edit of one that it does not find."""
         self._list_elements()
+        if name not in self._index:
+            raise InputError(f"{self.master}: there is no {name} in this feeder")
         return quoted(self._spelling[self._index[name]])
 
     def _list_elements(self) -> None:

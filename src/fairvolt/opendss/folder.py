@@ -3,14 +3,14 @@
 from pathlib import Path
 
 from fairvolt.opendss.importer import Imported
-from fairvolt.opendss.shapes import LoadProfile
+from fairvolt.opendss.shapes import DayProfile
 from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.write import toml_keys, write_scenario
 
 NOTES_FILE = "import-notes.txt"
 FILES = (
     *("buses.csv", "devices.csv", "links.csv", "circuit.npz", NOTES_FILE),
-    *("scenario.toml", "noon/scenario.toml", "day/scenario.toml", "day/load-*.csv"),
+    *("scenario.toml", "noon/scenario.toml", "day/scenario.toml", "day/load-*.csv", "day/source-*.csv"),
 )
 
 _SETTINGS = """
@@ -69,16 +69,18 @@ def write_folder(scenario: Scenario, imported: Imported, out: Path, keep_links: 
         folder.mkdir(exist_ok=True)
         settings = toml_keys({"name": f"{scenario.name}-{weather}", **shared}) + _SETTINGS
         text = text.format(settings=settings + toml_keys({"control": scenario.regulators.control}))
-        for number, profile in enumerate(imported.load_profiles if weather == "day" else (), 1):
-            text += _load_event(scenario, profile, folder / f"load-{number}.csv")
+        if weather == "day":
+            text += "shaped_loads = true\n" * ("day_loads" in (scenario.circuit or {}))
+            for number, profile in enumerate(imported.day_profiles, 1):
+                text += _event(scenario, profile, folder / f"{profile.kind}-{number}.csv")
         (folder / "scenario.toml").write_text(text, encoding="utf-8")
     (out / NOTES_FILE).write_text("".join(f"{note}\n" for note in imported.warnings + imported.notes), encoding="utf-8")
 
 
-def _load_event(scenario: Scenario, profile: LoadProfile, path: Path) -> str:
+def _event(scenario: Scenario, profile: DayProfile, path: Path) -> str:
     rows = zip(profile.clock_s.astype(int).tolist(), profile.value.tolist(), strict=True)
     path.write_text(
         "time,value\n" + "".join(f"{s // 3600:02}:{s // 60 % 60:02}:{s % 60:02},{v:.5g}\n" for s, v in rows)
     )
-    event = {"at_s": 0, "kind": "load", "profile": path.name, "buses": scenario.buses.name[profile.rows]}
+    event = {"at_s": 0, "kind": profile.kind, "profile": path.name, "buses": scenario.buses.name[profile.rows]}
     return "\n[[event]]\n" + toml_keys(event)

@@ -17,7 +17,7 @@ from fairvolt.opendss.homes import lumped
 from fairvolt.opendss.layout import place_rows
 from fairvolt.opendss.loads import Loads, read_loads
 from fairvolt.opendss.rows import Rows
-from fairvolt.opendss.shapes import MIDSUMMER, LoadProfile, read_load_profiles
+from fairvolt.opendss.shapes import MIDSUMMER, DayProfile, read_load_profiles, read_source_profiles
 from fairvolt.opendss.switches import Switches
 from fairvolt.opendss.tree import grow_tree
 from fairvolt.opendss.twin import Opened
@@ -45,7 +45,7 @@ class Imported:
     opened: Opened
     notes: list[str]
     warnings: list[str]
-    load_profiles: list[LoadProfile]
+    day_profiles: list[DayProfile]
     load_kw: float  # as rated
     drawn_kw: float  # by those loads, in the feeder's solution
     generated_kw: float  # by generators and negative loads
@@ -100,6 +100,9 @@ def import_feeder(
     demand_kw = _home_demand_kw(feeder, wires, rows, loads, order)
     units += seeded_units(demand_kw, order.solar, order.batteries, order.solar_kw, order.seed)
     devices, zones = as_devices(units, buses)
+    ratings = read_ratings(feeder, wires, circuit.switch_name.tolist())
+    profiles, day_loads = read_load_profiles(feeder, loads, day_of_year)
+    profiles += read_source_profiles(feeder, circuit, day_of_year)
     scenario = Scenario(
         name=feeder.dss.Circuit.Name(),
         duration_s=200.0,
@@ -111,10 +114,10 @@ def import_feeder(
         devices=devices,
         zones=zones,
         links=default_links(buses, devices),
-        circuit=circuit.arrays() | read_ratings(feeder, wires, circuit.switch_name.tolist()).arrays(),
+        circuit=circuit.arrays() | ratings.arrays() | day_loads,
     )
     _, drawn_kw = loads.drawn_kw(wires.pu)
-    profiles, load_kw = read_load_profiles(feeder, loads, day_of_year), loads.branches["kva"].real.clip(min=0).sum()
+    load_kw = loads.branches["kva"].real.clip(min=0).sum()
     return Imported(
         scenario,
         (feeder, wires, switches),

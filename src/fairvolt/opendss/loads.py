@@ -1,6 +1,7 @@
 """Loads and generators, each as branches whose admittance follows a curve of their voltage."""
 
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
@@ -49,7 +50,11 @@ def _sum(terms: Terms, v: Array | float) -> Array:
     return np.sum([share * v**exponent for share, exponent in terms], axis=0)
 
 
-Draw = tuple[complex, Curve, bool]  # kVA, how it follows the voltage, whether it follows the load multiplier
+class Draw(NamedTuple):
+    kva: complex
+    curve: Curve
+    follows: bool  # the load multiplier
+    share: complex = 0  # of the load's kW and of its kvar, as far as a shape would move them
 
 
 @dataclass(frozen=True)
@@ -57,6 +62,7 @@ class Loads:
     branches: Array  # of circuit.LOAD
     curves: Array
     element: Array  # the name of each branch's load or generator
+    share: Array  # for each branch, as in `Draw`
     shape: dict[str, str]  # for each load that has one: `daily NAME` or `yearly NAME`
 
     def drawn_kw(self, node_pu: Array) -> tuple[Array, Array]:
@@ -69,7 +75,7 @@ class Loads:
 
 
 def read_loads(feeder: Feeder, wires: Wires, rows: Rows) -> Loads:
-    table, dead, elements = [], [], []
+    table, dead, elements, shares = [], [], [], []
     curves: dict[Curve, int] = {}
     named: dict[str, list[str]] = {}
     shapes = {}
@@ -77,9 +83,8 @@ def read_loads(feeder: Feeder, wires: Wires, rows: Rows) -> Loads:
         is_load = element.kind == "load"
         pairs, rated_v = branches(feeder, element)
         draws = _load_draws(feeder, element, named) if is_load else _generator_draws(feeder, element, named)
-        for use in ("yearly", "daily") if is_load else ():
-            if shape := feeder.text(use):
-                shapes[element.name] = f"{use} {shape}"
+        if any(draw.share for draw in draws) and (label := shape_label(feeder)):
+            shapes[element.name] = label
         wired = [tuple(wires.nodes(element)[0, conductors].tolist()) for conductors in pairs]
         supplied, supplied_v = rows.as_supplied(wired, rated_v)
         for conductors, pair, supply in zip(pairs, wired, supplied, strict=True):
@@ -87,16 +92,22 @@ def read_loads(feeder: Feeder, wires: Wires, rows: Rows) -> Loads:
                 dead.append(element.name)
                 continue
             row, scale = rows.serve(supply, supplied_v, customer=is_load), wires.base_v[max(pair)] / rated_v
-            for kva, curve, follows in draws:
+            for kva, curve, follows, share in draws:
                 table.append((pair, scale, kva / len(pairs), curves.setdefault(curve, len(curves)), row, follows))
                 elements.append(element.name)
+                shares.append(share / len(pairs))
     feeder.note("Not energized on some phase, and left out there", list(dict.fromkeys(dead)))
     for what, names in named.items():
         feeder.note(what, names)
     admittances = np.array([curve.admittance() for curve in curves]).reshape(-1, len(CURVE_PU))
-    loads = Loads(np.array(table, LOAD), admittances, np.array(elements, str), shapes)
+    loads = Loads(np.array(table, LOAD), admittances, np.array(elements, str), np.array(shares, complex), shapes)
     _warn_of_wrong_ratings(feeder, wires, loads)
     return loads
+
+
+def shape_label(feeder: Feeder) -> str:
+    """Of the active element: `daily NAME`, `yearly NAME` or nothing."""
+    return next((f"{use} {name}" for use in ("daily", "yearly") if (name := feeder.text(use))), "")
 
 
 def _warn_of_wrong_ratings(feeder: Feeder, wires: Wires, loads: Loads) -> None:
@@ -113,7 +124,8 @@ def _warn_of_wrong_ratings(feeder: Feeder, wires: Wires, loads: Loads) -> None:
 
 
 def _load_draws(feeder: Feeder, load: Element, named: dict[str, list[str]]) -> list[Draw]:
-    model, follows = int(feeder.number("model")), feeder.text("status") == "variable"
+    model, status = int(feeder.number("model")), feeder.text("status")
+    follows, share = status == "variable", float(status != "fixed")
     limits = feeder.number("vminpu"), feeder.number("vmaxpu"), feeder.number("vlowpu")
     shipped = feeder.dss.Solution.LoadMult() if follows else 1
     kw, kvar = feeder.number("kw") * shipped, feeder.number("kvar") * shipped
@@ -124,7 +136,7 @@ def _load_draws(feeder: Feeder, load: Element, named: dict[str, list[str]]) -> l
     if model in (6, 7):  # the reactive part ignores the load multiplier
         reactive = Curve(_POWER if model == 6 else _IMPEDANCE, _IMPEDANCE, *limits)
         real = Curve(_POWER, _POWER, *limits[:2], None)
-        return [(kw, real, follows), (1j * feeder.number("kvar"), reactive, False)]
+        return [Draw(kw, real, follows, share), Draw(1j * feeder.number("kvar"), reactive, False)]
     terms = {2: (_IMPEDANCE, _IMPEDANCE), 3: (_POWER, _IMPEDANCE), 5: (_CURRENT, _CURRENT)}.get(model, (_POWER, _POWER))
     if model == 4:
         terms = ((1, feeder.number("cvrwatts")),), ((1, feeder.number("cvrvars")),)
@@ -135,8 +147,8 @@ def _load_draws(feeder: Feeder, load: Element, named: dict[str, list[str]]) -> l
             named.setdefault("They do not drop out at their ZIPV cut-off voltage", []).append(load.name)
     real, reactive = (Curve(part, _POWER if model in (3, 4) else part, *limits) for part in terms)
     if real == reactive:
-        return [(complex(kw, kvar), real, follows)]
-    return [(kw, real, follows), (1j * kvar, reactive, follows)]
+        return [Draw(complex(kw, kvar), real, follows, complex(share, share))]
+    return [Draw(kw, real, follows, share), Draw(1j * kvar, reactive, follows, 1j * share)]
 
 
 def _generator_draws(feeder: Feeder, generator: Element, named: dict[str, list[str]]) -> list[Draw]:
@@ -152,4 +164,4 @@ def _generator_draws(feeder: Feeder, generator: Element, named: dict[str, list[s
     volts = np.array(feeder.dss.CktElement.Voltages()).view(complex)
     v = np.array([abs(volts[a] - volts[b]) / rated_v for a, b in pairs])
     share = np.mean(np.interp(v, CURVE_PU, curve.admittance()) * v**2)
-    return [(np.array(feeder.dss.CktElement.Powers()).view(complex).sum() / max(share, 1e-9), curve, False)]
+    return [Draw(np.array(feeder.dss.CktElement.Powers()).view(complex).sum() / max(share, 1e-9), curve, False)]

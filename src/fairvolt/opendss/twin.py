@@ -45,6 +45,9 @@ class Twin:
         self.device_wiring = self._wiring[self._rows[scenario.devices.bus]]
         self._place: Array | None = None
 
+        if circuit.resized_load_name is not None and circuit.resized_load_kva is not None:
+            for name, kva in zip(circuit.resized_load_name.tolist(), circuit.resized_load_kva, strict=True):
+                feeder.command(f"edit {feeder.in_command(name)} kw={kva.real} kvar={kva.imag} status=variable")
         bus_of_row = np.argsort(self._rows)
         bus_of_node = {node: bus_of_row[row] for nodes, row in circuit.loads[["nodes", "row"]] for node in nodes}
         node_of_name = {name: node for node, name in enumerate(circuit.node_name.tolist())}

@@ -10,7 +10,7 @@ from fairvolt.units import SOLAR, Array
 
 SKIES = ("broken", "clear")
 _SUNRISE_H, _SUNSET_H = 6.0, 19.0
-_HOME_LOAD_BY_HOUR = {0: 0.38, 4: 0.3, 6: 0.42, 7.5: 0.6, 10: 0.36, 13: 0.3, 16: 0.5, 19: 1.0, 22: 0.62, 24: 0.38}
+HOME_LOAD_BY_HOUR = {0: 0.38, 4: 0.3, 6: 0.42, 7.5: 0.6, 10: 0.36, 13: 0.3, 16: 0.5, 19: 1.0, 22: 0.62, 24: 0.38}
 _SUN_IN_SHADE = 0.3
 _CLOUD_SIZE_M = 850.0  # the distance over which the cover stays alike; a cloud is about twice as wide
 _CLEAR_BIAS = 0.3  # in standard deviations: about 38% of the sky is covered
@@ -26,6 +26,7 @@ class Day:
     from_h: float = 6.0
     to_h: float = 20.0
     sky: str = "broken"
+    shaped_loads: bool = False
 
     @property
     def duration_s(self) -> float:
@@ -38,7 +39,7 @@ def with_day(scenario: Scenario, day: Day) -> Scenario:
     t_s = np.arange(0, day.duration_s + _EVERY_S, _EVERY_S)
     hour = (day.from_h + t_s / 3600) % 24
     arc = np.sin(np.pi * np.clip((hour - _SUNRISE_H) / (_SUNSET_H - _SUNRISE_H), 0, 1))
-    load = np.interp(hour, list(_HOME_LOAD_BY_HOUR), list(_HOME_LOAD_BY_HOUR.values())).round(4)
+    load = np.interp(hour, list(HOME_LOAD_BY_HOUR), list(HOME_LOAD_BY_HOUR.values())).round(4)
     everything = np.arange(len(buses)), np.arange(len(devices))
     events = [Event(0.0, "load", *everything, {"profile": np.column_stack([t_s, load])})]
     opening = np.zeros(len(devices))

@@ -15,6 +15,7 @@ from fairvolt.errors import InputError, require_format
 from fairvolt.scenario import keys, limits
 from fairvolt.scenario.day import SKIES, Day, with_day
 from fairvolt.scenario.events import parse_events
+from fairvolt.scenario.imported import with_inverters_watched, with_shaped_loads
 from fairvolt.scenario.links import installed_links
 from fairvolt.scenario.members import with_regulators, with_switch_rows
 from fairvolt.scenario.model import (
@@ -71,6 +72,7 @@ _DAY_KEYS = {
     "from_h": keys.number(0, 24),
     "to_h": keys.number(0, 24 * 7),
     "sky": keys.one_of(*SKIES),
+    "shaped_loads": keys.flag,
 }
 _REGULATOR_KEYS = {"control": keys.one_of(*REGULATOR_CONTROLS), "patience_s": keys.number(0, 3600)}
 
@@ -157,6 +159,18 @@ def _load_folder(path: Path, any_units: bool) -> Scenario:
     with problems.collecting():
         circuit = _read_circuit(_file(folder, "circuit.npz"))
         circuit, settings["overrides"] = apply_overrides(circuit, settings.pop("override", []), str(path), problems)
+        if (
+            buses is not None
+            and devices is not None
+            and circuit is not None
+            and {"wires", "row_name"} <= circuit.keys()
+        ):
+            if "source_pu" not in document and "source_pu" in circuit:
+                settings["source_pu"] = float(circuit["source_pu"][0])
+            if not any_units:  # a run's customers stay those that it had
+                buses = with_inverters_watched(buses, devices, circuit)
+            if day and day.shaped_loads and "day_loads" in circuit:
+                buses, circuit = with_shaped_loads(buses, circuit)
         if buses is not None and devices is not None and settings["regulators"].control == "member":
             devices, zones = with_switch_rows(buses, devices, zones, circuit)
     selector = None if buses is None or devices is None else Selector(buses, devices)

@@ -116,6 +116,9 @@ class Circuit:
     source_name: Array | None = None  # for each entry of `source_node`
     source_pu: Array | None = None  # while the scenario's `source_pu` is the first one's
     as_solar: Array | None = None  # generators and negative loads that were imported as solar
+    # Only where a day's shapes need loads of other sizes than the feeder's.
+    resized_load_name: Array | None = None
+    resized_load_kva: Array | None = None  # as the feeder's script would give it
 
     def arrays(self) -> dict[str, Array]:
         return {"format": np.array(FORMAT), **{name: array for name, array in vars(self).items() if array is not None}}
