@@ -143,6 +143,9 @@ class Street:
             assert self.tick < until_tick, f"not reached within {limit_s} s"
             self.step()
 
+    def settle(self, limit_s=30):
+        self.run_until(lambda: all(map(self.is_as_acknowledged, self.devices)), limit_s)
+
     def step(self):
         self.tick += 1
         for action, arguments in self._later.pop(self.tick, ()):

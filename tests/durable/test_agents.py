@@ -12,6 +12,7 @@ pytest.importorskip("sunspec2", reason="needs fairvolt[sunspec]")
 
 from drill_agent_schedules import AgentSchedule
 from drill_agents import KVA, Street, copy_of
+from drill_witness_schedules import WitnessSchedule
 
 from fairvolt.agent.data_folder import claim_folder
 from fairvolt.agent.ratings import Rating
@@ -34,7 +35,7 @@ def engaged(*arguments, **options):
 
 
 def settle(street):
-    street.run_until(lambda: all(map(street.is_as_acknowledged, street.devices)), 20)
+    street.settle(20)
 
 
 def restart(street, disk="kept"):
@@ -318,3 +319,8 @@ def test_a_data_folder_keeps_its_owner_and_a_damaged_name_is_set_aside(tmp_path)
 @pytest.mark.parametrize("seed", [*range(8), *ONCE_FAILED])
 def test_a_seeded_fault_schedule(seed):
     assert AgentSchedule(seed).run()["engage acknowledged"]
+
+
+@pytest.mark.parametrize("seed", [*range(5), 58])
+def test_a_seeded_schedule_of_bad_witnesses(seed):
+    assert WitnessSchedule(seed).run()["capacity acknowledged"]

@@ -1,9 +1,11 @@
 """Whose data a folder holds. In format 1 the same file also had the agent's epoch and engagement."""
 
+import glob
 import json
 import os
 from pathlib import Path
 
+from fairvolt.agent.settings import AgentSettings
 from fairvolt.agent.state import State
 from fairvolt.control.registry.records import Engagement
 from fairvolt.control.registry.recovery import Inheritance
@@ -16,17 +18,24 @@ FILE_NAME = "agent.json"
 
 _PROBED_IN_FORMAT_1 = ("var_sign", "quick_battery", "identity", "to_restore")
 _UNKNOWN_REQUEST = b"format 1"
+_OF = "-of-"
+
+
+def owner_of(settings: AgentSettings) -> str:
+    return f"{settings.id}{_OF}{settings.cluster}"
 
 
 def claim_folder(folder: Path, owner: str) -> Inheritance:
-    """A file of format 1 stays as it is. What it says counts only until a record has an engagement. Raises OSError."""
+    """A file of format 1 stays as it is for now. What it says counts only until `forget_inheritance`. Raises OSError."""
     path = folder / FILE_NAME
+    if not path.exists():
+        _refuse_if_left_behind(folder, owner)
     folder.mkdir(parents=True, exist_ok=True)
     try:
         fields = json.loads(path.read_bytes())
         require_format(path, fields["format"], 1, FORMAT)
         if fields["owner"] != owner:
-            raise InputError(f"{folder}: holds the data of another agent or cluster; choose another --data")
+            raise InputError(f"{folder}: {_whose(str(fields['owner']), owner)}")
         if fields["format"] == FORMAT:
             return Inheritance()
         engaged, probed = fields["engaged"] is True, State(**{name: fields[name] for name in _PROBED_IN_FORMAT_1})
@@ -38,10 +47,35 @@ def claim_folder(folder: Path, owner: str) -> Inheritance:
     except (ValueError, TypeError, KeyError) as error:
         log("damaged_state", level="error", file=str(path), problem=repr(error))
         path.replace(path.with_name(f"damaged-{FILE_NAME}"))
+    forget_inheritance(folder, owner)
+    return Inheritance()
+
+
+def forget_inheritance(folder: Path, owner: str) -> None:
+    """Once its record has it. Or a released agent that lost that record would start engaged. Raises OSError."""
+    path = folder / FILE_NAME
     with open(draft := path.with_suffix(".draft"), "w", encoding="utf-8") as file:
         json.dump({"format": FORMAT, "owner": owner}, file)
         file.flush()
         os.fsync(file.fileno())
     draft.replace(path)
     sync_folder(folder)
-    return Inheritance()
+
+
+def _whose(found: str, owner: str) -> str:
+    number, _, cluster = found.partition(_OF)
+    if number != owner.partition(_OF)[0]:
+        return "holds the data of another agent; give this one its own --data, and keep the order of devices.csv"
+    return (
+        "holds the data of another cluster, whose cuts and retirements another --data would forget. If these boxes "
+        f'were only prepared again, prepare them into their earlier folder, or set `cluster = "{cluster}"` in the file'
+    )
+
+
+def _refuse_if_left_behind(folder: Path, owner: str) -> None:
+    """An agent that is started from a newly prepared folder must not begin anew beside its earlier data."""
+    if (agents := folder.absolute().parent).name != "agents":
+        return
+    for path in agents.parent.parent.glob(f"*/agents/{glob.escape(folder.name)}/{FILE_NAME}"):
+        if json.dumps(owner).encode() in path.read_bytes():
+            raise InputError(f"{folder}: is new, and this agent's data is in {path.parent}; move that here")

@@ -10,12 +10,13 @@ from functools import partial
 from pathlib import Path
 
 from fairvolt.agent.controller import AgentNode
-from fairvolt.agent.data_folder import claim_folder
+from fairvolt.agent.data_folder import claim_folder, forget_inheritance, owner_of
 from fairvolt.agent.driver import Driver
 from fairvolt.agent.engagement import parse_engagement
 from fairvolt.agent.settings import AgentSettings
 from fairvolt.agent.state import ReplicatedState
 from fairvolt.control.node import Output
+from fairvolt.control.registry.recovery import Inheritance
 from fairvolt.control.rules import find_rule
 from fairvolt.errors import CutShort, InputError
 from fairvolt.host.api import HostApi
@@ -51,9 +52,10 @@ class AgentProcess:
             self._endpoint = Endpoint(settings.id, settings.listen, settings.key)
             held.callback(self._endpoint.close)
             try:
-                inherited = claim_folder(data, f"{settings.id}-of-{settings.cluster}")
+                inherited = claim_folder(data, owner_of(settings))
             except OSError as error:
                 raise InputError(f"{data}: cannot keep data here: {error.strerror}") from error
+            self._data, self._has_inheritance = data, inherited != Inheritance()
             disk = held.enter_context(contextlib.closing(SqliteDisk(data)))
             state = ReplicatedState(settings.id)
             self._driver = held.enter_context(contextlib.closing(Driver(settings, state, waiting=True)))
@@ -96,6 +98,10 @@ class AgentProcess:
         began_s, node = time.monotonic(), self._node
         output = node.tick(tick, tick * TICK_S + self._clock_offset_s)
         self._link.send(tick, output)
+        if self._has_inheritance and node.registry.is_current:
+            with contextlib.suppress(OSError):  # a disk that is full stores no release either
+                forget_inheritance(self._data, owner_of(self._settings))
+                self._has_inheritance = False
         self._api.exchange(node)
         self._trace(tick, output)
         if tick % max(round(self._settings.poll_s * TICKS_PER_S), TICKS_PER_S) == 0:

@@ -10,7 +10,9 @@ from fairvolt.wire.addresses import GRID_PORT, HOST_PORT, Addresses, parse_addre
 
 def configure(parser: argparse.ArgumentParser) -> None:
     add_cluster_options(parser)
-    parser.add_argument("--out", type=Path, required=True, metavar="CLUSTER", help="a new folder")
+    parser.add_argument(
+        "--out", type=Path, required=True, metavar="CLUSTER", help="a new folder; for agents, also their earlier one"
+    )
     where = parser.add_argument_group("addresses (default: free ports on loopback)")
     where.add_argument("--host", action="append", default=[], metavar="NAME[:PORT]", help="repeat for each host")
     where.add_argument("--grid", action="append", default=[], metavar="NAME[:PORT]", help="and each grid process")
@@ -35,15 +37,19 @@ def main(args: argparse.Namespace) -> int:
 
 
 def _prepare_agents(args: argparse.Namespace) -> int:
+    from fairvolt.cluster.earlier_agents import find_earlier
     from fairvolt.cluster.prepare_agents import agent_path, prepare_agents, read_sites
 
     if args.host or args.grid or args.addresses or args.hosts or args.grids:
         raise InputError("--agents has all the addresses, and needs no hosts or grid processes")
     scenario = chosen_scenario(args)
     sites, warnings = read_sites(scenario, args.agents)
-    prepare_agents(scenario, args.out, args.control, sites)
+    earlier = find_earlier(args.out, [(scenario.devices.name[row], listen) for row, (listen, _) in sites.items()])
+    prepare_agents(scenario, args.out, args.control, sites, earlier=earlier)
     for warning in warnings:
         print(f"warning: {warning}", file=sys.stderr)
+    if earlier:
+        print(f"These boxes stay the cluster of {earlier.folder.path}. Put each new file in the place of the old one.")
     print(f"Prepared {scenario.name}. Each file holds the secrets. Copy it to its device's box, and start it there:")
     for row in sites:
         print(f"  fairvolt agent {shlex.quote(str(agent_path(args.out, row)))}  # {scenario.devices.name[row]!r}")

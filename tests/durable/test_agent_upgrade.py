@@ -1,0 +1,149 @@
+"""The changelog's upgrade steps, on what real agents of the earlier releases left behind.
+
+In each sample roof0 is engaged and halved, roof1 is retired, and roof2 was engaged, cut to a quarter and released.
+Their addresses are only text here: the agents run in virtual time.
+"""
+
+import json
+import shutil
+import socket
+import time
+from contextlib import closing
+from dataclasses import replace
+from pathlib import Path
+
+import pytest
+
+pytest.importorskip("pymodbus", reason="needs fairvolt[sunspec]")
+pytest.importorskip("sunspec2", reason="needs fairvolt[sunspec]")
+
+from drill_agents import Standing, Street, copy_of
+from drill_inverter import REVERT_S
+
+from fairvolt.agent.data_folder import claim_folder, owner_of
+from fairvolt.agent.process import AgentProcess
+from fairvolt.agent.settings import read_settings
+from fairvolt.cli import main
+from fairvolt.control.registry.recovery import Inheritance
+from fairvolt.errors import InputError
+from fairvolt.host.store_sqlite import SqliteDisk
+from fairvolt.wire.addresses import LOOPBACK, loopback_addresses
+
+ACKNOWLEDGED = [Standing(0.5, engaged=True), Standing(enrolled=False), Standing(0.25), Standing()]
+
+
+@pytest.fixture(params=["b27fd7b", "00ae572"])
+def site(request, tmp_path):
+    return shutil.copytree(Path(__file__).parent / f"agents_of_{request.param}", tmp_path / "site")
+
+
+def prepare(site, out):
+    return main([*map(str, ["prepare", site / "street", "--agents", site / "boxes.csv", "--out", site / out])])
+
+
+def settings_in(folder, device):
+    return read_settings(folder / "agents" / f"agent-{device}.toml")
+
+
+def edit(path, old, new):
+    assert old in path.read_text()
+    path.write_text(path.read_text().replace(old, new))
+
+
+def contents(folder):
+    return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+
+
+@pytest.mark.parametrize("out", ["pilot", "another"])
+def test_every_cut_retirement_and_engagement_outlasts_preparing_again(site, out):
+    before = settings_in(site / "pilot", 0)
+    assert prepare(site, out) == 0
+    after = settings_in(site / out, 0)
+    assert (after.key, after.token) == (before.key, before.token)
+    street = Street()
+    street.acknowledged = ACKNOWLEDGED.copy()
+    for device, inverter in enumerate(street.inverters):
+        inverter.found_timer_s, inverter.timer_s = 0, REVERT_S * ACKNOWLEDGED[device].engaged
+        data = site / "pilot" / "agents" / f"agent-{device}-data"
+        inherited = claim_folder(data, owner_of(settings_in(site / out, device)))
+        with closing(SqliteDisk(data)) as disk:
+            street.kill(device, copy_of(disk, device))
+        street.start(device, inherited)
+    street.settle()
+    assert street.attempt(0, "capacity", id="cut", scale=0.5)["new_scale"] == 0.5
+    street.ask(0, "release")
+    street.ask(0, "engage")
+    for device in street.devices:
+        street.kill(device, "lost", down_ticks=1)
+        street.settle()
+    assert street.acknowledged == ACKNOWLEDGED
+
+
+def test_an_installers_settings_outlast_preparing_again(site):
+    path = site / "pilot" / "agents" / "agent-2.toml"
+    edit(path, "nominal_v = 240.0", "nominal_v = 208.0")
+    edit(path, "revert_s = 3", "revert_s = 9")
+    edit(path, "meter_var_sign = 1", "meter_var_sign = -1")
+    before = read_settings(path).inverter
+    assert prepare(site, "pilot") == 0
+    assert read_settings(path).inverter == before
+
+
+@pytest.mark.parametrize("out", ["pilot", "another"])
+@pytest.mark.parametrize(
+    ("old", "new", "message"),
+    [
+        ("roof0,b0,solar,7.6", "roof0,b0,solar,9.9", "'roof0' had another kind or rating"),
+        (
+            "roof0,b0,solar,7.6,6.8,1.0,,,,,\nroof1,b1",
+            "roof1,b1,solar,7.6,6.8,1.0,,,,,\nroof0,b0",
+            "'roof0' was device 0",
+        ),
+    ],
+)
+def test_devices_that_their_records_would_no_longer_fit_are_refused(site, capsys, out, old, new, message):
+    edit(site / "street" / "devices.csv", old, new)
+    before = contents(site)
+    assert prepare(site, out) == 2
+    assert message in capsys.readouterr().err
+    assert contents(site) == before
+
+
+def test_an_agent_that_is_started_away_from_its_data_says_where_that_is(site):
+    prepare(site, "another")
+    with pytest.raises(InputError, match=r"data is in .*pilot.agents.agent-0-data"):
+        claim_folder(site / "another" / "agents" / "agent-0-data", owner_of(settings_in(site / "another", 0)))
+
+
+def test_boxes_prepared_elsewhere_are_told_how_to_keep_their_data(site, capsys):
+    assert prepare(site, "far/away") == 0
+    cluster = settings_in(site / "pilot", 0).cluster
+    with pytest.raises(InputError, match=f'set `cluster = "{cluster}"`'):
+        claim_folder(site / "pilot" / "agents" / "agent-0-data", owner_of(settings_in(site / "far" / "away", 0)))
+    (site / "far" / "away").rename(site / "near")
+    assert prepare(site, "third") == 2
+    assert "give the folder that they run on as --out" in capsys.readouterr().err
+
+
+@pytest.mark.parametrize("site", ["b27fd7b"], indirect=True)
+def test_the_old_engagement_is_not_inherited_a_second_time(site):
+    data, until_s = site / "pilot" / "agents" / "agent-0-data", time.monotonic() + 30
+
+    class Stop:
+        @property
+        def asked(self):
+            return json.loads((data / "agent.json").read_text())["format"] > 1 or time.monotonic() > until_s
+
+    with socket.socket() as deaf_inverter:
+        deaf_inverter.bind((LOOPBACK, 0))
+        settings = settings_in(site / "pilot", 0)
+        inverter = replace(settings.inverter, address=deaf_inverter.getsockname())
+        settings = replace(settings, neighbors=[], listen=loopback_addresses(1, 0).hosts[0], inverter=inverter)
+        assert claim_folder(data, owner_of(settings)).engagement.engaged
+        AgentProcess(settings, data).serve(Stop())
+    assert claim_folder(data, owner_of(settings)) == Inheritance()
+    street = Street(1)
+    street.acknowledged[0], street.inverters[0].timer_s = ACKNOWLEDGED[0], REVERT_S
+    with closing(SqliteDisk(data)) as disk:
+        street.kill(0, copy_of(disk, 0), down_ticks=1)
+    street.settle()
