@@ -133,6 +133,14 @@ class Street:
         self.run_until(lambda: answers, 5)
         return answers[0]
 
+    def insist(self, device, kind, **message):
+        """The same, repeated while the answer is "try again"."""
+        for _ in range(100):
+            if (answer := self.attempt(device, kind, **message))["status"] != "retry":
+                break
+            self.run(0.2)
+        return answer
+
     def run(self, seconds):
         for _ in range(round(seconds / TICK_S)):
             self.step()

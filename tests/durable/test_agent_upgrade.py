@@ -70,7 +70,7 @@ def test_every_cut_retirement_and_engagement_outlasts_preparing_again(site, out)
             street.kill(device, copy_of(disk, device))
         street.start(device, inherited)
     street.settle()
-    assert street.attempt(0, "capacity", id="cut", scale=0.5)["new_scale"] == 0.5
+    assert street.insist(0, "capacity", id="cut", scale=0.5)["new_scale"] == 0.5
     street.ask(0, "release")
     street.ask(0, "engage")
     for device in street.devices:

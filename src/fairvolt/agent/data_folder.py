@@ -26,7 +26,7 @@ def owner_of(settings: AgentSettings) -> str:
 
 
 def claim_folder(folder: Path, owner: str) -> Inheritance:
-    """A file of format 1 stays as it is for now. What it says counts only until `forget_inheritance`. Raises OSError."""
+    """What a file of format 1 says counts until `forget_inheritance`. Raises OSError."""
     path = folder / FILE_NAME
     if not path.exists():
         _refuse_if_left_behind(folder, owner)

@@ -133,7 +133,12 @@ class AgentProcess:
             **self._node.counts(),
         }
         own = (
-            ("engaged", "gauge", "1 once an operator has engaged it.", self._node.engager.mode == "engaged"),
+            (
+                "engaged",
+                "gauge",
+                "1 once an operator has engaged it.",
+                self._node.status(self._settings.id)["mode"] == "engaged",
+            ),
             ("driving", "gauge", "1 while it writes to its inverter.", driver.writing),
             ("register_writes_total", "counter", "Modbus writes.", driver.registers.writes),
             ("failed_polls_total", "counter", "Polls of the inverter that failed.", driver.failures),
