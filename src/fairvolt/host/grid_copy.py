@@ -1,13 +1,14 @@
 """All that a host keeps for its grid processes, so that none of them depends on its own disk alone."""
 
 import math
+import random
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import numpy as np
 
+from fairvolt.control.registry.records import Entry, Record
 from fairvolt.control.settings import NOBODY
-from fairvolt.grid.nameplates import SHOWN
 from fairvolt.host.shown import Shown
 from fairvolt.saving import set_aside
 from fairvolt.scenario.join import Join
@@ -16,8 +17,9 @@ from fairvolt.wire.addresses import grid_number
 from fairvolt.wire.datagram import Datagram, Kind
 from fairvolt.wire.endpoint import rows_of
 from fairvolt.wire.ledger import HELD, PIECE, Ledger
+from fairvolt.wire.recall import RECALL, RECALLED, Source
 
-FROM_GRID = {Kind.RECALL: np.dtype("u1"), Kind.LEDGER_HELD: HELD, Kind.LEDGER_PIECES: PIECE}
+FROM_GRID = {Kind.RECALL: RECALL, Kind.LEDGER_HELD: HELD, Kind.LEDGER_PIECES: PIECE}
 
 _TELLING_GAP_S = 1.0
 _REPEATING_GAP_S = 0.2
@@ -40,12 +42,17 @@ class _Site:
 
 class GridCopy:
     def __init__(
-        self, data: Path, grids: Sequence[int], send: Callable[[int, Kind, int, Array], None], saved: Callable[[], None]
+        self,
+        data: Path,
+        grids: Sequence[int],
+        records: Callable[[], list[Entry]],
+        send: Callable[[int, Kind, int, Array], None],
+        saved: Callable[[], None],
     ) -> None:
-        """`saved` is called, on another thread, whenever something has been synced."""
+        """`records` gives all that the host holds. `saved` is called, on another thread, after each sync."""
         self.shown = Shown(data / "inverters.npz", saved)
         self._sites = {grid_number(grid): _Site(data / f"joins-{grid}.jsonl", saved) for grid in grids}
-        self._send = send
+        self._records, self._send = records, send
 
     def hear(self, datagram: Datagram, now_s: float) -> None:
         grid, site = datagram.sender, self._sites[datagram.sender]
@@ -67,9 +74,10 @@ class GridCopy:
         site = self._sites[grid]
         if now_s - site.reminded_s >= _REPEATING_GAP_S:
             site.reminded_s, site.told = now_s, b""
-            nothing = np.zeros(1, SHOWN)
-            nothing["device"] = NOBODY
-            self._send(grid, Kind.SHOWN, 0, self.shown.rows if len(self.shown.rows) else nothing)
+            rows = np.concatenate([self.shown.recalled(), _newest(self._records()), np.zeros(1, RECALLED)])
+            rows["device"][-1] = NOBODY
+            # A full socket drops the end, so that must be another each time.
+            self._send(grid, Kind.RECALLED, 0, np.roll(rows, random.randrange(len(rows))))
 
     def tend(self, now_s: float) -> None:
         for grid, site in self._sites.items():
@@ -107,3 +115,14 @@ class GridCopy:
             if site.path.exists():
                 set_aside(site.path, "it holds an installation that was never acknowledged")
             raise Superseded
+
+
+def _newest(entries: list[Entry]) -> Array:
+    newest = {entry.device: entry for entry in sorted(entries, key=lambda entry: entry.version)}
+    decoded = (Record.decode(device, version, body or b"") for _, device, version, body in newest.values())
+    records = [record for record in decoded if record]
+    rows = np.zeros(len(records), RECALLED)
+    for name in ("device", "version", "scale", "enrolled"):
+        rows[name] = [getattr(record, name) for record in records]
+    rows["source"] = Source.COPY
+    return rows

@@ -122,6 +122,10 @@ class HostedNode:
     def status(self, device: int) -> dict[str, Any]:
         return self.core.status(device, self.up_to_date)
 
+    def records(self) -> list[Entry]:
+        """Its controllers' own, and the copies that they and the host hold for others."""
+        return self.disk.load([*self.core.ids.tolist(), *map(backup_holder, range(self.placement.count))])
+
     def counts(self) -> dict[str, int]:
         return self.core.counts() | {"disk_writes": self.disk.writes, "disk_failed_writes": self.disk.failed_writes}
 

@@ -15,6 +15,7 @@ from fairvolt.grid.nameplates import SHOWN
 from fairvolt.saving import Saver, log_failure
 from fairvolt.signals import Action
 from fairvolt.units import TICKS_PER_S, Array
+from fairvolt.wire.recall import RECALLED, Source
 
 _RISING = ("epoch", "version", "in_kwh", "out_kwh")
 _SAVING_GAP_TICKS = 5 * TICKS_PER_S  # while no epoch or version changes
@@ -24,7 +25,7 @@ class Shown:
     def __init__(self, path: Path, saved: Callable[[], None]) -> None:
         found = nameplates.recover(path)
         self.rows = found.nameplates if found else np.zeros(0, SHOWN)  # ascending by device
-        self._path = path
+        self._path, self._stored_ticks = path, self.rows[["device", "tick"]].copy()
         self._saver = Saver(self._save, self.rows.copy(), log_failure, saved)
         self._changed, self._ticks_unsaved = False, 0
 
@@ -56,6 +57,13 @@ class Shown:
         if self._changed or self._ticks_unsaved >= _SAVING_GAP_TICKS:
             self._saver.offer(self.rows.copy())
             self._changed, self._ticks_unsaved = False, 0
+
+    def recalled(self) -> Array:
+        rows = np.zeros(len(self.rows), RECALLED)
+        rows[list(SHOWN.names or ())], rows["source"] = self.rows, Source.SEEN
+        at = self.rows["device"].searchsorted(self._stored_ticks["device"])
+        rows["source"][at[rows["tick"][at] == self._stored_ticks["tick"]]] = Source.STORED
+        return rows
 
     def has_synced(self, record: Record) -> bool:
         saved = self._saver.saved

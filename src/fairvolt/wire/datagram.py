@@ -35,7 +35,7 @@ class Kind(IntEnum):
     WHERE_HEARD = 12
     UNHEARD = 13
     RECALL = 14  # what have your inverters shown you?
-    SHOWN = 15
+    RECALLED = 15
     LEDGER_HELD = 16
     LEDGER_PIECES = 17
     NAME = 18  # has one of your installations this name?

@@ -1,7 +1,7 @@
 """Keeps a grid process's installations on its hosts' disks too, and gets them back from there.
 
 One counts once a majority of the hosts has synced it. A disk cannot tell that it is old, so after each start the
-process adds none, and denies none, until it has heard from enough hosts to have met one of any such majority.
+process adds none, and denies none, until it has heard from a majority.
 """
 
 import threading
@@ -32,6 +32,10 @@ class Backing:
     def has_all_of(self, host: int) -> bool:
         return host in self._held and self._held[host]["count"] <= len(self._ledger)
 
+    def settle(self, witnesses: int) -> None:
+        """It has all of so many hosts whose disks are sound."""
+        self.settled |= witnesses >= self._majority
+
     def hear(self, datagram: Datagram) -> None:
         host, ledger = datagram.sender, self._ledger
         if datagram.kind == Kind.LEDGER_HELD:
@@ -41,8 +45,6 @@ class Backing:
             self.in_force = len(ledger)
         else:
             return
-        if not self.settled:
-            self.settled = sum(map(self.has_all_of, self._held)) > len(self._hosts) - self._majority
         answer = ledger.held()
         answer["settled"] = self.settled
         if self.has_all_of(host) and not self._agrees(held := self._held[host]):

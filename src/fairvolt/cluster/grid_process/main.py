@@ -14,20 +14,17 @@ import numpy as np
 
 from fairvolt.cluster.grid_process.feed import Feed
 from fairvolt.cluster.grid_process.install import Company, InstallApi
-from fairvolt.cluster.grid_process.keeper import Keeper
+from fairvolt.cluster.grid_process.inverter_state import InverterState
 from fairvolt.cluster.grid_process.names import NAME
 from fairvolt.cluster.grid_process.pace import PACE, Pace
 from fairvolt.cluster.grid_process.part import Part
-from fairvolt.cluster.grid_process.recollection import Recollection
-from fairvolt.cluster.grid_process.record import close_record, note_restart, open_record, recorded_end_tick
+from fairvolt.cluster.grid_process.record import close_record, open_record, recorded_end_tick
 from fairvolt.cluster.grid_process.recording import Brief
 from fairvolt.cluster.grid_process.timing import Timing
-from fairvolt.cluster.grid_process.upgrade import LEDGER_MARK, take_over_joins
+from fairvolt.cluster.grid_process.upgrade import take_over_joins
 from fairvolt.errors import InputError
-from fairvolt.grid import nameplates
 from fairvolt.logs import log
 from fairvolt.record import layout
-from fairvolt.saving import log_failure
 from fairvolt.scenario.events import parse_event
 from fairvolt.scenario.load import load_scenario
 from fairvolt.units import TICK_S, TICKS_PER_S
@@ -38,6 +35,7 @@ from fairvolt.wire.endpoint import Endpoint, rows_of
 from fairvolt.wire.folder import ClusterFolder
 from fairvolt.wire.hearing import UNHEARD, HearingLog
 from fairvolt.wire.ledger import HELD, PIECE
+from fairvolt.wire.recall import RECALLED
 from fairvolt.wire.service import Stop, Tail, usage
 
 CUT_SHORT_EXIT = 3
@@ -50,7 +48,7 @@ _GRACE_S = 1.0  # for its hosts to answer, once another grid process has begun
 _FROM_HOST = {
     Kind.ANSWERS: ANSWER,
     Kind.UNHEARD: UNHEARD,
-    Kind.SHOWN: nameplates.SHOWN,
+    Kind.RECALLED: RECALLED,
     Kind.LEDGER_HELD: HELD,
     Kind.LEDGER_PIECES: PIECE,
 }
@@ -75,7 +73,7 @@ class GridProcess:
         self._numbers = [number for number, grid in enumerate(plan["region_grids"]) if grid == index]
         others = {grid_number(other): address for other, address in enumerate(addresses.grids) if other != index}
         self._others = list(others)
-        self._pace, self._timing, self._stepping = Pace(self._others), Timing(), False
+        self._pace, self._timing = Pace(self._others), Timing()
         with ExitStack() as self._held:
             self._endpoint = Endpoint(grid_number(index), (listen or name, port), folder.key())
             self._held.callback(self._endpoint.close)
@@ -106,8 +104,7 @@ class GridProcess:
     def _load(self, data: Path, watch_fd: int | None) -> None:
         folder, index, out = self._folder, self._index, self._out
         self._scenario = scenario = load_scenario(folder.scenario_path)
-        saved = nameplates.recover(saved_path := data / "inverters.npz")
-        self._first_tick = self._tick = _whole_second_from(saved.tick + 1) if saved else 0
+        self._state = state = InverterState(data)
         self._require_time_left()
         placement = folder.placement()
         host = np.array([placement[name] for name in scenario.devices.name.tolist()])
@@ -115,8 +112,8 @@ class GridProcess:
             scenario, host, self._numbers, lambda *sunk: self._feed.put("block", *sunk), self._tick
         )
         own, address, hosts = part.as_scenario(), self._endpoint.address, list(part.host_rows)
-        if saved and LEDGER_MARK not in saved.memory:
-            take_over_joins(out, self._plan["cluster"], own, saved, data / layout.JOINS)
+        if state.found and state.predates_ledger:
+            take_over_joins(out, self._plan["cluster"], own, state.found, data / layout.JOINS)
         self._held.enter_context(open_record(out, scenario, self._plan, host))
         self._feed.put(Brief(index, out, dict(part.regions), watch_fd, (scenario, folder) if index == 0 else None))
 
@@ -127,15 +124,15 @@ class GridProcess:
                 address, folder.token(), own, part.hosts_of(own), ids, data / layout.JOINS, placement, company
             )
         self._held.callback(self._site.close)
-        self._recollection = Recollection(hosts, self._endpoint.send)
         self._install()
-        if saved is not None:
-            part.restore(saved)
-        self._hearing = HearingLog(resumed=self._tick > 0)
-        self._skip_to(_whole_second_from(recorded_end_tick(out, list(part.regions.values()))))
-        self._offered = part.urgent_state
-        self._keeper = Keeper(saved_path, part.state(self._tick - 1).nameplates, part.commits, log_failure)
-        self._held.callback(self._keeper.close)
+        state.begin(part, self._site.backing, self._endpoint.send, recorded_end_tick(out, list(part.regions.values())))
+        self._held.callback(state.close)
+        self._recollection, self._hearing = state.recollection, HearingLog(resumed=self._tick > 0)
+
+    @property
+    def _tick(self) -> int:
+        """The next one."""
+        return self._state.tick
 
     def _require_time_left(self) -> None:
         if self._tick >= self._scenario.ticks:
@@ -146,9 +143,9 @@ class GridProcess:
         with self._held:
             self._gather(stop, time.monotonic() + wait_s)
             self._require_time_left()
-            self._first_tick, self._stepping = self._tick, True
+            self._first_tick = self._tick
             if self._tick:
-                note_restart(self._out, self._index, self._tick)
+                self._feed.put("restart", self._tick)
             began_s, stepped_s = time.monotonic(), -math.inf
             while self._tick < self._scenario.ticks and not stop.asked and not self._feed.broken:
                 self._listen(stepped_s + _CATCH_UP_GAP_S)
@@ -156,8 +153,6 @@ class GridProcess:
                 self._step()
             wall_s = time.monotonic() - began_s
             self._part.close()
-            if self._tick > self._first_tick:
-                self._save()
         if whole := self._tick >= self._scenario.ticks and self._recorder.returncode == 0:
             close_record(self._out, self._tick, wall_s)
         figures = self._timing.figures() | {"refused": self._part.refused, "dropped": self._endpoint.dropped()}
@@ -166,15 +161,14 @@ class GridProcess:
 
     def _gather(self, stop: Stop, until_s: float) -> None:
         """Catch up with the hosts, and then wait for the other grid processes, unless one of those has begun."""
-        silent, backing = list(self._part.host_rows), self._site.backing
+        silent = self._recollection.silent
         while not stop.asked:
             self._endpoint.greet_silent()
-            self._recollection.ask()
             begun, turn_ends_s = self._pace.origin_s is not None, time.monotonic() + TICK_S
             while time.monotonic() < turn_ends_s and (begun or self._pace.origin_s is None):
                 self._receive(turn_ends_s)
             self._catch_up()
-            silent = [h for h in silent if not (self._recollection.has_all_of(h) and backing.has_all_of(h))]
+            silent = self._recollection.silent
             overdue = turn_ends_s >= until_s
             if (not silent and self._pace.others_ready) or overdue:
                 self._pace.begin(self._tick, time.monotonic() + TICK_S)
@@ -202,7 +196,7 @@ class GridProcess:
                 self._pace.hear(datagram.sender, float(rows_of([datagram], PACE)[0]), now_s)
             elif datagram.kind == Kind.NAME:
                 self._site.names.hear(datagram)
-            elif datagram.kind == Kind.SHOWN:
+            elif datagram.kind == Kind.RECALLED:
                 self._recollection.hear(datagram)
             elif datagram.kind in (Kind.LEDGER_HELD, Kind.LEDGER_PIECES):
                 self._site.backing.hear(datagram)
@@ -224,24 +218,14 @@ class GridProcess:
         self._answers, self._answer_rows = [], 0
         due_s, now_s = self._pace.due_s(tick), time.monotonic()
         self._timing.tick(tick, due_s, now_s)
-        measured = part.step(now_s - due_s)
-        commits = part.commits
-        self._keeper.hold_back(measured, commits)
-        for host, rows in part.for_hosts(measured):
+        for host, rows in self._state.step(now_s - due_s):
             self._endpoint.send(host, Kind.MEASUREMENTS, tick, rows)
-        self._tick += 1
-        if part.urgent_state != self._offered or self._tick % TICKS_PER_S == 0:
-            self._save()
-        self._catch_up()
+        if self._catch_up():
+            self._feed.put("restart", self._tick)
         if tick == self._first_tick or self._tick % TICKS_PER_S == 0:
             self._report()
 
-    def _save(self) -> None:
-        state, self._offered = self._part.state(self._tick - 1), self._part.urgent_state
-        self._keeper.offer(state._replace(memory=state.memory | {LEDGER_MARK: np.array(True)}), self._part.commits)
-
     def _report(self) -> None:
-        self._recollection.ask()
         self._tell_pace()
         self._endpoint.greet_silent()
         self._feed.put("origin", self._pace.origin_s)
@@ -263,23 +247,14 @@ class GridProcess:
                 log("installed", device=join.name, host=join.host)
         return bool(joins)
 
-    def _catch_up(self) -> None:
-        """With new installations, and with whatever hosts know of that this process does not."""
-        if len(shown := self._recollection.take(everything=self._install())):
-            commits, latest_tick = self._part.commits, self._part.catch_up(shown)
-            if self._part.commits > commits:
-                log("caught_up", level="warning", epochs_and_versions=self._part.commits - commits)
-            self._skip_to(latest_tick - latest_tick % TICKS_PER_S)
-
-    def _skip_to(self, tick: int) -> None:
-        """A second that has been lived through is never run again."""
-        if tick > self._tick:
-            log("skipped", level="warning", from_tick=self._tick, to_tick=tick)
-            self._tick, self._hearing = tick, HearingLog(resumed=True)
-            self._part.skip_to(tick)
-            self._pace.skip_to(tick, time.monotonic())
-            if self._stepping:
-                self._feed.put("restart", tick)
+    def _catch_up(self) -> bool:
+        """With new installations, and with whatever hosts know that this process does not. True if it skips ticks."""
+        tick = self._tick
+        self._state.catch_up(self._install())
+        if skips := self._tick > tick:
+            self._hearing = HearingLog(resumed=True)
+            self._pace.skip_to(self._tick, time.monotonic())
+        return skips
 
     def _add_event(self, line: bytes) -> None:
         self._event_number += 1
@@ -290,7 +265,3 @@ class GridProcess:
             return
         self._part.add(event)
         self._feed.put("event", event)
-
-
-def _whole_second_from(tick: int) -> int:
-    return math.ceil(tick / TICKS_PER_S) * TICKS_PER_S

@@ -1,7 +1,7 @@
 """The regions that one grid process simulates, as one set of devices that it sorts to and from their hosts."""
 
 from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import replace
 from functools import partial
 
@@ -37,6 +37,7 @@ class Part:
     def _index(self) -> None:
         ids = np.concatenate([region.devices.id for region in self.regions.values()])
         host = np.concatenate(list(self._hosts.values()))
+        self.ids = ids
         by_id = ids.argsort(kind="stable")
         self._sorted_ids, self._row_of_sorted = ids[by_id], by_id
         self._region_ends = np.cumsum([len(region.devices) for region in self.regions.values()])[:-1]
@@ -112,9 +113,9 @@ class Part:
     def step(self, lag_s: float = 0.0) -> Array:
         return _joined([grid.step(lag_s) for grid in self._grids.values()])
 
-    def for_hosts(self, measured: Array) -> Iterator[tuple[int, Array]]:
-        for host, rows in self.host_rows.items():
-            yield host, measured.take(rows)
+    def for_hosts(self, measured: Array, hosts: Iterable[int]) -> Iterator[tuple[int, Array]]:
+        for host in hosts:
+            yield host, measured.take(self.host_rows[host])
 
     def close(self) -> None:
         for grid in self._grids.values():

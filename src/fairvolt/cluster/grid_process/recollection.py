@@ -1,27 +1,51 @@
-"""Gets back from the hosts whatever their inverters have shown them, and this process's disk has lost."""
+"""Gets back from the hosts whatever this process has shown them, and its own disk has lost.
 
-from collections.abc import Sequence
+A device's own host knows exactly what that was. But it may have shared the lost disk: then the newest copy of the
+record on any host takes its place. That is the last acknowledged change, or a later one that was never answered.
+"""
 
 import numpy as np
 
-from fairvolt.cluster.grid_process.backing import Send
-from fairvolt.grid.nameplates import SHOWN
-from fairvolt.units import Array
+from fairvolt.cluster.grid_process.backing import Backing, Send
+from fairvolt.cluster.grid_process.part import Part
+from fairvolt.control.registry.placement import OTHER_COPIES
+from fairvolt.control.registry.records import VERSIONS_PER_EPOCH
+from fairvolt.units import TICKS_PER_S, Array
 from fairvolt.wire.datagram import Datagram, Kind
 from fairvolt.wire.endpoint import rows_of
+from fairvolt.wire.recall import RECALL, RECALLED, Source
 
-RECALL = np.dtype("u1")
+_ORDINARY_LOSS_TICKS = 2 * TICKS_PER_S  # a crash takes back the second that was being saved, and the present one
+_SPARE_EPOCHS = 10
 
 
 class Recollection:
-    def __init__(self, hosts: Sequence[int], send: Send) -> None:
-        self._send = send
-        self._lacking = set(hosts)
-        self._shown: dict[int, Array] = {}  # by host: the latest row for each device
+    def __init__(self, part: Part, backing: Backing, send: Send, sure_until_tick: int, reached_tick: int) -> None:
+        """This disk knows all that happened before the first tick. Earlier lives came at least to the second."""
+        self._ready, self._served = set[int](), set[int]()
+        self._part, self._backing, self._send = part, backing, send
+        self._sure_until_tick, self._reached_tick = sure_until_tick, reached_tick
+        self._gone_back = reached_tick >= sure_until_tick + _ORDINARY_LOSS_TICKS
+        self._lacking = set(part.host_rows)  # have yet to tell all
+        self._forgetful: set[int] = set()  # know no more than this disk does
+        self._rows: dict[int, Array] = {}  # by host: the latest for each device and source
+        self._whole: set[int] = set()
         self._news: set[int] = set()
 
-    def has_all_of(self, host: int) -> bool:
-        return host not in self._lacking
+    @property
+    def silent(self) -> list[int]:
+        return sorted(self._lacking)
+
+    @property
+    def sure_until_tick(self) -> int | None:
+        """To be saved while it is still catching up, or a second crash would end that."""
+        doubts = self._lacking or self._forgetful
+        return self._sure_until_tick if doubts and (self._gone_back or not self._sure_until_tick) else None
+
+    def serve(self) -> set[int]:
+        """The hosts that get this tick's measurements: those whose inverters have caught up."""
+        self._served |= self._ready
+        return self._served
 
     def ask(self) -> None:
         for host in self._lacking:
@@ -29,14 +53,59 @@ class Recollection:
 
     def hear(self, datagram: Datagram) -> None:
         """The rows of several answers add up, since each may lose some datagrams."""
-        host, rows = datagram.sender, rows_of([datagram], SHOWN)
-        rows = np.concatenate([rows, self._shown.get(host, rows[:0])])
-        self._shown[host] = rows = rows[np.unique(rows["device"], return_index=True)[1]]
+        host, rows = datagram.sender, rows_of([datagram], RECALLED)
+        rows = np.concatenate([rows, self._rows.get(host, rows[:0])])
+        keys = rows["device"].astype(np.int64) * 2 + (rows["source"] == Source.COPY)
+        self._rows[host] = rows = rows[np.unique(keys, return_index=True)[1]]
         self._news.add(host)
         if len(rows) >= datagram.total_rows:
-            self._lacking.discard(host)
+            self._whole.add(host)
 
-    def take(self, everything: bool = False) -> Array:
-        """What has come since the last call."""
-        hosts, self._news = self._shown.keys() if everything else self._news, set()
-        return np.concatenate([np.zeros(0, SHOWN), *(self._shown[host] for host in hosts)])
+    def catch_up(self, grown: bool) -> int:
+        """Once a tick, after any new devices were added. Returns the latest tick that a host has seen."""
+        for host in self._rows.keys() if grown else self._news:
+            self._reached_tick = max(self._reached_tick, self._part.catch_up(_shown(self._rows[host])))
+        self._news = set()
+        if told := [host for host in self._lacking & self._whole if self._backing.has_all_of(host)]:
+            for host in told:
+                self._weigh(host)
+            self._decide()
+        return self._reached_tick
+
+    def _weigh(self, host: int) -> None:
+        rows = self._rows[host][np.isin(self._rows[host]["device"], self._part.ids)]
+        self._lacking.remove(host)
+        tick = int(rows["tick"].max(initial=0))
+        self._gone_back |= tick >= self._sure_until_tick + _ORDINARY_LOSS_TICKS
+        self._gone_back |= not self._sure_until_tick and bool(rows["version"].any())
+        if tick < self._sure_until_tick + TICKS_PER_S and not (rows["source"] == Source.SEEN).any():
+            self._forgetful.add(host)
+
+    def _decide(self) -> None:
+        hosts = self._part.host_rows.keys()
+        doubted = self._forgetful if self._gone_back else set()
+        self._backing.settle(len(hosts) - len(self._lacking) - (len(doubted) if self._lacking else 0))
+        if self._gone_back and len(self._lacking) < max(min(OTHER_COPIES, len(hosts) - 1), 1):
+            self._take_copies()  # one holder of each acknowledged record has told
+            doubted.clear()
+        elif not self._lacking:
+            self._forgetful.clear()
+        self._ready = hosts - self._lacking - doubted
+
+    def _take_copies(self) -> None:
+        part, rows = self._part, np.concatenate(list(self._rows.values()))
+        copies = np.sort(rows[rows["source"] == Source.COPY], order="version")
+        for host in self._forgetful | self._lacking:
+            own = copies[np.isin(copies["device"], ids := part.ids[part.host_rows[host]])]
+            if host in self._forgetful:  # a silent one may still hold its epochs
+                own["epoch"] = own["version"] // VERSIONS_PER_EPOCH + 1
+            if host in self._forgetful - self._served:
+                # Nobody knows its last epochs, but a controller cannot keep up a start a second.
+                spent = np.zeros(len(ids), RECALLED)
+                spent["device"], spent["epoch"] = ids, self._reached_tick // TICKS_PER_S + _SPARE_EPOCHS
+                own = np.concatenate([own, spent])
+            part.catch_up(own)
+
+
+def _shown(rows: Array) -> Array:
+    return rows[rows["source"] != Source.COPY]

@@ -1,4 +1,4 @@
-"""Takes over the installations of a grid process that kept them only in its record, as releases up to 00ae572 did."""
+"""Takes over the installations of a grid process that kept them only in its record, as earlier releases did."""
 
 from contextlib import suppress
 from functools import reduce
@@ -16,8 +16,6 @@ from fairvolt.record.read import Record
 from fairvolt.scenario.join import Join, with_device
 from fairvolt.scenario.model import Scenario
 from fairvolt.wire.ledger import write_ledger
-
-LEDGER_MARK = "joins_in_ledger"  # in the saved memory of a process that needs no such help
 
 
 def take_over_joins(out: Path, cluster: str, own: Scenario, saved: Saved, ledger: Path) -> None:

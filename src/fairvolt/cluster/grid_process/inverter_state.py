@@ -1,0 +1,81 @@
+"""Steps a part of the grid so that no restart takes back a tick, an epoch or a version that a host has seen."""
+
+import math
+from collections.abc import Iterator
+from pathlib import Path
+
+import numpy as np
+
+from fairvolt.cluster.grid_process.backing import Backing, Send
+from fairvolt.cluster.grid_process.keeper import Keeper
+from fairvolt.cluster.grid_process.part import Part
+from fairvolt.cluster.grid_process.recollection import Recollection
+from fairvolt.grid import nameplates
+from fairvolt.logs import log
+from fairvolt.saving import log_failure
+from fairvolt.units import TICKS_PER_S, Array
+
+_HAS_LEDGER, _SURE_UNTIL = "has_ledger", "sure_until_tick"  # in the saved memory
+
+
+class InverterState:
+    def __init__(self, data: Path) -> None:
+        self._path = data / "inverters.npz"
+        self.found = found = nameplates.recover(self._path)
+        self.first_tick = self.tick = _whole_second_from(found.tick + 1) if found else 0  # `tick` is the next one
+        self._unsaved = False
+
+    @property
+    def predates_ledger(self) -> bool:
+        return self.found is not None and _HAS_LEDGER not in self.found.memory
+
+    def begin(self, part: Part, backing: Backing, send: Send, recorded_ticks: int = 0) -> None:
+        """The part begins at `first_tick`, and has its installed devices."""
+        self._part, sure_until_tick = part, self.first_tick
+        if self.found:
+            part.restore(self.found)
+            sure_until_tick = int(self.found.memory.get(_SURE_UNTIL, sure_until_tick))
+        self._skip_to(_whole_second_from(recorded_ticks))
+        self.recollection = Recollection(part, backing, send, sure_until_tick, self.tick)
+        self._offered = part.urgent_state
+        self._keeper = Keeper(self._path, part.state(self.tick - 1).nameplates, part.commits, log_failure)
+
+    def catch_up(self, grown: bool) -> None:
+        """Between any two ticks, and before the first. It may skip some."""
+        commits, reached_tick = self._part.commits, self.recollection.catch_up(grown)
+        if self._part.commits > commits:
+            log("caught_up", level="warning", epochs_and_versions=self._part.commits - commits)
+        self._skip_to(reached_tick - reached_tick % TICKS_PER_S)
+        self.recollection.ask()
+
+    def step(self, lag_s: float = 0.0) -> Iterator[tuple[int, Array]]:
+        """The measurements that each host may see."""
+        part, measured = self._part, self._part.step(lag_s)
+        self._keeper.hold_back(measured, part.commits)
+        self.tick, self._unsaved = self.tick + 1, True
+        yield from part.for_hosts(measured, self.recollection.serve())
+        if part.urgent_state != self._offered or self.tick % TICKS_PER_S == 0:
+            self._save()
+
+    def close(self) -> None:
+        if self._unsaved:
+            self._save()
+        self._keeper.close()
+
+    def _skip_to(self, tick: int) -> None:
+        if tick > self.tick:
+            log("skipped", level="warning", from_tick=self.tick, to_tick=tick)
+            self.tick = tick
+            self._part.skip_to(tick)
+
+    def _save(self) -> None:
+        state, self._offered = self._part.state(self.tick - 1), self._part.urgent_state
+        state.memory[_HAS_LEDGER] = np.array(True)
+        if (sure_until_tick := self.recollection.sure_until_tick) is not None:
+            state.memory[_SURE_UNTIL] = np.array(sure_until_tick)
+        self._keeper.offer(state, self._part.commits)
+        self._unsaved = False
+
+
+def _whole_second_from(tick: int) -> int:
+    return math.ceil(tick / TICKS_PER_S) * TICKS_PER_S

@@ -1,0 +1,17 @@
+"""The rows in which a host tells a grid process what it knows of the inverters."""
+
+from enum import IntEnum
+
+import numpy as np
+
+from fairvolt.grid.nameplates import SHOWN
+
+RECALL = np.dtype("u1")  # the question, which says nothing more
+RECALLED = np.dtype([*SHOWN.descr, ("source", "u1")])
+
+
+class Source(IntEnum):
+    NOTHING = 0  # so that an answer is never empty
+    SEEN = 1  # in a measurement, since the host started
+    STORED = 2  # in an earlier one, by the host's disk
+    COPY = 3  # the newest record that the host holds of any device. It may have been only proposed

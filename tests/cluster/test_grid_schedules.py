@@ -1,0 +1,26 @@
+import pytest
+from grid_schedules import FAULTS, Schedule
+
+from fairvolt.cluster.grid_process.backing import Backing
+from fairvolt.cluster.grid_process.part import Part
+from fairvolt.cluster.grid_process.recollection import Recollection
+
+
+@pytest.mark.parametrize("seed", range(len(FAULTS)))
+def test_installations_and_changes_outlast_any_fault_of_one_disk(seed, tmp_path):
+    done = Schedule(seed, tmp_path).run()
+    assert done[FAULTS[seed]] and done["installed"] and done["acknowledged"] > 10
+
+
+@pytest.mark.parametrize(
+    ("fault", "owner", "name", "stand_in"),
+    [
+        ("lost", Part, "catch_up", lambda *_: 0),
+        ("lost with a host", Recollection, "_take_copies", lambda _: None),
+        ("old", Backing, "_offer", lambda *_: None),
+    ],
+)
+def test_a_schedule_notices_a_missing_safeguard(fault, owner, name, stand_in, tmp_path, monkeypatch):
+    monkeypatch.setattr(owner, name, stand_in)
+    with pytest.raises(AssertionError):
+        Schedule(FAULTS.index(fault), tmp_path).run(rounds=1)

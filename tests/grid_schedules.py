@@ -1,0 +1,311 @@
+"""Seeded schedules in virtual time in which devices are installed and changed while the grid process's disk fails.
+
+The files are real. A save takes a tick, and a crash drops those that are under way.
+"""
+
+import random
+import shutil
+from collections import Counter
+from contextlib import ExitStack
+from dataclasses import replace
+from unittest import mock
+
+import numpy as np
+from drill import Slam, village
+
+from fairvolt.cluster.grid_process import install, keeper
+from fairvolt.cluster.grid_process.inverter_state import InverterState
+from fairvolt.cluster.grid_process.part import Part
+from fairvolt.commissioning.commission import commission
+from fairvolt.commissioning.placement import place
+from fairvolt.control.registry.placement import Placement, backup_holder
+from fairvolt.control.registry.records import Request
+from fairvolt.host import shown
+from fairvolt.host.api_messages import INSTALL_PATH
+from fairvolt.host.grid_copy import GridCopy, Superseded
+from fairvolt.host.scripted_node import ScriptedNode
+from fairvolt.host.store import VirtualDisk
+from fairvolt.signals import Action
+from fairvolt.units import KVAR_SHARE, TICK_S
+from fairvolt.wire import ledger
+from fairvolt.wire.addresses import grid_number
+from fairvolt.wire.answers import answers
+from fairvolt.wire.datagram import ROOM_BYTES, Datagram, Kind
+
+GRID = grid_number(0)
+FAULTS = ("crash", "full", "lost", "old", "damaged", "lost with a host", "old with a host", "a host's lost")
+SOLAR = {"kind": "solar", "kva": 3, "kw": 2.5, "ramp_kw_s": 2}
+BATTERY = SOLAR | {"kind": "battery", "kwh": 0.03, "soc": 0.5, "soc_min": 0.2, "soc_max": 0.9}
+WAIT_TICKS = 30
+SETTLE_TICKS = 900
+
+
+class Machine:
+    def __init__(self, world, number):
+        self.world, self.number, self.savers, self.full = world, number, [], False
+        self.data = world.folder / str(number)
+        self.data.mkdir(exist_ok=True)
+        world.starting = self
+
+    def send(self, to, kind, tick, rows):
+        each = ROOM_BYTES // rows.itemsize
+        for first in range(0, len(rows), each):
+            if self.world.random.random() >= self.world.loss:
+                text = rows[first : first + each].tobytes()
+                self.world.wire.append(Datagram(kind, self.number, to, 0, tick, len(rows), 0, text))
+
+    def sync(self):
+        for saver in [] if self.full else self.savers:
+            saver.flush()
+
+
+class Saver:
+    def __init__(self, machine, save, saved, failed, done=None):
+        self.save, self.saved, self.newest, self.problem = save, saved, saved, None
+        machine.savers.append(self)
+
+    def offer(self, state):
+        self.newest = state
+
+    def flush(self):
+        if self.newest is not self.saved:
+            self.save(self.newest)
+            self.saved = self.newest
+
+    close = flush
+
+
+class GridMachine(Machine):
+    def __init__(self, world):
+        super().__init__(world, GRID)
+        scenario, self.waited_ticks = world.scenario, 0
+        self.state = InverterState(self.data)
+        self.part = Part(scenario, world.placed, [0], world.see_block, self.state.first_tick)
+        company, ids = install.Company(list(self.part.host_rows), (), self.send), range(len(scenario.devices), 10**6)
+        self.site = install.InstallApi(None, "", scenario, world.placed, ids, self.data / "joins.jsonl", (), company)
+        self.part.grow(self.site.poll())
+        self.state.begin(self.part, self.site.backing, self.send)
+        self.recollection = self.state.recollection
+
+    def step(self, arrived):
+        for datagram in arrived:
+            (self.recollection if datagram.kind == Kind.RECALLED else self.site.backing).hear(datagram)
+        self.site.tend(0)
+        if joins := self.site.poll():
+            self.part.grow(joins)
+        self.state.catch_up(bool(joins))
+        self.waited_ticks += 1 if self.recollection.silent else WAIT_TICKS
+        return dict(self.state.step()) if self.waited_ticks >= WAIT_TICKS else {}
+
+
+class HostMachine(Machine):
+    def __init__(self, world, number):
+        super().__init__(world, number)
+        rows, scenario = np.flatnonzero(world.placed == number), world.scenario
+        share, nonce = (world.fleet.take(rows), world.placement.take(rows)), world.random.getrandbits(32)
+        self.node = ScriptedNode(*share, Slam, scenario.radio, [], [], scenario.seed, world.disks[number], nonce)
+        self.copy = GridCopy(self.data, [0], self.node.records, self.send, None)
+        self.node.is_noted, self.tick = self.copy.shown.has_synced, -1
+
+    def step(self, arrived, measured):
+        now_s = self.world.tick * TICK_S
+        for datagram in arrived:
+            self.copy.hear(datagram, now_s)
+        self.node.join(*self.copy.new_joins())
+        self.copy.tend(now_s)
+        if measured is None:
+            return None
+        tick = int(measured["tick"][0])
+        if tick <= self.tick:
+            if tick < self.tick - 10:
+                self.copy.remind(GRID, now_s)
+            return None
+        self.tick, measured = tick, self.copy.sound(GRID, measured, now_s)
+        output = self.node.step(tick, 1.7e9 + now_s, measured)
+        self.copy.shown.note(measured, output.commands)
+        return output
+
+
+class Schedule:
+    """Each round has one fault of a disk, amid crashes. Then everything must come back as it was acknowledged."""
+
+    def __init__(self, seed, folder):
+        self.random = pick = random.Random(seed)
+        self.seed, self.folder, self.done = seed, folder, Counter()
+        self.scenario = replace(village(pick.choice((12, 20)), seed % 16), seed=seed)
+        count, self.loss = pick.choice((3, 3, 4, 5)), pick.choice((0, 0.1, 0.3))
+        self.placed, self.fleet = place(self.scenario, count), commission(self.scenario)
+        self.placement = Placement.of(self.fleet, self.placed, count)
+        self.disks = {host: VirtualDisk() for host in range(count)}
+        self.machines, self.back_at, self.wire, self.tick = {}, dict.fromkeys([GRID, *self.disks], 0), [], 0
+        devices = self.scenario.devices
+        # What was acknowledged, by name.
+        rows = zip(devices.name.tolist(), devices.id.tolist(), self.placed.tolist(), devices.kva.tolist(), strict=True)
+        self.devices = {name: self._device(id_, host, kva, True) for name, id_, host, kva in rows}
+        self.installing, self.asking, self.contents = {}, {}, {}
+
+    def run(self, rounds=2):
+        with ExitStack() as patches:
+            for module in (ledger, shown, keeper):
+                patches.enter_context(mock.patch.object(module, "Saver", lambda *given: Saver(self.starting, *given)))
+            patches.enter_context(mock.patch.multiple(install, JsonServer=mock.Mock(), _PATIENCE_S=0))
+            patches.enter_context(mock.patch("fairvolt.saving.sync"))
+            self._settle()
+            for number in range(rounds):
+                self._round(FAULTS[(self.seed + 3 * number) % len(FAULTS)])
+        return self.done
+
+    def see_block(self, _, block):
+        soc = block.soc[block.soc > 0]
+        assert ((soc > 0.05) & (soc < 1)).all(), "a battery has left its range"
+
+    def _round(self, fault):
+        pick, host = self.random, self.random.randrange(len(self.disks))
+        hit = [host] if fault.startswith("a host") else [GRID, host] if fault.endswith("a host") else [GRID]
+        self._work(20)
+        for number in hit:
+            shutil.copytree(self.folder / str(number), self.folder / f"old-{number}", dirs_exist_ok=True)
+        old_records = self.machines[host].node.records()
+        self._work(pick.randint(40, 100))
+        self.machines[GRID].full = fault == "full"
+        self._work(pick.randint(0, 50))
+        for number in {*hit, *pick.choice(([], [host], self.disks))}:
+            self._crash(number, pick.choice((1, 1, 10, 50)))
+        for number in hit:
+            self._spoil(number, fault, old_records)
+        self.done[fault] += 1
+        self._work(pick.randint(0, 40))
+        if (again := pick.choice((None, GRID, host))) in self.machines:
+            self._crash(again, 5)
+        self._settle()
+
+    def _spoil(self, number, fault, old_records):
+        data = self.folder / str(number)
+        if fault == "damaged":
+            for path in sorted(data.glob("[ij]*")):
+                path.write_bytes(path.read_bytes()[: self.random.randrange(path.stat().st_size - 1)])
+        elif "lost" in fault or "old" in fault:
+            shutil.rmtree(data)
+            if "old" in fault:
+                shutil.copytree(self.folder / f"old-{number}", data)
+            if number != GRID:
+                self.disks[number] = VirtualDisk()
+                self.disks[number].write(-1, old_records if "old" in fault else [])
+                self.disks[number].poll(0)
+        shutil.rmtree(self.folder / f"old-{number}")
+
+    def _crash(self, number, down_ticks):
+        machine, self.back_at[number] = self.machines.pop(number), self.tick + down_ticks
+        self.wire = [datagram for datagram in self.wire if number not in (datagram.sender, datagram.receiver)]
+        if number != GRID:
+            self.disks[number].crash(machine.tick, {*machine.node.core.ids.tolist(), backup_holder(number)}, "kept")
+            for name in self.asking:
+                self.devices[name]["sent"] &= self.devices[name]["host"] != number
+
+    def _work(self, ticks):
+        pick, buses = self.random, self.scenario.buses.name[self.scenario.devices.bus].tolist()
+        for _ in range(ticks):
+            if pick.random() < 0.04:
+                name = f"new {self.tick}"
+                self.installing[name] = pick.choice((SOLAR, BATTERY)) | {"device": name, "bus": pick.choice(buses)}
+            if pick.random() < 0.2 and (name := pick.choice(list(self.devices)[-10:])) not in self.asking:
+                kind = pick.choice(("capacity", "capacity", "retire", "enroll", "enroll"))
+                scale = pick.choice((0.5, 0.9, 1.5)) if kind == "capacity" else None
+                self.asking[name] = Request(str(self.tick), self.devices[name]["id"], kind, scale)
+            self._step()
+
+    def _settle(self):
+        for _ in range(SETTLE_TICKS):
+            self._step()
+            if not (self.installing or self.asking or self.back_at) and all("version" in s for s in self._states()):
+                break
+        else:
+            stuck = [state for state in self._states() if "version" not in state]
+            raise AssertionError(f"it did not settle: {self.installing}, {self.asking}, {stuck}")
+        for (name, device), state in zip(self.devices.items(), self._states(), strict=True):
+            assert np.isclose(state["kva"], device["kva"] * device["scale"], rtol=1e-4), f"{name}: {state}, {device}"
+            assert (state["state"] == "enrolled") == device["enrolled"], f"{name}: {state}, {device}"
+            assert self.machines[GRID].site._route(f"{INSTALL_PATH}/{name}", None).body["host"] == device["host"]
+        assert len({device["id"] for device in self.devices.values()}) == len(self.devices)
+        for _ in range(100):  # for the copies that a lost disk held
+            self._step()
+
+    def _states(self):
+        for device in self.devices.values():
+            node = self.machines[device["host"]].node
+            yield node.status(device["id"]) if device["id"] in node.core.ids else {}
+
+    def _step(self):
+        self.tick += 1
+        for number in [number for number, tick in self.back_at.items() if tick <= self.tick]:
+            del self.back_at[number]
+            self.machines[number] = GridMachine(self) if number == GRID else HostMachine(self, number)
+        wire, self.wire, outputs = self.wire, [], []
+        for machine in self.machines.values():
+            machine.sync()
+        grid = self.machines.get(GRID)
+        measured = grid.step([datagram for datagram in wire if datagram.receiver == GRID]) if grid else {}
+        for host in [machine for machine in self.machines.values() if machine is not grid]:
+            try:
+                output = host.step([item for item in wire if item.receiver == host.number], measured.get(host.number))
+            except Superseded:
+                self._crash(host.number, 5)
+                continue
+            if output:
+                self._judge(output.commands)
+                grid.part.accept(answers(output.commands, output.reports))
+                outputs.append((host.tick, output))
+            for answer in host.node.answers():
+                self._hear(answer)
+            assert not host.node.fenced.all(), "a host with no twin has been fenced"
+        for host in [machine for machine in self.machines.values() if machine is not grid]:
+            for tick, output in outputs:
+                host.node.arrive(tick, output.frames, output.mail)
+                host.node.arrive_from_hosts([item for item in output.host_mail if item.to_host == host.number])
+        self._operate(grid)
+
+    def _operate(self, grid):
+        for name, description in list(self.installing.items()) if grid else ():
+            code, answer, _ = grid.site._route(INSTALL_PATH, description)
+            assert code in (200, 503), answer
+            if code == 200:
+                devices = grid.site.scenario.devices
+                (id_,) = devices.id[devices.name == name].tolist()
+                self.devices[name] = self._device(id_, answer["host"], self.installing.pop(name)["kva"], False)
+                self.asking[name] = Request("first", id_, "enroll")
+                self.done["installed"] += 1
+        for name, request in self.asking.items():
+            device = self.devices[name]
+            host = self.machines.get(device["host"])
+            if host and not device["sent"] and device["id"] in host.node.core.ids:
+                device["sent"] = True
+                host.node.submit(request)
+
+    def _hear(self, answer):
+        request = answer.request
+        name, device = next(item for item in self.devices.items() if item[1]["id"] == request.device)
+        assert answer.status != "refused", answer
+        device["sent"] = False
+        if answer.status == "acknowledged":
+            del self.asking[name]
+            device["scale"] *= request.scale or 1
+            device["enrolled"] = {"enroll": True, "retire": False}.get(request.kind, device["enrolled"])
+            device["version"] = answer.record.version
+            self.done["acknowledged"] += 1
+
+    def _judge(self, commands):
+        by_id = {device["id"]: device for device in self.devices.values()}
+        for command in commands[commands["action"] == Action.SET]:
+            if device := by_id.get(int(command["device"])):
+                assert command["version"] >= device["version"], f"{command} goes back on {device}"
+                content, key = command[["scale", "enrolled"]].item(), command[["device", "version"]].item()
+                assert self.contents.setdefault(key, content) == content, f"{key} has two contents"
+                assert abs(command["kvar"]) <= KVAR_SHARE * device["kva"] * command["scale"] * 1.0001 + 1e-6
+                start = command[["epoch", "start"]].item()
+                assert start == device["start"] or start[0] > device["start"][0], f"{command} has a spent epoch"
+                device["start"] = start
+
+    @staticmethod
+    def _device(id_, host, kva, enrolled):
+        fresh = {"scale": 1, "version": 0, "start": (0, 0), "sent": False}
+        return {"id": id_, "host": host, "kva": kva, "enrolled": enrolled, **fresh}
