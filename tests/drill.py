@@ -45,6 +45,21 @@ def village(devices=24, seed=1):
     return replace(world, devices=replace(world.devices, kwh=kwh), duration_s=3600.0)
 
 
+def with_small_zone(size):
+    """The first devices hear only each other."""
+    world = village(12)
+    links = world.links[(world.links >= size).all(axis=1)]
+    return replace(world, links=np.r_[np.array([[0, 1]])[: size - 1], links])
+
+
+def settle(drill, id, kind="capacity", device=3, **fields):
+    for _ in range(20):
+        if (answer := drill.ask(device, kind, id=id, **fields)).status != "retry":
+            return answer
+        drill.run(0.3)
+    raise AssertionError(answer.reason)
+
+
 def story(world, *events):
     """The world with these events, each (at_s, kind, device rows or None, fields)."""
     tables = []

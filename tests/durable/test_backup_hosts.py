@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from drill import Drill, story, village
+from drill import Drill, story, with_small_zone
 
 from fairvolt.commissioning.placement import place
 from fairvolt.scenario.generate import harrowmere
@@ -12,13 +12,6 @@ from fairvolt.simulation.region_run import RegionRun, VirtualCluster
 
 TWO_TEAMS = harrowmere(36, seed=1, feeders=2)
 TEAM_HOSTS = np.arange(36) % 3 + 3 * TWO_TEAMS.devices.zone
-
-
-def with_small_zone(size):
-    """The first devices hear only each other."""
-    world = village(12)
-    links = world.links[(world.links >= size).all(axis=1)]
-    return replace(world, links=np.r_[np.array([[0, 1]])[: size - 1], links])
 
 
 def test_third_copies_return_when_a_host_is_gone_for_good_and_its_team_mates_take_changes():

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from drill import Drill, village
+from drill import Drill, settle, village
 
 from fairvolt.control.registry import history
 from fairvolt.control.registry.records import REMEMBERED_REQUESTS, Record, Request
@@ -16,14 +16,6 @@ from fairvolt.host.store_sqlite import SqliteDisk
 
 WORLD = village(12)
 LATER = 2 * REMEMBERED_REQUESTS + 5
-
-
-def settle(drill, id, kind="capacity", device=3, **fields):
-    for _ in range(20):
-        if (answer := drill.ask(device, kind, id=id, **fields)).status != "retry":
-            return answer
-        drill.run(0.3)
-    pytest.fail(answer.reason)
 
 
 def after_many_changes():
