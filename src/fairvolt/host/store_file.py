@@ -5,6 +5,7 @@ import itertools
 import os
 import re
 import sqlite3
+import time
 from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
@@ -23,6 +24,8 @@ _TABLE = """CREATE TABLE records (
 _INDEX = "CREATE INDEX repeated_keys ON records (version, device, holder)"
 _LATER_FORMATS = range(STORE_FORMAT + 1, 256)
 _WRITE_VERSION_AT = 18  # in SQLite's header; a wrong one makes the file read-only, which no check reports
+_READ_AGAIN_S, _READ_TRIES = 1.0, 30
+_NO_ROOM_FOR_INDEX = (sqlite3.SQLITE_IOERR_SHMOPEN, sqlite3.SQLITE_IOERR_SHMSIZE, sqlite3.SQLITE_CANTOPEN)
 _PARTS = ("-shm", "-wal", "-journal", "")
 _NOT_THE_FILES_FAULT = (
     sqlite3.SQLITE_BUSY,
@@ -43,28 +46,22 @@ class Found(NamedTuple):
 
 
 def read_store(path: Path) -> Found:
-    """A damaged file is set aside, and a new one gets the records that still pass their own checksums."""
-    if not path.exists():
-        return Found([], False)
-    entries: list[Entry] = []
-    try:
-        with path.open("rb") as file:  # first, since closing any descriptor of the file drops SQLite's locks
-            writable = file.read(_WRITE_VERSION_AT + 1)[_WRITE_VERSION_AT:] in (b"\1", b"\2")
-        # Read-only, or closing would copy the log into the file and sync both: a start must not wait for a slow disk.
-        address = f"{path.absolute().as_uri()}?mode=ro"
-        with contextlib.closing(sqlite3.connect(address, timeout=0.2, uri=True)) as connection:
-            whole = _read_checked(connection, path, writable, entries)
-        return Found(entries, whole)
-    except FAILURES as error:
-        if not is_damage(error):
-            log("store_unreadable", level="error", file=str(path), problem=str(error))
-            return Found([], False)
+    """A damaged file is set aside, and a new one gets the records that still pass their own checksums.
+
+    A file that cannot be read is not an empty one, so the process waits for it, and then exits to be started again.
+    """
+    for _ in range(_READ_TRIES):
+        entries: list[Entry] = []
         try:
-            replace_damaged(path, error, entries)
-        except FAILURES as failure:
-            log("store_write_failed", level="error", file=str(path), problem=str(failure))
+            return Found(entries, _read_file(path, entries))
+        except FileNotFoundError:
             return Found([], False)
-        return Found(entries, False)
+        except FAILURES as error:
+            if is_damage(error):
+                return _salvaged(path, error, entries)
+            log("store_unreadable", level="error", file=str(path), problem=(problem := str(error)))
+            time.sleep(_READ_AGAIN_S)
+    raise SystemExit(f"fairvolt: {path}: cannot read its records: {problem}")
 
 
 def open_store(path: Path) -> sqlite3.Connection:
@@ -116,6 +113,31 @@ def sync_folder(folder: Path) -> None:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+
+
+def _read_file(path: Path, entries: list[Entry]) -> bool:
+    with path.open("rb") as file:  # first, since closing any descriptor of the file drops SQLite's locks
+        writable = file.read(_WRITE_VERSION_AT + 1)[_WRITE_VERSION_AT:] in (b"\1", b"\2")
+    # Read-only, or closing would copy the log into the file and sync both: a start must not wait for a slow disk.
+    address = f"{path.absolute().as_uri()}?mode=ro"
+    try:
+        with contextlib.closing(sqlite3.connect(address, timeout=0.2, uri=True)) as connection:
+            return _read_checked(connection, path, writable, entries)
+    except sqlite3.OperationalError as error:
+        if getattr(error, "sqlite_errorcode", None) not in _NO_ROOM_FOR_INDEX:
+            raise
+    # On a full disk the log's index is kept in memory. No writer can have the file open, as it would have an index.
+    with contextlib.closing(sqlite3.connect(f"{address}&vfs=unix-none", uri=True)) as connection:
+        connection.execute("PRAGMA locking_mode = EXCLUSIVE")
+        return _read_checked(connection, path, writable, entries)
+
+
+def _salvaged(path: Path, damage: BaseException, entries: list[Entry]) -> Found:
+    try:
+        replace_damaged(path, damage, entries)
+    except FAILURES as failure:
+        log("store_write_failed", level="error", file=str(path), problem=str(failure))
+    return Found(entries, False)
 
 
 def _read_checked(connection: sqlite3.Connection, path: Path, writable: bool, entries: list[Entry]) -> bool:

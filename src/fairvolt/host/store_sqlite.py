@@ -37,6 +37,8 @@ class SqliteDisk(Disk):
         stored, whole = read_store(self.path)
         super().__init__(stored, blank=not whole)
         self._file_behind = threading.Event()
+        if stored and not whole:  # a full disk may have had no room for what was salvaged
+            self._file_behind.set()
         self._jobs: queue.SimpleQueue[_Job | None] = queue.SimpleQueue()
         self._done: deque[tuple[_Job, bool]] = deque()
         self._serial = self._waiting = 0
