@@ -63,7 +63,8 @@ class Judge:
         in_force = block.version[0, row], block.scale[0, row], block.enrolled[0, row]
         assert in_force == (record.version, record.scale, record.enrolled), f"{answer} is not in force"
         kw, kvar = abs(block.p_kw[0, row]), abs(block.q_kvar[0, row])
-        limits = np.array([own.kw[row], KVAR_SHARE * own.kva[row], own.kva[row]]) * scale + ROUNDING
+        most_kw = max(own.kw[row] * scale, block.sun_kw[0, row] * (record.enrolled or not own.takes_part[row]))
+        limits = np.array([most_kw, KVAR_SHARE * own.kva[row] * scale, own.kva[row] * record.scale]) + ROUNDING
         assert ([kw, kvar, np.hypot(kw, kvar)] <= limits).all(), f"{answer} came before the output was inside"
         self.acknowledged[row] = record.version
 

@@ -39,8 +39,8 @@ def cut_all_power_after_an_acknowledgment(**options):
     come_back_retired(drill)
 
 
-def lose_the_disk_after_an_acknowledgment():
-    drill = with_retired_device()
+def lose_the_disk_after_an_acknowledgment(**options):
+    drill = with_retired_device(**options)
     drill.kill(drill.host_of[3], "lost", down_ticks=1)
     come_back_retired(drill)
 
@@ -122,7 +122,7 @@ def test_without_the_sync_a_change_is_lost():
 def test_without_the_copies_a_change_is_lost(monkeypatch):
     monkeypatch.setattr(placement, "OTHER_COPIES", 0)
     with pytest.raises(AssertionError, match="not reached"):
-        lose_the_disk_after_an_acknowledgment()
+        lose_the_disk_after_an_acknowledgment(backups=0)
 
 
 def test_without_the_controllers_fence_a_device_is_counted_twice(monkeypatch):

@@ -8,6 +8,7 @@ import numpy as np
 from fairvolt.control.registry.owner import RecordOwner
 from fairvolt.control.registry.placement import Placement
 from fairvolt.control.registry.polls import Witnesses
+from fairvolt.control.registry.rating import METER_SHARE
 from fairvolt.control.registry.records import Engagement, Entry, Request
 from fairvolt.control.registry.recovery import Inheritance, Recovery, Stage
 from fairvolt.control.registry.registry import Registry
@@ -92,7 +93,8 @@ class AgentRegistry(Registry):
             epochs.held[0], epochs.epoch[0] = True, recovery.epoch
             self._stamp(_ROW, Action.SET)
             if self.columns.version[0] < recovery.record.version:
-                rating = self._rating(0)._replace(reading_delay_ticks=0)  # its driver knows when it wrote
+                # Its driver knows when it wrote.
+                rating = self._rating(0)._replace(reading_delay_ticks=0, meter_share=METER_SHARE)
                 owner = RecordOwner(self._context, rating, recovery.record, recovery.epoch, self._answers)
                 self._owners[device], self.columns.version[0] = owner, recovery.record.version
                 self._timers.check_soon(self._tick, device)

@@ -1,7 +1,7 @@
 """Which requests a device has applied, beyond the latest that its record names.
 
-Every 64th record is a page: it is never erased, and later records point to it. So the pages are copied like any record,
-and a controller that lacks one asks for it like any record.
+A record that has 63 or 64 hashes since the previous page is a page: it is never erased, and later records point to it.
+So the pages are copied like any record, and a controller that lacks one asks for it like any record.
 """
 
 from fairvolt.control.registry.records import ID_BYTES, PAGES_LIMIT, Record, Request
@@ -16,30 +16,33 @@ class History:
         self.search: Search | None = None  # for the newest page that it lacks
         self.unknown_up_to = 0  # the ids of the changes up to this version may be missing; 0 if none is
         self._context = context
-        self._hashes: dict[bytes, bytes] = {}  # by their first part, which is the hash of the id
-        self._pages: list[int] = []  # versions, newest first
+        self.pages: list[int] = []  # versions, newest first
+        self._hashes: set[bytes] = set()  # of the pages, and of the record in force
+        self._old_ids: set[bytes] = set()  # how they begin, which before format 4 was the hash of the id
+        self._followed: Record | None = None
         self._newest: tuple[int, int] | None = None
-        self._turn = 0
 
     def follow(self, record: Record) -> None:
         """`record` is in force. Read whatever pages it points to."""
-        if self._newest == (newest := (record.previous_page, record.forgot_up_to)):
-            return
-        self._newest, self._hashes, self._pages = newest, {}, []
-        self._read_from(record)
+        if self._newest != (newest := (record.previous_page, record.forgot_up_to)):
+            self._newest, self._followed, self._hashes, self._old_ids, self.pages = newest, None, set(), set(), []
+            self._read_from(record)
+        if record is not self._followed:
+            self._remember(record)
+            self._followed = record
 
     def search_again(self) -> None:
         if self.unknown_up_to and not self.search:
             self._newest = None
 
-    def next_page(self) -> Record | None:
-        """Each in turn, to check its copies."""
-        self._turn += 1
-        return self._stored(self._pages[-self._turn % len(self._pages)]) if self._pages else None
+    def has_applied(self, request: Request) -> bool:
+        return request.is_among(self._hashes)
 
-    def hash_with_id_of(self, request: Request, record: Record) -> bytes | None:
-        id_hash = request.hash[:ID_BYTES]
-        return next((known for known in record.request_hashes if known.startswith(id_hash)), self._hashes.get(id_hash))
+    def has_refused(self, request: Request) -> bool:
+        return request.is_refused_among(self._hashes)
+
+    def knows_id(self, request: Request) -> bool:
+        return request.hash[:ID_BYTES] in self._old_ids or not self._hashes.isdisjoint(request.hashes_of_id)
 
     def hear(self, found: Message) -> None:
         if self.search:
@@ -50,18 +53,15 @@ class History:
             return
         if not (page := search.record):
             search.step(tick)
+            if search.age_ticks > _SEARCH_TICKS and search.denied:
+                self.search = None
         elif self._context.save(page, committed=0):
             self._add(page)
             self._read_from(page)
-            return
-        else:
-            search.age_ticks += 1
-        if search.age_ticks > _SEARCH_TICKS:
-            self.search = None
 
     def _read_from(self, record: Record) -> None:
         self.search = None
-        while record.previous_page and len(self._pages) < PAGES_LIMIT:
+        while record.previous_page and len(self.pages) < PAGES_LIMIT:
             if not (page := self._stored(record.previous_page)):
                 self.search = Search(self._context, record.previous_page, urgent=False)
                 break
@@ -69,8 +69,12 @@ class History:
         self.unknown_up_to = record.previous_page or record.forgot_up_to
 
     def _add(self, page: Record) -> None:
-        self._pages.append(page.version)
-        self._hashes.update((known[:ID_BYTES], known) for known in page.request_hashes)
+        self.pages.append(page.version)
+        self._remember(page)
+
+    def _remember(self, record: Record) -> None:
+        self._hashes.update(record.request_hashes)
+        self._old_ids.update(known[:ID_BYTES] for known in record.request_hashes)
 
     def _stored(self, version: int) -> Record | None:
         return self._context.stored(version)

@@ -42,14 +42,16 @@ class Placement:
         return min(OTHER_COPIES, self.count - 1)
 
     def backup_hosts(self, host: int) -> list[int]:
-        """Those that hold copies for `host` when the radio does not reach enough."""
+        """Those that hold copies for `host`, wherever its radio neighbors are."""
         return [(host + step) % self.count for step in range(1, min(self.backups + 1, self.count))]
 
     def backed_up_hosts(self, host: int) -> list[int]:
         """Those that have `host` among their backup hosts."""
         return [(host - step) % self.count for step in range(1, min(self.backups + 1, self.count))]
 
+    def other_neighbor_hosts(self, row: int) -> frozenset[int]:
+        return frozenset(self.neighbor_hosts[row].tolist()) - {-1, int(self.hosts[row])}
+
     def first_hops(self, row: int) -> int:
         """How far this row must flood, at the least, to reach that many."""
-        others = set(self.neighbor_hosts[row].tolist()) - {-1, int(self.hosts[row])}
-        return 1 if len(others) >= self.other_copies else 2
+        return 1 if len(self.other_neighbor_hosts(row)) >= self.other_copies else 2

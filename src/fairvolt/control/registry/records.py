@@ -3,19 +3,20 @@
 import hashlib
 import struct
 import zlib
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from dataclasses import dataclass
-from typing import Literal, NamedTuple
+from typing import Literal, NamedTuple, get_args
 
 import numpy as np
 
-RECORD_FORMAT = 2
-AGENT_RECORD_FORMAT = 3  # format 2, followed by an engagement
+# Formats 2 and 3 are laid out as 4 and 5, but remember a request by its `hash` alone, and cannot say `absent`.
+RECORD_FORMAT = 4
+AGENT_RECORD_FORMAT = 5  # followed by an engagement
 # A version is `epoch * VERSIONS_PER_EPOCH + n`. An epoch is granted once, so no version ever names two contents.
 VERSIONS_PER_EPOCH = 1000
 LATEST_VERSION = 2**32 - 1
-REMEMBERED_REQUESTS = 64  # by a record; see `history` for the earlier ones
-PAGES_LIMIT = 256
+REMEMBERED_REQUESTS = 64  # hashes in a record, one or two for each request; see `history` for the earlier ones
+PAGES_LIMIT = 512
 SCALE_LIMIT = 1000.0  # of one request
 MOST_SCALE = 20.0  # of the installed rating
 _MOST_KVA_STEP = 4
@@ -23,8 +24,11 @@ _SCALE_ROUNDING = 1.0001
 ID_BYTES = 6
 NOTE_LIMIT_BYTES = 700
 
-_PAGED = struct.Struct("<Bf?dBI")
-_FIELDS = {1: struct.Struct("<Bf?d"), 2: _PAGED, 3: _PAGED}  # by format, which is their first byte
+_PAGED = struct.Struct("<BfBdBI")
+_FIELDS = {1: struct.Struct("<BfBd")} | dict.fromkeys((2, 3, 4, 5), _PAGED)  # by format, which is their first byte
+_WITH_ENGAGEMENT = (3, AGENT_RECORD_FORMAT)
+_ENROLLED, _ABSENT = 1, 2  # bits of one byte
+_PAGE_FILL = REMEMBERED_REQUESTS - 1  # from here on, the next request's hashes might not fit
 _ENGAGEMENT = struct.Struct("<?BH")  # after `asked_by` and the note, with their lengths
 _CHECK = struct.Struct("<I")
 _HASH_BYTES = 8
@@ -52,14 +56,35 @@ class Request:
 
     @property
     def hash(self) -> bytes:
-        """What a record remembers of it: a hash of its id, then one of what it asks."""
+        """Its name in an engagement, and all that formats before 4 remembered: its id, and 16 bits of what it asks."""
         asks = repr((self.kind, self.scale, self.kva))
         return _digest(self.id, ID_BYTES) + _digest(asks, _HASH_BYTES - ID_BYTES)
 
     @property
+    def hashes(self) -> tuple[bytes, ...]:
+        """What a record remembers of it: a hash of its id and kind, and one that includes its number if it has one."""
+        if self.scale is None and self.kva is None:
+            return (_hash_of(self.id, self.kind),)
+        return _hash_of(self.id, self.kind), _hash_of(self.id, self.kind, self.scale, self.kva)
+
+    @property
+    def hashes_of_id(self) -> set[bytes]:
+        """A record that has taken any request with this id remembers one of these."""
+        return {_hash_of(self.id, kind) for kind in (*get_args(Kind), *get_args(EngagementKind))}
+
+    @property
     def refusal_mark(self) -> "Request":
         """A change of nothing, by which a record remembers that it refused this. The id stays free for a correction."""
-        return Request(f"refused\0{self.hash.hex()}", self.device, "capacity")
+        return self._mark(self.hashes[-1])
+
+    def is_among(self, hashes: Container[bytes]) -> bool:
+        return self.hashes[-1] in hashes or self.hash in hashes
+
+    def is_refused_among(self, hashes: Container[bytes]) -> bool:
+        return self.refusal_mark.is_among(hashes) or self._mark(self.hash).is_among(hashes)
+
+    def _mark(self, refused: bytes) -> "Request":
+        return Request(f"refused\0{refused.hex()}", self.device, "capacity")
 
 
 class Engagement(NamedTuple):
@@ -91,10 +116,11 @@ class Record(NamedTuple):
     enrolled: bool
     anchor_soc: float  # its charge when the inverter's lifetime energy counters were both 0
     request_hashes: tuple[bytes, ...] = ()  # of the latest requests applied, oldest first
-    page_fill: int = 0  # changes since the previous page
+    page_fill: int = 0  # hashes since the previous page
     previous_page: int = 0  # its version; 0 if there is none
     format: int = RECORD_FORMAT  # kept, since a version has only one encoding
     engagement: Engagement | None = None  # an agent's
+    absent: bool = False  # it has been neither enrolled nor retired
 
     @property
     def forgot_up_to(self) -> int:
@@ -118,13 +144,16 @@ class Record(NamedTuple):
             return None
         known, engagement = _parts(content)
         hashes = tuple(known[at : at + _HASH_BYTES] for at in range(0, len(known), _HASH_BYTES))
-        form, scale, enrolled, anchor_soc, *paging = fields.unpack_from(content)
+        form, scale, state, anchor_soc, *paging = fields.unpack_from(content)
         page_fill, previous_page = paging or (len(hashes), 0)
-        return cls(device, version, scale, enrolled, anchor_soc, hashes, page_fill, previous_page, form, engagement)
+        record = cls(
+            device, version, scale, bool(state & _ENROLLED), anchor_soc, hashes, page_fill, previous_page, form
+        )
+        return record._replace(engagement=engagement, absent=bool(state & _ABSENT))
 
     def has_applied(self, request: Request) -> bool:
         """Lately, or has marked it as refused."""
-        return request.hash in self.request_hashes or request.refusal_mark.hash in self.request_hashes
+        return request.is_among(self.request_hashes) or request.is_refused_among(self.request_hashes)
 
     def refusal(self, request: Request, table_kva: float, most_scale: float) -> str | None:
         """Why a new request must be refused."""
@@ -137,14 +166,16 @@ class Record(NamedTuple):
         return None
 
     def after(self, request: Request, table_kva: float, version: int) -> "Record":
+        was_page = self.page_fill >= _PAGE_FILL
         return self._replace(
             version=version,
             scale=float(np.float32(self._scale_after(request, table_kva))),
             enrolled={"enroll": True, "retire": False}.get(request.kind, self.enrolled),
-            request_hashes=(*self.request_hashes, request.hash)[-REMEMBERED_REQUESTS:],
-            page_fill=self.page_fill % REMEMBERED_REQUESTS + 1,
-            previous_page=self.version if self.page_fill == REMEMBERED_REQUESTS else self.previous_page,
-            format=max(self.format, RECORD_FORMAT),
+            absent=self.absent and request.kind not in ("enroll", "retire"),
+            request_hashes=(*self.request_hashes, *request.hashes)[-REMEMBERED_REQUESTS:],
+            page_fill=(0 if was_page else self.page_fill) + len(request.hashes),
+            previous_page=self.version if was_page else self.previous_page,
+            format=AGENT_RECORD_FORMAT if self.engagement else RECORD_FORMAT,
             engagement=self.engagement and self.engagement.after(request),
         )
 
@@ -153,7 +184,8 @@ class Record(NamedTuple):
 
     def _head(self) -> bytes:
         paging = (self.page_fill, self.previous_page) if self.format > 1 else ()
-        return _FIELDS[self.format].pack(self.format, self.scale, self.enrolled, self.anchor_soc, *paging)
+        state = _ENROLLED * self.enrolled | _ABSENT * self.absent
+        return _FIELDS[self.format].pack(self.format, self.scale, state, self.anchor_soc, *paging)
 
     def _scale_after(self, request: Request, table_kva: float) -> float:
         if request.kva is not None:
@@ -180,7 +212,7 @@ class Entry(NamedTuple):
 
 def is_page(body: bytes) -> bool:
     """Of an undamaged record."""
-    return _page_fill(body) == REMEMBERED_REQUESTS
+    return _page_fill(body) >= _PAGE_FILL
 
 
 def completed(device: int, version: int, summary: bytes, earlier: Iterable[bytes]) -> bytes | None:
@@ -201,7 +233,7 @@ def completed(device: int, version: int, summary: bytes, earlier: Iterable[bytes
 def _parts(content: bytes) -> tuple[bytes, Engagement | None]:
     """What follows the fields: the hashes, joined, and the engagement."""
     rest = content[_FIELDS[content[0]].size :]
-    if content[0] != AGENT_RECORD_FORMAT:
+    if content[0] not in _WITH_ENGAGEMENT:
         return rest, None
     end = len(rest) - _ENGAGEMENT.size
     engaged, asked_bytes, note_bytes = _ENGAGEMENT.unpack_from(rest, end)
@@ -212,6 +244,10 @@ def _parts(content: bytes) -> tuple[bytes, Engagement | None]:
 def _page_fill(body: bytes) -> int:
     fields = _FIELDS[body[0]]
     return fields.unpack_from(body)[4] if body[0] > 1 else (len(body) - fields.size) // _HASH_BYTES
+
+
+def _hash_of(*fields: object) -> bytes:
+    return _digest(repr(fields), _HASH_BYTES)
 
 
 def _digest(text: str, size: int) -> bytes:

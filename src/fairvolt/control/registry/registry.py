@@ -11,8 +11,9 @@ from fairvolt.control.controllers import Outcome, Standing
 from fairvolt.control.frames import Mail
 from fairvolt.control.registry.epochs import Epochs
 from fairvolt.control.registry.orphans import Orphans
-from fairvolt.control.registry.owner import Rating, RecordOwner
+from fairvolt.control.registry.owner import RecordOwner
 from fairvolt.control.registry.placement import Placement, backup_holder
+from fairvolt.control.registry.rating import Rating
 from fairvolt.control.registry.records import Answer, Entry, Record, Request
 from fairvolt.control.registry.replicas import ReplicaStore
 from fairvolt.control.registry.replication import OwnerContext
@@ -22,6 +23,8 @@ from fairvolt.control.rows import RowState
 from fairvolt.control.settings import Fleet
 from fairvolt.signals import COMMAND, Action
 from fairvolt.units import BATTERY, TICK_S, Array
+
+_STILL_S = 2.0
 
 
 class _Columns(RowState):
@@ -40,6 +43,7 @@ class _Columns(RowState):
 
 class Registry:
     def __init__(self, fleet: Fleet, placement: Placement, seed: int, nonce: int) -> None:
+        self.commands_lapsed = False  # an agent's inverter has been out of reach for longer than any command lives
         self.transport = Transport()
         self.replicas = ReplicaStore(self._answer_as_holder)
         self._start_seed = seed ^ nonce
@@ -47,7 +51,6 @@ class Registry:
         self._orphans = Orphans()
         self._owners: dict[int, RecordOwner] = {}  # by device id, as is all that outlives a change of rows
         self._busy: set[int] = set()
-        self._backed_up: set[int] = set()  # devices that have had a copy stored by a backup host
         self._answers: list[Answer] = []
         self._tick = 0
         self._allocate_rows(fleet, placement)
@@ -90,8 +93,10 @@ class Registry:
 
     def start_backup(self, host: int, stored: Iterable[Entry]) -> None:
         """What this host finds on disk of the copies that it holds for other hosts."""
-        self.replicas.forget(backup_holder(host))
+        self.replicas.forget(holder := backup_holder(host))
         self.replicas.load(stored)
+        for device, owners_host in self.replicas.homes(holder):
+            self._orphans.note(host, holder, device, owners_host)
 
     def submit(self, row: int, request: Request) -> None:
         if not self.epochs.held[row]:
@@ -227,28 +232,46 @@ class Registry:
         if message.kind in (MessageType.STORE, MessageType.FETCH):
             self._serve(device, int(self._placement.hosts[row]), message)
         elif message.kind == MessageType.COPIES_LOST:
-            if self.columns.version[row]:
-                self._timers.check_soon(self._tick, device)
+            self._doubt_copies(device)
         elif device in self._busy:
             self._owners[device].hear(message)
 
     def _hear_from_host(self, to_host: int, message: Message, running: Array) -> None:
-        if message.kind in (MessageType.STORE, MessageType.FETCH):
-            self._serve(backup_holder(to_host), to_host, message)
+        holder = backup_holder(to_host)
+        if message.kind == MessageType.STORE:
+            self.replicas.keep_home(holder, message.device, message.host)
+            self._serve(holder, to_host, message)
+        elif message.kind == MessageType.FETCH:
+            self._search_disk(to_host, message, running)
         elif message.kind == MessageType.PING:
             self.transport.send_to_host(message.host, message.answer(MessageType.PONG, to_host))
         elif message.kind == MessageType.PONG:
             self._orphans.hear(to_host, message.host)
         elif message.kind == MessageType.HAND_ON:
-            self.replicas.take_over(Entry(backup_holder(to_host), message.device, message.version, message.body))
-            self._orphans.note(to_host, backup_holder(to_host), message.device, message.served_host)
+            self.replicas.keep_home(holder, message.device, message.served_host)
+            self.replicas.take_over(Entry(holder, message.device, message.version, message.body))
+            self._orphans.note(to_host, holder, message.device, message.served_host)
         elif message.kind == MessageType.COPIES_LOST:
-            for device in sorted(self._backed_up):
-                if self._placement.hosts[self._row(device)] == to_host:
-                    self._timers.check_soon(self._tick, device)
+            for device in self._ids[(self._placement.hosts == to_host) & (self.columns.version > 0)].tolist():
+                self._doubt_copies(device)
         elif message.device in self._owners and running[row := self._row(message.device)]:
-            self._backed_up.add(message.device)
-            self._hear(row, message)
+            self._hear(row, message._replace(hops=0))
+
+    def _search_disk(self, host: int, fetch: Message, running: Array) -> None:
+        """A host answers for all its controllers. It denies nothing while a neighbor of the asker is down."""
+        hosts = self._placement.hosts
+        for holder, body in self.replicas.copies(fetch.device, fetch.version).items():
+            if holder == backup_holder(host) or (holder < backup_holder(0) and hosts[self._row(holder)] == host):
+                self.transport.send_to_host(fetch.host, fetch.answer(MessageType.FOUND, host, body))
+                return
+        if not (self._neighbors[~running & (hosts == host)] == fetch.device).any():
+            self.transport.send_to_host(fetch.host, fetch.answer(MessageType.NOT_HELD, host))
+
+    def _doubt_copies(self, device: int) -> None:
+        """A holder may have lost them."""
+        if (owner := self._owners.get(device)) and self.columns.version[self._row(device)]:
+            owner.upkeep.pages_in_doubt = True
+            self._timers.check_soon(self._tick, device)
 
     def _serve(self, holder: int, host: int, message: Message) -> None:
         self.replicas.serve(holder, host, message)
@@ -274,12 +297,12 @@ class Registry:
 
     def _check_copies(self, device: int) -> None:
         if device in self._owners and self.epochs.held[self._row(device)]:
-            self._owners[device].check_copies()
+            self._owners[device].check_copies(self._tick)
             self._busy.add(device)
 
     def _step_owner(self, row: int, device: int, measurement: np.void | None) -> None:
         owner, columns = self._owners[device], self.columns
-        owner.step(self._tick, measurement)
+        owner.step(self._tick, measurement, self.commands_lapsed)
         self._commit(owner, measurement)
         columns.member[row], columns.scale[row] = owner.allowance()
         record = owner.committing or owner.record
@@ -290,14 +313,14 @@ class Registry:
             columns.anchor_soc[row] = record.anchor_soc
         if not owner.busy:
             self._busy.discard(device)
-            if owner.needs_epoch:
-                self._renew_epoch(np.array([row]))
+        if owner.needs_epoch:
+            self._renew_epoch(np.array([row]))
 
     def _commit(self, owner: RecordOwner, measurement: np.void | None) -> None:
         """Nothing is left to do: the inverter commits what a command carries."""
 
     def _renew_epoch(self, rows: Array) -> None:
-        self._release(rows, "")
+        self._release(rows, "the controller is taking a new epoch")
         self.epochs.ask(rows)
 
     def _owner(self, row: int) -> RecordOwner:
@@ -306,8 +329,9 @@ class Registry:
             placement = self._placement
             host, hops = int(placement.hosts[row]), placement.first_hops(row)
             backups = placement.backup_hosts(host)
+            context = OwnerContext(device, host, placement.other_copies, hops, backups, self.transport, self.replicas)
             self._owners[device] = RecordOwner(
-                OwnerContext(device, host, placement.other_copies, hops, backups, self.transport, self.replicas),
+                context._replace(neighbor_hosts=placement.other_neighbor_hosts(row) if backups else frozenset()),
                 self._rating(row),
                 self._table_record(row),
                 int(self.epochs.epoch[row]),
@@ -319,11 +343,12 @@ class Registry:
         own = self._settings[row]
         # A polled inverter takes a set-point at one beat, and shows the outcome at a later one.
         delay_s = 2 * max(float(own["poll_s"]) - TICK_S, 0) + float(own["dead_s"])
-        return Rating(int(own["kind"]), float(own["kva"]), float(own["kw"]), round(delay_s / TICK_S))
+        ticks = round(delay_s / TICK_S), round((_STILL_S + float(own["lag_s"]) + delay_s) / TICK_S)
+        return Rating(int(own["kind"]), float(own["kva"]), float(own["kw"]), *ticks)
 
     def _table_record(self, row: int) -> Record:
         own = self._settings[row]
-        return Record(int(own["id"]), 0, 1.0, bool(own["enrolled"]), float(own["soc"]))
+        return Record(int(own["id"]), 0, 1.0, bool(own["enrolled"]), float(own["soc"]), absent=not own["enrolled"])
 
     def _row(self, device: int) -> int:
         return int(self._ids.searchsorted(np.uint32(device)))

@@ -1,0 +1,61 @@
+"""The checks by which a controller makes lost copies again: of its record, and of every page of its request ids."""
+
+from collections.abc import Sequence
+
+from fairvolt.control.registry.records import Record
+from fairvolt.control.registry.replication import OwnerContext, Replication
+from fairvolt.control.registry.transport import Message
+
+_CHECK_TICKS = 115
+_PAGES_GAP_TICKS = 300  # a device that is changed often is checked often, but its pages stay as they are
+_PAGES_AT_ONCE = 8  # over the hosts' network
+
+
+class Upkeep:
+    def __init__(self, context: OwnerContext) -> None:
+        self.pages_in_doubt = False  # a holder has lost its copies
+        self._context = context
+        self._record: Replication | None = None
+        self._pages: list[Replication] = []
+        self._checked: set[int] = set()  # pages, since `_began_tick`
+        self._began_tick = 0
+        self._pages_left = False
+
+    @property
+    def busy(self) -> bool:
+        return bool(self._record or self._pages or self._pages_left)
+
+    def check_record(self, record: Record) -> None:
+        if not self._record or self._record.done:
+            self._record = Replication(self._context, record, record.version, urgent=False)
+
+    def check_pages(self, tick: int) -> None:
+        if self.pages_in_doubt or (tick - self._began_tick >= _PAGES_GAP_TICKS and not self._pages_left):
+            self._checked, self._began_tick, self.pages_in_doubt = set(), tick, False
+
+    def drop_record(self) -> None:
+        """A change is copying its successor."""
+        self._record = None
+
+    def hear(self, answer: Message) -> None:
+        for check in filter(None, (self._record, *self._pages)):
+            check.hear(answer)
+
+    def step(self, tick: int, record: Record, pages: Sequence[int]) -> None:
+        context, unchecked = self._context, [version for version in pages if version not in self._checked]
+        radio_is_free = not context.transport.ticks_until_room_for_change(context.device)
+        room = max((_PAGES_AT_ONCE if context.backup_hosts else radio_is_free) - len(self._pages), 0)
+        for version in unchecked[:room]:
+            self._checked.add(version)
+            if page := context.stored(version):
+                self._pages.append(Replication(context, page, record.version, urgent=False).by_backup_hosts_first())
+        self._pages_left = len(unchecked) > room
+        for check in filter(None, (self._record, *self._pages)):
+            check.step(tick)
+        self._pages = [check for check in self._pages if not _is_over(check)]
+        if self._record and _is_over(self._record):
+            self._record = None
+
+
+def _is_over(check: Replication) -> bool:
+    return (check.done and not check.awaits_backup_hosts) or check.age_ticks > _CHECK_TICKS

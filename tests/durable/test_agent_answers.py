@@ -1,0 +1,117 @@
+"""What an agent makes of requests that it cannot store, and of readings that it cannot trust."""
+
+import pytest
+from drill_agents import KVA, KW, Street
+
+from fairvolt.control.registry import owner
+
+
+def engaged(**options):
+    street = Street(loss=0, **options)
+    street.ask(0, "engage")
+    street.run_until(lambda: street.is_as_acknowledged(0), 30)
+    return street
+
+
+def repeat(street, kind, message):
+    street.send(street.serving[0], kind, message, lambda answer: street.after(3, repeat, street, kind, message))
+
+
+def read_as(street, **wrong):
+    """Each is a function of the true value."""
+    driver = street.serving[0].driver
+
+    def poll(true_poll=driver.poll):
+        true_poll()
+        driver.reading = type(driver.reading)(
+            **{name: wrong.get(name, lambda true: true)(getattr(driver.reading, name)) for name in READING}
+        )
+
+    driver.poll = poll
+
+
+READING = ("at_s", "v_pu", "p_kw", "q_kvar", "sun_kw", "soc")
+
+
+@pytest.mark.parametrize("heard", [False, True])
+@pytest.mark.parametrize("healed_s", [0, 30])
+def test_a_raise_that_was_given_up_does_not_come_back_at_a_start(heard, healed_s):
+    """`heard`: one neighbor of three has stored it."""
+    street = engaged()
+    street.ask(0, "capacity", scale=0.1)
+    street.broken_links = [{0, neighbor} for neighbor in range(1 + heard, 4)]
+    assert street.attempt(0, "capacity", id="raise", scale=10)["status"] == "retry"
+    street.run(5)
+    street.broken_links = []
+    street.run(healed_s)
+    street.kill(0, "lost" if healed_s else "kept", down_ticks=1)
+    street.run(0.2)
+    street.run_until(lambda: street.is_as_acknowledged(0), 30)
+
+
+def test_a_release_in_an_island_does_not_wait_its_turn():
+    street = engaged()
+    street.silent.add(street.serving[0])
+    for ticks in (1, 12, 23):
+        street.after(ticks, repeat, street, "capacity", {"id": "cut", "scale": 0.9})
+    street.run(5)
+    street.order(0, "release")
+    street.run_until(lambda: street.inverters[0].command is None, 2)
+
+
+def test_an_agent_that_is_never_idle_takes_new_epochs(monkeypatch):
+    street, done = Street(loss=0), []
+
+    def client(id):
+        def then(answer):
+            done.extend([answer["version"]] if "version" in answer else [])
+            street.after(3, client, f"{id[0]}{len(done)}" if "version" in answer else id)
+
+        street.send(street.serving[0], "capacity", {"id": id, "scale": 1}, then)
+
+    street.run(5)
+    street.serving[0].node.registry._owners[0]._proposed = 2 * owner.VERSIONS_PER_EPOCH - 6
+    for number, name in enumerate("abc"):
+        street.after(1 + 11 * number, client, name)
+    street.run_until(lambda: max(done, default=0) > 2 * owner.VERSIONS_PER_EPOCH + 5, 30)
+
+
+@pytest.mark.parametrize("offset_kw", [-0.015, 0.03 * KVA])
+def test_a_meter_that_is_a_little_off_holds_up_no_cut(offset_kw):
+    street = engaged()
+    read_as(street, p_kw=lambda true: true + offset_kw)
+    assert street.ask(0, "capacity", scale=0)["in_force"]
+
+
+def test_an_inverter_that_disobeys_a_cut_gets_no_acknowledgment_but_can_be_released():
+    street = engaged()
+    read_as(street, p_kw=lambda true: 0.6 * KW)
+    street.order(0, "capacity", scale=0.5)
+    street.run(30)
+    ((_, cut),) = street.errands[0]
+    street.errands[0].clear()
+    for ticks in (1, 17):
+        street.after(ticks, repeat, street, "capacity", cut)
+    street.run(3)
+    assert street.ask(0, "release")["status"] == "acknowledged"
+
+
+@pytest.mark.parametrize("kind", ["retire", "capacity"])
+def test_an_agent_that_only_watches_a_sleeping_inverter_takes_changes(kind):
+    street = Street(loss=0)
+    street.serving[0].driver.poll = lambda: None
+    answer = street.ask(0, kind, **{"scale": 0.5} if kind == "capacity" else {})
+    assert answer["in_force"] == (kind == "retire")
+
+
+def test_an_agent_that_has_lost_every_copy_says_so_to_whoever_saw_a_later_version():
+    street = Street(loss=0)
+    seen = street.ask(0, "capacity", scale=0.1)["version"]
+    for device in street.devices:
+        street.kill(device, "lost", down_ticks=1)
+    street._epochs, street._contents = [{0: None} for _ in street.devices], {}
+    street.run(20)
+    for kind in ("engage", "enroll"):
+        answer = street.attempt(0, kind, id=kind, seen_version=seen)
+        assert (answer["status"], "lost changes" in answer["reason"]) == ("retry", True)
+    assert street.attempt(0, "capacity", id="again", scale=0.1, seen_version=seen, reseed=True)["new_scale"] < 0.11
