@@ -70,6 +70,16 @@ def test_backup_hosts_that_have_restarted_hand_on_the_records_of_a_host_that_is_
     drill.run_until(lambda: drill.copies(0) == {1, 2, 3}, 100)
 
 
+def test_disks_can_be_replaced_in_turn_as_soon_as_their_devices_are_back():
+    drill = Drill(story(WORLD, (1, "capacity", range(12), {"scale": 0.5})), rule=IDLE)
+    drill.run(130)
+    for host in (0, 1, 2, 0, 1, 2):
+        drill.kill(host, "lost", down_ticks=1)
+        drill.step()
+        drill.run_until(lambda: all(drill.status(device).get("scale") == 0.5 for device in range(12)), 10)
+        drill.run(0.3)
+
+
 def with_many_pages():
     drill = Drill(replace(WORLD, radio=replace(WORLD.radio, loss=0, delay_ms=(20, 20))), rule=IDLE)
     drill.run(1)

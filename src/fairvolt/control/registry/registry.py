@@ -174,6 +174,7 @@ class Registry:
             if running[row] and (message := self.transport.receive(self._tick, int(self._ids[row]), item)):
                 self._hear(row, message)
         self._announce_lost_copies(running)
+        self._refill_backup_hosts(running)
         for to_host, whole in self._orphans.step(self._tick, self._placement, self.replicas):
             self.transport.send_to_host(to_host, whole)
         for device in self._timers.checks(self._tick):
@@ -224,8 +225,10 @@ class Registry:
             record, row = self._owners.pop(device).record, self._row(device)
             self._owner(row).record = record or self._table_record(row)
             self._busy.add(device)
-        for device in self._ids[rows[columns.blank[rows] & (self.epochs.epoch[rows] > 1)]].tolist():
+        emptied = rows[columns.blank[rows] & (self.epochs.epoch[rows] > 1)]
+        for device in self._ids[emptied].tolist():
             self._timers.announce_soon(self._tick, device)
+        self._tell_hosts_of_lost_copies(emptied)
 
     def _hear(self, row: int, message: Message) -> None:
         device = int(self._ids[row])
@@ -252,7 +255,9 @@ class Registry:
             self.replicas.take_over(Entry(holder, message.device, message.version, message.body))
             self._orphans.note(to_host, holder, message.device, message.served_host)
         elif message.kind == MessageType.COPIES_LOST:
-            for device in self._ids[(self._placement.hosts == to_host) & (self.columns.version > 0)].tolist():
+            changed = self._ids[(self._placement.hosts == to_host) & (self.columns.version > 0)].tolist()
+            self._timers.refill_at_once(self._tick, to_host, message.host, changed)
+            for device in changed:
                 self._doubt_copies(device)
         elif message.device in self._owners and running[row := self._row(message.device)]:
             self._hear(row, message._replace(hops=0))
@@ -285,15 +290,22 @@ class Registry:
             self.transport.send(holder, answer)
 
     def _announce_lost_copies(self, running: Array) -> None:
-        hosts = {}
-        for device in self._timers.announcements(self._tick):
-            if running[row := self._row(device)]:
-                lost = Message(MessageType.COPIES_LOST, device, round=self._tick % 256)
-                self.transport.send(device, lost)
-                hosts[int(self._placement.hosts[row])] = lost
-        for host, lost in hosts.items():
+        rows = [row for row in map(self._row, self._timers.announcements(self._tick)) if running[row]]
+        for device in self._ids[rows].tolist():
+            self.transport.send(device, Message(MessageType.COPIES_LOST, device, round=self._tick % 256))
+        self._tell_hosts_of_lost_copies(rows)
+
+    def _tell_hosts_of_lost_copies(self, rows: Array | list[int]) -> None:
+        for host in sorted(set(self._placement.hosts[rows].tolist())):
             for other in self._placement.backed_up_hosts(host):
-                self.transport.send_to_host(other, lost._replace(host=host))
+                self.transport.send_to_host(other, Message(MessageType.COPIES_LOST, 0, host=host))
+
+    def _refill_backup_hosts(self, running: Array) -> None:
+        for host, device in self._timers.refills():
+            if running[row := self._row(device)] and (record := self.record(row)):
+                store = Message(MessageType.STORE, device, record.version, record.version, body=record.encode())
+                own_host = int(self._placement.hosts[row])
+                self.transport.send_to_host(host, store._replace(host=own_host, served_host=own_host))
 
     def _check_copies(self, device: int) -> None:
         if device in self._owners and self.epochs.held[self._row(device)]:

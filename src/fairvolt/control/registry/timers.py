@@ -2,10 +2,12 @@
 
 import heapq
 import zlib
+from collections import deque
 
 _FIRST_CHECK_TICKS = 30
 _LAST_CHECK_TICKS = 600
 _ANNOUNCE_TICKS = 30
+_REFILLS_PER_TICK = 200
 
 
 class BackgroundTimers:
@@ -16,6 +18,8 @@ class BackgroundTimers:
         self._checks: list[tuple[int, int]] = []  # a heap of (tick, device); `_due` tells which still count
         self._due: dict[int, tuple[int, int]] = {}  # the tick, and the gap before it
         self._announcements: list[tuple[int, int]] = []
+        self._refills: deque[tuple[int, int]] = deque()  # the host that gets a copy, and the device
+        self._refilled_tick: dict[tuple[int, int], int] = {}
 
     def check_soon(self, tick: int, device: int) -> None:
         if self._due.get(device, (0, 0))[1] != _FIRST_CHECK_TICKS:
@@ -23,6 +27,15 @@ class BackgroundTimers:
 
     def announce_soon(self, tick: int, device: int) -> None:
         heapq.heappush(self._announcements, (tick + self._spread(tick, device, _ANNOUNCE_TICKS), device))
+
+    def refill_at_once(self, tick: int, host: int, emptied_host: int, devices: list[int]) -> None:
+        """The next disk may be replaced before any check is due. Only the first of a host's announcements counts."""
+        if abs(tick - self._refilled_tick.get((host, emptied_host), -_LAST_CHECK_TICKS)) > _ANNOUNCE_TICKS:
+            self._refilled_tick[host, emptied_host] = tick
+            self._refills += ((emptied_host, device) for device in devices)
+
+    def refills(self) -> list[tuple[int, int]]:
+        return [self._refills.popleft() for _ in range(min(len(self._refills), _REFILLS_PER_TICK))]
 
     def checks(self, tick: int) -> list[int]:
         devices = []
