@@ -187,3 +187,87 @@ class Schedule:
                 f"device {device}: {status}"
             )
             assert self.drill.judge.commits[device] == len(events), f"device {device}: a request was applied twice"
+
+
+class ClientSchedule(Schedule):
+    """Adds clients that ask for a `reseed` with every request, many clients for one device, and starts on full disks.
+
+    Some disk always has each record, so no `reseed` may have any effect.
+    """
+
+    def run(self):
+        drill, pick = self.drill, self.random
+        self.wanted, self.open, self.version_skipped = {}, {}, False
+        others = [row for row in range(len(self.placed)) if row not in self.changed]
+        self.busy = pick.choice(others)
+        reseeded = [row for row in others if self.placed[row] in self.fragile[:1] and row != self.busy][:3]
+        for client in range(pick.choice((2, 4, 8, 12))):
+            drill.after(pick.randint(1, 40), self._keep_asking, client)
+        for row in reseeded:
+            drill.after(pick.randint(5, 60), self._insist, Request("leave", row, "retire", reseed=True))
+            again = Request("again", row, "capacity", 0.5, reseed=True)
+            drill.after(round(self.heal_s * 10) + pick.randint(-30, 5), self._insist, again)
+        if self.fragile:
+            drill.after(STORM_S * 10 + 70, drill.kill, self.fragile[0], "lost", 1)
+        for _ in range(pick.randint(1, 3)):
+            drill.after(pick.randint(30, round(self.heal_s * 10)), self._start_on_a_full_disk)
+        drill.after(1, self._listen)
+        return super().run()
+
+    def _events(self, count):
+        yield from super()._events(count)
+        self.heal_s = STORM_S + self.random.uniform(18, 22)
+        yield STORM_S + 6, "silence", None, {}
+        yield self.heal_s, "heal", None, {}
+
+    def _keep_asking(self, client):
+        if self.drill.tick < (self.heal_s + 10) * 10:
+            request = Request(f"{client} at {self.drill.tick}", self.busy, "capacity", 0.98)
+            self._insist(request, lambda: self._keep_asking(client))
+        process = self.drill.serving.get(self.placed[self.busy])
+        owner = process and process.node.core._registry._owners.get(self.busy)
+        if owner and not (owner._change or self.version_skipped) and self.drill.judge.commits[self.busy]:
+            # As if some 990 changes had been given up, so that its epoch runs out under load.
+            owner._proposed += max(owner._versions_left - self.random.randint(1, 4), 0)
+            self.version_skipped = True
+
+    def _insist(self, request, then=lambda: None):
+        self.open[request] = then
+        self.drill.send(request)
+
+    def _listen(self):
+        drill = self.drill
+        answers, drill.direct_answers = drill.direct_answers, []
+        for answer in answers:
+            assert answer.status != "refused", answer
+            if (request := answer.request) in self.open and answer.status == "retry":
+                drill.after(3, drill.send, request)
+            elif request in self.open:
+                self.wanted.setdefault(request.device, []).append(request)
+                self.done["reseed acknowledged" if request.reseed else "busy device: acknowledged"] += 1
+                self.open.pop(request)()
+        drill.after(1, self._listen)
+
+    def _start_on_a_full_disk(self):
+        drill, host = self.drill, self.random.randrange(self.hosts)
+        if host in drill.serving and not drill.serving[host].frozen:
+            drill.kill(host, down_ticks=1)
+            drill.disks[host].full.update(drill.holders_on(host))
+            drill.after(self.random.choice((10, 50, 120)), drill.disks[host].full.clear)
+            self.done["host: start on a full disk"] += 1
+
+    def _settled(self):
+        over = self.drill.tick > (self.heal_s + 10) * 10 and not self.open
+        return over and super()._settled() and all("version" in self.drill.status(row) for row in self.wanted)
+
+    def _repaired(self):
+        return super()._repaired() and all(len(self.drill.copies(row)) >= min(3, self.hosts) for row in self.wanted)
+
+    def _demand_what_was_asked(self):
+        super()._demand_what_was_asked()
+        block = self.drill.judge.block
+        for row, requests in self.wanted.items():
+            scale = np.prod([request.scale or 1 for request in requests])
+            assert np.allclose(block.scale[0, row], scale, rtol=1e-4), f"device {row}: wrong scale"
+            assert block.enrolled[0, row] == (row == self.busy), f"device {row}: a reseed undid its retirement"
+            assert self.drill.judge.commits[row] == len(requests), f"device {row}: a request was applied twice"

@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from drill import Drill, story, village
-from drill_schedules import STEPS, Schedule
+from drill_schedules import STEPS, ClientSchedule, Schedule
 
 from fairvolt.control.registry import epochs, placement
 from fairvolt.control.registry.records import Request
@@ -241,3 +241,8 @@ def test_faults_of_whole_hosts_strike_their_rows_only_in_virtual_time():
 @pytest.mark.parametrize("seed", [*range(2 * len(STEPS)), *ONCE_FAILED])
 def test_a_seeded_fault_schedule(seed):
     assert Schedule(seed).run()["acknowledged"] >= 3
+
+
+@pytest.mark.parametrize("seed", range(1, 13, 2))
+def test_a_seeded_fault_schedule_with_reseeds_a_busy_device_and_starts_on_full_disks(seed):
+    assert ClientSchedule(seed).run()["busy device: acknowledged"] >= 2
