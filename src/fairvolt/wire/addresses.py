@@ -127,16 +127,25 @@ def own_address(address: Address) -> Address:
 
 
 def loopback_addresses(hosts: int, grids: int) -> Addresses:
-    """Ports of this machine that are free now, for UDP and TCP."""
+    """Ports of this machine that are free now, for UDP and TCP. No other call gets them for a minute."""
     free: list[Address] = []
     for port in random.sample(_FREE_PORTS, len(_FREE_PORTS)):
         with socket.socket(type=socket.SOCK_DGRAM) as udp, socket.socket() as tcp:
             try:
                 udp.bind((LOOPBACK, port))
                 tcp.bind((LOOPBACK, port))
+                _reserve(tcp)
             except OSError:
                 continue
         free.append((LOOPBACK, port))
         if len(free) == hosts + grids:
             return Addresses(free[:hosts], free[hosts:])
     raise InputError(f"this machine has only {len(free)} free ports for {hosts + grids} processes")
+
+
+def _reserve(tcp: socket.socket) -> None:
+    """Leaves its port in TIME_WAIT. A plain bind then fails, but not that of a server, which sets SO_REUSEADDR."""
+    tcp.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    tcp.listen()
+    with socket.create_connection(tcp.getsockname()):
+        tcp.accept()[0].close()
