@@ -82,7 +82,7 @@ def test_member_taps_outlive_the_kill_of_the_grid_process(tmp_path):
         until(lambda: logged(log, "stopped"))  # its recorder
         grid = start(log, "grid", cluster, "--out", out, "--wait-s", 600)
         until(lambda: len(logged(log, "started")) == 2)
-        resumed_tick = logged(log, "ready")[-1]["first_tick"]
+        resumed_tick = logged(log, "started")[-1]["first_tick"]
         until(lambda: logged(log, "progress")[-1]["tick"] > resumed_tick + 10)
         grid.terminate()
         grid.wait(PATIENCE_S)

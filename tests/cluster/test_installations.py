@@ -1,0 +1,181 @@
+"""Installing devices: their settings, their names, and the ledger that holds them."""
+
+import errno
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from drill import village
+from hypothesis import given
+from hypothesis import strategies as st
+from member_feeders import feeder
+from real_cluster import until
+
+from fairvolt import saving
+from fairvolt.cluster.grid_process import install
+from fairvolt.cluster.grid_process.install import Company, InstallApi, plan_join
+from fairvolt.commissioning.commission import commission
+from fairvolt.control.registry.join import joined
+from fairvolt.control.registry.placement import Placement
+from fairvolt.control.settings import NOBODY
+from fairvolt.host.api_client import call
+from fairvolt.host.api_messages import INSTALL_PATH
+from fairvolt.scenario.join import Join, read_joins, with_device
+from fairvolt.wire.addresses import LOOPBACK
+from fairvolt.wire.datagram import Datagram
+from fairvolt.wire.ledger import Ledger, write_ledger
+
+WORLD = village(24)
+BUS = str(WORLD.buses.name[WORLD.devices.bus[5]])
+ROOF = {"device": "barn", "bus": BUS, "kind": "solar", "kva": 3, "kw": 2.5, "ramp_kw_s": 2}
+CELLAR = ROOF | {"kind": "battery", "kwh": 4, "soc": 0.5, "soc_min": 0.2, "soc_max": 0.9, "efficiency": 0.8}
+
+
+def installed(world, description):
+    """The new controller as its host sets it up, and the world with the device."""
+    hosts, fleet = np.zeros(len(world.devices), int), commission(world)
+    join = Join.decode(plan_join(world, hosts, 1000, description).encode())
+    return joined(fleet, Placement.of(fleet, hosts, 1), join)[0].take([-1]), with_device(world, join)
+
+
+def test_an_installed_device_is_told_its_own_hardware_and_not_its_neighbors():
+    quirks = {"lag_s": 0.1, "poll_s": 0.1, "dead_s": 0, "soc_target": 0.3, "kvar_inject": 0.1, "kvar_absorb": 0.2}
+    devices = replace(WORLD.devices, **{name: np.full(24, value, float) for name, value in quirks.items()})
+    slow = replace(WORLD, devices=devices, inverters=replace(WORLD.inverters, lag_s=2.2, poll_s=1, dead_s=0.5))
+    (own,) = installed(slow, CELLAR)[0].settings
+    assert own[["lag_s", "poll_s", "dead_s"]].item() == pytest.approx((2.2, 1, 0.5))
+    assert np.isnan(own["soc_target"]) and np.isinf(own["most_kvar"]).all()
+
+
+@pytest.mark.parametrize("description", [ROOF, CELLAR], ids=["solar", "battery"])
+def test_at_any_bus_it_knows_its_own_place_on_the_wires_and_has_no_ward(description):
+    assert (commission(WORLD).settings["ward"] != NOBODY).any()
+    for bus in WORLD.buses.name[1::3].tolist():
+        fleet, wider = installed(WORLD, description | {"bus": bus})
+        (own,), in_the_table = fleet.settings, commission(wider).settings[-1]
+        for name in ("swing_pu", "margin_pu", "allowance_pu", "lead_pu", "kind", "kva", "enrolled"):
+            np.testing.assert_array_equal(own[name], in_the_table[name])
+        assert (own["ward"] == NOBODY).all() and not own["ward_margin_pu"].any()
+
+
+def test_its_reading_counts_for_no_regulator_that_it_is_not_behind():
+    world = feeder()
+    upstream = next(name for name in world.buses.name.tolist() if name.startswith("p1."))
+    downstream = str(world.buses.name[world.devices.bus[world.devices.kind == 0][-1]])
+    for bus in (upstream, downstream):
+        fleet, wider = installed(world, ROOF | {"bus": bus})
+        (lanes,), truth = fleet.switching["lanes"], commission(wider).switching["lanes"][-1]
+        behind = [(each["inside"] & each["has_regulator"]).any() for each in (lanes, truth)]
+        assert behind == [bus == downstream] * 2
+
+
+@pytest.fixture
+def site(tmp_path):
+    with ExitStack() as held:
+
+        def start(name="joins.jsonl", company=None):
+            given = WORLD, np.zeros(24, int), range(24, 10**6), tmp_path / name, (), company
+            return held.enter_context(closing(InstallApi((LOOPBACK, 0), "token", *given)))
+
+        yield start
+
+
+def post(api, description):
+    return call((LOOPBACK, api.port), "token", INSTALL_PATH, description, 60)[0]
+
+
+def insist(api, description):
+    return until(lambda: (code := post(api, description)) != 503 and code)
+
+
+def test_only_the_same_description_is_a_repeat(site):
+    api = site()
+    assert insist(api, CELLAR) == insist(api, CELLAR | {"zone": WORLD.zones[0]}) == 200
+    without_efficiency = {name: value for name, value in CELLAR.items() if name != "efficiency"}
+    for other in (CELLAR | {"efficiency": 0.5}, CELLAR | {"zone": "nowhere"}, without_efficiency):
+        assert post(api, other) == 409
+
+
+@pytest.mark.parametrize("failing", ["the file", "the folder"])
+def test_a_failed_sync_acknowledges_nothing_and_gives_no_id_twice(site, monkeypatch, failing):
+    api, sync = site(), saving.sync
+
+    def failed_sync(*paths):
+        if paths[0].is_dir() == (failing == "the folder"):
+            raise OSError(errno.EIO, "Input/output error")
+        sync(*paths)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(saving, "sync", failed_sync)
+        patch.setattr(install, "_PATIENCE_S", 0.05)
+        assert [post(api, ROOF), post(api, ROOF), api.poll()] == [503, 503, []]
+    assert insist(api, ROOF | {"device": "shed"}) == insist(api, ROOF) == 200
+    assert [(join.id, join.name) for join in site().poll()] == [(24, "barn"), (25, "shed")]
+
+
+def test_two_grid_processes_never_give_out_one_name(site):
+    apis, wire, stopping = [], [], threading.Event()
+
+    def carry():
+        while not stopping.wait(0.002):
+            for api in apis:
+                api.tend(time.monotonic())
+            while wire:
+                apis[wire[0].receiver].names.hear(wire.pop(0))
+
+    for number in (0, 1):
+
+        def send(to, kind, tick, rows, sender=number):
+            wire.append(Datagram(kind, sender, to, 0, tick, len(rows), 0, rows.tobytes()))
+
+        apis.append(site(f"{number}.jsonl", Company(grids=[1 - number], send=send)))
+    assert post(apis[0], ROOF) == 503  # the other is silent
+    with ThreadPoolExecutor(3) as pool:
+        pool.submit(carry)
+        try:
+            for name in "abcdefgh":
+                assert sorted(pool.map(insist, apis, [ROOF | {"device": name}] * 2)) == [200, 409]
+        finally:
+            stopping.set()
+
+
+LINES = [b"%d" % number * (90 * number) for number in range(1, 8)]
+
+
+@given(st.data())
+def test_a_damaged_ledger_is_set_aside_and_never_half_believed(tmp_path_factory, data):
+    write_ledger(path := tmp_path_factory.mktemp("ledger") / "joins.jsonl", LINES)
+    content = bytearray(path.read_bytes())
+    at = data.draw(st.integers(0, content.rindex(b"{") - 1))
+    content[at] ^= 1
+    path.write_bytes(damaged := content[: data.draw(st.sampled_from([at, None]))])
+    with closing(Ledger(path)) as ledger:
+        assert ledger.lines == []
+    assert (path.parent / "damaged-1-joins.jsonl").read_bytes() == damaged
+
+
+@given(st.randoms(use_true_random=False))
+def test_pieces_make_the_same_ledger_however_they_are_joined_repeated_or_mixed(tmp_path_factory, pick):
+    folder = tmp_path_factory.mktemp("ledgers")
+    write_ledger(folder / "ours", LINES)
+    write_ledger(folder / "other", [b"another beginning", *LINES])
+    with ExitStack() as held:
+        ours, other, copy = (held.enter_context(closing(Ledger(folder / name))) for name in ("ours", "other", "copy"))
+        pieces = np.concatenate([ours.pieces(0, 7), ours.pieces(2, 5), other.pieces(1, 8)])
+        for some in np.array_split(pieces[pick.sample(range(len(pieces)), len(pieces))], pick.randint(1, 9)):
+            copy.take(some)
+    with closing(Ledger(folder / "copy")) as again:
+        assert again.lines == LINES
+
+
+def test_a_records_list_is_read_through_what_failed_appends_left_in_it():
+    first, lost, kept = (
+        plan_join(WORLD, np.zeros(24, int), id_, ROOF | {"device": name}).for_record()
+        for id_, name in ((24, '{"format":'), (25, "lost"), (25, "kept"))
+    )
+    content = first[:40] + first + b"\n" + lost + b"\n" + kept + b"\n" + first[:70]
+    assert [join.name for join in read_joins(content)] == ['{"format":', "kept"]
