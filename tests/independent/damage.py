@@ -1,5 +1,6 @@
-"""What a failing disk does to a host's database."""
+"""What a failing disk does to a process's files."""
 
+import re
 import sqlite3
 from contextlib import closing
 
@@ -27,6 +28,16 @@ def flip_stored_values(content):
     for page in range(PAGE_BYTES, len(content), PAGE_BYTES):
         for index in range(page + PAGE_BYTES // 2, page + PAGE_BYTES, 100):
             content[index] ^= 4
+
+
+def change_a_digit(content):
+    """A rating's, if the file names one. Text still parses."""
+    found = re.search(rb'"kva": ?(\d)', content)
+    content[found.start(1) if found else len(content) // 2] ^= 1
+
+
+def cut_in_half(content):
+    del content[len(content) // 2 :]
 
 
 DAMAGE = {

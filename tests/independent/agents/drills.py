@@ -130,6 +130,14 @@ def full_disks(chance, rows):
     return steps
 
 
+def one_gone(rows):
+    """One box stays dead through a power cut, and through the loss of another's disk. The others do without it."""
+    gone, *rest = rows
+    steps = [("kill", gone), *(("cut", row) for row in rest), *(("kill", row) for row in rest)]
+    steps += [*(("restart", row) for row in rest), ("await_all",), ("wait", 10), *bounce(rest[0], "empty")]
+    return [*steps, ("await_all",), ("restart", gone), ("await_all",)]
+
+
 def upgrade(rows):
     """An earlier release wrote the settings and the disks. One box comes back on an empty one."""
     steps = [*(("cut", row) for row in rows), ("ask", rows[0], "release"), ("wait", 10)]
@@ -149,6 +157,7 @@ def agent_drills(seed):
         "agents-blank-witnesses": Drill(blank_witnesses(chance, rows[:4]), homes=HOMES[:4]),
         "agents-rolling-disks": Drill(rolling_disks(rows[:2]), lossy=False, homes=HOMES[:2], clients=0),
         "agents-full-disks": Drill(full_disks(chance, rows[:4]), homes=HOMES[:4], released=rows[:2]),
+        "agents-one-gone": Drill(one_gone(rows[:4]), homes=HOMES[:4], clients=0),
         "agents-upgrade": Drill(upgrade(rows[:4]), homes=HOMES[:4], release="00ae572"),
     }
 
@@ -156,6 +165,7 @@ def agent_drills(seed):
 class Street:
     def __init__(self, boxes, clients):
         self.boxes, self.clients = boxes, clients
+        self.not_caught_up = []  # for each wait, the last answers of the boxes that did not
 
     def wait(self, seconds):
         time.sleep(seconds)
@@ -167,11 +177,15 @@ class Street:
         self.clients.in_background(self.cut, row)
 
     def await_all(self):
-        """Until every box shows its record. One that never does fails at the drill's last requests."""
-        until_s = time.monotonic() + CATCH_UP_S
+        """Until every box that is up shows its record."""
+        until_s, away = time.monotonic() + CATCH_UP_S, []
         for row, start in self.boxes.newest.items():
-            while "version" not in self.clients.call(row, {}, start)[1] and time.monotonic() < until_s:
+            while not start.killed and "version" not in (answer := self.clients.call(row, {}, start)[1]):
+                if time.monotonic() > until_s:
+                    away.append(answer)
+                    break
                 time.sleep(0.05)
+        self.not_caught_up.append(away)
 
     def weather(self):
         for source_pu in cycle(WEATHER_PU):
@@ -223,9 +237,12 @@ def perform_on_agents(drill, work, seed, options=()):
         boxes = held.enter_context(closing(Boxes(work, ports, plant, air, seed, environment)))
         token = (work / "pilot" / "token").read_text().strip()
         clients = held.enter_context(closing(Clients(boxes, drill.homes, token, seed)))
-        calm_s = Street(boxes, clients).follow(drill)
+        street = Street(boxes, clients)
+        calm_s = street.follow(drill)
         starts = [start.facts() for start in boxes.starts]
     seen = {"homes": drill.homes, "pace": drill.pace, "revert_s": boxes.revert_s, "calm_s": calm_s, "starts": starts}
     seen |= {name: getattr(plant, name) for name in ("as_found", "worst_lag_s", "writes", "samples")}
-    (work / "street.json").write_text(json.dumps(seen | {"calls": clients.calls}))
+    (work / "street.json").write_text(
+        json.dumps(seen | {"calls": clients.calls, "not_caught_up": street.not_caught_up})
+    )
     return judge_street(json.loads((work / "street.json").read_text()))

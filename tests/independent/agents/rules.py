@@ -42,6 +42,8 @@ def judge_street(seen):
         box = Box(seen, row, verdicts)
         for rule in (box.changes, box.cuts, box.engagement, box.twins, box.lapses, box.ramp, box.charge, box.service):
             rule()
+    for away in seen.get("not_caught_up", []):
+        verdicts.expect("operation", "a box catches up while over half of its neighbors are up", not away, f"{away}")
     verdicts.sums.update(calls=len(seen["calls"]), writes=len(seen["writes"]), starts=len(seen["starts"]))
     verdicts.note_most("plant_lag_s", round(seen["worst_lag_s"], 2))
     if seen["worst_lag_s"] > MOST_LAG_S:
@@ -69,6 +71,17 @@ class Box:
             first = next((w for w in self.writes if w["start"] == start["number"] and w["t_s"] > from_s), None)
             if first and first["t_s"] < (until_s or inf) + MOST_LAG_S:
                 yield first
+
+    def _takes_back(self, write):
+        """Whether it only puts back as found what its sender's last write, in flight, changed after a release."""
+        last = [each for each in self.writes if each["start"] == write["start"] and each["t_s"] < write["t_s"]][-1:]
+        if not (last and last[0] in self.in_flight and set(write["points"]) <= set(last[0]["points"])):
+            return False
+        as_found = self.seen["as_found"][self.row]
+        restored = all(write["after"][point] == as_found[point] != last[0]["after"][point] for point in write["points"])
+        return restored and any(
+            from_s < last[0]["t_s"] and write["t_s"] < to_s for from_s, to_s in self._spans("release")
+        )
 
     def at(self, t_s):
         return f"{self.home.name} at {t_s - self.seen['starts'][0]['started_s']:.2f} s"
@@ -175,6 +188,7 @@ class Box:
                     expect("durability", f"an acknowledged {kind} shows in every answer", holds, words)
         for from_s, until_s in self._spans("release"):
             late = [w for w in self.writes if from_s < w["t_s"] < until_s and w not in self.in_flight]
+            late = [write for write in late if not self._takes_back(write)]
             expect("durability", "nothing is written after a release", not late, late and self.describe(late[0]))
             if last := [write for write in self.writes if write["t_s"] < from_s and write not in self.in_flight]:
                 left = {k: v for k, v in last[-1]["after"].items() if v != self.seen["as_found"][self.row][k]}
@@ -192,6 +206,7 @@ class Box:
             replaced_s = min((shown[0][0] for number, shown in epochs.items() if number > start["number"]), default=inf)
             for from_s, _ in (span for span in start["frozen"] if span[0] < replaced_s < (span[1] or inf)):
                 landed = [w for w in self.writes if w["start"] == start["number"] and w["t_s"] > from_s + MOST_LAG_S]
+                landed = [write for write in landed if not self._takes_back(write)]
                 self.verdicts.sums["writes in flight"] += len(landed[:1])
                 words = landed[1:] and self.describe(landed[1])
                 self.verdicts.expect("safety", "a thawed twin lands one write at most", not landed[1:], words)

@@ -4,10 +4,12 @@ import shutil
 import signal
 import time
 from collections import Counter
+from itertools import product
 
 import pandas as pd
 
 from ..cluster import Relayed
+from ..damage import change_a_digit, cut_in_half
 from ..releases import RELEASES
 from ..scenarios import SLOW_METERS
 from ..service import BACK_S, SETTLE_S
@@ -150,6 +152,24 @@ def shared_machine(stage):
     cluster.restart(0, "lost")
     restart_grid_on(stage, "lost")
     change_quiet_devices(stage, "after the loss")
+
+
+def damaged_folders(stage):
+    """In each power cut, all of one process's files but its database have a digit changed, or lose their end."""
+    cluster = stage.cluster
+    begin_installing(stage, "before", 8)
+    for turn, (node, spoil) in enumerate(product(["grid", 1], [change_a_digit, cut_in_half])):
+        change_quiet_devices(stage, f"turn {turn}")
+        stage.cut_all_power()
+        for path in (path for path in cluster.data(node).iterdir() if path.suffix in (".jsonl", ".npz")):
+            spoil(content := bytearray(path.read_bytes()))
+            path.write_bytes(content)
+        stage.restart_all()
+        stage.await_devices(f"after {spoil.__name__} on {node}")
+        for new in stage.operators.installed:
+            described = {key: value for key, value in new.items() if key != "neighbors"}
+            code, answer = stage.operators.post_installation(described)
+            stage.verdicts.expect("durability", "an installation is as described", code in (200, 503), f"{answer}")
 
 
 def add_a_region(scenario):
@@ -371,6 +391,7 @@ AIMED = {
     "grid-lost-busy": Aimed(grid_lost_in_mid_change, 4, clients=30, contested=28),
     "grid-lost-alone": Aimed(grid_lost_without_a_host, 4),
     "shared-machine": Aimed(shared_machine, 4),
+    "damaged-folders": Aimed(damaged_folders, 4),
     "two-grids": Aimed(two_grids, 4, clients=0, edit=add_a_region, options=("--grids", 2)),
     "reseed-findable": Aimed(reseed_findable, 3, Relayed, contested=6),
     "reseed-lost": Aimed(reseed_lost, 3, clients=0),
