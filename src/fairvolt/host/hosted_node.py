@@ -38,7 +38,7 @@ class HostedNode:
         self.frame_type = core.frame_type
         self.up_to_date = True  # whoever has a real clock clears this when the last measurements are old
         # Whether this host's disk says that the record is in force, should the inverter forget it.
-        self.is_noted: Callable[[Record], bool] = lambda record: True
+        self.is_noted: Callable[[Record], bool] = _needs_no_note
         self._tick = 0
         self._answers: list[Answer] = []
         self._host_mail: list[HostMail] = []
@@ -160,3 +160,8 @@ class HostedNode:
     def _stored(self, rows: Array) -> tuple[list[Entry], Array]:
         ids = self.core.ids[rows].tolist()
         return self.disk.load(ids), np.array([self.disk.is_blank(id_) for id_ in ids], bool)
+
+
+def _needs_no_note(record: Record) -> bool:
+    """In virtual time no inverter forgets."""
+    return True
