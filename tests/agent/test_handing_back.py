@@ -109,6 +109,35 @@ def test_a_frozen_boxs_write_that_lands_after_a_release_does_not_last(box, row, 
     assert (box.server.get(*LIMIT), box.server.writes) == (100, landed[0] + writes_after)
 
 
+class Breach(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=Breach, reason="nobody else can tell that write from an installer's")
+def test_a_late_write_does_not_last_if_its_box_dies_at_once(box):
+    box = box(SOLAR_ROW, Quirks())
+    box.assume_probed()
+    box.state.save(to_restore=[[704, "VarSetRvrtTms", 0]])
+    with client_of(box) as dying:
+        box.release()
+        dying.store({(704, "VarSetEna"): 1})
+    eventually(after(box.settings.inverter.revert_s + 1))
+    if box.server.get(704, "VarSetEna"):
+        raise Breach
+
+
+@pytest.mark.xfail(strict=True, raises=Breach, reason="it cannot be told from a twin that still runs")
+def test_a_release_leaves_vars_that_another_client_commands_under_the_agents_timer(box):
+    box = box(SOLAR_ROW, Quirks())
+    box.assume_probed()
+    with client_of(box) as other:
+        other.store({(704, "VarSetEna"): 1})
+        box.driver.release_wanted = True
+        eventually(lambda: other.store({(704, "VarSetEna"): 1}) or box.sent or box.state.now.to_restore is None)
+    if 0 in box.written("VarSetEna"):
+        raise Breach
+
+
 def set_limit(box, percent, timer_s=0):
     """All at once, as on the inverter's own display."""
     for point, value in {TIMER: timer_s, LIMIT: percent, ENABLE: 1}.items():

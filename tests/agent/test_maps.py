@@ -88,3 +88,12 @@ def test_the_high_leg_of_a_delta_is_no_low_voltage(volts, box):
     box = box(SOLAR_ROW, Quirks())
     eventually(lambda: box.driver.reading)
     assert box.driver.reading.v_pu == pytest.approx(243 / 240)
+
+
+def test_a_phase_that_shows_no_voltage_is_left_out_until_it_does(volts, box):
+    volts.update({(101, "PhVphA"): 241, (101, "PhVphB"): 0, (101, "PhVphC"): 0.7})
+    box = box(SOLAR_ROW, Quirks(legacy=True))
+    eventually(lambda: box.driver.reading, 5)
+    assert box.driver.reading.v_pu == pytest.approx(241 / 240)
+    volts[101, "PhVphB"] = 254
+    eventually(lambda: box.driver.reading.v_pu == pytest.approx(254 / 240), 5)

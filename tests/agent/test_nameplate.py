@@ -142,6 +142,15 @@ def test_each_battery_rate_counts_from_its_own_limit(box, make, discharge_w):
         box.drive(kw, 0, box.gives(kw, 0), limit_s=5)
 
 
+def test_a_battery_whose_charge_limit_falls_to_0_still_gives_vars(box):
+    box = box(BATTERY_ROW, Quirks(legacy=True))
+    box.assume_probed()
+    box.drive(-2, 0, box.gives(-2, 0))
+    box.server.set(124, "WChaMax", 0)
+    box.drive(-2, 1, box.gives(0, 1), limit_s=5)
+    assert box.driver.failures == 0
+
+
 def vars_in_percent(server, wholes, name, value=InverterServer._value):
     """`wholes` are those of a positive and of a negative percentage."""
     if name != "var":

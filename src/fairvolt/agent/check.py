@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from dataclasses import replace
 
 from fairvolt.agent import points
-from fairvolt.agent.controls import Controls, Memory
+from fairvolt.agent.control_state import ControlState, Memory
 from fairvolt.agent.fitness import BARRED_FROM_GRID, obstacles
 from fairvolt.agent.inverter import Inverter, Reading
 from fairvolt.agent.probe import LEAST_SUN
@@ -69,7 +69,7 @@ def _description(registers: Registers, inverter: Inverter, access: InverterAcces
 
 def _verdict(registers: Registers, access: InverterAccess, kind: int) -> tuple[list[str], bool]:
     inverter = Inverter(registers, access, kind)
-    controls = Controls(registers, access.revert_s, kind, inverter, Memory(dict, {}))
+    controls = ControlState(registers, access.revert_s, kind, inverter, Memory(dict, {}))
     reasons = obstacles(registers, inverter, controls, controls.read())
     lines = ["", "As a battery:" if kind == BATTERY else "As solar:"]
     try:

@@ -14,7 +14,8 @@ import threading
 import time
 from typing import Any, NamedTuple
 
-from fairvolt.agent.controls import READS_RENEW, Controls, Memory, NotKept
+from fairvolt.agent.control_state import Memory
+from fairvolt.agent.controls import READS_RENEW, Controls, NotKept
 from fairvolt.agent.fitness import BARRED_FROM_GRID, obstacles
 from fairvolt.agent.inverter import Inverter, Reading, states
 from fairvolt.agent.obedience import Obedience

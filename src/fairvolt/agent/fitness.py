@@ -1,6 +1,6 @@
 """What can be told about driving an inverter by reading it. The probe and `agent --check` ask the same questions."""
 
-from fairvolt.agent.controls import Controls
+from fairvolt.agent.control_state import ControlState
 from fairvolt.agent.inverter import Inverter
 from fairvolt.agent.points import FIXED_POWER_FACTOR
 from fairvolt.agent.registers import Registers, Values
@@ -8,7 +8,7 @@ from fairvolt.agent.registers import Registers, Values
 BARRED_FROM_GRID = "its battery may not charge from the grid (`ChaGriSet`), so it can absorb only its own solar"
 
 
-def obstacles(registers: Registers, inverter: Inverter, controls: Controls, seen: Values) -> list[str]:
+def obstacles(registers: Registers, inverter: Inverter, controls: ControlState, seen: Values) -> list[str]:
     """Each is a reason not to engage it."""
     fixed = [name for (_, name), is_on in registers.implemented(FIXED_POWER_FACTOR).items() if is_on]
     return [

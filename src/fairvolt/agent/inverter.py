@@ -78,8 +78,7 @@ class Inverter:
         self._limits = [point for point in chain(*_NAMEPLATE) if kind == BATTERY or point not in _BATTERY_LIMITS]
         self.stated: Values = {}  # the points of its nameplate, in W, var and VA
         self.read_nameplate()
-        live = ({at: self.volts[at] for at in alike if self.volts.get(at)} for alike in points.VOLTAGES)
-        self._phases = next(([*volts] for volts in live if volts and all(map(self._is_plausible, volts.values()))), [])
+        self._phases = self._best_phases()
         self._vars = self._first(points.VARS)
         self._charge = self._first(points.CHARGE_PERCENT) if kind == BATTERY else None
         self._sun = self._first(points.AVAILABLE_WATTS) if kind == SOLAR else None
@@ -143,21 +142,29 @@ class Inverter:
     def _read(self) -> Reading:
         if not self._phases:
             raise self._no_voltage(self.volts)
-        at_s, needed = time.monotonic(), [*self._phases, *self._watts, *filter(None, [self._vars, self._charge])]
-        values = self._registers.fetch([*needed, *filter(None, [self._sun])])
-        if not all(self._is_plausible(values[phase] or 0) for phase in self._phases):
-            raise self._no_voltage({phase: values[phase] or 0 for phase in self._phases})
+        at_s, needed = time.monotonic(), [*self._watts, *filter(None, [self._vars, self._charge])]
+        values = self._registers.fetch([*self._phases, *needed, *filter(None, [self._sun])])
+        volts = {phase: values[phase] or 0 for phase in self._phases}
+        if not (phases_pu := [v / self._access.nominal_v for v in volts.values() if self._is_plausible(v)]):
+            raise self._no_voltage(volts)
         if missing := [name for model, name in needed if values[model, name] is None]:
             raise InverterError(f'it shows {missing[0]} as "not implemented"')
         sun_w = values[self._sun] if self._sun else None
         return Reading(
             at_s,
-            self._worst([values[phase] / self._access.nominal_v for phase in self._phases]),
+            self._worst(phases_pu),
             sum(sign * values[point] for point, sign in self._watts.items()) / 1000,
             values[self._vars] / 1000 * self._access.meter_var_sign if self._vars else 0.0,
             None if sun_w is None else sun_w / 1000,
             values[self._charge] / 100 if self._charge else None,
         )
+
+    def _best_phases(self) -> list[Point]:
+        """By choice those that are all near nominal or 0, so not the high leg of a delta."""
+        shown = ({at: self.volts[at] for at in alike if at in self.volts} for alike in points.VOLTAGES)
+        usable = [volts for volts in shown if any(map(self._is_plausible, volts.values()))]
+        whole = [volts for volts in usable if all(map(self._is_plausible, filter(None, volts.values())))]
+        return [*next(iter(whole + usable), ())]
 
     def _worst(self, phases_pu: list[float]) -> float:
         high_pu, low_pu = max(phases_pu), min(phases_pu)

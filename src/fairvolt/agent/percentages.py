@@ -4,6 +4,7 @@ from collections.abc import Collection
 
 from fairvolt.agent.inverter import Inverter, is_fronius
 from fairvolt.agent.points import BATTERY_RATES, Control, Point
+from fairvolt.agent.registers import InverterError
 
 _FIRST_MODERN_MODEL = 700
 
@@ -27,7 +28,11 @@ def wholes(control: Control, inverter: Inverter) -> tuple[float, ...]:
 
 def percentage(control: Control, name: str, w_or_var: float, inverter: Inverter, habits: Collection[str]) -> float:
     """For the point `name`. In doubt it takes the greater whole, so that the inverter gives too little."""
-    needed, alternative = wholes(control, inverter)
+    if not (known := wholes(control, inverter)):
+        if control is BATTERY_RATES:  # its `WChaMax` is 0 just now, so it can only idle
+            return 0
+        raise InverterError(f"{name} is set in percent of a rating that it does not show")
+    needed, alternative = known
     if control is BATTERY_RATES:  # the standard counts `OutWRte` from the discharge rate; Fronius's register map not
         whole = alternative if name == "OutWRte" and not is_fronius(inverter.make) else needed
     else:

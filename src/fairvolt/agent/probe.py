@@ -6,7 +6,8 @@ import time
 from collections.abc import Callable
 from typing import NamedTuple
 
-from fairvolt.agent.controls import READS_RENEW, SILENCE_S, VALUES_RENEW, Controls, needs_edge
+from fairvolt.agent.control_state import SILENCE_S
+from fairvolt.agent.controls import READS_RENEW, VALUES_RENEW, Controls, needs_edge
 from fairvolt.agent.inverter import Reading
 from fairvolt.agent.percentages import counts_from_lesser
 from fairvolt.agent.points import BATTERY_CONTROL, LIMIT_CONTROL, VAR_CONTROL
