@@ -11,3 +11,5 @@ That was not enough: with buffered output Python failed again as it exited, and 
 
 The same file tests the client's half of `false_not_held_for_early_request`: an answer was logged at the time of sending plus the wait, though the run's clock stands still until the
 last host has started. It is now logged at its own tick.
+
+With standard output closed altogether, every command crashed and exited with 1, "a promise is broken". A closed stream now counts as the null device (`tests/record/test_foreign_folders.py`).

@@ -377,7 +377,7 @@ def _append(folder: Path, lines: Iterable[dict[str, Any]]) -> None:
 def _open_list(path: Path | str, flags: int) -> int:
     """A folder from somebody else may have a link or a pipe under the list's name."""
     with suppress(FileNotFoundError):
-        if not stat.S_ISREG(os.lstat(path).st_mode):
+        if stat.S_IFMT(os.lstat(path).st_mode) not in (stat.S_IFREG, stat.S_IFDIR):  # a folder fails by itself
             raise InputError(f"{path}: is not a plain file, as fairvolt's list is; remove it, or choose another folder")
     return os.open(path, flags | os.O_NOFOLLOW, 0o666)
 

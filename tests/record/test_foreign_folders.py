@@ -2,11 +2,13 @@
 
 import os
 import shutil
+import subprocess
 from dataclasses import replace
 from pathlib import Path
 
 import pandas as pd
 import pytest
+from real_cluster import FAIRVOLT
 
 import fairvolt
 from fairvolt import files
@@ -97,3 +99,8 @@ def test_what_a_claim_moves_in_and_a_written_file_are_synced_with_their_names(tm
     synced.clear()
     files.write_text(info := Path(tmp_path, "new/out/run.json"), "{}", "")
     assert {info.stat().st_ino, info.parent.stat().st_ino} <= synced
+
+
+@pytest.mark.parametrize("closed", [">&-", "2>&-"])
+def test_the_exit_code_is_the_verdict_when_the_output_is_closed(record, closed):
+    assert subprocess.run(["sh", "-c", f'"$@" {closed}', "sh", *FAIRVOLT, "check", record]).returncode == 0

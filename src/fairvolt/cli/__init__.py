@@ -45,6 +45,9 @@ COMMANDS = {
 def main(argv: Sequence[str] | None = None) -> int:
     # Work is spread over processes; idle BLAS threads would only cost each of them memory and start-up time.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    for name in ("stdout", "stderr"):
+        if getattr(sys, name) is None:  # a service may start it with these closed
+            setattr(sys, name, open(os.devnull, "w"))  # noqa: SIM115
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="replace")  # for names that the terminal cannot show
     try:
