@@ -29,6 +29,7 @@ def test_a_battery_that_is_slower_than_recorded_stops_at_its_edge(lag_error, rat
     batteries = [{"bus": 1, "kwh": 1, "soc": each, "ramp_kw_s": dice.choice([2, 20])} for each in soc]
     everything = {"buses": [0, 1], "devices": range(BATTERIES)}
     events = [event(at_s, "crash", **everything, down_s=down_s, disk="kept") for at_s in (15, 31) if down_s]
+    events.insert(0, event(0, "source", **everything, to=1 - 0.02 * ratio))
     hardware = {"lag_s": [0.5, 2.2, 10], "dead_s": [0, 0, 0.5, 2], "poll_s": [0.1, 0.1, 1]}
     hardware = {name: dice.choice(values, BATTERIES) for name, values in hardware.items()}
     world = fitted(tiny([-1, 0], batteries, events=events, r_ohm=0.001, x_ohm=0.001), hardware, lag_error=lag_error)
