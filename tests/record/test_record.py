@@ -11,7 +11,6 @@ from tiny_grids import Driver, tiny
 
 from fairvolt.errors import InputError
 from fairvolt.grid.block import Block
-from fairvolt.record.joined import narrowed
 from fairvolt.record.read import Record
 from fairvolt.record.write import Recorder, append_event, finish_record, keep_summary, start_record
 from fairvolt.scenario.events import with_events
@@ -217,7 +216,7 @@ def test_a_device_that_joined_is_absent_until_then(tmp_path):
         assert driver.column("soc")[0, 1] == 0.25
         if (tmp_path / "devices.parquet").is_dir():
             rewrite(tmp_path, lambda frame: frame[::-1])
-    assert narrowed(driver.blocks[-1], 1).p_kw.tolist() == [[2]] * 3
+    assert driver.blocks[-1].p_kw[:, :1].tolist() == [[2]] * 3
 
 
 def test_a_device_that_has_yet_to_join_sees_the_taps_move(tmp_path):

@@ -1,5 +1,6 @@
 """Audits a finished record."""
 
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -22,7 +23,7 @@ from fairvolt.units import TICKS_PER_S, Array
 from fairvolt.workers import in_parallel, job_count
 
 _ASKED_BEFORE_S = 30
-_Asked = tuple[str, int, int]  # device, tick of the request, and tick of its commit or 0
+Asked = tuple[str, int, int]  # device, tick of the request, and tick of its commit or 0
 
 
 def check(folder: Path | str, jobs: int | None = None, must_save: bool = False) -> dict[str, Any]:
@@ -40,18 +41,24 @@ def audit_record(record: Record, jobs: int | None = None) -> tuple[Summary, list
         stored = record.stored_summary()
         return without_proof(stored) if "parts" in stored else stored, None
     requests = record.requests()
-    # The scenario's own operator is known from its events.
-    asked = [(r.device, round(r.sent_s * TICKS_PER_S), 0) for r in parse(requests) if _by_hand(r.id, r.refused)]
+    asked = asked_by_hand(requests)
     findings = _audit_all(record, asked, jobs)
     summary = summarize(findings, requests, record.info)
     if summary["requests"]["unlogged"] and exit_code(summary) == 1:
-        # A device ramps before its change is committed, and only the commit shows that another client had asked.
-        for change in summary["requests"]["unlogged"]:
-            commit_tick = round(change["t_s"] * TICKS_PER_S)
-            asked.append((change["device"], commit_tick - _ASKED_BEFORE_S * TICKS_PER_S, commit_tick))
-        findings = _audit_all(record, asked, jobs)
+        findings = _audit_all(record, asked + asked_unlogged(summary), jobs)
         summary = summarize(findings, requests, record.info)
     return summary, findings
+
+
+def asked_by_hand(requests: Sequence[Mapping[str, Any]]) -> list[Asked]:
+    """The scenario's own operator is known from its events."""
+    return [(r.device, round(r.sent_s * TICKS_PER_S), 0) for r in parse(requests) if _by_hand(r.id, r.refused)]
+
+
+def asked_unlogged(summary: Summary) -> list[Asked]:
+    """A device ramps before its change is committed, and only the commit shows that another client had asked."""
+    commits = [(change["device"], round(change["t_s"] * TICKS_PER_S)) for change in summary["requests"]["unlogged"]]
+    return [(device, tick - _ASKED_BEFORE_S * TICKS_PER_S, tick) for device, tick in commits]
 
 
 def _saved(folder: Path | str, summary: Summary, findings: list[Findings] | None, must_save: bool) -> Summary:
@@ -64,7 +71,7 @@ def _saved(folder: Path | str, summary: Summary, findings: list[Findings] | None
     return summary
 
 
-def _audit_all(record: Record, asked: list[_Asked], jobs: int | None) -> list[Findings]:
+def _audit_all(record: Record, asked: list[Asked], jobs: int | None) -> list[Findings]:
     hosts, ids = _hosts(record), record.scenario.devices.id
     tasks = [(record.folder, region, hosts[ids.searchsorted(region.devices.id)], asked) for region in record.regions()]
     return list(in_parallel(_audit, tasks, job_count(jobs)))
@@ -85,7 +92,7 @@ def _hosts(record: Record) -> Array:
     return hosts
 
 
-def _audit(task: tuple[Path, Scenario, Array, list[_Asked]]) -> Findings:
+def _audit(task: tuple[Path, Scenario, Array, list[Asked]]) -> Findings:
     folder, region, hosts, asked = task
     record, rows = Record(folder), {name: row for row, name in enumerate(region.devices.name)}
     auditor = Auditor(region, hosts, host_links(record.hearing()))

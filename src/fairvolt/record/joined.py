@@ -11,12 +11,6 @@ from fairvolt.units import Array
 _OF_THE_REGION = ("switches", "lag_s")
 
 
-def narrowed(block: Block, devices: int) -> Block:
-    """The block without the devices that joined after the first `devices`."""
-    columns: dict = {name: column[:, :devices] for name, column in _device_columns(block).items()}
-    return replace(block, **columns)
-
-
 def share_of(block: Block, rows: Array) -> Block:
     """The block of these devices, given in rising order, laid out in memory as if it had been made for them alone."""
     if len(rows) == block.v_pu.shape[1]:

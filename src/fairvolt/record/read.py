@@ -112,7 +112,7 @@ class Record:
             only_ticks = np.arange(0, region.ticks, every_ticks)
         blocks = self._stored_blocks(region, only_ticks)
         with self._readable():
-            yield from _with_late_joiners(blocks, region) if (self.folder / layout.JOINS).exists() else blocks
+            yield from with_late_joiners(blocks, region) if (self.folder / layout.JOINS).exists() else blocks
 
     def switches(self, region: Scenario) -> Iterator[tuple[Array, Array]]:
         """Ticks, and the positions of the regulators and capacitors in them. Far quicker than whole blocks."""
@@ -239,7 +239,7 @@ def _as_blocks(ticks: Array, columns: Columns, wanted: Array | None) -> Iterator
         yield Block(int(ticks[at]), **{name: column[at : at + 1].copy() for name, column in columns.items()})
 
 
-def _with_late_joiners(blocks: Iterator[Block], region: Scenario) -> Iterator[Block]:
+def with_late_joiners(blocks: Iterator[Block], region: Scenario) -> Iterator[Block]:
     network, weather = build_network(region), Weather(region)
     for block in blocks:
         absent = len(region.devices) - block.v_pu.shape[1]

@@ -20,6 +20,8 @@ from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.write import write_scenario
 from fairvolt.units import TICKS_PER_S, Array
 
+PIECE_TICKS = 10 * TICKS_PER_S
+
 _PUBLIC_SCHEMA = pa.schema(
     [
         pa.field("t_s", pa.float64(), nullable=False),
@@ -128,7 +130,7 @@ class Recorder:
     """
 
     def __init__(
-        self, out: Path | str, region: Scenario, part: int = 0, light: bool = False, piece_ticks: int = 10 * TICKS_PER_S
+        self, out: Path | str, region: Scenario, part: int = 0, light: bool = False, piece_ticks: int = PIECE_TICKS
     ) -> None:
         self._out, self._part, self._piece_ticks = Path(out), part, piece_ticks
         self._every_ticks = layout.LIGHT_EVERY_TICKS if light else 1

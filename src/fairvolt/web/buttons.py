@@ -1,13 +1,15 @@
 """The event that each of the dashboard's buttons stands for."""
 
 from collections.abc import Sequence
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
 
 from fairvolt.errors import InputError
+from fairvolt.grid.weather import Weather
 from fairvolt.scenario.model import Event
-from fairvolt.units import SOLAR, Array
+from fairvolt.units import SOLAR, TICKS_PER_S, Array
 from fairvolt.web.world import World
 
 _CLOUD_LEAVES = 0.3
@@ -32,9 +34,22 @@ def event_for(
     ]
     if later_s and min(later_s) < ends_s:
         raise InputError(f"Nothing was sent: the scenario moves the sun itself at {min(later_s):g} s. Try after that.")
+    if table["kind"] == "solar":
+        sun = _sun(world, events, now_s)[hit & (world.of_devices("kind") == SOLAR)]
+        if table["to"] == _CLOUD_LEAVES and sun.min() < _CLOUD_LEAVES:
+            raise InputError(f"Nothing was sent: the sun is already down to {sun.min():.0%}.")
+        if table["to"] != _CLOUD_LEAVES and sun.max() > table["to"]:
+            raise InputError(f"Nothing was sent: the sun is already up to {sun.max():.0%}.")
     if ends_s > world.regions[0].duration_s:
         answer += " The run ends before it gets there."
     return table, answer + (f" The scenario's own event at {min(later_s):g} s takes over." if later_s else "")
+
+
+def _sun(world: World, events: Sequence[Sequence[Event]], now_s: float) -> Array:
+    """On each device's panels."""
+    in_order = [tuple(sorted(own, key=lambda event: event.tick)) for own in events]
+    skies = [Weather(replace(region, events=own)) for region, own in zip(world.regions, in_order, strict=True)]
+    return np.concatenate([sky.at(round(now_s * TICKS_PER_S))[0] for sky in skies])
 
 
 def _event(request: Any, world: World, hosts: int) -> tuple[dict[str, Any], str, Array]:

@@ -25,6 +25,7 @@ _PER_UNIT = {
     "p_of_kva": 1000,
     "q_of_kva": 1000,
     "sun_of_kva": 1000,
+    "scale": 1000,
     "soc": 1000,
     "ratio": 200,
     "why": 1,
@@ -49,11 +50,13 @@ class Frame:
 class Camera:
     """Takes frames of one region, at rising ticks. A record has no bus voltages, so it solves the wires for them."""
 
-    def __init__(self, region: Scenario) -> None:
-        self._weather = Weather(region)
+    def __init__(self, region: Scenario, devices: int | None = None) -> None:
+        """A page that knows only the region's first `devices` is shown no others, but their effect on the wires."""
+        self._weather, self._shown = Weather(region), slice(devices)
         self._plant = Plant(region)
         self._network, self._band_pu = self._plant.network, region.band_pu
         self._watched = region.buses.watched
+        self._feeder = np.unique(region.buses.feeder[self._watched].astype(str), return_inverse=True)[1]
         self._kva = np.where(region.devices.kva > 0, region.devices.kva, 1)
 
     def add(self, event: Event) -> None:
@@ -63,6 +66,13 @@ class Camera:
         _, load, source_pu = self._weather.at(block.first_tick + row)
         self._network.switches = block.switches[row].copy()
         return self._network.voltages(block.p_kw[row], block.q_kvar[row], load, source_pu)
+
+    def extremes(self, block: Block, row: int) -> Array:
+        """The lowest and the highest customer of each feeder, in the order of their names."""
+        v_pu, table = self.bus_v_pu(block, row)[self._watched], np.full((2, self._feeder.max(initial=-1) + 1), np.nan)
+        np.fmin.at(table[0], self._feeder, v_pu)
+        np.fmax.at(table[1], self._feeder, v_pu)
+        return table
 
     def take(self, block: Block, row: int, group: Array) -> Frame:
         """`group` labels each device's group, as the audit sees it."""
@@ -74,6 +84,7 @@ class Camera:
             "p_of_kva": block.p_kw[row] / self._kva,
             "q_of_kva": block.q_kvar[row] / self._kva,
             "sun_of_kva": block.sun_kw[row] / self._kva,
+            "scale": block.scale[row],
             "soc": block.soc[row],
             "ratio": block.ratio[row],
             "why": np.where((block.epoch[row] == 0) & (block.why[row] == Why.IDLE), Why.WAITING, block.why[row]),
@@ -84,6 +95,7 @@ class Camera:
             "group": group,
         }
         counts = {name: whole(values[name], per, size=4 if name == "group" else 2) for name, per in _PER_UNIT.items()}
+        counts = {name: column if name == "bus_v_pu" else column[self._shown] for name, column in counts.items()}
         by_zone = zip(_ZONE_PER_UNIT.items(), self._zone_ratios(cut(block, row, row + 1), group), strict=True)
         counts |= {name: whole(ratios, per, size=2) for (name, per), ratios in by_zone}
         return Frame(tick, counts, float(abs(bus_v_pu[self._watched] - sum(self._band_pu) / 2).max(initial=0)))

@@ -8,6 +8,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
+from dataclasses import replace
 from functools import cache
 from typing import Any
 
@@ -61,6 +62,7 @@ class Dashboard:
         self._regions, self._info, self._inject = regions, info, inject
         self._world = cache(lambda: World(regions, hosts))
         self._events = [list(region.events) for region in regions]
+        self._grown = list(regions)
         self._cameras: dict[int, Camera] = {}
         self._latest: list[tuple[Frame, Findings] | None] = [None] * len(regions)
         self._unseen: dict[int, tuple[Block, Callable[[], Findings]]] = {}
@@ -79,8 +81,11 @@ class Dashboard:
         self._server = Server(port, routes)
         self.url = self._server.url
 
-    def show(self, region: int, block: Block, findings: Callable[[], Findings]) -> None:
-        """Offers the block that this region's auditor has just been fed."""
+    def show(self, region: int, block: Block, findings: Callable[[], Findings], grown: Scenario | None = None) -> None:
+        """Offers the block that this region's auditor has just been fed. `grown` has any devices installed since."""
+        if grown and len(grown.devices) > len(self._grown[region].devices):
+            self._grown[region] = grown
+            self._cameras.pop(region, None)
         self._unseen[region] = block, findings
         self._now_s = (block.first_tick + len(block)) / TICKS_PER_S
         self._moves[region].note(block)
@@ -131,8 +136,9 @@ class Dashboard:
 
     def _camera(self, region: int) -> Camera:
         if region not in self._cameras:
-            self._cameras[region] = Camera(self._regions[region])
-            for event in self._events[region][len(self._regions[region].events) :]:
+            first, grown = self._regions[region], self._grown[region]
+            self._cameras[region] = Camera(replace(grown, events=first.events), len(first.devices))
+            for event in self._events[region][len(first.events) :]:
                 self._cameras[region].add(event)
         return self._cameras[region]
 
@@ -173,10 +179,14 @@ class Dashboard:
         """The final verdict needs no picture."""
         told: dict[str, Any] = {"events": events_for_page(self._regions, self._events)}
         findings, summary = [found for _, found in latest], self._summary if phase == FINISHED else None
+        shown_s = min((frame.tick + 1 for frame, _ in latest), default=0) / TICKS_PER_S
         if summary or findings:
             told["standing"] = standing_for_page(summary or self._summary_so_far(findings))
             for verdict in told["standing"]["verdicts"]:
                 verdict["buses"] = verdict["buses"][:_MOST_NAMES]
+        if summary and shown_s < self._regions[0].duration_s - 1:
+            remark = f"The pictures stopped at {shown_s:g} s. The verdict is of the whole run, as is the report."
+            told["standing"]["remarks"].append(remark)
         if findings:
             told["film"] = film_for_page([[frame] for frame, _ in latest])
             told["trends"] = trends_for_page(self._world(), [found.series for found in findings])

@@ -49,14 +49,14 @@ def _data(record: Record, jobs: int | None) -> dict[str, Any]:
     ticks = _frame_ticks(record, standing)
     tasks = [(record.folder, region, part, ticks) for region, part in zip(regions, series, strict=True)]
     with record.progress("Drawing"):
-        frames, moves = zip(*in_parallel(_film, tasks, jobs), strict=True)
+        frames, moves, extremes = zip(*in_parallel(_film, tasks, jobs), strict=True)
     if not all(frames):
         raise InputError(f"{record.folder}: the record holds no tick to show")
     world, film = World(regions, record.hosts()), film_for_page(frames, job_count(jobs))
     return {
         "world": world.for_page(record.info),
         "film": film,
-        "toNextFrame": extremes_to_next_frame(world, series, film["t_s"]),
+        "toNextFrame": extremes_to_next_frame(world, series, extremes, film["t_s"]),
         "accounts": accounts
         and {name: (column.astype(float).round(6) + 0).tolist() for name, column in accounts.items()},
         "startFrame": _most_stressed(frames),
@@ -78,17 +78,22 @@ def _frame_ticks(record: Record, standing: Mapping[str, Any]) -> Array:
     return np.union1d(even, list(moments)[:most]).astype(int)
 
 
-def _film(task: tuple[Path, Scenario, Series, Array]) -> tuple[list[Frame], Moves]:
+def _film(task: tuple[Path, Scenario, Series, Array]) -> tuple[list[Frame], Moves, dict[int, Array]]:
+    """Also the extremes at each tick of the seconds that a frame parts: the audit's series has only whole ones."""
     folder, region, series, wanted = task
     record, camera, (ticks, labels) = Record(folder), Camera(region), series.group_history
-    frames, moves = [], Moves(region)
+    frames, moves, extremes = [], Moves(region), {}
+    parted = np.unique(wanted[wanted % TICKS_PER_S > 0] // TICKS_PER_S)
+    closely = (parted[:, None] * TICKS_PER_S + np.arange(TICKS_PER_S)).ravel()
     moving = ticks_of_moves(record.switches(region) if region.circuit else ())
-    for block in record.blocks(region, only_ticks=np.union1d(wanted, moving)):
+    for block in record.blocks(region, only_ticks=np.union1d(np.union1d(wanted, closely), moving)):
         moves.note(block)
+        if block.first_tick in closely:
+            extremes[block.first_tick] = camera.extremes(block, 0)
         if block.first_tick in wanted:
             known = max(int(np.searchsorted(ticks, block.first_tick, side="right")) - 1, 0)
             frames.append(camera.take(block, 0, labels[known] if len(labels) else np.full(len(region.devices), -1)))
-    return frames, moves
+    return frames, moves, extremes
 
 
 def _most_stressed(frames_by_region: Sequence[Sequence[Frame]]) -> int:

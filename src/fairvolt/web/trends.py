@@ -1,12 +1,12 @@
 """The audit's series of all regions, joined for the charts, and thinned where a run is too long to draw in full."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 import numpy as np
 
 from fairvolt.audit.series import Series
-from fairvolt.units import TICK_S, Array
+from fairvolt.units import TICK_S, TICKS_PER_S, Array
 from fairvolt.web.film import rounded
 from fairvolt.web.packing import pack
 from fairvolt.web.world import World
@@ -47,16 +47,23 @@ def trends_for_page(world: World, regions: Sequence[Series]) -> dict[str, Any]:
     }
 
 
-def extremes_to_next_frame(world: World, regions: Sequence[Series], frames_s: Sequence[float]) -> dict[str, Any]:
-    """Each feeder's lowest and highest voltage from the second of each frame up to that of the next."""
-    told = {}
-    for quantity in ("v_min_pu", "v_max_pu"):
-        table = np.full((len(frames_s), len(world.feeders)), np.nan)
-        for series in (series for series in regions if len(series.t_s)):
-            starts = np.searchsorted(series.t_s, np.floor(frames_s)).clip(max=len(series.t_s) - 1)
-            columns = [world.feeders.index(name) for name in series.feeders]
-            part = _KEEP[quantity].reduceat(getattr(series, quantity), starts)
-            table[:, columns] = _KEEP[quantity](table[:, columns], part)
+def extremes_to_next_frame(
+    world: World, regions: Sequence[Series], of_ticks: Sequence[Mapping[int, Array]], frames_s: Sequence[float]
+) -> dict[str, Any]:
+    """Each feeder's lowest and highest voltage from each frame up to the next.
+
+    `of_ticks` has each region's at every tick of some seconds, which stand in for those of the series.
+    """
+    told, frames = {}, np.rint(np.array(frames_s) * TICKS_PER_S)
+    for side, quantity in enumerate(("v_min_pu", "v_max_pu")):
+        table = np.full((len(frames), len(world.feeders)), np.nan)
+        for series, closely in zip(regions, of_ticks, strict=True):
+            spans = dict(zip(np.rint(series.t_s * TICKS_PER_S).tolist(), getattr(series, quantity), strict=True))
+            spans |= {tick: extremes[side] for tick, extremes in closely.items()}
+            rows = (frames.searchsorted(list(spans), side="right") - 1).clip(0)
+            columns = np.array([world.feeders.index(name) for name in series.feeders], int)
+            values = np.reshape(list(spans.values()), (len(spans), len(columns)))
+            _KEEP[quantity].at(table, (rows[:, None], columns), values)
         told[quantity] = pack(rounded(table, world.regions[0].band_pu), _PER_UNIT)
     return told
 

@@ -103,7 +103,7 @@ class _Launcher:
         from fairvolt.cluster.launcher.watch import Watch
 
         info = {"mode": "run", "control": control, "hosts": self._hosts}
-        self.watch = Watch(self._scenario, info, self._inject, port, place(self._scenario, self._hosts))
+        self.watch = Watch(self._scenario, self._out, info, self._inject, port, place(self._scenario, self._hosts))
         return self.watch
 
     def show_verdict(self, summary: dict[str, Any]) -> None:

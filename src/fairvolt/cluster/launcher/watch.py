@@ -8,11 +8,13 @@ from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
+from pathlib import Path
 from typing import Any
 
-from fairvolt.audit.auditor import Auditor
 from fairvolt.cluster.grid_process.feed import messages
-from fairvolt.record.joined import narrowed
+from fairvolt.cluster.launcher.live_audit import LiveAudit
+from fairvolt.record import layout
+from fairvolt.record.read import Record
 from fairvolt.scenario.limits import MAX_EVENTS
 from fairvolt.scenario.model import Event, Scenario
 from fairvolt.scenario.regions import split
@@ -29,16 +31,19 @@ class Watch:
     def __init__(
         self,
         scenario: Scenario,
+        out: Path,
         info: dict[str, Any],
         inject: Callable[[dict[str, Any]], None],
         port: int,
         hosts: Array,
     ) -> None:
-        self._scenario, self._regions = scenario, split(scenario)
+        self._scenario, self._regions, self._out = scenario, split(scenario), out
         self.dashboard = Dashboard(scenario, self._regions, info, inject, port, hosts)
-        self._auditors = [
-            Auditor(region, hosts[scenario.devices.id.searchsorted(region.devices.id)]) for region in self._regions
+        self._audits = [
+            LiveAudit(out, part, region, hosts[scenario.devices.id.searchsorted(region.devices.id)])
+            for part, region in enumerate(self._regions)
         ]
+        self._logged_bytes = 0
         self._events: deque[Event] = deque(maxlen=MAX_EVENTS)
         self._turn, self._drained = threading.Lock(), False
         self._readers: list[threading.Thread] = []
@@ -80,14 +85,23 @@ class Watch:
                         if self._drained:
                             return
                         self._tell_events()
-                        block = narrowed(block, len(self._regions[part].devices))
-                        self._auditors[part].feed(block)
-                        self.dashboard.show(part, block, self._auditors[part].findings)
+                        self._tell_requests()
+                        audit = self._audits[part]
+                        block = audit.feed(block)
+                        self.dashboard.show(part, block, audit.auditor.findings, audit.region)
             except Exception:
                 _log.exception("the dashboard has stopped; the run goes on, and is audited at its end")
+
+    def _tell_requests(self) -> None:
+        """A client logs a request before it sends it, so the audit hears of it in time."""
+        log = self._out / layout.REQUESTS
+        if log.exists() and (size := log.stat().st_size) != self._logged_bytes:
+            self._logged_bytes, requests = size, Record(self._out).requests()
+            for audit in self._audits:
+                audit.hear(requests)
 
     def _tell_events(self) -> None:
         while self._events:
             for part, region in enumerate(split(replace(self._scenario, events=(self._events.popleft(),)))):
-                self._auditors[part].add(region.events[0])
+                self._audits[part].add(region.events[0])
                 self.dashboard.add(part, region.events[0])

@@ -19,6 +19,9 @@ class Accounts {
     };
     const lost = sun_kwh.map((sun, i) => (sun > 0 ? (100 * (curtailed_kwh[i] + tripped_kwh[i])) / sun : NaN));
     const cycles = battery_cycles.map((count, i) => (devices.kind[i] === BATTERY ? count : NaN));
+    // A short run has thousandths of a cycle, and two digits must tell them apart.
+    const mostCycles = cycles.reduce((most, count) => (count > most ? count : most), 0);
+    this.cycleDigits = mostCycles ? Math.min(Math.max(1 - Math.floor(Math.log10(mostCycles)), 3), 6) : 3;
     const shares = { sun_lost_percent: lost, zone_median_sun_lost_percent: ofZones(lost), zone_median_battery_cycles: ofZones(cycles) };
     const names = [
       { title: "device", isText: true, value: (i) => devices.name[i] },
@@ -34,8 +37,8 @@ class Accounts {
       ["tripped, kWh", tripped_kwh, 2],
       ["trips", recorded.trips, 0],
       ["battery, kWh", recorded.battery_kwh, 2],
-      ["battery cycles", cycles, 3],
-      ["zone's median cycles", shares.zone_median_battery_cycles, 3],
+      ["battery cycles", cycles, this.cycleDigits],
+      ["zone's median cycles", shares.zone_median_battery_cycles, this.cycleDigits],
       ["reactive, kvarh", recorded.kvarh, 2],
       ["out of band, s", recorded.out_of_band_s, 1],
     ].map(([title, values, digits]) => ({ title, digits, value: (i) => values[i] }));
@@ -71,7 +74,7 @@ class Accounts {
     const own = Object.fromEntries(Object.entries(this.columns).map(([name, column]) => [name, column[device]]));
     const trips = own.trips ? `, ${fixed(own.tripped_kwh, 2)} kWh of it to ${counted(own.trips, "trip")}` : "";
     const sun = `${fixed(own.sun_lost_percent, 1)}% of its sun lost${trips}; its zone's median is ${fixed(own.zone_median_sun_lost_percent, 1)}%`;
-    const work = `${fixed(own.battery_kwh, 2)} kWh moved, ${fixed(own.battery_cycles, 3)} cycles; its zone's median is ${fixed(own.zone_median_battery_cycles, 3)}`;
+    const work = `${fixed(own.battery_kwh, 2)} kWh moved, ${fixed(own.battery_cycles, this.cycleDigits)} cycles; its zone's median is ${fixed(own.zone_median_battery_cycles, this.cycleDigits)}`;
     if (!Number.isNaN(own.sun_lost_percent)) return [["Whole run", sun]];
     return Number.isNaN(own.zone_median_battery_cycles) ? [] : [["Whole run", work]];
   }

@@ -38,7 +38,9 @@ function deviceFacts(world, frame, device) {
   if (kva[device] > 0) {
     const [p, q] = [frame.p_of_kva[device] * kva[device], frame.q_of_kva[device] * kva[device]];
     facts.push(["Output", `${fixed(p, 2)} kW, ${fixed(q, 2)} kvar`]);
-    facts.push(["Nameplate", `${fixed(kw[device], 1)} kW, ±${fixed(kva[device] * KVAR_SHARE, 1)} kvar`]);
+    const scale = frame.scale[device];
+    const rerated = scale === 1 ? "" : `, ${percent(scale)} of its nameplate`;
+    facts.push(["Rating", `${fixed(kw[device] * scale, 1)} kW, ±${fixed(kva[device] * scale * KVAR_SHARE, 1)} kvar${rerated}`]);
   }
   if (kind[device] === BATTERY) {
     const range = `range ${fixed(soc_min[device] * 100)} to ${percent(soc_max[device])}`;

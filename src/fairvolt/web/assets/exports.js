@@ -67,7 +67,7 @@ function saveDevices({ world, frame }) {
     p_kw: (i) => frame.p_of_kva[i] * kva[i],
     q_kvar: (i) => frame.q_of_kva[i] * kva[i],
     soc_percent: (i) => (kind[i] === BATTERY ? 100 * frame.soc[i] : NaN),
-    ratio: (i) => frame.ratio[i],
+    ratio: (i) => (frame.running[i] ? frame.ratio[i] : NaN),
     why: (i) => roleOf(world, frame, i).name,
   });
 }

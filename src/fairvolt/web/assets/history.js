@@ -18,7 +18,8 @@ class History {
       const area = lines.length > 1 && { low: lines[1], high: lines[0], color: "rgba(93, 104, 119, 0.2)" };
       this.bus.draw({ ...known, lines, area, endS: world.duration_s, events, moves: steps });
     }
-    this.bus.point(frame.t_s, `${fixed(frame.bus_v_pu[bus], 4)} pu`, [frame.bus_v_pu[bus]]);
+    const missing = known.missing ? "; no history, since the run no longer answers" : "";
+    this.bus.point(frame.t_s, `${fixed(frame.bus_v_pu[bus], 4)} pu${missing}`, [frame.bus_v_pu[bus]]);
     if (this.taps) {
       if (this.stale) this.drawTaps();
       const made = steps.reduce((sum, { at_s, from, to }) => sum + (at_s <= frame.t_s ? Math.abs(to - from) : 0), 0);

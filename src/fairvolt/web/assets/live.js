@@ -39,11 +39,11 @@ async function press(view, button) {
 
 /** The run keeps every bus's history. This asks for that of the shown bus, anew with each frame. */
 function historyFromRun(view) {
-  let [asked, busy, known] = ["", false, { bus: -1 }];
+  let [asked, busy, known, unanswered] = ["", false, { bus: -1 }, -1];
   const fetchFor = async (bus, subject) => {
     busy = true;
     const answer = await ask(`history?bus=${bus}`);
-    [asked, busy] = [subject, false];
+    [asked, busy, unanswered] = [subject, false, answer ? -1 : bus];
     if (answer?.from_s) {
       const { from_s, last_s, low, high } = await unpack(answer);
       const lines = [{ label: ", highest", color: ORANGE, values: high, steps: true }, { label: ", lowest", color: BLUE, values: low, steps: true }];
@@ -54,7 +54,7 @@ function historyFromRun(view) {
   return (bus) => {
     const subject = `${bus} ${view.frame.t_s} ${view.phase}`;
     if (subject !== asked && !busy) fetchFor(bus, subject);
-    return known.bus === bus ? known : { times: [], lines: [] };
+    return known.bus === bus ? known : { times: [], lines: [], missing: unanswered === bus };
   };
 }
 
@@ -77,6 +77,11 @@ async function startDashboard() {
   const view = new RunView(await unpack(world));
   view.past = historyFromRun(view);
   offerButtons(view);
+  // Another run on this port has an address that differs only in its token, for which a browser loads nothing.
+  addEventListener("hashchange", async () => {
+    const state = await ask("state?after=hidden");
+    if (state && state.run !== world.run) location.reload();
+  });
 
   let [seen, seenAt, mayIdle] = ["", -Infinity, true];
   for (;;) {

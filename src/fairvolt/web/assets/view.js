@@ -146,7 +146,7 @@ class RunView {
       element("b", {}, `${world.buses.name[bus]}: ${fixed(frame.bus_v_pu[bus], 4)} pu`),
       `on ${world.feeders[world.buses.feeder[bus]]}`,
       ...switchFacts(this, bus).map((fact) => fact.join(": ")),
-      ...devices.map((device) => `${world.devices.name[device]}: ${roleOf(world, frame, device).name}, ratio ${fixed(frame.ratio[device], 2)}`),
+      ...devices.map((device) => `${world.devices.name[device]}: ${roleOf(world, frame, device).name}, ratio ${fixed(frame.running[device] ? frame.ratio[device] : NaN, 2)}`),
     );
   }
 
