@@ -140,18 +140,25 @@ def grid_lost_without_a_host(stage):
         stage.await_devices(f"once host {host} was back")
 
 
-def shared_machine(stage):
-    """The grid process and a host run on one machine, which gets a new disk."""
-    cluster = stage.cluster
-    begin_installing(stage, "before the loss", 8)
-    change_quiet_devices(stage, "before the loss")
-    time.sleep(COPIED_AGAIN_S)
-    cluster.cut_power("grid")
-    cluster.cut_power(0)
-    shutil.rmtree(cluster.record)
-    cluster.restart(0, "lost")
-    restart_grid_on(stage, "lost")
-    change_quiet_devices(stage, "after the loss")
+def shared_machine(disk):
+    """The grid process and a host run on one machine. It gets a new disk, or a backup that took seconds to make."""
+
+    def script(stage):
+        cluster = stage.cluster
+        for node in "grid", 0:
+            time.sleep(3)
+            cluster.back_up(node)
+        begin_installing(stage, "before the loss", 8)
+        change_quiet_devices(stage, "before the loss")
+        time.sleep(COPIED_AGAIN_S)
+        cluster.cut_power("grid")
+        cluster.cut_power(0)
+        shutil.rmtree(cluster.record)
+        cluster.restart(0, disk)
+        restart_grid_on(stage, disk)
+        change_quiet_devices(stage, "after the loss")
+
+    return script
 
 
 def damaged_folders(stage):
@@ -390,7 +397,8 @@ AIMED = {
     "grid-machine-old": Aimed(grid_data("old", with_record=True), 4),
     "grid-lost-busy": Aimed(grid_lost_in_mid_change, 4, clients=30, contested=28),
     "grid-lost-alone": Aimed(grid_lost_without_a_host, 4),
-    "shared-machine": Aimed(shared_machine, 4),
+    "shared-machine": Aimed(shared_machine("lost"), 4),
+    "shared-machine-old": Aimed(shared_machine("old"), 4),
     "damaged-folders": Aimed(damaged_folders, 4),
     "two-grids": Aimed(two_grids, 4, clients=0, edit=add_a_region, options=("--grids", 2)),
     "reseed-findable": Aimed(reseed_findable, 3, Relayed, contested=6),
