@@ -66,7 +66,7 @@ class Figures:
         return {
             "wall s for a simulated s": f"{wall_s / len(out):.3f}",
             "seconds with a customer out of band": f"{(out > 0).sum()} of {len(out)}",
-            "customer-seconds out of band": f"{out.sum():,.0f}",
+            "bus-seconds out of band": f"{out.sum():,.0f}",
             "of them, after the first 10 s": f"{out[10:].sum():,.0f}",
             "customers' range, pu": f"{lowest.min():.3f} to {highest.max():.3f}",
             "inverters within 2 points of their zone's median": f"{near.mean():.1%}",

@@ -207,7 +207,12 @@ def test_an_edited_scenario_runs_without_opendss_and_opendss_confirms_it(master,
     table.to_parquet(record / "devices.parquet" / "all.parquet")
     capsys.readouterr()
     assert fairvolt("replay", record, "--master", moved) == 1
-    assert "extra at 7.0 s" in capsys.readouterr().out
+    said = capsys.readouterr().out
+    assert (
+        "extra at 7.0 s" in said
+        and "bus-seconds out of band" in said.lower()
+        and "customer-seconds" not in said.lower()
+    )
 
 
 @pytest.mark.parametrize("name", ["devices.csv", "scenario.toml", "noon/scenario.toml", "links.csv"])

@@ -26,7 +26,7 @@ def main(args: argparse.Namespace) -> int:
     from fairvolt.launch.hosting.limits import Limits
     from fairvolt.launch.hosting.page import FILES, PAGE, SCENARIOS, TABLE, write_hosting
     from fairvolt.launch.hosting.run import USUAL_RULES, hosting
-    from fairvolt.launch.hosting.table import table_text
+    from fairvolt.launch.hosting.table import leading, table_text
 
     limits = Limits(args.curtailed, args.loading, args.customer_loss, args.time_out_s, args.peak_pu)
     scenario, rules = chosen_scenario(args), args.rules or USUAL_RULES
@@ -35,5 +35,7 @@ def main(args: argparse.Namespace) -> int:
         study = hosting(scenario, rules, limits, args.grow, args.setup, args.jobs, args.master, args.cases, args.out)
         print(table_text(study))
         write_hosting(study, claim)
-    print(f"\nWrote {args.out / PAGE}, {args.out / TABLE} and each row's scenario in {args.out / SCENARIOS}")
+    print(f"\nWrote {args.out / PAGE} and {args.out / TABLE}")
+    if any(answer.kw for answer in leading(study)):
+        print(f"The scenario of each row that takes solar is in {args.out / SCENARIOS}")
     return 0

@@ -44,8 +44,8 @@ def _print(found: dict[str, Any]) -> None:
         print(f"  largest error of {label}: {error['pu']:.6f} pu ({error['at']} at {error['t_s']} s)")
     print(f"  customers in OpenDSS: {found['lowest_pu']:.4f} to {found['highest_pu']:.4f} pu")
     print(
-        "  customer-seconds out of band: {opendss:,.0f} in OpenDSS, {fairvolt:,.0f} here".format(
-            **found["out_of_band_customer_s"]
+        "  bus-seconds out of band: {opendss:,.0f} in OpenDSS, {fairvolt:,.0f} here".format(
+            **found["out_of_band_bus_s"]
         )
     )
     for kinds, label in ((("transformer.", "autotrans."), "tap"), ("capacitor.", "capacitor")):

@@ -79,7 +79,7 @@ def replay(folder: Path, master: Path | None = None, every_ticks: int = TICKS_PE
         raise InputError(f"{folder}: the record holds no instant that OpenDSS can solve")
     lasting_s = np.diff(ticks, append=max(record.info.get("ticks", 0), ticks[-1] + 1)) / TICKS_PER_S
     return {
-        "format": 1,
+        "format": 2,
         "confirmed": max(at_devices.pu, at_customers.pu) <= TOLERANCE_PU,
         "instants": len(ticks),
         "unsolved_instants": unsolved,
@@ -88,7 +88,7 @@ def replay(folder: Path, master: Path | None = None, every_ticks: int = TICKS_PE
         "customer_error": asdict(at_customers),
         "lowest_pu": float(lowest),
         "highest_pu": float(highest),
-        "out_of_band_customer_s": {"fairvolt": float(lasting_s @ ours_out), "opendss": float(lasting_s @ theirs_out)},
+        "out_of_band_bus_s": {"fairvolt": float(lasting_s @ ours_out), "opendss": float(lasting_s @ theirs_out)},
         "switches": {
             name: {"steps": int(steps), "reversals": int(reversals)}
             for name, steps, reversals in zip(

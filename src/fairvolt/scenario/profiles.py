@@ -92,12 +92,23 @@ def _times(table: Table, column: str, date_order: str) -> _Times:
         except ValueError as error:
             why[row] = str(error)
     table.complain(column, why != "", lambda row: why[row])
+    if scale == ZONED and not why.any() and _are_spans(seconds, zone_s):
+        table.problems.add(
+            f"{table.path}, {column}: the time zone keeps changing, as when {quoted(cells[0])} is a span of time; "
+            "give each row one time, such as the middle of its span"
+        )
     if scale == UNDATED:
         seconds += DAY_S * np.cumsum(np.diff(seconds, prepend=0) < -0.75 * DAY_S)  # past midnight
     if scale != ZONED and not why.any():
         back = np.diff(seconds, prepend=seconds[0]) * np.sign(seconds[-1] - seconds[0]) < 0
         table.complain(column, back, "the clock turns back here; sort the rows, or give dates with their time zone")
     return _Times(seconds, zone_s, scale, date_order)
+
+
+def _are_spans(seconds: Array, zone_s: Array) -> bool:
+    """The end of `10:00-11:00` reads as a zone. A real clock has at most a summer's and a winter's, beside UTC."""
+    length_s = (-zone_s - (seconds + zone_s)) % DAY_S
+    return len(set(zone_s.tolist()) - {0}) > 2 or bool(np.ptp(zone_s) and not np.ptp(length_s))
 
 
 def _check_repeats(table: Table, column: str, times: _Times, values: Array) -> str:

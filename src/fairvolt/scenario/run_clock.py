@@ -11,6 +11,8 @@ from fairvolt.units import TICK_S, Array
 
 _LATE_START_S = 600  # a profile that starts this late, and after the run, counts from midnight or from 1970
 _CLOCKS_CHANGE_AT_S = 2 * 3600
+_LONGEST_ROW_S = 3600  # a row may stand for the time up to the next
+_DARK = 0.05
 _SUN_AT_NOON_WITHIN_S = 4 * 3600
 
 
@@ -32,6 +34,8 @@ class RunClock:
             doubts.append(self._zone_doubt(profile, kind))
         else:
             start_s = self._first_row_s(profile, at_s) if profile.scale else 0
+        if profile.scale and self.time_of_day_s is not None:
+            doubts.append(self._cover_doubt(profile.rows - [start_s, 0], kind, self.time_of_day_s + at_s, at_s))
         self.doubts += [(f"{kind} profile at {at_s:g} s", doubt) for doubt in doubts if doubt]
         late_s, cure = profile.rows[0, 0] - start_s, f"write profile_start = {_moment(profile, profile.rows[0, 0])}"
         if late_s >= max(_LATE_START_S, self.duration_s):
@@ -76,6 +80,18 @@ class RunClock:
         zones_s, after = self._zones_s(profile), int(np.argmax(np.append(local_s[:-1], np.inf) >= wanted_s))
         change_s = local_s[after] - (local_s[after] - _CLOCKS_CHANGE_AT_S) % DAY_S
         return float(zones_s[after if wanted_s >= min(change_s, local_s[after]) else max(after - 1, 0)])
+
+    def _cover_doubt(self, rows: Array, kind: str, from_s: float, at_s: float) -> str:
+        """`rows` count from `at_s`, which is at `from_s` of the day. Meters of sun often leave out the night."""
+        (first_s, first), (last_s, last) = rows[[0, -1]]
+        slack_s = max(_LATE_START_S, min(np.median(np.diff(rows[:, 0])) if len(rows) > 1 else 0, _LONGEST_ROW_S))
+        ends = (("starts", first_s, first, first_s), ("ends", last_s, last, self.duration_s - at_s - last_s))
+        return "; ".join(
+            f"it {verb} at {Moment(round(from_s + t_s) % DAY_S, UNDATED)}, so {value:g} is held for "
+            f"{missing_s / 3600:.1f} h of the [day]"
+            for verb, t_s, value, missing_s in ends
+            if missing_s > slack_s and not (kind == "solar" and value < _DARK)
+        )
 
     def _zone_doubt(self, profile: Profile, kind: str) -> str:
         if profile.scale == ZONED and self.utc_offset_s is None and not profile.zone_s.any():

@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Callable, Sequence
 from contextlib import closing
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import partial
 from pathlib import Path
 
@@ -56,6 +56,7 @@ class Hosting:
     grow: str | None
     cases: int
     answers: list[Answer]  # those with loading first
+    already_over: dict[str, float] = field(default_factory=dict)  # each one's loading, with no solar added
 
     @property
     def growing(self) -> Array:
@@ -104,7 +105,8 @@ def hosting(
         raise InputError(f"peak_pu: must not be under the band's upper limit, {scenario.band_pu[1]:g} pu")
     if master is not None and not master.is_file():
         raise InputError(f"{master}: there is no such file")
-    rows, most_loading = rows_of(scenario, names, regulators), _most_loading(study)
+    rows, (most_loading, already_over) = rows_of(scenario, names, regulators), _most_loading(study)
+    study.already_over.update(already_over)
     bases = [BY_VOLTAGE] if most_loading is None else [WITH_LOADING, BY_VOLTAGE]
     ranges = {
         (basis, row): [Search(row, cases, load_kw, basis == WITH_LOADING, in_every) for in_every in (True, False)]
@@ -124,14 +126,16 @@ def hosting(
     return study
 
 
-def _most_loading(study: Hosting) -> Array | None:
-    """For each line and transformer."""
+def _most_loading(study: Hosting) -> tuple[Array | None, dict[str, float]]:
+    """For each line and transformer, and the loading of those that are past the limit already."""
     if study.scenario.circuit is None:
-        return None
+        return None, {}
     loads = uncontrolled_loads(as_case(varied(study.scenario, regulators="own"), study.grow, 0, 0))
     if loads is None or loads.losses_kwh is None:
-        return None
-    return np.where(loads.peak > study.limits.loading, OVER_ITS_OWN * loads.peak, study.limits.loading)
+        return None, {}
+    over = loads.peak > study.limits.loading
+    already_over = dict(zip(loads.name[over].tolist(), loads.peak[over].tolist(), strict=True))
+    return np.where(over, OVER_ITS_OWN * loads.peak, study.limits.loading), already_over
 
 
 def _try(study: Hosting, rows: list[Row], most_loading: Array | None, trial: Trial) -> Figures | Limit:

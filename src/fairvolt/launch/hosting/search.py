@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 from fairvolt.launch.hosting.limits import LOADING, VOLTAGE, Limit
 
 RUNGS = (0, 1 / 8, 1 / 4, 1 / 2, 1, 2, 4, 8)  # as multiples of the feeder's load
+_FURTHER_RUNGS = tuple(2**power for power in range(4, 13))  # while no limit is met
 RESOLUTION = 0.05  # of the answer
 _FINEST = 1 / 400  # of the feeder's load
 _GUESSES = (None, Limit(VOLTAGE, ""))
@@ -83,13 +84,15 @@ class Search:
 
 def _first_limit(limit_at: Callable[[float], Limit | None], load_kw: float) -> Capacity:
     passing: list[float] = []
-    for rung in RUNGS:
+    for rung in (*RUNGS, *_FURTHER_RUNGS):
+        if rung > RUNGS[-1] and not passing:
+            return Capacity(None, limit_at(0))
         if not limit_at(bad_kw := rung * load_kw):
             passing.append(bad_kw)
         elif passing:
             break
     else:
-        return Capacity(passing[-1], None, passing[0]) if passing else Capacity(None, limit_at(0))
+        return Capacity(passing[-1], None, passing[0])
     good_kw = passing[-1]
     while bad_kw - good_kw > max(RESOLUTION * good_kw, _FINEST * load_kw):
         middle_kw = (good_kw + bad_kw) / 2

@@ -4,7 +4,7 @@ from typing import Any
 
 from fairvolt.launch.alternatives import ADVISED, is_cheap, listed
 from fairvolt.launch.hosting.limits import LONGEST_SPELL_S, TIME_OUT_WINDOW_S
-from fairvolt.launch.hosting.run import BY_VOLTAGE, WITH_LOADING, Answer, Hosting
+from fairvolt.launch.hosting.run import BY_VOLTAGE, OVER_ITS_OWN, WITH_LOADING, Answer, Hosting
 from fairvolt.launch.hosting.search import RESOLUTION
 
 HEADINGS = ("rule", "regulators", "kW", "up to", "curtailed", "worst loss", "peak pu", "loading", "what binds next")
@@ -71,7 +71,9 @@ def leading(study: Hosting) -> list[Answer]:
 
 def heading(study: Hosting, basis: str) -> str:
     if basis == WITH_LOADING:
-        return "Within every limit, the ratings of lines and transformers included"
+        over = len(study.already_over)
+        but = f", except for {over:,} that {'is' if over == 1 else 'are'} overloaded with no solar added" * bool(over)
+        return f"Within every limit, the ratings of lines and transformers included{but}"
     return "By voltage alone" + ", whatever that overloads" * (WITH_LOADING in by_basis(study))
 
 
@@ -84,6 +86,9 @@ def conclusions(study: Hosting) -> list[str]:
     if not (best := answers[0]).kw:
         return [*told, "In no row does the feeder take any solar on those inverters in every case."]
     equals = [answer.row.name for answer in answers if answer.kw == best.kw]
+    if best.capacity.binds is None:
+        at_least = f"The feeder takes at least {best.kw:,.0f} kW on those inverters under {listed(equals)}"
+        return [*told, f"{at_least}: no limit is met at the largest size tried."]
     told.append(f"The most that the feeder takes on those inverters is {_range(best)}, under {listed(equals)}.")
     cheap = [answer for answer in answers if is_cheap(answer.row.rule, answer.row.regulators)]
     if len(cheap) in (0, len(answers)):
@@ -115,11 +120,21 @@ def terms(study: Hosting) -> list[str]:
         f"at most {100 * limits.curtailed:g}% of the sun is lost, and {100 * limits.most_customer_loss:g}% of anyone's",
     ]
     if WITH_LOADING in by_basis(study):
-        kept.append(f"no line or transformer passes {100 * limits.loading:g}% of its rating")
+        kept.append(f"no line or transformer passes {100 * limits.loading:g}% of its rating{_exception(study)}")
     return [
         cases if study.cases > 1 else "This is one placement, with one set of resting taps.",
         f"Each size runs until the feeder has settled. The limits: {'; '.join(kept)}.",
     ]
+
+
+def _exception(study: Hosting) -> str:
+    if not study.already_over:
+        return ""
+    worst = sorted(study.already_over.items(), key=lambda each: -each[1])
+    named = [f"{name} at {loading:.0%}" for name, loading in worst]
+    return (
+        f", except that one which does so with no solar added may carry {OVER_ITS_OWN:g} times that ({listed(named)})"
+    )
 
 
 def notes(study: Hosting) -> list[str]:

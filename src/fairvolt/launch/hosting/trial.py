@@ -158,7 +158,7 @@ class _Watch:
         spells, (low_pu, high_pu) = self._findings.spells, self._scenario.band_pu
         if spells.highest.v_pu > self._limits.highest_pu(self._scenario.band_pu):
             peak = spells.highest
-            return Limit(VOLTAGE, f"{quoted(peak.bus)} peaks at {peak.v_pu:.3f} pu at {peak.t_s:g} s")
+            return Limit(VOLTAGE, f"{quoted(peak.bus)} peaks at {peak.v_pu:.4f} pu at {peak.t_s:g} s")
         if spells.longest_s > LONGEST_SPELL_S:
             if spells.rulings:
                 first = min(spells.rulings, key=lambda ruling: ruling.from_s)
@@ -166,7 +166,7 @@ class _Watch:
             else:
                 worst = spells.highest if spells.highest.v_pu - high_pu > low_pu - spells.lowest.v_pu else spells.lowest
                 bus, v_pu, t_s = worst.bus, worst.v_pu, worst.t_s or 0
-            return Limit(VOLTAGE, f"{quoted(bus)} is at {v_pu:.3f} pu at {t_s:g} s")
+            return Limit(VOLTAGE, f"{quoted(bus)} is at {v_pu:.4f} pu at {t_s:g} s")
         if (time_out_s := _time_out_s(self._findings)) > self._limits.time_out_s:
             end_s = self._findings.ticks / TICKS_PER_S
             return Limit(VOLTAGE, f"short spells add up to {time_out_s} s out of band by {end_s:g} s")
