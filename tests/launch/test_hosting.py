@@ -133,7 +133,7 @@ def test_a_size_that_breaks_after_the_scenarios_end_fails():
 
 def test_a_change_in_the_scenarios_last_moments_is_waited_out():
     late = feeder(duration_s=24, solar=0.5, events=(event(23, "solar", devices=[0], to=1),))
-    assert "'b1' is at 1.055 pu" in tried(late, 75, "none").where
+    assert "'b1' is at 1.0550 pu" in tried(late, 75, "none").where
 
 
 def test_a_run_too_short_for_a_spell_goes_on_until_one_would_show(monkeypatch):
@@ -156,7 +156,7 @@ def test_a_lasting_oscillation_fails_even_inside_the_band():
 def test_a_peak_fails_however_short():
     scenario = feeder(solar=0.3, events=(event(5, "solar", devices=[0], to=1),))
     options = {"rule": "local:filter_s=0.5", "curtailed": 0.5}
-    assert "'b1' peaks at 1.110 pu at 5 s" in tried(scenario, 130, **options).where
+    assert "'b1' peaks at 1.1100 pu at 5 s" in tried(scenario, 130, **options).where
     assert tried(scenario, 130, peak_pu=1.12, **options).highest_pu == pytest.approx(1.11, abs=1e-3)
 
 

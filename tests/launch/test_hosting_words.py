@@ -19,7 +19,7 @@ OVERLOADED = (
 def hosting(tmp_path, capsys, monkeypatch):
     """What it prints and its first row, for a feeder at its full load."""
     pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
-    monkeypatch.setattr(settling, "QUIET_S", 2)
+    monkeypatch.setattr(settling, "QUIET_S", 10)
 
     def run(body, source_pu=1.0):
         master, feeder, out = tmp_path / "master.dss", tmp_path / "feeder", tmp_path / "out"
@@ -38,7 +38,7 @@ def hosting(tmp_path, capsys, monkeypatch):
 def test_the_search_goes_on_until_it_meets_a_limit(hosting):
     _, row, _ = hosting(STRONG)
     assert row["binds"] == "loading"
-    assert float(row["hosting_kw"]) == pytest.approx(3**0.5 * 12.47 * 100, rel=0.06)
+    assert 0.95 <= float(row["highest_loading"]) <= 1
 
 
 def test_an_answer_that_met_no_limit_is_not_called_the_most(hosting, monkeypatch):

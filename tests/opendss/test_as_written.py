@@ -106,6 +106,14 @@ def test_a_switch_that_is_opened_in_a_series_stays_open(opendss, master):
         assert_as_written(opendss, path, "set mode=snapshot", "open line.tie 1")
 
 
+def test_a_solution_that_cannot_be_had_gets_a_message(imported):
+    with pytest.raises(InputError, match=r"line 1: OpenDSS says: .* create a new circuit"):
+        imported("solve\nnew circuit.late")
+    body = REGULATOR.format("r").replace("[1 .5 .1]", "(file=absent.csv)")
+    with pytest.raises(InputError, match=r"needs the file 'absent\.csv'"):
+        imported(body, "solve mode=daily\nset controlmode=off")
+
+
 def test_a_harmonic_study_does_not_stop_the_import(imported):
     found = imported("new circuit.h basekv=12.47\nnew load.a bus1=sourcebus kw=900\nsolve\nsolve mode=harmonics")
     assert found.load_kw == pytest.approx(900)

@@ -12,7 +12,7 @@ def _words(text: str) -> frozenset[str]:
 COMMANDS = _words("""
     ? _docontrolactions _initsnap _samplecontrols _solvedirect _solvenocontrol _solvepflow buildy
     calcvoltagebases capacity cleanup clear clearall close disable enable finishtimestep get init interpolate
-    makebuslist makeposseq next obfuscate open reconductor reduce remove reprocessbuses reset rotate sample select
+    makebuslist makeposseq obfuscate open reconductor reduce remove reprocessbuses reset rotate sample select
     setbusxy setkvbase setloadandgenkv updatestorage
 """)
 

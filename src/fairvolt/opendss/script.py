@@ -200,7 +200,10 @@ class Script:
                 self._send(f"set {name}={quoted(self._with_file_staged(('', ''), value) or value)}")
 
     def _solve(self) -> None:
+        self._send("makebuslist")
         is_series = self._mode in _SERIES.values()
+        if is_series and self._with_series and self.missing_shapes:  # OpenDSS would crash
+            raise InputError(f"the taps that this leaves are kept, so it needs the file {self.missing_shapes[0]!r}")
         if self._mode == "snapshot" or (is_series and self._with_series):
             with suppress(InputError):  # the last solution has higher limits, and tells what is still wrong
                 self._send("solve")
@@ -209,7 +212,6 @@ class Script:
         else:
             self.skipped[f"solve mode={self._mode}"] = None
             self.skipped_series |= is_series and self._dss.Solution.ControlMode() >= 0
-            self._send("makebuslist")
 
     def _find(self, name: str) -> Path | None:
         return self._stage.find(name, self._reading[-1])
