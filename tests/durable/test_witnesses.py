@@ -51,6 +51,7 @@ def test_a_running_twin_cannot_count_on_a_witness_that_has_forgotten_its_replace
     street.silent.add(twin := street.replace_box(0))
     street.ask(0, "capacity", scale=0.5)
     street.kill(0)
+    street.run(1)
     restart(street, 1, old[1] if disk == "old" else disk)
     street.broken_links, street.serving[0] = [{0, 2}], twin
     street.silent.clear()
