@@ -48,8 +48,25 @@ class AgentSchedule:
 
     def _settle(self):
         street = self.street
-        street.run_until(lambda: not any(street.errands), SETTLE_S)
-        street.run_until(lambda: all(map(street.is_as_acknowledged, street.devices)), SETTLE_S)
+        self._wait_for(lambda: not any(street.errands))
+        self._wait_for(lambda: all(map(street.is_as_acknowledged, street.devices)))
+
+    def _wait_for(self, reached):
+        """As their operator would, it restarts each box that asks for that."""
+        street = self.street
+
+        def restart_or_reached():
+            for device, box in list(street.serving.items()) if street.tick % 50 == 0 else ():
+                if not box.frozen and "restart it" in (street.status(device)["problem"] or ""):
+                    assert self._may_ask_for_a_restart(device), f"device {device} waits for an operator"
+                    street.kill(device, down_ticks=1)
+                    self.done["restarted by hand"] += 1
+            return reached()
+
+        street.run_until(restart_or_reached, SETTLE_S)
+
+    def _may_ask_for_a_restart(self, device):
+        return self.street.neighbors[device] == [self.fragile]
 
     def _repaired(self):
         street = self.street

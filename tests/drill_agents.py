@@ -11,6 +11,7 @@ from drill_inverter import POLL_TICKS, REVERT_S, Driver, Inverter
 
 from fairvolt.agent.controller import AgentNode
 from fairvolt.agent.engagement import parse_engagement
+from fairvolt.agent.ratings import Rating
 from fairvolt.agent.settings import AgentSettings, InverterAccess, Neighbor
 from fairvolt.agent.state import ReplicatedState
 from fairvolt.commissioning.commission import commission
@@ -80,6 +81,7 @@ class Street:
     def start(self, device, inherited=Inheritance()):  # noqa: B008
         state = ReplicatedState(device, self._clock)
         driver = Driver(self.inverters[device], state, self._clock, lambda registers: self._see_write(box, registers))
+        driver.nameplate = Rating(KVA, KW)
         nonce = self.random.getrandbits(32)
         node = AgentNode(self._settings(device), Slam, self.disks[device], state, driver, inherited, nonce)
         box = self.serving[device] = Box(device, node, driver, max(self._epochs[device]))

@@ -3,7 +3,7 @@
 import random
 from collections import Counter
 
-from drill_agent_schedules import SETTLE_S, AgentSchedule
+from drill_agent_schedules import AgentSchedule
 from drill_agents import Street, copy_of
 
 SHAPES = {
@@ -47,26 +47,8 @@ class WitnessSchedule(AgentSchedule):
             street.run(9)
         return self._finish()
 
-    def _settle(self):
-        street = self.street
-        self._wait_for(lambda: not any(street.errands) and all(map(street.is_as_acknowledged, street.devices)))
-
-    def _wait_for(self, reached):
-        """As their operator would, it restarts each box that asks for that."""
-        street = self.street
-
-        def restart_or_reached():
-            for device, box in list(street.serving.items()):
-                if (
-                    street.tick % 50 == 0
-                    and not box.frozen
-                    and "restart it" in (street.status(device)["problem"] or "")
-                ):
-                    street.kill(device, down_ticks=1)
-                    self.done["restarted by hand"] += 1
-            return reached()
-
-        street.run_until(restart_or_reached, SETTLE_S)
+    def _may_ask_for_a_restart(self, device):
+        return True
 
     def _bad_disk(self, device, state=None):
         state = state or self.random.choice(("empty", "old"))

@@ -86,6 +86,26 @@ def test_a_thawed_box_whose_one_witness_is_empty_waits_for_a_start(replaced):
     street.settle()
 
 
+@pytest.mark.parametrize("disk", ["lost", "old"])
+@pytest.mark.parametrize("frozen", [True, False])
+def test_the_end_of_a_line_does_not_take_its_record_from_a_replaced_neighbor(frozen, disk):
+    street, old = street_and_old_disks(3, LINE, engage=False)
+    street.silent.add(twin := street.replace_box(1))
+    twin.frozen = frozen
+    street.ask(0, "capacity", scale=0.5)
+    street.kill(1)
+    street.run(1)
+    restart(street, 0, old[0] if disk == "old" else disk)
+    twin.frozen, street.broken_links = False, [{1, 2}]
+    street.silent.clear()
+    street.run(20)
+    assert "no other boxes have replaced them" in street.status(0)["problem"]
+    street.boxes.remove(twin)
+    street.broken_links = []
+    street.start(1)
+    street.settle()
+
+
 def test_a_thawed_box_goes_on_beside_a_witness_that_only_restarted():
     street, _ = street_and_old_disks(2)
     (box := street.serving[0]).frozen = True

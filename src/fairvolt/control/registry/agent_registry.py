@@ -28,7 +28,7 @@ _FOR_WITNESSES = (MessageType.STORE, MessageType.FETCH, MessageType.CLAIM, Messa
 class AgentRegistry(Registry):
     def __init__(self, fleet: Fleet, placement: Placement, seed: int, nonce: int, inherited: Inheritance) -> None:
         super().__init__(fleet, placement, seed, nonce)
-        self.most_scale = 1.0  # until the inverter has told its nameplate
+        self.most_scale: float | None = None  # until the inverter has told its nameplate
         self.transport = Transport(_BURST)
         self.replicas = self._store = WitnessStore(self._answer_as_holder, nonce)
         self._device, self._nonce, self._inherited = int(self._ids[0]), nonce, inherited
@@ -67,7 +67,8 @@ class AgentRegistry(Registry):
 
     def submit(self, row: int, request: Request) -> None:
         if self.is_current:
-            self._owners[self._device].most_scale = self.most_scale
+            owner, is_known = self._owners[self._device], self.most_scale is not None
+            owner.most_scale, owner.most_scale_is_known = self.most_scale or 1.0, is_known
             super().submit(row, request)
         else:
             self.turn_away(request, self.recovery.delay)
@@ -101,14 +102,14 @@ class AgentRegistry(Registry):
             self._busy.add(device)
 
     def _hear(self, row: int, message: Message) -> None:
+        is_witness = message.host in self._witnesses.ids
+        if is_witness and message.kind == MessageType.CLAIM and (start := claimant(message)) is not None:
+            self._meet(message.host, start, caught_up=False)
+            is_stranger = not self._witnesses.starts[message.host, start].trusted
+            self._store.unconfirmed_for[message.device] = is_stranger and self.recovery.record.version > 0
         if message.kind in _FOR_WITNESSES:
             self._store.serve(self._device, self._context.host, message)
-        if message.host not in self._witnesses.ids:
-            return
-        if message.kind == MessageType.CLAIM:
-            if (start := claimant(message)) is not None:
-                self._meet(message.host, start, caught_up=False)
-        elif message.kind not in _FOR_WITNESSES:
+        elif is_witness:
             self._meet(message.host, start_of(message), is_from(Memory.CAUGHT_UP, message))
             if self._witnesses.counts(message):
                 super()._hear(row, message)
@@ -118,7 +119,7 @@ class AgentRegistry(Registry):
 
     def _meet(self, witness: int, start: int, caught_up: bool) -> None:
         if self._witnesses.meet(self._tick, witness, start, caught_up):  # its copies may be old or gone
-            self._timers.check_soon(self._tick, self._device)
+            self._doubt_copies(self._device)
             self.recovery.forget_copy_on(witness)
             for owner in self._owners.values():
                 owner.forget_copy_on(witness)

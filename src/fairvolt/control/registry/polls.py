@@ -11,7 +11,7 @@ from typing import NamedTuple, Self
 from fairvolt.control.registry.records import VERSIONS_PER_EPOCH
 from fairvolt.control.registry.replication import OwnerContext
 from fairvolt.control.registry.transport import Message, MessageType
-from fairvolt.control.registry.witnesses import Memory, is_from, majority, start_of
+from fairvolt.control.registry.witnesses import Memory, is_from, is_unconfirmed, majority, start_of
 
 _OLD_DISKS = 1  # among the witnesses that have not caught up, as well as any that are empty and the agent's own
 _PATIENCE_TICKS = 10  # for the rest of the witnesses, once a majority has answered
@@ -153,9 +153,9 @@ class Poll:
             self.refused[answer.host] = answer.version
         elif answer.kind == MessageType.GRANTED and answer.host not in self.refused:
             start, blank = self._witnesses.start_behind(answer), is_from(Memory.BLANK, answer) or not answer.version
-            grant = _Grant(
-                answer.version, start, blank, is_from(Memory.DOUBTFUL, answer), self._asked_ticks[answer.round]
-            )
+            # Nobody else could show that its only witness is a twin which has not noticed yet.
+            doubtful = is_from(Memory.DOUBTFUL, answer) or (is_unconfirmed(answer) and len(self._witnesses.ids) == 1)
+            grant = _Grant(answer.version, start, blank, doubtful, self._asked_ticks[answer.round])
             if grant.asked_tick >= self._grants.get(answer.host, grant).asked_tick:
                 self._grants[answer.host] = grant
 

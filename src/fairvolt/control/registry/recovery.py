@@ -174,9 +174,8 @@ class Recovery:
         return sorted(id_ for id_ in briefers if store.memory(id_) != Memory.CAUGHT_UP and ticks < _BRIEFING_ENDS_TICKS)
 
     def _is_misled(self) -> bool:
-        """It has no record of its own, and would have to take the word of boxes that may have been replaced."""
-        device = self._context.device
-        return self.stage == Stage.CLAIMING and self._poll.is_doubtful and not self._store.newest(device, device)
+        """It would have to take the word of boxes that may have been replaced."""
+        return self.stage == Stage.CLAIMING and self._poll.is_doubtful
 
     def _is_forgotten(self) -> bool:
         confirming = self.stage == Stage.CONFIRMING and self._store.may_be_replaced

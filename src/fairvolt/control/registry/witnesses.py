@@ -13,6 +13,7 @@ from fairvolt.control.registry.transport import Message, MessageType
 
 _START_BYTES = 4
 _STARTS_IN_A_PART = 12
+_UNCONFIRMED = 0x100  # beside its `Memory`: it has not confirmed its own epoch since the asker started
 
 
 class Memory(IntEnum):
@@ -30,7 +31,11 @@ def start_of(answer: Message) -> int:
 
 
 def is_from(memory: Memory, answer: Message) -> bool:
-    return answer.served_host == memory
+    return answer.served_host & ~_UNCONFIRMED == memory
+
+
+def is_unconfirmed(answer: Message) -> bool:
+    return bool(answer.served_host & _UNCONFIRMED)
 
 
 def majority(witnesses: int) -> int:
@@ -62,6 +67,7 @@ class WitnessStore(ReplicaStore):
     def __init__(self, send: Callable[[int, Message, int], None], nonce: int) -> None:
         super().__init__(lambda holder, answer, host: send(holder, self._signed(answer), host))
         self.may_be_replaced = False
+        self.unconfirmed_for: dict[int, bool] = {}  # by the device that claims
         self.briefers: set[int] = set()  # devices that have admitted this start
         self._nonce = nonce
         self._memory: dict[int, Memory] = {}
@@ -113,8 +119,10 @@ class WitnessStore(ReplicaStore):
 
     def _signed(self, answer: Message) -> Message:
         memory = self.memory(answer.device)
-        doubtful = self.may_be_replaced and memory != Memory.BLANK
-        return answer._replace(committed=self._nonce, served_host=Memory.DOUBTFUL if doubtful else memory)
+        if self.may_be_replaced and memory != Memory.BLANK:
+            memory = Memory.DOUBTFUL
+        flag = _UNCONFIRMED * self.unconfirmed_for.get(answer.device, False)
+        return answer._replace(committed=self._nonce, served_host=memory | flag)
 
     def _outranks(self, holder: int, message: Message) -> bool:
         highest = self.highest(holder, message.device)

@@ -1,0 +1,55 @@
+"""A request to an agent that was refused, or carried out long ago, never takes effect later."""
+
+import pytest
+
+pytest.importorskip("pymodbus", reason="needs fairvolt[sunspec]")
+pytest.importorskip("sunspec2", reason="needs fairvolt[sunspec]")
+
+from drill_agents import KVA, KW, Street
+
+from fairvolt.agent.ratings import Rating
+
+
+@pytest.mark.parametrize("disk", ["kept", "lost"])
+def test_an_engage_that_the_probe_refused_is_still_refused_after_a_restart(disk):
+    street = Street()
+    driver = street.serving[0].driver
+    driver.ask_for_probe = lambda alone: setattr(driver, "refusal", "too little sun")
+    assert street.insist(0, "engage", id="ticket")["reason"] == "too little sun"
+    street.kill(0, disk)
+    street.start(0)
+    assert street.insist(0, "engage", id="ticket")["status"] == "refused"
+    assert street.serving[0].writes == 0
+    assert street.ask(0, "engage")["mode"] == "engaged"
+
+
+@pytest.mark.parametrize("knows_its_age", [False, True])
+def test_an_old_release_waits_for_the_page_with_its_id(knows_its_age):
+    street = Street(3, loss=0)
+    street.ask(0, "engage")
+    street.settle()
+    message = {"id": "old"} | ({"seen_version": street.status(0)["version"]} if knows_its_age else {})
+    street.ask(0, "release", **message)
+    street.ask(0, "engage")
+    for _ in range(130):
+        street.ask(0, "capacity", scale=1)
+    street.run(10)
+    street.kill(0, "lost")
+    street.start(0)
+    street.run_until(lambda: street.serving[0].node.registry.is_current, 20)
+    street.silent.add(street.serving[0])
+    assert street.attempt(0, "release", **message)["status"] == "retry"
+    street.silent.clear()
+    assert street.insist(0, "release", **message)["status"] == "refused"
+    street.settle()
+
+
+def test_a_raise_waits_for_the_nameplate_unless_it_needs_none():
+    street = Street()
+    driver = street.serving[0].driver
+    driver.nameplate = None
+    street.ask(0, "capacity", scale=0.5)
+    street.ask(0, "capacity", scale=1.5)
+    assert "nameplate" in street.attempt(0, "capacity", id="up", scale=2)["reason"]
+    driver.nameplate = Rating(2 * KVA, 2 * KW)
+    assert street.ask(0, "capacity", id="up", scale=2)["new_scale"] == 1.5
