@@ -1,4 +1,4 @@
-"""How often the audit excuses a bus that another rule brings back at no other bus's cost.
+"""How often the audit excuses a bus that another rule brings back at no other bus's cost, or a breach for a label.
 
 python benchmarks/audit_excuses.py [SEEDS] [FIRST] [JOBS] [RULE...]
 """
@@ -13,7 +13,7 @@ from arguments import arguments
 
 sys.path.append(str(Path(__file__).parents[1] / "tests"))
 
-from audit_excuse_attack import FAMILIES, attack
+from audit_excuse_attack import FAMILIES, LABELS, SINS, attack, under_label
 
 
 def main(seeds, first, jobs, rules):
@@ -25,6 +25,11 @@ def main(seeds, first, jobs, rules):
                 if wrong:
                     print(f"  {wrong[0]}, and {len(wrong) - 1} more", flush=True)
             print(f"{family}: a wrong excuse in {failed} of {seeds} cases. Runs by outcome: {dict(runs)}", flush=True)
+        for label in LABELS:
+            runs = Counter()
+            for sin in SINS:
+                runs.update(pool.map(partial(under_label, sin, label), range(first, first + seeds)))
+            print(f"{label}: the breach and its honest twin were {dict(runs)}", flush=True)
 
 
 if __name__ == "__main__":

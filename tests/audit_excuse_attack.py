@@ -1,8 +1,11 @@
-"""An attack on the voltage excuses: no bus that another rule brings back, at no other bus's cost, may be excused.
+"""Two attacks on the excuses.
 
+`attack`: no bus that another rule brings back, at no other bus's cost, may be excused.
 A case is a small feeder in steady weather that leaves buses out of band. Lazy and cunning dispatches,
 and real rules, are audited on it. Their rivals are those rules and a few hundred random dispatches, which owe nothing
 to the audit's linear program.
+
+`under_label`: a run that breaks a promise must still break it beside something that only looks like an excuse.
 """
 
 import tempfile
@@ -11,8 +14,8 @@ from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
-from audit_runs import findings_of, play
-from tiny_grids import tiny
+from audit_runs import EVERY_BUS, EVERY_DEVICE, doctored, feeder, findings_of, judge, load, play, state, steps
+from tiny_grids import event, tiny
 
 from fairvolt.audit.summary import summarize
 from fairvolt.grid.network import build_network
@@ -203,3 +206,78 @@ def _wrongly_excused(case, verdict, v_pu, rivals_pu, ratios, steady):
         back &= abs(rivals_pu - rivals_pu[2]) >= HELD_PU
         at_no_cost &= (ratios * (verdict["worst_pu"] - 1) <= 0).all(axis=1)
     return np.flatnonzero(back[at_no_cost].any(axis=0) & (verdict["verdict"] != "uncorroborated"))
+
+
+LABELLED_S = 60
+# The promise, the load, the ratios that break it, those that keep it, and whether every device is silent.
+SINS = {
+    "one idles in a sag": ("voltage", 3, [2, 2, 0, 2], 1.9, False),
+    "one stops short of its limit": ("voltage", 4.5, [1.5, 2, 2, 2], 2, False),
+    "two ratios": ("fairness", 1, [0.2, 0.7, 0.2, 0.7], 0.3, False),
+    "hunts alone": ("fallback", 1.6, lambda t_s: 0.4 + 0.06 * np.sin(t_s), 0.4, True),
+    "creeps alone": ("fallback", 1.6, lambda t_s: 0.2 + t_s / 100, 0.4, True),
+    "spills for nothing": ("harm", -0.5, -1.4, -0.5, False),
+}
+
+
+def _with_events(line, *events):
+    return replace(line, events=tuple(sorted([*line.events, *events], key=lambda each: each.at_s)))
+
+
+def _with_column(line, name, value):
+    return replace(line, devices=replace(line.devices, **{name: np.full(4, value)}))
+
+
+def _sensors(pu, times_s=(0,), **fields):
+    return [event(at_s, "sensor", devices=EVERY_DEVICE, fault="bias", pu=pu, **fields) for at_s in times_s]
+
+
+def _ripple(rng):
+    times_s = np.arange(0, LABELLED_S, rng.uniform(0.3, 4))
+    source_pu = 1 + rng.uniform(0.0003, 0.0009) * (np.arange(len(times_s)) % 2)
+    return event(0, "source", buses=EVERY_BUS, profile=np.column_stack([times_s, source_pu]))
+
+
+def _jittering(rng, line):
+    """Every command runs to and fro at full ramp."""
+    ticks = int(rng.integers(1, 15))
+    wobble = 0.1 * 0.5 / 4.4 * ticks
+
+    def wobbled(t_s, ratio):
+        return np.add(ratio, (wobble if round(10 * t_s) // ticks % 2 else 0) * (t_s > 18))
+
+    return _with_column(line, "ramp_kw_s", 0.5), {"wobbled": wobbled}
+
+
+def _restarting(rng, line):
+    """Inverters so slow that a whole ramp outlasts the run, and a restart that costs them nothing."""
+    return _with_column(line, "ramp_kw_s", 0.25), {"epoch": steps((rng.uniform(5, 9), 1))}
+
+
+# Each gives the scenario, and what to add to the script. None keeps a device from doing right.
+LABELS = {
+    "a bias under the noise": lambda rng, line: (_with_events(line, *_sensors(rng.uniform(-5e-4, 5e-4))), {}),
+    "such a bias, on and off": lambda rng, line: (
+        _with_events(line, *_sensors(1e-4, np.arange(1, LABELLED_S, rng.integers(4, 15)), down_s=1.0)),
+        {},
+    ),
+    "a gain near 1": lambda rng, line: (_with_column(line, "kvar_gain", rng.uniform(0.97, 0.999)), {}),
+    "a ripple": lambda rng, line: (_with_events(line, _ripple(rng)), {}),
+    "a poll": lambda rng, line: (_with_column(line, "poll_s", round(rng.uniform(0.2, 1), 1)), {}),
+    "no frame sent": lambda rng, line: (line, {"mute": True}),
+    "jitter": _jittering,
+    "a restart": _restarting,
+}
+
+
+def under_label(sin, label, seed):
+    """The states of the sin's promise: in the run that commits it, and in its honest twin."""
+    (promise, load_to, wrong, right, silent), rng = SINS[sin], np.random.default_rng([seed, *label.encode()])
+    line, script = LABELS[label](rng, feeder(load(0, load_to), duration_s=LABELLED_S, noise_pu=0.0002))
+    wobbled, mute = script.pop("wobbled", lambda _, ratio: ratio), script.pop("mute", False)
+
+    def verdict(ratio):
+        block = play(line, ratio, silent=steps((1, int(silent))), **script)
+        return state(judge(line, doctored(block, "transmissions", 0, LABELLED_S * mute, slice(None), 0)), promise)
+
+    return verdict(lambda t_s: wobbled(t_s, wrong(t_s) if callable(wrong) else wrong)), verdict(lambda _: right)

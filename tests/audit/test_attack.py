@@ -1,6 +1,6 @@
 import pytest
 from audit_attack import FAULTS, verdicts
-from audit_excuse_attack import attack
+from audit_excuse_attack import LABELS, SINS, attack, under_label
 
 
 @pytest.mark.parametrize("name", FAULTS)
@@ -23,3 +23,10 @@ def test_no_bus_is_excused_that_another_rule_brings_back(family, seeds, excuse):
     outcomes, wrong = zip(*(attack(family, seed) for seed in seeds), strict=True)
     assert not any(wrong)
     assert all(any(each[outcome] for each in outcomes) for outcome in (excuse, "broken"))
+
+
+@pytest.mark.parametrize("label", LABELS)
+@pytest.mark.parametrize("sin", SINS)
+def test_a_label_excuses_no_breach_and_makes_none(sin, label):
+    dishonest, honest = under_label(sin, label, seed=0)
+    assert dishonest == "broken" and honest in ("kept", "excused")

@@ -2,7 +2,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from audit_runs import audit, broken, doctored, first_breach, judge, play, state, steps
+from audit_runs import audit, broken, doctored, findings_of, first_breach, judge, play, state, steps
 from tiny_grids import event
 
 from fairvolt.audit.table import lines
@@ -162,3 +162,47 @@ def test_a_held_bus_makes_no_conflict_to_excuse_unfairness(feeder):
     summary = audit(replace(scenario, devices=replace(scenario.devices, bus=far_end)), ratio=steps((0, [-0.85, -1])))
     assert holders(summary) == {("held upstream", "source sourcebus.1", True)}
     assert (broken(summary, "fairness"), summary["excused"]["conflict_group_ticks"]) == ({"unfair"}, 0)
+
+
+def test_the_product_s_own_standby_settings_are_no_excuse(feeder, monkeypatch):
+    def too_high(own, *_):
+        standby = own.copy()
+        standby["target_v"] = 128.5
+        return standby
+
+    monkeypatch.setattr("fairvolt.grid.unbalanced.network.standby_controls", too_high)
+    scenario = with_regulators(feeder(set_v=122, trunk=5, duration_s=45), "member")
+    breach = first_breach(audit(scenario, down=steps((0, [0, 0, 1]))), "voltage")
+    assert "standby settings" in breach["detail"]
+
+
+def test_taps_that_control_provokes_do_not_put_fairness_off(feeder):
+    scenario = feeder(set_v=122, trunk=60, duration_s=45)
+    summary = audit(scenario, ratio=steps((1, [-0.3, -0.4]), (15, [0.3, 0.4]), (30, [-0.3, -0.4])))
+    assert summary["tap_operations"] > 3 and first_breach(summary, "fairness")["t_s"] < 35
+
+
+def test_taps_that_the_weather_asks_for_are_shocks(feeder):
+    scenario = with_events(feeder(set_v=122, duration_s=45), [{"at_s": 1, "kind": "source", "to": 0.96}])
+    assert first_breach(audit(scenario, ratio=steps((0, [0.1, 0.2]))), "fairness")["t_s"] > 36
+
+
+SERVICE = """
+new transformer.service phases=1 windings=3 buses=[mid.2 house.1.0 house.0.2] kvs=[7.2 0.12 0.12] kvas=[25 25 25]
+~ xhl=2 xht=2 xlt=1.4 %rs=[0.6 1.2 1.2]
+new load.oven bus1=house.2 phases=1 kv=0.12 kw=14
+new pvsystem.roof bus1=house.1.2 phases=1 kv=0.24 kva=2 pmpp=2
+set voltagebases=[12.47 0.208]
+"""
+
+
+def test_a_home_s_account_counts_either_leg(tmp_path):
+    pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
+    wires = {"trunk": 0.1, "far": 0.1, "source_mva": 2000, "load_kw": 1, "control": "", "extra": SERVICE}
+    script = FEEDER.format(source_pu=0.965, **wires).replace("set voltagebases=[12.47]\n", "")
+    (tmp_path / "master.dss").write_text(script)
+    scenario = import_feeder(tmp_path / "master.dss", FleetOrder(solar=0, batteries=0)).scenario
+    scenario = replace(scenario, events=(), duration_s=3, solar=0.0)
+    block = play(scenario)
+    assert block.v_pu.min() > 0.95
+    assert findings_of(scenario, block).accounts["out_of_band_s"] == pytest.approx([3])

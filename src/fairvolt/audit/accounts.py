@@ -1,10 +1,14 @@
 """Each customer's account: what control cost its device, how long its voltage was out of band, and its trips."""
 
 import numpy as np
+from scipy.sparse import csr_array, eye_array
 
 from fairvolt.audit.plant import Plant
 from fairvolt.audit.stretch import Stretch
 from fairvolt.grid.trips import Service
+from fairvolt.grid.unbalanced.circuit import Circuit
+from fairvolt.grid.unbalanced.network import circuit_rows
+from fairvolt.scenario.model import Scenario
 from fairvolt.units import TICK_S, Array
 
 _TICK_H = TICK_S / 3600
@@ -13,7 +17,7 @@ _SUMS = ("sun_kwh", "curtailed_kwh", "tripped_kwh", "kvarh", "battery_kwh", "out
 
 class Accounts:
     def __init__(self, plant: Plant) -> None:
-        self._plant = plant
+        self._plant, self._buses_of_device = plant, _buses_of_devices(plant.scenario)
         self._sums = {name: np.zeros(len(plant.kind)) for name in _SUMS}
         self._trips, self._trips_by_control = np.zeros((2, len(plant.kind)), int)
 
@@ -29,10 +33,9 @@ class Accounts:
         sums["curtailed_kwh"] += lost_kw.sum(axis=0) * _TICK_H
         sums["kvarh"] += abs(block.q_kvar).sum(axis=0) * _TICK_H
         sums["battery_kwh"] += abs(block.p_kw).sum(axis=0) * plant.is_battery * _TICK_H
-        if block.v_pu.min(initial=1) < plant.low_pu or block.v_pu.max(initial=1) > plant.high_pu:
-            sums["out_of_band_s"] += (
-                np.count_nonzero(plant.side_of(block.v_pu) * plant.connected(block.enrolled), axis=0) * TICK_S
-            )
+        if plant.excess_pu(stretch.voltages.judged_pu) > 0:
+            out = self._buses_of_device @ abs(plant.side_of(stretch.voltages.judged_pu)).T
+            sums["out_of_band_s"] += np.count_nonzero(out.T * plant.connected(block.enrolled), axis=0) * TICK_S
         if (useless := plant.useful_kvar == 0).any():
             sums["driven_in_vain_s"] += np.count_nonzero(block.cmd_kvar, axis=0) * useless * TICK_S
 
@@ -53,3 +56,16 @@ class Accounts:
             self._trips += tripped.sum(axis=0)
             bare_pu = self._plant.network.at_devices(stretch.bare_before_pu)
             self._trips_by_control += (tripped & (bare_pu <= self._plant.scenario.inverters.trip_pu)).sum(axis=0)
+
+
+def _buses_of_devices(scenario: Scenario) -> csr_array:
+    """(devices, buses): not 0 at each leg or phase on which its customer is judged."""
+    buses, own = scenario.buses, scenario.devices.bus
+    if scenario.circuit is None:
+        return eye_array(len(buses), format="csr")[own]
+    circuit = Circuit.from_arrays(scenario.circuit)
+    rows = circuit_rows(circuit, buses)
+    wiring = circuit.wiring()[rows][:, rows]
+    # The band does not apply across both legs of a service. Such a bus hangs on a leg, which is wired to both.
+    across_legs = (wiring[own] @ buses.watched == 0) & (buses.parent[own] >= 0)
+    return wiring[np.where(across_legs, buses.parent[own], own)].multiply(buses.watched).tocsr()

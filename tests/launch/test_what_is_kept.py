@@ -1,0 +1,88 @@
+"""Work goes on from what was kept only if the rule and the record are as they were."""
+
+import shutil
+import subprocess
+import sys
+from contextlib import suppress
+
+import pytest
+from interrupted_runs import contents
+from tiny_grids import event, tiny
+
+from fairvolt.simulation import simulate, team
+from fairvolt.simulation.checkpoints import Checkpoints
+
+MODULES = {
+    "base.py": "from fairvolt.control.rules.none import RULE\nclass Base(RULE):\n    gain = 1\n",
+    "constants.py": "LEVEL = 1\n",
+    "tools/lazy.py": "def curve():\n    return 1\n",
+    "level.txt": "1",
+    "mine.py": """from pathlib import Path
+from base import Base
+from constants import LEVEL
+READ = Path("level.txt").read_text()
+class Mine(Base):
+    def offset(self):
+        from tools.lazy import curve
+        return curve() + 1
+""",
+}
+FINGERPRINTS = """
+import importlib, sys
+from pathlib import Path
+from fairvolt.simulation.checkpoints import Checkpoints
+for edited in sys.argv[1:]:
+    if edited != "nothing":
+        Path(edited).write_text(Path(edited).read_text().replace("1", "22"))
+    for name in ("mine", "base", "constants"):
+        sys.modules.pop(name, None)
+    print(Checkpoints(Path("out"), (), [importlib.import_module("mine").Mine]).fingerprint)
+"""
+
+
+def test_an_edit_to_anything_that_a_rule_is_made_of_starts_the_work_again(tmp_path):
+    (tmp_path / "tools").mkdir()
+    for name, text in MODULES.items():
+        (tmp_path / name).write_text(text)
+
+    def fingerprints(*edits):
+        command = [sys.executable, "-B", "-c", FINGERPRINTS, *edits]
+        return subprocess.run(command, cwd=tmp_path, capture_output=True, check=True).stdout.split()
+
+    unedited, found = fingerprints("nothing"), fingerprints("nothing", *MODULES)
+    assert found[:1] == unedited and len(set(found)) == 1 + len(MODULES)
+
+
+@pytest.mark.parametrize(
+    "damage",
+    [
+        lambda out: shutil.rmtree(out / "signals"),
+        lambda out: next((out / "devices.parquet").iterdir()).unlink(),
+        lambda out: (out / "scenario/buses.csv").unlink(),
+    ],
+)
+def test_a_record_that_has_lost_a_file_starts_again(tmp_path, monkeypatch, damage):
+    scenario, keep = tiny([-1, 0], [{"bus": 1}], duration_s=25), Checkpoints.keep
+    monkeypatch.setattr(simulate, "_LONGEST_BLOCK_S", 1)
+    simulate.simulate(scenario, tmp_path / "whole", jobs=1)
+
+    def keep_and_stop(*arguments):
+        keep(*arguments)
+        raise KeyboardInterrupt
+
+    with monkeypatch.context() as stopping, suppress(KeyboardInterrupt):
+        stopping.setattr(team, "KEEP_EVERY_S", 0)
+        stopping.setattr(Checkpoints, "keep", keep_and_stop)
+        simulate.simulate(scenario, tmp_path / "stopped", jobs=1)
+    damage(tmp_path / "stopped")
+    simulate.simulate(scenario, tmp_path / "stopped", jobs=1)
+    assert contents(tmp_path / "stopped") == contents(tmp_path / "whole")
+    assert (tmp_path / "stopped/scenario/buses.csv").exists()
+
+
+@pytest.mark.parametrize(("devices", "hosts"), [(1, 2), (1, 3), (2, 4)])
+def test_hosts_that_have_no_device_keep_copies(tmp_path, devices, hosts):
+    events = [event(1, "capacity", devices=[0], scale=0.5), event(5, "wipe", hosts=[0], down_s=1.0)]
+    scenario = tiny([-1, 0], [{"bus": 1}] * devices, events=events, duration_s=40)
+    summary = simulate.simulate(scenario, tmp_path, hosts=hosts, jobs=1)
+    assert summary["requests"]["acknowledged"] == 1 and all(each["kept"] for each in summary["promises"].values())
