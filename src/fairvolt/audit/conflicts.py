@@ -12,7 +12,7 @@ from fairvolt.units import TICKS_PER_S, Array
 
 CLOSE_PU = 0.005  # to the best dispatch; also what one bus's return may cost another
 
-_EASED_PU = 0.0005
+_EASED_PU, _JUST_IN_PU = 0.0005, 0.002
 _SEARCH_EVERY_TICKS = 5 * TICKS_PER_S
 _EASIEST, _IN_TURN = 2, 2  # the buses that one search tries to bring back
 _OUTWARD = np.array([[-1], [1]])
@@ -46,7 +46,7 @@ class Conflicts:
         key = int(case.stretch.groups.first[case.group]), case.side
         if case.tick - self._searched.get(key, (-NEVER,))[0] >= _SEARCH_EVERY_TICKS:
             ceiling_pu = np.inf
-            if self._pays_for_another(what_if, worst_pu, stays_in_pu, unharmed_pu):
+            if self._pays_for_another(what_if, excess_pu, unharmed_pu):
                 # Return upon return would lead away from the best dispatch, and then no state would be right.
                 ceiling_pu = better_pu + max(self._best.floor_pu(what_if, best_pu), 0) + CLOSE_PU
             allowed_pu = np.minimum(stays_in_pu, np.minimum(np.maximum(excess_pu, 0) + CLOSE_PU, ceiling_pu))
@@ -54,13 +54,14 @@ class Conflicts:
         tick, verdict = self._searched[key]
         return verdict if tick == case.tick else Verdict(CONFLICT, True)
 
-    def _pays_for_another(self, what_if: WhatIf, worst_pu: float, stays_in_pu: Array, unharmed_pu: Array) -> bool:
-        """Whether the worst bus could be eased, but only by putting out one that is in band."""
+    def _pays_for_another(self, what_if: WhatIf, excess_pu: Array, unharmed_pu: Array) -> bool:
+        """Whether the worst bus could be eased, but only at the cost of one that is just in band."""
 
         def eased(allowed_pu: Array) -> bool | None:
-            return self._easing.reaches(what_if, self._limits(np.minimum(allowed_pu, worst_pu - _EASED_PU)))
+            return self._easing.reaches(what_if, self._limits(np.minimum(allowed_pu, excess_pu.max() - _EASED_PU)))
 
-        return bool(eased(unharmed_pu)) and not eased(stays_in_pu)
+        as_safe_pu = np.where(excess_pu > 0, np.inf, np.maximum(excess_pu + _EASED_PU / 5, -_JUST_IN_PU))
+        return bool(eased(unharmed_pu)) and not eased(as_safe_pu)
 
     def _one_that_could_return(self, case: Overdue, what_if: WhatIf, allowed_pu: Array) -> Verdict:
         """A hopeless bus excuses no other. All are tried together, then the easiest alone, and the rest in turn."""
