@@ -8,7 +8,7 @@ import numpy as np
 from fairvolt.control.registry.records import Record
 from fairvolt.units import BATTERY, KVAR_SHARE, KW_SHARE, SOLAR
 
-METER_SHARE = 0.05  # of its kva: IEEE 1547-2018, table 3, lets an inverter's own reading of power be this far off
+METER_SHARE = 0.05  # of its kva: how far off a real inverter's own reading of power is taken to be, at most
 
 _ROUNDING = 1e-5
 _STILL_SHARE = 0.001  # of its kva

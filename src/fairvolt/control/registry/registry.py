@@ -302,7 +302,7 @@ class Registry:
 
     def _refill_backup_hosts(self, running: Array) -> None:
         for host, device in self._timers.refills():
-            if running[row := self._row(device)] and (record := self.record(row)):
+            if running[row := self._row(device)] and (record := self.record(row)) and record.version:
                 store = Message(MessageType.STORE, device, record.version, record.version, body=record.encode())
                 own_host = int(self._placement.hosts[row])
                 self.transport.send_to_host(host, store._replace(host=own_host, served_host=own_host))
