@@ -8,7 +8,7 @@ from itertools import cycle
 from typing import NamedTuple
 
 from ..drills import outage, pause
-from ..releases import environment_of
+from ..releases import RELEASES, environment_of
 from .air import Air
 from .boxes import Boxes
 from .clients import Clients
@@ -146,6 +146,12 @@ def upgrade(rows):
     return [*steps, *(("repeat_old", row, "engage", "capacity") for row in rows), *bounce(rows[2], "empty")]
 
 
+def upgrade_in_turn(rows):
+    steps = [*(("cut", row) for row in rows), ("ask", rows[0], "release"), ("upgrade",)]
+    steps += [step for row in rows for step in (("wait", 12), *bounce(row))]
+    return [*steps, ("await_all",), *(("repeat_old", row, "engage", "capacity") for row in rows)]
+
+
 def agent_drills(seed):
     chance, rows = random.Random(seed), list(range(len(HOMES)))
     return {
@@ -158,7 +164,8 @@ def agent_drills(seed):
         "agents-rolling-disks": Drill(rolling_disks(rows[:2]), lossy=False, homes=HOMES[:2], clients=0),
         "agents-full-disks": Drill(full_disks(chance, rows[:4]), homes=HOMES[:4], released=rows[:2]),
         "agents-one-gone": Drill(one_gone(rows[:4]), homes=HOMES[:4], clients=0),
-        "agents-upgrade": Drill(upgrade(rows[:4]), homes=HOMES[:4], release="00ae572"),
+        "agents-upgrade": Drill(upgrade(rows[:4]), homes=HOMES[:4], release=RELEASES[-1]),
+        "agents-upgrade-in-turn": Drill(upgrade_in_turn(rows[:4]), homes=HOMES[:4], release=RELEASES[-1]),
     }
 
 

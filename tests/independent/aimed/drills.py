@@ -389,6 +389,21 @@ def upgrade(stage):
     change_quiet_devices(stage, "after")
 
 
+def upgrade_in_turn(stage):
+    """One process after another, in any order, while clients work. The last host to go also gets a new disk."""
+    cluster = stage.cluster
+    begin_installing(stage, "before", 4)
+    change_quiet_devices(stage, "before")
+    cluster.environment = None
+    for node in stage.chance.sample(["grid", *stage.hosts[:-1]], len(stage.hosts)):
+        cluster.kill(node, signal.SIGTERM)
+        cluster.restart(node)
+        begin_installing(stage, f"beside {node}", 2)
+        time.sleep(8)
+    cluster.kill(stage.hosts[-1], signal.SIGTERM)
+    cluster.restart(stage.hosts[-1], "lost")
+
+
 AIMED = {
     "installations": Aimed(installations, 4),
     "grid-empty": Aimed(grid_data("lost"), 4),
@@ -411,4 +426,5 @@ AIMED = {
         installed_batteries, 3, clients=0, settings=SLOW_METERS | {"source_pu": 0.85}, edit=quicken_the_table
     ),
     "odd-devices": Aimed(odd_devices, 3, contested=24, settings={"solar": 1.2}, edit=make_devices_odd),
+    "upgrade-in-turn": Aimed(upgrade_in_turn, 5, release=RELEASES[-1]),
 } | {f"upgrade-{release}": Aimed(upgrade, 4, release=release) for release in RELEASES}
