@@ -11,7 +11,7 @@ from fairvolt.launch.pilot.run import Json, inverters_alone, pilot
 from fairvolt.launch.pilot.street import Case
 from fairvolt.record.read import Record
 from fairvolt.simulation.simulate import simulate
-from fairvolt.wire.addresses import Addresses, loopback_addresses
+from fairvolt.wire.addresses import loopback_addresses
 from fairvolt.workers import in_parallel, job_count
 
 _CORES_PER_CASE = 4
@@ -35,12 +35,7 @@ class Result(NamedTuple):
 
 
 def study(cases: Mapping[str, Case], control: str, out: Path, jobs: int | None) -> list[Result]:
-    count = sum(len(case.boxes) for case in cases.values())
-    free = loopback_addresses(count, count)  # at once, or two cases might choose alike
-    tasks = [
-        (name, case, control, out, Addresses(*([each.pop() for _ in case.boxes] for each in (free.hosts, free.grids))))
-        for name, case in cases.items()
-    ]
+    tasks = [(name, case, control, out) for name, case in cases.items()]
     return list(in_parallel(_three_ways, tasks, jobs or max(job_count(None) // _CORES_PER_CASE, 1)))
 
 
@@ -79,9 +74,10 @@ def table(results: Sequence[Result]) -> list[str]:
     return lines
 
 
-def _three_ways(task: tuple[str, Case, str, Path, Addresses]) -> Result:
-    name, case, control, out, free = task
+def _three_ways(task: tuple[str, Case, str, Path]) -> Result:
+    name, case, control, out = task
     scenario = case.scenario
+    free = loopback_addresses(len(case.boxes), len(case.boxes))  # only now, since they stay free for a minute
     summary, seen = pilot(case, control, out / name, free)
     piloted = replace(scenario, devices=Record(out / name).scenario.devices)  # with those that took no part
     simulated = simulate(piloted, out / f"{name}-simulated", control, jobs=1)
