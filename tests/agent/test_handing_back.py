@@ -241,3 +241,15 @@ def test_the_old_controls_are_handed_back_when_new_firmware_adds_others(box, mon
     box.restart()
     eventually(lambda: box.state.now.to_restore is None)
     assert changed(box) == {}
+
+
+@pytest.mark.parametrize("reads_renew", [False, True])
+@pytest.mark.parametrize("fault", [{"sleeps": True}, {"unreadable": ("VArPct_Ena", "PhVphA")}])
+def test_it_knows_when_its_command_has_lapsed_in_an_inverter_that_gives_no_reading(box, reads_renew, fault):
+    box = box(SOLAR_ROW, Quirks(legacy=True, any_message_timers=reads_renew))
+    box.assume_probed(*[READS_RENEW] * reads_renew)
+    box.drive(0, -1, box.gives(4, -1))
+    assert not box.driver.commands_lapsed
+    box.server.quirks, box.bench.sun = box.server.quirks._replace(**fault), 0
+    eventually(lambda: box.driver.commands_lapsed)
+    assert not box.server.get(123, "VArPct_Ena")

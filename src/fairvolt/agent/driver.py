@@ -66,6 +66,7 @@ class Driver:
         self.allowed: Allowed | None = Allowed(1, True)  # None while its record is unknown
         self.lease = 0  # counts up each time that it finds the inverter free
         self.has_lease = self.writing = self.probe_wanted = self.release_wanted = False
+        self.commands_lapsed = False  # no agent's command can be in force, whether or not the inverter answers
         self.problem = self.refusal = ""
         self.failures = 0
         self.read_s = 0.0  # when `reading` came
@@ -87,7 +88,7 @@ class Driver:
         self._has_evicted = False  # so no lapse has shown that it is the only client
         self._disobeyed = ""
         self._written_s = self._rest_until_s = self._leased_s = -float("inf")
-        self._beat_s = time.monotonic()
+        self._beat_s = self._commanded_s = time.monotonic()
         self._closed, self._asking = threading.Event(), threading.Lock()
         self._thread = threading.Thread(target=self._run, name="inverter", daemon=True)
         self._thread.start()
@@ -114,6 +115,7 @@ class Driver:
             if self._reads_renew and not self._state.may_write:  # it could not end a command that its look prolongs
                 self._closed.wait(TICK_S / 5)
                 continue
+            began_s, renewed_s = time.monotonic(), self.registers.asked_s if self._reads_renew else -math.inf
             try:
                 self.problem = noted(self._cycle(), self.problem)
                 failures_in_a_row = 0
@@ -123,6 +125,9 @@ class Driver:
                 if failures_in_a_row >= _FAILURES_BEFORE_DISCOVERY:
                     self._unit = None  # it may come back with other firmware
                     self._lose_lease()
+            quiet_s = began_s - max(self._commanded_s, renewed_s)
+            # Until it has once had the lease, an earlier start may still be writing.
+            self.commands_lapsed |= bool(self.lease) and quiet_s >= self._settings.inverter.revert_s + LAPSE_MARGIN_S
             self._await_beat()
         self.registers.close()
 
@@ -191,7 +196,14 @@ class Driver:
     def _look(self, controls: Controls) -> Values:
         seen = controls.read()
         self._must_lapse = controls.has_agents_command(seen)
+        if self._must_lapse:
+            self._note_command()
+        elif self.lease:
+            self.commands_lapsed = not controls.perhaps_agents(seen)
         return seen
+
+    def _note_command(self) -> None:
+        self._commanded_s, self.commands_lapsed = time.monotonic(), False
 
     def _drive(self, unit: _Unit) -> str:
         controls = unit.controls
@@ -273,7 +285,7 @@ class Driver:
             seen = controls.disable(seen, [fault.control])  # an inverter may take a value when it is enabled anew
         self._disobeyed = fault.control if fault else ""
         self._unconfirmed = self.writing = True
-        self._written_s = time.monotonic()
+        self._written_s, self.commands_lapsed = time.monotonic(), False
         try:
             signed = {name: value * (state.var_sign if name == VAR_CONTROL else 1) for name, value in commands.items()}
             self._written = controls.command(seen, signed, state.habits)
@@ -282,6 +294,8 @@ class Driver:
             self._lose_lease()
             controls.disable(seen := controls.read(), controls.perhaps_agents(seen))
             raise
+        finally:
+            self._note_command()
         self._unconfirmed = self._must_lapse = False
         if self.first_written[:2] != (self.lease, wanted.version) and self._values.scale == wanted.scale:
             self.first_written = self.lease, wanted.version, time.monotonic()
@@ -314,6 +328,7 @@ class Driver:
         except _Cancelled:
             pass
         finally:
+            self._note_command()
             self.probe_wanted = False
 
     def _probe(self, unit: _Unit) -> Probed:
