@@ -13,7 +13,7 @@ from unittest import mock
 import numpy as np
 from drill import Slam, village
 
-from fairvolt.cluster.grid_process import install, keeper
+from fairvolt.cluster.grid_process import install, inverter_state
 from fairvolt.cluster.grid_process.inverter_state import InverterState
 from fairvolt.cluster.grid_process.part import Part
 from fairvolt.commissioning.commission import commission
@@ -143,10 +143,11 @@ class Schedule:
         rows = zip(devices.name.tolist(), devices.id.tolist(), self.placed.tolist(), devices.kva.tolist(), strict=True)
         self.devices = {name: self._device(id_, host, kva, True) for name, id_, host, kva in rows}
         self.installing, self.asking, self.contents = {}, {}, {}
+        self.recorded, self.forgetting = np.zeros(0), False
 
     def run(self, rounds=2):
         with ExitStack() as patches:
-            for module in (ledger, shown, keeper):
+            for module in (ledger, shown, inverter_state):
                 patches.enter_context(mock.patch.object(module, "Saver", lambda *given: Saver(self.starting, *given)))
             patches.enter_context(mock.patch.multiple(install, JsonServer=mock.Mock(), _PATIENCE_S=0))
             patches.enter_context(mock.patch("fairvolt.saving.sync"))
@@ -156,6 +157,10 @@ class Schedule:
         return self.done
 
     def see_block(self, _, block):
+        devices = min(block.version.shape[1], len(self.recorded))
+        if not self.forgetting:
+            assert (block.version[0, :devices] >= self.recorded[:devices]).all(), "the record shows a change undone"
+        self.recorded = block.version[-1]
         soc = block.soc[block.soc > 0]
         assert ((soc > 0.05) & (soc < 1)).all(), "a battery has left its range"
 
@@ -174,6 +179,7 @@ class Schedule:
         for number in hit:
             self._spoil(number, fault, old_records)
         self.done[fault] += 1
+        self.forgetting = fault not in ("crash", "full", "a host's lost")  # until a silent host has told what it knows
         self._work(pick.randint(0, 40))
         if (again := pick.choice((None, GRID, host))) in self.machines:
             self._crash(again, 5)

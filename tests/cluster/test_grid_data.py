@@ -2,12 +2,13 @@
 
 import json
 import shutil
+import signal
 from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
 import pytest
-from real_cluster import PATIENCE_S, fairvolt, logged, started, until
+from real_cluster import PATIENCE_S, fairvolt, logged, scenario_folder, started, until
 
 from fairvolt.cli import main
 from fairvolt.host.share import read_share
@@ -24,13 +25,13 @@ ROOF = "--bus", "F01h0", "--kind", "solar", "--kva", 3, "--kw", 2.5, "--ramp-kw-
 
 class Cluster:
     def __init__(self, path, start):
-        self.path, self.folder, self._start = path, ClusterFolder(path / "cluster"), start
+        self.path, self.folder, self.start = path, ClusterFolder(path / "cluster"), start
 
     def start_hosts(self):
-        self.hosts = [self._start(self.path / "hosts.log", "host", self.folder.path, "--index", n) for n in range(3)]
+        self.hosts = [self.start(self.path / "hosts.log", "host", self.folder.path, "--index", n) for n in range(3)]
 
     def start_grid(self, out):
-        self.grid = self._start(self.path / "grid.log", "grid", self.folder.path, "--out", self.path / out)
+        self.grid = self.start(self.path / "grid.log", "grid", self.folder.path, "--out", self.path / out)
 
     def ask(self, *words):
         done = fairvolt(*words, "--cluster", self.folder.path, "--timeout", PATIENCE_S - 20)
@@ -142,3 +143,25 @@ def test_the_last_releases_data_is_not_run_without_the_record_that_has_its_insta
     done = fairvolt("grid", released.folder.path, "--out", tmp_path / "another")
     assert (done.returncode, "lacks 3 installed" in done.stderr) == (2, True)
     assert not (tmp_path / "another").exists()
+
+
+def test_a_replaced_host_that_wakes_to_a_new_installation_still_gives_way(tmp_path, cluster):
+    folder, log = cluster.folder, tmp_path / "successor.log"
+    assert fairvolt("prepare", scenario_folder(tmp_path / "scenario", 600), "--out", folder.path).returncode == 0
+    cluster.start_hosts()
+    cluster.start_grid("record")
+    host, addresses = cluster.status("F01h0s")["host"], folder.addresses()
+    cluster.hosts[host].send_signal(signal.SIGSTOP)
+    addresses.hosts[host] = loopback_addresses(1, 0).hosts[0]
+    folder.addresses_path.write_text(addresses.text())
+    successor = cluster.start(log, "host", folder.path, "--index", host, "--data", tmp_path / "new-disk")
+    cluster.ask("enroll", "barn", *ROOF)
+    assert cluster.status("barn")["host"] == host
+    # The grid process hears neither, so the old one gets its place back, and with it the installation.
+    successor.send_signal(signal.SIGSTOP)
+    seconds = len(logged(tmp_path / "grid.log", "progress"))
+    until(lambda: len(logged(tmp_path / "grid.log", "progress")) > seconds + 2)
+    cluster.hosts[host].send_signal(signal.SIGCONT)
+    assert cluster.hosts[host].wait(PATIENCE_S) == 3
+    successor.send_signal(signal.SIGCONT)
+    assert cluster.status("barn")["epoch"] == 1

@@ -6,8 +6,9 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from fairvolt.cluster.grid_process.keeper import Keeper
+from fairvolt.cluster.grid_process.inverter_state import InverterState
 from fairvolt.cluster.grid_process.pace import Pace
+from fairvolt.cluster.grid_process.part import Part
 from fairvolt.cluster.grid_process.timing import Timing
 from fairvolt.cluster.prepare import prepare
 from fairvolt.commissioning.commission import commission
@@ -24,8 +25,9 @@ from fairvolt.host.share import read_share
 from fairvolt.host.store import VirtualDisk
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.load import load_scenario
-from fairvolt.signals import MEASUREMENT
+from fairvolt.signals import MEASUREMENT, Action
 from fairvolt.wire.addresses import loopback_addresses
+from fairvolt.wire.answers import ANSWER
 from fairvolt.wire.datagram import Datagram, Kind
 from fairvolt.wire.service import Tail
 
@@ -98,24 +100,34 @@ def test_latency_counts_from_the_cited_tick():
     assert figures["latency_ms"] == {"p50": 5.0, "p99": 180.0, "max": 180.0}
 
 
-def test_an_epoch_is_shown_only_once_it_is_on_disk(tmp_path, monkeypatch):
+def test_an_epoch_or_a_version_is_shown_and_obeyed_only_once_it_is_on_disk(tmp_path, monkeypatch):
     disk_is_free, save = threading.Event(), nameplates.save
     monkeypatch.setattr(nameplates, "save", lambda *what: disk_is_free.wait() and save(*what))
-    plates = np.zeros(2, nameplates.NAMEPLATE)
-    keeper = Keeper(tmp_path / "inverters.npz", plates.copy(), 0, pytest.fail)
+    blocks, state = [], InverterState(tmp_path)
+    part = Part(load_scenario("noon:12"), np.zeros(12, int), [0], lambda _, block: blocks.append(block), 0)
+    state.begin(part, None, None)
+    monkeypatch.setattr(state.recollection, "serve", lambda: {0})
 
     def shown():
-        measured = np.zeros(2, MEASUREMENT)
-        measured["epoch"] = plates["epoch"]
-        keeper.hold_back(measured, 1)
-        return measured["epoch"].tolist()
+        return dict(state.step())[0][["epoch", "version"]][:2].tolist()
 
-    plates["epoch"][0] = 1
-    keeper.offer(nameplates.Saved(plates, 5, {}), 1)
-    assert shown() == [0, 0]
-    disk_is_free.set()
-    keeper.close()
-    assert shown() == nameplates.load(tmp_path / "inverters.npz")[0]["epoch"].tolist() == [1, 0]
+    answer = np.zeros(1, ANSWER)
+    command = answer["command"]
+    command["epoch"], command["version"], command["scale"] = 1, 1001, 0.5
+    for action in (Action.START, Action.SET):
+        shown()
+        command["action"], command["tick"] = action, state.tick - 1
+        part.accept(answer)
+    try:
+        assert [shown() for _ in range(10)] == [[(0, 0), (0, 0)]] * 10
+        assert blocks[0].enrolled.all() and (blocks[0].scale == 1).all() and not blocks[0].version.any()
+    finally:
+        disk_is_free.set()
+    state.close()
+    assert shown() == nameplates.load(tmp_path / "inverters.npz")[0][["epoch", "version"]][:2].tolist()
+    assert shown() == [(1, 1001), (0, 0)]
+    part.close()
+    assert (blocks[-1].enrolled[-1, 0], blocks[-1].scale[-1, 0]) == (False, 0.5)
 
 
 def test_a_tail_gives_each_whole_line_once(tmp_path):

@@ -38,7 +38,7 @@ class Leases:
             network.advance()
             return
         self._still_ticks = np.minimum(self._still_ticks + 1, LONG_STILL_TICKS)
-        leased = terminals.leased[rows] & terminals.enrolled[rows] & (age_ticks[rows] <= COMMAND_LIFE_TICKS)
+        leased = terminals.leased[rows] & terminals.in_force("enrolled")[rows] & (age_ticks[rows] <= COMMAND_LIFE_TICKS)
         wanted = np.where(leased, terminals.position[rows], before)
         beyond = (wanted < self._range[0]) | (wanted > self._range[1])
         early = (wanted != before) & (self._still_ticks < np.where(wanted > before, *self._wait_ticks))

@@ -10,6 +10,7 @@ from fairvolt.signals import Action
 from fairvolt.units import COMMAND_LIFE_TICKS, TICK_S, Array
 
 _NEVER = -(2**30)
+_RISING = (("epoch", "start"), ("version", "scale", "enrolled"))  # each number, and what goes with it
 
 
 def addressed(ids: Array, messages: Array) -> Iterator[tuple[Array | slice, Array]]:
@@ -49,6 +50,7 @@ class Terminals:
         self.set_epoch = np.zeros(count, np.uint32)
         self.cited_tick = np.full(count, _NEVER, np.int32)
         self.refused: Counter[str] = Counter()
+        self._saved: dict[str, Array] = {}  # empty unless it waits for a disk
         self.commits = 0  # rises with each grant and each new version
         self._echoed_since_tick = np.zeros(count, np.int32)
         self._ramp_step = (ramp_kw_s * TICK_S).astype(np.float32)
@@ -77,14 +79,24 @@ class Terminals:
         self.set_epoch[rows] = self.epoch[rows]
         self._echoed_since_tick[rows] = now_tick + 1
 
+    def in_force(self, name: str) -> Array:
+        """An epoch, a version or what goes with one, as the inverter shows and obeys it."""
+        return self._saved.get(name, getattr(self, name))
+
+    def wait_for_disk(self) -> None:
+        """From now on a grant or a commit takes effect only with `take_saved`, so no crash takes one back."""
+        self._saved = {name: getattr(self, name).copy() for names in _RISING for name in names}
+
+    def take_saved(self, rows: Array, saved: Array) -> None:
+        if self._saved:
+            _take_later(self._saved, rows, saved)
+
     def catch_up(self, rows: Array, shown: Array) -> None:
-        """Takes whichever epochs and versions are later than those held. No start and no change is ever taken back."""
-        for names in (("epoch", "start"), ("version", "scale", "enrolled")):
-            later = shown[names[0]] > getattr(self, names[0])[rows]
-            for name in names:
-                getattr(self, name)[rows[later]] = shown[name][later]
-            self.set_epoch[rows[later]] = self.epoch[rows[later]]
-            self.commits += int(later.sum())
+        """Takes whichever epochs and versions are later than those held."""
+        later = _take_later(vars(self), rows, shown)
+        self.take_saved(rows, shown)  # on the disk of whoever has shown them
+        self.set_epoch[later] = self.epoch[later]
+        self.commits += len(later)
 
     def _grant(self, rows: Array, commands: Array) -> None:
         granted = commands["epoch"] == self.epoch[rows].astype(np.int64) + 1
@@ -126,3 +138,13 @@ class Terminals:
         self._echoed_since_tick[rows] = np.maximum(self._echoed_since_tick[rows], moved * np.int32(now_tick + 1))
         self.set_point[0, rows], self.set_point[1, rows] = set_point
         self.cited_tick[rows], self.set_epoch[rows] = cited, epoch
+
+
+def _take_later(columns: dict[str, Array], rows: Array, plates: Array) -> Array:
+    """Returns the rows that have changed."""
+    changed = np.zeros(len(rows), bool)
+    for names in _RISING:
+        changed |= (later := plates[names[0]] > columns[names[0]][rows])
+        for name in names:
+            columns[name][rows[later]] = plates[name][later]
+    return rows[changed]

@@ -2,17 +2,17 @@
 
 import math
 from collections.abc import Iterator
+from functools import partial
 from pathlib import Path
 
 import numpy as np
 
 from fairvolt.cluster.grid_process.backing import Backing, Send
-from fairvolt.cluster.grid_process.keeper import Keeper
 from fairvolt.cluster.grid_process.part import Part
 from fairvolt.cluster.grid_process.recollection import Recollection
 from fairvolt.grid import nameplates
 from fairvolt.logs import log
-from fairvolt.saving import log_failure
+from fairvolt.saving import Saver, log_failure
 from fairvolt.units import TICKS_PER_S, Array
 
 _HAS_LEDGER, _SURE_UNTIL = "has_ledger", "sure_until_tick"  # in the saved memory
@@ -35,23 +35,28 @@ class InverterState:
         if self.found:
             part.restore(self.found)
             sure_until_tick = int(self.found.memory.get(_SURE_UNTIL, sure_until_tick))
+        part.wait_for_disk()
         self._skip_to(_whole_second_from(recorded_ticks))
         self.recollection = Recollection(part, backing, send, sure_until_tick, self.tick)
         self._offered = part.urgent_state
-        self._keeper = Keeper(self._path, part.state(self.tick - 1).nameplates, part.commits, log_failure)
+        self._taken = part.state(self.tick - 1)
+        self._saver = Saver(partial(nameplates.save, self._path), self._taken, log_failure)
 
     def catch_up(self, grown: bool) -> None:
         """Between any two ticks, and before the first. It may skip some."""
         commits, reached_tick = self._part.commits, self.recollection.catch_up(grown)
         if self._part.commits > commits:
-            log("caught_up", level="warning", epochs_and_versions=self._part.commits - commits)
+            log("caught_up", level="warning", devices=self._part.commits - commits)
         self._skip_to(reached_tick - reached_tick % TICKS_PER_S)
         self.recollection.ask()
 
     def step(self, lag_s: float = 0.0) -> Iterator[tuple[int, Array]]:
         """The measurements that each host may see."""
-        part, measured = self._part, self._part.step(lag_s)
-        self._keeper.hold_back(measured, part.commits)
+        part = self._part
+        if (saved := self._saver.saved) is not self._taken:
+            part.take_saved(saved.nameplates)
+            self._taken = saved
+        measured = part.step(lag_s)
         self.tick, self._unsaved = self.tick + 1, True
         yield from part.for_hosts(measured, self.recollection.serve())
         if part.urgent_state != self._offered or self.tick % TICKS_PER_S == 0:
@@ -60,7 +65,7 @@ class InverterState:
     def close(self) -> None:
         if self._unsaved:
             self._save()
-        self._keeper.close()
+        self._saver.close()
 
     def _skip_to(self, tick: int) -> None:
         if tick > self.tick:
@@ -73,7 +78,7 @@ class InverterState:
         state.memory[_HAS_LEDGER] = np.array(True)
         if (sure_until_tick := self.recollection.sure_until_tick) is not None:
             state.memory[_SURE_UNTIL] = np.array(sure_until_tick)
-        self._keeper.offer(state, self._part.commits)
+        self._saver.offer(state)
         self._unsaved = False
 
 

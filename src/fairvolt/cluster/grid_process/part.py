@@ -85,6 +85,14 @@ class Part:
             for number, grid in self._grids.items():
                 grid.add(every_region[number].events[0])
 
+    def wait_for_disk(self) -> None:
+        for grid in self._grids.values():
+            grid.wait_for_disk()
+
+    def take_saved(self, nameplates: Array) -> None:
+        for grid in self._grids.values():
+            grid.take_saved(nameplates)
+
     def catch_up(self, shown: Array) -> int:
         """As `Grid.catch_up`."""
         return max(grid.catch_up(shown) for grid in self._grids.values())
