@@ -1,0 +1,13 @@
+# A grid process on lost or old data started over
+
+**How it showed.** Retired devices were enrolled again, a version got two contents, and a device was driven at four times its rating. The case `grid_without_its_data_starts_over` is the same fault.
+
+**Cause.** The inverter's version judges which record is in force, and only one disk had it.
+
+**Fix.** Each host syncs what its inverters have shown before it acknowledges, and the grid process asks for that at every start. Refusing to start would have been simpler, but a disk cannot tell that it is old.
+
+The first attempt trusted each device's own host alone, and lost changes when one disk held both that host and the grid process. The newest copy of each record now stands in for such a host. It is used only then, since it may be a proposal that was given up.
+
+Skipping the lost seconds uncovered another fault: an inverter obeyed and recorded a version that it had not saved, and only hid it from the measurements. After a full disk and a kill the record showed a change undone. A version now takes effect once it is saved.
+
+**Test.** `tests/cluster/test_grid_schedules.py`, `test_shown.py` and `test_grid_data.py`.
