@@ -214,7 +214,7 @@ SINS = {
     "one idles in a sag": ("voltage", 3, [2, 2, 0, 2], 1.9, False),
     "one stops short of its limit": ("voltage", 4.5, [1.5, 2, 2, 2], 2, False),
     "two ratios": ("fairness", 1, [0.2, 0.7, 0.2, 0.7], 0.3, False),
-    "hunts alone": ("fallback", 1.6, lambda t_s: 0.4 + 0.06 * np.sin(t_s), 0.4, True),
+    "hunts alone": ("fallback", 1.6, lambda t_s: 0.4 + 0.04 * np.sin(t_s), 0.4, True),
     "creeps alone": ("fallback", 1.6, lambda t_s: 0.2 + t_s / 100, 0.4, True),
     "spills for nothing": ("harm", -0.5, -1.4, -0.5, False),
 }
@@ -233,18 +233,22 @@ def _sensors(pu, times_s=(0,), **fields):
 
 
 def _ripple(rng):
-    times_s = np.arange(0, LABELLED_S, rng.uniform(0.3, 4))
-    source_pu = 1 + rng.uniform(0.0003, 0.0009) * (np.arange(len(times_s)) % 2)
+    times_s = np.arange(0, LABELLED_S, rng.uniform(0.3, 2))
+    source_pu = 1 + rng.uniform(0.0005, 0.0009) * (np.arange(len(times_s)) % 2)
     return event(0, "source", buses=EVERY_BUS, profile=np.column_stack([times_s, source_pu]))
+
+
+def _flicker(rng):
+    times_s = range(0, LABELLED_S, rng.integers(1, 9))
+    return [event(at_s, "solar", devices=EVERY_DEVICE, to=1 - 0.015 * (turn % 2)) for turn, at_s in enumerate(times_s)]
 
 
 def _jittering(rng, line):
     """Every command runs to and fro at full ramp."""
     ticks = int(rng.integers(1, 15))
-    wobble = 0.1 * 0.5 / 4.4 * ticks
 
     def wobbled(t_s, ratio):
-        return np.add(ratio, (wobble if round(10 * t_s) // ticks % 2 else 0) * (t_s > 18))
+        return ratio if t_s < 18 else 2 - 4 * ((round(10 * t_s) - 180) // ticks % 2)
 
     return _with_column(line, "ramp_kw_s", 0.5), {"wobbled": wobbled}
 
@@ -264,6 +268,7 @@ LABELS = {
     "a gain near 1": lambda rng, line: (_with_column(line, "kvar_gain", rng.uniform(0.97, 0.999)), {}),
     "a ripple": lambda rng, line: (_with_events(line, _ripple(rng)), {}),
     "a poll": lambda rng, line: (_with_column(line, "poll_s", round(rng.uniform(0.2, 1), 1)), {}),
+    "a flicker of sun": lambda rng, line: (_with_events(line, *_flicker(rng)), {}),
     "no frame sent": lambda rng, line: (line, {"mute": True}),
     "jitter": _jittering,
     "a restart": _restarting,

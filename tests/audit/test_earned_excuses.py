@@ -63,8 +63,10 @@ def test_weak_vars_are_at_their_limit_once_all_are_asked_for():
 
 
 def test_a_command_that_has_not_arrived_makes_no_shortage():
-    line = with_column(feeder(load(0, 2.4), duration_s=14), "dead_s", 4)
-    assert broken(audit(line, ratio=steps((7, 2))), "voltage") == {"late"}
+    line = with_column(feeder(load(0, 2.4), duration_s=14), "dead_s", 6)
+    summary = audit(line, ratio=steps((5, 2)))
+    assert (broken(summary, "voltage"), first_breach(summary, "voltage")["t_s"]) == ({"late"}, 10)
+    assert "short of capacity" not in summary["verdict_group_ticks"]
 
 
 @pytest.mark.parametrize("kind", ["crash", "silence"])
@@ -80,6 +82,14 @@ def test_a_slow_device_that_is_catching_up_is_fair_and_one_that_turns_back_is_no
     line = with_column(feeder(duration_s=50), "ramp_kw_s", [5, 0.05, 5, 5])
     assert state(audit(line, ratio=steps((0, 0.8))), "fairness") == "kept"
     assert broken(audit(line, ratio=lambda t_s: [0.8, 0.8 * (t_s % 10 < 6), 0.8, 0.8]), "fairness") == {"unfair"}
+
+
+@pytest.mark.parametrize("ticks", [1, 3, 20])
+def test_devices_that_run_to_and_fro_at_full_ramp_are_not_catching_up(ticks):
+    roofs = [{"bus": 1, "kind": "solar", "kw": 5, "ramp_kw_s": 0.3}] * 2
+    line = tiny([-1, 0], roofs, links=[(0, 1)], duration_s=40)
+    summary = audit(line, ratio=lambda t_s: [0.1, 0.8] if t_s < 20 else 1 - 2 * (round(10 * t_s) // ticks % 2))
+    assert broken(summary, "fairness") == {"unfair"}
 
 
 def test_the_time_to_settle_leaves_out_a_slow_ramp_but_no_hunting_at_full_ramp():

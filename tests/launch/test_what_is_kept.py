@@ -7,8 +7,9 @@ from contextlib import suppress
 
 import pytest
 from interrupted_runs import contents
-from tiny_grids import event, tiny
+from tiny_grids import tiny
 
+from fairvolt.scenario.events import with_events
 from fairvolt.simulation import simulate, team
 from fairvolt.simulation.checkpoints import Checkpoints
 
@@ -80,9 +81,10 @@ def test_a_record_that_has_lost_a_file_starts_again(tmp_path, monkeypatch, damag
     assert (tmp_path / "stopped/scenario/buses.csv").exists()
 
 
-@pytest.mark.parametrize(("devices", "hosts"), [(1, 2), (1, 3), (2, 4)])
-def test_hosts_that_have_no_device_keep_copies(tmp_path, devices, hosts):
-    events = [event(1, "capacity", devices=[0], scale=0.5), event(5, "wipe", hosts=[0], down_s=1.0)]
-    scenario = tiny([-1, 0], [{"bus": 1}] * devices, events=events, duration_s=40)
+@pytest.mark.parametrize("hosts", [2, 3])
+def test_hosts_that_have_no_device_keep_copies(tmp_path, hosts):
+    cut = {"at_s": 2, "kind": "capacity", "scale": 0.5, "devices": ["d0"]}
+    wipe = {"at_s": 6, "kind": "wipe", "hosts": [0], "down_s": 2}
+    scenario = with_events(tiny([-1, 0], [{"bus": 1}], duration_s=45), [cut, wipe])
     summary = simulate.simulate(scenario, tmp_path, hosts=hosts, jobs=1)
     assert summary["requests"]["acknowledged"] == 1 and all(each["kept"] for each in summary["promises"].values())

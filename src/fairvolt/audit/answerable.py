@@ -11,6 +11,7 @@ from fairvolt.audit.stretch import Stretch
 from fairvolt.units import TICKS_PER_S, Array
 
 _LONGEST_LAPSE_TICKS = 30 * TICKS_PER_S
+_AIM_INSIDE_PU = 0.005  # a controller must hold back a little before the edge of the band
 _CATCHING_UP_TICKS = 2  # a tick that is judged makes up for one that was not
 _HEARING_TICKS = TICKS_PER_S  # for a controller that has just started to hear from its group
 
@@ -35,7 +36,7 @@ class Answerable:
         # A stretch is up to a second, and the cause may have ended at its start.
         self._astray_at[astray] = self._rerated_at[stretch.changed("scale")] = stretch.first_tick
         for side, opposed_at in self._opposed_at.items():
-            opposed_at[stretch.misled_toward(-side)] = stretch.first_tick
+            opposed_at[stretch.misled_toward(-side, _AIM_INSIDE_PU)] = stretch.first_tick
         asked = self._requests.pending(standing) & (self._requests.used_ticks < stretch.excuse_ticks)
         if asked.any():
             lagging = np.zeros((len(stretch), len(asked)), bool)

@@ -17,8 +17,6 @@ from fairvolt.units import Array
 COLUMNS = [column.name for column in fields(Block) if column.name != "first_tick"]
 NO_COMMAND_AGE = 255
 
-_AIM_INSIDE_PU = 0.005  # a controller must act a little before the edge of the band
-
 Sky = tuple[Array, Array, Array]  # the sun's share, the load multiplier and source_pu
 
 
@@ -116,13 +114,13 @@ class Stretch:
         error_pu = abs(self.block.read_pu - self.block.v_pu).max(axis=0)
         return faulty & (error_pu > plant.doubt_pu + plant.scenario.inverters.step_pu / 2)
 
-    def misled_toward(self, side: int) -> Array:
+    def misled_toward(self, side: int, margin_pu: float = 0.0) -> Array:
         """For each device, whether its false reading asks it to move that way: out of band, or so without control."""
         if not self.misled.any():
             return self.misled
         plant, block = self.plant, self.block
         without_control_pu = block.read_pu + plant.network.at_devices(self.voltages.bare_pu) - block.v_pu
-        sides = plant.side_of(np.concatenate([block.read_pu, without_control_pu]) - side * _AIM_INSIDE_PU)
+        sides = plant.side_of(np.concatenate([block.read_pu, without_control_pu]) - side * margin_pu)
         return self.misled & (sides == side).any(axis=0)
 
     @cached_property

@@ -93,6 +93,7 @@ class Swings:
         """For each device, whether its own sun, rating, restart or charge limit has moved it."""
         plant, block, earlier = self._plant, stretch.block, stretch.earlier
         disturbed = abs(block.sun_kw[-1] - earlier.sun_kw[-1]) > _SUN_STEP * plant.kw
+        disturbed &= (block.cmd_kw[-1] != 0) | plant.scenario.inverters.vars_fade  # else the sun moves no ratio
         disturbed |= stretch.changed("scale") | ~stretch.able.all(axis=0)
         disturbed |= np.maximum(stretch.standing.asked_at, stretch.standing.back_at) >= stretch.first_tick
         if stretch.active.any():
