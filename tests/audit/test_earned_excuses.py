@@ -124,3 +124,10 @@ def test_return_upon_return_leaves_some_state_right():
     line = replace(line, buses=replace(line.buses, r_ohm=np.array([0, 1, 1, 1, 57.5 / 105])))
     states = [state(audit(line, ratio=steps((0, ratio))), "voltage") for ratio in (0, 0.1, 0.45)]
     assert states == ["broken", "excused", "broken"]
+
+
+def test_a_flicker_of_sun_hides_no_swing_of_a_roof_s_vars():
+    flicker = [event(at_s, "solar", devices=EVERY_DEVICE, to=1 - 0.003 * (at_s % 10)) for at_s in range(0, 40, 5)]
+    line = feeder(load(0, 1.6), *flicker, duration_s=40)
+    summary = audit(line, ratio=lambda t_s: [0, 0.4 + 0.1 * math.sin(t_s), 0, 0], silent=steps((0, 1)))
+    assert broken(summary, "fallback") == {"oscillates"}
