@@ -169,6 +169,7 @@ class Schedule:
         hit = [host] if fault.startswith("a host") else [GRID, host] if fault.endswith("a host") else [GRID]
         self._work(20)
         for number in hit:
+            self._work(pick.choice((0, 40)))  # a backup copies one folder after the other
             shutil.copytree(self.folder / str(number), self.folder / f"old-{number}", dirs_exist_ok=True)
         old_records = self.machines[host].node.records()
         self._work(pick.randint(40, 100))

@@ -6,17 +6,17 @@ from fairvolt.cluster.grid_process.part import Part
 from fairvolt.cluster.grid_process.recollection import Recollection
 
 
-@pytest.mark.parametrize("seed", range(len(FAULTS)))
+@pytest.mark.parametrize("seed", [*range(len(FAULTS)), 14, 30])
 def test_installations_and_changes_outlast_any_fault_of_one_disk(seed, tmp_path):
     done = Schedule(seed, tmp_path).run()
-    assert done[FAULTS[seed]] and done["installed"] and done["acknowledged"] > 10
+    assert done[FAULTS[seed % len(FAULTS)]] and done["installed"] and done["acknowledged"] > 10
 
 
 @pytest.mark.parametrize(
     ("fault", "owner", "name", "stand_in"),
     [
         ("lost", Part, "catch_up", lambda *_: 0),
-        ("lost with a host", Recollection, "_take_copies", lambda _: None),
+        ("lost with a host", Recollection, "_take_copies", lambda *_: None),
         ("old", Backing, "_offer", lambda *_: None),
     ],
 )

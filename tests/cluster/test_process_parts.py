@@ -1,5 +1,6 @@
 import threading
 from dataclasses import replace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -105,7 +106,7 @@ def test_an_epoch_or_a_version_is_shown_and_obeyed_only_once_it_is_on_disk(tmp_p
     monkeypatch.setattr(nameplates, "save", lambda *what: disk_is_free.wait() and save(*what))
     blocks, state = [], InverterState(tmp_path)
     part = Part(load_scenario("noon:12"), np.zeros(12, int), [0], lambda _, block: blocks.append(block), 0)
-    state.begin(part, None, None)
+    state.begin(part, Mock(), None)
     monkeypatch.setattr(state.recollection, "serve", lambda: {0})
 
     def shown():

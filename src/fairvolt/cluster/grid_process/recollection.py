@@ -1,7 +1,7 @@
 """Gets back from the hosts whatever this process has shown them, and its own disk has lost.
 
-A device's own host knows exactly what that was. But it may have shared the lost disk: then the newest copy of the
-record on any host takes its place. That is the last acknowledged change, or a later one that was never answered.
+A device's own host knows exactly what that was. But one that has restarted may have shared the lost disk, so then the
+newest copy of the record on any host counts too: the last acknowledged change, or a later one that was never answered.
 """
 
 import numpy as np
@@ -10,6 +10,7 @@ from fairvolt.cluster.grid_process.backing import Backing, Send
 from fairvolt.cluster.grid_process.part import Part
 from fairvolt.control.registry.placement import OTHER_COPIES
 from fairvolt.control.registry.records import VERSIONS_PER_EPOCH
+from fairvolt.host.shown import SAVING_GAP_TICKS
 from fairvolt.units import TICKS_PER_S, Array
 from fairvolt.wire.datagram import Datagram, Kind
 from fairvolt.wire.endpoint import rows_of
@@ -25,9 +26,10 @@ class Recollection:
         self._ready, self._served = set[int](), set[int]()
         self._part, self._backing, self._send = part, backing, send
         self._sure_until_tick, self._reached_tick = sure_until_tick, reached_tick
+        self._earlier_tick = reached_tick  # how far earlier lives came
         self._gone_back = reached_tick >= sure_until_tick + _ORDINARY_LOSS_TICKS
         self._lacking = set(part.host_rows)  # have yet to tell all
-        self._forgetful: set[int] = set()  # know no more than this disk does
+        self._restarted: dict[int, int] = {}  # those with only their disks to go by, and the last tick there
         self._rows: dict[int, Array] = {}  # by host: the latest for each device and source
         self._whole: set[int] = set()
         self._news: set[int] = set()
@@ -39,8 +41,8 @@ class Recollection:
     @property
     def sure_until_tick(self) -> int | None:
         """To be saved while it is still catching up, or a second crash would end that."""
-        doubts = self._lacking or self._forgetful
-        return self._sure_until_tick if doubts and (self._gone_back or not self._sure_until_tick) else None
+        maybe_gone_back = self._gone_back or not (self._sure_until_tick or self._backing.settled)
+        return self._sure_until_tick if maybe_gone_back and (self._lacking or self._restarted) else None
 
     def serve(self) -> set[int]:
         """The hosts that get this tick's measurements: those whose inverters have caught up."""
@@ -76,30 +78,34 @@ class Recollection:
         rows = self._rows[host][np.isin(self._rows[host]["device"], self._part.ids)]
         self._lacking.remove(host)
         tick = int(rows["tick"].max(initial=0))
+        self._earlier_tick = max(self._earlier_tick, tick)
         self._gone_back |= tick >= self._sure_until_tick + _ORDINARY_LOSS_TICKS
         self._gone_back |= not self._sure_until_tick and bool(rows["version"].any())
-        if tick < self._sure_until_tick + TICKS_PER_S and not (rows["source"] == Source.SEEN).any():
-            self._forgetful.add(host)
+        if not (rows["source"] == Source.SEEN).any():
+            self._restarted[host] = tick
 
     def _decide(self) -> None:
         hosts = self._part.host_rows.keys()
-        doubted = self._forgetful if self._gone_back else set()
-        self._backing.settle(len(hosts) - len(self._lacking) - (len(doubted) if self._lacking else 0))
+        # A host that is surely behind waits. Any other might be, and is treated alike if that makes nobody wait.
+        least_tick = max(self._sure_until_tick, self._earlier_tick - SAVING_GAP_TICKS - _ORDINARY_LOSS_TICKS) + 1
+        behind = {host for host, tick in self._restarted.items() if self._gone_back and tick < least_tick}
+        self._backing.settle(len(hosts) - len(self._lacking) - (len(behind) if self._lacking else 0))
         if self._gone_back and len(self._lacking) < max(min(OTHER_COPIES, len(hosts) - 1), 1):
-            self._take_copies()  # one holder of each acknowledged record has told
-            doubted.clear()
+            # One holder of each acknowledged record has told.
+            self._take_copies(behind | (self._restarted.keys() - self._served))
+            self._restarted, behind = {}, set()
         elif not self._lacking:
-            self._forgetful.clear()
-        self._ready = hosts - self._lacking - doubted
+            self._restarted = {}
+        self._ready = hosts - self._lacking - behind
 
-    def _take_copies(self) -> None:
+    def _take_copies(self, doubted: set[int]) -> None:
         part, rows = self._part, np.concatenate(list(self._rows.values()))
         copies = np.sort(rows[rows["source"] == Source.COPY], order="version")
-        for host in self._forgetful | self._lacking:
+        for host in doubted | self._lacking:
             own = copies[np.isin(copies["device"], ids := part.ids[part.host_rows[host]])]
-            if host in self._forgetful:  # a silent one may still hold its epochs
+            if host in doubted:  # a silent one may still hold its epochs
                 own["epoch"] = own["version"] // VERSIONS_PER_EPOCH + 1
-            if host in self._forgetful - self._served:
+            if host in doubted - self._served:
                 # Nobody knows its last epochs, but a controller cannot keep up a start a second.
                 spent = np.zeros(len(ids), RECALLED)
                 spent["device"], spent["epoch"] = ids, self._reached_tick // TICKS_PER_S + _SPARE_EPOCHS
