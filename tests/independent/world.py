@@ -15,7 +15,7 @@ from scipy.sparse.linalg import splu
 TICK_S = 0.1
 NAMES = dict.fromkeys(["bus", "parent", "feeder", "device", "kind", "zone", "a", "b"], str)
 OPTIONAL = {"kw_min": 0, "kw_max": np.inf, "kvar_inject": np.inf, "kvar_absorb": np.inf}
-WITHOUT_RADIO = ("none", "ieee1547", "local", "power_factor", "schedule")
+WITHOUT_RADIO = ("none", "ieee1547", "local", "power_factor")
 
 
 def ticks(seconds):
