@@ -35,5 +35,5 @@ def test_a_battery_that_is_slower_than_recorded_stops_at_its_edge(lag_error, rat
     world = fitted(tiny([-1, 0], batteries, events=events, r_ohm=0.001, x_ohm=0.001), hardware, lag_error=lag_error)
     run = play(world, 150, rule=flat_out(ratio))
     left = run.soc[-1] - 0.1 if ratio > 0 else 0.9 - run.soc[-1]
-    assert run.broken.keys() <= {"fairness"}, run.broken  # which a rule with no radio does not promise
+    assert run.broken.keys() <= {"fairness", "fallback"}, run.broken  # a rule with no radio promises neither
     assert left.sum() < 0.02 * room.sum()
