@@ -9,6 +9,7 @@ import fairvolt
 from fairvolt.cli import main
 from fairvolt.grid.network import build_network
 from fairvolt.grid.weather import Weather
+from fairvolt.opendss.replay import replay
 from fairvolt.scenario.load import load_scenario
 
 SHAPES = f"""
@@ -106,3 +107,14 @@ def test_an_inverter_that_is_added_where_there_is_no_load_is_judged(master, tmp_
     run = fairvolt.simulate(out, tmp_path / "run", control="none")
     assert run.summary["v_max_pu"] == pytest.approx(run.devices().v_pu.max(), abs=0.002)
     assert run.summary["v_max_pu"] > 1.06
+
+
+@pytest.mark.parametrize("mill", ["", "conn=delta model=8 zipv=[.5 0 .5 1 0 0 .5]", "model=4 cvrwatts=2"])
+def test_replay_confirms_a_day_in_which_the_phases_of_one_load_differ(master, tmp_path, mill):
+    wiring = "bus1=end.1.2 kv=12.47" if "delta" in mill else "bus1=end.1 kv=7.2"
+    lamps = f"new load.lamps phases=1 {wiring} kw=400 daily=night\n"
+    out = import_to(tmp_path / "out", master(SHAPES + load("mill", f"kw=900 daily=flat {mill}") + lamps))
+    toml = out / "day" / "scenario.toml"
+    toml.write_text(toml.read_text().replace("from_h = 6", "from_h = 12").replace("to_h = 20", "to_h = 12.001"))
+    assert main(["simulate", str(out / "day"), "--control", "none", "--out", str(tmp_path / "run")]) in (0, 1)
+    assert replay(tmp_path / "run")["customer_error"]["pu"] < 1e-4

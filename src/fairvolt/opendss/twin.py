@@ -12,6 +12,7 @@ from fairvolt.opendss.equipment import gauges
 from fairvolt.opendss.feeder import Feeder
 from fairvolt.opendss.switches import Switches
 from fairvolt.opendss.twin_inverters import TwinInverters
+from fairvolt.opendss.twin_loads import TwinLoads
 from fairvolt.opendss.wires import Wires
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import Array
@@ -45,19 +46,9 @@ class Twin:
         self.device_wiring = self._wiring[self._rows[scenario.devices.bus]]
         self._place: Array | None = None
 
-        if circuit.resized_load_name is not None and circuit.resized_load_kva is not None:
-            for name, kva in zip(circuit.resized_load_name.tolist(), circuit.resized_load_kva, strict=True):
-                feeder.command(f"edit {feeder.in_command(name)} kw={kva.real} kvar={kva.imag} status=variable")
         bus_of_row = np.argsort(self._rows)
-        bus_of_node = {node: bus_of_row[row] for nodes, row in circuit.loads[["nodes", "row"]] for node in nodes}
         node_of_name = {name: node for node, name in enumerate(circuit.node_name.tolist())}
-        self._loads = []
-        for load in feeder.elements("load"):
-            first = wires.nodes(load)[0, 0]
-            if feeder.text("status") == "variable" and first != GROUND:
-                bus = bus_of_node.get(node_of_name[wires.name[first]], 0)
-                self._loads.append((load.name, bus, feeder.number("kw"), feeder.number("kvar")))
-        self._shipped_load, self._shares = feeder.dss.Solution.LoadMult(), np.ones(len(self._loads))
+        self._loads = TwinLoads(feeder, wires, circuit, bus_of_row)
         self._sources, self._source_pu, overridden_pu = [], [], {}
         if scenario.overrides and circuit.source_name is not None and circuit.source_pu is not None:
             overridden_pu = dict(zip(circuit.source_name.tolist(), circuit.source_pu.tolist(), strict=True))
@@ -125,15 +116,8 @@ class Twin:
         return np.array([switch.position(self.feeder) for switch in self._switches])
 
     def set_weather(self, load: Array, source_pu: Array) -> None:
-        most = load.max()
-        self.feeder.dss.Solution.LoadMult(self._shipped_load * most)
-        shares = load[[bus for _, bus, *_ in self._loads]] / most if most else self._shares
-        for index in np.flatnonzero(shares != self._shares).tolist():
-            name, _, kw, kvar = self._loads[index]
-            self.feeder.command(
-                f"edit {self.feeder.in_command(name)} kw={kw * shares[index]} kvar={kvar * shares[index]}"
-            )
-        self._shares = shares
+        if self._loads.set_multipliers(load):
+            self._place = None
         for index, (name, bus, shipped_pu) in enumerate(self._sources):
             wanted = shipped_pu * source_pu[bus] / self._sources[0][2]
             if abs(wanted - self._source_pu[index]) > 1e-12:
