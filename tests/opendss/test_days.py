@@ -95,6 +95,11 @@ def test_a_scenario_of_ones_own_has_the_feeders_source_unless_it_says_otherwise(
     for line, source_pu in (("", 1.02), ("source_pu = 1.0", 1.0)):
         study.write_text(f'tables = "{out.name}"\n{line}\n')
         assert load_scenario(study).source_pu == source_pu
+    with np.load(out / "circuit.npz") as arrays:
+        as_at_870f34c = {name: arrays[name] for name in arrays if name not in ("source_pu", "source_name")}
+    np.savez(out / "circuit.npz", **as_at_870f34c)
+    study.write_text(f'tables = "{out.name}"\n')
+    assert load_scenario(study).source_pu == 1.02
 
 
 def test_an_inverter_that_is_added_where_there_is_no_load_is_judged(master, tmp_path):

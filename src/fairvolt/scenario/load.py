@@ -165,8 +165,8 @@ def _load_folder(path: Path, any_units: bool) -> Scenario:
             and circuit is not None
             and {"wires", "row_name"} <= circuit.keys()
         ):
-            if "source_pu" not in document and "source_pu" in circuit:
-                settings["source_pu"] = float(circuit["source_pu"][0])
+            if "source_pu" not in document:
+                settings["source_pu"] = _feeders_source_pu(circuit, _file(folder, "scenario.toml"), problems)
             if not any_units:  # a run's customers stay those that it had
                 buses = with_inverters_watched(buses, devices, circuit)
             if day and day.shaped_loads and "day_loads" in circuit:
@@ -191,6 +191,14 @@ def _load_folder(path: Path, any_units: bool) -> Scenario:
         check_units(scenario, folder, problems)
         problems.raise_any()
     return with_regulators(scenario, scenario.regulators.control)
+
+
+def _feeders_source_pu(circuit: Mapping[str, Array], beside: Path, problems: Problems) -> float:
+    """The earliest imports hold it only in the scenario beside their tables."""
+    if "source_pu" in circuit:
+        return float(circuit["source_pu"][0])
+    given = {key: value for key, value in _read_toml(beside).items() if key == "source_pu"} if beside.exists() else {}
+    return (_DEFAULTS | keys.check_keys(given, _TOP_KEYS, str(beside), problems))["source_pu"]
 
 
 def _neighbors(asked: int, devices: Devices, path: Path) -> int:
