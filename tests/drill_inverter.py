@@ -30,7 +30,7 @@ class Driver:
     def __init__(self, inverter, state, clock, see_write):
         self.reading = self.order = self.nameplate = self.allowed = None
         self.lease, self.read_s, self.first_written = 0, 0.0, (0, 0, 0.0)
-        self.has_lease = self.writing = self.probe_wanted = self.release_wanted = False
+        self.has_lease = self.writing = self.probe_wanted = self.release_wanted = self.commands_lapsed = False
         self.problem = self.refusal = ""
         self.controller_waits = True
         self._inverter, self._state, self._clock, self._see_write = inverter, state, clock, see_write

@@ -104,6 +104,19 @@ def test_an_agent_that_only_watches_a_sleeping_inverter_takes_changes(kind):
     assert answer["in_force"] == (kind == "retire")
 
 
+@pytest.mark.parametrize("kind", ["retire", "capacity"])
+def test_an_agent_whose_inverter_dies_takes_changes_once_its_command_has_lapsed(kind):
+    street = engaged()
+    driver = street.serving[0].driver
+    driver.poll = lambda: None
+    street.order(0, kind, **{"scale": 0.5} if kind == "capacity" else {})
+    street.run(10)
+    assert street.errands[0]
+    driver.commands_lapsed = True
+    street.run_until(lambda: not street.errands[0], 5)
+    assert street.settled[-1][-1]["in_force"] == (kind == "retire")
+
+
 def test_an_agent_that_has_lost_every_copy_says_so_to_whoever_saw_a_later_version():
     street = Street(loss=0)
     seen = street.ask(0, "capacity", scale=0.1)["version"]

@@ -58,6 +58,8 @@ class AgentNode(HostedNode):
         self._follow_lease(driver.lease if driven else None)
         just_read = now_s - driver.read_s < self._settings.wake_s + TICK_S / 2
         measured = self._measure(tick, driven) if driven == engaged else _NO_MEASUREMENT
+        unread = now_s - driver.read_s > self._settings.inverter.revert_s
+        self.registry.commands_lapsed = driver.commands_lapsed and unread
         for request in self._state.requests():
             super().submit(request)
         output = self.step(tick, clock_s, measured)
@@ -107,7 +109,7 @@ class AgentNode(HostedNode):
             return message
         if isinstance(request, EngagementRequest):
             return {"status": answer.status, "mode": self.engager.mode, "vars_reversed": self._state.now.var_sign < 0}
-        drives = self._lease is not None and self.engager.mode == "engaged"
+        drives = self._lease is not None and self.engager.mode == "engaged" and not self.registry.commands_lapsed
         in_force = drives if answer.record.enrolled else request.kind == "retire"
         return message | {"mode": self.engager.mode, "in_force": in_force}
 
