@@ -129,7 +129,9 @@ class HostMachine(Machine):
 class Schedule:
     """Each round has one fault of a disk, amid crashes. Then everything must come back as it was acknowledged."""
 
-    def __init__(self, seed, folder):
+    def __init__(self, seed, folder, others_late=False):
+        """With `others_late` all hosts crash, and those with sound disks return after the grid process has begun."""
+        self.others_late = others_late
         self.random = pick = random.Random(seed)
         self.seed, self.folder, self.done = seed, folder, Counter()
         self.scenario = replace(village(pick.choice((12, 20)), seed % 16), seed=seed)
@@ -175,8 +177,9 @@ class Schedule:
         self._work(pick.randint(40, 100))
         self.machines[GRID].full = fault == "full"
         self._work(pick.randint(0, 50))
-        for number in {*hit, *pick.choice(([], [host], self.disks))}:
-            self._crash(number, pick.choice((1, 1, 10, 50)))
+        for number in {*hit, *(self.disks if self.others_late else pick.choice(([], [host], self.disks)))}:
+            late_ticks = 1 if number in hit else 4 * WAIT_TICKS
+            self._crash(number, late_ticks if self.others_late else pick.choice((1, 1, 10, 50)))
         for number in hit:
             self._spoil(number, fault, old_records)
         self.done[fault] += 1

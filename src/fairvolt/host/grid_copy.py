@@ -1,7 +1,6 @@
 """All that a host keeps for its grid processes, so that none of them depends on its own disk alone."""
 
 import math
-import random
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
@@ -24,6 +23,7 @@ FROM_GRID = {Kind.RECALL: RECALL, Kind.LEDGER_HELD: HELD, Kind.LEDGER_PIECES: PI
 _TELLING_GAP_S = 1.0
 _REPEATING_GAP_S = 0.2
 _JOINS_AT_ONCE = 100
+_TURN = 0.618  # the golden ratio spreads its multiples most evenly
 
 
 class Superseded(Exception):
@@ -37,7 +37,7 @@ class _Site:
         self.path, self.ledger = path, Ledger(path, saved)
         self.taken = 0
         self.told, self.told_s, self.alike = b"", -math.inf, False
-        self.reminded_s = -math.inf
+        self.reminded_s, self.reminders = -math.inf, 0
 
 
 class GridCopy:
@@ -73,11 +73,11 @@ class GridCopy:
         """Tell a grid process that has just started, or has gone back, what it has shown."""
         site = self._sites[grid]
         if now_s - site.reminded_s >= _REPEATING_GAP_S:
-            site.reminded_s, site.told = now_s, b""
+            site.reminded_s, site.reminders, site.told = now_s, site.reminders + 1, b""
             rows = np.concatenate([self.shown.recalled(), _newest(self._records()), np.zeros(1, RECALLED)])
             rows["device"][-1] = NOBODY
             # A full socket drops the end, so that must be another each time.
-            self._send(grid, Kind.RECALLED, 0, np.roll(rows, random.randrange(len(rows))))
+            self._send(grid, Kind.RECALLED, 0, np.roll(rows, round(site.reminders * _TURN * len(rows))))
 
     def tend(self, now_s: float) -> None:
         for grid, site in self._sites.items():

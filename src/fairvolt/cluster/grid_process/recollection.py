@@ -86,26 +86,28 @@ class Recollection:
 
     def _decide(self) -> None:
         hosts = self._part.host_rows.keys()
+        # Whoever has been served has gone on from there, and the copies of its records may be gone.
+        self._restarted = {host: tick for host, tick in self._restarted.items() if host not in self._served}
         # A host that is surely behind waits. Any other might be, and is treated alike if that makes nobody wait.
         least_tick = max(self._sure_until_tick, self._earlier_tick - SAVING_GAP_TICKS - _ORDINARY_LOSS_TICKS) + 1
-        behind = {host for host, tick in self._restarted.items() if self._gone_back and tick < least_tick}
-        self._backing.settle(len(hosts) - len(self._lacking) - (len(behind) if self._lacking else 0))
+        waiting = {host for host, tick in self._restarted.items() if self._gone_back and tick < least_tick}
+        if len(hosts) - len(self._lacking) < min(2, len(hosts)):  # it and this process may have gone back together
+            waiting = set(self._restarted)
+        self._backing.settle(len(hosts) - len(self._lacking) - (len(waiting) if self._lacking else 0))
         if self._gone_back and len(self._lacking) < max(min(OTHER_COPIES, len(hosts) - 1), 1):
-            # One holder of each acknowledged record has told.
-            self._take_copies(behind | (self._restarted.keys() - self._served))
-            self._restarted, behind = {}, set()
+            self._take_copies()  # one holder of each acknowledged record has told
+            self._restarted, waiting = {}, set()
         elif not self._lacking:
             self._restarted = {}
-        self._ready = hosts - self._lacking - behind
+        self._ready = hosts - self._lacking - waiting
 
-    def _take_copies(self, doubted: set[int]) -> None:
+    def _take_copies(self) -> None:
         part, rows = self._part, np.concatenate(list(self._rows.values()))
         copies = np.sort(rows[rows["source"] == Source.COPY], order="version")
-        for host in doubted | self._lacking:
+        for host in self._restarted.keys() | self._lacking:
             own = copies[np.isin(copies["device"], ids := part.ids[part.host_rows[host]])]
-            if host in doubted:  # a silent one may still hold its epochs
+            if host in self._restarted:  # a silent one may still hold its epochs
                 own["epoch"] = own["version"] // VERSIONS_PER_EPOCH + 1
-            if host in doubted - self._served:
                 # Nobody knows its last epochs, but a controller cannot keep up a start a second.
                 spent = np.zeros(len(ids), RECALLED)
                 spent["device"], spent["epoch"] = ids, self._reached_tick // TICKS_PER_S + _SPARE_EPOCHS
