@@ -7,6 +7,7 @@ from contextlib import ExitStack, closing
 from itertools import cycle
 from typing import NamedTuple
 
+from ..aimed.stage import until
 from ..drills import outage, pause
 from ..releases import RELEASES, environment_of
 from .air import Air
@@ -138,6 +139,14 @@ def one_gone(rows):
     return [*steps, ("await_all",), ("restart", gone), ("await_all",)]
 
 
+def probed_in_vain(rows):
+    """Most neighbors freeze during a probe, so its outcome is not stored in time. The box dies as it gives that up."""
+    box, *frozen = rows[0], *rows[2:]
+    steps = [("ask", box, "release"), ("begin_engage", box), ("await_write", box), *(("freeze", row) for row in frozen)]
+    steps += [("await_problem", box), ("kill", box), *(("thaw", row) for row in frozen), ("restart", box)]
+    return [*steps, ("await_all",), ("wait", 10)]
+
+
 def upgrade(rows):
     """An earlier release wrote the settings and the disks. One box comes back on an empty one."""
     steps = [*(("cut", row) for row in rows), ("ask", rows[0], "release"), ("wait", 10)]
@@ -164,6 +173,7 @@ def agent_drills(seed):
         "agents-rolling-disks": Drill(rolling_disks(rows[:2]), lossy=False, homes=HOMES[:2], clients=0),
         "agents-full-disks": Drill(full_disks(chance, rows[:4]), homes=HOMES[:4], released=rows[:2]),
         "agents-one-gone": Drill(one_gone(rows[:4]), homes=HOMES[:4], clients=0),
+        "agents-probed-in-vain": Drill(probed_in_vain(rows[:4]), homes=HOMES[:4], clients=0),
         "agents-upgrade": Drill(upgrade(rows[:4]), homes=HOMES[:4], release=RELEASES[-1]),
         "agents-upgrade-in-turn": Drill(upgrade_in_turn(rows[:4]), homes=HOMES[:4], release=RELEASES[-1]),
     }
@@ -182,6 +192,16 @@ class Street:
 
     def begin_cut(self, row):
         self.clients.in_background(self.cut, row)
+
+    def begin_engage(self, row):
+        self.clients.in_background(self.clients.engage, row)
+
+    def await_write(self, row):
+        writes, before = self.boxes.plant.writes, len(self.boxes.plant.writes)
+        until(lambda: any(write["row"] == row for write in writes[before:]), CATCH_UP_S)
+
+    def await_problem(self, row):
+        until(lambda: "save" in str(self.clients.call(row, {}, self.boxes.newest[row])[1].get("problem")), CATCH_UP_S)
 
     def await_all(self):
         """Until every box that is up shows its record."""
