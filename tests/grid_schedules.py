@@ -6,7 +6,7 @@ The files are real. A save takes a tick, and a crash drops those that are under 
 import random
 import shutil
 from collections import Counter
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from dataclasses import replace
 from unittest import mock
 
@@ -38,6 +38,10 @@ SOLAR = {"kind": "solar", "kva": 3, "kw": 2.5, "ramp_kw_s": 2}
 BATTERY = SOLAR | {"kind": "battery", "kwh": 0.03, "soc": 0.5, "soc_min": 0.2, "soc_max": 0.9}
 WAIT_TICKS = 30
 SETTLE_TICKS = 900
+
+
+class ChangeLost(AssertionError):
+    pass
 
 
 class Machine:
@@ -122,7 +126,7 @@ class HostMachine(Machine):
             return None
         self.tick, measured = tick, self.copy.sound(GRID, measured, now_s)
         output = self.node.step(tick, 1.7e9 + now_s, measured)
-        self.copy.shown.note(measured, output.commands)
+        self.copy.shown.note(measured, output.commands, bool(output.writes))
         return output
 
 
@@ -147,16 +151,43 @@ class Schedule:
         self.installing, self.asking, self.contents = {}, {}, {}
         self.recorded, self.forgetting = np.zeros(0), False
 
-    def run(self, rounds=2):
+    @contextmanager
+    def _started(self):
         with ExitStack() as patches:
             for module in (ledger, shown, inverter_state):
                 patches.enter_context(mock.patch.object(module, "Saver", lambda *given: Saver(self.starting, *given)))
             patches.enter_context(mock.patch.multiple(install, JsonServer=mock.Mock(), _PATIENCE_S=0))
             patches.enter_context(mock.patch("fairvolt.saving.sync"))
             self._settle()
+            yield
+
+    def run(self, rounds=2):
+        with self._started():
             for number in range(rounds):
                 self._round(FAULTS[(self.seed + 3 * number) % len(FAULTS)])
         return self.done
+
+    def restore_after_one_change(self, after_ticks):
+        """A shared disk is backed up. That much later comes a change, then a power cut everywhere, then the backup."""
+        with self._started():
+            name, device = next(iter(self.devices.items()))
+            hit, old_records = (GRID, device["host"]), self.machines[device["host"]].node.records()
+            for number in hit:
+                self._back_up(number)
+            for _ in range(after_ticks):
+                self._step()
+            self.asking[name] = Request("only", device["id"], "capacity", 1.5)
+            while self.asking:
+                self._step()
+            for number in list(self.machines):
+                self._crash(number, 1)
+            for number in hit:
+                self._spoil(number, "old with a host", old_records)
+            self.forgetting = True
+            self._settle()
+
+    def _back_up(self, number):
+        shutil.copytree(self.folder / str(number), self.folder / f"old-{number}")
 
     def see_block(self, _, block):
         devices = min(block.version.shape[1], len(self.recorded))
@@ -172,7 +203,7 @@ class Schedule:
         self._work(20)
         for number in hit:
             self._work(pick.choice((0, 40)))  # a backup copies one folder after the other
-            shutil.copytree(self.folder / str(number), self.folder / f"old-{number}", dirs_exist_ok=True)
+            self._back_up(number)
         old_records = self.machines[host].node.records()
         self._work(pick.randint(40, 100))
         self.machines[GRID].full = fault == "full"
@@ -307,7 +338,8 @@ class Schedule:
         by_id = {device["id"]: device for device in self.devices.values()}
         for command in commands[commands["action"] == Action.SET]:
             if device := by_id.get(int(command["device"])):
-                assert command["version"] >= device["version"], f"{command} goes back on {device}"
+                if command["version"] < device["version"]:
+                    raise ChangeLost(f"{command} goes back on {device}")
                 content, key = command[["scale", "enrolled"]].item(), command[["device", "version"]].item()
                 assert self.contents.setdefault(key, content) == content, f"{key} has two contents"
                 assert abs(command["kvar"]) <= KVAR_SHARE * device["kva"] * command["scale"] * 1.0001 + 1e-6

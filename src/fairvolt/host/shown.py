@@ -41,8 +41,11 @@ class Shown:
             self.rows[name][at] = measured[name]
         return measured
 
-    def note(self, measured: Array, commands: Array) -> None:
-        """After each step. A measurement names the version in force, and the answer to it says what that holds."""
+    def note(self, measured: Array, commands: Array, wrote_records: bool = False) -> None:
+        """After each step. A measurement names the version in force, and the answer to it says what that holds.
+
+        The tick is saved with each copy of a record too: it shows that a disk from before that change is old.
+        """
         newer = measured["version"] > self.rows["version"][self._places(measured["device"])]
         if newer.any():
             new = measured.compress(newer)
@@ -54,7 +57,7 @@ class Shown:
                 self.rows[name][at] = answers[name]
             self._changed |= len(answers) > 0
         self._ticks_unsaved += 1
-        if self._changed or self._ticks_unsaved >= SAVING_GAP_TICKS:
+        if self._changed or wrote_records or self._ticks_unsaved >= SAVING_GAP_TICKS:
             self._saver.offer(self.rows.copy())
             self._changed, self._ticks_unsaved = False, 0
 
