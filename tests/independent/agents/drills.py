@@ -147,6 +147,14 @@ def probed_in_vain(rows):
     return [*steps, ("await_all",), ("wait", 10)]
 
 
+def retired_at_the_start(rows):
+    """A retirement waits for each box as it starts, while its inverter's own curve absorbs vars."""
+    steps = [("hold_weather",)]
+    for row in reversed(rows):
+        steps += [("kill", row), ("wait", 5), ("restart", row), ("begin_retire", row), ("await_all",), ("wait", 3)]
+    return steps
+
+
 def upgrade(rows):
     """An earlier release wrote the settings and the disks. One box comes back on an empty one."""
     steps = [*(("cut", row) for row in rows), ("ask", rows[0], "release"), ("wait", 10)]
@@ -174,6 +182,7 @@ def agent_drills(seed):
         "agents-full-disks": Drill(full_disks(chance, rows[:4]), homes=HOMES[:4], released=rows[:2]),
         "agents-one-gone": Drill(one_gone(rows[:4]), homes=HOMES[:4], clients=0),
         "agents-probed-in-vain": Drill(probed_in_vain(rows[:4]), homes=HOMES[:4], clients=0),
+        "agents-retired-at-start": Drill(retired_at_the_start(rows[:4]), homes=HOMES[:4], clients=0),
         "agents-upgrade": Drill(upgrade(rows[:4]), homes=HOMES[:4], release=RELEASES[-1]),
         "agents-upgrade-in-turn": Drill(upgrade_in_turn(rows[:4]), homes=HOMES[:4], release=RELEASES[-1]),
     }
@@ -195,6 +204,12 @@ class Street:
 
     def begin_engage(self, row):
         self.clients.in_background(self.clients.engage, row)
+
+    def begin_retire(self, row):
+        self.clients.in_background(self.clients.ask, row, "retire")
+
+    def hold_weather(self):
+        self.clients.no_new_work.set()
 
     def await_write(self, row):
         writes, before = self.boxes.plant.writes, len(self.boxes.plant.writes)
