@@ -138,7 +138,10 @@ class Poll:
             return f"{answered} of its neighbors have answered, and it needs {self._majority}"
         if self.won(self._tick):
             return "enough neighbors have answered, and it waits for the rest or for its own disk"
-        return f"too many of its neighbors have yet to catch up themselves, so it also needs one of {self._silent()}"
+        return (
+            f"too many of its neighbors have yet to catch up themselves, so it also needs one of {self._silent()}; "
+            "take a box that is gone for good out of `[neighbors]`"
+        )
 
     def admit(self) -> None:
         """Once it is won."""
