@@ -82,7 +82,9 @@ class Driver:
 
     def _hand_back(self):
         self.has_lease, self.writing, self._written = False, False, None
-        if self._write(command=None, timer_s=self._state.now.to_restore[0][2]):
+        found_s = self._state.now.to_restore[0][2]
+        is_as_found = (self._inverter.command, self._inverter.timer_s) == (None, found_s)
+        if is_as_found or self._write(command=None, timer_s=found_s):
             yield from self._save(engaged=False, to_restore=None)
 
     def _save(self, **changes):

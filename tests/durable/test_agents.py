@@ -24,7 +24,7 @@ from fairvolt.errors import InputError
 from fairvolt.host.store_sqlite import SqliteDisk
 
 RELEASED = Path(__file__).parent / "released"
-ONCE_FAILED = (499, 750, 769, 886)
+ONCE_FAILED = (499, 750, 769, 886, 5008, 20193)
 
 
 def engaged(*arguments, **options):
@@ -321,6 +321,6 @@ def test_a_seeded_fault_schedule(seed):
     assert AgentSchedule(seed).run()["engage acknowledged"]
 
 
-@pytest.mark.parametrize("seed", [*range(5), 58])
+@pytest.mark.parametrize("seed", [*range(3), 58, 254, 5003, 10790])
 def test_a_seeded_schedule_of_bad_witnesses(seed):
     assert WitnessSchedule(seed).run()["capacity acknowledged"]

@@ -178,7 +178,7 @@ class Recovery:
         return self.stage == Stage.CLAIMING and self._poll.is_doubtful
 
     def _is_forgotten(self) -> bool:
-        confirming = self.stage == Stage.CONFIRMING and self._store.may_be_replaced
+        confirming = self.stage == Stage.CONFIRMING and self._store.may_be_replaced and not self._poll.refused
         return confirming and self._poll.is_complete and not self._poll.remembers(self._last_version)
 
     def _step_confirming(self, tick: int) -> None:
