@@ -204,3 +204,8 @@ def test_the_public_feeders_import_as_written(opendss, shared, name):
 def test_the_campaigns_feeders_import_as_written(opendss, master):
     for seed in range(1, 31):
         assert_as_written(opendss, master(draw_feeder_script(Dice(seed, "feeder", [])).text), within_pu=0.001)
+
+
+@pytest.mark.parametrize("solve", ["solve snap", "Solve All"])
+def test_a_stray_word_after_solve_is_passed_over(imported, solve):
+    assert imported(LOAD, f"{solve} loadmult=0.5").load_kw == pytest.approx(750)

@@ -127,3 +127,27 @@ def test_lines_are_split_as_by_opendss_and_quoted_text_stays_whole(opendss):
         assert split(line) == theirs(line), line
         if set("\"')]}") - set(line):  # some quote is left to put it in
             assert theirs(f"a={quoted(line)} b=1") == [("a", line), ("b", "1")]
+
+
+LATERAL = """
+new line.spur phases=1 bus1=({0}) bus2=x.1 r1=0.001 x1=0.001 length=0.001
+new generator.roof phases=1 bus1=x.1 kv=7.2 kw=10
+"""
+
+
+@pytest.mark.parametrize("reduce", ["reduce", "edit energymeter.m action=r", "batchedit energymeter..* action=reduce"])
+@pytest.mark.parametrize("bus", ["mid.1 debugtrace=yes", "mid.1,us=absent", 'mid.1" us="absent'])
+def test_a_bus_is_not_pasted_into_a_command_by_a_reduction(master, home, bus, reduce):
+    with pytest.raises(InputError, match=r"line \d+: the feeder cannot be reduced .* 'mid\.1"):
+        import_feeder(master(BODY + LATERAL.format(bus), f"solve\nset reduceoption=laterals\n{reduce}"), FleetOrder())
+
+
+@pytest.mark.parametrize("reduce", ["reduce", "energymeter.m.action=reduce"])
+def test_a_feeder_of_plain_names_is_reduced(imported, reduce):
+    found = imported(BODY + LATERAL.format("mid.1"), f"solve\nset reduceoption=laterals\n{reduce}")
+    assert "x.1" not in found.scenario.buses.name
+
+
+def test_a_bus_is_not_pasted_into_a_command_by_obfuscating(imported):
+    found = imported(BODY + "new generator.roof phases=1 bus1=(end.1 us=absent) kv=7.2 kw=10\n", "obfuscate")
+    assert "end.1" in found.scenario.buses.name

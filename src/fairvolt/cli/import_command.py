@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING
 from fairvolt.errors import InputError
 from fairvolt.files import Claim
 from fairvolt.progress import Progress
-from fairvolt.scenario.model import REGULATOR_CONTROLS, RegulatorSettings
+from fairvolt.scenario.model import REGULATOR_CONTROLS, RegulatorSettings, Scenario
 from fairvolt.units import BATTERY, SOLAR
 
 if TYPE_CHECKING:
@@ -81,33 +81,43 @@ def configure(parser: argparse.ArgumentParser) -> None:
 
 def main(args: argparse.Namespace) -> int:
     from fairvolt.commissioning.preflight.checks import warn
-    from fairvolt.opendss.accuracy import compare_with_opendss
-    from fairvolt.opendss.folder import FILES, write_folder
-    from fairvolt.opendss.importer import FleetOrder, import_feeder
-    from fairvolt.opendss.zoning import with_links_across_zones, with_zones_split_at_regulators
-    from fairvolt.scenario.load import load_scenario
+    from fairvolt.opendss.apart import apart
+    from fairvolt.opendss.folder import FILES
 
     _check(args)
-    order = FleetOrder(args.solar, args.batteries, args.solar_kw, args.seed, args.place_at == "all")
-    with Claim(args.out, FILES) as claim, Progress("Importing", 100):
-        imported = import_feeder(args.master, order, args.coordinates, args.as_solar, args.day)
-        scenario = replace(imported.scenario, regulators=RegulatorSettings(args.regulators))
-        if args.band:
-            scenario = replace(scenario, band_pu=tuple(args.band))
-        if args.zones == "section":
-            scenario = with_zones_split_at_regulators(scenario)
-        if args.links == "nearest":
-            scenario = with_links_across_zones(scenario)
-        with claim.replacing() as draft:
-            write_folder(scenario, imported, draft, keep_links=args.links == "nearest")
-            scenario = load_scenario(draft)
-            cases = compare_with_opendss(scenario, imported.opened)
+    with Claim(args.out, FILES) as claim, Progress("Importing", 100), claim.replacing() as draft:
+        imported, scenario, cases = apart(lambda: _import(args, draft))
     _print_contents(imported)
     _print_errors(cases)
     sys.stdout.flush()
     warn(scenario)
     print(f"\nWrote {args.out} (a cloud), {args.out / 'noon'} (a noon step) and {args.out / 'day'} (broken cloud)")
     return 0
+
+
+def _import(args: argparse.Namespace, draft: Path) -> tuple["Imported", Scenario, list["Case"]]:
+    """Also the scenario as it was written, and its errors against OpenDSS."""
+    from fairvolt.opendss.accuracy import compare_with_opendss
+    from fairvolt.opendss.folder import write_folder
+    from fairvolt.opendss.importer import FleetOrder, import_feeder
+    from fairvolt.opendss.zoning import with_links_across_zones, with_zones_split_at_regulators
+    from fairvolt.scenario.load import load_scenario
+
+    order = FleetOrder(args.solar, args.batteries, args.solar_kw, args.seed, args.place_at == "all")
+    try:
+        imported = import_feeder(args.master, order, args.coordinates, args.as_solar, args.day)
+    except OSError as error:  # or it would pass for a failure to write
+        raise InputError(str(error)) from None
+    scenario = replace(imported.scenario, regulators=RegulatorSettings(args.regulators))
+    if args.band:
+        scenario = replace(scenario, band_pu=tuple(args.band))
+    if args.zones == "section":
+        scenario = with_zones_split_at_regulators(scenario)
+    if args.links == "nearest":
+        scenario = with_links_across_zones(scenario)
+    write_folder(scenario, imported, draft, keep_links=args.links == "nearest")
+    scenario = load_scenario(draft)
+    return replace(imported, opened=None), scenario, compare_with_opendss(scenario, imported.opened)
 
 
 def _print_contents(imported: "Imported") -> None:

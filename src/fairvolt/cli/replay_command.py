@@ -16,6 +16,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
 
 
 def main(args: argparse.Namespace) -> int:
+    from fairvolt.opendss.apart import apart
     from fairvolt.opendss.replay import replay
     from fairvolt.record.read import Record
     from fairvolt.units import TICK_S, TICKS_PER_S
@@ -24,7 +25,7 @@ def main(args: argparse.Namespace) -> int:
         raise InputError(f"--every must be from {TICK_S} to 86,400 seconds")
     record = Record(args.record)
     with record.lock(), record.progress("Replaying"):
-        found = replay(args.record, args.master, round(args.every * TICKS_PER_S))
+        found = apart(lambda: replay(args.record, args.master, round(args.every * TICKS_PER_S)))
         _print(found)
         files.write_text(args.record / "replay.json", json.dumps(found, indent=2) + "\n", "replay", set_aside=True)
     return 0 if found["confirmed"] else 1

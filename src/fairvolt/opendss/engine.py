@@ -128,6 +128,14 @@ class Engine:
             self.dss.Circuit.SetActiveBusi(index)
             yield self.dss.Bus
 
+    def buses_as_written(self) -> Iterator[str]:
+        """At each terminal of each element, with the nodes."""
+        for index in range(self.dss.Circuit.NumCktElements() if self.dss.Basic.NumCircuits() else 0):
+            try:
+                yield from self._by_index[index].BusNames
+            except UnicodeDecodeError:
+                raise self.not_utf8() from None
+
     def classes(self, parent: str) -> list[str]:
         """Those under one of OpenDSS's base classes."""
         found = []

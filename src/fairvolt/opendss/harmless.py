@@ -9,10 +9,11 @@ def _words(text: str) -> frozenset[str]:
 
 
 # Commands that take no file, option or property of an element with a user-written model.
+# Not `obfuscate` or `reduce`: they paste the names of buses into commands of their own.
 COMMANDS = _words("""
     ? _docontrolactions _initsnap _samplecontrols _solvedirect _solvenocontrol _solvepflow buildy
     calcvoltagebases capacity cleanup clear clearall close disable enable finishtimestep get init interpolate
-    makebuslist makeposseq obfuscate open reconductor reduce remove reprocessbuses reset rotate sample select
+    makebuslist makeposseq open reconductor remove reprocessbuses reset rotate sample select
     setbusxy setkvbase setloadandgenkv updatestorage
 """)
 

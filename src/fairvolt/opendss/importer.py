@@ -42,7 +42,7 @@ class FleetOrder:
 @dataclass(frozen=True)
 class Imported:
     scenario: Scenario  # in steady weather
-    opened: Opened
+    opened: Opened | None  # None once it has left the process that has the engine
     notes: list[str]
     warnings: list[str]
     day_profiles: list[DayProfile]

@@ -11,6 +11,7 @@ from pathlib import Path
 
 from fairvolt.errors import InputError
 from fairvolt.opendss import harmless
+from fairvolt.opendss.apart import now_reading
 from fairvolt.opendss.engine import UNLIMITED_A, Engine
 from fairvolt.opendss.staging import as_typed
 from fairvolt.opendss.syntax import Setting, Vocabulary, joined, quoted, split
@@ -18,6 +19,7 @@ from fairvolt.opendss.syntax import Setting, Vocabulary, joined, quoted, split
 _PADDING = "\0\x1a"  # what old editors leave at the end of a line or a file
 _SHAPES = ("loadshape", "tshape", "priceshape", "growthshape", "spectrum")  # a snapshot does not need their data
 _VARIABLE = re.compile(r"""(?<![^ \t,=|(\[{"'])@[^ \t,=|)\]}"'.^]+""")
+_ENDS_A_VALUE = re.compile(r"""[\s,="'()\[\]{}]""")
 _ARRAY_FILES = Vocabulary(["file", "dblfile", "sngfile"])
 _SERIES = {"da": "daily", "du": "dutycycle", "p": "peakday", "t": "time", "y": "yearly"}  # by how their names begin
 _DEEPEST = 100  # of scripts within scripts, and of variables within variables
@@ -60,6 +62,7 @@ class Script:
             commented = commented or line.startswith("/*")
             if not commented and (settings := split(line)):
                 self._line = number
+                now_reading(path, number)
                 try:
                     self._carry_out([(name, self._expanded(value)) for name, value in settings])
                 except _Located:
@@ -68,6 +71,7 @@ class Script:
                     raise _Located(f"{path}, line {number}: {error}") from None
             commented = commented and "*/" not in line
         self._reading.pop()
+        now_reading(None)
 
     def _expanded(self, value: str) -> str:
         for _ in range(_DEEPEST):
@@ -105,7 +109,7 @@ class Script:
             case "set":
                 self._set(rest)
             case "solve" | "solveall":
-                self._set([(name, value) for name, value in rest if name or value.lower() != "all"])
+                self._set([(name, value) for name, value in rest if name])
                 self._solve()
             case "estimate" | "allocateloads":  # the first also exports
                 self._send("allocateloads")
@@ -116,6 +120,9 @@ class Script:
                         self._send(f"{command} {self._stage.copy(found)}")
                     else:
                         self.missing_coordinates.append(as_typed(name))
+            case "reduce":
+                self._require_plain_buses()
+                self._send(f"reduce {joined(rest)}")
             case "?" | "get":
                 self._send(f"{command} {joined(rest)}")
                 self._variables["@result"] = self._engine.result().decode("latin-1")
@@ -140,8 +147,10 @@ class Script:
     def _edit(self, head: str, kind: str, settings: list[Setting], element: str | None = None) -> None:
         if kind not in self._properties:
             self._properties[kind] = Vocabulary(self._engine.property_names(kind))
-        if kind in _SHAPES and element is None:
+        if kind in (*_SHAPES, "energymeter") and element is None:
             element = self._engine.active_name().decode("latin-1")
+            if kind == "energymeter":  # the check of a reduction makes other elements active
+                head = f"edit {quoted(f'{kind}.{element}')}"
         subject, passed = (kind, (element or "").lower()), []
         # The variables of an element's dynamic equations are set as if they were properties.
         self._has_equations |= kind == "dynamicexp"
@@ -163,13 +172,21 @@ class Script:
             return self._staged(subject, name, value)
         if name == "action":
             actions = () if subject in self._without_data else harmless.ACTIONS.get(subject[0], ())
-            return next((action for action in actions if action[0] == value[0].lower()), None)
+            action = next((action for action in actions if action[0] == value[0].lower()), None)
+            if action == "reduce":
+                self._require_plain_buses()
+            return action
         if name in harmless.LIBRARY_PROPERTIES:
             if value.lower() != "none":
                 raise InputError("fairvolt does not load user-written models; use a built-in one")
         elif name not in harmless.IDLE_PROPERTIES:
             raise InputError(f"fairvolt does not know the property {name!r} to be harmless, so it does not pass it on")
         return None
+
+    def _require_plain_buses(self) -> None:
+        """A reduction moves generators by commands into which it pastes their new buses, unquoted."""
+        for bus in filter(_ENDS_A_VALUE.search, self._engine.buses_as_written()):
+            raise InputError(f"the feeder cannot be reduced with the spaces or punctuation in its bus {bus!r}")
 
     def _with_file_staged(self, subject: tuple[str, str], array: str) -> str | None:
         """An array may name a file in place of its values."""

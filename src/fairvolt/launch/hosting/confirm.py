@@ -6,9 +6,10 @@ from pathlib import Path
 import numpy as np
 
 from fairvolt.audit.plant import Plant
-from fairvolt.errors import InputError
+from fairvolt.errors import CutShort, InputError
 from fairvolt.grid.weather import Weather
 from fairvolt.launch.hosting.trial import Figures, Instant
+from fairvolt.opendss.apart import apart
 from fairvolt.opendss.engine import NoSolution
 from fairvolt.opendss.twin import Twin
 from fairvolt.scenario.model import Scenario
@@ -31,15 +32,18 @@ def confirm(scenario: Scenario, trial: Figures, master: Path | None) -> Confirma
     """`scenario` has the trial's fleet."""
     plant = Plant(scenario)
     try:
-        twin = Twin(scenario, master)
-        error_pu = _solve(plant, twin, trial.worst_voltage)
-        if trial.worst_loading is None or trial.loads is None:
-            return Confirmation(error_pu)
-        error_pu = max(error_pu, _solve(plant, twin, trial.worst_loading))
+        return apart(lambda: _compared(plant, Twin(scenario, master), trial))
     except NoSolution:
         return Confirmation(why_not="OpenDSS finds no solution")
-    except InputError as error:
+    except (InputError, CutShort) as error:
         return Confirmation(why_not=str(error))
+
+
+def _compared(plant: Plant, twin: Twin, trial: Figures) -> Confirmation:
+    error_pu = _solve(plant, twin, trial.worst_voltage)
+    if trial.worst_loading is None or trial.loads is None:
+        return Confirmation(error_pu)
+    error_pu = max(error_pu, _solve(plant, twin, trial.worst_loading))
     worst = trial.loads.peak.argmax()
     theirs = twin.loading(str(trial.loads.name[worst]))
     return Confirmation(error_pu, float(abs(theirs - trial.loads.peak[worst]) / max(theirs, 0.01)))
