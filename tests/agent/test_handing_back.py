@@ -253,3 +253,18 @@ def test_it_knows_when_its_command_has_lapsed_in_an_inverter_that_gives_no_readi
     box.server.quirks, box.bench.sun = box.server.quirks._replace(**fault), 0
     eventually(lambda: box.driver.commands_lapsed)
     assert not box.server.get(123, "VArPct_Ena")
+
+
+def test_nothing_is_handed_back_while_the_engagement_may_yet_be_stored(box):
+    box = box(SOLAR_ROW, Quirks())
+    save, timers_s = box.state.save, []
+
+    def time_out_twice(**changes):
+        if changes.get("engaged") and len(timers_s) < 2:
+            timers_s.append(box.server.get(*TIMER))
+            raise TimeoutError("too few of its neighbors have stored it")
+        save(**changes)
+
+    box.state.save = time_out_twice
+    assert box.engage() == ""
+    assert box.written("WMaxLimPctRvrtTms") == timers_s[1:] == [box.settings.inverter.revert_s]

@@ -49,6 +49,10 @@ class _Cancelled(Exception):
     pass
 
 
+class _Closed(Exception):
+    """Ends the cycle with nothing handed back."""
+
+
 class _Unit(NamedTuple):
     inverter: Inverter
     controls: Controls
@@ -119,6 +123,8 @@ class Driver:
             try:
                 self.problem = noted(self._cycle(), self.problem)
                 failures_in_a_row = 0
+            except _Closed:
+                break
             except (InverterError, OSError) as error:
                 self.failures, failures_in_a_row = self.failures + 1, failures_in_a_row + 1
                 self.problem = noted(cause(error), self.problem)
@@ -318,7 +324,7 @@ class Driver:
         """It probes once for each time that it is asked, whatever goes wrong: a probe writes to flash."""
         try:
             probed = self._probe(self._discover())
-            self._state.save(engaged=True, **probed._asdict())
+            self._store_engagement(probed)
             log("engaged", **probed._asdict())
         except (Unfit, InverterError, OSError) as reason:
             self.refusal = cause(reason)
@@ -330,6 +336,17 @@ class Driver:
         finally:
             self._note_command()
             self.probe_wanted = False
+
+    def _store_engagement(self, probed: Probed) -> None:
+        """A save that has timed out may still count at a later start, so until a release nothing is handed back."""
+        while not self.release_wanted:
+            try:
+                return self._state.save(engaged=True, **probed._asdict())
+            except TimeoutError as error:
+                self.problem = noted(cause(error), self.problem)
+            if self._closed.is_set():
+                raise _Closed
+        raise _Cancelled
 
     def _probe(self, unit: _Unit) -> Probed:
         (inverter, controls, ratings), allowed = unit, self.allowed

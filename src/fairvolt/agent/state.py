@@ -59,7 +59,7 @@ class ReplicatedState:
             saved.result(_SAVE_S)
         except TimeoutError:
             if saved.cancel():
-                raise OSError("too few of its neighbors have stored it") from None
+                raise TimeoutError("too few of its neighbors have stored it") from None
 
     def begin_saving(self, **changes: Any) -> Future[None]:
         if len(note := replace(self.now, **changes).note()) > NOTE_LIMIT_BYTES:
