@@ -14,6 +14,7 @@ from fairvolt.host.inbox import Inbox
 from fairvolt.host.shown import Shown
 from fairvolt.signals import COMMAND, MEASUREMENT, Action
 from fairvolt.wire.datagram import Datagram, Kind
+from fairvolt.wire.recall import Source
 
 CUT = Record(7, 2001, 0.5, True, 0.0)
 
@@ -70,3 +71,11 @@ def test_a_grid_process_that_runs_past_seconds_again_is_noticed():
     for tick, gone_back in ((300, set()), (295, set()), (130, {7})):
         inbox.put(Datagram(Kind.MEASUREMENTS, 7, 0, 0, tick, 1, 0, bytes(MEASUREMENT.itemsize)), 0)
         assert inbox.gone_back == gone_back
+
+
+def test_a_host_knows_that_it_has_run_even_if_the_tick_is_the_one_on_its_disk(tmp_path):
+    with closing(Shown(tmp_path / "inverters.npz", lambda: None)) as shown:
+        measured = see_cut(shown)
+    with closing(Shown(tmp_path / "inverters.npz", lambda: None)) as shown:
+        shown.sound(measured[1:])
+        assert shown.recalled()["source"].tolist() == [Source.STORED, Source.SEEN]

@@ -25,7 +25,7 @@ class Shown:
     def __init__(self, path: Path, saved: Callable[[], None]) -> None:
         found = nameplates.recover(path)
         self.rows = found.nameplates if found else np.zeros(0, SHOWN)  # ascending by device
-        self._path, self._stored_ticks = path, self.rows[["device", "tick"]].copy()
+        self._path, self._sources = path, np.full(len(self.rows), Source.STORED, np.uint8)
         self._saver = Saver(self._save, self.rows.copy(), log_failure, saved)
         self._changed, self._ticks_unsaved = False, 0
 
@@ -39,6 +39,7 @@ class Shown:
         self._changed |= bool((measured["epoch"] > self.rows["epoch"][at]).any())
         for name in ("epoch", "start", "in_kwh", "out_kwh", "tick"):
             self.rows[name][at] = measured[name]
+        self._sources[at] = Source.SEEN
         return measured
 
     def note(self, measured: Array, commands: Array, wrote_records: bool = False) -> None:
@@ -63,9 +64,7 @@ class Shown:
 
     def recalled(self) -> Array:
         rows = np.zeros(len(self.rows), RECALLED)
-        rows[list(SHOWN.names or ())], rows["source"] = self.rows, Source.SEEN
-        at = self.rows["device"].searchsorted(self._stored_ticks["device"])
-        rows["source"][at[rows["tick"][at] == self._stored_ticks["tick"]]] = Source.STORED
+        rows[list(SHOWN.names or ())], rows["source"] = self.rows, self._sources
         return rows
 
     def has_synced(self, record: Record) -> bool:
@@ -84,7 +83,8 @@ class Shown:
         if len(unknown := np.setdiff1d(devices, self.rows["device"])):
             new = np.zeros(len(unknown), SHOWN)
             new["device"] = unknown
-            self.rows = np.insert(self.rows, self.rows["device"].searchsorted(unknown), new)
+            at = self.rows["device"].searchsorted(unknown)
+            self.rows, self._sources = np.insert(self.rows, at, new), np.insert(self._sources, at, Source.SEEN)
         return self.rows["device"].searchsorted(devices)
 
     def _save(self, rows: Array) -> None:
