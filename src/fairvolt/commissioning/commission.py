@@ -10,7 +10,7 @@ from fairvolt.commissioning.holding import study_holding
 from fairvolt.commissioning.margins import commission_margins, commission_wards
 from fairvolt.commissioning.mistakes import as_recorded, miscount_hops
 from fairvolt.commissioning.radio import survey_radio
-from fairvolt.commissioning.sections import commission_sections, guardians
+from fairvolt.commissioning.sections import commission_sections
 from fairvolt.control.settings import NOBODY, Fleet, blank_settings
 from fairvolt.grid import hardware
 from fairvolt.grid.distance import allowance_pu
@@ -90,14 +90,13 @@ def _study_wires(scenario: Scenario, network: Network, settings: Array) -> None:
     high = np.array([unloaded, -sag, rise, -segments[1], -segments[0]])
     terms = np.array([low, high])
     own, by_bus = np.moveaxis(network.at_devices(terms), -1, 0), np.moveaxis(terms, -1, 0)
-    nearest = guardians(scenario, settings["enrolled"])
     section = np.zeros(len(devices), int)
     if isinstance(network, UnbalancedNetwork) and len(network.circuit.regulators):
         section = network.ideal_regulators.holder()[devices.bus]
     zone, (a, b) = devices.zone, scenario.links.T
     links = scenario.links[(zone[a] == zone[b]) & (section[a] == section[b])]
     settings["lead_pu"] = _leads(links, own)
-    worst_bus = commission_margins(scenario, settings, by_bus, own, nearest)
+    worst_bus = commission_margins(scenario, settings, by_bus, own)
     commission_wards(scenario, settings, links, own, kw, kvar, by_bus[worst_bus, [0, 1]])
     commission_districts(scenario, settings, worst_bus)
 
