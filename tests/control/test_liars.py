@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from known_faults import assert_kept, still_broken
+from known_faults import assert_kept
 from zone_runs import device_at, host_devices, needing, play, zone
 
 from fairvolt.signals import Why
@@ -100,9 +100,8 @@ def test_a_host_that_restarts_an_hour_off_does_not_wipe_the_plan(sunny, hosts, b
     assert (run[30:].common > -1).all() and (run[30:].common < -0.5).all()
 
 
-@still_broken("it droops on its stuck reading for too long before it rejoins its group")
 def test_a_stuck_meter_that_is_polled_and_stepped_is_found_out_before_it_spills_the_sun():
     world = needing(-0.5, zone(60, step_pu=0.1 / 240, poll_s=1.0, dead_s=0.5, lag_s=2.2))
     run = play(world, 70, [sensor(world, 1, 1, "stuck", 1.052)])
     assert run[40:].common.min() >= -1
-    assert_kept(run.summary, "fairness: unfair")
+    assert_kept(run.summary)

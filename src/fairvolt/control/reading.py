@@ -102,10 +102,11 @@ class Reading(RowState):
         self.seeing = np.zeros(count, bool)
         self._last_pu = np.ones(count, np.float32)
         self._before_pu = np.ones(count, np.float32)
-        self._last_applied = np.zeros(count, np.float32)
+        self._last_applied, self._shown = np.zeros((2, count), np.float32)
         self._helped_pu = np.zeros(count, np.float32)  # by its zone, when its reading last changed
         self._unmoved_s = np.zeros(count, np.float32)  # since the reading should have
         self._delay_s = settings["lag_s"] + settings["dead_s"]
+        self._showing_rate = TICK_S / (self._delay_s + np.float32(TICK_S))
         self._noisy = settings["noise_pu"] > 0
         self._margins = _Margins(settings)
         self._ward_terms_pu = settings["ward_margin_pu"].copy()
@@ -146,7 +147,10 @@ class Reading(RowState):
 
     def _find_stuck(self, repeated: Array, applied: Array) -> None:
         """A quick, fine meter has no honest reason to repeat itself. Any other has none once its zone has moved far."""
-        meter, helped_pu = self.meter, self.swing.voltage_pu(applied)
+        # A reading shows what slow inverters have done by now, which may be far less than they have been asked.
+        self._shown += (applied - self._shown) * self._showing_rate
+        self._shown *= abs(self._shown) > 1e-6  # subnormal numbers are slow
+        meter, helped_pu = self.meter, self.swing.voltage_pu(self._shown)
         fine = (meter.poll_s < 1.5 * TICK_S) & (meter.step_pu < 1e-4)
         self.stuck = repeated & fine & (self.stuck | self._noisy | (abs(applied - self._last_applied) > 0.01))
         np.copyto(self._helped_pu, helped_pu, where=~repeated)
