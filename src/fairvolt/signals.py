@@ -73,7 +73,7 @@ class Why(IntEnum):
     RECHARGING = 7  # the group returns its batteries to their starting charge
     WAITING = 8  # for its epoch or its record
     RETIRED = 9  # not enrolled
-    DISOBEYED = 10  # its inverter gave no vars, or the opposite ones, so it is left at neutral
+    DISOBEYED = 10  # its inverter gave no vars, or the opposite ones, so it is asked for kW alone
     # A member switch shows why it stepped, from when it asks for the step until 10 s later.
     AT_LIMIT = 11  # a customer of its section was at a limit, or soon would be
     RELIEVING = 12  # to take over from the inverters, or to win back its margin

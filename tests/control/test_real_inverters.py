@@ -4,10 +4,12 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from known_faults import assert_kept, still_broken
 from zone_runs import needing, play, zone
 
 from fairvolt.commissioning.commission import commission
 from fairvolt.control.rules import DEFAULT_RULE
+from fairvolt.signals import Why
 from fairvolt.simulation.region_run import RegionRun, VirtualCluster
 
 USUAL = {"step_pu": 0.1 / 240, "poll_s": 1.0, "dead_s": 0.5, "lag_s": 2.2}
@@ -32,7 +34,7 @@ def test_the_worst_meters_do_not_make_a_zone_hunt(meter, declared):
 
 
 @pytest.mark.parametrize("kvar_gain", [0, -1], ids=["dead", "reversed"])
-def test_an_inverter_that_disobeys_is_left_at_neutral_and_says_so(kvar_gain):
+def test_an_inverter_that_disobeys_is_asked_for_no_vars_and_says_so(kvar_gain):
     world = needing(-0.5, zone(20))
     world = replace(world, devices=replace(world.devices, kvar_gain=np.where(np.arange(20) == 7, kvar_gain, 1.0)))
     cluster = VirtualCluster(world, DEFAULT_RULE, np.zeros(20, int), 1)
@@ -52,3 +54,21 @@ def test_a_polled_battery_never_passes_its_floor(hardware):
     left, room = (run.soc - fleet.soc_min)[:, run.batteries], (fleet.soc - fleet.soc_min)[run.batteries]
     assert "safety" not in run.broken and left.min() >= -1e-6
     assert left[-1].sum() < room.sum() / 2
+
+
+def with_gain(world, row, kvar_gain):
+    gains = np.where(np.arange(len(world.devices)) == row, kvar_gain, 1.0)
+    return replace(world, devices=replace(world.devices, kvar_gain=gains))
+
+
+def test_a_battery_that_gives_no_vars_still_gives_its_share_of_power():
+    world = needing(0.6, zone(20))
+    row = np.flatnonzero(world.devices.kwh > 0)[0]
+    run = play(with_gain(world, row, 0), 50)
+    assert run.why[-1, row] == Why.DISOBEYED and run.p_kw[-1, row] > 0
+    assert_kept(run.summary)
+
+
+@still_broken("a controller does not make up for an inverter that gives a tenth less than it is asked")
+def test_an_inverter_with_a_small_error_of_gain_does_its_share():
+    assert_kept(play(with_gain(needing(0.6, zone(20)), 7, 0.9), 40).summary, "fairness: unfair")

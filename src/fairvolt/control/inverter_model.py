@@ -106,7 +106,7 @@ class Stopping(RowState):
 
 
 class Obedience(RowState):
-    """Notices an inverter that gives no vars, or the opposite ones. It is left at neutral, and tried again later."""
+    """Notices an inverter that gives no vars, or the opposite ones. It is asked for none, and tried again later."""
 
     def __init__(self, settings: Array) -> None:
         self._telling_kvar = _TELLING_SHARE * KVAR_SHARE * settings["kva"]
@@ -116,7 +116,7 @@ class Obedience(RowState):
         self._ignored_s, self._retry_in_s = np.zeros((2, len(settings)), np.float32)
 
     def step(self, measured: Array) -> Array:
-        """The rows that are not to be driven."""
+        """The rows that are to be asked for no vars."""
         asked_kvar, given_kvar = measured["cmd_kvar"].copy(), measured["q_kvar"]
         short = given_kvar * asked_kvar < np.float32(_OBEYED_SHARE) * asked_kvar * asked_kvar
         self._ignored_s *= short
