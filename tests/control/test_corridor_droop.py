@@ -88,3 +88,27 @@ def test_on_the_curve_a_ratio_of_the_other_sign_is_added_and_does_not_replace_it
     curve, _ = Bench().hold(1.04, 20, on_curve=~NO)
     assert curve < -0.3
     assert Bench().hold(1.04, 20, common=0.01, on_curve=~NO)[0] == pytest.approx(curve + 0.01, abs=0.01)
+
+
+def test_when_a_silence_ends_it_eases_from_its_curve_to_a_stale_plan():
+    bench = Bench()
+    on_curve, _ = bench.hold(0.96, 10, hearing=False)
+    assert on_curve > 0.5 and bench.hold(0.96, 0.2)[0] == pytest.approx(on_curve, abs=0.1)
+    assert bench.hold(0.96, 20) == (0, State.RESTING)
+
+
+def test_on_the_curve_a_push_does_not_quicken_while_the_voltage_follows():
+    def pushed(voltages_pu):
+        bench = Bench()
+        bench.droop._swing_pu[:] = 0.3
+        bench.hold(1.049, 10, on_curve=~NO)
+        return [bench.hold(v_pu, 0.1, on_curve=~NO)[0] for v_pu in voltages_pu][-1]
+
+    assert pushed(np.linspace(1.075, 1.052, 50)) > -1.3 > pushed(np.full(50, 1.052))
+
+
+def test_once_settled_the_fallback_follows_no_drift_until_its_bus_is_at_the_limit():
+    bench = Bench()
+    settled = bench.hold(0.985, 20, hearing=False)[0]
+    drifted = [bench.hold(v_pu, 1, hearing=False)[0] for v_pu in np.arange(0.985, 0.9505, -0.001)]
+    assert drifted[30] == settled and drifted[-1] > 0.5

@@ -1,16 +1,19 @@
 """What a source, or a regulator that keeps its own settings, lets a zone do for each device in the long run."""
 
+from copy import copy
+
 import numpy as np
 
 from fairvolt.control.reading import HIGH
 from fairvolt.grid.network import Network
 from fairvolt.grid.unbalanced.network import UnbalancedNetwork
 from fairvolt.scenario.model import Scenario
-from fairvolt.units import RATIO_LIMIT, SOLAR, Array
+from fairvolt.units import KVAR_SHARE, RATIO_LIMIT, SOLAR, Array
 
 _HELD_PU = 0.005  # as the promises define "held upstream"
 _DOUBT_PU = 0.002
 _LIGHT_LOAD, _FULL_LOAD = 0.25, 1.0
+_WOUND_PU = 0.1  # half of a usual regulator's range
 _WORTH_A_FIGHT = 0.3  # of the zone's largest swing: a lasting swing this large is worth the taps that it sets off
 
 
@@ -27,6 +30,8 @@ def study_holding(scenario: Scenario, network: Network, settings: Array, kw: Arr
     settings["most_absorbed"] = np.where(held, behind, RATIO_LIMIT)
     if not behind.any():
         return
+
+    settings["vars_backfire"] = scenario.regulators.control == "own" and _vars_backfire(scenario, network)
 
     # The least strain that the zone can give it without taps that take the gain back, or only by a fight worth having.
     nothing, every_bus = np.zeros(len(devices)), np.ones(len(scenario.buses))
@@ -51,3 +56,17 @@ def _lowered_at_limit_pu(scenario: Scenario, network: UnbalancedNetwork, kw: Arr
         response_pu = network.held_response(kw[:2].sum(axis=0) * inside, kvar[:2].sum(axis=0) * inside)
         lowered_pu[inside] = network.at_devices(response_pu)[inside]
     return lowered_pu
+
+
+def _vars_backfire(scenario: Scenario, network: UnbalancedNetwork) -> bool:
+    """At a light noon, all the vars leave customers high, and wind the switches up to where a crash is far worse."""
+    devices, customers, every_bus = scenario.devices, scenario.buses.watched, np.ones(len(scenario.buses))
+    weather = _LIGHT_LOAD * every_bus, scenario.source_pu * every_bus
+    sun_kw = np.minimum(devices.sun_kw(1.0), devices.kva)
+    kvar = np.minimum(KVAR_SHARE * devices.kva, devices.kvar_absorb)
+    idle = network.at_rest(sun_kw, 0 * kvar, *weather)
+    absorbing, crashed = network.at_rest(sun_kw, -kvar, *weather, idle.switches), copy(network)
+    crashed.switches = absorbing.switches
+    wound_pu = crashed.voltages(sun_kw, 0 * kvar, *weather)[customers].max() - idle.v_pu[customers].max()
+    closes = (absorbing.switches > idle.switches)[network.circuit.capacitors["switch"]].any()
+    return bool(closes and wound_pu > _WOUND_PU and absorbing.v_pu[customers].max() > scenario.band_pu[1])

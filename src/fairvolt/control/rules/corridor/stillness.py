@@ -1,0 +1,31 @@
+"""When a silent lane holds its ratio. It cannot tell a drift of the weather from what its neighbors do.
+
+So it follows its curve only after what is surely weather, and while a bus in its care is at the limit.
+"""
+
+import numpy as np
+
+from fairvolt.control.reading import Reading
+from fairvolt.control.rows import RowState
+from fairvolt.control.rule import View
+from fairvolt.units import Array
+
+_FOLLOWS_S = 14.0  # the promise allows 20 s to settle
+_JUMP_PU = 0.0105  # in one reading
+_SUN_CHANGE = 0.02
+_NEEDY_PU, _RELIEVED_PU = 0.048, 0.045
+
+
+class Stillness(RowState):
+    def __init__(self, count: int) -> None:
+        self._stirred_s, self._sun = np.zeros((2, count), np.float32)  # how long it had been silent then, and its sun
+        self._needy = np.zeros(count, bool)
+
+    def step(self, reading: Reading, view: View, at: Array, new: Array) -> Array:
+        """Which of these lanes hold still. For those that are `new`, the silence has only just begun."""
+        stirred = new | (abs(view.sun[at] - self._sun[at]) > _SUN_CHANGE)
+        stirred |= abs(reading.step_pu[at]) > _JUMP_PU + reading.meter.step_pu[at]
+        lanes = at[stirred]
+        self._stirred_s[lanes], self._sun[lanes] = view.silent_s[lanes], np.nan_to_num(view.sun[lanes])
+        self._needy[at] = reading.strain_pu[at].max(axis=1) > np.where(self._needy[at], _RELIEVED_PU, _NEEDY_PU)
+        return (view.silent_s[at] - self._stirred_s[at] > _FOLLOWS_S) & ~self._needy[at]

@@ -1,0 +1,28 @@
+"""A silent device among others that are not, and the end of a silence."""
+
+import pytest
+from known_faults import assert_kept
+from zone_runs import device_at, needing, play, turning_mild, zone
+
+
+@pytest.mark.parametrize("need", [0.9, -0.9])
+def test_a_silent_device_holds_still_while_its_neighbors_let_go(need):
+    world = needing(need, zone(100, swing_error=3))  # with an overrated swing they let go slowly
+    silence = {"at_s": 40, "kind": "silence", "devices": [device_at(world, 1)]}
+    run = play(world, 160, [silence, {"at_s": 45, "kind": "source", "to": world.source_pu + need * 0.05}])
+    assert abs(run[65:].common[0] - run.common[-1]) > 0.4 and run.summary["promises"]["fallback"]["exercised"]
+    assert_kept(run.summary)
+
+
+def test_a_silent_zone_lets_go_after_a_step_of_the_weather():
+    run = play(needing(0.5, zone(30)), 60, [{"at_s": 0, "kind": "silence"}, *turning_mild(35)])
+    assert run[25:35].ratio.max() > 0.5 and not run[55:].ratio.any()
+    assert_kept(run.summary)
+
+
+def test_a_silent_zone_still_holds_the_band_through_a_drift():
+    world = needing(0.1, zone(30))
+    sag = {"at_s": 25, "kind": "source", "to": world.source_pu - 0.025, "over_s": 50}
+    run = play(world, 90, [{"at_s": 0, "kind": "silence"}, sag])
+    assert run.ratio[-1].mean() > run[:25].ratio[-1].mean() + 0.1
+    assert_kept(run.summary)

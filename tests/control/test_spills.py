@@ -1,0 +1,35 @@
+"""A spill that the weather has made needless ends within the 30 s that the promises allow."""
+
+import pytest
+from known_faults import assert_kept, still_broken
+from zone_runs import needing, play, zone
+
+from fairvolt.control.rules import DEFAULT_RULE
+from fairvolt.launch.campaign.run import run_seed
+
+
+def relieved(devices, need, by_pu, over_s, **inverters):
+    world = needing(need, zone(devices, **inverters))
+    return play(world, 90, [{"at_s": 25, "kind": "source", "to": world.source_pu - by_pu, "over_s": over_s}])
+
+
+@pytest.mark.parametrize(("devices", "need", "by_pu", "over_s"), [(80, -1.6, 0.04, 20), (150, -1.8, 0.06, 10)])
+def test_a_deep_spill_ends_in_time_after_a_gradual_relief(devices, need, by_pu, over_s):
+    run = relieved(devices, need, by_pu, over_s)
+    assert run[15:25].common.max() < -1.5
+    assert_kept(run.summary)
+
+
+@still_broken("a zone that is too wide for its plan to end a spill in time takes it back at once")
+def test_a_wide_zone_ends_a_spill_in_time_and_stays_fair():
+    assert_kept(relieved(400, -1.7, 0.05, 20).summary, "fairness: unfair")
+
+
+@still_broken("an island goes on with the spill that a bus beyond the cut has asked for")
+def test_an_island_ends_a_spill_that_it_has_only_heard_of():
+    assert_kept(run_seed(311988, DEFAULT_RULE, "brief").summary, "harm: needless curtailment")
+
+
+@still_broken("after reversals in a zone of thousands, a spill is taken back when fairness is already due")
+def test_a_reset_from_before_a_shock_does_not_prolong_a_spill():
+    assert_kept(run_seed(320017, DEFAULT_RULE, "brief").summary, "fairness: unfair")
