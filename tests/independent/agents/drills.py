@@ -1,5 +1,6 @@
 """What is done to the street in each drill, and performing it."""
 
+import gc
 import json
 import random
 import time
@@ -274,6 +275,8 @@ def perform_on_agents(drill, work, seed, options=()):
     environment = environment_of(drill.release, work)
     ports = prepare(work, drill.homes, drill.pace, seed, options, environment)
     with ExitStack() as held:
+        gc.disable()  # a collection over all that was noted would hold the plant up
+        held.callback(gc.enable)
         plant = held.enter_context(closing(Plant(work / "as-built", drill.homes, drill.pace)))
         air = held.enter_context(closing(Air(plant.loop, len(ports), seed))) if drill.lossy else None
         boxes = held.enter_context(closing(Boxes(work, ports, plant, air, seed, environment)))
