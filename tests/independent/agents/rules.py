@@ -18,6 +18,7 @@ ROUNDING = 0.001  # of a rating: a register holds whole watts
 MOST_LAG_S = 0.5  # of the plant behind the clock
 JITTER_S = 0.25  # between a controller's tick and its write
 FENCED_EXIT = 3
+TAKE_BACK_S = 2
 LAPSES = "a command outlives its controller by the revert time and no longer"
 RAMP, FIRST_RAMP = "ramp", "ramp from the output after a restart"
 
@@ -76,6 +77,9 @@ class Box:
         """Whether it only puts back as found what its sender's last write, in flight, changed after a release."""
         last = [each for each in self.writes if each["start"] == write["start"] and each["t_s"] < write["t_s"]][-1:]
         if not (last and last[0] in self.in_flight and set(write["points"]) <= set(last[0]["points"])):
+            return False
+        is_value = any(point in control.values for control in CONTROLS for point in write["points"])
+        if is_value or write["t_s"] - last[0]["t_s"] > TAKE_BACK_S:  # a value alone puts nothing in force
             return False
         as_found = self.seen["as_found"][self.row]
         restored = all(write["after"][point] == as_found[point] != last[0]["after"][point] for point in write["points"])
