@@ -178,7 +178,7 @@ class Box:
 
     def engagement(self):
         expect = self.verdicts.expect
-        with_modes = [c for c in self.calls if "mode" in c["answer"] and c["answer"].get("state") != "recovering"]
+        with_modes = [c for c in self.calls if c["answer"].get("mode", "recovering") != "recovering"]
         for kind, mode in ("release", "watching"), ("engage", "engaged"):
             for from_s, until_s in self._spans(kind):
                 self.verdicts.sums[f"{kind}s"] += from_s > -inf
