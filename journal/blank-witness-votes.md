@@ -27,6 +27,7 @@ Tests: `tests/durable/test_witnesses.py`, and `WitnessSchedule`.
 - Copies to a witness that was not yet admitted used up the radio's budget, and starved the very poll that would admit it (seed 499). Polls may now overdraw it.
 - A thawed twin still called itself a caught-up witness, and gave a neighbor its old record (seed 58). While it doubts its own epoch it now says so.
   One that ran on in an island has no doubt (seed 254), so a box with no other witness waits until that one has confirmed its epoch.
+- A start admitted an empty witness, lost the only holder before the fetch, and then trusted that witness in its next claim (seed 30039). An admission now ends with a claim that came to nothing.
 - A box that its witness had just refused said for a tick that it was forgotten (seed 20193).
 - The schedules' stand-in driver wrote a hand-back that changed nothing, which the real one does not (seed 10790).
 - A start waited 30 s for neighbors that could not admit it. It now waits 5 s for a briefing to begin.

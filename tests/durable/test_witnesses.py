@@ -7,6 +7,8 @@ pytest.importorskip("sunspec2", reason="needs fairvolt[sunspec]")
 
 from drill_agents import Street, copy_of
 
+from fairvolt.control.registry.recovery import Stage
+
 PAIR, LINE, STAR = [(0, 1)], [(0, 1), (1, 2)], [(0, 1), (1, 2), (1, 3), (1, 4)]
 
 
@@ -41,6 +43,22 @@ def test_a_witness_that_has_forgotten_a_cut_completes_no_majority(count, disk):
     street.run(20)
     assert f"also needs one of {[*holders]}" in street.status(0)["problem"]
     street.broken_links = []
+    street.settle()
+
+
+def test_a_start_whose_only_holder_goes_down_before_the_fetch_waits_for_it():
+    street, _ = street_and_old_disks(4)
+    street.broken_links = [{0, 3}]
+    street.ask(0, "capacity", scale=0.5)
+    for device in (0, 1):
+        restart(street, device, "lost")
+    street.broken_links, registry = [], street.serving[0].node.registry
+    street.run(0.1)
+    street.run_until(lambda: registry.recovery.stage == Stage.FETCHING, 20)
+    street.kill(2)
+    street.run(30)
+    assert "also needs one of [2]" in street.status(0)["problem"]
+    street.start(2)
     street.settle()
 
 

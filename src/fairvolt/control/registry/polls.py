@@ -54,6 +54,10 @@ class Witnesses:
         start.caught_up |= caught_up and (start.admitted or not start.replaced)
         return is_new
 
+    def revoke_admissions(self) -> None:
+        for start in self.starts.values():
+            start.admitted = False
+
     def start_behind(self, answer: Message) -> Start:
         return self.starts[answer.host, start_of(answer)]
 

@@ -82,6 +82,8 @@ class Recovery:
 
     def claim(self, above: int = 0) -> None:
         device = self._context.device
+        if epoch_of(self.record.version) < self.epoch:  # it may not have what those whom it admitted have forgotten
+            self._witnesses.revoke_admissions()
         self.epoch = max(self.epoch, above, epoch_of(self._store.highest(device, device))) + 1
         self._claim = claim(device, self.epoch, self._nonce)
         question = Message(MessageType.CLAIM, device, self._claim.version, body=self._claim.encode())
