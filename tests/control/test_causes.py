@@ -1,10 +1,11 @@
-"""A generated scenario for each cause of a breach under the promises' own conditions, mended or not."""
+"""A generated scenario for each cause of a breach of the default rule, mended or not."""
 
 import pytest
-from known_faults import assert_kept
+from known_faults import assert_kept, still_broken
 
 from fairvolt.control.rules import DEFAULT_RULE
 from fairvolt.launch.campaign.run import run_seed
+from fairvolt.launch.campaign.traits import Wishes
 
 MENDED = {
     "a curve is dropped for a stale plan when a silence ends": 310435,
@@ -17,6 +18,35 @@ MENDED = {
 }
 MENDED_ON_FEEDERS = {"a slow sag outruns the guard of a wide zone": 200138}
 
+UNFAIR, LATE = "fairness: unfair", "voltage: late"
+OPEN = {
+    "a retired device's buses go unseen": (311830, ["voltage: conflict"]),
+    "no dispatch is sought for two buses of one branch": (400418, ["voltage: conflict", "voltage: not at limit"]),
+    "a false conflict under a cut outlasts 30 s": (400341, [UNFAIR]),
+    "a drift reaches the limit before the plan lands": (310238, [UNFAIR]),
+    "a small island falls back too often by bad luck": (400194, ["fairness: too often silent"]),
+}
+OPEN_WITH_DEAD_HOSTS = {
+    "the buses of many dead devices go unseen": (403016, [LATE]),
+    "a guardian spills for a ward that is only cut off": (403010, ["harm: needless curtailment"]),
+}
+OPEN_ON_FEEDERS = {
+    "a strong zone gives up its common ratio": (200031, "own", [UNFAIR]),
+    "curves leave out a bus behind a high set-point": (405013, "own", [LATE, "voltage: out too often", UNFAIR]),
+    "an underrated swing drags the far end out": (405107, "own", ["harm: pushed out of band"]),
+    "a silent device lets go of its push as taps relieve it": (405002, "own", ["fallback: oscillates", UNFAIR]),
+    "members in series leave a bus out, and the zone unfair": (407015, "member", [LATE, UNFAIR]),
+    "a member that is cut off leaves a bus out": (407031, "member", [LATE]),
+}
+
+
+def forced(trait):
+    return Wishes((trait,), ("big-zone",))
+
+
+def expected_failures(causes):
+    return [pytest.param(*case, id=str(case[0]), marks=still_broken(cause)) for cause, case in causes.items()]
+
 
 @pytest.mark.parametrize("cause", MENDED)
 def test_a_mended_cause_breaks_nothing(cause):
@@ -27,3 +57,24 @@ def test_a_mended_cause_breaks_nothing(cause):
 def test_a_mended_cause_breaks_nothing_beside_own_regulators(cause):
     pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
     assert_kept(run_seed(MENDED_ON_FEEDERS[cause], DEFAULT_RULE, "feeders", "own").summary)
+
+
+@pytest.mark.parametrize(("seed", "known"), expected_failures(OPEN))
+def test_an_open_cause_breaks_nothing(seed, known):
+    assert_kept(run_seed(seed, DEFAULT_RULE, "brief").summary, *known)
+
+
+@pytest.mark.parametrize(("seed", "known"), expected_failures(OPEN_WITH_DEAD_HOSTS))
+def test_an_open_cause_breaks_nothing_when_a_host_dies(seed, known):
+    assert_kept(run_seed(seed, DEFAULT_RULE, "brief", wishes=forced("host-dies")).summary, *known)
+
+
+@still_broken("the other branch's sun makes a device underrate the load at the unmetered buses in its care")
+def test_an_unmetered_bus_comes_back_from_a_conflict():
+    assert_kept(run_seed(402018, DEFAULT_RULE, "brief", wishes=forced("opposed-branches")).summary, "voltage: conflict")
+
+
+@pytest.mark.parametrize(("seed", "regulators", "known"), expected_failures(OPEN_ON_FEEDERS))
+def test_an_open_cause_breaks_nothing_beside_regulators(seed, regulators, known):
+    pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
+    assert_kept(run_seed(seed, DEFAULT_RULE, "feeders", regulators).summary, *known)

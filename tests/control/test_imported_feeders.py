@@ -3,10 +3,11 @@
 from dataclasses import replace
 
 import pytest
-from known_faults import assert_kept
-from member_feeders import run
+from known_faults import assert_kept, assert_mended, still_broken
+from member_feeders import feeder, run
 
 from fairvolt.opendss.importer import FleetOrder, import_feeder
+from fairvolt.scenario.members import with_regulators
 
 UNEQUAL_LEGS = """
 new circuit.legs basekv=12.47 pu=1.0 bus1=head
@@ -22,7 +23,7 @@ calcvoltagebases
 """
 
 
-@pytest.fixture(autouse=True)
+@pytest.fixture(autouse=True, scope="module")
 def opendss():
     pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
 
@@ -43,7 +44,48 @@ def excess_over_no_control_pu(world, seconds, events):
     return max(ours["v_max_pu"] - max(none["v_max_pu"], 1.05), min(none["v_min_pu"], 0.95) - ours["v_min_pu"])
 
 
-def test_where_vars_backfire_a_crash_is_no_worse_than_no_control(shared):
-    world = import_feeder(shared / "feeders/ieee8500/Run.dss", FleetOrder(solar=2400, batteries=600)).scenario
+@pytest.fixture(scope="module")
+def ieee8500(shared):
+    return import_feeder(shared / "feeders/ieee8500/Run.dss", FleetOrder(solar=2400, batteries=600)).scenario
+
+
+def test_where_vars_backfire_a_crash_is_no_worse_than_no_control(ieee8500):
     events = [{"at_s": 2, "kind": "solar", "to": 1.0}, {"at_s": 35, "kind": "crash", "down_s": 5}]
-    assert excess_over_no_control_pu(replace(world, solar=0.4, load=0.25), 40, events) < 0.01
+    assert excess_over_no_control_pu(replace(ieee8500, solar=0.4, load=0.25), 40, events) < 0.01
+
+
+@still_broken("a regulator taps up against the vars that hold the band, and a crash leaves those taps unopposed")
+def test_behind_a_high_set_point_a_crash_is_no_worse_than_no_control():
+    world = with_regulators(feeder(extra="edit regcontrol.reg vreg=125\nedit line.s1 length=30", solar=240), "own")
+    crash = {"at_s": 40, "kind": "crash", "down_s": 6}
+    excess_pu = excess_over_no_control_pu(replace(world, solar=0.8, load=0.3), 50, [crash])
+    assert_mended(excess_pu < 0.01, excess_pu)
+
+
+@still_broken("no common ratio holds the band there, and the zone gives up")
+def test_the_ieee_8500_keeps_every_promise_at_noon_with_its_own_regulators(ieee8500):
+    found = run(replace(ieee8500, solar=1.0, load=0.25), 35)
+    assert_kept(found.summary, "voltage: late", "voltage: out too often", "fairness: unfair")
+
+
+@still_broken("a zone that is short of capacity goes to its limit, where a battery pulls down another phase")
+def test_a_zone_at_its_limit_pushes_no_customer_of_another_phase_out(shared):
+    order = FleetOrder(solar=350, batteries=120, seed=7)
+    world = import_feeder(shared / "feeders/epri-ckt7/Master_ckt7.dss", order).scenario
+    assert_kept(run(world, 12).summary, "harm: pushed out of band")
+
+
+@still_broken("unequal legs leave so little room that buses claim the present")
+def test_a_thin_fleet_with_unequal_legs_stays_fair_beside_members(shared):
+    order = FleetOrder(solar=600, batteries=150, seed=8)
+    world = import_feeder(shared / "feeders/ieee8500/Master-unbal.dss", order).scenario
+    assert_kept(run(with_regulators(world, "member"), 35).summary, "fairness: unfair")
+
+
+@still_broken("after a step, the frames of many sections add up")
+def test_members_send_less_than_the_naive_rate_in_their_worst_second(shared):
+    world = import_feeder(shared / "feeders/ieee34/ieee34Mod1.dss", FleetOrder(solar=200, batteries=50)).scenario
+    world = with_regulators(replace(world, solar=0.4, load=0.25), "member")
+    summary = run(world, 45, [{"at_s": 30.7, "kind": "solar", "to": 1.0}]).summary
+    assert_kept(summary)
+    assert_mended(summary["messages_peak_share"] < 1, summary["messages_peak_share"])

@@ -33,3 +33,8 @@ def test_an_island_ends_a_spill_that_it_has_only_heard_of():
 @still_broken("after reversals in a zone of thousands, a spill is taken back when fairness is already due")
 def test_a_reset_from_before_a_shock_does_not_prolong_a_spill():
     assert_kept(run_seed(320017, DEFAULT_RULE, "brief").summary, "fairness: unfair")
+
+
+@still_broken("with its swing overrated twofold, a zone that needs a deep spill asks for too little at a time")
+def test_a_deep_spill_comes_in_time_with_an_overrated_swing():
+    assert_kept(play(needing(-1.6, zone(20, swing_error=2)), 25).summary, "voltage: late")
