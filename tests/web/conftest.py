@@ -3,6 +3,7 @@ import shutil
 from dataclasses import replace
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
 from fairvolt.audit.auditor import Auditor
@@ -12,6 +13,7 @@ from fairvolt.scenario.events import with_events
 from fairvolt.scenario.load import load_scenario
 from fairvolt.simulation.simulate import simulate
 from fairvolt.web.live import Dashboard
+from fairvolt.web.report import write_report
 
 QUIET = ["--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking"]
 QUIET += ["--disable-component-update", "--disable-sync"]
@@ -118,6 +120,16 @@ def live(uncontrolled):
 
     yield SimpleNamespace(dashboard=dashboard, advance=advance, finish=finish, injected=injected, region=region)
     dashboard.close()
+
+
+@pytest.fixture
+def unpacked(visit, uncontrolled, tmp_path):
+    page = visit(write_report(uncontrolled, tmp_path / "report.html", jobs=1))
+    code = """async (packed) => {
+      const { array } = await unpack({ array: packed });
+      return array.allRows ? array.allRows().map((row) => [...row]) : [...array];
+    }"""
+    return lambda packed: np.array(page.evaluate(code, packed), float)
 
 
 def columns(block):

@@ -1,25 +1,13 @@
 from dataclasses import replace
 
 import numpy as np
-import pytest
 
 from fairvolt.audit.series import GROUP, read_series
 from fairvolt.record.read import Record
 from fairvolt.web.film import rounded
 from fairvolt.web.packing import pack, pack_counts, whole
-from fairvolt.web.report import write_report
 from fairvolt.web.trends import trends_for_page
 from fairvolt.web.world import World
-
-
-@pytest.fixture
-def unpacked(visit, uncontrolled, tmp_path):
-    page = visit(write_report(uncontrolled, tmp_path / "report.html", jobs=1))
-    code = """async (packed) => {
-      const { array } = await unpack({ array: packed });
-      return array.allRows ? array.allRows().map((row) => [...row]) : [...array];
-    }"""
-    return lambda packed: np.array(page.evaluate(code, packed), float)
 
 
 def test_the_browser_reads_back_what_was_packed(unpacked):

@@ -19,7 +19,7 @@ from fairvolt.errors import InputError, require_format
 from fairvolt.units import TICKS_PER_S, Array
 
 FILE = "series.npz"
-FORMAT = 1
+FORMAT = 2  # 1 had no messages_before
 GROUP = np.dtype(
     [("t_s", "<f4"), ("zone", "<u4"), ("first_device", "<u4"), ("size", "<u4"), ("ratio", "<f4"), ("spread", "<f4")]
 )
@@ -46,6 +46,7 @@ class Series:
     soc_mean: Array
     soc_max: Array
     messages: Array  # (seconds,)
+    messages_before: Array  # (seconds, ticks of a second): those of them that were sent before each tick
     naive_messages_per_s: int
     out_of_band_buses: Array
     groups: Array  # GROUP rows for each zone's largest groups; `zone` indexes `zones`
@@ -57,7 +58,7 @@ class SeriesBuilder:
     _v_max: Array
     _fair: Array
     _group_ticks: Array
-    _messages: int
+    _messages: Array
     _buses_out: int
 
     def __init__(self, plant: Plant) -> None:
@@ -82,7 +83,7 @@ class SeriesBuilder:
         self._v_max = np.maximum(self._v_max, self._by_feeder.reduce(np.maximum, voltages.highest_pu))
         self._fair += np.bincount(zone, fair.sum(axis=0), len(self._zones))
         self._group_ticks += np.bincount(zone, minlength=len(self._zones)) * len(stretch)
-        self._messages += int(stretch.block.messages.sum(dtype=np.uint32))
+        self._messages[stretch.ticks % TICKS_PER_S] = stretch.block.messages.sum(axis=1, dtype=np.uint32)
         self._buses_out = max(self._buses_out, buses_out)
         if (stretch.ticks[-1] + 1) % TICKS_PER_S == 0:
             self._end_second(stretch, zone)
@@ -93,11 +94,13 @@ class SeriesBuilder:
         widths = dict.fromkeys(_BY_ZONE, len(self._zones)) | dict.fromkeys(("v_min_pu", "v_max_pu"), len(self._feeders))
         seconds = len(rows["t_s"])
         labels = np.array([label for _, label in self._history], np.int32)
+        messages = np.array(rows["messages"], int).reshape(seconds, TICKS_PER_S)
         return Series(
             t_s=np.array(rows["t_s"], float),
             feeders=self._feeders,
             zones=np.array([scenario.zones[zone] for zone in self._zones], str),
-            messages=np.array(rows["messages"], int),
+            messages=messages.sum(axis=1),
+            messages_before=messages.cumsum(axis=1) - messages,
             naive_messages_per_s=NAIVE_PER_DEVICE_S * len(scenario.devices),
             out_of_band_buses=np.array(rows["out_of_band_buses"], int),
             groups=np.frombuffer(b"".join(rows["groups"]), GROUP),
@@ -111,7 +114,7 @@ class SeriesBuilder:
     def _begin_second(self) -> None:
         self._v_min, self._v_max = np.full(len(self._feeders), np.inf), np.full(len(self._feeders), -np.inf)
         self._fair, self._group_ticks = np.zeros((2, len(self._zones)))
-        self._messages = self._buses_out = 0
+        self._messages, self._buses_out = np.zeros(TICKS_PER_S, int), 0
 
     def _end_second(self, stretch: Stretch, zone: Array) -> None:
         groups, second = stretch.groups, stretch.first_tick // TICKS_PER_S
@@ -158,10 +161,13 @@ def read_series(folder: Path | str) -> list[Series]:
     """One for each of the record's regions, in their order."""
     path = Path(folder) / FILE
     try:
-        with np.load(path) as arrays:
-            require_format(path, arrays["format"].tolist(), FORMAT)
+        with np.load(path) as stored:
+            arrays = dict(stored)
+            require_format(path, arrays["format"].tolist(), 1, FORMAT)
             regions = []
             for number in range(int(arrays["regions"])):
+                if arrays["format"] == 1:
+                    arrays[f"{number}/messages_before"] = np.zeros((len(arrays[f"{number}/t_s"]), TICKS_PER_S), int)
                 values = {column.name: arrays[f"{number}/{column.name}"] for column in fields(Series)}
                 values["group_history"] = values["group_history"], arrays[f"{number}/group_labels"]
                 values["naive_messages_per_s"] = int(values["naive_messages_per_s"])

@@ -15,6 +15,7 @@ from fairvolt.audit.findings import PROMISES, Findings
 from fairvolt.audit.loading import summarize_loads
 from fairvolt.audit.real_time import fell_behind
 from fairvolt.audit.requests import Ledger, parse
+from fairvolt.audit.rulings import Ruling
 from fairvolt.audit.series import write_series
 from fairvolt.audit.table import headline, print_table
 from fairvolt.audit.tally import Breach, Tally
@@ -209,11 +210,20 @@ def _voltage(findings: Sequence[Findings]) -> Summary:
         **_extreme("v_min", min((part.lowest for part in spells), key=lambda extreme: extreme.v_pu)),
         **_extreme("v_max", max((part.highest for part in spells), key=lambda extreme: extreme.v_pu)),
         "verdict_group_ticks": dict(sum((part.verdicts for part in spells), Counter[str]())),
-        "verdicts": [
-            {name: value for name, value in asdict(ruling).items() if name != "high"}
-            | {"buses": [*ruling.buses], "worst_pu": round(ruling.worst_pu, 5), "enough_with": [*ruling.enough_with]}
-            for ruling in rulings[:_MAX_VERDICTS]
-        ],
+        "verdicts": [*map(_verdict, rulings[:_MAX_VERDICTS])],
+        "verdicts_left_out": len(rulings) > _MAX_VERDICTS or any(part.rulings_left_out for part in spells),
+        "buses_out_at_end": sum(part.buses_out_now for part in spells),
+    }
+
+
+def _verdict(ruling: Ruling) -> Summary:
+    buses = ruling.worst_first
+    return {name: value for name, value in vars(ruling).items() if name not in ("out", "high")} | {
+        "enough_with": [*ruling.enough_with],
+        "buses": buses["name"].tolist(),
+        "bus_count": len(buses),
+        "worst_pu": round(float(buses["v_pu"][0]), 5),
+        "worst_s": float(buses["t_s"][0]),
     }
 
 

@@ -11,7 +11,7 @@ from fairvolt.audit.overdue import BROKEN, CONFLICT, HELD, SHORT, UNCORROBORATED
 from fairvolt.audit.plant import Plant
 from fairvolt.audit.prospects import Prospects
 from fairvolt.audit.roster import NEVER
-from fairvolt.audit.rulings import Ruling, Rulings
+from fairvolt.audit.rulings import Ruling, Rulings, out_of_band
 from fairvolt.audit.shocks import Shocks
 from fairvolt.audit.short_spells import MINUTE_TICKS, ShortSpells
 from fairvolt.audit.stretch import Stretch
@@ -45,7 +45,9 @@ class Spells:
     lowest: Extreme
     highest: Extreme
     rulings: list[Ruling]
+    rulings_left_out: bool
     verdicts: Counter[str]  # group-ticks
+    buses_out_now: int
     # For each bus, or -1, so that the audits of a run's parts can be joined:
     open_since: Array  # the first tick of its spell that has not ended
     first_until: Array  # the last tick out of the spell that it was in when the audit began
@@ -71,6 +73,7 @@ class Voltage:
         self._longest_ticks = np.full(3, -1)  # of any spell, of one with capacity, and to a short group's limit
         self._out_ticks = 0
         self._began_at, self._first_until = NEVER, np.full(buses, -1)
+        self._last_tick = -1
         self._watched = np.flatnonzero(plant.scenario.buses.watched)
         self._lowest, self._highest = Extreme(np.inf), Extreme(-np.inf)
         self._rulings = Rulings()
@@ -79,7 +82,7 @@ class Voltage:
 
     def feed(self, stretch: Stretch, last_shock: Array) -> None:
         plant, voltages = self._plant, stretch.voltages
-        self._began_at = min(self._began_at, stretch.first_tick)
+        self._began_at, self._last_tick = min(self._began_at, stretch.first_tick), int(stretch.ticks[-1])
         self._lowest = self._further(self._lowest, stretch, voltages.lowest_pu, -1)
         self._highest = self._further(self._highest, stretch, voltages.highest_pu, 1)
         self.doubted, self.buses_out = np.zeros_like(self.doubted), 0
@@ -118,7 +121,9 @@ class Voltage:
             self._lowest,
             self._highest,
             [*self._rulings.listed],
+            self._rulings.left_out,
             self._verdicts.copy(),
+            int(np.count_nonzero(self._open & (self._last_out == self._last_tick))),
             np.where(self._open, self._start, -1),
             self._first_until.copy(),
         )
@@ -182,6 +187,7 @@ class Voltage:
         ]
         unlisted = worst_first[np.sort(np.unique(worst_first, return_index=True)[1])[_MAX_SHORT_LISTED:]]
         self._verdicts[SHORT] += len(unlisted)
+        self._rulings.left_out |= bool(len(unlisted))
         return overdue[~np.isin(group, unlisted)] if len(unlisted) else overdue
 
     def _judge_overdue(self, stretch: Stretch, at: int, overdue: Array, side: int) -> None:
@@ -227,7 +233,7 @@ class Voltage:
         if verdict.name == UNCORROBORATED:
             self.doubted[verdict.devices] = True
         if verdict.name == UNDECIDED:
-            self.tally.doubt(Breach(UNDECIDED, t_s, verdict.detail, zone, group, (), bus_names))
+            self.tally.doubt(Breach(UNDECIDED, t_s, verdict.detail, zone, group, (), bus_names, bus_count=len(buses)))
             return
         if verdict.right is False:
             rule = (
@@ -248,19 +254,12 @@ class Voltage:
         self._answered[buses] |= right
         self._verdicts[verdict.name] += 1
         enough = self._elsewhere.enough(case) if right and verdict.name in (SHORT, HELD) else Enough()
-        where = zone, group, t_s, (tick + 1) / TICKS_PER_S, scenario.buses.name[buses], len(buses)
+        near = groups.buses(case.group) if case.group >= 0 else buses
+        near = near[(self._last_out[near] == tick) & (self._side[near] == case.side)]
+        out = out_of_band(near, scenario.buses.name, case.v_pu, t_s, buses)
+        where = zone, group, t_s, (tick + 1) / TICKS_PER_S, out
         self._rulings.add(
-            Ruling(
-                verdict.name,
-                right,
-                *where,
-                worst_pu,
-                t_s,
-                verdict.holder,
-                enough.cut_off,
-                enough.enough_with,
-                case.side < 0,
-            )
+            Ruling(verdict.name, right, *where, verdict.holder, enough.cut_off, enough.enough_with, case.side < 0)
         )
 
     def _close(self, stretch: Stretch, at: int, ended: Array) -> None:

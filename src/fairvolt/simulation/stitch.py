@@ -13,7 +13,7 @@ import numpy as np
 
 from fairvolt.audit.findings import Findings
 from fairvolt.audit.loading import Loads
-from fairvolt.audit.rulings import Ruling, Rulings
+from fairvolt.audit.rulings import Rulings
 from fairvolt.audit.tally import Tally
 from fairvolt.audit.voltage import Spells
 from fairvolt.units import TICKS_PER_S, Array
@@ -39,7 +39,12 @@ def stitched(parts: Sequence[Findings]) -> Findings:
         return parts[0]
     whole = _FINDINGS.joined(parts)
     longest_s = max(whole.spells.longest_s, _longest_across_seams([part.spells for part in parts]) / TICKS_PER_S)
-    return replace(whole, spells=replace(whole.spells, longest_s=longest_s))
+    rulings = Rulings()
+    for ruling in whole.spells.rulings:
+        rulings.add(ruling)
+    left_out = whole.spells.rulings_left_out or rulings.left_out
+    spells = replace(whole.spells, longest_s=longest_s, rulings=rulings.listed, rulings_left_out=left_out)
+    return replace(whole, spells=spells)
 
 
 def _longest_across_seams(parts: Sequence[Spells]) -> int:
@@ -83,13 +88,6 @@ def _tally_since(end: Tally, start: Tally) -> Tally:
     return replace(found, breaches=[breach for breach in found.breaches if breach.rule in found.counts])
 
 
-def _joined_rulings(parts: Sequence[list[Ruling]]) -> list[Ruling]:
-    rulings = Rulings()
-    for ruling in reduce(add, parts):
-        rulings.add(ruling)
-    return rulings.listed
-
-
 def _joined_loads(parts: Sequence[Loads | None]) -> Loads | None:
     if not (loads := [part for part in parts if part and part.losses_kwh is not None]):
         return parts[0]
@@ -130,13 +128,13 @@ _FINDINGS = _by_field(
     worst_charge_error=_MOST,
     loads=Seam(_joined_loads, _LOAD_FIELDS.since),
     spells=_by_field(
-        most=(_MOST, "longest_s longest_with_capacity_s to_limit_s"),
+        most=(_MOST, "longest_s longest_with_capacity_s to_limit_s rulings_left_out"),
         sums=(_SUM, "out_of_band_bus_s verdicts"),
         lowest=Seam(lambda parts: min(parts, key=lambda extreme: extreme.v_pu)),
         highest=Seam(lambda parts: max(parts, key=lambda extreme: extreme.v_pu)),
-        rulings=Seam(_joined_rulings),
+        rulings=Seam(_SUM.joined),
         first_until=_FIRST,
-        open_since=_LAST,
+        last=(_LAST, "open_since buses_out_now"),
     ),
     shares=_by_field(
         most=(_MOST_OF_EACH, "ticks_to_fair crossing_s"),
@@ -150,7 +148,7 @@ _FINDINGS = _by_field(
     ),
     series=_by_field(
         first=(_FIRST, "feeders zones naive_messages_per_s"),
-        by_feeder=(_ROWS, "t_s v_min_pu v_max_pu messages out_of_band_buses"),
+        by_feeder=(_ROWS, "t_s v_min_pu v_max_pu messages messages_before out_of_band_buses"),
         by_zone=(_ROWS, "ratio spread islands fair soc_min soc_mean soc_max groups"),
         group_history=Seam(_joined_history),
     ),

@@ -51,6 +51,8 @@ def standing_for_page(summary: Summary) -> dict[str, Any]:
     remarks = [*summary["notes"], *(problem["detail"] for problem in summary["record"]["problems"])]
     if behind := summary.get("real_time", {}).get("reason"):
         remarks.append(f"The machines did not keep real time: {behind}. So the promises about time are unproven.")
+    if summary.get("verdicts_left_out"):
+        remarks.append("There were more verdicts than are listed; summary.json counts them all.")
     cases = [
         _breach(name, state, breach)
         for name, promise in promises.items()

@@ -87,7 +87,10 @@ def _last_tick_s(series: Series) -> Array:
 
 
 def _messages(regions: Sequence[Series], seconds: int) -> Array:
-    return np.sum([series.messages[:seconds] for series in regions], axis=0)
+    """In the busiest ten ticks that begin in each second, since the audit's worst second may begin at any tick."""
+    whole = np.sum([series.messages[:seconds] for series in regions], axis=0)
+    before = np.sum([series.messages_before[:seconds] for series in regions], axis=0)
+    return whole + np.diff(before, axis=0, append=0).max(axis=1)
 
 
 def _values(series: Series, quantity: str) -> Array:

@@ -35,12 +35,16 @@ class Column:
             return None
         if "fair" in self.key and _did_nothing(summary):
             return None
-        return math.inf if self.key == "time_to_fair_s" and summary["never_fair"] else summary[self.key]
+        if self.key == "time_to_fair_s" and (word := unfair_at_end(summary)):
+            return math.inf if word == "never" else None
+        return summary[self.key]
 
     def text(self, summary: Summary) -> str:
         value = self.value(summary)
-        if value is None or value == math.inf:
-            return "-" if value is None else "never"
+        if self.key == "time_to_fair_s" and not _did_nothing(summary) and (word := unfair_at_end(summary)):
+            return word
+        if value is None:
+            return "-"
         return format(value, self.form) + "+" * (self.key == "recovery_s" and ends_out_of_band(summary))
 
     def best(self, summaries: Summaries) -> list[str]:
@@ -50,7 +54,7 @@ class Column:
         eligible = {
             name: summary
             for name, summary in rivals.items()
-            if self.text(summary) != "never"
+            if self.value(summary) not in (None, math.inf)
             and (holds_the_band(summary) if self.needs_band else not ends_out_of_band(summary))
         }
         ranked = sorted(eligible.values(), key=lambda summary: summary[self.key], reverse=self.most_is_best)
@@ -91,11 +95,25 @@ def _did_nothing(summary: Summary) -> bool:
     return not any(summary[effort] for effort in _EFFORTS)
 
 
+def unfair_at_end(summary: Summary) -> str:
+    """The word for a time to fair that the run does not show, or nothing."""
+    return "never" if set(summary["never_fair"]) - set(summary["settling"]) else "settling" * bool(summary["settling"])
+
+
 def ends_out_of_band(summary: Summary) -> bool:
-    return any(verdict["to_s"] >= summary["duration_s"] - _LAST_VERDICT_S for verdict in summary["verdicts"])
+    last_s = summary["duration_s"] - _LAST_VERDICT_S
+    return bool(summary["buses_out_at_end"]) or any(verdict["to_s"] >= last_s for verdict in summary["verdicts"])
 
 
 def holds_the_band(summary: Summary) -> bool:
+    return _is_never_overdue(summary) and not ends_out_of_band(summary)
+
+
+def _ends_too_soon(summary: Summary) -> bool:
+    return _is_never_overdue(summary) and ends_out_of_band(summary)
+
+
+def _is_never_overdue(summary: Summary) -> bool:
     """An excuse breaks no promise, but it leaves the customers out of band all the same."""
     return summary["promises"]["voltage"]["kept"] and summary["recovery_s"] <= _DEADLINE_S and not summary["verdicts"]
 
@@ -115,6 +133,11 @@ def conclusion(summaries: Summaries) -> str:
     cheap = [name for name, summary in rows.items() if is_cheap(summary["control"], summary["regulators"])]
     if len(cheap) in (0, len(rows)):
         return ""
+    if undecided := [name for name, summary in rows.items() if _ends_too_soon(summary)]:
+        others = {name: summary for name, summary in rows.items() if name not in undecided}
+        holding = [name for name, summary in others.items() if holds_the_band(summary)]
+        told = f"The run ends with buses just out of band, too soon to tell for {listed(undecided)}."
+        return f"{told} The band holds under {listed(holding)}." if holding else told
     holding = [name for name, summary in rows.items() if holds_the_band(summary)]
     holding.sort(key=lambda name: (round(_lost_kwh(rows[name]), 2), rows[name]["out_of_band_bus_s"]))
     cheap, dear = [name for name in holding if name in cheap], [name for name in holding if name not in cheap]
@@ -138,7 +161,7 @@ def notes(summaries: Summaries) -> list[str]:
         f"no bus is out for over {_DEADLINE_S:g} s."
     ]
     if any(map(ends_out_of_band, summaries.values())):
-        told.append("+: buses that had been out of band for over 10 s were still out when the run ended. Not ranked.")
+        told.append("+: buses were still out of band when the run ended. Not ranked.")
     if any(map(_did_nothing, summaries.values())):
         told.append("A rule that did nothing had no work to share, so it has no figure for fairness.")
     if any(summary["regulators"] == ADVISED for summary in summaries.values()):
@@ -148,6 +171,7 @@ def notes(summaries: Summaries) -> list[str]:
     for name, summary in summaries.items():
         if summary["control"] == CENTRAL:
             outcome = "It holds the band here." if holds_the_band(summary) else "Even it does not hold the band here."
+            outcome = "The run ends too soon to tell." if _ends_too_soon(summary) else outcome
             told.append(f"{name} is a yardstick that cannot be built, and is not ranked. {outcome}")
     return told
 

@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from fairvolt.audit.summary import exit_code as audit_exit_code
+from fairvolt.launch.compare.table import unfair_at_end
 from fairvolt.launch.pilot.quirks import Quirks
 from fairvolt.launch.pilot.run import Json, inverters_alone, pilot
 from fairvolt.launch.pilot.street import Case
@@ -56,7 +57,7 @@ def table(results: Sequence[Result]) -> list[str]:
                 if state in ("broken", "unproven")
             ]
             figures = [f"{summary[name]:.1f}" for name in ("recovery_s", "out_of_band_bus_s")]
-            figures += ["never" if summary["never_fair"] else f"{summary['time_to_fair_s']:.1f}"]
+            figures += [unfair_at_end(summary) or f"{summary['time_to_fair_s']:.1f}"]
             figures += [f"{summary[name]:.2f}" for name in ("kvarh", "curtailed_kwh")]
             lines.append(row(result.name, title, *figures, ", ".join(broken) or "none"))
     for name, *_, seen, faults in results:

@@ -83,10 +83,12 @@ function saveSteps({ world, steps }) {
 }
 
 function saveVerdicts(view) {
+  const leftOut = (names, count) => (count === null ? "some" : count - names.length || "");
   const rows = view.standing.verdicts.flatMap((verdict) => {
-    const { promise, state, term, text, zone, from_s, to_s, shown_s, bus_count, devices } = verdict;
-    const named = [...verdict.buses.map((bus) => [bus, ""]), ...devices.map((device) => ["", device])];
-    return (named.length ? named : [["", ""]]).map((names) => [promise, state, term, text, zone, from_s, to_s, shown_s, bus_count || "", ...names]);
+    const { promise, state, term, text, zone, from_s, to_s, shown_s, bus_count, devices, device_count } = verdict;
+    const listed = (names, count, cells) => names.map((name, i) => [...cells(name), i < names.length - 1 ? "" : leftOut(names, count)]);
+    const named = [...listed(verdict.buses, bus_count, (bus) => [bus, ""]), ...listed(devices, device_count, (device) => ["", device])];
+    return (named.length ? named : [["", "", ""]]).map((names) => [promise, state, term, text, zone, from_s, to_s, shown_s, bus_count || "", ...names]);
   });
-  saveCsv("verdicts.csv", ["promise", "result", "verdict", "meaning", "zone", "from_s", "to_s", "t_s", "bus_count", "bus", "device"], rows);
+  saveCsv("verdicts.csv", ["promise", "result", "verdict", "meaning", "zone", "from_s", "to_s", "t_s", "bus_count", "bus", "device", "names_left_out"], rows);
 }

@@ -68,7 +68,7 @@ function verdictNames(view, { zone, buses, bus_count, devices, device_count, fro
   const named = (name, index, bus, device) => (index < 0 ? span("", name) : linkButton(name, () => view.goTo(index, bus, device)));
   const ofBuses = buses.slice(0, MOST_NAMES).map((name) => {
     const bus = world.busByName.get(name);
-    const within = view.frameOutOfBand(bus, from_s, to_s ?? from_s);
+    const within = view.frameOutOfBand(bus, from_s, to_s ? to_s - 0.05 : from_s); // to_s is the first tick after it
     return named(name, within >= 0 ? within : view.frameOutOfBand(bus, first, last), bus);
   });
   const near = view.nearestFrame(shown_s);
