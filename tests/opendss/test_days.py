@@ -123,3 +123,33 @@ def test_replay_confirms_a_day_in_which_the_phases_of_one_load_differ(master, tm
     toml.write_text(toml.read_text().replace("from_h = 6", "from_h = 12").replace("to_h = 20", "to_h = 12.001"))
     assert main(["simulate", str(out / "day"), "--control", "none", "--out", str(tmp_path / "run")]) in (0, 1)
     assert replay(tmp_path / "run")["customer_error"]["pu"] < 1e-4
+
+
+VARS = f"""
+new loadshape.pq like=day qmult={[1] * 8 + [0.1] * 10 + [1] * 6}
+new loadshape.turning like=day qmult={[-1] * 8 + [0.5] * 10 + [-1] * 6}
+new loadshape.metered like=kw qmult={[-300] * 8 + [400] * 10 + [0] * 6} useactual=yes
+"""
+OWN_KVAR = [
+    load("a", "kw=900 kvar=500 daily=pq"),
+    load("a", "kw=900 kvar=-500 daily=turning model=4") + "set loadmult=0.5",
+    load("a", "daily=metered"),
+    load("a", "kw=0 kvar=500 daily=day status=exempt"),
+    load("a", "kw=500 pf=1 daily=day") + load("b", "kw=500 pf=.7 daily=night"),
+    load("a", "kw=500 pf=.8 daily=day") + "new load.b phases=1 bus1=end.2 kv=7.2 kw=200 pf=-.8 daily=night\n",
+    load("a", "kw=500 pf=.8 daily=night conn=delta") + load("b", "kw=500 kvar=300 daily=pq model=6 conn=delta"),
+]
+
+
+@pytest.mark.parametrize("body", OWN_KVAR)
+def test_kvar_take_their_own_course_through_the_day(opendss, master, tmp_path, body):
+    path = master(SHAPES + VARS + body)
+    out = import_to(tmp_path / "out", path)
+    day = load_scenario(out / "day")
+    for hour in (7, 12):
+        assert end_pu(day, hour) == pytest.approx(end_pu_in_opendss(opendss, path, hour), abs=2e-4)
+    assert set(day.buses.name[day.buses.watched]) == set((cloud := load_scenario(out).buses).name[cloud.watched])
+    toml = out / "day" / "scenario.toml"
+    toml.write_text(toml.read_text().replace("from_h = 6", "from_h = 12").replace("to_h = 20", "to_h = 12.001"))
+    assert main(["simulate", str(out / "day"), "--control", "none", "--out", str(tmp_path / "run")]) == 0
+    assert replay(tmp_path / "run")["customer_error"]["pu"] < 1e-4

@@ -2,10 +2,13 @@
 
 from pathlib import Path
 
+import numpy as np
+
 from fairvolt.opendss.importer import Imported
 from fairvolt.opendss.shapes import DayProfile
 from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.write import toml_keys, write_scenario
+from fairvolt.units import Array
 
 NOTES_FILE = "import-notes.txt"
 FILES = (
@@ -71,16 +74,17 @@ def write_folder(scenario: Scenario, imported: Imported, out: Path, keep_links: 
         text = text.format(settings=settings + toml_keys({"control": scenario.regulators.control}))
         if weather == "day":
             text += "shaped_loads = true\n" * ("day_loads" in (scenario.circuit or {}))
+            buses = np.append(scenario.buses.name, (scenario.circuit or {}).get("day_kvar_row_name", []))
             for number, profile in enumerate(imported.day_profiles, 1):
-                text += _event(scenario, profile, folder / f"{profile.kind}-{number}.csv")
+                text += _event(buses, profile, folder / f"{profile.kind}-{number}.csv")
         (folder / "scenario.toml").write_text(text, encoding="utf-8")
     (out / NOTES_FILE).write_text("".join(f"{note}\n" for note in imported.warnings + imported.notes), encoding="utf-8")
 
 
-def _event(scenario: Scenario, profile: DayProfile, path: Path) -> str:
+def _event(buses: Array, profile: DayProfile, path: Path) -> str:
     rows = zip(profile.clock_s.astype(int).tolist(), profile.value.tolist(), strict=True)
     path.write_text(
         "time,value\n" + "".join(f"{s // 3600:02}:{s // 60 % 60:02}:{s % 60:02},{v:.5g}\n" for s, v in rows)
     )
-    event = {"at_s": 0, "kind": profile.kind, "profile": path.name, "buses": scenario.buses.name[profile.rows]}
+    event = {"at_s": 0, "kind": profile.kind, "profile": path.name, "buses": buses[profile.rows]}
     return "\n[[event]]\n" + toml_keys(event)

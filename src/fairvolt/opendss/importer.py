@@ -101,7 +101,7 @@ def import_feeder(
     units += seeded_units(demand_kw, order.solar, order.batteries, order.solar_kw, order.seed)
     devices, zones = as_devices(units, buses)
     ratings = read_ratings(feeder, wires, circuit.switch_name.tolist())
-    profiles, day_loads = read_load_profiles(feeder, loads, day_of_year)
+    profiles, day_loads = read_load_profiles(feeder, loads, buses.name, day_of_year)
     profiles += read_source_profiles(feeder, circuit, day_of_year)
     scenario = Scenario(
         name=feeder.dss.Circuit.Name(),

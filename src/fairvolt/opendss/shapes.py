@@ -4,15 +4,18 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fairvolt.grid.unbalanced.circuit import Circuit
+from fairvolt.grid.unbalanced.circuit import KVAR_ROWS, Circuit
 from fairvolt.opendss.feeder import Feeder
 from fairvolt.opendss.loads import Loads, shape_label
 from fairvolt.scenario import keys
 from fairvolt.scenario.day import HOME_LOAD_BY_HOUR
+from fairvolt.scenario.links import rows_of_each
 from fairvolt.units import Array
 
 MIDSUMMER = 172
 MOST_PROFILES = 2_000
+_MOST_KVAR_PROFILES = 7_000  # with the others, within the limit on events
+_SAME_KVAR_PER_KW = 0.002
 _DAY_S = 86_400
 _FINEST_S = 10
 _HOMES = ""  # the label of the shape of a load that has none
@@ -31,9 +34,12 @@ class _Shape:
     clock_s: Array
     value: Array
     is_actual: bool  # in kW or kV, and not a multiplier
+    of_kvar: Array | None = None  # if it is not `value`
 
 
-def read_load_profiles(feeder: Feeder, loads: Loads, day_of_year: int) -> tuple[list[DayProfile], dict[str, Array]]:
+def read_load_profiles(
+    feeder: Feeder, loads: Loads, row_names: Array, day_of_year: int
+) -> tuple[list[DayProfile], dict[str, Array]]:
     """A load follows its daily shape, or else that day of its yearly one, or else a day of homes.
 
     Loads on one bus add their kW. Where that is no multiple of the bus's load as shipped, within a profile's range,
@@ -47,52 +53,132 @@ def read_load_profiles(feeder: Feeder, loads: Loads, day_of_year: int) -> tuple[
     if not shapes:
         return [], {}
     hours, levels = np.array(list(HOME_LOAD_BY_HOUR.items())).T
-    day = _LoadsDay(loads, shapes | {_HOMES: _Shape(3600 * hours, levels, False)})
-    profiles, arrays = day.profiles(day.shipped_kw) if day.all_follow else None, {}
+    day = _LoadsDay(feeder, loads, shapes | {_HOMES: _Shape(3600 * hours, levels, False)})
+    own_kvar = day.with_own_kvar()
+    profiles, arrays = day.profiles(day.shipped_kw) if day.all_follow and not own_kvar.any() else None, {}
     if profiles is None:
-        profiles, arrays = day.profiles(day.peak_kw) or [], day.resized(feeder)
+        profiles, arrays = day.profiles(day.peak_kw) or [], day.resized(day.peak_kva)
     if len(profiles) > MOST_PROFILES:
         feeder.warnings.append(f"Load shapes are left out, since they make over {MOST_PROFILES:,} different profiles")
         return [], {}
-    feeder.note("Load shapes that day/ follows, for kW and kvar alike", list(shapes))
+    if own_kvar.any():
+        of_kvar, split = day.split(own_kvar, row_names)
+        if len(of_kvar) <= _MOST_KVAR_PROFILES:
+            profiles, arrays = profiles + of_kvar, split
+        else:
+            feeder.warnings.append(
+                f"In day/ kvar follow kW, since their own make over {_MOST_KVAR_PROFILES:,} profiles"
+            )
+    feeder.note("Load shapes that day/ follows", list(shapes))
     return profiles, arrays
 
 
 class _LoadsDay:
-    """The loads that change through the day. Arrays of kW have a value for each of `_names`."""
+    """The loads that change through the day. Arrays of kW or kvar have a value for each of `_names`."""
 
-    def __init__(self, loads: Loads, shapes: dict[str, _Shape]) -> None:
-        self._loads, self._shapes = loads, shapes
+    def __init__(self, feeder: Feeder, loads: Loads, shapes: dict[str, _Shape]) -> None:
+        self._loads, self._shapes, self._multiplier = loads, dict(shapes), feeder.dss.Solution.LoadMult() or 1
         has_shape = np.array([loads.shape.get(name) in shapes for name in loads.element.tolist()], bool)
         self._moves = (loads.share != 0) & (loads.branches["follows"] | has_shape)
         self._branches, self._share = loads.branches[self._moves], loads.share[self._moves]
         self._names, self._load = np.unique(loads.element[self._moves], return_inverse=True)
         labels = (loads.shape.get(name, _HOMES) for name in self._names.tolist())
-        self._labels = [label if label in shapes else _HOMES for label in labels]
+        self._labels = np.array([label if label in shapes else _HOMES for label in labels], object)
         self.all_follow = bool(self._branches["follows"].all())  # an exempt load follows its shape, but no multiplier
         self.shipped_kw = np.bincount(self._load, self._branches["kva"].real) / np.bincount(
             self._load, self._share.real
         )
-        self._kw_for_one = np.where([shapes[label].is_actual for label in self._labels], 1, self.shipped_kw)
+        self._is_actual = np.array([shapes[label].is_actual for label in self._labels], bool)
+        self._has_qmult = np.array([shapes[label].of_kvar is not None for label in self._labels], bool)
+        self._kw_for_one = np.where(self._is_actual, 1, self.shipped_kw)
         highest = {label: np.abs(shape.value).max() for label, shape in shapes.items()}
         peak_kw = self._kw_for_one * [highest[label] for label in self._labels]
         self.peak_kw = np.maximum(np.abs(self.shipped_kw), np.abs(peak_kw))
 
+        self._scales_kvar = np.bincount(self._load, self._share.imag) > 0
+        written = np.array([[*_as_written(feeder, name)] for name in self._names.tolist()]).reshape(-1, 2)
+        self._written_kvar, per_kw = written.T
+        shipped_kvar = np.bincount(self._load, self._branches["kva"].imag) / np.bincount(self._load, self._share.real)
+        self.peak_kva = self.peak_kw + 1j * np.where(self.peak_kw > 0, self.peak_kw * per_kw, shipped_kvar)
+        kvar_for_one = np.where(self._is_actual, np.where(self._has_qmult, 1, per_kw), shipped_kvar)
+        self._kvar_for_one = kvar_for_one * self._scales_kvar
+
+    def with_own_kvar(self) -> Array:
+        """The loads whose kvar cannot go by the multiplier of their buses' kW, and all that share a bus with those."""
+        rows, load, kw, kvar = self._branches["row"], self._load, self._kw_for_one, self._kvar_for_one
+        own = (kvar != 0) & (self._has_qmult | (kw == 0) & (self._labels != _HOMES))
+        for loads in (load[at] for at in rows_of_each(np.unique(rows, return_inverse=True)[1])):
+            in_step = len(set(self._labels[loads])) == 1 and (kw[loads] > 0).all() and not self._is_actual[loads].any()
+            if not in_step and set(self._labels[loads]) != {_HOMES}:
+                own[loads] |= np.ptp(kvar[loads] / np.where(kw[loads], kw[loads], 1e-9)) > _SAME_KVAR_PER_KW
+        while not own[beside := load[np.isin(rows, rows[own[load]])]].all():
+            own[beside] = True
+        return own & self._scales_kvar
+
     def profiles(self, size_kw: Array) -> list[DayProfile] | None:
         """As multiples of loads of these sizes. None if some bus's day is out of their reach."""
-        rows, share = self._branches["row"], self._share.real
-        bus_kw = np.bincount(rows, share * size_kw[self._load]).round(9)
-        mixes: dict[int, dict[str, float]] = {}  # for each bus, the kW that follow each shape for a value of 1
-        for row, load, kw in zip(rows.tolist(), self._load, share * self._kw_for_one[self._load], strict=True):
-            if kw:
-                mix, label = mixes.setdefault(row, {}), self._labels[load]
-                mix[label] = mix.get(label, 0) + kw
+        share, load = self._share.real, self._load
+        return self._profiles(
+            self._branches["row"], self._labels[load], share * self._kw_for_one[load], share * size_kw[load]
+        )
+
+    def resized(self, kva: Array) -> dict[str, Array]:
+        branches, each = self._loads.branches.copy(), kva[self._load]
+        branches["kva"][self._moves] = self._share.real * each.real + 1j * self._share.imag * each.imag
+        branches["follows"][self._moves] = True
+        kvar = np.where(self._scales_kvar, kva.imag / self._multiplier, self._written_kvar)
+        as_written = kva.real / self._multiplier + 1j * kvar
+        return {"day_loads": branches, "day_load_name": self._names, "day_load_kva": as_written}
+
+    def split(self, own: Array, row_names: Array) -> tuple[list[DayProfile], dict[str, Array]]:
+        """A bus has one multiplier, so these loads' lagging and leading kvar go to buses of their own on its nodes."""
+        arrays = self.resized(np.where(own, self.peak_kw, self.peak_kva))
+        ways = np.array([1, -1])
+        labels = np.array(
+            [
+                [self._one_way(label, way * kvar) for way in ways]
+                for label, kvar in zip(self._labels, self._kvar_for_one, strict=True)
+            ],
+            object,
+        )
+        highest = np.vectorize(lambda label: self._shapes[label].value.max(), [float])(labels)
+        peak_kvar = (own * np.abs(self._kvar_for_one))[:, None] * highest
+        at, way = np.nonzero(self._share.imag[:, None] * peak_kvar[self._load])
+        branches, load, share = self._branches[at], self._load[at], self._share.imag[at]
+        places, row = np.unique(2 * branches["row"] + way, return_inverse=True)
+        branches["row"], branches["follows"] = len(row_names) + row, True
+        branches["kva"] = 1j * ways[way] * share * peak_kvar[load, way]
+        for_one = share * np.abs(self._kvar_for_one[load])
+        profiles = self._profiles(branches["row"], labels[load, way], for_one, share * peak_kvar[load, way])
+        return profiles or [], arrays | {
+            "day_loads": np.concatenate([arrays["day_loads"], branches]),
+            "day_kvar_row": places // 2,
+            "day_kvar_row_name": np.array([row_names[place // 2] + KVAR_ROWS[place % 2] for place in places], str),
+            "day_load_own_kvar": ways * peak_kvar / self._multiplier,
+        }
+
+    def _one_way(self, label: str, sign: float) -> str:
+        """The label of the part of a shape's kvar that has this sign."""
+        part, shape = f"{'+' if sign > 0 else '-'}{label}", self._shapes[label]
+        if part not in self._shapes:
+            value = shape.value if shape.of_kvar is None else shape.of_kvar
+            self._shapes[part] = _Shape(shape.clock_s, (value if sign > 0 else -value).clip(min=0), shape.is_actual)
+        return part
+
+    def _profiles(self, rows: Array, labels: Array, for_one: Array, sizes: Array) -> list[DayProfile] | None:
+        """For each branch: its row, its shape, what it draws for a value of 1 in that, and its size."""
+        bus_size = np.bincount(rows, sizes).round(9)
+        mixes: dict[int, dict[str, float]] = {}  # for each bus, what follows each shape
+        for row, label, drawn in zip(rows.tolist(), labels, for_one, strict=True):
+            if drawn:
+                mix = mixes.setdefault(row, {})
+                mix[label] = mix.get(label, 0) + drawn
         alike: dict[tuple[tuple[str, float], ...], list[int]] = {}
         for row, mix in mixes.items():
-            if bus_kw[row]:
-                shares = tuple(sorted((label, float(f"{kw / bus_kw[row]:.4g}")) for label, kw in mix.items()))
+            if bus_size[row]:
+                shares = tuple(sorted((label, float(f"{drawn / bus_size[row]:.4g}")) for label, drawn in mix.items()))
                 alike.setdefault(shares, []).append(row)
-            elif any(round(kw, 9) for kw in mix.values()):
+            elif any(round(drawn, 9) for drawn in mix.values()):
                 return None
         alike.pop(((_HOMES, 1.0),), None)
         profiles = [DayProfile("load", buses, *self._mixed(shares)) for shares, buses in alike.items()]
@@ -104,23 +190,12 @@ class _LoadsDay:
         clock_s = np.unique(np.concatenate([shape.clock_s for shape, _ in parts]))
         return clock_s, np.sum([share * np.interp(clock_s, s.clock_s, s.value) for s, share in parts], axis=0)
 
-    def resized(self, feeder: Feeder) -> dict[str, Array]:
-        """Each load at its peak, with its power factor."""
-        multiplier, sizes_kva, as_written_kva = feeder.dss.Solution.LoadMult() or 1, [], []
-        scales_kvar = np.bincount(self._load, self._share.imag) > 0
-        for name, kw, scales in zip(self._names.tolist(), self.peak_kw, scales_kvar, strict=True):
-            feeder.activate(name)
-            own_kw, own_kvar, factor = (feeder.number(key) for key in ("kw", "kvar", "pf"))
-            if own_kw:
-                kvar = kw * own_kvar / own_kw
-            else:
-                kvar = kw * np.tan(np.arccos(np.clip(factor, -1, 1))) if kw and factor else own_kvar * multiplier
-            sizes_kva.append(complex(kw, kvar))
-            as_written_kva.append(complex(kw / multiplier, kvar / multiplier if scales else own_kvar))
-        branches, kva = self._loads.branches.copy(), np.array(sizes_kva)[self._load]
-        branches["kva"][self._moves] = self._share.real * kva.real + 1j * self._share.imag * kva.imag
-        branches["follows"][self._moves] = True
-        return {"day_loads": branches, "day_load_name": self._names, "day_load_kva": np.array(as_written_kva)}
+
+def _as_written(feeder: Feeder, load: str) -> tuple[float, float]:
+    """Its kvar, and its kvar for each kW."""
+    feeder.activate(load)
+    kw, kvar, factor = (feeder.number(key) for key in ("kw", "kvar", "pf"))
+    return kvar, kvar / kw if kw else np.tan(np.arccos(np.clip(factor, -1, 1))) if factor else 0.0
 
 
 def read_source_profiles(feeder: Feeder, circuit: Circuit, day_of_year: int) -> list[DayProfile]:
@@ -161,4 +236,9 @@ def _read_shape(feeder: Feeder, label: str, day_of_year: int) -> _Shape | None:
     step_s = max(np.diff(times_s).min(), _FINEST_S)
     clock_s = np.unique(np.append(np.arange(0, _DAY_S, min(step_s, 3600)), _DAY_S).round())
     from_s = (day_of_year - 1) * _DAY_S * (use == "yearly")
-    return _Shape(clock_s, np.interp(from_s + clock_s, times_s, values, period=times_s[-1]), bool(shapes.UseActual()))
+    of_kvar, is_actual = np.array(shapes.QMult()), bool(shapes.UseActual())
+    has_own = len(of_kvar) == len(values) and (of_kvar.any() if is_actual else (of_kvar != values).any())
+    value, *own = (
+        np.interp(from_s + clock_s, times_s, v, period=times_s[-1]) for v in (values, of_kvar)[: 1 + has_own]
+    )
+    return _Shape(clock_s, value, is_actual, *own)

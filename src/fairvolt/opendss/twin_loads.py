@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fairvolt.grid.unbalanced.circuit import Circuit
+from fairvolt.grid.unbalanced.circuit import KVAR_ROWS, Circuit
 from fairvolt.opendss.feeder import Feeder
 from fairvolt.opendss.rows import branches
 from fairvolt.opendss.syntax import quoted
@@ -18,6 +18,10 @@ class _Load:
     kva: complex
     buses: list[int]  # for each of its branches
     shares: list[float]  # of its kva, as last set
+    has_fixed_kvar: bool = False
+
+    def power(self, share: float, parts: int = 1) -> str:
+        return _power(complex(self.kva.real * share, self.kva.imag * (1 if self.has_fixed_kvar else share)) / parts)
 
 
 class TwinLoads:
@@ -27,7 +31,8 @@ class TwinLoads:
             for name, kva in zip(circuit.resized_load_name.tolist(), circuit.resized_load_kva, strict=True):
                 feeder.command(f"edit {feeder.in_command(name)} kw={kva.real} kvar={kva.imag} status=variable")
         ours, theirs = np.append(circuit.node_name, ""), np.append(wires.name, "")
-        bus_of_pair = {tuple(ours[nodes]): bus_of_row[row] for nodes, row in circuit.loads[["nodes", "row"]]}
+        # Backwards, since rows for kvar come after the loads' own.
+        bus_of_pair = {tuple(ours[nodes]): bus_of_row[row] for nodes, row in circuit.loads[["nodes", "row"]][::-1]}
         self._loads = []
         for load in feeder.elements("load"):
             pairs = (tuple(theirs[wires.nodes(load)[0, pair]]) for pair in branches(feeder, load)[0])
@@ -35,8 +40,28 @@ class TwinLoads:
             live = [bus for bus in buses if bus is not None]
             if feeder.text("status") == "variable" and live:
                 kva = complex(feeder.number("kw"), feeder.number("kvar"))
-                self._loads.append(_Load(load.name, kva, [live[0] if bus is None else bus for bus in buses], [1.0]))
+                each = [live[0] if bus is None else bus for bus in buses]
+                self._loads.append(_Load(load.name, kva, each, [1.0], feeder.number("model") in (6, 7)))
+        if circuit.resized_load_own_kvar is not None:
+            self._add_own_kvar(circuit, bus_of_row)
         self._last = np.empty(0)
+
+    def _add_own_kvar(self, circuit: Circuit, bus_of_row: Array) -> None:
+        """A load in OpenDSS for each one's lagging and leading kvar, where those have multipliers of their own."""
+        assert circuit.resized_load_name is not None and circuit.resized_load_own_kvar is not None
+        feeder, by_name, commands = self._feeder, {load.name: load for load in self._loads}, []
+        bus_names = circuit.row_name[np.argsort(bus_of_row)].tolist()
+        bus_of = {name: bus for bus, name in enumerate(bus_names)}
+        for (number, way), kvar in np.ndenumerate(circuit.resized_load_own_kvar):
+            if kvar:
+                load, name = by_name[str(circuit.resized_load_name[number])], f"load.fairvolt_kvar_{number}_{way}"
+                feeder.activate(load.name)
+                like, bus = feeder.dss.CktElement.Name().partition(".")[2], feeder.dss.CktElement.BusNames()[0]
+                commands.append(f"new {name} like={quoted(like)} bus1={quoted(bus)} {_power(1j * kvar)}")
+                buses = [bus_of[bus_names[bus] + KVAR_ROWS[way]] for bus in load.buses]
+                self._loads.append(_Load(name, 1j * kvar, buses, [1.0]))
+        for command in (*commands, "makebuslist"):
+            feeder.command(command)
 
     def set_multipliers(self, multiplier: Array) -> bool:
         """Returns whether elements were added, after which OpenDSS may number its nodes anew."""
@@ -51,12 +76,12 @@ class TwinLoads:
             if len(load.shares) == 1 and len(set(wanted)) == 1:
                 if wanted[:1] != load.shares:
                     load.shares = wanted[:1]
-                    commands.append(f"edit {self._feeder.in_command(load.name)} {_power(load.kva * wanted[0])}")
+                    commands.append(f"edit {self._feeder.in_command(load.name)} {load.power(wanted[0])}")
             elif wanted != load.shares:
                 commands += self._split(load.name, number) if len(load.shares) == 1 else []
                 load.shares = wanted
                 for branch, share in enumerate(wanted):
-                    commands.append(f"edit load.fairvolt_{number}_{branch} {_power(load.kva * share / len(wanted))}")
+                    commands.append(f"edit load.fairvolt_{number}_{branch} {load.power(share, len(wanted))}")
         for command in commands:
             self._feeder.command(command)
         return any(command.startswith("new") for command in commands)

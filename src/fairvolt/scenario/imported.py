@@ -25,12 +25,28 @@ def with_shaped_loads(buses: Buses, circuit: Arrays) -> tuple[Buses, dict[str, A
     """The loads at the sizes of which the feeder's load shapes are multiples."""
     arrays = dict(circuit)
     shipped, loads = arrays["loads"], arrays.pop("day_loads")
-    for column in ("name", "kva"):
-        arrays[f"resized_load_{column}"] = arrays.pop(f"day_load_{column}")
-    more_kva = np.zeros(len(buses), complex)
-    np.add.at(more_kva, _bus_of_row(buses, circuit)[loads["row"]], loads["kva"] - shipped["kva"])
+    for name in [name for name in arrays if name.startswith("day_load_")]:
+        arrays[name.replace("day_", "resized_")] = arrays.pop(name)
+    if "day_kvar_row" in arrays:
+        buses, arrays = _with_rows_beside(buses, arrays, arrays.pop("day_kvar_row"), arrays.pop("day_kvar_row_name"))
+    more_kva, bus_of_row = np.zeros(len(buses), complex), _bus_of_row(buses, arrays)
+    np.add.at(more_kva, bus_of_row[loads["row"]], loads["kva"])
+    np.subtract.at(more_kva, bus_of_row[shipped["row"]], shipped["kva"])
     load_kw, load_kvar = (buses.load_kw + more_kva.real).round(4), (buses.load_kvar + more_kva.imag).round(4)
     return replace(buses, load_kw=load_kw, load_kvar=load_kvar), arrays | {"loads": loads}
+
+
+def _with_rows_beside(buses: Buses, circuit: Arrays, rows: Array, names: Array) -> tuple[Buses, dict[str, Array]]:
+    """New buses on the very nodes of these rows, with no load and no customer."""
+    beside, new_rows = _bus_of_row(buses, circuit)[rows], len(circuit["row_name"]) + np.arange(len(rows))
+    new = {column: values[beside] for column, values in vars(buses).items()} | {"name": names, "parent": beside}
+    new |= {column: np.zeros_like(new[column]) for column in ("r_ohm", "x_ohm", "load_kw", "load_kvar", "watched")}
+    more = {name: circuit[name][rows] for name in ("row_nodes", "row_scale")}
+    more |= {"row_name": names, "wires": np.column_stack([new_rows, new_rows])}
+    return (
+        Buses(**{column: np.concatenate([values, new[column]]) for column, values in vars(buses).items()}),
+        {**circuit, **{name: np.concatenate([circuit[name], values]) for name, values in more.items()}},
+    )
 
 
 def _bus_of_row(buses: Buses, circuit: Arrays) -> Array:

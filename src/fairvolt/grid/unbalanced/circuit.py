@@ -19,6 +19,7 @@ CURVE_STEP_PU = 0.001  # a load's jump is spread over one step
 CURVE_PU = np.arange(2001) * CURVE_STEP_PU
 _JUMP = 0.02  # of a load's power, within 0.005 pu
 DEVICE_LOWEST_PU = 0.7  # below it an inverter acts as an impedance, so that a collapsed feeder still has a solution
+KVAR_ROWS = (" lagging", " leading")  # after a row's name: one on the same nodes, for kvar with a day of their own
 HIGHEST, LOWEST, MEAN = range(3)  # how a control combines the phases that it senses
 
 LOAD = np.dtype(
@@ -119,6 +120,7 @@ class Circuit:
     # Only where a day's shapes need loads of other sizes than the feeder's.
     resized_load_name: Array | None = None
     resized_load_kva: Array | None = None  # as the feeder's script would give it
+    resized_load_own_kvar: Array | None = None  # (loads, KVAR_ROWS): what each draws on those rows, beside that
 
     def arrays(self) -> dict[str, Array]:
         return {"format": np.array(FORMAT), **{name: array for name, array in vars(self).items() if array is not None}}
