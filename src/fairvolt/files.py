@@ -81,6 +81,7 @@ class Claim(Lock):
             refusal = "is in use by a fairvolt command that is still running; wait for it, or choose another folder"
             self._take(os.O_RDWR | os.O_CREAT, fcntl.LOCK_EX, refusal)
             try:
+                refuse_links(self.folder, (Path(name).parent for name in self._names))
                 strict = [name for name in self._names if name not in self._aside]
                 _refuse(_List(self.folder), _files_under(self.folder, strict))
             except BaseException:
@@ -116,6 +117,7 @@ class Claim(Lock):
 
     def _move_in(self, draft: Path) -> None:
         new = {path: self.folder / path.relative_to(draft) for path in sorted(draft.rglob("*"))}
+        refuse_links(self.folder, (path.parent.relative_to(draft) for path in new))
         listed = _List(self.folder)
         aside = [name for name in self._aside if not all(map(listed.has, _files_under(self.folder, [name])))]
         old = set(_files_under(self.folder, [name for name in self._names if name not in aside]))
@@ -153,6 +155,13 @@ def require_new_folder(folder: Path) -> None:
     with writing_to(folder):
         if folder.exists() and (not folder.is_dir() or any(not _is_plumbing(path) for path in folder.iterdir())):
             raise InputError(f"{folder}: exists and is not an empty folder; choose another name")
+
+
+def refuse_links(folder: Path, names: Iterable[Path | str]) -> None:
+    """In a folder from somebody else, a link under a name that fairvolt chooses could lead a write anywhere."""
+    for path in {folder / step for name in names for step in (Path(name), *Path(name).parents) if step.name}:
+        if path.is_symlink():
+            raise InputError(f"{path}: is a link, which fairvolt does not write through; remove it")
 
 
 def require_replaceable(path: Path, kind: str) -> None:

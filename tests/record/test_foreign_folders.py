@@ -13,7 +13,10 @@ from real_cluster import FAIRVOLT
 import fairvolt
 from fairvolt import files
 from fairvolt.cli import main
+from fairvolt.errors import InputError
+from fairvolt.operator.log import append_lines
 from fairvolt.scenario.write import write_scenario
+from fairvolt.simulation import checkpoints
 
 
 @pytest.fixture(scope="module")
@@ -104,3 +107,44 @@ def test_what_a_claim_moves_in_and_a_written_file_are_synced_with_their_names(tm
 @pytest.mark.parametrize("closed", [">&-", "2>&-"])
 def test_the_exit_code_is_the_verdict_when_the_output_is_closed(record, closed):
     assert subprocess.run(["sh", "-c", f'"$@" {closed}', "sh", *FAIRVOLT, "check", record]).returncode == 0
+
+
+@pytest.mark.parametrize("forged", ["", '{"growing": "*"}\n'])
+@pytest.mark.parametrize("names", [["day/scenario.toml"], []])
+def test_a_claim_does_not_follow_a_link_to_a_folder(tmp_path, names, forged):
+    (mine := tmp_path / "mine").mkdir()
+    (out := tmp_path / "out").mkdir()
+    (out / "day").symlink_to(mine)
+    (out / files.LIST).write_text(forged)
+    if forged:
+        (mine / "scenario.toml").write_text("mine")
+    with pytest.raises(InputError, match="day: is a link"), files.Claim(out, names) as claim, claim.replacing() as new:
+        (new / "day").mkdir()
+        (new / "day/scenario.toml").write_text("theirs")
+    assert [path.read_text() for path in mine.iterdir()] == ["mine"] * bool(forged)
+
+
+def test_a_comparison_does_not_replace_a_record_that_a_row_is_a_link_to(scenario, record, tmp_path, capsys):
+    (out := tmp_path / "out").mkdir()
+    (out / "none").symlink_to(record)
+    before = (record / "run.json").read_bytes()
+    assert main(["compare", str(scenario), "--rules", "none", "--out", str(out)]) == 2
+    assert "none: is a link" in capsys.readouterr().err
+    assert (record / "run.json").read_bytes() == before
+
+
+def test_no_state_is_saved_through_a_link(tmp_path):
+    (mine := tmp_path / "mine").mkdir()
+    (out := tmp_path / "out").mkdir()
+    (out / checkpoints.FOLDER).symlink_to(mine)
+    with pytest.raises(InputError, match="is a link"):
+        checkpoints.Checkpoints(out, 1, []).keep("key", "piece")
+    assert not [*mine.iterdir()]
+
+
+def test_a_request_is_not_logged_through_a_link(tmp_path):
+    (mine := tmp_path / "mine").write_text("mine")
+    (log := tmp_path / "requests.jsonl").symlink_to(mine)
+    with pytest.raises(InputError, match="is a link"):
+        append_lines(log, [{}])
+    assert mine.read_text() == "mine"

@@ -72,7 +72,7 @@ def test_the_page_explains_itself_and_flatters_nobody(visit, compared):
     rows = [[cell.strip() for cell in row.locator("td").all_inner_texts()] for row in page.locator("#rows tr").all()]
     shown = pd.DataFrame(rows, columns=titles).set_index("rule")
     assert shown.loc["none", ["longest out s", "fair of time", "to fair s"]].tolist() == ["17.0+", "-", "-"]
-    assert (shown.loc["ieee1547", "to fair s"], table.loc["ieee1547", "time_to_fair_s"]) == ("never", math.inf)
+    assert shown.loc["ieee1547", "to fair s"] == "settling" and math.isnan(table.loc["ieee1547", "time_to_fair_s"])
     assert not any("*" in cell for cell in shown.loc[["none", "central"]].to_numpy().ravel())
     assert shown.loc[table.recovery_s.drop("central").idxmin(), "longest out s"].endswith("*")
     assert page.locator("#rule-meanings dt").all_inner_texts() == list(table.index)
@@ -80,6 +80,12 @@ def test_the_page_explains_itself_and_flatters_nobody(visit, compared):
     assert "It holds the band here" in text(page, "#notes")
     page.set_viewport_size({"width": 768, "height": 720})
     assert cut_off(page) == []
+
+
+def test_a_rule_that_is_unfair_once_fairness_is_due_is_never_fair(stormy, tmp_path):
+    table = fairvolt.compare(replace(stormy, duration_s=45), tmp_path, rules=["ieee1547"], jobs=1)
+    assert table.loc["ieee1547", "time_to_fair_s"] == math.inf
+    assert '"never"' in (tmp_path / "compare.html").read_text().partition('"texts"')[2].partition("]")[0]
 
 
 def test_the_note_admits_when_the_central_controller_cannot_hold_the_band(stormy, tmp_path, capsys):

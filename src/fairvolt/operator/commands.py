@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 from fairvolt.errors import CutShort, InputError
+from fairvolt.files import refuse_links
 from fairvolt.operator.log import LOG_NAME, Json, append_lines, log_line
 
 if TYPE_CHECKING:
@@ -95,6 +96,7 @@ def change(args: argparse.Namespace, kind: str, rows: Sequence[Json], installs: 
     client, described = connect(args), {device["device"]: device for device in installs}
     record = _cluster_path(args).absolute().parent
     log = record / LOG_NAME if (record / "run.json").exists() else None
+    refuse_links(record, [LOG_NAME])  # while nothing has been sent
 
     def settle(request: Json) -> Json:
         name, deadline_s = request["device"], time.monotonic() + args.timeout

@@ -5,6 +5,8 @@ from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Any
 
+from fairvolt.files import refuse_links
+
 LOG_FORMAT = 1
 LOG_NAME = "requests.jsonl"
 
@@ -19,5 +21,6 @@ def log_line(request: Mapping[str, Any], t_s: float, answer: Mapping[str, Any] |
 
 def append_lines(path: Path, lines: Iterable[Json]) -> None:
     """One appending write, so that several operators can share the file."""
+    refuse_links(path.parent, [path.name])
     with open(path, "ab", buffering=0) as file:
         file.write("".join(json.dumps(line) + "\n" for line in lines).encode())

@@ -38,6 +38,8 @@ class Checkpoints:
         self.fingerprint = _fingerprint([inputs, code]) if out else None
         self._secret = _users_secret() if out else b""
         self._folder = out / FOLDER / str(self.fingerprint) if out and self._secret else None
+        if out and self._folder:
+            files.refuse_links(out, [self._folder.relative_to(out)])
 
     def __len__(self) -> int:
         return len(self._paths())

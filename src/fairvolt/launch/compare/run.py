@@ -43,6 +43,7 @@ def compare(
         )
         for row in rows
     ]
+    files.refuse_links(out, (order.out.name for order in orders))
     unlisted = any(not files.is_listed(info.parent, layout.INFO) for info in out.glob(f"*/{layout.INFO}"))
     with files.Claim(out, (PAGE, TABLE), set_aside=(PAGE, TABLE) * unlisted) as claim:
         require_room(out, scenario, "light", len(orders))
