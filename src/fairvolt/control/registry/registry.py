@@ -25,6 +25,7 @@ from fairvolt.signals import COMMAND, Action
 from fairvolt.units import BATTERY, TICK_S, Array
 
 _STILL_S = 2.0
+_REFILLS_PER_TICK = 200  # copies
 
 
 class _Columns(RowState):
@@ -228,7 +229,7 @@ class Registry:
         emptied = rows[columns.blank[rows] & (self.epochs.epoch[rows] > 1)]
         for device in self._ids[emptied].tolist():
             self._timers.announce_soon(self._tick, device)
-        self._tell_hosts_of_lost_copies(emptied)
+        self._tell_hosts_of_lost_copies(emptied, first=True)
 
     def _hear(self, row: int, message: Message) -> None:
         device = int(self._ids[row])
@@ -255,8 +256,8 @@ class Registry:
             self.replicas.take_over(Entry(holder, message.device, message.version, message.body))
             self._orphans.note(to_host, holder, message.device, message.served_host)
         elif message.kind == MessageType.COPIES_LOST:
-            changed = self._ids[(self._placement.hosts == to_host) & (self.columns.version > 0)].tolist()
-            self._timers.refill_at_once(self._tick, to_host, message.host, changed)
+            changed = sorted(self._owners.keys() & self._ids[self._placement.hosts == to_host].tolist())
+            self._timers.refill_at_once(self._tick, to_host, message.host, changed, is_repeat=not message.round)
             for device in changed:
                 self._doubt_copies(device)
         elif message.device in self._owners and running[row := self._row(message.device)]:
@@ -293,19 +294,19 @@ class Registry:
         rows = [row for row in map(self._row, self._timers.announcements(self._tick)) if running[row]]
         for device in self._ids[rows].tolist():
             self.transport.send(device, Message(MessageType.COPIES_LOST, device, round=self._tick % 256))
-        self._tell_hosts_of_lost_copies(rows)
+        self._tell_hosts_of_lost_copies(rows, first=False)
 
-    def _tell_hosts_of_lost_copies(self, rows: Array | list[int]) -> None:
+    def _tell_hosts_of_lost_copies(self, rows: Array | list[int], first: bool) -> None:
         for host in sorted(set(self._placement.hosts[rows].tolist())):
             for other in self._placement.backed_up_hosts(host):
-                self.transport.send_to_host(other, Message(MessageType.COPIES_LOST, 0, host=host))
+                self.transport.send_to_host(other, Message(MessageType.COPIES_LOST, 0, host=host, round=int(first)))
 
     def _refill_backup_hosts(self, running: Array) -> None:
-        for host, device in self._timers.refills():
-            if running[row := self._row(device)] and (record := self.record(row)) and record.version:
-                store = Message(MessageType.STORE, device, record.version, record.version, body=record.encode())
-                own_host = int(self._placement.hosts[row])
-                self.transport.send_to_host(host, store._replace(host=own_host, served_host=own_host))
+        room = _REFILLS_PER_TICK
+        while self._timers.refills and room > 0:
+            host, device = self._timers.refills.popleft()
+            if running[self._row(device)] and (owner := self._owners.get(device)):
+                room -= owner.refill(host)
 
     def _check_copies(self, device: int) -> None:
         if device in self._owners and self.epochs.held[self._row(device)]:

@@ -7,7 +7,6 @@ from collections import deque
 _FIRST_CHECK_TICKS = 30
 _LAST_CHECK_TICKS = 600
 _ANNOUNCE_TICKS = 30
-_REFILLS_PER_TICK = 200
 
 
 class BackgroundTimers:
@@ -18,7 +17,7 @@ class BackgroundTimers:
         self._checks: list[tuple[int, int]] = []  # a heap of (tick, device); `_due` tells which still count
         self._due: dict[int, tuple[int, int]] = {}  # the tick, and the gap before it
         self._announcements: list[tuple[int, int]] = []
-        self._refills: deque[tuple[int, int]] = deque()  # the host that gets a copy, and the device
+        self.refills: deque[tuple[int, int]] = deque()  # the host that gets a copy, and the device
         self._refilled_tick: dict[tuple[int, int], int] = {}
 
     def check_soon(self, tick: int, device: int) -> None:
@@ -28,14 +27,12 @@ class BackgroundTimers:
     def announce_soon(self, tick: int, device: int) -> None:
         heapq.heappush(self._announcements, (tick + self._spread(tick, device, _ANNOUNCE_TICKS), device))
 
-    def refill_at_once(self, tick: int, host: int, emptied_host: int, devices: list[int]) -> None:
-        """The next disk may be replaced before any check is due. Only the first of a host's announcements counts."""
-        if abs(tick - self._refilled_tick.get((host, emptied_host), -_LAST_CHECK_TICKS)) > _ANNOUNCE_TICKS:
+    def refill_at_once(self, tick: int, host: int, emptied_host: int, devices: list[int], is_repeat: bool) -> None:
+        """The next disk may be replaced before any check is due. A repeat stands in for a lost announcement."""
+        since_ticks = abs(tick - self._refilled_tick.get((host, emptied_host), -_LAST_CHECK_TICKS))
+        if not is_repeat or since_ticks > _ANNOUNCE_TICKS:
             self._refilled_tick[host, emptied_host] = tick
-            self._refills += ((emptied_host, device) for device in devices)
-
-    def refills(self) -> list[tuple[int, int]]:
-        return [self._refills.popleft() for _ in range(min(len(self._refills), _REFILLS_PER_TICK))]
+            self.refills += ((emptied_host, device) for device in devices)
 
     def checks(self, tick: int) -> list[int]:
         devices = []
