@@ -7,7 +7,7 @@
 **Cause.** The answer waited for the reading, with one fixed allowance for rounding, whether or not any command could move it.
 
 **Fix.** A roof's kW are held to the larger of its rating and its sun. On a real meter, a reading that has stopped falling may be
-5% of the kva out. An agent with no command in force waits for no reading. Rounding shrinks with devices under 1 kVA.
+5% of the kva out (but see [cut-called-in-force](cut-called-in-force.md)). An agent with no command in force waits for no reading. Rounding shrinks with devices under 1 kVA.
 
 **Test.** In `tests/durable`: `test_answers.py` and `test_agent_answers.py`.
 

@@ -166,6 +166,15 @@ def test_a_release_leaves_a_limit_that_was_set_since(box, timer_s, restarts):
     assert changed(box) == {LIMIT: 45, ENABLE: 1} | ({TIMER: timer_s} if timer_s else {})
 
 
+def test_a_start_that_finds_only_another_clients_limit_knows_that_no_agent_commands(box):
+    box = driven(box, SOLAR_ROW, Quirks())
+    stand_still(box)
+    set_limit(box, 45, 0)
+    box.restart()
+    eventually(lambda: box.driver.commands_lapsed)
+    assert (box.driver.lease, box.server.get(704, "VarSetEna"), box.server.get(*ENABLE)) == (0, 0, 1)
+
+
 def test_a_release_leaves_a_limit_that_another_client_renews_under_the_agents_timer(box):
     box = driven(box, SOLAR_ROW, Quirks())
     stand_still(box)

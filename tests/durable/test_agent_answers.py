@@ -1,9 +1,12 @@
 """What an agent makes of requests that it cannot store, and of readings that it cannot trust."""
 
+import math
+
 import pytest
 from drill_agents import KVA, KW, Street
 
 from fairvolt.control.registry import owner
+from fairvolt.operator.commands import _describe
 
 
 def engaged(**options):
@@ -76,11 +79,21 @@ def test_an_agent_that_is_never_idle_takes_new_epochs(monkeypatch):
     street.run_until(lambda: max(done, default=0) > 2 * owner.VERSIONS_PER_EPOCH + 5, 30)
 
 
-@pytest.mark.parametrize("offset_kw", [-0.015, 0.03 * KVA])
-def test_a_meter_that_is_a_little_off_holds_up_no_cut(offset_kw):
+@pytest.mark.parametrize(("offset_kw", "in_force"), [(-0.015, True), (0.03 * KVA, False)])
+def test_a_meter_that_is_a_little_off_holds_up_no_cut(offset_kw, in_force):
     street = engaged()
     read_as(street, p_kw=lambda true: true + offset_kw)
-    assert street.ask(0, "capacity", scale=0)["in_force"]
+    answer = street.ask(0, "capacity", scale=0)
+    assert (answer["status"], answer["new_scale"], answer["in_force"]) == ("acknowledged", 0, in_force)
+
+
+@pytest.mark.parametrize("scale", [0, 0.5, 0.94])
+def test_a_cut_that_the_output_stays_a_little_past_is_not_called_in_force(scale):
+    street = engaged()
+    street.inverters[0].step = lambda now_s: vars(street.inverters[0]).update(kw=KW * scale + 0.3, kvar=0)
+    answer = street.ask(0, "capacity", scale=scale)
+    assert not answer["in_force"]
+    assert "reads 0.3 kW or kvar past" in _describe(answer, "id")
 
 
 def test_an_inverter_that_disobeys_a_cut_gets_no_acknowledgment_but_can_be_released():
@@ -115,6 +128,40 @@ def test_an_agent_whose_inverter_dies_takes_changes_once_its_command_has_lapsed(
     driver.commands_lapsed = True
     street.run_until(lambda: not street.errands[0], 5)
     assert street.settled[-1][-1]["in_force"] == (kind == "retire")
+
+
+def test_a_dead_inverter_that_cannot_be_handed_back_can_still_be_retired():
+    street = engaged()
+    driver = street.serving[0].driver
+    driver.poll = lambda: None
+    assert "cannot hand back" in street.attempt(0, "release", id="release")["reason"]
+    assert street.attempt(0, "retire", id="retire")["status"] == "retry"
+    driver.commands_lapsed = True
+    assert street.attempt(0, "retire", id="retire").get("in_force")
+
+
+@pytest.mark.parametrize("kind", ["retire", "capacity"])
+def test_an_agent_that_stands_back_for_another_client_takes_changes_once_its_command_has_lapsed(kind):
+    street, fields = engaged(), {"scale": 0.5} if kind == "capacity" else {}
+    inverter = street.inverters[0]
+    inverter.command, inverter.written_s = inverter.own, math.inf
+    street.run(1)
+    assert street.attempt(0, kind, id="a", **fields)["status"] == "retry"
+    street.serving[0].driver.commands_lapsed = True
+    assert street.attempt(0, kind, id="a", **fields).get("in_force") == (kind == "retire")
+
+
+def test_a_start_that_cannot_reach_its_inverter_acknowledges_no_cut_that_an_earlier_box_drives_past():
+    street = engaged()
+    street.silent.add(old := street.replace_box(0))
+    street.serving[0].driver.poll = lambda: None
+    street.run(10)
+    writes = old.writes
+    for _ in range(5):
+        answer = street.attempt(0, "capacity", id="cut", scale=0.1)
+        assert (answer["status"], "cannot be read" in answer["reason"]) == ("retry", True)
+    assert old.writes > writes
+    assert street.serving[0].driver.allowed.scale == pytest.approx(0.1)
 
 
 def test_an_agent_that_has_lost_every_copy_says_so_to_whoever_saw_a_later_version():

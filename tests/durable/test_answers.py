@@ -94,6 +94,18 @@ def test_a_device_that_is_never_idle_takes_new_epochs(monkeypatch):
     assert drill.judge.block.epoch[0, 3] > 3
 
 
+def test_a_cut_that_ends_its_epoch_is_not_acknowledged_on_an_old_polled_reading(monkeypatch):
+    """The judge holds each acknowledgment against the true output."""
+    monkeypatch.setattr(owner, "VERSIONS_PER_EPOCH", 2)
+    world = village(24)
+    polled = replace(world.inverters, poll_s=3, dead_s=0.5)
+    world = replace(world, inverters=polled, devices=replace(world.devices, kwh=world.devices.kwh * 100))
+    cuts = [(at_s + row / 8, "capacity", [row], {"scale": 0.6}) for at_s in (5, 15) for row in range(24)]
+    drill = Drill(story(world, *cuts))
+    drill.run_until(lambda: sum(line["status"] == "acknowledged" for line in drill.operator.log) == len(cuts), 40)
+    assert (drill.judge.block.version[0] // 2 == 2).all()  # made in the second epoch
+
+
 @pytest.mark.parametrize("clients", [8, 12])
 def test_a_long_queue_does_not_leave_each_change_too_little_time(clients):
     drill = started(rule=IDLE)

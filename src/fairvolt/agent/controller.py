@@ -26,6 +26,7 @@ from fairvolt.units import TICK_S, Array
 _NO_MEASUREMENT = np.empty(0, MEASUREMENT)
 _ROW = np.array([0])
 _STALL_S = 0.5
+_STANDBY_SHARE = 0.01  # of its kva: its own draw and a register's rounding, which no command changes
 
 
 class AgentNode(HostedNode):
@@ -59,7 +60,7 @@ class AgentNode(HostedNode):
         just_read = now_s - driver.read_s < self._settings.wake_s + TICK_S / 2
         measured = self._measure(tick, driven) if driven == engaged else _NO_MEASUREMENT
         unread = now_s - driver.read_s > self._settings.inverter.revert_s
-        self.registry.commands_lapsed = driver.commands_lapsed and unread
+        self.registry.commands_lapsed = driver.commands_lapsed and (unread or (engaged and not driven))
         for request in self._state.requests():
             super().submit(request)
         output = self.step(tick, clock_s, measured)
@@ -95,7 +96,7 @@ class AgentNode(HostedNode):
                 self._state.hear(answer)
             elif isinstance(answer.request, EngagementRequest):
                 self.engager.hear(answer)
-            elif answer.record and self.engager.mode == "releasing":  # an agent's command may still be in force
+            elif answer.record and self.engager.mode == "releasing" and not self.registry.commands_lapsed:
                 answers.append(Answer(answer.request, "retry", "its inverter is still being handed back"))
             elif answer.record and self.engager.mode == "probing" and answer.request.kind != "enroll":
                 answers.append(Answer(answer.request, "retry", "the probe of its inverter has not ended yet"))
@@ -111,6 +112,9 @@ class AgentNode(HostedNode):
             return {"status": answer.status, "mode": self.engager.mode, "vars_reversed": self._state.now.var_sign < 0}
         drives = self._lease is not None and self.engager.mode == "engaged" and not self.registry.commands_lapsed
         in_force = drives if answer.record.enrolled else request.kind == "retire"
+        if in_force and answer.excess > _STANDBY_SHARE * float(self._settings.controller["kva"][0]):
+            # Nothing tells a meter that is off from an inverter that gives too much.
+            in_force, message["reason"] = False, f"Its inverter reads {answer.excess:.2g} kW or kvar past that rating"
         return message | {"mode": self.engager.mode, "in_force": in_force}
 
     def status(self, device: int) -> dict[str, Any]:

@@ -232,6 +232,8 @@ class Driver:
             if self._written:
                 self._rest()
             self._lose_lease()
+            # An earlier start that has lost its command asks its witnesses before it writes again, and is fenced.
+            self.commands_lapsed |= not (self.controller_waits or controls.perhaps_agents(seen))
             kept_alive = ", or its polls keep an old command alive" * (READS_RENEW in self._state.now.habits)
             return f"another client, or an earlier start, commands its {enabled[0]}{kept_alive}"
         if not ((wanted := self._wanted()) and (reading := self.reading)):

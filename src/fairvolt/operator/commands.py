@@ -172,7 +172,8 @@ def _describe(answer: Json, request_id: str) -> str:
         state = "enrolled" if answer["enrolled"] else "not enrolled"
         rating = f"{state}, at {answer['new_scale']:.6g} of its installed rating"
         if answer.get("in_force") is False:
-            return f"recorded, but not in force: {rating}. Its agent does not drive the inverter, so nothing limits it"
+            reason = answer.get("reason", "Its agent does not drive the inverter, so nothing limits it")
+            return f"recorded, but not in force: {rating}. {reason}"
         return f"acknowledged: {rating}"
     if answer["status"] == "retry":
         return f"not acknowledged: {answer['reason']}. Try again with --id {request_id}"

@@ -199,6 +199,7 @@ class Answer(NamedTuple):
     reason: str = ""
     record: Record | None = None  # once acknowledged: the device's present one
     tick: int = 0  # and the measurement that showed it in force
+    excess: float = 0.0  # by how much that read past the rating, in kW or kvar; only a real meter may
 
 
 class Entry(NamedTuple):

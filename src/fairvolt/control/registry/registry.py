@@ -44,7 +44,7 @@ class _Columns(RowState):
 
 class Registry:
     def __init__(self, fleet: Fleet, placement: Placement, seed: int, nonce: int) -> None:
-        self.commands_lapsed = False  # an agent's inverter has been out of reach for longer than any command lives
+        self.commands_lapsed = False  # an agent cannot drive its inverter, and no command of an agent is in force
         self.transport = Transport()
         self.replicas = ReplicaStore(self._answer_as_holder)
         self._start_seed = seed ^ nonce
@@ -224,7 +224,7 @@ class Registry:
         for device in self._owners.keys() & self._ids[rows].tolist():
             # It has run on since its last epoch, so it still knows its record.
             record, row = self._owners.pop(device).record, self._row(device)
-            self._owner(row).record = record or self._table_record(row)
+            self._owner(row).resume(record or self._table_record(row))
             self._busy.add(device)
         emptied = rows[columns.blank[rows] & (self.epochs.epoch[rows] > 1)]
         for device in self._ids[emptied].tolist():
