@@ -1,11 +1,14 @@
 """What an agent answers while its inverter, or its own record, may not be as it last knew. In virtual time."""
 
+import numpy as np
 import pytest
 
 pytest.importorskip("sunspec2", reason="needs fairvolt[sunspec]")
 
 import drill_inverter
 from drill_agents import Street
+
+from fairvolt.agent.set_points import SetPoint
 
 
 @pytest.mark.parametrize(("kind", "fields"), [("retire", {}), ("capacity", {"scale": 0.5})])
@@ -32,3 +35,16 @@ def test_a_thawed_box_does_not_say_that_it_is_engaged():
     for _ in range(10):
         street.step()
         assert old.node.status(0)["mode"] == "recovering"
+
+
+def test_a_retirement_is_acknowledged_though_the_set_point_was_taken_over_just_before_it(monkeypatch):
+    """The driver then writes nothing, so the inverter's own output never comes near a set-point."""
+    street = Street()
+    street.ask(0, "engage")
+    street.ask(0, "retire")
+    street.run(5)
+    node, inverter = street.serving[0].node, street.inverters[0]
+    monkeypatch.setattr(drill_inverter.Driver, "_write", lambda *_, **registers: False)
+    node.core.restart_control(np.array([0]))
+    node.terminal.set_point = SetPoint(0, 0, 1, True)
+    assert (inverter.command, street.ask(0, "retire")["status"]) == (None, "acknowledged")

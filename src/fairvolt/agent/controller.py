@@ -140,7 +140,8 @@ class AgentNode(HostedNode):
         reading, record, set_point = self._driver.reading, self.registry.record(0), self.terminal.set_point
         if not (reading and record and tick * TICK_S - reading.at_s < self._settings.inverter.revert_s):
             return _NO_MEASUREMENT
-        handed_back = set_point and not set_point.enrolled and not self._driver.writing
+        is_retired = not record.enrolled or (set_point and not set_point.enrolled)
+        handed_back = is_retired and not self._driver.writing
         # Until a command has been written and its dead time has passed, an earlier one may yet move the output.
         lease, version, written_s = self._driver.first_written
         obeyed = lease == self._lease and reading.at_s >= written_s + float(self._settings.controller["dead_s"][0])
