@@ -107,7 +107,7 @@ def test_an_epoch_or_a_version_is_shown_and_obeyed_only_once_it_is_on_disk(tmp_p
     blocks, state = [], InverterState(tmp_path)
     part = Part(load_scenario("noon:12"), np.zeros(12, int), [0], lambda _, block: blocks.append(block), 0)
     state.begin(part, Mock(), None)
-    monkeypatch.setattr(state.recollection, "serve", lambda: {0})
+    monkeypatch.setattr(state.recollection, "serve", lambda *_: {0})
 
     def shown():
         return dict(state.step())[0][["epoch", "version"]][:2].tolist()

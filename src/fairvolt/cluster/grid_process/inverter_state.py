@@ -58,7 +58,7 @@ class InverterState:
             self._taken = saved
         measured = part.step(lag_s)
         self.tick, self._unsaved = self.tick + 1, True
-        yield from part.for_hosts(measured, self.recollection.serve())
+        yield from part.for_hosts(measured, self.recollection.serve(self.tick - 1, saved.tick))
         if part.urgent_state != self._offered or self.tick % TICKS_PER_S == 0:
             self._save()
 

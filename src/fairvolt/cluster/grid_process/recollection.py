@@ -31,6 +31,8 @@ class Recollection:
         self._lacking = set(part.host_rows)  # have yet to tell all
         self._restarted: dict[int, int] = {}  # those with only their disks to go by, and the last tick there
         self._rows: dict[int, Array] = {}  # by host: the latest for each device and source
+        self._from_copies: set[int] = set()
+        self._saving_since: dict[int, int] = {}  # by host, a tick
         self._whole: set[int] = set()
         self._news: set[int] = set()
 
@@ -44,9 +46,14 @@ class Recollection:
         maybe_gone_back = self._gone_back or not (self._sure_until_tick or self._backing.settled)
         return self._sure_until_tick if maybe_gone_back and (self._lacking or self._restarted) else None
 
-    def serve(self) -> set[int]:
-        """The hosts that get this tick's measurements: those whose inverters have caught up."""
-        self._served |= self._ready
+    def serve(self, tick: int, saved_tick: int) -> set[int]:
+        """The hosts that get this tick's measurements: those whose inverters have caught up.
+
+        What came from copies is saved first. After another crash, a host that had seen a measurement would be believed.
+        """
+        for host in self._ready - self._served:
+            if host not in self._from_copies or self._saving_since.setdefault(host, tick) <= saved_tick:
+                self._served.add(host)
         return self._served
 
     def ask(self) -> None:
@@ -107,6 +114,7 @@ class Recollection:
         for host in self._restarted.keys() | self._lacking:
             own = copies[np.isin(copies["device"], ids := part.ids[part.host_rows[host]])]
             if host in self._restarted:  # a silent one may still hold its epochs
+                self._from_copies.add(host)
                 own["epoch"] = own["version"] // VERSIONS_PER_EPOCH + 1
                 # Nobody knows its last epochs, but a controller cannot keep up a start a second.
                 spent = np.zeros(len(ids), RECALLED)
