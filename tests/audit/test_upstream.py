@@ -196,13 +196,15 @@ set voltagebases=[12.47 0.208]
 """
 
 
-def test_a_home_s_account_counts_either_leg(tmp_path):
+@pytest.mark.parametrize("judged_across_both", [False, True])
+def test_a_home_s_account_counts_either_leg(tmp_path, judged_across_both):
     pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
     wires = {"trunk": 0.1, "far": 0.1, "source_mva": 2000, "load_kw": 1, "control": "", "extra": SERVICE}
     script = FEEDER.format(source_pu=0.965, **wires).replace("set voltagebases=[12.47]\n", "")
     (tmp_path / "master.dss").write_text(script)
     scenario = import_feeder(tmp_path / "master.dss", FleetOrder(solar=0, batteries=0)).scenario
     scenario = replace(scenario, events=(), duration_s=3, solar=0.0)
+    scenario.buses.watched[scenario.devices.bus] = judged_across_both
     block = play(scenario)
     assert block.v_pu.min() > 0.95
     assert findings_of(scenario, block).accounts["out_of_band_s"] == pytest.approx([3])

@@ -6,7 +6,7 @@ from scipy.sparse import csr_array, eye_array
 from fairvolt.audit.plant import Plant
 from fairvolt.audit.stretch import Stretch
 from fairvolt.grid.trips import Service
-from fairvolt.grid.unbalanced.circuit import Circuit
+from fairvolt.grid.unbalanced.circuit import GROUND, Circuit
 from fairvolt.grid.unbalanced.network import circuit_rows
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import TICK_S, Array
@@ -66,6 +66,7 @@ def _buses_of_devices(scenario: Scenario) -> csr_array:
     circuit = Circuit.from_arrays(scenario.circuit)
     rows = circuit_rows(circuit, buses)
     wiring = circuit.wiring()[rows][:, rows]
-    # The band does not apply across both legs of a service. Such a bus hangs on a leg, which is wired to both.
-    across_legs = (wiring[own] @ buses.watched == 0) & (buses.parent[own] >= 0)
-    return wiring[np.where(across_legs, buses.parent[own], own)].multiply(buses.watched).tocsr()
+    # A bus across both legs of a service hangs on one of them, and a leg is wired to both.
+    parent, members = np.maximum(buses.parent[own], 0), np.diff(wiring.indptr)
+    across_legs = (circuit.row_nodes[rows[own]] != GROUND).all(axis=1) & (members[own] == 1) & (members[parent] == 2)
+    return (wiring[own] + wiring[np.where(across_legs, parent, own)]).multiply(buses.watched).tocsr()
