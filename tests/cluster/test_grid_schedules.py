@@ -6,7 +6,7 @@ from fairvolt.cluster.grid_process.part import Part
 from fairvolt.cluster.grid_process.recollection import Recollection
 
 
-@pytest.mark.parametrize("seed", [*range(len(FAULTS)), 14, 30, 805])
+@pytest.mark.parametrize("seed", [*range(len(FAULTS)), 14, 30, 805, 1218])
 def test_installations_and_changes_outlast_any_fault_of_one_disk(seed, tmp_path):
     done = Schedule(seed, tmp_path).run()
     assert done[FAULTS[seed % len(FAULTS)]] and done["installed"] and done["acknowledged"] > 10

@@ -101,8 +101,9 @@ class Recollection:
         if len(hosts) - len(self._lacking) < min(2, len(hosts)):  # it and this process may have gone back together
             waiting = set(self._restarted)
         self._backing.settle(len(hosts) - len(self._lacking) - (len(waiting) if self._lacking else 0))
-        if self._gone_back and len(self._lacking) < max(min(OTHER_COPIES, len(hosts) - 1), 1):
-            self._take_copies()  # one holder of each acknowledged record has told
+        holders_told = len(self._lacking) < max(min(OTHER_COPIES, len(hosts) - 1), 1)  # one of each acknowledged record
+        if self._gone_back and holders_told and self._backing.settled:  # and every installed device is here
+            self._take_copies()
             self._restarted, waiting = {}, set()
         elif not self._lacking:
             self._restarted = {}
