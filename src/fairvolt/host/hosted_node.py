@@ -6,7 +6,7 @@ from typing import Any, Protocol
 import numpy as np
 
 from fairvolt.control.frames import Delivery, Mail
-from fairvolt.control.node import Inputs, Node, Output
+from fairvolt.control.node import Inputs, Node, Output, needs_no_note
 from fairvolt.control.registry.join import NewDevice, joined
 from fairvolt.control.registry.placement import Placement, backup_holder
 from fairvolt.control.registry.records import Answer, Entry, Record, Request
@@ -38,7 +38,7 @@ class HostedNode:
         self.frame_type = core.frame_type
         self.up_to_date = True  # whoever has a real clock clears this when the last measurements are old
         # Whether this host's disk says that the record is in force, should the inverter forget it.
-        self.is_noted: Callable[[Record], bool] = _needs_no_note
+        self.is_noted: Callable[[Record], bool] = needs_no_note
         self._tick = 0
         self._answers: list[Answer] = []
         self._host_mail: list[HostMail] = []
@@ -66,7 +66,8 @@ class HostedNode:
         self._reclaim(tick)
         heard = self.radio.deliver(tick, self.core.running)
         host_mail, self._host_mail = self._host_mail, []
-        output = self.core.step(Inputs(tick, clock_s, measurements, heard, self.disk.poll(tick), host_mail))
+        written = self.disk.poll(tick)
+        output = self.core.step(Inputs(tick, clock_s, measurements, heard, written, host_mail, self.is_noted))
         if output.writes:
             self.disk.write(tick, output.writes)
         self.radio.log.count(output.sender_rows, output.frames, output.mail)
@@ -160,8 +161,3 @@ class HostedNode:
     def _stored(self, rows: Array) -> tuple[list[Entry], Array]:
         ids = self.core.ids[rows].tolist()
         return self.disk.load(ids), np.array([self.disk.is_blank(id_) for id_ in ids], bool)
-
-
-def _needs_no_note(record: Record) -> bool:
-    """In virtual time no inverter forgets."""
-    return True

@@ -3,7 +3,7 @@
 A quiet tick is a few vector operations. Only a row with something in flight is stepped as a Python object.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 import numpy as np
 
@@ -163,7 +163,8 @@ class Registry:
         running: Array,
         mail: Sequence[tuple[int, Mail]],
         written: Sequence[tuple[Entry, bool]],
-        host_mail: Sequence[HostMail] = (),
+        host_mail: Sequence[HostMail],
+        is_noted: Callable[[Record], bool],
     ) -> Standing:
         """Second in a tick. Afterwards `take_writes` and `take_mail` give what is to be saved and sent."""
         self.transport.refill()
@@ -183,7 +184,7 @@ class Registry:
         for device in sorted(self._busy):
             row = self._row(device)
             if running[row]:
-                self._step_owner(row, device, measured[row] if fresh[row] else None)
+                self._step_owner(row, device, measured[row] if fresh[row] else None, is_noted)
         soc, rows = self.columns.anchor_soc.copy(), self._batteries
         soc[rows] += measured["in_kwh"][rows] * self._soc_per_kwh_in - measured["out_kwh"][rows] * self._soc_per_kwh_out
         commands = self.columns.commands
@@ -313,9 +314,11 @@ class Registry:
             self._owners[device].check_copies(self._tick)
             self._busy.add(device)
 
-    def _step_owner(self, row: int, device: int, measurement: np.void | None) -> None:
+    def _step_owner(
+        self, row: int, device: int, measurement: np.void | None, is_noted: Callable[[Record], bool]
+    ) -> None:
         owner, columns = self._owners[device], self.columns
-        owner.step(self._tick, measurement, self.commands_lapsed)
+        owner.step(self._tick, measurement, self.commands_lapsed, is_noted)
         self._commit(owner, measurement)
         columns.member[row], columns.scale[row] = owner.allowance()
         record = owner.committing or owner.record

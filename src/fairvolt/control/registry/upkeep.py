@@ -14,6 +14,7 @@ _PAGES_AT_ONCE = 8  # over the hosts' network
 class Upkeep:
     def __init__(self, context: OwnerContext) -> None:
         self.pages_in_doubt = False  # a holder has lost its copies
+        self.uncounted = False  # this start has not yet seen the record on enough hosts
         self._context = context
         self._record: Replication | None = None
         self._pages: list[Replication] = []
@@ -25,9 +26,14 @@ class Upkeep:
     def busy(self) -> bool:
         return bool(self._record or self._pages or self._pages_left)
 
-    def check_record(self, record: Record) -> None:
-        if not self._record or self._record.done:
-            self._record = Replication(self._context, record, record.version, urgent=False)
+    @property
+    def missing(self) -> str:
+        """Why an acknowledgment waits for it, if one does."""
+        return self._record.missing if self._record and self._record.urgent and self.uncounted else ""
+
+    def check_record(self, record: Record, urgent: bool = False) -> None:
+        if not self._record or self._record.done or urgent > self._record.urgent:
+            self._record = Replication(self._context, record, record.version, urgent)
 
     def check_pages(self, tick: int) -> None:
         if self.pages_in_doubt or (tick - self._began_tick >= _PAGES_GAP_TICKS and not self._pages_left):
@@ -53,6 +59,7 @@ class Upkeep:
         for check in filter(None, (self._record, *self._pages)):
             check.step(tick)
         self._pages = [check for check in self._pages if not _is_over(check)]
+        self.uncounted &= not (self._record and self._record.done)
         if self._record and _is_over(self._record):
             self._record = None
 
