@@ -12,4 +12,6 @@ once it has counted the copies. A repeat after a restart thus takes one round of
 
 **Tests.** `tests/durable/test_versions_taken_back.py`.
 
+**What failed.** The first version looked at the count only after a waiting request had begun it anew, so a quick radio kept the answer at 503. The same drill showed that.
+
 **Not taken.** Ignoring copies on the owner's own host: a proposal may also have reached just one other.

@@ -1,6 +1,7 @@
 """A grid process on an old disk may come back with the version before the last, or with one that was only proposed."""
 
 import shutil
+from dataclasses import replace
 
 import numpy as np
 from drill import Drill, settle, village
@@ -52,3 +53,16 @@ def test_a_version_that_only_its_own_disk_holds_is_not_acknowledged_before_it_is
         drill.start(host)
     assert settle(drill, "leave", "retire", device=0).status == "acknowledged"
     assert drill.copies(0) == {0, 1, 2}
+
+
+def test_counting_the_copies_takes_one_round_of_the_radio():
+    world = village(12)
+    world = replace(world, radio=replace(world.radio, loss=0, delay_ms=(20, 20)))
+    drill = Drill(world, placed=np.arange(12) % 3, rule=find_rule("none"))
+    drill.run(1)
+    settle(drill, "leave", "retire", device=0)
+    drill.kill(0, down_ticks=1)
+    drill.run(0.5)
+    began_tick = drill.tick
+    assert drill.ask(0, "retire", id="leave").status == "acknowledged"
+    assert drill.tick - began_tick <= 5

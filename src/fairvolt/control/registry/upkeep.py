@@ -46,6 +46,7 @@ class Upkeep:
     def hear(self, answer: Message) -> None:
         for check in filter(None, (self._record, *self._pages)):
             check.hear(answer)
+        self._count_copies()
 
     def step(self, tick: int, record: Record, pages: Sequence[int]) -> None:
         context, unchecked = self._context, [version for version in pages if version not in self._checked]
@@ -59,9 +60,13 @@ class Upkeep:
         for check in filter(None, (self._record, *self._pages)):
             check.step(tick)
         self._pages = [check for check in self._pages if not _is_over(check)]
-        self.uncounted &= not (self._record and self._record.done)
+        self._count_copies()
         if self._record and _is_over(self._record):
             self._record = None
+
+    def _count_copies(self) -> None:
+        """At once, since a check that is done may be replaced by the next."""
+        self.uncounted &= not (self._record and self._record.done)
 
 
 def _is_over(check: Replication) -> bool:
