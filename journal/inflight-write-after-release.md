@@ -11,7 +11,18 @@ never end.
 
 **Test.** `tests/agent/test_handing_back.py`: `test_a_frozen_boxs_write_that_lands_after_a_release_does_not_last`.
 
-**Other ways, and what is left.** Weighed and dropped: the timer in the same request as the enable (it may be in flash, and model 124 has read-only
-points between them); leaving the timers set (an installer's later limit would lapse); a watch by the replacement (it cannot tell the write
-from an installer's, has no end, and may be switched off). Not covered: a box that is killed within that half second, or a Modbus gateway
-that holds the write for longer.
+**Still open: that is two writes, and one is promised.** An enable that lands on a timer of 0 never ends, so somebody must write again, or the
+enable must meet a timer. Each way breaks something:
+
+| way | what it breaks |
+|---|---|
+| nobody writes | a command outlives its controller for good |
+| the replacement writes | a watching box writes nothing. It cannot tell the write from an installer's, and may be switched off |
+| a release leaves the timers set | every timer is put back. An installer's later limit would lapse |
+| the timer travels in the enable's request | no setting is written while it drives, since it may be in flash. Model 124 has read-only points between the two, so no request can hold both |
+| the thawed box writes | one write at most |
+
+The last does harm least often: only after a late write that would never end. These were weighed on paper, and only the first and last were run.
+
+Also open: a box that is killed within that half second, or a Modbus gateway that holds the write for longer, leaves the control on. Both
+this and the second write are expected failures in the same test file.

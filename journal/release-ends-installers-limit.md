@@ -12,5 +12,4 @@ but for an agent's timer.
 **Test.** `tests/agent/test_handing_back.py`: the tests that use `set_limit`, and the three beside them.
 
 **Other ways, and what is left.** The timer alone does not tell: an export limiter may keep ours, and an inverter may lose ours under our own command.
-Another client that keeps renewing vars under an agent's timer still looks like a twin, so it is disabled, and the release says that it
-cannot finish.
+[Another client's vars](release-fights-another-client.md) are harder.

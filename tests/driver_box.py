@@ -10,10 +10,12 @@ from fairvolt.agent.driver import Driver, Order
 from fairvolt.agent.set_points import SetPoint
 from fairvolt.agent.settings import AgentSettings, InverterAccess
 from fairvolt.commissioning.commission import commission
+from fairvolt.launch.pilot.server import InverterServer
 from fairvolt.wire.addresses import loopback_addresses
 
 WORLD = street()
 SOLAR_ROW, BATTERY_ROW = 0, 3
+LIMIT, ENABLE, TIMER = ((704, f"WMaxLimPct{part}") for part in ("", "Ena", "RvrtTms"))
 
 
 def settings_of(row, address, told=(), **access):
@@ -95,3 +97,27 @@ class Box:
 
     def gives(self, kw, kvar):
         return lambda: abs(self.server.der.w / 1000 - kw) < 0.02 and abs(self.server.der.var / 1000 - kvar) < 0.02
+
+
+def driven(box, row, quirks, **options):
+    box = box(row, quirks, **options)
+    box.as_found = box.server.settings()
+    assert box.engage() == ""
+    box.drive(-1, -1, box.gives(3 if row == SOLAR_ROW else -1, -1))
+    return box
+
+
+def changed(box):
+    return {point: value for point, value in box.server.settings().items() if value != box.as_found[point]}
+
+
+def stating(model, **values):
+    return lambda bench: [bench.servers[0].set(model, name, value) for name, value in values.items()]
+
+
+def vars_in_percent(server, wholes, name, value=InverterServer._value):
+    """`wholes` are those of a positive and of a negative percentage."""
+    if name != "var":
+        return value(server, name)
+    percent = server.get(123, "VArMaxPct")
+    return percent / 100 * wholes[percent < 0]

@@ -7,16 +7,15 @@ import threading
 from contextlib import closing, contextmanager, suppress
 
 import pytest
-from driver_box import BATTERY_ROW, SOLAR_ROW, after
+from driver_box import BATTERY_ROW, ENABLE, LIMIT, SOLAR_ROW, TIMER, after, changed, driven
 from inverter_bench import MAKES, Quirks, eventually
 from local_state import LocalState
 
-from fairvolt.agent.controls import READS_RENEW
+from fairvolt.agent.controls import READS_RENEW, VALUES_RENEW
 from fairvolt.agent.registers import InverterError, Registers
 from fairvolt.launch.pilot.server import InverterServer
 
 SO_ATTACH_FILTER, SO_DETACH_FILTER, BPF_RETURN = 26, 27, 6
-LIMIT, ENABLE, TIMER = ((704, f"WMaxLimPct{part}") for part in ("", "Ena", "RvrtTms"))
 
 
 @contextmanager
@@ -63,14 +62,6 @@ def test_a_write_that_an_outage_has_held_up_never_lands(box, still_waits):
     assert (registers.writes, box.server.writes) == (1, 0)
 
 
-def driven(box, row, quirks, **options):
-    box = box(row, quirks, **options)
-    box.as_found = box.server.settings()
-    assert box.engage() == ""
-    box.drive(-1, -1, box.gives(3 if row == SOLAR_ROW else -1, -1))
-    return box
-
-
 @pytest.mark.parametrize(
     ("row", "quirks", "point", "writes_after"),
     [
@@ -83,6 +74,13 @@ def driven(box, row, quirks, **options):
 )
 def test_a_frozen_boxs_write_that_lands_after_a_release_does_not_last(box, row, quirks, point, writes_after):
     box = driven(box, row, quirks)
+    writes = thaw_after_a_release(box, point)
+    assert [box.server._in_force(name, 0) for name in ("var", "battery")] == [None, None]
+    assert (box.server.get(*LIMIT), writes) == (100, 1 + writes_after)
+
+
+def thaw_after_a_release(box, point):
+    """How many writes a box lands that was frozen as it wrote this point."""
     old, old_state, write = box.driver.registers, box.state, box.driver.registers.write
     frozen, thaw, landed = threading.Event(), threading.Event(), []
 
@@ -105,12 +103,17 @@ def test_a_frozen_boxs_write_that_lands_after_a_release_does_not_last(box, row, 
     thaw.set()
     eventually(lambda: landed)
     eventually(after(box.settings.inverter.revert_s))
-    assert [box.server._in_force(name, 0) for name in ("var", "battery")] == [None, None]
-    assert (box.server.get(*LIMIT), box.server.writes) == (100, landed[0] + writes_after)
+    return 1 + box.server.writes - landed[0]
 
 
 class Breach(AssertionError):
     pass
+
+
+@pytest.mark.xfail(strict=True, raises=Breach, reason="without the second, the first would never end")
+def test_a_frozen_box_lands_one_write_at_most_after_a_release(box):
+    if thaw_after_a_release(driven(box, SOLAR_ROW, Quirks(enable_timers=True)), "VarSetEna") > 1:
+        raise Breach
 
 
 @pytest.mark.xfail(strict=True, raises=Breach, reason="nobody else can tell that write from an installer's")
@@ -126,26 +129,79 @@ def test_a_late_write_does_not_last_if_its_box_dies_at_once(box):
         raise Breach
 
 
-@pytest.mark.xfail(strict=True, raises=Breach, reason="it cannot be told from a twin that still runs")
+def release_beside(box, commands):
+    """While another client renews these commands under the agent's timers."""
+    box.as_found = box.server.settings()
+    assert box.engage() == ""
+    box.sent.clear()
+    with client_of(box) as other:
+
+        def renew():
+            other.fetch(commands)
+            for point, value in commands.items():
+                other.store({point: value})
+            eventually(after(0.4))
+
+        renew()
+        box.driver.release_wanted = True
+        eventually(lambda: renew() or box.state.now.to_restore is None, 40)
+
+
+OTHERS_VARS = {(704, "VarSet"): 700, (704, "VarSetEna"): 1}
+OTHERS_BOTH = OTHERS_VARS | {LIMIT: 45, ENABLE: 1}
+
+
 def test_a_release_leaves_vars_that_another_client_commands_under_the_agents_timer(box):
     box = box(SOLAR_ROW, Quirks())
-    box.assume_probed()
-    with client_of(box) as other:
-        other.store({(704, "VarSetEna"): 1})
-        box.driver.release_wanted = True
-        eventually(lambda: other.store({(704, "VarSetEna"): 1}) or box.sent or box.state.now.to_restore is None)
+    release_beside(box, OTHERS_VARS)
+    assert box.written("VarSetEna") == []
+    assert changed(box) == OTHERS_VARS | {(704, "VarSetMod"): 4, (704, "VarSetPri"): 1}
+
+
+def test_a_release_ends_though_another_client_commands_just_as_an_agent_would(box):
+    box = box(SOLAR_ROW, Quirks())
+    release_beside(box, OTHERS_BOTH)
+    assert changed(box) == OTHERS_BOTH | {(704, "VarSetMod"): 4, (704, "VarSetPri"): 1}
+
+
+@pytest.mark.xfail(strict=True, raises=Breach, reason="it cannot be told from an earlier start whose timers have stuck")
+def test_a_release_does_not_interrupt_a_client_that_commands_just_as_an_agent_would(box):
+    box = box(SOLAR_ROW, Quirks())
+    box.assume_probed(VALUES_RENEW)
+    box.server.quirks = Quirks(dead_timers=True)  # as if it renewed them
+    for point, value in OTHERS_BOTH.items():
+        box.server.set(*point, value)
+    box.release()
     if 0 in box.written("VarSetEna"):
         raise Breach
+
+
+def test_a_release_stops_a_twin_that_never_sees_its_command_end(box):
+    box = driven(box, SOLAR_ROW, Quirks())
+    twin, twin_state, box.state = box.driver, box.state, LocalState()
+    box.state.now, fetch = twin_state.now, twin.registers.fetch
+
+    def cut_off(**_):
+        raise TimeoutError
+
+    def miss_the_gap(points):
+        """As if each disable landed just after its look."""
+        for enable in ((704, "VarSetEna"), ENABLE) * (box.server.get(*TIMER) == box.settings.inverter.revert_s):
+            box.server.set(*enable, 1)
+        return fetch(points)
+
+    twin_state.save, twin.registers.fetch = cut_off, miss_the_gap
+    box.driver = box.start(box.state)
+    box.driver.release_wanted = True
+    box.drive(-1, -1, lambda: box.state.now.to_restore is None, [twin], limit_s=40)
+    box.drive(-1, -1, after(1), [twin])
+    assert changed(box) == {}
 
 
 def set_limit(box, percent, timer_s=0):
     """All at once, as on the inverter's own display."""
     for point, value in {TIMER: timer_s, LIMIT: percent, ENABLE: 1}.items():
         box.server.set(*point, value)
-
-
-def changed(box):
-    return {point: value for point, value in box.server.settings().items() if value != box.as_found[point]}
 
 
 def stand_still(box):

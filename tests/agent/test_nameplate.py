@@ -4,7 +4,7 @@ import math
 from functools import partialmethod
 
 import pytest
-from driver_box import BATTERY_ROW, SOLAR_ROW, after
+from driver_box import BATTERY_ROW, SOLAR_ROW, after, stating, vars_in_percent
 from inverter_bench import MAKES, Quirks, eventually
 from pymodbus.constants import ExcCodes
 
@@ -14,10 +14,6 @@ from fairvolt.agent.set_points import Allowed
 from fairvolt.launch.pilot.server import InverterServer
 
 UNDERSOLD = {"kva": 2.8, "kw": 2.5}  # half of the inverter
-
-
-def stating(model, **values):
-    return lambda bench: [bench.servers[0].set(model, name, value) for name, value in values.items()]
 
 
 @pytest.mark.parametrize(
@@ -149,14 +145,6 @@ def test_a_battery_whose_charge_limit_falls_to_0_still_gives_vars(box):
     box.server.set(124, "WChaMax", 0)
     box.drive(-2, 1, box.gives(0, 1), limit_s=5)
     assert box.driver.failures == 0
-
-
-def vars_in_percent(server, wholes, name, value=InverterServer._value):
-    """`wholes` are those of a positive and of a negative percentage."""
-    if name != "var":
-        return value(server, name)
-    percent = server.get(123, "VArMaxPct")
-    return percent / 100 * wholes[percent < 0]
 
 
 @pytest.mark.parametrize(

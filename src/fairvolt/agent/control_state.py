@@ -57,6 +57,7 @@ class ControlState:
 
     def __init__(self, registers: Registers, revert_s: int, kind: int, inverter: Inverter, memory: Memory) -> None:
         self._registers, self._revert_s, self._read_s = registers, revert_s, 0.0
+        self._stopping_s = revert_s + 1  # no agent writes under a timer that is not its own
         self._inverter, (self._as_found, self._commanded) = inverter, memory
         self._found: dict[str, _Found] = {}
         self.lacking: list[str] = []  # a reason for each control that it needs and has not
@@ -69,10 +70,13 @@ class ControlState:
         return {name: found.values[0] for name, found in self._found.items()}
 
     @property
+    def var_wholes(self) -> tuple[float, ...]:
+        return wholes(self._found[VAR_CONTROL].control, self._inverter) or (1,)
+
+    @property
     def least_var_share(self) -> float:
         """Of a command, that it may give until the probe has learned what its percentages count from."""
-        known = wholes(self._found[VAR_CONTROL].control, self._inverter) or (1,)
-        return min(known) / max(known)
+        return min(self.var_wholes) / max(self.var_wholes)
 
     def read(self) -> Values:
         """Also renews the scale factors for the next write."""
@@ -94,11 +98,15 @@ class ControlState:
         """Those that are enabled with this start's values or an agent's timer, which another client may have kept."""
         return [name for name in self.enabled(seen) if self._is_own(name, seen) or self._is_timed(name, seen)]
 
-    def surely_agents(self, seen: Values) -> list[str]:
-        """This start's, or another start's. Those have vars, unlike an installer's limit."""
+    def surely_agents(self, seen: Values, timers_fire: bool) -> list[str]:
+        """This start's, or another start's. Those have vars, unlike an installer's limit, and every other control too.
+
+        A start that died between two writes leaves only its vars. If `timers_fire`, those end by themselves.
+        """
         names = self.perhaps_agents(seen)
-        has_twin = VAR_CONTROL in names and not self._is_own(VAR_CONTROL, seen)
-        return [name for name in names if has_twin or self._is_own(name, seen)]
+        others = [name for name in names if not self._is_own(name, seen)]
+        has_twin = VAR_CONTROL in others and (len(others) == len(self._found) or not timers_fire)
+        return [name for name in names if has_twin or name not in others]
 
     def has_lost_its_timer(self, seen: Values) -> bool:
         """This start's own command, which would then never end."""
@@ -137,7 +145,7 @@ class ControlState:
     def _is_timed(self, name: str, seen: Values) -> bool:
         found = self._found[name]
         is_probes = name == VAR_CONTROL and seen[found.timer] == SILENCE_S and not seen[found.values[0]]
-        return is_probes or seen[found.timer] == self._revert_s
+        return is_probes or seen[found.timer] in (self._revert_s, self._stopping_s)
 
     def _is_own(self, name: str, seen: Values) -> bool:
         if not (values := self._commanded.get(name)):

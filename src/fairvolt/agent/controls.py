@@ -47,8 +47,14 @@ class Controls(ControlState):
         wanted = {self._found[name].timer: seconds}
         self._make(seen, wanted, lambda seen: self._changing(seen, wanted))
 
+    def stop_twins(self, seen: Values, names: Collection[str]) -> None:
+        """Unlike a disable, which the next write may hide, this shows at a twin's every look."""
+        wanted = {self._found[name].timer: self._stopping_s for name in names}
+        self._make(seen, wanted, lambda seen: self._changing(seen, wanted))
+
     def offer(self, seen: Values, name: str, kw_or_kvar: float) -> None:
         """A value without its enable: it shows whether the inverter takes such values, and moves nothing."""
+        seen = self.disable(seen, [name])  # it may have been found enabled at 100%
         values = self._values(name, kw_or_kvar, ())
         self._make(seen, values, lambda _: [values])
 
@@ -86,20 +92,37 @@ class Controls(ControlState):
         self._make(seen, off, lambda seen: self._changing(seen, off))
         return seen | off
 
-    def restore(self, seen: Values) -> None:
-        """A control that still asks for something is another client's, and only loses an agent's timer.
+    def restore(self, seen: Values) -> list[str]:
+        """Returns what it would not take back. A control that still asks for something only loses an agent's timer.
 
-        The enables come last, when nothing of ours is left for them to bring into force.
+        No value changes under an enable, and none of an agent's is ever enabled again.
         """
+        problems: list[str] = []
         wanted = {point: value for point, value in self._as_found().items() if point in seen}
         for name in self.asking(seen):
             found = self._found[name]
             spared = set(found.points) - ({found.timer} if self._is_timed(name, seen) else set())
             wanted = {point: value for point, value in wanted.items() if point not in spared}
-        groups = [found.values for found in self._found.values()]
-        groups += [[at] for found in self._found.values() for at in (*found.priority, *found.setup, found.enable)]
-        steps = [{point: wanted[point] for point in group if point in wanted} for group in groups]
-        self._make(seen, wanted, lambda seen: [step for step in steps if self.differing(step, seen)])
+        for found in self._found.values():
+            groups = [found.values, *([point] for point in (*found.priority, *found.setup))]
+            groups.insert(len(groups) if wanted.get(found.enable) else 0, [found.enable])
+            for group in groups:
+                if self.differing(step := {point: wanted[point] for point in group if point in wanted}, seen):
+                    problem = self._put_back(seen, step)
+                    if problem and group == found.values:
+                        wanted.pop(found.enable, None)
+                    problems, seen = problems + problem, self.read()
+        return problems
+
+    def _put_back(self, seen: Values, step: Values) -> list[str]:
+        """Trying for ever what it does not take would wear out its flash, and never end the release."""
+        try:
+            self._make(seen, step, lambda seen: [step] if self.differing(step, seen) else [])
+        except (NotKept, Refused) as problem:
+            if isinstance(problem, Refused) and not problem.of_value:
+                raise
+            return [str(problem)]
+        return []
 
     def _values(self, name: str, kw_or_kvar: float, habits: Collection[str]) -> Values:
         control, values = self._found[name].control, {}

@@ -381,33 +381,41 @@ class Driver:
                 break
             self._closed.wait(min(left_s, TICK_S))
         with contextlib.suppress(InverterError):  # one bad frame
+            inverter.read_nameplate()
             return self._read(inverter)
         self._await_beat()
+        inverter.read_nameplate()
         return self._read(inverter)
 
     def _hand_back(self, controls: Controls) -> None:
         self._lose_lease()
         if not (seen := controls.read()).keys() >= self._as_found().keys():
             raise InverterError("it does not show the controls that were probed")
-        controls.disable(seen, controls.surely_agents(seen))
+        habits = self._state.now.habits  # none until a probe has passed
+        agents = functools.partial(controls.surely_agents, timers_fire=bool(habits) and READS_RENEW not in habits)
+        controls.disable(seen, agents(seen))
         self._await_beat()  # a twin may have had a write in flight
         seen = controls.read()
-        if not controls.surely_agents(seen) and set(controls.perhaps_agents(seen)) & set(controls.asking(seen)):
-            # What is left of an agent's command lapses, and what another client renews does not.
-            if self._closed.wait(self._settings.inverter.revert_s + LAPSE_MARGIN_S):
-                return
-            seen = controls.read()
-        if enabled := controls.surely_agents(seen):
-            raise InverterError(f"its {enabled[0]} is still commanded after being released")
+        if not agents(seen) and set(controls.perhaps_agents(seen)) & set(controls.asking(seen)):
+            seen = self._outwait(controls)  # what is left of an agent's command lapses, and what is renewed does not
+        if again := agents(seen):
+            controls.stop_twins(seen, again)
+            controls.disable(controls.read(), again)
+            controls.disable(seen := self._outwait(controls), agents(seen))
+            seen = self._outwait(controls)  # whoever enables them once more is no agent
         if others := controls.asking(seen):
             log("left_to_another_client", level="warning", controls=others)
-        try:
-            controls.restore(seen)
-        except NotKept as problem:  # trying for ever would wear out its flash
-            log("not_restored", level="warning", problem=str(problem))
+        for problem in controls.restore(seen):
+            log("not_restored", level="warning", problem=problem)
         self._must_lapse = False
         self._state.save(engaged=False, to_restore=None)
         log("released")
+
+    def _outwait(self, controls: Controls) -> Values:
+        """Looks again after a silence in which an agent's command lapses, and any write that it had begun lands."""
+        if self._closed.wait(self._settings.inverter.revert_s + LAPSE_MARGIN_S):
+            raise _Closed
+        return controls.read()
 
     def _read(self, inverter: Inverter) -> Reading:
         reading = inverter.read()

@@ -22,12 +22,13 @@ _SOLAR_PORT = 0  # of model 714
 _NAMEPLATE = (
     points.MOST_VA,
     points.MOST_WATTS,
-    points.MOST_INJECTED,
-    points.MOST_ABSORBED,
-    points.MOST_CHARGING,
-    points.MOST_DISCHARGING,
+    points.MOST_INJECTED + points.MOST_INJECTED_CHARGING,
+    points.MOST_ABSORBED + points.MOST_ABSORBED_CHARGING,
+    _MOST_IN := points.MOST_CHARGING + points.MOST_INTO_BANK,
+    _MOST_OUT := points.MOST_DISCHARGING + points.MOST_OUT_OF_BANK,
 )
-_BATTERY_LIMITS = {*points.MOST_CHARGING, *points.MOST_DISCHARGING}  # these may fall to 0
+_BATTERY_RATES = {*_MOST_IN, *_MOST_OUT}  # these may fall to 0
+_BATTERY_LIMITS = {*_BATTERY_RATES, *points.MOST_INJECTED_CHARGING, *points.MOST_ABSORBED_CHARGING}
 
 # How a hybrid labels the rows of model 160.
 _PANELS = re.compile(r"mppt|pv|string|solar", re.IGNORECASE)
@@ -99,7 +100,7 @@ class Inverter:
     def read_nameplate(self, habits: Collection[str] = ()) -> None:
         """Its settings may change at any time. A 0 stands for "not stated", unless it has been seen to state that."""
         known = [point for point in self._limits if point in self.stated or states(point) in habits]
-        shown, may_be_zero = self._registers.implemented(self._limits), _BATTERY_LIMITS.intersection(known)
+        shown, may_be_zero = self._registers.implemented(self._limits), _BATTERY_RATES.intersection(known)
         stated = {point: abs(value) for point, value in shown.items() if value or point in may_be_zero}
         if missing := [name for model, name in known if (model, name) not in stated]:
             raise InverterError(f"it no longer shows {missing[0]}, which bounds what may be written")

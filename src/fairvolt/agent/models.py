@@ -7,7 +7,7 @@ from sunspec2.modbus.client import SunSpecModbusClientModel
 
 from fairvolt.agent.points import USED_MODELS
 
-_HEAD_REGISTERS = 2  # its id and its length
+HEAD_REGISTERS = 2  # its id and its length
 _MOST_ROWS = 64
 
 
@@ -17,7 +17,7 @@ def scanned_model(model_id: int, model_len: int, **fields: Any) -> SunSpecModbus
         raise ModelError("the map ends without its end mark")
     group: dict[str, Any] = get_model_def(model_id)["group"] if model_id in USED_MODELS else {"name": "unused"}
     if repeating := [row for row in group.get("groups", ()) if "count" in row]:
-        fixed, each = _registers(group) - _HEAD_REGISTERS, _registers(repeating[0])
+        fixed, each = _registers(group) - HEAD_REGISTERS, _registers(repeating[0])
         model_len = fixed + each * min(max((model_len - fixed) // each, 0), _MOST_ROWS)
         group = group | {"groups": [repeating[0] | {"count": 0}]}
     return SunSpecModbusClientModel(model_id, model_len=model_len, model_def={"group": group}, **fields)

@@ -9,9 +9,10 @@ from fairvolt.agent.registers import InverterError
 _FIRST_MODERN_MODEL = 700
 
 
-def counts_from_lesser(sign: float) -> str:
-    """A habit. SunSpec does not say which "maximum reactive power" is meant where the two directions differ."""
-    return f"a {'negative' if sign < 0 else 'positive'} percentage of vars counts from the lesser limit"
+def counts_from(sign: float, whole: int) -> str:
+    """A habit, which names one of `wholes`. SunSpec does not say which "maximum reactive power" is meant."""
+    direction = "negative" if sign < 0 else "positive"
+    return f"a {direction} percentage of vars counts from the limit for {('injected', 'absorbed')[whole]} ones"
 
 
 def wholes(control: Control, inverter: Inverter) -> tuple[float, ...]:
@@ -36,5 +37,6 @@ def percentage(control: Control, name: str, w_or_var: float, inverter: Inverter,
     if control is BATTERY_RATES:  # the standard counts `OutWRte` from the discharge rate; Fronius's register map not
         whole = alternative if name == "OutWRte" and not is_fronius(inverter.make) else needed
     else:
-        whole = min(needed, alternative) if counts_from_lesser(w_or_var) in habits else max(needed, alternative)
+        learned = [each for place, each in enumerate(known) if counts_from(w_or_var, place) in habits]
+        whole = max(learned or known)
     return min(max(100 * w_or_var / whole, -100), 100)

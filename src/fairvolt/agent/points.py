@@ -37,6 +37,10 @@ MOST_INJECTED = ((702, "VarMaxInj"), (702, "VarMaxInjRtg"), (121, "VArMaxQ1"), (
 MOST_ABSORBED = ((702, "VarMaxAbs"), (702, "VarMaxAbsRtg"), (121, "VArMaxQ4"), (120, "VArRtgQ4"))
 MOST_CHARGING = ((702, "WChaRteMax"), (702, "WChaRteMaxRtg"), (120, "MaxChaRte"), (124, "WChaMax"))
 MOST_DISCHARGING = ((702, "WDisChaRteMax"), (702, "WDisChaRteMaxRtg"), (120, "MaxDisChaRte"))
+# These bound a battery too, but no percentage counts from them.
+MOST_INJECTED_CHARGING = ((121, "VArMaxQ2"), (120, "VArRtgQ2"))
+MOST_ABSORBED_CHARGING = ((121, "VArMaxQ3"), (120, "VArRtgQ3"))
+MOST_INTO_BANK, MOST_OUT_OF_BANK = ((802, "WChaRteMax"),), ((802, "WDisChaRteMax"),)
 
 DEVICE_TYPE, SOLAR_AND_STORAGE = (120, "DERTyp"), 82
 GRID_CHARGING = (124, "ChaGriSet")

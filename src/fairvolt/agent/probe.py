@@ -9,7 +9,7 @@ from typing import NamedTuple
 from fairvolt.agent.control_state import SILENCE_S
 from fairvolt.agent.controls import READS_RENEW, VALUES_RENEW, Controls, needs_edge
 from fairvolt.agent.inverter import Reading
-from fairvolt.agent.percentages import counts_from_lesser
+from fairvolt.agent.percentages import counts_from
 from fairvolt.agent.points import BATTERY_CONTROL, LIMIT_CONTROL, VAR_CONTROL
 from fairvolt.agent.ratings import Commands, Ratings
 from fairvolt.agent.registers import Fenced, Values
@@ -131,7 +131,8 @@ class Probe:
         while self._hold(wanted, VAR_CONTROL, lambda _: True).at_s < until_s:
             pass
         if abs(self._now.q_kvar / kvar - share) < min((1 - share) / 4, 0.1 * share):
-            self._habits.add(counts_from_lesser(self._sign * kvar))
+            wholes = self._controls.var_wholes
+            self._habits.add(counts_from(self._sign * kvar, wholes.index(min(wholes))))
             self._commands[VAR_CONTROL] *= share  # the ramp goes on from what is in force
 
     def _read_unclaimed(self) -> Values:

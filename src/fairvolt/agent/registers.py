@@ -12,7 +12,7 @@ from sunspec2.device import ModelError
 from sunspec2.modbus.client import SunSpecModbusClientDevice, SunSpecModbusClientError
 
 from fairvolt.agent.connection import Connection
-from fairvolt.agent.models import scanned_model
+from fairvolt.agent.models import HEAD_REGISTERS, scanned_model
 from fairvolt.agent.points import Point
 from fairvolt.wire.addresses import Address, address_text
 
@@ -45,7 +45,7 @@ class Refused(InverterError):
     def __init__(self, what: str, code: int) -> None:
         meaning = f" ({_MEANINGS[code]})" if code in _MEANINGS else ""
         super().__init__(f"it refused to {what}, with Modbus exception {code}{meaning}")
-        self.for_good = code not in _BUSY
+        self.for_good, self.of_value = code not in _BUSY, code == ExcCodes.ILLEGAL_VALUE
 
 
 class Fenced(InverterError):
@@ -91,7 +91,7 @@ class Registers(SunSpecModbusClientDevice):
 
     def fetch(self, wanted: Iterable[Point]) -> Values:
         """A request for each model that it has. None stands for "not implemented" or unreadable."""
-        present = [point for point in wanted if self.has(point[0])]
+        present = [point for point in wanted if self.has(point[0]) and self._is_inside_model(point)]
         values: Values = {}
         for model in dict.fromkeys(model for model, _ in present):
             own = [point for point in present if point[0] == model]
@@ -201,6 +201,11 @@ class Registers(SunSpecModbusClientDevice):
 
     def _factor(self, point: Point) -> Point | None:
         return (point[0], name) if (name := self._point(point).sf) else None
+
+    def _is_inside_model(self, point: Point) -> bool:
+        """Behind the end of a model that is shorter than its definition lie another model's registers."""
+        held = map(self._point, filter(None, (point, self._factor(point))))
+        return all(each.offset + each.len <= HEAD_REGISTERS + self.models[point[0]][0].model_len for each in held)
 
     def _address_of(self, point: Point) -> int:
         return self.models[point[0]][0].model_addr + self._point(point).offset
