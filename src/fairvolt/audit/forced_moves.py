@@ -7,6 +7,8 @@ from fairvolt.audit.ratios import table_kw
 from fairvolt.audit.stretch import Stretch
 from fairvolt.units import Array
 
+STEADY_PU = 0.001
+
 _WELL_INSIDE_PU = 0.01  # a bus that is this far in band asks for no more
 _WAYS = np.array([[1], [-1]])
 
@@ -16,6 +18,8 @@ class ForcedMoves:
         self._plant = plant
         # (up and down, devices): how far the watched devices have moved its voltage, from where they held it least.
         self._moved_pu = np.zeros((2, len(plant.kind)))
+        self._by_others_pu = np.zeros(len(plant.kind))
+        self.stirred_at = np.zeros(len(plant.kind), int)  # when the other devices last moved its voltage
 
     def feed(self, stretch: Stretch, watched: Array, new: Array) -> Array:
         """(up and down, devices): the ratio up to which it must go, times the way; -inf if it need not move."""
@@ -24,6 +28,9 @@ class ForcedMoves:
         moves = kw - table_kw(plant, stretch.earlier)[1][-1], block.q_kvar[-1] - stretch.earlier.q_kvar[-1]
         before_pu = self._moved_pu * ~new
         self._moved_pu = np.maximum(before_pu + _WAYS * self._response_pu(*(each * watched for each in moves)), 0)
+        self._by_others_pu += self._response_pu(*(each * ~watched for each in moves))
+        stirred = new | (abs(self._by_others_pu) >= STEADY_PU)
+        self._by_others_pu[stirred], self.stirred_at[stirred] = 0, stretch.first_tick
         v_pu, voltages = np.where(stretch.misled, block.read_pu, block.v_pu), stretch.voltages
         room_pu = self._room_pu(stretch, v_pu[-1:], voltages.judged_pu[-1:])
         forced_to = np.full(room_pu.shape, -np.inf)

@@ -64,8 +64,7 @@ class _Spills:
         groups, last_tick = stretch.groups, stretch.ticks[-1]
         spilling = np.zeros((1, len(groups)), bool)
         if stretch.active.any():
-            # One that falsely reads high must do what the voltage promise asks of one that alone sees a high bus.
-            could_kw, sound_solar = self._could_kw(stretch), self._plant.is_solar & ~stretch.misled_toward(-1)
+            could_kw, sound_solar = self._could_kw(stretch), self._plant.is_solar & ~self._misled(stretch)
             sound_solar = sound_solar & (stretch.block.service == 0)
             spilled_kw = groups.reduce(np.add, (could_kw - stretch.block.p_kw) * sound_solar)
             spilling = spilled_kw > SPILLED_SHARE * groups.reduce(np.add, could_kw) + 1e-3
@@ -108,10 +107,21 @@ class _Spills:
         plant, block = self._plant, stretch.block
         return plant.neutral_kw(block.sun_kw, stretch.scale) * (plant.is_solar & block.enrolled & (block.service == 0))
 
+    def _misled(self, stretch: Stretch) -> Array:
+        """One that would falsely read high without the spill must do as one that alone sees a high bus."""
+        if not stretch.misled.any():
+            return stretch.misled
+        plant, block, could_kw = self._plant, stretch.block, self._could_kw(stretch)[-1]
+        room_kvar, kvar = np.sqrt(np.maximum((plant.kva * block.scale[-1]) ** 2 - could_kw**2, 0)), block.q_kvar[-1]
+        moves = (could_kw - block.p_kw[-1]) * (could_kw > 0), np.clip(kvar, -room_kvar, room_kvar) - kvar
+        return stretch.misled_toward(
+            -1, unaided_pu=block.v_pu + plant.network.at_devices(plant.network.response(*moves))
+        )
+
     def _needless(self, stretch: Stretch, at: int, rows: Array) -> bool:
         """Solar curtails when told to, and when its rating needs room for kvar. Either may be needless."""
         plant, block = self._plant, stretch.block
-        solar = plant.is_solar & block.enrolled[at] & (block.service[at] == 0) & ~stretch.misled_toward(-1)
+        solar = plant.is_solar & block.enrolled[at] & (block.service[at] == 0) & ~self._misled(stretch)
         could_kw, kva, kvar = self._could_kw(stretch)[at], plant.kva * block.scale[at], block.q_kvar[at]
         beside_kvar_kw = np.minimum(could_kw, np.sqrt(np.maximum(kva**2 - kvar**2, 0)))
         room_kvar = np.sqrt(np.maximum(kva**2 - could_kw**2, 0))

@@ -24,6 +24,9 @@ def cut(block: Block, start: int, stop: int) -> Block:
     return Block(block.first_tick + start, **{name: getattr(block, name)[start:stop] for name in COLUMNS})
 
 
+_GROSS_ERROR_PU = 0.01  # such a reading can be uncorroborated, and then its device must go to its limit
+
+
 @dataclass(frozen=True)
 class Voltages:
     """(ticks, buses) unless noted."""
@@ -114,14 +117,18 @@ class Stretch:
         error_pu = abs(self.block.read_pu - self.block.v_pu).max(axis=0)
         return faulty & (error_pu > plant.doubt_pu + plant.scenario.inverters.step_pu / 2)
 
-    def misled_toward(self, side: int, margin_pu: float = 0.0) -> Array:
-        """For each device, whether its false reading asks it to move that way: out of band, or so without control."""
+    def misled_toward(self, side: int, margin_pu: float = 0.0, unaided_pu: Array | None = None) -> Array:
+        """For each device, whether its false reading asks it to move that way, and a true one would ask for less.
+
+        A reading asks if it is out of band, or would be at the voltages `unaided_pu`: by default, without control.
+        """
         if not self.misled.any():
             return self.misled
         plant, block = self.plant, self.block
-        without_control_pu = block.read_pu + plant.network.at_devices(self.voltages.bare_pu) - block.v_pu
-        sides = plant.side_of(np.concatenate([block.read_pu, without_control_pu]) - side * margin_pu)
-        return self.misled & (sides == side).any(axis=0)
+        unaided_pu = plant.network.at_devices(self.voltages.bare_pu) if unaided_pu is None else unaided_pu
+        true_pu, error_pu = np.stack([block.v_pu, unaided_pu]) - side * margin_pu, block.read_pu - block.v_pu
+        asks_less = (plant.side_of(true_pu) != side) | (-side * error_pu > _GROSS_ERROR_PU)
+        return self.misled & ((plant.side_of(true_pu + error_pu) == side) & asks_less).any(axis=(0, 1))
 
     @cached_property
     def accepted(self) -> Array:

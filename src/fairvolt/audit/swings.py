@@ -2,14 +2,14 @@
 
 import numpy as np
 
-from fairvolt.audit.forced_moves import ForcedMoves
+from fairvolt.audit.forced_moves import STEADY_PU, ForcedMoves
 from fairvolt.audit.plant import Plant
 from fairvolt.audit.ratios import FULL_RAMP
 from fairvolt.audit.stretch import Stretch
 from fairvolt.audit.tally import Tally
 from fairvolt.units import TICKS_PER_S, Array
 
-_STEADY_PU, _STEADY_S = 0.001, 60
+_STEADY_S = 60
 _SETTLE_TICKS = 20 * TICKS_PER_S
 _SWING = 0.05
 _WINDOW_TICKS = 300 * TICKS_PER_S  # over longer, falling charge would move a sound controller by a swing
@@ -28,6 +28,7 @@ class Swings:
         self._watching, self._faulty, self._misled = np.zeros((3, count), bool)
         self._covered = np.zeros((2, 2, count), np.float32)  # (up and down, kW and kvar): its furthest commands
         self._base = np.zeros((2, 2, count), np.float32)  # (up and down, `_ratios`): from where a move counts
+        self._turned_at, self._moved = np.zeros((2, 2, 2, count), np.float32)  # the same, and how far, forced or not
 
     def feed(self, stretch: Stretch) -> None:
         plant, silent, faulty = self._plant, stretch.silent.all(axis=0), stretch.standing.faulty
@@ -65,7 +66,7 @@ class Swings:
         base = np.minimum(self._base[..., rows], np.minimum.accumulate(ways))
         base = np.maximum(base, np.minimum(ways, forced_to))
         self._base[..., rows] = base[-1]
-        rise, fall = (ways - base).max(axis=(0, 2))
+        rise, fall = np.maximum((ways - base).max(axis=0), self._to_and_fro(stretch, rows, ways)).max(axis=1)
         wrong = np.maximum(rise, fall) >= _SWING
         self._tally.flag(
             "oscillates",
@@ -77,6 +78,15 @@ class Swings:
         )
         self._window_since[rows[wrong]] -= _WINDOW_TICKS
 
+    def _to_and_fro(self, stretch: Stretch, rows: Array, ways: Array) -> Array:
+        """How far it has gone both ways. While nothing else moves, no promise can force it there and back."""
+        answering = self._forced.stirred_at + stretch.excuse_ticks > stretch.first_tick
+        self._turned_at[..., answering], self._moved[..., answering] = np.inf, 0
+        turned_at = np.minimum(self._turned_at[..., rows], np.minimum.accumulate(ways))
+        self._turned_at[..., rows] = turned_at[-1]
+        self._moved[..., rows] = np.maximum(self._moved[..., rows], (ways - turned_at).max(axis=0))
+        return self._moved[..., rows].min(axis=0) * ~answering[rows]
+
     def _unsteady(self, stretch: Stretch, bare_pu: Array, rows: Array) -> Array:
         """Those of the rows whose weather has moved within the last minute, counted from its last disturbance."""
         ring, slot, own_pu = self._bare_pu, stretch.first_tick // TICKS_PER_S % _STEADY_S, bare_pu[:, rows]
@@ -87,7 +97,7 @@ class Swings:
         ring[rows, 1, slot] = np.fmax(ring[rows, 1, slot], own_pu.max(axis=0))
         moved_pu = np.fmax.reduce(ring[rows, 1], axis=1) - np.fmin.reduce(ring[rows, 0], axis=1)
         stepped_pu = abs(self._last_bare_pu[rows] - own_pu[0])
-        return rows[np.fmax(moved_pu, stepped_pu) >= _STEADY_PU]
+        return rows[np.fmax(moved_pu, stepped_pu) >= STEADY_PU]
 
     def _moved_by_its_own(self, stretch: Stretch) -> Array:
         """For each device, whether its own sun, rating, restart or charge limit has moved it."""
