@@ -18,6 +18,7 @@ MODULES = {
     "constants.py": "LEVEL = 1\n",
     "tools/lazy.py": "def curve():\n    return 1\n",
     "level.txt": "1",
+    "tools/curve.csv": "1",
     "mine.py": """from pathlib import Path
 from base import Base
 from constants import LEVEL
@@ -25,7 +26,7 @@ READ = Path("level.txt").read_text()
 class Mine(Base):
     def offset(self):
         from tools.lazy import curve
-        return curve() + 1
+        return curve() + 1 + int((Path(__file__).parent / "tools" / "curve.csv").read_text())
 """,
 }
 FINGERPRINTS = """

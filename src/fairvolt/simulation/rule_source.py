@@ -1,6 +1,7 @@
 """All that a user's rule is made of, so that work which was done with it is not carried over an edit."""
 
 import ast
+import os
 import re
 import site
 import sys
@@ -20,7 +21,7 @@ _PLAIN = (int, float, str, bytes, tuple, list, dict, np.ndarray, np.generic)
 
 
 def makings_of(rule: type[Rule]) -> list[object]:
-    """Its classes, their modules and what those import. Their values too, which may come from files of any kind."""
+    """Its classes, their modules, what those import and the files that they name, and their values."""
     classes = [each for each in rule.__mro__ if _is_users(each.__module__)]
     packages = {each.__module__.partition(".")[0] for each in classes}
     found: list[object] = [_values(each) for each in classes]
@@ -31,7 +32,7 @@ def makings_of(rule: type[Rule]) -> list[object]:
         seen.add(name)
         if not (path := _file_of(name)) or (_is_installed(path) and name.partition(".")[0] not in packages):
             continue
-        found += [name, source := path.read_bytes()]
+        found += [name, source := path.read_bytes(), *_named_files(source, path.parent)]
         if name in sys.modules and name != "__main__":  # a script's values include its own clock and results
             found.append(_values(sys.modules[name]))
         waiting += _imports(source, name if path.stem == "__init__" else name.rpartition(".")[0])
@@ -72,6 +73,17 @@ def _imports(source: bytes, package: str) -> Iterator[str]:
                 yield from (f"{module}.{alias.name}" for alias in node.names)
     if package:
         yield package
+
+
+def _named_files(source: bytes, folder: Path) -> Iterator[bytes]:
+    """A table that is read only as the rule starts or steps. Its path is a string, or two: a folder and a name."""
+    with suppress(SyntaxError, ValueError):
+        constants = (node.value for node in ast.walk(ast.parse(source)) if isinstance(node, ast.Constant))
+        names = sorted({value for value in constants if isinstance(value, str)})
+        tops = [Path.cwd(), folder]
+        folders = tops + [top / name for top in tops for name in names if os.path.isdir(top / name)]
+        paths = {each / name for each in folders for name in names}
+        yield from (path.read_bytes() for path in sorted(paths) if os.path.isfile(path) and os.access(path, os.R_OK))
 
 
 def _values(owner: object) -> list[str]:
