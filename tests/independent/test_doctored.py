@@ -241,6 +241,14 @@ def test_an_idle_device_whose_own_bus_is_in_band_is_capacity_all_the_same(tmp_pa
     assert ("voltage", "back in band within 10 s, where capacity suffices") in verdicts.breaches
 
 
+def test_a_group_that_is_unfair_under_churn_is_not_called_fair(record):
+    def doctor(s, history):
+        s.world.settings["radio"]["churn_per_min"] = 0.01
+        put("q_kvar", PLAIN, slice(550, 560), 0)(s, history)
+
+    assert verdicts_after(doctor, record).state("fairness") == "undecided"
+
+
 def test_a_faulty_sensor_that_reads_in_band_excuses_no_spill(record):
     def doctor(s, history):
         s.world.events.append({"at_s": 0, "kind": "sensor", "fault": "bias", "pu": 0.0001})
