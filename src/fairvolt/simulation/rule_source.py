@@ -32,7 +32,8 @@ def makings_of(rule: type[Rule]) -> list[object]:
         seen.add(name)
         if not (path := _file_of(name)) or (_is_installed(path) and name.partition(".")[0] not in packages):
             continue
-        found += [name, source := path.read_bytes(), *_named_files(source, path.parent)]
+        source = path.read_bytes()
+        found += [name, source, *_named_files(source, path.parent)]
         if name in sys.modules and name != "__main__":  # a script's values include its own clock and results
             found.append(_values(sys.modules[name]))
         waiting += _imports(source, name if path.stem == "__init__" else name.rpartition(".")[0])
