@@ -45,6 +45,7 @@ def test_a_live_run_with_requests_and_a_new_device_shows_what_the_audit_will(vis
         operate("enroll", "new", "--bus", far_bus, "--kind", "solar", "--kva", 9, "--kw", 8, "--ramp-kw-s", 2)
         after(57)
         so_far = [state.removesuffix(" so far") for state in states(page)]
+        due_so_far = int(re.search(r"due for (\d+)% of the run", text(page, "#promises"))[1]) / 100
         remarks = page.text_content("#remarks")
         page.wait_for_selector("#link:text-is('finished')")
         find(page, far_bus)
@@ -54,7 +55,12 @@ def test_a_live_run_with_requests_and_a_new_device_shows_what_the_audit_will(vis
     final = {name: promise["state"] for name, promise in summary_of(out)["promises"].items()}
     assert "broken" not in final.values() and "differs" not in remarks
     judged_live = [at for at, name in enumerate(final) if name != "durability" and final[name] != "unproven"]
-    assert [so_far[at] for at in judged_live] == [list(final.values())[at] for at in judged_live]
+    # "Seldom due" turns on a share of the time so far, which the last seconds dilute. So the share itself is compared.
+    both = [{so_far[at], list(final.values())[at]} for at in judged_live]
+    assert all(len(pair) == 1 or pair == {"kept", "seldom due"} for pair in both), both
+    if final["fairness"] != "unproven":
+        due = summary_of(out)["fairness_due_share"]
+        assert due - 0.01 <= due_so_far <= due * 60 / 57 + 0.01
     assert shown_pu == pytest.approx(api.Run(out).buses(59.9).set_index("bus").v_pu[far_bus], abs=1.01e-4)
 
 
