@@ -177,21 +177,30 @@ def test_a_release_does_not_interrupt_a_client_that_commands_just_as_an_agent_wo
 
 
 def test_a_release_stops_a_twin_that_never_sees_its_command_end(box):
-    box = driven(box, SOLAR_ROW, Quirks())
+    """Nothing fences a twin that is cut off. The disable comes just after its look, and its write polls later."""
+    box = driven(box, SOLAR_ROW, Quirks(enable_timers=True))
     twin, twin_state, box.state = box.driver, box.state, LocalState()
-    box.state.now, fetch = twin_state.now, twin.registers.fetch
+    box.state.now, fetch, write = twin_state.now, twin.registers.fetch, twin.registers.write
+    begun = threading.Event()
 
     def cut_off(**_):
         raise TimeoutError
 
     def miss_the_gap(points):
-        """As if each disable landed just after its look."""
-        for enable in ((704, "VarSetEna"), ENABLE) * (box.server.get(*TIMER) == box.settings.inverter.revert_s):
-            box.server.set(*enable, 1)
-        return fetch(points)
+        return {point: 1 if point in ((704, "VarSetEna"), ENABLE) else value for point, value in fetch(points).items()}
+
+    def write_late(address, data):
+        if address == 40_000 + box.server.map.points[704, "VarSetEna"][0] and not begun.is_set():
+            begun.set()
+            eventually(lambda: 0 in box.written("VarSetEna"))
+            eventually(after(3 * box.settings.poll_s))
+        write(address, data)
 
     twin_state.save, twin.registers.fetch = cut_off, miss_the_gap
     box.driver = box.start(box.state)
+    box.drive(-1, -1, lambda: box.driver.reading, [twin])
+    twin.registers.write = write_late
+    box.drive(-1, -1, begun.is_set, [twin])
     box.driver.release_wanted = True
     box.drive(-1, -1, lambda: box.state.now.to_restore is None, [twin], limit_s=40)
     box.drive(-1, -1, after(1), [twin])

@@ -98,15 +98,17 @@ class ControlState:
         """Those that are enabled with this start's values or an agent's timer, which another client may have kept."""
         return [name for name in self.enabled(seen) if self._is_own(name, seen) or self._is_timed(name, seen)]
 
-    def surely_agents(self, seen: Values, timers_fire: bool) -> list[str]:
-        """This start's, or another start's. Those have vars, unlike an installer's limit, and every other control too.
+    def own(self, seen: Values) -> list[str]:
+        """Those that are enabled with this start's values."""
+        return [name for name in self.enabled(seen) if self._is_own(name, seen)]
+
+    def has_twin(self, seen: Values, timers_fire: bool) -> bool:
+        """Another start's command has vars, unlike an installer's limit, and every other control too.
 
         A start that died between two writes leaves only its vars. If `timers_fire`, those end by themselves.
         """
-        names = self.perhaps_agents(seen)
-        others = [name for name in names if not self._is_own(name, seen)]
-        has_twin = VAR_CONTROL in others and (len(others) == len(self._found) or not timers_fire)
-        return [name for name in names if has_twin or name not in others]
+        others = set(self.perhaps_agents(seen)) - set(self.own(seen))
+        return VAR_CONTROL in others and (others == self._found.keys() or not timers_fire)
 
     def has_lost_its_timer(self, seen: Values) -> bool:
         """This start's own command, which would then never end."""

@@ -391,18 +391,7 @@ class Driver:
         self._lose_lease()
         if not (seen := controls.read()).keys() >= self._as_found().keys():
             raise InverterError("it does not show the controls that were probed")
-        habits = self._state.now.habits  # none until a probe has passed
-        agents = functools.partial(controls.surely_agents, timers_fire=bool(habits) and READS_RENEW not in habits)
-        controls.disable(seen, agents(seen))
-        self._await_beat()  # a twin may have had a write in flight
-        seen = controls.read()
-        if not agents(seen) and set(controls.perhaps_agents(seen)) & set(controls.asking(seen)):
-            seen = self._outwait(controls)  # what is left of an agent's command lapses, and what is renewed does not
-        if again := agents(seen):
-            controls.stop_twins(seen, again)
-            controls.disable(controls.read(), again)
-            controls.disable(seen := self._outwait(controls), agents(seen))
-            seen = self._outwait(controls)  # whoever enables them once more is no agent
+        seen = self._end_commands(controls, seen)
         if others := controls.asking(seen):
             log("left_to_another_client", level="warning", controls=others)
         for problem in controls.restore(seen):
@@ -410,6 +399,25 @@ class Driver:
         self._must_lapse = False
         self._state.save(engaged=False, to_restore=None)
         log("released")
+
+    def _end_commands(self, controls: Controls, seen: Values) -> Values:
+        """Every agent's. Whatever asks for something in what it returns is another client's."""
+        habits = self._state.now.habits  # none until a probe has passed
+        timers_fire = bool(habits) and READS_RENEW not in habits
+        if not controls.has_twin(seen, timers_fire):
+            controls.disable(seen, controls.own(seen))
+            self._await_beat()  # a twin may have had a write in flight
+            seen = controls.read()
+            is_timed = set(controls.perhaps_agents(seen)) & set(controls.asking(seen))
+            if is_timed and not controls.has_twin(seen, timers_fire):
+                seen = self._outwait(controls)  # what is left of an agent's command lapses, unlike what is renewed
+        if controls.has_twin(seen, timers_fire) or controls.own(seen):
+            names = controls.perhaps_agents(seen)
+            controls.stop_twins(controls.disable(seen, names), names)
+            if again := set(names) & set(controls.perhaps_agents(seen := self._outwait(controls))):
+                controls.disable(seen, again)
+                seen = self._outwait(controls)  # whoever enables them once more is no agent
+        return seen
 
     def _outwait(self, controls: Controls) -> Values:
         """Looks again after a silence in which an agent's command lapses, and any write that it had begun lands."""
