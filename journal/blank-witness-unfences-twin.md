@@ -7,7 +7,7 @@ A box in doubt now needs witnesses that [know](blank-witness-votes.md). A start 
 A box in doubt may not: the disk that is right may be its replacement's. If they have plainly lost their disks, it waits until somebody restarts it.
 
 No design does better. A box that was only frozen while its one neighbor lost its disk sees the very same messages. I weighed a timeout, which only delays the
-unsafe write. For the same reason an *old* disk at a single neighbor is caught only if it lacks the version in force.
+unsafe write. An *old* disk at a single neighbor has [an entry of its own](replaced-box-beside-one-bad-disk.md).
 
 A start's first lease counts as part of the start. Otherwise replacing the two disks of an engaged pair in turn would strand a box.
 

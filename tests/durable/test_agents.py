@@ -90,7 +90,7 @@ def test_without_the_witnesses_versions_an_old_disk_loses_a_change(monkeypatch):
 
 
 def test_without_doubt_a_thawed_box_drives_on(monkeypatch):
-    monkeypatch.setattr(recovery.Recovery, "doubt", lambda self: None)
+    monkeypatch.setattr(recovery.Recovery, "doubt", lambda self, frozen_ticks=0: None)
     with pytest.raises(AssertionError, match="written to, though released"):
         thaw_a_replaced_box()
 

@@ -78,7 +78,7 @@ class AgentRegistry(Registry):
 
     def see(self, tick: int, measured: Array, fresh: Array) -> None:
         if tick - self._tick > _FREEZE_TICKS:
-            self.recovery.doubt()
+            self.recovery.doubt(frozen_ticks=tick - self._tick)
         self._tick = tick
         owner = self._owners.get(self._device)
         self.recovery.step(tick, (owner.copied or owner.record) if owner else None)
@@ -103,10 +103,13 @@ class AgentRegistry(Registry):
 
     def _hear(self, row: int, message: Message) -> None:
         is_witness = message.host in self._witnesses.ids
-        if is_witness and message.kind == MessageType.CLAIM and (start := claimant(message)) is not None:
-            self._meet(message.host, start, caught_up=False)
-            is_stranger = not self._witnesses.starts[message.host, start].trusted
-            self._store.unconfirmed_for[message.device] = is_stranger and self.recovery.record.version > 0
+        self._store.may_have_twin_for.pop(message.device, None)  # only a claim takes its word for having caught up
+        if is_witness and message.kind == MessageType.CLAIM and (nonce := claimant(message)) is not None:
+            self._meet(message.host, nonce, caught_up=False)
+            start = self._witnesses.starts[message.host, nonce]
+            is_unconfirmed = not start.trusted and self.recovery.record.version > 0
+            self._store.unconfirmed_for[message.device] = is_unconfirmed
+            self._store.may_have_twin_for[message.device] = is_unconfirmed and not start.told_of_no_twin
         if message.kind in _FOR_WITNESSES:
             self._store.serve(self._device, self._context.host, message)
         elif is_witness:

@@ -48,6 +48,7 @@ class Briefing:
         poll = self._poll = self._poll or Poll.confirming(self._context, self._witnesses, epoch)
         if poll.won(tick) and not poll.refused:
             poll.admit()
+        poll.note_no_twin()
         poll.step(tick)
 
     def _teach(self, tick: int, record: Record, pupils: set[tuple[int, int]]) -> None:

@@ -29,6 +29,7 @@ class Start:
     heard_tick: int
     admitted: bool = False
     caught_up: bool = False
+    told_of_no_twin: bool = False  # since it was met, a majority has known of no later start of this agent
     replaced: bool = False  # a twin of it has answered since, and may have stored what this one has not
 
     @property
@@ -108,10 +109,11 @@ class Poll:
         knows = self._meets_every_majority(trusted + max(unproven - _OLD_DISKS, 0))
         return len(grants) >= self._majority and (knows or self.is_complete)
 
-    def remembers(self, version: int) -> bool:
+    def remembers(self, version: int, after_long_freeze: bool) -> bool:
         """Not so many have plainly lost their disks that they could have forgotten a later start."""
         kept = [grant for grant in self._valid().values() if grant.start.trusted or not grant.blank]
-        holds = any(grant.start.trusted or grant.version >= version for grant in kept)
+        takes_copies = not (after_long_freeze and len(self._witnesses.ids) == 1)  # its one disk may be an old one
+        holds = any(grant.start.trusted or (takes_copies and grant.version >= version) for grant in kept)
         return not self._witnesses.ids or (holds and self._meets_every_majority(len(kept)))
 
     @property
@@ -151,6 +153,12 @@ class Poll:
         """Once it is won."""
         for grant in self._valid().values():
             grant.start.admitted = True
+
+    def note_no_twin(self) -> None:
+        """Less than an admission: it needs no witnesses that know, so one dead box does not prevent it."""
+        if len(grants := self._valid()) >= self._majority and not self.refused:
+            for grant in grants.values():
+                grant.start.told_of_no_twin = True
 
     def hear(self, answer: Message) -> None:
         if answer.body != self._question.body or answer.round not in self._asked_ticks:

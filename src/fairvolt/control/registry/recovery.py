@@ -17,6 +17,7 @@ from fairvolt.control.registry.witnesses import Memory, WitnessStore, claim, epo
 
 _BRIEFING_BEGINS_TICKS = 50  # or that neighbor is down, or lacks witnesses; it then cannot start without them either
 _BRIEFING_ENDS_TICKS = 300
+_LONG_FREEZE_TICKS = 100  # after a shorter one, a neighbor's plain restart must not call for an operator
 _SEARCH_TICKS = 100  # then the only holder has gone, and another majority will do
 
 
@@ -54,6 +55,7 @@ class Recovery:
         self._briefing = Briefing(context, witnesses)
         self._last_version = 0  # in force, as far as it knows
         self._collecting_ticks = 0
+        self._frozen_ticks = 0  # since it last knew that it had not been replaced
         self.stage: Stage
         self._poll: Poll
         self._search: Search
@@ -75,7 +77,7 @@ class Recovery:
             return "it is catching up: its neighbors must first learn that no other boxes have replaced them"
         if self._is_forgotten():
             return (
-                "its neighbors have lost their disks, so it cannot tell whether another box has replaced it; "
+                "its neighbors may have lost their disks, so it cannot tell whether another box has replaced it; "
                 "if none has, restart it"
             )
         return f"it is catching up: {self._poll.missing}"
@@ -89,8 +91,9 @@ class Recovery:
         question = Message(MessageType.CLAIM, device, self._claim.version, body=self._claim.encode())
         self.stage, self._poll = Stage.CLAIMING, Poll(self._context, self._witnesses, question)
 
-    def doubt(self) -> None:
+    def doubt(self, frozen_ticks: int = 0) -> None:
         """It was frozen, or has lost its inverter for a while. Answers from before now prove nothing."""
+        self._frozen_ticks = self._frozen_ticks * self._store.may_be_replaced + frozen_ticks
         self._store.may_be_replaced |= self.stage != Stage.CLAIMING and self._last_version > 0
         self.confirm()
 
@@ -181,7 +184,8 @@ class Recovery:
 
     def _is_forgotten(self) -> bool:
         confirming = self.stage == Stage.CONFIRMING and self._store.may_be_replaced and not self._poll.refused
-        return confirming and self._poll.is_complete and not self._poll.remembers(self._last_version)
+        remembers = self._poll.remembers(self._last_version, self._frozen_ticks > _LONG_FREEZE_TICKS)
+        return confirming and self._poll.is_complete and not remembers
 
     def _step_confirming(self, tick: int) -> None:
         poll = self._poll

@@ -68,6 +68,7 @@ class WitnessStore(ReplicaStore):
         super().__init__(lambda holder, answer, host: send(holder, self._signed(answer), host))
         self.may_be_replaced = False
         self.unconfirmed_for: dict[int, bool] = {}  # by the device that claims
+        self.may_have_twin_for: dict[int, bool] = {}  # likewise, until it has asked its own witnesses
         self.briefers: set[int] = set()  # devices that have admitted this start
         self._nonce = nonce
         self._memory: dict[int, Memory] = {}
@@ -121,6 +122,8 @@ class WitnessStore(ReplicaStore):
         memory = self.memory(answer.device)
         if self.may_be_replaced and memory != Memory.BLANK:
             memory = Memory.DOUBTFUL
+        elif memory == Memory.CAUGHT_UP and self.may_have_twin_for.get(answer.device):
+            memory = Memory.UNPROVEN  # if it was replaced unawares, its disk is an old one
         flag = _UNCONFIRMED * self.unconfirmed_for.get(answer.device, False)
         return answer._replace(committed=self._nonce, served_host=memory | flag)
 
