@@ -3,6 +3,7 @@
 import json
 import os
 import resource
+import secrets
 import shutil
 import signal
 import socket
@@ -17,6 +18,7 @@ from .damage import DAMAGE, damage
 from .relay import LOOPBACK, Relay
 
 FAIRVOLT = shutil.which("fairvolt", path=f"{Path(sys.executable).parent}{os.pathsep}{os.environ.get('PATH', '')}")
+SPARE_PORTS = range(10_000, 32_000)  # below those that the kernel hands out, so a dead process's port stays free
 
 
 def fairvolt(*arguments, check=True, timeout_s=None, **options):
@@ -274,7 +276,12 @@ def spare_port():
     """Free for TCP and for UDP."""
     while True:
         with socket.socket() as tcp, socket.socket(type=socket.SOCK_DGRAM) as udp:
-            tcp.bind((LOOPBACK, 0))
             with suppress(OSError):
+                tcp.bind((LOOPBACK, secrets.choice(SPARE_PORTS)))
                 udp.bind(tcp.getsockname())
+                # This leaves it in TIME_WAIT, so that no other search takes it for a minute. A server still can.
+                tcp.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+                tcp.listen()
+                with socket.create_connection(tcp.getsockname()):
+                    tcp.accept()[0].close()
                 return tcp.getsockname()[1]
