@@ -5,6 +5,7 @@ Their addresses are only text here: the agents run in virtual time.
 """
 
 import json
+import re
 import shutil
 import socket
 import time
@@ -37,8 +38,8 @@ def site(request, tmp_path):
     return shutil.copytree(Path(__file__).parent / f"agents_of_{request.param}", tmp_path / "site")
 
 
-def prepare(site, out):
-    return main([*map(str, ["prepare", site / "street", "--agents", site / "boxes.csv", "--out", site / out])])
+def prepare(site, out, table="boxes.csv"):
+    return main([*map(str, ["prepare", site / "street", "--agents", site / table, "--out", site / out])])
 
 
 def settings_in(folder, device):
@@ -115,8 +116,36 @@ def test_an_agent_that_is_started_away_from_its_data_says_where_that_is(site):
         claim_folder(site / "another" / "agents" / "agent-0-data", owner_of(settings_in(site / "another", 0)))
 
 
+def test_boxes_that_have_all_moved_are_known_by_their_inverters(site):
+    table = site / "boxes.csv"
+    table.write_text(re.sub(r":\d+,", lambda port: f":{int(port[0][1:-1]) + 1},", table.read_text()))
+    assert prepare(site, "another") == 0
+    before, after = (settings_in(site / out, 0) for out in ("pilot", "another"))
+    assert (after.cluster, after.listen == before.listen) == (before.cluster, False)
+
+
+@pytest.mark.parametrize("out", ["far/away", "pilot/new"])
+def test_a_folder_from_which_agents_would_not_find_their_data_is_refused(site, capsys, out):
+    before = contents(site)
+    assert prepare(site, out) == 2
+    assert f"prepared in {site / 'pilot'}; give the folder that they run on as --out" in capsys.readouterr().err
+    assert contents(site) == before
+
+
+def test_a_box_that_no_longer_takes_part_leaves_the_others_their_cluster_and_numbers(site):
+    before, devices, table = settings_in(site / "pilot", 3), site / "street" / "devices.csv", site / "boxes.csv"
+    head, *rows = devices.read_text().splitlines()
+    devices.write_text("\n".join([f"{head},takes_part", *(f"{r},{'no' if 'roof1' in r else 'yes'}" for r in rows)]))
+    table.write_text(re.sub(r"roof1.*\n", "", table.read_text()))
+    assert prepare(site, "pilot") == 0
+    after = settings_in(site / "pilot", 3)
+    assert (after.cluster, after.name, {id_ for id_, _ in after.neighbors}) == (before.cluster, before.name, {0, 2})
+
+
 def test_boxes_prepared_elsewhere_are_told_how_to_keep_their_data(site, capsys):
-    assert prepare(site, "far/away") == 0
+    (site / "far").mkdir()
+    shutil.copy(site / "boxes.csv", site / "far")
+    assert prepare(site, "far/away", "far/boxes.csv") == 0
     cluster = settings_in(site / "pilot", 0).cluster
     with pytest.raises(InputError, match=f'set `cluster = "{cluster}"`'):
         claim_folder(site / "pilot" / "agents" / "agent-0-data", owner_of(settings_in(site / "far" / "away", 0)))

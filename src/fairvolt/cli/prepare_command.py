@@ -44,7 +44,9 @@ def _prepare_agents(args: argparse.Namespace) -> int:
         raise InputError("--agents has all the addresses, and needs no hosts or grid processes")
     scenario = chosen_scenario(args)
     sites, warnings = read_sites(scenario, args.agents)
-    earlier = find_earlier(args.out, [(scenario.devices.name[row], listen) for row, (listen, _) in sites.items()])
+    names = scenario.devices.name
+    boxes = [(names[row], at) for row, (listen, inverter) in sites.items() for at in (listen, inverter.address)]
+    earlier = find_earlier(args.out, args.agents, boxes)
     prepare_agents(scenario, args.out, args.control, sites, earlier=earlier)
     for warning in warnings:
         print(f"warning: {warning}", file=sys.stderr)
@@ -52,7 +54,7 @@ def _prepare_agents(args: argparse.Namespace) -> int:
         print(f"These boxes stay the cluster of {earlier.folder.path}. Put each new file in the place of the old one.")
     print(f"Prepared {scenario.name}. Each file holds the secrets. Copy it to its device's box, and start it there:")
     for row in sites:
-        print(f"  fairvolt agent {shlex.quote(str(agent_path(args.out, row)))}  # {scenario.devices.name[row]!r}")
+        print(f"  fairvolt agent {shlex.quote(str(agent_path(args.out, row)))}  # {names[row]!r}")
     return 0
 
 
