@@ -275,13 +275,12 @@ class Launched(Cluster):
 def spare_port():
     """Free for TCP and for UDP."""
     while True:
-        with socket.socket() as tcp, socket.socket(type=socket.SOCK_DGRAM) as udp:
-            with suppress(OSError):
-                tcp.bind((LOOPBACK, secrets.choice(SPARE_PORTS)))
-                udp.bind(tcp.getsockname())
-                # This leaves it in TIME_WAIT, so that no other search takes it for a minute. A server still can.
-                tcp.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-                tcp.listen()
-                with socket.create_connection(tcp.getsockname()):
-                    tcp.accept()[0].close()
-                return tcp.getsockname()[1]
+        with socket.socket() as tcp, socket.socket(type=socket.SOCK_DGRAM) as udp, suppress(OSError):
+            tcp.bind((LOOPBACK, secrets.choice(SPARE_PORTS)))
+            udp.bind(tcp.getsockname())
+            # This leaves it in TIME_WAIT, so that no other search takes it for a minute. A server still can.
+            tcp.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            tcp.listen()
+            with socket.create_connection(tcp.getsockname()):
+                tcp.accept()[0].close()
+            return tcp.getsockname()[1]

@@ -73,6 +73,7 @@ def replace_frozen(row, disk, release, in_mid_write=True):
         ("freeze", row, in_mid_write),
         ("start_twin", row, disk),
         ("cut", row),
+        ("await_all",),  # the rules know a replacement by its epoch, which only a status shows
         *[("ask", row, "release")] * release,
         ("thaw", row, True),
         ("wait", 6),
