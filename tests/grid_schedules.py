@@ -14,15 +14,18 @@ import numpy as np
 from drill import Slam, village
 
 from fairvolt.cluster.grid_process import install, inverter_state
+from fairvolt.cluster.grid_process.backing import voters
 from fairvolt.cluster.grid_process.inverter_state import InverterState
 from fairvolt.cluster.grid_process.part import Part
+from fairvolt.cluster.grid_process.recollection import keepers_of
 from fairvolt.commissioning.commission import commission
 from fairvolt.commissioning.placement import place
 from fairvolt.control.registry.placement import Placement, backup_holder
 from fairvolt.control.registry.records import Request
+from fairvolt.grid.simulator import Grid
 from fairvolt.host import shown
 from fairvolt.host.api_messages import INSTALL_PATH
-from fairvolt.host.grid_copy import GridCopy, Superseded
+from fairvolt.host.grid_copy import GridCopy
 from fairvolt.host.scripted_node import ScriptedNode
 from fairvolt.host.store import VirtualDisk
 from fairvolt.signals import Action
@@ -36,6 +39,7 @@ GRID = grid_number(0)
 FAULTS = ("crash", "full", "lost", "old", "damaged", "lost with a host", "old with a host", "a host's lost")
 SOLAR = {"kind": "solar", "kva": 3, "kw": 2.5, "ramp_kw_s": 2}
 BATTERY = SOLAR | {"kind": "battery", "kwh": 0.03, "soc": 0.5, "soc_min": 0.2, "soc_max": 0.9}
+FIRST_ID_ELSEWHERE = 10**6
 WAIT_TICKS = 30
 SETTLE_TICKS = 900
 
@@ -85,10 +89,12 @@ class GridMachine(Machine):
         scenario, self.waited_ticks = world.scenario, 0
         self.state = InverterState(self.data)
         self.part = Part(scenario, world.placed, [0], world.see_block, self.state.first_tick)
-        company, ids = install.Company(list(self.part.host_rows), (), self.send), range(len(scenario.devices), 10**6)
+        hosts = list(self.part.host_rows)
+        keepers, ids = keepers_of(hosts, len(world.disks)), range(len(scenario.devices), FIRST_ID_ELSEWHERE)
+        company = install.Company(voters(hosts, keepers), (), self.send)
         self.site = install.InstallApi(None, "", scenario, world.placed, ids, self.data / "joins.jsonl", (), company)
         self.part.grow(self.site.poll())
-        self.state.begin(self.part, self.site.backing, self.send)
+        self.state.begin(self.part, self.site.backing, self.send, keepers=keepers)
         self.recollection = self.state.recollection
 
     def step(self, arrived):
@@ -105,8 +111,9 @@ class GridMachine(Machine):
 class HostMachine(Machine):
     def __init__(self, world, number):
         super().__init__(world, number)
-        rows, scenario = np.flatnonzero(world.placed == number), world.scenario
-        share, nonce = (world.fleet.take(rows), world.placement.take(rows)), world.random.getrandbits(32)
+        region, scenario = world if number in world.hosts else world.elsewhere, world.scenario
+        rows = np.flatnonzero(region.placed == number)
+        share, nonce = (region.fleet.take(rows), region.placement.take(rows)), world.random.getrandbits(32)
         self.node = ScriptedNode(*share, Slam, scenario.radio, [], [], scenario.seed, world.disks[number], nonce)
         self.copy = GridCopy(self.data, [0], self.node.records, self.send, None)
         self.node.is_noted, self.tick = self.copy.shown.has_synced, -1
@@ -130,17 +137,38 @@ class HostMachine(Machine):
         return output
 
 
+class Elsewhere:
+    """Another grid process's region, which never fails. Its hosts are backups for the others."""
+
+    def __init__(self, hosts):
+        scenario = village(12)
+        scenario = replace(scenario, devices=replace(scenario.devices, id=scenario.devices.id + FIRST_ID_ELSEWHERE))
+        self.hosts, self.placed, self.fleet = hosts, hosts[0] + place(scenario, len(hosts)), commission(scenario)
+        self.placement = Placement.of(self.fleet, self.placed, hosts[-1] + 1)
+        self.grid = Grid(scenario, lambda _: None)
+
+    def step(self):
+        measured = self.grid.step()
+        return {host: measured[self.placed == host] for host in self.hosts}
+
+
 class Schedule:
     """Each round has one fault of a disk, amid crashes. Then everything must come back as it was acknowledged."""
 
-    def __init__(self, seed, folder, others_late=False):
-        """With `others_late` all hosts crash, and those with sound disks return after the grid process has begun."""
-        self.others_late = others_late
+    def __init__(self, seed, folder, others_late=False, hosts=None, hosts_elsewhere=0, stormy=False):
+        """With `others_late` all hosts crash, and those with sound disks return after the grid process has begun.
+
+        If `stormy`, the backup may be of the last moment, a host may have long been down, and crashes follow in a row.
+        """
+        self.others_late, self.stormy = others_late, stormy
         self.random = pick = random.Random(seed)
         self.seed, self.folder, self.done = seed, folder, Counter()
         self.scenario = replace(village(pick.choice((12, 20)), seed % 16), seed=seed)
         count, self.loss = pick.choice((3, 3, 4, 5)), pick.choice((0, 0.1, 0.3))
-        self.placed, self.fleet = place(self.scenario, count), commission(self.scenario)
+        self.hosts = range(hosts or count)
+        count = len(self.hosts) + hosts_elsewhere
+        self.elsewhere = Elsewhere(range(len(self.hosts), count)) if hosts_elsewhere else None
+        self.placed, self.fleet = place(self.scenario, len(self.hosts)), commission(self.scenario)
         self.placement = Placement.of(self.fleet, self.placed, count)
         self.disks = {host: VirtualDisk() for host in range(count)}
         self.machines, self.back_at, self.wire, self.tick = {}, dict.fromkeys([GRID, *self.disks], 0), [], 0
@@ -167,24 +195,79 @@ class Schedule:
                 self._round(FAULTS[(self.seed + 3 * number) % len(FAULTS)])
         return self.done
 
-    def restore_after_one_change(self, after_ticks):
-        """A shared disk is backed up. That much later comes a change, then a power cut everywhere, then the backup."""
+    def restore_after_one_change(self, after_ticks, long_down=False, installing=False):
+        """A shared disk is backed up. That much later comes a change, then a power cut everywhere, then the backup.
+
+        A host that was `long_down` returns well before the others.
+        """
         with self._started():
             name, device = next(iter(self.devices.items()))
-            hit, old_records = (GRID, device["host"]), self.machines[device["host"]].node.records()
+            hit, absent = (GRID, device["host"]), (device["host"] + 1) % len(self.hosts)
+            if long_down:
+                self._crash(absent, 10**6)
+                self._wait(150)
+            old_records = self.machines[device["host"]].node.records()
             for number in hit:
                 self._back_up(number)
-            for _ in range(after_ticks):
-                self._step()
-            self.asking[name] = Request("only", device["id"], "capacity", 1.5)
-            while self.asking:
+            self._wait(after_ticks)
+            if installing:
+                self._install("first")
+            else:
+                self.asking[name] = Request("only", device["id"], "capacity", 1.5)
+            while self.installing or name in self.asking:
                 self._step()
             for number in list(self.machines):
-                self._crash(number, 1)
+                self._crash(number, 4 * WAIT_TICKS if long_down and number not in hit else 1)
+            if long_down:
+                self.back_at[absent] = self.tick
             for number in hit:
                 self._spoil(number, "old with a host", old_records)
             self.forgetting = True
+            if installing:
+                self._install("second")
             self._settle()
+
+    def cut_power_after_a_change_was_given_up(self):
+        """It reached one other host of two."""
+        with self._started():
+            name, device = next(iter(self.devices.items()))
+            self._crash((device["host"] + 1) % len(self.hosts), 10**6)
+            self.asking[name] = Request("given up", device["id"], "capacity", 1.5)
+            self._wait(5)
+            del self.asking[name]
+            self._wait(60)
+            for number in list(self.machines):
+                self._crash(number, 1)
+            self._wait(4 * WAIT_TICKS)
+            self.back_at = dict.fromkeys(self.back_at, 0)
+            self._settle()
+
+    def restore_an_installation_that_lost_its_id(self, later):
+        """It reached no host. The grid process takes `later` others on empty data, and gets its old data back."""
+        with self._started():
+            for host in self.hosts:
+                self._crash(host, 10)
+            self._install("never acknowledged")
+            self._wait(5)
+            self.installing.clear()
+            self._crash(GRID, 10)
+            self._back_up(GRID)
+            shutil.rmtree(self.folder / str(GRID))
+            self.forgetting = True
+            for number in range(later):
+                self._install(f"acknowledged {number}")
+            self._settle()
+            self._crash(GRID, 1)
+            self._spoil(GRID, "old", [])
+            self._wait(4 * WAIT_TICKS)
+            self._settle()
+
+    def _install(self, name):
+        self.installing[name] = SOLAR | {"device": name, "bus": self.scenario.buses.name[self.scenario.devices.bus[0]]}
+
+    def _wait(self, ticks):
+        for _ in range(ticks):
+            self._step()
 
     def _back_up(self, number):
         shutil.copytree(self.folder / str(number), self.folder / f"old-{number}")
@@ -198,16 +281,20 @@ class Schedule:
         assert ((soc > 0.05) & (soc < 1)).all(), "a battery has left its range"
 
     def _round(self, fault):
-        pick, host = self.random, self.random.randrange(len(self.disks))
+        pick, host = self.random, self.random.randrange(len(self.hosts))
         hit = [host] if fault.startswith("a host") else [GRID, host] if fault.endswith("a host") else [GRID]
         self._work(20)
+        if self.stormy and len(self.disks) > 3 and (absent := pick.choice(list(self.disks))) != host:
+            self._crash(absent, pick.choice((60, 200, 300)))
+            self._work(pick.choice((0, 100)))
         for number in hit:
             self._work(pick.choice((0, 40)))  # a backup copies one folder after the other
             self._back_up(number)
         old_records = self.machines[host].node.records()
-        self._work(pick.randint(40, 100))
+        fresh = self.stormy and pick.random() < 0.5
+        self._work(0 if fresh else pick.randint(40, 100))
         self.machines[GRID].full = fault == "full"
-        self._work(pick.randint(0, 50))
+        self._work(pick.randint(0, 20 if fresh else 50))
         for number in {*hit, *(self.disks if self.others_late else pick.choice(([], [host], self.disks)))}:
             late_ticks = 1 if number in hit else 4 * WAIT_TICKS
             self._crash(number, late_ticks if self.others_late else pick.choice((1, 1, 10, 50)))
@@ -215,6 +302,12 @@ class Schedule:
             self._spoil(number, fault, old_records)
         self.done[fault] += 1
         self.forgetting = fault not in ("crash", "full", "a host's lost")  # until a silent host has told what it knows
+        for _ in range(pick.randint(0, 6) if self.stormy else 0):
+            self._work(pick.choice((1, 2, 3, 5, 10, WAIT_TICKS)))
+            for number in pick.choice(
+                ([GRID], [host], [GRID, host], [pick.choice(list(self.disks))], list(self.machines))
+            ):
+                self._crash(number, pick.choice((1, 1, 5, 40)))
         self._work(pick.randint(0, 40))
         if (again := pick.choice((None, GRID, host))) in self.machines:
             self._crash(again, 5)
@@ -236,9 +329,9 @@ class Schedule:
         shutil.rmtree(self.folder / f"old-{number}")
 
     def _crash(self, number, down_ticks):
-        machine, self.back_at[number] = self.machines.pop(number), self.tick + down_ticks
+        machine, self.back_at[number] = self.machines.pop(number, None), self.tick + down_ticks
         self.wire = [datagram for datagram in self.wire if number not in (datagram.sender, datagram.receiver)]
-        if number != GRID:
+        if machine and number != GRID:
             self.disks[number].crash(machine.tick, {*machine.node.core.ids.tolist(), backup_holder(number)}, "kept")
             for name in self.asking:
                 self.devices[name]["sent"] &= self.devices[name]["host"] != number
@@ -258,18 +351,22 @@ class Schedule:
     def _settle(self):
         for _ in range(SETTLE_TICKS):
             self._step()
-            if not (self.installing or self.asking or self.back_at) and all("version" in s for s in self._states()):
+            busy = self.installing or self.asking or self.back_at or self.machines[GRID].recollection.silent
+            if not busy and all("version" in state for state in self._states()):
                 break
         else:
             stuck = [state for state in self._states() if "version" not in state]
             raise AssertionError(f"it did not settle: {self.installing}, {self.asking}, {stuck}")
+        self._compare()
+        self._wait(100)  # for the copies that a lost disk held
+        self._compare()
+
+    def _compare(self):
         for (name, device), state in zip(self.devices.items(), self._states(), strict=True):
             assert np.isclose(state["kva"], device["kva"] * device["scale"], rtol=1e-4), f"{name}: {state}, {device}"
             assert (state["state"] == "enrolled") == device["enrolled"], f"{name}: {state}, {device}"
             assert self.machines[GRID].site._route(f"{INSTALL_PATH}/{name}", None).body["host"] == device["host"]
         assert len({device["id"] for device in self.devices.values()}) == len(self.devices)
-        for _ in range(100):  # for the copies that a lost disk held
-            self._step()
 
     def _states(self):
         for device in self.devices.values():
@@ -285,23 +382,32 @@ class Schedule:
         for machine in self.machines.values():
             machine.sync()
         grid = self.machines.get(GRID)
-        measured = grid.step([datagram for datagram in wire if datagram.receiver == GRID]) if grid else {}
+        try:
+            measured = grid.step([datagram for datagram in wire if datagram.receiver == GRID]) if grid else {}
+        except ledger.Superseded:
+            self._crash(GRID, 5)
+            grid, measured = None, {}
+        measured |= self.elsewhere.step() if self.elsewhere else {}
         for host in [machine for machine in self.machines.values() if machine is not grid]:
             try:
                 output = host.step([item for item in wire if item.receiver == host.number], measured.get(host.number))
-            except Superseded:
+            except ledger.Superseded:
                 self._crash(host.number, 5)
                 continue
-            if output:
+            if output and host.number in self.hosts:
                 self._judge(output.commands)
                 grid.part.accept(answers(output.commands, output.reports))
-                outputs.append((host.tick, output))
+            elif output:
+                self.elsewhere.grid.accept(output.commands, output.reports)
+            if output:
+                outputs.append((host, output))
             for answer in host.node.answers():
                 self._hear(answer)
             assert not host.node.fenced.all(), "a host with no twin has been fenced"
         for host in [machine for machine in self.machines.values() if machine is not grid]:
-            for tick, output in outputs:
-                host.node.arrive(tick, output.frames, output.mail)
+            for sender, output in outputs:
+                if (sender.number in self.hosts) == (host.number in self.hosts):
+                    host.node.arrive(sender.tick, output.frames, output.mail)
                 host.node.arrive_from_hosts([item for item in output.host_mail if item.to_host == host.number])
         self._operate(grid)
 

@@ -1,5 +1,5 @@
 import pytest
-from grid_schedules import FAULTS, ChangeLost, Schedule
+from grid_schedules import FAULTS, Schedule
 
 from fairvolt.cluster.grid_process.backing import Backing
 from fairvolt.cluster.grid_process.part import Part
@@ -17,12 +17,29 @@ def test_a_host_that_shared_the_disk_waits_for_the_others(fault, tmp_path):
     assert Schedule(FAULTS.index(fault), tmp_path, others_late=True).run(rounds=1)["acknowledged"]
 
 
-TOO_FRESH = pytest.mark.xfail(strict=True, raises=ChangeLost, reason="it looks like a crash before the commit")
-
-
-@pytest.mark.parametrize("after_ticks", [30, pytest.param(0, marks=TOO_FRESH)])
+@pytest.mark.parametrize("after_ticks", [30, 0])
 def test_a_change_outlasts_a_power_cut_and_a_shared_disk_from_just_before_it(after_ticks, tmp_path):
     Schedule(0, tmp_path).restore_after_one_change(after_ticks)
+
+
+def test_a_power_cut_brings_back_no_change_that_lacked_its_copies(tmp_path):
+    Schedule(0, tmp_path, hosts=3).cut_power_after_a_change_was_given_up()
+
+
+@pytest.mark.parametrize(("hosts", "installing"), [(4, False), (3, True)])
+def test_a_host_that_has_long_been_down_does_not_vouch_for_a_shared_disk(hosts, installing, tmp_path):
+    Schedule(0, tmp_path, hosts=hosts).restore_after_one_change(100, long_down=True, installing=installing)
+
+
+@pytest.mark.parametrize("later", [1, 2])
+def test_an_old_disks_unacknowledged_installation_gives_way_to_those_of_the_hosts(later, tmp_path):
+    Schedule(0, tmp_path).restore_an_installation_that_lost_its_id(later)
+
+
+@pytest.mark.parametrize("fault", ["lost with a host", "old with a host"])
+def test_another_grid_processs_hosts_give_back_what_only_they_hold(fault, tmp_path):
+    done = Schedule(FAULTS.index(fault), tmp_path, hosts=1, hosts_elsewhere=3).run(rounds=1)
+    assert done["installed"] and done["acknowledged"]
 
 
 @pytest.mark.parametrize(

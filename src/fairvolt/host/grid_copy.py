@@ -9,7 +9,6 @@ import numpy as np
 from fairvolt.control.registry.records import Entry, Record
 from fairvolt.control.settings import NOBODY
 from fairvolt.host.shown import Shown
-from fairvolt.saving import set_aside
 from fairvolt.scenario.join import Join
 from fairvolt.units import Array
 from fairvolt.wire.addresses import grid_number
@@ -26,15 +25,12 @@ _JOINS_AT_ONCE = 100
 _TURN = 0.618  # the golden ratio spreads its multiples most evenly
 
 
-class Superseded(Exception):
-    """This host runs an installation that was never acknowledged, and another has its id. It must start again."""
-
-
 class _Site:
     """One grid process's installations, as this host has them."""
 
     def __init__(self, path: Path, saved: Callable[[], None]) -> None:
-        self.path, self.ledger = path, Ledger(path, saved)
+        self.ledger = Ledger(path, saved)
+        self.theirs: np.void | None = None  # the grid process's last word on its own
         self.taken = 0
         self.told, self.told_s, self.alike = b"", -math.inf, False
         self.reminded_s, self.reminders = -math.inf, 0
@@ -51,8 +47,13 @@ class GridCopy:
     ) -> None:
         """`records` gives all that the host holds. `saved` is called, on another thread, after each sync."""
         self.shown = Shown(data / "inverters.npz", saved)
-        self._sites = {grid_number(grid): _Site(data / f"joins-{grid}.jsonl", saved) for grid in grids}
-        self._records, self._send = records, send
+        self._data, self._records, self._send, self._saved = data, records, send, saved
+        self._sites: dict[int, _Site] = {}
+        for grid in grids:
+            self.keep_for(grid)
+
+    def keep_for(self, grid: int) -> None:
+        self._sites[grid_number(grid)] = _Site(self._data / f"joins-{grid}.jsonl", self._saved)
 
     def hear(self, datagram: Datagram, now_s: float) -> None:
         grid, site = datagram.sender, self._sites[datagram.sender]
@@ -81,7 +82,7 @@ class GridCopy:
 
     def tend(self, now_s: float) -> None:
         for grid, site in self._sites.items():
-            held = site.ledger.held()
+            held = site.ledger.held(site.theirs)
             if held.tobytes() != site.told or now_s - site.told_s >= (
                 _TELLING_GAP_S if site.alike else _REPEATING_GAP_S
             ):
@@ -103,18 +104,13 @@ class GridCopy:
             site.ledger.close()
 
     def _compare(self, grid: int, site: _Site, theirs: np.void) -> None:
-        ledger, count = site.ledger, int(theirs["count"])
+        ledger, count, site.theirs = site.ledger, int(theirs["count"]), theirs
         if ledger.begins_with(count, theirs["check"]):
             site.alike = count == len(ledger)
             if not site.alike:
                 self._send(grid, Kind.LEDGER_PIECES, 0, ledger.pieces(count, len(ledger)))
-            return
-        denied = theirs["answered_count"] and ledger.begins_with(theirs["answered_count"], theirs["answered_check"])
-        if theirs["settled"] and (count <= len(ledger) or denied):
-            ledger.close()
-            if site.path.exists():
-                set_aside(site.path, "it holds an installation that was never acknowledged")
-            raise Superseded
+        elif theirs["settled"] and ledger.differs_from(theirs):
+            ledger.give_way()
 
 
 def _newest(entries: list[Entry]) -> Array:

@@ -8,6 +8,7 @@ import threading
 import zlib
 from collections.abc import Callable
 from pathlib import Path
+from typing import NoReturn
 
 import numpy as np
 
@@ -23,7 +24,7 @@ HELD = np.dtype(
         ("check", "<u4"),
         ("synced", "<u4"),
         ("settled", "?"),  # from a grid process: it has all that was ever acknowledged
-        ("answered_count", "<u4"),  # and what the host said, if it holds other lines than those
+        ("answered_count", "<u4"),  # what the other said, if its lines are not these
         ("answered_check", "<u4"),
     ]
 )
@@ -33,6 +34,10 @@ PIECE = np.dtype(
 )
 _LINES_AT_ONCE = 100
 _MOST_UNFINISHED = 20 * _LINES_AT_ONCE
+
+
+class Superseded(Exception):
+    """This process runs an installation that was never acknowledged, and another has its id. It must start again."""
 
 
 class Ledger:
@@ -66,10 +71,27 @@ class Ledger:
                 self._saver.offer(len(self))
         return fits
 
-    def held(self) -> Array:
+    def held(self, theirs: np.void | None = None) -> Array:
+        """Only the longer of two ledgers can tell that they differ, so it answers `theirs` with that."""
         held, synced, count = np.zeros(1, HELD), self.synced, len(self)
         held["count"], held["check"], held["synced"] = count, self._checks[count], synced
+        if theirs is not None and self.differs_from(theirs):
+            held["answered_count"], held["answered_check"] = theirs["count"], theirs["check"]
         return held
+
+    def differs_from(self, theirs: np.void) -> bool:
+        """Neither is the beginning of the other."""
+        if theirs["count"] <= len(self):
+            return not self.begins_with(theirs["count"], theirs["check"])
+        return bool(theirs["answered_count"]) and self.begins_with(theirs["answered_count"], theirs["answered_check"])
+
+    def give_way(self) -> NoReturn:
+        """To other lines. The next start gets them."""
+        self.close()
+        if self._path.exists():
+            set_aside(self._path, "it holds an installation that was never acknowledged")
+            write_ledger(self._path, [])
+        raise Superseded
 
     def begins_with(self, count: int, check: int) -> bool:
         return count <= len(self) and self._checks[count] == check

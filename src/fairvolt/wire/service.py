@@ -12,6 +12,8 @@ from pathlib import Path
 
 from fairvolt.logs import json_log
 
+RESTART_EXIT = 1
+
 _PR_SET_PDEATHSIG = 1
 
 

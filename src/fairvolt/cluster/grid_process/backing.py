@@ -1,11 +1,11 @@
 """Keeps a grid process's installations on its hosts' disks too, and gets them back from there.
 
 One counts once a majority of the hosts has synced it. A disk cannot tell that it is old, so after each start the
-process adds none, and denies none, until it has heard from a majority.
+process adds none, and denies none, until a majority has nothing that it lacks.
 """
 
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 
 import numpy as np
 
@@ -17,38 +17,44 @@ from fairvolt.wire.ledger import HELD, PIECE, Ledger
 Send = Callable[[int, Kind, int, Array], None]
 
 
+def voters(hosts: Sequence[int], keepers: Sequence[int]) -> list[int]:
+    """Whose majority counts. A grid process's only host may share its disk, so then that host's backups count too."""
+    return [*hosts] if len(hosts) > 1 else [*hosts, *keepers]
+
+
 class Backing:
     """For the simulator's loop, but any thread may read it and wait."""
 
     def __init__(self, ledger: Ledger, hosts: Sequence[int], send: Send) -> None:
+        """Any host may keep a copy, but only those of `hosts` count."""
         self.in_force = len(ledger)  # how many of the installations the simulator runs
         self.settled = not hosts
-        self._ledger, self._hosts, self._send = ledger, hosts, send
+        self._ledger, self._hosts, self._send = ledger, set(hosts), send
         self._majority = min(len(hosts) // 2 + 1, len(hosts))
         self._held: dict[int, np.void] = {}
         self._offered = ledger.synced
         self._change = threading.Condition()
 
     def has_all_of(self, host: int) -> bool:
-        return host in self._held and self._held[host]["count"] <= len(self._ledger)
+        return host in self._held and self._agrees(self._held[host])
 
-    def settle(self, witnesses: int) -> None:
-        """It has all of so many hosts whose disks are sound."""
-        self.settled |= witnesses >= self._majority
+    def settle(self, witnesses: Collection[int]) -> None:
+        """It has all of these hosts, and their disks are sound."""
+        self.settled |= len(self._hosts.intersection(witnesses)) >= self._majority
 
     def hear(self, datagram: Datagram) -> None:
         host, ledger = datagram.sender, self._ledger
         if datagram.kind == Kind.LEDGER_HELD:
             self._held[host] = held = rows_of([datagram], HELD)[0]
             self._offer(host, held["count"])
+            if not self.settled and ledger.differs_from(held) and self._is_outvoted:
+                ledger.give_way()
         elif ledger.take(rows_of([datagram], PIECE)):
             self.in_force = len(ledger)
         else:
             return
-        answer = ledger.held()
+        answer = ledger.held(self._held.get(host))
         answer["settled"] = self.settled
-        if self.has_all_of(host) and not self._agrees(held := self._held[host]):
-            answer["answered_count"], answer["answered_check"] = held["count"], held["check"]
         self._send(host, Kind.LEDGER_HELD, 0, answer)
         self._count()
 
@@ -68,8 +74,17 @@ class Backing:
     @property
     def safe(self) -> int:
         """How many would outlast the loss of this disk, or of a host's."""
-        there = sorted((int(held["synced"]) for held in list(self._held.values()) if self._agrees(held)), reverse=True)
+        there = sorted((int(held["synced"]) for held in self._votes if self._agrees(held)), reverse=True)
         return min([self._ledger.synced, *there[: self._majority]]) if len(there) >= self._majority else 0
+
+    @property
+    def _votes(self) -> list[np.void]:
+        return [held for host, held in list(self._held.items()) if host in self._hosts]
+
+    @property
+    def _is_outvoted(self) -> bool:
+        """No majority can have its lines, so they were never acknowledged."""
+        return sum(map(self._ledger.differs_from, self._votes)) > len(self._hosts) - self._majority
 
     def _agrees(self, held: np.void) -> bool:
         return self._ledger.begins_with(held["count"], held["check"])

@@ -1,7 +1,7 @@
 """Steps a part of the grid so that no restart takes back a tick, an epoch or a version that a host has seen."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from functools import partial
 from pathlib import Path
 
@@ -29,7 +29,9 @@ class InverterState:
     def predates_ledger(self) -> bool:
         return self.found is not None and _HAS_LEDGER not in self.found.memory
 
-    def begin(self, part: Part, backing: Backing, send: Send, recorded_ticks: int = 0) -> None:
+    def begin(
+        self, part: Part, backing: Backing, send: Send, recorded_ticks: int = 0, keepers: Sequence[int] = ()
+    ) -> None:
         """The part begins at `first_tick`, and has its installed devices."""
         self._part, sure_until_tick = part, self.first_tick
         if self.found:
@@ -37,7 +39,7 @@ class InverterState:
             sure_until_tick = int(self.found.memory.get(_SURE_UNTIL, sure_until_tick))
         part.wait_for_disk()
         self._skip_to(_whole_second_from(recorded_ticks))
-        self.recollection = Recollection(part, backing, send, sure_until_tick, self.tick)
+        self.recollection = Recollection(part, backing, send, sure_until_tick, self.tick, keepers)
         self._offered = part.urgent_state
         self._taken = part.state(self.tick - 1)
         self._saver = Saver(partial(nameplates.save, self._path), self._taken, log_failure)

@@ -12,12 +12,14 @@ from pathlib import Path
 
 import numpy as np
 
+from fairvolt.cluster.grid_process.backing import voters
 from fairvolt.cluster.grid_process.feed import Feed
 from fairvolt.cluster.grid_process.install import Company, InstallApi
 from fairvolt.cluster.grid_process.inverter_state import InverterState
 from fairvolt.cluster.grid_process.names import NAME
 from fairvolt.cluster.grid_process.pace import PACE, Pace
 from fairvolt.cluster.grid_process.part import Part
+from fairvolt.cluster.grid_process.recollection import keepers_of
 from fairvolt.cluster.grid_process.record import close_record, open_record, recorded_end_tick
 from fairvolt.cluster.grid_process.recording import Brief
 from fairvolt.cluster.grid_process.timing import Timing
@@ -34,9 +36,9 @@ from fairvolt.wire.datagram import Datagram, Kind
 from fairvolt.wire.endpoint import Endpoint, rows_of
 from fairvolt.wire.folder import ClusterFolder
 from fairvolt.wire.hearing import UNHEARD, HearingLog
-from fairvolt.wire.ledger import HELD, PIECE
+from fairvolt.wire.ledger import HELD, PIECE, Superseded
 from fairvolt.wire.recall import RECALLED
-from fairvolt.wire.service import Stop, Tail, usage
+from fairvolt.wire.service import RESTART_EXIT, Stop, Tail, usage
 
 CUT_SHORT_EXIT = 3
 _RECORDER = "from fairvolt.cluster.grid_process.recording import main; raise SystemExit(main())"
@@ -79,7 +81,7 @@ class GridProcess:
             self._held.callback(self._endpoint.close)
             self._start_recorder(watch_fd)
             self._load(folder.claim_data("grid", index, data), watch_fd)
-            for host in self._part.host_rows:
+            for host in (*self._part.host_rows, *self._keepers):
                 self._endpoint.add_peer(host, addresses.hosts[host], _FROM_HOST)
             for number, address in others.items():
                 self._endpoint.add_peer(number, address, {Kind.PACE: PACE, Kind.NAME: NAME})
@@ -118,14 +120,16 @@ class GridProcess:
         self._feed.put(Brief(index, out, dict(part.regions), watch_fd, (scenario, folder) if index == 0 else None))
 
         ids = range(int(scenario.devices.id[-1]) + 1 + index, _END_OF_IDS, self._plan["grids"])
-        company = Company(hosts, self._others, self._endpoint.send, self._endpoint.wake)
+        self._keepers = keepers = keepers_of(hosts, self._plan["hosts"])
+        company = Company(voters(hosts, keepers), self._others, self._endpoint.send, self._endpoint.wake)
         with listening(address):
             self._site = InstallApi(
                 address, folder.token(), own, part.hosts_of(own), ids, data / layout.JOINS, placement, company
             )
         self._held.callback(self._site.close)
         self._install()
-        state.begin(part, self._site.backing, self._endpoint.send, recorded_end_tick(out, list(part.regions.values())))
+        recorded_ticks = recorded_end_tick(out, list(part.regions.values()))
+        state.begin(part, self._site.backing, self._endpoint.send, recorded_ticks, keepers)
         self._held.callback(state.close)
         self._recollection, self._hearing = state.recollection, HearingLog(resumed=self._tick > 0)
 
@@ -139,6 +143,13 @@ class GridProcess:
             raise InputError(f"{self._folder.path}: this cluster has run its scenario to the end; prepare a new one")
 
     def serve(self, stop: Stop, wait_s: float) -> int:
+        try:
+            return self._serve(stop, wait_s)
+        except Superseded:
+            log("must_restart", level="error", problem=Superseded.__doc__)
+            return RESTART_EXIT
+
+    def _serve(self, stop: Stop, wait_s: float) -> int:
         log("ready", hosts=len(self._part.host_rows), first_tick=self._tick, **usage())
         with self._held:
             self._gather(stop, time.monotonic() + wait_s)

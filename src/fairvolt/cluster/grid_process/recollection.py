@@ -4,11 +4,14 @@ A device's own host knows exactly what that was. But one that has restarted may 
 newest copy of the record on any host counts too: the last acknowledged change, or a later one that was never answered.
 """
 
+from collections.abc import Sequence
+
 import numpy as np
 
 from fairvolt.cluster.grid_process.backing import Backing, Send
+from fairvolt.cluster.grid_process.copies import later_copies, newest_on
 from fairvolt.cluster.grid_process.part import Part
-from fairvolt.control.registry.placement import OTHER_COPIES
+from fairvolt.control.registry.placement import OTHER_COPIES, Placement
 from fairvolt.control.registry.records import VERSIONS_PER_EPOCH
 from fairvolt.host.shown import SAVING_GAP_TICKS
 from fairvolt.units import TICKS_PER_S, Array
@@ -17,22 +20,33 @@ from fairvolt.wire.endpoint import rows_of
 from fairvolt.wire.recall import RECALL, RECALLED, Source
 
 _ORDINARY_LOSS_TICKS = 2 * TICKS_PER_S  # a crash takes back the second that was being saved, and the present one
+_SLACK_TICKS = SAVING_GAP_TICKS + _ORDINARY_LOSS_TICKS  # between the disks of two that stopped together
 _SPARE_EPOCHS = 10
 
 
+def keepers_of(hosts: Sequence[int], count: int) -> list[int]:
+    """The hosts of other grid processes that hold copies for these, in a cluster of `count`."""
+    cluster = Placement(np.zeros(0), np.zeros(0), count)
+    return sorted({backup for host in hosts for backup in cluster.backup_hosts(host)}.difference(hosts))
+
+
 class Recollection:
-    def __init__(self, part: Part, backing: Backing, send: Send, sure_until_tick: int, reached_tick: int) -> None:
+    def __init__(
+        self, part: Part, backing: Backing, send: Send, sure_until_tick: int, reached_tick: int, keepers: Sequence[int]
+    ) -> None:
         """This disk knows all that happened before the first tick. Earlier lives came at least to the second."""
         self._ready, self._served = set[int](), set[int]()
         self._part, self._backing, self._send = part, backing, send
         self._sure_until_tick, self._reached_tick = sure_until_tick, reached_tick
         self._earlier_tick = reached_tick  # how far earlier lives came
         self._gone_back = reached_tick >= sure_until_tick + _ORDINARY_LOSS_TICKS
-        self._lacking = set(part.host_rows)  # have yet to tell all
+        self._asked = {*part.host_rows, *keepers}
+        self._other_copies = min(OTHER_COPIES, len(self._asked) - 1)
+        self._lacking = set(self._asked)  # have yet to tell all
+        self._ticks: dict[int, int] = {}  # the last of each of its own hosts that has
         self._restarted: dict[int, int] = {}  # those with only their disks to go by, and the last tick there
         self._rows: dict[int, Array] = {}  # by host: the latest for each device and source
-        self._from_copies: set[int] = set()
-        self._saving_since: dict[int, int] = {}  # by host, a tick
+        self._saving_since: dict[int, int | None] = {}  # by host that has had copies put in force, a tick
         self._whole: set[int] = set()
         self._news: set[int] = set()
 
@@ -52,7 +66,9 @@ class Recollection:
         What came from copies is saved first. After another crash, a host that had seen a measurement would be believed.
         """
         for host in self._ready - self._served:
-            if host not in self._from_copies or self._saving_since.setdefault(host, tick) <= saved_tick:
+            if (since_tick := self._saving_since.get(host, saved_tick)) is None:
+                self._saving_since[host] = tick
+            elif since_tick <= saved_tick:
                 self._served.add(host)
         return self._served
 
@@ -88,34 +104,54 @@ class Recollection:
         self._earlier_tick = max(self._earlier_tick, tick)
         self._gone_back |= tick >= self._sure_until_tick + _ORDINARY_LOSS_TICKS
         self._gone_back |= not self._sure_until_tick and bool(rows["version"].any())
-        if not (rows["source"] == Source.SEEN).any():
-            self._restarted[host] = tick
+        if host in self._part.host_rows:
+            self._ticks[host] = tick
+            if not (rows["source"] == Source.SEEN).any():
+                self._restarted[host] = tick
 
     def _decide(self) -> None:
-        hosts = self._part.host_rows.keys()
         # Whoever has been served has gone on from there, and the copies of its records may be gone.
         self._restarted = {host: tick for host, tick in self._restarted.items() if host not in self._served}
         # A host that is surely behind waits. Any other might be, and is treated alike if that makes nobody wait.
-        least_tick = max(self._sure_until_tick, self._earlier_tick - SAVING_GAP_TICKS - _ORDINARY_LOSS_TICKS) + 1
+        least_tick = max(self._sure_until_tick, self._earlier_tick - _SLACK_TICKS) + 1
         waiting = {host for host, tick in self._restarted.items() if self._gone_back and tick < least_tick}
-        if len(hosts) - len(self._lacking) < min(2, len(hosts)):  # it and this process may have gone back together
-            waiting = set(self._restarted)
-        self._backing.settle(len(hosts) - len(self._lacking) - (len(waiting) if self._lacking else 0))
-        holders_told = len(self._lacking) < max(min(OTHER_COPIES, len(hosts) - 1), 1)  # one of each acknowledged record
+        unwitnessed = {host for host in self._restarted if not self._has_witness(host)}
+        self._backing.settle(self._asked - self._lacking - (waiting | unwitnessed if self._lacking else set()))
+        holders_told = len(self._lacking) < max(self._other_copies, 1)  # one of each acknowledged record
         if self._gone_back and holders_told and self._backing.settled:  # and every installed device is here
             self._take_copies()
             self._restarted, waiting = {}, set()
-        elif not self._lacking:
+        elif not holders_told:
+            waiting |= unwitnessed
+        self._take_full_copies(self._restarted.keys() - waiting, unwitnessed)
+        if not self._lacking:
             self._restarted = {}
-        self._ready = hosts - self._lacking - waiting
+        self._ready = self._part.host_rows.keys() - self._lacking - waiting
+
+    def _has_witness(self, host: int) -> bool:
+        """Another host that ran as long, and so would show that this one has gone back with the grid process."""
+        least_tick = min(self._ticks[host], self._sure_until_tick) - _SLACK_TICKS
+        return any(other != host and not 0 < tick < least_tick for other, tick in self._ticks.items())
+
+    def _take_full_copies(self, hosts: set[int], unwitnessed: set[int]) -> None:
+        """A disk from a moment ago looks like a crash. So a change that has all its copies is committed now."""
+        part = self._part
+        copies = {host: rows[rows["source"] == Source.COPY] for host, rows in self._rows.items()}
+        later = later_copies(copies, part.state(0).nameplates) if hosts else {}
+        for host in hosts if later else ():
+            others = [rows for holder, rows in later.items() if holder != host]
+            full = newest_on(max(self._other_copies - len(self._lacking) * (host in unwitnessed), 1), others)
+            if len(own := full[np.isin(full["device"], part.ids[part.host_rows[host]])]):
+                self._saving_since[host] = None
+                part.catch_up(own)
 
     def _take_copies(self) -> None:
         part, rows = self._part, np.concatenate(list(self._rows.values()))
         copies = np.sort(rows[rows["source"] == Source.COPY], order="version")
-        for host in self._restarted.keys() | self._lacking:
+        for host in (self._restarted.keys() | self._lacking) & part.host_rows.keys():
             own = copies[np.isin(copies["device"], ids := part.ids[part.host_rows[host]])]
             if host in self._restarted:  # a silent one may still hold its epochs
-                self._from_copies.add(host)
+                self._saving_since[host] = None
                 own["epoch"] = own["version"] // VERSIONS_PER_EPOCH + 1
                 # Nobody knows its last epochs, but a controller cannot keep up a start a second.
                 spent = np.zeros(len(ids), RECALLED)
