@@ -9,6 +9,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from real_cluster import PATIENCE_S, fairvolt, logged, scenario_folder, started, until
+from tiny_grids import tiny
 
 from fairvolt.cli import main
 from fairvolt.host.share import read_share
@@ -98,6 +99,29 @@ def test_lost_and_old_data_take_back_no_installation_no_change_and_no_tick(tmp_p
     record = cluster.record("third")
     assert record.scenario.devices.id[-4:].tolist() == [16, 17, 18, 19]
     assert not any(block.enrolled[:, 0].any() for block in record.blocks(record.regions()[0]))
+
+
+def test_a_grid_process_and_its_only_host_get_their_disk_back_from_the_other_hosts(tmp_path, cluster):
+    devices = [{"bus": 1}, {"bus": 3, "zone": 1}, {"bus": 3, "zone": 1}]
+    write_scenario(tiny([-1, 0, -1, 2], devices, links=[(1, 2)], duration_s=3000), tmp_path / "scenario")
+    folder, grid_log = cluster.folder, tmp_path / "grid.log"
+    assert fairvolt("prepare", tmp_path / "scenario", "--out", folder.path, "--grids", 2).returncode == 0
+    host = folder.placement()["d0"]
+    cluster.start_hosts()
+    cluster.start_grid("record")
+    cluster.start(tmp_path / "other.log", "grid", folder.path, "--index", 1, "--out", tmp_path / "other")
+    cluster.ask("enroll", "barn", "--bus", "b1", *ROOF[2:])
+    cluster.ask("set-capacity", "barn", "--scale", 0.5)
+    cluster.ask("retire", "d0")
+
+    cluster.kill(cluster.grid, cluster.hosts[host])
+    for path in (folder.data_path("grid", 0), folder.data_path("host", host), tmp_path / "record"):
+        shutil.rmtree(path)
+    cluster.start(tmp_path / "hosts.log", "host", folder.path, "--index", host)
+    cluster.start_grid("record")
+    until(lambda: len(logged(grid_log, "started")) == 2)
+    assert cluster.states("d0") == [("retired", 1)]
+    assert cluster.states("barn") == [("enrolled", 0.5)]
 
 
 @pytest.fixture
