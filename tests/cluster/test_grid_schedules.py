@@ -12,6 +12,11 @@ def test_installations_and_changes_outlast_any_fault_of_one_disk(seed, tmp_path)
     assert done[FAULTS[seed % len(FAULTS)]] and done["installed"] and done["acknowledged"] > 10
 
 
+@pytest.mark.parametrize("seed", [21011])
+def test_they_outlast_it_amid_further_crashes(seed, tmp_path):
+    assert Schedule(seed, tmp_path, stormy=True).run()["acknowledged"]
+
+
 @pytest.mark.parametrize("fault", ["lost with a host", "old with a host"])
 def test_a_host_that_shared_the_disk_waits_for_the_others(fault, tmp_path):
     assert Schedule(FAULTS.index(fault), tmp_path, others_late=True).run(rounds=1)["acknowledged"]

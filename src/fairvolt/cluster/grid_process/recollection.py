@@ -1,7 +1,7 @@
 """Gets back from the hosts whatever this process has shown them, and its own disk has lost.
 
 A device's own host knows exactly what that was. But one that has restarted may have shared the lost disk, so then the
-newest copy of the record on any host counts too: the last acknowledged change, or a later one that was never answered.
+copies of the record on other hosts count too: the last acknowledged change, or a later one that was never answered.
 """
 
 from collections.abc import Sequence
@@ -44,7 +44,7 @@ class Recollection:
         self._other_copies = min(OTHER_COPIES, len(self._asked) - 1)
         self._lacking = set(self._asked)  # have yet to tell all
         self._ticks: dict[int, int] = {}  # the last of each of its own hosts that has
-        self._restarted: dict[int, int] = {}  # those with only their disks to go by, and the last tick there
+        self._restarted: set[int] = set()  # those with only their disks to go by
         self._rows: dict[int, Array] = {}  # by host: the latest for each device and source
         self._saving_since: dict[int, int | None] = {}  # by host that has had copies put in force, a tick
         self._whole: set[int] = set()
@@ -107,25 +107,25 @@ class Recollection:
         if host in self._part.host_rows:
             self._ticks[host] = tick
             if not (rows["source"] == Source.SEEN).any():
-                self._restarted[host] = tick
+                self._restarted.add(host)
 
     def _decide(self) -> None:
         # Whoever has been served has gone on from there, and the copies of its records may be gone.
-        self._restarted = {host: tick for host, tick in self._restarted.items() if host not in self._served}
-        # A host that is surely behind waits. Any other might be, and is treated alike if that makes nobody wait.
+        self._restarted -= self._served
         least_tick = max(self._sure_until_tick, self._earlier_tick - _SLACK_TICKS) + 1
-        waiting = {host for host, tick in self._restarted.items() if self._gone_back and tick < least_tick}
+        behind = {host for host in self._restarted if self._gone_back and self._ticks[host] < least_tick}
         unwitnessed = {host for host in self._restarted if not self._has_witness(host)}
-        self._backing.settle(self._asked - self._lacking - (waiting | unwitnessed if self._lacking else set()))
-        holders_told = len(self._lacking) < max(self._other_copies, 1)  # one of each acknowledged record
-        if self._gone_back and holders_told and self._backing.settled:  # and every installed device is here
-            self._take_copies()
-            self._restarted, waiting = {}, set()
-        elif not holders_told:
-            waiting |= unwitnessed
-        self._take_full_copies(self._restarted.keys() - waiting, unwitnessed)
+        self._backing.settle(self._asked - self._lacking - (behind | unwitnessed if self._lacking else set()))
+        if len(self._lacking) >= max(self._other_copies, 1):  # the silent ones may have all copies of a change
+            waiting = set(self._restarted) if self._gone_back else unwitnessed
+        else:
+            waiting = set() if self._backing.settled else behind  # until its installed devices are here
+            if self._gone_back:
+                self._take_copies(self._restarted - waiting)
+                self._restarted = set(waiting)
+        self._take_full_copies(self._restarted - waiting, unwitnessed)
         if not self._lacking:
-            self._restarted = {}
+            self._restarted = set()
         self._ready = self._part.host_rows.keys() - self._lacking - waiting
 
     def _has_witness(self, host: int) -> bool:
@@ -145,12 +145,12 @@ class Recollection:
                 self._saving_since[host] = None
                 part.catch_up(own)
 
-    def _take_copies(self) -> None:
+    def _take_copies(self, hosts: set[int]) -> None:
         part, rows = self._part, np.concatenate(list(self._rows.values()))
         copies = np.sort(rows[rows["source"] == Source.COPY], order="version")
-        for host in (self._restarted.keys() | self._lacking) & part.host_rows.keys():
+        for host in hosts | (self._lacking & part.host_rows.keys()):
             own = copies[np.isin(copies["device"], ids := part.ids[part.host_rows[host]])]
-            if host in self._restarted:  # a silent one may still hold its epochs
+            if host in hosts:  # a silent one may still hold its epochs
                 self._saving_since[host] = None
                 own["epoch"] = own["version"] // VERSIONS_PER_EPOCH + 1
                 # Nobody knows its last epochs, but a controller cannot keep up a start a second.
