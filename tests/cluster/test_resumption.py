@@ -109,7 +109,7 @@ def test_the_ramp_counts_from_the_output_until_a_command_is_echoed_and_again_und
     measured["cmd_kvar"] = sent[-1]
     assert step() == pytest.approx(-0.95)
     measured["epoch"] = 3
-    assert step() == pytest.approx(-0.75)
+    assert step() == pytest.approx(-0.7496)  # a hair from the set-point, so that its echo tells
 
 
 def test_a_restart_while_letting_go_finds_a_command_at_once():

@@ -10,6 +10,7 @@ from fairvolt.units import COMMAND_LIFE_TICKS, TICK_S, Array
 _STEADY_TICKS = COMMAND_LIFE_TICKS + 5
 _REACHED_KW = 1e-6
 _SAME_STEP = 1e-3
+_MARK_STEP = 2 * _SAME_STEP
 
 
 class FirstCommand(RowState):
@@ -33,18 +34,28 @@ class FirstCommand(RowState):
             at = at[~self._taken[at]]
         return at
 
+    def mark(self, at: Array, kw: Array, kvar: Array, measured: Array) -> None:
+        """Moves by a hair the commands whose echo would prove nothing, to between the set-point and expiry's next."""
+        command, in_force, expired, telling = self._compared(at, kw, kvar, measured)
+        inward = np.where(command == in_force, expired, in_force) - command
+        kw[at], kvar[at] = (command + _MARK_STEP * inward * (expired != 0) * ~telling[:, None]).T
+
     def note(self, at: Array, kw: Array, kvar: Array, sent: Array, measured: Array, actual_kw: Array) -> None:
         """`at` is what `awaited` gave, and `actual_kw` their output; the other arrays have every row."""
-        command = np.stack([kw[at], kvar[at]], axis=1).astype(np.float32)
-        in_force, step = _in_force(measured, at), self._step[at, None]
-        moves = (command != in_force).any(axis=1)
-        # Expiry moves a set-point too, and would echo a lost command that does the same.
-        expired = guards.ramped(np.zeros_like(in_force), in_force, step)
-        telling = sent[at] & moves & (abs(command - expired) > _SAME_STEP * step).any(axis=1)
+        command, in_force, _, telling = self._compared(at, kw, kvar, measured)
+        telling &= sent[at]
         self._sent[at[telling]] = command[telling]
         reached = (abs(actual_kw) <= _REACHED_KW) & (abs(measured["q_kvar"][at]) <= _REACHED_KW)
-        steady = sent[at] & ~moves & (in_force.any(axis=1) | reached)
+        steady = sent[at] & (command == in_force).all(axis=1) & (in_force.any(axis=1) | reached)
         self._steady_ticks[at] = (self._steady_ticks[at] + 1) * steady
+
+    def _compared(self, at: Array, kw: Array, kvar: Array, measured: Array) -> tuple[Array, Array, Array, Array]:
+        """The command, the set-point, where expiry would take that, and whether the command is unlike both."""
+        command = np.stack([kw[at], kvar[at]], axis=1).astype(np.float32)
+        in_force, step = _in_force(measured, at), self._step[at, None]
+        expired = guards.ramped(np.zeros_like(in_force), in_force, step)
+        unlike_expiry = abs(command - expired) > _SAME_STEP * np.minimum(step, abs(in_force))
+        return command, in_force, expired, (command != in_force).any(axis=1) & unlike_expiry.any(axis=1)
 
 
 def _in_force(measured: Array, at: Array) -> Array:

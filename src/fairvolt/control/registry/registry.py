@@ -189,7 +189,8 @@ class Registry:
         soc[rows] += measured["in_kwh"][rows] * self._soc_per_kwh_in - measured["out_kwh"][rows] * self._soc_per_kwh_out
         commands = self.columns.commands
         inverter_scale = np.where(commands["version"] == measured["version"], commands["scale"], np.nan)
-        return Standing(self.columns.member & running, self.columns.scale, soc, inverter_scale)
+        member, commanding = self.columns.member & running, self.columns.ready & running
+        return Standing(member, self.columns.scale, soc, inverter_scale, commanding)
 
     def commands(self, measured: Array, fresh: Array, outcome: Outcome) -> tuple[Array, Array]:
         """Last in a tick: a command for every row, and which of them to send."""
