@@ -9,7 +9,7 @@ the time that expiry takes; whenever the output was 0; and whenever it was over 
 
 **Fix.** The two mistakes are not alike: one delays a command, the other passes the ramp. So `control/curtailment.py` takes every shortfall for curtailment, unless no command can explain it:
 the output is exactly at the rating that the inverter holds, no epoch came before, or the shortfall is more than the deepest possible curtailment has faded to since the set-point
-was seen neutral. That allows for the poll, the dead time and twice the recorded lag.
+was seen neutral. That allows for the poll, the dead time and a lag that is longer than recorded (`slow-roof-passes-ramp.md`).
 
 Two more guesses were in `first_command.py`, and showed only when commands are lost. An echo proves nothing if expiry would have made the same move, and a set-point that stays neutral proves nothing
 until the output has arrived there.

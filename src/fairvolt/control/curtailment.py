@@ -2,12 +2,14 @@
 
 import numpy as np
 
+from fairvolt.control.guards import MOST_LAG_ERROR
 from fairvolt.control.registry.records import MOST_SCALE
 from fairvolt.control.rows import RowState
-from fairvolt.units import SOLAR, Array
+from fairvolt.units import SOLAR, TICK_S, TICKS_PER_S, Array
 
-_LAG_MARGIN = 2  # the lag is as the installer recorded it
+_USUAL_LAG_ERROR = 2  # the lag is as the installer recorded it
 _AT_RATING = 1e-5
+_ROUNDING = 4e-6  # of the sun
 
 
 class Curtailment(RowState):
@@ -15,27 +17,57 @@ class Curtailment(RowState):
 
     An inverter also holds itself back: at its rating, off the grid, or after a trip. Taking that for curtailment only
     delays the first command, while the opposite mistake passes the ramp. So a shortfall is curtailment until it is
-    more than any earlier command could have left.
+    more than any earlier command could have left: at the longest lag if it may be fading, and else at a usual one.
     """
 
     def __init__(self, settings: Array) -> None:
         self._is_solar, self._kva = settings["kind"] == SOLAR, settings["kva"].copy()
         self._deepest_kw = settings["kw"] * np.float32(MOST_SCALE)
         self._delay_s = 2 * settings["poll_s"] + settings["dead_s"]  # to take a set-point, and to show the outcome
-        self._lag_s = np.maximum(_LAG_MARGIN * settings["lag_s"], np.float32(1e-3))
-        self._uncurtailed_s = np.full(len(settings), -np.inf, np.float32)  # since the set-point was first seen so
+        self._lag_s = np.maximum(settings["lag_s"], np.float32(1e-4))
+        self._uncurtailed_tick = np.full(len(settings), np.inf)  # when the set-point was first seen so
+        self._fading = _Fading(settings["poll_s"], MOST_LAG_ERROR * self._lag_s)
 
-    def watch(self, measured: Array, passed_s: Array) -> None:
+    def watch(self, measured: Array) -> None:
         uncurtailed = (measured["cmd_kw"] >= 0) & (measured["epoch"] > 0)
-        self._uncurtailed_s = np.where(uncurtailed, np.maximum(self._uncurtailed_s + passed_s, 0), -np.inf)
+        self._uncurtailed_tick = np.where(uncurtailed, np.minimum(self._uncurtailed_tick, measured["tick"]), np.inf)
 
     def output_kw(self, measured: Array, scale: Array, at: Array) -> Array:
         """The output of the rows `at`, as a command would put it. `scale` is the inverter's, or NaN."""
         own = measured[at]
-        fading_s = np.maximum(self._uncurtailed_s[at] - self._delay_s[at], 0)
-        most_left_kw = self._deepest_kw[at] * np.exp(-fading_s / self._lag_s[at]) * (own["epoch"] > 1)
+        fading_s = np.maximum((own["tick"] - self._uncurtailed_tick[at]) * TICK_S - self._delay_s[at], 0)
         kva = self._kva[at] * scale[at]
         at_rating = abs(np.hypot(own["p_kw"], own["q_kvar"]) - kva) <= _AT_RATING * kva
+        is_off = (own["p_kw"] == 0) & (own["q_kvar"] == 0)
+        unlike_fading = self._fading.is_ruled_out(own, at, (fading_s > 0) & (own["p_kw"] > 0) & ~at_rating)
+        lag_s = self._lag_s[at] * np.where(is_off | unlike_fading, _USUAL_LAG_ERROR, MOST_LAG_ERROR)
+        most_left_kw = self._deepest_kw[at] * np.exp(-fading_s / lag_s) * (own["epoch"] > 1)
         shortfall_kw = own["sun_kw"] - own["p_kw"]
         curtailed = (own["cmd_kw"] < 0) | ((shortfall_kw <= most_left_kw) & ~at_rating)
         return np.where(self._is_solar[at], -shortfall_kw * curtailed, own["p_kw"])
+
+
+class _Fading(RowState):
+    """Whatever the lag, a curtailment loses the same share in each second. A return to service gains the same kW."""
+
+    def __init__(self, poll_s: Array, longest_lag_s: Array) -> None:
+        poll_ticks = np.maximum(np.rint(poll_s * TICKS_PER_S), 1)
+        self._period_ticks = poll_ticks * np.ceil(TICKS_PER_S / poll_ticks)
+        self._most_share_left = np.exp(-self._period_ticks * TICK_S / longest_lag_s)
+        self._tick = np.full(len(poll_s), -np.inf)
+        self._shortfalls_kw = np.full((len(poll_s), 3), np.nan)  # a period apart
+
+    def is_ruled_out(self, own: Array, at: Array, would_show: Array) -> Array:
+        """`own` has the measurements of the rows `at`."""
+        ticks, period_ticks, shortfalls_kw = (
+            own["tick"] - self._tick[at],
+            self._period_ticks[at],
+            self._shortfalls_kw[at],
+        )
+        shortfalls_kw[~would_show | (ticks < 0) | (ticks > period_ticks)] = np.nan
+        due = would_show & ((ticks == period_ticks) | np.isnan(shortfalls_kw[:, -1]))
+        shortfalls_kw[due] = np.c_[shortfalls_kw[:, 1:], own["sun_kw"] - own["p_kw"]][due]
+        self._shortfalls_kw[at], self._tick[at[due]] = shortfalls_kw, own["tick"][due]
+        (first_kw, second_kw, third_kw), rounding_kw = shortfalls_kw.T, _ROUNDING * own["sun_kw"]
+        uneven = abs(first_kw * third_kw - second_kw**2) > rounding_kw * first_kw
+        return uneven | (third_kw > second_kw * self._most_share_left[at] + rounding_kw)

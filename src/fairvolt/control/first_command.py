@@ -6,7 +6,7 @@ from fairvolt.control import guards
 from fairvolt.control.rows import RowState, every
 from fairvolt.units import COMMAND_LIFE_TICKS, TICK_S, Array
 
-# A set-point that stays this long is being renewed, or is neutral and has been reached.
+# A set-point that stays this long, beyond the hardware's delay, is being renewed, or is neutral and has been reached.
 _STEADY_TICKS = COMMAND_LIFE_TICKS + 5
 _REACHED_KW = 1e-6
 _SAME_STEP = 1e-3
@@ -21,7 +21,8 @@ class FirstCommand(RowState):
         self._taken = np.zeros(rows, bool)
         self._epoch = np.zeros(rows, np.uint32)
         self._sent = np.full((rows, 2), np.nan, np.float32)  # the last command whose echo would prove it taken
-        self._steady_ticks = np.zeros(rows, np.uint8)
+        self._steady_ticks = np.zeros(rows, np.uint16)
+        self._enough_ticks = _STEADY_TICKS + (settings["poll_s"] + settings["dead_s"]) / TICK_S
 
     def awaited(self, measured: Array) -> Array:
         """The rows whose inverters may not have taken one yet."""
@@ -30,7 +31,7 @@ class FirstCommand(RowState):
             self._taken[~same], self._sent[~same], self._steady_ticks[~same] = False, np.nan, 0
         if len(at := (~self._taken).nonzero()[0]):
             echoed = (self._sent[at] == _in_force(measured, at)).all(axis=1)
-            self._taken[at] = echoed | (self._steady_ticks[at] > _STEADY_TICKS)
+            self._taken[at] = echoed | (self._steady_ticks[at] > self._enough_ticks[at])
             at = at[~self._taken[at]]
         return at
 

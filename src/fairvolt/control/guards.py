@@ -5,6 +5,7 @@ import numpy as np
 from fairvolt.units import COMMAND_LIFE_TICKS, TICK_S, Array
 
 QUICK_LAG_S = 0.4
+MOST_LAG_ERROR = 100  # how many times longer than recorded a lag may be
 
 _NEAR_ENOUGH_KW = 1e-4
 _HOLD_S = (COMMAND_LIFE_TICKS + 3) * TICK_S

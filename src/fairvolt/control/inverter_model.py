@@ -3,9 +3,11 @@
 import numpy as np
 
 from fairvolt.control import guards
+from fairvolt.control.exact_lag import SAME_LAG, ExactLag
 from fairvolt.control.rows import RowState
 from fairvolt.control.seen_lag import SeenLag
 from fairvolt.control.selection import which
+from fairvolt.control.uncapped_flow import UncappedFlow
 from fairvolt.units import BATTERY, KVAR_SHARE, TICK_S, Array
 
 _POLLS_TO_FOLLOW = 1.2  # hurried any more, the output would depend on when the inverter happens to take its command
@@ -16,7 +18,6 @@ _GRACE_S = 3.0
 _RETRY_S = 600.0
 _LAPSE_S = 1.5  # without a command, after which a battery near its edge can still be given another
 _MOST_SPARE = 0.0005  # of its capacity, kept in hand for such a lapse
-_MOST_LAG_ERROR = 100  # how many times longer than recorded a lag may be
 _SEEN_LAG_MARGIN = 1.5
 
 
@@ -77,25 +78,26 @@ class Stopping(RowState):
     def __init__(self, settings: Array) -> None:
         self._batteries = _Batteries(settings)
         self._recent_kw = np.zeros((len(settings), 2), np.float32)
-        self._seen_lag = SeenLag(_delay_s(settings), settings["kw"])
+        self._uncapped = UncappedFlow(settings)
+        self._exact_lag, self._seen_lag = ExactLag(settings), SeenLag(_delay_s(settings), settings["kw"])
 
     def limits_kw(self, above_kwh: Array, below_kwh: Array, measured: Array) -> tuple[Array, list[Array], list[Array]]:
         """The batteries' rows; the least and the most that each may be asked; and those that it should aim within."""
         batteries = self._batteries
         at, efficiency, delay_s = batteries.at, batteries.efficiency, batteries.delay_s
-        actual_kw, lag_s = measured["p_kw"][at], batteries.lag_s + delay_s
-        seen_s = self._seen_lag.step(measured, at)
-        slower_s = np.minimum(_SEEN_LAG_MARGIN * seen_s, _MOST_LAG_ERROR * batteries.lag_s) * (seen_s > lag_s + TICK_S)
+        lag_s = batteries.lag_s + delay_s
+        slower_s = self._slower_s(measured)
+        uncapped_kw = self._uncapped.step(measured, at, batteries.lag_s, np.maximum(slower_s, batteries.lag_s))
         limits, aims = [], []
         for column, (way, room_kwh) in enumerate(((-1, below_kwh[at] / efficiency), (1, above_kwh[at] * efficiency))):
-            flowing_kw = way * actual_kw
+            flowing_kw = uncapped_kw[:, column]
             if np.count_nonzero(delay_s):
                 # The commands of the last two delays may not show in the reading yet. This bounds them all.
                 faded_kw = self._recent_kw[at, column] * (1 - TICK_S / (8 * delay_s + TICK_S))
                 recent_kw = self._recent_kw[at, column] = np.maximum(faded_kw, way * measured["cmd_kw"][at])
                 flowing_kw = np.maximum(flowing_kw, np.exp(2 / 8) * recent_kw * (delay_s > 0))
             # One that is slower than recorded has more under way, which counts as a greater flow.
-            under_way_kws = slower_s * way * actual_kw + (delay_s + TICK_S) * flowing_kw
+            under_way_kws = slower_s * uncapped_kw[:, column] + (delay_s + TICK_S) * flowing_kw
             flowing_kw = np.maximum(flowing_kw, under_way_kws / (lag_s + TICK_S))
             limit_kw, after_lapse_kw, less_spare_kw = guards.stoppable_kw(
                 room_kwh - batteries.spare_kwh, flowing_kw, batteries.ramp_kw_s, lag_s, batteries.held_s
@@ -103,6 +105,17 @@ class Stopping(RowState):
             limits.append(way * limit_kw)
             aims.append(way * np.maximum(after_lapse_kw, less_spare_kw))
         return at, limits, aims
+
+    def _slower_s(self, measured: Array) -> Array:
+        """The lag and delay to allow for, of each battery that may be slower than recorded; 0 for the others."""
+        batteries = self._batteries
+        exact_s = self._exact_lag.lag_s[batteries.at]
+        seen_s, slower = exact_s + batteries.delay_s, exact_s > batteries.lag_s * (1 + 2 * SAME_LAG)
+        if len(unknown := which(np.isnan(exact_s))):
+            self._exact_lag.step(measured, batteries.at[unknown])
+            seen_s[unknown] = self._seen_lag.step(measured, batteries.at[unknown])
+            slower[unknown] = seen_s[unknown] > (batteries.lag_s + batteries.delay_s + TICK_S)[unknown]
+        return np.minimum(_SEEN_LAG_MARGIN * seen_s, guards.MOST_LAG_ERROR * batteries.lag_s) * slower
 
 
 class Obedience(RowState):

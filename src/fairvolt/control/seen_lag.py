@@ -12,11 +12,11 @@ _TELLING_SHARE = 1e-3  # of the first output: a smaller move is rounding
 class SeenLag(RowState):
     """The energy by which an output has fallen behind its commands, over how far it has moved, is its mean delay.
 
-    The widest move since the start, or since a gap in the readings, tells it best.
+    The widest move tells it best: since the start, a gap in the readings, or the last time that it gave nothing.
     """
 
     def __init__(self, delay_s: Array, kw: Array) -> None:
-        rows, self._most_unseen_kws = len(delay_s), delay_s * kw
+        rows, self._most_unseen_kws, self._pending_s = len(delay_s), delay_s * kw, 2 * delay_s + TICK_S
         self._tick = np.full(rows, -np.inf)
         self._behind_kws, self._first_kw, self._widest_kw = np.zeros((3, rows), np.float32)
         self._lag_s = np.full(rows, np.inf, np.float32)
@@ -27,6 +27,10 @@ class SeenLag(RowState):
         ticks = tick - self._tick[at]
         unbroken = (ticks >= 0) & (ticks <= _LONGEST_GAP_TICKS)
         behind_kws = (self._behind_kws[at] + (asked_kw - output_kw) * np.where(unbroken, ticks, 0) * TICK_S) * unbroken
+        # With no output it may have tripped, and what it missed then is no lag.
+        pending_kws, flows = asked_kw * self._pending_s[at], output_kw != 0
+        clipped_kws = behind_kws.clip(np.minimum(pending_kws, 0), np.maximum(pending_kws, 0))
+        behind_kws, unbroken = np.where(flows, behind_kws, clipped_kws), unbroken & flows
         first_kw = np.where(unbroken, self._first_kw[at], output_kw)
         moved_kw, widest_kw = output_kw - first_kw, self._widest_kw[at] * unbroken
         wider = abs(moved_kw) > np.maximum(widest_kw, _TELLING_SHARE * abs(first_kw))

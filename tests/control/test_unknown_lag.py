@@ -1,0 +1,138 @@
+"""A controller that cannot trust its recorded lag stays safe, and one whose lag is right loses little by doubting."""
+
+import numpy as np
+import pytest
+from tiny_grids import Driver, event, fitted, tiny
+from zone_runs import play
+
+from fairvolt.control.exact_lag import ExactLag
+from fairvolt.control.first_command import FirstCommand
+from fairvolt.control.rule import Decision
+from fairvolt.control.rules import find_rule
+from fairvolt.control.settings import blank_settings
+from fairvolt.signals import MEASUREMENT, Why
+
+SLOW = {"lag_s": 2.2, "poll_s": 1.0, "dead_s": 0.5}
+
+
+def timed(*turns):
+    """A rule whose ratio is that of the last of these (second, ratio) that has come."""
+
+    class Timed(find_rule("none")):
+        def step(self, view, heard):
+            self.first_s = getattr(self, "first_s", view.now_s[0])
+            ratio = [ratio for at_s, ratio in turns if view.now_s[0] - self.first_s >= at_s][-1]
+            return Decision(np.full(len(view.now_s), ratio, np.float32), np.full(len(view.now_s), Why.DROOP, np.uint8))
+
+    return Timed
+
+
+def world_of(devices, events, columns=(), **inverters):
+    everything = {"buses": [0, 1], "devices": range(len(devices))}
+    events = [event(at_s, kind, **everything, **fields) for at_s, kind, fields in events]
+    return fitted(tiny([-1, 0], devices, events=events, r_ohm=1e-3, x_ohm=1e-3), columns, **inverters)
+
+
+def crash(at_s, down_s):
+    return at_s, "crash", {"down_s": down_s, "disk": "kept"}
+
+
+def breaches(run):
+    """A scripted rule has no radio, and promises neither fairness nor fallback."""
+    return run.broken.keys() - {"fairness", "fallback"}
+
+
+ROOFS = [{"bus": 1, "kind": "solar", "kva": 5.5, "kw": 5, "ramp_kw_s": ramp} for ramp in (0.5, 2, 20)]
+
+
+@pytest.mark.parametrize("hardware", [{"lag_s": 2.2}, SLOW, SLOW | {"lag_s": 10.0}], ids=["lag", "slow", "slower"])
+@pytest.mark.parametrize("lag_error", [0.01, 0.1])
+def test_a_roof_that_is_much_slower_than_recorded_keeps_its_ramp_after_a_restart(hardware, lag_error):
+    world = world_of(ROOFS, [crash(30, 2.1)], **hardware, lag_error=lag_error)
+    run = play(world, 120, rule=timed((0, -2), (31, -0.5)), hosts=1)
+    assert breaches(run) <= {"harm"}  # the script curtails for no reason
+    assert run.q_kvar[-1] == pytest.approx(-0.5 * 0.44 * 5.5, abs=0.05)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="with no output at all, it looks like a tripped roof")
+def test_also_if_it_gives_no_vars_and_its_curtailment_hides_all_of_the_sun():
+    events = [crash(30, 6), (31, "solar", {"to": 0.2})]
+    world = world_of(ROOFS[1:2], events, {"kvar_absorb": [0.0]}, lag_s=10.0, lag_error=0.01)
+    safety = play(world, 60, rule=timed((0, -2), (31, 0)), hosts=1).summary["promises"]["safety"]
+    if safety["counts"].keys() - {"ramp after restart"}:
+        pytest.fail(str(safety))
+    assert safety["kept"]
+
+
+@pytest.mark.parametrize(("hardware", "within_s"), [({"lag_s": 0.2}, 4), (SLOW, 25)], ids=["default", "slow"])
+@pytest.mark.parametrize("reenter_s", [1, 300], ids=["returning", "tripped"])
+def test_a_roof_that_restarts_after_a_trip_is_soon_commanded(hardware, within_s, reenter_s):
+    events = [(1, "source", {"to": 1.15}), (4, "source", {"to": 1.0}), crash(10, 3)]
+    world = world_of(ROOFS, events, **hardware, trip_pu=1.1, reenter_s=reenter_s)
+    run = play(world, 14 + within_s, rule=timed((0, 0), (11, -1.1)), hosts=1)
+    assert "safety" not in run.broken
+    assert (run.p_kw[-1] < 1).all() and (run.cmd_kw[-1] < 0).all()
+
+
+def test_a_neutral_set_point_proves_nothing_while_earlier_commands_wait_out_the_dead_time():
+    settings, measured, yes = blank_settings(1), np.zeros(1, MEASUREMENT), np.ones(1, bool)
+    settings[["ramp_kw_s", "dead_s"]], measured["epoch"] = (2, 8), 2
+    first, awaited = FirstCommand(settings), []
+    for _ in range(120):
+        awaited.append(len(at := first.awaited(measured)))
+        first.note(at, np.zeros(1), np.zeros(1), yes, measured, np.zeros(len(at)))
+    assert all(awaited[:81]) and not awaited[-1]
+
+
+def test_exact_readings_tell_the_lag_whatever_the_poll_and_the_dead_time():
+    lag_s, poll_s, dead_s = (each.ravel() for each in np.meshgrid([0, 0.7, 2.2, 60], [0.1, 0.3, 1], [0, 0.1, 0.5, 2]))
+    hardware = {"lag_s": lag_s, "poll_s": poll_s, "dead_s": dead_s}
+    grid, settings = Driver(world_of([{"bus": 1}] * len(lag_s), [], hardware)), blank_settings(len(lag_s))
+    settings["kw"], settings["poll_s"], settings["dead_s"] = 10, poll_s, dead_s
+    exact = ExactLag(settings)
+    for tick in range(100):
+        exact.step(grid.hold(kw=min(0.15 * tick, 9)), np.flatnonzero(np.isnan(exact.lag_s)))
+    assert exact.lag_s == pytest.approx(lag_s, rel=0.01)
+
+
+def test_a_coarse_and_noisy_meter_tells_no_exact_lag():
+    settings, measured, dice = blank_settings(50), np.zeros(50, MEASUREMENT), np.random.default_rng(1)
+    settings["kw"], measured["cmd_kw"] = 10, 5
+    exact = ExactLag(settings)
+    for measured["tick"] in range(1000):
+        measured["p_kw"] = dice.normal(4.99, 0.015, 50).round(2)
+        exact.step(measured, np.arange(50))
+    assert np.isnan(exact.lag_s).all()
+
+
+@pytest.fixture(scope="module")
+def with_and_without_a_restart():
+    batteries = [{"bus": 1, "kwh": 1, "soc": soc, "ramp_kw_s": 2} for soc in np.linspace(0.14, 0.3, 10)]
+    worlds = [world_of(batteries, events, **SLOW) for events in ([crash(15, 0.1)], [])]
+    runs = [play(world, 90, rule=timed((0, 2)), hosts=1) for world in worlds]
+    assert not any(map(breaches, runs))
+    return runs
+
+
+def test_a_battery_whose_lag_is_right_tapers_no_earlier_for_a_restart(with_and_without_a_restart):
+    restarted, plain = with_and_without_a_restart
+    assert (restarted[45:].p_kw > plain[45:].p_kw - 0.1).all()
+    assert "fairness" not in restarted.broken
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="until its output moves, it allows for the longest lag")
+def test_nor_does_it_let_go_just_after_the_restart(with_and_without_a_restart):
+    restarted, plain = with_and_without_a_restart
+    assert (restarted[15:45].p_kw > 0.9 * plain[15:45].p_kw).all()
+
+
+@pytest.mark.parametrize("down_s", [None, 0.1, 3], ids=["no restart", "quick restart", "restart"])
+@pytest.mark.parametrize(("lag_error", "reenter_ramp_s"), [(0.1, 0), (0.1, 300), (1, 300)])
+def test_a_battery_that_returns_from_a_trip_stops_at_its_edge(lag_error, reenter_ramp_s, down_s):
+    batteries = [{"bus": 1, "kwh": 1, "soc": soc, "ramp_kw_s": 2} for soc in np.linspace(0.86, 0.9, 60)]
+    events = [(3, "source", {"to": 1.15}), (15, "source", {"to": 1.0}), *([crash(50, down_s)] if down_s else [])]
+    trips = {"trip_pu": 1.1, "reenter_s": 0, "reenter_ramp_s": reenter_ramp_s}
+    world = world_of(batteries, events, lag_s=10.0, lag_error=lag_error, **trips)
+    run = play(world, 150, rule=timed((0, 2), (15, -2)), hosts=1)
+    assert breaches(run) <= {"voltage"}  # the source's, which trips it
+    assert (run.soc[-1] > 0.895).all()
