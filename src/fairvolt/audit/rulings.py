@@ -13,14 +13,14 @@ _JOINED_WITHIN_S = 2.0
 
 
 # A bus at its furthest out of band. One that is not yet overdue may be so later, and then this counts too.
-_WORST = np.dtype([("bus", int), ("name", object), ("v_pu", float), ("t_s", float), ("overdue", bool)])
+_WORST = np.dtype([("bus", int), ("v_pu", float), ("t_s", float), ("overdue", bool)])
 
 
-def out_of_band(buses: Array, names: Array, v_pu: Array, t_s: float, overdue: Array) -> Array:
-    """For `Ruling.out`, at one tick. `names` and `v_pu` are those of every bus."""
-    out = np.empty(len(buses), _WORST)
-    out["bus"], out["name"], out["v_pu"], out["t_s"] = buses, names[buses], v_pu[buses], t_s
-    out["overdue"] = np.isin(buses, overdue)
+def out_of_band(buses: Array, v_pu: Array, t_s: float, overdue: Array) -> Array:
+    """For `Ruling.out`, at one tick. `buses` ascend and include the `overdue`; `v_pu` is of every bus."""
+    out = np.zeros(len(buses), _WORST)
+    out["bus"], out["v_pu"], out["t_s"] = buses, v_pu[buses], t_s
+    out["overdue"][buses.searchsorted(overdue)] = True
     return out
 
 
@@ -32,7 +32,8 @@ class Ruling:
     group: str  # its first device
     from_s: float
     to_s: float
-    out: Array  # of _WORST: the group's buses that were out of band meanwhile
+    out: Array  # of _WORST: the group's buses that were out of band meanwhile, in ascending order
+    bus_names: Array  # of the whole region
     held_by: str  # the source or regulator, if the verdict is "held upstream"
     cut_off: bool  # these two as in `Enough`
     enough_with: tuple[str, ...]
@@ -42,7 +43,7 @@ class Ruling:
     def worst_first(self) -> Array:
         """The buses that it has been passed on."""
         own = self.out[self.out["overdue"]]
-        return own[_from_worst(own, self.high)]
+        return own[np.argsort(-own["v_pu"] if self.high else own["v_pu"], kind="stable")]
 
 
 class Rulings:
@@ -57,10 +58,7 @@ class Rulings:
         place = self._latest.get(key)
         if place is not None and new.from_s - self.listed[place].to_s < _JOINED_WITHIN_S:
             old = self.listed[place]
-            both = np.concatenate([old.out, new.out])
-            order = _from_worst(both, new.high)
-            out = both[order[np.unique(both["bus"][order], return_index=True)[1]]]
-            out["overdue"] = np.isin(out["bus"], both["bus"][both["overdue"]])
+            out = _worst_of_both(old.out, new.out, 1 if new.high else -1)
             self.listed[place] = replace(new, from_s=old.from_s, out=out, held_by=old.held_by or new.held_by)
         elif self._kinds[new.right] < _MAX_OF_A_KIND:
             self._kinds[new.right] += 1
@@ -76,5 +74,13 @@ class Rulings:
                 self.listed[place] = replace(ruling, right=False)
 
 
-def _from_worst(out: Array, high: bool) -> Array:
-    return np.argsort(-out["v_pu"] if high else out["v_pu"], kind="stable")
+def _worst_of_both(old: Array, new: Array, way: int) -> Array:
+    at = old["bus"].searchsorted(new["bus"])
+    fresh = old["bus"].take(at, mode="clip") != new["bus"]
+    out = np.insert(old, at[fresh], new[fresh]) if fresh.any() else old.copy()
+    at = out["bus"].searchsorted(new["bus"])
+    worse = way * new["v_pu"] > way * out["v_pu"][at]
+    for column in ("v_pu", "t_s"):
+        out[column][at[worse]] = new[column][worse]
+    out["overdue"][at] |= new["overdue"]
+    return out

@@ -218,9 +218,9 @@ def _voltage(findings: Sequence[Findings]) -> Summary:
 
 def _verdict(ruling: Ruling) -> Summary:
     buses = ruling.worst_first
-    return {name: value for name, value in vars(ruling).items() if name not in ("out", "high")} | {
+    return {name: value for name, value in vars(ruling).items() if name not in ("out", "bus_names", "high")} | {
         "enough_with": [*ruling.enough_with],
-        "buses": buses["name"].tolist(),
+        "buses": ruling.bus_names[buses["bus"]].tolist(),
         "bus_count": len(buses),
         "worst_pu": round(float(buses["v_pu"][0]), 5),
         "worst_s": float(buses["t_s"][0]),

@@ -254,10 +254,10 @@ class Voltage:
         self._answered[buses] |= right
         self._verdicts[verdict.name] += 1
         enough = self._elsewhere.enough(case) if right and verdict.name in (SHORT, HELD) else Enough()
-        near = groups.buses(case.group) if case.group >= 0 else buses
+        near = groups.buses(case.group) if case.group >= 0 else np.sort(buses)
         near = near[(self._last_out[near] == tick) & (self._side[near] == case.side)]
-        out = out_of_band(near, scenario.buses.name, case.v_pu, t_s, buses)
-        where = zone, group, t_s, (tick + 1) / TICKS_PER_S, out
+        out = out_of_band(near, case.v_pu, t_s, buses)
+        where = zone, group, t_s, (tick + 1) / TICKS_PER_S, out, scenario.buses.name
         self._rulings.add(
             Ruling(verdict.name, right, *where, verdict.holder, enough.cut_off, enough.enough_with, case.side < 0)
         )

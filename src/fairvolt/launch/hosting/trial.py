@@ -162,7 +162,8 @@ class _Watch:
         if spells.longest_s > LONGEST_SPELL_S:
             if spells.rulings:
                 first = min(spells.rulings, key=lambda ruling: ruling.from_s)
-                bus, v_pu, t_s = first.worst_first[["name", "v_pu", "t_s"]][0]
+                row, v_pu, t_s, _ = first.worst_first[0]
+                bus = first.bus_names[row]
             else:
                 worst = spells.highest if spells.highest.v_pu - high_pu > low_pu - spells.lowest.v_pu else spells.lowest
                 bus, v_pu, t_s = worst.bus, worst.v_pu, worst.t_s or 0
