@@ -195,17 +195,17 @@ class Schedule:
                 self._round(FAULTS[(self.seed + 3 * number) % len(FAULTS)])
         return self.done
 
-    def restore_after_one_change(self, after_ticks, long_down=False, installing=False):
+    def restore_after_one_change(self, after_ticks, absent_ticks=None, installing=False):
         """A shared disk is backed up. That much later comes a change, then a power cut everywhere, then the backup.
 
-        A host that was `long_down` returns well before the others.
+        Another host may have been down for `absent_ticks` before the backup. It returns well before the rest.
         """
         with self._started():
             name, device = next(iter(self.devices.items()))
             hit, absent = (GRID, device["host"]), (device["host"] + 1) % len(self.hosts)
-            if long_down:
+            if long_down := absent_ticks is not None:
                 self._crash(absent, 10**6)
-                self._wait(150)
+                self._wait(absent_ticks)
             old_records = self.machines[device["host"]].node.records()
             for number in hit:
                 self._back_up(number)

@@ -1,5 +1,5 @@
 import pytest
-from grid_schedules import FAULTS, Schedule
+from grid_schedules import FAULTS, ChangeLost, Schedule
 
 from fairvolt.cluster.grid_process.backing import Backing
 from fairvolt.cluster.grid_process.part import Part
@@ -33,7 +33,12 @@ def test_a_power_cut_brings_back_no_change_that_lacked_its_copies(tmp_path):
 
 @pytest.mark.parametrize(("hosts", "installing"), [(4, False), (3, True)])
 def test_a_host_that_has_long_been_down_does_not_vouch_for_a_shared_disk(hosts, installing, tmp_path):
-    Schedule(0, tmp_path, hosts=hosts).restore_after_one_change(100, long_down=True, installing=installing)
+    Schedule(0, tmp_path, hosts=hosts).restore_after_one_change(100, absent_ticks=150, installing=installing)
+
+
+@pytest.mark.xfail(strict=True, raises=ChangeLost, reason="it looks like a power cut that two hosts did not outlive")
+def test_nor_does_one_that_stopped_just_as_the_backup_was_made(tmp_path):
+    Schedule(0, tmp_path, hosts=4).restore_after_one_change(100, absent_ticks=0)
 
 
 @pytest.mark.parametrize("later", [1, 2])

@@ -46,6 +46,7 @@ class Shown:
         """After each step. A measurement names the version in force, and the answer to it says what that holds.
 
         The tick is saved with each copy of a record too: it shows that a disk from before that change is old.
+        An epoch is saved when it is asked for, since it is used as soon as it is shown.
         """
         newer = measured["version"] > self.rows["version"][self._places(measured["device"])]
         if newer.any():
@@ -58,8 +59,11 @@ class Shown:
                 self.rows[name][at] = answers[name]
             self._changed |= len(answers) > 0
         self._ticks_unsaved += 1
-        if self._changed or wrote_records or self._ticks_unsaved >= SAVING_GAP_TICKS:
-            self._saver.offer(self.rows.copy())
+        asking = commands.compress(commands["action"] == Action.START.value)
+        if self._changed or wrote_records or len(asking) or self._ticks_unsaved >= SAVING_GAP_TICKS:
+            at, rows = self._places(asking["device"]), self.rows.copy()
+            rows["epoch"][at] = asking["epoch"]
+            self._saver.offer(rows)
             self._changed, self._ticks_unsaved = False, 0
 
     def recalled(self) -> Array:
