@@ -181,12 +181,17 @@ class Schedule:
 
     @contextmanager
     def _started(self):
+        with self._patched():
+            self._settle()
+            yield
+
+    @contextmanager
+    def _patched(self):
         with ExitStack() as patches:
             for module in (ledger, shown, inverter_state):
                 patches.enter_context(mock.patch.object(module, "Saver", lambda *given: Saver(self.starting, *given)))
             patches.enter_context(mock.patch.multiple(install, JsonServer=mock.Mock(), _PATIENCE_S=0))
             patches.enter_context(mock.patch("fairvolt.saving.sync"))
-            self._settle()
             yield
 
     def run(self, rounds=2):
@@ -241,6 +246,17 @@ class Schedule:
             self._wait(4 * WAIT_TICKS)
             self.back_at = dict.fromkeys(self.back_at, 0)
             self._settle()
+
+    def cut_power_without(self, missing):
+        """These hosts have never run. Returns the states of the other hosts' devices."""
+        with self._patched():
+            self.back_at |= dict.fromkeys(missing, 10**6)
+            self._wait(100)
+            for number in list(self.machines):
+                self._crash(number, 1)
+            self._wait(100)
+            present = [device for device in self.devices.values() if device["host"] not in missing]
+            return [self.machines[device["host"]].node.status(device["id"]) for device in present]
 
     def restore_an_installation_that_lost_its_id(self, later):
         """It reached no host. The grid process takes `later` others on empty data, and gets its old data back."""

@@ -41,6 +41,10 @@ def test_nor_does_one_that_stopped_just_as_the_backup_was_made(tmp_path):
     Schedule(0, tmp_path, hosts=4).restore_after_one_change(100, absent_ticks=0)
 
 
+def test_a_cluster_that_began_with_half_its_hosts_goes_on_after_a_power_cut(tmp_path):
+    assert {state.get("epoch") for state in Schedule(0, tmp_path, hosts=4).cut_power_without({2, 3})} == {2}
+
+
 @pytest.mark.parametrize("later", [1, 2])
 def test_an_old_disks_unacknowledged_installation_gives_way_to_those_of_the_hosts(later, tmp_path):
     Schedule(0, tmp_path).restore_an_installation_that_lost_its_id(later)

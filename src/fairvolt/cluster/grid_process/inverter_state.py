@@ -1,6 +1,5 @@
 """Steps a part of the grid so that no restart takes back a tick, an epoch or a version that a host has seen."""
 
-import math
 from collections.abc import Iterator, Sequence
 from functools import partial
 from pathlib import Path
@@ -9,20 +8,20 @@ import numpy as np
 
 from fairvolt.cluster.grid_process.backing import Backing, Send
 from fairvolt.cluster.grid_process.part import Part
-from fairvolt.cluster.grid_process.recollection import Recollection
+from fairvolt.cluster.grid_process.recollection import Recollection, first_tick_after, whole_second_from
 from fairvolt.grid import nameplates
 from fairvolt.logs import log
 from fairvolt.saving import Saver, log_failure
 from fairvolt.units import TICKS_PER_S, Array
 
-_HAS_LEDGER, _SURE_UNTIL = "has_ledger", "sure_until_tick"  # in the saved memory
+_HAS_LEDGER = "has_ledger"  # in the saved memory
 
 
 class InverterState:
     def __init__(self, data: Path) -> None:
         self._path = data / "inverters.npz"
         self.found = found = nameplates.recover(self._path)
-        self.first_tick = self.tick = _whole_second_from(found.tick + 1) if found else 0  # `tick` is the next one
+        self.first_tick = self.tick = first_tick_after(found)  # `tick` is the next one
         self._unsaved = False
 
     @property
@@ -33,13 +32,12 @@ class InverterState:
         self, part: Part, backing: Backing, send: Send, recorded_ticks: int = 0, keepers: Sequence[int] = ()
     ) -> None:
         """The part begins at `first_tick`, and has its installed devices."""
-        self._part, sure_until_tick = part, self.first_tick
+        self._part = part
         if self.found:
             part.restore(self.found)
-            sure_until_tick = int(self.found.memory.get(_SURE_UNTIL, sure_until_tick))
         part.wait_for_disk()
-        self._skip_to(_whole_second_from(recorded_ticks))
-        self.recollection = Recollection(part, backing, send, sure_until_tick, self.tick, keepers)
+        self._skip_to(whole_second_from(recorded_ticks))
+        self.recollection = Recollection(part, backing, send, self.found, self.tick, keepers)
         self._offered = part.urgent_state
         self._taken = part.state(self.tick - 1)
         self._saver = Saver(partial(nameplates.save, self._path), self._taken, log_failure)
@@ -77,12 +75,6 @@ class InverterState:
 
     def _save(self) -> None:
         state, self._offered = self._part.state(self.tick - 1), self._part.urgent_state
-        state.memory[_HAS_LEDGER] = np.array(True)
-        if (sure_until_tick := self.recollection.sure_until_tick) is not None:
-            state.memory[_SURE_UNTIL] = np.array(sure_until_tick)
+        state.memory.update(self.recollection.memory | {_HAS_LEDGER: np.array(True)})
         self._saver.offer(state)
         self._unsaved = False
-
-
-def _whole_second_from(tick: int) -> int:
-    return math.ceil(tick / TICKS_PER_S) * TICKS_PER_S

@@ -4,6 +4,7 @@ A device's own host knows exactly what that was. But one that has restarted may 
 copies of the record on other hosts count too: the last acknowledged change, or a later one that was never answered.
 """
 
+import math
 from collections.abc import Sequence
 
 import numpy as np
@@ -13,6 +14,8 @@ from fairvolt.cluster.grid_process.copies import later_copies, newest_on
 from fairvolt.cluster.grid_process.part import Part
 from fairvolt.control.registry.placement import OTHER_COPIES, Placement
 from fairvolt.control.registry.records import VERSIONS_PER_EPOCH
+from fairvolt.grid.lasting import Memory
+from fairvolt.grid.nameplates import Saved
 from fairvolt.host.shown import SAVING_GAP_TICKS
 from fairvolt.units import TICKS_PER_S, Array
 from fairvolt.wire.datagram import Datagram, Kind
@@ -22,6 +25,15 @@ from fairvolt.wire.recall import RECALL, RECALLED, Source
 _ORDINARY_LOSS_TICKS = 2 * TICKS_PER_S  # a crash takes back the second that was being saved, and the present one
 _SLACK_TICKS = SAVING_GAP_TICKS + _ORDINARY_LOSS_TICKS  # between the disks of two that stopped together
 _SPARE_EPOCHS = 10
+_SURE_UNTIL, _GONE_BACK, _CLEARED = "sure_until_tick", "gone_back", "cleared_hosts"  # in the saved memory
+
+
+def whole_second_from(tick: int) -> int:
+    return math.ceil(tick / TICKS_PER_S) * TICKS_PER_S
+
+
+def first_tick_after(found: Saved | None) -> int:
+    return whole_second_from(found.tick + 1) if found else 0
 
 
 def keepers_of(hosts: Sequence[int], count: int) -> list[int]:
@@ -32,14 +44,18 @@ def keepers_of(hosts: Sequence[int], count: int) -> list[int]:
 
 class Recollection:
     def __init__(
-        self, part: Part, backing: Backing, send: Send, sure_until_tick: int, reached_tick: int, keepers: Sequence[int]
+        self, part: Part, backing: Backing, send: Send, found: Saved | None, reached_tick: int, keepers: Sequence[int]
     ) -> None:
-        """This disk knows all that happened before the first tick. Earlier lives came at least to the second."""
+        """`found` is what this disk has. Earlier lives came at least to `reached_tick`."""
         self._ready, self._served = set[int](), set[int]()
         self._part, self._backing, self._send = part, backing, send
-        self._sure_until_tick, self._reached_tick = sure_until_tick, reached_tick
-        self._earlier_tick = reached_tick  # how far earlier lives came
-        self._gone_back = reached_tick >= sure_until_tick + _ORDINARY_LOSS_TICKS
+        self._first_tick, memory = first_tick_after(found), found.memory if found else {}
+        # This disk knows all that happened before this tick, and all of the cleared hosts until its own last one.
+        self._sure_until_tick = int(memory.get(_SURE_UNTIL, self._first_tick))
+        self._cleared: set[int] = set(map(int, memory.get(_CLEARED, ())))
+        self._gone_back = bool(memory.get(_GONE_BACK, False))
+        self._reached_tick = self._earlier_tick = reached_tick  # the second is how far earlier lives came
+        self._see_earlier(reached_tick, self._first_tick)
         self._asked = {*part.host_rows, *keepers}
         self._other_copies = min(OTHER_COPIES, len(self._asked) - 1)
         self._lacking = set(self._asked)  # have yet to tell all
@@ -55,10 +71,16 @@ class Recollection:
         return sorted(self._lacking)
 
     @property
-    def sure_until_tick(self) -> int | None:
+    def memory(self) -> Memory:
         """To be saved while it is still catching up, or a second crash would end that."""
         maybe_gone_back = self._gone_back or not (self._sure_until_tick or self._backing.settled)
-        return self._sure_until_tick if maybe_gone_back and (self._lacking or self._restarted) else None
+        if not (maybe_gone_back and (self._lacking or self._restarted)):
+            return {}
+        return {
+            _SURE_UNTIL: np.array(self._sure_until_tick),
+            _GONE_BACK: np.array(self._gone_back),
+            _CLEARED: np.array(sorted(self._cleared | self._served), int),
+        }
 
     def serve(self, tick: int, saved_tick: int) -> set[int]:
         """The hosts that get this tick's measurements: those whose inverters have caught up.
@@ -89,7 +111,10 @@ class Recollection:
     def catch_up(self, grown: bool) -> int:
         """Once a tick, after any new devices were added. Returns the latest tick that a host has seen."""
         for host in self._rows.keys() if grown else self._news:
-            self._reached_tick = max(self._reached_tick, self._part.catch_up(_shown(self._rows[host])))
+            tick = self._part.catch_up(_shown(self._rows[host]))
+            self._reached_tick = max(self._reached_tick, tick)
+            if host in self._lacking:
+                self._see_earlier(tick, self._first_tick if host in self._cleared else self._sure_until_tick)
         self._news = set()
         if told := [host for host in self._lacking & self._whole if self._backing.has_all_of(host)]:
             for host in told:
@@ -97,15 +122,18 @@ class Recollection:
             self._decide()
         return self._reached_tick
 
+    def _see_earlier(self, tick: int, sure_until_tick: int) -> None:
+        self._earlier_tick = max(self._earlier_tick, tick)
+        self._gone_back |= tick >= sure_until_tick + _ORDINARY_LOSS_TICKS
+        if tick >= self._first_tick + _ORDINARY_LOSS_TICKS:  # it has gone back since it cleared them
+            self._cleared = set()
+
     def _weigh(self, host: int) -> None:
         rows = self._rows[host][np.isin(self._rows[host]["device"], self._part.ids)]
         self._lacking.remove(host)
-        tick = int(rows["tick"].max(initial=0))
-        self._earlier_tick = max(self._earlier_tick, tick)
-        self._gone_back |= tick >= self._sure_until_tick + _ORDINARY_LOSS_TICKS
-        self._gone_back |= not self._sure_until_tick and bool(rows["version"].any())
+        self._gone_back |= not (self._sure_until_tick or host in self._cleared) and bool(rows["version"].any())
         if host in self._part.host_rows:
-            self._ticks[host] = tick
+            self._ticks[host] = int(rows["tick"].max(initial=0))
             if not (rows["source"] == Source.SEEN).any():
                 self._restarted.add(host)
 
@@ -113,16 +141,17 @@ class Recollection:
         # Whoever has been served has gone on from there, and the copies of its records may be gone.
         self._restarted -= self._served
         least_tick = max(self._sure_until_tick, self._earlier_tick - _SLACK_TICKS) + 1
-        behind = {host for host in self._restarted if self._gone_back and self._ticks[host] < least_tick}
+        suspect = self._restarted - self._cleared if self._gone_back else set()
+        behind = {host for host in suspect if self._ticks[host] < least_tick}
         unwitnessed = {host for host in self._restarted if not self._has_witness(host)}
         self._backing.settle(self._asked - self._lacking - (behind | unwitnessed if self._lacking else set()))
         if len(self._lacking) >= max(self._other_copies, 1):  # the silent ones may have all copies of a change
-            waiting = set(self._restarted) if self._gone_back else unwitnessed
+            waiting = suspect | unwitnessed
         else:
             waiting = set() if self._backing.settled else behind  # until its installed devices are here
             if self._gone_back:
-                self._take_copies(self._restarted - waiting)
-                self._restarted = set(waiting)
+                self._take_copies(suspect - waiting)
+                self._restarted -= suspect - waiting
         self._take_full_copies(self._restarted - waiting, unwitnessed)
         if not self._lacking:
             self._restarted = set()
