@@ -6,6 +6,8 @@
 
 **Fix.** The two need not be told apart. A change that two other hosts hold, in an epoch that is not over, was either committed or about to be, so it is put in force when the grid process and the device's host have both restarted.
 
+A seeded schedule then kept one of the two holders away. So silent hosts count as holders of a change that the device's own disk does not know.
+
 **Wrong guess.** Taking the newest copy at every such start would also bring back changes that were given up. Those nearly always lack their copies, which is why the copies are counted. One that was given up only because the answers were lost, or its own disk was full, may still come into force there; its caller was told to repeat it.
 
 **Tests.** `test_a_change_outlasts_a_power_cut_and_a_shared_disk_from_just_before_it` and `test_a_power_cut_brings_back_no_change_that_lacked_its_copies`.

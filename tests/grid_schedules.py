@@ -200,10 +200,11 @@ class Schedule:
                 self._round(FAULTS[(self.seed + 3 * number) % len(FAULTS)])
         return self.done
 
-    def restore_after_one_change(self, after_ticks, absent_ticks=None, installing=False):
+    def restore_after_one_change(self, after_ticks, absent_ticks=None, installing=False, one_late=False):
         """A shared disk is backed up. That much later comes a change, then a power cut everywhere, then the backup.
 
         Another host may have been down for `absent_ticks` before the backup. It returns well before the rest.
+        With `one_late` it is rather the last to return.
         """
         with self._started():
             name, device = next(iter(self.devices.items()))
@@ -223,8 +224,8 @@ class Schedule:
                 self._step()
             for number in list(self.machines):
                 self._crash(number, 4 * WAIT_TICKS if long_down and number not in hit else 1)
-            if long_down:
-                self.back_at[absent] = self.tick
+            if long_down or one_late:
+                self.back_at[absent] = self.tick + 4 * WAIT_TICKS * one_late
             for number in hit:
                 self._spoil(number, "old with a host", old_records)
             self.forgetting = True

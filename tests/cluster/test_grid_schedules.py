@@ -27,6 +27,10 @@ def test_a_change_outlasts_a_power_cut_and_a_shared_disk_from_just_before_it(aft
     Schedule(0, tmp_path).restore_after_one_change(after_ticks)
 
 
+def test_it_does_so_while_one_of_its_two_holders_is_away(tmp_path):
+    Schedule(0, tmp_path, hosts=3).restore_after_one_change(0, one_late=True)
+
+
 def test_a_power_cut_brings_back_no_change_that_lacked_its_copies(tmp_path):
     Schedule(0, tmp_path, hosts=3).cut_power_after_a_change_was_given_up()
 

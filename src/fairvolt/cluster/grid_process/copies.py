@@ -25,3 +25,8 @@ def newest_on(count: int, hosts: list[Array]) -> Array:
     rows = np.sort(np.concatenate([np.zeros(0, RECALLED), *hosts]), order=["device", "version"])[::-1]
     _, first, holders = np.unique(rows["device"], return_index=True, return_counts=True)
     return rows[first[holders >= count] + count - 1]
+
+
+def without(copies: Array, others: Array) -> Array:
+    keys = [rows["device"].astype(np.uint64) << np.uint64(32) | rows["version"] for rows in (copies, others)]
+    return copies[~np.isin(keys[0], keys[1])]

@@ -10,7 +10,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from fairvolt.cluster.grid_process.backing import Backing, Send
-from fairvolt.cluster.grid_process.copies import later_copies, newest_on
+from fairvolt.cluster.grid_process.copies import later_copies, newest_on, without
 from fairvolt.cluster.grid_process.part import Part
 from fairvolt.control.registry.placement import OTHER_COPIES, Placement
 from fairvolt.control.registry.records import VERSIONS_PER_EPOCH
@@ -169,7 +169,11 @@ class Recollection:
         later = later_copies(copies, part.state(0).nameplates) if hosts else {}
         for host in hosts if later else ():
             others = [rows for holder, rows in later.items() if holder != host]
-            full = newest_on(max(self._other_copies - len(self._lacking) * (host in unwitnessed), 1), others)
+            # Silent hosts may have the rest. But a change that the host's own disk knows was more likely given up.
+            partly = newest_on(max(self._other_copies - len(self._lacking), 1), others)
+            if host in later and host not in unwitnessed:
+                partly = without(partly, later[host])
+            full = np.concatenate([newest_on(max(self._other_copies, 1), others), partly])
             if len(own := full[np.isin(full["device"], part.ids[part.host_rows[host]])]):
                 self._saving_since[host] = None
                 part.catch_up(own)
