@@ -243,6 +243,6 @@ def test_a_seeded_fault_schedule(seed):
     assert Schedule(seed).run()["acknowledged"] >= 3
 
 
-@pytest.mark.parametrize("seed", range(1, 13, 2))
+@pytest.mark.parametrize("seed", [*range(1, 13, 2), 33221])
 def test_a_seeded_fault_schedule_with_reseeds_a_busy_device_and_starts_on_full_disks(seed):
     assert ClientSchedule(seed).run()["busy device: acknowledged"] >= 2

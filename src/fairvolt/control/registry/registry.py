@@ -224,9 +224,9 @@ class Registry:
         columns.version[rows] = columns.commands["version"][rows] = 0
         columns.anchor_soc[rows] = settings["soc"][rows]
         for device in self._owners.keys() & self._ids[rows].tolist():
-            # It has run on since its last epoch, so it still knows its record.
-            record, row = self._owners.pop(device).record, self._row(device)
-            self._owner(row).resume(record or self._table_record(row))
+            # It has run on since its last epoch, so it still knows its record and its copies.
+            earlier, row = self._owners.pop(device), self._row(device)
+            self._owner(row).resume(earlier.record or self._table_record(row), earlier.upkeep.uncounted)
             self._busy.add(device)
         emptied = rows[columns.blank[rows] & (self.epochs.epoch[rows] > 1)]
         for device in self._ids[emptied].tolist():
