@@ -18,6 +18,7 @@ from real_cluster import until
 from fairvolt import saving
 from fairvolt.cluster.grid_process import install
 from fairvolt.cluster.grid_process.install import Company, InstallApi, plan_join
+from fairvolt.cluster.grid_process.names import NAME, Verdict, digest
 from fairvolt.commissioning.commission import commission
 from fairvolt.control.registry.join import joined
 from fairvolt.control.registry.placement import Placement
@@ -26,7 +27,7 @@ from fairvolt.host.api_client import call
 from fairvolt.host.api_messages import INSTALL_PATH
 from fairvolt.scenario.join import Join, read_joins, with_device
 from fairvolt.wire.addresses import LOOPBACK
-from fairvolt.wire.datagram import Datagram
+from fairvolt.wire.datagram import Datagram, Kind
 from fairvolt.wire.ledger import Ledger, write_ledger
 
 WORLD = village(24)
@@ -141,6 +142,27 @@ def test_two_grid_processes_never_give_out_one_name(site):
                 assert sorted(pool.map(insist, apis, [ROOF | {"device": name}] * 2)) == [200, 409]
         finally:
             stopping.set()
+
+
+class NameGivenTwice(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=NameGivenTwice, reason="what a late host gives back is not asked about again")
+def test_a_name_that_was_called_free_does_not_come_back_from_a_late_host(site, tmp_path):
+    sent = []
+    api = site(company=Company([0, 1, 2], [9], lambda to, kind, tick, rows: sent.append(rows)))
+    api.backing.settle([0, 1])  # its own disk is new, and the installation had reached only host 2
+    api.names.hear(
+        Datagram(Kind.NAME, 9, 8, 0, 0, 1, 0, np.array([(1, digest("barn"), Verdict.ASKED)], NAME).tobytes())
+    )
+    assert sent[-1]["verdict"] == Verdict.FREE
+    write_ledger(tmp_path / "late", [plan_join(WORLD, np.zeros(24, int), 24, ROOF).encode()])
+    with closing(Ledger(tmp_path / "late")) as late:
+        pieces = late.pieces(0, 1)
+    api.backing.hear(Datagram(Kind.LEDGER_PIECES, 2, 8, 0, 0, len(pieces), 0, pieces.tobytes()))
+    if api.poll():
+        raise NameGivenTwice
 
 
 LINES = [b"%d" % number * (90 * number) for number in range(1, 8)]
