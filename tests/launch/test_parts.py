@@ -6,7 +6,6 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from interrupted_runs import stopped_at_every_piece
-from known_faults import assert_mended, still_broken
 from tiny_grids import event, tiny
 
 import fairvolt
@@ -156,10 +155,9 @@ def test_a_comparison_in_parts_is_labelled(tmp_path):
     assert "Approximate: simulated in 2 parts" in (tmp_path / "compare.html").read_text()
 
 
-@still_broken("a comparison takes an unproven voltage promise for a band that does not hold")
 def test_a_comparison_in_parts_does_not_say_that_a_calm_feeder_leaves_the_band(tmp_path):
     calm = tiny([-1, 0], [{"bus": 1}], duration_s=100)
     table = fairvolt.compare(calm, tmp_path, rules=["none", "central", "corridor"], jobs=1, parts=2)
     page = (tmp_path / "compare.html").read_text()
     assert not table.out_of_band_bus_s.any()
-    assert_mended("No row holds the band" not in page and "does not hold the band" not in page, "it says so")
+    assert "No row holds the band" not in page and "does not hold the band" not in page

@@ -133,6 +133,8 @@ def conclusion(summaries: Summaries) -> str:
     cheap = [name for name, summary in rows.items() if is_cheap(summary["control"], summary["regulators"])]
     if len(cheap) in (0, len(rows)):
         return ""
+    if any("parts" in summary for summary in rows.values()):
+        return "A run in parts cannot show which rows hold the band."
     if undecided := [name for name, summary in rows.items() if _ends_too_soon(summary)]:
         others = {name: summary for name, summary in rows.items() if name not in undecided}
         holding = [name for name, summary in others.items() if holds_the_band(summary)]
@@ -172,6 +174,7 @@ def notes(summaries: Summaries) -> list[str]:
         if summary["control"] == CENTRAL:
             outcome = "It holds the band here." if holds_the_band(summary) else "Even it does not hold the band here."
             outcome = "The run ends too soon to tell." if _ends_too_soon(summary) else outcome
+            outcome = "A run in parts cannot show whether it holds the band." if "parts" in summary else outcome
             told.append(f"{name} is a yardstick that cannot be built, and is not ranked. {outcome}")
     return told
 
