@@ -69,6 +69,11 @@ def test_an_open_cause_breaks_nothing_when_a_host_dies(seed, known):
     assert_kept(run_seed(seed, DEFAULT_RULE, "brief", wishes=forced("host-dies")).summary, *known)
 
 
+@pytest.mark.parametrize("seed", [402290, 402155], ids=["ten devices", "a hundred"])
+def test_a_split_closes_once_one_ratio_suits_both_branches(seed):
+    assert_kept(run_seed(seed, DEFAULT_RULE, "brief", wishes=forced("opposed-branches")).summary)
+
+
 @still_broken("the other branch's sun makes a device underrate the load at the unmetered buses in its care")
 def test_an_unmetered_bus_comes_back_from_a_conflict():
     assert_kept(run_seed(402018, DEFAULT_RULE, "brief", wishes=forced("opposed-branches")).summary, "voltage: conflict")
