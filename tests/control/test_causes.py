@@ -22,7 +22,7 @@ UNFAIR, LATE = "fairness: unfair", "voltage: late"
 OPEN = {
     "a retired device's buses go unseen": (311830, ["voltage: conflict"]),
     "no dispatch is sought for two buses of one branch": (400418, ["voltage: conflict", "voltage: not at limit"]),
-    "a false conflict under a cut outlasts 30 s": (400341, [UNFAIR]),
+    "a false conflict under a cut outlasts 30 s": (400442, [UNFAIR]),
     "a drift reaches the limit before the plan lands": (310238, [UNFAIR]),
     "a small island falls back too often by bad luck": (400194, ["fairness: too often silent"]),
 }
