@@ -38,3 +38,8 @@ def test_a_reset_from_before_a_shock_does_not_prolong_a_spill():
 @still_broken("with its swing overrated twofold, a zone that needs a deep spill asks for too little at a time")
 def test_a_deep_spill_comes_in_time_with_an_overrated_swing():
     assert_kept(play(needing(-1.6, zone(20, swing_error=2)), 25).summary, "voltage: late")
+
+
+@still_broken("a spill that has seemed needless almost since it came is left to the plan, which is too slow there")
+def test_a_zone_of_500_ends_a_deep_spill_in_time():
+    assert_kept(relieved(500, -1.8, 0.07, 10).summary, "harm: needless curtailment")
