@@ -28,7 +28,6 @@ OPEN = {
 }
 OPEN_WITH_DEAD_HOSTS = {
     "the buses of many dead devices go unseen": (403016, [LATE]),
-    "a guardian spills for a ward that is only cut off": (403010, ["harm: needless curtailment"]),
 }
 OPEN_ON_FEEDERS = {
     "a strong zone gives up its common ratio": (200031, "own", [UNFAIR]),
@@ -67,6 +66,10 @@ def test_an_open_cause_breaks_nothing(seed, known):
 @pytest.mark.parametrize(("seed", "known"), expected_failures(OPEN_WITH_DEAD_HOSTS))
 def test_an_open_cause_breaks_nothing_when_a_host_dies(seed, known):
     assert_kept(run_seed(seed, DEFAULT_RULE, "brief", wishes=forced("host-dies")).summary, *known)
+
+
+def test_a_guardian_spills_nothing_for_help_that_its_ward_may_not_be_missing():
+    assert_kept(run_seed(403010, DEFAULT_RULE, "brief", wishes=forced("host-dies")).summary)
 
 
 @pytest.mark.parametrize("seed", [402290, 402155], ids=["ten devices", "a hundred"])
