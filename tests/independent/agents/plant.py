@@ -66,22 +66,23 @@ class Plant:
             while True:
                 frame = await read_frame(reader)
                 is_write = frame[7] == WRITE_REGISTERS
-                if is_write and (trap := self.traps.pop(start, None)):
+                if trap := is_write and self.traps.pop(start, None):
                     let_go = trap()
                     while not let_go.is_set():
                         await asyncio.sleep(0.01)
                 to_inverter.write(frame)
                 answer = await read_frame(from_inverter)
                 if is_write:
-                    self._note(row, start, *struct.unpack(">HH", frame[8:12]), taken=answer[7] == WRITE_REGISTERS)
+                    facts = {"taken": answer[7] == WRITE_REGISTERS, "held": bool(trap)}
+                    self._note(row, start, *struct.unpack(">HH", frame[8:12]), facts)
                 writer.write(answer)
         writer.close()
         to_inverter.close()
 
-    def _note(self, row, start, address, count, taken):
+    def _note(self, row, start, address, count, facts):
         names = self._servers[row].map.writable
         points = sorted({names.get(at - BASE, str(at)) for at in range(address, address + count)})
-        write = {"t_s": time.monotonic(), "row": row, "start": start, "points": points, "taken": taken}
+        write = {"t_s": time.monotonic(), "row": row, "start": start, "points": points} | facts
         self.writes.append(write | {"after": self.settings(row)})
 
     async def _run(self, ready):

@@ -1,0 +1,14 @@
+# The drills of agents could fail by chance
+
+## A taken port
+One box of `agents-blank-witnesses` once ended as it restarted. Its log was lost, so the cause is not proven.
+
+The drills took their ports from those that the kernel hands out, so any other program could be given a dead box's port, and the restart then exits with 2.
+Of 300 such ports, 6 were taken by 500 new UDP sockets. The drills now use ports below that range, and hold each for a minute.
+
+## A held write that landed late
+With 25 agents on two cores, a write that the drill had held since the freeze landed 0.8 s after the thaw, and was judged a new one. The plant now marks the write that it held.
+
+## A thawed twin that did not exit
+That is no fault of the drill. In a line, one of its two neighbors was down; the other alone cannot turn it away. It wrote nothing, and exited 2.6 s after that one was back.
+The earlier sightings left no log, and are only taken to be the same.
