@@ -24,5 +24,5 @@ Each is a strict expected failure there. In each, the boxes that are up hold and
 | in a pair, a twin that runs on, and an old or empty disk | a restart of the neighbor, or its new disk | no disk of a pair could be replaced; a restart of the other box learns nothing more |
 | of four, a witness's twin and a box that missed both its replacement and the cut | an empty disk with one box dead | that start would wait for the dead box, as would one of six with two dead |
 
-Two late releases have expected failures there too: one that reaches a retired twin in an island, and one with no `seen_version` that reaches a new box which was cut off
-before it had fetched its old ids. Neither box can tell it from a new release, and to ignore that would leave an operator unable to stop an island.
+A late release that reaches a retired twin in an island has an expected failure there too. The twin cannot tell it from a new one,
+and to ignore that would leave an operator unable to stop an island.

@@ -8,6 +8,7 @@ pytest.importorskip("sunspec2", reason="needs fairvolt[sunspec]")
 from drill_agents import KVA, KW, Street
 
 from fairvolt.agent.ratings import Rating
+from fairvolt.host.store import Disk, VirtualDisk
 
 
 @pytest.mark.parametrize("disk", ["kept", "lost"])
@@ -53,3 +54,36 @@ def test_a_raise_waits_for_the_nameplate_unless_it_needs_none():
     assert "nameplate" in street.attempt(0, "capacity", id="up", scale=2)["reason"]
     driver.nameplate = Rating(2 * KVA, 2 * KW)
     assert street.ask(0, "capacity", id="up", scale=2)["new_scale"] == 1.5
+
+
+def street_with_pages_of_ids():
+    street = Street(3, loss=0)
+    street.ask(0, "release", id="old")
+    street.ask(0, "engage")
+    for _ in range(130):
+        street.ask(0, "capacity", scale=1)
+    return street
+
+
+def test_silence_does_not_end_the_search_for_an_old_releases_id():
+    street = street_with_pages_of_ids()
+    street.kill(0, "lost")
+    box = street.start(0)
+    street.run_until(lambda: box.writes and box.driver.has_lease and box.node.registry.is_current, 20)
+    street.silent.add(box)
+    assert {street.attempt(0, "release", id="old")["status"] for _ in range(20)} == {"retry"}
+    assert street.is_as_acknowledged(0)
+    street.silent.clear()
+    assert street.insist(0, "release", id="old")["status"] == "refused"
+    street.settle()
+
+
+def test_a_new_release_goes_through_once_every_neighbor_has_denied_having_the_old_ids():
+    street = street_with_pages_of_ids()
+    page = street.serving[0].node.registry.record(0).previous_page
+    for device in street.devices:
+        disk = VirtualDisk()
+        Disk.__init__(disk, [each for each in street.disks[device].load([device]) if each[1:3] != (0, page)], False)
+        street.kill(device, disk, down_ticks=1)
+    street.settle()
+    assert street.ask(0, "release")["mode"] == "watching"

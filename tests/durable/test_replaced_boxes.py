@@ -190,20 +190,3 @@ def test_a_late_release_to_a_retired_twin_in_an_island_leaves_its_replacement_al
     street.run(5)
     if twin.writes > writes:
         raise Breach("it hands back what its replacement drives")
-
-
-@known_issue("with no `seen_version` it cannot be told from a new one, which an island must obey")
-def test_an_old_release_is_not_obeyed_again_by_a_new_box_that_is_cut_off_before_it_has_the_old_ids():
-    street = Street(3, loss=0)
-    street.ask(0, "release", id="old")
-    street.ask(0, "engage")
-    for _ in range(130):
-        street.ask(0, "capacity", scale=1)
-    restart(street, 0, "lost")
-    box = street.serving[0]
-    street.run_until(lambda: box.driver.has_lease and box.node.registry.is_current and box.writes, 20)
-    street.silent.add(box)
-    for _ in range(20):
-        street.attempt(0, "release", id="old")
-        if not box.node.registry.engagement.engaged:
-            raise Breach("it is released a second time")

@@ -67,7 +67,7 @@ class Box:
         self.acknowledgments = [call for call in self.of_rating if "new_scale" in call["answer"]]
 
     def _in_flight(self, start):
-        """The first write that lands after a freeze began, if it lands at once, with the thaw, or was held on its way."""
+        """The first write that lands after a freeze began, if it was held, or lands at once or with the thaw."""
         for from_s, until_s in start["frozen"]:
             first = next((w for w in self.writes if w["start"] == start["number"] and w["t_s"] > from_s), None)
             if first and (first.get("held") or first["t_s"] < (until_s or inf) + MOST_LAG_S):

@@ -36,7 +36,7 @@ class AgentRegistry(Registry):
         self._witnesses, self._has_had_lease = Witnesses(ids, nonce), False
         needed, host = majority(len(ids)), int(placement.hosts[0])
         context = OwnerContext(self._device, host, needed, 1, [], self.transport, self._store)
-        self._context = context._replace(most_hops=1, spare_copies=len(ids) - needed)
+        self._context = context._replace(most_hops=1, spare_copies=len(ids) - needed, witnesses=ids)
 
     @cached_property
     def recovery(self) -> Recovery:
@@ -103,7 +103,8 @@ class AgentRegistry(Registry):
 
     def _hear(self, row: int, message: Message) -> None:
         is_witness = message.host in self._witnesses.ids
-        self._store.may_have_twin_for.pop(message.device, None)  # only a claim takes its word for having caught up
+        if message.kind in (MessageType.STORE, MessageType.CONFIRM):  # that start has its record by now
+            self._store.may_have_twin_for.pop(message.device, None)
         if is_witness and message.kind == MessageType.CLAIM and (nonce := claimant(message)) is not None:
             self._meet(message.host, nonce, caught_up=False)
             start = self._witnesses.starts[message.host, nonce]

@@ -96,6 +96,8 @@ class WitnessStore(ReplicaStore):
             return
         if message.kind != MessageType.FETCH and self._outranks(holder, message):
             self._reply(holder, host, message, MessageType.OUTRANKED, self.highest(holder, device))
+        elif message.kind == MessageType.FETCH and not self.find(holder, device, message.version):
+            self._send(holder, message.answer(MessageType.NOT_HELD, host), message.host)
         elif message.kind in (MessageType.STORE, MessageType.FETCH):
             super().serve(holder, host, message)
         elif message.kind == MessageType.CONFIRM or self.keep(_entry(holder, message), 0):
