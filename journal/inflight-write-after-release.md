@@ -5,11 +5,15 @@ W.
 
 **Cause.** No process can check its leave and send in one step, and a release puts the timers back.
 
-**Fix.** A box whose leave has run out by the end of a write looks once, half a second later. If a control is in force without an agent's
+**Fix.** A box whose leave has run out by the end of a write looks at once, and if the timers are no longer an agent's, again half a second later. If a control is in force without an agent's
 timer, and differs from what the probe found in that write alone, it puts that back. So it sends a second write only where its first would
 never end.
 
-**Test.** `tests/agent/test_handing_back.py`: `test_a_frozen_boxs_write_that_lands_after_a_release_does_not_last`.
+At first it always waited before it looked. On a Fronius that look restarted the timers, so a command outlived its last write by 0.6 s
+too long; the drill `agents-twins` showed it. A write that lands while the timers are being put back is now the releasing box's to catch,
+which checks each control twice.
+
+**Test.** `tests/agent/test_handing_back.py`: `test_a_frozen_boxs_write_that_lands_after_a_release_does_not_last`, and the two below it.
 
 **Still open: that is two writes, and one is promised.** An enable that lands on a timer of 0 never ends, so somebody must write again, or the
 enable must meet a timer. Each way breaks something:

@@ -4,6 +4,7 @@ import ctypes
 import socket
 import struct
 import threading
+import time
 from contextlib import closing, contextmanager, suppress
 
 import pytest
@@ -11,6 +12,7 @@ from driver_box import BATTERY_ROW, ENABLE, LIMIT, SOLAR_ROW, TIMER, after, chan
 from inverter_bench import MAKES, Quirks, eventually
 from local_state import LocalState
 
+from fairvolt.agent import controls
 from fairvolt.agent.controls import READS_RENEW, VALUES_RENEW
 from fairvolt.agent.registers import InverterError, Registers
 from fairvolt.launch.pilot.server import InverterServer
@@ -104,6 +106,43 @@ def thaw_after_a_release(box, point):
     eventually(lambda: landed)
     eventually(after(box.settings.inverter.revert_s))
     return 1 + box.server.writes - landed[0]
+
+
+def test_a_thawed_box_does_not_keep_a_command_alive_by_looking_again(box, monkeypatch):
+    """Where any message restarts the timers, a look after a wait would prolong it by that wait."""
+    monkeypatch.setattr(controls, "_LANDING_S", 3)
+    box = box(SOLAR_ROW, Quirks(legacy=True, any_message_timers=True))
+    box.assume_probed(READS_RENEW)
+    box.drive(0, -1, box.gives(4, -1))
+    registers, write, thawed_s = box.driver.registers, box.driver.registers.write, []
+
+    def land_late(address, data):
+        write(address, data)
+        box.state.may_write = False
+        thawed_s.append(time.monotonic())
+
+    registers.write = land_late
+    box.drive(0, -1, lambda: thawed_s)
+    eventually(after(4))
+    assert registers.asked_s < thawed_s[0] + 3
+
+
+@pytest.mark.parametrize(
+    ("quirks", "late"), [(Quirks(), {(704, "VarSetEna"): 1}), (Quirks(factory_limit=True), {LIMIT: 30})]
+)
+def test_a_late_write_that_lands_just_before_its_timer_is_put_back_does_not_last(box, quirks, late):
+    box = driven(box, SOLAR_ROW, quirks)
+    ((point, value),), store = late.items(), box.driver.registers.store
+
+    def land_before_the_timer(adjacent):
+        if (TIMER if point == LIMIT else (704, "VarSetRvrtTms")) in adjacent:
+            box.server.set(*point, value)
+            box.server._renewed_s = dict.fromkeys(box.server._renewed_s, time.monotonic())
+        store(adjacent)
+
+    box.driver.registers.store = land_before_the_timer
+    box.release()
+    assert changed(box) == {}
 
 
 class Breach(AssertionError):

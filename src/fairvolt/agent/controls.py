@@ -106,11 +106,11 @@ class Controls(ControlState):
         for found in self._found.values():
             groups = [found.values, *([point] for point in (*found.priority, *found.setup))]
             groups.insert(len(groups) if wanted.get(found.enable) else 0, [found.enable])
-            for group in groups:
+            for group in groups * 2:  # a late write may have landed before the timer was back
                 if self.differing(step := {point: wanted[point] for point in group if point in wanted}, seen):
-                    problem = self._put_back(seen, step)
-                    if problem and group == found.values:
-                        wanted.pop(found.enable, None)
+                    if problem := self._put_back(seen, step):
+                        given_up = [*group, found.enable] if group == found.values else group
+                        wanted = {point: value for point, value in wanted.items() if point not in given_up}
                     problems, seen = problems + problem, self.read()
         return problems
 
@@ -174,6 +174,9 @@ class Controls(ControlState):
 
         Only this box can tell it from an installer's. It undoes it if that write alone keeps a control in force.
         """
+        seen = self._fetch()
+        if all(self._is_timed(name, seen) for name in self._found):
+            return  # it will lapse, and on some inverters a later look would put that off
         time.sleep(_LANDING_S)
         seen, as_found = self._fetch(), self._as_found()
         for name in self.asking(seen):
