@@ -10,10 +10,7 @@ from fairvolt.cli import main
 from fairvolt.grid.network import build_network
 from fairvolt.grid.weather import Weather
 from fairvolt.opendss.replay import replay
-from fairvolt.scenario.join import Join, with_device
 from fairvolt.scenario.load import load_scenario
-from fairvolt.scenario.tables import DEVICE_NUMBERS
-from fairvolt.units import SOLAR
 
 SHAPES = f"""
 new loadshape.day npts=24 interval=1 mult={[0.2] * 8 + [1] * 10 + [0.2] * 6}
@@ -115,14 +112,6 @@ def test_an_inverter_that_is_added_where_there_is_no_load_is_judged(master, tmp_
     run = fairvolt.simulate(out, tmp_path / "run", control="none")
     assert run.summary["v_max_pu"] == pytest.approx(run.devices().v_pu.max(), abs=0.002)
     assert run.summary["v_max_pu"] > 1.06
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a run's customers are fixed at its start")
-def test_an_inverter_that_is_installed_during_a_run_where_there_is_no_load_is_judged(master, tmp_path):
-    scenario = load_scenario(import_to(tmp_path / "out", master("new load.a bus1=mid kv=12.47 kw=100")))
-    ratings = {name: getattr(scenario.devices, name)[0] for name in DEVICE_NUMBERS}
-    grown = with_device(scenario, Join(1, "farm", "end.1", SOLAR, ratings, [0], [0]))
-    assert grown.buses.watched[grown.devices.bus[-1]]
 
 
 @pytest.mark.parametrize("mill", ["", "conn=delta model=8 zipv=[.5 0 .5 1 0 0 .5]", "model=4 cvrwatts=2"])

@@ -21,6 +21,9 @@ class Accounts:
         self._sums = {name: np.zeros(len(plant.kind)) for name in _SUMS}
         self._trips, self._trips_by_control = np.zeros((2, len(plant.kind)), int)
 
+    def note_customers(self) -> None:
+        self._buses_of_device = _buses_of_devices(self._plant.scenario)
+
     def feed(self, stretch: Stretch) -> None:
         plant, block, sums = self._plant, stretch.block, self._sums
         sun_kw = block.sun_kw * plant.connected(block.enrolled)

@@ -61,6 +61,9 @@ class Groups(Partition):
     def of_bus(self) -> Array:
         return np.r_[self.label, -1][self.nearest]
 
+    def note_customers(self) -> None:
+        self._buses.clear()
+
     def buses(self, group: int) -> Array:
         """Those of its buses at which the band applies."""
         if group not in self._buses:

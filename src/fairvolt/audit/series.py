@@ -64,10 +64,8 @@ class SeriesBuilder:
     def __init__(self, plant: Plant) -> None:
         self._plant = plant
         buses, devices = plant.scenario.buses, plant.scenario.devices
-        self._feeders, feeder = np.unique(buses.feeder[buses.watched].astype(str), return_inverse=True)
-        label = np.full(len(buses), -1)
-        label[buses.watched] = feeder
-        self._by_feeder = Partition(label)
+        self._feeders = np.unique(buses.feeder[buses.watched].astype(str))
+        self.note_customers()
         self._zones, zone = np.unique(devices.zone, return_inverse=True)
         self._charged, battery_zone = np.unique(zone[plant.batteries], return_inverse=True)
         self._by_zone = Partition(battery_zone)
@@ -75,6 +73,12 @@ class SeriesBuilder:
         self._history: list[tuple[int, Array]] = []
         self._shown: Groups | None = None
         self._begin_second()
+
+    def note_customers(self) -> None:
+        buses = self._plant.scenario.buses
+        feeder = buses.feeder.astype(str)
+        charted = buses.watched & np.isin(feeder, self._feeders)
+        self._by_feeder = Partition(np.where(charted, self._feeders.searchsorted(feeder), -1))
 
     def feed(self, stretch: Stretch, fair: Array, buses_out: int) -> None:
         groups, voltages = stretch.groups, stretch.voltages

@@ -74,7 +74,6 @@ class Voltage:
         self._out_ticks = 0
         self._began_at, self._first_until = NEVER, np.full(buses, -1)
         self._last_tick = -1
-        self._watched = np.flatnonzero(plant.scenario.buses.watched)
         self._lowest, self._highest = Extreme(np.inf), Extreme(-np.inf)
         self._rulings = Rulings()
         self._verdicts: Counter[str] = Counter()
@@ -129,9 +128,9 @@ class Voltage:
         )
 
     def _further(self, old: Extreme, stretch: Stretch, extremes_pu: Array, way: int) -> Extreme:
-        if not len(self._watched):
+        if not len(watched := np.flatnonzero(self._plant.scenario.buses.watched)):
             return old
-        bus = self._watched[(way * extremes_pu[self._watched]).argmax()]
+        bus = watched[(way * extremes_pu[watched]).argmax()]
         if way * extremes_pu[bus] <= way * old.v_pu:
             return old
         tick = stretch.first_tick + int((way * stretch.voltages.judged_pu[:, bus]).argmax())

@@ -1,0 +1,11 @@
+# A new inverter where there is no load
+
+**How it showed.** On an imported feeder, `enroll` installed an inverter during a run at a bus with no load. That bus could stay out of band to the end, and voltage was "kept".
+
+**Cause.** The scenario's reader makes every inverter's bus a customer, but a device that joins later never passes through it.
+
+**Fix.** The audit adds the bus from the tick at which the device is first enrolled (`audit/customers.py`). `tests/opendss/test_new_customers.py` shows it.
+
+**Not taken.** Marking the bus when the device is added to the scenario: the audit would then blame the time before the installation.
+
+**Left.** The map still draws that bus as one with no customer, and the least effort does not count its need. Neither is a verdict.
