@@ -329,6 +329,35 @@ def rolling_disks(stage):
         time.sleep(COPIED_AGAIN_S)
 
 
+def slow_the_ramps(scenario):
+    read_table(scenario / "devices.csv").assign(ramp_kw_s=0.2).to_csv(scenario / "devices.csv", index=False)
+
+
+def disks_in_mid_cut(disk):
+    """The two other hosts get such a disk in turn while cuts wait for the ramp. The own disk goes once one is taken."""
+
+    def script(stage):
+        cluster, before = stage.cluster, len(stage.operators.acknowledged)
+        time.sleep(30)  # until the outputs are at their limits
+        for host in 1, 2:
+            cluster.back_up(host)
+        for name in stage.quiet_devices(0):
+            stage.begin(name, "slow cut", scale=0.1)
+        for host in 1, 2:
+            time.sleep(3)
+            cluster.kill(host)
+            cluster.restart(host, disk)
+            stage.for_each(stage.quiet_devices(host), lambda name: until(lambda: "version" in stage.status(name), 30))
+        waiting = len(stage.operators.acknowledged)
+        stage.verdicts.sums["cuts taken too soon to count"] += waiting - before
+        taken = until(lambda: len(stage.operators.acknowledged) > waiting, 2 * SETTLE_S)
+        stage.verdicts.expect("operation", "a cut is acknowledged after its ramp", taken)
+        cluster.cut_power(0)
+        cluster.restart(0, "lost")
+
+    return script
+
+
 def quicken_the_table(scenario):
     read_table(scenario / "devices.csv").assign(lag_s=0.2, poll_s=0.1, dead_s=0).to_csv(
         scenario / "devices.csv", index=False
@@ -427,4 +456,9 @@ AIMED = {
     ),
     "odd-devices": Aimed(odd_devices, 3, contested=24, settings={"solar": 1.2}, edit=make_devices_odd),
     "upgrade-in-turn": Aimed(upgrade_in_turn, 5, release=RELEASES[-1]),
-} | {f"upgrade-{release}": Aimed(upgrade, 4, release=release) for release in RELEASES}
+}
+AIMED |= {f"upgrade-{release}": Aimed(upgrade, 4, release=release) for release in RELEASES}
+AIMED |= {
+    f"mid-cut-{disk}": Aimed(disks_in_mid_cut(disk), 3, clients=0, settings={"source_pu": 1.12}, edit=slow_the_ramps)
+    for disk in ("lost", "old")
+}
