@@ -20,6 +20,7 @@ JITTER_S = 0.25  # between a controller's tick and its write
 FENCED_EXIT = 3
 TAKE_BACK_S = 2
 LAPSES = "a command outlives its controller by the revert time and no longer"
+TAKEN_BACK = "a thawed twin lands one write at most, and no second to undo it"
 RAMP, FIRST_RAMP = "ramp", "ramp from the output after a restart"
 
 
@@ -192,13 +193,15 @@ class Box:
                     expect("durability", f"an acknowledged {kind} shows in every answer", holds, words)
         for from_s, until_s in self._spans("release"):
             late = [w for w in self.writes if from_s < w["t_s"] < until_s and w not in self.in_flight]
-            late = [write for write in late if not self._takes_back(write)]
+            late = [write for write in late if not self._takes_back(write)]  # `twins` reports those
             expect("durability", "nothing is written after a release", not late, late and self.describe(late[0]))
             if last := [write for write in self.writes if write["t_s"] < from_s and write not in self.in_flight]:
                 left = {k: v for k, v in last[-1]["after"].items() if v != self.seen["as_found"][self.row][k]}
                 expect("durability", "a release leaves the settings as found", not left, f"{self.at(from_s)}: {left}")
 
     def twins(self):
+        for write in filter(self._takes_back, self.writes if self.in_flight else []):
+            self.verdicts.breach("safety", TAKEN_BACK, 1, self.describe(write))  # apart, so that it hides no other
         epochs = defaultdict(list)
         for call in (call for call in self.calls if "epoch" in call["answer"] and "version" in call["answer"]):
             epochs[self.start_of(call)["number"]].append((call["answered_s"], call["answer"]["epoch"]))
