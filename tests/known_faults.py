@@ -1,5 +1,7 @@
 """Expected failures that fail on one known breach alone. Any other breach is a plain failure, and so is none at all."""
 
+import math
+
 import pytest
 
 
@@ -11,12 +13,16 @@ def still_broken(reason):
     return pytest.mark.xfail(strict=True, raises=StillBroken, reason=reason)
 
 
-def assert_kept(summary, *known):
-    """Every promise is kept. Breaches named in `known`, as "promise: rule", raise StillBroken, so call it last."""
+def assert_kept(summary, *known, most=math.inf):
+    """Every promise is kept. Breaches named in `known`, as "promise: rule", raise StillBroken, so call it last.
+
+    More than `most` of them is a plain failure too.
+    """
     missed = {name: promise for name, promise in summary["promises"].items() if not promise["kept"]}
     found = {f"{name}: {rule}" for name, promise in missed.items() for rule in promise["counts"] or ["unproven"]}
     details = [breach["detail"] for promise in missed.values() for breach in promise["breaches"][:1]]
     assert found <= set(known), (found, details)
+    assert sum(count for promise in missed.values() for count in promise["counts"].values()) <= most
     if found:
         raise StillBroken(details)
 

@@ -26,7 +26,7 @@ def test_a_scenario_that_once_broke_a_promise_keeps_them(seed):
 
 @still_broken("with no radio, devices cannot help a bus on another branch of a conflict")
 def test_a_conflict_in_a_silent_zone_is_resolved():
-    assert_kept(run_seed(2011, DEFAULT_RULE).summary, "voltage: conflict")
+    assert_kept(run_seed(2011, DEFAULT_RULE).summary, "voltage: conflict", most=11)
 
 
 @pytest.mark.parametrize("seed", [88, 138, 246, 247])

@@ -38,4 +38,4 @@ def test_a_whole_zone_that_falls_back_at_once_holds_the_band_without_ringing(nee
     assert run.summary["promises"]["fallback"]["exercised"]
     assert run[10:].in_band
     assert np.ptp(run[25:].ratio, axis=0).max() < 0.05
-    assert_kept(run.summary, *known)
+    assert_kept(run.summary, *known, most=12)
