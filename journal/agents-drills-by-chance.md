@@ -9,6 +9,9 @@ Of 300 such ports, 6 were taken by 500 new UDP sockets. The drills now use ports
 ## A held write that landed late
 With 25 agents on two cores, a write that the drill had held since the freeze landed 0.8 s after the thaw, and was judged a new one. The plant now marks the write that it held.
 
+## A doctored jump that fell on a first command
+It was put after the 21st write, whenever that came. Under load no vars were in force then, so another rule caught it. It now follows a sample that shows them in force.
+
 ## A thawed twin that did not exit
 That is no fault of the drill. In a line, one of its two neighbors was down; the other alone cannot turn it away. It wrote nothing, and exited 2.6 s after that one was back.
 The earlier sightings left no log, and are only taken to be the same.

@@ -1,6 +1,7 @@
 """A short drill of real agents, and proof that its rules can fail. Only promises without a deadline are asserted."""
 
 import json
+from itertools import pairwise
 
 import pytest
 
@@ -60,9 +61,11 @@ def undo_a_late_enable(seen):
 
 
 def jump(seen):
-    last_s = of_roof(seen, "writes")[20]["t_s"]
-    write_vars(seen, last_s + 0.001, -3000)
-    write_vars(seen, last_s + 0.002, 3000)
+    """After a sample in which its vars were in force, and before the next. A first command has a rule of its own."""
+    pairs = pairwise(of_roof(seen, "samples"))
+    on_s = next(one["t_s"] for one, then in pairs if "VarSetEna" in one["on"] and then["t_s"] > one["t_s"] + 0.07)
+    write_vars(seen, on_s + 0.061, -3000)
+    write_vars(seen, on_s + 0.062, 3000)
 
 
 def stay_on(seen):
