@@ -16,6 +16,7 @@ from ..cluster import FAIRVOLT, limit_files, spare_port
 from ..relay import LOOPBACK
 
 TRAP_S = 3
+RARE_TRAP_S = 30  # for a write of one given point
 
 
 @dataclass
@@ -102,7 +103,7 @@ class Boxes:
     def free_disk(self, row):
         limit_files(self.newest[row].process.pid, resource.RLIM_INFINITY)
 
-    def freeze(self, row, in_mid_write=False):
+    def freeze(self, row, in_mid_write=False, point=None):
         """In mid-write, that write is held on its way until the thaw. A box that does not write is frozen anyway."""
         start, stopped = self.newest[row], threading.Event()
         start.thawed = threading.Event()
@@ -114,8 +115,8 @@ class Boxes:
             return start.thawed
 
         if in_mid_write:
-            self.plant.traps[start.number] = stop
-            stopped.wait(TRAP_S)
+            self.plant.trapped_point, self.plant.traps[start.number] = point, stop
+            stopped.wait(RARE_TRAP_S if point else TRAP_S)
         if not in_mid_write or self.plant.traps.pop(start.number, None):
             stop()
         stopped.wait()

@@ -67,10 +67,10 @@ def disks(chance, rows):
     return [*steps, ("wait", 10), *power_cut]
 
 
-def replace_frozen(row, disk, release, in_mid_write=True):
+def replace_frozen(row, disk, release, in_mid_write=True, point=None):
     """A frozen box is replaced, cut and perhaps released. It thaws, and later its supervisor restarts it."""
     return [
-        ("freeze", row, in_mid_write),
+        ("freeze", row, in_mid_write, point),
         ("start_twin", row, disk),
         ("cut", row),
         ("await_all",),  # the rules know a replacement by its epoch, which only a status shows
@@ -157,6 +157,12 @@ def retired_at_the_start(rows):
     return steps
 
 
+def late_enable(row, point):
+    """A box freezes as it switches a control on. That write lands after a release, which has put the timers back."""
+    restart = [("cut", row), ("kill", row), ("wait", 5), ("restart", row)]
+    return [*restart, *replace_frozen(row, "empty", release=True, point=point)]
+
+
 def upgrade(rows):
     """An earlier release wrote the settings and the disks. One box comes back on an empty one."""
     steps = [*(("cut", row) for row in rows), ("ask", rows[0], "release"), ("wait", 10)]
@@ -185,6 +191,8 @@ def agent_drills(seed):
         "agents-one-gone": Drill(one_gone(rows[:4]), homes=HOMES[:4], clients=0),
         "agents-probed-in-vain": Drill(probed_in_vain(rows[:4]), homes=HOMES[:4], clients=0),
         "agents-retired-at-start": Drill(retired_at_the_start(rows[:4]), homes=HOMES[:4], clients=0),
+        "agents-late-vars": Drill(late_enable(rows[0], "VarSetEna"), lossy=False, homes=HOMES[:4], clients=0),
+        "agents-late-limit": Drill(late_enable(rows[0], "WMaxLimPctEna"), lossy=False, homes=HOMES[:4], clients=0),
         "agents-upgrade": Drill(upgrade(rows[:4]), homes=HOMES[:4], release=RELEASES[-1]),
         "agents-upgrade-in-turn": Drill(upgrade_in_turn(rows[:4]), homes=HOMES[:4], release=RELEASES[-1]),
     }

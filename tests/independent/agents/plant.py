@@ -40,6 +40,7 @@ class Plant:
         self.as_found = [self.settings(row) for row in range(len(homes))]
         self.source_pu, self.writes, self.samples, self.worst_lag_s = 1.0, [], [], 0.0
         self.traps = {}  # by start: called before its next write, which then waits for the event that it returns
+        self.trapped_point = None  # if set, only a write of that point springs a trap
         self._ports, self._taps, self._closing = [spare_port() for _ in homes], [], False
         self.loop, ready = asyncio.new_event_loop(), threading.Event()
         self._thread = threading.Thread(target=self.loop.run_until_complete, args=[self._run(ready)], daemon=True)
@@ -66,7 +67,8 @@ class Plant:
             while True:
                 frame = await read_frame(reader)
                 is_write = frame[7] == WRITE_REGISTERS
-                if trap := is_write and self.traps.pop(start, None):
+                points = self._points(row, *struct.unpack(">HH", frame[8:12])) if is_write else []
+                if trap := is_write and self.trapped_point in (None, *points) and self.traps.pop(start, None):
                     let_go = trap()
                     while not let_go.is_set():
                         await asyncio.sleep(0.01)
@@ -74,14 +76,16 @@ class Plant:
                 answer = await read_frame(from_inverter)
                 if is_write:
                     facts = {"taken": answer[7] == WRITE_REGISTERS, "held": bool(trap)}
-                    self._note(row, start, *struct.unpack(">HH", frame[8:12]), facts)
+                    self._note(row, start, points, facts)
                 writer.write(answer)
         writer.close()
         to_inverter.close()
 
-    def _note(self, row, start, address, count, facts):
+    def _points(self, row, address, count):
         names = self._servers[row].map.writable
-        points = sorted({names.get(at - BASE, str(at)) for at in range(address, address + count)})
+        return sorted({names.get(at - BASE, str(at)) for at in range(address, address + count)})
+
+    def _note(self, row, start, points, facts):
         write = {"t_s": time.monotonic(), "row": row, "start": start, "points": points} | facts
         self.writes.append(write | {"after": self.settings(row)})
 
