@@ -132,3 +132,18 @@ def test_all_that_an_inverter_can_state_fits_into_its_record(box, monkeypatch):
             bench.servers[0].set(1, name, f"{name}-7qZ04-kW91xB"[:15])
 
     assert box(BATTERY_ROW, Quirks(), prepare=state_all).engage() == ""
+
+
+def test_a_scale_factor_that_becomes_finer_under_a_write_costs_no_command(box):
+    box = box(SOLAR_ROW, Quirks())
+    box.assume_probed()
+    registers, write = box.driver.registers, box.driver.registers.write
+
+    def rescale_and_write(address, data):
+        registers.write = write
+        box.server.rescale()
+        write(address, data)
+
+    registers.write = rescale_and_write
+    box.drive(0, 1.8924, lambda: box.driver.failures or len(box.written("VarSet")) > 4)
+    assert (box.driver.failures, box.driver.lease) == (0, 1)

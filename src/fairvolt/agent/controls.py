@@ -69,7 +69,7 @@ class Controls(ControlState):
         def writes(seen: Values) -> list[Values]:
             steps = []
             for name in names:
-                found, values = self._found[name], self._values(name, kw_or_kvar[name], habits)
+                found, values = self._found[name], commanded[name]
                 is_on = seen[found.enable] == found.control.enabled
                 if pulse := is_on and needs_edge(name) in habits and self.differing(values, seen):
                     steps.append({found.enable: 0})
