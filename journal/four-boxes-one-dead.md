@@ -18,6 +18,10 @@ Let the box's own disk stand in for the one old witness. That starts in both his
 the proof rests on counting a replaced box as a fault of its own and not as the one old disk. The same loss also follows, with no twin, from restoring two boxes from
 backups. A wait names its cause and an operator can end it; the loss would be silent.
 
+## It needs no power cut
+In one run of `agents-blank-witnesses` on overloaded cores, one box was dead and a second restarting when the other two stalled for over 1 s. Each then had to confirm its epoch,
+and could not count the restarted box. All three waited until the fourth was back. Nothing was lost.
+
 ## The way out
 Take the dead box out of the others' `[neighbors]`, and restart them. Each starts as soon as its own file is changed.
 
