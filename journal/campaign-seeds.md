@@ -28,3 +28,26 @@ A spill went by shares of 30%, a horizon apart. Now a needless one is planned aw
 |---|---|
 | Give up later; let a bus that a tap has put out wait for the plan | With the rest, 24 broken of 150 became 17. But bus-seconds rose by 9%, and with real hardware voltage broke in 4 of 60, not 2. Voltage comes first. |
 | Aim no further in than the taps leave a bus; yield the guard from a ratio of 0 | J1's noon was unfair in three seeds of three. |
+
+## Conflicts and wards
+
+A cap on each side's need closes a false conflict. On 900 seeds with opposed branches it took fairness from 62 to 45 and voltage from 28 to 24, for 0.5% of the naive rate in messages. Harm went from 1 to 2.
+That seed was a guardian that spilled for a ward beyond a cut, as it had without caps, and so a ward's high margin now counts on no other device's help. On 400 seeds with a dead host, that took harm from 3 to 1, and voltage from 16 to 17.
+A fresh seed, 420369, then showed a new harm that is probably the caps': 1.061 pu for 0.6 s after a one-way cut heals. It was not traced.
+
+## Paired counts
+
+Before the caps and the ward's margin, against the rule of 00ae572, under one audit. Each cell is before, then after.
+
+| family | first seed | N | broken | voltage | fairness | fallback | harm |
+|---|---|---|---|---|---|---|---|
+| `brief` without big zones | 400000 | 600 | 18, 15 | 4, 2 | 15, 13 | 0, 0 | 0, 0 |
+| the same, with a silent zone | 408000 | 200 | 5, 2 | 1, 0 | 3, 1 | 0, 0 | 1, 1 |
+| `hardware` without big zones | 404000 | 200 | 35, 18 | 11, 8 | 29, 14 | 0, 0 | 1, 1 |
+| `feeders`, own regulators | 405000 | 240 | 51, 51 | 11, 11 | 48, 49 | 6, 3 | 4, 2 |
+| `feeders+hardware`, own regulators | 406000 | 100 | 33, 24 | 5, 5 | 32, 23 | 4, 3 | 3, 3 |
+| `feeders`, members | 407000 | 60 | 6, 5 | 2, 2 | 4, 4 | 1, 0 | 1, 1 |
+
+## Next
+
+In this order: harm through wound-up taps, seed 420369, an island's stale spill, margins that infer the load from one voltage, phases that ring in the reserve (feeder 111063), and then fairness beside own taps and under cuts.

@@ -26,13 +26,16 @@ One seed each, before and after:
 | noon, crash at 125 s | 0.974 to 1.271; 0.980 to 1.123 | 51,000; 56,000 | 7%; 48% |
 | noon, real meters | 0.877 to 1.194; 0.980 to 1.123 | not counted; 88,000 | not counted; 50% |
 | cloud | to 1.063 in both | 164; 1,800 | 0; 5% |
-| 15 minutes of broken cloud | to 1.097 in both | 11,000; 50,000 | 3%; 46% |
+| 15 minutes of broken cloud | to 1.097 in both | 11,000; 49,000 | 3%; 43% |
 
 No control leaves 262,000 bus-seconds at noon. The price is high, and was paid because 1.27 pu damages equipment and harm ranks first.
 
 **What failed.** A fifth or a half of the vars along with the spill: the crash reached 1.19 and 1.20 pu. Letting go at droop's usual pace: the phases rang against each other by 0.01 pu every 5 s, so a spill now holds over 0.007 pu of slack and eases slowly.
 
+To aim 0.001 to 0.004 pu further inside ended a bus's hunting at full load, but the crash then reached 1.137 to 1.143 pu.
+
 **Still open.**
+- At full load in steady sun a bus now hunts at the limit, which breaks voltage where the vars did not.
 - Any lasting absorption behind own taps winds them up. A small feeder with a high set-point peaks at 1.146 pu in a crash, against 1.069. Of 41 generated feeders, most would gain over 0.01 pu at full absorption.
   Where a regulator holds the bus out, promises 2 and 6 pull apart. Not tried: the high curve only near the limit for every zone that has given up, which is what wound the taps here.
 - By the first table, a crash in a steady noon is still about 0.01 to 0.02 pu over no control.

@@ -20,6 +20,7 @@ MENDED_ON_FEEDERS = {"a slow sag outruns the guard of a wide zone": 200138}
 
 UNFAIR, LATE = "fairness: unfair", "voltage: late"
 OPEN = {
+    "caps let a bus overshoot when a one-way cut heals": (420369, ["harm: pushed out of band"]),
     "a retired device's buses go unseen": (311830, ["voltage: conflict"]),
     "no dispatch is sought for two buses of one branch": (400418, ["voltage: conflict", "voltage: not at limit"]),
     "a false conflict under a cut outlasts 30 s": (400442, [UNFAIR]),
