@@ -6,7 +6,7 @@
 
 **Fix.** If the count is over 2 s old when the change is committed, the acknowledgment waits for a new one, which also makes the copies again.
 
-**Test.** `test_copies_that_were_counted_before_a_long_ramp_are_counted_again` in `tests/durable/test_rolling_disks.py`.
+**Test.** The first test, with old disks, in `tests/durable/test_rolling_disks.py`.
 
 **Cost.** One more round of the radio before the answer to a cut whose ramp takes over 2 s.
 

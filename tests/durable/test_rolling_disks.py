@@ -12,22 +12,24 @@ from fairvolt.control.rules import find_rule
 WORLD = village(12)
 
 
-def replace_disk(drill, host):
-    drill.kill(host, "lost", down_ticks=1)
+def replace_disk(drill, host, disk="lost"):
+    drill.kill(host, disk, down_ticks=1)
     drill.step()
     drill.run_until(lambda: all("version" in drill.status(device) for device in range(12)), 10)
     drill.run(0.3)
 
 
 @pytest.mark.parametrize("hosts", [2, 3])
-def test_a_change_that_waits_for_its_ramp_gets_its_lost_copies_again(hosts):
+@pytest.mark.parametrize("disk", ["lost", "old"])
+def test_a_change_that_waits_for_its_ramp_gets_its_lost_copies_again(hosts, disk):
+    """A host on an old disk cannot tell, so it announces no loss."""
     slow = replace(WORLD, devices=replace(WORLD.devices, ramp_kw_s=WORLD.devices.ramp_kw_s / 10))
     drill = Drill(slow, placed=np.arange(12) % hosts)
     drill.run(4.5)
     drill.send(Request("leave", 0, "retire"))
     drill.run(1.5)
     for host in range(1, hosts):
-        replace_disk(drill, host)
+        replace_disk(drill, host, disk)
     assert drill.status(0)["state"] == "enrolled"
     drill.run_until(lambda: drill.status(0)["state"] == "retired", 30)
     assert settle(drill, "leave", "retire", device=0).status == "acknowledged"
@@ -56,22 +58,3 @@ def test_pages_of_ids_come_back_as_soon_as_the_record():
         replace_disk(drill, host)
     assert settle(drill, "0", device=0, scale=0.99).status == "acknowledged"
     assert drill.judge.commits[0] == 40
-
-
-@pytest.mark.parametrize("hosts", [2, 3])
-def test_copies_that_were_counted_before_a_long_ramp_are_counted_again(hosts):
-    """A host on an old disk cannot tell, so it announces no loss."""
-    slow = replace(WORLD, devices=replace(WORLD.devices, ramp_kw_s=WORLD.devices.ramp_kw_s / 10))
-    drill = Drill(slow, placed=np.arange(12) % hosts)
-    drill.run(4.5)
-    drill.send(Request("leave", 0, "retire"))
-    drill.run(1.5)
-    for host in range(1, hosts):
-        drill.kill(host, "old", down_ticks=1)
-        drill.run(1)
-    assert drill.status(0)["state"] == "enrolled"
-    drill.run_until(lambda: drill.status(0)["state"] == "retired", 30)
-    assert settle(drill, "leave", "retire", device=0).status == "acknowledged"
-    assert len(drill.copies(0)) == hosts
-    replace_disk(drill, 0)
-    assert drill.status(0)["state"] == "retired"
