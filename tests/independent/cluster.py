@@ -26,6 +26,13 @@ def fairvolt(*arguments, check=True, timeout_s=None, **options):
     return subprocess.run(command, capture_output=True, text=True, check=check, timeout=timeout_s, **options)
 
 
+def started(pid):
+    """When, or None if there is no such process. A busy machine gives a pid out again within a minute."""
+    with suppress(OSError):
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[19]
+    return None
+
+
 def limit_files(pid, size_bytes):
     """As a full disk: no file of this process, its log included, takes a write past that size."""
     resource.prlimit(pid, resource.RLIMIT_FSIZE, (size_bytes, resource.RLIM_INFINITY))
@@ -241,7 +248,7 @@ class Launched(Cluster):
         for children in Path(f"/proc/{self.launcher.pid}/task").glob("*/children"):
             with suppress(OSError):
                 for pid in map(int, children.read_text().split()):
-                    self._seen.add(pid)
+                    self._seen.add((pid, started(pid)))
                     words = Path(f"/proc/{pid}/cmdline").read_text()
                     if "\0host\0" in words and f"\0--index\0{node}\0" in words:
                         return pid
@@ -263,7 +270,7 @@ class Launched(Cluster):
     def finish(self, verdicts, timeout_s):
         self._find(None)
         self.launcher.wait(timeout_s + 120)
-        left = [pid for pid in self._seen if Path(f"/proc/{pid}").exists()]
+        left = [pid for pid, start in self._seen if start and started(pid) == start]
         verdicts.expect("operation", "`run` leaves no process behind", not left, f"processes {left}")
 
     def close(self):
