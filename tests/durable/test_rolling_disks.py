@@ -58,3 +58,21 @@ def test_pages_of_ids_come_back_as_soon_as_the_record():
         replace_disk(drill, host)
     assert settle(drill, "0", device=0, scale=0.99).status == "acknowledged"
     assert drill.judge.commits[0] == 40
+
+
+@pytest.mark.parametrize("hosts", [2, 3])
+def test_copies_are_counted_again_after_a_slow_output_has_followed(hosts):
+    """The cut is committed at once, and only its acknowledgment waits."""
+    drill = Drill(replace(WORLD, inverters=replace(WORLD.inverters, lag_s=5.0)), placed=np.arange(12) % hosts)
+    drill.run(4.5)
+    for _ in range(2):
+        assert drill.ask(0, "capacity", id="cut", scale=0.1).status == "retry"
+    cut_kva = drill.status(0)["kva"]
+    assert cut_kva == pytest.approx(0.1 * WORLD.devices.kva[0], rel=1e-3)
+    for host in range(1, hosts):
+        drill.kill(host, "old", down_ticks=1)
+        drill.run(1)
+    assert settle(drill, "cut", device=0, scale=0.1).status == "acknowledged"
+    assert len(drill.copies(0)) == hosts
+    replace_disk(drill, 0)
+    assert drill.status(0)["kva"] == cut_kva
