@@ -29,4 +29,5 @@ enable must meet a timer. Each way breaks something:
 The last does harm least often: only after a late write that would never end. These were weighed on paper, and only the first and last were run.
 
 Also open: a box that is killed within that half second, or a Modbus gateway that holds the write for longer, leaves the control on. Both
-this and the second write are expected failures in the same test file.
+this and the second write are expected failures in the same test file. So is a late enable of a power limit at 100%: it limits nothing, so it
+is left on, although a release promises every enable as it was found.

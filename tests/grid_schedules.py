@@ -48,6 +48,10 @@ class ChangeLost(AssertionError):
     pass
 
 
+class EpochReused(AssertionError):
+    pass
+
+
 class Machine:
     def __init__(self, world, number):
         self.world, self.number, self.savers, self.full = world, number, [], False
@@ -231,6 +235,25 @@ class Schedule:
             self.forgetting = True
             if installing:
                 self._install("second")
+            self._settle()
+
+    def restore_after_one_start(self, host_syncs):
+        """The grid process is backed up as a host restarts. Both crash at its first command; the backup returns."""
+        with self._started():
+            device = next(iter(self.devices.values()))
+            host, earlier = device["host"], device["start"]
+            self._back_up(GRID)
+            self._crash(host, 1)
+            self._step()
+            self.machines[host].full = not host_syncs
+            for _ in range(WAIT_TICKS):
+                self._step()
+                if device["start"] != earlier:
+                    break
+            assert device["start"] != earlier
+            for number in (GRID, host):
+                self._crash(number, 1)
+            self._spoil(GRID, "old", [])
             self._settle()
 
     def cut_power_after_a_change_was_given_up(self):
@@ -467,7 +490,8 @@ class Schedule:
                 assert self.contents.setdefault(key, content) == content, f"{key} has two contents"
                 assert abs(command["kvar"]) <= KVAR_SHARE * device["kva"] * command["scale"] * 1.0001 + 1e-6
                 start = command[["epoch", "start"]].item()
-                assert start == device["start"] or start[0] > device["start"][0], f"{command} has a spent epoch"
+                if start != device["start"] and start[0] <= device["start"][0]:
+                    raise EpochReused(f"{command} has a spent epoch")
                 device["start"] = start
 
     @staticmethod

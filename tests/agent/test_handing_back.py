@@ -155,6 +155,15 @@ def test_a_frozen_box_lands_one_write_at_most_after_a_release(box):
         raise Breach
 
 
+@pytest.mark.xfail(strict=True, raises=Breach, reason="it limits nothing, and undoing it would be a second write")
+def test_a_late_enable_of_a_full_limit_is_put_back_after_a_release(box):
+    box = driven(box, SOLAR_ROW, Quirks(enable_timers=True))
+    thaw_after_a_release(box, "WMaxLimPctEna")
+    assert changed(box) in ({}, {ENABLE: 1})
+    if changed(box):
+        raise Breach
+
+
 @pytest.mark.xfail(strict=True, raises=Breach, reason="nobody else can tell that write from an installer's")
 def test_a_late_write_does_not_last_if_its_box_dies_at_once(box):
     box = box(SOLAR_ROW, Quirks())

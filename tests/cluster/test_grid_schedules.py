@@ -1,5 +1,5 @@
 import pytest
-from grid_schedules import FAULTS, ChangeLost, Schedule
+from grid_schedules import FAULTS, ChangeLost, EpochReused, Schedule
 
 from fairvolt.cluster.grid_process.backing import Backing
 from fairvolt.cluster.grid_process.part import Part
@@ -43,6 +43,15 @@ def test_a_host_that_has_long_been_down_does_not_vouch_for_a_shared_disk(hosts, 
 @pytest.mark.xfail(strict=True, raises=ChangeLost, reason="it looks like a power cut that two hosts did not outlive")
 def test_nor_does_one_that_stopped_just_as_the_backup_was_made(tmp_path):
     Schedule(0, tmp_path, hosts=4).restore_after_one_change(100, absent_ticks=0)
+
+
+def test_an_epoch_stays_spent_on_a_backup_from_just_before_it(tmp_path):
+    Schedule(0, tmp_path, hosts=3).restore_after_one_start(host_syncs=True)
+
+
+@pytest.mark.xfail(strict=True, raises=EpochReused, reason="a host uses an epoch before its own disk has it")
+def test_it_does_so_if_its_hosts_disk_is_slow(tmp_path):
+    Schedule(0, tmp_path, hosts=3).restore_after_one_start(host_syncs=False)
 
 
 def test_a_cluster_that_began_with_half_its_hosts_goes_on_after_a_power_cut(tmp_path):
