@@ -237,6 +237,32 @@ class Schedule:
                 self._install("second")
             self._settle()
 
+    def restore_from_while_it_caught_up(self, fault):
+        """A host has been down since that fault of the grid process's disk. Then as in `restore_after_one_change`."""
+        with self._started():
+            name, device = next(iter(self.devices.items()))
+            hit, absent = (GRID, device["host"]), (device["host"] - 1) % len(self.hosts)
+            self._back_up(GRID)
+            self._wait(100)
+            for number in list(self.machines):
+                self._crash(number, 10**6 if number == absent else 1)
+            self._spoil(GRID, fault, [])
+            self.forgetting = True
+            self._wait(150)
+            assert self.machines[GRID].recollection.memory
+            old_records = self.machines[device["host"]].node.records()
+            for number in hit:
+                self._back_up(number)
+            self.asking[name] = Request("only", device["id"], "capacity", 1.5)
+            self._wait(100)
+            assert not self.asking
+            for number in list(self.machines):
+                self._crash(number, 1 if number in hit else 4 * WAIT_TICKS)
+            self.back_at[absent] = self.tick
+            for number in hit:
+                self._spoil(number, "old with a host", old_records)
+            self._settle()
+
     def restore_after_one_start(self, host_syncs):
         """The grid process is backed up as a host restarts. Both crash at its first command; the backup returns."""
         with self._started():

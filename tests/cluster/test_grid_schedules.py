@@ -40,6 +40,11 @@ def test_a_host_that_has_long_been_down_does_not_vouch_for_a_shared_disk(hosts, 
     Schedule(0, tmp_path, hosts=hosts).restore_after_one_change(100, absent_ticks=150, installing=installing)
 
 
+@pytest.mark.parametrize("fault", ["lost", "old"])
+def test_nor_for_one_that_was_backed_up_while_the_grid_process_still_waited_for_it(fault, tmp_path):
+    Schedule(1, tmp_path, hosts=4).restore_from_while_it_caught_up(fault)
+
+
 @pytest.mark.xfail(strict=True, raises=ChangeLost, reason="it looks like a power cut that two hosts did not outlive")
 def test_nor_does_one_that_stopped_just_as_the_backup_was_made(tmp_path):
     Schedule(0, tmp_path, hosts=4).restore_after_one_change(100, absent_ticks=0)

@@ -114,13 +114,17 @@ class Recollection:
             tick = self._part.catch_up(_shown(self._rows[host]))
             self._reached_tick = max(self._reached_tick, tick)
             if host in self._lacking:
-                self._see_earlier(tick, self._first_tick if host in self._cleared else self._sure_until_tick)
+                self._see_earlier(tick, self._sure_of(host))
         self._news = set()
         if told := [host for host in self._lacking & self._whole if self._backing.has_all_of(host)]:
             for host in told:
                 self._weigh(host)
             self._decide()
         return self._reached_tick
+
+    def _sure_of(self, host: int) -> int:
+        """The tick until which this disk knows all about it."""
+        return self._first_tick if host in self._cleared else self._sure_until_tick
 
     def _see_earlier(self, tick: int, sure_until_tick: int) -> None:
         self._earlier_tick = max(self._earlier_tick, tick)
@@ -159,7 +163,7 @@ class Recollection:
 
     def _has_witness(self, host: int) -> bool:
         """Another host that ran as long, and so would show that this one has gone back with the grid process."""
-        least_tick = min(self._ticks[host], self._sure_until_tick) - _SLACK_TICKS
+        least_tick = min(self._ticks[host], self._sure_of(host)) - _SLACK_TICKS
         return any(other != host and not 0 < tick < least_tick for other, tick in self._ticks.items())
 
     def _take_full_copies(self, hosts: set[int], unwitnessed: set[int]) -> None:
