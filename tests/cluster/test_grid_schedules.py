@@ -59,6 +59,11 @@ def test_it_does_so_if_its_hosts_disk_is_slow(tmp_path):
     Schedule(0, tmp_path, hosts=3).restore_after_one_start(host_syncs=False)
 
 
+@pytest.mark.xfail(strict=True, raises=EpochReused, reason="nobody is left who knows its epochs or its tick")
+def test_it_does_so_if_a_grid_process_loses_its_disk_with_its_only_host(tmp_path):
+    Schedule(900522, tmp_path, hosts=1, hosts_elsewhere=3).run()
+
+
 def test_a_cluster_that_began_with_half_its_hosts_goes_on_after_a_power_cut(tmp_path):
     assert {state.get("epoch") for state in Schedule(0, tmp_path, hosts=4).cut_power_without({2, 3})} == {2}
 
