@@ -47,3 +47,14 @@ def test_the_ieee_8500_holds_the_band_on_a_light_night(ieee8500):
 def test_the_ieee_8500_spills_nothing_needlessly_in_a_silence(ieee8500):
     summary = but_for_fairness(replace(ieee8500, solar=0.7, load=0.8), 65, [{"at_s": 20, "kind": "silence"}])
     assert_kept(summary, "fallback: oscillates")
+
+
+@still_broken("a zone spends reserve on a bus that the source holds")
+def test_the_ieee_34_spends_no_reserve_in_vain_at_noon(shared):
+    pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
+    world = import_feeder(
+        shared / "feeders/ieee34/ieee34Mod1.dss", FleetOrder(solar=200, batteries=50, seed=1)
+    ).scenario
+    noon = [{"at_s": 30.7, "kind": "solar", "to": 1.0}]
+    run = play(replace(world, seed=1, solar=0.4, load=0.25), 130, noon, every_ticks=10)
+    assert_kept(run.summary, "voltage: reserve spent in vain", most=29)
