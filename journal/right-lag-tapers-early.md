@@ -10,7 +10,7 @@ replaces the bound. The 135 are gone. A noisy meter never gives that, and keeps 
 **Test.** `tests/control/test_unknown_lag.py`.
 
 **Still open.** Until its output has moved, a restarted controller must allow for 100 times the recorded lag. A battery that would reach its edge within that time is left to expire,
-and waits for its output to follow. That can break fairness, and is an expected failure in the same file. Nothing in a steady output tells the lag, so only a stored one could mend it.
+and waits for its output to follow. That can break fairness, and is an expected failure in the same file. Nothing in a steady output tells the lag: a quick battery far from its edge reads like a slow one that must stop now, and safety comes first. Only a stored lag could mend it, and not after a lost disk.
 
 **Dropped.** Watching for one delay before `SeenLag` begins: the poll still leaves an error of a poll's worth of each move, and the audit allows for none.
 Only checking the recorded lag against the readings mended this, but left a wrong lag to a bound that a trip spoils.

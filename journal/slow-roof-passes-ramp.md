@@ -4,12 +4,17 @@
 
 **Cause.** A curtailment was taken to have faded by twice the recorded lag, where the format allows 100 times.
 
-**Fix.** It now allows for 100 times, unless the shortfall is shown to be the inverter's own: there is no output at all, or three readings a second apart do not fall by equal shares.
+**Fix.** It now allows for 100 times, unless the shortfall is shown to be the inverter's own: three readings a second apart do not fall by equal shares.
 The time is counted in the measurements' ticks, so a stalled grid process adds none. And a set-point that stays neutral proves a command taken only after the poll and the dead time too.
 
 **Test.** `tests/control/test_unknown_lag.py`.
 
-**Cost.** A roof that restarts as it returns from a trip waits for those three readings before its first command.
+**Cost.** A roof that restarts as it returns from a trip waits for those three readings before its first command. One that stays tripped gets no command, and acknowledges no change,
+until no curtailment could have lasted: about a minute on default hardware, and eleven with a lag of 2.2 s. It gives nothing meanwhile.
 
-**Still open.** A roof that gives no vars, and whose curtailment hides all of its sun, looks tripped. With a lag over twice the recorded one its first command can still pass the ramp;
-it is an expected failure in the same file. Waiting out the longest lag there would keep every tripped or retired roof from its commands, and from acknowledging a change, for a minute on default hardware and eleven on slow.
+**Wrong guess.** No output at all, in kW or kvar, was first taken for a trip. But a roof that gives no vars, by its limit or by a fault, reads the same while a curtailment hides all of its sun.
+The two need first commands that are more than a step apart, so only waiting is safe in both. The test that wanted a tripped roof commanded within 4 s now counts the same time from its return.
+A retired roof is known by its record instead, so its enrollment after a restart takes 0.2 s on slow hardware, where it took up to 15.
+
+**Still open.** If every copy of the record was lost, nothing says whether the roof is retired, and no output is still taken for that. Waiting there too made a `reseed` of a retired roof
+take about a minute, and failed `test_a_record_that_is_lost_everywhere_is_reseeded_only_on_request`. It is an expected failure in `test_unknown_lag.py`.

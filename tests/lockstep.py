@@ -60,9 +60,8 @@ class Lockstep:
         for rows, controllers, medium in self.hosts:
             running = self.running[rows]
             heard_rows, frames, _, hearing = medium.deliver(tick, running)
-            standing = Standing(
-                self.member[rows], np.ones(len(rows), np.float32), self.block.soc[0, rows].astype(float)
-            )
+            member, scale = self.member[rows], np.ones(len(rows), np.float32)
+            standing = Standing(member, scale, self.block.soc[0, rows].astype(float), scale, member)
             clock_s = np.full(len(rows), 1_700_000_000 + tick * TICK_S)
             outcome = controllers.step(
                 clock_s, measured[rows], running, standing, *self.meddle(heard_rows, frames), hearing

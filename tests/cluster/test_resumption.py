@@ -93,7 +93,8 @@ def restarted(ratio, cmd_kvar, q_kvar):
     controllers = Controllers(Fleet(settings, nobody, nobody), type("Rule", (Steady,), {"ratio": ratio}))
     measured, yes, ticks = np.zeros(1, MEASUREMENT), np.ones(1, bool), itertools.count()
     measured[["epoch", "v_pu", "cmd_kvar", "q_kvar"]] = (2, 1, cmd_kvar, q_kvar)
-    standing, heard = Standing(yes, np.ones(1, np.float32), np.zeros(1)), Delivery.nothing(1, controllers.frame_type)
+    scale, heard = np.ones(1, np.float32), Delivery.nothing(1, controllers.frame_type)
+    standing = Standing(yes, scale, np.zeros(1), scale, yes)
 
     def step():
         outcome = controllers.step(np.full(1, next(ticks) / 10), measured, yes, standing, heard.rows, heard.frames, yes)

@@ -42,7 +42,7 @@ def test_whatever_was_commanded_before_the_first_command_is_a_step_from_the_outp
     settings["lag_s"], settings["dead_s"] = hardware["lag_s"] * lag_error, hardware["dead_s"]
     rule = type("Rule", (Scripted,), {"ratio": pick(-2, -1, 0, 0, 1)})
     controllers, yes = Controllers(Fleet(settings, nobody, nobody), rule), np.ones(ROOFS, bool)
-    standing = Standing(yes, scale.astype(np.float32), np.zeros(ROOFS))
+    standing = Standing(yes, scale.astype(np.float32), np.zeros(ROOFS), scale, yes)
     heard = Delivery.nothing(ROOFS, controllers.frame_type)
 
     earlier = {"kw": -5 * scale * pick(0, 0.3, 1), "kvar": -KVAR_SHARE * 5.5 * scale * pick(0.5, 1)}

@@ -17,7 +17,8 @@ def ratio_beside_a_low_neighbor(version):
     """Of a controller at 1.0 pu, whose neighbor's frames all carry `version`."""
     fleet = commission(zone(10)).take(np.arange(2))
     controllers, both = Controllers(fleet, find_rule("corridor")), np.ones(2, bool)
-    standing, measured = Standing(both, np.ones(2, np.float32), fleet.settings["soc"]), np.zeros(2, MEASUREMENT)
+    scale, measured = np.ones(2, np.float32), np.zeros(2, MEASUREMENT)
+    standing = Standing(both, scale, fleet.settings["soc"], scale, both)
     measured["v_pu"] = 1.0, 0.94
     frames = np.empty(0, controllers.frame_type)
     for tick in range(50):

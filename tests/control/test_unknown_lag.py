@@ -5,12 +5,14 @@ import pytest
 from tiny_grids import Driver, event, fitted, tiny
 from zone_runs import play
 
+from fairvolt.control.curtailment import Curtailment
 from fairvolt.control.exact_lag import ExactLag
 from fairvolt.control.first_command import FirstCommand
 from fairvolt.control.rule import Decision
 from fairvolt.control.rules import find_rule
 from fairvolt.control.settings import blank_settings
 from fairvolt.signals import MEASUREMENT, Why
+from fairvolt.units import SOLAR
 
 SLOW = {"lag_s": 2.2, "poll_s": 1.0, "dead_s": 0.5}
 
@@ -54,24 +56,55 @@ def test_a_roof_that_is_much_slower_than_recorded_keeps_its_ramp_after_a_restart
     assert run.q_kvar[-1] == pytest.approx(-0.5 * 0.44 * 5.5, abs=0.05)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="with no output at all, it looks like a tripped roof")
-def test_also_if_it_gives_no_vars_and_its_curtailment_hides_all_of_the_sun():
-    events = [crash(30, 6), (31, "solar", {"to": 0.2})]
-    world = world_of(ROOFS[1:2], events, {"kvar_absorb": [0.0]}, lag_s=10.0, lag_error=0.01)
-    safety = play(world, 60, rule=timed((0, -2), (31, 0)), hosts=1).summary["promises"]["safety"]
-    if safety["counts"].keys() - {"ramp after restart"}:
-        pytest.fail(str(safety))
-    assert safety["kept"]
+@pytest.mark.parametrize(
+    ("columns", "sun"),
+    [({"kvar_absorb": [0.0]}, 0.2), ({"kvar_gain": [0.0]}, 0.2), ({"kvar_gain": [0.0]}, 0.6)],
+    ids=["no vars by its limit", "none by a fault", "none in more sun"],
+)
+def test_also_if_it_gives_no_vars_and_its_curtailment_hides_all_of_the_sun(columns, sun):
+    events = [crash(30, 6), (31, "solar", {"to": sun})]
+    world = world_of(ROOFS[1:2], events, columns, lag_s=10.0, lag_error=0.01)
+    run = play(world, 120, rule=timed((0, -2), (31, 0)), hosts=1)
+    assert run.p_kw[359] == 0 and run.p_kw[-1] == pytest.approx(5 * sun, abs=0.01)
+    assert breaches(run) <= {"harm"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="with its record lost, it looks like a retired roof")
+def test_and_if_every_copy_of_its_record_was_lost():
+    settings, measured = blank_settings(1), np.zeros(1, MEASUREMENT)
+    settings[["kind", "kva", "kw", "lag_s"]], measured[["epoch", "sun_kw"]] = (SOLAR, 5.5, 5, 0.1), (2, 1)
+    curtailment = Curtailment(settings)
+    for measured["tick"] in range(60):  # at a true lag of 10 s, a curtailment of 5 kW hides the sun for 16 s
+        curtailment.watch(measured)
+    assert curtailment.output_kw(measured, np.full(1, np.nan), np.arange(1)) == -1
+
+
+def tripped_and_restarted(reenter_s, seconds, hardware):
+    events = [(1, "source", {"to": 1.15}), (4, "source", {"to": 1.0}), crash(10, 3)]
+    world = world_of(ROOFS, events, **hardware, trip_pu=1.1, reenter_s=reenter_s)
+    run = play(world, seconds, rule=timed((0, 0), (11, -1.1)), hosts=1)
+    assert "safety" not in run.broken
+    return run
 
 
 @pytest.mark.parametrize(("hardware", "within_s"), [({"lag_s": 0.2}, 4), (SLOW, 25)], ids=["default", "slow"])
-@pytest.mark.parametrize("reenter_s", [1, 300], ids=["returning", "tripped"])
-def test_a_roof_that_restarts_after_a_trip_is_soon_commanded(hardware, within_s, reenter_s):
-    events = [(1, "source", {"to": 1.15}), (4, "source", {"to": 1.0}), crash(10, 3)]
-    world = world_of(ROOFS, events, **hardware, trip_pu=1.1, reenter_s=reenter_s)
-    run = play(world, 14 + within_s, rule=timed((0, 0), (11, -1.1)), hosts=1)
-    assert "safety" not in run.broken
+@pytest.mark.parametrize("reenter_s", [1, 20], ids=["returning", "tripped"])
+def test_a_roof_that_restarts_after_a_trip_is_commanded_soon_after_it_returns(hardware, within_s, reenter_s):
+    run = tripped_and_restarted(reenter_s, max(14, 4 + reenter_s) + within_s, hardware)
     assert (run.p_kw[-1] < 1).all() and (run.cmd_kw[-1] < 0).all()
+
+
+def test_one_that_stays_tripped_is_commanded_once_no_curtailment_could_have_lasted():
+    run = tripped_and_restarted(300, 80, {"lag_s": 0.2})
+    assert (run.p_kw[-1] == 0).all() and (run.cmd_kw[-1] < 0).all()
+
+
+@pytest.mark.parametrize("enrolls_at_s", [13.3, 14, 20])
+def test_a_roof_that_restarts_before_it_is_enrolled_needs_no_such_wait(enrolls_at_s):
+    events = [crash(10, 3), (enrolls_at_s, "enroll", {})]
+    run = play(world_of(ROOFS, events, **SLOW), 25, rule=timed((0, 0)), hosts=1)
+    assert (run.p_kw[120] == 0).all() and (run[enrolls_at_s + 2 :].p_kw > 4).all()
+    assert not breaches(run)
 
 
 def test_a_neutral_set_point_proves_nothing_while_earlier_commands_wait_out_the_dead_time():

@@ -18,6 +18,7 @@ class Curtailment(RowState):
     An inverter also holds itself back: at its rating, off the grid, or after a trip. Taking that for curtailment only
     delays the first command, while the opposite mistake passes the ramp. So a shortfall is curtailment until it is
     more than any earlier command could have left: at the longest lag if it may be fading, and else at a usual one.
+    No output at all does not tell a trip from a deep curtailment.
     """
 
     def __init__(self, settings: Array) -> None:
@@ -26,6 +27,7 @@ class Curtailment(RowState):
         self._delay_s = 2 * settings["poll_s"] + settings["dead_s"]  # to take a set-point, and to show the outcome
         self._lag_s = np.maximum(settings["lag_s"], np.float32(1e-4))
         self._uncurtailed_tick = np.full(len(settings), np.inf)  # when the set-point was first seen so
+        self._record_known = np.zeros(len(settings), bool)  # the one that the inverter holds; not so after a reseed
         self._fading = _Fading(settings["poll_s"], MOST_LAG_ERROR * self._lag_s)
 
     def watch(self, measured: Array) -> None:
@@ -33,14 +35,16 @@ class Curtailment(RowState):
         self._uncurtailed_tick = np.where(uncurtailed, np.minimum(self._uncurtailed_tick, measured["tick"]), np.inf)
 
     def output_kw(self, measured: Array, scale: Array, at: Array) -> Array:
-        """The output of the rows `at`, as a command would put it. `scale` is the inverter's, or NaN."""
+        """The output of the rows `at`, as a command would put it. `scale` is the inverter's: 0 if retired, or NaN."""
         own = measured[at]
+        self._uncurtailed_tick[at[(scale[at] == 0) & (own["p_kw"] == 0)]] = -np.inf  # off the grid, nothing lingers
         fading_s = np.maximum((own["tick"] - self._uncurtailed_tick[at]) * TICK_S - self._delay_s[at], 0)
         kva = self._kva[at] * scale[at]
         at_rating = abs(np.hypot(own["p_kw"], own["q_kvar"]) - kva) <= _AT_RATING * kva
-        is_off = (own["p_kw"] == 0) & (own["q_kvar"] == 0)
+        self._record_known[at] |= ~np.isnan(scale[at])
+        may_be_retired = (own["p_kw"] == 0) & (own["q_kvar"] == 0) & ~self._record_known[at]
         unlike_fading = self._fading.is_ruled_out(own, at, (fading_s > 0) & (own["p_kw"] > 0) & ~at_rating)
-        lag_s = self._lag_s[at] * np.where(is_off | unlike_fading, _USUAL_LAG_ERROR, MOST_LAG_ERROR)
+        lag_s = self._lag_s[at] * np.where(may_be_retired | unlike_fading, _USUAL_LAG_ERROR, MOST_LAG_ERROR)
         most_left_kw = self._deepest_kw[at] * np.exp(-fading_s / lag_s) * (own["epoch"] > 1)
         shortfall_kw = own["sun_kw"] - own["p_kw"]
         curtailed = (own["cmd_kw"] < 0) | ((shortfall_kw <= most_left_kw) & ~at_rating)

@@ -188,7 +188,8 @@ class Registry:
         soc, rows = self.columns.anchor_soc.copy(), self._batteries
         soc[rows] += measured["in_kwh"][rows] * self._soc_per_kwh_in - measured["out_kwh"][rows] * self._soc_per_kwh_out
         commands = self.columns.commands
-        inverter_scale = np.where(commands["version"] == measured["version"], commands["scale"], np.nan)
+        held_scale = commands["scale"] * commands["enrolled"]
+        inverter_scale = np.where(commands["version"] == measured["version"], held_scale, np.nan)
         member, commanding = self.columns.member & running, self.columns.ready & running
         return Standing(member, self.columns.scale, soc, inverter_scale, commanding)
 
