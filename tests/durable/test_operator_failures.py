@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import signal
 import subprocess
 import time
 from contextlib import ExitStack
@@ -52,6 +53,28 @@ def test_a_log_that_fails_after_the_change_is_no_bad_input(record, monkeypatch, 
     monkeypatch.setattr(commands, "append_lines", append_lines)
     assert main(["set-capacity", NAME, "--scale", "0.5", "--cluster", str(record), "--id", "cut-7"]) == 3
     assert "No space left on device. Some changes may have been made. Repeat with --id cut-7" in capsys.readouterr().err
+
+
+@pytest.mark.parametrize("stop", [signal.SIGTERM, signal.SIGHUP, signal.SIGKILL])
+def test_a_command_that_is_killed_has_shown_its_id(tmp_path, stop):
+    prepare(WORLD, tmp_path / "cluster", "none")
+    words = [*FAIRVOLT, "set-capacity", NAME, "--scale", "0.5", "--cluster", tmp_path / "cluster"]
+    with subprocess.Popen(words, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as command:
+        shown = command.stderr.readline()
+        command.send_signal(stop)
+    assert command.returncode == -stop and re.search(r"--id \w{16}$", shown)
+
+
+def test_the_id_is_shown_before_the_first_request(record, monkeypatch, capsys):
+    shown, attempt = {}, LateCluster.attempt
+
+    def watched(cluster, request):
+        shown[request["id"]] = capsys.readouterr().err
+        return attempt(cluster, request)
+
+    monkeypatch.setattr(LateCluster, "attempt", watched)
+    assert main(["set-capacity", NAME, "--scale", "0.5", "--cluster", str(record)]) == 0
+    assert [f"--id {sent}" in text for sent, text in shown.items()] == [True]
 
 
 @pytest.mark.parametrize("output", ["closed pipe", "full disk"])

@@ -4,6 +4,7 @@ import argparse
 import json
 import os
 import secrets
+import sys
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -119,6 +120,8 @@ def change(args: argparse.Namespace, kind: str, rows: Sequence[Json], installs: 
             append_lines(log, [log_line(request, answered_s, answer)])
         return {**answer, "id": request_id}
 
+    if args.id is None:  # shown first, since a command that is killed can show nothing
+        print(f"If this is cut short, repeat it with --id {request_id}", file=sys.stderr, flush=True)
     with sending(f"Repeat with --id {request_id}"):
         return report(args, requests, settle, lambda answer: _describe(answer, request_id))
 
