@@ -94,6 +94,68 @@ def test_the_state_is_that_in_which_the_script_ends(opendss, master, body, after
     assert_as_written(opendss, master(body, after))
 
 
+GROWING = LOAD + "new growthshape.g npts=2 year=[1 4] mult=[1.2 1.1]\nedit load.end growth=g\n"
+STARS = "new load.one bus1=end.1 phases=1 kv=7.2 kw=500\nnew load.star bus1=end.1.2.3.4 kv=12.47 kw=1500 model=2\n"
+
+
+@pytest.mark.parametrize(
+    ("body", "after"),
+    [
+        (LOAD, "set loadmodel=admittance loadmult=0.5"),
+        (LOAD + "edit load.end model=7\nnew generator.g bus1=end kv=12.47 kw=700 pf=.9", "set loadmodel=admittance"),
+        (LOAD, "set year=5 %growth=10"),
+        (GROWING, "set year=5"),
+        (METERED, "set year=9"),
+        (LOAD + "edit load.end status=fixed", "set year=9 loadmult=0.5"),
+        (LOAD + "edit load.end model=6", "set year=9 loadmult=0.5"),
+        (STARS, ""),
+        (STARS + "new generator.g bus1=end.1.2.3.4 kv=12.47 kw=300 model=2", ""),
+        (STARS + "new line.n phases=1 bus1=end.4 bus2=rod.1\nnew reactor.rod bus1=rod.1 phases=1 r=5 x=0", ""),
+        (STARS + LOAD, "open load.end 1"),
+        (LOAD, "open load.end 1 2"),
+        (LOAD, "open load.end 1 1\nopen load.end 1 3"),
+        (STARS + "new load.twin bus1=mid.3.1.2.7 kv=12.47 kw=900 model=2 rneut=50", ""),
+        (STARS + "new reactor.earth bus1=end.4 phases=1 r=20 x=5", ""),
+        (LOAD + "edit load.end phases=1 kv=7.2 kw=300 bus1=end.1.4\nnew reactor.earth bus1=end.4 phases=1 r=2 x=1", ""),
+    ],
+)
+def test_loads_draw_as_their_model_growth_neutral_and_switch_say(opendss, master, body, after):
+    found = assert_as_written(opendss, master(body, after))
+    assert compare_with_opendss(found.scenario)[0].error_pu < 1e-4
+
+
+def test_a_floating_star_at_constant_power_is_close(opendss, master):
+    assert_as_written(opendss, master(STARS + "edit load.star model=1"), within_pu=0.001)
+
+
+def test_an_inverter_that_is_opened_is_no_device(imported):
+    roofs = "".join(f"new pvsystem.{name} bus1=end kv=12.47 kva=900 pmpp=900\n" for name in ("on", "off"))
+    assert list(imported(LOAD + roofs, "open pvsystem.off 1").scenario.devices.name) == ["pvsystem.on"]
+
+
+@pytest.mark.parametrize(
+    ("body", "after", "message"),
+    [
+        (LOAD + "edit load.end conn=delta", "open load.end 1 2", "load.end is open on only some of its conductors"),
+        (
+            LOAD + "".join(f"new load.s{n} bus1=end.{n}.4 phases=1 kv=7.2 kw=400 model=2\n" for n in (1, 2, 3)),
+            "",
+            "load.s1 carries current through end.4",
+        ),
+    ],
+)
+def test_a_load_that_cannot_be_modelled_is_refused_and_not_left_out(imported, body, after, message):
+    with pytest.raises(InputError, match=message):
+        imported(body, after)
+
+
+def test_a_year_needs_the_file_of_a_growth_shape(imported):
+    body = LOAD + "new growthshape.g npts=2 csvfile=growth.csv\nedit load.end growth=g\n"
+    assert imported(body).load_kw == pytest.approx(1500)
+    with pytest.raises(InputError, match=r"GrowthShapes need their files\. Not found: growth\.csv"):
+        imported(body, "set year=3")
+
+
 def test_taps_that_are_locked_after_a_series_are_its_last(opendss, master):
     path = master(REGULATOR.format("r"), "solve mode=daily number=3\nset controlmode=off")
     assert_as_written(opendss, path, "set mode=snapshot")

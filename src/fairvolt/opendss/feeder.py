@@ -7,6 +7,7 @@ from pathlib import Path
 
 from fairvolt.errors import InputError
 from fairvolt.opendss.engine import ITERATIONS, Engine
+from fairvolt.opendss.plain_loads import make_plain
 from fairvolt.opendss.script import Script
 from fairvolt.opendss.syntax import joined, quoted
 from fairvolt.units import KW_SHARE
@@ -39,6 +40,9 @@ class Feeder(Engine):
         if script.skipped_series and self._holds_a_control():
             script = self._read(hz, with_series=True)
             self._end_series()
+        if script.lacks_growth and self.dss.Solution.Year():
+            missing = ", ".join(script.missing_shapes)
+            raise InputError(f"{master}: it sets a Year, so its GrowthShapes need their files. Not found: {missing}")
         self.note("Files of shapes that were not found, and are not needed", script.missing_shapes)
         self.note("Commands that only show, write or run something, and are skipped", list(script.skipped))
         self.note("Coordinate files that were not found", script.missing_coordinates)
@@ -48,6 +52,7 @@ class Feeder(Engine):
         )
         for pattern in as_solar:
             self._turn_into_solar(pattern.lower())
+        make_plain(self)
         self._solve_as_shipped()
         self._load_coordinates(coordinates)
 

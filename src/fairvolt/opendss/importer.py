@@ -194,8 +194,6 @@ def _name_the_rest(feeder: Feeder) -> None:
     kinds = [*feeder.classes("TPDClass"), *feeder.classes("TPCClass"), *controls]
     disabled = [element.name for element in feeder.elements(*kinds, enabled=False)]
     feeder.note("Disabled, so left out", [name for name in disabled if name not in feeder.as_solar])
-    if feeder.dss.Solution.Year():
-        feeder.notes.append("Load growth is left out")
 
 
 def _buses(feeder: Feeder, wires: Wires, rows: Rows, loads: Array) -> Buses:

@@ -196,6 +196,10 @@ class Script:
         copy = self._staged(subject, source, name)
         return copy and joined([(source, copy), *rest])
 
+    @property
+    def lacks_growth(self) -> bool:
+        return any(kind == "growthshape" for kind, _ in self._without_data)
+
     def _staged(self, subject: tuple[str, str], source: str, name: str) -> str | None:
         if subject[0] in _SHAPES and not self._find(name):
             self.missing_shapes.append(as_typed(name))

@@ -12,6 +12,7 @@ from fairvolt.errors import InputError
 from fairvolt.grid.unbalanced.circuit import GROUND
 from fairvolt.opendss.engine import Element
 from fairvolt.opendss.feeder import Feeder
+from fairvolt.opendss.plain_loads import SHUNT_KINDS
 from fairvolt.units import Array
 
 PHASE_LEAST_PU = 0.3  # a node below this is a neutral
@@ -19,6 +20,7 @@ _PLAUSIBLE_PU = (0.6, 1.6)
 _METERS = (0.0, 1609.344, 304.8, 1000.0, 1.0, 0.3048, 0.0254, 0.01, 0.001)  # none, mi, kft, km, m, ft, in, cm, mm
 _USUAL_OHM_PER_M = 0.6e-3  # distribution lines have a third to three times this
 _OPEN_SIEMENS = 1e-10
+_STRAY_A = 0.5  # a dead line's capacitance lets less through a load
 
 
 @dataclass(frozen=True)
@@ -43,11 +45,12 @@ class Wires:
             for part in feeder.elements(*kinds)
         ]
         names, volts = np.array(feeder.node_names(), object), feeder.volts()
-        live = _energized(len(names), [(part, siemens) for part, siemens, *_ in found])
+        live = _energized(feeder, len(names), [(part, siemens) for part, siemens, *_ in found])
         self._renumber = np.append(np.where(live, np.cumsum(live) - 1, GROUND), GROUND)
         self._live = np.append(live, False)
         self.name = names[live]
         self.bus_name, self.bus = np.unique([name.rpartition(".")[0] for name in self.name], return_inverse=True)
+        self._refuse_power_on_dead_nodes(names)
         feeder.note("Not energized, so left out: nodes", list(names[~live]))
 
         given = {bus.Name().lower(): 1000 * bus.kVBase() for bus in feeder.buses()}
@@ -70,6 +73,19 @@ class Wires:
             for part, siemens, grounds, length_m in found
             if self._live[part.nodes].any()
         ]
+
+    def _refuse_power_on_dead_nodes(self, names: Array) -> None:
+        """Leaving out what OpenDSS feeds through other loads would give another feeder's voltages."""
+        feeder = self._feeder
+        for element in () if self._live[:-1].all() else feeder.elements(*SHUNT_KINDS):
+            nodes = element.nodes[0]
+            dead = nodes[(nodes >= 0) & ~self._live[nodes]]
+            amps = np.abs(np.array(feeder.dss.CktElement.Currents()).view(complex))[: len(nodes)]
+            if len(dead) and amps[np.isin(nodes, dead)].max() > _STRAY_A:
+                raise InputError(
+                    f"{feeder.master}: {element.name} carries current through {names[dead[0]]}, which only loads join "
+                    "to the feeder. Earth that node with a Reactor, or connect those loads between energized nodes"
+                )
 
     def __len__(self) -> int:
         return len(self.name)
@@ -157,11 +173,21 @@ def entries(parts: list[tuple[Array, Array]]) -> tuple[Array, Array]:
     return ends, values
 
 
-def _energized(count: int, parts: list[tuple[Element, Array]]) -> Array:
+def _energized(feeder: Feeder, count: int, parts: list[tuple[Element, Array]]) -> Array:
     ends, siemens = entries([(element.nodes, siemens) for element, siemens in parts])
     piece = pieces(ends[np.abs(siemens) > _OPEN_SIEMENS], count)
     sources = np.concatenate([element.nodes.ravel() for element, _ in parts if element.kind == "vsource"])
-    return np.isin(piece, piece[sources[sources >= 0]])
+    live = np.isin(piece, piece[sources[sources >= 0]])
+    if live.all():
+        return live
+    # A load's star point that is earthed through an impedance is joined to the sources by that load alone.
+    earthed = np.concatenate([element.nodes.ravel() for element, _ in parts if (element.nodes < 0).any()])
+    star_points = [
+        load.nodes[0, -1]
+        for load in feeder.elements(*SHUNT_KINDS)
+        if live[load.nodes[0, 0]] and feeder.dss.CktElement.NodeOrder()[-1] > 3
+    ]
+    return live | np.isin(piece, np.intersect1d(piece[star_points], piece[earthed[earthed >= 0]]))
 
 
 def pieces(pairs: Array, count: int) -> Array:

@@ -1,0 +1,94 @@
+"""Rewrites loads and generation as plain ones that do the same, so that nothing else need know of other kinds."""
+
+from collections.abc import Iterable
+
+from fairvolt.errors import InputError
+from fairvolt.opendss.engine import Engine
+from fairvolt.opendss.syntax import quoted
+
+SHUNT_KINDS = ("load", "generator", "pvsystem", "storage")
+_ADMITTANCE = 2  # OpenDSS's number for that LoadModel
+
+
+def make_plain(engine: Engine) -> None:
+    if engine.dss.Solution.LoadModel() == _ADMITTANCE:
+        for name in [element.name for element in engine.elements("load", "generator")]:
+            engine.command(f"edit {engine.in_command(name)} model=2")
+        engine.command("set loadmodel=powerflow")
+    if engine.dss.Solution.Year():
+        _apply_growth(engine)
+    _disable_opened(engine)
+    _close_floating_stars(engine)
+
+
+def _apply_growth(engine: Engine) -> None:
+    grown = _nominal_siemens(engine)
+    engine.command("set year=0")
+    for name, siemens in _nominal_siemens(engine).items():
+        engine.activate(name)
+        factor = grown[name] / siemens if siemens else 1
+        kw, kvar = factor * engine.number("kw"), engine.number("kvar")
+        kvar *= 1 if engine.number("model") in (6, 7) else factor
+        engine.command(f"edit {engine.in_command(name)} kw={kw} kvar={kvar}")
+
+
+def _nominal_siemens(engine: Engine) -> dict[str, float]:
+    """OpenDSS tells a load's growth only through its admittance, which it works out anew after an edit."""
+    for name, model in [(load.name, engine.text("model")) for load in engine.elements("load")]:
+        engine.command(f"edit {engine.in_command(name)} model={model}")
+    engine.dss.Solution.BuildYMatrix(1, True)
+    return {load.name: abs(engine.siemens()[0, 0]) for load in engine.elements("load")}
+
+
+def _disable_opened(engine: Engine) -> None:
+    """OpenDSS takes a load that is open on some of its phases for an impedance on the others."""
+    commands, active = [], engine.dss.CktElement
+    for element in engine.elements(*SHUNT_KINDS):
+        if not active.IsOpen(1, 0):
+            continue
+        closed = [phase for phase in range(element.phases) if not active.IsOpen(1, phase + 1)]
+        is_grounded_star = element.kind == "load" and engine.text("conn") == "wye" and element.nodes[0, -1] < 0
+        if closed and not (is_grounded_star and len(closed) < element.phases):
+            raise InputError(
+                f"{engine.master}: {element.name} is open on only some of its conductors, which fairvolt can model "
+                "only for a load in grounded wye. Open all of them, or define one on the phases that remain"
+            )
+        name, share = engine.in_command(element.name), len(closed) / element.phases
+        if closed:
+            kv = engine.number("kv") / (3**0.5 if len(closed) == 1 else 1)
+            power = f"kw={engine.number('kw') * share} kvar={engine.number('kvar') * share}"
+            rest = f"phases={len(closed)} bus1={_bus_with(engine, closed)} kv={kv} {power} model=2"
+            commands += [f"close {name} 1", f"edit {name} {rest}"]
+        else:
+            commands.append(f"disable {name}")
+    _change_wiring(engine, commands)
+
+
+def _close_floating_stars(engine: Engine) -> None:
+    """A star whose point touches nothing draws as a delta does. At constant power that point has no stable voltage."""
+    stars = {
+        star.name: star.nodes[0, -1]
+        for star in engine.elements(*SHUNT_KINDS)
+        if star.phases == 3 and star.nodes[0, -1] >= 0 and engine.text("conn") == "wye"
+    }
+    if not stars:
+        return
+    connected = engine.elements(*engine.classes("TPDClass"), *engine.classes("TPCClass"))
+    touched = {node for other in connected if other.name not in stars for node in other.nodes.ravel().tolist()}
+    commands = []
+    for name, point in stars.items():
+        if point not in touched:
+            engine.activate(name)
+            commands.append(f"edit {engine.in_command(name)} conn=delta bus1={_bus_with(engine, range(3))}")
+    _change_wiring(engine, commands)
+
+
+def _bus_with(engine: Engine, conductors: Iterable[int]) -> str:
+    """Of the active element, for a command."""
+    bus, nodes = engine.dss.CktElement.BusNames()[0].partition(".")[0], engine.dss.CktElement.NodeOrder()
+    return quoted(".".join([bus, *(str(nodes[conductor]) for conductor in conductors)]))
+
+
+def _change_wiring(engine: Engine, commands: list[str]) -> None:
+    for command in (*commands, "makebuslist") if commands else ():
+        engine.command(command)
