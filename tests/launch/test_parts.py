@@ -151,7 +151,7 @@ def test_a_part_goes_on_from_its_middle(tmp_path, monkeypatch):
 
 def test_a_comparison_in_parts_is_labelled(tmp_path):
     table = fairvolt.compare(feeder(duration_s=100), tmp_path, rules=["none", "central"], jobs=2, parts=2)
-    assert "voltage" in table.promises_broken["central"]
+    assert "voltage" in table.promises_unproven["central"] and table.promises_broken["central"] == ""
     assert "Approximate: simulated in 2 parts" in (tmp_path / "compare.html").read_text()
 
 

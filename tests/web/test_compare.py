@@ -27,7 +27,7 @@ def test_each_row_is_that_rules_own_simulation(compared, stormy):
     alone = fairvolt.simulate(stormy, control="ratio", jobs=1).summary
     figures = {key: figure for key, figure in table.loc["ratio"].items() if key in alone and key != "time_to_fair_s"}
     assert len(figures) >= 11 and figures == {key: alone[key] for key in figures}
-    words = dict.fromkeys(("regulators", "promises_excused", "promises_broken"), "")
+    words = dict.fromkeys(("regulators", "promises_excused", "promises_broken", "promises_unproven"), "")
     stored = pd.read_csv(folder / "compare.csv", index_col="rule", dtype=dict.fromkeys(words, str)).fillna(words)
     pd.testing.assert_frame_equal(stored, table, check_dtype=False)
 
@@ -36,6 +36,7 @@ def test_the_central_controller_keeps_the_promises_at_about_the_least_effort(com
     table, folder = compared
     central = json.loads((folder / "central" / "summary.json").read_text())
     assert table.loc["central", "promises_broken"] == "" and "voltage" in table.loc["none", "promises_broken"]
+    assert not table.promises_unproven.any()
     assert 0 < central["recovery_s"] < 3, "it knows nothing of the future, and its inverters must ramp"
     assert central["kvarh"] == pytest.approx(central["least"]["kvarh"], rel=0.1)
 
@@ -107,7 +108,7 @@ def test_the_command_prints_the_table_and_refuses_an_unknown_rule(stormy, tmp_pa
 def test_the_central_controller_stays_fair_through_a_step_too_small_to_be_a_shock(stormy):
     events = [{"at_s": 0, "kind": "solar", "to": 1.0}, {"at_s": 35, "kind": "source", "to": stormy.source_pu + 0.008}]
     row = fairvolt.compare(replace(with_events(stormy, events), duration_s=38), rules=["central"], jobs=1).iloc[0]
-    assert row["promises_broken"] == ""
+    assert row["promises_broken"] == row["promises_unproven"] == ""
 
 
 def printed_comparison(scenario, rules, tmp_path, capsys):

@@ -118,8 +118,8 @@ def _is_never_overdue(summary: Summary) -> bool:
     return summary["promises"]["voltage"]["kept"] and summary["recovery_s"] <= _DEADLINE_S and not summary["verdicts"]
 
 
-def promises_in(summary: Summary, *states: str) -> str:
-    return ", ".join(name for name, promise in summary["promises"].items() if promise["state"] in states)
+def promises_in(summary: Summary, state: str) -> str:
+    return ", ".join(name for name, promise in summary["promises"].items() if promise["state"] == state)
 
 
 def promises_text(summary: Summary) -> str:
@@ -184,8 +184,7 @@ def table_rows(summaries: Summaries) -> list[dict[str, Any]]:
         {"rule": name}
         | {column.key: column.value(summary) for column in COLUMNS}
         | {"ends_out_of_band": ends_out_of_band(summary), "regulators": summary["regulators"] or ""}
-        | {"promises_excused": promises_in(summary, "excused")}
-        | {"promises_broken": promises_in(summary, "broken", "unproven")}
+        | {f"promises_{state}": promises_in(summary, state) for state in ("excused", "broken", "unproven")}
         for name, summary in summaries.items()
     ]
 
