@@ -61,7 +61,9 @@ def judge_history(stretches, history, verdicts):
     world = stretches[0].world
     absent = {name for event in world.of_kind("enroll") for name in world.devices.index[world.selected(event)[1]]}
     absent.update(history.installed)
-    opening = stretches[0].enrolled[0] if world.is_pilot else ~world.devices.index.isin(absent)  # some fail the probe
+    opening = (
+        stretches[0].enrolled[0] if world.is_pilot else ~(world.devices.index.isin(absent) | world.bystander)
+    )  # some fail the probe
     asked = world.devices.index.isin(history.calls)
     for s in stretches:
         verdicts.forbid("physics", "no change unasked", s, (s.scale != 1) | (s.enrolled != opening), ~asked & s.listed)

@@ -10,6 +10,14 @@ PEAK_TO_PEAK = 0.05
 STEADY_PU_PER_S = 0.001 / 60
 
 
+def forced_reach(s, v_pu, doubt_pu):
+    """The ratios down to and up to which a promise forces it: to 0 if it would push away, on if its bus is out."""
+    low_pu, high_pu = s.world.band_pu
+    lowest = np.select([v_pu > high_pu - doubt_pu, v_pu >= 1 - doubt_pu], np.float32([-2, 0]), np.float32(2))
+    highest = np.select([v_pu < low_pu + doubt_pu, v_pu <= 1 + doubt_pu], np.float32([2, 0]), np.float32(-2))
+    return lowest, highest
+
+
 def judge_fallback(s, ratios, verdicts):
     if not s.world.has_radio:
         return
@@ -17,20 +25,25 @@ def judge_fallback(s, ratios, verdicts):
     answered = np.maximum(np.arange(len(s.tick))[:, None] - s.command_age_ticks, 0)
     as_read = s.faulty_sensor | (s.world.inverters("poll_s") > TICK_S)
     error_pu = np.take_along_axis(np.where(as_read, s.read_pu, s.v_pu), answered, axis=0) - 1
-    clear = abs(error_pu) > 5 * s.world.inverters("noise_pu") + s.world.inverters("step_pu")
+    doubt_pu = 5 * s.world.inverters("noise_pu") + s.world.inverters("step_pu")
+    clear = abs(error_pu) > doubt_pu
+    # The radio's log is of the latest tick, and a late command answers an earlier one.
+    knew = s.silent_ticks.astype(int) - (s.command_age_ticks.astype(int) - 1) >= SILENCE_TICKS
     for name, command in ("kW", s.cmd_kw), ("kvar", s.cmd_kvar):
         pushes = clear & (np.sign(error_pu) * command > s.rounding_kw)
         retreats = np.sign(error_pu) * (before(command) - command) >= 0.99 * s.step_kw
         shown = {name: command, "v_pu": error_pu + 1}
-        verdicts.forbid("fallback", "never away from 1.0 pu", s, pushes & ~retreats, alone & s.accepted, **shown)
+        verdicts.forbid("fallback", "never away from 1.0 pu", s, pushes & ~retreats, alone & knew & s.accepted, **shown)
 
     own_bus_pu = s.uncontrolled_pu[:, s.world.bus_of]
     steady = abs(own_bus_pu - own_bus_pu[np.maximum(np.arange(len(s.tick)) - 10, 0)]) < STEADY_PU_PER_S
-    settled = ticks_since(~(alone & steady)) > SETTLE_TICKS
+    settled = ticks_since(~(alone & steady & s.in_service) | (s.scale != before(s.scale))) > SETTLE_TICKS
+    lowest, highest = forced_reach(s, error_pu + 1, doubt_pu)
     swing, least, most = np.zeros(settled.shape, np.float32), np.inf, -np.inf
     for row in np.flatnonzero(settled.any(axis=1) | before(settled).any(axis=1)):
-        least = np.where(settled[row], np.minimum(least, ratios.point[row]), np.inf)
-        most = np.where(settled[row], np.maximum(most, ratios.point[row]), -np.inf)
+        ratio = ratios.point[row]
+        least = np.where(settled[row], np.clip(least, np.minimum(ratio, highest[row]), ratio), np.inf)
+        most = np.where(settled[row], np.clip(most, ratio, np.maximum(ratio, lowest[row])), -np.inf)
         swing[row] = np.maximum(most - least, 0)
     verdicts.note_most("fallback_peak_to_peak", float(swing.max()))
     verdicts.forbid("fallback", "steady after 20 s", s, swing >= PEAK_TO_PEAK, settled, peak_to_peak=swing)

@@ -19,8 +19,10 @@ def judge_physics(s, verdicts):
     kw, kvar = s.lagged_kw, np.clip(s.lagged_kvar, -s.own_kvar[-1], s.own_kvar[+1])
     room_kw = np.sqrt(np.maximum(s.kva**2 - kvar**2, 0))
     kw = np.where(s.solar, np.maximum(np.minimum(s.sun_kw + np.minimum(kw, 0), room_kw), 0), kw)
-    off_kw = np.maximum(abs(kw * s.enrolled - s.p_kw), abs(kvar * s.enrolled - s.q_kvar))
-    verdicts.forbid("physics", "output follows the command", s, ~(off_kw <= 10 * s.rounding_kw), off_kw=off_kw)
+    off_kw = np.maximum(abs(kw * s.connected - s.p_kw), abs(kvar * s.connected - s.q_kvar))
+    verdicts.forbid(
+        "physics", "output follows the command", s, ~(off_kw <= 10 * s.rounding_kw), s.in_service, off_kw=off_kw
+    )
 
     efficiency, first = world.column("efficiency"), s.listed.argmax(axis=0)
     drawn_kwh = np.cumsum(np.where(s.p_kw > 0, s.p_kw / efficiency, s.p_kw * efficiency), 0, float) * TICK_S / 3600

@@ -24,12 +24,13 @@ class Ratios:
         }
         self.headroom_kw = {sign: np.minimum(self.limit_kw, room / 2) for sign, room in self.room_kwh.items()}
         self.low, self.high = self.actual = self._span(0, 0)
-        if s.waiting_ticks:
+        if np.any(s.waiting_ticks):
             self.low, self.high = self._span(self._commanded_move(s.cmd_kw), self._commanded_move(s.cmd_kvar))
 
     def _commanded_move(self, command):
         """How far the command has lately moved. A polled inverter may not have begun to follow that."""
-        return command - command[np.maximum(np.arange(len(command)) - self.s.waiting_ticks - 1, 0)]
+        rows = np.arange(len(command)).reshape(-1, *[1] * (command.ndim - 1)) - self.s.waiting_ticks - 1
+        return command - np.take_along_axis(command, np.maximum(rows, 0), axis=0)
 
     def _span(self, coming_kw, coming_kvar):
         """The least and the greatest ratio, if kW and kvar may each be on by so much."""
@@ -38,7 +39,7 @@ class Ratios:
             * np.minimum(
                 self._furthest(sign, np.maximum(sign * coming_kw, 0)),
                 self._furthest_by_kvar(sign, np.maximum(sign * coming_kvar, 0)),
-            )
+            ).clip(np.where(self.s.in_service, np.float32(-np.inf), np.float32(2)))  # one that has tripped fits any
             for sign in (-1, +1)
         )
 
@@ -46,7 +47,8 @@ class Ratios:
         """How far toward `sign` the ratio can be, given the kvar."""
         share = (sign * self.s.q_kvar + coming_kvar + self.s.rounding_kw) / np.maximum(self.most_kvar, 1e-12)
         commanded = sign * self.s.cmd_kvar + self.s.rounding_kw >= self.most_kvar  # the lag never quite arrives
-        clipped = sign * self.s.q_kvar + self.s.rounding_kw >= self.s.own_kvar[sign]
+        clipped = sign * self.s.q_kvar + self.s.rounding_kw >= self.s.useful_kvar[sign]
+        clipped |= self.s.world.column("kvar_gain") <= 0  # such vars stand for no ratio
         return np.where((share >= 1) | clipped | (commanded & (share >= 1 - TOLERANCE)), 2, np.maximum(share, -1))
 
     def _furthest(self, sign, coming_kw):
@@ -69,7 +71,7 @@ class Ratios:
         """Whether twice this power, once commanded, could not expire and ramp down inside the charge that is left."""
         s = self.s
         kw = 2 * np.maximum(kw, s.step_kw)
-        lasts_s = 2 + TICK_S + s.world.settings["inverters"]["lag_s"] + kw / np.maximum(s.step_kw, 1e-12) * TICK_S / 2
+        lasts_s = 2 + TICK_S + s.world.inverters("lag_s") + kw / np.maximum(s.step_kw, 1e-12) * TICK_S / 2
         return (kw * lasts_s / 3600 >= self.room_kwh[sign]) & (sign * s.p_kw >= -s.rounding_kw)
 
     @cached_property
@@ -89,15 +91,20 @@ class Ratios:
         s = self.s
         solar_kw = np.minimum(s.sun_kw[rows], self.rated_kw[rows]) * (sign > 0)
         battery_kw = np.where(self._held_as_recorded[sign][rows], s.p_kw[rows], sign * self.limit_kw[rows])
-        kvar = sign * np.minimum(self.most_kvar[rows], s.own_kvar[sign][rows])
-        return np.where(s.solar, solar_kw, battery_kw), kvar
+        kvar = sign * np.minimum(self.most_kvar[rows], s.useful_kvar[sign][rows])
+        return self._in_service(rows, np.where(s.solar, solar_kw, battery_kw), kvar)
 
     def table(self, row, ratio):
         """The table's kW and kvar at one tick."""
         s, sign, size = self.s, 1 if ratio > 0 else -1, abs(ratio)
-        kvar = sign * np.minimum(min(size, 1) * self.most_kvar[row], s.own_kvar[sign][row])
+        kvar = sign * np.minimum(min(size, 1) * self.most_kvar[row], s.useful_kvar[sign][row])
         headroom_kw, reserve = self.headroom_kw[sign][row], max(size - 1, 0)
         limit_kw = self.limit_kw[row] * (self.room_kwh[sign][row] > 0)
         battery_kw = sign * (min(size, 1) * headroom_kw + reserve * (limit_kw - headroom_kw))
         solar_kw = np.minimum(s.sun_kw[row] * (1 - reserve * (sign < 0)), np.sqrt(s.kva[row] ** 2 - kvar**2))
-        return np.where(s.solar, solar_kw, battery_kw), kvar
+        return self._in_service(row, np.where(s.solar, solar_kw, battery_kw), kvar)
+
+    def _in_service(self, rows, kw, kvar):
+        """The others stay as recorded."""
+        s = self.s
+        return np.where(s.in_service[rows], kw, s.p_kw[rows]), np.where(s.in_service[rows], kvar, s.q_kvar[rows])

@@ -8,13 +8,13 @@ import numpy as np
 import pyarrow.feather as feather
 import pyarrow.parquet as parquet
 
-from .inverters import find_beats, lagged
+from .inverters import aimed_kvar, find_beats, lagged
 from .wires import BalancedWires
 from .world import TICK_S, World, ticks
 
 PUBLIC = ["v_pu", "cmd_kw", "cmd_kvar", "p_kw", "q_kvar", "soc", "epoch"]
 FLOAT_SIGNALS = ["read_pu", "scale", "soc_estimate", "total_kvar"]
-WHOLE_SIGNALS = ["enrolled", "running", "command_age_ticks", "silent_ticks", "messages"]
+WHOLE_SIGNALS = ["enrolled", "running", "command_age_ticks", "silent_ticks", "messages", "service"]
 BEFORE_JOINING = {"scale": 1, "soc_estimate": np.nan, "total_kvar": np.nan, "command_age_ticks": 255}
 LAGS_TO_SETTLE = 5
 LIFE_TICKS = SILENCE_TICKS = 20
@@ -28,7 +28,7 @@ def read_piece(path: Path):
     names = table["device"].slice(0, len(table) // len(tick)).to_pylist()
     columns = {name: table[name].to_numpy() for name in PUBLIC}
     for name in FLOAT_SIGNALS + WHOLE_SIGNALS:
-        raw = b"".join(signals[name].to_pylist())
+        raw = b"".join(signals[name].to_pylist()) if name in signals.column_names else bytes(len(table))
         columns[name] = np.frombuffer(raw, "<f4" if name in FLOAT_SIGNALS else f"<u{len(raw) // len(table)}")
     columns["switches"] = np.frombuffer(b"".join(signals["switches"].to_pylist()), "<i2")
     return tick, names, {name: column.reshape(len(tick), len(column) // len(tick)) for name, column in columns.items()}
@@ -63,6 +63,7 @@ class Stretch:
         self.world, self.tick = world, tick
         self.__dict__.update(columns)
         self.enrolled, self.running = self.enrolled.astype(bool), self.running.astype(bool)
+        self.in_service, self.connected = self.service == 0, self.enrolled | world.bystander
         self.battery, self.solar = world.is_kind("battery"), world.is_kind("solar")
         self.step_kw = world.column("ramp_kw_s") * np.float32(TICK_S)
         self.rounding_kw = 2e-5 * np.maximum(world.column("kva"), 1)
@@ -89,19 +90,31 @@ class Stretch:
     def own_kvar(self):
         """By sign: the inverter's own limit, beside its share of the rating."""
         limits = {+1: self.world.column("kvar_inject"), -1: self.world.column("kvar_absorb")}
-        return {
+        own = {
             sign: np.minimum(most, 1e9) * self.scale
             if np.isfinite(most).any()
             else np.broadcast_to(most, self.scale.shape)
             for sign, most in limits.items()
         }
+        if self.world.inverters("vars_fade"):
+            sun = self.sun_kw / np.maximum(self.kva, 1e-12)
+            faded_kvar = np.where(self.solar & (sun < 0.2), 0.44 * self.kva * sun / 0.2 * (sun >= 0.05), np.inf)
+            own = {sign: np.minimum(most, faded_kvar) for sign, most in own.items()}
+        return own
+
+    @cached_property
+    def useful_kvar(self):
+        """By sign: the most that it can give that way. A gain under 1 holds it as a limit would."""
+        gain = self.world.column("kvar_gain")
+        weak_kvar = np.where(gain < 1, 0.44 * self.kva * np.maximum(gain, 0), np.inf)
+        return {sign: np.minimum(most, weak_kvar) for sign, most in self.own_kvar.items()}
 
     @cached_property
     def _lagged(self):
         if self.world.is_pilot:
             return self.p_kw - self.neutral_kw, self.q_kvar
         beat = find_beats(self)
-        return lagged(self, self.cmd_kw, beat), lagged(self, self.cmd_kvar, beat)
+        return lagged(self, self.cmd_kw, beat), lagged(self, aimed_kvar(self), beat)
 
     lagged_kw = property(lambda self: self._lagged[0])
     lagged_kvar = property(lambda self: self._lagged[1])
@@ -134,7 +147,8 @@ class Stretch:
 
     @cached_property
     def neutral_kw(self):
-        return np.minimum(self.sun_kw, self.kva) * self.enrolled
+        """An inverter that has tripped stays so."""
+        return np.where(self.in_service, np.minimum(self.sun_kw, self.kva) * self.connected, self.p_kw * self.solar)
 
     @cached_property
     def uncontrolled_pu(self):

@@ -35,7 +35,11 @@ def judge_ramp(s, verdicts):
     restarted = s.accepted & (s.epoch != before(s.epoch, 0))
     waited = np.where(s.accepted & (previous >= 0), rows - previous, 1)
     row, column = np.nonzero(restarted)
-    age = s.command_age_ticks[row, column].astype(int) + ticks(s.world.inverters("poll_s")) - 1
+    age = (
+        s.command_age_ticks[row, column].astype(int)
+        + np.broadcast_to(ticks(s.world.inverters("poll_s")), s.step_kw.shape)[column]
+        - 1
+    )
     for name, command, output in ("kW", s.cmd_kw, s.lagged_kw), ("kvar", s.cmd_kvar, s.lagged_kvar):
         moved = abs(command - before(command))
         allowed = s.step_kw * waited + s.rounding_kw

@@ -11,8 +11,10 @@ import pytest
 from independent.cluster import fairvolt
 from independent.drills import NOON, SUN
 from independent.fairness import ratio_of_group
+from independent.fallback import judge_fallback
 from independent.history import History
 from independent.judge import judge, judge_region
+from independent.ratio import Ratios
 from independent.recording import read_stretches, region_files
 from independent.scenarios import write_scenario
 from independent.verdicts import SIX_PROMISES, Verdicts
@@ -43,6 +45,43 @@ def test_an_honest_record_keeps_and_exercises_every_promise(record):
     verdicts = judge(record)
     assert verdicts.breach_lines() == []
     assert {verdicts.state(promise) for promise in [*SIX_PROMISES, "epochs", "physics"]} == {"kept"}
+
+
+def fallback_after(record, doctor):
+    """Its breaches once `doctor` has changed the silent device."""
+    (s,), verdicts = read_stretches(record, region_files(record)[0]), Verdicts()
+    doctor(s, s.world.devices.index.get_loc(SILENCED))
+    judge_fallback(s, Ratios(s), verdicts)
+    return {rule for _, rule in verdicts.breaches}
+
+
+@pytest.mark.parametrize(("age_ticks", "rules"), [(1, {"never away from 1.0 pu"}), (2, set())])
+def test_a_late_command_is_judged_by_the_silence_that_it_knew_of(record, age_ticks, rules):
+    def doctor(s, column):
+        row = np.argmax(s.silent_ticks[:, column] == 20)
+        s.cmd_kvar[row - 1 : row + 1, column], s.command_age_ticks[row - 1 : row + 1, column] = 0.1, age_ticks
+
+    assert fallback_after(record, doctor) == rules
+
+
+@pytest.mark.parametrize(
+    ("v_pu", "to", "kept"),
+    [(1.0, 0, True), (1.02, 0, False), (1.0, 0.2, False), (1.06, -0.6, True), (1.02, -0.6, False)],
+)
+def test_a_silent_device_may_make_the_move_that_a_promise_forces(record, v_pu, to, kept):
+    def doctor(s, column):
+        s.q_kvar[:, column] = 0.44 * s.kva[:, column] * np.where(s.tick < 550, -0.3, to)
+        s.v_pu[545:, column], s.cmd_kvar[:, column] = v_pu, 0
+
+    assert fallback_after(record, doctor) == (set() if kept else {"steady after 20 s"})
+
+
+def test_a_new_rating_is_no_swing(record):
+    def doctor(s, column):
+        s.uncontrolled_pu = s.uncontrolled_pu  # as for a battery, whose rating moves no voltage
+        s.q_kvar[:, column], s.scale[550:, column] = -0.5, 0.5
+
+    assert fallback_after(record, doctor) == set()
 
 
 def put(column, name, rows, value):

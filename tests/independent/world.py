@@ -14,12 +14,12 @@ from scipy.sparse.linalg import splu
 
 TICK_S = 0.1
 NAMES = dict.fromkeys(["bus", "parent", "feeder", "device", "kind", "zone", "a", "b"], str)
-OPTIONAL = {"kw_min": 0, "kw_max": np.inf, "kvar_inject": np.inf, "kvar_absorb": np.inf}
+OPTIONAL = {"kw_min": 0, "kw_max": np.inf, "kvar_inject": np.inf, "kvar_absorb": np.inf, "kvar_gain": 1}
 WITHOUT_RADIO = ("none", "ieee1547", "local", "power_factor")
 
 
 def ticks(seconds):
-    return round(seconds / TICK_S)
+    return np.rint(seconds / TICK_S).astype(int) if np.ndim(seconds) else round(seconds / TICK_S)
 
 
 def json_lines(path):
@@ -67,7 +67,18 @@ class World:
         return self.devices[name].to_numpy(np.float32)
 
     def inverters(self, name):
-        return self.settings["inverters"].get(name, {"step_pu": 0, "poll_s": TICK_S, "dead_s": 0}.get(name))
+        """The common value, or each device's if some have their own."""
+        common = self.settings["inverters"].get(name, {"step_pu": 0, "poll_s": TICK_S, "dead_s": 0}.get(name))
+        return (
+            pd.to_numeric(self.devices[name], errors="coerce").fillna(common).to_numpy()
+            if name in self.devices
+            else common
+        )
+
+    @cached_property
+    def bystander(self):
+        """Its roof produces while it is not enrolled."""
+        return (self.devices.get("takes_part", pd.Series("", self.devices.index)) == "no").to_numpy()
 
     @property
     def band_pu(self):
