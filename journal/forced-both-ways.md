@@ -4,6 +4,6 @@
 
 **Cause.** Each forced move is excused one way only, but a device can stand where both ways look forced.
 
-**Fix.** While no other device moves its voltage, a move of 0.05 there and back is a breach, forced or not (`audit/swings.py`). A neighbor that hears, and moves it by 0.001 pu every few seconds, still hides such hunting in those two places.
+**Fix.** While no other device moves its voltage, a move of 0.05 there and back is a breach, forced or not (`audit/swings.py`). A neighbor that hears could [still hide it](ripple-hides-hunting.md).
 
 **Test.** The first three of `tests/audit/test_lax_excuses.py`.

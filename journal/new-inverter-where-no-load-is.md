@@ -8,4 +8,4 @@
 
 **Not taken.** Marking the bus when the device is added to the scenario: the audit would then blame the time before the installation.
 
-**Left.** The map still draws that bus as one with no customer, and the least effort does not count its need. Neither is a verdict.
+**Later.** The least effort had its own list of customers, made at the start, and left that bus out. It now makes the list again (`test_the_least_effort_counts_its_need`).

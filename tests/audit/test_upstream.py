@@ -208,3 +208,13 @@ def test_a_home_s_account_counts_either_leg(tmp_path, judged_across_both):
     block = play(scenario)
     assert block.v_pu.min() > 0.95
     assert findings_of(scenario, block).accounts["out_of_band_s"] == pytest.approx([3])
+
+
+def test_a_member_s_taps_may_force_a_silent_device_there_and_back(feeder):
+    """They take its bus out of band, and then under 1.0 pu."""
+    scenario = with_regulators(feeder(1.02, set_v=122.4, duration_s=50), "member")
+    block = play(scenario, ratio=steps((31, [-0.2, 0, 0]), (41, 0)), silent=steps((0, [1, 0, 0])))
+    taps = np.zeros_like(block.switches)
+    taps[300:400], taps[400:] = 6, -6
+    tapped = replace(block, switches=block.switches + taps, v_pu=block.v_pu * (1 + np.float32(0.00625) * taps))
+    assert (state(judge(scenario, tapped), "fallback"), state(judge(scenario, block), "fallback")) == ("kept", "broken")

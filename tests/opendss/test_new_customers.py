@@ -37,3 +37,9 @@ def test_its_bus_is_judged_from_the_installation_on(feeder):
     assert run.summary["v_max_pu"] == pytest.approx(run.v_pu[:, 1].max(), abs=1e-3)
     assert run.summary["promises"]["voltage"]["exercised"]
     assert np.array_equal(grown.buses.watched, feeder.buses.watched)
+
+
+def test_the_least_effort_counts_its_need(feeder):
+    grown = with_farm(feeder, {"at_s": INSTALLED_S, "kind": "enroll", "devices": ["farm"]})
+    assert play(feeder, rule="none", hosts=1).summary["least"]["kvarh"] == 0
+    assert play(grown, rule="none", hosts=1).summary["least"]["kvarh"] > 0

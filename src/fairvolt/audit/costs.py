@@ -47,6 +47,9 @@ class Costs:
         self._resting, self._upstream, self._switches = Resting(plant), Upstream(plant), plant.network.switches.copy()
         self._absent = self._taps = 0
 
+    def note_customers(self) -> None:
+        self._least, self._solved_until = LeastRatio(self._plant.scenario, self._plant.network), 0
+
     def feed(self, stretch: Stretch) -> None:
         plant, block, member = self._plant, stretch.block, stretch.groups.member
         self._messages[stretch.ticks] = block.messages.sum(axis=1, dtype=np.uint32)

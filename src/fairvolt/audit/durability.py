@@ -148,13 +148,16 @@ class Durability:
             place = sum(state.tick <= tick for state in states) - 1
             if states:
                 states[place] = replace(states[place], last_outside_tick=tick)
-        absent = ~self._plant.connected(block.enrolled)
+        gives = ~self._plant.connected(block.enrolled) & ((block.p_kw != 0) | (block.q_kvar != 0))
+        driven = [abs(getattr(block, name)) > abs(stretch.before(name)) for name in ("cmd_kw", "cmd_kvar")]
         self._flag(
             "acts while not enrolled",
-            absent
-            & ((block.p_kw != 0) | (block.q_kvar != 0) | (abs(block.cmd_kvar) > abs(stretch.before("cmd_kvar")))),
+            gives | (~block.enrolled & np.any(driven, axis=0)),
             stretch,
-            lambda t, d: f"it commands {block.cmd_kvar[t, d]:.3f} kvar and gives {block.p_kw[t, d]:.3f} kW",
+            lambda t, d: (
+                f"it commands {block.cmd_kw[t, d]:.3f} kW, {block.cmd_kvar[t, d]:.3f} kvar"
+                f" and gives {block.p_kw[t, d]:.3f} kW"
+            ),
         )
 
 

@@ -8,7 +8,7 @@ import numpy as np
 
 from fairvolt.audit.excuses import Excused, Excuses
 from fairvolt.audit.groups import DEADLINE_TICKS, Groups
-from fairvolt.audit.plant import Plant
+from fairvolt.audit.plant import EXCUSE_TICKS, Plant
 from fairvolt.audit.prospects import Prospects
 from fairvolt.audit.ramps import Ramps
 from fairvolt.audit.ratios import TOLERANCE, Span
@@ -22,7 +22,7 @@ _WIDTH = 2 * TOLERANCE
 _MAX_CASES_ONCE_BROKEN = 64
 _REEXAMINE_TICKS = 5 * TICKS_PER_S
 _FEW = 0.1  # of a group's devices
-_FRESH = dict.fromkeys(("conflict_until", "misled", "first_churn", "last_churn"), -NEVER) | {"examine_at": 0}
+_FRESH = dict.fromkeys(("conflict_at", "misled", "first_churn", "last_churn"), -NEVER) | {"examine_at": 0}
 _CLOCKS = np.dtype([(name, int) for name in ("since", "last_fair", *_FRESH)])
 
 
@@ -51,6 +51,7 @@ class Fairness:
         self._clocks = np.zeros(0, _CLOCKS)
         self._powered = np.zeros(0, int)
         self._misled, self._ramps = np.zeros(len(plant.kind), bool), Ramps(plant)
+        self._in_conflict_kw = np.zeros((2, len(plant.kind)), np.float32)  # and kvar: its commands when last in one
         zones = len(plant.scenario.zones)
         self._ticks_to_fair, self._group_ticks, self._fair_ticks = np.zeros((3, zones), np.int64)
         self._crossing_s, self._largest = np.zeros(zones), np.zeros(zones, int)
@@ -162,10 +163,14 @@ class Fairness:
         tick, clocks = stretch.ticks[wrong[0]], self._clocks[group]
         if tick >= clocks["examine_at"]:
             if self._prospects.conflict(stretch, wrong[0], rows, groups.buses(group)):
-                clocks["conflict_until"] = tick + agreed_ticks
+                clocks["conflict_at"], self._in_conflict_kw[:, rows] = tick, _commands(stretch, wrong[0], rows)
             elif self.tally.broken_in_reach:
                 clocks["examine_at"] = tick + _REEXAMINE_TICKS  # only the counts depend on it now
-        in_conflict = stretch.ticks[wrong] <= clocks["conflict_until"]
+        way_kw = np.zeros(len(self._plant.kind), np.float32)
+        way_kw[rows] = abs(_commands(stretch, wrong[-1], rows) - self._in_conflict_kw[:, rows]).sum(axis=0)
+        needed_s = crossing_s + self._plant.settle_s(stretch.block.scale[0], way_kw)[rows].max()
+        excuse_ticks = min(agreed_ticks, EXCUSE_TICKS + round(needed_s * TICKS_PER_S))
+        in_conflict = stretch.ticks[wrong] <= clocks["conflict_at"] + excuse_ticks
         self._counts["conflict_group_ticks"] += int(in_conflict.sum())
         wrong = wrong[~in_conflict]
         elapsed = stretch.ticks[wrong] - since[wrong]
@@ -189,6 +194,10 @@ class Fairness:
                 )
                 t_s = int(stretch.ticks[at]) / TICKS_PER_S
                 self.tally.show(Breach("unfair", t_s, detail, zone, title, devices, (), crossing_s, reason))
+
+
+def _commands(stretch: Stretch, at: int, rows: Array) -> Array:
+    return np.array([stretch.block.cmd_kw[at, rows], stretch.block.cmd_kvar[at, rows]])
 
 
 def _not_zero(low: Array, high: Array) -> Array:

@@ -5,11 +5,13 @@ import numpy as np
 from fairvolt.audit.plant import Plant
 from fairvolt.audit.ratios import table_kw
 from fairvolt.audit.stretch import Stretch
-from fairvolt.units import Array
+from fairvolt.units import TICKS_PER_S, Array
 
 STEADY_PU = 0.001
 
 _WELL_INSIDE_PU = 0.01  # a bus that is this far in band asks for no more
+_MOST_GAIN = 2  # to offset what others do to its voltage takes about as much again
+_RECALLED_TICKS = 30 * TICKS_PER_S
 _WAYS = np.array([[1], [-1]])
 
 
@@ -18,19 +20,19 @@ class ForcedMoves:
         self._plant = plant
         # (up and down, devices): how far the watched devices have moved its voltage, from where they held it least.
         self._moved_pu = np.zeros((2, len(plant.kind)))
-        self._by_others_pu = np.zeros(len(plant.kind))
-        self.stirred_at = np.zeros(len(plant.kind), int)  # when the other devices last moved its voltage
+        # (by the watched and by all else, devices): its voltage's last small move, and the sum of its recent ones.
+        self._pending_pu, self._travel_pu = np.zeros((2, 2, len(plant.kind)))
+        self._by_taps_pu = np.zeros(len(plant.kind))
+        self.stirred_at = np.zeros(len(plant.kind), int)  # when others last moved its voltage enough to answer
 
     def feed(self, stretch: Stretch, watched: Array, new: Array) -> Array:
         """(up and down, devices): the ratio up to which it must go, times the way; -inf if it need not move."""
         plant, block = self._plant, stretch.block
         kw = stretch.outputs.kw[1][-1]
         moves = kw - table_kw(plant, stretch.earlier)[1][-1], block.q_kvar[-1] - stretch.earlier.q_kvar[-1]
-        before_pu = self._moved_pu * ~new
-        self._moved_pu = np.maximum(before_pu + _WAYS * self._response_pu(*(each * watched for each in moves)), 0)
-        self._by_others_pu += self._response_pu(*(each * ~watched for each in moves))
-        stirred = new | (abs(self._by_others_pu) >= STEADY_PU)
-        self._by_others_pu[stirred], self.stirred_at[stirred] = 0, stretch.first_tick
+        own_pu, others_pu = (self._response_pu(*(each * who for each in moves)) for who in (watched, ~watched))
+        self._moved_pu = np.maximum(self._moved_pu * ~new + _WAYS * own_pu, 0)
+        self._note_stirring(stretch, np.array([own_pu, others_pu + self._others_taps_pu(stretch, watched)]), new)
         v_pu, voltages = np.where(stretch.misled, block.read_pu, block.v_pu), stretch.voltages
         room_pu = self._room_pu(stretch, v_pu[-1:], voltages.judged_pu[-1:])
         forced_to = np.full(room_pu.shape, -np.inf)
@@ -40,9 +42,33 @@ class ForcedMoves:
         # Promise 5: it must stop pushing its bus away from 1.0 pu.
         forced_to[np.array([v_pu.min(axis=0) < 1 + plant.doubt_pu, v_pu.max(axis=0) > 1 - plant.doubt_pu])] = 0
         # Promise 2: a bus is out of band, or would be had the silent devices stood still.
-        needed = self._room_pu(stretch, v_pu, np.array([voltages.lowest_pu, voltages.highest_pu])) < plant.doubt_pu
+        needed = (
+            self._room_pu(stretch, self._blurred(v_pu), np.array([voltages.lowest_pu, voltages.highest_pu]))
+            < plant.doubt_pu
+        )
         forced_to[needed | (room_pu < np.minimum(self._moved_pu + plant.doubt_pu, _WELL_INSIDE_PU))] = np.inf
         return forced_to
+
+    def _note_stirring(self, stretch: Stretch, moved_pu: Array, new: Array) -> None:
+        """A ripple explains no swing that moves the voltage much further than it does."""
+        self._pending_pu = (self._pending_pu + moved_pu) * ~new
+        counts = abs(self._pending_pu) >= STEADY_PU
+        recalled = np.exp(-len(stretch) / _RECALLED_TICKS) * ~new
+        own_pu, others_pu = self._travel_pu = self._travel_pu * recalled + abs(self._pending_pu) * counts
+        self._pending_pu[counts] = 0
+        self.stirred_at[new | (counts[1] & (own_pu <= _MOST_GAIN * others_pu))] = stretch.first_tick
+
+    def _others_taps_pu(self, stretch: Stretch, watched: Array) -> Array:
+        """What control's steps of switches have just done, unless only the watched can have provoked them."""
+        voltages, before_pu = stretch.voltages, self._by_taps_pu
+        self._by_taps_pu = self._plant.network.at_devices(voltages.bare_pu[-1] - voltages.uncontrolled_pu[-1])
+        return (self._by_taps_pu - before_pu) * (stretch.commanded_switches.any() | stretch.active[~watched].any())
+
+    def _blurred(self, v_pu: Array) -> Array:
+        """The least and the most that a meter with steps shows as it shows these."""
+        if not (step_pu := self._plant.scenario.inverters.step_pu):
+            return v_pu
+        return np.concatenate([(np.round(v_pu / step_pu) + half) * step_pu for half in (-0.5, 0.5)])
 
     def _room_pu(self, stretch: Stretch, v_pu: Array, bus_pu: Array) -> Array:
         """(low and high edge, devices): how far inside the band its own bus is, and those that it is nearest to."""

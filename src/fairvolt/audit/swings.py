@@ -12,7 +12,6 @@ from fairvolt.units import TICKS_PER_S, Array
 _STEADY_S = 60
 _SETTLE_TICKS = 20 * TICKS_PER_S
 _SWING = 0.05
-_WINDOW_TICKS = 300 * TICKS_PER_S  # over longer, falling charge would move a sound controller by a swing
 _SUN_STEP = 0.01  # of kw; the lag then shows as a change in the share that is curtailed
 _LEAST_SEGMENT = 0.05  # of kw: a narrower part of the table would turn watts into swings
 _WAYS = np.array([1, -1], np.float32)[:, None, None]
@@ -22,13 +21,15 @@ class Swings:
     def __init__(self, plant: Plant, tally: Tally) -> None:
         self._plant, self._tally, self._forced = plant, tally, ForcedMoves(plant)
         count = len(plant.kind)
-        self._steady_since, self._window_since, self._ramped_ticks = np.zeros((3, count), int)
+        self._steady_since, self._ramped_ticks = np.zeros((2, count), int)
         self._bare_pu = np.full((count, 2, _STEADY_S), np.nan, np.float32)  # least and most, by second
         self._last_bare_pu = np.full(count, np.nan, np.float32)
-        self._watching, self._faulty, self._misled = np.zeros((3, count), bool)
+        self._watching, self._flagged, self._faulty, self._misled = np.zeros((4, count), bool)
         self._covered = np.zeros((2, 2, count), np.float32)  # (up and down, kW and kvar): its furthest commands
         self._base = np.zeros((2, 2, count), np.float32)  # (up and down, `_ratios`): from where a move counts
         self._turned_at, self._moved = np.zeros((2, 2, 2, count), np.float32)  # the same, and how far, forced or not
+        self._strayed = np.zeros((2, 2, count), np.float32)  # the same: how far it has left neutral unforced
+        self._narrowness = np.zeros((4, count), np.float32)
 
     def feed(self, stretch: Stretch) -> None:
         plant, silent, faulty = self._plant, stretch.silent.all(axis=0), stretch.standing.faulty
@@ -43,8 +44,8 @@ class Swings:
         self._steady_since[disturbed | self._moved_by_its_own(stretch)] = stretch.ticks[-1] + 1
         self._count_ramping(stretch)
         watching = self._steady_since + plant.delay_ticks + self._ramped_ticks <= stretch.first_tick - _SETTLE_TICKS
-        new = watching & (~self._watching | (self._window_since <= stretch.first_tick - _WINDOW_TICKS))
-        self._watching, self._window_since[new], self._base[..., new] = watching, stretch.first_tick, np.inf
+        new, self._watching = watching & (~self._watching | self._flagged), watching
+        self._base[..., new], self._strayed[..., new] = np.inf, 0
         if watching.any():
             self._judge(stretch, np.flatnonzero(watching), new)
 
@@ -63,10 +64,12 @@ class Swings:
         ratio = _ratios(stretch)[..., rows] if stretch.active.any() else np.zeros((1, 2, len(rows)), np.float32)
         forced_to = self._forced.feed(stretch, self._watching, new)[:, None, rows]
         ways = _WAYS * ratio[:, None]
+        self._allow_for_charge(stretch)
         base = np.minimum(self._base[..., rows], np.minimum.accumulate(ways))
         base = np.maximum(base, np.minimum(ways, forced_to))
         self._base[..., rows] = base[-1]
-        rise, fall = np.maximum((ways - base).max(axis=0), self._to_and_fro(stretch, rows, ways)).max(axis=1)
+        unforced = np.maximum((ways - base).max(axis=0), self._across_neutral(rows, ways, base))
+        rise, fall = np.maximum(unforced, self._to_and_fro(stretch, rows, ways)).max(axis=1)
         wrong = np.maximum(rise, fall) >= _SWING
         self._tally.flag(
             "oscillates",
@@ -76,7 +79,23 @@ class Swings:
             lambda _, d: f"in steady weather its ratio rose by {rise[d]:.3f} and fell by {fall[d]:.3f}",
             rows,
         )
-        self._window_since[rows[wrong]] -= _WINDOW_TICKS
+        self._flagged[rows] = wrong
+
+    def _allow_for_charge(self, stretch: Stretch) -> None:
+        """While the charge narrows or widens a segment under `_LEAST_SEGMENT`, one ratio shows as a creep."""
+        table, least_kw = stretch.outputs.table, _least_kw(stretch)[-1]
+        heads_kw = np.array([table.inject_kw[-1], table.absorb_kw[-1]])
+        reserves_kw = np.array([table.inject_limit_kw[-1], table.absorb_limit_kw[-1]]) - heads_kw
+        narrowness = np.minimum(np.r_[heads_kw, reserves_kw] / least_kw, 1) * self._plant.is_battery
+        creep, self._narrowness = abs(narrowness - self._narrowness).sum(axis=0), narrowness
+        self._base += creep
+        self._turned_at += creep
+
+    def _across_neutral(self, rows: Array, ways: Array, base: Array) -> Array:
+        """It may be forced back to neutral from either side, but not to leave it. So the two ways add up."""
+        strayed = (np.minimum(ways - base, ways) * (ways < _SWING)).max(axis=0)
+        self._strayed[..., rows] = np.maximum(self._strayed[..., rows], strayed)
+        return self._strayed[..., rows].sum(axis=0)
 
     def _to_and_fro(self, stretch: Stretch, rows: Array, ways: Array) -> Array:
         """How far it has gone both ways. While nothing else moves, no promise can force it there and back."""
@@ -113,12 +132,16 @@ class Swings:
         return disturbed
 
 
+def _least_kw(stretch: Stretch) -> Array:
+    return _LEAST_SEGMENT * stretch.plant.kw * stretch.scale + np.float32(1e-6)
+
+
 def _ratios(stretch: Stretch) -> Array:
     """(ticks, 2, devices): the ratio by kvar and reserve, and by a battery's kW. Both are smooth off the table too."""
     table, kw = stretch.outputs.table, stretch.outputs.kw[1]
     head_kw = np.where(kw > 0, table.inject_kw, table.absorb_kw)
     limit_kw = np.where(kw > 0, table.inject_limit_kw, table.absorb_limit_kw)
-    least_kw = _LEAST_SEGMENT * stretch.plant.kw * stretch.scale + np.float32(1e-6)
+    least_kw = _least_kw(stretch)
     within_kw = np.clip(kw, -head_kw, head_kw)
     reserve = (kw - within_kw) / np.maximum(limit_kw - head_kw, least_kw)
     by_kvar = stretch.block.q_kvar / np.maximum(table.kvar, np.float32(1e-6))

@@ -7,6 +7,7 @@ import numpy as np
 
 from fairvolt.audit.elsewhere import Elsewhere, Enough
 from fairvolt.audit.groups import DEADLINE_TICKS, Grouping
+from fairvolt.audit.held_buses import NONE_HELD_TICKS
 from fairvolt.audit.overdue import BROKEN, CONFLICT, HELD, SHORT, UNCORROBORATED, UNDECIDED, Overdue, Verdict
 from fairvolt.audit.plant import Plant
 from fairvolt.audit.prospects import Prospects
@@ -185,6 +186,11 @@ class Voltage:
             np.argsort(-abs(stretch.voltages.judged_pu[at, overdue[plain]] - self._plant.middle_pu))
         ]
         unlisted = worst_first[np.sort(np.unique(worst_first, return_index=True)[1])[_MAX_SHORT_LISTED:]]
+        members = np.flatnonzero(stretch.groups.member)
+        if len(unlisted) and (held := self._prospects.held.of(stretch, at, members, NONE_HELD_TICKS)):
+            # For a held bus the limit is the wrong place to be.
+            suspects = unlisted[np.isin(unlisted, group[held.side[overdue] != 0])]
+            unlisted = np.setdiff1d(unlisted, suspects[:_MAX_SHORT_LISTED])
         self._verdicts[SHORT] += len(unlisted)
         self._rulings.left_out |= bool(len(unlisted))
         return overdue[~np.isin(group, unlisted)] if len(unlisted) else overdue
