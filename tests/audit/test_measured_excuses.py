@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from audit_runs import audit, broken, doctored, first_breach, judge, play, state, steps
+from audit_runs import audit, broken, doctored, feeder, first_breach, judge, load, play, state, steps
 from tiny_grids import event, fitted, tiny
 
 FIRST_SILENT = steps((0, [1, 0]))
@@ -90,3 +90,12 @@ def test_nothing_that_is_not_enrolled_may_be_driven(takes_part, column):
     block = play(line)
     assert broken(judge(line, block), "durability") == set()
     assert broken(judge(line, doctored(block, column, 2, 5, 0, -0.2)), "durability") == {"acts while not enrolled"}
+
+
+@pytest.mark.parametrize(("frames_are_lost", "verdict"), [(True, "excused"), (False, "broken")])
+def test_a_silence_of_the_rule_s_own_making_excuses_nobody_from_voltage(frames_are_lost, verdict):
+    """Every device hears a frame each 8 s. The group is short, and the first stays idle."""
+    line = feeder(load(2, 4.5), duration_s=40)
+    block = play(line, ratio=steps((0, [0, 2, 2, 2])), silent=lambda t_s: int(round(10 * t_s) % 80 != 5))
+    sent = block.transmissions * ((block.silent_ticks == 0) | frames_are_lost)
+    assert state(judge(line, replace(block, transmissions=sent)), "voltage") == verdict

@@ -27,12 +27,12 @@ class Answerable:
     def begin(self, stretch: Stretch, in_spell: Array) -> None:
         """A silent controller must aim by its own voltage, and a misled one must heed a reading at the other edge.
 
-        Silence counts only as a lapse, so that a rule that never talks gains nothing by it.
+        Silence counts only as a lapse in which frames were lost, so that a rule that seldom talks gains nothing by it.
         """
         groups, standing, tick = stretch.groups, stretch.standing, stretch.ticks[-1]
         silent_ticks = stretch.block.silent_ticks.max(axis=0)
         lapse = (silent_ticks >= SILENT_TICKS) & (silent_ticks <= min(_LONGEST_LAPSE_TICKS, stretch.first_tick - 3))
-        astray = lapse & stretch.talked_to & (groups.spread(groups.size, 0) > 1)
+        astray = lapse & stretch.talked_to & stretch.missed & (groups.spread(groups.size, 0) > 1)
         # A stretch is up to a second, and the cause may have ended at its start.
         self._astray_at[astray] = self._rerated_at[stretch.changed("scale")] = stretch.first_tick
         for side, opposed_at in self._opposed_at.items():

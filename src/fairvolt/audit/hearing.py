@@ -86,10 +86,20 @@ class Talk:
 
     def __init__(self, scenario: Scenario) -> None:
         count, (a, b) = len(scenario.devices), scenario.links.T
-        self._neighbors = csr_array((np.ones(2 * len(a), np.float32), (np.r_[a, b], np.r_[b, a])), shape=(count, count))
+        self._hearer, self._sender = np.r_[a, b], np.r_[b, a]
+        self._neighbors = csr_array((np.ones(2 * len(a), np.float32), (self._hearer, self._sender)), (count, count))
         self._last_sent = np.zeros(count, np.int64)
+
+    def missed(self, block: Block) -> Array:
+        """For each device, whether a neighbor has sent in its silence and before this block. Ask before `feed`."""
+        heard_at = block.first_tick - block.silent_ticks[0].astype(np.int64)
+        lost = self._last_sent[self._sender] > heard_at[self._hearer]
+        return np.bincount(self._hearer[lost], minlength=len(heard_at)) > 0
 
     def feed(self, block: Block) -> Array:
         """For each device, whether any of its neighbors has sent a frame in the last 10 s."""
-        self._last_sent[block.transmissions.any(axis=0)] = block.first_tick
+        sent = block.transmissions[::-1] > 0
+        self._last_sent = np.where(
+            sent.any(axis=0), block.first_tick + len(block) - 1 - sent.argmax(axis=0), self._last_sent
+        )
         return self._neighbors @ (block.first_tick - self._last_sent <= _STOPPED_TALKING_TICKS).astype(np.float32) > 0

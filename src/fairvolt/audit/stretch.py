@@ -52,6 +52,7 @@ class Stretch:
     voltages: Voltages
     delayed: Delayed | None
     talked_to: Array  # for each device: a neighbor has lately sent a frame
+    missed: Array  # for each device: a neighbor has sent one since it last heard any
     excuse_ticks: Array  # for each device: how long an excuse lasts once its cause is over
 
     def __len__(self) -> int:
