@@ -99,3 +99,14 @@ def test_a_silence_of_the_rule_s_own_making_excuses_nobody_from_voltage(frames_a
     block = play(line, ratio=steps((0, [0, 2, 2, 2])), silent=lambda t_s: int(round(10 * t_s) % 80 != 5))
     sent = block.transmissions * ((block.silent_ticks == 0) | frames_are_lost)
     assert state(judge(line, replace(block, transmissions=sent)), "voltage") == verdict
+
+
+@pytest.mark.parametrize(
+    ("late_ticks", "turns_at_s", "verdict"), [(0, 7.3, "broken"), (4, 7.3, "kept"), (4, 7.7, "broken")]
+)
+def test_silence_counts_from_when_a_host_that_was_behind_really_heard(late_ticks, turns_at_s, verdict):
+    line = feeder(load(0, 2), duration_s=12)
+    block = play(line, ratio=steps((0, -1), (turns_at_s, 0.2)), silent=steps((5, 1)))
+    assert block.silent_ticks[50:52, 0].tolist() == [0, 1]
+    block = doctored(block, "command_age_ticks", 4.9, 5.1, slice(None), 1 + late_ticks)
+    assert state(judge(line, block), "fallback") == verdict

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from .recording import SILENCE_TICKS, before, ticks_since
+from .recording import SILENCE_TICKS, before, last_true, ticks_since
 from .world import TICK_S
 
 SETTLE_TICKS = 200
@@ -28,7 +28,11 @@ def judge_fallback(s, ratios, verdicts):
     doubt_pu = 5 * s.world.inverters("noise_pu") + s.world.inverters("step_pu")
     clear = abs(error_pu) > doubt_pu
     # The radio's log is of the latest tick, and a late command answers an earlier one.
-    knew = s.silent_ticks.astype(int) - (s.command_age_ticks.astype(int) - 1) >= SILENCE_TICKS
+    # A host that is behind also dates what it hears too early.
+    late = s.command_age_ticks.astype(np.int32) - 1
+    heard = s.accepted & (s.silent_ticks < np.maximum(before(s.silent_ticks), 1))
+    heard_late = np.take_along_axis((late + s.silent_ticks) * heard, last_true(heard, 0), axis=0)
+    knew = s.silent_ticks - late - heard_late >= SILENCE_TICKS
     for name, command in ("kW", s.cmd_kw), ("kvar", s.cmd_kvar):
         pushes = clear & (np.sign(error_pu) * command > s.rounding_kw)
         retreats = np.sign(error_pu) * (before(command) - command) >= 0.99 * s.step_kw

@@ -64,6 +64,14 @@ def test_a_late_command_is_judged_by_the_silence_that_it_knew_of(record, age_tic
     assert fallback_after(record, doctor) == rules
 
 
+def test_a_host_that_was_behind_heard_later_than_its_log_says(record):
+    def doctor(s, column):
+        row = np.argmax(s.silent_ticks[:, column] == 20)
+        s.cmd_kvar[row - 1 : row + 3, column], s.command_age_ticks[row - 21 : row - 19, column] = 0.1, 4
+
+    assert fallback_after(record, doctor) == set()
+
+
 @pytest.mark.parametrize(
     ("v_pu", "to", "kept"),
     [(1.0, 0, True), (1.02, 0, False), (1.0, 0.2, False), (1.06, -0.6, True), (1.02, -0.6, False)],

@@ -26,6 +26,7 @@ class Fallback:
             cut_off = silent & (groups.spread(groups.size, 0) == 1) & (self._plant.kva > 0)
             self.tally.exercised = bool(len(rows) or cut_off.any())
         self._direction.feed(stretch, rows)
+        self._direction.note_hearing(stretch)
         self._swings.feed(stretch)
 
 
@@ -36,7 +37,16 @@ class _Direction:
         self._plant, self._tally = plant, tally
         self._caps = np.zeros((2, 2, 2, len(plant.kind)), np.float32)  # command or output; up or down; kW or kvar
         self._carried = np.zeros(len(plant.kind), bool)
+        self._heard_late_ticks = np.zeros(len(plant.kind), np.int32)
         self._follows = -np.expm1(-TICK_S / np.maximum(plant.own_lag_s, 1e-9))
+
+    def note_hearing(self, stretch: Stretch) -> None:
+        """A host that is behind dates a frame by the tick that it is working on, so its log overstates the silence."""
+        block = stretch.block
+        heard = stretch.accepted & (block.silent_ticks < np.maximum(stretch.before("silent_ticks"), 1))
+        late_ticks = block.command_age_ticks.astype(np.int32) - 1 + block.silent_ticks
+        for at in range(len(stretch)):
+            np.copyto(self._heard_late_ticks, late_ticks[at], where=heard[at])
 
     def feed(self, stretch: Stretch, rows: Array) -> None:
         carried = self._carried[rows]
@@ -49,7 +59,8 @@ class _Direction:
         v_pu = np.where(stretch.standing.faulty[rows], read_pu, stretch.before("v_pu")[:, rows])
         doubt_pu = plant.doubt_pu
         sides = np.stack([np.minimum(v_pu, read_pu) > 1 + doubt_pu, np.maximum(v_pu, read_pu) < 1 - doubt_pu], axis=1)
-        barred = (sides & stretch.silent[:, None, rows])[:, :, None]
+        alone = stretch.silent[:, rows] & (block.silent_ticks[:, rows] >= SILENT_TICKS + self._heard_late_ticks[rows])
+        barred = (sides & alone[:, None])[:, :, None]
 
         def ways(kw: Array, kvar: Array) -> Array:
             upward = np.stack([kw[:, rows], kvar[:, rows]], axis=1)
