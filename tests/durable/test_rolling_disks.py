@@ -22,7 +22,6 @@ def replace_disk(drill, host, disk="lost"):
 @pytest.mark.parametrize("hosts", [2, 3])
 @pytest.mark.parametrize("disk", ["lost", "old"])
 def test_a_change_that_waits_for_its_ramp_gets_its_lost_copies_again(hosts, disk):
-    """A host on an old disk cannot tell, so it announces no loss."""
     slow = replace(WORLD, devices=replace(WORLD.devices, ramp_kw_s=WORLD.devices.ramp_kw_s / 10))
     drill = Drill(slow, placed=np.arange(12) % hosts)
     drill.run(4.5)

@@ -17,6 +17,7 @@ from fairvolt.control.registry.rating import Rating
 from fairvolt.control.registry.records import Answer, Entry, Record, Request
 from fairvolt.control.registry.replicas import ReplicaStore
 from fairvolt.control.registry.replication import OwnerContext
+from fairvolt.control.registry.restarts import Restarts
 from fairvolt.control.registry.timers import BackgroundTimers
 from fairvolt.control.registry.transport import HostMail, Message, MessageType, Transport
 from fairvolt.control.rows import RowState
@@ -49,7 +50,7 @@ class Registry:
         self.replicas = ReplicaStore(self._answer_as_holder)
         self._start_seed = seed ^ nonce
         self._timers = BackgroundTimers(seed)
-        self._orphans = Orphans()
+        self._orphans, self._restarts = Orphans(), Restarts()
         self._owners: dict[int, RecordOwner] = {}  # by device id, as is all that outlives a change of rows
         self._busy: set[int] = set()
         self._answers: list[Answer] = []
@@ -96,6 +97,7 @@ class Registry:
         """What this host finds on disk of the copies that it holds for other hosts."""
         self.replicas.forget(holder := backup_holder(host))
         self.replicas.load(stored)
+        self._restarts.unannounced.add(host)
         for device, owners_host in self.replicas.homes(holder):
             self._orphans.note(host, holder, device, owners_host)
 
@@ -177,7 +179,8 @@ class Registry:
                 self._hear(row, message)
         self._announce_lost_copies(running)
         self._refill_backup_hosts(running)
-        for to_host, whole in self._orphans.step(self._tick, self._placement, self.replicas):
+        handed_on = self._orphans.step(self._tick, self._placement, self.replicas)
+        for to_host, whole in (*self._restarts.step(self._tick), *handed_on):
             self.transport.send_to_host(to_host, whole)
         for device in self._timers.checks(self._tick):
             self._check_copies(device)
@@ -232,7 +235,11 @@ class Registry:
         emptied = rows[columns.blank[rows] & (self.epochs.epoch[rows] > 1)]
         for device in self._ids[emptied].tolist():
             self._timers.announce_soon(self._tick, device)
-        self._tell_hosts_of_lost_copies(emptied, first=True)
+        hosts, restarts = self._placement.hosts, self._restarts
+        restarted = restarts.unannounced.intersection(hosts[rows[self.epochs.epoch[rows] > 1]].tolist())
+        restarts.unannounced.difference_update(hosts[rows].tolist())
+        for host in sorted(restarted.union(hosts[emptied].tolist())):
+            restarts.announce(self._tick, host, self._placement)
 
     def _hear(self, row: int, message: Message) -> None:
         device = int(self._ids[row])
@@ -260,9 +267,13 @@ class Registry:
             self._orphans.note(to_host, holder, message.device, message.served_host)
         elif message.kind == MessageType.COPIES_LOST:
             changed = sorted(self._owners.keys() & self._ids[self._placement.hosts == to_host].tolist())
-            self._timers.refill_at_once(self._tick, to_host, message.host, changed, is_repeat=not message.round)
+            if message.host in self._placement.backup_hosts(to_host):  # the next disk may go before any check is due
+                self._timers.refills += ((message.host, device) for device in changed)
             for device in changed:
                 self._doubt_copies(device)
+            self.transport.send_to_host(message.host, message.answer(MessageType.LOSS_HEARD, to_host))
+        elif message.kind == MessageType.LOSS_HEARD:
+            self._restarts.hear(to_host, message.host)
         elif message.device in self._owners and running[row := self._row(message.device)]:
             self._hear(row, message._replace(hops=0))
 
@@ -297,12 +308,6 @@ class Registry:
         rows = [row for row in map(self._row, self._timers.announcements(self._tick)) if running[row]]
         for device in self._ids[rows].tolist():
             self.transport.send(device, Message(MessageType.COPIES_LOST, device, round=self._tick % 256))
-        self._tell_hosts_of_lost_copies(rows, first=False)
-
-    def _tell_hosts_of_lost_copies(self, rows: Array | list[int], first: bool) -> None:
-        for host in sorted(set(self._placement.hosts[rows].tolist())):
-            for other in self._placement.backed_up_hosts(host):
-                self.transport.send_to_host(other, Message(MessageType.COPIES_LOST, 0, host=host, round=int(first)))
 
     def _refill_backup_hosts(self, running: Array) -> None:
         room = _REFILLS_PER_TICK

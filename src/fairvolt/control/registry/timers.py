@@ -18,7 +18,6 @@ class BackgroundTimers:
         self._due: dict[int, tuple[int, int]] = {}  # the tick, and the gap before it
         self._announcements: list[tuple[int, int]] = []
         self.refills: deque[tuple[int, int]] = deque()  # the host that gets a copy, and the device
-        self._refilled_tick: dict[tuple[int, int], int] = {}
 
     def check_soon(self, tick: int, device: int) -> None:
         if self._due.get(device, (0, 0))[1] != _FIRST_CHECK_TICKS:
@@ -26,13 +25,6 @@ class BackgroundTimers:
 
     def announce_soon(self, tick: int, device: int) -> None:
         heapq.heappush(self._announcements, (tick + self._spread(tick, device, _ANNOUNCE_TICKS), device))
-
-    def refill_at_once(self, tick: int, host: int, emptied_host: int, devices: list[int], is_repeat: bool) -> None:
-        """The next disk may be replaced before any check is due. A repeat stands in for a lost announcement."""
-        since_ticks = abs(tick - self._refilled_tick.get((host, emptied_host), -_LAST_CHECK_TICKS))
-        if not is_repeat or since_ticks > _ANNOUNCE_TICKS:
-            self._refilled_tick[host, emptied_host] = tick
-            self.refills += ((emptied_host, device) for device in devices)
 
     def checks(self, tick: int) -> list[int]:
         devices = []
