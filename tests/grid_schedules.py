@@ -15,15 +15,15 @@ from drill import Slam, village
 
 from fairvolt.cluster.grid_process import install, inverter_state
 from fairvolt.cluster.grid_process.backing import voters
+from fairvolt.cluster.grid_process.holders import holders_of, keepers_of
 from fairvolt.cluster.grid_process.inverter_state import InverterState
 from fairvolt.cluster.grid_process.part import Part
-from fairvolt.cluster.grid_process.recollection import keepers_of
 from fairvolt.commissioning.commission import commission
 from fairvolt.commissioning.placement import place
 from fairvolt.control.registry.placement import Placement, backup_holder
 from fairvolt.control.registry.records import Request
 from fairvolt.grid.simulator import Grid
-from fairvolt.host import shown
+from fairvolt.host import grid_copy, shown
 from fairvolt.host.api_messages import INSTALL_PATH
 from fairvolt.host.grid_copy import GridCopy
 from fairvolt.host.scripted_node import ScriptedNode
@@ -93,12 +93,12 @@ class GridMachine(Machine):
         scenario, self.waited_ticks = world.scenario, 0
         self.state = InverterState(self.data)
         self.part = Part(scenario, world.placed, [0], world.see_block, self.state.first_tick)
-        hosts = list(self.part.host_rows)
-        keepers, ids = keepers_of(hosts, len(world.disks)), range(len(scenario.devices), FIRST_ID_ELSEWHERE)
-        company = install.Company(voters(hosts, keepers), (), self.send)
+        holders, ids = holders_of(self.part, len(world.disks)), range(len(scenario.devices), FIRST_ID_ELSEWHERE)
+        company = install.Company(voters(list(holders), keepers_of(holders)), (), self.send, given_up=world.given_up)
         self.site = install.InstallApi(None, "", scenario, world.placed, ids, self.data / "joins.jsonl", (), company)
+        self.site._needs_mark = world.marking
         self.part.grow(self.site.poll())
-        self.state.begin(self.part, self.site.backing, self.send, keepers=keepers)
+        self.state.begin(self.part, self.site.backing, self.send, holders, world.given_up)
         self.recollection = self.state.recollection
 
     def step(self, arrived):
@@ -107,7 +107,7 @@ class GridMachine(Machine):
         self.site.tend(0)
         if joins := self.site.poll():
             self.part.grow(joins)
-        self.state.catch_up(bool(joins))
+        self.state.catch_up(self.site.origins(joins))
         self.waited_ticks += 1 if self.recollection.silent else WAIT_TICKS
         return dict(self.state.step()) if self.waited_ticks >= WAIT_TICKS else {}
 
@@ -137,7 +137,7 @@ class HostMachine(Machine):
             return None
         self.tick, measured = tick, self.copy.sound(GRID, measured, now_s)
         output = self.node.step(tick, 1.7e9 + now_s, measured)
-        self.copy.shown.note(measured, output.commands, bool(output.writes))
+        self.copy.shown.note(measured, output.commands)
         return output
 
 
@@ -158,6 +158,8 @@ class Elsewhere:
 
 class Schedule:
     """Each round has one fault of a disk, amid crashes. Then everything must come back as it was acknowledged."""
+
+    marking = False  # as if there were other grid processes to answer
 
     def __init__(self, seed, folder, others_late=False, hosts=None, hosts_elsewhere=0, stormy=False):
         """With `others_late` all hosts crash, and those with sound disks return after the grid process has begun.
@@ -181,7 +183,7 @@ class Schedule:
         rows = zip(devices.name.tolist(), devices.id.tolist(), self.placed.tolist(), devices.kva.tolist(), strict=True)
         self.devices = {name: self._device(id_, host, kva, True) for name, id_, host, kva in rows}
         self.installing, self.asking, self.contents = {}, {}, {}
-        self.recorded, self.forgetting = np.zeros(0), False
+        self.recorded, self.forgetting, self.given_up = np.zeros(0), False, ()
 
     @contextmanager
     def _started(self):
@@ -192,7 +194,7 @@ class Schedule:
     @contextmanager
     def _patched(self):
         with ExitStack() as patches:
-            for module in (ledger, shown, inverter_state):
+            for module in (ledger, shown, grid_copy, inverter_state):
                 patches.enter_context(mock.patch.object(module, "Saver", lambda *given: Saver(self.starting, *given)))
             patches.enter_context(mock.patch.multiple(install, JsonServer=mock.Mock(), _PATIENCE_S=0))
             patches.enter_context(mock.patch("fairvolt.saving.sync"))
@@ -237,6 +239,45 @@ class Schedule:
                 self._install("second")
             self._settle()
 
+    def restore_from_amid_a_change(self):
+        """The backup of a shared disk has the proposal. One of its two holders is the last to return."""
+        with self._started():
+            name, device = next(iter(self.devices.items()))
+            host, version = device["host"], device["version"]
+            self.asking[name] = Request("only", device["id"], "capacity", 1.5)
+            while not (old_records := self.machines[host].node.records()):
+                self._step()
+            for number in (GRID, host):
+                self._back_up(number)
+            while device["version"] == version:
+                self._step()
+            self._cut_power(away=[(host + 1) % len(self.hosts)], restored=(GRID, host), old_records=old_records)
+            self._settle()
+
+    def restore_after_starts(self, *absences):
+        """A shared disk is backed up. Power cuts follow, each without some hosts. The backup is put in at the last."""
+        with self._started():
+            for number in (GRID, 0):
+                self._back_up(number)
+            for away in absences[:-1]:
+                self._cut_power(away)
+                while not all("version" in state for state in self._states_on(0)):
+                    self._step()
+                self._wait(3)
+            self._cut_power(absences[-1], restored=(GRID, 0))
+            self._settle()
+
+    def _cut_power(self, away=(), restored=(), old_records=()):
+        for number in (GRID, *self.disks):
+            self._crash(number, 4 * WAIT_TICKS if number in away else 1)
+        for number in restored:
+            self._spoil(number, "old with a host", old_records)
+            self.forgetting = True
+        self._step()
+
+    def _states_on(self, host):
+        return [self.machines[host].node.status(each["id"]) for each in self.devices.values() if each["host"] == host]
+
     def restore_from_while_it_caught_up(self, fault):
         """A host has been down since that fault of the grid process's disk. Then as in `restore_after_one_change`."""
         with self._started():
@@ -249,7 +290,7 @@ class Schedule:
             self._spoil(GRID, fault, [])
             self.forgetting = True
             self._wait(150)
-            assert self.machines[GRID].recollection.memory
+            assert self.machines[GRID].recollection.silent
             old_records = self.machines[device["host"]].node.records()
             for number in hit:
                 self._back_up(number)
@@ -283,7 +324,7 @@ class Schedule:
             self._settle()
 
     def cut_power_after_a_change_was_given_up(self):
-        """It reached one other host of two."""
+        """It reached one other host of two. Returns the states on its host before the second is back."""
         with self._started():
             name, device = next(iter(self.devices.items()))
             self._crash((device["host"] + 1) % len(self.hosts), 10**6)
@@ -294,8 +335,10 @@ class Schedule:
             for number in list(self.machines):
                 self._crash(number, 1)
             self._wait(4 * WAIT_TICKS)
+            states = self._states_on(device["host"])
             self.back_at = dict.fromkeys(self.back_at, 0)
             self._settle()
+            return states
 
     def cut_power_without(self, missing):
         """These hosts have never run. Returns the states of the other hosts' devices."""
@@ -305,8 +348,18 @@ class Schedule:
             for number in list(self.machines):
                 self._crash(number, 1)
             self._wait(100)
-            present = [device for device in self.devices.values() if device["host"] not in missing]
-            return [self.machines[device["host"]].node.status(device["id"]) for device in present]
+            return [state for host in self.hosts if host not in missing for state in self._states_on(host)]
+
+    def restart_on_full_disks(self, times):
+        """Every host's disk is full, and one host starts again and again. Returns the states on it."""
+        with self._started():
+            for _ in range(times):
+                self._crash(0, 1)
+                self._step()
+                for host in self.hosts:
+                    self.machines[host].full = True
+                self._wait(6)
+            return self._states_on(0)
 
     def restore_an_installation_that_lost_its_id(self, later):
         """It reached no host. The grid process takes `later` others on empty data, and gets its old data back."""
@@ -524,3 +577,47 @@ class Schedule:
     def _device(id_, host, kva, enrolled):
         fresh = {"scale": 1, "version": 0, "start": (0, 0), "sent": False}
         return {"id": id_, "host": host, "kva": kva, "enrolled": enrolled, **fresh}
+
+
+class WildSchedule(Schedule):
+    """The backup is of any moment, and hosts stop or fill their disks around it. Some stay away after the power cut."""
+
+    def __init__(self, seed, folder):
+        hosts, elsewhere = random.Random(-seed).choice(((2, 0), (3, 0), (3, 0), (4, 0), (5, 0), (7, 0), (1, 3), (2, 3)))
+        super().__init__(seed, folder, hosts=hosts, hosts_elsewhere=elsewhere)
+        self.marking = seed % 3 > 0
+
+    def _round(self, fault):
+        pick, host = self.random, self.random.randrange(len(self.hosts))
+        fault = pick.choice((fault, "old with a host"))
+        hit = [host] if fault.startswith("a host") else [GRID, host] if fault.endswith("a host") else [GRID]
+        others = [number for number in self.disks if number != host]
+        self._work(pick.randint(5, 30))
+        self._trouble(host, others, pick.randint(0, 2))
+        old_records = self.disks[host].load([*range(1000), backup_holder(host)])
+        for number in hit:
+            self._back_up(number)
+        self._trouble(host, others, pick.randint(0, 3))
+        self._work(pick.choice((0, 3, 10, 30)))
+        away = pick.sample(others, pick.randint(0, min(len(others), 3)))
+        for number in {*hit, *pick.choice(([host], self.disks, self.disks))}:
+            self._crash(number, pick.choice((50, 4 * WAIT_TICKS)) if number in away else 1)
+        for number in hit:
+            self._spoil(number, fault, old_records)
+        self.done[fault] += 1
+        self.forgetting = True
+        self._trouble(host, others, pick.randint(0, 4))
+        for machine in self.machines.values():
+            machine.full = False
+        self._settle()
+
+    def _trouble(self, host, others, times):
+        pick = self.random
+        for _ in range(times):
+            other, down_ticks = pick.choice(others), pick.choice((1, 5, 100))
+            if pick.random() < 0.2 and (machine := self.machines.get(pick.choice((host, other, GRID)))):
+                machine.full = True
+            else:
+                for number in pick.choice(([other], [other], [host], [GRID], [GRID, host], list(self.machines))):
+                    self._crash(number, down_ticks if number == other else 1)
+            self._work(pick.choice((0, 2, 5, 12, 45)))

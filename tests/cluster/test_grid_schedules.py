@@ -1,9 +1,12 @@
+import numpy as np
 import pytest
-from grid_schedules import FAULTS, ChangeLost, EpochReused, Schedule
+from grid_schedules import FAULTS, EpochReused, Schedule, WildSchedule
 
 from fairvolt.cluster.grid_process.backing import Backing
+from fairvolt.cluster.grid_process.holders import holders_of
 from fairvolt.cluster.grid_process.part import Part
 from fairvolt.cluster.grid_process.recollection import Recollection
+from fairvolt.scenario.generate import harrowmere
 
 
 @pytest.mark.parametrize("seed", [*range(len(FAULTS)), 14, 30, 805, 1218])
@@ -15,6 +18,11 @@ def test_installations_and_changes_outlast_any_fault_of_one_disk(seed, tmp_path)
 @pytest.mark.parametrize("seed", [21011])
 def test_they_outlast_it_amid_further_crashes(seed, tmp_path):
     assert Schedule(seed, tmp_path, stormy=True).run()["acknowledged"]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_they_outlast_a_backup_of_any_moment_amid_absences_and_full_disks(seed, tmp_path):
+    assert WildSchedule(seed, tmp_path).run(rounds=1)["acknowledged"]
 
 
 @pytest.mark.parametrize("fault", ["lost with a host", "old with a host"])
@@ -32,7 +40,12 @@ def test_it_does_so_while_one_of_its_two_holders_is_away(tmp_path):
 
 
 def test_a_power_cut_brings_back_no_change_that_lacked_its_copies(tmp_path):
-    Schedule(0, tmp_path, hosts=3).cut_power_after_a_change_was_given_up()
+    states = Schedule(0, tmp_path, hosts=3).cut_power_after_a_change_was_given_up()
+    assert [state["state"] for state in states] == ["starting", *["enrolled"] * 6]  # the absent host may have had it
+
+
+def test_it_brings_back_one_that_a_backup_shows_as_a_mere_proposal(tmp_path):
+    Schedule(0, tmp_path, hosts=3).restore_from_amid_a_change()
 
 
 @pytest.mark.parametrize(("hosts", "installing"), [(4, False), (3, True)])
@@ -45,27 +58,52 @@ def test_nor_for_one_that_was_backed_up_while_the_grid_process_still_waited_for_
     Schedule(1, tmp_path, hosts=4).restore_from_while_it_caught_up(fault)
 
 
-@pytest.mark.xfail(strict=True, raises=ChangeLost, reason="it looks like a power cut that two hosts did not outlive")
-def test_nor_does_one_that_stopped_just_as_the_backup_was_made(tmp_path):
-    Schedule(0, tmp_path, hosts=4).restore_after_one_change(100, absent_ticks=0)
+@pytest.mark.parametrize(("hosts", "installing"), [(4, False), (3, True)])
+def test_nor_does_one_that_stopped_just_as_the_backup_was_made(hosts, installing, tmp_path):
+    Schedule(0, tmp_path, hosts=hosts).restore_after_one_change(100, absent_ticks=0, installing=installing)
 
 
 def test_an_epoch_stays_spent_on_a_backup_from_just_before_it(tmp_path):
     Schedule(0, tmp_path, hosts=3).restore_after_one_start(host_syncs=True)
 
 
-@pytest.mark.xfail(strict=True, raises=EpochReused, reason="a host uses an epoch before its own disk has it")
 def test_it_does_so_if_its_hosts_disk_is_slow(tmp_path):
     Schedule(0, tmp_path, hosts=3).restore_after_one_start(host_syncs=False)
 
 
-@pytest.mark.xfail(strict=True, raises=EpochReused, reason="nobody is left who knows its epochs or its tick")
 def test_it_does_so_if_a_grid_process_loses_its_disk_with_its_only_host(tmp_path):
     Schedule(900522, tmp_path, hosts=1, hosts_elsewhere=3).run()
 
 
-def test_a_cluster_that_began_with_half_its_hosts_goes_on_after_a_power_cut(tmp_path):
-    assert {state.get("epoch") for state in Schedule(0, tmp_path, hosts=4).cut_power_without({2, 3})} == {2}
+@pytest.mark.parametrize(("hosts", "absences"), [(3, [[], []]), (3, [[], [1]]), (3, [[1], []]), (4, [[1], [2]])])
+def test_it_does_so_on_a_shared_disk_from_before_a_power_cut(hosts, absences, tmp_path):
+    Schedule(0, tmp_path, hosts=hosts).restore_after_starts(*absences)
+
+
+@pytest.mark.xfail(strict=True, raises=EpochReused, reason="no disk that answers has seen the first power cut")
+def test_it_does_so_if_another_of_three_hosts_is_away_after_each_of_two_power_cuts(tmp_path):
+    Schedule(0, tmp_path, hosts=3).restore_after_starts([1], [2])
+
+
+def test_controllers_start_while_every_hosts_disk_is_full(tmp_path):
+    assert {state.get("epoch") for state in Schedule(0, tmp_path, hosts=3).restart_on_full_disks(20)} == {21}
+
+
+@pytest.mark.parametrize(
+    ("hosts", "missing", "given_up", "epoch"), [(3, {2}, (), 101), (4, {2, 3}, (), None), (4, {2, 3}, {2, 3}, 101)]
+)
+def test_a_cluster_goes_on_without_one_host_and_without_more_once_they_are_given_up(
+    hosts, missing, given_up, epoch, tmp_path
+):
+    schedule = Schedule(0, tmp_path, hosts=hosts)
+    schedule.given_up = given_up
+    assert {state.get("epoch") for state in schedule.cut_power_without(missing)} == {epoch}
+
+
+def test_only_its_backup_hosts_and_those_of_its_radio_mesh_can_hold_up_a_host():
+    world = harrowmere(36, seed=1, feeders=2)
+    part = Part(world, np.arange(36) % 6 * 2 + world.devices.zone, [0], lambda *_: None, 0)
+    assert holders_of(part, 12)[0] == {1, 2, 3, 4, 6, 8, 10}
 
 
 @pytest.mark.parametrize("later", [1, 2])

@@ -25,10 +25,11 @@ from fairvolt.control.registry.placement import Placement
 from fairvolt.control.settings import NOBODY
 from fairvolt.host.api_client import call
 from fairvolt.host.api_messages import INSTALL_PATH
+from fairvolt.host.grid_copy import GridCopy
 from fairvolt.scenario.join import Join, read_joins, with_device
-from fairvolt.wire.addresses import LOOPBACK
+from fairvolt.wire.addresses import LOOPBACK, grid_number
 from fairvolt.wire.datagram import Datagram, Kind
-from fairvolt.wire.ledger import Ledger, write_ledger
+from fairvolt.wire.ledger import Ledger, Superseded, write_ledger
 
 WORLD = village(24)
 BUS = str(WORLD.buses.name[WORLD.devices.bus[5]])
@@ -144,25 +145,67 @@ def test_two_grid_processes_never_give_out_one_name(site):
             stopping.set()
 
 
-class NameGivenTwice(AssertionError):
-    pass
+class Hosts:
+    """What five hosts keep for one grid process. It hears those that are `up`, in that order."""
+
+    def __init__(self, folder):
+        self.folder, self.up, self.verdicts, self.words = folder, [], [], []
+        self.copies = [self.start(host) for host in range(5)]
+
+    def start(self, host):
+        def send(to, kind, tick, rows):
+            self.words.append(Datagram(kind, host, to, 0, tick, len(rows), 0, rows.tobytes()))
+
+        return GridCopy(self.folder / str(host), [0], list, send, lambda: None)
+
+    def send(self, to, kind, tick, rows):
+        if kind == Kind.NAME:
+            self.verdicts += rows["verdict"].tolist()
+            return
+        try:
+            self.copies[to].hear(Datagram(kind, grid_number(0), to, 0, tick, len(rows), 0, rows.tobytes()), 0)
+        except Superseded:
+            self.copies[to].close()
+            self.copies[to] = self.start(to)
+
+    def call_free(self, api, name):
+        """One round of their words, and then another grid process's question."""
+        for host in self.up:
+            self.copies[host].tend(time.monotonic())
+            while self.words:
+                api.backing.hear(self.words.pop(0))
+        api.tend(0)
+        question = np.array([(1, digest(name), Verdict.ASKED)], NAME)
+        api.names.hear(Datagram(Kind.NAME, 9, 8, 0, 0, 1, 0, question.tobytes()))
+        return self.verdicts[-1] == Verdict.FREE
+
+    def close(self):
+        for copy in self.copies:
+            copy.close()
 
 
-@pytest.mark.xfail(strict=True, raises=NameGivenTwice, reason="what a late host gives back is not asked about again")
-def test_a_name_that_was_called_free_does_not_come_back_from_a_late_host(site, tmp_path):
-    sent = []
-    api = site(company=Company([0, 1, 2], [9], lambda to, kind, tick, rows: sent.append(rows)))
-    api.backing.settle([0, 1])  # its own disk is new, and the installation had reached only host 2
-    api.names.hear(
-        Datagram(Kind.NAME, 9, 8, 0, 0, 1, 0, np.array([(1, digest("barn"), Verdict.ASKED)], NAME).tobytes())
-    )
-    assert sent[-1]["verdict"] == Verdict.FREE
-    write_ledger(tmp_path / "late", [plan_join(WORLD, np.zeros(24, int), 24, ROOF).encode()])
-    with closing(Ledger(tmp_path / "late")) as late:
-        pieces = late.pieces(0, 1)
-    api.backing.hear(Datagram(Kind.LEDGER_PIECES, 2, 8, 0, 0, len(pieces), 0, pieces.tobytes()))
-    if api.poll():
-        raise NameGivenTwice
+@pytest.mark.parametrize("holder", ["a late host", "a late host, after another start", "an old disk"])
+def test_a_name_that_was_called_free_does_not_come_back(site, tmp_path, holder):
+    for host in range(5):
+        (tmp_path / str(host)).mkdir()
+    line = plan_join(WORLD, np.zeros(24, int), 24, ROOF).encode()
+    write_ledger(tmp_path / ("old" if holder == "an old disk" else "4/joins-0.jsonl"), [line])
+    with closing(Hosts(tmp_path)) as hosts:
+        api, hosts.up = site(company=(company := Company(range(5), [9], hosts.send))), [0, 1, 2, 3]
+        until(lambda: hosts.call_free(api, "barn"))
+        hosts.up = [4, 3, 2, 1, 0]
+        if holder != "a late host":
+            api.close()
+            hosts.close()
+            hosts.copies = list(map(hosts.start, range(5)))
+            api = site("old" if holder == "an old disk" else "joins.jsonl", company)
+        if holder == "an old disk":
+            assert call((LOOPBACK, api.port), "token", f"{INSTALL_PATH}/barn", None, 60)[0] == 503
+            with pytest.raises(Superseded):
+                until(lambda: hosts.call_free(api, "barn"))
+            api = site("old", company)
+        until(lambda: hosts.call_free(api, "barn") and all(map(api.backing.has_all_of, range(5))))
+        assert api.poll() == []
 
 
 LINES = [b"%d" % number * (90 * number) for number in range(1, 8)]

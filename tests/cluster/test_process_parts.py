@@ -106,8 +106,8 @@ def test_an_epoch_or_a_version_is_shown_and_obeyed_only_once_it_is_on_disk(tmp_p
     monkeypatch.setattr(nameplates, "save", lambda *what: disk_is_free.wait() and save(*what))
     blocks, state = [], InverterState(tmp_path)
     part = Part(load_scenario("noon:12"), np.zeros(12, int), [0], lambda _, block: blocks.append(block), 0)
-    state.begin(part, Mock(), None)
-    monkeypatch.setattr(state.recollection, "serve", lambda *_: {0})
+    state.begin(part, Mock(), None, {0: set()}, ())
+    monkeypatch.setattr(state.recollection, "may_show", lambda *_: np.ones(12, bool))
 
     def shown():
         return dict(state.step())[0][["epoch", "version"]][:2].tolist()

@@ -40,16 +40,6 @@ def test_a_measurement_that_has_gone_back_is_dropped_even_after_a_restart(tmp_pa
         assert shown.recalled()[["version", "scale"]][1].item() == (CUT.version, CUT.scale)
 
 
-def test_an_epoch_is_saved_as_spent_while_it_is_still_asked_for(tmp_path):
-    path = tmp_path / "inverters.npz"
-    with closing(Shown(path, lambda: None)) as shown:
-        measured, asking = see_cut(shown), np.zeros(1, COMMAND)
-        asking["device"], asking["action"], asking["epoch"] = 7, Action.START, 3
-        shown.note(measured, asking)
-        assert len(shown.sound(measured)) == 2
-    assert nameplates.load(path).nameplates["epoch"].tolist() == [2, 3]
-
-
 def test_a_version_counts_as_noted_only_once_the_disk_has_room(tmp_path, monkeypatch):
     attempts = []
 

@@ -10,6 +10,14 @@ def configure(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--wait-s", type=float, default=60, help="begin without hosts that have not answered by then (default: 60)"
     )
+    parser.add_argument(
+        "--give-up",
+        type=int,
+        nargs="+",
+        default=(),
+        metavar="HOST",
+        help="wait for nothing from these hosts, by number, although they may hold the only copies of a change",
+    )
     add_process_options(parser)
     parser.add_argument("--watch-fd", type=int, help=argparse.SUPPRESS)
 
@@ -22,5 +30,5 @@ def main(args: argparse.Namespace) -> int:
         from fairvolt.wire.folder import ClusterFolder
 
         folder = ClusterFolder(args.cluster, args.addresses)
-        process = GridProcess(folder, args.index, args.out, args.data, args.listen, args.watch_fd)
+        process = GridProcess(folder, args.index, args.out, args.data, args.listen, args.watch_fd, args.give_up)
         return process.serve(stop, args.wait_s)

@@ -9,12 +9,13 @@ import numpy as np
 from fairvolt.control.registry.records import Entry, Record
 from fairvolt.control.settings import NOBODY
 from fairvolt.host.shown import Shown
+from fairvolt.saving import Saver, log_failure
 from fairvolt.scenario.join import Join
 from fairvolt.units import Array
 from fairvolt.wire.addresses import grid_number
 from fairvolt.wire.datagram import Datagram, Kind
 from fairvolt.wire.endpoint import rows_of
-from fairvolt.wire.ledger import HELD, PIECE, Ledger
+from fairvolt.wire.ledger import HELD, MARK, PIECE, Ledger, read_ledger, write_ledger
 from fairvolt.wire.recall import RECALL, RECALLED, Source
 
 FROM_GRID = {Kind.RECALL: RECALL, Kind.LEDGER_HELD: HELD, Kind.LEDGER_PIECES: PIECE}
@@ -26,10 +27,12 @@ _TURN = 0.618  # the golden ratio spreads its multiples most evenly
 
 
 class _Site:
-    """One grid process's installations, as this host has them."""
+    """One grid process's installations and reserved epochs, as this host has them."""
 
-    def __init__(self, path: Path, saved: Callable[[], None]) -> None:
-        self.ledger = Ledger(path, saved)
+    def __init__(self, data: Path, grid: int, saved: Callable[[], None]) -> None:
+        self.ledger, path = Ledger(data / f"joins-{grid}.jsonl", saved), data / f"epochs-{grid}.jsonl"
+        self.epochs = max(map(int, read_ledger(path)), default=0)
+        self.epochs_saver = Saver(lambda epochs: write_ledger(path, [b"%d" % epochs]), self.epochs, log_failure, saved)
         self.theirs: np.void | None = None  # the grid process's last word on its own
         self.taken = 0
         self.told, self.told_s, self.alike = b"", -math.inf, False
@@ -53,7 +56,7 @@ class GridCopy:
             self.keep_for(grid)
 
     def keep_for(self, grid: int) -> None:
-        self._sites[grid_number(grid)] = _Site(self._data / f"joins-{grid}.jsonl", self._saved)
+        self._sites[grid_number(grid)] = _Site(self._data, grid, self._saved)
 
     def hear(self, datagram: Datagram, now_s: float) -> None:
         grid, site = datagram.sender, self._sites[datagram.sender]
@@ -83,6 +86,7 @@ class GridCopy:
     def tend(self, now_s: float) -> None:
         for grid, site in self._sites.items():
             held = site.ledger.held(site.theirs)
+            held["epochs"] = site.epochs_saver.saved
             if held.tobytes() != site.told or now_s - site.told_s >= (
                 _TELLING_GAP_S if site.alike else _REPEATING_GAP_S
             ):
@@ -95,16 +99,20 @@ class GridCopy:
         for site in self._sites.values():
             lines = site.ledger.lines[site.taken : site.taken + _JOINS_AT_ONCE]
             site.taken += len(lines)
-            joins += map(Join.decode, lines)
+            joins += (Join.decode(line) for line in lines if not line.startswith(MARK))
         return joins
 
     def close(self) -> None:
         self.shown.close()
         for site in self._sites.values():
             site.ledger.close()
+            site.epochs_saver.close()
 
     def _compare(self, grid: int, site: _Site, theirs: np.void) -> None:
         ledger, count, site.theirs = site.ledger, int(theirs["count"]), theirs
+        if theirs["epochs"] > site.epochs:
+            site.epochs = int(theirs["epochs"])
+            site.epochs_saver.offer(site.epochs)
         if ledger.begins_with(count, theirs["check"]):
             site.alike = count == len(ledger)
             if not site.alike:

@@ -18,7 +18,7 @@ from fairvolt.units import TICKS_PER_S, Array
 from fairvolt.wire.recall import RECALLED, Source
 
 _RISING = ("epoch", "version", "in_kwh", "out_kwh")
-SAVING_GAP_TICKS = 5 * TICKS_PER_S  # while no epoch or version changes
+_SAVING_GAP_TICKS = 5 * TICKS_PER_S  # while no epoch or version changes
 
 
 class Shown:
@@ -42,12 +42,8 @@ class Shown:
         self._sources[at] = Source.SEEN
         return measured
 
-    def note(self, measured: Array, commands: Array, wrote_records: bool = False) -> None:
-        """After each step. A measurement names the version in force, and the answer to it says what that holds.
-
-        The tick is saved with each copy of a record too: it shows that a disk from before that change is old.
-        An epoch is saved when it is asked for, since it is used as soon as it is shown.
-        """
+    def note(self, measured: Array, commands: Array) -> None:
+        """After each step. A measurement names the version in force, and the answer to it says what that holds."""
         newer = measured["version"] > self.rows["version"][self._places(measured["device"])]
         if newer.any():
             new = measured.compress(newer)
@@ -59,11 +55,8 @@ class Shown:
                 self.rows[name][at] = answers[name]
             self._changed |= len(answers) > 0
         self._ticks_unsaved += 1
-        asking = commands.compress(commands["action"] == Action.START.value)
-        if self._changed or wrote_records or len(asking) or self._ticks_unsaved >= SAVING_GAP_TICKS:
-            at, rows = self._places(asking["device"]), self.rows.copy()
-            rows["epoch"][at] = asking["epoch"]
-            self._saver.offer(rows)
+        if self._changed or self._ticks_unsaved >= _SAVING_GAP_TICKS:
+            self._saver.offer(self.rows.copy())
             self._changed, self._ticks_unsaved = False, 0
 
     def recalled(self) -> Array:

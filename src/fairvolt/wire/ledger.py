@@ -17,6 +17,7 @@ from fairvolt.saving import Saver, log_failure, set_aside, write_whole
 from fairvolt.units import Array
 
 FORMAT = 1
+MARK = b'{"start":'  # begins a line that is no installation
 _PIECE_BYTES = 256
 HELD = np.dtype(
     [
@@ -26,6 +27,7 @@ HELD = np.dtype(
         ("settled", "?"),  # from a grid process: it has all that was ever acknowledged
         ("answered_count", "<u4"),  # what the other said, if its lines are not these
         ("answered_check", "<u4"),
+        ("epochs", "<u4"),  # up to which a grid process reserves them, or a host has synced that
     ]
 )
 # A part of the line that turns one checksum into the next, so it fits in one place only, however late it comes.
@@ -48,7 +50,7 @@ class Ledger:
         self._path, self._checks = path, [0]
         self._unfinished: dict[int, dict[int, dict[int, bytes]]] = {}  # by the checksums before and after, and start
         self._lock = threading.Lock()
-        for line in _read(path):
+        for line in read_ledger(path):
             self._add(line)
         self._saver = Saver(self._save, len(self), log_failure, saved)
 
@@ -78,6 +80,13 @@ class Ledger:
         if theirs is not None and self.differs_from(theirs):
             held["answered_count"], held["answered_check"] = theirs["count"], theirs["check"]
         return held
+
+    def disowned(self) -> Array:
+        """The word of a longer, settled ledger that differs from any that begins with all these lines."""
+        word = self.held()
+        word["answered_count"], word["answered_check"] = word["count"], word["check"]
+        word["count"], word["settled"] = np.iinfo(np.uint32).max, True
+        return word
 
     def differs_from(self, theirs: np.void) -> bool:
         """Neither is the beginning of the other."""
@@ -141,7 +150,7 @@ def write_ledger(path: Path, lines: list[bytes]) -> None:
     write_whole(path, b"\n".join([*lines, seal, b""]))
 
 
-def _read(path: Path) -> list[bytes]:
+def read_ledger(path: Path) -> list[bytes]:
     try:
         *lines, last = path.read_bytes().removesuffix(b"\n").split(b"\n")
     except FileNotFoundError:

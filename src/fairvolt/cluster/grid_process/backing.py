@@ -1,14 +1,17 @@
 """Keeps a grid process's installations on its hosts' disks too, and gets them back from there.
 
 One counts once a majority of the hosts has synced it. A disk cannot tell that it is old, so after each start the
-process adds none, and denies none, until a majority has nothing that it lacks.
+process adds none, and denies none, until a majority has nothing that it lacks, and no other majority can have more.
+The same words carry its reservation of epochs.
 """
 
 import threading
 from collections.abc import Callable, Collection, Sequence
+from typing import NoReturn
 
 import numpy as np
 
+from fairvolt.cluster.grid_process.reservation import Reservation
 from fairvolt.units import Array
 from fairvolt.wire.datagram import Datagram, Kind
 from fairvolt.wire.endpoint import rows_of
@@ -25,11 +28,12 @@ def voters(hosts: Sequence[int], keepers: Sequence[int]) -> list[int]:
 class Backing:
     """For the simulator's loop, but any thread may read it and wait."""
 
-    def __init__(self, ledger: Ledger, hosts: Sequence[int], send: Send) -> None:
-        """Any host may keep a copy, but only those of `hosts` count."""
-        self.in_force = len(ledger)  # how many of the installations the simulator runs
+    def __init__(self, ledger: Ledger, hosts: Sequence[int], send: Send, given_up: Collection[int] = ()) -> None:
+        """Any host may keep a copy, but only those of `hosts` count. Nothing waits for those that are `given_up`."""
+        self.reservation = Reservation()
+        self.in_force = len(ledger)  # how many of its lines the simulator runs
         self.settled = not hosts
-        self._ledger, self._hosts, self._send = ledger, set(hosts), send
+        self._ledger, self._hosts, self._send, self._given_up = ledger, set(hosts), send, given_up
         self._majority = min(len(hosts) // 2 + 1, len(hosts))
         self._held: dict[int, np.void] = {}
         self._offered = ledger.synced
@@ -38,25 +42,27 @@ class Backing:
     def has_all_of(self, host: int) -> bool:
         return host in self._held and self._agrees(self._held[host])
 
-    def settle(self, witnesses: Collection[int]) -> None:
-        """It has all of these hosts, and their disks are sound."""
-        self.settled |= len(self._hosts.intersection(witnesses)) >= self._majority
-
     def hear(self, datagram: Datagram) -> None:
         host, ledger = datagram.sender, self._ledger
         if datagram.kind == Kind.LEDGER_HELD:
             self._held[host] = held = rows_of([datagram], HELD)[0]
+            self.reservation.hear(host, int(held["epochs"]))
             self._offer(host, held["count"])
             if not self.settled and ledger.differs_from(held) and self._is_outvoted:
-                ledger.give_way()
+                self._give_way()
         elif ledger.take(rows_of([datagram], PIECE)):
             self.in_force = len(ledger)
         else:
             return
-        answer = ledger.held(self._held.get(host))
-        answer["settled"] = self.settled
-        self._send(host, Kind.LEDGER_HELD, 0, answer)
+        self.settled = self.settled or self._has_all_acknowledged
+        self.tell(host)
         self._count()
+
+    def tell(self, host: int) -> None:
+        word = self._ledger.held(self._held.get(host))
+        word["settled"] = self.settled
+        word["epochs"] = self.reservation.wanted * (host in self._held)  # it says first what it had before
+        self._send(host, Kind.LEDGER_HELD, 0, word)
 
     def tend(self) -> None:
         """Hands on at once what has just been synced here. What is lost on the way, a host's next word asks for."""
@@ -82,9 +88,25 @@ class Backing:
         return [held for host, held in list(self._held.items()) if host in self._hosts]
 
     @property
+    def _has_all_acknowledged(self) -> bool:
+        """One host that agrees may have gone back with this disk, and made a majority with those that are unknown."""
+        agreeing = set(filter(self.has_all_of, self._hosts))
+        if len(agreeing) < self._majority:
+            return False
+        differing = {host for host, held in self._held.items() if self._ledger.differs_from(held)}
+        unknown = self._hosts.difference(agreeing, differing, self._given_up)
+        return not unknown or len(unknown) + 1 < self._majority
+
+    @property
     def _is_outvoted(self) -> bool:
         """No majority can have its lines, so they were never acknowledged."""
         return sum(map(self._ledger.differs_from, self._votes)) > len(self._hosts) - self._majority
+
+    def _give_way(self) -> NoReturn:
+        """Hosts with the same lines must too, or each start might take them from the quickest of those again."""
+        for host in self._held:
+            self._send(host, Kind.LEDGER_HELD, 0, self._ledger.disowned())
+        self._ledger.give_way()
 
     def _agrees(self, held: np.void) -> bool:
         return self._ledger.begins_with(held["count"], held["check"])

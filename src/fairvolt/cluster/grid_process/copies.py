@@ -20,13 +20,27 @@ def later_copies(copies: dict[int, Array], nameplates: Array) -> dict[int, Array
     return later
 
 
-def newest_on(count: int, hosts: list[Array]) -> Array:
+def choose(own: Array, others: list[Array], needed: int, silent: int) -> tuple[Array, Array]:
+    """The later copies to commit, and the devices that must wait for a `silent` holder.
+
+    A disk from a moment ago looks like a crash, so a change that has the `needed` copies is committed now. So is one
+    that the device's `own` host has lost. Any other was given up, unless the silent holder has it too.
+    """
+    newest = _newest_on(1, others)
+    lost = _after(newest, own)
+    taken = np.concatenate([lost, _after(_newest_on(needed, others) if needed else own, lost)])
+    unsure = _after(_newest_on(needed - silent, others), taken)["device"] if silent else np.zeros(0, int)
+    return taken[~np.isin(taken["device"], unsure)], unsure
+
+
+def _newest_on(count: int, hosts: list[Array]) -> Array:
     """For each device, the newest copy that so many of these hosts have reached."""
     rows = np.sort(np.concatenate([np.zeros(0, RECALLED), *hosts]), order=["device", "version"])[::-1]
     _, first, holders = np.unique(rows["device"], return_index=True, return_counts=True)
     return rows[first[holders >= count] + count - 1]
 
 
-def without(copies: Array, others: Array) -> Array:
-    keys = [rows["device"].astype(np.uint64) << np.uint64(32) | rows["version"] for rows in (copies, others)]
-    return copies[~np.isin(keys[0], keys[1])]
+def _after(copies: Array, others: Array) -> Array:
+    """Those that are newer than their device's among the others."""
+    _, ours, theirs = np.intersect1d(copies["device"], others["device"], return_indices=True)
+    return np.delete(copies, ours[copies["version"][ours] <= others["version"][theirs]])

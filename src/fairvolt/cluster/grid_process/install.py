@@ -1,9 +1,10 @@
 """Installing a device that was in no table. Wires and radio range are physics, so the grid process serves this."""
 
 import math
+import secrets
 import threading
 from bisect import bisect_right
-from collections.abc import Callable, Container, Sequence
+from collections.abc import Callable, Collection, Container, Sequence
 from dataclasses import dataclass
 from http import HTTPStatus
 from pathlib import Path
@@ -23,7 +24,7 @@ from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.tables import DEFAULT_EFFICIENCY, DEVICE_NUMBERS
 from fairvolt.scenario.tree import sums_along, tops
 from fairvolt.units import BATTERY, KINDS, KVAR_SHARE, SENSOR, Array
-from fairvolt.wire.ledger import Ledger
+from fairvolt.wire.ledger import MARK, Ledger
 
 JOINS_LIMIT = 1000
 
@@ -108,6 +109,7 @@ class Company:
     grids: Sequence[int] = ()
     send: Send = lambda *_: None
     wake: Callable[[], None] = lambda: None  # has the simulator's loop call `tend` soon
+    given_up: Collection[int] = ()  # hosts whose data nothing waits for
 
 
 class InstallApi:
@@ -129,10 +131,14 @@ class InstallApi:
         self._planned, self._hosts, self._ids, self._log, self._taken = scenario, hosts, ids, log, taken
         self._table_rows, self._polled = len(scenario.devices), 0
         self._joins: list[Join] = []
+        self._ends: list[int] = []  # for each of them, the length of the ledger with it
+        self._lines_read, self._mark_end = 0, math.inf
         self._digests: set[bytes] = set()
+        self._planned_here: set[bytes] = set()
         self._planning, self._reading = threading.RLock(), threading.Lock()  # the loop never waits for the first
         self._ledger = Ledger(log, company.wake if company.hosts else lambda: self.backing.tend())
-        self.backing = Backing(self._ledger, company.hosts, company.send)
+        self.backing = Backing(self._ledger, company.hosts, company.send, company.given_up)
+        self._needs_mark = bool(company.grids)
         self.names = Names(company.grids, self._verdict, company.send, company.wake)
         self._server = JsonServer(address, token, self._route)
         self.port = self._server.port
@@ -146,13 +152,21 @@ class InstallApi:
             return self._planned
 
     def tend(self, now_s: float) -> None:
+        if self._needs_mark and self.backing.settled:
+            self._mark()
         self.backing.tend()
         self.names.tend(now_s)
 
     def poll(self) -> list[Join]:
         """The installations that have come into force since the last call, or since the run began."""
         first, self._polled = self._polled, self.backing.in_force
-        return self._stored()[first : self._polled] if first < self._polled else []
+        if first == self._polled:
+            return []
+        return self._stored()[bisect_right(self._ends, first) : bisect_right(self._ends, self._polled)]
+
+    def origins(self, joins: Sequence[Join]) -> dict[int, bool]:
+        """By id, whether it was installed since this start."""
+        return {join.id: join.encode() in self._planned_here for join in joins}
 
     def close(self) -> None:
         self._server.close()
@@ -160,15 +174,24 @@ class InstallApi:
 
     def _stored(self) -> list[Join]:
         with self._reading:
-            for join in map(Join.decode, self._ledger.lines[len(self._joins) :]):
-                self._joins.append(join)
-                self._digests.add(digest(join.name))
+            for line in self._ledger.lines[self._lines_read :]:
+                self._lines_read += 1
+                if not line.startswith(MARK):
+                    self._joins.append(join := Join.decode(line))
+                    self._ends.append(self._lines_read)
+                    self._digests.add(digest(join.name))
             return self._joins.copy()
 
+    def _mark(self) -> None:
+        """Takes the next place in the ledger, so that no unacknowledged line from a late host or an old disk fits."""
+        count = len(self._ledger)
+        if self._ledger.append(b'%s"%s"}' % (MARK, secrets.token_hex(8).encode()), count):
+            self._needs_mark, self._mark_end = False, count + 1
+
     def _verdict(self, name: bytes) -> Verdict:
-        settled = self.backing.settled
+        is_marked = self.backing.safe >= self._mark_end
         self._stored()
-        return Verdict.TAKEN if name in self._digests else Verdict.FREE if settled else Verdict.UNSURE
+        return Verdict.TAKEN if name in self._digests else Verdict.FREE if is_marked else Verdict.UNSURE
 
     def _route(self, path: str, message: Json | None) -> Reply:
         if message is None and path.startswith(f"{INSTALL_PATH}/"):
@@ -185,7 +208,7 @@ class InstallApi:
         row = int(np.flatnonzero(scenario.devices.name == name)[0])
         if not _is_described(scenario, row, message):
             return refusal(HTTPStatus.CONFLICT, "a different device already has that name")
-        if not self.backing.wait_for(row + 1 - self._table_rows, _PATIENCE_S):
+        if row >= self._table_rows and not self.backing.wait_for(self._ends[row - self._table_rows], _PATIENCE_S):
             problem = self._ledger.problem
             return retry(f"cannot store the installation: {problem.strerror if problem else 'too few disks have it'}")
         devices, links = scenario.devices, scenario.links
@@ -201,6 +224,7 @@ class InstallApi:
         if not self.backing.settled:
             return retry(_CATCHING_UP)
         with self.names.holding(name, _PATIENCE_S) as verdict, self._planning:
+            lines = len(self._ledger)
             if name in (scenario := self.scenario).devices.name:
                 return None
             if verdict == Verdict.TAKEN:
@@ -213,14 +237,15 @@ class InstallApi:
             if not (free := self._ids[bisect_right(self._ids, last_id) :]):
                 return refusal(HTTPStatus.CONFLICT, "no id is left above the last `fleet_row` of devices.csv")
             join = plan_join(scenario, self._hosts, free[0], message)
-            return None if self._ledger.append(join.encode(), count) else retry(_CATCHING_UP)
+            self._planned_here.add(line := join.encode())
+            return None if self._ledger.append(line, lines) else retry(_CATCHING_UP)
 
     def _find(self, name: str) -> Reply:
         settled, table = self.backing.settled, slice(self._table_rows)
         hosts = self._hosts[table][self._planned.devices.name[table] == name].tolist()
         for number, join in enumerate(self._stored()):
             if join.name == name:
-                if number >= self.backing.in_force:
+                if self._ends[number] > self.backing.safe:
                     return retry("its installation is not stored yet")
                 hosts = [join.host]
         if hosts:

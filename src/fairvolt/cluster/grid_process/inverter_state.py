@@ -1,12 +1,13 @@
 """Steps a part of the grid so that no restart takes back a tick, an epoch or a version that a host has seen."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Mapping
 from functools import partial
 from pathlib import Path
 
 import numpy as np
 
 from fairvolt.cluster.grid_process.backing import Backing, Send
+from fairvolt.cluster.grid_process.holders import Holders
 from fairvolt.cluster.grid_process.part import Part
 from fairvolt.cluster.grid_process.recollection import Recollection, first_tick_after, whole_second_from
 from fairvolt.grid import nameplates
@@ -29,7 +30,13 @@ class InverterState:
         return self.found is not None and _HAS_LEDGER not in self.found.memory
 
     def begin(
-        self, part: Part, backing: Backing, send: Send, recorded_ticks: int = 0, keepers: Sequence[int] = ()
+        self,
+        part: Part,
+        backing: Backing,
+        send: Send,
+        holders: Holders,
+        given_up: Collection[int],
+        recorded_ticks: int = 0,
     ) -> None:
         """The part begins at `first_tick`, and has its installed devices."""
         self._part = part
@@ -37,16 +44,14 @@ class InverterState:
             part.restore(self.found)
         part.wait_for_disk()
         self._skip_to(whole_second_from(recorded_ticks))
-        self.recollection = Recollection(part, backing, send, self.found, self.tick, keepers)
+        self.recollection = Recollection(part, backing, send, holders, given_up)
         self._offered = part.urgent_state
         self._taken = part.state(self.tick - 1)
         self._saver = Saver(partial(nameplates.save, self._path), self._taken, log_failure)
 
-    def catch_up(self, grown: bool) -> None:
-        """Between any two ticks, and before the first. It may skip some."""
-        commits, reached_tick = self._part.commits, self.recollection.catch_up(grown)
-        if self._part.commits > commits:
-            log("caught_up", level="warning", devices=self._part.commits - commits)
+    def catch_up(self, added: Mapping[int, bool]) -> None:
+        """Between any two ticks, and before the first. It may skip some. See `Recollection.catch_up`."""
+        reached_tick = self.recollection.catch_up(added)
         self._skip_to(reached_tick - reached_tick % TICKS_PER_S)
         self.recollection.ask()
 
@@ -58,7 +63,7 @@ class InverterState:
             self._taken = saved
         measured = part.step(lag_s)
         self.tick, self._unsaved = self.tick + 1, True
-        yield from part.for_hosts(measured, self.recollection.serve(self.tick - 1, saved.tick))
+        yield from part.for_hosts(measured, self.recollection.may_show(measured, self.tick - 1, saved.tick))
         if part.urgent_state != self._offered or self.tick % TICKS_PER_S == 0:
             self._save()
 
@@ -75,6 +80,6 @@ class InverterState:
 
     def _save(self) -> None:
         state, self._offered = self._part.state(self.tick - 1), self._part.urgent_state
-        state.memory.update(self.recollection.memory | {_HAS_LEDGER: np.array(True)})
+        state.memory[_HAS_LEDGER] = np.array(True)
         self._saver.offer(state)
         self._unsaved = False

@@ -6,6 +6,7 @@ import os
 import subprocess
 import sys
 import time
+from collections.abc import Collection
 from contextlib import ExitStack
 from operator import attrgetter
 from pathlib import Path
@@ -14,12 +15,12 @@ import numpy as np
 
 from fairvolt.cluster.grid_process.backing import voters
 from fairvolt.cluster.grid_process.feed import Feed
+from fairvolt.cluster.grid_process.holders import holders_of, keepers_of
 from fairvolt.cluster.grid_process.install import Company, InstallApi
 from fairvolt.cluster.grid_process.inverter_state import InverterState
 from fairvolt.cluster.grid_process.names import NAME
 from fairvolt.cluster.grid_process.pace import PACE, Pace
 from fairvolt.cluster.grid_process.part import Part
-from fairvolt.cluster.grid_process.recollection import keepers_of
 from fairvolt.cluster.grid_process.record import close_record, open_record, recorded_end_tick
 from fairvolt.cluster.grid_process.recording import Brief
 from fairvolt.cluster.grid_process.timing import Timing
@@ -46,7 +47,7 @@ _RECORD_BACKLOG_S = 20  # past this the ticks wait for the disk, since a record 
 _MOST_ANSWERS_PER_DEVICE = 32  # between two ticks
 _CATCH_UP_GAP_S = TICK_S / 4  # hosts still get to answer while a grid that was held up makes good the time
 _END_OF_IDS = 0xFFFF0000  # where those of backup hosts begin
-_GRACE_S = 1.0  # for its hosts to answer, once another grid process has begun
+_GRACE_S = 1.0  # for its hosts to answer once another grid process has begun, and for their disks
 _FROM_HOST = {
     Kind.ANSWERS: ANSWER,
     Kind.UNHEARD: UNHEARD,
@@ -65,10 +66,13 @@ class GridProcess:
         data: Path | None = None,
         listen: str | None = None,
         watch_fd: int | None = None,
+        given_up: Collection[int] = (),
     ) -> None:
         self._plan = plan = folder.plan()
         if not 0 <= index < plan["grids"]:
             raise InputError(f"there is no grid process {index}: this cluster has 0 to {plan['grids'] - 1}")
+        for host in set(given_up).difference(range(plan["hosts"])):
+            raise InputError(f"there is no host {host}: this cluster has hosts 0 to {plan['hosts'] - 1}")
         addresses = folder.addresses()
         name, port = addresses.grids[index]
         self._folder, self._index, self._out = folder, index, out
@@ -80,7 +84,7 @@ class GridProcess:
             self._endpoint = Endpoint(grid_number(index), (listen or name, port), folder.key())
             self._held.callback(self._endpoint.close)
             self._start_recorder(watch_fd)
-            self._load(folder.claim_data("grid", index, data), watch_fd)
+            self._load(folder.claim_data("grid", index, data), watch_fd, given_up)
             for host in (*self._part.host_rows, *self._keepers):
                 self._endpoint.add_peer(host, addresses.hosts[host], _FROM_HOST)
             for number, address in others.items():
@@ -89,7 +93,7 @@ class GridProcess:
             self._held = self._held.pop_all()
         self._live_events, self._event_number = Tail(out / layout.EVENTS), len(self._scenario.events)
         self._answers: list[Datagram] = []
-        self._answer_rows = 0
+        self._answer_rows = self._waiting = 0
         self._heard: set[int] = set()
 
     def _start_recorder(self, watch_fd: int | None) -> None:
@@ -103,7 +107,7 @@ class GridProcess:
         self._feed = Feed(self._recorder.stdin, _RECORD_BACKLOG_S * (len(self._numbers) + 1))
         self._held.callback(self._feed.close)
 
-    def _load(self, data: Path, watch_fd: int | None) -> None:
+    def _load(self, data: Path, watch_fd: int | None, given_up: Collection[int]) -> None:
         folder, index, out = self._folder, self._index, self._out
         self._scenario = scenario = load_scenario(folder.scenario_path)
         self._state = state = InverterState(data)
@@ -120,8 +124,9 @@ class GridProcess:
         self._feed.put(Brief(index, out, dict(part.regions), watch_fd, (scenario, folder) if index == 0 else None))
 
         ids = range(int(scenario.devices.id[-1]) + 1 + index, _END_OF_IDS, self._plan["grids"])
-        self._keepers = keepers = keepers_of(hosts, self._plan["hosts"])
-        company = Company(voters(hosts, keepers), self._others, self._endpoint.send, self._endpoint.wake)
+        self._keepers = keepers_of(holders := holders_of(part, self._plan["hosts"]))
+        send = self._endpoint.send
+        company = Company(voters(hosts, self._keepers), self._others, send, self._endpoint.wake, given_up)
         with listening(address):
             self._site = InstallApi(
                 address, folder.token(), own, part.hosts_of(own), ids, data / layout.JOINS, placement, company
@@ -129,7 +134,7 @@ class GridProcess:
         self._held.callback(self._site.close)
         self._install()
         recorded_ticks = recorded_end_tick(out, list(part.regions.values()))
-        state.begin(part, self._site.backing, self._endpoint.send, recorded_ticks, keepers)
+        state.begin(part, self._site.backing, send, holders, given_up, recorded_ticks)
         self._held.callback(state.close)
         self._recollection, self._hearing = state.recollection, HearingLog(resumed=self._tick > 0)
 
@@ -172,7 +177,7 @@ class GridProcess:
 
     def _gather(self, stop: Stop, until_s: float) -> None:
         """Catch up with the hosts, and then wait for the other grid processes, unless one of those has begun."""
-        silent = self._recollection.silent
+        silent, answered_s = self._recollection.silent, math.inf
         while not stop.asked:
             self._endpoint.greet_silent()
             begun, turn_ends_s = self._pace.origin_s is not None, time.monotonic() + TICK_S
@@ -180,13 +185,15 @@ class GridProcess:
                 self._receive(turn_ends_s)
             self._catch_up()
             silent = self._recollection.silent
+            answered_s = math.inf if silent else min(answered_s, turn_ends_s)
+            ready = not silent and (self._recollection.has_reserved or turn_ends_s >= answered_s + _GRACE_S)
             overdue = turn_ends_s >= until_s
-            if (not silent and self._pace.others_ready) or overdue:
+            if (ready and self._pace.others_ready) or overdue:
                 self._pace.begin(self._tick, time.monotonic() + TICK_S)
-            if not silent or overdue:
+            if ready or overdue:
                 self._tell_pace()
             if self._pace.origin_s is not None:
-                if not silent or overdue:
+                if ready or overdue:
                     break
                 until_s = min(until_s, turn_ends_s + _GRACE_S)
         if (origin_s := self._pace.origin_s) is not None:
@@ -243,12 +250,15 @@ class GridProcess:
         silent_hosts, self._heard = len(self._part.host_rows) - len(self._heard), set()
         progress = {"tick": self._tick, "origin_monotonic_s": self._pace.origin_s, "silent_hosts": silent_hosts}
         log("progress", **progress, **self._timing.counts())
+        if (waiting := self._recollection.waiting) != self._waiting:
+            self._waiting = waiting
+            log("waiting_for_copies", level="warning", devices=waiting, silent_hosts=self._recollection.silent[:100])
 
     def _tell_pace(self) -> None:
         for other in self._others:
             self._endpoint.send(other, Kind.PACE, 0, self._pace.word(time.monotonic()))
 
-    def _install(self) -> bool:
+    def _install(self) -> dict[int, bool]:
         if joins := self._site.poll():
             grown = self._part.grow(joins)
             self._feed.put("joins", joins)
@@ -256,7 +266,7 @@ class GridProcess:
                 self._feed.put("widen", number, self._part.regions[number])
             for join in joins:
                 log("installed", device=join.name, host=join.host)
-        return bool(joins)
+        return self._site.origins(joins)
 
     def _catch_up(self) -> bool:
         """With new installations, and with whatever hosts know that this process does not. True if it skips ticks."""

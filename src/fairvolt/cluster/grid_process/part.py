@@ -1,7 +1,7 @@
 """The regions that one grid process simulates, as one set of devices that it sorts to and from their hosts."""
 
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
 from functools import partial
 
@@ -121,9 +121,11 @@ class Part:
     def step(self, lag_s: float = 0.0) -> Array:
         return _joined([grid.step(lag_s) for grid in self._grids.values()])
 
-    def for_hosts(self, measured: Array, hosts: Iterable[int]) -> Iterator[tuple[int, Array]]:
-        for host in hosts:
-            yield host, measured.take(self.host_rows[host])
+    def for_hosts(self, measured: Array, shown: Array) -> Iterator[tuple[int, Array]]:
+        all_shown = shown.all()
+        for host, own in self.host_rows.items():
+            if len(rows := own if all_shown else own[shown[own]]):
+                yield host, measured.take(rows)
 
     def close(self) -> None:
         for grid in self._grids.values():

@@ -1,31 +1,28 @@
 """Gets back from the hosts whatever this process has shown them, and its own disk has lost.
 
-A device's own host knows exactly what that was. But one that has restarted may have shared the lost disk, so then the
-copies of the record on other hosts count too: the last acknowledged change, or a later one that was never answered.
+A host that has run on knows exactly what that was. One that has restarted may have shared the lost disk, and nothing
+can show that it did not. So its devices go by the copies of their records, and skip every epoch that was reserved.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Collection, Mapping
 
 import numpy as np
 
 from fairvolt.cluster.grid_process.backing import Backing, Send
-from fairvolt.cluster.grid_process.copies import later_copies, newest_on, without
+from fairvolt.cluster.grid_process.copies import choose, later_copies
+from fairvolt.cluster.grid_process.holders import Holders, keepers_of
 from fairvolt.cluster.grid_process.part import Part
-from fairvolt.control.registry.placement import OTHER_COPIES, Placement
-from fairvolt.control.registry.records import VERSIONS_PER_EPOCH
-from fairvolt.grid.lasting import Memory
+from fairvolt.control.registry.placement import OTHER_COPIES
 from fairvolt.grid.nameplates import Saved
-from fairvolt.host.shown import SAVING_GAP_TICKS
+from fairvolt.logs import log
 from fairvolt.units import TICKS_PER_S, Array
 from fairvolt.wire.datagram import Datagram, Kind
 from fairvolt.wire.endpoint import rows_of
 from fairvolt.wire.recall import RECALL, RECALLED, Source
 
-_ORDINARY_LOSS_TICKS = 2 * TICKS_PER_S  # a crash takes back the second that was being saved, and the present one
-_SLACK_TICKS = SAVING_GAP_TICKS + _ORDINARY_LOSS_TICKS  # between the disks of two that stopped together
-_SPARE_EPOCHS = 10
-_SURE_UNTIL, _GONE_BACK, _CLEARED = "sure_until_tick", "gone_back", "cleared_hosts"  # in the saved memory
+# In place of the tick that must have been saved before a device is measured.
+_AT_ONCE, _NEXT_TICK, _UNDECIDED = -1, 2**62, 2**62 + 1
 
 
 def whole_second_from(tick: int) -> int:
@@ -36,67 +33,52 @@ def first_tick_after(found: Saved | None) -> int:
     return whole_second_from(found.tick + 1) if found else 0
 
 
-def keepers_of(hosts: Sequence[int], count: int) -> list[int]:
-    """The hosts of other grid processes that hold copies for these, in a cluster of `count`."""
-    cluster = Placement(np.zeros(0), np.zeros(0), count)
-    return sorted({backup for host in hosts for backup in cluster.backup_hosts(host)}.difference(hosts))
-
-
 class Recollection:
-    def __init__(
-        self, part: Part, backing: Backing, send: Send, found: Saved | None, reached_tick: int, keepers: Sequence[int]
-    ) -> None:
-        """`found` is what this disk has. Earlier lives came at least to `reached_tick`."""
-        self._ready, self._served = set[int](), set[int]()
-        self._part, self._backing, self._send = part, backing, send
-        self._first_tick, memory = first_tick_after(found), found.memory if found else {}
-        # This disk knows all that happened before this tick, and all of the cleared hosts until its own last one.
-        self._sure_until_tick = int(memory.get(_SURE_UNTIL, self._first_tick))
-        self._cleared: set[int] = set(map(int, memory.get(_CLEARED, ())))
-        self._gone_back = bool(memory.get(_GONE_BACK, False))
-        self._reached_tick = self._earlier_tick = reached_tick  # the second is how far earlier lives came
-        self._see_earlier(reached_tick, self._first_tick)
-        self._asked = {*part.host_rows, *keepers}
-        self._other_copies = min(OTHER_COPIES, len(self._asked) - 1)
-        self._lacking = set(self._asked)  # have yet to tell all
-        self._ticks: dict[int, int] = {}  # the last of each of its own hosts that has
-        self._restarted: set[int] = set()  # those with only their disks to go by
+    def __init__(self, part: Part, backing: Backing, send: Send, holders: Holders, given_up: Collection[int]) -> None:
+        """Nothing waits for the hosts that are `given_up`."""
+        self._part, self._backing, self._send, self._reservation = part, backing, send, backing.reservation
+        self._holders = {host: others.difference(given_up) for host, others in holders.items()}
+        self._given_up = given_up
+        self._lacking = {*holders, *keepers_of(holders)}  # have yet to tell all
+        self._other_copies = min(OTHER_COPIES, len(self._lacking) - 1)
         self._rows: dict[int, Array] = {}  # by host: the latest for each device and source
-        self._saving_since: dict[int, int | None] = {}  # by host that has had copies put in force, a tick
         self._whole: set[int] = set()
         self._news: set[int] = set()
+        self._new: list[int] = []
+        self._reached_tick = 0
+        # For each device of the part.
+        self._ids = part.ids
+        self._since_tick = np.full(len(part), _UNDECIDED)
+        self._reserved = np.zeros(len(part), np.int64)
 
     @property
     def silent(self) -> list[int]:
-        return sorted(self._lacking)
+        return sorted(self._lacking.difference(self._given_up))
 
     @property
-    def memory(self) -> Memory:
-        """To be saved while it is still catching up, or a second crash would end that."""
-        maybe_gone_back = self._gone_back or not (self._sure_until_tick or self._backing.settled)
-        if not (maybe_gone_back and (self._lacking or self._restarted)):
-            return {}
-        return {
-            _SURE_UNTIL: np.array(self._sure_until_tick),
-            _GONE_BACK: np.array(self._gone_back),
-            _CLEARED: np.array(sorted(self._cleared | self._served), int),
-        }
+    def has_reserved(self) -> bool:
+        return bool(self._reserved.min() >= self._reservation.wanted)
 
-    def serve(self, tick: int, saved_tick: int) -> set[int]:
-        """The hosts that get this tick's measurements: those whose inverters have caught up.
+    @property
+    def waiting(self) -> int:
+        """How many devices of hosts that have answered wait for silent ones."""
+        told = self._holders.keys() - self._lacking
+        return sum(len(self._undecided(host)) for host in told) if self._lacking else 0
+
+    def may_show(self, measured: Array, tick: int, saved_tick: int) -> Array:
+        """For each of this tick's measurements. A controller asks for the epoch after the one that it is shown.
 
         What came from copies is saved first. After another crash, a host that had seen a measurement would be believed.
         """
-        for host in self._ready - self._served:
-            if (since_tick := self._saving_since.get(host, saved_tick)) is None:
-                self._saving_since[host] = tick
-            elif since_tick <= saved_tick:
-                self._served.add(host)
-        return self._served
+        self._reservation.stay_ahead_of(int(measured["epoch"].max()))
+        self._since_tick[self._since_tick == _NEXT_TICK] = tick
+        return (self._since_tick <= saved_tick) & (measured["epoch"] < self._reserved)
 
     def ask(self) -> None:
         for host in self._lacking:
             self._send(host, Kind.RECALL, 0, np.zeros(1, RECALL))
+        for host in self._reservation.behind:
+            self._backing.tell(host)
 
     def hear(self, datagram: Datagram) -> None:
         """The rows of several answers add up, since each may lose some datagrams."""
@@ -108,94 +90,76 @@ class Recollection:
         if len(rows) >= datagram.total_rows:
             self._whole.add(host)
 
-    def catch_up(self, grown: bool) -> int:
-        """Once a tick, after any new devices were added. Returns the latest tick that a host has seen."""
+    def catch_up(self, added: Mapping[int, bool]) -> int:
+        """Once a tick. Returns the latest tick that a host has seen.
+
+        `added` has the ids that the part has just gained, and whether each is new to all earlier starts too.
+        """
+        if grown := bool(added):
+            self._grow()
+            self._new += [id_ for id_, is_new in added.items() if is_new]
         for host in self._rows.keys() if grown else self._news:
-            tick = self._part.catch_up(_shown(self._rows[host]))
-            self._reached_tick = max(self._reached_tick, tick)
-            if host in self._lacking:
-                self._see_earlier(tick, self._sure_of(host))
+            self._take(self._rows[host][self._rows[host]["source"] != Source.COPY])
         self._news = set()
-        if told := [host for host in self._lacking & self._whole if self._backing.has_all_of(host)]:
-            for host in told:
-                self._weigh(host)
+        told = {host for host in self._lacking & self._whole if self._backing.has_all_of(host)}
+        self._lacking -= told
+        if told or grown:
             self._decide()
+        if self._reservation.has_news or grown:
+            self._reservation.has_news = False
+            for host, rows in self._part.host_rows.items():
+                self._reserve(rows, self._reservation.safe_for(host, self._holders[host]))
         return self._reached_tick
 
-    def _sure_of(self, host: int) -> int:
-        """The tick until which this disk knows all about it."""
-        return self._first_tick if host in self._cleared else self._sure_until_tick
+    def _take(self, rows: Array) -> None:
+        commits = self._part.commits
+        self._reached_tick = max(self._reached_tick, self._part.catch_up(rows))
+        if self._part.commits > commits:
+            log("caught_up", level="warning", devices=self._part.commits - commits)
 
-    def _see_earlier(self, tick: int, sure_until_tick: int) -> None:
-        self._earlier_tick = max(self._earlier_tick, tick)
-        self._gone_back |= tick >= sure_until_tick + _ORDINARY_LOSS_TICKS
-        if tick >= self._first_tick + _ORDINARY_LOSS_TICKS:  # it has gone back since it cleared them
-            self._cleared = set()
+    def _grow(self) -> None:
+        is_new = ~np.isin(self._part.ids, self._ids)
+        at = np.flatnonzero(is_new) - np.arange(is_new.sum())
+        self._ids, self._since_tick = self._part.ids, np.insert(self._since_tick, at, _UNDECIDED)
+        self._reserved = np.insert(self._reserved, at, 0)
 
-    def _weigh(self, host: int) -> None:
-        rows = self._rows[host][np.isin(self._rows[host]["device"], self._part.ids)]
-        self._lacking.remove(host)
-        self._gone_back |= not (self._sure_until_tick or host in self._cleared) and bool(rows["version"].any())
-        if host in self._part.host_rows:
-            self._ticks[host] = int(rows["tick"].max(initial=0))
-            if not (rows["source"] == Source.SEEN).any():
-                self._restarted.add(host)
+    def _undecided(self, host: int) -> Array:
+        rows = self._part.host_rows[host]
+        return rows[self._since_tick[rows] == _UNDECIDED]
+
+    def _reserve(self, rows: Array, epoch: Array | int) -> None:
+        self._reserved[rows] = np.maximum(self._reserved[rows], epoch)
 
     def _decide(self) -> None:
-        # Whoever has been served has gone on from there, and the copies of its records may be gone.
-        self._restarted -= self._served
-        least_tick = max(self._sure_until_tick, self._earlier_tick - _SLACK_TICKS) + 1
-        suspect = self._restarted - self._cleared if self._gone_back else set()
-        behind = {host for host in suspect if self._ticks[host] < least_tick}
-        unwitnessed = {host for host in self._restarted if not self._has_witness(host)}
-        self._backing.settle(self._asked - self._lacking - (behind | unwitnessed if self._lacking else set()))
-        if len(self._lacking) >= max(self._other_copies, 1):  # the silent ones may have all copies of a change
-            waiting = suspect | unwitnessed
-        else:
-            waiting = set() if self._backing.settled else behind  # until its installed devices are here
-            if self._gone_back:
-                self._take_copies(suspect - waiting)
-                self._restarted -= suspect - waiting
-        self._take_full_copies(self._restarted - waiting, unwitnessed)
-        if not self._lacking:
-            self._restarted = set()
-        self._ready = self._part.host_rows.keys() - self._lacking - waiting
+        told = [host for host in self._holders.keys() - self._lacking if len(self._undecided(host))]
+        for host in told:
+            self._believe(host)
+        # Otherwise the silent ones may have all copies of a change.
+        most_silent = max(self._other_copies - 1, 0)
+        ready = [host for host in told if len(self._holders[host] & self._lacking) <= most_silent]
+        if restarted := [host for host in ready if len(self._undecided(host))]:
+            copies = {host: rows[rows["source"] == Source.COPY] for host, rows in self._rows.items()}
+            later = later_copies(copies, self._part.state(0).nameplates)
+            for host in restarted:
+                self._take_copies(host, later)
+        self._reservation.stay_ahead_of(int(self._part.state(0).nameplates["epoch"].max()))
 
-    def _has_witness(self, host: int) -> bool:
-        """Another host that ran as long, and so would show that this one has gone back with the grid process."""
-        least_tick = min(self._ticks[host], self._sure_of(host)) - _SLACK_TICKS
-        return any(other != host and not 0 < tick < least_tick for other, tick in self._ticks.items())
+    def _believe(self, host: int) -> None:
+        """What it has seen since its own start. The epoch after that was reserved then."""
+        rows, seen = self._undecided(host), self._rows[host][self._rows[host]["source"] == Source.SEEN]
+        _, ours, theirs = np.intersect1d(self._ids[rows], seen["device"], return_indices=True)
+        self._since_tick[rows[ours]] = self._since_tick[rows[np.isin(self._ids[rows], self._new)]] = _AT_ONCE
+        self._reserve(rows[ours], seen["epoch"][theirs] + 1)
 
-    def _take_full_copies(self, hosts: set[int], unwitnessed: set[int]) -> None:
-        """A disk from a moment ago looks like a crash. So a change that has all its copies is committed now."""
-        part = self._part
-        copies = {host: rows[rows["source"] == Source.COPY] for host, rows in self._rows.items()}
-        later = later_copies(copies, part.state(0).nameplates) if hosts else {}
-        for host in hosts if later else ():
-            others = [rows for holder, rows in later.items() if holder != host]
-            # Silent hosts may have the rest. But a change that the host's own disk knows was more likely given up.
-            partly = newest_on(max(self._other_copies - len(self._lacking), 1), others)
-            if host in later and host not in unwitnessed:
-                partly = without(partly, later[host])
-            full = np.concatenate([newest_on(max(self._other_copies, 1), others), partly])
-            if len(own := full[np.isin(full["device"], part.ids[part.host_rows[host]])]):
-                self._saving_since[host] = None
-                part.catch_up(own)
-
-    def _take_copies(self, hosts: set[int]) -> None:
-        part, rows = self._part, np.concatenate(list(self._rows.values()))
-        copies = np.sort(rows[rows["source"] == Source.COPY], order="version")
-        for host in hosts | (self._lacking & part.host_rows.keys()):
-            own = copies[np.isin(copies["device"], ids := part.ids[part.host_rows[host]])]
-            if host in hosts:  # a silent one may still hold its epochs
-                self._saving_since[host] = None
-                own["epoch"] = own["version"] // VERSIONS_PER_EPOCH + 1
-                # Nobody knows its last epochs, but a controller cannot keep up a start a second.
-                spent = np.zeros(len(ids), RECALLED)
-                spent["device"], spent["epoch"] = ids, self._reached_tick // TICKS_PER_S + _SPARE_EPOCHS
-                own = np.concatenate([own, spent])
-            part.catch_up(own)
-
-
-def _shown(rows: Array) -> Array:
-    return rows[rows["source"] != Source.COPY]
+    def _take_copies(self, host: int, later: dict[int, Array]) -> None:
+        rows = self._undecided(host)
+        ids, silent = self._ids[rows], len(self._holders[host] & self._lacking)
+        held = {holder: copies[np.isin(copies["device"], ids)] for holder, copies in later.items()}
+        own = held.pop(host, np.zeros(0, RECALLED))
+        taken, unsure = choose(own, list(held.values()), self._other_copies, silent)
+        rows = rows[~np.isin(ids, unsure)]
+        spent = np.zeros(len(rows), RECALLED)
+        spent["device"], spent["epoch"] = self._ids[rows], self._reservation.earlier
+        self._take(taken)
+        self._part.catch_up(spent)
+        self._since_tick[rows] = np.where(np.isin(self._ids[rows], taken["device"]), _NEXT_TICK, _AT_ONCE)

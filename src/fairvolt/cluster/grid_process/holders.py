@@ -1,0 +1,27 @@
+"""Which hosts may hold the copies that a change was acknowledged on."""
+
+import numpy as np
+
+from fairvolt.cluster.grid_process.part import Part
+from fairvolt.control.registry.placement import Placement
+from fairvolt.scenario.graphs import pieces, rows_of_each
+
+Holders = dict[int, set[int]]  # for each host of a grid process
+
+
+def holders_of(part: Part, hosts_in_cluster: int) -> Holders:
+    """A host's backup hosts, and all in its radio meshes. No installation adds any: it links only within a zone."""
+    cluster = Placement(np.zeros(0), np.zeros(0), hosts_in_cluster)
+    holders = {host: set(cluster.backup_hosts(host)) for host in part.host_rows}
+    for region in part.regions.values():
+        zone, hosts = region.devices.zone.astype(int), part.hosts_of(region)
+        for rows in rows_of_each(pieces(zone[region.links], len(region.zones))[zone]):
+            mesh = set(hosts[rows].tolist())
+            for host in mesh:
+                holders[host] |= mesh - {host}
+    return holders
+
+
+def keepers_of(holders: Holders) -> list[int]:
+    """Those that are hosts of other grid processes only."""
+    return sorted(set[int]().union(*holders.values()).difference(holders))

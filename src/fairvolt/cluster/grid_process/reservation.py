@@ -1,0 +1,37 @@
+"""Reserves epochs ahead on the hosts' disks, so that none is granted again when a disk has forgotten it."""
+
+import heapq
+from collections.abc import Collection
+
+from fairvolt.control.registry.placement import OTHER_COPIES
+
+EPOCHS_AT_ONCE = 100
+
+
+class Reservation:
+    """Each figure is the highest epoch that may be granted."""
+
+    def __init__(self) -> None:
+        self.wanted = 0
+        self.earlier = 0  # by earlier starts of this process
+        self.has_news = False
+        self._synced: dict[int, int] = {}
+
+    def hear(self, host: int, synced: int) -> None:
+        """Before that host is answered."""
+        if host not in self._synced:
+            self.earlier = max(self.earlier, synced)
+        self.has_news |= synced != self._synced.get(host)
+        self._synced[host] = synced
+
+    def stay_ahead_of(self, epoch: int) -> None:
+        self.wanted = ((epoch + EPOCHS_AT_ONCE // 2) // EPOCHS_AT_ONCE + 1) * EPOCHS_AT_ONCE
+
+    @property
+    def behind(self) -> list[int]:
+        return [host for host, synced in self._synced.items() if synced < self.wanted]
+
+    def safe_for(self, host: int, holders: Collection[int]) -> int:
+        """What two of its holders have synced. One will do if it has only two, so that the other may be down."""
+        needed = max(min(OTHER_COPIES, len(holders) - 1), 1)
+        return heapq.nlargest(needed, (self._synced.get(holder, 0) for holder in holders or [host]))[-1]
