@@ -18,9 +18,9 @@ SHAPES = {
 class WitnessSchedule(AgentSchedule):
     """Three episodes, with requests and lesser faults throughout. Each begins once every box answers again."""
 
-    def __init__(self, seed):
+    def __init__(self, seed, shape=None):
         self.random = pick = random.Random(f"witnesses {seed}")
-        shape = pick.choice(("pair", "mesh of 4", *SHAPES))
+        shape = shape or pick.choice(("pair", "mesh of 4", *SHAPES))
         count, links = SHAPES[shape]
         self.done = Counter([shape])
         self.street = street = Street(count, loss=pick.choice((0, 0.2, 0.2, 0.4)), seed=seed, links=links)
@@ -123,3 +123,72 @@ class WitnessSchedule(AgentSchedule):
         street.broken_links = []
         street.kill(owner, down_ticks=1)
         self.done[f"{'frozen' if is_frozen else 'running'} twin, and a witness on a bad disk"] += 1
+
+
+class FourBoxSchedule(WitnessSchedule):
+    """Boxes leave in turn. Each return comes with another fault, while the others take that box back."""
+
+    def __init__(self, seed):
+        super().__init__(seed, "mesh of 4")
+
+    def run(self):
+        street, pick = self.street, self.random
+        street.order(self.owner, "engage")
+        for _ in range(4):
+            self._settle()
+            street.run(3)
+            self._order()
+            away = pick.choice(self.witnesses)
+            self._leave(away, pick.randint(20, 70))
+            for device in street.devices:
+                self.old_disks[device].append(copy_of(street.disks[device], device))
+            street.run(pick.randint(0, 12) / 10)
+            pick.choice((self._cut_power, self._cut_power, self._lose_a_disk_beside_a_twin))()
+        return self._finish()
+
+    def _leave(self, device, ticks):
+        street = self.street
+        if self.random.random() < 0.5:
+            street.kill(device, down_ticks=ticks)
+        else:
+            street.silent.add(box := street.serving[device])
+            street.after(ticks, street.silent.discard, box)
+        street.run(ticks / 10)
+
+    def _change_without(self, witness):
+        """It may have to wait for that one."""
+        street = self.street
+        street.broken_links = [{self.owner, witness}]
+        street.order(self.owner, "capacity", scale=0.8)
+        street.run(self.random.choice((1, 3, 8)))
+
+    def _cut_power(self):
+        """The owner and one holder come back on bad disks, and the other holder comes back last."""
+        street, pick = self.street, self.random
+        missed, unlucky, late = pick.sample(self.witnesses, 3)
+        self._change_without(missed)
+        street.broken_links = []
+        for device in street.devices:
+            if device != missed or pick.random() < 0.7:
+                disk = self._bad_disk(device) if device in (self.owner, unlucky) else "kept"
+                street.kill(device, disk, 130 if device == late else pick.randint(1, 20))
+        street.run(14)
+        self.done["power cut as a box is taken back"] += 1
+
+    def _lose_a_disk_beside_a_twin(self):
+        street, pick = self.street, self.random
+        missed, replaced, late = pick.sample(self.witnesses, 3)
+        self._settle()
+        street.broken_links = [{replaced, missed}]
+        street.silent.add(twin := street.replace_box(replaced, self._bad_disk(replaced)))
+        street.run(pick.choice((1, 2, 3, 10)))
+        self._change_without(missed)
+        for device in (replaced, late):
+            street.kill(device, down_ticks=130)
+        street.kill(self.owner, self._bad_disk(self.owner), pick.randint(1, 20))
+        street.broken_links = []
+        street.silent.discard(twin)
+        street.run(12)
+        street.boxes = [box for box in street.boxes if box is not twin]
+        street.run(2)
+        self.done["a witness's twin, and a bad disk"] += 1

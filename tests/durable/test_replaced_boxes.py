@@ -7,7 +7,7 @@ pytest.importorskip("sunspec2", reason="needs fairvolt[sunspec]")
 
 from drill_agents import Street, copy_of
 
-from fairvolt.control.registry import polls
+from fairvolt.control.registry.recovery import LONG_FREEZE_TICKS
 
 
 class Breach(Exception):
@@ -32,11 +32,6 @@ def restart(street, device, disk="kept"):
     street.start(device)
 
 
-def power_cut(street, devices):
-    for device in devices:
-        street.kill(device, down_ticks=device + 1)
-
-
 def forbid_a_whole_rating(street, seconds):
     for _ in range(seconds * 10):
         street.step()
@@ -44,22 +39,24 @@ def forbid_a_whole_rating(street, seconds):
             raise Breach("the cut is lost")
 
 
-def lose_a_disk_beside_a_replaced_witness(seed, unaware):
-    """The cut is on 0, on 2 and on the replacement of 1. Then 0 hears only 3 and the earlier 1, which ran on."""
-    street = settled(4, seed=seed)
+def lose_a_disk_beside_a_replaced_witness(seed, unaware, disk="lost", count=4):
+    """The cut is on a bare majority, with the replacement of 1. Then 0 hears only the rest and the earlier 1."""
+    street = settled(count, seed=seed)
+    holders, missed = range(1, count // 2 + 1), range(count // 2 + 1, count)
+    old = copy_of(street.disks[0], 0)
     street.broken_links = [{1, device} for device in unaware]
     street.silent.add(twin := street.replace_box(1))
     street.run(15)
-    street.broken_links.append({0, 3})
+    street.broken_links += [{0, device} for device in missed]
     street.ask(0, "capacity", scale=0.5)
-    for device in (1, 2):
+    for device in holders:
         street.kill(device)
     street.run(1)
-    restart(street, 0, "lost")
+    restart(street, 0, old if disk == "old" else disk)
     street.broken_links, street.silent = [], set()
     forbid_a_whole_rating(street, 20)
     street.boxes = [box for box in street.boxes if box is not twin]
-    for device in (1, 2):
+    for device in holders:
         street.start(device)
     street.settle()
 
@@ -69,9 +66,14 @@ def test_a_replaced_witness_that_ran_on_completes_no_majority(seed):
     lose_a_disk_beside_a_replaced_witness(seed, unaware=[])
 
 
-@known_issue("no box that is up has heard of the replacement")
-def test_nor_does_it_beside_a_box_that_missed_both_its_replacement_and_the_cut():
-    lose_a_disk_beside_a_replaced_witness(0, unaware=[3])
+@pytest.mark.parametrize("disk", ["lost", "old"])
+@pytest.mark.parametrize("seed", range(2))
+def test_nor_does_it_beside_a_box_that_missed_both_its_replacement_and_the_cut(seed, disk):
+    lose_a_disk_beside_a_replaced_witness(seed, unaware=[3], disk=disk)
+
+
+def test_nor_beside_two_such_boxes_of_six():
+    lose_a_disk_beside_a_replaced_witness(0, unaware=[4, 5], count=6)
 
 
 def test_an_empty_disk_starts_beside_two_running_neighbors_of_three():
@@ -116,77 +118,84 @@ def test_a_pair_that_was_frozen_together_goes_on():
     street.settle()
 
 
+def test_nor_after_one_of_9_s():
+    return_to_a_pair(frozen=True, disk="old", away_s=9)
+
+
+def test_within_a_shorter_freeze_no_replacement_acknowledges_anything():
+    street = settled(2)
+    street.serving[0].frozen = True
+    street.replace_box(0, copy_of(street.disks[0], 0))
+    street.order(0, "capacity", scale=0.5)
+    street.run(LONG_FREEZE_TICKS / 10)
+    assert street.errands[0]
+    street.run_until(lambda: not street.errands[0], 2)
+
+
 @known_issue("it cannot be told from a plain restart of the one neighbor")
-@pytest.mark.parametrize(("frozen", "disk"), [(True, "old"), (False, "old"), (False, "lost")])
-def test_nor_after_a_short_freeze_or_an_island(frozen, disk):
-    return_to_a_pair(frozen, disk, away_s=9)
+@pytest.mark.parametrize("disk", ["old", "lost"])
+def test_nor_after_an_island(disk):
+    return_to_a_pair(False, disk, away_s=9)
 
 
-def four_boxes_of_which_one_stays_dead_through_a_power_cut():
-    street = settled(4, engage=True)
-    street.kill(2)
-    street.ask(0, "capacity", scale=0.5)
-    power_cut(street, (0, 1, 3))
-    street.run(30)
-    return street
+def pair_after_a_minute(replaced, disk):
+    """What box 0 has heard, and what both disks hold, as its neighbor starts again."""
+    street = settled(2, loss=0)
+    box, old, back_tick = street.serving[0], copy_of(street.disks[1], 1), street.tick + 600
+    street.silent.add(box)
+    street.run(1)
+    box.inbox = heard = []
+    if replaced:
+        street.replace_box(0, copy_of(street.disks[0], 0))
+        street.ask(0, "capacity", scale=0.5)
+        street.kill(0)
+    street.kill(1, old if disk == "old" else disk)
+    street.run_until(lambda: street.tick == back_tick, 60)
+    registers = street.inverters[0].command, street.inverters[0].timer_s, street.inverters[0].written_s
+    return heard, box.node.status(0), box.node.records(), street.disks[1].load([1]), registers
 
 
-@known_issue("it cannot be told from a replaced box beside one old disk")
-def test_three_boxes_of_four_come_back_from_a_power_cut():
-    if "also needs one of [2]" in (four_boxes_of_which_one_stays_dead_through_a_power_cut().status(0)["problem"] or ""):
-        raise Breach("it waits for the dead box")
+@pytest.mark.parametrize("disk", ["old", "lost"])
+def test_there_neither_box_nor_the_inverter_holds_a_trace_of_the_replacement(disk):
+    assert pair_after_a_minute(True, disk) == pair_after_a_minute(False, disk)
 
 
-def test_they_do_once_the_dead_one_is_out_of_their_neighbors():
-    street = four_boxes_of_which_one_stays_dead_through_a_power_cut()
-    for device in (0, 1, 3):
-        assert "out of `[neighbors]`" in street.status(device)["problem"]
-        street.neighbors[device].remove(2)
-        restart(street, device)
-        street.run_until(lambda: street.is_as_acknowledged(device), 20)  # noqa: B023
-    assert street.ask(0, "capacity", scale=0.5)["new_scale"] == 0.25
-    restart(street, 0, "lost")
-    street.run_until(lambda: street.is_as_acknowledged(0), 20)
-
-
-def boot_a_replaced_box_beside_one_old_disk():
-    """Boxes 0, 1 and 3 then hold just what they would after a plain power cut with 2 dead."""
-    street = settled(4)
-    own, old = street.disks[0], copy_of(street.disks[1], 1)
-    street.kill(0, copy_of(own, 0))
-    street.broken_links = [{0, 3}]
-    street.start(0)
-    street.ask(0, "capacity", scale=0.5)
-    street.kill(2)
-    street.kill(0, own)
-    street.kill(1, old)
-    street.broken_links = []
-    power_cut(street, (0, 1, 3))
-    return street
-
-
-def test_that_wait_keeps_a_cut_from_a_replaced_box_beside_one_old_disk(monkeypatch):
-    street = boot_a_replaced_box_beside_one_old_disk()
-    forbid_a_whole_rating(street, 30)
-    street.start(2)
-    street.settle()
-    monkeypatch.setattr(polls, "_OLD_DISKS", 0)
-    street = boot_a_replaced_box_beside_one_old_disk()
-    with pytest.raises(AssertionError, match="an epoch is shared"):
-        street.run(30)
-    assert street.serving[0].node.registry.record(0).scale == 1
-
-
-@known_issue("an island obeys a release at once, and this one is new to it")
-def test_a_late_release_to_a_retired_twin_in_an_island_leaves_its_replacement_alone():
-    street = settled(4, engage=True)
-    street.ask(0, "retire")
-    street.silent.add(twin := street.replace_box(0))
-    for kind in ("release", "enroll", "engage"):
-        street.ask(0, kind, id=kind)
+def leave_the_replacement_alone(street, twin, seconds):
     street.settle()
     writes = twin.writes
     street.send(twin, "release", {"id": "release"}, lambda answer: None)
-    street.run(5)
-    if twin.writes > writes:
-        raise Breach("it hands back what its replacement drives")
+    street.run(seconds)
+    assert twin.writes == writes
+    assert street.is_as_acknowledged(0)
+
+
+@pytest.mark.parametrize("retired", [True, False])
+def test_a_late_release_to_a_twin_in_an_island_leaves_its_replacement_alone(retired):
+    street = settled(4, engage=True)
+    if retired:
+        street.ask(0, "retire")
+    street.silent.add(twin := street.replace_box(0))
+    for kind in ("release", "enroll", "engage"):
+        street.ask(0, kind, id=kind)
+    leave_the_replacement_alone(street, twin, 30)
+
+
+def test_a_retired_box_in_an_island_hands_back_once_its_release_is_stored():
+    street = settled(4, engage=True)
+    street.ask(0, "retire")
+    street.silent.add(box := street.serving[0])
+    street.order(0, "release")
+    street.run(20)
+    street.silent.remove(box)
+    street.run_until(lambda: not street.errands[0], 10)
+    street.settle()
+
+
+def test_a_box_that_has_let_go_in_an_island_may_write_no_more():
+    """A real driver hands back again each time that its save has timed out."""
+    street = settled(4, engage=True)
+    street.silent.add(box := street.serving[0])
+    street.order(0, "release")
+    street.run(9)
+    assert street.inverters[0].command is None
+    assert not box.driver._write()

@@ -121,9 +121,11 @@ class AgentNode(HostedNode):
         driver, set_point = self._driver, self.terminal.set_point
         command = {"cmd_kw": round(set_point.kw, 3), "cmd_kvar": round(set_point.kvar, 3)} if set_point else {}
         status = super().status(device)
+        if self.registry.is_collecting:  # it may drive, but a version would say that the next disk may be replaced
+            status = {"host": status["host"], "tick": status["tick"], "state": "recovering"}
         if "p_kw" in status and (reading := driver.reading):  # and not as if it obeyed
             status |= {"p_kw": round(reading.p_kw, 4), "q_kvar": round(reading.q_kvar, 4), **command}
-        if not self.registry.is_current:  # a replacement may have released it
+        if self.registry.is_collecting or not self.registry.is_current:  # a replacement may have released it
             return status | {"mode": "recovering", "problem": self.registry.recovery.delay or None}
         return status | {"mode": self.engager.mode, "problem": driver.problem or driver.refusal or None}
 

@@ -1,16 +1,17 @@
 """The registry of a box with one controller, whose witnesses stand in for an inverter that remembers nothing."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from functools import cached_property
 
 import numpy as np
 
-from fairvolt.control.registry.owner import RecordOwner
+from fairvolt.control.registry.budget import BROADCAST_COST
+from fairvolt.control.registry.owner import REQUEST_TIMEOUT_TICKS, RecordOwner
 from fairvolt.control.registry.placement import Placement
 from fairvolt.control.registry.polls import Witnesses
 from fairvolt.control.registry.rating import METER_SHARE
-from fairvolt.control.registry.records import Engagement, Entry, Request
-from fairvolt.control.registry.recovery import Inheritance, Recovery, Stage
+from fairvolt.control.registry.records import Answer, Engagement, Entry, Record, Request
+from fairvolt.control.registry.recovery import LONG_FREEZE_TICKS, Inheritance, Recovery, Stage
 from fairvolt.control.registry.registry import Registry
 from fairvolt.control.registry.replication import OwnerContext
 from fairvolt.control.registry.transport import Message, MessageType, Transport
@@ -22,6 +23,8 @@ from fairvolt.units import TICKS_PER_S, Array
 _ROW = np.array([0])
 _FREEZE_TICKS = TICKS_PER_S  # a replacement needs longer than this to take over the inverter
 _BURST = 480  # messages; an engagement travels whole, in many parts
+_HAND_BACK_TICKS = 8 * TICKS_PER_S  # less than a driver waits for its save, before it would hand back once more
+_TOO_NEW = "with a single neighbor, it acknowledges nothing so soon after its start"
 _FOR_WITNESSES = (MessageType.STORE, MessageType.FETCH, MessageType.CLAIM, MessageType.CONFIRM)
 
 
@@ -29,11 +32,17 @@ class AgentRegistry(Registry):
     def __init__(self, fleet: Fleet, placement: Placement, seed: int, nonce: int, inherited: Inheritance) -> None:
         super().__init__(fleet, placement, seed, nonce)
         self.most_scale: float | None = None  # until the inverter has told its nameplate
-        self.transport = Transport(_BURST)
         self.replicas = self._store = WitnessStore(self._answer_as_holder, nonce)
         self._device, self._nonce, self._inherited = int(self._ids[0]), nonce, inherited
         ids = frozenset(fleet.neighbors[fleet.neighbors != NOBODY].tolist())
         self._witnesses, self._has_had_lease = Witnesses(ids, nonce), False
+        # A roll call would otherwise leave the copies too little of the radio.
+        self.transport = Transport(_BURST, len(ids) if self._witnesses.can_leave_one_out else BROADCAST_COST)
+        self._began_tick: int | None = None
+        self._submitted_ticks: dict[Request, int] = {}
+        self._held: list[Answer] = []
+        self._lets_go = False  # it acts on a release that is not stored yet
+        self._confirm_tick: int | None = None  # unless that is stored by then
         needed, host = majority(len(ids)), int(placement.hosts[0])
         context = OwnerContext(self._device, host, needed, 1, [], self.transport, self._store)
         self._context = context._replace(most_hops=1, spare_copies=len(ids) - needed, witnesses=ids)
@@ -42,16 +51,26 @@ class AgentRegistry(Registry):
     def recovery(self) -> Recovery:
         """Made at the first step, once the disk has been read."""
         table = self._table_record(0)
-        return Recovery(self._context, self._store, self._witnesses, table, self._inherited, self._nonce)
+        return Recovery(
+            self._context, self._store, self._witnesses, table, self._inherited, self._nonce, self._forget_copy_on
+        )
 
     @property
     def is_current(self) -> bool:
         return bool(self.columns.ready[0])
 
     @property
+    def is_collecting(self) -> bool:
+        """It has its own record and acts on it, but acknowledges nothing yet."""
+        return self.recovery.stage == Stage.COLLECTING
+
+    @property
     def engagement(self) -> Engagement | None:
         """As last known; None until it has first caught up."""
-        return self._owners[self._device].engagement if self._owners else None
+        owner = self._owners.get(self._device)
+        if not (owner and owner.record):
+            return None
+        return owner.engagement if self._lets_go else owner.record.engagement
 
     def doubt(self) -> None:
         """At each lease. It neither acts nor answers until its witnesses confirm that no later start has taken over."""
@@ -66,12 +85,38 @@ class AgentRegistry(Registry):
         self._store.start(self._device, stored)
 
     def submit(self, row: int, request: Request) -> None:
+        self._submitted_ticks[request] = self._tick
         if self.is_current:
+            if request.kind == "release" and self._confirm_tick is None:
+                self._confirm_tick = self._tick + _HAND_BACK_TICKS
             owner, is_known = self._owners[self._device], self.most_scale is not None
             owner.most_scale, owner.most_scale_is_known = self.most_scale or 1.0, is_known
             super().submit(row, request)
         else:
             self.turn_away(request, self.recovery.delay)
+
+    def answers(self) -> list[Answer]:
+        answers, self._held, given = self._held + super().answers(), [], []
+        for answer in answers:
+            since_tick = self._submitted_ticks.get(answer.request, self._tick)
+            is_promise = answer.status == "acknowledged" and answer.request.kind != "note"
+            delay = self._delay(since_tick) if is_promise else ""
+            if delay and self._tick < since_tick + REQUEST_TIMEOUT_TICKS:
+                self._held.append(answer)
+            else:
+                self._submitted_ticks.pop(answer.request, None)
+                given.append(Answer(answer.request, "retry", delay) if delay else answer)
+        return given
+
+    def _delay(self, since_tick: int) -> str:
+        """Why it may not yet acknowledge a request of that tick."""
+        if self.is_collecting:
+            return self.recovery.delay
+        if self.is_current and self.recovery.roll_call.expects(since_tick):
+            return "a neighbor is silent, and the others have yet to learn that it does without that one"
+        # A twin that is frozen for less would take the word of their one witness, even on an old disk.
+        is_new = self._tick <= (self._began_tick or 0) + LONG_FREEZE_TICKS
+        return _TOO_NEW if len(self._witnesses.ids) == 1 and is_new and self.recovery.epoch > 1 else ""
 
     def lacking(self, row: int) -> str:
         return "recovering"
@@ -79,15 +124,30 @@ class AgentRegistry(Registry):
     def see(self, tick: int, measured: Array, fresh: Array) -> None:
         if tick - self._tick > _FREEZE_TICKS:
             self.recovery.doubt(frozen_ticks=tick - self._tick)
-        self._tick = tick
+        self._tick, self._began_tick = tick, self._began_tick or tick
         owner = self._owners.get(self._device)
         self.recovery.step(tick, (owner.copied or owner.record) if owner else None)
         self._follow()
 
+    def _step_owner(
+        self, row: int, device: int, measurement: np.void | None, is_noted: Callable[[Record], bool]
+    ) -> None:
+        """Only a box that has its inverter lets go before a release is stored. Any other may have been replaced."""
+        super()._step_owner(row, device, measurement, is_noted)
+        owner = self._owners[device]
+        if not (owner.record and (stored := owner.record.engagement)) or owner.engagement == stored:
+            self._lets_go, self._confirm_tick = False, None
+            return
+        self._lets_go |= not stored.engaged or (owner.record.enrolled and measurement is not None)
+        if self._confirm_tick is not None and self._tick >= self._confirm_tick:
+            self._confirm_tick = self._tick + _HAND_BACK_TICKS
+            self.recovery.confirm()
+            self._follow()
+
     def _follow(self) -> None:
         """Brings the row in line with the stage of its recovery."""
         recovery, epochs, device = self.recovery, self.epochs, self._device
-        if recovery.stage != Stage.CURRENT:
+        if recovery.stage not in (Stage.COLLECTING, Stage.CURRENT):
             self._release(_ROW, recovery.delay)
             epochs.held[0], epochs.epoch[0], epochs.fenced[0] = False, 0, recovery.stage == Stage.FENCED
         elif not epochs.held[0]:
@@ -102,7 +162,8 @@ class AgentRegistry(Registry):
             self._busy.add(device)
 
     def _hear(self, row: int, message: Message) -> None:
-        is_witness = message.host in self._witnesses.ids
+        if is_witness := message.host in self._witnesses.ids:
+            self._witnesses.heard_ticks[message.host] = self._tick
         if message.kind in (MessageType.STORE, MessageType.CONFIRM):  # that start has its record by now
             self._store.may_have_twin_for.pop(message.device, None)
         if is_witness and message.kind == MessageType.CLAIM and (nonce := claimant(message)) is not None:
@@ -115,18 +176,24 @@ class AgentRegistry(Registry):
             self._store.serve(self._device, self._context.host, message)
         elif is_witness:
             self._meet(message.host, start_of(message), is_from(Memory.CAUGHT_UP, message))
+            self._witnesses.note_holdings(message)
             if self._witnesses.counts(message):
                 super()._hear(row, message)
+            elif self._witnesses.start_behind(message).trusted and (owner := self._owners.get(self._device)):
+                owner.upkeep.hear(message)  # a spare copy
             self.recovery.hear(message)
             if self.is_current:
                 self._follow()
 
     def _meet(self, witness: int, start: int, caught_up: bool) -> None:
         if self._witnesses.meet(self._tick, witness, start, caught_up):  # its copies may be old or gone
-            self._doubt_copies(self._device)
-            self.recovery.forget_copy_on(witness)
-            for owner in self._owners.values():
-                owner.forget_copy_on(witness)
+            self._forget_copy_on(witness)
+
+    def _forget_copy_on(self, witness: int) -> None:
+        self._doubt_copies(self._device)
+        self.recovery.forget_copy_on(witness)
+        for owner in self._owners.values():
+            owner.forget_copy_on(witness)
 
     def _commit(self, owner: RecordOwner, measurement: np.void | None) -> None:
         """The copies are the commit. A cut takes effect once the set-point is inside it, if there is a set-point."""

@@ -36,7 +36,8 @@ class Briefing:
         starts = self._witnesses.starts.items()
         behind = {key: each for key, each in starts if not each.caught_up and tick - each.heard_tick < _SILENCE_TICKS}
         self._admit(tick, epoch, list(behind.values()))
-        if record and (pupils := {key for key, start in behind.items() if start.admitted}):
+        pupils = {key for key, start in behind.items() if start.admitted and self._witnesses.has_say(key[0], start)}
+        if record and pupils:
             self._teach(tick, record, pupils)
         else:
             self._record = None

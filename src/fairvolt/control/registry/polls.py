@@ -5,13 +5,15 @@ the others, asked after it started, know of no later epoch. Its word counts in f
 """
 
 import struct
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import NamedTuple, Self
 
 from fairvolt.control.registry.records import VERSIONS_PER_EPOCH
 from fairvolt.control.registry.replication import OwnerContext
 from fairvolt.control.registry.transport import Message, MessageType
-from fairvolt.control.registry.witnesses import Memory, is_from, is_unconfirmed, majority, start_of
+from fairvolt.control.registry.views import View
+from fairvolt.control.registry.witnesses import Memory, echo_in, is_from, is_unconfirmed, majority, start_of, view_in
 
 _OLD_DISKS = 1  # among the witnesses that have not caught up, as well as any that are empty and the agent's own
 _PATIENCE_TICKS = 10  # for the rest of the witnesses, once a majority has answered
@@ -31,6 +33,9 @@ class Start:
     caught_up: bool = False
     told_of_no_twin: bool = False  # since it was met, a majority has known of no later start of this agent
     replaced: bool = False  # a twin of it has answered since, and may have stored what this one has not
+    announced: bool = False  # enough of the others know that it is this start that counts
+    version: int = 0  # the newest that it has named
+    view: View = View()  # noqa: RUF009
 
     @property
     def trusted(self) -> bool:
@@ -41,6 +46,10 @@ class Witnesses:
     def __init__(self, ids: frozenset[int], nonce: int) -> None:
         self.ids = ids
         self.starts: dict[tuple[int, int], Start] = {}  # by witness and nonce: a witness may have a twin
+        self.heard_ticks: dict[int, int] = {}  # by witness: of any message
+        self.view = View()  # the latest that this agent has given out
+        self.needs_roll = len(ids) > 1 and len(ids) % 2 == 1  # two majorities may share only one witness
+        self.can_leave_one_out = len(ids) == 3  # and not with more, where the rest are enough anyway
         self._nonce, self._questions = nonce, 0
 
     def meet(self, tick: int, witness: int, nonce: int, caught_up: bool) -> bool:
@@ -55,6 +64,13 @@ class Witnesses:
         start.caught_up |= caught_up and (start.admitted or not start.replaced)
         return is_new
 
+    def note_holdings(self, answer: Message) -> None:
+        start = self.start_behind(answer)
+        if answer.kind in (MessageType.GRANTED, MessageType.STORED):
+            start.version, start.view = max(start.version, answer.version), max(start.view, view_in(answer))
+        if answer.kind == MessageType.GRANTED and answer.body.startswith(self.view.encode()):
+            start.view = self.view  # an echo: a box that is yet to be upgraded keeps no view, and never catches up
+
     def revoke_admissions(self) -> None:
         for start in self.starts.values():
             start.admitted = False
@@ -64,7 +80,10 @@ class Witnesses:
 
     def counts(self, answer: Message) -> bool:
         """Anybody may give a record back, or ask for one."""
-        return answer.kind != MessageType.STORED or self.start_behind(answer).trusted
+        return answer.kind != MessageType.STORED or self.has_say(answer.host, self.start_behind(answer))
+
+    def has_say(self, witness: int, start: Start) -> bool:
+        return start.trusted and (start.announced or not self.needs_roll) and witness != self.view.left_out
 
     def new_question(self) -> bytes:
         self._questions += 1
@@ -77,6 +96,13 @@ class _Grant(NamedTuple):
     blank: bool
     doubtful: bool
     asked_tick: int
+    view: View
+
+
+def _knowing(grants: list[_Grant], is_sure: Callable[[_Grant], bool]) -> int:
+    """How many, at least, have forgotten nothing."""
+    unproven = sum(not (is_sure(grant) or grant.blank) for grant in grants)
+    return sum(map(is_sure, grants)) + max(unproven - _OLD_DISKS, 0)
 
 
 class Poll:
@@ -100,14 +126,26 @@ class Poll:
         """By witness: the newest version that it holds."""
         return {witness: grant.version for witness, grant in self._valid().items()}
 
+    @property
+    def view(self) -> View:
+        """The newest."""
+        return max((grant.view for grant in self._valid().values()), default=View())
+
     def won(self, tick: int) -> bool:
         """A majority agrees, and it would know of any change or epoch that another majority has stored."""
         self._tick = tick
-        grants = self._valid().values()
-        trusted = sum(grant.start.trusted for grant in grants)
-        unproven = sum(not (grant.start.trusted or grant.blank) for grant in grants)
-        knows = self._meets_every_majority(trusted + max(unproven - _OLD_DISKS, 0))
-        return len(grants) >= self._majority and (knows or self.is_complete)
+        view, valid = self.view, self._valid()
+        grants = [grant for witness, grant in valid.items() if witness != view.left_out]
+        if self.is_complete and len(valid) >= self._majority:
+            return len(grants) >= self._majority
+
+        def is_up_to_date(grant: _Grant) -> bool:
+            return grant.start.caught_up and grant.view.roll == view.roll  # otherwise it may have been replaced
+
+        knowing = _knowing(list(valid.values()), lambda grant: grant.start.admitted or is_up_to_date(grant))
+        sealed = [grant for grant in grants if grant.view.sealed and self._witnesses.can_leave_one_out]
+        knows = self._meets_every_majority(knowing) or _knowing(sealed, is_up_to_date) > 0
+        return len(grants) >= self._majority and knows
 
     def remembers(self, version: int, after_long_freeze: bool) -> bool:
         """Not so many have plainly lost their disks that they could have forgotten a later start."""
@@ -144,6 +182,8 @@ class Poll:
             return f"{answered} of its neighbors have answered, and it needs {self._majority}"
         if self.won(self._tick):
             return "enough neighbors have answered, and it waits for the rest or for its own disk"
+        if (left_out := self.view.left_out) in self._grants and self._silent():
+            return f"it has lately done without {left_out}, so it also needs one of {self._silent()}"
         return (
             f"too many of its neighbors have yet to catch up themselves, so it also needs one of {self._silent()}; "
             "take a box that is gone for good out of `[neighbors]`"
@@ -161,7 +201,7 @@ class Poll:
                 grant.start.told_of_no_twin = True
 
     def hear(self, answer: Message) -> None:
-        if answer.body != self._question.body or answer.round not in self._asked_ticks:
+        if echo_in(answer) != self._question.body or answer.round not in self._asked_ticks:
             return
         if answer.kind == MessageType.OUTRANKED:
             self._grants.pop(answer.host, None)
@@ -170,7 +210,7 @@ class Poll:
             start, blank = self._witnesses.start_behind(answer), is_from(Memory.BLANK, answer) or not answer.version
             # Nobody else could show that its only witness is a twin which has not noticed yet.
             doubtful = is_from(Memory.DOUBTFUL, answer) or (is_unconfirmed(answer) and len(self._witnesses.ids) == 1)
-            grant = _Grant(answer.version, start, blank, doubtful, self._asked_ticks[answer.round])
+            grant = _Grant(answer.version, start, blank, doubtful, self._asked_ticks[answer.round], view_in(answer))
             if grant.asked_tick >= self._grants.get(answer.host, grant).asked_tick:
                 self._grants[answer.host] = grant
 

@@ -2,9 +2,11 @@
 
     CLAIMING -> FETCHING -> ADOPTING -> COLLECTING -> CURRENT <-> CONFIRMING -> FENCED
 
-A disk cannot tell that it is old, so every start goes through all of it. It acts only while CURRENT.
+A disk cannot tell that it is old, so every start goes through all of it. It acts once it is COLLECTING,
+and answers only while CURRENT.
 """
 
+from collections.abc import Callable
 from enum import Enum, auto
 from typing import NamedTuple
 
@@ -12,12 +14,14 @@ from fairvolt.control.registry.briefing import Briefing
 from fairvolt.control.registry.polls import Poll, Witnesses
 from fairvolt.control.registry.records import VERSIONS_PER_EPOCH, Engagement, Record
 from fairvolt.control.registry.replication import OwnerContext, Replication, Search
+from fairvolt.control.registry.roll_call import RollCall
 from fairvolt.control.registry.transport import Message, MessageType
 from fairvolt.control.registry.witnesses import Memory, WitnessStore, claim, epoch_of
 
+LONG_FREEZE_TICKS = 80  # after a shorter one, a neighbor's plain restart must not call for an operator
+
 _BRIEFING_BEGINS_TICKS = 50  # or that neighbor is down, or lacks witnesses; it then cannot start without them either
 _BRIEFING_ENDS_TICKS = 300
-_LONG_FREEZE_TICKS = 100  # after a shorter one, a neighbor's plain restart must not call for an operator
 _SEARCH_TICKS = 100  # then the only holder has gone, and another majority will do
 
 
@@ -47,12 +51,14 @@ class Recovery:
         table: Record,
         inherited: Inheritance,
         nonce: int,
+        forget_copy_on: Callable[[int], None],
     ) -> None:
         self.epoch = inherited.epoch
         self.record = table  # as adopted
         self._context, self._store, self._witnesses = context, store, witnesses
         self._table, self._inherited, self._nonce = table, inherited, nonce
         self._briefing = Briefing(context, witnesses)
+        self.roll_call = RollCall(context, witnesses, forget_copy_on)
         self._last_version = 0  # in force, as far as it knows
         self._collecting_ticks = 0
         self._frozen_ticks = 0  # since it last knew that it had not been replaced
@@ -72,7 +78,7 @@ class Recovery:
         if self.stage == Stage.COLLECTING:
             return f"it is catching up: it collects its copies of the records of {self._awaited()}"
         if self.stage == Stage.ADOPTING:
-            return f"it is catching up: {self._adoption.missing}"
+            return f"it is catching up: {'it has stored its record' if self._adoption.done else self._adoption.missing}"
         if self._is_misled():
             return "it is catching up: its neighbors must first learn that no other boxes have replaced them"
         if self._is_forgotten():
@@ -110,7 +116,11 @@ class Recovery:
         if self.stage in (Stage.CLAIMING, Stage.CONFIRMING):
             self._poll.hear(answer)
         elif answer.kind == MessageType.OUTRANKED:
-            if epoch_of(answer.version) > self.epoch:
+            # A roll call must not make it outbid a replacement that is still claiming.
+            is_idle_claim = (
+                answer.body.startswith(self._witnesses.view.encode()) and not answer.version % VERSIONS_PER_EPOCH
+            )
+            if epoch_of(answer.version) > self.epoch and not (is_idle_claim and self.roll_call.is_at_rest):
                 self.doubt()
         elif self.stage == Stage.FETCHING and answer.kind == MessageType.FOUND:
             self._search.hear(answer)
@@ -135,6 +145,7 @@ class Recovery:
         if self.stage == Stage.COLLECTING:
             self._step_collecting()
         if self.stage in (Stage.ADOPTING, Stage.COLLECTING, Stage.CURRENT):
+            self.roll_call.step(tick, (self._adoption.record if self.stage == Stage.ADOPTING else latest).version)
             self._briefing.step(tick, self.epoch, None if self.stage == Stage.ADOPTING else latest)
         else:
             self._briefing.stop()
@@ -150,6 +161,7 @@ class Recovery:
             and not self._is_misled()
         ):
             poll.admit()
+            self.roll_call.begin(tick, self.epoch, poll.view)
             newest = max((self._store.newest(device, device), *poll.granted.values()))
             self.stage, self._search = Stage.FETCHING, Search(self._context, newest, urgent=True)
             self._search.record = self._context.stored(newest) if newest else self._table
@@ -184,7 +196,7 @@ class Recovery:
 
     def _is_forgotten(self) -> bool:
         confirming = self.stage == Stage.CONFIRMING and self._store.may_be_replaced and not self._poll.refused
-        remembers = self._poll.remembers(self._last_version, self._frozen_ticks > _LONG_FREEZE_TICKS)
+        remembers = self._poll.remembers(self._last_version, self._frozen_ticks > LONG_FREEZE_TICKS)
         return confirming and self._poll.is_complete and not remembers
 
     def _step_confirming(self, tick: int) -> None:

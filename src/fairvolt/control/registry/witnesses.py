@@ -10,10 +10,13 @@ from enum import IntEnum
 from fairvolt.control.registry.records import VERSIONS_PER_EPOCH, Entry, Record
 from fairvolt.control.registry.replicas import ReplicaStore
 from fairvolt.control.registry.transport import Message, MessageType
+from fairvolt.control.registry.views import VIEW_BYTES, VIEW_VERSION, View
 
 _START_BYTES = 4
-_STARTS_IN_A_PART = 12
+_NAMING_BYTES = 48  # of a message that must fit one part
 _UNCONFIRMED = 0x100  # beside its `Memory`: it has not confirmed its own epoch since the asker started
+_HAS_VIEW = 0x200  # likewise: the body ends with its view
+_GIVES_VIEW = 1  # in a CONFIRM's `committed`
 
 
 class Memory(IntEnum):
@@ -31,11 +34,19 @@ def start_of(answer: Message) -> int:
 
 
 def is_from(memory: Memory, answer: Message) -> bool:
-    return answer.served_host & ~_UNCONFIRMED == memory
+    return answer.served_host & ~(_UNCONFIRMED | _HAS_VIEW) == memory
 
 
 def is_unconfirmed(answer: Message) -> bool:
     return bool(answer.served_host & _UNCONFIRMED)
+
+
+def echo_in(answer: Message) -> bytes:
+    return answer.body[:-VIEW_BYTES] if answer.served_host & _HAS_VIEW else answer.body
+
+
+def view_in(answer: Message) -> View:
+    return View.decode(answer.body[len(echo_in(answer)) :])
 
 
 def majority(witnesses: int) -> int:
@@ -59,19 +70,33 @@ def claimant(message: Message) -> int | None:
 
 def last_word(record: Record, starts: list[int]) -> Message:
     """Tells these starts of witnesses that they have caught up, if they hold this version or a later one."""
-    named = b"".join(start.to_bytes(_START_BYTES) for start in starts[:_STARTS_IN_A_PART])
-    return Message(MessageType.CONFIRM, record.device, record.version, body=named)
+    return Message(MessageType.CONFIRM, record.device, record.version, body=_naming(b"", starts))
+
+
+def view_message(device: int, view: View, starts: list[int]) -> Message:
+    """Gives it to these starts, and every witness answers. A poll of the same tick must not be taken for its echo."""
+    version = (view.epoch + 1) * VERSIONS_PER_EPOCH - 1
+    return Message(MessageType.CONFIRM, device, version, _GIVES_VIEW, body=_naming(view.encode(), starts))
+
+
+def _naming(head: bytes, starts: list[int]) -> bytes:
+    return (head + b"".join(start.to_bytes(_START_BYTES) for start in starts))[:_NAMING_BYTES]
+
+
+def _named(names: bytes) -> list[int]:
+    return [int.from_bytes(names[at : at + _START_BYTES]) for at in range(0, len(names), _START_BYTES)]
 
 
 class WitnessStore(ReplicaStore):
     def __init__(self, send: Callable[[int, Message, int], None], nonce: int) -> None:
-        super().__init__(lambda holder, answer, host: send(holder, self._signed(answer), host))
+        super().__init__(lambda holder, answer, host: send(holder, self._signed(holder, answer), host))
         self.may_be_replaced = False
         self.unconfirmed_for: dict[int, bool] = {}  # by the device that claims
         self.may_have_twin_for: dict[int, bool] = {}  # likewise, until it has asked its own witnesses
         self.briefers: set[int] = set()  # devices that have admitted this start
         self._nonce = nonce
         self._memory: dict[int, Memory] = {}
+        self._views: dict[int, View] = {}  # those that need no disk
 
     def start(self, holder: int, stored: Iterable[Entry]) -> None:
         self.load(stored)
@@ -100,6 +125,8 @@ class WitnessStore(ReplicaStore):
             self._send(holder, message.answer(MessageType.NOT_HELD, host), message.host)
         elif message.kind in (MessageType.STORE, MessageType.FETCH):
             super().serve(holder, host, message)
+        elif message.kind == MessageType.CONFIRM and message.committed == _GIVES_VIEW:
+            self._serve_view(holder, host, message)
         elif message.kind == MessageType.CONFIRM or self.keep(_entry(holder, message), 0):
             self._hear_last_word(holder, message)
             self._reply(holder, host, message, MessageType.GRANTED, self.newest(holder, device))
@@ -113,20 +140,39 @@ class WitnessStore(ReplicaStore):
 
     def _hear_last_word(self, holder: int, message: Message) -> None:
         """Unlike a poll, it names the version of a record."""
-        body, device = message.body, message.device
-        named = [int.from_bytes(body[at : at + _START_BYTES]) for at in range(0, len(body), _START_BYTES)]
-        if message.version % VERSIONS_PER_EPOCH and self._nonce in named:
+        device = message.device
+        if message.version % VERSIONS_PER_EPOCH and self._nonce in _named(message.body):
             self.briefers.add(device)
             if _newest(self.versions(holder, device)) >= message.version:
                 self._memory[device] = Memory.CAUGHT_UP
 
-    def _signed(self, answer: Message) -> Message:
+    def _serve_view(self, holder: int, host: int, message: Message) -> None:
+        device, view = message.device, View.decode(message.body)
+        answer = message.answer(MessageType.GRANTED, host)._replace(version=self.newest(holder, device)), message.host
+        # One write at a time, so that the disk ends with the view that it names.
+        is_writing = any(entry[1:3] == (device, VIEW_VERSION) for entry in self._syncing.get(holder, ()))
+        if self._nonce in _named(message.body[VIEW_BYTES:]) and view > self._view(holder, device) and not is_writing:
+            if view.binds(holder) or self._stored_view(holder, device).binds(holder):
+                self.keep(Entry(holder, device, VIEW_VERSION, view.stored(device)), 0, answer)
+                return
+            self._views[device] = view
+        self._send(holder, *answer)
+
+    def _stored_view(self, holder: int, device: int) -> View:
+        return View.from_stored(device, self.find(holder, device, VIEW_VERSION))
+
+    def _view(self, holder: int, device: int) -> View:
+        return max(self._views.get(device, View()), self._stored_view(holder, device))
+
+    def _signed(self, holder: int, answer: Message) -> Message:
         memory = self.memory(answer.device)
         if self.may_be_replaced and memory != Memory.BLANK:
             memory = Memory.DOUBTFUL
         elif memory == Memory.CAUGHT_UP and self.may_have_twin_for.get(answer.device):
             memory = Memory.UNPROVEN  # if it was replaced unawares, its disk is an old one
         flag = _UNCONFIRMED * self.unconfirmed_for.get(answer.device, False)
+        if answer.kind == MessageType.GRANTED and (view := self._view(holder, answer.device)).epoch:
+            answer, flag = answer._replace(body=answer.body + view.encode()), flag | _HAS_VIEW
         return answer._replace(committed=self._nonce, served_host=memory | flag)
 
     def _outranks(self, holder: int, message: Message) -> bool:

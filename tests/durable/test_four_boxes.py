@@ -1,0 +1,169 @@
+"""Four boxes, of which one is dead or out of reach. The street judges every write and every answer."""
+
+import pytest
+
+pytest.importorskip("pymodbus", reason="needs fairvolt[sunspec]")
+pytest.importorskip("sunspec2", reason="needs fairvolt[sunspec]")
+
+from drill_agents import Street, copy_of
+from drill_witness_schedules import FourBoxSchedule
+from known_faults import assert_mended, still_broken
+
+from fairvolt.control.registry import polls
+
+LIVE = (0, 1, 3)
+
+
+def settled(count=4, **options):
+    street = Street(count, **options)
+    street.ask(0, "engage")
+    street.settle()
+    street.run(10)
+    return street
+
+
+def restart(street, device, disk="kept"):
+    street.kill(device, disk)
+    street.start(device)
+
+
+def power_cut(street, devices):
+    for device in devices:
+        street.kill(device, down_ticks=device + 1)
+
+
+def go_on_without_2(street):
+    street.run_until(lambda: all(map(street.is_as_acknowledged, LIVE)), 15)
+    for device in LIVE:
+        street.ask(device, "capacity", scale=0.5)
+
+
+def test_a_box_that_has_just_acknowledged_a_change_without_the_dead_one_comes_back_from_a_power_cut():
+    street = settled()
+    street.kill(2)
+    street.ask(0, "capacity", scale=0.5)
+    power_cut(street, LIVE)
+    street.run_until(lambda: street.is_as_acknowledged(0), 15)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_three_outlast_power_cuts_and_the_loss_of_each_disk(seed):
+    street = settled(seed=seed)
+    street.kill(2)
+    street.run(5)
+    for device in LIVE:
+        power_cut(street, LIVE)
+        go_on_without_2(street)
+        restart(street, device, "lost")
+        go_on_without_2(street)
+    street.start(2)
+    street.settle()
+
+
+def test_one_restarts_while_the_others_stall():
+    street = settled()
+    street.kill(2)
+    street.run(5)
+    restart(street, 0)
+    for frozen in (True, False):
+        street.serving[1].frozen = street.serving[3].frozen = frozen
+        street.run(2)
+    go_on_without_2(street)
+
+
+def test_another_may_die_once_the_first_answers_again():
+    street = settled()
+    street.kill(1)
+    street.run(5)
+    street.start(1)
+    street.settle()
+    street.kill(2)
+    go_on_without_2(street)
+
+
+def test_a_quiet_street_writes_nothing():
+    street = settled()
+    writes = [disk.writes for disk in street.disks]
+    street.run(120)
+    assert [disk.writes for disk in street.disks] == writes
+
+
+def lose_one_in_the_power_cut():
+    street = settled()
+    street.kill(2)
+    power_cut(street, LIVE)
+    street.run(30)
+    return street
+
+
+@still_broken("it cannot be told from a replaced box beside one old disk")
+def test_three_come_back_from_a_power_cut_that_the_fourth_did_not_outlive():
+    problem = lose_one_in_the_power_cut().status(0)["problem"] or ""
+    assert_mended("also needs one of [2]" not in problem, problem)
+
+
+def test_they_do_once_the_dead_one_is_out_of_their_neighbors():
+    street = lose_one_in_the_power_cut()
+    for device in LIVE:
+        assert "out of `[neighbors]`" in street.status(device)["problem"]
+        street.neighbors[device].remove(2)
+        restart(street, device)
+        street.run_until(lambda: street.is_as_acknowledged(device), 20)  # noqa: B023
+    street.ask(0, "capacity", scale=0.5)
+    restart(street, 0, "lost")
+    street.run_until(lambda: street.is_as_acknowledged(0), 20)
+
+
+def boot_a_replaced_box_beside_one_old_disk(once_without_2=False):
+    """Boxes 0, 1 and 3 then hold just what they would if 2 had died in a plain power cut."""
+    street = settled()
+    if once_without_2:
+        street.kill(2)
+        street.run(5)
+    old = copy_of(street.disks[1], 1)
+    if once_without_2:
+        street.start(2)
+        street.settle()
+        street.run(2)
+    own = street.disks[0]
+    street.kill(3)
+    restart(street, 0, copy_of(own, 0))
+    street.ask(0, "capacity", scale=0.5)
+    street.kill(2)
+    street.kill(0, own)
+    street.kill(1, old)
+    power_cut(street, LIVE)
+    return street
+
+
+@pytest.mark.parametrize("once_without_2", [False, True])
+def test_that_wait_keeps_a_cut_from_a_replaced_box_beside_one_old_disk(once_without_2):
+    street = boot_a_replaced_box_beside_one_old_disk(once_without_2)
+    street.run(30)
+    assert street.status(0)["state"] == "recovering"
+    street.start(2)
+    street.settle()
+
+
+def test_without_it_that_cut_is_lost(monkeypatch):
+    street = boot_a_replaced_box_beside_one_old_disk()
+    monkeypatch.setattr(polls, "_OLD_DISKS", 0)
+    monkeypatch.setattr(polls.Witnesses, "has_say", lambda self, witness, start: start.trusted)
+    with pytest.raises(AssertionError, match="an epoch is shared"):
+        street.run(30)
+    assert street.serving[0].node.registry.record(0).scale == 1
+
+
+def test_a_start_drives_while_it_waits_for_a_neighbor_that_is_down_but_answers_only_then():
+    street = settled(9)
+    street.kill(8)
+    restart(street, 0, "lost")
+    street.run_until(lambda: street.serving[0].writes, 6.5)
+    assert street.status(0)["state"] == "recovering"
+    street.ask(0, "capacity", scale=0.5)
+    assert street.status(0)["state"] == "enrolled"
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_seeded_schedule(seed):
+    assert FourBoxSchedule(seed).run()["capacity acknowledged"]
