@@ -10,7 +10,7 @@ from fairvolt.agent.state import State
 from fairvolt.control.registry.records import Engagement
 from fairvolt.control.registry.recovery import Inheritance
 from fairvolt.errors import InputError, require_format
-from fairvolt.host.store_file import sync_folder
+from fairvolt.files import sync
 from fairvolt.logs import log
 
 FORMAT = 2
@@ -59,7 +59,7 @@ def forget_inheritance(folder: Path, owner: str) -> None:
         file.flush()
         os.fsync(file.fileno())
     draft.replace(path)
-    sync_folder(folder)
+    sync(folder)
 
 
 def _whose(found: str, owner: str) -> str:
