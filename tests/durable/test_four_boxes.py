@@ -132,6 +132,7 @@ def boot_a_replaced_box_beside_one_old_disk(once_without_2=False):
     street.kill(2)
     street.kill(0, own)
     street.kill(1, old)
+    street.run(1)  # what is on the air lands
     power_cut(street, LIVE)
     return street
 
