@@ -68,9 +68,9 @@ def test_a_few_boxes_on_a_feeder_are_rehearsed_and_their_logs_summed_up(tmp_path
 
 
 def test_a_run_whose_plant_stalls_proves_nothing_about_time(tmp_path, capsys, monkeypatch):
-    def stalling(plant, tick, step=Plant.step):
+    def stalling(plant, tick, due_s=None, step=Plant.step):
         time.sleep(0.8 * (tick == 10))
-        return step(plant, tick)
+        return step(plant, tick, due_s)
 
     monkeypatch.setattr(Plant, "step", stalling)
     monkeypatch.setattr("fairvolt.launch.pilot.street._MIX", {SOLAR: ["SolarEdge"]})

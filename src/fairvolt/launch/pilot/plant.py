@@ -29,13 +29,13 @@ class Plant:
             for row, each in self.servers.items()
         }
 
-    def step(self, tick: int) -> dict[str, Array]:
-        """A tick in the weather of `tick`. Returns its columns of the record."""
+    def step(self, tick: int, due_s: float | None = None) -> dict[str, Array]:
+        """A tick in the weather of `tick`, which in real time was due at `due_s`. Returns its columns of the record."""
         (sun, load, source_pu), others, count = self._weather.at(tick), self._others, len(self._bus)
         others.step(np.zeros((2, count), np.float32), sun, np.ones(count, np.float32), self._has_no_box)
         kw, kvar, soc = (column.astype(float) for column in (others.p_kw, others.q_kvar, others.soc))
         for row, server in self.servers.items():
-            server.step(float(self._v_pu[row]), float(others.sun_kw[self._roofs[row]].sum()) * 1000)
+            server.step(float(self._v_pu[row]), float(others.sun_kw[self._roofs[row]].sum()) * 1000, due_s)
             kw[row], kvar[row], soc[row] = server.der.w / 1000, server.der.var / 1000, server.der.soc
         switches = self._network.switches.copy()
         if self._twin:

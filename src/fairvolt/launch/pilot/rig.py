@@ -40,7 +40,7 @@ class Rig:
         lag_s = np.array(max(time.monotonic() - self.tick * TICK_S, 0), np.float32)
         self.traces.read()
         self.agents.tend(weather_tick)
-        return self.plant.step(weather_tick) | {"lag_s": lag_s}
+        return self.plant.step(weather_tick, self.tick * TICK_S) | {"lag_s": lag_s}
 
     async def during(self, work: Callable[..., T], *arguments: Any) -> T:
         """Steps in the first tick's weather until the work is done."""

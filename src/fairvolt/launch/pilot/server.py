@@ -17,6 +17,7 @@ from pymodbus.simulator import DataType, SimData, SimDevice
 from fairvolt.launch.pilot.der import Der
 from fairvolt.launch.pilot.quirks import Quirks
 from fairvolt.launch.pilot.register_map import BASE, MODULES, RegisterMap
+from fairvolt.units import TICK_S
 from fairvolt.wire.addresses import Address
 
 _RESCALING_GAP_S = 5.0
@@ -67,6 +68,7 @@ class InverterServer:
         self._written_s, self._renewed_s = (dict.fromkeys(self._controls, -math.inf) for _ in range(2))
         self._dropped_s = self._rescaled_s = self._zeroed_s = time.monotonic()
         self._limit_w = der.most_w  # as taken, which the register need not show
+        self._next_step_s, self._stepped = math.inf, asyncio.Event()
         self._describe()
 
     async def listen(self, address: Address) -> None:
@@ -84,9 +86,15 @@ class InverterServer:
         keys = (key for key, (address, _) in self.map.points.items() if address in self.map.writable)
         return {key: round(self.get(*key) or 0, 6) for key in keys}
 
-    def step(self, v_pu: float, sun_w: float) -> None:
-        """A hybrid's `sun_w` is what its roof gives."""
-        now_s, quirks = time.monotonic(), self.quirks
+    def step(self, v_pu: float, sun_w: float, due_s: float | None = None) -> None:
+        """A hybrid's `sun_w` is what its roof gives.
+
+        Given when this tick was due, its timers keep to that time, and it answers nobody while the next is overdue.
+        A plant that is late would else show its past as the present, and take commands into it.
+        """
+        now_s, quirks = due_s or time.monotonic(), self.quirks
+        self._next_step_s = due_s + TICK_S if due_s else math.inf
+        self._stepped.set()
         past_s = now_s - min(self._past_rating_s.values(), default=now_s)
         self.longest_past_rating_s = max(self.longest_past_rating_s, past_s)
         var, limit_w, battery_w = (self._in_force(name, now_s) for name in ("var", "limit", "battery"))
@@ -185,6 +193,9 @@ class InverterServer:
     ) -> ExcCodes | None:
         if self.quirks.answer_s:
             await asyncio.sleep(self.quirks.answer_s)
+        while time.monotonic() > self._next_step_s:
+            self._stepped.clear()
+            await self._stepped.wait()
         first = address - start
         if self.quirks.any_message_timers:
             self._renewed_s = dict.fromkeys(self._controls, time.monotonic())
