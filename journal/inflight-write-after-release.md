@@ -15,19 +15,24 @@ which checks each control twice.
 
 **Test.** `tests/agent/test_handing_back.py`: `test_a_frozen_boxs_write_that_lands_after_a_release_does_not_last`, and the two below it.
 
-**Still open: that is two writes, and one is promised.** An enable that lands on a timer of 0 never ends, so somebody must write again, or the
-enable must meet a timer. Each way breaks something:
+**A frozen process now lands no late write.** The check and the send need not be one step, if the kernel holds the request (`TCP_CORK`) while the leave is checked
+again. A box that froze before the send withdraws it. If it freezes after, the kernel sends it within about 0.2 s. The test is in `tests/agent/test_stalls.py`.
+
+**Still open, and no design can mend it: a write that is held outside the process,** by a gateway or in a machine that is paused whole.
+Modbus has no expiry and no fencing, so such a write may land at any later time. A release cannot wait for it, since a replaced box may never be heard again.
+A release must leave the registers as it found them, S. Every lease begins with an enable W, which may be the write that is held. S with W is a control in force on the timer that was found,
+often none, and is just what an installer leaves who writes W. So one of these must give:
 
 | way | what it breaks |
 |---|---|
 | nobody writes | a command outlives its controller for good |
-| the replacement writes | a watching box writes nothing. It cannot tell the write from an installer's, and may be switched off |
-| a release leaves the timers set | every timer is put back. An installer's later limit would lapse |
-| the timer travels in the enable's request | no setting is written while it drives, since it may be in flash. Model 124 has read-only points between the two, so no request can hold both |
-| the thawed box writes | one write at most |
+| the replacement writes | a watching box writes nothing. It would end an installer's control too |
+| a release leaves the timers running, for good or until the earlier box is heard | every timer is put back. After each replacement of a dead box, an installer's later export limit would lapse |
+| the timer travels in the enable's request | the same, after the late write. Also, no setting is written while it drives, since it may be in flash; and model 124 has read-only points between the two |
+| the sender undoes it | one write at most; and nothing, if it dies first |
 
-The last does harm least often: only after a late write that would never end. These were weighed on paper, and only the first and last were run.
+The last does harm least often: only after a late write that would never end. Only the first and last were run. A late enable of a limit at 100% limits nothing, so
+it gets no second write, and stays on. These three are expected failures in `tests/agent/test_handing_back.py`.
 
-Also open: a box that is killed within that half second, or a Modbus gateway that holds the write for longer, leaves the control on. Both
-this and the second write are expected failures in the same test file. So is a late enable of a power limit at 100%: it limits nothing, so it
-is left on, although a release promises every enable as it was found.
+**So is a client that commands just as an agent would.** It leaves the same registers as an earlier box that is cut off, or whose timers have stuck. To learn more takes a wait of `revert_s`,
+in which a dead box's command may outlive its promise: a read restarts a Fronius's timer, and so does the write of a timer that stops a twin. Safety comes first, so both are switched off.

@@ -15,6 +15,7 @@ from fairvolt.wire.addresses import loopback_addresses
 
 WORLD = street()
 SOLAR_ROW, BATTERY_ROW = 0, 3
+NO_RAMP = {"ramp_kw_s": 1000}  # so that only a bound can hold a first command back
 LIMIT, ENABLE, TIMER = ((704, f"WMaxLimPct{part}") for part in ("", "Ena", "RvrtTms"))
 
 

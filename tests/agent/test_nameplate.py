@@ -4,7 +4,7 @@ import math
 from functools import partialmethod
 
 import pytest
-from driver_box import BATTERY_ROW, SOLAR_ROW, after, stating, vars_in_percent
+from driver_box import BATTERY_ROW, NO_RAMP, SOLAR_ROW, after, stating, vars_in_percent
 from inverter_bench import MAKES, Quirks, eventually
 from pymodbus.constants import ExcCodes
 
@@ -70,7 +70,7 @@ def refusals(monkeypatch):
 @pytest.mark.parametrize("code", [4, 6, 11])
 def test_nothing_is_written_while_it_is_too_busy_to_show_its_nameplate(refusals, box, code):
     refusals[702, "WDisChaRteMax"] = code
-    box = box(BATTERY_ROW, Quirks(), prepare=stating(702, WDisChaRteMax=1500))
+    box = box(BATTERY_ROW, Quirks(), prepare=stating(702, WDisChaRteMax=1500), told=NO_RAMP)
     eventually(lambda: box.driver.reading or box.driver.problem)
     refusals.clear()
     box.assume_probed()

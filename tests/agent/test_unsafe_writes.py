@@ -4,7 +4,7 @@ from itertools import pairwise
 from types import SimpleNamespace
 
 import pytest
-from driver_box import BATTERY_ROW, SOLAR_ROW, after, settings_of
+from driver_box import BATTERY_ROW, NO_RAMP, SOLAR_ROW, after, settings_of
 from inverter_bench import MAKES, Quirks, eventually
 
 from fairvolt.agent import obedience
@@ -53,7 +53,7 @@ def test_a_batterys_last_command_cannot_pass_its_floor():
 
 @pytest.mark.parametrize(("row", "point", "most"), [(SOLAR_ROW, "WMaxLimPct", 20), (BATTERY_ROW, "WSet", 1000)])
 def test_the_first_commands_of_a_start_are_inside_a_cut(box, row, point, most):
-    box = box(row, Quirks())
+    box = box(row, Quirks(), told=NO_RAMP)
     box.driver.allowed = Allowed(0.2, True)
     box.assume_probed()
     box.drive(4, -2, lambda: len(box.written(point)) > 2)

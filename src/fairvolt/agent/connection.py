@@ -1,7 +1,10 @@
 """A Modbus connection that never delivers a request late."""
 
+import functools
 import socket
 import struct
+from collections.abc import Callable
+from typing import Any
 
 from pymodbus.client import ModbusTcpClient
 
@@ -16,12 +19,31 @@ class Connection(ModbusTcpClient):
     def __init__(self, address: Address, timeout_s: float) -> None:
         super().__init__(address[0], port=address[1], timeout=timeout_s, retries=0)
         self.resend_s = timeout_s  # for how long the kernel may resend the next request
+        self.check: Callable[[], None] = lambda: None  # raises if the next request must not leave
 
     def connect(self) -> bool:
         """pymodbus calls it before each request."""
-        if not (super().connect() and self._async_client and (transport := self._async_client.ctx.transport)):
+        if not (super().connect() and self._async_client):
             return False
-        own = transport.get_extra_info("socket")
+        self._async_client.ctx.low_level_send = functools.partial(self._send_checked, self._async_client.ctx)
+        return True
+
+    def _send_checked(self, link: Any, request: bytes, addr: None = None) -> None:
+        """A process may freeze between a check and a send, so the kernel holds the request for a check after it.
+
+        If it freezes then, the kernel sends it by itself after about 0.2 s, which is too soon for a takeover.
+        """
+        if not link.transport:
+            raise ConnectionError
+        own = link.transport.get_extra_info("socket")
         own.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _DROP_AT_CLOSE)
         own.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, round(1000 * self.resend_s))
-        return True
+        self.check()
+        own.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, True)
+        link.send(request)
+        try:
+            self.check()
+        except Exception:
+            link.transport.abort()
+            raise
+        own.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, False)

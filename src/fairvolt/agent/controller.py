@@ -26,7 +26,7 @@ from fairvolt.units import TICK_S, Array
 _NO_MEASUREMENT = np.empty(0, MEASUREMENT)
 _ROW = np.array([0])
 _STALL_S = 0.5
-_STANDBY_SHARE = 0.01  # of its kva: its own draw and a register's rounding, which no command changes
+_FOLLOWING_LAGS = 3
 
 
 class AgentNode(HostedNode):
@@ -112,7 +112,7 @@ class AgentNode(HostedNode):
             return {"status": answer.status, "mode": self.engager.mode, "vars_reversed": self._state.now.var_sign < 0}
         drives = self._lease is not None and self.engager.mode == "engaged" and not self.registry.commands_lapsed
         in_force = drives if answer.record.enrolled else request.kind == "retire"
-        if in_force and answer.excess > _STANDBY_SHARE * float(self._settings.controller["kva"][0]):
+        if in_force and answer.excess > 0:
             # Nothing tells a meter that is off from an inverter that gives too much.
             in_force, message["reason"] = False, f"Its inverter reads {answer.excess:.2g} kW or kvar past that rating"
         return message | {"mode": self.engager.mode, "in_force": in_force}
@@ -146,7 +146,11 @@ class AgentNode(HostedNode):
         handed_back = is_retired and not self._driver.writing
         # Until a command has been written and its dead time has passed, an earlier one may yet move the output.
         lease, version, written_s = self._driver.first_written
-        obeyed = lease == self._lease and reading.at_s >= written_s + float(self._settings.controller["dead_s"][0])
+        own = self._settings.controller[0]
+        followed_s = reading.at_s - written_s - float(own["dead_s"])
+        obeyed = lease == self._lease and followed_s >= 0
+        if obeyed and followed_s >= _FOLLOWING_LAGS * own["lag_s"]:  # a meter that is off never shows the set-point
+            self.core.note_taken(_ROW)
         return self.terminal.measure(tick, reading, driven and not handed_back, record, version * obeyed)
 
 

@@ -6,8 +6,6 @@ Where any message restarts the timers, it falls silent whenever a command must l
 a new start's look would prolong an earlier one's command, so it ends that command.
 """
 
-import contextlib
-import functools
 import math
 import random
 import threading
@@ -16,17 +14,22 @@ from typing import Any, NamedTuple
 
 from fairvolt.agent.control_state import Memory
 from fairvolt.agent.controls import READS_RENEW, Controls, NotKept
-from fairvolt.agent.fitness import BARRED_FROM_GRID, obstacles
-from fairvolt.agent.inverter import Inverter, Reading, states
+from fairvolt.agent.fitness import BARRED_FROM_GRID
+from fairvolt.agent.handing_back import as_found, hand_back
+from fairvolt.agent.inverter import Inverter, Reading
 from fairvolt.agent.obedience import Obedience
+from fairvolt.agent.pace import Closed, Pace
 from fairvolt.agent.points import BATTERY_CONTROL, LIMIT_CONTROL, VAR_CONTROL
-from fairvolt.agent.probe import LAPSE_MARGIN_S, Probe, Probed, Unfit
+from fairvolt.agent.probe import Unfit
+from fairvolt.agent.probing import Cancelled, Probing, nominal_habit
 from fairvolt.agent.problems import cause, noted
 from fairvolt.agent.ratings import Rating, Ratings
 from fairvolt.agent.registers import InverterError, Registers, Values
 from fairvolt.agent.set_points import Allowed, ControlValues, SetPoint
 from fairvolt.agent.settings import AgentSettings
+from fairvolt.agent.silence import Hushed, Silence
 from fairvolt.agent.state import ReplicatedState
+from fairvolt.agent.unit import Unit, discover
 from fairvolt.logs import log
 from fairvolt.units import TICK_S
 
@@ -43,20 +46,6 @@ class Order(NamedTuple):
     lease: int
     at_s: float
     set_point: SetPoint
-
-
-class _Cancelled(Exception):
-    pass
-
-
-class _Closed(Exception):
-    """Ends the cycle with nothing handed back."""
-
-
-class _Unit(NamedTuple):
-    inverter: Inverter
-    controls: Controls
-    ratings: Ratings
 
 
 class Driver:
@@ -80,20 +69,21 @@ class Driver:
         self.registers = Registers(access.address, access.unit, first_timeout_s, lambda: state.may_write)
         self._settings, self._state = settings, state
         self._values, self._obedience = ControlValues(settings), Obedience(settings)
-        self._unit: _Unit | None = None
-        self._memory = Memory(self._as_found, {})
+        self._unit: Unit | None = None
+        self._memory = Memory(lambda: as_found(state.now), {})
         self._described: object = None
         self._written: Values = {}
         self._alone = True
         self._believed = False  # its voltage has borne out `nominal_v`
-        self._nominal_habit = f"its nominal is {access.nominal_v:g} V"  # so a restart in a deep sag believes it too
         self._unconfirmed = False  # a write was cut short, so the registers may hold the old values or the new
         self._must_lapse = False  # an agent's command may be in force, and is not renewed
         self._has_evicted = False  # so no lapse has shown that it is the only client
         self._disobeyed = ""
         self._written_s = self._rest_until_s = self._leased_s = -float("inf")
-        self._beat_s = self._commanded_s = time.monotonic()
-        self._closed, self._asking = threading.Event(), threading.Lock()
+        self._commanded_s = self._landed_s = time.monotonic()
+        self._pace, self._asking = Pace(settings), threading.Lock()
+        self._silence = Silence(settings, self.registers, lambda: self._reads_renew and not self.release_wanted)
+        self.registers.check = self._silence.check
         self._thread = threading.Thread(target=self._run, name="inverter", daemon=True)
         self._thread.start()
 
@@ -106,25 +96,27 @@ class Driver:
             self.refusal, self.release_wanted, self.probe_wanted, self._alone = "", False, True, alone
 
     def close(self) -> None:
-        self._closed.set()
+        self._pace.closed.set()
         self._thread.join(self._settings.inverter.revert_s)
 
     def _run(self) -> None:
         failures_in_a_row = 0
         # Only its record tells whether a first read would keep an earlier start's command alive.
-        while not (self._state.may_write or self._closed.wait(TICK_S / 5)):
+        while not (self._state.may_write or self._pace.closed.wait(TICK_S / 5)):
             pass
         self._must_lapse = self._state.now.to_restore is not None
-        while not self._closed.wait(self._silence_left_s()):
+        while not self._pace.closed.wait(self._silence_left_s()):
             if self._reads_renew and not self._state.may_write:  # it could not end a command that its look prolongs
-                self._closed.wait(TICK_S / 5)
+                self._pace.closed.wait(TICK_S / 5)
                 continue
             began_s, renewed_s = time.monotonic(), self.registers.asked_s if self._reads_renew else -math.inf
             try:
                 self.problem = noted(self._cycle(), self.problem)
                 failures_in_a_row = 0
-            except _Closed:
+            except Closed:
                 break
+            except Hushed as lateness:
+                self._must_lapse, self.problem = True, noted(str(lateness), self.problem)
             except (InverterError, OSError) as error:
                 self.failures, failures_in_a_row = self.failures + 1, failures_in_a_row + 1
                 self.problem = noted(cause(error), self.problem)
@@ -133,7 +125,7 @@ class Driver:
                     self._lose_lease()
             quiet_s = began_s - max(self._commanded_s, renewed_s)
             # Until it has once had the lease, an earlier start may still be writing.
-            self.commands_lapsed |= bool(self.lease) and quiet_s >= self._settings.inverter.revert_s + LAPSE_MARGIN_S
+            self.commands_lapsed |= bool(self.lease) and quiet_s >= self._pace.lapse_s
             self._await_beat()
         self.registers.close()
 
@@ -160,26 +152,20 @@ class Driver:
             self._read(unit.inverter)
         return problem or (BARRED_FROM_GRID if unit.inverter.barred_from_grid else "")
 
-    def _discover(self) -> _Unit:
-        access, kind = self._settings.inverter, int(self._settings.controller["kind"][0])
-        inverter = Inverter(self.registers, access, kind)
-        controls = Controls(self.registers, access.revert_s, kind, inverter, self._memory)
-        self._unit = _Unit(inverter, controls, Ratings(self._settings, inverter))
+    def _discover(self) -> Unit:
+        inverter, controls, _ = self._unit = discover(self._settings, self.registers, self._memory)
         self.nameplate = self._unit.ratings.nameplate
         if (described := (inverter.identity, controls.lacking)) != self._described:
             log("inverter", identity=inverter.identity, lacks=controls.lacking)
         self._described = described
         return self._unit
 
-    def _read_nameplate(self, unit: _Unit) -> None:
+    def _read_nameplate(self, unit: Unit) -> None:
         state = self._state.now
         unit.inverter.read_nameplate(state.habits if state.engaged else ())
         self.nameplate = unit.ratings.nameplate
 
-    def _as_found(self) -> Values:
-        return {(model, name): value for model, name, value in self._state.now.to_restore or ()}
-
-    def _part_with(self, unit: _Unit) -> None:
+    def _part_with(self, unit: Unit) -> None:
         """New firmware keeps the old settings, so those that it still has are then handed back."""
         identity, state = unit.inverter.identity, self._state.now
         if not identity:
@@ -189,8 +175,8 @@ class Driver:
             self._memory.commanded.clear()
             self._disengage(reason, to_restore=None)
             return
-        shown = self._as_found() if unit.controls.lacking else unit.controls.read()  # it may still be starting
-        kept = [[*point, value] for point, value in self._as_found().items() if point in shown]
+        shown = as_found(state) if unit.controls.lacking else unit.controls.read()  # it may still be starting
+        kept = [[*point, value] for point, value in as_found(state).items() if point in shown]
         self._disengage(reason, identity=identity, to_restore=kept)
 
     def _disengage(self, reason: str, **changes: Any) -> str:
@@ -204,14 +190,16 @@ class Driver:
         self._must_lapse = controls.has_agents_command(seen)
         if self._must_lapse:
             self._note_command()
-        elif self.lease:
+            return seen
+        self._silence.forget()
+        if self.lease:
             self.commands_lapsed = not controls.perhaps_agents(seen)
         return seen
 
     def _note_command(self) -> None:
         self._commanded_s, self.commands_lapsed = time.monotonic(), False
 
-    def _drive(self, unit: _Unit) -> str:
+    def _drive(self, unit: Unit) -> str:
         controls = unit.controls
         if missing := controls.lacking or [f"it does not show {name}" for name in unit.inverter.unshown]:
             raise InverterError(missing[0])
@@ -253,7 +241,7 @@ class Driver:
         self._lose_lease()
         seen = controls.disable(seen, controls.perhaps_agents(seen))
         self._must_lapse, self._has_evicted = False, True
-        seen_by_twin_s = self._settings.poll_s + self._settings.inverter.revert_s + LAPSE_MARGIN_S
+        seen_by_twin_s = self._settings.poll_s + self._pace.lapse_s
         self._rest_until_s = time.monotonic() + seen_by_twin_s
         log("ended_earlier_command")
         return seen
@@ -272,7 +260,7 @@ class Driver:
         in_time = now_s - self._written_s < self._settings.inverter.revert_s
         return in_time and (self._unconfirmed or (bool(self._written) and not controls.differing(self._written, seen)))
 
-    def _write(self, unit: _Unit, seen: Values, wanted: SetPoint, reading: Reading) -> str:
+    def _write(self, unit: Unit, seen: Values, wanted: SetPoint, reading: Reading) -> str:
         controls, state = unit.controls, self._state.now
         if changed := controls.setup_changes(seen):
             # Writing it again at each poll could wear out the inverter's flash.
@@ -282,7 +270,12 @@ class Driver:
             self._has_evicted = False
             self._lose_lease()
             return ""
-        commands = self._values.of(wanted, reading, unit.ratings, state.quick_battery)
+        self._values.forget(but=(enabled := controls.enabled(seen)))
+        if controls.points.keys() - enabled:  # it ramps from the output, which may have moved since the last poll
+            reading = self._read(unit.inverter)
+        # A write that got no answer may have landed only now.
+        since_s = 0 if self._unconfirmed else time.monotonic() - self._landed_s
+        commands = self._values.of(wanted, reading, unit.ratings, state.quick_battery, since_s)
         fault = self._obedience.judge(reading, commands)
         if fault and fault.dangerous:
             return self._disengage(fault.text)
@@ -294,6 +287,7 @@ class Driver:
         self._disobeyed = fault.control if fault else ""
         self._unconfirmed = self.writing = True
         self._written_s, self.commands_lapsed = time.monotonic(), False
+        self._silence.guard([*controls.points.values()])
         try:
             signed = {name: value * (state.var_sign if name == VAR_CONTROL else 1) for name, value in commands.items()}
             self._written = controls.command(seen, signed, state.habits)
@@ -304,6 +298,7 @@ class Driver:
             raise
         finally:
             self._note_command()
+            self._landed_s = self._commanded_s
         self._unconfirmed = self._must_lapse = False
         if self.first_written[:2] != (self.lease, wanted.version) and self._values.scale == wanted.scale:
             self.first_written = self.lease, wanted.version, time.monotonic()
@@ -325,109 +320,30 @@ class Driver:
     def _engage(self) -> None:
         """It probes once for each time that it is asked, whatever goes wrong: a probe writes to flash."""
         try:
-            probed = self._probe(self._discover())
-            self._store_engagement(probed)
-            log("engaged", **probed._asdict())
+            Probing(self._settings, self._state, self._pace, self, self._discover(), self._read).engage(self._alone)
         except (Unfit, InverterError, OSError) as reason:
             self.refusal = cause(reason)
             log("refused_to_engage", level="warning", reason=self.refusal)
             if self._unit and self._state.now.to_restore is not None:
                 self._hand_back(self._unit.controls)
-        except _Cancelled:
+        except Cancelled:
             pass
         finally:
             self._note_command()
             self.probe_wanted = False
 
-    def _store_engagement(self, probed: Probed) -> None:
-        """A save that has timed out may still count at a later start, so until a release nothing is handed back."""
-        while not self.release_wanted:
-            try:
-                return self._state.save(engaged=True, **probed._asdict())
-            except TimeoutError as error:
-                self.problem = noted(cause(error), self.problem)
-            if self._closed.is_set():
-                raise _Closed
-        raise _Cancelled
-
-    def _probe(self, unit: _Unit) -> Probed:
-        (inverter, controls, ratings), allowed = unit, self.allowed
-        poll = functools.partial(self._poll_for_probe, inverter, allowed)
-        if not (allowed and allowed.enrolled):
-            raise Unfit("it is retired: `enroll` it first")
-        inverter.check_nominal(poll(0))
-        if reasons := obstacles(self.registers, inverter, controls, seen := controls.read()):
-            raise Unfit("; ".join(reasons))
-        found = {"identity": inverter.identity, "to_restore": [[*point, value] for point, value in seen.items()]}
-        if not controls.points:
-            self._state.save(**found)
-            return Probed(1, False, [])
-        if oversized := ratings.oversized(allowed.scale):
-            raise Unfit(f"{oversized}: correct that with `set-capacity`")
-        probe = Probe(self._settings, controls, ratings, allowed.scale, poll)
-        trial_kw = probe.plan(may_charge=not inverter.barred_from_grid)
-        self._state.save(**found, habits=[])
-        probed = probe.run(trial_kw, self._alone)
-        return probed._replace(habits=[*probed.habits, *map(states, inverter.stated), self._nominal_habit])
-
-    def _poll_for_probe(self, inverter: Inverter, allowed: Allowed | None, silent_s: float) -> Reading:
-        self._await_beat()
-        while True:
-            if self.release_wanted or self._closed.is_set():
-                raise _Cancelled
-            if self.allowed not in (allowed, None):
-                raise Unfit("it was cut or retired while it was probed: engage it again")
-            if (left_s := self.registers.asked_s + silent_s - time.monotonic()) <= 0:
-                break
-            self._closed.wait(min(left_s, TICK_S))
-        with contextlib.suppress(InverterError):  # one bad frame
-            inverter.read_nameplate()
-            return self._read(inverter)
-        self._await_beat()
-        inverter.read_nameplate()
-        return self._read(inverter)
-
     def _hand_back(self, controls: Controls) -> None:
         self._lose_lease()
-        if not (seen := controls.read()).keys() >= self._as_found().keys():
-            raise InverterError("it does not show the controls that were probed")
-        seen = self._end_commands(controls, seen)
-        if others := controls.asking(seen):
-            log("left_to_another_client", level="warning", controls=others)
-        for problem in controls.restore(seen):
-            log("not_restored", level="warning", problem=problem)
+        self._silence.forget()
+        hand_back(controls, self._state.now, self._pace)
         self._must_lapse = False
         self._state.save(engaged=False, to_restore=None)
         log("released")
 
-    def _end_commands(self, controls: Controls, seen: Values) -> Values:
-        """Every agent's. Whatever asks for something in what it returns is another client's."""
-        habits = self._state.now.habits  # none until a probe has passed
-        timers_fire = bool(habits) and READS_RENEW not in habits
-        if not controls.has_twin(seen, timers_fire):
-            controls.disable(seen, controls.own(seen))
-            self._await_beat()  # a twin may have had a write in flight
-            seen = controls.read()
-            is_timed = set(controls.perhaps_agents(seen)) & set(controls.asking(seen))
-            if is_timed and not controls.has_twin(seen, timers_fire):
-                seen = self._outwait(controls)  # what is left of an agent's command lapses, unlike what is renewed
-        if controls.has_twin(seen, timers_fire) or controls.own(seen):
-            names = controls.perhaps_agents(seen)
-            controls.stop_twins(controls.disable(seen, names), names)
-            if again := set(names) & set(controls.perhaps_agents(seen := self._outwait(controls))):
-                controls.disable(seen, again)
-                seen = self._outwait(controls)  # whoever enables them once more is no agent
-        return seen
-
-    def _outwait(self, controls: Controls) -> Values:
-        """Looks again after a silence in which an agent's command lapses, and any write that it had begun lands."""
-        if self._closed.wait(self._settings.inverter.revert_s + LAPSE_MARGIN_S):
-            raise _Closed
-        return controls.read()
-
     def _read(self, inverter: Inverter) -> Reading:
         reading = inverter.read()
-        if not (self._believed or (self._state.now.engaged and self._nominal_habit in self._state.now.habits)):
+        state = self._state.now
+        if not (self._believed or (state.engaged and nominal_habit(self._settings.inverter) in state.habits)):
             inverter.check_nominal(reading)
         self._believed, self.reading, self.read_s = True, self._values.with_sun(reading), time.monotonic()
         return self.reading
@@ -435,8 +351,7 @@ class Driver:
     def _await_beat(self) -> None:
         # A takeover ramps from the actual output, so it needs a reading of that moment.
         taking_over = self.has_lease and not self.writing and time.monotonic() - self._leased_s < _TAKEOVER_S
-        self._beat_s = max(self._beat_s + (TICK_S if taking_over else self._settings.poll_s), time.monotonic())
-        self._closed.wait(self._beat_s - time.monotonic())
+        self._pace.await_beat(TICK_S if taking_over else None)
 
     @property
     def _reads_renew(self) -> bool:
@@ -449,7 +364,7 @@ class Driver:
             return 0
         if not (self._reads_renew and (self._must_lapse or (self.writing and not self._wanted()))):
             return 0
-        return max(self.registers.asked_s + self._settings.inverter.revert_s + LAPSE_MARGIN_S - time.monotonic(), 0)
+        return max(self.registers.asked_s + self._pace.lapse_s - time.monotonic(), 0)
 
 
 def _is_idle(wanted: SetPoint, reading: Reading, ratings: Ratings) -> bool:

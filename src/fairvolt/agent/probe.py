@@ -7,8 +7,9 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from fairvolt.agent.control_state import SILENCE_S
-from fairvolt.agent.controls import READS_RENEW, VALUES_RENEW, Controls, needs_edge
+from fairvolt.agent.controls import READS_RENEW, VALUES_RENEW, Controls, NotKept, needs_edge
 from fairvolt.agent.inverter import Reading
+from fairvolt.agent.pace import LAPSE_MARGIN_S
 from fairvolt.agent.percentages import counts_from
 from fairvolt.agent.points import BATTERY_CONTROL, LIMIT_CONTROL, VAR_CONTROL
 from fairvolt.agent.ratings import Commands, Ratings
@@ -17,7 +18,6 @@ from fairvolt.agent.settings import AgentSettings
 from fairvolt.units import KVAR_SHARE, SOLAR
 
 LEAST_SUN = 0.2  # of its kva: below that, solar need not give all its vars
-LAPSE_MARGIN_S = 0.5
 
 _LEAST_SCALE = 0.25
 _VAR_STEP = 0.5  # of its vars
@@ -34,6 +34,10 @@ _OUTLIVES = "so a command could outlive its controller"
 
 class Unfit(Exception):
     """Its argument says why this inverter must not be driven."""
+
+
+class Stalled(Unfit):
+    """A command may have lapsed unseen, or for want of a read, so what followed shows nothing of the inverter."""
 
 
 class Probed(NamedTuple):
@@ -54,18 +58,13 @@ class Probe:
         poll: Callable[[float], Reading],
     ) -> None:
         """`poll` waits for the next beat, in silence for at least that many seconds, and reads the inverter."""
-        self._controls, self._settings, self._ratings, self._scale, self._poll = (
-            controls,
-            settings,
-            ratings,
-            scale,
-            poll,
-        )
+        self._controls, self._settings, self._ratings, self._scale = controls, settings, ratings, scale
+        self._await_reading = poll
         self._own, self._revert_s = settings.controller[0], settings.inverter.revert_s
         self._power = LIMIT_CONTROL if self._own["kind"] == SOLAR else BATTERY_CONTROL
         self._habits, self._sign, self._slow_writes = {VALUES_RENEW}, 1, 0
         self._commands: Commands = {}  # in force
-        self._written_s = 0.0
+        self._began_s = self._written_s = 0.0  # of its last command
         self._before = self._now = poll(0)
         most_kvar = min(KVAR_SHARE * float(self._own["kva"]) * scale, *self._own["most_kvar"].tolist())
         least = self._bounded({VAR_CONTROL: -most_kvar})[VAR_CONTROL]
@@ -92,10 +91,10 @@ class Probe:
         """The voltage is a witness only if no neighbor is probed meanwhile. An exception may leave commands on."""
         before, power, step = self._before, self._power, self._steps[VAR_CONTROL]
         self._controls.set_up(self._read_unclaimed())
-        self._now = self._poll(0)
         if power == BATTERY_CONTROL:
             self._controls.offer(self._controls.read(), power, -self._steps[power])
         self._controls.put_vars_first(self._controls.read())
+        self._poll(0)
         rest = {power: before.p_kw if power == LIMIT_CONTROL else 0}
         renewed_s = time.monotonic() + self._revert_s + self._settings.poll_s
         least = step * self._controls.least_var_share
@@ -135,6 +134,15 @@ class Probe:
             self._habits.add(counts_from(self._sign * kvar, wholes.index(min(wholes))))
             self._commands[VAR_CONTROL] *= share  # the ramp goes on from what is in force
 
+    def _poll(self, silent_s: float) -> None:
+        earlier_s, self._now = self._now.at_s, self._await_reading(silent_s)
+        if self._written_s:
+            self._check_gap(earlier_s + silent_s)
+
+    def _check_gap(self, since_s: float) -> None:
+        if (gap_s := time.monotonic() - since_s) >= self._revert_s:
+            raise Stalled(f"{gap_s:.1f} s passed between two polls: engage it again, or raise `poll_s` and `revert_s`")
+
     def _read_unclaimed(self) -> Values:
         controls, seen = self._controls, self._controls.read()
         if others := [name for name in controls.enabled(seen) if name not in controls.perhaps_agents(seen)]:
@@ -153,11 +161,8 @@ class Probe:
     def _write(self, wanted: Commands) -> bool:
         """One step along the ramp, which begins at the actual output. True once it is there."""
         began_s, seen, poll_s = time.monotonic(), self._read_unclaimed(), self._settings.poll_s
-        since_s = began_s - self._written_s if self._commands else poll_s
-        if self._commands and since_s > self._revert_s + poll_s:
-            raise Unfit(
-                f"{since_s:.1f} s passed between two commands: engage it again, or raise `poll_s` and `revert_s`"
-            )
+        self._check_gap(last_s := self._began_s if self._commands else self._now.at_s)
+        since_s = time.monotonic() - self._written_s if self._commands else poll_s
         if self._commands.keys() - self._controls.enabled(seen):
             self._habits.discard(VALUES_RENEW)
         step, wanted = float(self._own["ramp_kw_s"]) * min(since_s, poll_s), self._bounded(wanted)
@@ -165,8 +170,13 @@ class Probe:
         ramped = self._bounded(
             {name: min(max(to, last[name] - step), last[name] + step) for name, to in wanted.items()}
         )
-        self._controls.command(seen, ramped | {VAR_CONTROL: self._sign * ramped[VAR_CONTROL]}, self._habits)
-        self._commands, self._written_s, taken_s = ramped, began_s, time.monotonic() - began_s
+        try:
+            self._controls.command(seen, ramped | {VAR_CONTROL: self._sign * ramped[VAR_CONTROL]}, self._habits)
+        except NotKept:
+            self._check_gap(last_s)
+            raise
+        self._commands, self._began_s, self._written_s = ramped, began_s, time.monotonic()
+        taken_s = self._written_s - began_s
         self._slow_writes = self._slow_writes + 1 if taken_s > self._revert_s / 2 else 0
         if self._slow_writes > 1:  # one may have met a dead connection
             raise Unfit(f"a command takes {taken_s:.1f} s to write: raise `poll_s` and `revert_s`")
@@ -175,7 +185,7 @@ class Probe:
     def _hold(self, wanted: Commands, control: str, reached: Callable[[float], bool]) -> Reading:
         there_s, unmoved = math.inf, self._near(control, self._output(control), _UNMOVED_SHARE)
         patience_s = _FIRST_MOVE_S + float(self._own["dead_s"]) + self._revert_s + 2 * self._settings.poll_s
-        while (waited_s := time.monotonic() - there_s) < _LONGEST_ANSWER_S:
+        while (waited_s := self._now.at_s - there_s) < _LONGEST_ANSWER_S:
             with contextlib.suppress(Fenced) if self._commands else contextlib.nullcontext():
                 if waited_s > patience_s and unmoved(self._output(control)) and needs_edge(control) not in self._habits:
                     self._controls.disable(self._controls.read(), [control])
@@ -183,7 +193,7 @@ class Probe:
                     self._commands.pop(control)
                 if self._write(wanted):
                     there_s = min(there_s, time.monotonic())
-            self._now = self._poll(0)
+            self._poll(0)
             if there_s < math.inf and reached(self._output(control)):
                 return self._now
         raise Unfit(f"its {control} did not follow a command within {_LONGEST_ANSWER_S:g} s")
@@ -193,7 +203,7 @@ class Probe:
         self._commands, until_s = {}, time.monotonic() + self._revert_s + 1
         while self._controls.enabled(self._controls.read()):
             if time.monotonic() > until_s:
-                self._now = self._poll(self._revert_s + LAPSE_MARGIN_S)
+                self._poll(self._revert_s + LAPSE_MARGIN_S)
                 if enabled := self._controls.enabled(self._controls.read()):
                     raise Unfit(
                         f"the revert timer of its {enabled[0]} did not fire after {self._revert_s} s, {_OUTLIVES}; "
@@ -201,12 +211,12 @@ class Probe:
                     )
                 self._habits.add(READS_RENEW)
                 return
-            self._now = self._poll(0)
+            self._poll(0)
 
     def _await_return(self, control: str, commanded: float) -> Reading:
         until_s, stays = time.monotonic() + _LONGEST_ANSWER_S, self._near(control, commanded, _CLEAR_SHARE)
-        while time.monotonic() < until_s:
-            self._now = self._poll(0)
+        while self._now.at_s < until_s:
+            self._poll(0)
             if not stays(self._output(control)):
                 return self._now
         raise Unfit(f"the revert timer of its {control} fired but the output stayed, {_OUTLIVES}")

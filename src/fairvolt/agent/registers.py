@@ -48,8 +48,15 @@ class Refused(InverterError):
         self.for_good, self.of_value = code not in _BUSY, code == ExcCodes.ILLEGAL_VALUE
 
 
+class Unanswered(InverterError):
+    pass
+
+
 class Fenced(InverterError):
     """Nothing was sent, since this box may not write just now."""
+
+    def __init__(self, why: str = "it writes nothing until its neighbors have confirmed its record") -> None:
+        super().__init__(why)
 
 
 class Registers(SunSpecModbusClientDevice):
@@ -62,7 +69,9 @@ class Registers(SunSpecModbusClientDevice):
         """
         super().__init__(model_class=scanned_model)
         self.may_write, self.writes = may_write, 0
-        self.asked_s = time.monotonic()  # when the last request ended
+        self.check: Callable[[], None] = lambda: None  # raises Fenced if not even a read may be sent
+        self.sent_s = self.asked_s = time.monotonic()  # when the last request began, and when it ended
+        self.stored_s: dict[Point, float] = {}  # when the last write that each took began
         self.unreadable: set[Point] = set()
         self._read_error: InverterError | None = None  # `scan` hides it
         self._was_blank: dict[tuple[int, int], bool] = {}
@@ -122,6 +131,7 @@ class Registers(SunSpecModbusClientDevice):
         except Refused as refusal:
             refusal.args = (f"{refusal}, at {' and '.join(name for _, name in adjacent)}",)
             raise
+        self.stored_s |= dict.fromkeys(adjacent, self.sent_s)
 
     def undo(self, adjacent: Values) -> None:
         """Like `store`, but for a box that may not write. Only to put back what its own late write has changed."""
@@ -162,13 +172,13 @@ class Registers(SunSpecModbusClientDevice):
         return self._address_of(next(iter(adjacent))), data
 
     def _write(self, address: int, data: bytes, may_write: Callable[[], bool]) -> None:
-        def send(client: Connection, address: int, **arguments: Any) -> Any:
-            if not may_write():  # only now, since connecting takes time
-                raise Fenced("it writes nothing until its neighbors have confirmed its record")
-            self.writes += 1
-            return client.write_registers(address, **arguments)
+        def check() -> None:
+            if not may_write():
+                raise Fenced
+            self.check()
 
-        self._request("write", send, address, values=[word for (word,) in struct.iter_unpack(">H", data)])
+        words = [word for (word,) in struct.iter_unpack(">H", data)]
+        self._request("write", Connection.write_registers, check, address, values=words)
 
     def _load(self, points: Sequence[Point]) -> None:
         """All at once, so that each value comes with its scale factor; one by one in a model that has holes."""
@@ -219,25 +229,32 @@ class Registers(SunSpecModbusClientDevice):
     def _read(self, address: int, count: int) -> bytes:
         if count > _MOST_READ or address + count > _ADDRESSES:  # as the inverter would, if pymodbus could ask
             raise Refused(f"read register {address}", ExcCodes.ILLEGAL_ADDRESS)
-        words = self._request("read", Connection.read_holding_registers, address, count=count).registers
+        words = self._request("read", Connection.read_holding_registers, self.check, address, count=count).registers
         if len(words) != count:
             raise InverterError(f"it answered a read of {count} registers with {len(words)}")
         return b"".join(word.to_bytes(2) for word in words)
 
-    def _request(self, verb: str, send: Any, address: int, **arguments: Any) -> Any:
+    def _request(self, verb: str, send: Any, check: Callable[[], None], address: int, **arguments: Any) -> Any:
+        failure: InverterError
         for timeout_s in self._timeouts_s[: None if verb == "read" else 1]:
+            check()
+            began_s, connected = time.monotonic(), False
             try:
                 self._client = self._client or Connection(self._address, timeout_s)
-                self._client.resend_s = timeout_s
-                if not self._client.connect():
+                self._client.resend_s, self._client.check = timeout_s, check
+                if not (connected := self._client.connect()):
                     raise ConnectionError
                 answer = send(self._client, address, device_id=self._unit, **arguments)
+            except Fenced:
+                self.close()
+                raise
             except (ModbusException, OSError):
                 self.close()  # or a late answer would be taken for the next one's
-                failure = InverterError(f"no answer from the inverter at {self._name}")
+                failure = Unanswered(f"no answer from the inverter at {self._name}")
                 continue
-            finally:
-                self.asked_s = time.monotonic()
+            finally:  # even a request that was withdrawn may have left, if this process froze over it
+                self.sent_s, self.asked_s = began_s, time.monotonic()
+                self.writes += connected and verb == "write"
             if not answer.isError():
                 return answer
             failure = refusal = Refused(f"{verb} register {address}", answer.exception_code)

@@ -2,12 +2,14 @@
 
 import math
 from collections import deque
+from collections.abc import Collection
 from typing import NamedTuple
 
 from fairvolt.agent.inverter import Reading
 from fairvolt.agent.points import BATTERY_CONTROL, LIMIT_CONTROL, VAR_CONTROL
 from fairvolt.agent.ratings import Commands, Ratings
 from fairvolt.agent.settings import AgentSettings
+from fairvolt.agent.trim import Trim
 from fairvolt.units import BATTERY, SOLAR
 
 _HELD_SHARE = 0.03  # of its kw: an output this near its limit is held by it
@@ -38,12 +40,13 @@ class ControlValues:
         answer_s = float(settings.controller["dead_s"][0]) + self._lag_s
         self._limits_kw: deque[float] = deque(maxlen=math.ceil(answer_s / self._poll_s) + 2)  # of the last polls
         self._last: Commands = {}
-        self._step_kw = float(settings.controller["ramp_kw_s"][0]) * self._poll_s
+        self._curtailed_kw = 0.0  # by the last limit
+        self._ramp_kw_s, self._trim = float(settings.controller["ramp_kw_s"][0]), Trim(settings)
         self.scale = 1.0  # that its last commands were inside
 
-    def forget(self) -> None:
-        """No command is in force."""
-        self._last = {}
+    def forget(self, but: Collection[str] = ()) -> None:
+        """No other control holds a command."""
+        self._last = {name: value for name, value in self._last.items() if name in but}
 
     def with_sun(self, reading: Reading) -> Reading:
         """Few inverters tell what the panels could give. Under a limit, the last free output stands for it."""
@@ -58,22 +61,49 @@ class ControlValues:
         self._sun_kw = max(guess_kw if reading.sun_kw is None else reading.sun_kw, 0)
         return reading._replace(sun_kw=self._sun_kw)
 
-    def of(self, wanted: SetPoint, reading: Reading, ratings: Ratings, quick_battery: bool) -> Commands:
-        commands = {}
+    def of(
+        self, wanted: SetPoint, reading: Reading, ratings: Ratings, quick_battery: bool, since_s: float | None = None
+    ) -> Commands:
+        """`since_s` has passed since the last commands landed; by default a poll.
+
+        The set-point keeps to the ramp by the controller's clock, but a write that came late leaves the next less time.
+        """
+        step = self._ramp_kw_s * (self._poll_s if since_s is None or not self._last else since_s)
+        if not self._last or wanted.scale < self.scale:
+            self._trim.forget()
+        scale = self._trim.trimmed(wanted.scale, reading) if ratings.is_cut(wanted.scale) else wanted.scale
+        aims = ratings.within(self._aims(wanted, reading, quick_battery, step), scale, reading.soc)
+        # A first command ramps from the output, unless that is past a cut.
+        outputs = ratings.within({VAR_CONTROL: reading.q_kvar, BATTERY_CONTROL: reading.p_kw}, scale, reading.soc)
+        ramped = {
+            name: _toward(aims[name], self._last.get(name, output), step)
+            for name, output in outputs.items()
+            if name in aims
+        }
+        self._last, self.scale = self._bounded(aims | ramped, ratings, wanted.scale, reading)
+        return self._last
+
+    def _aims(self, wanted: SetPoint, reading: Reading, quick_battery: bool, step: float) -> Commands:
         if self._kind == BATTERY:
             kw = wanted.kw
             if quick_battery and self._lag_s > 0:
                 # The controller leads a lagging output, and would make a quick one ring.
                 kw += (self._last.get(BATTERY_CONTROL, reading.p_kw) - kw) * math.exp(-self._poll_s / self._lag_s)
-            commands = {VAR_CONTROL: wanted.kvar, BATTERY_CONTROL: kw}
-        elif self._kind == SOLAR:
-            limit_kw = min(self._sun_kw, self._kw * wanted.scale) + wanted.kw if wanted.kw < 0 else math.inf
-            commands = {VAR_CONTROL: wanted.kvar, LIMIT_CONTROL: limit_kw}
-        bounded, scale = ratings.within(commands, wanted.scale, reading.soc), wanted.scale
-        # What is written may lag a set-point that is already inside a new cut. It then ramps in too.
-        last_kw = self._last.get(BATTERY_CONTROL)
-        if scale < self.scale and last_kw is not None and abs(bounded[BATTERY_CONTROL] - last_kw) > self._step_kw:
-            kw, scale = last_kw + math.copysign(self._step_kw, bounded[BATTERY_CONTROL] - last_kw), self.scale
-            bounded = ratings.within(bounded | {BATTERY_CONTROL: kw}, scale, reading.soc)
-        self._last, self.scale = bounded, scale
-        return bounded
+            return {VAR_CONTROL: wanted.kvar, BATTERY_CONTROL: kw}
+        if self._kind == SOLAR:
+            sun_kw = min(self._sun_kw, self._kw * wanted.scale)
+            last_kw = self._curtailed_kw if LIMIT_CONTROL in self._last else max(sun_kw - reading.p_kw, 0)
+            kw = self._curtailed_kw = _toward(-wanted.kw, last_kw, step)
+            return {VAR_CONTROL: wanted.kvar, LIMIT_CONTROL: sun_kw - kw if kw > 0 else math.inf}
+        return {}
+
+    def _bounded(self, ramped: Commands, ratings: Ratings, scale: float, reading: Reading) -> tuple[Commands, float]:
+        """And the scale that they are inside. What is written may lag a set-point that is inside a new cut already."""
+        old_scale = max(scale, self.scale) if self._last else scale
+        new, old = (ratings.within(ramped, each, reading.soc) for each in (scale, old_scale))
+        limit = {name: min(ramped[name], new[name], old[name]) for name in ramped.keys() & {LIMIT_CONTROL}}
+        return old | limit, scale if new | limit == old | limit else old_scale
+
+
+def _toward(wanted: float, last: float, step: float) -> float:
+    return min(max(wanted, last - step), last + step)

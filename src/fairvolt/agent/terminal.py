@@ -8,7 +8,7 @@ from fairvolt.agent.inverter import Reading
 from fairvolt.agent.set_points import SetPoint
 from fairvolt.control.registry.records import Record
 from fairvolt.signals import MEASUREMENT
-from fairvolt.units import BATTERY, COMMAND_LIFE_TICKS, KVAR_SHARE, KW_SHARE, SOLAR, TICK_S, Array
+from fairvolt.units import COMMAND_LIFE_TICKS, KVAR_SHARE, KW_SHARE, SOLAR, TICK_S, Array
 
 
 class Terminal:
@@ -25,7 +25,7 @@ class Terminal:
         """`obeyed` is the version that the reading shows. An inverter that is not `driven` is shown as obeying."""
         self._expire(tick)
         own, kw, kvar = self._own, reading.p_kw, reading.q_kvar
-        set_point = self._shown = self.set_point or self._resumed(kw * driven, kvar * driven, record)
+        set_point = self._shown = self.set_point or self._resumed(reading, driven, record)
         sun_kw = min(reading.sun_kw or 0, own["kw"] * set_point.scale)
         if not driven:
             kw, kvar = set_point.kw, set_point.kvar
@@ -56,10 +56,13 @@ class Terminal:
         self.set_point = SetPoint(kw, kvar, scale, bool(command["enrolled"]), int(command["version"]))
         self._cited_tick = int(command["tick"])
 
-    def _resumed(self, kw: float, kvar: float, record: Record) -> SetPoint:
+    def _resumed(self, reading: Reading, driven: bool, record: Record) -> SetPoint:
         """A start takes over from the inverter's own settings. If those pass a cut, the cut outranks the ramp."""
-        own, share = self._own, record.scale * record.enrolled
-        most_kw = min(own["kw"], own["kva"] * KW_SHARE) * share if own["kind"] == BATTERY else 0
+        own, share = self._own, record.scale * record.enrolled * driven
+        kw, kvar, most_kw = reading.p_kw, reading.q_kvar, min(own["kw"], own["kva"] * KW_SHARE) * share
+        if own["kind"] == SOLAR:  # its own curve, or a limit that has lapsed, may hold it below its sun
+            most_kw = own["kw"] * share
+            kw = min(max(kw, 0) - min(reading.sun_kw or 0, most_kw), 0)
         return SetPoint(
             _within(kw, most_kw), _within(kvar, KVAR_SHARE * own["kva"] * share), record.scale, record.enrolled
         )

@@ -35,6 +35,9 @@ class FirstCommand(RowState):
             at = at[~self._taken[at]]
         return at
 
+    def note_taken(self, rows: Array) -> None:
+        self._taken[rows] = True
+
     def mark(self, at: Array, kw: Array, kvar: Array, measured: Array) -> None:
         """Moves by a hair the commands whose echo would prove nothing, to between the set-point and expiry's next."""
         command, in_force, expired, telling = self._compared(at, kw, kvar, measured)

@@ -1,0 +1,46 @@
+"""A release: every agent's command ends, and all that is not another client's goes back to how the probe found it."""
+
+from fairvolt.agent.controls import READS_RENEW, Controls
+from fairvolt.agent.pace import Pace
+from fairvolt.agent.registers import InverterError, Values
+from fairvolt.agent.state import State
+from fairvolt.logs import log
+
+
+def hand_back(controls: Controls, state: State, pace: Pace) -> None:
+    if not (seen := controls.read()).keys() >= as_found(state).keys():
+        raise InverterError("it does not show the controls that were probed")
+    timers_fire = bool(state.habits) and READS_RENEW not in state.habits  # it has none until a probe has passed
+    seen = _end_commands(controls, seen, timers_fire, pace)
+    if others := controls.asking(seen):
+        log("left_to_another_client", level="warning", controls=others)
+    for problem in controls.restore(seen):
+        log("not_restored", level="warning", problem=problem)
+
+
+def as_found(state: State) -> Values:
+    return {(model, name): value for model, name, value in state.to_restore or ()}
+
+
+def _end_commands(controls: Controls, seen: Values, timers_fire: bool, pace: Pace) -> Values:
+    """Every agent's. Whatever asks for something in what it returns is another client's."""
+    if not controls.has_twin(seen, timers_fire):
+        controls.disable(seen, controls.own(seen))
+        pace.await_beat()  # a twin may have had a write in flight
+        seen = controls.read()
+        is_timed = set(controls.perhaps_agents(seen)) & set(controls.asking(seen))
+        if is_timed and not controls.has_twin(seen, timers_fire):
+            seen = _outwait(controls, pace)  # what is left of an agent's command lapses, unlike what is renewed
+    if controls.has_twin(seen, timers_fire) or controls.own(seen):
+        names = controls.perhaps_agents(seen)
+        controls.stop_twins(controls.disable(seen, names), names)
+        if again := set(names) & set(controls.perhaps_agents(seen := _outwait(controls, pace))):
+            controls.disable(seen, again)
+            seen = _outwait(controls, pace)  # whoever enables them once more is no agent
+    return seen
+
+
+def _outwait(controls: Controls, pace: Pace) -> Values:
+    """Looks again after a silence in which an agent's command lapses, and any write that it had begun lands."""
+    pace.await_lapse()
+    return controls.read()

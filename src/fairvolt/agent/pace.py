@@ -1,0 +1,28 @@
+"""The waits of the driver's thread. Each ends at once when the agent stops."""
+
+import threading
+import time
+
+from fairvolt.agent.settings import AgentSettings
+
+LAPSE_MARGIN_S = 0.5
+
+
+class Closed(Exception):
+    """Ends the cycle with nothing handed back."""
+
+
+class Pace:
+    def __init__(self, settings: AgentSettings) -> None:
+        self.closed = threading.Event()
+        self.lapse_s = settings.inverter.revert_s + LAPSE_MARGIN_S  # by then a command that is not renewed has ended
+        self._poll_s, self._beat_s = settings.poll_s, time.monotonic()
+
+    def await_beat(self, after_s: float | None = None) -> None:
+        """A poll after the last one, or `after_s`."""
+        self._beat_s = max(self._beat_s + (after_s or self._poll_s), time.monotonic())
+        self.closed.wait(self._beat_s - time.monotonic())
+
+    def await_lapse(self) -> None:
+        if self.closed.wait(self.lapse_s):
+            raise Closed

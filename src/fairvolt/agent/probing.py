@@ -1,0 +1,142 @@
+"""One `engage`: the checks before the probe, its new attempts after a stall, and the storing of what it found."""
+
+import contextlib
+import time
+from collections.abc import Callable
+from typing import Protocol
+
+from fairvolt.agent.fitness import obstacles
+from fairvolt.agent.inverter import Inverter, Reading, states
+from fairvolt.agent.pace import Closed, Pace
+from fairvolt.agent.probe import Probe, Probed, Stalled, Unfit
+from fairvolt.agent.problems import cause, noted
+from fairvolt.agent.registers import Fenced, InverterError, Registers, Unanswered
+from fairvolt.agent.set_points import Allowed
+from fairvolt.agent.settings import AgentSettings, InverterAccess
+from fairvolt.agent.state import ReplicatedState
+from fairvolt.agent.unit import Unit
+from fairvolt.logs import log
+from fairvolt.units import TICK_S
+
+_ATTEMPTS = 3
+_LONGEST_OUTAGE_S = 30.0
+_RETURNING_LAGS = 3
+_STALLS = (Stalled, Fenced, Unanswered)
+
+
+class Cancelled(Exception):
+    pass
+
+
+class Asker(Protocol):
+    """The driver, whose attributes other threads change meanwhile."""
+
+    allowed: Allowed | None
+    release_wanted: bool
+    problem: str
+    registers: Registers
+
+
+def nominal_habit(access: InverterAccess) -> str:
+    """So that a restart in a deep sag believes the inverter too."""
+    return f"its nominal is {access.nominal_v:g} V"
+
+
+class Probing:
+    def __init__(
+        self,
+        settings: AgentSettings,
+        state: ReplicatedState,
+        pace: Pace,
+        asker: Asker,
+        unit: Unit,
+        read: Callable[[Inverter], Reading],
+    ) -> None:
+        self._settings, self._state, self._pace, self._asker = settings, state, pace, asker
+        self._unit, self._read, self._allowed = unit, read, asker.allowed
+
+    def engage(self, alone: bool) -> None:
+        """A save that has timed out may still count at a later start, so until a release nothing is handed back."""
+        probed = self._probe(alone)
+        while not self._asker.release_wanted:
+            try:
+                self._state.save(engaged=True, **probed._asdict())
+                return log("engaged", **probed._asdict())
+            except TimeoutError as error:
+                self._asker.problem = noted(cause(error), self._asker.problem)
+            if self._pace.closed.is_set():
+                raise Closed
+        raise Cancelled
+
+    def _probe(self, alone: bool) -> Probed:
+        (inverter, controls, ratings), allowed = self._unit, self._allowed
+        if not (allowed and allowed.enrolled):
+            raise Unfit("it is retired: `enroll` it first")
+        inverter.check_nominal(self._poll(0))
+        if reasons := obstacles(self._asker.registers, inverter, controls, seen := controls.read()):
+            raise Unfit("; ".join(reasons))
+        found = {"identity": inverter.identity, "to_restore": [[*point, value] for point, value in seen.items()]}
+        if not controls.points:
+            self._state.save(**found)
+            return Probed(1, False, [])
+        if oversized := ratings.oversized(allowed.scale):
+            raise Unfit(f"{oversized}: correct that with `set-capacity`")
+
+        def attempt() -> Probed:
+            probe = Probe(self._settings, controls, ratings, allowed.scale, self._poll)
+            trial_kw = probe.plan(may_charge=not inverter.barred_from_grid)
+            if self._state.now.to_restore is None:
+                self._state.save(**found, habits=[])
+            return probe.run(trial_kw, alone)
+
+        probed = self._despite_stalls(attempt)
+        habits = [*probed.habits, *map(states, inverter.stated), nominal_habit(self._settings.inverter)]
+        return probed._replace(habits=habits)
+
+    def _despite_stalls(self, attempt: Callable[[], Probed]) -> Probed:
+        """What a probe saw across a stall says nothing of the inverter. Settings that it made are not written again."""
+        for _ in range(_ATTEMPTS - 1):
+            try:
+                return attempt()
+            except _STALLS as stall:
+                log("probe_interrupted", level="warning", reason=str(stall))
+            self._come_to_rest()
+        return attempt()
+
+    def _come_to_rest(self) -> None:
+        """Until it may write again, and the inverter is back on its own settings."""
+        controls, own = self._unit.controls, self._settings.controller[0]
+        until_s = time.monotonic() + _LONGEST_OUTAGE_S
+        while True:
+            try:
+                controls.disable(seen := controls.read(), controls.own(seen))  # its timers may be dead
+                self._poll(float(own["dead_s"] + _RETURNING_LAGS * own["lag_s"]))
+                if not self._state.may_write:
+                    raise Fenced
+                return
+            except _STALLS:
+                if time.monotonic() > until_s:
+                    raise
+            self._keep_silent(self._pace.lapse_s)  # a read may keep a command alive
+
+    def _poll(self, silent_s: float) -> Reading:
+        inverter = self._unit.inverter
+        self._pace.await_beat()
+        self._keep_silent(silent_s)
+        with contextlib.suppress(InverterError):  # one bad frame
+            inverter.read_nameplate()
+            return self._read(inverter)
+        self._pace.await_beat()
+        inverter.read_nameplate()
+        return self._read(inverter)
+
+    def _keep_silent(self, silent_s: float) -> None:
+        asker, closed = self._asker, self._pace.closed
+        while True:
+            if asker.release_wanted or closed.is_set():
+                raise Cancelled
+            if asker.allowed not in (self._allowed, None):
+                raise Unfit("it was cut or retired while it was probed: engage it again")
+            if (left_s := asker.registers.asked_s + silent_s - time.monotonic()) <= 0:
+                return
+            closed.wait(min(left_s, TICK_S))

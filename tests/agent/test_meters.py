@@ -1,0 +1,71 @@
+"""An inverter's reading and its command disagree."""
+
+from types import SimpleNamespace
+
+import pytest
+from drill_agents import KVA, KW, Street
+from driver_box import BATTERY_ROW, SOLAR_ROW, settings_of
+
+from fairvolt.agent.inverter import Nameplate, Reading
+from fairvolt.agent.ratings import Ratings
+from fairvolt.agent.set_points import ControlValues, SetPoint
+from fairvolt.agent.terminal import Terminal
+
+ADDRESS = "127.0.0.1", 1  # never used
+
+
+def engaged(offset_kw=0.0, offset_kvar=0.0):
+    street = Street(loss=0)
+    driver = street.serving[0].driver
+
+    def poll(true_poll=driver.poll):
+        true_poll()
+        true = driver.reading
+        driver.reading = true._replace(p_kw=true.p_kw + offset_kw, q_kvar=true.q_kvar + offset_kvar)
+
+    driver.poll = poll
+    street.ask(0, "engage")
+    street.run_until(lambda: street.is_as_acknowledged(0), 30)
+    return street
+
+
+@pytest.mark.parametrize(("past_kw", "in_force"), [(0, True), (0.002, False), (0.009 * KVA, False)])
+def test_a_cut_is_in_force_only_if_the_reading_is_inside_it(past_kw, in_force):
+    street = engaged()
+    street.inverters[0].step = lambda now_s: vars(street.inverters[0]).update(kw=KW / 2 + past_kw, kvar=0)
+    assert street.ask(0, "capacity", scale=0.5)["in_force"] == in_force
+
+
+@pytest.mark.parametrize("offsets", [(0.35, 0), (0, 0.35)])
+def test_a_meter_that_is_off_by_more_than_a_step_holds_up_no_first_command(offsets):
+    street = engaged(*offsets)
+    street.ask(0, "capacity", scale=0)
+    lease, street.inverters[0].command = street.serving[0].driver.lease, None
+    street.run(10)
+    assert (street.serving[0].driver.lease, street.serving[0].node.commanding) == (lease + 1, True)
+    assert street.ask(0, "capacity", scale=1)["status"] == "acknowledged"
+
+
+def readings_under_a_cut(row, gain, offset_kw, wanted_kw=0, kvar=0):
+    """The scale that each poll's reading needs, of an inverter that is asked for all that a cut to half allows."""
+    settings = settings_of(row, ADDRESS, told={"poll_s": 1, "lag_s": 2.2})
+    ratings = Ratings(settings, SimpleNamespace(nameplate=Nameplate(*[None] * 6), make=""))
+    values, output = ControlValues(settings), [5.0 * (row == SOLAR_ROW or bool(wanted_kw)), 2.464 * bool(kvar)]
+    for second in range(90):
+        reading = values.with_sun(Reading(second, 1, *(gain * each + offset_kw for each in output), 5, 0.5))
+        aim_kvar, aim_kw = values.of(SetPoint(wanted_kw, kvar, 0.5, True), reading, ratings, False).values()
+        output = [each + 0.365 * (aim - each) for each, aim in zip(output, (aim_kw, aim_kvar), strict=True)]
+        yield max(reading.p_kw / 5, reading.q_kvar / 2.464)
+
+
+@pytest.mark.parametrize(("gain", "offset_kw"), [(1, 0), (1, 0.03), (1.008, 0), (1.04, 0), (1, 0.2)])
+@pytest.mark.parametrize(("row", "kw", "kvar"), [(BATTERY_ROW, 2.5, 0), (BATTERY_ROW, 0, 1.232), (SOLAR_ROW, 0, 0)])
+def test_commands_go_as_far_inside_a_cut_as_its_meter_needs_and_no_further(row, kw, kvar, gain, offset_kw):
+    shares = [*readings_under_a_cut(row, gain, offset_kw, kw, kvar)]
+    assert 0.47 < min(shares[45:]) <= max(shares[45:]) <= 0.5 + 1e-6
+
+
+@pytest.mark.parametrize(("p_kw", "scale", "first_kw"), [(3, 1, -1), (4, 1, 0), (3, 0.5, 0), (-0.02, 0.5, -2.5)])
+def test_a_roof_that_is_below_its_sun_is_taken_over_from_there(p_kw, scale, first_kw):
+    terminal, record = Terminal(settings_of(SOLAR_ROW, ADDRESS).controller), SimpleNamespace(scale=scale, enrolled=True)
+    assert terminal.measure(1, Reading(0, 1, p_kw, 0, 4, None), True, record, 0)["cmd_kw"] == pytest.approx(first_kw)
