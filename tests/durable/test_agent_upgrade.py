@@ -110,6 +110,18 @@ def test_devices_that_their_records_would_no_longer_fit_are_refused(site, capsys
     assert contents(site) == before
 
 
+@pytest.mark.parametrize("out", ["pilot", "another"])
+@pytest.mark.parametrize("damage", ["a line of addresses.txt", "addresses.txt", "placement.json"])
+def test_boxes_are_known_by_their_settings_files_alone(site, out, damage):
+    before, addresses = settings_in(site / "pilot", 0), site / "pilot" / "addresses.txt"
+    if "line" in damage:
+        edit(addresses, addresses.read_text().splitlines()[-1], "")
+    else:
+        (site / "pilot" / damage).unlink()
+    assert prepare(site, out) == 0
+    assert settings_in(site / out, 0).cluster == before.cluster
+
+
 def test_an_agent_that_is_started_away_from_its_data_says_where_that_is(site):
     prepare(site, "another")
     with pytest.raises(InputError, match=r"data is in .*pilot.agents.agent-0-data"):

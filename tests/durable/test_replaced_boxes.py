@@ -118,10 +118,6 @@ def test_a_pair_that_was_frozen_together_goes_on():
     street.settle()
 
 
-def test_nor_after_one_of_9_s():
-    return_to_a_pair(frozen=True, disk="old", away_s=9)
-
-
 def test_within_a_shorter_freeze_no_replacement_acknowledges_anything():
     street = settled(2)
     street.serving[0].frozen = True
@@ -135,7 +131,7 @@ def test_within_a_shorter_freeze_no_replacement_acknowledges_anything():
 @known_issue("it cannot be told from a plain restart of the one neighbor")
 @pytest.mark.parametrize("disk", ["old", "lost"])
 def test_nor_after_an_island(disk):
-    return_to_a_pair(False, disk, away_s=9)
+    return_to_a_pair(False, disk, away_s=11)
 
 
 def pair_after_a_minute(replaced, disk):

@@ -18,7 +18,7 @@ from fairvolt.control.registry.roll_call import RollCall
 from fairvolt.control.registry.transport import Message, MessageType
 from fairvolt.control.registry.witnesses import Memory, WitnessStore, claim, epoch_of
 
-LONG_FREEZE_TICKS = 80  # after a shorter one, a neighbor's plain restart must not call for an operator
+LONG_FREEZE_TICKS = 100  # after a shorter one, a neighbor's plain restart must not call for an operator
 
 _BRIEFING_BEGINS_TICKS = 50  # or that neighbor is down, or lacks witnesses; it then cannot start without them either
 _BRIEFING_ENDS_TICKS = 300
