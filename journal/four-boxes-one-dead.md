@@ -1,28 +1,35 @@
-# Three boxes of four do not come back from a power cut
+# Three boxes of four did not come back from a power cut
 
-With one of four boxes dead, a power cut leaves the others waiting for it. On 00ae572 they started. It is the price of
-[counting only witnesses that know](blank-witness-votes.md), and it stays.
+## How it showed
+With one of four boxes dead, a power cut left the others waiting for it. So did a restart of one while the other two stalled for over 1 s. On 00ae572 they started.
 
-## Why no rule avoids it
-Take box 0, with witnesses 1, 2 and 3, and two histories from the same moment.
+## Cause
+Two majorities of three witnesses may share only one, and after a start [any one may have an old disk](blank-witness-votes.md). So two were never enough.
+
+## Fix
+I had looked only for a better rule at the start, and there is none. But the living boxes can prepare: each leaves out a witness that has been silent for 2 s,
+and seals that on the other two (`roll_call.py`). While a witness holds a seal, nothing is stored or granted without it. Of two sealed disks one is not old, so it knows everything.
+
+It takes two steps each way. With one, a witness could hold a seal of which a later majority, made of the other two, knew nothing.
+
+Costs: a small message about once a second from each box with three neighbors; two writes on each of two disks when a box leaves, and two when it returns;
+up to 3 s more for the first change after a death. While one is left out, it cannot stand in for another until all three have been heard together.
+
+Tests: `tests/durable/test_four_boxes.py`, and `FourBoxSchedule`.
+
+## What is left, and why no rule avoids it
+A box that dies in the power cut itself, or in the seconds before, was never left out. Take box 0, with witnesses 1, 2 and 3, and two histories from the same moment.
 
 | harmless | one old disk |
 |---|---|
-| 2 dies. The power fails. 0, 1 and 3 boot. | 0 is replaced. The replacement stores a cut on 1 and 2, out of reach of 3. The power fails. The earlier 0 boots on its own disk, 1 on an old one, and 3. The replacement and 2 stay down. |
+| The power fails. 0, 1 and 3 boot, and 2 never does. | 3 goes down. 0 is replaced, and the replacement stores a cut on 1 and 2. The power fails. The earlier 0 boots on its own disk, 1 on an old one, and 3. The replacement and 2 stay down. |
 
-In both, 0, 1 and 3 have the same disks and send the same messages. A rule that starts in the first loses the cut in the second, and reuses an epoch.
-To rule the second out, a change would have to reach every witness, and then one dead box would stop every change.
+In both, 0, 1 and 3 have the same disks and send the same messages for ever, and a watched inverter was never written to. A rule that starts in the first loses the cut in the second.
+To rule the second out, one dead box would have to stop every change. The same loss follows, with no twin, from restoring two boxes from backups.
 
-## The option that was weighed
-Let the box's own disk stand in for the one old witness. That starts in both histories. It is right if no replaced box ever boots again and only one disk is ever old, so
-the proof rests on counting a replaced box as a fault of its own and not as the one old disk. The same loss also follows, with no twin, from restoring two boxes from
-backups. A wait names its cause and an operator can end it; the loss would be silent.
+A wait names its cause, and the loss would be silent, so it waits. The way out: take the dead box out of the others' `[neighbors]`, and restart them.
+The wait is a strict expected failure, and a test shows the loss once the rule is relaxed.
 
-## It needs no power cut
-In one run of `agents-blank-witnesses` on overloaded cores, one box was dead and a second restarting when the other two stalled for over 1 s. Each then had to confirm its epoch,
-and could not count the restarted box. All three waited until the fourth was back. Nothing was lost.
-
-## The way out
-Take the dead box out of the others' `[neighbors]`, and restart them. Each starts as soon as its own file is changed.
-
-Tests, in `tests/durable/test_replaced_boxes.py`: the stall as a strict expected failure; the way out; and the second history, which loses the cut once the rule is relaxed.
+## What failed on the way
+- A new start was announced only by witnesses that were not left out. With two of them new, neither ever counted.
+- The calls used up the radio's budget, which charged each for eight links, and starved the copies at 40% loss. With three neighbors it now charges for three.

@@ -9,3 +9,6 @@ since an agent that starts elsewhere cannot find its data.
 Left: if the table has moved too, or both addresses of every box are new, `prepare` cannot know. An agent that is given its old data then refuses, and says how to keep it.
 
 Tests: `tests/durable/test_agent_upgrade.py`.
+
+Later: an earlier folder whose `addresses.txt` had lost a line, as for a dead box, was taken for some other folder. Preparing into it was refused with "choose another name",
+and that began a new cluster. Its settings files alone now identify it. Test: `test_boxes_are_known_by_their_settings_files_alone`.

@@ -13,16 +13,30 @@
 1. After a freeze of over 10 s, a single witness counts only if it has not restarted. Otherwise the box waits for a restart by hand.
 2. A witness answers a new start's claim as unproven, until a majority of its own neighbors has known of no later epoch. Where all neighbors answer, that costs nothing.
 
+Two more followed from those.
+
+3. A shorter freeze still lost the cut. A box with a single neighbor now acknowledges nothing for 10 s after a restart, so no change fits inside such a freeze.
+   I first made both 8 s, and a stall of 8 s then called for an operator (seed 1100588).
+4. The twin of a witness, beside a box that had missed both its replacement and the cut, still made a majority. The owner had known of the replacement, but told nobody.
+   Now a new start counts only once the other witnesses hold a new roll (`roll_call.py`), and a witness with an earlier roll counts as an old disk.
+   That costs one more round when a witness starts, with an odd number of neighbors.
+
 Tests: `tests/durable/test_replaced_boxes.py`.
 
-## What is left
-Each is a strict expected failure there. In each, the boxes that are up hold and hear just what they would after a harmless fault.
+## What is left, and why no design mends it
+In a pair, box 0 runs on and hears nothing from 1 for a while. Then 1 starts, on an old or empty disk.
 
-| loses a cut | looks like | price of waiting |
-|---|---|---|
-| in a pair, a shorter freeze and an old disk | a stall while the neighbor restarts | an operator after each such stall. The 10 s are a choice: the replacement must start, make a change and go down within them. |
-| in a pair, a twin that runs on, and an old or empty disk | a restart of the neighbor, or its new disk | no disk of a pair could be replaced; a restart of the other box learns nothing more |
-| of four, a witness's twin and a box that missed both its replacement and the cut | an empty disk with one box dead | that start would wait for the dead box, as would one of six with two dead |
+| harmless | a cut is lost |
+|---|---|
+| 1 was down. Its disk is its own, or was replaced. | 0 was cut off and replaced. The replacement stored a cut on 1, and went down for good. 1's disk was put back, or replaced. |
 
-A late release that reaches a retired twin in an island has an expected failure there too. The twin cannot tell it from a new one,
-and to ignore that would leave an operator unable to stop an island.
+The cut is then on no disk that is up. A test runs both histories, and finds the same state in 0, the same disk in 1, and an inverter that nobody has written to.
+From there on they are one history, so waiting tells nothing, and neither does the inverter of a box that only watches. The same holds if 0 was switched off and boots.
+
+| design | |
+|---|---|
+| 0 waits for an operator whenever its neighbor restarts after a silence | Every reboot of a box would stop its single neighbor for good, and so itself. A restart of 0 must then go on, or no pair would outlast a power cut; so the loss remains for a twin that boots. |
+| A box with one neighbor takes no change | No pair, and no end of a line, could be cut or retired. |
+| The replacement waits until the earlier box is known to be off | A dead box cannot say so, and on a copied disk a replacement looks like a restart. |
+
+Both of the record's disks are behind here, which is one more than two copies can outlast. A second neighbor mends it. It is a strict expected failure.
