@@ -1,6 +1,7 @@
 """Sun, load and source voltage over time, as the scenario's events move them."""
 
 from bisect import bisect_right, insort
+from dataclasses import replace
 from operator import itemgetter
 from typing import NamedTuple
 
@@ -131,3 +132,9 @@ class Weather:
         for _ in range(len(source).bit_length()):
             source = source[source]
         return np.flatnonzero(np.isin(source, source[event.buses]))
+
+
+def opening_weather(scenario: Scenario) -> tuple[Array, Array, Array]:
+    """As `Weather.at`. A profile from the start has gone on before it too, while any other event is a change."""
+    profiles = tuple(event for event in scenario.events if event.fields.get("profile") is not None)
+    return Weather(replace(scenario, events=profiles)).at(0)

@@ -21,6 +21,7 @@ from fairvolt.grid.unbalanced.sections import Sections, centered, find_sections,
 from fairvolt.grid.unbalanced.standby import CORNERS, Corner, changed_settings, standby_controls
 from fairvolt.grid.unbalanced.switches import SwitchControls
 from fairvolt.grid.unbalanced.wishes import forward_sensed_v, placed
+from fairvolt.grid.weather import opening_weather
 from fairvolt.scenario.members import source_side_buses
 from fairvolt.scenario.model import Buses, Scenario
 from fairvolt.units import KVAR_SHARE, SWITCH, Array
@@ -82,9 +83,9 @@ class UnbalancedNetwork:
         self._spare: UnbalancedNetwork | None = None  # for `at_rest`
         self._sources_pu = np.empty(0)
 
-        sun_kw = np.minimum(devices.sun_kw(scenario.solar), devices.kva)
-        everywhere = np.ones(len(row_of_bus))
-        case = sun_kw, 0 * sun_kw, scenario.load * everywhere, scenario.source_pu * everywhere
+        sun, load, source_pu = opening_weather(scenario)
+        sun_kw = np.minimum(devices.sun_kw(sun), devices.kva)
+        case = sun_kw, 0 * sun_kw, load, source_pu
         start = self._demand(*case)
         self._settle(*start)
         self.sections: Sections | None = None  # only for members
