@@ -4,8 +4,6 @@
 
 **Cause.** A restarted host needs a witness that ran as long as the grid process's disk is sure of. While a host is missing, that time stays at the earlier loss, even for hosts that have caught up since. So the absent host passed as a witness.
 
-**Fix.** For a host that has caught up, the time is that of the disk's last save.
+**Fix.** At first, a later time for hosts that had caught up. Then [witnesses were dropped](stale-host-vouches-for-shared-disk.md) altogether.
 
 **Test.** `test_nor_for_one_that_was_backed_up_while_the_grid_process_still_waited_for_it` in `tests/cluster/test_grid_schedules.py`.
-
-**Cost.** In that state the host waits for a second one, as it does on any other disk.

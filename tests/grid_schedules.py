@@ -254,16 +254,15 @@ class Schedule:
             self._cut_power(away=[(host + 1) % len(self.hosts)], restored=(GRID, host), old_records=old_records)
             self._settle()
 
-    def restore_after_starts(self, *absences):
+    def restore_after_starts(self, *absences, has_run=True):
         """A shared disk is backed up. Power cuts follow, each without some hosts. The backup is put in at the last."""
-        with self._started():
+        with self._started() if has_run else self._patched():
             for number in (GRID, 0):
+                (self.folder / str(number)).mkdir(exist_ok=True)
                 self._back_up(number)
             for away in absences[:-1]:
                 self._cut_power(away)
-                while not all("version" in state for state in self._states_on(0)):
-                    self._step()
-                self._wait(3)
+                self._wait(2 * WAIT_TICKS)
             self._cut_power(absences[-1], restored=(GRID, 0))
             self._settle()
 
@@ -324,16 +323,17 @@ class Schedule:
             self._settle()
 
     def cut_power_after_a_change_was_given_up(self):
-        """It reached one other host of two. Returns the states on its host before the second is back."""
+        """It reached one other host. Returns the states on its host while one of the others is still away."""
         with self._started():
             name, device = next(iter(self.devices.items()))
-            self._crash((device["host"] + 1) % len(self.hosts), 10**6)
+            for step in range(1, len(self.hosts) - 1):
+                self._crash((device["host"] + step) % len(self.hosts), 10**6)
             self.asking[name] = Request("given up", device["id"], "capacity", 1.5)
             self._wait(5)
             del self.asking[name]
             self._wait(60)
-            for number in list(self.machines):
-                self._crash(number, 1)
+            for number in (GRID, *self.disks):
+                self._crash(number, 10**6 if number == (device["host"] + 1) % len(self.hosts) else 1)
             self._wait(4 * WAIT_TICKS)
             states = self._states_on(device["host"])
             self.back_at = dict.fromkeys(self.back_at, 0)
@@ -341,14 +341,16 @@ class Schedule:
             return states
 
     def cut_power_without(self, missing):
-        """These hosts have never run. Returns the states of the other hosts' devices."""
+        """These hosts have never run. Returns the epochs of the other hosts' devices, before and after."""
         with self._patched():
             self.back_at |= dict.fromkeys(missing, 10**6)
-            self._wait(100)
-            for number in list(self.machines):
-                self._crash(number, 1)
-            self._wait(100)
-            return [state for host in self.hosts if host not in missing for state in self._states_on(host)]
+            epochs, present = [], set(self.hosts) - missing
+            for _ in range(2):
+                self._wait(100)
+                epochs.append({state.get("epoch") for host in present for state in self._states_on(host)})
+                for number in list(self.machines):
+                    self._crash(number, 1)
+            return epochs
 
     def restart_on_full_disks(self, times):
         """Every host's disk is full, and one host starts again and again. Returns the states on it."""

@@ -20,9 +20,9 @@ def test_they_outlast_it_amid_further_crashes(seed, tmp_path):
     assert Schedule(seed, tmp_path, stormy=True).run()["acknowledged"]
 
 
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", [0, 1, 2, 3, 1300192])
 def test_they_outlast_a_backup_of_any_moment_amid_absences_and_full_disks(seed, tmp_path):
-    assert WildSchedule(seed, tmp_path).run(rounds=1)["acknowledged"]
+    assert WildSchedule(seed, tmp_path).run()["acknowledged"]
 
 
 @pytest.mark.parametrize("fault", ["lost with a host", "old with a host"])
@@ -35,13 +35,16 @@ def test_a_change_outlasts_a_power_cut_and_a_shared_disk_from_just_before_it(aft
     Schedule(0, tmp_path).restore_after_one_change(after_ticks)
 
 
-def test_it_does_so_while_one_of_its_two_holders_is_away(tmp_path):
-    Schedule(0, tmp_path, hosts=3).restore_after_one_change(0, one_late=True)
+@pytest.mark.parametrize("hosts", [3, 4])
+def test_it_does_so_while_one_of_its_two_holders_is_away(hosts, tmp_path):
+    Schedule(0, tmp_path, hosts=hosts).restore_after_one_change(0, one_late=True)
 
 
-def test_a_power_cut_brings_back_no_change_that_lacked_its_copies(tmp_path):
-    states = Schedule(0, tmp_path, hosts=3).cut_power_after_a_change_was_given_up()
-    assert [state["state"] for state in states] == ["starting", *["enrolled"] * 6]  # the absent host may have had it
+@pytest.mark.parametrize("hosts", [3, 4])
+def test_a_power_cut_brings_back_no_change_that_lacked_its_copies(hosts, tmp_path):
+    changed, *others = Schedule(0, tmp_path, hosts=hosts).cut_power_after_a_change_was_given_up()
+    assert changed["state"] == "starting"  # the absent host might have had it
+    assert {state["state"] for state in others} == {"enrolled" if hosts > 3 else "starting"}
 
 
 def test_it_brings_back_one_that_a_backup_shows_as_a_mere_proposal(tmp_path):
@@ -75,14 +78,14 @@ def test_it_does_so_if_a_grid_process_loses_its_disk_with_its_only_host(tmp_path
     Schedule(900522, tmp_path, hosts=1, hosts_elsewhere=3).run()
 
 
-@pytest.mark.parametrize(("hosts", "absences"), [(3, [[], []]), (3, [[], [1]]), (3, [[1], []]), (4, [[1], [2]])])
+@pytest.mark.parametrize(("hosts", "absences"), [(3, [[], []]), (3, [[], [1]]), (3, [[1], [2]]), (4, [[1], [2]])])
 def test_it_does_so_on_a_shared_disk_from_before_a_power_cut(hosts, absences, tmp_path):
     Schedule(0, tmp_path, hosts=hosts).restore_after_starts(*absences)
 
 
-@pytest.mark.xfail(strict=True, raises=EpochReused, reason="no disk that answers has seen the first power cut")
-def test_it_does_so_if_another_of_three_hosts_is_away_after_each_of_two_power_cuts(tmp_path):
-    Schedule(0, tmp_path, hosts=3).restore_after_starts([1], [2])
+@pytest.mark.xfail(strict=True, raises=EpochReused, reason="every disk that answers is empty, as in a new cluster")
+def test_it_does_so_if_three_hosts_begin_without_one_and_again_without_another(tmp_path):
+    Schedule(0, tmp_path, hosts=3).restore_after_starts([1], [2], has_run=False)
 
 
 def test_controllers_start_while_every_hosts_disk_is_full(tmp_path):
@@ -90,14 +93,21 @@ def test_controllers_start_while_every_hosts_disk_is_full(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("hosts", "missing", "given_up", "epoch"), [(3, {2}, (), 101), (4, {2, 3}, (), None), (4, {2, 3}, {2, 3}, 101)]
+    ("hosts", "missing", "given_up", "epochs"),
+    [
+        (4, {3}, (), [1, 101]),
+        (4, {2, 3}, (), [None, None]),
+        (4, {2, 3}, {2, 3}, [1, 101]),
+        (3, {2}, (), [1, None]),
+        (3, {2}, {2}, [1, 101]),
+    ],
 )
-def test_a_cluster_goes_on_without_one_host_and_without_more_once_they_are_given_up(
-    hosts, missing, given_up, epoch, tmp_path
+def test_a_cluster_waits_for_hosts_that_may_hide_something_unless_they_are_given_up(
+    hosts, missing, given_up, epochs, tmp_path
 ):
     schedule = Schedule(0, tmp_path, hosts=hosts)
     schedule.given_up = given_up
-    assert {state.get("epoch") for state in schedule.cut_power_without(missing)} == {epoch}
+    assert schedule.cut_power_without(missing) == [{epoch} for epoch in epochs]
 
 
 def test_only_its_backup_hosts_and_those_of_its_radio_mesh_can_hold_up_a_host():

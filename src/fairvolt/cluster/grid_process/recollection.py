@@ -134,15 +134,19 @@ class Recollection:
         told = [host for host in self._holders.keys() - self._lacking if len(self._undecided(host))]
         for host in told:
             self._believe(host)
-        # Otherwise the silent ones may have all copies of a change.
-        most_silent = max(self._other_copies - 1, 0)
-        ready = [host for host in told if len(self._holders[host] & self._lacking) <= most_silent]
-        if restarted := [host for host in ready if len(self._undecided(host))]:
+        if restarted := [host for host in told if len(self._undecided(host)) and self._has_enough_holders(host)]:
             copies = {host: rows[rows["source"] == Source.COPY] for host, rows in self._rows.items()}
             later = later_copies(copies, self._part.state(0).nameplates)
             for host in restarted:
                 self._take_copies(host, later)
         self._reservation.stay_ahead_of(int(self._part.state(0).nameplates["epoch"].max()))
+
+    def _has_enough_holders(self, host: int) -> bool:
+        """The silent ones can have neither all copies of a change, nor all of a reservation."""
+        holders = self._holders[host]
+        return len(holders & self._lacking) <= min(
+            max(self._other_copies - 1, 0), self._reservation.most_silent(holders)
+        )
 
     def _believe(self, host: int) -> None:
         """What it has seen since its own start. The epoch after that was reserved then."""

@@ -32,6 +32,14 @@ class Reservation:
         return [host for host, synced in self._synced.items() if synced < self.wanted]
 
     def safe_for(self, host: int, holders: Collection[int]) -> int:
-        """What two of its holders have synced. One will do if it has only two, so that the other may be down."""
-        needed = max(min(OTHER_COPIES, len(holders) - 1), 1)
-        return heapq.nlargest(needed, (self._synced.get(holder, 0) for holder in holders or [host]))[-1]
+        synced = (self._synced.get(holder, 0) for holder in holders or [host])
+        return heapq.nlargest(_copies_on(holders), synced)[-1]
+
+    def most_silent(self, holders: Collection[int]) -> int:
+        """How many of them could not hide an earlier reservation. A cluster in which none is known may begin."""
+        return _copies_on(holders) - 1 if self.earlier else len(holders)
+
+
+def _copies_on(holders: Collection[int]) -> int:
+    """One will do where a host has only two holders, so that either may be down or have a full disk."""
+    return max(min(OTHER_COPIES, len(holders) - 1), 1)
