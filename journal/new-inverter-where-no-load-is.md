@@ -9,3 +9,5 @@
 **Not taken.** Marking the bus when the device is added to the scenario: the audit would then blame the time before the installation.
 
 **Later.** The least effort had its own list of customers, made at the start, and left that bus out. It now makes the list again (`test_the_least_effort_counts_its_need`).
+
+The report drew that bus as one with no customer. It now takes it for one (`test_new_customers_report.py`).

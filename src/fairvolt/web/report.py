@@ -3,6 +3,7 @@
 import math
 import os
 from collections.abc import Mapping, Sequence
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -13,6 +14,7 @@ from fairvolt.audit.series import Series
 from fairvolt.errors import InputError
 from fairvolt.record import layout
 from fairvolt.record.read import Record
+from fairvolt.scenario.imported import with_inverters_watched
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import TICKS_PER_S, Array
 from fairvolt.web.audited import results_of
@@ -45,7 +47,7 @@ def write_report(folder: Path | str, out: Path | str | None = None, jobs: int | 
 
 def _data(record: Record, jobs: int | None) -> dict[str, Any]:
     summary, series, accounts = results_of(record, jobs)
-    regions, standing = record.regions(), standing_for_page(summary)
+    regions, standing = [_with_new_customers(region) for region in record.regions()], standing_for_page(summary)
     ticks = _frame_ticks(record, standing)
     tasks = [(record.folder, region, part, ticks) for region, part in zip(regions, series, strict=True)]
     with record.progress("Drawing"):
@@ -65,6 +67,13 @@ def _data(record: Record, jobs: int | None) -> dict[str, Any]:
         "events": events_for_page(regions, (region.events for region in regions)),
         "moves": moves_for_page(moves),
     }
+
+
+def _with_new_customers(region: Scenario) -> Scenario:
+    """An inverter that was installed during the run is drawn throughout, and so its bus is a customer throughout."""
+    if region.circuit is None:
+        return region
+    return replace(region, buses=with_inverters_watched(region.buses, region.devices, region.circuit))
 
 
 def _frame_ticks(record: Record, standing: Mapping[str, Any]) -> Array:
