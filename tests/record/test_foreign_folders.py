@@ -3,7 +3,6 @@
 import os
 import shutil
 import subprocess
-from dataclasses import replace
 from pathlib import Path
 
 import pandas as pd
@@ -15,15 +14,7 @@ from fairvolt import files
 from fairvolt.cli import main
 from fairvolt.errors import InputError
 from fairvolt.operator.log import append_lines
-from fairvolt.scenario.write import write_scenario
 from fairvolt.simulation import checkpoints
-
-
-@pytest.fixture(scope="module")
-def scenario(tmp_path_factory):
-    folder = tmp_path_factory.mktemp("scenario")
-    write_scenario(replace(fairvolt.load("noon:24"), duration_s=2, events=()), folder)
-    return folder
 
 
 @pytest.fixture

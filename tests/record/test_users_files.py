@@ -26,13 +26,6 @@ def command(*words):
     return main([*map(str, words)])
 
 
-@pytest.fixture(scope="module")
-def scenario(tmp_path_factory):
-    folder = tmp_path_factory.mktemp("scenario")
-    write_scenario(replace(fairvolt.load("noon:24"), duration_s=2, events=()), folder)
-    return folder
-
-
 @pytest.fixture
 def record(scenario, tmp_path):
     fairvolt.simulate(scenario, tmp_path / "record", jobs=1).report()
