@@ -12,13 +12,13 @@ sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 
 from drill_agent_schedules import AgentSchedule
 from drill_schedules import ClientSchedule, Schedule
-from drill_witness_schedules import WitnessSchedule
+from drill_witness_schedules import FourBoxSchedule, WitnessSchedule
 
 
 def outcome(agents: bool, control: str | None, seed: int) -> Counter[str] | str:
     try:
         for_hosts = ClientSchedule if seed % 2 else Schedule
-        for_agents = WitnessSchedule if seed % 4 > 1 else AgentSchedule
+        for_agents = FourBoxSchedule if seed % 8 == 7 else WitnessSchedule if seed % 4 > 1 else AgentSchedule
         return (for_agents(seed) if agents else for_hosts(seed, control=control)).run()
     except Exception as error:
         where = error.__traceback__.tb_next.tb_next if error.__traceback__ and error.__traceback__.tb_next else None

@@ -33,3 +33,4 @@ The wait is a strict expected failure, and a test shows the loss once the rule i
 ## What failed on the way
 - A new start was announced only by witnesses that were not left out. With two of them new, neither ever counted.
 - The calls used up the radio's budget, which charged each for eight links, and starved the copies at 40% loss. With three neighbors it now charges for three.
+- Beside a full disk, a box that had been left out never counted again. What was never sealed is now taken back at once.

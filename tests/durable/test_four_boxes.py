@@ -81,6 +81,15 @@ def test_another_may_die_once_the_first_answers_again():
     go_on_without_2(street)
 
 
+def test_a_box_that_was_silent_counts_again_beside_one_whose_disk_is_full():
+    street = settled()
+    street.disks[1].full.add(1)
+    street.silent.add(street.serving[2])
+    street.run(5)
+    street.silent.clear()
+    assert street.ask(0, "capacity", scale=0.5)["in_force"]
+
+
 def test_a_quiet_street_writes_nothing():
     street = settled()
     writes = [disk.writes for disk in street.disks]

@@ -27,6 +27,7 @@ class RollCall:
     def __init__(self, context: OwnerContext, witnesses: Witnesses, forget_copy_on: Callable[[int], None]) -> None:
         self._context, self._witnesses, self._forget_copy_on = context, witnesses, forget_copy_on
         self._listed: dict[int, Start] = {}  # by witness: its start on the roll
+        self._may_be_sealed = False  # on some disk
         self._tick = self._sent_tick = self._changed_tick = 0
 
     @property
@@ -46,6 +47,7 @@ class RollCall:
         if not (witnesses.can_leave_one_out and newest.left_out in witnesses.ids):
             newest = View(roll=newest.roll)
         witnesses.view, self._changed_tick = newest._replace(epoch=epoch, number=0), tick
+        self._may_be_sealed = newest.left_out != NO_WITNESS
 
     def step(self, tick: int, version: int) -> None:
         """`version` is the last that a majority has stored under this epoch, or is about to."""
@@ -91,14 +93,15 @@ class RollCall:
             return
         start = self._listed.get(view.left_out)
         is_back = bool(start and start.announced and self._is_present(start) and start.view.roll == view.roll)
+        is_held = not view.sealed and self._others(view.left_out, lambda start: start.view == view)
         if is_back and view.sealed:
             self._change(sealed=False)
-        elif view.sealed or not self._others(view.left_out, lambda start: start.view == view):
-            return
-        elif is_back:
+        elif is_back and (is_held or not self._may_be_sealed):  # a full disk may never have taken the first step
             self._change(left_out=NO_WITNESS)
-        elif self._others(view.left_out, lambda start: start.caught_up and start.version >= version):
+            self._may_be_sealed = False
+        elif is_held and self._others(view.left_out, lambda start: start.caught_up and start.version >= version):
             self._change(sealed=True)
+            self._may_be_sealed = True
 
     def _call(self) -> None:
         witnesses, lacking = self._witnesses, self._lacking()
