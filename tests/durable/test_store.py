@@ -175,7 +175,7 @@ def unsynced(monkeypatch):
             return super().execute(statement.replace("synchronous = FULL", "synchronous = OFF"), *values)
 
     monkeypatch.setattr(sqlite3, "connect", partial(sqlite3.connect, factory=Unsynced))
-    monkeypatch.setattr(store_file, "sync_folder", lambda folder: None)
+    monkeypatch.setattr(store_file, "sync", lambda *folders: None)
 
 
 EXHAUSTIVE = bool(os.environ.get("FAIRVOLT_EXHAUSTIVE"))

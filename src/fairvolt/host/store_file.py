@@ -2,7 +2,6 @@
 
 import contextlib
 import itertools
-import os
 import re
 import sqlite3
 import time
@@ -12,6 +11,7 @@ from typing import NamedTuple
 
 from fairvolt.control.registry.records import Entry, Record
 from fairvolt.errors import require_format
+from fairvolt.files import sync
 from fairvolt.logs import log
 
 STORE_FORMAT = 1
@@ -26,6 +26,7 @@ _LATER_FORMATS = range(STORE_FORMAT + 1, 256)
 _WRITE_VERSION_AT = 18  # in SQLite's header; a wrong one makes the file read-only, which no check reports
 _READ_AGAIN_S, _READ_TRIES = 1.0, 30
 _NO_ROOM_FOR_INDEX = (sqlite3.SQLITE_IOERR_SHMOPEN, sqlite3.SQLITE_IOERR_SHMSIZE, sqlite3.SQLITE_CANTOPEN)
+_NEEDS_UNDOING = sqlite3.SQLITE_READONLY_ROLLBACK  # a crash as the file was being made; only a writer can undo that
 _PARTS = ("-shm", "-wal", "-journal", "")
 _NOT_THE_FILES_FAULT = (
     sqlite3.SQLITE_BUSY,
@@ -75,8 +76,7 @@ def open_store(path: Path) -> sqlite3.Connection:
         if missing := [statement for statement in (_TABLE, _INDEX) if statement not in _schema(connection)]:
             statements = "; ".join(re.sub("TABLE|INDEX", r"\g<0> IF NOT EXISTS", statement) for statement in missing)
             connection.executescript(f"BEGIN IMMEDIATE; {statements}; PRAGMA user_version = {STORE_FORMAT}; COMMIT")
-        for folder in path.absolute().parents[:2]:
-            sync_folder(folder)
+        sync(*path.absolute().parents[:2])  # a new file outlives a power cut only once its folder is synced
     except BaseException:
         connection.close()
         raise
@@ -106,15 +106,6 @@ def replace_damaged(path: Path, error: BaseException, saved: Iterable[Entry] = (
         connection.execute("COMMIT")
 
 
-def sync_folder(folder: Path) -> None:
-    """A new file outlives a power cut only once the folder that names it is synced."""
-    descriptor = os.open(folder, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
-
-
 def _read_file(path: Path, entries: list[Entry]) -> bool:
     with path.open("rb") as file:  # first, since closing any descriptor of the file drops SQLite's locks
         writable = file.read(_WRITE_VERSION_AT + 1)[_WRITE_VERSION_AT:] in (b"\1", b"\2")
@@ -124,8 +115,11 @@ def _read_file(path: Path, entries: list[Entry]) -> bool:
         with contextlib.closing(sqlite3.connect(address, timeout=0.2, uri=True)) as connection:
             return _read_checked(connection, path, writable, entries)
     except sqlite3.OperationalError as error:
-        if getattr(error, "sqlite_errorcode", None) not in _NO_ROOM_FOR_INDEX:
+        if (code := getattr(error, "sqlite_errorcode", None)) not in (*_NO_ROOM_FOR_INDEX, _NEEDS_UNDOING):
             raise
+    if code == _NEEDS_UNDOING:
+        with contextlib.closing(sqlite3.connect(path, timeout=0.2)) as connection:
+            return _read_checked(connection, path, writable, entries)
     # On a full disk the log's index is kept in memory. No writer can have the file open, as it would have an index.
     with contextlib.closing(sqlite3.connect(f"{address}&vfs=unix-none", uri=True)) as connection:
         connection.execute("PRAGMA locking_mode = EXCLUSIVE")
