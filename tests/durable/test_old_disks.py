@@ -19,14 +19,14 @@ def long_after_a_change(hosts):
     return drill
 
 
-def restore(drill, host):
+def restore(drill, host, awaited=range(12)):
     """From before the change. Unlike an empty disk, it gives no sign of that."""
     disk = drill.disks[host]
     disk.write(drill.tick, [entry._replace(body=None) for entry in disk.load(drill.holders_on(host))])
     disk.poll(drill.tick + 1)
     drill.kill(host, down_ticks=1)
     drill.step()
-    drill.run_until(lambda: all("version" in drill.status(device) for device in range(12)), 10)
+    drill.run_until(lambda: all("version" in drill.status(device) for device in awaited), 10)
 
 
 @pytest.mark.parametrize("hosts", [2, 3, 6])
@@ -58,3 +58,16 @@ def test_a_restart_is_announced_only_until_it_is_heard(monkeypatch):
     monkeypatch.setattr(drill.serving[0].node, "arrive_from_hosts", lambda mail: kinds.extend(m[1].kind for m in mail))
     drill.run(6)
     assert MessageType.COPIES_LOST not in kinds
+
+
+def test_a_host_that_is_just_starting_is_told_again(monkeypatch):
+    drill = long_after_a_change(2)
+    drill.kill(0)
+    node = drill.start(0).node
+    with monkeypatch.context() as unmeasured:
+        step = node.step
+        unmeasured.setattr(node, "step", lambda tick, clock_s, measured: step(tick, clock_s, measured[:0]))
+        restore(drill, 1, awaited=())
+        drill.run(0.8)
+    drill.run(1.3)
+    assert drill.copies(0) == {0, 1}

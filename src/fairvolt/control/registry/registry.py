@@ -266,6 +266,8 @@ class Registry:
             self.replicas.take_over(Entry(holder, message.device, message.version, message.body))
             self._orphans.note(to_host, holder, message.device, message.served_host)
         elif message.kind == MessageType.COPIES_LOST:
+            if not self.epochs.held[self._placement.hosts == to_host].any():
+                return  # it does not know its records yet, and will be told again
             changed = sorted(self._owners.keys() & self._ids[self._placement.hosts == to_host].tolist())
             if message.host in self._placement.backup_hosts(to_host):  # the next disk may go before any check is due
                 self._timers.refills += ((message.host, device) for device in changed)
