@@ -160,6 +160,7 @@ class Schedule:
     """Each round has one fault of a disk, amid crashes. Then everything must come back as it was acknowledged."""
 
     marking = False  # as if there were other grid processes to answer
+    reseeding = False  # with every request; some disk always has the record, so it may have no effect
 
     def __init__(self, seed, folder, others_late=False, hosts=None, hosts_elsewhere=0, stormy=False):
         """With `others_late` all hosts crash, and those with sound disks return after the grid process has begun.
@@ -466,7 +467,9 @@ class Schedule:
             if pick.random() < 0.2 and (name := pick.choice(list(self.devices)[-10:])) not in self.asking:
                 kind = pick.choice(("capacity", "capacity", "retire", "enroll", "enroll"))
                 scale = pick.choice((0.5, 0.9, 1.5)) if kind == "capacity" else None
-                self.asking[name] = Request(str(self.tick), self.devices[name]["id"], kind, scale)
+                self.asking[name] = Request(
+                    str(self.tick), self.devices[name]["id"], kind, scale, reseed=self.reseeding
+                )
             self._step()
 
     def _settle(self):
@@ -587,7 +590,7 @@ class WildSchedule(Schedule):
     def __init__(self, seed, folder):
         hosts, elsewhere = random.Random(-seed).choice(((2, 0), (3, 0), (3, 0), (4, 0), (5, 0), (7, 0), (1, 3), (2, 3)))
         super().__init__(seed, folder, hosts=hosts, hosts_elsewhere=elsewhere)
-        self.marking = seed % 3 > 0
+        self.marking, self.reseeding = seed % 3 > 0, seed % 2 > 0
 
     def _round(self, fault):
         pick, host = self.random, self.random.randrange(len(self.hosts))

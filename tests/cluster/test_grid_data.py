@@ -124,6 +124,26 @@ def test_a_grid_process_and_its_only_host_get_their_disk_back_from_the_other_hos
     assert cluster.states("barn") == [("enrolled", 0.5)]
 
 
+def test_after_a_power_cut_two_of_three_hosts_say_whom_they_wait_for_and_go_on_once_it_is_given_up(tmp_path, cluster):
+    folder, log = cluster.folder, tmp_path / "grid.log"
+    assert fairvolt("prepare", scenario_folder(tmp_path / "scenario", 600), "--out", folder.path).returncode == 0
+    name = next(name for name, host in folder.placement().items() if host == 0)
+    cluster.start_hosts()
+    cluster.start_grid("record")
+    cluster.ask("retire", name)
+    cluster.kill(cluster.grid, *cluster.hosts)
+    for host in (0, 1):
+        cluster.start(tmp_path / "hosts.log", "host", folder.path, "--index", host)
+    words = "grid", folder.path, "--out", tmp_path / "record"
+    grid = cluster.start(log, *words, "--wait-s", 600)
+    until(lambda: "--give-up 2`" in fairvolt("status", name, "--cluster", folder.path).stdout)
+    until(lambda: any("--give-up 2`" in entry["advice"] for entry in logged(log, "waiting_for_hosts")))
+    cluster.kill(grid)
+    assert fairvolt(*words, "--give-up", 3).returncode == 2
+    cluster.start(log, *words, "--wait-s", 600, "--give-up", 2)
+    assert cluster.states(name) == [("retired", 1)]
+
+
 @pytest.fixture
 def released(tmp_path, cluster):
     for name in ("cluster", "record"):

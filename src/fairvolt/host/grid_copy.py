@@ -16,12 +16,18 @@ from fairvolt.wire.addresses import grid_number
 from fairvolt.wire.datagram import Datagram, Kind
 from fairvolt.wire.endpoint import rows_of
 from fairvolt.wire.ledger import HELD, MARK, PIECE, Ledger, read_ledger, write_ledger
-from fairvolt.wire.recall import RECALL, RECALLED, Source
+from fairvolt.wire.recall import AWAITED, RECALL, RECALLED, Source, advice
 
-FROM_GRID = {Kind.RECALL: RECALL, Kind.LEDGER_HELD: HELD, Kind.LEDGER_PIECES: PIECE}
+FROM_GRID: dict[Kind, np.dtype] = {
+    Kind.RECALL: RECALL,
+    Kind.AWAITED: AWAITED,
+    Kind.LEDGER_HELD: HELD,
+    Kind.LEDGER_PIECES: PIECE,
+}
 
 _TELLING_GAP_S = 1.0
 _REPEATING_GAP_S = 0.2
+_ADVICE_LIFE_S = 3.0
 _JOINS_AT_ONCE = 100
 _TURN = 0.618  # the golden ratio spreads its multiples most evenly
 
@@ -52,6 +58,7 @@ class GridCopy:
         self.shown = Shown(data / "inverters.npz", saved)
         self._data, self._records, self._send, self._saved = data, records, send, saved
         self._sites: dict[int, _Site] = {}
+        self._advice, self._advised_s = "", -math.inf
         for grid in grids:
             self.keep_for(grid)
 
@@ -62,10 +69,16 @@ class GridCopy:
         grid, site = datagram.sender, self._sites[datagram.sender]
         if datagram.kind == Kind.RECALL:
             self.remind(grid, now_s)
+        elif datagram.kind == Kind.AWAITED:
+            self._advice, self._advised_s = advice(rows_of([datagram], AWAITED).tolist()), now_s
         elif datagram.kind == Kind.LEDGER_PIECES:
             site.ledger.take(rows_of([datagram], PIECE))
         else:
             self._compare(grid, site, rows_of([datagram], HELD)[0])
+
+    def hindrance(self, now_s: float) -> str:
+        """Why some devices get no measurements, if a grid process has just said so."""
+        return self._advice if now_s - self._advised_s < _ADVICE_LIFE_S else ""
 
     def sound(self, grid: int, measured: Array, now_s: float) -> Array:
         """Those of its measurements that may be acted on."""

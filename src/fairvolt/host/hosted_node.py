@@ -37,6 +37,7 @@ class HostedNode:
         self.core, self.radio, self.disk = core, radio, disk
         self.frame_type = core.frame_type
         self.up_to_date = True  # whoever has a real clock clears this when the last measurements are old
+        self.hindrance = ""  # why measurements are withheld, if that is known
         # Whether this host's disk says that the record is in force, should the inverter forget it.
         self.is_noted: Callable[[Record], bool] = needs_no_note
         self._tick = 0
@@ -121,7 +122,9 @@ class HostedNode:
         return bool(relinked)
 
     def status(self, device: int) -> dict[str, Any]:
-        return self.core.status(device, self.up_to_date)
+        status = self.core.status(device, self.up_to_date)
+        is_hindered = self.hindrance and status["state"] in ("starting", "unmeasured")
+        return status | {"problem": self.hindrance} if is_hindered else status
 
     def records(self) -> list[Entry]:
         """Its controllers' own, and the copies that they and the host hold for others."""

@@ -39,6 +39,7 @@ class Kind(IntEnum):
     LEDGER_HELD = 16
     LEDGER_PIECES = 17
     NAME = 18  # has one of your installations this name?
+    AWAITED = 19  # some of your devices wait for these hosts
 
 
 class Datagram(NamedTuple):

@@ -1,5 +1,6 @@
 """The rows in which a host tells a grid process what it knows of the inverters."""
 
+from collections.abc import Sequence
 from enum import IntEnum
 
 import numpy as np
@@ -8,6 +9,7 @@ from fairvolt.grid.nameplates import SHOWN
 
 RECALL = np.dtype("u1")  # the question, which says nothing more
 RECALLED = np.dtype([*SHOWN.descr, ("source", "u1")])
+AWAITED = np.dtype("<u2")  # a host's number
 
 
 class Source(IntEnum):
@@ -15,3 +17,11 @@ class Source(IntEnum):
     SEEN = 1  # in a measurement, since the host started
     STORED = 2  # in an earlier one, by the host's disk
     COPY = 3  # the newest record that the host holds of any device. It may have been only proposed
+
+
+def advice(awaited: Sequence[int]) -> str:
+    numbers = " ".join(map(str, awaited))
+    return (
+        f"the grid process has started, and waits for what these hosts keep for it: {numbers}. "
+        f"Start them, with room on their disks, or start `fairvolt grid` again with `--give-up {numbers}`"
+    )

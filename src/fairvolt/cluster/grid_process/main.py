@@ -93,7 +93,7 @@ class GridProcess:
             self._held = self._held.pop_all()
         self._live_events, self._event_number = Tail(out / layout.EVENTS), len(self._scenario.events)
         self._answers: list[Datagram] = []
-        self._answer_rows = self._waiting = 0
+        self._answer_rows = 0
         self._heard: set[int] = set()
 
     def _start_recorder(self, watch_fd: int | None) -> None:
@@ -250,9 +250,6 @@ class GridProcess:
         silent_hosts, self._heard = len(self._part.host_rows) - len(self._heard), set()
         progress = {"tick": self._tick, "origin_monotonic_s": self._pace.origin_s, "silent_hosts": silent_hosts}
         log("progress", **progress, **self._timing.counts())
-        if (waiting := self._recollection.waiting) != self._waiting:
-            self._waiting = waiting
-            log("waiting_for_copies", level="warning", devices=waiting, silent_hosts=self._recollection.silent[:100])
 
     def _tell_pace(self) -> None:
         for other in self._others:

@@ -19,10 +19,11 @@ from fairvolt.logs import log
 from fairvolt.units import TICKS_PER_S, Array
 from fairvolt.wire.datagram import Datagram, Kind
 from fairvolt.wire.endpoint import rows_of
-from fairvolt.wire.recall import RECALL, RECALLED, Source
+from fairvolt.wire.recall import AWAITED, RECALL, RECALLED, Source, advice
 
 # In place of the tick that must have been saved before a device is measured.
 _AT_ONCE, _NEXT_TICK, _UNDECIDED = -1, 2**62, 2**62 + 1
+_MOST_NAMED = 100
 
 
 def whole_second_from(tick: int) -> int:
@@ -45,11 +46,12 @@ class Recollection:
         self._whole: set[int] = set()
         self._news: set[int] = set()
         self._new: list[int] = []
-        self._reached_tick = 0
+        self._reached_tick = self._ticks = 0
+        self._logged: set[int] = set()
         # For each device of the part.
         self._ids = part.ids
         self._since_tick = np.full(len(part), _UNDECIDED)
-        self._reserved = np.zeros(len(part), np.int64)
+        self._epochs, self._reserved = np.zeros((2, len(part)), np.int64)
 
     @property
     def silent(self) -> list[int]:
@@ -59,12 +61,6 @@ class Recollection:
     def has_reserved(self) -> bool:
         return bool(self._reserved.min() >= self._reservation.wanted)
 
-    @property
-    def waiting(self) -> int:
-        """How many devices of hosts that have answered wait for silent ones."""
-        told = self._holders.keys() - self._lacking
-        return sum(len(self._undecided(host)) for host in told) if self._lacking else 0
-
     def may_show(self, measured: Array, tick: int, saved_tick: int) -> Array:
         """For each of this tick's measurements. A controller asks for the epoch after the one that it is shown.
 
@@ -72,13 +68,18 @@ class Recollection:
         """
         self._reservation.stay_ahead_of(int(measured["epoch"].max()))
         self._since_tick[self._since_tick == _NEXT_TICK] = tick
-        return (self._since_tick <= saved_tick) & (measured["epoch"] < self._reserved)
+        self._epochs = measured["epoch"]
+        return (self._since_tick <= saved_tick) & (self._epochs < self._reserved)
 
     def ask(self) -> None:
+        """Once a tick."""
         for host in self._lacking:
             self._send(host, Kind.RECALL, 0, np.zeros(1, RECALL))
         for host in self._reservation.behind:
             self._backing.tell(host)
+        self._ticks += 1
+        if self._ticks % TICKS_PER_S == 0:
+            self._say_who_is_awaited()
 
     def hear(self, datagram: Datagram) -> None:
         """The rows of several answers add up, since each may lose some datagrams."""
@@ -111,6 +112,20 @@ class Recollection:
                 self._reserve(rows, self._reservation.safe_for(host, self._holders[host]))
         return self._reached_tick
 
+    def _say_who_is_awaited(self) -> None:
+        waiting, all_awaited = (self._since_tick == _UNDECIDED) | (self._epochs >= self._reserved), set[int]()
+        behind = set(self._reservation.behind)
+        for host in self._holders.keys() - self._lacking if waiting.any() else ():
+            holders = self._holders[host]
+            awaited = holders & self._lacking or holders & behind
+            if awaited and waiting[self._part.host_rows[host]].any():
+                self._send(host, Kind.AWAITED, 0, np.array(sorted(awaited)[:_MOST_NAMED], AWAITED))
+                all_awaited |= awaited
+        if all_awaited and all_awaited != self._logged:
+            level = "warning" if self._reservation.earlier else "info"  # at a first start, hosts come one by one
+            log("waiting_for_hosts", level=level, advice=advice(sorted(all_awaited)[:_MOST_NAMED]))
+        self._logged = all_awaited
+
     def _take(self, rows: Array) -> None:
         commits = self._part.commits
         self._reached_tick = max(self._reached_tick, self._part.catch_up(rows))
@@ -121,7 +136,7 @@ class Recollection:
         is_new = ~np.isin(self._part.ids, self._ids)
         at = np.flatnonzero(is_new) - np.arange(is_new.sum())
         self._ids, self._since_tick = self._part.ids, np.insert(self._since_tick, at, _UNDECIDED)
-        self._reserved = np.insert(self._reserved, at, 0)
+        self._epochs, self._reserved = np.insert(self._epochs, at, 0), np.insert(self._reserved, at, 0)
 
     def _undecided(self, host: int) -> Array:
         rows = self._part.host_rows[host]
@@ -143,10 +158,8 @@ class Recollection:
 
     def _has_enough_holders(self, host: int) -> bool:
         """The silent ones can have neither all copies of a change, nor all of a reservation."""
-        holders = self._holders[host]
-        return len(holders & self._lacking) <= min(
-            max(self._other_copies - 1, 0), self._reservation.most_silent(holders)
-        )
+        silent = len(self._holders[host] & self._lacking)
+        return silent < max(self._other_copies, 1) and silent <= self._reservation.most_silent(self._holders[host])
 
     def _believe(self, host: int) -> None:
         """What it has seen since its own start. The epoch after that was reserved then."""
