@@ -110,3 +110,10 @@ def test_silence_counts_from_when_a_host_that_was_behind_really_heard(late_ticks
     assert block.silent_ticks[50:52, 0].tolist() == [0, 1]
     block = doctored(block, "command_age_ticks", 4.9, 5.1, slice(None), 1 + late_ticks)
     assert state(judge(line, block), "fallback") == verdict
+
+
+@pytest.mark.parametrize(("answers_at_s", "verdict"), [(33.0, "not exercised"), (35.0, "broken")])
+def test_a_false_reading_excuses_its_answer_in_an_idle_group_too(answers_at_s, verdict):
+    line = feeder(event(33, "sensor", devices=[0], fault="spike", pu=0.9), duration_s=37)
+    blip = steps((answers_at_s, [0.2, 0, 0, 0]), (answers_at_s + 0.15, 0))
+    assert state(audit(line, ratio=blip), "fairness") == verdict

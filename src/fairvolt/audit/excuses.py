@@ -35,9 +35,12 @@ class Excuses:
     def note_joined(self, joined: Array, tick: int) -> None:
         self._joined_at[joined] = tick
 
-    def clear(self) -> None:
-        """Every output is neutral, so nobody has anywhere to come back from."""
-        self._caused_at[:] = -NEVER
+    def note_idle(self, stretch: Stretch, idle: Array | bool = True) -> None:
+        """Their groups are neutral, so none has anywhere to come back from. But a false reading is answered later."""
+        self._caused_at[idle & self._by_silence] = -NEVER
+        misled = idle & stretch.misled
+        self._caused_at[misled] = self._last_away[misled] = stretch.ticks[-1]
+        self._by_silence[misled] = False
 
     def feed(self, stretch: Stretch, span: Span, doubted: Array) -> Excused | None:
         groups, scale, standing = stretch.groups, stretch.block.scale, stretch.standing
@@ -49,7 +52,7 @@ class Excuses:
         restarted = self._joined_at - standing.back_at <= EXCUSE_TICKS + 1
         restart_until = np.where(restarted, standing.back_at, self._joined_at) + excuse_ticks
         busy = groups.spread(groups.reduce(np.maximum, stretch.active), False)
-        self._caused_at[~busy] = -NEVER
+        self.note_idle(stretch, ~busy)
         # A controller that has just died still counts as running, and only its next epoch will show the restart.
         age_ticks = stretch.block.command_age_ticks
         stopped = (age_ticks > LATE_AGE_TICKS) & (age_ticks <= TICKS_PER_S)

@@ -84,7 +84,7 @@ class Fairness:
                 fair = np.subtract(*bounds(groups, span)) <= _WIDTH
             self._judge(stretch, since, fair, _not_zero(low, high), excused, span)
         else:
-            self._excuses.clear()
+            self._excuses.note_idle(stretch)
 
         last_fair = np.maximum.accumulate(np.where(fair, ticks, clocks["last_fair"]))
         # Unfairness that begins long after any disturbance is timed from its own start.
