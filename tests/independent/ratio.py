@@ -25,12 +25,14 @@ class Ratios:
         self.headroom_kw = {sign: np.minimum(self.limit_kw, room / 2) for sign, room in self.room_kwh.items()}
         self.low, self.high = self.actual = self._span(0, 0)
         if np.any(s.waiting_ticks):
-            self.low, self.high = self._span(self._commanded_move(s.cmd_kw), self._commanded_move(s.cmd_kvar))
+            coming = self._commanded_move(s.cmd_kw, s.lagged_kw), self._commanded_move(s.cmd_kvar, s.lagged_kvar)
+            self.low, self.high = self._span(*coming)
 
-    def _commanded_move(self, command):
-        """How far the command has lately moved. A polled inverter may not have begun to follow that."""
+    def _commanded_move(self, command, output):
+        """How far the command has lately moved. A polled inverter may have yet to follow, but not past it."""
         rows = np.arange(len(command)).reshape(-1, *[1] * (command.ndim - 1)) - self.s.waiting_ticks - 1
-        return command - np.take_along_axis(command, np.maximum(rows, 0), axis=0)
+        moved = command - np.take_along_axis(command, np.maximum(rows, 0), axis=0)
+        return np.clip(moved, np.minimum(command - output, 0), np.maximum(command - output, 0))
 
     def _span(self, coming_kw, coming_kvar):
         """The least and the greatest ratio, if kW and kvar may each be on by so much."""

@@ -23,7 +23,11 @@ def test_a_dip_that_shows_after_a_silence_is_excused_only_if_it_can_stem_from_it
     assert (until_back(s, ratios, 0.5, silent) == silent | dipping & (rows < excused_until)).all()
 
 
-@pytest.mark.parametrize(("kw_command", "low"), [([1.0, 1.0], 0.9), ([1.0, 0.6], 0.5)], ids=["steady", "falling too"])
+@pytest.mark.parametrize(
+    ("kw_command", "low"),
+    [([1.0, 1.0], 0.9), ([1.0, 0.6], 0.6), ([1.4, 1.0], 0.9)],
+    ids=["steady", "falling too", "still above"],
+)
 def test_a_falling_kvar_command_does_not_excuse_a_batterys_kw(kw_command, low):
     """Both outputs are at 0.9 of a headroom of 1, and the kvar's command has just fallen to 0.5."""
     columns = {"soc_min": 0, "soc_max": 1, "kwh": 4, "kvar_gain": 1}
@@ -31,4 +35,5 @@ def test_a_falling_kvar_command_does_not_excuse_a_batterys_kw(kw_command, low):
     s = SimpleNamespace(world=world, kva=1 / 0.44, kw=2, soc=0.5, battery=True, solar=False, sun_kw=0, step_kw=0.1)
     s.waiting_ticks, s.rounding_kw, s.useful_kvar, s.in_service = 14, 0, {-1: np.inf, 1: np.inf}, True
     s.cmd_kw, s.cmd_kvar, s.p_kw, s.q_kvar = np.array([kw_command, [0.9, 0.5], [0.9, 0.9], [0.9, 0.9]])
+    s.lagged_kw, s.lagged_kvar = s.p_kw, s.q_kvar
     assert Ratios(s).low[1] == pytest.approx(low)
