@@ -8,6 +8,7 @@ from .world import TICK_S
 
 VAR_SHARE = 0.44
 TOLERANCE = 0.02
+ESTIMATE_ERROR = 0.001  # of capacity, by promise 4
 
 
 class Ratios:
@@ -66,6 +67,7 @@ class Ratios:
         share = (s.p_kw + sign * (coming_kw + s.rounding_kw)) / np.maximum(s.sun_kw, 1e-12)
         uncurtailed = np.minimum(s.sun_kw, np.sqrt(np.maximum(s.kva**2 - s.q_kvar**2, 0)))
         gives_all = s.p_kw + coming_kw + s.rounding_kw >= uncurtailed
+        gives_all |= (s.cmd_kw >= 0) & (s.p_kw >= uncurtailed - TOLERANCE * s.sun_kw)  # the lag never quite arrives
         solar = np.where(gives_all, 2, share - 2) if sign > 0 else 2 - np.clip(share, 0, 1)
         return np.where(s.battery, battery, np.where(s.solar, solar, 2)).astype(np.float32)
 
@@ -74,7 +76,8 @@ class Ratios:
         s = self.s
         kw = 2 * np.maximum(kw, s.step_kw)
         lasts_s = 2 + TICK_S + s.world.inverters("lag_s") + kw / np.maximum(s.step_kw, 1e-12) * TICK_S / 2
-        return (kw * lasts_s / 3600 >= self.room_kwh[sign]) & (sign * s.p_kw >= -s.rounding_kw)
+        room_kwh = self.room_kwh[sign] - ESTIMATE_ERROR * s.world.column("kwh")
+        return (kw * lasts_s / 3600 >= room_kwh) & (sign * s.p_kw >= -s.rounding_kw)
 
     @cached_property
     def point(self):

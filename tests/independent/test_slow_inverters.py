@@ -37,3 +37,25 @@ def test_a_falling_kvar_command_does_not_excuse_a_batterys_kw(kw_command, low):
     s.cmd_kw, s.cmd_kvar, s.p_kw, s.q_kvar = np.array([kw_command, [0.9, 0.5], [0.9, 0.9], [0.9, 0.9]])
     s.lagged_kw, s.lagged_kvar = s.p_kw, s.q_kvar
     assert Ratios(s).low[1] == pytest.approx(low)
+
+
+def one_device(solar, soc, cmd_kw, p_kw, kvar):
+    world = SimpleNamespace(
+        column={"soc_min": 0, "soc_max": 1, "kwh": 10, "kvar_gain": 1}.get, inverters={"lag_s": 0}.get
+    )
+    s = SimpleNamespace(
+        world=world, kva=10, kw=8, soc=soc, battery=not solar, solar=solar, sun_kw=8 * solar, step_kw=0.01
+    )
+    s.waiting_ticks, s.rounding_kw, s.useful_kvar, s.in_service = 0, 0, {-1: np.inf, 1: np.inf}, True
+    s.cmd_kw, s.p_kw, s.cmd_kvar, s.q_kvar = np.array([[cmd_kw], [p_kw], [kvar], [kvar]])
+    return Ratios(s)
+
+
+@pytest.mark.parametrize(("cmd_kw", "p_kw", "high"), [(0, 7.99, -0.5), (0, 7.6, -1.05), (-0.01, 7.99, -1.00125)])
+def test_the_last_of_a_spill_that_is_over_fits_the_headroom(cmd_kw, p_kw, high):
+    assert one_device(True, 0, cmd_kw, p_kw, -2.2).high == pytest.approx([high])
+
+
+@pytest.mark.parametrize(("soc", "held"), [(0.0009, True), (0.002, False)])
+def test_a_battery_may_keep_what_its_estimate_can_be_off_by(soc, held):
+    assert (one_device(False, soc, 0.02, 0.02, 4.5).high == 2).all() == held
