@@ -136,6 +136,8 @@ class Driver:
             self.probe_wanted &= not self.release_wanted
         if self.probe_wanted and self.allowed and state.may_write and state.now.to_restore is None:
             self._engage()
+        if self._unit and state.now.to_restore is not None and self._unit.inverter.has_changed():
+            self._unit = None
         unit, problem = self._unit or self._discover(), ""
         try:
             if state.now.to_restore is not None and unit.inverter.identity != state.now.identity:
@@ -324,7 +326,7 @@ class Driver:
         except (Unfit, InverterError, OSError) as reason:
             self.refusal = cause(reason)
             log("refused_to_engage", level="warning", reason=self.refusal)
-            if self._unit and self._state.now.to_restore is not None:
+            if self._unit and self._state.now.to_restore is not None and not self._unit.inverter.has_changed():
                 self._hand_back(self._unit.controls)
         except Cancelled:
             pass

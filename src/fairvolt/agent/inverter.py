@@ -70,8 +70,8 @@ class Inverter:
     def __init__(self, registers: Registers, access: InverterAccess, kind: int) -> None:
         registers.discover()
         self._registers, self._access = registers, access
-        common = registers.implemented((1, name) for name in points.IDENTITY)
-        self.identity = " ".join(str(value).strip() for value in common.values() if value)
+        common = self._read_common()
+        self.identity = _identity(common)
         self.make = str(common.get((1, "Mn"), "")).strip()
         self._model, self._serial = (str(common.get((1, name)) or "").strip() for name in ("Md", "SN"))
         self.volts = registers.implemented(chain(*points.VOLTAGES))
@@ -106,6 +106,10 @@ class Inverter:
             raise InverterError(f"it no longer shows {missing[0]}, which bounds what may be written")
         self.stated = stated
 
+    def has_changed(self) -> bool:
+        """Behind a gateway, its unit or its firmware can change while the connection stays up."""
+        return _identity(self._read_common()) != self.identity
+
     def is_same_unit(self, identity: str) -> bool:
         """As the one that had this identity, whatever its firmware."""
         if self._serial:
@@ -139,6 +143,9 @@ class Inverter:
                 f"it shows {volts:.1f} V, which is {reading.v_pu:.3f} pu if `nominal_v` of {nominal_v:g} V is right; "
                 f"it is not believed until it has once been between {_USUAL_PU[0]} and {_USUAL_PU[1]} pu"
             )
+
+    def _read_common(self) -> Values:
+        return self._registers.implemented((1, name) for name in points.IDENTITY)
 
     def _read(self) -> Reading:
         if not self._phases:
@@ -205,3 +212,7 @@ class Inverter:
 
     def _one(self, candidates: Iterable[Point]) -> list[Point]:
         return [*self._registers.implemented(candidates)][:1]
+
+
+def _identity(common: Values) -> str:
+    return " ".join(str(value).strip() for value in common.values() if value)

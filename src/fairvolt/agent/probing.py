@@ -120,13 +120,17 @@ class Probing:
             self._keep_silent(self._pace.lapse_s)  # a read may keep a command alive
 
     def _poll(self, silent_s: float) -> Reading:
-        inverter = self._unit.inverter
         self._pace.await_beat()
         self._keep_silent(silent_s)
         with contextlib.suppress(InverterError):  # one bad frame
-            inverter.read_nameplate()
-            return self._read(inverter)
+            return self._read_all()
         self._pace.await_beat()
+        return self._read_all()
+
+    def _read_all(self) -> Reading:
+        inverter = self._unit.inverter
+        if inverter.has_changed():
+            raise Unfit("the inverter or its firmware changed while it was probed: engage it again")
         inverter.read_nameplate()
         return self._read(inverter)
 
