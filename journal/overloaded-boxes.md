@@ -17,4 +17,4 @@ The written values have their own ramp, from the read-back of the last ones, or 
 
 **Costs.** Such an inverter is let go for `revert_s` and about a second at each late poll. A ramp at full speed is slower by the share of a poll that the writes take.
 
-**Tests.** The first three in `tests/agent/test_stalls.py`. With one stall of 1.2 s, the command lasted 3.2 to 3.5 s before; 2.55 s is now asserted.
+**Tests.** The first four in `tests/agent/test_stalls.py`. With one stall of 1.2 s, the command lasted 3.2 to 3.5 s before.

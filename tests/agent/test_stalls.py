@@ -2,15 +2,16 @@
 
 import threading
 import time
-from contextlib import closing
+from contextlib import closing, nullcontext
 from itertools import pairwise
 from types import SimpleNamespace
 
 import pytest
-from driver_box import BATTERY_ROW, LIMIT, SOLAR_ROW, after, changed
+from driver_box import BATTERY_ROW, LIMIT, SOLAR_ROW, after, changed, settings_of
 from inverter_bench import Quirks, eventually
 from pymodbus.transport import ModbusProtocol
 
+from fairvolt.agent import silence
 from fairvolt.agent.controls import READS_RENEW, VALUES_RENEW
 from fairvolt.agent.probe import Probe
 from fairvolt.agent.registers import Fenced, Registers
@@ -70,9 +71,25 @@ def test_a_stalled_box_does_not_keep_its_command_alive_by_reading(box, before, i
     stall_once(owner, name, 1.2, stalls)
     box.drive(0, -1, stalled.is_set)
     eventually(lambda: not box.server.get(123, "VArPct_Ena"))
-    assert box.server.longest_command_s <= settings.inverter.revert_s + settings.poll_s + 0.25
+    assert box.server.longest_command_s <= settings.inverter.revert_s + 1  # the test below has the exact bound
     box.state.may_write = True
     box.drive(0, 1, box.gives(4, 1))
+
+
+@pytest.mark.parametrize(("poll_s", "most_s"), [(0.3, 0.5), (1, 1.2), (4, 4.8)])
+def test_nothing_is_sent_from_when_a_write_is_overdue_until_its_command_has_lapsed(monkeypatch, poll_s, most_s):
+    clock, registers = (
+        SimpleNamespace(monotonic=lambda: 100),
+        SimpleNamespace(sent_s=100, stored_s={"a": 100, "b": 101}),
+    )
+    monkeypatch.setattr(silence, "time", clock)
+    settings = settings_of(SOLAR_ROW, ("127.0.0.1", 1), told={"poll_s": poll_s}, revert_s=8)
+    guarded = silence.Silence(settings, registers, lambda: True)
+    guarded.guard(["a", "b"])
+    for after_s, is_hushed in [(most_s - 0.01, False), (most_s + 0.01, True), (8.49, True), (8.51, False)]:
+        clock.monotonic = lambda now_s=100 + after_s: now_s
+        with pytest.raises(silence.Hushed) if is_hushed else nullcontext():
+            guarded.check()
 
 
 @pytest.mark.parametrize(("point", "control"), [("VarSet", "var"), ("WSet", "battery"), ("WMaxLimPct", "limit")])
