@@ -255,6 +255,27 @@ class Schedule:
             self._cut_power(away=[(host + 1) % len(self.hosts)], restored=(GRID, host), old_records=old_records)
             self._settle()
 
+    def lose_a_second_disk_during_a_recovery(self):
+        """A host on an empty disk has its epochs but not yet its record. A power cut takes the grid process's data."""
+        with self._started():
+            name, device = next(iter(self.devices.items()))
+            host = device["host"]
+            self.asking[name] = Request("only", device["id"], "capacity", 1.5)
+            self._settle()
+            for number in (GRID, host):
+                self._back_up(number)
+            self._crash(host, 1)
+            self._spoil(host, "lost", [])
+            self._step()
+            self.machines[host].node.arrive = self.machines[host].node.arrive_from_hosts = lambda *_: None
+            self._wait(20)
+            assert self._states_on(host)[0]["state"] == "recovering"
+            self._crash(GRID, 1)
+            self._spoil(GRID, "lost", [])
+            self.forgetting = True
+            self._cut_power()
+            self._settle()
+
     def restore_after_starts(self, *absences, has_run=True):
         """A shared disk is backed up. Power cuts follow, each without some hosts. The backup is put in at the last."""
         with self._started() if has_run else self._patched():

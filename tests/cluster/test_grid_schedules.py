@@ -47,6 +47,10 @@ def test_a_power_cut_brings_back_no_change_that_lacked_its_copies(hosts, tmp_pat
     assert {state["state"] for state in others} == {"enrolled" if hosts > 3 else "starting"}
 
 
+def test_a_host_that_was_still_recovering_does_not_pass_off_the_change_as_given_up(tmp_path):
+    Schedule(0, tmp_path, hosts=3).lose_a_second_disk_during_a_recovery()
+
+
 def test_it_brings_back_one_that_a_backup_shows_as_a_mere_proposal(tmp_path):
     Schedule(0, tmp_path, hosts=3).restore_from_amid_a_change()
 

@@ -28,6 +28,7 @@ class Shown:
         self._path, self._sources = path, np.full(len(self.rows), Source.STORED, np.uint8)
         self._saver = Saver(self._save, self.rows.copy(), log_failure, saved)
         self._changed, self._ticks_unsaved = False, 0
+        self._unnoted: dict[int, int] = {}  # by device: a version that was measured before its record was found
 
     def sound(self, measured: Array) -> Array:
         """Those of the measurements that have not gone back."""
@@ -54,9 +55,10 @@ class Shown:
             for name in ("version", "scale", "enrolled"):
                 self.rows[name][at] = answers[name]
             self._changed |= len(answers) > 0
+            self._unnoted.update(zip(new["device"].tolist(), new["version"].tolist(), strict=True))
         self._ticks_unsaved += 1
         if self._changed or self._ticks_unsaved >= _SAVING_GAP_TICKS:
-            self._saver.offer(self.rows.copy())
+            self._saver.offer(self._to_save())
             self._changed, self._ticks_unsaved = False, 0
 
     def recalled(self) -> Array:
@@ -70,8 +72,18 @@ class Shown:
 
     def close(self) -> None:
         if self._ticks_unsaved:
-            self._saver.offer(self.rows.copy())
+            self._saver.offer(self._to_save())
         self._saver.close()
+
+    def _to_save(self) -> Array:
+        """An epoch says that no earlier one has committed a later version. So it waits for the version to be noted."""
+        rows, devices = self.rows.copy(), self.rows["device"]
+        for device, version in list(self._unnoted.items()):
+            if rows["version"][at := devices.searchsorted(np.uint32(device))] < version:
+                rows["epoch"][at] = 0
+            else:
+                del self._unnoted[device]
+        return rows
 
     def _places(self, devices: Array) -> Array | slice:
         """Their rows, which are made for those that have none."""
