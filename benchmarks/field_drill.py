@@ -1,18 +1,22 @@
-"""Scenarios for drills on separate machines, and the times at which the faults really struck.
+"""Drills for separate machines: their scenarios, when their faults really struck, and two ways to run one here.
 
 python benchmarks/field_drill.py scenario cloud-and-step DIR
 python benchmarks/field_drill.py faults RECORD --killed 3 8 9 --wiped 4
 python benchmarks/field_drill.py simulate --draws 40
+python benchmarks/field_drill.py run DIR
 """
 
 import argparse
 import random
+import subprocess
 import tempfile
+import time
 from collections import defaultdict
 from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
+from one_machine import FAIRVOLT, one_machine
 
 from fairvolt.audit.hearing import host_links
 from fairvolt.commissioning.placement import place
@@ -32,6 +36,7 @@ STEP = [
     {"at_s": 210.7, "kind": "load", "to": 0.25},
     {"at_s": 210.7, "kind": "source", "to": 1.03},
 ]
+CUT_S, SECOND_CUT_S, KILL_S, BACK_S = 70, 150, 204, 244
 
 
 def changes(names, every_s, until_s):
@@ -55,20 +60,26 @@ def write(args):
     write_scenario(replace(with_events(scenario, events), name=args.drill, duration_s=duration_s), args.folder)
 
 
+def draw_hosts(hosts, seed):
+    """The half that is cut off first, the tenth that is cut off next, and the tenth that loses power."""
+    chance = random.Random(seed)
+    half, struck = chance.sample(range(hosts), hosts // 2), chance.sample(range(hosts), 2 * round(hosts / 10))
+    return half, struck[::2], struck[1::2]
+
+
 def simulated(case):
     """`cloud-and-step` in virtual time. The seed also draws the hosts that each fault strikes."""
     base, hosts, seed = case
-    scenario, chance = load_scenario(base), random.Random(seed)
+    scenario, (half, tenth, killed) = load_scenario(base), draw_hosts(hosts, seed)
     names, host_of = scenario.devices.name, place(scenario, hosts)
-    half, struck = chance.sample(range(hosts), hosts // 2), chance.sample(range(hosts), 2 * round(hosts / 10))
     events = [
         CLOUD,
-        {"at_s": 70, "kind": "partition", "devices": names[np.isin(host_of, half)].tolist()},
-        {"at_s": 150, "kind": "heal"},
-        {"at_s": 150.1, "kind": "partition", "devices": names[np.isin(host_of, struck[::2])].tolist()},
-        {"at_s": 204, "kind": "kill", "hosts": struck[1::2], "down_s": 40},
+        {"at_s": CUT_S, "kind": "partition", "devices": names[np.isin(host_of, half)].tolist()},
+        {"at_s": SECOND_CUT_S, "kind": "heal"},
+        {"at_s": SECOND_CUT_S + 0.1, "kind": "partition", "devices": names[np.isin(host_of, tenth)].tolist()},
+        {"at_s": KILL_S, "kind": "kill", "hosts": killed, "down_s": BACK_S - KILL_S},
         *STEP,
-        {"at_s": 244, "kind": "heal"},
+        {"at_s": BACK_S, "kind": "heal"},
     ]
     scenario = replace(with_events(scenario, events), duration_s=310, seed=seed)
     with tempfile.TemporaryDirectory() as out:
@@ -123,6 +134,50 @@ def faults(args):
         print_waves(what, ticks)
 
 
+def strike(machine, killed):
+    """Subnet 127.1.N holds the hosts of the first cut if N is odd, and those of the second if N is 2 or more."""
+    origin_s, subnets = machine.origin_s(), [f"127.1.{number}.0/24" for number in range(4)]
+
+    def wait_until(at_s):
+        time.sleep(max(origin_s + at_s - time.monotonic(), 0))
+
+    wait_until(CUT_S)
+    machine.route("add", subnets[::2], subnets[1::2])
+    wait_until(SECOND_CUT_S)
+    machine.route("del", subnets[::2], subnets[1::2])
+    machine.route("add", subnets[:2], subnets[2:])
+    wait_until(KILL_S)
+    for host in killed:
+        machine.processes["host", host].kill()
+    wait_until(BACK_S)
+    machine.route("del", subnets[:2], subnets[2:])
+    for host in killed:
+        machine.processes["host", host].wait()
+        machine.start("host", host)
+
+
+def run(args):
+    """`cloud-and-step` with real processes on this machine. A seed strikes the same hosts as in virtual time."""
+    folder, record, (half, tenth, killed) = args.folder, args.folder / "record", draw_hosts(args.hosts, args.seed)
+    folder.mkdir(parents=True)
+    write(argparse.Namespace(drill="cloud-and-step", base=args.base, folder=folder / "drill"))
+    places = [f"--grid=127.0.0.1:{7000 + grid}" for grid in range(args.grids)]
+    places += [f"--host=127.1.{(host in half) + 2 * (host in tenth)}.1:{8000 + host}" for host in range(args.hosts)]
+    options = f"--seed={args.seed}", f"--out={folder / 'cluster'}", *places
+    subprocess.run([FAIRVOLT, "prepare", folder / "drill", *options], check=True)
+    with one_machine(folder) as machine:
+        for host in range(args.hosts):
+            machine.start("host", host)
+        for grid in range(args.grids):
+            machine.start("grid", grid, "--out", record)
+        strike(machine, killed)
+        for grid in range(args.grids):
+            machine.processes["grid", grid].wait()
+    faults(argparse.Namespace(record=record, killed=killed, wiped=[]))
+    subprocess.run([FAIRVOLT, "bench", "--logs", folder / "logs"], check=True)
+    raise SystemExit(subprocess.run([FAIRVOLT, "check", record]).returncode)
+
+
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     commands = parser.add_subparsers(required=True)
@@ -145,5 +200,12 @@ if __name__ == "__main__":
     command.add_argument("--base", default="cloud", help="the scenario that gives the tables")
     command.add_argument("--jobs", type=int, help="processes (default: one for each core)")
     command.set_defaults(main=draws)
+    command = commands.add_parser("run")
+    command.add_argument("folder", type=Path, help="a new one, for the record and the logs")
+    command.add_argument("--seed", type=int, default=1)
+    command.add_argument("--hosts", type=int, default=96)
+    command.add_argument("--grids", type=int, default=4)
+    command.add_argument("--base", default="cloud", help="the scenario that gives the tables")
+    command.set_defaults(main=run)
     arguments = parser.parse_args()
     arguments.main(arguments)
