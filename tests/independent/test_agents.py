@@ -21,7 +21,7 @@ STEPS = [
     ("cut", CELLAR),
     *bounce(BARN, "empty"),
     ("cut", BARN),
-    *replace_frozen(ROOF, "empty", release=True),
+    *replace_frozen(ROOF, "empty", release=True, point="VarSet"),  # a late enable is in test_handing_back.py
 ]
 
 
@@ -104,12 +104,9 @@ DOCTORED = [
 def test_nothing_acknowledged_is_undone_by_an_old_disk_an_empty_one_or_a_twin(tmp_path):
     """In one test, so that the drill runs once however the tests are shared out."""
     verdicts = perform_on_agents(Drill(STEPS, lossy=False, homes=HOMES[:4]), tmp_path, seed=1)
-    taken_back = verdicts.breaches.pop(("safety", TAKEN_BACK), None)
     assert [verdicts.state(promise) for promise in TIMELESS] == ["kept"] * len(TIMELESS), verdicts.breach_lines()
     assert verdicts.sums["engages"] and verdicts.sums["releases"]
     assert verdicts.cases["safety", "a thawed twin lands one write at most"] == 1
     for promise, rule, doctor in DOCTORED:
         doctor(seen := json.loads((tmp_path / "street.json").read_text()))
         assert (promise, rule) in judge_street(seen).breaches
-    if taken_back:  # only if the freeze happened to catch an enable; tests/agent/test_handing_back.py always meets it
-        pytest.xfail(f"{TAKEN_BACK}: {taken_back[1]}")
