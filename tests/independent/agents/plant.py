@@ -32,11 +32,18 @@ async def read_frame(reader):
     return header + await reader.readexactly(int.from_bytes(header[4:]))
 
 
+class Server(InverterServer):
+    def _take_write(self, *write):
+        self.written_s = time.monotonic()  # on a busy machine its answer reaches the tap much later
+        return super()._take_write(*write)
+
+
 class Plant:
     def __init__(self, folder, homes, pace):
         logging.getLogger("pymodbus").setLevel(logging.CRITICAL)
         scenario, self._pace = load_scenario(folder), pace
-        self._servers = [InverterServer(Der(scenario, n), QUIRKS[home.make], home.name) for n, home in enumerate(homes)]
+        self.servers = [Server(Der(scenario, n), QUIRKS[home.make], home.name) for n, home in enumerate(homes)]
+        self._turns = [asyncio.Lock() for _ in homes]  # or a twin's write could be booked to the other start
         self.as_found = [self.settings(row) for row in range(len(homes))]
         self.source_pu, self.writes, self.samples, self.worst_lag_s = 1.0, [], [], 0.0
         self.traps = {}  # by start: called before its next write, which then waits for the event that it returns
@@ -48,7 +55,7 @@ class Plant:
         assert ready.wait(60)
 
     def settings(self, row):
-        return {point: value for (_, point), value in self._servers[row].settings().items()}
+        return {point: value for (_, point), value in self.servers[row].settings().items()}
 
     def tap(self, row, start):
         """A new port that leads to this inverter."""
@@ -72,25 +79,26 @@ class Plant:
                     let_go = trap()
                     while not let_go.is_set():
                         await asyncio.sleep(0.01)
-                to_inverter.write(frame)
-                answer = await read_frame(from_inverter)
-                if is_write:
-                    facts = {"taken": answer[7] == WRITE_REGISTERS, "held": bool(trap)}
-                    self._note(row, start, points, facts)
+                async with self._turns[row]:
+                    to_inverter.write(frame)
+                    answer = await read_frame(from_inverter)
+                    if is_write:
+                        facts = {"taken": answer[7] == WRITE_REGISTERS, "held": bool(trap)}
+                        self._note(row, start, points, facts)
                 writer.write(answer)
         writer.close()
         to_inverter.close()
 
     def _points(self, row, address, count):
-        names = self._servers[row].map.writable
+        names = self.servers[row].map.writable
         return sorted({names.get(at - BASE, str(at)) for at in range(address, address + count)})
 
     def _note(self, row, start, points, facts):
-        write = {"t_s": time.monotonic(), "row": row, "start": start, "points": points} | facts
+        write = {"t_s": self.servers[row].written_s, "row": row, "start": start, "points": points} | facts
         self.writes.append(write | {"after": self.settings(row)})
 
     async def _run(self, ready):
-        for server, port in zip(self._servers, self._ports, strict=True):
+        for server, port in zip(self.servers, self._ports, strict=True):
             await server.listen((LOOPBACK, port))
         due_s = time.monotonic()
         while not self._closing:
@@ -104,14 +112,14 @@ class Plant:
         for task in asyncio.all_tasks() - {asyncio.current_task()}:
             task.cancel()
         await asyncio.sleep(TICK_S)
-        for server in self._servers:
+        for server in self.servers:
             await server.close()
 
     def _step(self):
-        ders = [server.der for server in self._servers]
+        ders = [server.der for server in self.servers]
         drops = np.array([der.w * HOP_OHM[0] + der.var * HOP_OHM[1] for der in ders]) / 240**2
         voltages_pu = self.source_pu + drops[::-1].cumsum()[::-1].cumsum()
-        for row, (server, der, v_pu) in enumerate(zip(self._servers, ders, voltages_pu.tolist(), strict=True)):
+        for row, (server, der, v_pu) in enumerate(zip(self.servers, ders, voltages_pu.tolist(), strict=True)):
             for _ in range(self._pace.speed):
                 server.step(v_pu, SUN * der.most_w * (not der.is_battery))
             on = [point for point, value in self.settings(row).items() if value and is_enable(point)]
