@@ -111,6 +111,9 @@ class ByHand(Cluster):
     def data(self, node):
         return self.work / f"data-{node}-{self.ports[node]}"
 
+    def record_of(self, grid):
+        return self.record
+
     def pid(self, node):
         return self.processes[node].pid
 
@@ -125,7 +128,7 @@ class ByHand(Cluster):
         addresses.write_text("".join(lines))
         role = ("host", self.folder, "--index", node)
         if is_grid(node):
-            role = ("grid", self.folder, "--index", node.removeprefix("grid") or 0, "--out", self.record)
+            role = ("grid", self.folder, "--index", node.removeprefix("grid") or 0, "--out", self.record_of(node))
         self.processes[node] = self._spawn(f"node-{node}", *role, "--data", self.data(node), "--addresses", addresses)
         self._all.append(self.processes[node])
 

@@ -14,6 +14,7 @@ class Relay:
     def __init__(self, nodes):
         self.private = {node: [] for node in nodes}
         self.cut_off = set()  # these hosts reach each other and the grid, and no other host
+        self.copies = None  # or a list that gets all that is carried
         self._public, self._selector = {}, selectors.DefaultSelector()
         for node in nodes:
             self._public[node] = public = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
@@ -33,9 +34,11 @@ class Relay:
                 with suppress(OSError):
                     while True:
                         datagram, (_, port) = key.fileobj.recvfrom(65536, socket.MSG_DONTWAIT)
-                        self._forward(datagram, port, key.data)
+                        self.forward(datagram, port, key.data)
+                        if (copies := self.copies) is not None:
+                            copies.append((datagram, port, key.data))
 
-    def _forward(self, datagram, from_port, to):
+    def forward(self, datagram, from_port, to):
         sender = next((node for node, ports in self.private.items() if from_port in ports), None)
         if sender is None:
             return

@@ -4,6 +4,7 @@ import json
 import traceback
 
 from .agents.drills import agent_drills, perform_on_agents
+from .agents.guards import try_the_guards
 from .aimed.drills import AIMED
 from .aimed.stage import Aimed, perform_aimed
 from .cluster import fairvolt
@@ -11,9 +12,10 @@ from .drills import drills
 from .judge import judge
 from .perform import perform
 from .scenarios import FEEDERS, MEMBERS, SHARED, SLOW_METERS, create, read_settings, write_settings
+from .usage import commands, earlier, long_runs, reading
 from .usage.api import try_the_api
-from .usage.commands import AT_THE_DESK
 from .usage.desk import try_at_the_desk
+from .usage.merging import try_merging
 from .verdicts import Verdicts
 
 REFERENCE = ["crashes", "short", "cloud", "split", "noon", "big-zone"]
@@ -26,7 +28,8 @@ SIMULATED = [
     *(f"{name}+slow" for name in REFERENCE),
     *(f"{name}+members+slow" for name in ON_FEEDERS if name.startswith(("j1", "ieee8500"))),
 ]
-USAGE = ["api", *AT_THE_DESK]
+AT_THE_DESK = commands.AT_THE_DESK | long_runs.AT_THE_DESK | earlier.AT_THE_DESK | reading.AT_THE_DESK
+USAGE = ["api", "guards", "merged", *AT_THE_DESK]
 PILOTS = ["pilot-noon-faults", "pilot-cloud-faults"]
 CHANGES = {"no-churn": {"radio": {"churn_per_min": 0.0}}, "members": MEMBERS, "slow": SLOW_METERS}
 
@@ -63,6 +66,10 @@ def examine(name, work, seed, options):
             return perform_aimed(AIMED[name], work, seed, options), {}
         if name == "api":
             return perform_aimed(Aimed(try_the_api, 3, clients=0), work, seed, options), {}
+        if name == "guards":
+            return try_the_guards(work, seed), {}
+        if name == "merged":
+            return try_merging(work, seed), {}
         if name in AT_THE_DESK:
             return try_at_the_desk(AT_THE_DESK[name], work), {}
         if name in SIMULATED:

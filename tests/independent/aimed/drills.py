@@ -8,12 +8,15 @@ from itertools import product
 
 import pandas as pd
 
-from ..cluster import Relayed
+from ..cluster import Relayed, is_grid
 from ..damage import change_a_digit, cut_in_half
+from ..drills import drain
 from ..releases import RELEASES
 from ..scenarios import SLOW_METERS
 from ..service import BACK_S, SETTLE_S
 from ..world import read_table
+from .bounds import crowded_device, overload, repeated_datagrams
+from .commands import commands_in_faults, most_installations, stopped_commands
 from .stage import Aimed, until
 
 SEARCH_S = 10  # before `reseed` applies
@@ -433,6 +436,68 @@ def upgrade_in_turn(stage):
     cluster.restart(stage.hosts[-1], "lost")
 
 
+def upgrade_in_trouble(stage):
+    """Today's code first starts on full disks and then loses power as it starts, again and again. One disk is new."""
+    cluster, lost = stage.cluster, stage.chance.choice(stage.hosts)
+    begin_installing(stage, "before", 4)
+    change_quiet_devices(stage, "before")
+    time.sleep(COPIED_AGAIN_S)
+    stage.cut_all_power()
+    cluster.environment = None
+    for node in cluster.ports:
+        cluster.restart(node, "lost" if node == lost else "full")
+    time.sleep(6)
+    for after_s in sorted(stage.chance.uniform(0.3, 4) for _ in range(8)):
+        stage.cut_all_power()
+        stage.restart_all()
+        time.sleep(after_s)
+    stage.await_devices("after the upgrade")
+    change_quiet_devices(stage, "after")
+
+
+def grid_lost_after_upgrade(stage):
+    """As soon as today's code answers, the grid process loses its data and its record."""
+    begin_installing(stage, "before", 4)
+    change_quiet_devices(stage, "before")
+    time.sleep(5)
+    stage.cut_all_power()
+    stage.cluster.environment = None
+    stage.restart_all()
+    stage.await_devices("after the upgrade")
+    stage.cut_all_power()
+    shutil.rmtree(stage.cluster.record)
+    stage.restart_all(but={"grid"})
+    stage.cluster.restart("grid", "lost")
+
+
+def grid_lost_and_flapping(stage):
+    """A grid process and a host lose their shared disk, and then their power again and again as they catch up."""
+    cluster, chance = stage.cluster, stage.chance
+    for turn, disk in enumerate(["lost", "old", "old", "lost"]):
+        grid, host = chance.choice([node for node in cluster.ports if is_grid(node)]), chance.choice(stage.hosts)
+        for node in grid, host:
+            cluster.back_up(node)
+        begin_installing(stage, f"turn {turn}", 4, grid)
+        change_quiet_devices(stage, f"turn {turn}")
+        for again in range(5):
+            nodes = {grid, host, *chance.sample(stage.hosts, again % 3)}
+            for node in nodes:
+                cluster.cut_power(node)
+            for node in nodes:
+                cluster.restart(node, disk if node in (grid, host) and not again else "kept")
+            time.sleep(chance.uniform(1, 4))
+        stage.await_devices(f"after turn {turn}")
+        time.sleep(COPIED_AGAIN_S)
+
+
+def with_reseed(script):
+    def reseeding(stage):
+        stage.operators.extra_fields = {"reseed": True}
+        script(stage)
+
+    return reseeding
+
+
 AIMED = {
     "installations": Aimed(installations, 4),
     "grid-empty": Aimed(grid_data("lost"), 4),
@@ -455,9 +520,20 @@ AIMED = {
         installed_batteries, 3, clients=0, settings=SLOW_METERS | {"source_pu": 0.85}, edit=quicken_the_table
     ),
     "odd-devices": Aimed(odd_devices, 3, contested=24, settings={"solar": 1.2}, edit=make_devices_odd),
+    "grid-flapping": Aimed(with_reseed(grid_lost_and_flapping), 4),
+    "two-grids-flapping": Aimed(grid_lost_and_flapping, 6, edit=add_a_region, options=("--grids", 2)),
+    "two-hosts-flapping": Aimed(grid_lost_and_flapping, 2),
+    "busy-rolling-disks": Aimed(with_reseed(rolling_disks), 3, clients=7, contested=1),
+    "commands-in-faults": Aimed(commands_in_faults, 4, clients=0),
+    "stopped-commands": Aimed(stopped_commands, 4, clients=0),
+    "most-installations": Aimed(most_installations, 4, clients=0),
+    "crowded-device": Aimed(crowded_device, 3, clients=0, options=("--control", "local")),
+    "overload": Aimed(overload, 3, settings={"source_pu": 0.93}, edit=drain),
+    "repeated-datagrams": Aimed(repeated_datagrams, 3, Relayed),
     "upgrade-in-turn": Aimed(upgrade_in_turn, 5, release=RELEASES[-1]),
 }
-AIMED |= {f"upgrade-{release}": Aimed(upgrade, 4, release=release) for release in RELEASES}
+for suffix, script in ("", upgrade), ("-in-trouble", upgrade_in_trouble), ("-grid-lost", grid_lost_after_upgrade):
+    AIMED |= {f"upgrade-{release}{suffix}": Aimed(script, 4, release=release) for release in RELEASES}
 AIMED |= {
     f"mid-cut-{disk}": Aimed(disks_in_mid_cut(disk), 3, clients=0, settings={"source_pu": 1.12}, edit=slow_the_ramps)
     for disk in ("lost", "old")
