@@ -13,13 +13,14 @@
 1. After a freeze of over 10 s, a single witness counts only if it has not restarted. Otherwise the box waits for a restart by hand.
 2. A witness answers a new start's claim as unproven, until a majority of its own neighbors has known of no later epoch. Where all neighbors answer, that costs nothing.
 
-Two more followed from those.
+Three more followed from those.
 
 3. A shorter freeze still lost the cut. A box with a single neighbor now acknowledges nothing for 10 s after a restart, so no change fits inside such a freeze.
    I first made both 8 s, and a stall of 8 s then called for an operator (seed 1100588).
 4. The twin of a witness, beside a box that had missed both its replacement and the cut, still made a majority. The owner had known of the replacement, but told nobody.
    Now a new start counts only once the other witnesses hold a new roll (`roll_call.py`), and a witness with an earlier roll counts as an old disk.
    That costs one more round when a witness starts, with an odd number of neighbors.
+5. An engaged twin in a pair ran on in an island, and then wrote past the cut beside an old disk. It had seen its replacement's commands on the inverter. That now counts as a long freeze.
 
 Tests: `tests/durable/test_replaced_boxes.py`.
 

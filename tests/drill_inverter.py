@@ -32,7 +32,7 @@ class Driver:
         self.lease, self.read_s, self.first_written = 0, 0.0, (0, 0, 0.0)
         self.has_lease = self.writing = self.probe_wanted = self.release_wanted = self.commands_lapsed = False
         self.problem = self.refusal = ""
-        self.controller_waits = True
+        self.controller_waits, self.sees_twin = True, False
         self._inverter, self._state, self._clock, self._see_write = inverter, state, clock, see_write
         self._written = None
         self._cycles = self._run()
@@ -58,6 +58,7 @@ class Driver:
 
     def _drive(self):
         seen, order = self._inverter.command, self.order
+        self.sees_twin = bool(self.lease and seen and seen is not self._written)
         if seen is not self._written:
             self.has_lease, self.writing, self._written = False, False, None
         if seen is None and not (self.has_lease or self.controller_waits):

@@ -134,6 +134,25 @@ def test_nor_after_an_island(disk):
     return_to_a_pair(False, disk, away_s=11)
 
 
+@pytest.mark.parametrize("first", ["retire", "release"])
+def test_a_box_that_has_seen_its_replacements_commands_does_not_take_that_word_either(first):
+    street = settled(2, engage=True)
+    if first == "retire":
+        street.ask(0, first)
+    old = copy_of(street.disks[1], 1)
+    street.silent.add(twin := street.replace_box(0))
+    for kind in ("release", "enroll", "engage") if first == "release" else ("enroll",):
+        street.ask(0, kind)
+    street.ask(0, "capacity", scale=0.5)
+    street.kill(0)
+    restart(street, 1, old)
+    street.run(1)
+    writes, street.serving[0], street.silent = twin.writes, twin, set()
+    forbid_a_whole_rating(street, 20)
+    assert twin.writes == writes
+    assert "if none has, restart it" in street.status(0)["problem"]
+
+
 def pair_after_a_minute(replaced, disk):
     """What box 0 has heard, and what both disks hold, as its neighbor starts again."""
     street = settled(2, loss=0)

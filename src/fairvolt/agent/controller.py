@@ -57,6 +57,7 @@ class AgentNode(HostedNode):
         engaged = self.engager.mode == "engaged"
         driven = engaged and driver.has_lease
         self._follow_lease(driver.lease if driven else None)
+        self.registry.follow_twin(driver.sees_twin)
         just_read = now_s - driver.read_s < self._settings.wake_s + TICK_S / 2
         measured = self._measure(tick, driven) if driven == engaged else _NO_MEASUREMENT
         unread = now_s - driver.read_s > self._settings.inverter.revert_s

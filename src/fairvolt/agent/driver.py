@@ -61,6 +61,7 @@ class Driver:
         self.has_lease = self.writing = self.probe_wanted = self.release_wanted = False
         self.commands_lapsed = False  # no agent's command can be in force, whether or not the inverter answers
         self.problem = self.refusal = ""
+        self.sees_twin = False  # another start commands the inverter, which this one has had
         self.failures = 0
         self.read_s = 0.0  # when `reading` came
         self.controller_waits = waiting  # then there is no use in taking over yet
@@ -207,6 +208,7 @@ class Driver:
             raise InverterError(missing[0])
         self._read_nameplate(unit)
         seen, now_s = self._look(controls), time.monotonic()
+        self.sees_twin = bool(self.lease) and controls.has_twin(seen, timers_fire=True)
         is_new = self._written_s == -float("inf")
         if is_new and self._reads_renew and controls.has_agents_command(seen, VAR_CONTROL):
             seen = self._evict(controls, seen)

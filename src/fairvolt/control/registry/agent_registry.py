@@ -41,6 +41,7 @@ class AgentRegistry(Registry):
         self._began_tick: int | None = None
         self._submitted_ticks: dict[Request, int] = {}
         self._held: list[Answer] = []
+        self._saw_twin = False
         self._lets_go = False  # it acts on a release that is not stored yet
         self._confirm_tick: int | None = None  # unless that is stored by then
         needed, host = majority(len(ids)), int(placement.hosts[0])
@@ -80,6 +81,13 @@ class AgentRegistry(Registry):
             self.recovery.confirm()
         self._has_had_lease = True
         self._follow()
+
+    def follow_twin(self, is_commanding: bool) -> None:
+        """Another start that takes its inverter has had the time to make changes, as during a long freeze."""
+        if is_commanding and not self._saw_twin:
+            self.recovery.doubt(frozen_ticks=LONG_FREEZE_TICKS + 1)
+            self._follow()
+        self._saw_twin = is_commanding
 
     def start(self, rows: Array, stored: Iterable[Entry], blank: Array) -> None:
         self._store.start(self._device, stored)
