@@ -117,3 +117,11 @@ def test_a_false_reading_excuses_its_answer_in_an_idle_group_too(answers_at_s, v
     line = feeder(event(33, "sensor", devices=[0], fault="spike", pu=0.9), duration_s=37)
     blip = steps((answers_at_s, [0.2, 0, 0, 0]), (answers_at_s + 0.15, 0))
     assert state(audit(line, ratio=blip), "fairness") == verdict
+
+
+@pytest.mark.parametrize(("starts_at_s", "rules"), [(0, set()), (5.5, {"late"})])
+def test_a_slow_inverter_s_lag_does_not_make_a_late_answer_prompt(starts_at_s, rules):
+    """The bus is in band for under 2 s before it is thrown to the other side, where it stays past the 10th second."""
+    line = feeder(load(0, 2.4), load(8.5, -2), duration_s=16, lag_s=2)
+    summary = audit(line, ratio=steps((starts_at_s, 1), (9, -2)))
+    assert broken(summary, "voltage") == rules

@@ -96,10 +96,10 @@ class Plant:
         """What solar gives without control: an inverter clips panels that are larger than it."""
         return np.minimum(sun_kw, self.kva * scale)
 
-    def settle_s(self, scale: Array, way_kw: Array | float = np.inf) -> Array:
+    def settle_s(self, scale: Array, way_kw: Array | float = np.inf, lags: int = _LAGS_TO_SETTLE) -> Array:
         """The time that each inverter needs to go this far, or else from one limit to the other."""
         span_kw = np.minimum(np.maximum(2 * VAR_SHARE * self.kva, self.kw * (1 + self.is_battery)) * scale, way_kw)
-        return span_kw / np.maximum(self.ramp_kw_s, 1e-6) + _LAGS_TO_SETTLE * self.own_lag_s + self.delay_ticks * TICK_S
+        return span_kw / np.maximum(self.ramp_kw_s, 1e-6) + lags * self.own_lag_s + self.delay_ticks * TICK_S
 
     @property
     def nearest(self) -> Array:

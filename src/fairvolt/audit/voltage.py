@@ -9,7 +9,7 @@ from fairvolt.audit.elsewhere import Elsewhere, Enough
 from fairvolt.audit.groups import DEADLINE_TICKS, Grouping
 from fairvolt.audit.held_buses import NONE_HELD_TICKS
 from fairvolt.audit.overdue import BROKEN, CONFLICT, HELD, SHORT, UNCORROBORATED, UNDECIDED, Overdue, Verdict
-from fairvolt.audit.plant import Plant
+from fairvolt.audit.plant import EXCUSE_TICKS, Plant
 from fairvolt.audit.prospects import Prospects
 from fairvolt.audit.roster import NEVER
 from fairvolt.audit.rulings import Ruling, Rulings, out_of_band
@@ -172,10 +172,15 @@ class Voltage:
         """Control has answered if it holds a bus in, and took no longer than its radio and its inverters need."""
         back = back[~self._answered[back]]
         back = back[self._plant.side_of(stretch.voltages.bare_pu[at, back]) == self._side[back]]
-        if len(back):
-            groups, settle_s = stretch.groups, self._plant.settle_s(stretch.block.scale[at])
-            needed_s = np.r_[groups.crossing_s + groups.reduce(np.maximum, settle_s), 0][groups.of_bus[back]]
-            self._answered[back] = self._last_out[back] - self._due_from[back] < needed_s * TICKS_PER_S
+        plant, groups, block = self._plant, stretch.groups, stretch.block
+        for since in self._commands.keys() & self._due_from[back].tolist():
+            buses, (kw, kvar) = back[self._due_from[back] == since], self._commands[since]
+            way_kw = np.maximum(abs(block.cmd_kw[at] - kw), abs(block.cmd_kvar[at] - kvar))
+            # Short of its limit, an output that is driven at full ramp is only one lag behind.
+            prompt_s = EXCUSE_TICKS / TICKS_PER_S + plant.settle_s(block.scale[at], way_kw, lags=1)
+            settle_s = np.minimum(plant.settle_s(block.scale[at]), prompt_s)
+            needed_s = np.r_[groups.crossing_s + groups.reduce(np.maximum, settle_s), 0][groups.of_bus[buses]]
+            self._answered[buses] = self._last_out[buses] - since < needed_s * TICKS_PER_S
 
     def _without_the_plain(self, stretch: Stretch, at: int, overdue: Array, at_limit: Array) -> Array:
         """Groups at their limit are short of capacity. A silent zone makes thousands, so only the worst are listed."""
