@@ -77,3 +77,11 @@ def test_a_fleet_that_keeps_restarting_is_not_judged_by_a_device_in_its_first_se
     epoch = steps(*((2 * starts, [starts] * 4) for starts in range(12)), (24, [12, 11, 11, 11]), (25.5, [12] * 4))
     summary = audit(feeder(load(1, 4.5), duration_s=27), ratio=ratio, epoch=epoch)
     assert broken(summary, "voltage") == breaches
+
+
+@pytest.mark.parametrize(("late_s", "breaches"), [(0.1, set()), (1.5, {"not at limit"})])
+def test_a_fleet_that_keeps_restarting_is_not_judged_by_a_device_that_has_just_been_enrolled(late_s, breaches):
+    line = feeder(load(1, 4.5), event(24, "enroll", devices=[0]), duration_s=28)
+    ratio, commit = steps((0, [0, 2, 2, 2]), (25 + late_s, 2)), steps((25, (0, 2, 1.0, True)))
+    summary = audit(line, ratio=ratio, commit=commit, epoch=lambda t_s: [0] + [int(t_s // 2)] * 3)
+    assert broken(summary, "voltage") == breaches

@@ -19,7 +19,7 @@ _HEARING_TICKS = TICKS_PER_S  # for a controller that has just started to hear f
 class Answerable:
     def __init__(self, plant: Plant, grouping: Grouping) -> None:
         self._plant, self._grouping = plant, grouping
-        self._astray_at, self._rerated_at, self._asked_until = np.full((3, len(plant.kind)), -NEVER)
+        self._astray_at, self._rerated_at, self._enrolled_at, self._asked_until = np.full((4, len(plant.kind)), -NEVER)
         self._opposed_at = {side: np.full(len(plant.kind), -NEVER) for side in (1, -1)}
         self._requests = RequestExcuse(len(plant.kind))
         self._judged_until = np.full(len(plant.scenario.buses), -1)  # it falls behind while nobody answers
@@ -35,6 +35,7 @@ class Answerable:
         astray = lapse & stretch.talked_to & stretch.missed & (groups.spread(groups.size, 0) > 1)
         # A stretch is up to a second, and the cause may have ended at its start.
         self._astray_at[astray] = self._rerated_at[stretch.changed("scale")] = stretch.first_tick
+        self._enrolled_at[stretch.changed("enrolled")] = stretch.first_tick
         for side, opposed_at in self._opposed_at.items():
             opposed_at[stretch.misled_toward(-side, _AIM_INSIDE_PU)] = stretch.first_tick
         asked = self._requests.pending(standing) & (self._requests.used_ticks < stretch.excuse_ticks)
@@ -67,8 +68,8 @@ class Answerable:
             return rows
         # The zone's restarts then count no more, but a device that is dead or being re-rated just now cannot answer.
         commanded = stretch.block.command_age_ticks[case.at, devices] <= LATE_AGE_TICKS
-        # Nor can one at its first command, which does not yet show how fast it moves, or one that has just started.
+        # Nor can one at its first command, which does not yet show how fast it moves, or one that has just come.
         begun = stretch.before("epoch")[case.at, devices] == stretch.block.epoch[case.at, devices]
-        begun &= stretch.standing.back_at[devices] + _HEARING_TICKS <= tick
+        begun &= np.maximum(stretch.standing.back_at, self._enrolled_at)[devices] + _HEARING_TICKS <= tick
         able = devices[commanded & begun & rated[devices]]
         return able if len(able) else devices
