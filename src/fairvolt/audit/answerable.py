@@ -66,10 +66,11 @@ class Answerable:
             return heeding if len(heeding) else rows
         if tick - judged_until <= longest_ticks:
             return rows
-        # The zone's restarts then count no more, but a device that is dead or being re-rated just now cannot answer.
+        # The zone's restarts then count no more, but a device that is new, dead or being re-rated now cannot answer.
+        devices = devices[self._enrolled_at[devices] + _HEARING_TICKS <= tick]
         commanded = stretch.block.command_age_ticks[case.at, devices] <= LATE_AGE_TICKS
-        # Nor can one at its first command, which does not yet show how fast it moves, or one that has just come.
+        # Nor can one at its first command, which does not yet show how fast it moves, or one that has just started.
         begun = stretch.before("epoch")[case.at, devices] == stretch.block.epoch[case.at, devices]
-        begun &= np.maximum(stretch.standing.back_at, self._enrolled_at)[devices] + _HEARING_TICKS <= tick
+        begun &= stretch.standing.back_at[devices] + _HEARING_TICKS <= tick
         able = devices[commanded & begun & rated[devices]]
         return able if len(able) else devices
