@@ -184,7 +184,7 @@ class Schedule:
         rows = zip(devices.name.tolist(), devices.id.tolist(), self.placed.tolist(), devices.kva.tolist(), strict=True)
         self.devices = {name: self._device(id_, host, kva, True) for name, id_, host, kva in rows}
         self.installing, self.asking, self.contents = {}, {}, {}
-        self.recorded, self.forgetting, self.given_up = np.zeros(0), False, ()
+        self.recorded, self.forgetting, self.given_up, self.replaced = np.zeros(0), False, (), None
 
     @contextmanager
     def _started(self):
@@ -275,6 +275,39 @@ class Schedule:
             self.forgetting = True
             self._cut_power()
             self._settle()
+
+    def wake_a_replaced_host(self, changing, others_late=False, briefly=False):
+        """It wakes while its successor is down, and the grid process has lost its data."""
+        with self._started():
+            name, device = next(iter(self.devices.items()))
+            host = device["host"]
+            for number in (GRID, host):
+                self._back_up(number)
+            self.replaced, disk = self.machines.pop(host), self.disks[host]
+            self._spoil(host, "lost", [])
+            self.back_at[host] = self.tick
+            if changing:
+                self.asking[name] = Request("only", device["id"], "capacity", 1.5)
+            self._wait(7) if briefly else self._settle()
+            for number in (GRID, *self.disks) if others_late else (GRID, host):
+                self._crash(number, 1 if number == GRID else 4 * WAIT_TICKS)
+            self._spoil(GRID, "lost", [])
+            self.forgetting, self.machines[host], self.disks[host] = True, self.replaced, disk
+            del self.back_at[host]
+            self._wait(6 * WAIT_TICKS)
+            self._settle()
+
+    def restart_beside_a_frozen_host(self, replaced):
+        """It wakes as the grid process starts again on its own data. Returns whether its rows are fenced."""
+        with self._started():
+            frozen = self.machines.pop(0)
+            if replaced:
+                self.disks[0], self.back_at[0] = VirtualDisk(), self.tick
+            self._wait(50)
+            self._crash(GRID, 1)
+            self.machines[0] = self.replaced = frozen
+            self._settle()
+            return set(frozen.node.fenced.tolist())
 
     def restore_after_starts(self, *absences, has_run=True):
         """A shared disk is backed up. Power cuts follow, each without some hosts. The backup is put in at the last."""
@@ -548,7 +581,9 @@ class Schedule:
                 outputs.append((host, output))
             for answer in host.node.answers():
                 self._hear(answer)
-            assert not host.node.fenced.all(), "a host with no twin has been fenced"
+            if host.node.fenced.all():
+                assert host is self.replaced, "a host with no twin has been fenced"
+                self._crash(host.number, 1)
         for host in [machine for machine in self.machines.values() if machine is not grid]:
             for sender, output in outputs:
                 if (sender.number in self.hosts) == (host.number in self.hosts):
@@ -606,12 +641,29 @@ class Schedule:
 
 
 class WildSchedule(Schedule):
-    """The backup is of any moment, and hosts stop or fill their disks around it. Some stay away after the power cut."""
+    """The backup is of any moment, and hosts stop, freeze or fill their disks around it. Some return late."""
 
     def __init__(self, seed, folder):
         hosts, elsewhere = random.Random(-seed).choice(((2, 0), (3, 0), (3, 0), (4, 0), (5, 0), (7, 0), (1, 3), (2, 3)))
         super().__init__(seed, folder, hosts=hosts, hosts_elsewhere=elsewhere)
         self.marking, self.reseeding = seed % 3 > 0, seed % 2 > 0
+        self.frozen = {}  # with the tick at which each wakes
+
+    def _step(self):
+        for number in [number for number, (tick, _) in self.frozen.items() if tick <= self.tick]:
+            self._thaw(number)
+        super()._step()
+
+    def _thaw(self, number):
+        if number in self.frozen:
+            self.machines[number] = self.frozen.pop(number)[1]
+
+    def _crash(self, number, down_ticks):
+        self._thaw(number)
+        super()._crash(number, down_ticks)
+
+    def _states(self):
+        return [{}] if self.frozen else super()._states()
 
     def _round(self, fault):
         pick, host = self.random, self.random.randrange(len(self.hosts))
@@ -633,7 +685,7 @@ class WildSchedule(Schedule):
         self.done[fault] += 1
         self.forgetting = True
         self._trouble(host, others, pick.randint(0, 4))
-        for machine in self.machines.values():
+        for machine in [*self.machines.values(), *(machine for _, machine in self.frozen.values())]:
             machine.full = False
         self._settle()
 
@@ -641,6 +693,8 @@ class WildSchedule(Schedule):
         pick = self.random
         for _ in range(times):
             other, down_ticks = pick.choice(others), pick.choice((1, 5, 100))
+            if self.seed % 4 and pick.random() < 0.4 and (number := pick.choice((host, other))) in self.machines:
+                self.frozen[number] = self.tick + pick.choice((5, 20, 60)), self.machines.pop(number)
             if pick.random() < 0.2 and (machine := self.machines.get(pick.choice((host, other, GRID)))):
                 machine.full = True
             else:

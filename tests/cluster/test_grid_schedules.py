@@ -92,6 +92,25 @@ def test_it_does_so_if_three_hosts_begin_without_one_and_again_without_another(t
     Schedule(0, tmp_path, hosts=3).restore_after_starts([1], [2], has_run=False)
 
 
+@pytest.mark.parametrize("others_late", [False, True])
+def test_a_replaced_host_that_wakes_does_not_undo_its_successors_change(others_late, tmp_path):
+    Schedule(0, tmp_path, hosts=4).wake_a_replaced_host(changing=True, others_late=others_late)
+
+
+def test_nor_does_it_go_on_under_its_old_epochs(tmp_path):
+    Schedule(0, tmp_path, hosts=4).wake_a_replaced_host(changing=False)
+
+
+@pytest.mark.xfail(strict=True, raises=EpochReused, reason="its successor has left no trace on any other host")
+def test_nor_if_its_successor_ran_for_under_a_second(tmp_path):
+    Schedule(0, tmp_path, hosts=4).wake_a_replaced_host(changing=False, briefly=True)
+
+
+@pytest.mark.parametrize("replaced", [False, True])
+def test_a_host_that_was_frozen_at_a_restart_gives_way_only_to_a_successor(replaced, tmp_path):
+    assert Schedule(0, tmp_path, hosts=4).restart_beside_a_frozen_host(replaced) == {replaced}
+
+
 def test_controllers_start_while_every_hosts_disk_is_full(tmp_path):
     assert {state.get("epoch") for state in Schedule(0, tmp_path, hosts=3).restart_on_full_disks(20)} == {21}
 

@@ -1,7 +1,8 @@
 """Gets back from the hosts whatever this process has shown them, and its own disk has lost.
 
-A host that has run on knows exactly what that was. One that has restarted may have shared the lost disk, and nothing
-can show that it did not. So its devices go by the copies of their records, and skip every epoch that was reserved.
+A host that has run on knows exactly what that was, unless another has taken its place meanwhile. One that has
+restarted may have shared the lost disk, and nothing can show that it did not. So the devices of either go by the
+copies of their records, and skip every epoch that was reserved.
 """
 
 import math
@@ -24,6 +25,7 @@ from fairvolt.wire.recall import AWAITED, RECALL, RECALLED, Source, advice
 # In place of the tick that must have been saved before a device is measured.
 _AT_ONCE, _NEXT_TICK, _UNDECIDED = -1, 2**62, 2**62 + 1
 _MOST_NAMED = 100
+_MOST_MISSED_TICKS = TICKS_PER_S  # a host that was away for longer may have been replaced
 
 
 def whole_second_from(tick: int) -> int:
@@ -146,37 +148,43 @@ class Recollection:
         self._reserved[rows] = np.maximum(self._reserved[rows], epoch)
 
     def _decide(self) -> None:
-        told = [host for host in self._holders.keys() - self._lacking if len(self._undecided(host))]
-        for host in told:
-            self._believe(host)
-        if restarted := [host for host in told if len(self._undecided(host)) and self._has_enough_holders(host)]:
-            copies = {host: rows[rows["source"] == Source.COPY] for host, rows in self._rows.items()}
-            later = later_copies(copies, self._part.state(0).nameplates)
-            for host in restarted:
-                self._take_copies(host, later)
+        silent = {host: len(self._holders[host] & self._lacking) for host in self._holders.keys() - self._lacking}
+        for host in silent if self._new else ():
+            self._since_tick[(rows := self._undecided(host))[np.isin(self._ids[rows], self._new)]] = _AT_ONCE
+        # Otherwise the silent ones may have all copies of a change.
+        ready = [host for host in silent if silent[host] < max(self._other_copies, 1) and len(self._undecided(host))]
+        plates = self._part.state(0).nameplates
+        copies = {host: rows[rows["source"] == Source.COPY] for host, rows in self._rows.items()} if ready else {}
+        later = later_copies(copies, plates)
+        for host in ready:
+            ids = self._ids[self._undecided(host)]
+            held = {holder: rows[np.isin(rows["device"], ids)] for holder, rows in later.items()}
+            self._believe(host, np.concatenate([np.zeros(0, RECALLED), *held.values()]))
+            if len(rows := self._undecided(host)) and silent[host] <= self._reservation.most_silent(
+                self._holders[host]
+            ):
+                self._take_copies(host, rows, held, silent[host], plates["start"][rows])
         self._reservation.stay_ahead_of(int(self._part.state(0).nameplates["epoch"].max()))
 
-    def _has_enough_holders(self, host: int) -> bool:
-        """The silent ones can have neither all copies of a change, nor all of a reservation."""
-        silent = len(self._holders[host] & self._lacking)
-        return silent < max(self._other_copies, 1) and silent <= self._reservation.most_silent(self._holders[host])
-
-    def _believe(self, host: int) -> None:
+    def _believe(self, host: int, later: Array) -> None:
         """What it has seen since its own start. The epoch after that was reserved then."""
         rows, seen = self._undecided(host), self._rows[host][self._rows[host]["source"] == Source.SEEN]
         _, ours, theirs = np.intersect1d(self._ids[rows], seen["device"], return_indices=True)
-        self._since_tick[rows[ours]] = self._since_tick[rows[np.isin(self._ids[rows], self._new)]] = _AT_ONCE
-        self._reserve(rows[ours], seen["epoch"][theirs] + 1)
+        rows, seen = rows[ours], seen[theirs]
+        later = later[np.isin(later["device"], seen["device"])]
+        has_successor = (later["epoch"] > seen["epoch"][seen["device"].searchsorted(later["device"])]).any()
+        if not has_successor and seen["tick"].max(initial=0) + _MOST_MISSED_TICKS >= self._reached_tick:
+            self._since_tick[rows] = _AT_ONCE
+            self._reserve(rows, seen["epoch"] + 1)
 
-    def _take_copies(self, host: int, later: dict[int, Array]) -> None:
-        rows = self._undecided(host)
-        ids, silent = self._ids[rows], len(self._holders[host] & self._lacking)
-        held = {holder: copies[np.isin(copies["device"], ids)] for holder, copies in later.items()}
-        own = held.pop(host, np.zeros(0, RECALLED))
-        taken, unsure = choose(own, list(held.values()), self._other_copies, silent)
-        rows = rows[~np.isin(ids, unsure)]
+    def _take_copies(self, host: int, rows: Array, later: dict[int, Array], silent: int, starts: Array) -> None:
+        """The skipped epochs go to the latest of the known `starts`. If that is still running, it asks for the next."""
         spent = np.zeros(len(rows), RECALLED)
-        spent["device"], spent["epoch"] = self._ids[rows], self._reservation.earlier
+        spent["device"], spent["epoch"], spent["start"] = (ids := self._ids[rows]), self._reservation.earlier, starts
+        held = {holder: copies[np.isin(copies["device"], ids)] for holder, copies in later.items()}
+        own = held.pop(host, spent[:0])
+        taken, unsure = choose(own, list(held.values()), self._other_copies, silent)
+        is_sure = ~np.isin(ids, unsure)
+        self._part.catch_up(spent[is_sure])
         self._take(taken)
-        self._part.catch_up(spent)
-        self._since_tick[rows] = np.where(np.isin(self._ids[rows], taken["device"]), _NEXT_TICK, _AT_ONCE)
+        self._since_tick[rows[is_sure]] = np.where(np.isin(ids[is_sure], taken["device"]), _NEXT_TICK, _AT_ONCE)

@@ -41,10 +41,11 @@ class Epochs(RowState):
             return None
         seen, held = measured["epoch"][rows], self.held[rows]
         granted = ~held & echoed[rows] & (seen > self._spent[rows])
-        behind = held & (seen < self.epoch[rows])
-        self.ask(rows[behind])
-        self.fenced[rows[held & ~behind]] = True
+        # The inverter has forgotten this start's epoch, or has skipped some without granting any.
+        void = held & ((seen < self.epoch[rows]) | (measured["start"][rows] == self.nonce[rows]))
+        self.ask(rows[void])
+        self.fenced[rows[held & ~void]] = True
         self.held[rows] = granted
-        asking = ~granted & (~held | behind)
+        asking = ~granted & (~held | void)
         self.epoch[rows[asking]] = seen[asking] + 1
         return EpochChanges(rows[granted], rows[held])
