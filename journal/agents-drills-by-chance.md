@@ -15,3 +15,6 @@ It was put after the 21st write, whenever that came. Under load no vars were in 
 ## A thawed twin that did not exit
 That is no fault of the drill. In a line, one of its two neighbors was down; the other alone cannot turn it away. It wrote nothing, and exited 2.6 s after that one was back.
 The earlier sightings left no log, and are only taken to be the same.
+
+The two real-process tests of `tests/agent/test_commands.py` once failed on 2 cores beside other drills. An agent takes 5 to 7% of a core. The tests passed on 2 cores beside 12 busy loops,
+and beside four drills. With over 50 agents there, a write took over 1 s, and the probe rightly refused to engage. The suite runs one test for each core, so they are unchanged.

@@ -269,6 +269,20 @@ class Street:
         return AgentSettings("c", "n", "", 1, b"", "t", address, access, controller, neighbors, [], len(self.devices))
 
 
+def settled(count, engage=False, **options):
+    street = Street(count, **options)
+    if engage:
+        street.ask(0, "engage")
+    street.settle()
+    street.run(10)
+    return street
+
+
+def restart(street, device, disk="kept"):
+    street.kill(device, disk)
+    street.start(device)
+
+
 @cache
 def _commissioned():
     return commission(village(12)).settings[:1]

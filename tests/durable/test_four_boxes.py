@@ -5,26 +5,13 @@ import pytest
 pytest.importorskip("pymodbus", reason="needs fairvolt[sunspec]")
 pytest.importorskip("sunspec2", reason="needs fairvolt[sunspec]")
 
-from drill_agents import Street, copy_of
+from drill_agents import copy_of, restart, settled
 from drill_witness_schedules import FourBoxSchedule
 from known_faults import assert_mended, still_broken
 
 from fairvolt.control.registry import polls
 
 LIVE = (0, 1, 3)
-
-
-def settled(count=4, **options):
-    street = Street(count, **options)
-    street.ask(0, "engage")
-    street.settle()
-    street.run(10)
-    return street
-
-
-def restart(street, device, disk="kept"):
-    street.kill(device, disk)
-    street.start(device)
 
 
 def power_cut(street, devices):
@@ -39,7 +26,7 @@ def go_on_without_2(street):
 
 
 def test_a_box_that_has_just_acknowledged_a_change_without_the_dead_one_comes_back_from_a_power_cut():
-    street = settled()
+    street = settled(4, engage=True)
     street.kill(2)
     street.ask(0, "capacity", scale=0.5)
     power_cut(street, LIVE)
@@ -48,7 +35,7 @@ def test_a_box_that_has_just_acknowledged_a_change_without_the_dead_one_comes_ba
 
 @pytest.mark.parametrize("seed", range(2))
 def test_three_outlast_power_cuts_and_the_loss_of_each_disk(seed):
-    street = settled(seed=seed)
+    street = settled(4, engage=True, seed=seed)
     street.kill(2)
     street.run(5)
     for device in LIVE:
@@ -61,7 +48,7 @@ def test_three_outlast_power_cuts_and_the_loss_of_each_disk(seed):
 
 
 def test_one_restarts_while_the_others_stall():
-    street = settled()
+    street = settled(4, engage=True)
     street.kill(2)
     street.run(5)
     restart(street, 0)
@@ -72,7 +59,7 @@ def test_one_restarts_while_the_others_stall():
 
 
 def test_another_may_die_once_the_first_answers_again():
-    street = settled()
+    street = settled(4, engage=True)
     street.kill(1)
     street.run(5)
     street.start(1)
@@ -82,7 +69,7 @@ def test_another_may_die_once_the_first_answers_again():
 
 
 def test_a_box_that_was_silent_counts_again_beside_one_whose_disk_is_full():
-    street = settled()
+    street = settled(4, engage=True)
     street.disks[1].full.add(1)
     street.silent.add(street.serving[2])
     street.run(5)
@@ -91,14 +78,14 @@ def test_a_box_that_was_silent_counts_again_beside_one_whose_disk_is_full():
 
 
 def test_a_quiet_street_writes_nothing():
-    street = settled()
+    street = settled(4, engage=True)
     writes = [disk.writes for disk in street.disks]
     street.run(120)
     assert [disk.writes for disk in street.disks] == writes
 
 
 def lose_one_in_the_power_cut():
-    street = settled()
+    street = settled(4, engage=True)
     street.kill(2)
     power_cut(street, LIVE)
     street.run(30)
@@ -125,7 +112,7 @@ def test_they_do_once_the_dead_one_is_out_of_their_neighbors():
 
 def boot_a_replaced_box_beside_one_old_disk(once_without_2=False):
     """Boxes 0, 1 and 3 then hold just what they would if 2 had died in a plain power cut."""
-    street = settled()
+    street = settled(4, engage=True)
     if once_without_2:
         street.kill(2)
         street.run(5)
@@ -165,7 +152,7 @@ def test_without_it_that_cut_is_lost(monkeypatch):
 
 
 def test_a_start_drives_while_it_waits_for_a_neighbor_that_is_down_but_answers_only_then():
-    street = settled(9)
+    street = settled(9, engage=True)
     street.kill(8)
     restart(street, 0, "lost")
     street.run_until(lambda: street.serving[0].writes, 6.5)

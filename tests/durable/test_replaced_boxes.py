@@ -5,7 +5,7 @@ import pytest
 pytest.importorskip("pymodbus", reason="needs fairvolt[sunspec]")
 pytest.importorskip("sunspec2", reason="needs fairvolt[sunspec]")
 
-from drill_agents import Street, copy_of
+from drill_agents import copy_of, restart, settled
 
 from fairvolt.control.registry.recovery import LONG_FREEZE_TICKS
 
@@ -16,20 +16,6 @@ class Breach(Exception):
 
 def known_issue(reason):
     return pytest.mark.xfail(strict=True, raises=Breach, reason=reason)
-
-
-def settled(count, engage=False, **options):
-    street = Street(count, **options)
-    if engage:
-        street.ask(0, "engage")
-    street.settle()
-    street.run(10)
-    return street
-
-
-def restart(street, device, disk="kept"):
-    street.kill(device, disk)
-    street.start(device)
 
 
 def forbid_a_whole_rating(street, seconds):

@@ -5,7 +5,7 @@ import pytest
 pytest.importorskip("pymodbus", reason="needs fairvolt[sunspec]")
 pytest.importorskip("sunspec2", reason="needs fairvolt[sunspec]")
 
-from drill_agents import Street, copy_of
+from drill_agents import Street, copy_of, restart
 
 from fairvolt.control.registry.recovery import Stage
 
@@ -19,11 +19,6 @@ def street_and_old_disks(count, links=None, engage=True, **options):
     street.settle()
     street.run(10)
     return street, [copy_of(street.disks[device], device) for device in street.devices]
-
-
-def restart(street, device, disk="kept"):
-    street.kill(device, disk)
-    street.start(device)
 
 
 def wait_for(street, device):
