@@ -1,7 +1,7 @@
 """Generated scenarios, simulated and audited whole. `fairvolt campaign` runs hundreds more."""
 
 import pytest
-from known_faults import assert_kept, still_broken
+from known_faults import assert_kept
 
 from fairvolt.control.rules import DEFAULT_RULE
 from fairvolt.launch.campaign.draw import draw_case
@@ -24,9 +24,8 @@ def test_a_scenario_that_once_broke_a_promise_keeps_them(seed):
     assert_seed_keeps(seed)
 
 
-@still_broken("with no radio, devices cannot help a bus on another branch of a conflict")
 def test_a_conflict_in_a_silent_zone_is_resolved():
-    assert_kept(run_seed(2011, DEFAULT_RULE).summary, "voltage: conflict", most=11)
+    assert_kept(run_seed(2011, DEFAULT_RULE).summary)
 
 
 @pytest.mark.parametrize("seed", [88, 138, 246, 247])

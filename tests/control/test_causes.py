@@ -15,20 +15,23 @@ MENDED = {
     "a device that enrolls later does not mind the buses near it": 400372,
     "a drift counts for less while the zone starts": 310183,
     "a drift outruns the batteries' guard": 311685,
+    "a cap from beyond a one-way cut makes a bus overshoot when that heals": 420369,
+    "a drift reaches the limit before the plan lands": 310238,
+    "a small island falls back too often by bad luck": 400194,
+    "a guardian spills for a ward whose link to it is down": 450008,
 }
 MENDED_ON_FEEDERS = {"a slow sag outruns the guard of a wide zone": 200138}
 
 UNFAIR, LATE = "fairness: unfair", "voltage: late"
 OPEN = {
-    "caps let a bus overshoot when a one-way cut heals": (420369, ["harm: pushed out of band"]),
-    "a retired device's buses go unseen": (311830, ["voltage: conflict"]),
+    "a trade stops short of the best dispatch": (311830, ["voltage: conflict"]),
     "no dispatch is sought for two buses of one branch": (400418, ["voltage: conflict", "voltage: not at limit"]),
     "a false conflict under a cut outlasts 30 s": (400442, [UNFAIR]),
-    "a drift reaches the limit before the plan lands": (310238, [UNFAIR]),
-    "a small island falls back too often by bad luck": (400194, ["fairness: too often silent"]),
+    "a margin that is many times a device's own sag overshoots in a conflict": (450015, ["harm: pushed out of band"]),
 }
 OPEN_WITH_DEAD_HOSTS = {
-    "the buses of many dead devices go unseen": (403016, [LATE]),
+    "a dead device that no neighbor can guard stays high unseen": (455002, [LATE, "voltage: out too often"]),
+    "a margin counts on the dead, and a little sun is spilled for it": (455055, ["harm: needless curtailment"]),
 }
 OPEN_ON_FEEDERS = {
     "a strong zone gives up its common ratio": (200031, "own", [UNFAIR]),
@@ -78,9 +81,21 @@ def test_a_split_closes_once_one_ratio_suits_both_branches(seed):
     assert_kept(run_seed(seed, DEFAULT_RULE, "brief", wishes=forced("opposed-branches")).summary)
 
 
-@still_broken("the other branch's sun makes a device underrate the load at the unmetered buses in its care")
-def test_an_unmetered_bus_comes_back_from_a_conflict():
-    assert_kept(run_seed(402018, DEFAULT_RULE, "brief", wishes=forced("opposed-branches")).summary, "voltage: conflict")
+@pytest.mark.parametrize("seed", [402018, 880043, 452194])
+def test_an_unmetered_bus_comes_back_from_a_conflict(seed):
+    assert_kept(run_seed(seed, DEFAULT_RULE, "brief", wishes=forced("opposed-branches")).summary)
+
+
+def test_batteries_give_up_their_vars_for_a_spent_low_side():
+    assert_kept(run_seed(452198, DEFAULT_RULE, "brief", wishes=forced("opposed-branches")).summary)
+
+
+def test_a_device_that_shares_its_bus_guards_the_low_buses_of_a_dead_neighbor():
+    assert_kept(run_seed(403016, DEFAULT_RULE, "brief", wishes=forced("host-dies")).summary)
+
+
+def test_a_spill_ends_in_time_when_hosts_return_after_a_trial_of_it_has_failed():
+    assert_kept(run_seed(455063, DEFAULT_RULE, "brief", wishes=forced("host-dies")).summary)
 
 
 @pytest.mark.parametrize(("seed", "regulators", "known"), expected_failures(OPEN_ON_FEEDERS))

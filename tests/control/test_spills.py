@@ -20,14 +20,12 @@ def test_a_deep_spill_ends_in_time_after_a_gradual_relief(devices, need, by_pu, 
     assert_kept(run.summary)
 
 
-@still_broken("a zone that is too wide for its plan to end a spill in time takes it back at once")
 def test_a_wide_zone_ends_a_spill_in_time_and_stays_fair():
-    assert_kept(relieved(400, -1.7, 0.05, 20).summary, "fairness: unfair")
+    assert_kept(relieved(400, -1.7, 0.05, 20).summary)
 
 
-@still_broken("an island goes on with the spill that a bus beyond the cut has asked for")
 def test_an_island_ends_a_spill_that_it_has_only_heard_of():
-    assert_kept(run_seed(311988, DEFAULT_RULE, "brief").summary, "harm: needless curtailment")
+    assert_kept(run_seed(311988, DEFAULT_RULE, "brief").summary)
 
 
 @still_broken("after reversals in a zone of thousands, a spill is taken back when fairness is already due")
@@ -35,11 +33,9 @@ def test_a_reset_from_before_a_shock_does_not_prolong_a_spill():
     assert_kept(run_seed(320017, DEFAULT_RULE, "brief").summary, "fairness: unfair")
 
 
-@still_broken("with its swing overrated twofold, a zone that needs a deep spill asks for too little at a time")
 def test_a_deep_spill_comes_in_time_with_an_overrated_swing():
-    assert_kept(play(needing(-1.6, zone(20, swing_error=2)), 25).summary, "voltage: late")
+    assert_kept(play(needing(-1.6, zone(20, swing_error=2)), 25).summary)
 
 
-@still_broken("a spill that has seemed needless almost since it came is left to the plan, which is too slow there")
 def test_a_zone_of_500_ends_a_deep_spill_in_time():
-    assert_kept(relieved(500, -1.8, 0.07, 10).summary, "harm: needless curtailment")
+    assert_kept(relieved(500, -1.8, 0.07, 10).summary)

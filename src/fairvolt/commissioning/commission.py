@@ -97,7 +97,7 @@ def _study_wires(scenario: Scenario, network: Network, settings: Array) -> None:
     links = scenario.links[(zone[a] == zone[b]) & (section[a] == section[b])]
     settings["lead_pu"] = _leads(links, own)
     worst_bus = commission_margins(scenario, settings, by_bus, own)
-    commission_wards(scenario, settings, links, own, kw, kvar, by_bus[worst_bus, [0, 1]])
+    commission_wards(scenario, settings, links, own, kw, kvar, by_bus, worst_bus)
     commission_districts(scenario, settings, worst_bus)
 
 

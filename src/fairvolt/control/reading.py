@@ -162,7 +162,7 @@ class Reading(RowState):
         """The strain of the worst bus in the care of each lane's ward, if the ward is dead."""
         own_pu, push = DIRECTION[side] * (1 - self.smooth_pu[at]), DIRECTION[side] * applied[at]
         margin_pu, _ = _margins_pu(self._ward_terms_pu[at, side].T, own_pu, sun[at], push)
-        return self.own_strain_pu[at, side] + np.minimum(margin_pu, MOST_WARD_MARGIN_PU)
+        return self.own_strain_pu[at, side] + np.minimum(margin_pu, MOST_WARD_MARGIN_PU[side])
 
 
 def _margins_pu(terms_pu: Array, strain_pu: Array, sun: Array, push: Array) -> tuple[Array, Array]:

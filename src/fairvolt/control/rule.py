@@ -11,7 +11,7 @@ from fairvolt.control.settings import NOBODY
 from fairvolt.table import Reach
 from fairvolt.units import Array
 
-FRAME_VERSION = 2  # raised whenever a frame of any rule changes its meaning
+FRAME_VERSION = 3  # raised whenever a frame of any rule changes its meaning
 FRAME_HEADER = [("version", "u1"), ("sender", "<u4"), ("to", "<u4"), ("zone", "<u2")]  # `to` NOBODY: broadcast
 
 
@@ -39,6 +39,7 @@ class View:
     held_ratio: Array | None = None  # what that command stands for, and 0 in other lanes; None while none resumes
     regulator_is_own: Array | None = None  # with members: its nearest regulator has gone back to its own settings
     section_strain_pu: Array | None = None  # with members, (lanes, side): the worst that it has heard of its section
+    retired: Array | bool = False  # its inverter gives nothing at all
 
 
 @dataclass(frozen=True)

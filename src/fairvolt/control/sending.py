@@ -12,6 +12,7 @@ from fairvolt.control.settings import NOBODY
 from fairvolt.units import TICKS_PER_S, Array
 
 _LONGEST_WAIT_TICKS = 120
+_ASKED_AGAIN_TICKS, _COMPANY_TICKS = 100, 600
 
 
 @dataclass(frozen=True)
@@ -53,6 +54,7 @@ class Sending(RowState):
         self._beacon_ticks = np.where(settings["beacon"] & lanes.own, beacon_s * TICKS_PER_S, np.inf).astype(np.float32)
         self._repeats, self._reminders = np.zeros((2, count), np.int32)
         self._unanswered = np.zeros(count, np.int32)
+        self._asked_tick, self._company_until = np.full((2, count), -_ASKED_AGAIN_TICKS, np.int64)
         self._ask_wait_ticks = np.zeros(count, np.int32)
 
     def _send_within(self, at: Array, ticks: Array | int) -> None:
@@ -92,6 +94,12 @@ class Sending(RowState):
         chosen = chance.uniform(self._dice[at], age_ticks[at]) * 255 < odds
         self._send_within(at[chosen & (self._quiet_ticks[at] > 3)], 0)
 
+    def keep_company(self, at: Array, age_ticks: Array) -> None:
+        """These lanes have been asked to speak. If that recurs where few are left, the survey's beacons are gone."""
+        since_ticks = age_ticks[at] - self._asked_tick[at]
+        again = at[(since_ticks > TICKS_PER_S) & (since_ticks < _ASKED_AGAIN_TICKS) & self._lately_thin[at]]
+        self._asked_tick[at], self._company_until[again] = age_ticks[at], age_ticks[again] + _COMPANY_TICKS
+
     def step(
         self, age_ticks: Array, active: Array, acting: Array, curious: Array, calls: Array | bool = False
     ) -> tuple[Array, Array]:
@@ -100,6 +108,7 @@ class Sending(RowState):
         self._ask_wait_ticks = self._ask_wait_ticks - (self._ask_wait_ticks > 0)
         asking = curious & (self._ask_wait_ticks == 0) & ~self._has_news
         calling = acting & (self._quiet_ticks >= self._beacon_ticks)
+        calls = calls | (acting & (age_ticks < self._company_until))
         calling |= calls & (self._quiet_ticks >= self._tuning.call_s * TICKS_PER_S)
         at = which((self._wait_ticks <= 0) | asking | calling)
         rested = self._quiet_ticks[at] + self._last_gap_ticks[at] >= round(self._tuning.two_frames_s * TICKS_PER_S)

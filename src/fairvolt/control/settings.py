@@ -8,7 +8,8 @@ from fairvolt.units import RATIO_LIMIT, V_HIGH_PU, V_LOW_PU, Array
 
 NOBODY = np.uint32(0xFFFFFFFF)
 DISTRICTS = 16
-MOST_WARD_MARGIN_PU = 0.03  # a bus further off than this cannot be told from a lane's own voltage
+# A bus further off cannot be told from a lane's own voltage. To overrate a low one [0] costs no sun.
+MOST_WARD_MARGIN_PU = (0.06, 0.03)
 
 SETTINGS = np.dtype(
     [

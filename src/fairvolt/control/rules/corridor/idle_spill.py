@@ -10,8 +10,11 @@ from fairvolt.units import TICK_S, Array
 
 SPILLING = 1.04  # a push of nearly the 5% that counts as harm
 SOLAR_SHARE = 0.7  # of the reserve's swing, what is surely curtailment's
+_LIKELY_SOLAR_SHARE = 0.85
 _SETTLED_S = 4.0  # until then, it may be reckoning with a change that has yet to arrive
 _RECALL_S, _DISTRUST_S = 30.0, 600.0
+_RELIEF_PU = 0.008
+_DROOP_S, _LAGS = 1.5, 3.0  # for so long after its bus was out, a fall may be the answer to that
 
 
 def spilled_pu(reading: Reading, at: Array, push: Array) -> Array:
@@ -20,22 +23,42 @@ def spilled_pu(reading: Reading, at: Array, push: Array) -> Array:
 
 
 class IdleSpill(RowState):
-    def __init__(self, count: int) -> None:
+    def __init__(self, settings: Array) -> None:
+        count = len(settings)
+        self._arriving_s = _DROOP_S + _LAGS * (settings["lag_s"] + settings["dead_s"])
         self.for_s = np.zeros(count, np.float32)  # for how long it has seemed needless, by a swing that it trusts
         self._enough = np.zeros(count, np.float32)  # the push that would do, as it last reckoned
+        self._least_pu, self._by_spill_pu, self._unpressed_s = np.zeros((3, count), np.float32)
         self._recall_s, self._distrust_s = np.zeros((2, count), np.float32)
+
+    def is_needless(self, reading: Reading, at: Array, push: Array) -> Array:
+        """By a wary reckoning, and by twice the swing once that has been belied."""
+        swings = np.where(self._distrust_s[at] > 0, 2, _LIKELY_SOLAR_SHARE)
+        return reading.strain_pu[at, HIGH] + swings * np.maximum(spilled_pu(reading, at, push), 0) < PRESSED_PU
 
     def step(self, reading: Reading, reached: Array) -> None:
         if not len(at := which((reached < -SPILLING) | (self._recall_s > 0) | (self._distrust_s > 0))):
             return
         swing, push, strain_pu = reading.swing, -reached[at], reading.strain_pu[at, HIGH]
-        idle = (push > SPILLING) & (strain_pu + SOLAR_SHARE * spilled_pu(reading, at, push) < PRESSED_PU)
+        by_spill_pu = spilled_pu(reading, at, push)
+        idle = (push > SPILLING) & (strain_pu + SOLAR_SHARE * by_spill_pu < PRESSED_PU)
         # Its bus is out at a push that should have done, so the swing may be underrated. To go by it would ring.
         belied = (strain_pu > PRESSED_PU) & (self._recall_s[at] > 0) & (push > self._enough[at])
         self._distrust_s[at] = np.where(belied, _DISTRUST_S, self._distrust_s[at] - TICK_S)
+        self._distrust_s[at[self._is_relieved(at, strain_pu, by_spill_pu)]] = 0  # that earns the swing another try
         self._recall_s[at] = np.where(self.for_s[at] > _SETTLED_S, _RECALL_S, self._recall_s[at] - TICK_S) * (
             strain_pu <= PRESSED_PU
         )
         enough = -swing.ratio(swing.voltage_pu(-push, at) + PRESSED_PU - strain_pu, at)
         self._enough[at] = np.where(idle, enough, self._enough[at])
         self.for_s[at] = (self.for_s[at] + TICK_S) * (idle & (self._distrust_s[at] <= 0))
+
+    def _is_relieved(self, at: Array, strain_pu: Array, by_spill_pu: Array) -> Array:
+        """Its voltage has fallen by more than twice its swing could explain: by the weather, or as hosts return."""
+        self._unpressed_s[at] = (self._unpressed_s[at] + TICK_S) * (strain_pu <= PRESSED_PU)
+        least_pu = self._least_pu[at] - 2 * np.maximum(by_spill_pu - self._by_spill_pu[at], 0)
+        self._least_pu[at] = np.where(
+            self._unpressed_s[at] > self._arriving_s[at], np.maximum(least_pu, strain_pu), strain_pu
+        )
+        self._by_spill_pu[at] = by_spill_pu
+        return self._least_pu[at] - strain_pu > _RELIEF_PU

@@ -12,6 +12,7 @@ from fairvolt.control.selection import ALL, at_tick, columns, which
 from fairvolt.control.settings import MOST_WARD_MARGIN_PU, NOBODY
 from fairvolt.units import TICK_S, Array
 
+RETIRED, NAMING = 2**15 - 1, 2**15  # in a frame, in place of a voltage: the second and above name a device
 _LEAD_PU = 0.004  # beyond the commissioned lead, for noise and the age of reports
 _MOST_LEAD_PU = 0.03  # no one roof lifts its own voltage further above every neighbor's
 _JUMP_PU = 0.02  # a reading that jumps this far is doubted, unless a neighbor tells of a shock
@@ -19,9 +20,14 @@ _SHOCK_PU = 0.0105  # in one reading
 _JUMP_FADE_PU = 1e-5  # a tick, since it may be a real load
 _CALL_AFTER_S = 2.0  # of a ward's silence
 _DEAD_S = (3.5, 7.5)  # the shorter just after urgent news, which everyone passes on
+_ASK_AROUND_S, _ASKING_S, _ASK_AGAIN_S = 4.6, 4.0, 15.0  # of its silence: from when, for how long, and how often
 _REPORT_TICKS = 64  # two such spells are longer than an idle heartbeat
 _NO_REPORT = np.float32(-1)
 _STRAIN, _BEYOND_OWN = 0, 1  # what is kept of a report: its strain, and that less the lane's own at that moment
+
+
+def name_of(ids: Array) -> Array:
+    return (NAMING + ids % NAMING).astype(np.uint16) * (ids != NOBODY)
 
 
 class Doubt(NamedTuple):
@@ -64,6 +70,21 @@ class Neighbors(RowState):
             for kind, below_pu in ((_STRAIN, 1 - v_pu), (_BEYOND_OWN, reading.smooth_pu[lane] - v_pu)):
                 np.maximum.at(self._recent_pu[:, kind, side], lane, direction * below_pu)
 
+    def hear_of(self, lane: Array, name: Array) -> None:
+        """The devices of these names are alive."""
+        row, side = np.nonzero(name_of(self._ward[lane]) == name[:, None])
+        self._ward_silent_s[lane[row], side] = 0
+
+    def hear_of_retired(self, lane: Array, sender: Array) -> None:
+        """A retired ward's sun lifts no bus any more. Its low buses still need a guardian."""
+        self._ward_silent_s[lane[self._ward[lane, HIGH] == sender], HIGH] = 0
+
+    def asks_around(self, at: Array, called: Array) -> Array:
+        """Whether the ward that each of these lanes calls has left so many calls unanswered that others should try."""
+        overdue_s = np.maximum(self._ward_silent_s[at] - _ASK_AROUND_S, 0)
+        due = (overdue_s > 0) & (overdue_s % _ASK_AGAIN_S < _ASKING_S)
+        return ((self._ward[at] == called[:, None]) & due).any(axis=1)
+
     def follow_jumps(self, reading: Reading, view: View, told: Array) -> None:
         """The lanes `told` have just heard of a neighbor's shock."""
         self.since_shock_s += TICK_S
@@ -86,7 +107,7 @@ class Neighbors(RowState):
         for side in (LOW, HIGH):
             silent_s, aim_pu = self._ward_silent_s[:, side], BAND_PU - guard_pu[:, side] - _LEAD_PU
             uncalled = silent_s > LAPSE_S
-            near = reading.strain_pu[:, side] > aim_pu - MOST_WARD_MARGIN_PU
+            near = reading.strain_pu[:, side] > aim_pu - MOST_WARD_MARGIN_PU[side]
             if len(at := which(near & (silent_s > _CALL_AFTER_S) & view.member & (view.silent_s < LAPSE_S))):
                 ward_pu = reading.ward_strain_pu(at, side, view.sun, applied)
                 at, ward_pu = at[matters := ward_pu > aim_pu[at]], ward_pu[matters]

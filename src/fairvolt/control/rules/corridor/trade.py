@@ -1,4 +1,4 @@
-"""In a conflict whose low side is spent, the high side's solar spills sun in place of absorbing vars.
+"""In a conflict whose low side is spent, the high side spills sun, or charges, in place of absorbing vars.
 
 The wires that the two sides share are mostly reactance, so vars drag the low bus down far more than a spill does. This
 leaves the ratio table. The high side's own need still sets how much is spilled, so that bus stays near its edge.
@@ -14,11 +14,12 @@ from fairvolt.control.rules.corridor.claims import Claims
 from fairvolt.control.rules.corridor.droop import EDGE_PU
 from fairvolt.control.rules.corridor.plan import TRADE
 from fairvolt.control.selection import which
-from fairvolt.units import RATIO_LIMIT, TICK_S, Array
+from fairvolt.units import BATTERY, RATIO_LIMIT, TICK_S, Array
 
 _SPENT = 1.9
 _WAIT_S = 3.0  # spent and still out, before any sun is spilled for it
 _STEP_S = 1.0
+_DEEP_PU = 0.055  # a bus this far out needs all that a trade can give, and soon
 _RISE_PER_PU_S, _MOST_RISE_PER_S, _FADE_PER_S = 200, 0.25, 0.01
 _SLOWING_S = 8.0  # of crossing, at which it rises half as fast
 _SPILL_PER_VARS = 0.7  # by the zone's swing it is 1, but only one branch spills
@@ -30,6 +31,7 @@ class Trade(RowState):
         self.vars = np.zeros(len(swing_pu), np.float32)  # the ratio of vars that the high side gives up
         self._unhelped_s = np.zeros(len(swing_pu), np.float32)
         self._spill_per_vars = _SPILL_PER_VARS * np.minimum(swing_pu[:, 1] / swing_pu[:, 0], 1)
+        self._is_battery = lanes.settings["kind"] == BATTERY
         self._allowed = ~lanes.settings["regulated"]  # taps would answer it
 
     def step(self, claims: Claims, at: Array, torn: Array) -> None:
@@ -40,20 +42,22 @@ class Trade(RowState):
         unhelped = torn & self._allowed[at] & (needs.reached[at] > _SPENT)
         unhelped &= strain_pu > np.where(held > 0, EDGE_PU, PRESSED_PU)
         unhelped_s = self._unhelped_s[at] = (self._unhelped_s[at] + TICK_S) * unhelped
-        if len(rows := which(unhelped_s > np.where(held > 0, _STEP_S, _WAIT_S))):
+        if len(rows := which(unhelped_s > np.where((held > 0) | (strain_pu > _DEEP_PU), _STEP_S, _WAIT_S))):
             at = at[rows]
-            excess_pu = strain_pu[rows] - needs.neighbors.doubt_pu(needs.reading, at, LOW).unusual_pu - EDGE_PU
-            rise = clip(_RISE_PER_PU_S * excess_pu, 0, _MOST_RISE_PER_S)
+            excess_pu = strain_pu[rows] - needs.neighbors.doubt_pu(needs.reading, at, LOW).suspect_pu - EDGE_PU
+            rise = clip(_RISE_PER_PU_S * excess_pu, 0, np.where(excess_pu > _DEEP_PU - EDGE_PU, 1, _MOST_RISE_PER_S))
             rise = rise / (1 + timetable.crossing_s[at] / _SLOWING_S) + _FADE_PER_S * (rise > 0)
             self._unhelped_s[at] = 0
             raised = np.minimum(held[rows] + rise * _STEP_S, 2)
             timetable.raise_to(plan, at[rise > 0], TRADE, _FADE_PER_S, raised[rise > 0])
 
     def apply(self, view: View, ratio: Array, lean: Array, kw: Array, kvar: Array) -> tuple[Array, Array]:
-        if len(at := which((self.vars > 0) & (view.sun > 0) & (view.silent_s <= SILENCE_S))):
-            spill_per_vars = self._spill_per_vars[at] / view.sun[at]
-            unspilled, head = clip(RATIO_LIMIT + ratio[at], 0, 1), clip(ratio[at], -1, 1)
+        if len(at := which((self.vars > 0) & ((view.sun > 0) | self._is_battery) & (view.silent_s <= SILENCE_S))):
+            spill_per_vars = self._spill_per_vars[at] / np.where(self._is_battery[at], 1, view.sun[at])
+            limit_kw, head = view.reach.absorb_limit_kw[at], clip(ratio[at], -1, 1)
+            # A battery that can take no more still gives up its vars, and the solar makes up for that.
+            unspilled = np.where(self._is_battery[at], np.inf, clip(RATIO_LIMIT + ratio[at], 0, 1))
             traded = np.minimum(self.vars[at] * clip(-lean[at], 0, 1), np.minimum(1 - head, unspilled / spill_per_vars))
-            kw[at] -= traded * spill_per_vars * view.reach.absorb_limit_kw[at]
+            kw[at] = np.maximum(kw[at] - traded * spill_per_vars * limit_kw, -limit_kw)
             kvar[at] += traded * view.reach.kvar[at]
         return kw, kvar
