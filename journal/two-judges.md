@@ -11,3 +11,22 @@ In 26 the audit calls fairness "excused" where the check says "kept" or "not exe
 | 710287 | voltage excused / broken | Churn had split the zone, and the device that the check blames was in the other group. The check counts those links as up. |
 | 710031 | fallback kept / broken | A silent battery tapers off at its floor, as promise 1 demands. |
 | 710192 | fairness broken, out of reach / kept | Ratios of 0.77 and 0.66, 30 s after the last change, in a group that takes 36 s to cross. The check sees it too, on 6 ticks against the audit's 5. Under churn it cannot tell one group from two, and it printed "kept" for what it had not decided. It now prints "undecided" (`test_a_group_that_is_unfair_under_churn_...`). The first guess, that they date the change differently, was wrong. |
+
+## Hardware and feeders
+
+Seeds from 480000: 80 of `hardware`, and 73 of `feeders` (480000 to 480062 and 480090 to 480099), 37 with their own regulators and 36 with members.
+First the check had to learn trips, fading vars, gains, bystanders and timing by device: it called 5 of the first 12 honest records untrue (`tests/independent/test_hardware.py`).
+Then the two agreed on which of the six promises are broken in 70 of each. The audit was mended in between, so the runs are of several commits. In all 153, the exit code, the table and `summary.json` agree.
+
+| seed | audit / check | why |
+|---|---|---|
+| hardware 480025 | fairness kept / broken | The last watts of a spill that was over. The check now allows a lag its last 2% there, and agrees. |
+| hardware 480040 | fairness excused / broken | A battery 0.002% above its floor. The check now allows the 0.1% by which an estimate may be off, and agrees. |
+| hardware 480042 | fairness kept / broken | One tick at a spread of 0.0403, inside the audit's wider rounding. |
+| hardware 480012 | fairness broken / kept | The check gave a polled battery credit past its command. That is mended, and the run is now undecided, as below. |
+| hardware 480043, 480055, 480071; feeders 480030, 480032 | fairness broken / undecided | Churn. In 480043 the audit also finds one device late because no news could have reached it, and marks that out of reach. The check excuses any silent device. |
+| hardware 480013, 480058 | voltage excused / broken | As 710225. |
+| hardware 480029 | voltage kept / broken | As 710225, but no verdict fell due, so a spell of 10.9 s was shown as a plain "kept". It is now "excused" (`test_a_group_that_does_all_it_can_...`). It also led to [a stricter rule](late-answer-called-prompt.md). |
+| feeders 480056 | harm kept / broken | 307 silent roofs spill together. Without all their spills 146 buses would be out, but each could be spared alone, which is all that the check asks. |
+
+The check's `j1-noon` with seed 41 is unfair by the audit alone. Control provokes taps from 79 s on, and the check takes them for shocks.

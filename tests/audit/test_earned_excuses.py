@@ -30,6 +30,8 @@ def test_a_bus_that_is_thrown_from_side_to_side_is_due_if_nobody_answers():
 def test_a_group_that_does_all_it_can_on_each_side_gets_a_new_deadline():
     summary = audit(swinging(4.5, -6), ratio=lambda t_s: -2 if t_s % 16 >= 8 else 2)
     assert not broken(summary, "voltage") and summary["recovery_s"] == 40
+    assert state(summary, "voltage") == "excused"
+    assert summary["promises"]["voltage"]["detail"].startswith("thrown across the band: ")
 
 
 def test_one_answer_does_not_put_off_every_later_deadline():

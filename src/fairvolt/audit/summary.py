@@ -12,6 +12,7 @@ import numpy as np
 from fairvolt import files
 from fairvolt.audit.costs import NAIVE_PER_DEVICE_S
 from fairvolt.audit.findings import PROMISES, Findings
+from fairvolt.audit.groups import DEADLINE_TICKS
 from fairvolt.audit.loading import summarize_loads
 from fairvolt.audit.real_time import fell_behind
 from fairvolt.audit.requests import Ledger, parse
@@ -31,6 +32,7 @@ FORMAT = 1
 SILENT_SHARE_LIMIT = 0.001
 
 _MAX_VERDICTS = 400
+_DEADLINE_S = DEADLINE_TICKS / TICKS_PER_S
 # For records that do not say. The radios of these rules carry only the registry's mail.
 _WITHOUT_RADIO = ("none", "ieee1547", "local", "power_factor")
 _SELDOM_DUE, _MOSTLY_FAIR = 0.1, 0.5  # shares of the run
@@ -178,7 +180,7 @@ def _promise(tally: Tally, in_doubt: bool) -> dict[str, Any]:
 def _qualify(summary: Summary, has_radio: bool) -> None:
     """A promise that stands only on excuses is not a plain "kept"."""
     voltage, fairness = summary["promises"]["voltage"], summary["promises"]["fairness"]
-    if voltage["state"] == "kept" and summary["verdict_group_ticks"]:
+    if voltage["state"] == "kept" and (summary["verdict_group_ticks"] or summary["recovery_s"] > _DEADLINE_S):
         voltage["state"] = "excused"
     if not has_radio:
         fairness |= {"state": "not promised", "kept": True, "undecided": []}

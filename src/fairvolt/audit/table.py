@@ -28,7 +28,8 @@ def headline(promise: str, summary: Summary) -> str:
         text += f", {summary['out_of_band_bus_s']:,} bus-seconds out of band"
         if summary.get("v_min_pu") is not None:
             text += f", {summary['v_min_pu']:.4f} to {summary['v_max_pu']:.4f} pu"
-        return f"{', '.join(summary['verdict_group_ticks'])}: {text}" if state == "excused" else text
+        causes = ", ".join(summary["verdict_group_ticks"]) or "thrown across the band"
+        return f"{causes}: {text}" if state == "excused" else text
     if promise == "fairness":
         share = f"in {summary['fair_share']:.2%} of group-seconds"
         if state != "not promised":
