@@ -18,8 +18,7 @@ GOES_ON = "an interrupted study goes on to the same result"
 
 def kill_once_saved(desk, out, *words):
     with desk.running(*words, "--out", out) as process:
-        saved = desk.work / out / ".fairvolt-unfinished"
-        until(lambda: process.poll() is not None or any(path.is_file() for path in saved.glob("*/*")), PATIENCE_S)
+        until(lambda: process.poll() is not None or any(desk.work.glob(f"{out}/**/*.piece")), PATIENCE_S)
         time.sleep(2)
         desk.expect("a long study saves its state", process.poll() is None, out)
 
@@ -47,8 +46,8 @@ def hosting(desk):
 
 
 def compare_goes_on(desk):
-    desk.scenario("long", like="noon:1140", duration_s=2000)
-    words = "compare", "long", "--rules", "none,corridor", "--jobs", 1
+    desk.scenario("long", like="noon:1140", duration_s=600)
+    words = "compare", "long", "--rules", "none,local,corridor", "--jobs", 1
     kill_once_saved(desk, "compared-again", *words)
     for out in "compared-again", "compared":
         desk.gives(0, EXIT, *words, "--out", out)
