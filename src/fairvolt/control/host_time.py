@@ -23,6 +23,7 @@ class HostTime:
         self._correction_s = 0.0
         self._tick = -1
         self._unmeasured_s = 0.0
+        self._uncounted_s = 0.0  # by the clock, in steps that were counted by ticks
         self._best_lead_s = -float("inf")  # of a measurement's tick over `now_s`
         self._ticks_seen = 0
 
@@ -40,8 +41,12 @@ class HostTime:
             self._correction_s += slept_s
             passed_s += slept_s
             ticks_s = (tick - self._tick) * TICK_S - self._unmeasured_s
+            owed_s = passed_s + self._uncounted_s
             if passed_s <= _LONGEST_JITTER_S and TICK_S / 2 < ticks_s < _SHORTEST_SLEEP_S:
                 passed_s = ticks_s
+            else:  # what both the clock and the ticks have shown has passed, however unevenly
+                passed_s = max(passed_s, min(owed_s, ticks_s))
+            self._uncounted_s = min(max(owed_s - passed_s, 0), _SHORTEST_SLEEP_S)
             self._tick, self._unmeasured_s = tick, 0.0
         self.now_s = clock_s + self._correction_s
         self.counted_s += passed_s
