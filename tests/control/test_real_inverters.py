@@ -4,13 +4,14 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from known_faults import assert_kept, still_broken
+from known_faults import assert_kept
 from zone_runs import needing, play, zone
 
 from fairvolt.commissioning.commission import commission
 from fairvolt.control.rules import DEFAULT_RULE
 from fairvolt.signals import Why
 from fairvolt.simulation.region_run import RegionRun, VirtualCluster
+from fairvolt.units import KVAR_SHARE
 
 USUAL = {"step_pu": 0.1 / 240, "poll_s": 1.0, "dead_s": 0.5, "lag_s": 2.2}
 WORST = {"1 V steps": {"step_pu": 1 / 240}, "10 s polls": {"poll_s": 10.0}}
@@ -69,6 +70,16 @@ def test_a_battery_that_gives_no_vars_still_gives_its_share_of_power():
     assert_kept(run.summary)
 
 
-@still_broken("a controller does not make up for an inverter that gives a tenth less than it is asked")
-def test_an_inverter_with_a_small_error_of_gain_does_its_share():
-    assert_kept(play(with_gain(needing(0.6, zone(20)), 7, 0.9), 40).summary, "fairness: unfair")
+@pytest.mark.parametrize(
+    ("kvar_gain", "need", "hardware"), [(0.9, 0.6, {}), (0.6, -0.2, {}), (1.2, -0.5, {}), (0.9, 0.5, USUAL)]
+)
+def test_an_inverter_with_an_error_of_gain_does_its_share(kvar_gain, need, hardware):
+    assert_kept(play(with_gain(needing(need, zone(20, **hardware)), 7, kvar_gain), 40).summary)
+
+
+def test_a_weak_inverter_is_made_up_for_while_the_ratio_rises_and_never_past_its_rating():
+    world = with_gain(needing(1.0, zone(20)), 7, 0.9)
+    run = play(replace(world, load=0.4), 130, [{"at_s": 1, "kind": "load", "to": 1.0, "over_s": 120}])
+    assert run.common[10] < 0.5 and run.common[-1] >= 1
+    assert run.q_kvar[-1, 7] == pytest.approx(0.9 * KVAR_SHARE * world.devices.kva[7], rel=1e-3)
+    assert_kept(run.summary)

@@ -14,6 +14,9 @@ _POLLS_TO_FOLLOW = 1.2  # hurried any more, the output would depend on when the 
 _TELLING_SHARE = 0.1  # of its vars: a smaller command is lost in a real meter's error
 _OBEYED_SHARE = 0.2
 _LOW_SUN = 0.2  # of its rating, under which solar may rightly give fewer vars
+_GAIN_SLACK = 0.008  # of its vars: well inside what fairness allows
+_MOST_GAIN_ERROR, _LOW_SUN_GAIN_ERROR = 1 - _OBEYED_SHARE, 0.25
+_STEADY_SHARE = 0.1
 _GRACE_S = 3.0
 _RETRY_S = 600.0
 _LAPSE_S = 1.5  # without a command, after which a battery near its edge can still be given another
@@ -24,6 +27,10 @@ _SEEN_LAG_MARGIN = 1.5
 def _delay_s(settings: Array) -> Array:
     """The longest that a command takes to start moving the output, beyond a tick."""
     return np.maximum(settings["poll_s"] - np.float32(TICK_S), 0) + settings["dead_s"]
+
+
+def _least_sun_kw(settings: Array) -> Array:
+    return np.where(settings["kind"] == BATTERY, -1, _LOW_SUN * settings["kva"])
 
 
 def _hurried_lag_s(settings: Array) -> Array:
@@ -118,13 +125,51 @@ class Stopping(RowState):
         return np.minimum(_SEEN_LAG_MARGIN * seen_s, guards.MOST_LAG_ERROR * batteries.lag_s) * slower
 
 
+class Gain(RowState):
+    """Learns what multiple of the vars asked an inverter gives, so that it can be asked for as much more or less."""
+
+    def __init__(self, settings: Array) -> None:
+        count = len(settings)
+        self._slack_kvar = _GAIN_SLACK * KVAR_SHARE * settings["kva"]
+        self._most_kvar, self._least_sun_kw = settings["most_kvar"].copy(), _least_sun_kw(settings)
+        self._fade = TICK_S / (1.5 * settings["lag_s"] + _delay_s(settings) + 2 * TICK_S)
+        self._patience_s = 2 + _delay_s(settings)
+        self._least_kvar, self._greatest_kvar, self._off_s, self._first_share = np.zeros((4, count), np.float32)
+        self._gain = np.ones(count, np.float32)
+
+    def make_up(self, kvar: Array, measured: Array) -> None:
+        """In place. An output may trail its commands, so only what lies beyond all the recent ones counts."""
+        asked, given = measured["cmd_kvar"].copy(), measured["q_kvar"].copy()
+        for bound, extreme in ((self._least_kvar, np.fmin), (self._greatest_kvar, np.fmax)):
+            extreme(bound + (asked - bound) * self._fade, asked, out=bound)
+            bound *= abs(bound) > 1e-6  # subnormal numbers are slow
+        off = given - given.clip(self._gain * self._least_kvar, self._gain * self._greatest_kvar)
+        self._off_s = (self._off_s + TICK_S) * (abs(off) > self._slack_kvar)
+        if len(at := which(self._off_s > 0)):
+            self._learn(at[asked[at] != 0], asked, given, off, measured["sun_kw"])
+        kvar /= self._gain
+
+    def _learn(self, at: Array, asked: Array, given: Array, off: Array, sun_kw: Array) -> None:
+        share = given[at] / asked[at]
+        self._first_share[at] = np.where(self._off_s[at] < 1.5 * TICK_S, share, self._first_share[at])
+        due = self._off_s[at] > self._patience_s[at]
+        self._off_s[at[due]] = 0
+        # An output that is still closing in is slower than recorded, and not weak.
+        due &= abs(share - self._first_share[at]) < _STEADY_SHARE * abs(share - self._gain[at])
+        # One that is held by its own limits, or is off, shows nothing of its gain. A low sun may be such a limit.
+        due &= (asked[at] < self._most_kvar[at, 0]) & (-asked[at] < self._most_kvar[at, 1])
+        due &= abs(share - 1) < np.where(sun_kw[at] > self._least_sun_kw[at], _MOST_GAIN_ERROR, _LOW_SUN_GAIN_ERROR)
+        at = at[due]
+        self._gain[at] = (self._gain[at] + off[at] / asked[at]).clip(1 - _MOST_GAIN_ERROR, 1 + _MOST_GAIN_ERROR)
+
+
 class Obedience(RowState):
     """Notices an inverter that gives no vars, or the opposite ones. It is asked for none, and tried again later."""
 
     def __init__(self, settings: Array) -> None:
         self._telling_kvar = _TELLING_SHARE * KVAR_SHARE * settings["kva"]
         self._most_kvar = settings["most_kvar"].copy()
-        self._least_sun_kw = np.where(settings["kind"] == BATTERY, -1, _LOW_SUN * settings["kva"])
+        self._least_sun_kw = _least_sun_kw(settings)
         self._patience_s = _GRACE_S + 3 * settings["lag_s"] + 2 * _delay_s(settings)
         self._ignored_s, self._retry_in_s = np.zeros((2, len(settings)), np.float32)
 
