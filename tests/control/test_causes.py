@@ -37,9 +37,7 @@ OPEN_ON_FEEDERS = {
     "a strong zone gives up its common ratio": (200031, "own", [UNFAIR]),
     "curves leave out a bus behind a high set-point": (405013, "own", [LATE, "voltage: out too often", UNFAIR]),
     "an underrated swing drags the far end out": (405107, "own", ["harm: pushed out of band"]),
-    "a silent device lets go of its push as taps relieve it": (405002, "own", ["fallback: oscillates", UNFAIR]),
-    "members in series leave a bus out, and the zone unfair": (407015, "member", [LATE, UNFAIR]),
-    "a member that is cut off leaves a bus out": (407031, "member", [LATE]),
+    "a zone beside own taps is unfair just after its start": (405002, "own", [UNFAIR]),
 }
 
 

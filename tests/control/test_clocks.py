@@ -2,18 +2,34 @@
 
 from dataclasses import replace
 
+import numpy as np
 import pytest
-from known_faults import assert_kept, still_broken
+from known_faults import assert_kept
 from zone_runs import device_at, needing, play, zone
 
+from fairvolt.control.zone_clock import Clock
 from fairvolt.scenario.model import RadioSettings
 
-LAGS = still_broken("zone time lags by the radio's least delay for each hop from the host that is ahead")
 
-
-@pytest.mark.parametrize(("ahead_s", "known"), [(0, []), pytest.param(3600, ["fairness: unfair"], marks=LAGS)])
-def test_a_zone_on_a_slow_radio_stays_fair_through_a_ramp(ahead_s, known):
-    world = replace(needing(-0.8, zone(300)), solar=0.3, radio=RadioSettings(delay_ms=(400, 400)))
+def ramp_with_one_clock_ahead(ahead_s, delay_ms):
+    world = replace(needing(-0.8, zone(300)), solar=0.3, radio=RadioSettings(delay_ms=delay_ms))
     clock = {"at_s": 0, "kind": "clock", "by_s": ahead_s, "devices": [device_at(world, 0)]}
-    run = play(world, 70, [clock, {"at_s": 35, "kind": "solar", "to": 1.0, "over_s": 60}], hosts=300)
-    assert_kept(run.summary, *known)
+    return play(world, 70, [clock, {"at_s": 35, "kind": "solar", "to": 1.0, "over_s": 60}], hosts=300)
+
+
+@pytest.mark.parametrize(
+    ("ahead_s", "delay_ms"), [(0, (400, 400)), (3600, (400, 400)), (2.5, (400, 400)), (-3600, (300, 450))]
+)
+def test_a_zone_on_a_slow_radio_stays_fair_through_a_ramp(ahead_s, delay_ms):
+    assert_kept(ramp_with_one_clock_ahead(ahead_s, delay_ms).summary)
+
+
+def test_a_radio_that_is_quicker_than_commissioned_does_not_run_zone_time_away():
+    clock, ring = Clock(12, least_hop_s=0.9), np.arange(12)
+    host_s = np.where(ring == 0, 3600.0, 0.0)
+    clock.tick(host_s)
+    for tick in range(1, 300):
+        stamp_s = clock.time_s
+        clock.tick(host_s + tick / 10)
+        clock.follow(np.r_[ring, ring], np.r_[np.roll(stamp_s, 1), np.roll(stamp_s, -1)])
+    assert np.ptp(clock.time_s) < 0.2 and clock.time_s.max() < 3630 + 12 * 0.9

@@ -15,9 +15,9 @@ ONE, NO = np.ones(1, np.float32), np.zeros(1, bool)
 
 
 class Bench:
-    def __init__(self):
+    def __init__(self, has_members=False):
         fleet = commission(zone(10)).take(np.array([9]))
-        fleet.settings["margin_pu"] = 0
+        fleet.settings["margin_pu"], fleet.settings["has_members"] = 0, has_members
         lanes = Lanes(fleet.settings, fleet.neighbors, ~NO)
         self.reading, self.droop, self.silent_s = Reading(lanes), Droop(lanes), 0.0
         self.rng = np.random.default_rng(0)
@@ -112,3 +112,29 @@ def test_once_settled_the_fallback_follows_no_drift_until_its_bus_is_at_the_limi
     settled = bench.hold(0.985, 20, hearing=False)[0]
     drifted = [bench.hold(v_pu, 1, hearing=False)[0] for v_pu in np.arange(0.985, 0.9505, -0.001)]
     assert drifted[30] == settled and drifted[-1] > 0.5
+
+
+def test_a_settled_silent_controller_holds_its_reserve_when_taps_relieve_its_bus():
+    bench = Bench()
+    pushed, _ = bench.hold(0.948, 20, hearing=False)
+    relieved = [bench.hold(v_pu, 5, hearing=False)[0] for v_pu in (0.954, 0.961, 0.967)]
+    assert pushed == 2 and relieved == [2, 2, 2]
+    assert bench.hold(0.99, 14, hearing=False)[0] == 0  # so great a jump is weather
+
+
+def test_it_falls_only_for_as_long_as_it_would_push_its_bus_away():
+    bench = Bench()
+    bench.hold(0.954, 20, hearing=False)
+    for v_pu in np.arange(0.96, 0.998, 0.006):
+        held, _ = bench.hold(v_pu, 1, hearing=False)
+    assert bench.hold(1.002, 0.2, hearing=False)[0] == 0
+    assert held / 2 < bench.hold(0.996, 10, hearing=False)[0] < held
+
+
+def test_beside_members_a_push_that_was_needed_again_at_once_keeps_some_slack():
+    bench = Bench(has_members=True)
+    for v_pu, seconds in ((0.948, 2), (0.953, 0.5), (0.948, 1)):
+        bench.hold(v_pu, seconds)
+    held, _ = bench.hold(0.953, 1)
+    assert held > 0 and bench.hold(0.953, 20)[0] == pytest.approx(held)
+    assert bench.hold(0.96, 20)[0] == 0

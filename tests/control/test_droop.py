@@ -7,8 +7,8 @@ import pytest
 from zone_runs import needing, play, zone
 
 from fairvolt.commissioning.commission import commission
-from fairvolt.control.droop import Droop
 from fairvolt.control.rule import Lanes, View
+from fairvolt.control.steep_droop import Droop
 from fairvolt.signals import Why
 
 SILENCE = [{"at_s": 0, "kind": "silence"}]

@@ -82,10 +82,9 @@ def test_a_thin_fleet_with_unequal_legs_stays_fair_beside_members(shared):
     assert_kept(run(with_regulators(world, "member"), 35).summary, "fairness: unfair")
 
 
-@still_broken("after a step, the frames of many sections add up")
 def test_members_send_less_than_the_naive_rate_in_their_worst_second(shared):
     world = import_feeder(shared / "feeders/ieee34/ieee34Mod1.dss", FleetOrder(solar=200, batteries=50)).scenario
     world = with_regulators(replace(world, solar=0.4, load=0.25), "member")
     summary = run(world, 45, [{"at_s": 30.7, "kind": "solar", "to": 1.0}]).summary
     assert_kept(summary)
-    assert_mended(summary["messages_peak_share"] < 1, summary["messages_peak_share"])
+    assert summary["messages_peak_share"] < 1

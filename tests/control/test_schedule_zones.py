@@ -4,11 +4,10 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from known_faults import assert_kept, still_broken
+from known_faults import assert_kept
 from zone_runs import device_at, needing, play, zone
 
 SILENCE = [{"at_s": 0, "kind": "silence"}]
-SPILLS = still_broken("with an underrated swing and slow inverters, the fallback of `schedule` spills needlessly")
 
 
 def test_a_step_is_back_in_band_within_3_s_and_fair_within_15():
@@ -25,17 +24,17 @@ def test_a_sensor_that_starts_to_exaggerate_cannot_spend_the_reserve():
     assert late.in_band and abs(late.common).max() <= 1.001
 
 
-@pytest.mark.parametrize(
-    ("need", "swing_error", "lag_s", "known"),
-    [
-        pytest.param(-0.5, 0.5, 2.0, ["harm: needless curtailment"], marks=SPILLS),
-        (0.5, 3.0, 0.2, []),
-        (-1.2, 1.0, 0.2, []),
-    ],
-)
-def test_a_whole_zone_that_falls_back_at_once_holds_the_band_without_ringing(need, swing_error, lag_s, known):
+@pytest.mark.parametrize(("need", "swing_error", "lag_s"), [(-0.5, 0.5, 2.0), (0.5, 3.0, 0.2), (-1.2, 1.0, 0.2)])
+def test_a_whole_zone_that_falls_back_at_once_holds_the_band_without_ringing(need, swing_error, lag_s):
     run = play(needing(need, zone(100, swing_error=swing_error, lag_s=lag_s)), 50, SILENCE, "schedule")
     assert run.summary["promises"]["fallback"]["exercised"]
     assert run[10:].in_band
     assert np.ptp(run[25:].ratio, axis=0).max() < 0.05
-    assert_kept(run.summary, *known, most=12)
+    assert_kept(run.summary)
+
+
+@pytest.mark.parametrize("rule", ["schedule", "ratio", "average"])
+def test_a_silent_zone_spills_no_sun_where_vars_hold_the_band(rule):
+    run = play(needing(-0.6, zone(30, swing_error=3)), 45, SILENCE, rule)
+    assert not run[25:].curtailed_kw.any()
+    assert_kept(run.summary)

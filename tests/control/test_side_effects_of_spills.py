@@ -43,10 +43,9 @@ def test_the_ieee_8500_holds_the_band_on_a_light_night(ieee8500):
     assert_kept(but_for_fairness(replace(ieee8500, solar=0.0, load=0.25), 20), "voltage: late")
 
 
-@still_broken("a silent device lets go of its push when taps relieve its bus")
 def test_the_ieee_8500_spills_nothing_needlessly_in_a_silence(ieee8500):
     summary = but_for_fairness(replace(ieee8500, solar=0.7, load=0.8), 65, [{"at_s": 20, "kind": "silence"}])
-    assert_kept(summary, "fallback: oscillates")
+    assert_kept(summary)
 
 
 @still_broken("a zone spends reserve on a bus that the source holds")

@@ -26,3 +26,18 @@ def test_a_silent_zone_still_holds_the_band_through_a_drift():
     run = play(world, 90, [{"at_s": 0, "kind": "silence"}, sag])
     assert run.ratio[-1].mean() > run[:25].ratio[-1].mean() + 0.1
     assert_kept(run.summary)
+
+
+@pytest.mark.parametrize(("need", "swing_error"), [(-1.6, 0.5), (-1.2, 1.0)])
+def test_a_silent_zone_of_slow_inverters_settles_on_a_spill(need, swing_error):
+    run = play(needing(need, zone(20, swing_error=swing_error, lag_s=2.0)), 55, [{"at_s": 0, "kind": "silence"}])
+    assert run[20:].in_band and run[20:].curtailed_kw.min() > 0
+    assert_kept(run.summary)
+
+
+def test_a_silent_zone_lets_go_of_a_spill_that_a_drift_has_made_needless():
+    world = needing(-1.4, zone(20, lag_s=2.0))
+    relief = {"at_s": 25, "kind": "source", "to": world.source_pu - 0.045, "over_s": 20}
+    run = play(world, 85, [{"at_s": 0, "kind": "silence"}, relief])
+    assert run[20:25].curtailed_kw.min() > 0 and not run[65:].curtailed_kw.any()
+    assert_kept(run.summary)

@@ -21,10 +21,10 @@ def drag():
     return Drag(Lanes(settings, np.full((1, 1), NOBODY), np.ones(1, bool)))
 
 
-def follow(lane, v_pu, commons, resuming=False):
+def follow(lane, v_pu, commons, resuming=False, section_pu=NO_NEWS):
     """What it follows of each ratio, and whether it then still bears the push."""
     strain_pu = np.array([[1 - v_pu, v_pu - 1]], np.float32)
-    seen = strain_pu, NO_NEWS, np.array([resuming])
+    seen = strain_pu, section_pu, np.array([resuming])
     steps = [(lane.step(ONE, *seen)[0, 0], lane.borne(ONE, np.float32([u]))[0]) for u in commons]
     return [ratio for _, ratio in steps], steps[-1][0]
 
@@ -54,6 +54,10 @@ def test_out_of_band_it_takes_no_more_and_soon_stops_bearing():
     ratios, bearing = follow(drag(), 0.949, [-0.6] * round(4 / TICK_S))
     assert ratios[-1] == 0
     assert not bearing
+
+
+def test_it_takes_no_more_while_another_customer_of_its_section_is_out_of_band():
+    assert follow(drag(), 0.97, [-0.6] * 50, section_pu=np.float32([[0.06, 0]]))[0][-1] == 0
 
 
 @pytest.mark.parametrize("seed", [120093, 120198])

@@ -100,12 +100,34 @@ def test_one_bad_sensor_does_not_block_a_tap():
     assert_holds(feeder(), run(feeder(), 70, [liar, SAG], "none"))
 
 
-def without_devices_beyond_the_regulator(extra=""):
-    own = with_regulators(feeder(((ganged, "reg", 4),), extra), "own")
-    upstream = np.flatnonzero([int(name[1]) <= 4 for name in own.buses.name[own.devices.bus]])
-    devices = replace(take(own.devices, upstream), id=np.arange(len(upstream), dtype=np.uint32))
-    links = np.searchsorted(upstream, own.links[np.isin(own.links, upstream).all(axis=1)])
+def with_devices_only_at(poles, scenario):
+    own = with_regulators(scenario, "own")
+    kept = np.flatnonzero([int(name[1]) in poles for name in own.buses.name[own.devices.bus]])
+    devices = replace(take(own.devices, kept), id=np.arange(len(kept), dtype=np.uint32))
+    links = np.searchsorted(kept, own.links[np.isin(own.links, kept).all(axis=1)])
     return replace(own, devices=devices, links=links)
+
+
+def without_devices_beyond_the_regulator(extra=""):
+    return with_devices_only_at(range(5), feeder(((ganged, "reg", 4),), extra))
+
+
+def test_customers_with_no_device_between_two_regulators_are_read_by_the_second():
+    series = feeder(((ganged, "head", 1), (ganged, "line", 5)), "edit line.s4 length=16\nedit regcontrol.head vreg=120")
+    member = with_regulators(with_devices_only_at(range(6, 9), series), "member")
+    found = run(
+        member,
+        70,
+        [{"at_s": 5, "kind": "load", "to": 1.0, "over_s": 50}, {"at_s": 5, "kind": "solar", "to": 0, "over_s": 30}],
+        "none",
+    )
+    assert found.broken == [] and found.summary["out_of_band_bus_s"] == 0
+    assert found.switches[-1, 0] > found.switches[0, 0]
+
+
+def test_just_after_a_start_a_regulator_steps_for_a_customer_who_is_out_of_band():
+    found = run(feeder(), 12, [{**SAG, "at_s": 0.1, "over_s": 0}], "none")
+    assert 2 < found.step_times_s()[0] < 3.5
 
 
 def test_a_regulator_with_no_device_in_its_section_goes_by_its_own_terminals():

@@ -21,6 +21,7 @@ _THROUGH_SWITCH_HOPS = 3  # so that a way does not lead through another switch's
 _HOP_S = 0.2
 _START_S = 2.0
 _WIDEST_UNMETERED_PU = 0.075  # beyond it, no one voltage at the regulator suits every load and sun
+_WHOLLY = 0.99
 _LEAST_ALLOWANCE_PU = 0.004
 # Sun, load and share of the vars in the states that set how far nearby voltages can differ.
 _STATES = ((1, 0.1, 0), (1, 0.1, -1), (0, 1, 0), (0, 1, 1), (1, 1, 0))
@@ -47,17 +48,26 @@ def commission_sections(scenario: Scenario, network: Network) -> Array | None:
         _switch_lanes(found, at_devices_pu[:, section == number], at_devices_pu[:, rows], nearest)
         for number, nearest in enumerate(served)
     ]
+    stands_among = network.at_devices(found.nearest.astype(float))[:, rows] > _WHOLLY
     for switch in np.flatnonzero(customers.any(axis=1) & ~served.any(axis=0)):
         nearest = found.nearest[:, customers[switch]].sum(axis=1) > 0
         lane = _switch_lanes(found, found.step_pu[:, customers[switch]], at_devices_pu[:, rows], nearest)
-        boost_pu = network.switches[switch] * (lane["step_pu"][switch].mean() - at_devices_pu[switch, rows[switch]])
-        rise_pu = states_pu[:, customers[switch]] - network.at_devices(states_pu)[:, rows[[switch]]] - boost_pu
-        if nearest.sum() == 1 and lane["follows_terminal"][switch] and np.ptp(rise_pu) < _WIDEST_UNMETERED_PU:
-            lane["offset_pu"][switch], section[rows[switch]] = (-rise_pu.min(), rise_pu.max()), len(sections)
+        read_pu = network.at_devices(states_pu)[:, rows]
+        boost_pu = lane["step_pu"][switch].mean() - at_devices_pu[switch, rows[switch]]
+        read_pu[:, switch] += network.switches[switch] * boost_pu
+        readers = np.union1d(switch, np.flatnonzero(stands_among[switch]))
+        lane["inside"][readers], lane["offset_pu"][readers] = _shares(
+            states_pu[:, customers[switch]], read_pu[:, readers]
+        )
+        if (
+            nearest.sum() == 1
+            and lane["follows_terminal"][switch]
+            and lane["offset_pu"].sum(axis=1).max() < _WIDEST_UNMETERED_PU
+        ):
             sections.append(lane)
     lanes = np.zeros((len(devices), len(sections)), SECTION_LANE)
     lanes[rows] = np.array(sections, SECTION_LANE).reshape(-1, len(rows)).T
-    lanes["inside"] = section[:, None] == np.arange(len(sections))
+    lanes["inside"] |= section[:, None] == np.arange(len(sections))
     _note_upstream(scenario, found, lanes, rows)
     _note_highest_output(scenario, network, lanes, states_pu[_STATES.index((0, 1, 0))], customers)
     lanes["has_regulator"] = lanes["served"].any(axis=0)
@@ -73,6 +83,7 @@ def commission_sections(scenario: Scenario, network: Network) -> Array | None:
     table["lanes"]["section"] = NO_SECTION
     table["lanes"][:, : len(sections)] = np.take_along_axis(lanes, np.argsort(~carried, kind="stable"), 1)[:, :width]
     table["allowance_pu"] = _allowance_pu(scenario, network.at_devices(states_pu), section)
+    table["allowance_pu"][rows] = 1  # nobody could bear it out
     table["poll_s"] = scenario.inverters.poll_s
     capacitors = rows[circuit.capacitors["switch"]]
     table["is_capacitor"][capacitors] = True
@@ -107,6 +118,17 @@ def _switch_lanes(found: Sections, felt_pu: Array, at_terminals_pu: Array, neare
     np.fill_diagonal(apart_pu, 0)
     lane["follows_terminal"] = nearest & (apart_pu.max(axis=0) < _FOLLOWS_PU)
     return lane
+
+
+def _shares(customers_pu: Array, read_pu: Array) -> tuple[Array, Array]:
+    """With no device among them, each customer is read by the switch whose voltage differs from its own most steadily.
+
+    Both arrays have a row for each state. Returns whether each switch reads any, and how far below and above they lie.
+    """
+    rise_pu = customers_pu[:, None] - read_pu[..., None]
+    own = np.ptp(rise_pu, axis=0).argmin(axis=0) == np.arange(read_pu.shape[1])[:, None]
+    offset_pu = np.stack([(way * rise_pu).max(axis=(0, 2), where=own, initial=-np.inf) for way in (-1, 1)], axis=1)
+    return own.any(axis=1), np.where(own.any(axis=1)[:, None], offset_pu, 0)
 
 
 def _note_upstream(scenario: Scenario, found: Sections, lanes: Array, rows: Array) -> None:
@@ -164,7 +186,9 @@ def _carriers(scenario: Scenario, lanes: Array) -> tuple[Array, Array]:
         for row in heeding:
             if lane["served"][row] or not lanes["served"][row].any():  # they keep it company
                 near = mesh[[row]].indices
-                carried[near[(devices.zone[near] == devices.zone[members[0]]) | (members[0] == row)], number] = True
+                carried[near[(devices.zone[near] == devices.zone[members[0]]) | (members[0] in listeners)], number] = (
+                    True
+                )
     return carried, hops
 
 

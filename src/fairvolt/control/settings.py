@@ -54,6 +54,7 @@ SETTINGS = np.dtype(
         ("regulated", "?"),  # a tap changer on its feeder gives back part of whatever the zone does
         ("hops", "<u2"),  # across its zone
         ("hop_s", "<f4"),  # the radio's usual time for a hop
+        ("least_hop_s", "<f4"),  # and its shortest
         ("thinness", "u1"),  # 0 where the mesh is dense, up to 2 at a bridge
         ("beacon", "?"),  # it speaks often while its zone acts, so that its neighbors need not fall back
         ("sole_link", "?"),  # some neighbor hears nobody else

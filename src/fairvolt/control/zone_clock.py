@@ -14,7 +14,8 @@ _LATEST_S = 1e12
 class Clock(RowState):
     """Follows any neighbor that is ahead."""
 
-    def __init__(self, count: int) -> None:
+    def __init__(self, count: int, least_hop_s: Array | float = 0) -> None:
+        self._unseen_s = np.maximum(least_hop_s - TICK_S, np.zeros(count))
         self.time_s = np.zeros(count)
         self._offset_s = np.zeros(count)
 
@@ -28,6 +29,9 @@ class Clock(RowState):
         if not len(ahead):
             return ahead, ahead
         lane, then_s = lane[ahead], stamp_s[ahead] + TICK_S
+        # It is older on a slow radio. To allow for that at every small step would let a quicker one run the clock away.
+        unseen_s = self._unseen_s[lane]
+        then_s += unseen_s * (then_s > self.time_s[lane] + unseen_s)
         leaping = np.unique(lane[then_s > self.time_s[lane] + _LEAP_S])
         before_s = self.time_s[lane]
         np.maximum.at(self.time_s, lane, then_s)

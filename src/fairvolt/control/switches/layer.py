@@ -49,16 +49,19 @@ class Switching:
 class _Rows(RowState):
     def __init__(self, fleet: Fleet) -> None:
         count = len(fleet)
-        self.reporter, self.regulator, self.clock = Reporter(fleet), RegulatorWatch(count), Clock(count)
+        self.reporter, self.regulator = Reporter(fleet), RegulatorWatch(count)
+        self.clock = Clock(count, fleet.settings["least_hop_s"])
         self.last_s, self.unstepped_s = np.full(count, np.nan), np.zeros(count, np.float32)
         self.leased, self.position = np.zeros(count, bool), np.zeros(count, np.int8)
 
 
 class _Lanes(RowState):
-    def __init__(self, ids: Array, lanes: Array, links: Array) -> None:
+    def __init__(self, ids: Array, lanes: Array, links: Array, shared_by: Array) -> None:
         self.envelope = Envelope(lanes["crossing_s"])
         self.curious, self.unheard_s = np.zeros(len(ids), bool), np.zeros(len(ids), np.float32)
-        self.sending = Sending(ids.astype(np.uint64) << np.uint64(16) | lanes["section"], lanes["repeats"], links)
+        self.sending = Sending(
+            ids.astype(np.uint64) << np.uint64(16) | lanes["section"], lanes["repeats"], links, shared_by
+        )
 
 
 class SwitchLayer:
@@ -72,6 +75,9 @@ class SwitchLayer:
         lanes, self._ids = table[self._lane_row, slot], fleet.settings["id"][self._lane_row]
         self._section, self._inside = lanes["section"].astype(np.int64), np.flatnonzero(lanes["inside"])
         self._is_inside = lanes["inside"].copy()
+        # A section with no device is read by the switches in it, and by its regulator from source side and position.
+        boost_pu = (lanes["step_pu"].mean(axis=1) - self._own["terminal_step_pu"][self._lane_row]) * lanes["served"]
+        self._offset_pu, self._boost_pu = lanes["offset_pu"][self._inside], boost_pu[self._inside]
         self._regulated = np.flatnonzero(lanes["inside"] & lanes["has_regulator"])
         self._crossing_s = lanes["crossing_s"][self._regulated]
         self._names = self._lane_row << 16 | self._section  # ascending
@@ -82,7 +88,8 @@ class SwitchLayer:
         self._own_lanes = _own_lanes(table[self.switches])
         self._steps = 0
         self._rows = _Rows(fleet)
-        self._lanes = _Lanes(self._ids, lanes, (fleet.neighbors != NOBODY).sum(axis=1)[self._lane_row])
+        links, shared_by = (fleet.neighbors != NOBODY).sum(axis=1), (table["section"] != NO_SECTION).sum(axis=1)
+        self._lanes = _Lanes(self._ids, lanes, links[self._lane_row], shared_by[self._lane_row])
         self._stepping = Stepping(self._own[self.switches])
 
     def save(self, rows: Array) -> Saved:
@@ -172,7 +179,10 @@ class SwitchLayer:
         rows.regulator.step(row, rows.unstepped_s[row], leased, self._crossing_s)
 
         lane, row = self._inside, self._lane_row[self._inside]
-        entries_pu, offering, doubted_pu = (part[row] for part in rows.reporter.report(rows.unstepped_s, position))
+        entries_pu, offering, doubted_pu = (part[row] for part in rows.reporter.report(rows.unstepped_s))
+        offset_pu = self._offset_pu + (position[row] * self._boost_pu)[:, None] * envelope.RAISES
+        for part_pu in (entries_pu[:, READ], entries_pu[:, envelope.UNAIDED], doubted_pu):
+            part_pu += offset_pu * envelope.is_known(part_pu)
         held.offer(lane[offering], entries_pu[offering])
         # One whose neighbors have yet to bear out its news asks to hear them.
         telling = held.would_tell(lane, READ, doubted_pu)

@@ -21,16 +21,12 @@ class Reporter(RowState):
 
     def __init__(self, fleet: Fleet) -> None:
         assert fleet.switching is not None
-        count, table = len(fleet), fleet.switching["lanes"]
+        count = len(fleet)
         self.reading = Reading(Lanes(fleet.settings, fleet.neighbors, np.ones(count, bool)))
         self.own_pu = np.full((count, 2), NOTHING_PU)  # how far its reading is from 1.0 pu, if it trusts it
         self.witnessed_pu = self.own_pu.copy()  # the most that its section's radios have lately shown
         self._allowance_pu = fleet.switching["allowance_pu"].copy()
         self._applied, self._unsure_s = np.zeros((2, count), np.float32)
-        # A regulator with no device in its section reads it from its own source side and its position.
-        inside = table[np.arange(count), table["inside"].argmax(axis=1)]
-        self._offset_pu = inside["offset_pu"].copy()
-        self._boost_pu = (inside["step_pu"].mean(axis=1) - fleet.switching["terminal_step_pu"]) * inside["served"]
 
     def read(self, view: View, q_kvar: Array, ratio: Array) -> None:
         """Every tick. What its inverter has reached counts, whatever the rule; without one, the rule's `ratio` does."""
@@ -38,7 +34,7 @@ class Reporter(RowState):
         self._applied = (head.clip(-1, 1) + ratio - ratio.clip(-1, 1)).astype(np.float32)
         self.reading.step(view, self._applied)
 
-    def report(self, passed_s: Array, position: Array) -> tuple[Array, Array, Array]:
+    def report(self, passed_s: Array) -> tuple[Array, Array, Array]:
         """Its entries; whether to offer them; and its READ entries as they would be if its neighbors bore them out."""
         reading = self.reading
         sure = reading.seeing & ~reading.stuck
@@ -48,7 +44,6 @@ class Reporter(RowState):
         # One sensor counts only as far as the wires let it differ from its neighbors.
         doubted_pu = np.maximum(self.own_pu - self.witnessed_pu - self._allowance_pu[:, None], 0)
         claimed_pu = reading.strain_pu - np.float32(BAND_PU)
-        claimed_pu += self._offset_pu + (position * self._boost_pu)[:, None] * RAISES
         aid_pu = (reading.swing.voltage_pu(self._applied)[:, None] * -RAISES).clip(0, MOST_AID_PU)
         entries_pu = np.full((len(sure), ENTRIES), NOTHING_PU)
         entries_pu[:, READ] = claimed_pu - doubted_pu

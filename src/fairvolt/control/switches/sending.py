@@ -12,15 +12,19 @@ _FRAMES_PER_S = 0.7  # in the long run
 _SETTLED_TICKS = 15  # since its own last frame; an earlier frame of a neighbor may simply have crossed it
 _FIRST_FRAME_S = 2.0
 _REPEAT_TICKS = 2
+# A radio with many links and sections gathers its news into fewer frames, or a shock would make a storm.
+_MESSAGES_PER_TICK, _LONGEST_GAP_TICKS = 2, 15
 _ANSWERS = 2.5  # that an asker hopes for
 
 
 class Sending(RowState):
-    def __init__(self, names: Array, repeats: Array, links: Array) -> None:
+    def __init__(self, names: Array, repeats: Array, links: Array, lanes: Array) -> None:
+        """`links` and `lanes` are those of each lane's radio."""
         count = len(names)
         self._dice = chance.keys(0, "section frames", names)
         self._repeats = repeats.astype(np.int32)
         self._odds = np.minimum(_ANSWERS / np.maximum(links, 1), 1)
+        self._gap_ticks = np.minimum(links * lanes // _MESSAGES_PER_TICK, _LONGEST_GAP_TICKS)
         self._draws = np.ones(count, np.int64)
         self._budget = (1 - chance.uniform(self._dice, 0) * _FIRST_FRAME_S * _FRAMES_PER_S).astype(np.float32)
         self._due_ticks = np.full(count, _NEVER, np.int32)
@@ -43,7 +47,7 @@ class Sending(RowState):
         self._unanswered *= curious
         self._ask_in_ticks = (self._ask_in_ticks - 1) * (self._unanswered > 0)
         asking = curious & (self._ask_in_ticks <= 0) & ((self._budget >= 1) | (self._unanswered > 0))
-        telling = has_news & (self._budget >= 1)
+        telling = has_news & (self._budget >= 1) & (self._quiet_ticks >= self._gap_ticks)
         at = np.flatnonzero(telling | asking | (self._due_ticks <= 0))
         asks = at[asking[at]]
         # Asking backs off, so that a radio that is cut off, or has a bad sensor, does not fill the air.

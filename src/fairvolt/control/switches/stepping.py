@@ -5,7 +5,7 @@ import numpy as np
 from fairvolt.control.rows import RowState
 from fairvolt.control.switches.capacitor import Capacitor
 from fairvolt.control.switches.envelope import NOTHING_PU, RAISES, resolution_pu
-from fairvolt.control.switches.outlook import Outlook
+from fairvolt.control.switches.outlook import Outlook, highest
 from fairvolt.control.switches.regulator import Regulator
 from fairvolt.signals import Why
 from fairvolt.units import TICKS_PER_S, Array
@@ -14,6 +14,7 @@ _ROOM_PU = -0.005  # no step that can wait takes a bus nearer to a limit
 _SPARE_PU = 0.008  # what regulators need in order to make room: they move in steps too
 _MAIN_SHARE = 0.3
 _ASKING_S = 1.0  # for a position, since a command may be lost
+_HEARING_S = 2.0  # every radio has spoken by then
 _SHOWING_S = 10.0  # why it stepped
 _NOTICE_TICKS = 5 * TICKS_PER_S
 
@@ -44,7 +45,7 @@ class Stepping(RowState):
         """After `outlook.update`: whether each is leased, the position that it wants, and its lanes' COMING entries."""
         settings, outlook = self._settings, self.outlook
         is_capacitor = settings["is_capacitor"][:, None]
-        # Until news from its farthest device can have arrived, it only holds its position.
+        # Until news from its farthest device can have arrived, it steps only for a customer who is out of band.
         starting = (outlook.able_s < settings["crossing_s"]) & ~outlook.briefed
         self._uninformed_s = (self._uninformed_s + passed_s) * ~(outlook.measured & self._own).any(axis=1)
         informed = self._uninformed_s < settings["crossing_s"]
@@ -59,7 +60,8 @@ class Stepping(RowState):
 
         goal = position[:, None] + self._ways
         possible = (goal >= settings["range"][:, :1]) & (goal <= settings["range"][:, 1:])
-        possible &= (leased & ~starting)[:, None]
+        out = (why == Why.AT_LIMIT) & (highest(outlook.read_pu, self._own) > 0) & (outlook.able_s > _HEARING_S)[:, None]
+        possible &= leased[:, None] & (~starting[:, None] | out)
         due = (why > 0) & possible & (still_ticks[:, None] >= self._wait_ticks)
         self._asking_s = (self._asking_s - passed_s) * (leased & (self._target != position) & (outlook.moved == 0))
         at = np.flatnonzero(due.any(axis=1) & (self._asking_s <= 0))

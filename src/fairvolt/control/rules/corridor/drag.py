@@ -48,7 +48,7 @@ class Drag(RowState):
         # Taps step only for a bus at its limit, so it goes on at their pace even without room.
         withheld = self._withheld[at]
         per_s = TAPS_PU_S / swing_pu + withheld / _CATCH_UP_S * (self._since_s[at] > _WITHHOLDS_S)
-        self._withheld[at] = np.maximum(withheld - per_s * TICK_S * ~out, 0)
+        self._withheld[at] = np.maximum(withheld - per_s * TICK_S * ~(out | (section_pu > BAND_PU)), 0)
         return borne_s < _BEARS_S
 
     def borne(self, at: Array, common: Array) -> Array:

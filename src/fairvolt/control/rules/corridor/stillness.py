@@ -19,7 +19,7 @@ _NEEDY_PU, _RELIEVED_PU = 0.048, 0.045
 class Stillness(RowState):
     def __init__(self, count: int) -> None:
         self._stirred_s, self._sun = np.zeros((2, count), np.float32)  # how long it had been silent then, and its sun
-        self._needy = np.zeros(count, bool)
+        self._needy, self.settled = np.zeros((2, count), bool)  # the latter: it has had its time to follow
 
     def step(self, reading: Reading, view: View, at: Array, new: Array) -> Array:
         """Which of these lanes hold still. For those that are `new`, the silence has only just begun."""
@@ -28,4 +28,5 @@ class Stillness(RowState):
         lanes = at[stirred]
         self._stirred_s[lanes], self._sun[lanes] = view.silent_s[lanes], np.nan_to_num(view.sun[lanes])
         self._needy[at] = reading.strain_pu[at].max(axis=1) > np.where(self._needy[at], _RELIEVED_PU, _NEEDY_PU)
-        return (view.silent_s[at] - self._stirred_s[at] > _FOLLOWS_S) & ~self._needy[at]
+        self.settled[at] = view.silent_s[at] - self._stirred_s[at] > _FOLLOWS_S
+        return self.settled[at] & ~self._needy[at]

@@ -24,7 +24,7 @@ _HOP_FADE = 0.002  # seconds of a hop's extra time that are forgotten each secon
 class Timetable(RowState):
     def __init__(self, lanes: Lanes, period_s: float) -> None:
         settings, count = lanes.settings, len(lanes.settings)
-        self.clock = Clock(count)
+        self.clock = Clock(count, settings["least_hop_s"])
         self._hops, self._usual_hop_s = settings["hops"].astype(np.float32), settings["hop_s"].copy()
         self._timed_hop_s = self._usual_hop_s.copy()
         self.crossing_s = self._hops * self._usual_hop_s + _RESEND_S

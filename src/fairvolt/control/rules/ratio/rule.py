@@ -8,12 +8,12 @@ and forgetting a dead link's flow gives each island its own.
 import numpy as np
 
 from fairvolt import chance
-from fairvolt.control.droop import Droop
 from fairvolt.control.reading import clip
 from fairvolt.control.rule import Decision, Heard, Lanes, Rule, View
 from fairvolt.control.rules.ratio.demand import Demand, plausible, quotient
 from fairvolt.control.rules.ratio.peers import PEER_FIELDS, Peers
 from fairvolt.control.settings import NOBODY
+from fairvolt.control.steep_droop import Droop
 from fairvolt.units import Array
 
 _DEAD_TICKS = 120

@@ -4,7 +4,6 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fairvolt.control.droop import Droop
 from fairvolt.control.reading import BAND_PU, DIRECTION
 from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes
@@ -14,6 +13,7 @@ from fairvolt.control.rules.schedule.horizon import Horizon
 from fairvolt.control.rules.schedule.trend import Trend
 from fairvolt.control.rules.schedule.tuning import Tuning
 from fairvolt.control.sending import Sending
+from fairvolt.control.steep_droop import Droop
 from fairvolt.units import RATIO_LIMIT, Array
 
 TIGHT_PU = 0.0492  # the strain aimed for when there is no room for a guard

@@ -4,7 +4,7 @@ from typing import ClassVar
 
 import numpy as np
 
-from fairvolt.control.droop import PRESSED_PU, SILENCE_S, Droop
+from fairvolt.control.droop import PRESSED_PU, SILENCE_S
 from fairvolt.control.reading import ALL, HIGH, LOW, clip
 from fairvolt.control.rule import Decision, Heard, Lanes, Rule, View
 from fairvolt.control.rules.schedule.bounds import KNOT, KNOTS, NEVER, SHAPE, Bounds, roll
@@ -16,6 +16,7 @@ from fairvolt.control.rules.schedule.trend import Trend
 from fairvolt.control.rules.schedule.tuning import Tuning
 from fairvolt.control.rules.schedule.urgent_claims import UrgentClaims
 from fairvolt.control.sending import Sending
+from fairvolt.control.steep_droop import Droop
 from fairvolt.control.zone_clock import Clock
 from fairvolt.signals import Why
 from fairvolt.units import TICK_S, TICKS_PER_S, Array
@@ -54,7 +55,7 @@ class Schedule(Rule):
         self._silent_s = np.zeros(count, np.float32)
         self._leaning = np.zeros(count, np.float32)
         self._common = np.zeros(count, np.float32)
-        self._clock = Clock(count)
+        self._clock = Clock(count, lanes.settings["least_hop_s"])
         self._horizon = Horizon(lanes, self.tuning)
         self._reset_life_ticks = ((2 * self._horizon.crossing_s + 10) * TICKS_PER_S).astype(np.int64)
         self._bounds = Bounds(count)

@@ -1,0 +1,11 @@
+# A storm of section frames
+
+**How it showed.** With members, the IEEE 34 sent 143% of the naive rate in the second after a step.
+
+**Cause.** Each section may send a burst of three frames. Radios near the regulators carry up to seven sections over 16 to 48 links, and after a step all have news.
+
+**Fix.** Between two frames of news a radio waits 0.05 s for each of its links and sections, and at most 1.5 s. The first news still goes at once. The worst second is 89% to 93% on three seeds.
+
+**Test.** `test_members_send_less_than_the_naive_rate_in_their_worst_second`.
+
+**What failed.** Half that wait, and at most 0.7 s, left 110%.

@@ -1,0 +1,20 @@
+# Spills in a silent zone
+
+**How it showed.** Under `schedule`, a silent zone with slow inverters and an underrated swing curtailed sun that no bus needed curtailed.
+A sweep of plain silent zones (15 to 100 devices; needs of -1.6 to 1.3; half to three times the swing; lags of 0.2 and 2 s) found it in 11 of 50, with any swing and lag.
+The same sweep found the default rule ringing between 1.03 and 1.08 pu wherever slow inverters had to spill.
+
+**Causes.** The fallback of `schedule`, `ratio` and `average` was one curve that reached the reserve inside the band.
+The default rule paced its push by the swing of the vars, but a spill can move the voltage three times as far, and no command hurries the sun back. Its curve also let go of the same slack as its push.
+
+**Fix.** All four rules now share the default's fallback: a curve for the headroom, and a push for the reserve. A slow inverter paces a spill by the spill's swing. The curve holds until the push has gone.
+A push no longer waits for a curve that is already full, and the reserve that a plan was using is eased, not dropped, when a silence begins.
+
+**Tests.** `test_schedule_zones.py` (all three rules) and `test_silence.py`.
+
+**What failed.**
+- Pushing as warily as it lets go: with an overrated swing the bus came back late.
+- A curve that retreats at half the pace: it had not settled in time.
+- Starting a push 0.0004 pu sooner before it settles: it spent reserve at 1.0495 pu.
+
+**Still open.** A device can keep a small spill for the margin of an unmetered bus that would have been just in band. And a deep spill of slow inverters can still be moving 20 s after the silence began.

@@ -1,0 +1,30 @@
+"""A generated feeder with members for each cause of a breach that has no smaller test."""
+
+import pytest
+from known_faults import assert_kept, still_broken
+
+from fairvolt.control.rules import DEFAULT_RULE
+from fairvolt.launch.campaign.run import run_seed
+
+pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
+
+MENDED = {
+    "pushes ring between regulators in series": 407015,
+    "pushes ring while a regulator is cut off": 470123,
+}
+OPEN = {
+    "one device holds a section that is as wide as the band": (470111, ["fairness: unfair"]),
+    "no inverter helps customers whom only a slow regulator sees": (407031, ["voltage: late"]),
+}
+
+
+@pytest.mark.parametrize("cause", MENDED)
+def test_a_mended_cause_breaks_nothing(cause):
+    assert_kept(run_seed(MENDED[cause], DEFAULT_RULE, "feeders", "member").summary)
+
+
+@pytest.mark.parametrize(
+    ("seed", "known"), [pytest.param(*case, id=str(case[0]), marks=still_broken(cause)) for cause, case in OPEN.items()]
+)
+def test_an_open_cause_breaks_nothing(seed, known):
+    assert_kept(run_seed(seed, DEFAULT_RULE, "feeders", "member").summary, *known)
