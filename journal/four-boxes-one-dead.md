@@ -12,7 +12,8 @@ and seals that on the other two (`roll_call.py`). While a witness holds a seal, 
 
 It takes two steps each way. With one, a witness could hold a seal of which a later majority, made of the other two, knew nothing.
 
-Costs: a small message about once a second from each box with three neighbors; two writes on each of two disks when a box leaves, and two when it returns;
+Costs, with three neighbors and 20% loss in virtual time: an idle box sends 5.3 small transmissions a second, where it sent 0.2; it answers 3.7 s after a restart, where it took 3.3 (medians of 15);
+two writes on each of two disks when a box leaves, and two when it returns;
 up to 3 s more for the first change after a death. While one is left out, it cannot stand in for another until all three have been heard together.
 
 Tests: `tests/durable/test_four_boxes.py`, and `FourBoxSchedule`.
