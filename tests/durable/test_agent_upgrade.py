@@ -12,6 +12,7 @@ import time
 from contextlib import closing
 from dataclasses import replace
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
@@ -27,6 +28,7 @@ from fairvolt.agent.settings import read_settings
 from fairvolt.cli import main
 from fairvolt.control.registry.recovery import Inheritance
 from fairvolt.errors import InputError
+from fairvolt.host.peer_link import PeerLink
 from fairvolt.host.store_sqlite import SqliteDisk
 from fairvolt.wire.addresses import LOOPBACK, loopback_addresses
 
@@ -188,3 +190,24 @@ def test_the_old_engagement_is_not_inherited_a_second_time(site):
     with closing(SqliteDisk(data)) as disk:
         street.kill(0, copy_of(disk, 0), down_ticks=1)
     street.settle()
+
+
+@pytest.mark.parametrize("site", ["00ae572"], indirect=True)
+@pytest.mark.parametrize(("seconds", "code"), [(2, 0), (20, 3)])
+def test_a_box_outwaits_a_replaced_twin_that_has_taken_its_place_on_the_radio(site, monkeypatch, seconds, code):
+    stop, since_s = SimpleNamespace(asked=False), []
+
+    def displaced_at(link, peers):
+        if process._node.registry.is_current:
+            since_s.append(time.monotonic())
+            stop.asked = since_s[-1] - since_s[0] > seconds
+        return len(since_s)
+
+    monkeypatch.setattr(PeerLink, "displaced_at", displaced_at)
+    with socket.socket() as deaf_inverter:
+        deaf_inverter.bind((LOOPBACK, 0))
+        settings = settings_in(site / "pilot", 3)
+        inverter = replace(settings.inverter, address=deaf_inverter.getsockname())
+        settings = replace(settings, neighbors=[], listen=loopback_addresses(1, 0).hosts[0], inverter=inverter)
+        process = AgentProcess(settings, site / "pilot" / "agents" / "agent-3-data")
+        assert process.serve(stop) == code

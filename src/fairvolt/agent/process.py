@@ -33,6 +33,7 @@ from fairvolt.wire.service import Stop, usage
 _GREETING_TICKS = 5
 _LEASES_PER_EPOCH = 1000
 _START_TICKS = 8 * TICKS_PER_S  # it keeps talking this long, so that its neighbors turn an earlier start of it away
+_OUTWAIT_TICKS = 5 * TICKS_PER_S  # on a lossy radio, a twin that has taken its place needs that to find itself fenced
 
 
 def present_tick() -> int:
@@ -46,6 +47,7 @@ class AgentProcess:
         logging.getLogger("pymodbus").setLevel(logging.CRITICAL)  # the driver logs each problem once
         rule = find_rule(settings.control, data.parent)
         self._settings, self._trace_port, self._steps = settings, trace_port, StepTimes()
+        self._turned_away_ticks = 0
         self._clock_offset_s = time.time() - time.monotonic()
         with ExitStack() as held:
             # The port comes first: a second copy on this box must not touch the first one's data.
@@ -89,7 +91,8 @@ class AgentProcess:
                         self._link.deliver(self._endpoint.receive(0))
                     self._step(tick)
                     if tick % _GREETING_TICKS == 0:
-                        self._endpoint.greet_all() if tick < talk_until_tick else self._endpoint.greet_silent()
+                        is_talking = tick < talk_until_tick or self._turned_away_ticks
+                        self._endpoint.greet_all() if is_talking else self._endpoint.greet_silent()
                         displaced = self._is_displaced()
         log("fenced" if displaced else "stopped", **usage())
         return FENCED_EXIT if displaced else 0
@@ -110,7 +113,10 @@ class AgentProcess:
 
     def _is_displaced(self) -> bool:
         """Most neighbors have granted an epoch to a later start of this agent, or talk to one."""
-        return bool(self._node.fenced.all()) or 2 * self._link.displaced_at(self._link.peers) > len(self._link.peers)
+        is_turned_away = 2 * self._link.displaced_at(self._link.peers) > len(self._link.peers)
+        self._turned_away_ticks = (self._turned_away_ticks + _GREETING_TICKS) * is_turned_away
+        patience_ticks = _OUTWAIT_TICKS * self._node.registry.is_current
+        return bool(self._node.fenced.all()) or self._turned_away_ticks > patience_ticks
 
     def _trace(self, tick: int, output: Output) -> None:
         if self._trace_port and len(output.reports) and self._node.is_measured:
