@@ -31,6 +31,9 @@ To rule the second out, one dead box would have to stop every change. The same l
 A wait names its cause, and the loss would be silent, so it waits. The way out: take the dead box out of the others' `[neighbors]`, and restart them.
 The wait is a strict expected failure, and a test shows the loss once the rule is relaxed.
 
+The seal has a wait of its own, also an expected failure. If a second box goes away before it has given up its seal, a second or so after the first is back, changes wait for that second box.
+Its disk says that no change was made without it, and a later start may rely on that. Seed 1100998 met this at 40% loss. Calling a returning box more often did not mend it, and was taken out again.
+
 ## What failed on the way
 - A new start was announced only by witnesses that were not left out. With two of them new, neither ever counted.
 - The calls used up the radio's budget, which charged each for eight links, and starved the copies at 40% loss. With three neighbors it now charges for three.

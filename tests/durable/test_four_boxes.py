@@ -77,6 +77,22 @@ def test_a_box_that_was_silent_counts_again_beside_one_whose_disk_is_full():
     assert street.ask(0, "capacity", scale=0.5)["in_force"]
 
 
+@still_broken("the one that has died may hold a seal, by which it vouches for every change")
+def test_another_may_die_just_as_the_first_is_heard_again():
+    street = settled(4, engage=True)
+    street.silent.add(street.serving[1])
+    street.run(5)
+    street.silent.clear()
+    street.kill(2)
+    street.order(0, "capacity", scale=0.5)
+    street.run(20)
+    waited = bool(street.errands[0])
+    street.start(2)
+    street.run_until(lambda: not street.errands[0], 20)
+    street.settle()
+    assert_mended(not waited, "it waits for the dead box")
+
+
 def test_a_quiet_street_writes_nothing():
     street = settled(4, engage=True)
     writes = [disk.writes for disk in street.disks]
