@@ -47,7 +47,7 @@ def test_a_meter_that_is_off_by_more_than_a_step_holds_up_no_first_command(offse
 
 
 def readings_under_a_cut(row, gain, offset_kw, wanted_kw=0, kvar=0):
-    """The scale that each poll's reading needs, of an inverter that is asked for all that a cut to half allows."""
+    """The scale that each poll's reading needs, and whether it may be answered, with all asked that half allows."""
     settings = settings_of(row, ADDRESS, told={"poll_s": 1, "lag_s": 2.2})
     ratings = Ratings(settings, SimpleNamespace(nameplate=Nameplate(*[None] * 6), make=""))
     values, output = ControlValues(settings), [5.0 * (row == SOLAR_ROW or bool(wanted_kw)), 2.464 * bool(kvar)]
@@ -55,14 +55,20 @@ def readings_under_a_cut(row, gain, offset_kw, wanted_kw=0, kvar=0):
         reading = values.with_sun(Reading(second, 1, *(gain * each + offset_kw for each in output), 5, 0.5))
         aim_kvar, aim_kw = values.of(SetPoint(wanted_kw, kvar, 0.5, True), reading, ratings, False).values()
         output = [each + 0.365 * (aim - each) for each, aim in zip(output, (aim_kw, aim_kvar), strict=True)]
-        yield max(reading.p_kw / 5, reading.q_kvar / 2.464)
+        yield max(reading.p_kw / 5, reading.q_kvar / 2.464), values.are_final
 
 
 @pytest.mark.parametrize(("gain", "offset_kw"), [(1, 0), (1, 0.03), (1.008, 0), (1.04, 0), (1, 0.2)])
 @pytest.mark.parametrize(("row", "kw", "kvar"), [(BATTERY_ROW, 2.5, 0), (BATTERY_ROW, 0, 1.232), (SOLAR_ROW, 0, 0)])
 def test_commands_go_as_far_inside_a_cut_as_its_meter_needs_and_no_further(row, kw, kvar, gain, offset_kw):
-    shares = [*readings_under_a_cut(row, gain, offset_kw, kw, kvar)]
+    shares, are_final = zip(*readings_under_a_cut(row, gain, offset_kw, kw, kvar), strict=True)
+    assert shares[are_final.index(True)] <= 0.5 + 1e-4
     assert 0.47 < min(shares[45:]) <= max(shares[45:]) <= 0.5 + 1e-6
+
+
+@pytest.mark.parametrize("past_kw", [0.001, 0.2, 2])
+def test_a_reading_that_no_command_moves_is_answered_in_the_end(past_kw):
+    assert [*readings_under_a_cut(BATTERY_ROW, 1e-9, 2.5 + past_kw, 2.5)][30][1]
 
 
 @pytest.mark.parametrize(("p_kw", "scale", "first_kw"), [(3, 1, -1), (4, 1, 0), (3, 0.5, 0), (-0.02, 0.5, -2.5)])

@@ -304,7 +304,7 @@ class Driver:
             self._note_command()
             self._landed_s = self._commanded_s
         self._unconfirmed = self._must_lapse = False
-        if self.first_written[:2] != (self.lease, wanted.version) and self._values.scale == wanted.scale:
+        if self.first_written[:2] != (self.lease, wanted.version) and self._values.are_final:
             self.first_written = self.lease, wanted.version, time.monotonic()
         return fault.text if fault else unit.ratings.oversized(wanted.scale)
 

@@ -43,6 +43,7 @@ class ControlValues:
         self._curtailed_kw = 0.0  # by the last limit
         self._ramp_kw_s, self._trim = float(settings.controller["ramp_kw_s"][0]), Trim(settings)
         self.scale = 1.0  # that its last commands were inside
+        self.are_final = True  # they are inside the wanted scale, and are not being trimmed further
 
     def forget(self, but: Collection[str] = ()) -> None:
         """No other control holds a command."""
@@ -71,7 +72,8 @@ class ControlValues:
         step = self._ramp_kw_s * (self._poll_s if since_s is None or not self._last else since_s)
         if not self._last or wanted.scale < self.scale:
             self._trim.forget()
-        scale = self._trim.trimmed(wanted.scale, reading) if ratings.is_cut(wanted.scale) else wanted.scale
+        is_cut = ratings.is_cut(wanted.scale)
+        scale = self._trim.trimmed(wanted.scale, reading) if is_cut else wanted.scale
         aims = ratings.within(self._aims(wanted, reading, quick_battery, step), scale, reading.soc)
         # A first command ramps from the output, unless that is past a cut.
         outputs = ratings.within({VAR_CONTROL: reading.q_kvar, BATTERY_CONTROL: reading.p_kw}, scale, reading.soc)
@@ -81,6 +83,7 @@ class ControlValues:
             if name in aims
         }
         self._last, self.scale = self._bounded(aims | ramped, ratings, wanted.scale, reading)
+        self.are_final = self.scale == wanted.scale and not (is_cut and self._trim.is_at_work)
         return self._last
 
     def _aims(self, wanted: SetPoint, reading: Reading, quick_battery: bool, step: float) -> Commands:
