@@ -79,6 +79,12 @@ def test_without_its_controller_a_regulator_returns_to_its_own_setting_and_later
     assert steps_s.max() < 80  # its own control would have answered the second sag; a member sees room
 
 
+def test_a_controller_that_keeps_crashing_does_not_hold_its_regulator_still():
+    crashes = [{"at_s": at_s, "kind": "crash", "devices": REGULATOR, "down_s": 2.2} for at_s in range(9, 50, 3)]
+    found = run(feeder(), 50, [{**SAG, "to": 0.94, "over_s": 20}, *crashes], "none")
+    assert found.broken == [] and len(found.step_times_s()) > 3
+
+
 def test_restarts_do_not_hurry_the_steps():
     scenario = feeder(extra="edit regcontrol.reg tapdelay=15 delay=15")
     crashes = [{"at_s": at_s, "kind": "crash", "devices": REGULATOR, "down_s": 0.2} for at_s in range(12, 60, 9)]

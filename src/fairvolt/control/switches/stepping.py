@@ -49,7 +49,8 @@ class Stepping(RowState):
         starting = (outlook.able_s < settings["crossing_s"]) & ~outlook.briefed
         self._uninformed_s = (self._uninformed_s + passed_s) * ~(outlook.measured & self._own).any(axis=1)
         informed = self._uninformed_s < settings["crossing_s"]
-        leased = (outlook.able_s > 0) & settings["takes_lease"] & (informed | starting)
+        # Each lease restarts its own control's delay, so one that keeps crashing before it can step must take none.
+        leased = ((outlook.able_s > _HEARING_S) | outlook.briefed) & settings["takes_lease"] & (informed | starting)
 
         # An entry far inside the band is coarse, which matters only to a large step.
         unsure_pu = (resolution_pu(outlook.crowding_pu) + _ROOM_PU).clip(0) * is_capacitor[..., None]
@@ -60,7 +61,7 @@ class Stepping(RowState):
 
         goal = position[:, None] + self._ways
         possible = (goal >= settings["range"][:, :1]) & (goal <= settings["range"][:, 1:])
-        out = (why == Why.AT_LIMIT) & (highest(outlook.read_pu, self._own) > 0) & (outlook.able_s > _HEARING_S)[:, None]
+        out = (why == Why.AT_LIMIT) & (highest(outlook.read_pu, self._own) > 0)
         possible &= leased[:, None] & (~starting[:, None] | out)
         due = (why > 0) & possible & (still_ticks[:, None] >= self._wait_ticks)
         self._asking_s = (self._asking_s - passed_s) * (leased & (self._target != position) & (outlook.moved == 0))
