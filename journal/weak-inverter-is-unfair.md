@@ -8,5 +8,5 @@
 
 **Tests.** `test_real_inverters.py`: gains of 0.6 to 1.2, real meters, and a ramp to the rating.
 
-**What failed.** Learning continuously: an inverter that was far slower than recorded passed for a weak one, and its vars rang. The share that it gives must now be steady for 2 s.
+**What failed.** Learning continuously: an inverter that was far slower than recorded passed for a weak one, and its vars rang. The share that it gives must now be steady for 2 s, and for three polls of a slow meter.
 Learning nothing in a low sun, where vars may fade: roofs were then never made up for in the evening. Errors under a quarter now count there.

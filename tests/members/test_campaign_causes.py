@@ -15,6 +15,7 @@ MENDED = {
 OPEN = {
     "one device holds a section that is as wide as the band": (470111, ["fairness: unfair"]),
     "no inverter helps customers whom only a slow regulator sees": (407031, ["voltage: late"]),
+    "regulators in series are too slow for a sag to 0.87 pu": (470214, ["voltage: late", "voltage: not at limit"]),
 }
 
 

@@ -133,7 +133,8 @@ class Gain(RowState):
         self._slack_kvar = _GAIN_SLACK * KVAR_SHARE * settings["kva"]
         self._most_kvar, self._least_sun_kw = settings["most_kvar"].copy(), _least_sun_kw(settings)
         self._fade = TICK_S / (1.5 * settings["lag_s"] + _delay_s(settings) + 2 * TICK_S)
-        self._patience_s = 2 + _delay_s(settings)
+        # On a slow poll a command waits for one, and its reading for another.
+        self._patience_s = np.maximum(2 + _delay_s(settings), 3 * _delay_s(settings) - 1)
         self._least_kvar, self._greatest_kvar, self._off_s, self._first_share = np.zeros((4, count), np.float32)
         self._gain = np.ones(count, np.float32)
 
