@@ -530,6 +530,7 @@ class Schedule:
         for _ in range(SETTLE_TICKS):
             self._step()
             busy = self.installing or self.asking or self.back_at or self.machines[GRID].recollection.silent
+            busy = busy or (backing := self.machines[GRID].site.backing).known < backing.in_force
             if not busy and all("version" in state for state in self._states()):
                 break
         else:

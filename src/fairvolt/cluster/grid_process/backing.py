@@ -84,6 +84,11 @@ class Backing:
         return min([self._ledger.synced, *there[: self._majority]]) if len(there) >= self._majority else 0
 
     @property
+    def known(self) -> int:
+        """How many may be looked up. Once hosts are given up, no majority may be left to show more."""
+        return self.in_force if self._given_up else self.safe
+
+    @property
     def _votes(self) -> list[np.void]:
         return [held for host, held in list(self._held.items()) if host in self._hosts]
 

@@ -245,7 +245,7 @@ class InstallApi:
         hosts = self._hosts[table][self._planned.devices.name[table] == name].tolist()
         for number, join in enumerate(self._stored()):
             if join.name == name:
-                if self._ends[number] > self.backing.safe:
+                if self._ends[number] > self.backing.known:
                     return retry("its installation is not stored yet")
                 hosts = [join.host]
         if hosts:
