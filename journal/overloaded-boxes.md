@@ -15,6 +15,10 @@ The written values have their own ramp, from the read-back of the last ones, or 
 | Write the old value again first | The same stale command lasts just as long. |
 | Disable it when late | A box that stalls has often lost its leave to write. |
 
-**Costs.** Such an inverter is let go for `revert_s` and about a second at each late poll. A ramp at full speed is slower by the share of a poll that the writes take.
+**Costs.** Such an inverter is let go for `revert_s` and about a second at each late poll. In one `noon-makes` on two cores, a plant that was 0.44 s late made
+13 boxes let go at once, and the zone was still settling at the end; on three cores none did. A ramp at full speed is slower by the share of a poll that the writes take.
 
 **Tests.** The first four in `tests/agent/test_stalls.py`. With one stall of 1.2 s, the command lasted 3.2 to 3.5 s before.
+
+**Left.** A request that is delayed after it has left the box still restarts the timer when it arrives. With two drills and a busy loop on one core, and the plant 0.6 s late,
+commands lasted up to 2.9 s on a timer of 2 and a poll of 0.3.
