@@ -11,3 +11,7 @@ Whatever else would be left out although it carries current in OpenDSS is refuse
 **Test.** `tests/opendss/test_as_written.py`.
 
 **Wrong guess.** A reactor in place of `Rneut` was 0.025 pu off: OpenDSS itself lets a neutral with an `Rneut` above 0 float. A floating star at constant power differs from its delta, by 0.0003 pu in the test.
+
+**Found in review.** Growth was lost on a load that is open on its first phase (0.04 pu off). An `Rneut` of 0 does earth its node in OpenDSS (0.04 pu off, or refused).
+An open generator goes on there, so leaving it out was 0.02 pu off. A phase that delta loads feed back behind a blown fuse was refused or left out, unless the line was opened at its first terminal.
+A dead island with an `Isource` was refused. A node that no wire touches, as under a three-phase load on two phases, is still left out: it is a slip in the file, and would be a customer at 0.5 pu.

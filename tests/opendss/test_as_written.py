@@ -113,6 +113,11 @@ STARS = "new load.one bus1=end.1 phases=1 kv=7.2 kw=500\nnew load.star bus1=end.
         (STARS + "new line.n phases=1 bus1=end.4 bus2=rod.1\nnew reactor.rod bus1=rod.1 phases=1 r=5 x=0", ""),
         (STARS + LOAD, "open load.end 1"),
         (LOAD, "open load.end 1 2"),
+        (LOAD, "set year=19\nopen load.end 1 1"),
+        (STARS + "edit load.star rneut=0", ""),
+        (LOAD + "new load.s bus1=end.1.4 phases=1 kv=7.2 kw=500 rneut=0", ""),
+        (LOAD + "new generator.g bus1=end kv=12.47 kw=700", "open generator.g 1"),
+        (LOAD + "new load.up bus1=mid kv=12.47 kw=500\nnew isource.i bus1=end amps=20", "open line.tail 1"),
         (LOAD, "open load.end 1 1\nopen load.end 1 3"),
         (STARS + "new load.twin bus1=mid.3.1.2.7 kv=12.47 kw=900 model=2 rneut=50", ""),
         (STARS + "new reactor.earth bus1=end.4 phases=1 r=20 x=5", ""),
@@ -126,6 +131,11 @@ def test_loads_draw_as_their_model_growth_neutral_and_switch_say(opendss, master
 
 def test_a_floating_star_at_constant_power_is_close(opendss, master):
     assert_as_written(opendss, master(STARS + "edit load.star model=1"), within_pu=0.001)
+
+
+@pytest.mark.parametrize("beside", ["", "new load.home bus1=end.2 phases=1 kv=7.2 kw=30"])
+def test_delta_loads_feed_a_phase_back_behind_a_blown_fuse(opendss, master, beside):
+    assert_as_written(opendss, master(LOAD + "edit load.end conn=delta\n" + beside, "open line.tail 2 2"))
 
 
 def test_an_inverter_that_is_opened_is_no_device(imported):

@@ -131,7 +131,8 @@ def _load_draws(feeder: Feeder, load: Element, named: dict[str, list[str]]) -> l
     kw, kvar = feeder.number("kw") * shipped, feeder.number("kvar") * shipped
     if kw < 0:
         named.setdefault(_NOT_SOLAR.format("follow the load multiplier"), []).append(load.name)
-    if feeder.number("rneut") >= 0 and load.nodes[0, -1] >= 0 and not feeder.text("conn").startswith("d"):
+    r_ohm, x_ohm = feeder.number("rneut"), feeder.number("xneut")
+    if r_ohm >= 0 and (r_ohm or x_ohm) and load.nodes[0, -1] >= 0 and not feeder.text("conn").startswith("d"):
         named.setdefault("Their own neutral impedance is left out", []).append(load.name)
     if model in (6, 7):  # the reactive part ignores the load multiplier
         reactive = Curve(_POWER if model == 6 else _IMPEDANCE, _IMPEDANCE, *limits)
@@ -155,6 +156,8 @@ def _generator_draws(feeder: Feeder, generator: Element, named: dict[str, list[s
     """What it gives in the feeder's solution, at any weather."""
     model = int(feeder.number("model"))
     named.setdefault(_NOT_SOLAR.format("stay fixed"), []).append(generator.name)
+    if feeder.dss.CktElement.IsOpen(1, 0):
+        named.setdefault("Open, which stops no generator in OpenDSS; Disable does", []).append(generator.name)
     if model not in (1, 2, 7):
         named.setdefault("Held at the kW and kvar of the feeder's solution", []).append(generator.name)
     terms = _IMPEDANCE if model == 2 else _POWER

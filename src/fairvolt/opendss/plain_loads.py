@@ -18,6 +18,7 @@ def make_plain(engine: Engine) -> None:
     if engine.dss.Solution.Year():
         _apply_growth(engine)
     _disable_opened(engine)
+    _earth_solid_stars(engine)
     _close_floating_stars(engine)
 
 
@@ -37,14 +38,17 @@ def _nominal_siemens(engine: Engine) -> dict[str, float]:
     for name, model in [(load.name, engine.text("model")) for load in engine.elements("load")]:
         engine.command(f"edit {engine.in_command(name)} model={model}")
     engine.dss.Solution.BuildYMatrix(1, True)
-    return {load.name: abs(engine.siemens()[0, 0]) for load in engine.elements("load")}
+    return {load.name: abs(engine.siemens()).max() for load in engine.elements("load")}
 
 
 def _disable_opened(engine: Engine) -> None:
-    """OpenDSS takes a load that is open on some of its phases for an impedance on the others."""
+    """OpenDSS takes a load that is open on some of its phases for an impedance on the others.
+
+    A generator that is open goes on giving its power there.
+    """
     commands, active = [], engine.dss.CktElement
     for element in engine.elements(*SHUNT_KINDS):
-        if not active.IsOpen(1, 0):
+        if not active.IsOpen(1, 0) or element.kind == "generator":
             continue
         closed = [phase for phase in range(element.phases) if not active.IsOpen(1, phase + 1)]
         is_grounded_star = element.kind == "load" and engine.text("conn") == "wye" and element.nodes[0, -1] < 0
@@ -62,6 +66,18 @@ def _disable_opened(engine: Engine) -> None:
         else:
             commands.append(f"disable {name}")
     _change_wiring(engine, commands)
+
+
+def _earth_solid_stars(engine: Engine) -> None:
+    """An `Rneut` of 0 earths a load's star point, and with it whatever else is on that node."""
+    points = {
+        _bus_with(engine, [-1])
+        for load in engine.elements("load")
+        if load.nodes[0, -1] >= 0 and engine.text("conn") == "wye"
+        if engine.number("rneut") == engine.number("xneut") == 0
+    }
+    rod = "new reactor.fairvolt_earth_{} phases=1 bus1={} r=1e-4 x=0 normamps=0"
+    _change_wiring(engine, [rod.format(*each) for each in enumerate(sorted(points))])
 
 
 def _close_floating_stars(engine: Engine) -> None:

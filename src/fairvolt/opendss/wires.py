@@ -81,7 +81,7 @@ class Wires:
             nodes = element.nodes[0]
             dead = nodes[(nodes >= 0) & ~self._live[nodes]]
             amps = np.abs(np.array(feeder.dss.CktElement.Currents()).view(complex))[: len(nodes)]
-            if len(dead) and amps[np.isin(nodes, dead)].max() > _STRAY_A:
+            if len(dead) and self._live[nodes].any() and amps[np.isin(nodes, dead)].max() > _STRAY_A:
                 raise InputError(
                     f"{feeder.master}: {element.name} carries current through {names[dead[0]]}, which only loads join "
                     "to the feeder. Earth that node with a Reactor, or connect those loads between energized nodes"
@@ -187,7 +187,16 @@ def _energized(feeder: Feeder, count: int, parts: list[tuple[Element, Array]]) -
         for load in feeder.elements(*SHUNT_KINDS)
         if live[load.nodes[0, 0]] and feeder.dss.CktElement.NodeOrder()[-1] > 3
     ]
-    return live | np.isin(piece, np.intersect1d(piece[star_points], piece[earthed[earthed >= 0]]))
+    # So is a phase behind a blown fuse by the loads between it and the others.
+    fed_back = [
+        node
+        for load in feeder.elements("load")
+        if feeder.text("conn") == "delta" and live[(nodes := load.nodes[load.nodes >= 0])].any()
+        for node in nodes
+    ]
+    wired = np.concatenate([element.nodes.ravel() for element, _ in parts])
+    fed = np.intersect1d(piece[star_points], piece[earthed[earthed >= 0]])
+    return live | np.isin(piece, [*fed, *piece[np.intersect1d(fed_back, wired).astype(int)]])
 
 
 def pieces(pairs: Array, count: int) -> Array:
