@@ -7,3 +7,6 @@
 **Fix.** That creep, which the charge alone determines, is taken off.
 
 **Test.** `test_a_battery_that_drains_at_one_ratio_makes_no_swing`.
+
+**Wrong guess.** The creep of all four segments was first taken off both ratios, whichever was in use. That hid a drift of 0.1 within the headroom while the reserve widened.
+It now counts by the share that is used (`test_a_reserve_that_the_charge_widens_hides_no_drift_within_the_headroom`).

@@ -29,7 +29,7 @@ class Swings:
         self._base = np.zeros((2, 2, count), np.float32)  # (up and down, `_ratios`): from where a move counts
         self._turned_at, self._moved = np.zeros((2, 2, 2, count), np.float32)  # the same, and how far, forced or not
         self._strayed = np.zeros((2, 2, count), np.float32)  # the same: how far it has left neutral unforced
-        self._narrowness = np.zeros((4, count), np.float32)
+        self._narrowness = np.zeros((2, 2, count), np.float32)  # (`_ratios`, injecting and absorbing)
 
     def feed(self, stretch: Stretch) -> None:
         plant, silent, faulty = self._plant, stretch.silent.all(axis=0), stretch.standing.faulty
@@ -82,12 +82,14 @@ class Swings:
         self._flagged[rows] = wrong
 
     def _allow_for_charge(self, stretch: Stretch) -> None:
-        """While the charge narrows or widens a segment under `_LEAST_SEGMENT`, one ratio shows as a creep."""
-        table, least_kw = stretch.outputs.table, _least_kw(stretch)[-1]
+        """While the charge narrows or widens a segment under `_LEAST_SEGMENT`, the share in use of it creeps."""
+        table, kw = stretch.outputs.table, _WAYS[..., 0] * stretch.outputs.kw[1][-1]
         heads_kw = np.array([table.inject_kw[-1], table.absorb_kw[-1]])
         reserves_kw = np.array([table.inject_limit_kw[-1], table.absorb_limit_kw[-1]]) - heads_kw
-        narrowness = np.minimum(np.r_[heads_kw, reserves_kw] / least_kw, 1) * self._plant.is_battery
-        creep, self._narrowness = abs(narrowness - self._narrowness).sum(axis=0), narrowness
+        widths_kw = np.array([reserves_kw, heads_kw])
+        used = np.clip([kw - heads_kw, kw] / np.maximum(widths_kw, 1e-6), 0, 1)
+        narrowness = np.minimum(widths_kw / _least_kw(stretch)[-1], 1) * self._plant.is_battery
+        creep, self._narrowness = (used * abs(narrowness - self._narrowness)).sum(axis=1), narrowness
         self._base += creep
         self._turned_at += creep
 
