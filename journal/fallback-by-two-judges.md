@@ -12,6 +12,8 @@ when 1.9 s had passed. Both judges now take off how late the host was when it la
 **Swings.** In a simulation of `ieee8500-lost`, solar274 had held a ratio of 0.12 for 20 s when its neighbors lifted its bus to 1.0 pu. To go on would have pushed it away, so it let go, once.
 The check knew no forced move. It now allows a move to 0 there, and one toward the band while the device's own bus is out. It also took a new rating for a swing. With that, the 200 ticks of swings in the real `ieee8500-lost` are gone too.
 
+That alone let a device pass that hunted between the two, each move forced by the last. So a move there and back counts while nothing else moves.
+
 **Tests.** Those that use `fallback_after` in `tests/independent/test_doctored.py`.
 
 **Wrong guess.** That the faults alone would show it in virtual time. No command is late there, and J1 had no swing.

@@ -7,7 +7,7 @@ In 26 the audit calls fairness "excused" where the check says "kept" or "not exe
 |---|---|---|
 | 710012, 710022 | voltage broken / excused | Buses came back from a conflict and did not stay. The audit adds their short spells up; the check accepts the return. |
 | 710223 | voltage broken / excused | Short spells add up while 28 of 29 devices are excused. The one that is not could have brought the bus in, which the check does not ask. |
-| 710225 | voltage excused / broken | A shock throws a group that is rightly at its limit across the band. The check gives no new deadline, and no design could meet the old one. |
+| 710225 | voltage excused / broken | A shock throws a group that is rightly at its limit across the band. No design could meet the old deadline. The check now gives a new one, and agrees. |
 | 710287 | voltage excused / broken | Churn had split the zone, and the device that the check blames was in the other group. The check counts those links as up. |
 | 710031 | fallback kept / broken | A silent battery tapers off at its floor, as promise 1 demands. |
 | 710192 | fairness broken, out of reach / kept | Ratios of 0.77 and 0.66, 30 s after the last change, in a group that takes 36 s to cross. The check sees it too, on 6 ticks against the audit's 5. Under churn it cannot tell one group from two, and it printed "kept" for what it had not decided. It now prints "undecided" (`test_a_group_that_is_unfair_under_churn_...`). The first guess, that they date the change differently, was wrong. |
@@ -29,4 +29,4 @@ Then the two agreed on which of the six promises are broken in 70 of each. The a
 | hardware 480029 | voltage kept / broken | As 710225, but no verdict fell due, so a spell of 10.9 s was shown as a plain "kept". It is now "excused" (`test_a_group_that_does_all_it_can_...`). It also led to [a stricter rule](late-answer-called-prompt.md). |
 | feeders 480056 | harm kept / broken | 307 silent roofs spill together. Without all their spills 146 buses would be out, but each could be spared alone, which is all that the check asks. |
 
-The check's `j1-noon` with seed 41 is unfair by the audit alone. Control provokes taps from 79 s on, and the check takes them for shocks.
+The check's `j1-noon` with seed 41 was unfair by the audit alone. Control provokes taps from 79 s on, which the check took for shocks. It now asks OpenDSS whether the weather alone would have made each step (`test_a_step_is_a_shock_only_if_the_weather_asks_for_it`).

@@ -35,10 +35,6 @@ def last_shock_by_zone(world, bus_pu, never):
     return np.array([last_true(shocks(bus_pu[:, (world.bus_zone == zone) & world.customer]), never) for zone in zones])
 
 
-def without_control_pu(s):
-    return s.weather_pu if s.world.has_members else s.uncontrolled_pu  # members' steps are control
-
-
 def excuse_ticks(s):
     """The longest that anything excuses each device: 3 s, and its ramp from neutral to its limit, and its lag."""
     full_kw = np.maximum(0.44 * s.world.column("kva"), s.world.column("kw")) * np.maximum(s.scale.max(axis=0), 1)
@@ -121,7 +117,7 @@ def excused_by_conflict(s, group, rows):
 def judge_fairness(s, ratios, eras, history, verdicts):
     if not s.world.has_radio:
         return
-    zone, last_shock = s.world.zone_of, last_shock_by_zone(s.world, without_control_pu(s), never=0)
+    zone, last_shock = s.world.zone_of, last_shock_by_zone(s.world, s.unprovoked_pu, never=0)
     groups = [(era, slice(era.start, era.end), members) for era in eras for members in era.groups() if len(members) > 1]
     group_ratio, grouped = ratios.point.copy(), np.zeros(s.v_pu.shape, bool)
     astray = ticks_since(s.silent_ticks >= SILENCE_TICKS, never=-(10**6)) <= EXCUSE_TICKS

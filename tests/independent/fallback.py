@@ -2,11 +2,13 @@
 
 import numpy as np
 
+from .fairness import excuse_ticks
 from .recording import SILENCE_TICKS, before, last_true, ticks_since
 from .world import TICK_S
 
 SETTLE_TICKS = 200
 PEAK_TO_PEAK = 0.05
+STILL_RATIO = 0.001  # a tick
 STEADY_PU_PER_S = 0.001 / 60
 
 
@@ -16,6 +18,20 @@ def forced_reach(s, v_pu, doubt_pu):
     lowest = np.select([v_pu > high_pu - doubt_pu, v_pu >= 1 - doubt_pu], np.float32([-2, 0]), np.float32(2))
     highest = np.select([v_pu < low_pu + doubt_pu, v_pu <= 1 + doubt_pu], np.float32([2, 0]), np.float32(-2))
     return lowest, highest
+
+
+def there_and_back(s, ratio, settled):
+    """How far it has gone both ways since anything else moved. No promise forces a device to hunt by itself."""
+    others_move = (abs(ratio - before(ratio)) > STILL_RATIO) & ~settled
+    stirred = others_move.any(axis=1) | (s.switches != before(s.switches)).any(axis=1)
+    by_itself = settled & (ticks_since(stirred)[:, None] > excuse_ticks(s))
+    both, ways = np.zeros(settled.shape, np.float32), np.array([[1], [-1]])
+    turned_at, moved = np.inf, 0
+    for row in np.flatnonzero(by_itself.any(axis=1) | before(by_itself).any(axis=1)):
+        turned_at = np.where(by_itself[row], np.minimum(turned_at, ways * ratio[row]), np.inf)
+        moved = np.maximum(moved, ways * ratio[row] - turned_at) * by_itself[row]
+        both[row] = moved.min(axis=0)
+    return both
 
 
 def judge_fallback(s, ratios, verdicts):
@@ -49,5 +65,6 @@ def judge_fallback(s, ratios, verdicts):
         least = np.where(settled[row], np.clip(least, np.minimum(ratio, highest[row]), ratio), np.inf)
         most = np.where(settled[row], np.clip(most, ratio, np.maximum(ratio, lowest[row])), -np.inf)
         swing[row] = np.maximum(most - least, 0)
+    swing = np.maximum(swing, there_and_back(s, ratios.point, settled))
     verdicts.note_most("fallback_peak_to_peak", float(swing.max()))
     verdicts.forbid("fallback", "steady after 20 s", s, swing >= PEAK_TO_PEAK, settled, peak_to_peak=swing)

@@ -259,9 +259,9 @@ class FeederWires:
             raise NotImplementedError("on an imported feeder the independent check moves all loads together")
         self.load, self.source_pu = load[:, 0].tolist(), s.world.source_pu(s.tick).tolist()
 
-    def _put(self, circuit, row, kw, kvar, switches_row=None):
+    def _put(self, circuit, row, kw, kvar, switches=None):
         circuit.set_weather(self.load[row], self.source_pu[row])
-        circuit.set_switches(self.s.switches[row if switches_row is None else switches_row])
+        circuit.set_switches(self.s.switches[row] if switches is None else switches)
         circuit.set_outputs(kw, kvar)
         return circuit
 
@@ -276,11 +276,18 @@ class FeederWires:
             solved.append((self._put(self.circuit, row, *outputs).solve(), self.circuit.sensors_pu()))
         return tuple(map(np.array, zip(*solved, strict=True)))
 
-    def weather_pu(self, uncontrolled_pu, kw):
-        """The voltage without control, less the steps that the switches made."""
-        steps_pu = np.zeros_like(uncontrolled_pu)
-        for row in np.flatnonzero((self.s.switches[1:] != self.s.switches[:-1]).any(axis=1)) + 1:
-            steps_pu[row] = uncontrolled_pu[row] - self._put(self.circuit, row, kw[row], 0 * kw[row], row - 1).solve()
+    def weather_pu(self, uncontrolled_pu, kw, with_asked_steps=False):
+        """The voltage without control, less the steps of switches: all, or those that the weather did not ask for."""
+        switches, steps_pu = self.s.switches, np.zeros_like(uncontrolled_pu)
+        left_alone = switches[0].copy()
+        for row in np.flatnonzero((switches[1:] != switches[:-1]).any(axis=1)) + 1:
+            steps, neutral = switches[row] - switches[row - 1], (kw[row], 0 * kw[row])
+            asked = np.zeros_like(steps)
+            for column in np.flatnonzero(steps * with_asked_steps):
+                asked[column] = steps[column] * (self._wish(row, column, *neutral, left_alone) * steps[column] > 0)
+            left_alone += asked
+            kept_pu = self._put(self.circuit, row, *neutral, switches[row - 1] + asked).solve()
+            steps_pu[row] = uncontrolled_pu[row] - kept_pu
         return uncontrolled_pu - steps_pu.cumsum(axis=0)
 
     def sensitivities(self, row, members):
@@ -301,9 +308,11 @@ class FeederWires:
 
     def own_wish(self, row, column):
         """Which way a switch's own control would move it: +1, 0 or -1."""
-        s = self.s
-        circuit = self._put(self._spare, row, s.p_kw[row], s.q_kvar[row])
-        return np.sign(circuit.position_by_own_control(s.world.switch_names[column]) - s.switches[row, column])
+        return self._wish(row, column, self.s.p_kw[row], self.s.q_kvar[row], self.s.switches[row])
+
+    def _wish(self, row, column, kw, kvar, switches):
+        circuit = self._put(self._spare, row, kw, kvar, switches)
+        return np.sign(circuit.position_by_own_control(self.s.world.switch_names[column]) - switches[column])
 
     @cached_property
     def _ideal(self):

@@ -158,6 +158,13 @@ class Stretch:
     def weather_pu(self):
         return self.wires.weather_pu(self.uncontrolled_pu, self.neutral_kw)
 
+    @cached_property
+    def unprovoked_pu(self):
+        """Members' steps are control, and so are those that control provokes."""
+        if self.world.has_members or not self.switches.size:
+            return self.weather_pu
+        return self.wires.weather_pu(self.uncontrolled_pu, self.neutral_kw, with_asked_steps=True)
+
     def outside(self, bus_pu, by_pu=0):
         """+1 for a customer over the band, -1 for one under it."""
         (low_pu, high_pu), by_pu = self.world.band_pu, by_pu + self.wires.edge_pu

@@ -84,6 +84,16 @@ def test_a_silent_device_may_make_the_move_that_a_promise_forces(record, v_pu, t
     assert fallback_after(record, doctor) == (set() if kept else {"steady after 20 s"})
 
 
+def test_to_hunt_between_two_forced_moves_is_not_forced(record):
+    def doctor(s, column):
+        absorbs = s.tick % 40 < 20
+        s.q_kvar[:], s.p_kw[:] = s.q_kvar[-1], s.p_kw[-1]
+        s.q_kvar[:, column], s.cmd_kvar[:, column] = -0.3 * s.kva[:, column] * absorbs, 0
+        s.v_pu[:, column] = np.where(absorbs, 1.06, 1.0)
+
+    assert fallback_after(record, doctor) == {"steady after 20 s"}
+
+
 def test_a_new_rating_is_no_swing(record):
     def doctor(s, column):
         s.uncontrolled_pu = s.uncontrolled_pu  # as for a battery, whose rating moves no voltage
@@ -286,6 +296,18 @@ def test_an_idle_device_whose_own_bus_is_in_band_is_capacity_all_the_same(tmp_pa
     buses = ["tee,pole,F,0.24,0.1,0.1,9,0,0,0", "mill,tee,F,0.24,0.1,0.1,19,0,16,0"]
     verdicts = judged(tmp_path, settings, buses, ["shed,tee,solar,30,0.1,9"], "none")
     assert ("voltage", "back in band within 10 s, where capacity suffices") in verdicts.breaches
+
+
+def test_a_shock_across_the_band_gives_a_new_deadline_only_to_a_group_that_did_all_it_could(tmp_path):
+    settings = 'event = [{at_s = 9, kind = "load", to = 0}, {at_s = 9, kind = "source", to = 1.048}]'
+    buses, devices = ["home,pole,F,0.24,0.25,0.25,9,0,20,0"], ["roof,home,solar,8,0.1,0.5"]
+    verdicts = judged(tmp_path, settings, buses, devices, "corridor")
+    assert (verdicts.breach_lines(), list(verdicts.excused)) == ([], ["thrown across the band"])
+
+    def stop_short(s, history):
+        s.cmd_kvar[60:90] = s.q_kvar[60:90] = s.q_kvar[60]
+
+    assert verdicts_after(stop_short, tmp_path / "record").state("voltage") == "BROKEN"
 
 
 def test_a_group_that_is_unfair_under_churn_is_not_called_fair(record):

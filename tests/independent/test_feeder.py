@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from independent.cluster import fairvolt
+from independent.fairness import shocks
 from independent.history import History
 from independent.judge import judge, judge_region
 from independent.recording import read_stretches, region_files
@@ -83,3 +84,13 @@ def test_a_bus_that_its_regulator_holds_is_excused_unless_reserve_is_spent_on_it
         s.switches[:, REGULATOR_C] = s.switches[0, REGULATOR_C] + 3  # as it would tap to give that back
 
     assert ("voltage", "held upstream, with no reserve spent on it") in breaches_after(curtail, record)
+
+
+def test_a_step_is_a_shock_only_if_the_weather_asks_for_it(tmp_path):
+    record = simulated(tmp_path, {}, [{"at_s": 1, "kind": "source", "to": 0.97}], "--control", "none")
+    (honest,), (doctored,) = (read_stretches(record, region_files(record)[0]) for _ in range(2))
+    assert np.ptp(honest.switches, axis=0).any() and np.allclose(
+        honest.unprovoked_pu, honest.uncontrolled_pu, atol=1e-4
+    )
+    moved(REGULATOR_A, (130, -3))(doctored)
+    assert shocks(doctored.uncontrolled_pu)[130] and not shocks(doctored.unprovoked_pu)[130]

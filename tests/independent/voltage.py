@@ -1,10 +1,11 @@
 """Promise 2. No verdict of uncorroborated is given here, so such a tick counts as broken."""
 
+from functools import cached_property
 from itertools import pairwise
 
 import numpy as np
 
-from .fairness import GRACE_TICKS, being_changed, excuse_ticks, last_shock_by_zone, without_control_pu
+from .fairness import GRACE_TICKS, being_changed, excuse_ticks, last_shock_by_zone
 from .ratio import TOLERANCE
 from .recording import SILENCE_TICKS, before, last_true, ticks_since
 from .whatif import WhatIf
@@ -53,7 +54,7 @@ def out_too_often(s, buses, out):
     so_far, rows = np.pad(out.cumsum(axis=0, dtype=np.int32), ((1, 0), (0, 0))), np.arange(len(out))[:, None]
     if so_far[-1].max(initial=0) <= DEADLINE_TICKS:
         return False
-    last_shock = last_shock_by_zone(s.world, without_control_pu(s), never=-GRACE_TICKS).T[:, s.world.bus_zone[buses]]
+    last_shock = last_shock_by_zone(s.world, s.unprovoked_pu, never=-GRACE_TICKS).T[:, s.world.bus_zone[buses]]
     first = np.clip(last_shock + GRACE_TICKS, np.maximum(rows + 1 - MINUTE_TICKS, 0), rows + 1)
     return out & (so_far[1:] - np.take_along_axis(so_far, first, axis=0) > DEADLINE_TICKS)
 
@@ -85,12 +86,30 @@ class LateGroup(WhatIf):
         stride = self.s.wires.stride_ticks
         for done, row in enumerate(rows[::stride]):
             needy = late[row] * self.buses
+            needy[list(self.with_new_deadline(row, needy))] = 0
+            if not needy.any():
+                verdicts.excused["thrown across the band"] += stride
+                continue
             verdict, rule, right = self.verdict(row, needy)
             verdicts.cases["voltage", rule] += 1
             if not right:
                 verdicts.breach("voltage", rule, len(rows) - done * stride, self._describe(row, needy, rule))
                 return
             verdicts.excused[verdict] += stride
+
+    def with_new_deadline(self, row, needy):
+        """Under 10 s ago a shock threw them across the band, from a side on which the group did all that it could."""
+        opposite = (self.side[max(row - DEADLINE_TICKS, 1) : row] == -needy) & (needy != 0)
+        for bus in np.flatnonzero(opposite.any(axis=0)):
+            left = row - 1 - opposite[::-1, bus].argmax()
+            thrown = left + np.argmax(self.side[left:, bus] == needy[bus])
+            shocked = self._last_shock[self.s.world.bus_zone[bus], thrown] > thrown - STAY_TICKS
+            if shocked and self._at_limit(left, needy[bus])[self.members].all():
+                yield bus
+
+    @cached_property
+    def _last_shock(self):
+        return last_shock_by_zone(self.s.world, self.s.unprovoked_pu, never=-GRACE_TICKS)
 
     def verdict(self, row, needy):
         held = self.held(row) & (needy != 0)
@@ -114,6 +133,9 @@ class LateGroup(WhatIf):
         return (s.outside(s.wires.voltages([row], kw[None], kvar[None])[0])[needy] == -sign).any()
 
     def are_at_limit(self, row, sign):
+        return self._at_limit(row, sign) | ~(self.inside & self.bound[row])
+
+    def _at_limit(self, row, sign):
         s = self.s
         reach = sign * (self.ratios.high if sign > 0 else self.ratios.low)[row]
         moves = (sign * (command[row] - command[row - 1]) for command in (s.cmd_kw, s.cmd_kvar))
@@ -123,7 +145,7 @@ class LateGroup(WhatIf):
         commanded = (sign * s.cmd_kvar[row] >= sign * kvar - s.rounding_kw) & (
             sign * s.cmd_kw[row] >= (1 - TOLERANCE) * sign * kw - s.rounding_kw
         )
-        return (reach >= 2 - TOLERANCE) | held_by_ramp | commanded | ~(self.inside & self.bound[row])
+        return (reach >= 2 - TOLERANCE) | held_by_ramp | commanded
 
     def _describe(self, row, needy, rule):
         s, ratio = self.s, self.ratios.point[row]
