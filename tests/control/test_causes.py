@@ -35,7 +35,7 @@ OPEN_WITH_DEAD_HOSTS = {
 }
 OPEN_ON_FEEDERS = {
     "a strong zone gives up its common ratio": (200031, "own", [UNFAIR]),
-    "curves leave out a bus behind a high set-point": (405013, "own", [LATE, "voltage: out too often", UNFAIR]),
+    "the same, behind a high set-point": (405013, "own", [UNFAIR]),
     "an underrated swing drags the far end out": (405107, "own", ["harm: pushed out of band"]),
     "a zone beside own taps is unfair just after its start": (405002, "own", [UNFAIR]),
 }

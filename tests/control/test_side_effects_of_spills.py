@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 import pytest
-from known_faults import assert_kept, still_broken
+from known_faults import assert_kept
 from zone_runs import needing, play, zone
 
 from fairvolt.opendss.importer import FleetOrder, import_feeder
@@ -33,14 +33,12 @@ def but_for_fairness(world, seconds, events=()):
     return summary
 
 
-@still_broken("a zone that spills in place of vars acts only at the limit, so each tap puts customers out again")
 def test_the_ieee_8500_holds_the_band_in_full_sun_at_full_load(ieee8500):
-    assert_kept(but_for_fairness(ieee8500, 60), "voltage: out too often")
+    assert_kept(but_for_fairness(ieee8500, 60))
 
 
-@still_broken("where vars backfire, devices whose own buses are in band do not help")
 def test_the_ieee_8500_holds_the_band_on_a_light_night(ieee8500):
-    assert_kept(but_for_fairness(replace(ieee8500, solar=0.0, load=0.25), 20), "voltage: late")
+    assert_kept(but_for_fairness(replace(ieee8500, solar=0.0, load=0.25), 20))
 
 
 def test_the_ieee_8500_spills_nothing_needlessly_in_a_silence(ieee8500):
@@ -48,7 +46,6 @@ def test_the_ieee_8500_spills_nothing_needlessly_in_a_silence(ieee8500):
     assert_kept(summary)
 
 
-@still_broken("a zone spends reserve on a bus that the source holds")
 def test_the_ieee_34_spends_no_reserve_in_vain_at_noon(shared):
     pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
     world = import_feeder(
@@ -56,4 +53,4 @@ def test_the_ieee_34_spends_no_reserve_in_vain_at_noon(shared):
     ).scenario
     noon = [{"at_s": 30.7, "kind": "solar", "to": 1.0}]
     run = play(replace(world, seed=1, solar=0.4, load=0.25), 130, noon, every_ticks=10)
-    assert_kept(run.summary, "voltage: reserve spent in vain", most=29)
+    assert_kept(run.summary)
