@@ -25,7 +25,8 @@ def spilled_pu(reading: Reading, at: Array, push: Array) -> Array:
 class IdleSpill(RowState):
     def __init__(self, settings: Array) -> None:
         count = len(settings)
-        self._arriving_s = _DROOP_S + _LAGS * (settings["lag_s"] + settings["dead_s"])
+        arriving_s = _DROOP_S + _LAGS * (settings["lag_s"] + settings["dead_s"])
+        self._arriving_s = np.where(settings["regulated"], np.inf, arriving_s)  # taps and other phases are no relief
         self.for_s = np.zeros(count, np.float32)  # for how long it has seemed needless, by a swing that it trusts
         self._enough = np.zeros(count, np.float32)  # the push that would do, as it last reckoned
         self._least_pu, self._by_spill_pu, self._unpressed_s = np.zeros((3, count), np.float32)
