@@ -2,7 +2,6 @@
 
 import numpy as np
 import pytest
-from known_faults import assert_mended, still_broken
 from zone_runs import play
 
 from fairvolt.commissioning.commission import commission
@@ -71,13 +70,12 @@ def test_a_hopeless_branch_costs_the_other_nothing(tmp_path):
     assert run[:10].v_pu.max() < 1.06 and run[16:].v_pu.max() < 1.05
 
 
-@still_broken("the push for the hopeless branch keeps the homes out for a moment longer")
 def test_homes_beside_a_hopeless_branch_stay_in_band_as_well_as_on_a_local_curve(tmp_path):
     world = forked(tmp_path, 55, with_batteries=False)
     run, local = play(world), play(world, rule="local")
     assert not run.broken
     ours_s, local_s = run.summary["out_of_band_bus_s"], local.summary["out_of_band_bus_s"]
-    assert_mended(ours_s <= local_s, (ours_s, local_s))
+    assert ours_s <= local_s
 
 
 def test_homes_beside_a_hopeless_pump_are_held_as_well_as_by_a_local_curve(tmp_path):
