@@ -19,6 +19,7 @@ MENDED = {
     "a drift reaches the limit before the plan lands": 310238,
     "a small island falls back too often by bad luck": 400194,
     "a guardian spills for a ward whose link to it is down": 450008,
+    "no trade is made for a low bus that lies far below its neighbors": 450050,
 }
 MENDED_ON_FEEDERS = {"a slow sag outruns the guard of a wide zone": 200138}
 

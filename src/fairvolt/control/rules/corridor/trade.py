@@ -39,7 +39,7 @@ class Trade(RowState):
         needs, plan, timetable = claims.needs, claims.plan, claims.timetable
         held = self.vars[at] = timetable.left(plan, at, TRADE, _FADE_PER_S) * plan.crossed[at]
         strain_pu = needs.reading.strain_pu[at, LOW]
-        unhelped = torn & self._allowed[at] & (needs.reached[at] > _SPENT)
+        unhelped = torn & self._allowed[at] & _is_spent(needs.reached[at], needs.droop.applied[at])
         unhelped &= strain_pu > np.where(held > 0, EDGE_PU, PRESSED_PU)
         unhelped_s = self._unhelped_s[at] = (self._unhelped_s[at] + TICK_S) * unhelped
         if len(rows := which(unhelped_s > np.where((held > 0) | (strain_pu > _DEEP_PU), _STEP_S, _WAIT_S))):
@@ -61,3 +61,8 @@ class Trade(RowState):
             kw[at] = np.maximum(kw[at] - traded * spill_per_vars * limit_kw, -limit_kw)
             kvar[at] += traded * view.reach.kvar[at]
         return kw, kvar
+
+
+def _is_spent(reached: Array, own: Array) -> Array:
+    """A bus that its neighbors do not bear out gets only their headroom, and spends the reserve alone."""
+    return (reached > _SPENT) | ((reached > _SPENT - 1) & (own > _SPENT))
