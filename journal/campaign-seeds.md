@@ -31,9 +31,10 @@ A spill went by shares of 30%, a horizon apart. Now a needless one is planned aw
 
 ## Conflicts and wards
 
-A cap on each side's need closes a false conflict. On 900 seeds with opposed branches it took fairness from 62 to 45 and voltage from 28 to 24, for 0.5% of the naive rate in messages. Harm went from 1 to 2.
-That seed was a guardian that spilled for a ward beyond a cut, as it had without caps, and so a ward's high margin now counts on no other device's help. On 400 seeds with a dead host, that took harm from 3 to 1, and voltage from 16 to 17.
-A fresh seed, 420369, then showed a new harm that is probably the caps': 1.061 pu for 0.6 s after a one-way cut heals. It was not traced.
+[Caps](conflict-ends.md) close a false conflict. One seed with them was a guardian that spilled for a ward beyond a cut, as it had without caps, and so a ward's high margin now counts on no other device's help.
+On 400 seeds with a dead host, that took harm from 3 to 1, and voltage from 16 to 17.
+
+Later causes have files of their own: [spills](spill-outlasts-its-need.md), [drifts](drift-outruns-the-plan.md), [wards](ward-only-seems-gone.md), [low buses in a conflict](margins-in-a-conflict.md) and [small islands](small-island-falls-back.md).
 
 ## Paired counts
 
@@ -50,4 +51,4 @@ Before the caps and the ward's margin, against the rule of 00ae572, under one au
 
 ## Next
 
-In this order: harm through wound-up taps, seed 420369, an island's stale spill, margins that infer the load from one voltage, phases that ring in the reserve (feeder 111063), and then fairness beside own taps and under cuts.
+Splits under cuts, reversals in zones of thousands, and phases that ring in the reserve (feeder 111063).

@@ -28,6 +28,7 @@ OPEN = {
     "a trade stops short of the best dispatch": (311830, ["voltage: conflict"]),
     "no dispatch is sought for two buses of one branch": (400418, ["voltage: conflict", "voltage: not at limit"]),
     "a false conflict under a cut outlasts 30 s": (400442, [UNFAIR]),
+    "in a wide zone, the first caps come too late to close a split": (310438, [UNFAIR]),
     "a margin that is many times a device's own sag overshoots in a conflict": (450015, ["harm: pushed out of band"]),
 }
 OPEN_WITH_DEAD_HOSTS = {

@@ -39,3 +39,13 @@ def test_a_deep_spill_comes_in_time_with_an_overrated_swing():
 
 def test_a_zone_of_500_ends_a_deep_spill_in_time():
     assert_kept(relieved(500, -1.8, 0.07, 10).summary)
+
+
+@still_broken("with its swing overrated twofold, a zone takes a spill for needed that is not")
+def test_a_spill_ends_in_time_with_an_overrated_swing():
+    assert_kept(relieved(150, -1.2, 0.02, 0, swing_error=2).summary, "harm: needless curtailment")
+
+
+@still_broken("with its swing overrated twofold, a wide zone asks for a deep spill too slowly")
+def test_a_deep_spill_comes_in_time_in_a_wide_zone_with_an_overrated_swing():
+    assert_kept(play(needing(-1.4, zone(300, swing_error=2)), 25).summary, "voltage: late")

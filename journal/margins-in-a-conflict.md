@@ -1,0 +1,16 @@
+# Low buses that stay out in a conflict
+
+| how it showed | cause | fix |
+|---|---|---|
+| An unmetered bus stayed 0.001 to 0.005 pu out while its guardian thought it in (seeds 402018, 880043, 452194). | A margin infers the load from the lane's own voltage, which the other branch's sun lifts. The error was 0.005 to 0.018 pu times the margin's term for that voltage. | While the limits cross, a margin allows 0.014 pu times that term. Before, only the caps allowed for it, so no trade began. |
+| A zone of ten swung between 0.91 and 1.12 pu (450015). | Where that term is large, the other side's push passes for load, and the margin ran away to 0.3 pu. | Such a margin may grow by only half while the limits cross. One bus still reaches 1.062 pu after a restart. |
+| The same zone leaned away from its low bus for 15 s. | A bus that had been far out for a moment kept its side's district. | A cap's holder takes the name over. |
+| A trade stopped short of the best dispatch (452198, 2011). | Batteries went on absorbing vars, the high side kept its guard, and the trade took 15 s. | Batteries trade too, the guard goes, and a deep one is quicker. |
+| No trade began (450050). | The low bus lay further below its neighbors than on a hard day, so it was doubted. | Only a jump, or a lead that the wires rule out, counts against a trade. |
+| Homes beside a hopeless branch were out for 0.3 s. | An objection offers 1.4 times its room, against false conflicts. | A side that asks for everything is offered the room alone. |
+
+Tests: `test_causes.py`, `test_conflicts.py` and `test_campaign_seeds.py`.
+
+**Tried and dropped.** To let only a bus that needs nearly the cap name its district did not stop the swings.
+
+**Still open.** Devices between the two buses give up only part of their vars (311830, 400418). The best dispatch has them inject, while one far roof spills. That takes a need for each district.
