@@ -11,6 +11,8 @@
 
 Tests: `test_causes.py`, `test_conflicts.py` and `test_campaign_seeds.py`.
 
+**A fix that broke a seed.** The high side kept no room for as long as the trade took to fade, and hovered out of band (452103). It now does so only while the low side is spent, and the trade ends as that side gets vars to spare.
+
 **Tried and dropped.** To let only a bus that needs nearly the cap name its district did not stop the swings.
 
 **Still open.** Devices between the two buses give up only part of their vars (311830, 400418). The best dispatch has them inject, while one far roof spills. That takes a need for each district.

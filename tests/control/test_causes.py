@@ -86,6 +86,10 @@ def test_an_unmetered_bus_comes_back_from_a_conflict(seed):
     assert_kept(run_seed(seed, DEFAULT_RULE, "brief", wishes=forced("opposed-branches")).summary)
 
 
+def test_a_trade_and_its_narrow_room_end_once_the_low_side_has_vars_to_spare():
+    assert_kept(run_seed(452103, DEFAULT_RULE, "brief", wishes=forced("opposed-branches")).summary)
+
+
 def test_batteries_give_up_their_vars_for_a_spent_low_side():
     assert_kept(run_seed(452198, DEFAULT_RULE, "brief", wishes=forced("opposed-branches")).summary)
 

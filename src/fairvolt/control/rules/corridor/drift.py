@@ -17,6 +17,7 @@ _SLOWEST_PU_PER_S, _QUICKEST_PU_PER_S = 0.0002, 0.0013  # the guard covers a slo
 _SPARE_PU, _LEAST_SPARE_PU = 0.004, 0.0005
 _LET_GO_PU, _RESPONSES = 0.0002, 4.0
 _SPREAD_SHARE = 0.7  # of a crossing, which is reckoned for a slower flood
+_NEAR_PU = 0.02
 _FIRST_KNOT = 2  # its ramp has yet to begin
 
 
@@ -39,7 +40,11 @@ class Drift(RowState):
         for side in range(len(DIRECTION)):
             self._measure(needs, at, side)
             pu_per_s = self._pu_per_s[at, side]
-            if len(lanes := at[able & (pu_per_s > self._slowest_pu_per_s[at]) & (pu_per_s < _QUICKEST_PU_PER_S)]):
+            # While the zone pushes the other way, or far from the limit, it may be a claim that is yet to be heard of.
+            near = (needs.reading.strain_pu[at, side] > _NEAR_PU) & (DIRECTION[side] * needs.reached[at] >= 0)
+            if len(
+                lanes := at[able & near & (pu_per_s > self._slowest_pu_per_s[at]) & (pu_per_s < _QUICKEST_PU_PER_S)]
+            ):
                 self._claim(claims, lanes, side)
 
     def _measure(self, needs: Needs, at: Array, side: int) -> None:

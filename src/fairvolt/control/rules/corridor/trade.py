@@ -37,7 +37,8 @@ class Trade(RowState):
     def step(self, claims: Claims, at: Array, torn: Array) -> None:
         """It is a fading mark, which a low bus raises for as long as its own side cannot bring it in."""
         needs, plan, timetable = claims.needs, claims.plan, claims.timetable
-        held = self.vars[at] = timetable.left(plan, at, TRADE, _FADE_PER_S) * plan.crossed[at]
+        held = timetable.left(plan, at, TRADE, _FADE_PER_S) * plan.crossed[at]
+        self.vars[at] = held * clip(2 * plan.capped_need(at, LOW) - 1, 0, 1)  # no sun goes while the low side has vars
         strain_pu = needs.reading.strain_pu[at, LOW]
         unhelped = torn & self._allowed[at] & _is_spent(needs.reached[at], needs.droop.applied[at])
         unhelped &= strain_pu > np.where(held > 0, EDGE_PU, PRESSED_PU)
