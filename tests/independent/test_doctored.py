@@ -89,7 +89,7 @@ def test_to_hunt_between_two_forced_moves_is_not_forced(record):
         absorbs = s.tick % 40 < 20
         s.q_kvar[:], s.p_kw[:] = s.q_kvar[-1], s.p_kw[-1]
         s.q_kvar[:, column], s.cmd_kvar[:, column] = -0.3 * s.kva[:, column] * absorbs, 0
-        s.v_pu[:, column] = np.where(absorbs, 1.06, 1.0)
+        s.v_pu[:, column] = np.where(np.roll(absorbs, -1), 1.06, 1.0)
 
     assert fallback_after(record, doctor) == {"steady after 20 s"}
 
