@@ -9,3 +9,5 @@
 **Test.** `test_members_send_less_than_the_naive_rate_in_their_worst_second`.
 
 **What failed.** Half that wait, and at most 0.7 s, left 110%.
+
+**Still open.** A small feeder with many regulators has over 20 links and 4 sections a radio, so even one frame of each passes the naive rate. Only delaying a first report would mend that, and voltage comes first.

@@ -1,7 +1,7 @@
 """A silent device among others that are not, and the end of a silence."""
 
 import pytest
-from known_faults import assert_kept
+from known_faults import assert_kept, still_broken
 from zone_runs import device_at, needing, play, turning_mild, zone
 
 
@@ -41,3 +41,15 @@ def test_a_silent_zone_lets_go_of_a_spill_that_a_drift_has_made_needless():
     run = play(world, 85, [{"at_s": 0, "kind": "silence"}, relief])
     assert run[20:25].curtailed_kw.min() > 0 and not run[65:].curtailed_kw.any()
     assert_kept(run.summary)
+
+
+@still_broken("a margin overrates an unmetered bus, so its guardian keeps a small spill")
+def test_a_silent_guardian_spills_nothing_for_a_bus_that_is_just_in_band():
+    run = play(needing(-0.8, zone(40, seed=470125)), 55, [{"at_s": 0, "kind": "silence"}])
+    assert_kept(run.summary, "harm: needless curtailment")
+
+
+@still_broken("slow inverters are still trading a deep spill among themselves after 20 s")
+def test_a_deep_spill_of_slow_inverters_has_settled_in_time():
+    run = play(needing(-1.6, zone(15, seed=470047, lag_s=2.0)), 55, [{"at_s": 0, "kind": "silence"}])
+    assert_kept(run.summary, "fallback: oscillates")

@@ -1,7 +1,7 @@
 """A generated feeder with members for each cause of a breach that has no smaller test."""
 
 import pytest
-from known_faults import assert_kept, still_broken
+from known_faults import assert_kept, assert_mended, still_broken
 
 from fairvolt.control.rules import DEFAULT_RULE
 from fairvolt.launch.campaign.run import run_seed
@@ -16,6 +16,10 @@ OPEN = {
     "one device holds a section that is as wide as the band": (470111, ["fairness: unfair"]),
     "no inverter helps customers whom only a slow regulator sees": (407031, ["voltage: late"]),
     "regulators in series are too slow for a sag to 0.87 pu": (470214, ["voltage: late", "voltage: not at limit"]),
+    "a zone swings in its reserve for customers above every regulator": (
+        470206,
+        ["voltage: out too often", "voltage: not at limit", "fairness: unfair"],
+    ),
 }
 
 
@@ -29,3 +33,10 @@ def test_a_mended_cause_breaks_nothing(cause):
 )
 def test_an_open_cause_breaks_nothing(seed, known):
     assert_kept(run_seed(seed, DEFAULT_RULE, "feeders", "member").summary, *known)
+
+
+@still_broken("one frame for each section of each radio is already more than that")
+def test_a_small_feeder_with_many_members_sends_less_than_the_naive_rate():
+    summary = run_seed(470121, DEFAULT_RULE, "feeders", "member").summary
+    assert_kept(summary)
+    assert_mended(summary["messages_peak_share"] < 1, summary["messages_peak_share"])
