@@ -43,10 +43,9 @@ def test_a_silent_zone_lets_go_of_a_spill_that_a_drift_has_made_needless():
     assert_kept(run.summary)
 
 
-@still_broken("a margin overrates an unmetered bus, so its guardian keeps a small spill")
-def test_a_silent_guardian_spills_nothing_for_a_bus_that_is_just_in_band():
+def test_a_silent_roof_spills_nothing_for_a_bus_that_is_just_in_band():
     run = play(needing(-0.8, zone(40, seed=470125)), 55, [{"at_s": 0, "kind": "silence"}])
-    assert_kept(run.summary, "harm: needless curtailment")
+    assert_kept(run.summary)
 
 
 @still_broken("slow inverters are still trading a deep spill among themselves after 20 s")

@@ -59,9 +59,7 @@ class _Lanes(RowState):
     def __init__(self, ids: Array, lanes: Array, links: Array, shared_by: Array) -> None:
         self.envelope = Envelope(lanes["crossing_s"])
         self.curious, self.unheard_s = np.zeros(len(ids), bool), np.zeros(len(ids), np.float32)
-        self.sending = Sending(
-            ids.astype(np.uint64) << np.uint64(16) | lanes["section"], lanes["repeats"], links, shared_by
-        )
+        self.sending = Sending(ids.astype(np.uint64) << np.uint64(16) | lanes["section"], lanes, links, shared_by)
 
 
 class SwitchLayer:
