@@ -1,5 +1,7 @@
 """Four boxes, of which one is dead or out of reach. The street judges every write and every answer."""
 
+from functools import partial
+
 import pytest
 
 pytest.importorskip("pymodbus", reason="needs fairvolt[sunspec]")
@@ -10,6 +12,8 @@ from drill_witness_schedules import FourBoxSchedule
 from known_faults import assert_mended, still_broken
 
 from fairvolt.control.registry import polls
+from fairvolt.control.registry.recovery import Stage
+from fairvolt.control.registry.transport import MessageType
 
 LIVE = (0, 1, 3)
 
@@ -91,6 +95,43 @@ def test_another_may_die_just_as_the_first_is_heard_again():
     street.run_until(lambda: not street.errands[0], 20)
     street.settle()
     assert_mended(not waited, "it waits for the dead box")
+
+
+def test_a_seal_that_comes_back_on_an_old_disk_vouches_for_nothing():
+    street = settled(4)
+    street.kill(2)
+    street.run(5)
+    old = copy_of(street.disks[1], 1)
+    street.start(2)
+    street.settle()
+    street.run(3)
+    restart(street, 3, "lost")  # with its word that the seal was lifted
+    street.settle()
+    street.run(3)
+    street.disks[3].full.add(3)
+    street.ask(0, "capacity", scale=0.5)
+    for device, disk in enumerate(("lost", old, "kept", "kept")):
+        street.kill(device, disk)
+    street.run(1)
+    street.disks[3].full.clear()
+    for device in street.devices:
+        street.start(device)
+    for store in (street.serving[witness].node.registry.replicas for witness in (1, 3)):
+        store.serve = partial(miss_copies, store.serve)
+    street.run_until(lambda: street.serving[0].node.registry.recovery.stage == Stage.ADOPTING, 20)
+    street.kill(2)
+    street.run(3)
+    street.kill(0, "lost")
+    power_cut(street, LIVE)
+    street.run(20)
+    assert street.status(0)["state"] == "recovering"
+    street.start(2)
+    street.settle()
+
+
+def miss_copies(serve, holder, host, message):
+    if (message.kind, message.device) != (MessageType.STORE, 0):
+        serve(holder, host, message)
 
 
 def test_a_quiet_street_writes_nothing():

@@ -62,6 +62,32 @@ def test_nor_beside_two_such_boxes_of_six():
     lose_a_disk_beside_a_replaced_witness(0, unaware=[4, 5], count=6)
 
 
+@pytest.mark.parametrize(("count", "disk"), [(5, "lost"), (5, "old"), (4, "lost")])
+def test_nor_beside_a_holder_on_an_empty_disk(count, disk):
+    """Box 3 has missed it all: of five it was out of reach, and of four it is dead, and left out."""
+    street = settled(count)
+    old, holders = copy_of(street.disks[0], 0), [1, 4][: count - 3]
+    if count == 4:
+        street.kill(3)
+        street.run(5)
+    street.broken_links = [{1, 3}]
+    street.silent.add(twin := street.replace_box(1))
+    street.run(15)
+    street.broken_links.append({0, 3})
+    street.ask(0, "capacity", scale=0.5)
+    for device in (0, 2, *holders):
+        street.kill(device)
+    street.run(1)
+    restart(street, 0, old if disk == "old" else disk)
+    restart(street, 2, "lost")
+    street.broken_links, street.silent = [], set()
+    forbid_a_whole_rating(street, 20)
+    street.boxes = [box for box in street.boxes if box is not twin]
+    for device in set(street.devices) - set(street.serving):
+        street.start(device)
+    street.settle()
+
+
 def test_an_empty_disk_starts_beside_two_running_neighbors_of_three():
     street = settled(4, engage=True)
     street.kill(3)

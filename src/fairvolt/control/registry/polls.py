@@ -12,7 +12,7 @@ from typing import NamedTuple, Self
 from fairvolt.control.registry.records import VERSIONS_PER_EPOCH
 from fairvolt.control.registry.replication import OwnerContext
 from fairvolt.control.registry.transport import Message, MessageType
-from fairvolt.control.registry.views import View
+from fairvolt.control.registry.views import NO_WITNESS, View
 from fairvolt.control.registry.witnesses import Memory, echo_in, is_from, is_unconfirmed, majority, start_of, view_in
 
 _OLD_DISKS = 1  # among the witnesses that have not caught up, as well as any that are empty and the agent's own
@@ -99,6 +99,10 @@ class _Grant(NamedTuple):
     view: View
 
 
+def _is_up_to_date(grant: _Grant, newest: View) -> bool:
+    return grant.start.caught_up and grant.view.roll == newest.roll  # otherwise it may have been replaced
+
+
 def _knowing(grants: list[_Grant], is_sure: Callable[[_Grant], bool]) -> int:
     """How many, at least, have forgotten nothing."""
     unproven = sum(not (is_sure(grant) or grant.blank) for grant in grants)
@@ -128,8 +132,19 @@ class Poll:
 
     @property
     def view(self) -> View:
-        """The newest."""
-        return max((grant.view for grant in self._valid().values()), default=View())
+        """The newest. It leaves nobody out if `[neighbors]` has since been edited so that nobody can be."""
+        view, witnesses = max((grant.view for grant in self._valid().values()), default=View()), self._witnesses
+        can_stand = witnesses.can_leave_one_out and view.left_out in witnesses.ids
+        return view if can_stand else view._replace(left_out=NO_WITNESS, sealed=False)
+
+    @property
+    def proves_seal(self) -> bool:
+        """A witness that has forgotten nothing holds one. A seal on an old disk may have been lifted long ago."""
+        view, valid = self.view, self._valid()
+        sealed = [grant for witness, grant in valid.items() if witness != view.left_out and grant.view.sealed]
+        may_be_twin = self._may_hide_a_twin()
+        knowing = _knowing(sealed, lambda grant: _is_up_to_date(grant, view) and not may_be_twin)
+        return self._witnesses.can_leave_one_out and knowing > 0
 
     def won(self, tick: int) -> bool:
         """A majority agrees, and it would know of any change or epoch that another majority has stored."""
@@ -139,12 +154,12 @@ class Poll:
         if self.is_complete and len(valid) >= self._majority:
             return len(grants) >= self._majority
 
-        def is_up_to_date(grant: _Grant) -> bool:
-            return grant.start.caught_up and grant.view.roll == view.roll  # otherwise it may have been replaced
+        def is_sure(grant: _Grant) -> bool:
+            if self._witnesses.needs_roll:
+                return grant.start.admitted or _is_up_to_date(grant, view)
+            return grant.start.admitted or (grant.start.caught_up and not self._may_hide_a_twin())
 
-        knowing = _knowing(list(valid.values()), lambda grant: grant.start.admitted or is_up_to_date(grant))
-        sealed = [grant for grant in grants if grant.view.sealed and self._witnesses.can_leave_one_out]
-        knows = self._meets_every_majority(knowing) or _knowing(sealed, is_up_to_date) > 0
+        knows = self._meets_every_majority(_knowing(list(valid.values()), is_sure)) or self.proves_seal
         return len(grants) >= self._majority and knows
 
     def remembers(self, version: int, after_long_freeze: bool) -> bool:
@@ -233,6 +248,10 @@ class Poll:
             for id_, grant in fresh.items()
             if all(grant.asked_tick > met_tick for other, met_tick in strangers.items() if other != id_)
         }
+
+    def _may_hide_a_twin(self) -> bool:
+        """A start has not seen witnesses come and go, and an empty disk may have been the one that knew more."""
+        return self._question.kind == MessageType.CLAIM and any(grant.blank for grant in self._valid().values())
 
     def _silent(self) -> list[int]:
         return sorted(self._witnesses.ids - self._valid().keys() - self.refused.keys())

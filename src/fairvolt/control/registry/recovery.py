@@ -161,7 +161,7 @@ class Recovery:
             and not self._is_misled()
         ):
             poll.admit()
-            self.roll_call.begin(tick, self.epoch, poll.view)
+            self.roll_call.begin(tick, self.epoch, poll)
             newest = max((self._store.newest(device, device), *poll.granted.values()))
             self.stage, self._search = Stage.FETCHING, Search(self._context, newest, urgent=True)
             self._search.record = self._context.stored(newest) if newest else self._table

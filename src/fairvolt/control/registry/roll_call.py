@@ -11,9 +11,9 @@ Each step waits until both others hold the one before. So while either holds a s
 import zlib
 from collections.abc import Callable
 
-from fairvolt.control.registry.polls import Start, Witnesses
+from fairvolt.control.registry.polls import Poll, Start, Witnesses
 from fairvolt.control.registry.replication import OwnerContext
-from fairvolt.control.registry.views import NO_WITNESS, View
+from fairvolt.control.registry.views import NO_WITNESS
 from fairvolt.control.registry.witnesses import majority, view_message
 
 _GAP_TICKS, _EAGER_GAP_TICKS, _EAGER_TICKS = 10, 3, 20
@@ -41,21 +41,18 @@ class RollCall:
         unheard = any(self._tick - _SEALING_TICKS < tick < since_tick for tick in witnesses.heard_ticks.values())
         return witnesses.can_leave_one_out and unheard and not (witnesses.view.sealed and self.is_at_rest)
 
-    def begin(self, tick: int, epoch: int, newest: View) -> None:
-        """With the newest view of those that granted the epoch."""
-        witnesses = self._witnesses
-        if not (witnesses.can_leave_one_out and newest.left_out in witnesses.ids):
-            newest = View(roll=newest.roll)
-        witnesses.view, self._changed_tick = newest._replace(epoch=epoch, number=0), tick
+    def begin(self, tick: int, epoch: int, won: Poll) -> None:
+        """It goes on from the newest view. A seal that may be stale is given again only to those with the record."""
+        newest, self._changed_tick = max(won.view, self._witnesses.view), tick
+        self._witnesses.view = newest._replace(epoch=epoch, number=0, sealed=newest.sealed and won.proves_seal)
         self._may_be_sealed = newest.left_out != NO_WITNESS
 
     def step(self, tick: int, version: int) -> None:
         """`version` is the last that a majority has stored under this epoch, or is about to."""
         self._tick = tick
-        if not self._witnesses.needs_roll:
-            return
-        self._list_newcomers(version)
-        self._announce()
+        if self._witnesses.needs_roll:
+            self._list_newcomers(version)
+            self._announce()
         if self._witnesses.can_leave_one_out:
             self._follow_silence(version)
         self._call()
@@ -124,10 +121,13 @@ class RollCall:
 
     def _lacking(self) -> list[_Key]:
         witnesses = self._witnesses
-        listed = {key: start for key, start in witnesses.starts.items() if self._listed.get(key[0]) is start}
+        if witnesses.needs_roll:
+            due = {key: start for key, start in witnesses.starts.items() if self._listed.get(key[0]) is start}
+        else:  # only to lift a seal from before `[neighbors]` was edited
+            due = {key: start for key, start in witnesses.starts.items() if start.view.left_out != NO_WITNESS}
         return [
             key
-            for key, start in listed.items()
+            for key, start in due.items()
             if start.trusted and start.view != witnesses.view and self._silence(key[0]) <= _GONE_TICKS
         ]
 
