@@ -21,7 +21,10 @@ MENDED = {
     "a guardian spills for a ward whose link to it is down": 450008,
     "no trade is made for a low bus that lies far below its neighbors": 450050,
 }
-MENDED_ON_FEEDERS = {"a slow sag outruns the guard of a wide zone": 200138}
+MENDED_ON_FEEDERS = {
+    "an underrated swing drags the far end out": 405107,
+    "a slow sag outruns the guard of a wide zone": 200138,
+}
 
 UNFAIR, LATE = "fairness: unfair", "voltage: late"
 OPEN = {
@@ -38,7 +41,6 @@ OPEN_WITH_DEAD_HOSTS = {
 OPEN_ON_FEEDERS = {
     "a strong zone gives up its common ratio": (200031, "own", [UNFAIR]),
     "the same, behind a high set-point": (405013, "own", [UNFAIR]),
-    "an underrated swing drags the far end out": (405107, "own", ["harm: pushed out of band"]),
     "a zone beside own taps is unfair just after its start": (405002, "own", [UNFAIR]),
 }
 
