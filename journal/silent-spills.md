@@ -18,4 +18,4 @@ A silent roof spills over 2.5% only once its bus has left the band. On 50 fresh 
 - A curve that retreats at half the pace: it had not settled in time.
 - Starting a push 0.0004 pu sooner before it settles: it spent reserve at 1.0495 pu.
 
-**Still open.** A deep spill of slow inverters can still be moving 20 s after the silence began.
+**Still open.** Under `schedule`, the zone can overshoot when a silence ends (2 of 25 generated silent zones, as before). A deep spill of slow inverters can still be moving 20 s after the silence began.

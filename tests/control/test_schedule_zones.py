@@ -4,8 +4,11 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from known_faults import assert_kept
+from known_faults import assert_kept, still_broken
 from zone_runs import device_at, needing, play, zone
+
+from fairvolt.launch.campaign.run import run_seed
+from fairvolt.launch.campaign.traits import Wishes
 
 SILENCE = [{"at_s": 0, "kind": "silence"}]
 
@@ -38,3 +41,9 @@ def test_a_silent_zone_spills_no_sun_where_vars_hold_the_band(rule):
     run = play(needing(-0.6, zone(30, swing_error=3)), 45, SILENCE, rule)
     assert not run[25:].curtailed_kw.any()
     assert_kept(run.summary)
+
+
+@still_broken("when a silence ends, `schedule` asks the whole zone for what one device was doing alone")
+def test_the_end_of_a_silence_pushes_nobody_out():
+    outcome = run_seed(474015, "schedule", "brief", wishes=Wishes(("silent-zone",), ("big-zone",)))
+    assert_kept(outcome.summary, "harm: pushed out of band")
