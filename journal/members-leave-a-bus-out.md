@@ -18,4 +18,5 @@ Of 160 generated feeders with members (seeds 470000 to 470159), 11 broke a promi
 - One real-time drill of those kills did harm 45 s after the last one (0.939 pu). Its record shows a conflict in one phase that outlived its cause: the low side's need faded first, and the high side's then landed faster than the taps could follow. Seven simulations of the same kills did not repeat it.
 - 470214 sags to 0.87 pu at once. The last regulator takes a step each 5 s, and the one above covers for it only after 12 s.
 - In 470206 the source holds customers above every regulator high, and the zone swings in its reserve for them.
+- 470260, with a biased sensor and a flapping cut, spills 8% for nobody, as it did before. It has not been traced.
 - 470111 is unfair: its section is as wide as the band, and one device holds the high end alone.

@@ -13,6 +13,7 @@ MENDED = {
     "pushes ring while a regulator is cut off": 470123,
 }
 OPEN = {
+    "a zone with a biased sensor and a flapping cut spills needlessly": (470260, ["harm: needless curtailment"]),
     "one device holds a section that is as wide as the band": (470111, ["fairness: unfair"]),
     "no inverter helps customers whom only a slow regulator sees": (407031, ["voltage: late"]),
     "regulators in series are too slow for a sag to 0.87 pu": (470214, ["voltage: late", "voltage: not at limit"]),
