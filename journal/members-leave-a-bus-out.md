@@ -9,6 +9,9 @@ Of 160 generated feeders with members (seeds 470000 to 470159), 11 broke a promi
 | Far customers were dragged to 0.936 pu just after a start (470139). | The regulators held still for 7 s until they were briefed. Devices in band went on following the push while others in their section were out. | A regulator steps for a customer who is out after 2 s. Devices stop following while their section is out. | `test_runs.py`, `test_drag.py` |
 | On the IEEE 8500, with a quarter of the hosts killed every 3 s, buses stayed out for up to 24 s. | Each start took the lease, which restarted the regulator's own delay, and died before it could step. | It takes no lease until it may step. | `test_runs.py` |
 
+**Counts.** On 120 of those seeds, which guided the first three fixes: voltage 4 -> 0, harm 1 -> 0, fairness 6 -> 5.
+On 75 fresh seeds from 470200 the fixes showed no gain: voltage 2 -> 2, harm 1 -> 1, fairness 1 -> 3 (470204 and 470262, not traced), and bus-seconds 2,546 -> 2,506. Runs that passed the naive rate of messages went from 12 to 3.
+
 **Wrong guess.** That the regulators in series were fighting in 407015. They were not: the inverters rang.
 
 **What failed.** Keeping slack on every feeder: beside own regulators it broke voltage and fairness in a weak zone, and it disturbed deep spills in plain zones. It now applies beside members only.
