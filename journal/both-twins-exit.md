@@ -7,4 +7,4 @@ The earlier one needed about that long to gather the refusals that fenced it.
 
 A box that has no doubt of its epoch now waits 5 s longer, and greets its neighbors meanwhile. So a replaced box that runs on exits up to 5 s later. A thawed one is in doubt, and exits as before.
 
-Test: `test_a_box_outwaits_a_replaced_twin_that_has_taken_its_place_on_the_radio`. It feigns being turned away; the race itself was not made again.
+Test: `test_a_box_outwaits_a_replaced_twin_that_has_taken_its_place_on_the_radio`. It feigns being turned away. [The races themselves](earlier-twin-won-the-radio.md) have tests of their own.

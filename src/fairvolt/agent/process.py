@@ -47,7 +47,7 @@ class AgentProcess:
         logging.getLogger("pymodbus").setLevel(logging.CRITICAL)  # the driver logs each problem once
         rule = find_rule(settings.control, data.parent)
         self._settings, self._trace_port, self._steps = settings, trace_port, StepTimes()
-        self._turned_away_ticks = 0
+        self._turned_away_ticks, self._missing = 0, set[int]()
         self._clock_offset_s = time.time() - time.monotonic()
         with ExitStack() as held:
             # The port comes first: a second copy on this box must not touch the first one's data.
@@ -73,29 +73,35 @@ class AgentProcess:
             held.callback(self._api.close)
             self._tracer = held.enter_context(socket.socket(type=socket.SOCK_DGRAM))
             self._held = held.pop_all()
+        self._wake_ticks, self._talk_until_tick = round(settings.wake_s * TICKS_PER_S), present_tick() + _START_TICKS
 
     def serve(self, stop: Stop) -> int:
         band_pu = [round(limit, 4) for limit in self._settings.controller["band_pu"][0].tolist()]
         log("ready", name=self._settings.name, band_pu=band_pu, neighbors=len(self._link.peers), **usage())
         tick, displaced = present_tick(), False
-        talk_until_tick = tick + _START_TICKS
-        wake_ticks = round(self._settings.wake_s * TICKS_PER_S)
         with self._held:
             while not stop.asked and not displaced:
                 if not self._driver.alive:
                     raise CutShort("the thread that talks to the inverter has failed")
-                time.sleep(max((tick + wake_ticks) * TICK_S - time.monotonic(), 0))
-                last = max(tick + wake_ticks, present_tick())
-                for tick in range(last + 1 - wake_ticks, last + 1):
-                    if tick == last:
-                        self._link.deliver(self._endpoint.receive(0))
-                    self._step(tick)
-                    if tick % _GREETING_TICKS == 0:
-                        is_talking = tick < talk_until_tick or self._turned_away_ticks
-                        self._endpoint.greet_all() if is_talking else self._endpoint.greet_silent()
-                        displaced = self._is_displaced()
+                time.sleep(max((tick + self._wake_ticks) * TICK_S - time.monotonic(), 0))
+                tick = max(tick + self._wake_ticks, present_tick())
+                displaced = self._wake(tick)
         log("fenced" if displaced else "stopped", **usage())
         return FENCED_EXIT if displaced else 0
+
+    def _wake(self, last: int) -> bool:
+        """Steps the ticks up to that one. True if a later start has taken over."""
+        displaced = False
+        for tick in range(last + 1 - self._wake_ticks, last + 1):
+            if tick == last:
+                self._link.deliver(self._endpoint.receive(0))
+            self._step(tick)
+            if tick % _GREETING_TICKS == 0:
+                is_talking = tick < self._talk_until_tick or self._turned_away_ticks
+                self._endpoint.greet_all() if is_talking else self._endpoint.greet_silent()
+                self._ask_again()
+                displaced = self._is_displaced()
+        return displaced
 
     def _step(self, tick: int) -> None:
         began_s, node = time.monotonic(), self._node
@@ -110,6 +116,16 @@ class AgentProcess:
         if tick % max(round(self._settings.poll_s * TICKS_PER_S), TICKS_PER_S) == 0:
             log("status", **node.status(self._settings.id))
         self._steps.add(time.monotonic() - began_s)
+
+    def _ask_again(self) -> None:
+        """A neighbor listens to whichever twin called first, so each must hear from it whether it is the later one."""
+        endpoint = self._endpoint
+        for peer in filter(endpoint.displaces_unheard, self._link.peers):
+            if self._link.displaced_at([peer]):  # by now the other has had its say
+                endpoint.take_over_at(peer)
+        missed, self._missing = self._missing, set(endpoint.missing())
+        if missed - self._missing:
+            self._node.registry.check_copies()
 
     def _is_displaced(self) -> bool:
         """Most neighbors have granted an epoch to a later start of this agent, or talk to one."""

@@ -6,10 +6,12 @@ receiver has forgotten its tickets and a restarted sender must use a new one, so
 """
 
 import secrets
+from collections import deque
 from enum import Enum, auto
 
 _WINDOW = 4096  # how far datagrams may be reordered
 _SERIALS_OF_ONE_PROCESS = 2**40  # each starts at a random one of 2**62
+_SENDERS_REMEMBERED = 8
 _WINDOW_MASK = (1 << _WINDOW) - 1
 
 
@@ -26,10 +28,15 @@ class Inbound:
         self._ticket: int | None = None
         self._newest = 0
         self._seen = 0  # bit n: the serial number `_newest - n` has arrived
+        self._senders: deque[int] = deque(maxlen=_SENDERS_REMEMBERED)  # a serial number of each that has held a ticket
 
     def is_from_sender(self, serial: int) -> bool:
         """Whether that serial number is of the process that holds the ticket."""
-        return abs(serial - self._newest) < _SERIALS_OF_ONE_PROCESS
+        return _of_one_process(serial, self._newest)
+
+    def has_heard(self, serial: int) -> bool:
+        """Whether that process holds the ticket, or has held an earlier one."""
+        return any(_of_one_process(serial, known) for known in self._senders)
 
     def judge(self, ticket: int, serial: int, length: int = 1) -> Verdict:
         """Of a train of `length` datagrams from that serial number on, as a whole."""
@@ -37,8 +44,11 @@ class Inbound:
         if ticket == self.offer:
             self._ticket, self.offer = ticket, _new_ticket()
             self._newest, self._seen = last, train
+            if not self.has_heard(serial):
+                self._senders.append(serial)
             return Verdict.OPENED
-        if ticket != self._ticket or serial <= self._newest - _WINDOW:
+        # Twins that call at once are made the same offer, and only the first to use it has it.
+        if ticket != self._ticket or serial <= self._newest - _WINDOW or not self.is_from_sender(serial):
             return Verdict.STALE
         newest = max(last, self._newest)
         seen, train = self._seen << min(newest - self._newest, _WINDOW), train << (newest - last)
@@ -73,6 +83,10 @@ class Outbound:
             return False
         self.ticket, self._ticketed_at = ticket, self._serial
         return True
+
+
+def _of_one_process(serial: int, other: int) -> bool:
+    return abs(serial - other) < _SERIALS_OF_ONE_PROCESS
 
 
 def _new_ticket() -> int:

@@ -89,6 +89,12 @@ class AgentRegistry(Registry):
             self._follow()
         self._saw_twin = is_commanding
 
+    def check_copies(self) -> None:
+        """Afresh. A witness that knows of a later start refuses them."""
+        if owner := self._owners.get(self._device):
+            owner.upkeep.drop_record()
+        self._check_copies(self._device)
+
     def start(self, rows: Array, stored: Iterable[Entry], blank: Array) -> None:
         self._store.start(self._device, stored)
 

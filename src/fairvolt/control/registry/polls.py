@@ -187,6 +187,13 @@ class Poll:
         return len(self._witnesses.ids) - len(self.refused) < self._majority
 
     @property
+    def shows_successor(self) -> bool:
+        """A witness holds a record of a later start, and the rest have had their time. That start may need its ear."""
+        return self._age_ticks >= _SPLIT_TICKS and any(
+            version % VERSIONS_PER_EPOCH for version in self.refused.values()
+        )
+
+    @property
     def is_split(self) -> bool:
         """A majority has answered, some one way and some the other, and the rest stay silent."""
         return bool(self.refused) and self._majority_ticks >= _SPLIT_TICKS

@@ -203,7 +203,7 @@ class Recovery:
         poll = self._poll
         won = poll.won(tick) and poll.has_waited and not self._is_forgotten()
         later = max(poll.refused.values(), default=0)
-        if poll.lost or (poll.is_split and any(version % VERSIONS_PER_EPOCH for version in poll.refused.values())):
+        if poll.lost or poll.shows_successor:
             self.stage = Stage.FENCED
         elif not (won or poll.is_split):
             poll.step(tick)
