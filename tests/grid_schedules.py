@@ -94,7 +94,7 @@ class GridMachine(Machine):
         self.state = InverterState(self.data)
         self.part = Part(scenario, world.placed, [0], world.see_block, self.state.first_tick)
         holders, ids = holders_of(self.part, len(world.disks)), range(len(scenario.devices), FIRST_ID_ELSEWHERE)
-        company = install.Company(voters(list(holders), keepers_of(holders)), (), self.send, given_up=world.given_up)
+        company = install.Company(voters(list(holders), keepers_of(holders)), (), self.send)
         self.site = install.InstallApi(None, "", scenario, world.placed, ids, self.data / "joins.jsonl", (), company)
         self.site._needs_mark = world.marking
         self.part.grow(self.site.poll())
@@ -160,6 +160,7 @@ class Schedule:
     """Each round has one fault of a disk, amid crashes. Then everything must come back as it was acknowledged."""
 
     marking = False  # as if there were other grid processes to answer
+    cut_off = None  # a host that runs, but reaches nobody
     reseeding = False  # with every request; some disk always has the record, so it may have no effect
 
     def __init__(self, seed, folder, others_late=False, hosts=None, hosts_elsewhere=0, stormy=False):
@@ -240,7 +241,7 @@ class Schedule:
                 self._install("second")
             self._settle()
 
-    def restore_from_amid_a_change(self):
+    def restore_from_amid_a_change(self, late_ticks=4 * WAIT_TICKS):
         """The backup of a shared disk has the proposal. One of its two holders is the last to return."""
         with self._started():
             name, device = next(iter(self.devices.items()))
@@ -253,9 +254,10 @@ class Schedule:
             while device["version"] == version:
                 self._step()
             self._cut_power(away=[(host + 1) % len(self.hosts)], restored=(GRID, host), old_records=old_records)
+            self.back_at[(host + 1) % len(self.hosts)] = self.tick + late_ticks
             self._settle()
 
-    def lose_a_second_disk_during_a_recovery(self):
+    def lose_a_second_disk_during_a_recovery(self, cut_after_ticks=0):
         """A host on an empty disk has its epochs but not yet its record. A power cut takes the grid process's data."""
         with self._started():
             name, device = next(iter(self.devices.items()))
@@ -273,11 +275,12 @@ class Schedule:
             self._crash(GRID, 1)
             self._spoil(GRID, "lost", [])
             self.forgetting = True
+            self._wait(cut_after_ticks)
             self._cut_power()
             self._settle()
 
-    def wake_a_replaced_host(self, changing, others_late=False, briefly=False):
-        """It wakes while its successor is down, and the grid process has lost its data."""
+    def wake_a_replaced_host(self, changing, others_late=False, briefly=False, fault="lost", cut_off=False):
+        """It wakes while its successor is down, and the grid process has lost its data. Or it was `cut_off`."""
         with self._started():
             name, device = next(iter(self.devices.items()))
             host = device["host"]
@@ -288,10 +291,12 @@ class Schedule:
             self.back_at[host] = self.tick
             if changing:
                 self.asking[name] = Request("only", device["id"], "capacity", 1.5)
+            self.cut_off = self.replaced if cut_off else None
             self._wait(7) if briefly else self._settle()
+            self.cut_off = None
             for number in (GRID, *self.disks) if others_late else (GRID, host):
                 self._crash(number, 1 if number == GRID else 4 * WAIT_TICKS)
-            self._spoil(GRID, "lost", [])
+            self._spoil(GRID, fault, [])
             self.forgetting, self.machines[host], self.disks[host] = True, self.replaced, disk
             del self.back_at[host]
             self._wait(6 * WAIT_TICKS)
@@ -308,6 +313,96 @@ class Schedule:
             self.machines[0] = self.replaced = frozen
             self._settle()
             return set(frozen.node.fenced.tolist())
+
+    def restart_without(self, dead, restarting=(), frozen=(), fault="crash"):
+        """The `dead` never return. Returns the epochs on each other host, a while after the grid process's start."""
+        with self._started():
+            for host in dead:
+                self._crash(host, 10**6)
+            self._wait(30)
+            self._back_up(GRID)
+            asleep = {host: self.machines.pop(host) for host in frozen}
+            self._wait(30)
+            for number in (GRID, *restarting):
+                self._crash(number, 30)
+            self._spoil(GRID, fault, [])
+            self.forgetting = fault != "crash"
+            self._wait(30)
+            self.machines |= asleep
+            self._wait(3 * WAIT_TICKS)
+            return [self._epochs_in_use(host) for host in self.hosts if host not in dead]
+
+    def _epochs_in_use(self, host):
+        tick = self.machines[GRID].state.tick
+        return {state.get("epoch") for state in self._states_on(host) if self.machines[host].tick > tick - 20} - {None}
+
+    def forget_a_successors_proposal(self):
+        """It ran for a moment, and reached one host. That stays away while the replaced host takes a change."""
+        with self._started():
+            name, device = next(iter(self.devices.items()))
+            host = device["host"]
+            holder, *others = ((host + step) % len(self.hosts) for step in range(1, len(self.hosts)))
+            self._back_up(GRID)
+            self._back_up(host)
+            old, disk = self.machines.pop(host), self.disks[host]
+            asleep = {other: self.machines.pop(other) for other in others}
+            self._spoil(host, "lost", [])
+            self.back_at[host] = self.tick
+            self._propose(name, holder)
+            for number in (GRID, host, holder):
+                self._crash(number, 1 if number == GRID else 10**6)
+            self._spoil(GRID, "lost", [])
+            self.machines |= asleep | {host: old}
+            self.disks[host] = disk
+            self._forget_epochs()
+            del self.back_at[host]
+            self._wait(2 * WAIT_TICKS)
+            self._change_and_cut_power(name)
+
+    def forget_a_first_runs_proposal(self):
+        """Three hosts begin without one, and then without another and a shared disk. The proposal is of epoch 2."""
+        with self._patched():
+            name, device = next(iter(self.devices.items()))
+            host = device["host"]
+            holder, third = (host + 1) % 3, (host + 2) % 3
+            self.back_at[third] = 10**6
+            self._wait(2 * WAIT_TICKS)
+            self._crash(host, 1)
+            self._wait(WAIT_TICKS)
+            self._propose(name, holder)
+            for number in (GRID, host, holder):
+                self._crash(number, 4 * WAIT_TICKS if number == holder else 1)
+            for number in (GRID, host):
+                self._back_up(number)
+                self._spoil(number, "lost", [])
+            self.back_at[third] = self.tick
+            self._forget_epochs()
+            self._settle()
+            self._change_and_cut_power(name)
+
+    def _forget_epochs(self):
+        """So that the run goes on if one is granted again, which other tests look for."""
+        self.forgetting = True
+        for device in self.devices.values():
+            device["start"] = 0, 0
+
+    def _propose(self, name, holder):
+        self.asking[name] = Request("forgotten", self.devices[name]["id"], "capacity", 1.5)
+        for _ in range(2 * WAIT_TICKS):
+            self._step()
+            if self.machines[holder].node.records():
+                break
+        self._wait(2)
+        assert self.machines[holder].node.records()
+        del self.asking[name]
+        self.devices[name]["sent"] = False
+
+    def _change_and_cut_power(self, name):
+        self.asking[name] = Request("cut", self.devices[name]["id"], "capacity", 0.5)
+        self._wait(100)
+        assert not self.asking
+        self._cut_power()
+        self._settle()
 
     def restore_after_starts(self, *absences, has_run=True):
         """A shared disk is backed up. Power cuts follow, each without some hosts. The backup is put in at the last."""
@@ -560,6 +655,9 @@ class Schedule:
         wire, self.wire, outputs = self.wire, [], []
         for machine in self.machines.values():
             machine.sync()
+        if self.cut_off:
+            self.cut_off.step([], None)
+            self.wire.clear()
         grid = self.machines.get(GRID)
         try:
             measured = grid.step([datagram for datagram in wire if datagram.receiver == GRID]) if grid else {}

@@ -2,10 +2,10 @@ import numpy as np
 import pytest
 from grid_schedules import FAULTS, EpochReused, Schedule, WildSchedule
 
+from fairvolt.cluster.grid_process import recollection
 from fairvolt.cluster.grid_process.backing import Backing
 from fairvolt.cluster.grid_process.holders import holders_of
 from fairvolt.cluster.grid_process.part import Part
-from fairvolt.cluster.grid_process.recollection import Recollection
 from fairvolt.scenario.generate import harrowmere
 
 
@@ -101,7 +101,6 @@ def test_nor_does_it_go_on_under_its_old_epochs(tmp_path):
     Schedule(0, tmp_path, hosts=4).wake_a_replaced_host(changing=False)
 
 
-@pytest.mark.xfail(strict=True, raises=EpochReused, reason="its successor has left no trace on any other host")
 def test_nor_if_its_successor_ran_for_under_a_second(tmp_path):
     Schedule(0, tmp_path, hosts=4).wake_a_replaced_host(changing=False, briefly=True)
 
@@ -154,7 +153,7 @@ def test_another_grid_processs_hosts_give_back_what_only_they_hold(fault, tmp_pa
     ("fault", "owner", "name", "stand_in"),
     [
         ("lost", Part, "catch_up", lambda *_: 0),
-        ("lost with a host", Recollection, "_take_copies", lambda *_: None),
+        ("lost with a host", recollection, "choose", lambda own, *_: (own[:0], [])),
         ("old", Backing, "_offer", lambda *_: None),
     ],
 )

@@ -211,7 +211,8 @@ def test_a_name_that_was_called_free_does_not_come_back(site, tmp_path, holder):
 @pytest.mark.parametrize(("given_up", "code"), [((), 503), ([1], 200)])
 def test_an_installed_device_is_found_without_a_majority_once_the_rest_are_given_up(site, tmp_path, given_up, code):
     write_ledger(tmp_path / "joins.jsonl", [plan_join(WORLD, np.zeros(24, int), 24, ROOF).encode()])
-    api = site(company=Company([0, 1], given_up=given_up))
+    api = site(company=Company([0, 1]))
+    api.backing.given_up = set(given_up)
     assert call((LOOPBACK, api.port), "token", f"{INSTALL_PATH}/barn", None, 60)[0] == code
 
 

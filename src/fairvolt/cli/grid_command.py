@@ -14,7 +14,8 @@ def configure(parser: argparse.ArgumentParser) -> None:
         "--give-up",
         type=int,
         nargs="+",
-        default=(),
+        action="extend",
+        default=[],
         metavar="HOST",
         help="wait for nothing from these hosts, by number, although they may hold the only copies of a change",
     )

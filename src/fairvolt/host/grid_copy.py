@@ -28,6 +28,7 @@ FROM_GRID: dict[Kind, np.dtype] = {
 _TELLING_GAP_S = 1.0
 _REPEATING_GAP_S = 0.2
 _ADVICE_LIFE_S = 3.0
+_STANDSTILL_S = 2.0
 _JOINS_AT_ONCE = 100
 _TURN = 0.618  # the golden ratio spreads its multiples most evenly
 
@@ -59,6 +60,7 @@ class GridCopy:
         self._data, self._records, self._send, self._saved = data, records, send, saved
         self._sites: dict[int, _Site] = {}
         self._advice, self._advised_s = "", -math.inf
+        self._awake_s = math.inf
         for grid in grids:
             self.keep_for(grid)
 
@@ -82,12 +84,14 @@ class GridCopy:
 
     def sound(self, grid: int, measured: Array, now_s: float) -> Array:
         """Those of its measurements that may be acted on."""
+        self._notice_standstill(now_s)
         if len(sound := self.shown.sound(measured)) < len(measured):
             self.remind(grid, now_s)
         return sound
 
     def remind(self, grid: int, now_s: float) -> None:
         """Tell a grid process that has just started, or has gone back, what it has shown."""
+        self._notice_standstill(now_s)
         site = self._sites[grid]
         if now_s - site.reminded_s >= _REPEATING_GAP_S:
             site.reminded_s, site.reminders, site.told = now_s, site.reminders + 1, b""
@@ -97,6 +101,8 @@ class GridCopy:
             self._send(grid, Kind.RECALLED, 0, np.roll(rows, round(site.reminders * _TURN * len(rows))))
 
     def tend(self, now_s: float) -> None:
+        """Several times a second."""
+        self._notice_standstill(now_s)
         for grid, site in self._sites.items():
             held = site.ledger.held(site.theirs)
             held["epochs"] = site.epochs_saver.saved
@@ -120,6 +126,11 @@ class GridCopy:
         for site in self._sites.values():
             site.ledger.close()
             site.epochs_saver.close()
+
+    def _notice_standstill(self, now_s: float) -> None:
+        if now_s - self._awake_s > _STANDSTILL_S:
+            self.shown.lapse()
+        self._awake_s = now_s
 
     def _compare(self, grid: int, site: _Site, theirs: np.void) -> None:
         ledger, count, site.theirs = site.ledger, int(theirs["count"]), theirs

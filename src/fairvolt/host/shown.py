@@ -64,7 +64,12 @@ class Shown:
     def recalled(self) -> Array:
         rows = np.zeros(len(self.rows), RECALLED)
         rows[list(SHOWN.names or ())], rows["source"] = self.rows, self._sources
+        rows["source"][self._recovering()] = Source.RECOVERING
         return rows
+
+    def lapse(self) -> None:
+        """The host has stood still for so long that another may have taken its place."""
+        self._sources[:] = Source.STORED
 
     def has_synced(self, record: Record) -> bool:
         saved = self._saver.saved
@@ -77,13 +82,18 @@ class Shown:
 
     def _to_save(self) -> Array:
         """An epoch says that no earlier one has committed a later version. So it waits for the version to be noted."""
-        rows, devices = self.rows.copy(), self.rows["device"]
+        rows = self.rows.copy()
+        rows["epoch"][self._recovering()] = 0
+        return rows
+
+    def _recovering(self) -> list[int]:
+        places = []
         for device, version in list(self._unnoted.items()):
-            if rows["version"][at := devices.searchsorted(np.uint32(device))] < version:
-                rows["epoch"][at] = 0
+            if self.rows["version"][at := int(self.rows["device"].searchsorted(np.uint32(device)))] < version:
+                places.append(at)
             else:
                 del self._unnoted[device]
-        return rows
+        return places
 
     def _places(self, devices: Array) -> Array | slice:
         """Their rows, which are made for those that have none."""

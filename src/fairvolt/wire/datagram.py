@@ -31,15 +31,15 @@ class Kind(IntEnum):
     PACE = 6
     DISPLACED = 8  # in place of an OFFER: another live process has your number
     HOST_MAIL = 9
-    WHERE = 11  # where have you heard these processes? (7 and 10 are spent)
+    WHERE = 11  # where have you heard these processes? (7, 10 and 16 are spent)
     WHERE_HEARD = 12
     UNHEARD = 13
     RECALL = 14  # what have your inverters shown you?
     RECALLED = 15
-    LEDGER_HELD = 16
     LEDGER_PIECES = 17
     NAME = 18  # has one of your installations this name?
     AWAITED = 19  # some of your devices wait for these hosts
+    LEDGER_HELD = 20
 
 
 class Datagram(NamedTuple):

@@ -16,7 +16,7 @@ from fairvolt.errors import InputError, require_format
 from fairvolt.saving import Saver, log_failure, set_aside, write_whole
 from fairvolt.units import Array
 
-FORMAT = 1
+FORMAT = 2  # 1 had no marks
 MARK = b'{"start":'  # begins a line that is no installation
 _PIECE_BYTES = 256
 HELD = np.dtype(
@@ -165,5 +165,5 @@ def read_ledger(path: Path) -> list[bytes]:
     if not sound:
         set_aside(path, "its checksum is wrong")
         return []
-    require_format(path, found, FORMAT)
+    require_format(path, found, 1, FORMAT)
     return lines

@@ -17,11 +17,12 @@ class Source(IntEnum):
     SEEN = 1  # in a measurement, since the host started
     STORED = 2  # in an earlier one, by the host's disk
     COPY = 3  # the newest record that the host holds of any device. It may have been only proposed
+    RECOVERING = 4  # as SEEN, but the measurement named a later version, whose record the host has yet to find
 
 
 def advice(awaited: Sequence[int]) -> str:
     numbers = " ".join(map(str, awaited))
     return (
         f"the grid process has started, and waits for what these hosts keep for it: {numbers}. "
-        f"Start them, with room on their disks, or start `fairvolt grid` again with `--give-up {numbers}`"
+        f"Start them, with room on their disks, or start `fairvolt grid` again, adding `--give-up {numbers}`"
     )

@@ -6,7 +6,7 @@ The same words carry its reservation of epochs.
 """
 
 import threading
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Sequence
 from typing import NoReturn
 
 import numpy as np
@@ -28,12 +28,13 @@ def voters(hosts: Sequence[int], keepers: Sequence[int]) -> list[int]:
 class Backing:
     """For the simulator's loop, but any thread may read it and wait."""
 
-    def __init__(self, ledger: Ledger, hosts: Sequence[int], send: Send, given_up: Collection[int] = ()) -> None:
-        """Any host may keep a copy, but only those of `hosts` count. Nothing waits for those that are `given_up`."""
+    def __init__(self, ledger: Ledger, hosts: Sequence[int], send: Send) -> None:
+        """Any host may keep a copy, but only those of `hosts` count."""
+        self.given_up: set[int] = set()  # nothing waits for these
         self.reservation = Reservation()
         self.in_force = len(ledger)  # how many of its lines the simulator runs
         self.settled = not hosts
-        self._ledger, self._hosts, self._send, self._given_up = ledger, set(hosts), send, given_up
+        self._ledger, self._hosts, self._send = ledger, set(hosts), send
         self._majority = min(len(hosts) // 2 + 1, len(hosts))
         self._held: dict[int, np.void] = {}
         self._offered = ledger.synced
@@ -86,7 +87,7 @@ class Backing:
     @property
     def known(self) -> int:
         """How many may be looked up. Once hosts are given up, no majority may be left to show more."""
-        return self.in_force if self._given_up else self.safe
+        return self.in_force if self.given_up - self._held.keys() else self.safe
 
     @property
     def _votes(self) -> list[np.void]:
@@ -99,7 +100,7 @@ class Backing:
         if len(agreeing) < self._majority:
             return False
         differing = {host for host, held in self._held.items() if self._ledger.differs_from(held)}
-        unknown = self._hosts.difference(agreeing, differing, self._given_up)
+        unknown = self._hosts.difference(agreeing, differing, self.given_up)
         return not unknown or len(unknown) + 1 < self._majority
 
     @property

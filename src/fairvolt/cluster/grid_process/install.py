@@ -4,7 +4,7 @@ import math
 import secrets
 import threading
 from bisect import bisect_right
-from collections.abc import Callable, Collection, Container, Sequence
+from collections.abc import Callable, Container, Sequence
 from dataclasses import dataclass
 from http import HTTPStatus
 from pathlib import Path
@@ -109,7 +109,6 @@ class Company:
     grids: Sequence[int] = ()
     send: Send = lambda *_: None
     wake: Callable[[], None] = lambda: None  # has the simulator's loop call `tend` soon
-    given_up: Collection[int] = ()  # hosts whose data nothing waits for
 
 
 class InstallApi:
@@ -137,7 +136,7 @@ class InstallApi:
         self._planned_here: set[bytes] = set()
         self._planning, self._reading = threading.RLock(), threading.Lock()  # the loop never waits for the first
         self._ledger = Ledger(log, company.wake if company.hosts else lambda: self.backing.tend())
-        self.backing = Backing(self._ledger, company.hosts, company.send, company.given_up)
+        self.backing = Backing(self._ledger, company.hosts, company.send)
         self._needs_mark = bool(company.grids)
         self.names = Names(company.grids, self._verdict, company.send, company.wake)
         self._server = JsonServer(address, token, self._route)

@@ -1,5 +1,6 @@
 """Steps a part of the grid so that no restart takes back a tick, an epoch or a version that a host has seen."""
 
+import sys
 from collections.abc import Collection, Iterator, Mapping
 from functools import partial
 from pathlib import Path
@@ -8,6 +9,7 @@ import numpy as np
 
 from fairvolt.cluster.grid_process.backing import Backing, Send
 from fairvolt.cluster.grid_process.holders import Holders
+from fairvolt.cluster.grid_process.own_data import OwnData
 from fairvolt.cluster.grid_process.part import Part
 from fairvolt.cluster.grid_process.recollection import Recollection, first_tick_after, whole_second_from
 from fairvolt.grid import nameplates
@@ -15,7 +17,7 @@ from fairvolt.logs import log
 from fairvolt.saving import Saver, log_failure
 from fairvolt.units import TICKS_PER_S, Array
 
-_HAS_LEDGER = "has_ledger"  # in the saved memory
+_HAS_LEDGER, _CAUGHT_UP_TICK = "has_ledger", "caught_up_tick"  # in the saved memory
 
 
 class InverterState:
@@ -40,18 +42,22 @@ class InverterState:
     ) -> None:
         """The part begins at `first_tick`, and has its installed devices."""
         self._part = part
-        if self.found:
-            part.restore(self.found)
+        own = OwnData(0, 0, sys.maxsize, recorded_ticks)
+        if found := self.found:
+            part.restore(found)
+            epoch = int(found.nameplates["epoch"].max(initial=0))
+            own = OwnData(found.tick, epoch, int(found.memory.get(_CAUGHT_UP_TICK, 0)), recorded_ticks)
         part.wait_for_disk()
         self._skip_to(whole_second_from(recorded_ticks))
-        self.recollection = Recollection(part, backing, send, holders, given_up)
+        self.recollection = Recollection(part, backing, send, holders, own, given_up)
         self._offered = part.urgent_state
         self._taken = part.state(self.tick - 1)
         self._saver = Saver(partial(nameplates.save, self._path), self._taken, log_failure)
 
     def catch_up(self, added: Mapping[int, bool]) -> None:
         """Between any two ticks, and before the first. It may skip some. See `Recollection.catch_up`."""
-        reached_tick = self.recollection.catch_up(added)
+        self.recollection.catch_up(added)
+        reached_tick = self.recollection.reached_tick
         self._skip_to(reached_tick - reached_tick % TICKS_PER_S)
         self.recollection.ask()
 
@@ -81,5 +87,6 @@ class InverterState:
     def _save(self) -> None:
         state, self._offered = self._part.state(self.tick - 1), self._part.urgent_state
         state.memory[_HAS_LEDGER] = np.array(True)
+        state.memory[_CAUGHT_UP_TICK] = np.array(self.recollection.reached_tick)
         self._saver.offer(state)
         self._unsaved = False

@@ -126,7 +126,7 @@ class GridProcess:
         ids = range(int(scenario.devices.id[-1]) + 1 + index, _END_OF_IDS, self._plan["grids"])
         self._keepers = keepers_of(holders := holders_of(part, self._plan["hosts"]))
         send = self._endpoint.send
-        company = Company(voters(hosts, self._keepers), self._others, send, self._endpoint.wake, given_up)
+        company = Company(voters(hosts, self._keepers), self._others, send, self._endpoint.wake)
         with listening(address):
             self._site = InstallApi(
                 address, folder.token(), own, part.hosts_of(own), ids, data / layout.JOINS, placement, company

@@ -13,6 +13,7 @@ import numpy as np
 from fairvolt.cluster.grid_process.backing import Backing, Send
 from fairvolt.cluster.grid_process.copies import choose, later_copies
 from fairvolt.cluster.grid_process.holders import Holders, keepers_of
+from fairvolt.cluster.grid_process.own_data import OwnData
 from fairvolt.cluster.grid_process.part import Part
 from fairvolt.control.registry.placement import OTHER_COPIES
 from fairvolt.grid.nameplates import Saved
@@ -26,6 +27,7 @@ from fairvolt.wire.recall import AWAITED, RECALL, RECALLED, Source, advice
 _AT_ONCE, _NEXT_TICK, _UNDECIDED = -1, 2**62, 2**62 + 1
 _MOST_NAMED = 100
 _MOST_MISSED_TICKS = TICKS_PER_S  # a host that was away for longer may have been replaced
+_GRACE_TICKS = TICKS_PER_S  # for a host that is given up, but is there all the same
 
 
 def whole_second_from(tick: int) -> int:
@@ -37,18 +39,23 @@ def first_tick_after(found: Saved | None) -> int:
 
 
 class Recollection:
-    def __init__(self, part: Part, backing: Backing, send: Send, holders: Holders, given_up: Collection[int]) -> None:
-        """Nothing waits for the hosts that are `given_up`."""
+    def __init__(
+        self, part: Part, backing: Backing, send: Send, holders: Holders, own: OwnData, given_up: Collection[int]
+    ) -> None:
+        """Nothing waits for more than a moment for the hosts that are `given_up`."""
+        self.reached_tick = 0  # the latest that a host has seen
         self._part, self._backing, self._send, self._reservation = part, backing, send, backing.reservation
-        self._holders = {host: others.difference(given_up) for host, others in holders.items()}
-        self._given_up = given_up
+        self._holders, self._own = holders, own
+        self._to_give_up, self._given_up = set(given_up), set[int]()
+        self._has_begun = self._is_due = False
         self._lacking = {*holders, *keepers_of(holders)}  # have yet to tell all
         self._other_copies = min(OTHER_COPIES, len(self._lacking) - 1)
         self._rows: dict[int, Array] = {}  # by host: the latest for each device and source
         self._whole: set[int] = set()
         self._news: set[int] = set()
         self._new: list[int] = []
-        self._reached_tick = self._ticks = 0
+        self._seen_tick = 0  # the latest of a host that has run on
+        self._earlier = self._ticks = 0
         self._logged: set[int] = set()
         # For each device of the part.
         self._ids = part.ids
@@ -68,6 +75,8 @@ class Recollection:
 
         What came from copies is saved first. After another crash, a host that had seen a measurement would be believed.
         """
+        self._is_due |= not self._has_begun
+        self._has_begun = True
         self._reservation.stay_ahead_of(int(measured["epoch"].max()))
         self._since_tick[self._since_tick == _NEXT_TICK] = tick
         self._epochs = measured["epoch"]
@@ -80,6 +89,9 @@ class Recollection:
         for host in self._reservation.behind:
             self._backing.tell(host)
         self._ticks += 1
+        if self._ticks == _GRACE_TICKS:
+            self._given_up = self._backing.given_up = self._to_give_up
+            self._is_due = True
         if self._ticks % TICKS_PER_S == 0:
             self._say_who_is_awaited()
 
@@ -93,32 +105,33 @@ class Recollection:
         if len(rows) >= datagram.total_rows:
             self._whole.add(host)
 
-    def catch_up(self, added: Mapping[int, bool]) -> int:
-        """Once a tick. Returns the latest tick that a host has seen.
-
-        `added` has the ids that the part has just gained, and whether each is new to all earlier starts too.
-        """
+    def catch_up(self, added: Mapping[int, bool]) -> None:
+        """Once a tick. `added` has the ids that the part has just gained, and whether no earlier start had each."""
         if grown := bool(added):
             self._grow()
             self._new += [id_ for id_, is_new in added.items() if is_new]
         for host in self._rows.keys() if grown else self._news:
-            self._take(self._rows[host][self._rows[host]["source"] != Source.COPY])
+            self._take_shown(self._rows[host])
         self._news = set()
+        if self._reservation.earlier > self._earlier:  # a late host knows of a run that all the others have forgotten
+            self._earlier = self._reservation.earlier
+            self._skip_reserved(np.flatnonzero(self._since_tick != _UNDECIDED))
         told = {host for host in self._lacking & self._whole if self._backing.has_all_of(host)}
         self._lacking -= told
-        if told or grown:
+        is_due, self._is_due = self._is_due or grown, False
+        if told or is_due:
             self._decide()
-        if self._reservation.has_news or grown:
+        if self._reservation.has_news or is_due:
             self._reservation.has_news = False
             for host, rows in self._part.host_rows.items():
-                self._reserve(rows, self._reservation.safe_for(host, self._holders[host]))
-        return self._reached_tick
+                for holders in (self._holders[host], self._holders[host] - self._given_up):
+                    self._reserve(rows, self._reservation.safe_for(host, holders))
 
     def _say_who_is_awaited(self) -> None:
         waiting, all_awaited = (self._since_tick == _UNDECIDED) | (self._epochs >= self._reserved), set[int]()
         behind = set(self._reservation.behind)
         for host in self._holders.keys() - self._lacking if waiting.any() else ():
-            holders = self._holders[host]
+            holders = self._holders[host] - self._given_up
             awaited = holders & self._lacking or holders & behind
             if awaited and waiting[self._part.host_rows[host]].any():
                 self._send(host, Kind.AWAITED, 0, np.array(sorted(awaited)[:_MOST_NAMED], AWAITED))
@@ -128,9 +141,17 @@ class Recollection:
             log("waiting_for_hosts", level=level, advice=advice(sorted(all_awaited)[:_MOST_NAMED]))
         self._logged = all_awaited
 
+    def _take_shown(self, rows: Array) -> None:
+        """An epoch says that no earlier one has committed a later version, which a recovering host cannot say."""
+        rows = rows[rows["source"] != Source.COPY]
+        rows["epoch"][rows["source"] == Source.RECOVERING] = 0
+        seen = rows[(rows["source"] == Source.SEEN) & np.isin(rows["device"], self._ids)]
+        self._seen_tick = max(self._seen_tick, int(seen["tick"].max(initial=0)))
+        self._take(rows)
+
     def _take(self, rows: Array) -> None:
         commits = self._part.commits
-        self._reached_tick = max(self._reached_tick, self._part.catch_up(rows))
+        self.reached_tick = max(self.reached_tick, self._part.catch_up(rows))
         if self._part.commits > commits:
             log("caught_up", level="warning", devices=self._part.commits - commits)
 
@@ -147,44 +168,72 @@ class Recollection:
     def _reserve(self, rows: Array, epoch: Array | int) -> None:
         self._reserved[rows] = np.maximum(self._reserved[rows], epoch)
 
+    def _waited_for(self, host: int) -> set[int]:
+        return self._holders[host] - (self._given_up & self._lacking)
+
     def _decide(self) -> None:
-        silent = {host: len(self._holders[host] & self._lacking) for host in self._holders.keys() - self._lacking}
-        for host in silent if self._new else ():
+        hosts = [host for host in self._holders.keys() - self._lacking if len(self._undecided(host))]
+        for host in hosts if self._new else ():
             self._since_tick[(rows := self._undecided(host))[np.isin(self._ids[rows], self._new)]] = _AT_ONCE
+        silent = {host: len(self._waited_for(host) & self._lacking) for host in hosts}
         # Otherwise the silent ones may have all copies of a change.
-        ready = [host for host in silent if silent[host] < max(self._other_copies, 1) and len(self._undecided(host))]
+        heard = {
+            host
+            for host in hosts
+            if silent[host] < max(self._other_copies, 1) or self._reservation.is_first(self._holders[host])
+        }
+        hosts = [host for host in hosts if host in heard or self._has_begun]
         plates = self._part.state(0).nameplates
-        copies = {host: rows[rows["source"] == Source.COPY] for host, rows in self._rows.items()} if ready else {}
-        later = later_copies(copies, plates)
-        for host in ready:
+        later = later_copies({host: self._from(host, Source.COPY) for host in self._rows} if hosts else {}, plates)
+        # Then no reservation was made behind the back of the host that confirms it.
+        is_current = self._has_begun and self._own.epoch < self._reservation.earlier
+        is_current = is_current and self._own.is_confirmed_by(self._seen_tick, self.reached_tick)
+        renewed, taken = [np.zeros(0, int)], [np.zeros(0, RECALLED)]
+        for host in hosts:
             ids = self._ids[self._undecided(host)]
             held = {holder: rows[np.isin(rows["device"], ids)] for holder, rows in later.items()}
-            self._believe(host, np.concatenate([np.zeros(0, RECALLED), *held.values()]))
-            if len(rows := self._undecided(host)) and silent[host] <= self._reservation.most_silent(
-                self._holders[host]
-            ):
-                self._take_copies(host, rows, held, silent[host], plates["start"][rows])
+            renewed.append(self._believe(host, np.concatenate([taken[0], *held.values()]), host in heard))
+            knows_epochs = is_current or silent[host] <= self._reservation.most_silent(self._waited_for(host))
+            if host in heard and knows_epochs and len(rows := self._undecided(host)):
+                taken.append(self._choose_copies(host, rows, held, min(silent[host], 1)))
+                renewed.append(rows[self._since_tick[rows] != _UNDECIDED])
+        self._skip_reserved(np.concatenate(renewed))
+        self._take(np.concatenate(taken))
         self._reservation.stay_ahead_of(int(self._part.state(0).nameplates["epoch"].max()))
 
-    def _believe(self, host: int, later: Array) -> None:
-        """What it has seen since its own start. The epoch after that was reserved then."""
-        rows, seen = self._undecided(host), self._rows[host][self._rows[host]["source"] == Source.SEEN]
+    def _from(self, host: int, source: Source) -> Array:
+        return self._rows[host][self._rows[host]["source"] == source]
+
+    def _believe(self, host: int, later: Array, has_heard_holders: bool) -> Array:
+        """What it has seen since its own start. Returns the rows of which a successor may have spent epochs.
+
+        With data from the end of the last run, this process would know of a successor, so it needs no holders.
+        """
+        rows, seen = self._undecided(host), self._from(host, Source.SEEN)
         _, ours, theirs = np.intersect1d(self._ids[rows], seen["device"], return_indices=True)
         rows, seen = rows[ours], seen[theirs]
-        later = later[np.isin(later["device"], seen["device"])]
+        later, tick = later[np.isin(later["device"], seen["device"])], int(seen["tick"].max(initial=0))
         has_successor = (later["epoch"] > seen["epoch"][seen["device"].searchsorted(later["device"])]).any()
-        if not has_successor and seen["tick"].max(initial=0) + _MOST_MISSED_TICKS >= self._reached_tick:
-            self._since_tick[rows] = _AT_ONCE
-            self._reserve(rows, seen["epoch"] + 1)
+        is_confirmed = self._own.is_confirmed_by(tick, self.reached_tick)
+        if has_successor or tick + _MOST_MISSED_TICKS < self.reached_tick or not (is_confirmed or has_heard_holders):
+            return rows[:0]
+        self._since_tick[rows] = _AT_ONCE
+        self._reserve(rows, seen["epoch"] + 1)  # as it was when it saw that one
+        return rows[:0] if is_confirmed else rows
 
-    def _take_copies(self, host: int, rows: Array, later: dict[int, Array], silent: int, starts: Array) -> None:
-        """The skipped epochs go to the latest of the known `starts`. If that is still running, it asks for the next."""
-        spent = np.zeros(len(rows), RECALLED)
-        spent["device"], spent["epoch"], spent["start"] = (ids := self._ids[rows]), self._reservation.earlier, starts
+    def _choose_copies(self, host: int, rows: Array, later: dict[int, Array], silent: int) -> Array:
+        ids = self._ids[rows]
         held = {holder: copies[np.isin(copies["device"], ids)] for holder, copies in later.items()}
-        own = held.pop(host, spent[:0])
+        own = held.pop(host, np.zeros(0, RECALLED))
         taken, unsure = choose(own, list(held.values()), self._other_copies, silent)
-        is_sure = ~np.isin(ids, unsure)
-        self._part.catch_up(spent[is_sure])
-        self._take(taken)
+        is_sure, recovering = ~np.isin(ids, unsure), self._from(host, Source.RECOVERING)
+        self._part.catch_up(recovering[np.isin(recovering["device"], ids[is_sure])])
         self._since_tick[rows[is_sure]] = np.where(np.isin(ids[is_sure], taken["device"]), _NEXT_TICK, _AT_ONCE)
+        return taken
+
+    def _skip_reserved(self, rows: Array) -> None:
+        """The skipped epochs go to the latest known start. If that is still running, it asks for the next."""
+        spent = np.zeros(len(rows), RECALLED)
+        spent["device"], spent["epoch"] = self._ids[rows], self._reservation.earlier
+        spent["start"] = self._part.state(0).nameplates["start"][rows]
+        self._part.catch_up(spent)

@@ -33,7 +33,12 @@ class Reservation:
 
     def safe_for(self, host: int, holders: Collection[int]) -> int:
         synced = (self._synced.get(holder, 0) for holder in holders or [host])
-        return heapq.nlargest(_copies_on(holders), synced)[-1]
+        copies = _copies_on(holders) if self.earlier else max(_copies_on(holders), (len(holders) + 1) // 2)
+        return heapq.nlargest(copies, synced)[-1]
+
+    def is_first(self, holders: Collection[int]) -> bool:
+        """A host's first reservation needs half of its holders. So it has never run if a majority knows of none."""
+        return not self.earlier and 2 * len(self._synced.keys() & holders) > len(holders)
 
     def most_silent(self, holders: Collection[int]) -> int:
         """How many of them could not hide an earlier reservation. A cluster in which none is known may begin."""

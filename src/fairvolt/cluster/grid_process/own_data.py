@@ -1,0 +1,20 @@
+"""Whether a grid process's own data is from the end of its last run. Only a host that has run on can confirm that."""
+
+from dataclasses import dataclass
+
+from fairvolt.units import TICKS_PER_S
+
+_MOST_APART_TICKS = 5 * TICKS_PER_S  # it is saved each second, on a disk that may be slow
+
+
+@dataclass(frozen=True)
+class OwnData:
+    tick: int
+    epoch: int  # the highest
+    caught_up_tick: int  # what it holds up to here, it may only have been told by hosts
+    recorded_ticks: int
+
+    def is_confirmed_by(self, seen_tick: int, reached_tick: int) -> bool:
+        """By a host that ran on, and whose last measurement was that. Some host has seen `reached_tick`."""
+        end_tick = max(self.tick, self.recorded_ticks, reached_tick)
+        return seen_tick > self.caught_up_tick and end_tick - min(self.tick, seen_tick) <= _MOST_APART_TICKS

@@ -1,0 +1,60 @@
+"""What a grid process that has started waits for, and what it must not take from a run that it has forgotten."""
+
+import pytest
+from grid_schedules import ChangeLost, Schedule
+
+
+@pytest.mark.parametrize(("hosts", "dead"), [(2, [1]), (3, [1, 2]), (4, [0, 2]), (7, [1, 2, 5])])
+def test_hosts_that_ran_on_keep_their_epochs_through_a_restart_whoever_is_dead(hosts, dead, tmp_path):
+    assert Schedule(0, tmp_path, hosts=hosts).restart_without(dead) == [{1}] * (hosts - len(dead))
+
+
+def test_they_wait_if_its_data_is_lost_too(tmp_path):
+    assert Schedule(0, tmp_path, hosts=4).restart_without([0, 2], fault="lost") == [set(), set()]
+
+
+def test_two_of_three_go_on_if_it_is(tmp_path):
+    assert Schedule(0, tmp_path, hosts=3).restart_without([2], fault="lost") == [{101}, {101}]
+
+
+@pytest.mark.parametrize("how", ["restarting", "frozen"])
+def test_one_of_three_that_was_away_goes_on_beside_one_that_ran_on(how, tmp_path):
+    assert Schedule(0, tmp_path, hosts=3).restart_without([2], **{how: [0]}) == [{101}, {1}]
+
+
+@pytest.mark.parametrize(("hosts", "missing"), [(6, {1, 4}), (7, {0, 1})])
+def test_a_new_cluster_begins_with_a_majority_of_each_hosts_holders(hosts, missing, tmp_path):
+    assert Schedule(0, tmp_path, hosts=hosts).cut_power_without(missing)[0] == {1}
+
+
+def test_a_host_that_is_given_up_but_answers_takes_part_in_a_start(tmp_path):
+    schedule = Schedule(0, tmp_path, hosts=3)
+    schedule.given_up = [2]
+    assert schedule.cut_power_without({1})[0] == {1}
+
+
+def test_its_copy_of_a_change_counts_although_it_answers_last(tmp_path):
+    schedule = Schedule(0, tmp_path, hosts=3)
+    schedule.given_up = [(schedule.placed[0] + 1) % 3]
+    schedule.restore_from_amid_a_change(late_ticks=4)
+
+
+def test_a_forgotten_successors_proposal_undoes_no_later_change(tmp_path):
+    Schedule(0, tmp_path, hosts=4).forget_a_successors_proposal()
+
+
+def test_nor_does_that_of_a_forgotten_first_run(tmp_path):
+    Schedule(0, tmp_path, hosts=3).forget_a_first_runs_proposal()
+
+
+def test_a_recovering_host_does_not_make_empty_data_pass_off_the_change_as_given_up(tmp_path):
+    Schedule(0, tmp_path, hosts=3).lose_a_second_disk_during_a_recovery(cut_after_ticks=20)
+
+
+def test_a_backup_from_the_moment_at_which_a_host_froze_does_not_vouch_for_it(tmp_path):
+    Schedule(0, tmp_path, hosts=4).wake_a_replaced_host(changing=True, others_late=True, fault="old")
+
+
+@pytest.mark.xfail(strict=True, raises=ChangeLost, reason="it looks like a mere restart beside dead hosts")
+def test_nor_does_one_from_the_moment_at_which_it_was_cut_off(tmp_path):
+    Schedule(0, tmp_path, hosts=4).wake_a_replaced_host(changing=True, others_late=True, fault="old", cut_off=True)
