@@ -8,8 +8,8 @@
 
 A host that was only frozen must not take that for a successor, and exit. So skipped epochs keep the random number of the latest known start, and a controller that sees its own number asks for the next epoch.
 
-**Cost.** After any start of a grid process, two silent holders hold up a host, even one that ran on.
+A successor that ran for a moment leaves nothing on any other disk. So a host that is believed keeps its epochs only if it [confirms the grid process's own data](hosts-wait-for-dead-holders.md), which would know of a successor.
 
-**Not mended.** A successor that ran for under a second and changed nothing has left nothing on any other disk, so it cannot be told from none. The old host keeps its epoch, and the next one is granted a second time. The only cure is to believe no host: every restart of a grid process would renew all epochs, which inverters are promised to keep.
+**Wrong guess.** That the only cure for the brief successor was to renew all epochs at every restart.
 
 **Tests.** `test_a_replaced_host_that_wakes_does_not_undo_its_successors_change` and the three after it, in `tests/cluster/test_grid_schedules.py`.
