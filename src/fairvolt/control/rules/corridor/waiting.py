@@ -24,7 +24,7 @@ class Waiting(RowState):
         settings, count = lanes.settings, len(lanes.settings)
         self.behind_own_taps = settings["behind_regulator"] & ~settings["has_members"]
         self._can_wait = self.behind_own_taps & can_wait(settings)
-        self._allowed_s = _ALLOWED_S - 2 * response_s(settings)
+        self._allowed_s = np.maximum(_ALLOWED_S - 2 * response_s(settings), _ALLOWED_S / 2)
         self._age_s, self.out_lately_s = np.zeros((2, count), np.float32)
         self.since_s = np.full(count, np.inf, np.float32)  # since it last could wait
 
