@@ -1,26 +1,26 @@
-# Spilling first at full load
+# Spilling first at full load, and at night
 
-**How it showed.** The IEEE 8500 with its own regulators, in steady full sun at full load, kept the voltage promise with vars alone. Since it spills first, a customer is out for over 10 s in one minute.
+**How it showed.** The IEEE 8500 with its own regulators had kept the voltage promise with vars, at full load and on a light night. Once it spilled first, a customer was out for over 10 s in a minute at full load, and two stayed at 1.051 pu all night.
 
-**Cause.** Such a zone acts only at the limit, and the regulators tap up as it spills, so customers go out again and again.
+**Cause.** Only devices at the very limit acted, so each tap put customers out again. At night a roof has nothing to spill, and its neighbors did not help.
 
-| one seed each | bus-seconds out in 110 s | sun curtailed | highest after a crash at 110 s |
+**Fix.** A device that spills first keeps 0.002 pu of room while it hears its zone, and twice that in the dark. A dark roof gives vars at once, and may ask its zone for as many as move the far end by 0.02 pu.
+`test_the_ieee_8500_holds_the_band_in_full_sun_at_full_load` and `test_the_ieee_8500_holds_the_band_on_a_light_night` show it.
+
+| one seed each, before and after | bus-seconds out | sun curtailed | worst crash, pu over no control |
 |---|---|---|---|
-| no control | not counted | 0 | 1.063 |
-| vars | 258 | 0 | 1.121 |
-| spilling first | 3,031 | 10% | 1.065 |
+| full load | 3,031; 1,350 | 10%; 12% | 0.009; 0.009 |
+| light night | 970; 288 | | 0.001; 0.008 |
+| mild sun | 432; 200 | 5%; 7% | 0.001; 0.001 |
+| noon | 26,400; 15,800 | 55%; 56% | 0.009; 0.008 |
 
-In mild sun (45%, at half load) it is 432 bus-seconds against 50, and 5% of the sun against none.
+With vars alone, a crash at full load was 0.058 pu over no control.
 
-**Not taken.** Vars again at full load: the table shows that they do harm there too.
+| also tried | result |
+|---|---|
+| Those shared vars by day too | 6 to 8% curtailed at full load, but a crash 0.026 pu over. At noon it still took 57%. |
+| A spill that is quicker in weak sun | It overshot, and a crash at noon was 0.015 to 0.022 pu over. |
+| A later curve on the low side | It had been propping up what the regulators see: 0.018 pu over at full load. |
+| The room in a silence too | Needless curtailment. There a device holds its spill over one margin of slack, not two. |
 
-**What failed.** Spilling 0.001 or 0.002 pu short of the limit. Either keeps the promise on two seeds, but the deeper spill lifts the taps.
-A crash at a light noon then peaks at 1.137 to 1.143 pu, where it is 1.123 to 1.131 without that guard and 1.129 with no control. That is harm, or within 0.002 pu of it.
-
-**Still open.** `test_the_ieee_8500_holds_the_band_in_full_sun_at_full_load`.
-
-**At night** (a quarter load) two buses stay at 1.051 pu for good, since only devices at the limit act; the vars used to bring them in within 1 s.
-Giving the old curve back to roofs with no sun mends that, but a crash then peaks at 1.123 pu, against 1.061 at the start. Still open: `test_the_ieee_8500_holds_the_band_on_a_light_night`.
-
-**In a silence** a device held its spill over two margins of slack at once, and curtailed needlessly on 4 seeds of 4. It now holds over one, and does so on none.
-`test_the_ieee_8500_spills_nothing_needlessly_in_a_silence` shows it; it is an expected failure only for the fallback's stillness, which was broken there before.
+**Still open.** Half of the noon sun is curtailed. Upstream the wires are mostly reactance, so for the same relief at a home, vars wind the taps further than a spill does: less curtailment means a worse crash.

@@ -32,11 +32,4 @@ No control leaves 262,000 bus-seconds at noon. The price is high, and was paid b
 
 **What failed.** A fifth or a half of the vars along with the spill: the crash reached 1.19 and 1.20 pu. Letting go at droop's usual pace: the phases rang against each other by 0.01 pu every 5 s, so a spill now holds over 0.007 pu of slack and eases slowly.
 
-To aim 0.001 to 0.004 pu further inside ended a bus's hunting at full load, but the crash then reached 1.137 to 1.143 pu.
-
-**Still open.**
-- At full load in steady sun a bus now hunts at the limit, which breaks voltage where the vars did not.
-- Any lasting absorption behind own taps winds them up. A small feeder with a high set-point peaks at 1.146 pu in a crash, against 1.069. Of 41 generated feeders, most would gain over 0.01 pu at full absorption.
-  Where a regulator holds the bus out, promises 2 and 6 pull apart. Not tried: the high curve only near the limit for every zone that has given up, which is what wound the taps here.
-- By the first table, a crash in a steady noon is still about 0.01 to 0.02 pu over no control.
-- With real meters, one bus of the 8500 is at 1.061 pu for a second, where it would have been at 1.049.
+[Spilling first at full load](spilling-first-at-full-load.md) has its side effects. [Wound-up taps](wound-up-taps.md) has other feeders, and what is still open.

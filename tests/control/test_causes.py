@@ -40,7 +40,12 @@ OPEN_WITH_DEAD_HOSTS = {
 }
 OPEN_ON_FEEDERS = {
     "a strong zone gives up its common ratio": (200031, "own", [UNFAIR]),
-    "the same, behind a high set-point": (405013, "own", [UNFAIR]),
+    "the same, and its common ratio comes too late after a step": (405013, "own", [LATE, UNFAIR]),
+    "a customer whom no device sees is left out as the taps come down": (
+        443027,
+        "own",
+        [LATE, "voltage: out too often", UNFAIR, "harm: pushed out of band"],
+    ),
     "a zone beside own taps is unfair just after its start": (405002, "own", [UNFAIR]),
 }
 
