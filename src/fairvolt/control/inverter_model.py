@@ -17,6 +17,7 @@ _LOW_SUN = 0.2  # of its rating, under which solar may rightly give fewer vars
 _GAIN_SLACK = 0.008  # of its vars: well inside what fairness allows
 _MOST_GAIN_ERROR, _LOW_SUN_GAIN_ERROR = 1 - _OBEYED_SHARE, 0.25
 _STEADY_SHARE = 0.1
+_REACH = 2.0  # times the error that was seen, which at a small command may be only a meter's offset or step
 _GRACE_S = 3.0
 _RETRY_S = 600.0
 _LAPSE_S = 1.5  # without a command, after which a battery near its edge can still be given another
@@ -136,7 +137,7 @@ class Gain(RowState):
         # On a slow poll a command waits for one, and its reading for another.
         self._patience_s = np.maximum(2 + _delay_s(settings), 3 * _delay_s(settings) - 1)
         self._least_kvar, self._greatest_kvar, self._off_s, self._first_share = np.zeros((4, count), np.float32)
-        self._gain = np.ones(count, np.float32)
+        self._gain, self._most_error_kvar = np.ones(count, np.float32), np.zeros(count, np.float32)
 
     def make_up(self, kvar: Array, measured: Array) -> None:
         """In place. An output may trail its commands, so only what lies beyond all the recent ones counts."""
@@ -144,24 +145,31 @@ class Gain(RowState):
         for bound, extreme in ((self._least_kvar, np.fmin), (self._greatest_kvar, np.fmax)):
             extreme(bound + (asked - bound) * self._fade, asked, out=bound)
             bound *= abs(bound) > 1e-6  # subnormal numbers are slow
-        off = given - given.clip(self._gain * self._least_kvar, self._gain * self._greatest_kvar)
+        off = given - given.clip(self._expected(self._least_kvar), self._expected(self._greatest_kvar))
         self._off_s = (self._off_s + TICK_S) * (abs(off) > self._slack_kvar)
         if len(at := which(self._off_s > 0)):
             self._learn(at[asked[at] != 0], asked, given, off, measured["sun_kw"])
-        kvar /= self._gain
+        kvar -= self._error(kvar / self._gain)
+
+    def _error(self, asked: Array) -> Array:
+        return np.minimum(np.maximum((self._gain - 1) * asked, -self._most_error_kvar), self._most_error_kvar)
+
+    def _expected(self, asked: Array) -> Array:
+        return asked + self._error(asked)
 
     def _learn(self, at: Array, asked: Array, given: Array, off: Array, sun_kw: Array) -> None:
-        share = given[at] / asked[at]
+        share, error = given[at] / asked[at], self._error(asked)[at]
         self._first_share[at] = np.where(self._off_s[at] < 1.5 * TICK_S, share, self._first_share[at])
         due = self._off_s[at] > self._patience_s[at]
         self._off_s[at[due]] = 0
         # An output that is still closing in is slower than recorded, and not weak.
-        due &= abs(share - self._first_share[at]) < _STEADY_SHARE * abs(share - self._gain[at])
+        due &= abs(share - self._first_share[at]) < _STEADY_SHARE * abs(share - 1 - error / asked[at])
         # One that is held by its own limits, or is off, shows nothing of its gain. A low sun may be such a limit.
         due &= (asked[at] < self._most_kvar[at, 0]) & (-asked[at] < self._most_kvar[at, 1])
         due &= abs(share - 1) < np.where(sun_kw[at] > self._least_sun_kw[at], _MOST_GAIN_ERROR, _LOW_SUN_GAIN_ERROR)
-        at = at[due]
-        self._gain[at] = (self._gain[at] + off[at] / asked[at]).clip(1 - _MOST_GAIN_ERROR, 1 + _MOST_GAIN_ERROR)
+        at, error = at[due], (error + off[at])[due]
+        self._gain[at] = (1 + error / asked[at]).clip(1 - _MOST_GAIN_ERROR, 1 + _MOST_GAIN_ERROR)
+        self._most_error_kvar[at] = _REACH * abs(error)
 
 
 class Obedience(RowState):

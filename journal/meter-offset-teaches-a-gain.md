@@ -1,0 +1,12 @@
+# A meter's offset passed for a gain
+
+**How it showed.** With a meter 30 var off, a minute at 1.5% of its vars taught a controller a gain of 1.8. Its sound inverter then took 30 s to give 94% of its vars, in place of 6 s.
+A meter with steps of 100 var did the like. An offset the other way made it give 0.66 for 0.4. No command passed the rating or a cut: the guards come after.
+
+**Cause.** One point cannot tell an offset from a gain, and the gain was applied to commands of any size.
+
+**Fix.** A command is changed by at most twice the kvar of error that were seen. That step now takes 7 s. A true gain is learned again as the commands grow.
+
+**Left.** A limit of vars that nobody declared passes for a low gain. When it lifts, the inverter gives too much, within its rating, until the gain is learned again.
+
+**Test.** `tests/control/test_gain.py`.

@@ -1,0 +1,39 @@
+"""What a controller learns of its inverter's gain, from a real meter."""
+
+import numpy as np
+import pytest
+from zone_runs import zone
+
+from fairvolt.commissioning.commission import commission
+from fairvolt.control.inverter_model import Gain
+from fairvolt.signals import MEASUREMENT
+from fairvolt.units import KVAR_SHARE, TICK_S
+
+LAG_S = 2.2
+METERS = {
+    "high": lambda share: share + 0.012,
+    "low": lambda share: share - 0.012,
+    "coarse": lambda share: round(share / 0.04) * 0.04,
+}
+
+
+def given_after_a_step(meter, first, then):
+    """The share of its vars that a sound inverter gives at each tick, after a minute at `first`."""
+    settings = commission(zone(4, poll_s=1.0, dead_s=0.5, lag_s=LAG_S)).settings[:1]
+    gain, measured, most_kvar = Gain(settings), np.zeros(1, MEASUREMENT), KVAR_SHARE * settings["kva"]
+    measured["sun_kw"], written, given = settings["kw"], 0.0, [0.0]
+    for tick in range(900):
+        gain.make_up(kvar := most_kvar * np.float32(first if tick < 600 else then), measured)
+        measured["cmd_kvar"] = kvar.clip(-most_kvar, most_kvar)
+        if tick % 10 == 0:
+            written, measured["q_kvar"] = (measured["cmd_kvar"] / most_kvar).item(), most_kvar * meter(given[-1])
+        given.append(given[-1] + (written - given[-1]) * TICK_S / LAG_S)
+    return np.array(given[600:])
+
+
+@pytest.mark.parametrize("then", [0.4, 1, -1])
+@pytest.mark.parametrize("meter", METERS)
+def test_a_meter_that_is_a_little_off_at_a_small_command_does_not_spoil_a_large_one(meter, then):
+    for first in 0.015, 0.025, 0.06:
+        given = given_after_a_step(METERS[meter], first, then)
+        assert abs(given[round(4 * LAG_S / TICK_S) :] - then).max() < 0.06
