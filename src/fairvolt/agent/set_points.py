@@ -9,7 +9,7 @@ from fairvolt.agent.inverter import Reading
 from fairvolt.agent.points import BATTERY_CONTROL, LIMIT_CONTROL, VAR_CONTROL
 from fairvolt.agent.ratings import Commands, Ratings
 from fairvolt.agent.settings import AgentSettings
-from fairvolt.agent.trim import Trim
+from fairvolt.agent.trim import Trims
 from fairvolt.units import BATTERY, SOLAR
 
 _HELD_SHARE = 0.03  # of its kw: an output this near its limit is held by it
@@ -41,7 +41,7 @@ class ControlValues:
         self._limits_kw: deque[float] = deque(maxlen=math.ceil(answer_s / self._poll_s) + 2)  # of the last polls
         self._last: Commands = {}
         self._curtailed_kw = 0.0  # by the last limit
-        self._ramp_kw_s, self._trim = float(settings.controller["ramp_kw_s"][0]), Trim(settings)
+        self._ramp_kw_s, self._trims = float(settings.controller["ramp_kw_s"][0]), Trims(settings)
         self.scale = 1.0  # that its last commands were inside
         self.are_final = True  # they are inside the wanted scale, and are not being trimmed further
 
@@ -70,20 +70,22 @@ class ControlValues:
         The set-point keeps to the ramp by the controller's clock, but a write that came late leaves the next less time.
         """
         step = self._ramp_kw_s * (self._poll_s if since_s is None or not self._last else since_s)
+        trims = self._trims
         if not self._last or wanted.scale < self.scale:
-            self._trim.forget()
-        is_cut = ratings.is_cut(wanted.scale)
-        scale = self._trim.trimmed(wanted.scale, reading) if is_cut else wanted.scale
-        aims = ratings.within(self._aims(wanted, reading, quick_battery, step), scale, reading.soc)
+            trims.forget()
+        trims.follow(reading, wanted.scale, ratings.is_cut(wanted.scale))
+        asked = self._aims(wanted, reading, quick_battery, step)
+        aims, untrimmed = trims.within(asked, ratings, reading.soc), ratings.within(asked, wanted.scale, reading.soc)
+        trims.note_held([name for name in aims if abs(aims[name]) < abs(untrimmed[name])])
         # A first command ramps from the output, unless that is past a cut.
-        outputs = ratings.within({VAR_CONTROL: reading.q_kvar, BATTERY_CONTROL: reading.p_kw}, scale, reading.soc)
+        outputs = trims.within({VAR_CONTROL: reading.q_kvar, BATTERY_CONTROL: reading.p_kw}, ratings, reading.soc)
         ramped = {
             name: _toward(aims[name], self._last.get(name, output), step)
             for name, output in outputs.items()
             if name in aims
         }
         self._last, self.scale = self._bounded(aims | ramped, ratings, wanted.scale, reading)
-        self.are_final = self.scale == wanted.scale and not (is_cut and self._trim.is_at_work)
+        self.are_final = self.scale == wanted.scale and not trims.are_at_work
         return self._last
 
     def _aims(self, wanted: SetPoint, reading: Reading, quick_battery: bool, step: float) -> Commands:

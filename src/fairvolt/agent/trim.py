@@ -1,8 +1,11 @@
 """How far inside a cut the commands must stay, so that the inverter's own meter reads inside it."""
 
 import math
+from collections import deque
 
 from fairvolt.agent.inverter import Reading
+from fairvolt.agent.points import VAR_CONTROL
+from fairvolt.agent.ratings import Commands, Ratings
 from fairvolt.agent.settings import AgentSettings
 from fairvolt.control.registry.rating import METER_SHARE
 from fairvolt.units import KVAR_SHARE
@@ -11,40 +14,82 @@ _MOST = METER_SHARE / KVAR_SHARE  # of its rating; more is disobedience
 _STILL = 0.6  # of what was past the cut a lag ago; an output that is on its way has 0.37 left
 _BEYOND = 0.003  # of its rating, so that the reading crosses the cut and does not only near it
 _TRIES = 5  # lags in a row in which the reading comes no nearer
+_FLAT = 0.01  # of its rating: a command holds an output this still, and a cloud does not
 
 
-class Trim:
+class Trims:
+    """One for vars and one for power, so that a meter of vars that is off costs no sun."""
+
+    def __init__(self, settings: AgentSettings) -> None:
+        self._kva, self._kw = (float(settings.controller[name][0]) for name in ("kva", "kw"))
+        self._vars, self._power = _Trim(settings), _Trim(settings)
+        self._cut = 1.0
+
+    @property
+    def are_at_work(self) -> bool:
+        """The reading is past the cut, and may yet be brought inside."""
+        return self._vars.is_at_work or self._power.is_at_work
+
+    def forget(self) -> None:
+        """No command inside the cut is in force."""
+        self._vars.forget()
+        self._power.forget()
+
+    def follow(self, reading: Reading, scale: float, is_cut: bool) -> None:
+        """Once a poll."""
+        if scale != self._cut or not is_cut:
+            self._cut, self._vars.size, self._power.size = scale, 0.0, 0.0
+            self.forget()
+        if is_cut:
+            kw, kvar = abs(reading.p_kw), abs(reading.q_kvar)
+            power_share = max(_share(kw, self._kw), _share(math.hypot(kw, kvar), self._kva))
+            self._vars.follow(reading.at_s, _share(kvar, KVAR_SHARE * self._kva), scale)
+            self._power.follow(reading.at_s, power_share, scale)
+
+    def within(self, commands: Commands, ratings: Ratings, soc: float | None) -> Commands:
+        of_vars = ratings.within(commands, self._cut - self._vars.size, soc)
+        kvar = {name: value for name, value in of_vars.items() if name == VAR_CONTROL}
+        return ratings.within(commands | kvar, self._cut - self._power.size, soc) | kvar
+
+    def note_held(self, controls: list[str]) -> None:
+        """Those whose commands it holds back."""
+        self._vars.holds, self._power.holds = VAR_CONTROL in controls, any(name != VAR_CONTROL for name in controls)
+
+
+class _Trim:
     """Nothing tells a meter that is off from an inverter that gives too much, so the reading is believed."""
 
     def __init__(self, settings: AgentSettings) -> None:
         own = settings.controller[0]
-        self._kva, self._kw = float(own["kva"]), float(own["kw"])
         self._answer_s = float(own["dead_s"] + own["lag_s"]) + settings.poll_s
-        self.is_at_work = False  # the reading is past the cut, and may yet be brought inside
-        self._scale, self._trim, self._tries = 1.0, 0.0, 0
+        self.size, self.holds, self.is_at_work, self._tries = 0.0, False, False, 0
         self._earlier: tuple[float, float] | None = None  # a reading's time, and how far it was past the cut
+        self._held: deque[float] = deque(maxlen=math.ceil(_TRIES * self._answer_s / settings.poll_s))
 
     def forget(self) -> None:
-        """No command inside the cut is in force."""
-        self._earlier, self._tries = None, 0
+        self._earlier, self._tries, self.is_at_work = None, 0, False
+        self._held.clear()
 
-    def trimmed(self, scale: float, reading: Reading) -> float:
-        """Once a poll. The scale to keep the commands inside."""
-        if scale != self._scale:
-            self._scale, self._trim = scale, 0.0
-            self.forget()
-        past, most = self._scale_of(reading) - scale, min(_MOST + _BEYOND, scale)
-        earlier_s, earlier_past = self._earlier = self._earlier or (reading.at_s, past)
-        if reading.at_s - earlier_s >= self._answer_s:
+    def follow(self, at_s: float, share: float, scale: float) -> None:
+        past, most = share - scale, min(_MOST + _BEYOND, scale)
+        earlier_s, earlier_past = self._earlier = self._earlier or (at_s, past)
+        if at_s - earlier_s >= self._answer_s:
             if 0 < earlier_past <= _MOST and past > _STILL * earlier_past:
-                self._trim = min(self._trim + past + _BEYOND, most)
+                self.size = min(self.size + past + _BEYOND, most)
             self._tries = self._tries + 1 if past > max(earlier_past - _BEYOND, 0) else 0
-            self._earlier = reading.at_s, past
-        self.is_at_work = past > 0 and self._trim < most and self._tries < _TRIES
-        return scale - self._trim
+            self._earlier = at_s, past
+        self._give_back(past)
+        self.is_at_work = past > 0 and self.size < most and self._tries < _TRIES
 
-    def _scale_of(self, reading: Reading) -> float:
-        """The least that it is inside."""
-        kw, kvar = abs(reading.p_kw), abs(reading.q_kvar)
-        pairs = (kw, self._kw), (kvar, KVAR_SHARE * self._kva), (math.hypot(kw, kvar), self._kva)
-        return max((size / rating for size, rating in pairs if rating), default=0)
+    def _give_back(self, past: float) -> None:
+        """What a slow output or a few bad readings took, once it has long held the reading well inside."""
+        held = self._held
+        held.append(past) if self.holds else held.clear()
+        is_flat = len(held) == held.maxlen and max(held) - min(held) < _FLAT
+        if is_flat and -self.size - METER_SHARE < max(held) < -_FLAT:  # further down, it is the sun that holds it
+            self.size = max(self.size + max(held) + _BEYOND, 0)
+            held.clear()
+
+
+def _share(size: float, rating: float) -> float:
+    return size / rating if rating else 0
