@@ -1,12 +1,14 @@
 """An agent's driver beside one inverter on the bench. The test stands in for the controller."""
 
+import threading
 import time
-from contextlib import closing
+from contextlib import closing, contextmanager
 
 from inverter_bench import bench, eventually, street
 from local_state import LocalState
 
 from fairvolt.agent.driver import Driver, Order
+from fairvolt.agent.registers import Registers
 from fairvolt.agent.set_points import SetPoint
 from fairvolt.agent.settings import AgentSettings, InverterAccess
 from fairvolt.commissioning.commission import commission
@@ -106,6 +108,31 @@ def driven(box, row, quirks, **options):
     assert box.engage() == ""
     box.drive(-1, -1, box.gives(3 if row == SOLAR_ROW else -1, -1))
     return box
+
+
+@contextmanager
+def client_of(box, timeout_s=1):
+    with closing(Registers(box.address, 1, timeout_s, lambda: True)) as registers:
+        registers.discover()
+        registers.fetch([LIMIT])
+        yield registers
+
+
+@contextmanager
+def poller(box, every_s):
+    def poll(registers):
+        while not stop.wait(every_s):
+            registers.fetch([(1, "Mn")])
+
+    stop = threading.Event()
+    with client_of(box) as registers:
+        thread = threading.Thread(target=poll, args=[registers])
+        thread.start()
+        try:
+            yield
+        finally:
+            stop.set()
+            thread.join()
 
 
 def changed(box):

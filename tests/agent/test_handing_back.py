@@ -5,27 +5,19 @@ import socket
 import struct
 import threading
 import time
-from contextlib import closing, contextmanager, suppress
+from contextlib import contextmanager, suppress
 
 import pytest
-from driver_box import BATTERY_ROW, ENABLE, LIMIT, SOLAR_ROW, TIMER, after, changed, driven
+from driver_box import BATTERY_ROW, ENABLE, LIMIT, SOLAR_ROW, TIMER, after, changed, client_of, driven
 from inverter_bench import MAKES, Quirks, eventually
 from local_state import LocalState
 
 from fairvolt.agent import controls
 from fairvolt.agent.controls import READS_RENEW, VALUES_RENEW
-from fairvolt.agent.registers import InverterError, Registers
+from fairvolt.agent.registers import InverterError
 from fairvolt.launch.pilot.server import InverterServer
 
 SO_ATTACH_FILTER, SO_DETACH_FILTER, BPF_RETURN = 26, 27, 6
-
-
-@contextmanager
-def client_of(box, timeout_s=1):
-    with closing(Registers(box.address, 1, timeout_s, lambda: True)) as registers:
-        registers.discover()
-        registers.fetch([LIMIT])
-        yield registers
 
 
 @contextmanager

@@ -1,11 +1,10 @@
 """Each make's habits, as the pilot's servers have them: what the server does, and what the agent makes of it."""
 
-import threading
 import time
-from contextlib import closing, contextmanager
+from contextlib import closing
 
 import pytest
-from driver_box import BATTERY_ROW, SOLAR_ROW, after
+from driver_box import BATTERY_ROW, SOLAR_ROW, after, client_of, poller
 from inverter_bench import MAKES, Quirks, eventually
 from local_state import LocalState
 
@@ -22,30 +21,6 @@ NO_TIMER = "with a revert timer, so a command could outlive its controller"
 def short_silence(monkeypatch):
     monkeypatch.setattr(probe, "SILENCE_S", 5)
     monkeypatch.setattr(probe, "_FIRST_MOVE_S", 0)
-
-
-@contextmanager
-def client_of(box):
-    with closing(Registers(box.address, 1, 1, lambda: True)) as registers:
-        registers.discover()
-        yield registers
-
-
-@contextmanager
-def poller(box, every_s):
-    def poll(registers):
-        while not stop.wait(every_s):
-            registers.fetch([(1, "Mn")])
-
-    stop = threading.Event()
-    with client_of(box) as registers:
-        thread = threading.Thread(target=poll, args=[registers])
-        thread.start()
-        try:
-            yield
-        finally:
-            stop.set()
-            thread.join()
 
 
 def is_commanded(box):

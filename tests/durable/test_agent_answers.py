@@ -175,3 +175,19 @@ def test_an_agent_that_has_lost_every_copy_says_so_to_whoever_saw_a_later_versio
         answer = street.attempt(0, kind, id=kind, seen_version=seen)
         assert (answer["status"], "lost changes" in answer["reason"]) == ("retry", True)
     assert street.attempt(0, "capacity", id="again", scale=0.1, seen_version=seen, reseed=True)["new_scale"] < 0.11
+
+
+def test_an_answer_that_was_made_before_a_lease_does_not_call_a_cut_in_force():
+    street = engaged()
+    box, inverter = street.serving[0], street.inverters[0]
+    inverter.step = lambda now_s: vars(inverter).update(kw=KW, kvar=0)
+    box.node.registry._delay = lambda since_tick: "" if box.driver.writing else "a neighbor is silent"
+    box.driver.poll, poll = lambda: None, box.driver.poll
+    box.driver.has_lease, box.driver.writing, box.driver.commands_lapsed = False, False, True
+    answers, inverter.command = [], None
+    street.send(box, "capacity", {"id": "cut", "scale": 0.5}, answers.append)
+    street.run_until(lambda: box.node.registry._held, 2)
+    box.driver.poll, box.driver.commands_lapsed = poll, False
+    street.run_until(lambda: answers, 5)
+    assert box.driver.writing
+    assert not answers[0].get("in_force")

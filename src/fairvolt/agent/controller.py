@@ -49,7 +49,7 @@ class AgentNode(HostedNode):
         self.commanding = False  # its latest command is meant for the inverter
         self._settings, self._state, self._driver = settings, state, driver
         self._lease: int | None = None  # None unless it drives
-        self._tick = 0
+        self._tick = self._leased_tick = 0
         self._turned_away: list[Answer] = []
 
     def tick(self, tick: int, clock_s: float) -> Output:
@@ -101,6 +101,9 @@ class AgentNode(HostedNode):
                 answers.append(Answer(answer.request, "retry", "its inverter is still being handed back"))
             elif answer.record and self.engager.mode == "probing" and answer.request.kind != "enroll":
                 answers.append(Answer(answer.request, "retry", "the probe of its inverter has not ended yet"))
+            elif answer.record and answer.record.enrolled and self._drives and answer.tick < self._leased_tick:
+                # It was held back meanwhile, and says nothing of the output.
+                answers.append(Answer(answer.request, "retry", "its inverter has only just come under its command"))
             else:
                 answers.append(answer)
         return answers + self.engager.answers(self._tick)
@@ -111,8 +114,7 @@ class AgentNode(HostedNode):
             return message
         if isinstance(request, EngagementRequest):
             return {"status": answer.status, "mode": self.engager.mode, "vars_reversed": self._state.now.var_sign < 0}
-        drives = self._lease is not None and self.engager.mode == "engaged" and not self.registry.commands_lapsed
-        in_force = drives if answer.record.enrolled else request.kind == "retire"
+        in_force = self._drives if answer.record.enrolled else request.kind == "retire"
         if in_force and answer.excess > 0:
             # Nothing tells a meter that is off from an inverter that gives too much.
             in_force, message["reason"] = False, f"Its inverter reads {answer.excess:.2g} kW or kvar past that rating"
@@ -130,10 +132,14 @@ class AgentNode(HostedNode):
             return status | {"mode": "recovering", "problem": self.registry.recovery.delay or None}
         return status | {"mode": self.engager.mode, "problem": driver.problem or driver.refusal or None}
 
+    @property
+    def _drives(self) -> bool:
+        return self._lease is not None and self.engager.mode == "engaged" and not self.registry.commands_lapsed
+
     def _follow_lease(self, lease: int | None) -> None:
         if lease == self._lease:
             return
-        self._lease = lease
+        self._lease, self._leased_tick = lease, self._tick
         self.core.restart_control(_ROW)
         self.terminal.restart()
         if lease is not None:  # its controls had lapsed: a replacement may have cut or released it

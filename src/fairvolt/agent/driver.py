@@ -79,6 +79,7 @@ class Driver:
         self._unconfirmed = False  # a write was cut short, so the registers may hold the old values or the new
         self._must_lapse = False  # an agent's command may be in force, and is not renewed
         self._has_evicted = False  # so no lapse has shown that it is the only client
+        self._is_rechecking = False  # an idle command is left to lapse, to show that
         self._disobeyed = ""
         self._written_s = self._rest_until_s = self._leased_s = -float("inf")
         self._commanded_s = self._landed_s = time.monotonic()
@@ -171,10 +172,12 @@ class Driver:
     def _part_with(self, unit: Unit) -> None:
         """New firmware keeps the old settings, so those that it still has are then handed back."""
         identity, state = unit.inverter.identity, self._state.now
-        if not identity:
+        is_same_unit = unit.inverter.is_same_unit(state.identity)
+        is_unclear = not identity or unit.inverter.shows_only_part_of(state.identity)
+        if is_unclear and not (identity and is_same_unit and self.release_wanted):
             raise InverterError("it does not say which inverter it is")
         self._believed, reason = False, f"{identity!r} is not the inverter or firmware that was probed"
-        if not unit.inverter.is_same_unit(state.identity):
+        if not is_same_unit:
             self._memory.commanded.clear()
             self._disengage(reason, to_restore=None)
             return
@@ -209,11 +212,11 @@ class Driver:
         self._read_nameplate(unit)
         seen, now_s = self._look(controls), time.monotonic()
         self.sees_twin = bool(self.lease) and controls.has_twin(seen, timers_fire=True)
-        is_new = self._written_s == -float("inf")
-        if is_new and self._reads_renew and controls.has_agents_command(seen, VAR_CONTROL):
-            seen = self._evict(controls, seen)
+        if self._reads_renew and (prolonged := self._prolonged(controls, seen, now_s)):
+            seen = self._evict(controls, seen, prolonged)
         if not (enabled := controls.enabled(seen)):
-            if self._written or self._leased_s < self._rest_until_s <= now_s:  # after a rest the ramp begins anew
+            has_lapsed = self._written or (self.writing and self._is_overdue(now_s))  # though it was never read back
+            if has_lapsed or self._leased_s < self._rest_until_s <= now_s:  # after a rest the ramp begins anew
                 self._lose_lease()
             if not (self.has_lease or self.controller_waits):
                 self.lease += 1
@@ -237,13 +240,19 @@ class Driver:
             return self._write(unit, seen, wanted, reading)
         return ""
 
-    def _evict(self, controls: Controls, seen: Values) -> Values:
-        """Ends an earlier start's command, which has vars, unlike an installer's limit.
+    def _prolonged(self, controls: Controls, seen: Values, now_s: float) -> list[str]:
+        """The controls with a command that should end, and that this look has kept alive."""
+        if self._written_s == -float("inf"):  # an earlier start's has vars, unlike an installer's limit
+            return controls.perhaps_agents(seen) if controls.has_agents_command(seen, VAR_CONTROL) else []
+        return controls.own(seen) if self._is_overdue(now_s) and not self._is_rechecking else []
 
-        The new lease that follows makes each start ask its witnesses, so only the latest goes on.
-        """
+    def _is_overdue(self, now_s: float) -> bool:
+        return now_s - self._written_s >= self._settings.inverter.revert_s
+
+    def _evict(self, controls: Controls, seen: Values, names: list[str]) -> Values:
+        """The new lease that follows makes each start ask its witnesses, so only the latest goes on."""
         self._lose_lease()
-        seen = controls.disable(seen, controls.perhaps_agents(seen))
+        seen = controls.disable(seen, names)
         self._must_lapse, self._has_evicted = False, True
         seen_by_twin_s = self._settings.poll_s + self._pace.lapse_s
         self._rest_until_s = time.monotonic() + seen_by_twin_s
@@ -261,8 +270,8 @@ class Driver:
         return wanted._replace(scale=min(wanted.scale, allowed.scale), enrolled=wanted.enrolled and allowed.enrolled)
 
     def _holds(self, controls: Controls, seen: Values, now_s: float) -> bool:
-        in_time = now_s - self._written_s < self._settings.inverter.revert_s
-        return in_time and (self._unconfirmed or (bool(self._written) and not controls.differing(self._written, seen)))
+        is_as_written = bool(self._written) and not controls.differing(self._written, seen)
+        return not self._is_overdue(now_s) and (self._unconfirmed or is_as_written)
 
     def _write(self, unit: Unit, seen: Values, wanted: SetPoint, reading: Reading) -> str:
         controls, state = unit.controls, self._state.now
@@ -271,7 +280,7 @@ class Driver:
             return self._disengage(f"its setting {next(iter(changed))[1]} was changed or lost")
         is_due = self._has_evicted or time.monotonic() - self._leased_s > RECHECK_S
         if READS_RENEW in state.habits and self.writing and is_due and _is_idle(wanted, reading, unit.ratings):
-            self._has_evicted = False
+            self._has_evicted, self._is_rechecking = False, True
             self._lose_lease()
             return ""
         self._values.forget(but=(enabled := controls.enabled(seen)))
@@ -290,7 +299,7 @@ class Driver:
             seen = controls.disable(seen, [fault.control])  # an inverter may take a value when it is enabled anew
         self._disobeyed = fault.control if fault else ""
         self._unconfirmed = self.writing = True
-        self._written_s, self.commands_lapsed = time.monotonic(), False
+        self._written_s, self.commands_lapsed, self._is_rechecking = time.monotonic(), False, False
         self._silence.guard([*controls.points.values()])
         try:
             signed = {name: value * (state.var_sign if name == VAR_CONTROL else 1) for name, value in commands.items()}

@@ -108,7 +108,11 @@ class Inverter:
 
     def has_changed(self) -> bool:
         """Behind a gateway, its unit or its firmware can change while the connection stays up."""
-        return _identity(self._read_common()) != self.identity
+        return all(_identity(self._read_common()) != self.identity for _ in range(2))  # one frame may be bad
+
+    def shows_only_part_of(self, identity: str) -> bool:
+        """As an inverter does that is starting, or whose gateway has yet to reach it."""
+        return not (self._model and self._serial) and set(self.identity.split()) < set(identity.split())
 
     def is_same_unit(self, identity: str) -> bool:
         """As the one that had this identity, whatever its firmware."""

@@ -203,7 +203,9 @@ class Registers(SunSpecModbusClientDevice):
         first = min(held)
         data = self.read(first, max(address + point.len for address, point in held.items()) - first)
         for address, point in held.items():
+            point.set_value(None)  # or text that is not UTF-8 would leave the last value
             point.set_mb(data[2 * (address - first) :])
+            point.model.error_info = ""  # it would grow at each poll
 
     def _point(self, point: Point) -> Any:
         group, (*row, name) = self.models[point[0]][0], point[1].split(".")

@@ -1,0 +1,75 @@
+"""A box is late, beside an inverter whose timers any message restarts."""
+
+import time
+
+from driver_box import BATTERY_ROW, SOLAR_ROW, after, client_of, poller
+from inverter_bench import MAKES, eventually
+from known_faults import assert_mended, still_broken
+
+from fairvolt.agent.controls import READS_RENEW, VALUES_RENEW
+
+FRONIUS = MAKES["Fronius"]._replace(zeros_every_s=0)
+
+
+def engaged(box, row=SOLAR_ROW):
+    box = box(row, FRONIUS)
+    box.assume_probed(READS_RENEW, VALUES_RENEW)
+    return box
+
+
+def test_it_drives_again_after_a_first_command_that_was_late(box):
+    box = engaged(box)
+    driver, store, stalled = box.driver, box.driver.registers.store, []
+
+    def stalling(step):
+        store(step)
+        if not stalled:
+            stalled.append(time.sleep(1))
+
+    def as_a_controller():
+        """It orders nothing on an old reading, and needs a tick for a new one."""
+        if 0.1 < time.monotonic() - driver.read_s < box.settings.inverter.revert_s - 0.5:
+            box.drive(0, -1, lambda: True)
+        return box.gives(4, -1)() and driver.writing and not driver.problem
+
+    driver.registers.store = stalling
+    box.drive(0, -1, lambda: stalled)
+    eventually(as_a_controller)
+
+
+def test_it_ends_its_own_command_that_others_have_kept_alive_through_its_silence(box):
+    box = engaged(box, BATTERY_ROW)
+    box.drive(2, -1, box.gives(2, -1))
+    with poller(box, 0.5):
+        eventually(lambda: not box.server.get(124, "StorCtl_Mod") and not box.server.get(123, "VArPct_Ena"), 10)
+        box.drive(0, 0, lambda: "its polls keep an old command alive" in box.driver.problem)
+        eventually(after(2 * box.settings.inverter.revert_s + 2))
+        assert not box.driver.has_lease
+
+
+def test_it_ends_its_own_vars_and_not_the_limit_of_a_client_that_keeps_them_alive(box):
+    box = engaged(box)
+    box.drive(0, -1, box.gives(4, -1))
+    box.driver.order = None
+    eventually(after(1))
+    with client_of(box) as limiter:
+        limiter.fetch([limit := (123, "WMaxLimPct")])
+        eventually(lambda: limiter.store({limit: 45}) or not box.server.get(123, "VArPct_Ena"), 10)
+        assert (box.server.get(*limit), box.server.get(123, "WMaxLim_Ena")) == (45, 1)
+
+
+@still_broken("a request restarts the timer when it arrives, and Modbus cannot withdraw it")
+def test_a_read_that_is_delayed_on_its_way_does_not_prolong_a_command(box):
+    box = engaged(box)
+    box.drive(0, -1, box.gives(4, -1))
+    driver, read_nameplate, delay_s = box.driver, box.driver._read_nameplate, 0.55
+    most_s = box.settings.inverter.revert_s + box.settings.poll_s + 0.2
+
+    def delayed(unit):
+        box.server.quirks, driver.order = FRONIUS._replace(answer_s=delay_s), None
+        read_nameplate(unit)
+
+    driver._read_nameplate = delayed
+    box.drive(0, -1, lambda: box.server.quirks.answer_s)
+    eventually(lambda: not box.server.get(123, "VArPct_Ena"))
+    assert_mended(box.server.longest_command_s <= most_s, box.server.longest_command_s)
