@@ -30,3 +30,7 @@ Then the two agreed on which of the six promises are broken in 70 of each. The a
 | feeders 480056 | harm kept / broken | 307 silent roofs spill together. Without all their spills 146 buses would be out, but each could be spared alone, which is all that the check asks. |
 
 The check's `j1-noon` with seed 41 was unfair by the audit alone. Control provokes taps from 79 s on, which the check took for shocks. It now asks OpenDSS whether the weather alone would have made each step (`test_a_step_is_a_shock_only_if_the_weather_asks_for_it`).
+
+Of 64 more seeds from 490000, each with a forced silence, conflict, dead host or change of the fleet or else beside own regulators, four differed. In 490014 the check took the end of a false reading for a swing, which is mended.
+In 490044 a silent battery goes to neutral for a retirement that it cannot commit, and is still moving 13 s later. The audit gives it 20 s to settle anew, and the check does not. 490004 is churn. 490055 breaks voltage by both judges, and harm by the check alone: a silent roof spills for a bus that the source holds,
+and the audit's harm excuses it because another island of its zone needs a spill.

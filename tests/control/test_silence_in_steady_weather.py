@@ -1,4 +1,4 @@
-"""Silent zones that still move too far in steady weather."""
+"""Silent zones that still move or spill too much in steady weather."""
 
 import pytest
 from known_faults import assert_kept, still_broken
@@ -6,6 +6,7 @@ from zone_runs import needing, play, zone
 
 from fairvolt.control.rules import DEFAULT_RULE
 from fairvolt.launch.campaign.run import run_seed
+from fairvolt.launch.campaign.traits import Wishes
 
 
 @still_broken("a device steps as a slow drift nears the edge, before its bus is out")
@@ -20,3 +21,10 @@ def test_a_drift_that_counts_as_steady_makes_no_swing():
 def test_a_large_feeder_that_spills_settles_when_it_falls_silent():
     pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
     assert_kept(run_seed(480056, DEFAULT_RULE, "feeders", "own").summary, "fairness: unfair", "fallback: oscillates")
+
+
+@still_broken("a silent roof spills for a bus that the source holds high")
+def test_a_silent_roof_beside_the_source_spends_no_reserve():
+    pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
+    outcome = run_seed(490055, DEFAULT_RULE, "feeders", "member", wishes=Wishes(("silent-zone",), ("large-feeder",)))
+    assert_kept(outcome.summary, "voltage: reserve spent in vain")

@@ -94,6 +94,16 @@ def test_to_hunt_between_two_forced_moves_is_not_forced(record):
     assert fallback_after(record, doctor) == {"steady after 20 s"}
 
 
+@pytest.mark.parametrize(("bias_pu", "rules"), [(0.02, set()), (0.0001, {"steady after 20 s"})])
+def test_the_end_of_a_false_reading_is_no_swing(record, bias_pu, rules):
+    def doctor(s, column):
+        s.faulty_sensor[:550, column], s.v_pu[:, column], s.cmd_kvar[:, column] = True, 1.02, 0
+        s.read_pu[:, column] = 1.02 + bias_pu * (s.tick < 550)
+        s.q_kvar[:, column] = -0.44 * s.kva[:, column] * np.where(s.tick < 555, 0.6, 0.3)
+
+    assert fallback_after(record, doctor) == rules
+
+
 def test_a_new_rating_is_no_swing(record):
     def doctor(s, column):
         s.uncontrolled_pu = s.uncontrolled_pu  # as for a battery, whose rating moves no voltage
