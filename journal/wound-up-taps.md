@@ -43,6 +43,7 @@ A bound on lasting help would keep promise 6 and leave those customers out all d
 
 The new breach with hardware is a spell that just passes 10 s. Without hardware voltage gains, crashes are somewhat milder and hardly fewer, and fairness gains nothing. The first feeder's crash is now 1.13 pu.
 Seed 443027 newly leaves out a customer whom no device sees, and whom the larger guard had covered by chance.
+On the IEEE 34 with twice the true swing and a slow radio, a spill newly outlasts its need: `test_the_ieee_34_ends_a_spill_in_time_when_its_swing_is_overrated`.
 
 ## What failed
 

@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 import pytest
-from known_faults import assert_kept
+from known_faults import assert_kept, still_broken
 from zone_runs import needing, play, zone
 
 from fairvolt.opendss.importer import FleetOrder, import_feeder
@@ -54,3 +54,17 @@ def test_the_ieee_34_spends_no_reserve_in_vain_at_noon(shared):
     noon = [{"at_s": 30.7, "kind": "solar", "to": 1.0}]
     run = play(replace(world, seed=1, solar=0.4, load=0.25), 130, noon, every_ticks=10)
     assert_kept(run.summary)
+
+
+@still_broken("with an overrated swing and a slow radio, a spill goes by shares that are too small")
+def test_the_ieee_34_ends_a_spill_in_time_when_its_swing_is_overrated(shared):
+    pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
+    order = FleetOrder(solar=200, batteries=50, seed=494018)
+    world = import_feeder(shared / "feeders/ieee34/ieee34Mod1.dss", order).scenario
+    world = replace(world, seed=494018, solar=0.4, load=0.27, inverters=replace(world.inverters, swing_error=2))
+    events = [
+        {"at_s": 20, "kind": "radio", "loss": 0.3, "delay_ms": [300, 600]},
+        {"at_s": 30.7, "kind": "solar", "to": 1.0},
+    ]
+    summary = play(world, 110, events, every_ticks=10).summary
+    assert_kept(summary, "harm: needless curtailment", "voltage: reserve spent in vain")
