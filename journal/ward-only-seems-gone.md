@@ -6,8 +6,11 @@
 | Sun was spilled for good beside a retired device. | Its guardians reckoned with its sun, and a retired inverter gives none. | It says that it is retired. | `test_wards.py` |
 | Low buses near dead devices went unseen (403016). | Their only living neighbor shared its bus with a battery, and so was no guardian. | Such a device guards the low side, where to overrate costs no sun. | `test_causes.py` |
 | The same near a retired device (311830). | Its buses lay over 0.03 pu below every neighbor's, so nobody took it. | The low side has no such limit, and counts the help that the ward's unmetered buses lose. | They are seen now, but that seed still misses [the best dispatch](margins-in-a-conflict.md). |
+| With a third of Harrowmere's hosts dead at noon, a spell took 7.6 s, and in one draw of the field drill 11 s. | Droop brought a dead ward's bus in for a second and let go. That restarted the escalation, but not the deadline. | A guardian counts the spell from the shock. The two slowest seeds now take 5.4 and 5.1 s, and curtail 1 kWh more. | `test_wards.py` |
 
 To let every such device guard took an idle zone over its limit for messages. They now come last among a ward's four.
 
 **Still open.** On the high side a dead device can have no guardian (455002), and a margin that counts on the dead can spill a little in vain (455055). A ward beyond a cut still looks dead.
-With a third of Harrowmere's hosts dead at noon, the worst spell of ten seeds is 7.6 s. It was 5.0 s while high margins counted on other devices' help, which did harm.
+An island of a wide zone can still spill half a second too late (455061).
+
+**Wrong guess.** The slow spells were put down to high margins that no longer count on other devices' help. To count on 0.002 pu of it changed nothing.

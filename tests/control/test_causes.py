@@ -36,6 +36,9 @@ OPEN = {
 }
 OPEN_WITH_DEAD_HOSTS = {
     "a dead device that no neighbor can guard stays high unseen": (455002, [LATE, "voltage: out too often"]),
+    "in a zone of 700, a lease is too long to end a spill in time": (455019, ["harm: needless curtailment", UNFAIR]),
+    "an island of a wide zone spills too late for its dead": (455061, [LATE, UNFAIR]),
+    "a silent device stops short of its limit for a neighbor's bus": (455103, ["voltage: not at limit"]),
     "a margin counts on the dead, and a little sun is spilled for it": (455055, ["harm: needless curtailment"]),
 }
 OPEN_ON_FEEDERS = {
@@ -77,6 +80,12 @@ def test_an_open_cause_breaks_nothing(seed, known):
 @pytest.mark.parametrize(("seed", "known"), expected_failures(OPEN_WITH_DEAD_HOSTS))
 def test_an_open_cause_breaks_nothing_when_a_host_dies(seed, known):
     assert_kept(run_seed(seed, DEFAULT_RULE, "brief", wishes=forced("host-dies")).summary, *known)
+
+
+@still_broken("in a zone of thousands, a drift outruns the news of it")
+def test_a_vast_zone_keeps_up_with_a_cloud():
+    summary = run_seed(454061, DEFAULT_RULE, "brief", wishes=Wishes(("big-zone",), ())).summary
+    assert_kept(summary, "voltage: not at limit", UNFAIR)
 
 
 def test_a_guardian_spills_nothing_for_help_that_its_ward_may_not_be_missing():

@@ -1,5 +1,7 @@
 """A guardian answers for a neighbor that has gone, and spills nothing for one that only seems to have."""
 
+from dataclasses import replace
+
 import pytest
 from known_faults import assert_kept
 from zone_runs import device_at, needing, play, zone
@@ -9,3 +11,12 @@ from zone_runs import device_at, needing, play, zone
 def test_no_sun_is_spilled_for_a_retired_neighbor_whose_panels_give_nothing(devices, seed):
     world = needing(-1.15, zone(devices, seed, battery_share=0))
     assert_kept(play(world, 70, [{"at_s": 5, "kind": "retire", "devices": [device_at(world, 1)]}]).summary)
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_the_buses_of_a_dead_third_come_back_with_time_to_spare(seed):
+    world = replace(needing(-1.05, zone(150, seed)), solar=0.3)
+    events = [{"at_s": 2, "kind": "kill", "hosts": [0], "down_s": 40}, {"at_s": 8, "kind": "solar", "to": 1}]
+    summary = play(world, 24, events, every_ticks=10).summary
+    assert_kept(summary)
+    assert summary["recovery_s"] < 6
