@@ -49,6 +49,15 @@ Before the caps and the ward's margin, against the rule of 00ae572, under one au
 | `feeders+hardware`, own regulators | 406000 | 100 | 33, 24 | 5, 5 | 32, 23 | 4, 3 | 3, 3 |
 | `feeders`, members | 407000 | 60 | 6, 5 | 2, 2 | 4, 4 | 1, 0 | 1, 1 |
 
+After [the later causes](#conflicts-and-wards), against the rule of 73b29c0. These seeds guided the changes, and the last two rows precede some of them.
+
+| family | first seed | N | broken | voltage | fairness | harm |
+|---|---|---|---|---|---|---|
+| `brief` with opposed branches, no big zones | 452000 | 200 | 9, 7 | 6, 3 | 3, 4 | 0, 0 |
+| `brief` with a dead host, no big zones | 455000 | 150 | 14, 7 | 7, 5 | 3, 2 | 4, 2 |
+| `brief`, big zones only | 454000 | 50 | 4, 4 | 1, 1 | 3, 3 | 0, 0 |
+| `hardware` without big zones | 456000 | 100 | 7, 7 | 2, 1 | 5, 6 | 1, 1 |
+
 ## Next
 
 Splits under cuts, reversals in zones of thousands, and phases that ring in the reserve (feeder 111063).
