@@ -380,6 +380,22 @@ class Schedule:
             self._settle()
             self._change_and_cut_power(name)
 
+    def cut_power_before_a_commit(self):
+        """The change has its copies. Returns the last tick before the cut, and the first that has the change."""
+        with self._started():
+            name, device = next(iter(self.devices.items()))
+            host = device["host"]
+            self.asking[name] = Request("only", device["id"], "capacity", 1.5)
+            while not all(disk.load([*range(1000), backup_holder(number)]) for number, disk in self.disks.items()):
+                self._step()
+            last_tick = self.machines[host].tick
+            self._cut_power()
+            while not self.machines[GRID].part.state(0).nameplates["version"].any():
+                self._step()
+            first_tick = self.machines[GRID].state.tick
+            self._settle()
+            return last_tick, first_tick
+
     def _forget_epochs(self):
         """So that the run goes on if one is granted again, which other tests look for."""
         self.forgetting = True

@@ -51,6 +51,11 @@ def test_a_recovering_host_does_not_make_empty_data_pass_off_the_change_as_given
     Schedule(0, tmp_path, hosts=3).lose_a_second_disk_during_a_recovery(cut_after_ticks=20)
 
 
+def test_a_change_that_a_power_cut_completes_is_not_dated_before_it(tmp_path):
+    last_tick, first_tick = Schedule(0, tmp_path, hosts=3).cut_power_before_a_commit()
+    assert first_tick > last_tick
+
+
 def test_a_backup_from_the_moment_at_which_a_host_froze_does_not_vouch_for_it(tmp_path):
     Schedule(0, tmp_path, hosts=4).wake_a_replaced_host(changing=True, others_late=True, fault="old")
 

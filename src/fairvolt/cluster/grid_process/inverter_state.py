@@ -59,6 +59,8 @@ class InverterState:
         self.recollection.catch_up(added)
         reached_tick = self.recollection.reached_tick
         self._skip_to(reached_tick - reached_tick % TICKS_PER_S)
+        if self.recollection.has_taken_copies:  # an answer may have named an earlier version in the unsaved second
+            self._skip_to(self.first_tick + TICKS_PER_S)
         self.recollection.ask()
 
     def step(self, lag_s: float = 0.0) -> Iterator[tuple[int, Array]]:

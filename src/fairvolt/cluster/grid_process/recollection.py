@@ -44,6 +44,7 @@ class Recollection:
     ) -> None:
         """Nothing waits for more than a moment for the hosts that are `given_up`."""
         self.reached_tick = 0  # the latest that a host has seen
+        self.has_taken_copies = False
         self._part, self._backing, self._send, self._reservation = part, backing, send, backing.reservation
         self._holders, self._own = holders, own
         self._to_give_up, self._given_up = set(given_up), set[int]()
@@ -199,6 +200,7 @@ class Recollection:
                 renewed.append(rows[self._since_tick[rows] != _UNDECIDED])
         self._skip_reserved(np.concatenate(renewed))
         self._take(np.concatenate(taken))
+        self.has_taken_copies |= any(map(len, taken))
         self._reservation.stay_ahead_of(int(self._part.state(0).nameplates["epoch"].max()))
 
     def _from(self, host: int, source: Source) -> Array:
