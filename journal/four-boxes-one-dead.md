@@ -31,8 +31,9 @@ To rule the second out, one dead box would have to stop every change. The same l
 A wait names its cause, and the loss would be silent, so it waits. The way out: take the dead box out of the others' `[neighbors]`, and restart them.
 The wait is a strict expected failure, and a test shows the loss once the rule is relaxed.
 
-The seal has a wait of its own, also an expected failure. If a second box goes away before it has given up its seal, a second or so after the first is back, changes wait for that second box.
-Its disk says that no change was made without it, and a later start may rely on that. Seed 1100998 met this at 40% loss. Calling a returning box more often did not mend it, and was taken out again.
+The seal has a wait of its own, also an expected failure. If a second box goes away, or its disk fills up, while the first is away or within a second or so of its return, changes wait for that second box.
+Its disk says that no change was made without it, and a later start may rely on that. No design avoids both waits: if changes went on, two backups and a power cut
+would leave the three disks just as they are when the first box never came back. A test shows that loss. The same way out applies. Seed 1100998 met this at 40% loss. Calling a returning box more often did not mend it, and was taken out again.
 
 ## What failed on the way
 - A new start was announced only by witnesses that were not left out. With two of them new, neither ever counted.

@@ -168,6 +168,14 @@ def test_boxes_prepared_elsewhere_are_told_how_to_keep_their_data(site, capsys):
     assert "give the folder that they run on as --out" in capsys.readouterr().err
 
 
+@pytest.mark.parametrize("site", ["00ae572"], indirect=True)
+def test_a_folder_that_this_release_has_used_is_one_that_the_earlier_refuses(site):
+    path = site / "pilot" / "agents" / "agent-0-data" / "agent.json"
+    before = json.loads(path.read_text())
+    assert claim_folder(path.parent, before["owner"]) == Inheritance()
+    assert json.loads(path.read_text()) == before | {"format": before["format"] + 1}
+
+
 @pytest.mark.parametrize("site", ["b27fd7b"], indirect=True)
 def test_the_old_engagement_is_not_inherited_a_second_time(site):
     data, until_s = site / "pilot" / "agents" / "agent-0-data", time.monotonic() + 30

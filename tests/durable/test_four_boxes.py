@@ -14,6 +14,7 @@ from known_faults import assert_mended, still_broken
 from fairvolt.control.registry import polls
 from fairvolt.control.registry.recovery import Stage
 from fairvolt.control.registry.transport import MessageType
+from fairvolt.control.registry.views import NO_WITNESS
 
 LIVE = (0, 1, 3)
 
@@ -81,20 +82,44 @@ def test_a_box_that_was_silent_counts_again_beside_one_whose_disk_is_full():
     assert street.ask(0, "capacity", scale=0.5)["in_force"]
 
 
-@still_broken("the one that has died may hold a seal, by which it vouches for every change")
-def test_another_may_die_just_as_the_first_is_heard_again():
+def hear_1_again_once_it_is_left_out():
     street = settled(4, engage=True)
     street.silent.add(street.serving[1])
     street.run(5)
     street.silent.clear()
-    street.kill(2)
+    return street
+
+
+@still_broken("the one that has failed may hold a seal, by which it vouches for every change")
+@pytest.mark.parametrize("fault", ["dies", "disk fills up"])
+def test_another_may_fail_just_as_the_first_is_heard_again(fault):
+    street = hear_1_again_once_it_is_left_out()
+    street.kill(2) if fault == "dies" else street.disks[2].full.add(2)
     street.order(0, "capacity", scale=0.5)
     street.run(20)
     waited = bool(street.errands[0])
-    street.start(2)
+    street.start(2) if fault == "dies" else street.disks[2].full.clear()
     street.run_until(lambda: not street.errands[0], 20)
     street.settle()
-    assert_mended(not waited, "it waits for the dead box")
+    assert_mended(not waited, "it waits for the box that has failed")
+
+
+def test_without_that_wait_a_cut_is_lost_to_two_backups():
+    """Boxes 0, 2 and 3 then hold just what they would if 1 had never come back."""
+    street = hear_1_again_once_it_is_left_out()
+    old = {device: copy_of(street.disks[device], device) for device in (0, 3)}
+    street.kill(2)
+    witnesses = street.serving[0].node.registry._witnesses
+    witnesses.view = witnesses.view._replace(number=witnesses.view.number + 1, left_out=NO_WITNESS, sealed=False)
+    street.order(0, "capacity", scale=0.5)
+    street.run_until(lambda: not street.errands[0], 20)
+    for device in (0, 1, 3):
+        street.kill(device, old.get(device, "kept"))
+    street.run(1)
+    for device in (0, 2, 3):
+        street.start(device)
+    with pytest.raises(AssertionError, match="past an acknowledged cut"):
+        street.run(30)
 
 
 def test_a_seal_that_comes_back_on_an_old_disk_vouches_for_nothing():

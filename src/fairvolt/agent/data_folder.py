@@ -1,5 +1,6 @@
 """Whose data a folder holds. In format 1 the same file also had the agent's epoch and engagement."""
 
+import contextlib
 import glob
 import json
 import os
@@ -13,7 +14,7 @@ from fairvolt.errors import InputError, require_format
 from fairvolt.files import sync
 from fairvolt.logs import log
 
-FORMAT = 2
+FORMAT = 3  # a release of format 2 cannot read the records beside it, and would start without them
 FILE_NAME = "agent.json"
 
 _PROBED_IN_FORMAT_1 = ("var_sign", "quick_battery", "identity", "to_restore")
@@ -33,10 +34,13 @@ def claim_folder(folder: Path, owner: str) -> Inheritance:
     folder.mkdir(parents=True, exist_ok=True)
     try:
         fields = json.loads(path.read_bytes())
-        require_format(path, fields["format"], 1, FORMAT)
+        require_format(path, fields["format"], 1, 2, FORMAT)
         if fields["owner"] != owner:
             raise InputError(f"{folder}: {_whose(str(fields['owner']), owner)}")
-        if fields["format"] == FORMAT:
+        if fields["format"] == 2:
+            with contextlib.suppress(OSError):  # a disk that is full takes no record either
+                forget_inheritance(folder, owner)
+        if fields["format"] > 1:
             return Inheritance()
         engaged, probed = fields["engaged"] is True, State(**{name: fields[name] for name in _PROBED_IN_FORMAT_1})
         return Inheritance(int(fields["epoch"]), Engagement(_UNKNOWN_REQUEST * engaged, engaged, probed.note()))
