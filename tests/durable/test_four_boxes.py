@@ -14,7 +14,6 @@ from known_faults import assert_mended, still_broken
 from fairvolt.control.registry import polls
 from fairvolt.control.registry.recovery import Stage
 from fairvolt.control.registry.transport import MessageType
-from fairvolt.control.registry.views import NO_WITNESS
 
 LIVE = (0, 1, 3)
 
@@ -109,8 +108,7 @@ def test_without_that_wait_a_cut_is_lost_to_two_backups():
     street = hear_1_again_once_it_is_left_out()
     old = {device: copy_of(street.disks[device], device) for device in (0, 3)}
     street.kill(2)
-    witnesses = street.serving[0].node.registry._witnesses
-    witnesses.view = witnesses.view._replace(number=witnesses.view.number + 1, left_out=NO_WITNESS, sealed=False)
+    street.serving[0].node.registry.recovery.roll_call._others = lambda witness, test: True
     street.order(0, "capacity", scale=0.5)
     street.run_until(lambda: not street.errands[0], 20)
     for device in (0, 1, 3):
