@@ -12,3 +12,5 @@ Tests: `tests/durable/test_agent_upgrade.py`.
 
 Later: an earlier folder whose `addresses.txt` had lost a line, as for a dead box, was taken for some other folder. Preparing into it was refused with "choose another name",
 and that began a new cluster. Its settings files alone now identify it. Test: `test_boxes_are_known_by_their_settings_files_alone`.
+
+A missing or empty `cluster.json` led the same way. That is now refused, and the message names the file. Test: `test_boxes_whose_cluster_file_is_damaged_do_not_begin_anew`.

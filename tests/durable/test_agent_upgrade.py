@@ -124,6 +124,16 @@ def test_boxes_are_known_by_their_settings_files_alone(site, out, damage):
     assert settings_in(site / out, 0).cluster == before.cluster
 
 
+@pytest.mark.parametrize("out", ["pilot", "another"])
+@pytest.mark.parametrize("damage", [Path.unlink, lambda path: path.write_text("")], ids=["gone", "empty"])
+def test_boxes_whose_cluster_file_is_damaged_do_not_begin_anew(site, capsys, out, damage):
+    damage(site / "pilot" / "cluster.json")
+    before = contents(site)
+    assert prepare(site, out) == 2
+    assert f"prepared in {site / 'pilot'}, and their records rest on that" in capsys.readouterr().err
+    assert contents(site) == before
+
+
 def test_an_agent_that_is_started_away_from_its_data_says_where_that_is(site):
     prepare(site, "another")
     with pytest.raises(InputError, match=r"data is in .*pilot.agents.agent-0-data"):
