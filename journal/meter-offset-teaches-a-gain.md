@@ -6,7 +6,10 @@ A meter with steps of 100 var did the like. An offset the other way made it give
 **Cause.** One point cannot tell an offset from a gain, and the gain was applied to commands of any size.
 
 **Fix.** A command is changed by at most twice the kvar of error that were seen. That step now takes 7 s. A true gain is learned again as the commands grow.
+That still passed a meter's error on to the output, which was unfair, and with a coarse meter it hunted in a silence. Only agents have a real meter of vars,
+so they leave alone any error within 5% of the kVA. An agent's inverter that is weak by less than that stays short of its share.
+Such an error at a small command also passed for disobedience, and cost the vars for ten minutes.
 
 **Left.** A limit of vars that nobody declared passes for a low gain. When it lifts, the inverter gives too much, within its rating, until the gain is learned again.
 
-**Test.** `tests/control/test_gain.py`.
+**Tests.** `tests/control/test_gain.py`, and the last of `tests/agent/test_meters.py`.

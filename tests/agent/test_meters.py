@@ -2,7 +2,9 @@
 
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
+from drill import Slam
 from drill_agents import KVA, KW, Street
 from driver_box import BATTERY_ROW, SOLAR_ROW, settings_of
 
@@ -10,6 +12,8 @@ from fairvolt.agent.inverter import Nameplate, Reading
 from fairvolt.agent.ratings import Ratings
 from fairvolt.agent.set_points import ControlValues, SetPoint
 from fairvolt.agent.terminal import Terminal
+from fairvolt.control.rule import Decision
+from fairvolt.units import KVAR_SHARE
 
 ADDRESS = "127.0.0.1", 1  # never used
 
@@ -75,3 +79,20 @@ def test_a_reading_that_no_command_moves_is_answered_in_the_end(past_kw):
 def test_a_roof_that_is_below_its_sun_is_taken_over_from_there(p_kw, scale, first_kw):
     terminal, record = Terminal(settings_of(SOLAR_ROW, ADDRESS).controller), SimpleNamespace(scale=scale, enrolled=True)
     assert terminal.measure(1, Reading(0, 1, p_kw, 0, 4, None), True, record, 0)["cmd_kw"] == pytest.approx(first_kw)
+
+
+def kvar_at(monkeypatch, ratio, offset_kvar):
+    """That it truly gives."""
+    monkeypatch.setattr(Slam, "step", lambda *_: Decision(np.float32([ratio]), np.zeros(1, np.uint8)))
+    street = engaged(offset_kvar=offset_kvar)
+    street.run(40)
+    return street.inverters[0].kvar
+
+
+@pytest.mark.parametrize(("ratio", "offset_kvar"), [(0.5, 0.05), (0.5, -0.3), (0.11, -0.35)])
+def test_a_meter_of_vars_that_is_a_little_off_changes_no_command(monkeypatch, ratio, offset_kvar):
+    assert kvar_at(monkeypatch, ratio, offset_kvar) == pytest.approx(ratio * KVAR_SHARE * KVA, abs=0.01)
+
+
+def test_vars_that_are_short_by_more_than_a_meter_may_be_off_are_made_up_for(monkeypatch):
+    assert kvar_at(monkeypatch, 0.5, -0.6) - 0.6 == pytest.approx(0.5 * KVAR_SHARE * KVA, abs=0.05 * KVA)

@@ -14,6 +14,7 @@ from fairvolt.agent.state import ReplicatedState
 from fairvolt.agent.terminal import Terminal
 from fairvolt.control.node import Node, Output
 from fairvolt.control.registry.agent_registry import AgentRegistry
+from fairvolt.control.registry.rating import METER_SHARE
 from fairvolt.control.registry.records import MOST_SCALE, Answer, Request
 from fairvolt.control.registry.recovery import Inheritance
 from fairvolt.control.rule import Rule
@@ -42,7 +43,7 @@ class AgentNode(HostedNode):
     ) -> None:
         fleet, placement = settings.fleet(), settings.placement()
         self.registry = AgentRegistry(fleet, placement, settings.seed, nonce, inherited)
-        core = Node(fleet, rule, placement, registry=self.registry)
+        core = Node(fleet, rule, placement, registry=self.registry, meter_share=METER_SHARE)
         super().__init__(core, DirectRadio(core.ids, fleet.neighbors, core.frame_type), disk, nonce)
         self.engager, self.terminal = Engager(driver, state), Terminal(settings.controller)
         self.is_measured = False

@@ -129,9 +129,10 @@ class Stopping(RowState):
 class Gain(RowState):
     """Learns what multiple of the vars asked an inverter gives, so that it can be asked for as much more or less."""
 
-    def __init__(self, settings: Array) -> None:
+    def __init__(self, settings: Array, meter_share: float = 0.0) -> None:
+        """An error within `meter_share` of its kva may be the meter's, and is left alone."""
         count = len(settings)
-        self._slack_kvar = _GAIN_SLACK * KVAR_SHARE * settings["kva"]
+        self._slack_kvar = max(_GAIN_SLACK * KVAR_SHARE, meter_share) * settings["kva"]
         self._most_kvar, self._least_sun_kw = settings["most_kvar"].copy(), _least_sun_kw(settings)
         self._fade = TICK_S / (1.5 * settings["lag_s"] + _delay_s(settings) + 2 * TICK_S)
         # On a slow poll a command waits for one, and its reading for another.
@@ -175,8 +176,8 @@ class Gain(RowState):
 class Obedience(RowState):
     """Notices an inverter that gives no vars, or the opposite ones. It is asked for none, and tried again later."""
 
-    def __init__(self, settings: Array) -> None:
-        self._telling_kvar = _TELLING_SHARE * KVAR_SHARE * settings["kva"]
+    def __init__(self, settings: Array, meter_share: float = 0.0) -> None:
+        self._telling_kvar = max(_TELLING_SHARE * KVAR_SHARE, meter_share / (1 - _OBEYED_SHARE)) * settings["kva"]
         self._most_kvar = settings["most_kvar"].copy()
         self._least_sun_kw = _least_sun_kw(settings)
         self._patience_s = _GRACE_S + 3 * settings["lag_s"] + 2 * _delay_s(settings)
