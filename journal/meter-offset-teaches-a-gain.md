@@ -10,6 +10,6 @@ That still passed a meter's error on to the output, which was unfair, and with a
 so they leave alone any error within 5% of the kVA. An agent's inverter that is weak by less than that stays short of its share.
 Such an error at a small command also passed for disobedience, and cost the vars for ten minutes.
 
-**Left.** A limit of vars that nobody declared passes for a low gain. When it lifts, the inverter gives too much, within its rating, until the gain is learned again.
+**Left.** A limit of vars that nobody declared passes for a low gain. When it lifts, the inverter gives too much, within its rating, until the gain is learned again. That is an expected failure.
 
 **Tests.** `tests/control/test_gain.py`, and the last of `tests/agent/test_meters.py`.

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from known_faults import assert_mended, still_broken
 from zone_runs import zone
 
 from fairvolt.commissioning.commission import commission
@@ -17,7 +18,7 @@ METERS = {
 }
 
 
-def given_after_a_step(meter, first, then):
+def given_after_a_step(meter, first, then, first_limit=1.0):
     """The share of its vars that a sound inverter gives at each tick, after a minute at `first`."""
     settings = commission(zone(4, poll_s=1.0, dead_s=0.5, lag_s=LAG_S)).settings[:1]
     gain, measured, most_kvar = Gain(settings), np.zeros(1, MEASUREMENT), KVAR_SHARE * settings["kva"]
@@ -27,7 +28,8 @@ def given_after_a_step(meter, first, then):
         measured["cmd_kvar"] = kvar.clip(-most_kvar, most_kvar)
         if tick % 10 == 0:
             written, measured["q_kvar"] = (measured["cmd_kvar"] / most_kvar).item(), most_kvar * meter(given[-1])
-        given.append(given[-1] + (written - given[-1]) * TICK_S / LAG_S)
+        aim = min(written, first_limit if tick < 600 else 1)
+        given.append(given[-1] + (aim - given[-1]) * TICK_S / LAG_S)
     return np.array(given[600:])
 
 
@@ -37,3 +39,10 @@ def test_a_meter_that_is_a_little_off_at_a_small_command_does_not_spoil_a_large_
     for first in 0.015, 0.025, 0.06:
         given = given_after_a_step(METERS[meter], first, then)
         assert abs(given[round(4 * LAG_S / TICK_S) :] - then).max() < 0.06
+
+
+@still_broken("a limit of vars that nobody declared passes for a low gain")
+def test_an_inverter_whose_own_limit_has_lifted_gives_no_more_than_is_wanted():
+    most = given_after_a_step(lambda share: share, 0.6, 0.4, first_limit=0.3).max()
+    assert most <= 1
+    assert_mended(most < 0.42, most)
