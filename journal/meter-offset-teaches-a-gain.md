@@ -10,6 +10,9 @@ That still passed a meter's error on to the output, which was unfair, and with a
 so they leave alone any error within 5% of the kVA. An agent's inverter that is weak by less than that stays short of its share.
 Such an error at a small command also passed for disobedience, and cost the vars for ten minutes.
 
-**Left.** A limit of vars that nobody declared passes for a low gain. When it lifts, the inverter gives too much, within its rating, until the gain is learned again. That is an expected failure.
+**Also.** A limit of vars that nobody declared, as on a roof that puts watts first, passed for a low gain. When it lifted, the inverter gave all of its vars for 0.4.
+Now a gain is dropped when asking for more brings no more, and none is learned at a full command. Dropping it whenever the output stayed the same made truly weak inverters hunt.
+
+**Left.** Such a limit still passes for a gain at a command just under the full one, which is an expected failure, and while the limit keeps moving.
 
 **Tests.** `tests/control/test_gain.py`, and the last of `tests/agent/test_meters.py`.

@@ -41,8 +41,12 @@ def test_a_meter_that_is_a_little_off_at_a_small_command_does_not_spoil_a_large_
         assert abs(given[round(4 * LAG_S / TICK_S) :] - then).max() < 0.06
 
 
-@still_broken("a limit of vars that nobody declared passes for a low gain")
-def test_an_inverter_whose_own_limit_has_lifted_gives_no_more_than_is_wanted():
-    most = given_after_a_step(lambda share: share, 0.6, 0.4, first_limit=0.3).max()
+NO_ROOM = still_broken("there is too little room to ask for more, so the limit passes for a low gain")
+
+
+@pytest.mark.parametrize(("first", "limit"), [(0.6, 0.3), (0.8, 0.7), (1, 0.3), pytest.param(0.95, 0.5, marks=NO_ROOM)])
+def test_an_inverter_whose_own_limit_has_lifted_gives_no_more_than_is_wanted(first, limit):
+    wanted = limit + 0.1
+    most = given_after_a_step(lambda share: share, first, wanted, limit).max()
     assert most <= 1
-    assert_mended(most < 0.42, most)
+    assert_mended(most < wanted + 0.02, most)

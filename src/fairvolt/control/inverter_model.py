@@ -134,11 +134,13 @@ class Gain(RowState):
         count = len(settings)
         self._slack_kvar = max(_GAIN_SLACK * KVAR_SHARE, meter_share) * settings["kva"]
         self._most_kvar, self._least_sun_kw = settings["most_kvar"].copy(), _least_sun_kw(settings)
+        self._full_kvar = (1 - _GAIN_SLACK) * KVAR_SHARE * settings["kva"]
         self._fade = TICK_S / (1.5 * settings["lag_s"] + _delay_s(settings) + 2 * TICK_S)
         # On a slow poll a command waits for one, and its reading for another.
         self._patience_s = np.maximum(2 + _delay_s(settings), 3 * _delay_s(settings) - 1)
         self._least_kvar, self._greatest_kvar, self._off_s, self._first_share = np.zeros((4, count), np.float32)
-        self._gain, self._most_error_kvar = np.ones(count, np.float32), np.zeros(count, np.float32)
+        self._most_error_kvar, self._last_asked, self._last_given = np.zeros((3, count), np.float32)  # as it learned
+        self._gain = np.ones(count, np.float32)
 
     def make_up(self, kvar: Array, measured: Array) -> None:
         """In place. An output may trail its commands, so only what lies beyond all the recent ones counts."""
@@ -169,8 +171,17 @@ class Gain(RowState):
         due &= (asked[at] < self._most_kvar[at, 0]) & (-asked[at] < self._most_kvar[at, 1])
         due &= abs(share - 1) < np.where(sun_kw[at] > self._least_sun_kw[at], _MOST_GAIN_ERROR, _LOW_SUN_GAIN_ERROR)
         at, error = at[due], (error + off[at])[due]
+        error *= ~self._is_limited(at, asked[at], given[at], error)
+        self._last_asked[at], self._last_given[at] = asked[at], given[at]
         self._gain[at] = (1 + error / asked[at]).clip(1 - _MOST_GAIN_ERROR, 1 + _MOST_GAIN_ERROR)
         self._most_error_kvar[at] = _REACH * abs(error)
+
+    def _is_limited(self, at: Array, asked: Array, given: Array, error: Array) -> Array:
+        """By a limit that nobody declared, and that may lift: asking for more has not helped, or cannot be tried."""
+        slack_kvar, is_plain = self._slack_kvar[at], self._most_error_kvar[at] == 0
+        is_stuck = abs(given - self._last_given[at]) < slack_kvar / 4
+        is_raised, is_full = abs(asked) > abs(self._last_asked[at]) + slack_kvar, abs(asked) > self._full_kvar[at]
+        return (error * asked < 0) & np.where(is_plain, is_stuck | is_full, is_stuck & is_raised)
 
 
 class Obedience(RowState):
