@@ -8,6 +8,8 @@ Now a command that has lapsed ends the lease, read back or not.
 
 **A cut was called in force with no look at the output.** The answer was made while no command was in force, and held for the witnesses. When it left, the box drove again.
 Now an answer that is older than the lease becomes "try again".
+On any make, a command could also lapse in a stalled poll and be enabled again within the same lease, while the reading from before still vouched for the cut (0.83 of the rating, for 0.51).
+Now a reading counts only while the command cannot have lapsed since. That test is the last of `tests/agent/test_stalls.py`.
 
 **Commands lasted 5.0 and 6.3 s.** A replaced box that still ran read the inverter during its successor's silence. The successor's next look found its own command, took it for another's, and so renewed it too.
 Beside any poller that never ended, also for a battery. Now a box disables its own command when it finds it overdue, unless it is checking for a poller.

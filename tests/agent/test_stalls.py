@@ -187,3 +187,22 @@ def test_a_plant_that_is_late_shows_nobody_its_past_and_keeps_its_timers_in_its_
     assert box.driver.reading.at_s < clock.stopped_s + 10 * TICK_S
     clock.stopped_s, resumed_s = None, time.monotonic()
     eventually(lambda: box.driver.read_s > resumed_s and not box.server.get(704, "VarSetEna"))
+
+
+def test_no_reading_from_before_a_lapse_vouches_for_a_cut(box):
+    """The controller believes only a reading that is later than `first_written`, of the present lease."""
+    box = box(SOLAR_ROW, Quirks())
+    box.assume_probed()
+    box.drive(0, -1, lambda: box.driver.first_written[0], scale=0.5)
+    driver, store, shown = box.driver, box.driver.registers.store, []
+
+    def stalling(step):
+        if not shown:
+            eventually(lambda: not box.server.get(704, "VarSetEna"))
+            shown.append((driver.first_written, time.monotonic()))
+        store(step)
+
+    driver.registers.store = stalling
+    box.drive(0, -1, lambda: shown and driver.first_written[0] == driver.lease and not driver._unconfirmed, scale=0.5)
+    (lease, *_), lapsed_s = shown[0]
+    assert (lease, driver.first_written[2] > lapsed_s) == (0, True)

@@ -40,6 +40,7 @@ _TAKEOVER_S = 1.0
 _IDLE_KW = 0.05
 _CLEAR_OF_LIMIT = 0.8  # of a limit: below it, an output is not held by it
 _FAILURES_BEFORE_DISCOVERY = 3
+_NOT_WRITTEN = 0, 0, 0.0
 
 
 class Order(NamedTuple):
@@ -55,7 +56,7 @@ class Driver:
         self.reading: Reading | None = None
         self.nameplate: Rating | None = None
         self.order: Order | None = None
-        self.first_written = 0, 0, 0.0  # the lease and version of its last command, and when it first wrote such a one
+        self._first_written, self._held_until_s = _NOT_WRITTEN, -math.inf
         self.allowed: Allowed | None = Allowed(1, True)  # None while its record is unknown
         self.lease = 0  # counts up each time that it finds the inverter free
         self.has_lease = self.writing = self.probe_wanted = self.release_wanted = False
@@ -92,6 +93,11 @@ class Driver:
     @property
     def alive(self) -> bool:
         return self._thread.is_alive()
+
+    @property
+    def first_written(self) -> tuple[int, int, float]:
+        """The lease and version of its last command, and since when such a one has been in force without a lapse."""
+        return self._first_written if time.monotonic() < self._held_until_s else _NOT_WRITTEN
 
     def ask_for_probe(self, alone: bool = True) -> None:
         with self._asking:
@@ -313,8 +319,10 @@ class Driver:
             self._note_command()
             self._landed_s = self._commanded_s
         self._unconfirmed = self._must_lapse = False
-        if self.first_written[:2] != (self.lease, wanted.version) and self._values.are_final:
-            self.first_written = self.lease, wanted.version, time.monotonic()
+        self._first_written = self.first_written
+        self._held_until_s = self._written_s + self._settings.inverter.revert_s
+        if self._first_written[:2] != (self.lease, wanted.version) and self._values.are_final:
+            self._first_written = self.lease, wanted.version, time.monotonic()
         return fault.text if fault else unit.ratings.oversized(wanted.scale)
 
     def _rest(self) -> None:
