@@ -1,0 +1,40 @@
+"""Runs that once kept a promise, and that the fixes for other runs have tipped over."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from known_faults import assert_kept, still_broken
+from zone_runs import play
+
+from fairvolt.opendss.importer import FleetOrder, import_feeder
+
+IEEE_34 = "ieee34/ieee34Mod1.dss"
+
+
+def public_feeder(shared, master, solar, batteries, seed):
+    pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
+    order = FleetOrder(solar=solar, batteries=batteries, seed=seed)
+    return replace(import_feeder(shared / "feeders" / master, order).scenario, seed=seed)
+
+
+@still_broken("a spill that a tap has made needless is left to the plan")
+def test_the_ieee_34_ends_a_spill_in_time_after_a_tap(shared):
+    world = replace(public_feeder(shared, IEEE_34, 200, 50, 494076), solar=0.4, load=0.23)
+    run = play(world, 60, [{"at_s": 30.7, "kind": "solar", "to": 1.0}], every_ticks=10)
+    assert_kept(run.summary, "voltage: reserve spent in vain", most=4)
+
+
+@still_broken("a bus that waits for a spill that the plan keeps taking back is out again and again")
+def test_the_ieee_34_holds_the_band_as_the_sun_rises(shared):
+    world = replace(public_feeder(shared, IEEE_34, 200, 50, 494005), solar=0.3, load=0.26)
+    run = play(world, 95, [{"at_s": 30.7, "kind": "solar", "to": 1.0, "over_s": 90}], every_ticks=10)
+    assert_kept(run.summary, "voltage: out too often", "fairness: unfair")
+
+
+@still_broken("beside own taps, a guardian spills for a ward that is only cut off")
+def test_an_island_of_epri_j1_spills_nothing_needlessly(shared):
+    world = replace(public_feeder(shared, "epri-j1/Master_noPV.dss", 620, 155, 494072), solar=1.0, load=0.21)
+    far = world.devices.name[world.devices.bus > np.median(world.devices.bus)].tolist()
+    run = play(world, 138, [{"at_s": 25, "kind": "partition", "devices": far}], every_ticks=10)
+    assert_kept(run.summary, "harm: needless curtailment", "fairness: unfair", "fallback: oscillates")
