@@ -1,4 +1,4 @@
-"""Runs that once kept a promise, and that the fixes for other runs have tipped over."""
+"""Open breaches on the public feeders, with their regulators on their own settings."""
 
 from dataclasses import replace
 
@@ -38,3 +38,15 @@ def test_an_island_of_epri_j1_spills_nothing_needlessly(shared):
     far = world.devices.name[world.devices.bus > np.median(world.devices.bus)].tolist()
     run = play(world, 138, [{"at_s": 25, "kind": "partition", "devices": far}], every_ticks=10)
     assert_kept(run.summary, "harm: needless curtailment", "fairness: unfair", "fallback: oscillates")
+
+
+@still_broken("a conflict leans to the high side even at the far end, which the spill drags down")
+def test_a_spill_for_a_bus_above_the_ieee_34s_regulators_drags_nobody_out(shared):
+    world = replace(public_feeder(shared, IEEE_34, 200, 50, 494122), solar=1.0, load=0.31)
+    assert_kept(play(world, 13, [], every_ticks=10).summary, "harm: pushed out of band")
+
+
+@still_broken("the zone does nothing for them, although at its limit it could just bring them back")
+def test_customers_beside_the_ieee_34s_source_come_back(shared):
+    world = replace(public_feeder(shared, IEEE_34, 200, 50, 494089), solar=0.4, load=0.45)
+    assert_kept(play(world, 15, [], every_ticks=10).summary, "voltage: late")
