@@ -396,6 +396,18 @@ class Schedule:
             self._settle()
             return last_tick, first_tick
 
+    def restore_after_a_start_on_full_disks(self, full, away):
+        """Host 1 shares the disk. At the first of two power cuts some disks are full; at the last, hosts are away."""
+        with self._started():
+            for number in (GRID, 1):
+                self._back_up(number)
+            self._cut_power()
+            for host in full:
+                self.machines[host].full = True
+            self._wait(WAIT_TICKS)
+            self._cut_power(away, restored=(GRID, 1))
+            self._settle()
+
     def _forget_epochs(self):
         """So that the run goes on if one is granted again, which other tests look for."""
         self.forgetting = True

@@ -56,6 +56,11 @@ def test_a_change_that_a_power_cut_completes_is_not_dated_before_it(tmp_path):
     assert first_tick > last_tick
 
 
+@pytest.mark.parametrize(("hosts", "full", "away"), [(2, [0], []), (3, [0, 2], []), (4, [0, 3], [2])])
+def test_an_epoch_stays_spent_if_a_holder_of_its_reservation_shares_the_lost_disk(hosts, full, away, tmp_path):
+    Schedule(0, tmp_path, hosts=hosts).restore_after_a_start_on_full_disks(full, away)
+
+
 def test_a_backup_from_the_moment_at_which_a_host_froze_does_not_vouch_for_it(tmp_path):
     Schedule(0, tmp_path, hosts=4).wake_a_replaced_host(changing=True, others_late=True, fault="old")
 

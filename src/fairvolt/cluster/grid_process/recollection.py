@@ -125,15 +125,15 @@ class Recollection:
         if self._reservation.has_news or is_due:
             self._reservation.has_news = False
             for host, rows in self._part.host_rows.items():
-                for holders in (self._holders[host], self._holders[host] - self._given_up):
-                    self._reserve(rows, self._reservation.safe_for(host, holders))
+                for ignored in (set(), self._given_up):
+                    self._reserve(rows, self._reservation.safe_for(host, self._holders[host], ignored))
 
     def _say_who_is_awaited(self) -> None:
         waiting, all_awaited = (self._since_tick == _UNDECIDED) | (self._epochs >= self._reserved), set[int]()
         behind = set(self._reservation.behind)
         for host in self._holders.keys() - self._lacking if waiting.any() else ():
             holders = self._holders[host] - self._given_up
-            awaited = holders & self._lacking or holders & behind
+            awaited = holders & self._lacking or (holders | {host}) & behind
             if awaited and waiting[self._part.host_rows[host]].any():
                 self._send(host, Kind.AWAITED, 0, np.array(sorted(awaited)[:_MOST_NAMED], AWAITED))
                 all_awaited |= awaited

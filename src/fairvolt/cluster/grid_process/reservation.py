@@ -31,10 +31,15 @@ class Reservation:
     def behind(self) -> list[int]:
         return [host for host, synced in self._synced.items() if synced < self.wanted]
 
-    def safe_for(self, host: int, holders: Collection[int]) -> int:
-        synced = (self._synced.get(holder, 0) for holder in holders or [host])
-        copies = _copies_on(holders) if self.earlier else max(_copies_on(holders), (len(holders) + 1) // 2)
-        return heapq.nlargest(copies, synced)[-1]
+    def safe_for(self, host: int, holders: set[int], given_up: Collection[int] = ()) -> int:
+        """It needs one disk more than the holders' copies, since any one of them may be shared with this process."""
+        holders = holders.difference(given_up)
+        safe = self._on(_copies_on(holders) + 1, (holders | {host}).difference(given_up) or {host})
+        return safe if self.earlier or not holders else min(safe, self._on((len(holders) + 1) // 2, holders))
+
+    def _on(self, count: int, hosts: Collection[int]) -> int:
+        """The highest that so many of these have synced, or all of them."""
+        return heapq.nlargest(count, (self._synced.get(host, 0) for host in hosts))[-1]
 
     def is_first(self, holders: Collection[int]) -> bool:
         """A host's first reservation needs half of its holders. So it has never run if a majority knows of none."""
