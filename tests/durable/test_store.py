@@ -1,11 +1,14 @@
 import os
 import random
+import shutil
 import sqlite3
 import subprocess
 import sys
 import threading
 import time
+from contextlib import closing
 from functools import partial
+from pathlib import Path
 
 import pytest
 
@@ -230,6 +233,19 @@ def test_a_file_of_another_format_is_refused(tmp_path):
     connection.close()
     with pytest.raises(InputError, match="has format 9"):
         SqliteDisk(tmp_path)
+
+
+def test_a_released_file_opens_whole_and_is_marked_before_it_gets_a_record_of_today(tmp_path):
+    """Or an earlier release would take those records for damage, and go on without them."""
+    folder = shutil.copytree(Path(__file__).parent / "written_by_00ae572" / "host-0", tmp_path / "host")
+    before = store_file.read_store(folder / "records.sqlite")
+    disk = SqliteDisk(folder)
+    assert written(disk, 1, new := entry(900, 900, 1001)) == [(new, True)]
+    disk.close()
+    with closing(sqlite3.connect(disk.path)) as connection:
+        assert connection.execute("PRAGMA user_version").fetchone() == (2,)
+    after = store_file.read_store(disk.path)
+    assert before.entries and before.whole and after == ([*before.entries, new], True)
 
 
 WRITER = """

@@ -14,7 +14,7 @@ from fairvolt.errors import require_format
 from fairvolt.files import sync
 from fairvolt.logs import log
 
-STORE_FORMAT = 1
+STORE_FORMAT = 2  # the table is that of 1, whose releases cannot read today's records
 FILE_NAME = "records.sqlite"
 
 _TABLE = """CREATE TABLE records (
@@ -73,7 +73,8 @@ def open_store(path: Path) -> sqlite3.Connection:
         connection.execute("PRAGMA synchronous = FULL")
         connection.execute("PRAGMA fullfsync = ON")
         connection.execute("PRAGMA journal_mode = WAL")
-        if missing := [statement for statement in (_TABLE, _INDEX) if statement not in _schema(connection)]:
+        missing = [statement for statement in (_TABLE, _INDEX) if statement not in _schema(connection)]
+        if missing or connection.execute("PRAGMA user_version").fetchone()[0] < STORE_FORMAT:
             statements = "; ".join(re.sub("TABLE|INDEX", r"\g<0> IF NOT EXISTS", statement) for statement in missing)
             connection.executescript(f"BEGIN IMMEDIATE; {statements}; PRAGMA user_version = {STORE_FORMAT}; COMMIT")
         sync(*path.absolute().parents[:2])  # a new file outlives a power cut only once its folder is synced
@@ -151,7 +152,7 @@ def _read_checked(connection: sqlite3.Connection, path: Path, writable: bool, en
         require_format(path, found, STORE_FORMAT)
     if verdict != "ok":
         raise sqlite3.DatabaseError(verdict)
-    if found != STORE_FORMAT or not looks_ours or not writable:
+    if not 1 <= found <= STORE_FORMAT or not looks_ours or not writable:
         raise sqlite3.DatabaseError("its header, its table or a record is not as it was written")
     return True
 
