@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from known_faults import assert_kept, still_broken
+from known_faults import assert_kept
 from zone_runs import device_at, needing, play, zone
 
 from fairvolt.launch.campaign.run import run_seed
@@ -43,7 +43,6 @@ def test_a_silent_zone_spills_no_sun_where_vars_hold_the_band(rule):
     assert_kept(run.summary)
 
 
-@still_broken("when a silence ends, `schedule` asks the whole zone for what one device was doing alone")
 def test_the_end_of_a_silence_pushes_nobody_out():
     outcome = run_seed(474015, "schedule", "brief", wishes=Wishes(("silent-zone",), ("big-zone",)))
-    assert_kept(outcome.summary, "harm: pushed out of band")
+    assert_kept(outcome.summary)

@@ -11,12 +11,13 @@ pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installe
 MENDED = {
     "pushes ring between regulators in series": 407015,
     "pushes ring while a regulator is cut off": 470123,
+    "three regulators in series cover at once": 470262,
 }
 OPEN = {
-    "a zone with a biased sensor and a flapping cut spills needlessly": (470260, ["harm: needless curtailment"]),
+    "a sensor that reads 0.013 pu high cannot be told from a high bus": (470260, ["harm: needless curtailment"]),
     "one device holds a section that is as wide as the band": (470111, ["fairness: unfair"]),
     "no inverter helps customers whom only a slow regulator sees": (407031, ["voltage: late"]),
-    "regulators in series are too slow for a sag to 0.87 pu": (470214, ["voltage: late", "voltage: not at limit"]),
+    "regulators in series are too slow for a sag to 0.87 pu": (470214, ["voltage: late"]),
     "a zone swings in its reserve for customers above every regulator": (
         470206,
         ["voltage: out too often", "voltage: not at limit", "fairness: unfair"],

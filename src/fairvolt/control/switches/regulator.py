@@ -29,6 +29,8 @@ _SHAKEN_S = 10.0
 _INSIST_S = 5.0
 _ABOVE_FIRST_S = 1.0
 _COVER_S, _COVER_AT_LIMIT_S = 30.0, 12.0  # it hears of the steps below only once that section has read them
+_COVER_OUT_S = 3.0  # for a customer who is out of band; by then the inverters have done what they can
+_COVER_TURN = 0.12  # of its wait, more for each further section below: regulators in series must not all cover at once
 
 
 class Regulator(RowState):
@@ -42,6 +44,7 @@ class Regulator(RowState):
         news_s = (settings["lanes"]["crossing_s"] * own).max(axis=1) + 2 * settings["poll_s"]
         self._answer_s = (news_s + settings["wait_ticks"].max(axis=1) * TICK_S)[:, None].astype(np.float32)
         self._owed_s, self._owed_below_s, self._out_s, self._slow_pu = np.zeros((4, len(settings), 2), np.float32)
+        self._out_below_s = np.zeros((len(settings), 2), np.float32)
         self._unneeded_s = np.full(outlook.read_pu.shape, 2 * _LETTING_GO_S, np.float32)
 
     def step(self, outlook: Outlook, passed_s: Array, crowded: Array, starting: Array) -> tuple[Array, Array]:
@@ -115,9 +118,12 @@ class Regulator(RowState):
         below_pu = highest(strain_pu, below)
         need_steps = ((below_pu + self._margin_pu) / self._size_pu - 0.5).clip(0, 2)
         wanted = (need_steps > 0) & (below_pu - whole_pu[:, ::-1] > _BALANCE_STEPS * self._size_pu)
-        haste = np.where(highest(outlook.read_pu, below) > AT_LIMIT_PU, wait_s / _COVER_AT_LIMIT_S, need_steps)
+        read_pu = highest(outlook.read_pu, below)
+        haste = np.where(read_pu > AT_LIMIT_PU, wait_s / _COVER_AT_LIMIT_S, need_steps)
         self._owed_below_s = (self._owed_below_s + haste * passed_s) * wanted
-        return self._owed_below_s > wait_s
+        self._out_below_s = (self._out_below_s + passed_s) * (read_pu > 0)
+        turn = 1 + _COVER_TURN * (below.sum(axis=1, keepdims=True) - 1).clip(0)
+        return (self._owed_below_s > turn * wait_s) | (wanted & (self._out_below_s > turn * _COVER_OUT_S))
 
     def _strain_pu(self, outlook: Outlook, passed_s: Array) -> Array:
         """(switches, lanes, side): what its steps are to mend.

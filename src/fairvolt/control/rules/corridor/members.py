@@ -7,7 +7,8 @@ from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes, View
 from fairvolt.control.rules.corridor.brace import Brace
 from fairvolt.control.rules.corridor.drag import NEAR_PU, TAPS_AIM_PU, TAPS_PU_S, Drag
-from fairvolt.control.rules.corridor.plan import GUARD, LIMIT, SPARE_RATIO
+from fairvolt.control.rules.corridor.plan import GUARD, LIMIT, SPARE_RATIO, Plan
+from fairvolt.control.rules.corridor.timetable import Timetable
 from fairvolt.control.selection import which
 from fairvolt.units import RATIO_LIMIT, TICK_S, Array
 
@@ -18,6 +19,7 @@ _EASY_PU, _FORGETS = 0.032, 0.1  # with less strain it slowly comes to count on 
 _BRACE_SHARE = 0.25  # of its own brace, how much the zone is taken to be doing
 _HEDGE_PU = 0.02  # the most that it plans for a shock, in case the taps cannot take it all
 _SUDDEN_GUARD_PU = 0.004
+_ROUNDING = 2 * SPARE_RATIO  # by which a claim may pass the taps' pace
 _BEARS_ALL_PU = 5.0  # an aim so far out that no ratio reaches it
 
 
@@ -31,6 +33,7 @@ class BesideMembers(RowState):
         self._waited_s = np.zeros((len(settings), 2), np.float32)
         self._swing_pu = settings["swing_pu"][:, [2, 1]].clip(1e-6)
         self._ratio_per_s = np.where(beside, TAPS_PU_S / settings["zone_swing_pu"].clip(1e-6), np.float32(np.inf))
+        self._beside, self._deferred = beside, np.zeros(len(settings), np.float32)
 
     def step(self, at: Array, view: View, reading: Reading, reached: Array) -> tuple[Array, Array]:
         """Returns the least strain that each lane aims for on each side, and the most ratio that it absorbs."""
@@ -57,6 +60,16 @@ class BesideMembers(RowState):
         # No reserve is spent before the brace has shown what the vars can do.
         most_absorbed = np.where(arriving[:, HIGH] & (reached >= -1), 1, RATIO_LIMIT)
         return np.where(bearing, _BEARS_ALL_PU, TAPS_AIM_PU * counting), most_absorbed
+
+    def pace(self, plan: Plan, timetable: Timetable, common: Array) -> None:
+        """A need that the other side has held back would land within one slot once that lets go. All defer it alike."""
+        if len(at := which(self._beside)):
+            rise = np.sign(common[at]) * (plan.ratio[at, 1] - plan.ratio[at, 0]) - _ROUNDING
+            excess_per_s = rise / timetable.period_s[at] - self._ratio_per_s[at]
+            self._deferred[at] = clip(self._deferred[at] + excess_per_s * TICK_S, 0, abs(common[at]))
+
+    def paced(self, common: Array) -> Array:
+        return common - clip(common, -self._deferred, self._deferred)
 
     def base(self, common: Array) -> Array:
         """The group's ratio as far as each lane can bear it, and its brace, which never reaches into the reserve."""

@@ -179,7 +179,8 @@ class Schedule(Rule):
         self._bounds.levels[leaving], self._bounds.changed[leaving] = 0, True
         self._silent_s = view.silent_s.copy()
         if len(back):
-            applied = self._droop.applied[back]
+            # One that is in its reserve may be so because the others do little.
+            applied = clip(self._droop.applied[back], -1, 1)
             self._trend.restart_from(back, self.tuning.droop_share * applied)
             self._urgent.reclaim(back[applied > 0], LOW)
             self._urgent.reclaim(back[applied < 0], HIGH)

@@ -1,0 +1,39 @@
+"""A plan must not outrun the taps, and a regulator must not wait long for a slow one below."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from known_faults import assert_kept
+from member_feeders import feeder, ganged, run, single_phase
+
+from fairvolt.control.reading import HIGH, LOW
+from fairvolt.control.rules.corridor.plan import KNOT, level
+from fairvolt.control.rules.corridor.rule import Corridor
+from fairvolt.opendss.importer import FleetOrder, import_feeder
+from fairvolt.scenario.members import with_regulators
+
+pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
+
+
+def test_a_need_that_the_other_side_held_back_lands_no_faster_than_taps_can_follow(shared, monkeypatch):
+    """Repeated restarts have left such a plan: a stale need to absorb, and an objection to it that lapses sooner."""
+    step = Corridor.step
+
+    def step_with_stale_needs(rule, view, heard):
+        decision, lanes = step(rule, view, heard), np.flatnonzero(rule._age_ticks == 50)
+        for side, push, last_knot in ((HIGH, 0.26, 5), (LOW, 0.0, 2)):
+            rule._plan.claim(lanes, side, level(np.full((len(lanes), 2, 1), push)) * (last_knot >= KNOT))
+        return decision
+
+    monkeypatch.setattr(Corridor, "step", step_with_stale_needs)
+    world = import_feeder(shared / "feeders/ieee8500/Run.dss", FleetOrder(solar=2400, batteries=600, seed=5150))
+    summary = run(with_regulators(replace(world.scenario, solar=1.0, load=0.25), "member"), 35).summary
+    assert_kept(summary)
+    assert summary["v_min_pu"] < 0.965, "the need has landed"
+
+
+def test_a_regulator_covers_in_time_for_a_slow_one_whose_customers_are_out():
+    slow = "\n".join(f"edit regcontrol.line{phase} tapdelay=15" for phase in "123")
+    world = feeder(((ganged, "head", 1), (single_phase, "line", 4)), slow + "\nedit line.s5 length=9")
+    assert_kept(run(world, 25, [{"at_s": 10, "kind": "load", "to": 2.0}], "none").summary)
