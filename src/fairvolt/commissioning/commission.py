@@ -19,7 +19,7 @@ from fairvolt.grid.unbalanced.network import UnbalancedNetwork
 from fairvolt.scenario.links import relay_lanes
 from fairvolt.scenario.model import Scenario
 from fairvolt.table import reach
-from fairvolt.units import Array
+from fairvolt.units import SWITCH, Array
 
 _LEAST_SWING_PU = 0.003
 _CORNERS = np.array([-2.0, -1.0, 0.0, 1.0, 2.0])
@@ -49,6 +49,7 @@ def commission(scenario: Scenario) -> Fleet:
         _study_wires(scenario, network, settings)
         switching = commission_sections(scenario, network)
         survey_radio(scenario, settings, ends, relay_rows, relay_zones)
+        settings["hops"][devices.kind == SWITCH] = settings["hops"].max()  # a switch may serve every zone
         miscount_hops(scenario, settings)
     neighbors = _padded(len(devices), ends[:, 0], devices.id[ends[:, 1]])
     return Fleet(settings, neighbors, _padded(len(devices), relay_rows, relay_zones), switching)

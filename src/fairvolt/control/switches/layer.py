@@ -56,10 +56,11 @@ class _Rows(RowState):
 
 
 class _Lanes(RowState):
-    def __init__(self, ids: Array, lanes: Array, links: Array, shared_by: Array) -> None:
+    def __init__(self, ids: Array, lanes: Array, links: Array, shared_by: Array, hops: Array) -> None:
         self.envelope = Envelope(lanes["crossing_s"])
         self.curious, self.unheard_s = np.zeros(len(ids), bool), np.zeros(len(ids), np.float32)
-        self.sending = Sending(ids.astype(np.uint64) << np.uint64(16) | lanes["section"], lanes, links, shared_by)
+        names = ids.astype(np.uint64) << np.uint64(16) | lanes["section"]
+        self.sending = Sending(names, lanes["repeats"], links, shared_by, hops)
 
 
 class SwitchLayer:
@@ -87,7 +88,8 @@ class SwitchLayer:
         self._steps = 0
         self._rows = _Rows(fleet)
         links, shared_by = (fleet.neighbors != NOBODY).sum(axis=1), (table["section"] != NO_SECTION).sum(axis=1)
-        self._lanes = _Lanes(self._ids, lanes, links[self._lane_row], shared_by[self._lane_row])
+        hops = fleet.settings["hops"][self._lane_row]
+        self._lanes = _Lanes(self._ids, lanes, links[self._lane_row], shared_by[self._lane_row], hops)
         self._stepping = Stepping(self._own[self.switches])
 
     def save(self, rows: Array) -> Saved:

@@ -14,19 +14,19 @@ _FIRST_FRAME_S = 2.0
 _REPEAT_TICKS = 2
 # A radio with many links and sections gathers its news into fewer frames, or a shock would make a storm.
 _MESSAGES_PER_TICK, _LONGEST_GAP_TICKS = 2, 15
-_WIDE_S = 5.5  # of crossing. A wider section has no time for that, and its news comes spread out
+_NARROW_HOPS = 8  # across its zone. In a wider one the waits add up, and taps would answer old news
 _ANSWERS = 2.5  # that an asker hopes for
 
 
 class Sending(RowState):
-    def __init__(self, names: Array, settings: Array, links: Array, lanes: Array) -> None:
-        """`settings` are the lanes'. `links` and `lanes` count those of each lane's radio."""
+    def __init__(self, names: Array, repeats: Array, links: Array, lanes: Array, hops: Array) -> None:
+        """`links` and `lanes` count those of each lane's radio. `hops` is its zone's width."""
         count = len(names)
         self._dice = chance.keys(0, "section frames", names)
-        self._repeats = settings["repeats"].astype(np.int32)
+        self._repeats = repeats.astype(np.int32)
         self._odds = np.minimum(_ANSWERS / np.maximum(links, 1), 1)
         self._gap_ticks = np.minimum(links * lanes // _MESSAGES_PER_TICK, _LONGEST_GAP_TICKS)
-        self._gap_ticks *= settings["crossing_s"] < _WIDE_S
+        self._gap_ticks *= hops <= _NARROW_HOPS
         self._draws = np.ones(count, np.int64)
         self._budget = (1 - chance.uniform(self._dice, 0) * _FIRST_FRAME_S * _FRAMES_PER_S).astype(np.float32)
         self._due_ticks = np.full(count, _NEVER, np.int32)
