@@ -10,16 +10,29 @@ Of 160 generated feeders with members (seeds 470000 to 470159), 11 broke a promi
 | On the IEEE 8500, with a quarter of the hosts killed every 3 s, buses stayed out for up to 24 s. | Each start took the lease, which restarted the regulator's own delay, and died before it could step. | It takes no lease until it may step. | `test_runs.py` |
 
 **Counts.** On 120 of those seeds, which guided the first three fixes: voltage 4 -> 0, harm 1 -> 0, fairness 6 -> 5.
-On 75 fresh seeds from 470200 the fixes showed no gain: voltage 2 -> 2, harm 1 -> 1, fairness 1 -> 3 (470204 and 470262, not traced), and bus-seconds 2,546 -> 2,506. Runs that passed the naive rate of messages went from 12 to 3.
+On 75 fresh seeds from 470200 the fixes showed no gain: voltage 2 -> 2, harm 1 -> 1, fairness 1 -> 3 (470204 and 470262, below), and bus-seconds 2,546 -> 2,506. Runs that passed the naive rate of messages went from 12 to 3.
 
 **Wrong guess.** That the regulators in series were fighting in 407015. They were not: the inverters rang.
 
 **What failed.** Keeping slack on every feeder: beside own regulators it broke voltage and fairness in a weak zone, and it disturbed deep spills in plain zones. It now applies beside members only.
 
+## A second round
+
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| A real-time drill of those kills did harm 45 s after the last one (0.939 pu). | The high side's need was stale, and the low side's objection held it back. An objection lapses at once, so the need landed within one slot, at three times the pace that taps can follow. Only claims were paced, not their outcome. | Every lane defers the part of a planned rise that is too quick. All reckon it from the same plan, so that is fair. | `test_pace.py` |
+| Three regulators in series stepped within 0.3 s, and put a bus at 1.055 pu (470262). | All had begun to wait for the same section at the same time, and each saw room for one step. | The nearest covers first. | `test_campaign_causes.py` |
+| Customers behind a slow regulator stayed out while the one above was idle (407031, 470214). | It covered after 12 s, and the promise allows 10. | It covers after 3 s for a customer who is out. | `test_pace.py` |
+
+Seven simulations of the kills did not repeat the drill. Putting the plan that its record implies into the controllers did: 0.937 pu, and 0.952 with the fix. The need is still stale, and costs vars until it fades.
+
+**What failed.** Covering only for a customer who is over a step out left the last step to the slow regulator. Covering after 2 s cost a fifth more steps on three seeds, and gained nothing. Without asking for a lately renewed lease, it fought a regulator that had gone back to its own setting.
+
 **Still open.**
-- 407031 is out for 19 s, not for good. Its regulator takes a step each 5 s and is cut off in mid-ramp, and no inverter is asked to help customers whom only a switch sees.
-- One real-time drill of those kills did harm 45 s after the last one (0.939 pu). Its record shows a conflict in one phase that outlived its cause: the low side's need faded first, and the high side's then landed faster than the taps could follow. Seven simulations of the same kills did not repeat it.
-- 470214 sags to 0.87 pu at once. The last regulator takes a step each 5 s, and the one above covers for it only after 12 s.
+- 407031 is out for 10.7 s. Its regulator takes a step each 5 s and is cut off in mid-ramp, and no inverter is asked to help customers whom only a switch sees.
+- 470214 sags to 0.81 pu at once, and one customer is still 0.0001 pu out after 10 s.
 - In 470206 the source holds customers above every regulator high, and the zone swings in its reserve for them.
-- 470260, with a biased sensor and a flapping cut, spills 8% for nobody, as it did before. It has not been traced.
+- In 470260 a sensor starts to read 0.013 pu high, which puts it at the limit and 0.006 pu above the next. The zone spills 8% for it. A real load could do just that, and the promises would then demand that spill.
 - 470111 is unfair: its section is as wide as the band, and one device holds the high end alone.
+- In 470204 the radio loses 40% of the frames and takes up to 1 s a hop. A device follows a fading need that its zone has renewed, and is unfair for 2 s.
+- `test_limits.py` has three kinds of section that a regulator cannot see, or sees wrongly.

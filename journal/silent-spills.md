@@ -18,4 +18,7 @@ A silent roof spills over 2.5% only once its bus has left the band. On 50 fresh 
 - A curve that retreats at half the pace: it had not settled in time.
 - Starting a push 0.0004 pu sooner before it settles: it spent reserve at 1.0495 pu.
 
-**Still open.** Under `schedule`, the zone can overshoot when a silence ends (2 of 25 generated silent zones, as before). A deep spill of slow inverters can still be moving 20 s after the silence began.
+**The end of a silence.** Under `schedule`, a device that heard again took its zone to be doing half of its own push. One that was at its limit because the others did nothing then asked for 1.8 where 0.8 was needed, and pushed a customer to 1.061 pu.
+Its reserve no longer counts in that guess (`test_schedule_zones.py`). On 21 fresh silent zones that heal from the reserve or near it, one broke voltage and none did harm, before and after.
+
+**Still open.** A deep spill of slow inverters can still be moving 20 s after the silence began.

@@ -15,6 +15,7 @@ from fairvolt.control.rules import DEFAULT_RULE
 from fairvolt.opendss.importer import FleetOrder, import_feeder
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.members import switch_rows, with_regulators
+from fairvolt.scenario.regions import take
 from fairvolt.simulation.region_run import RegionRun, VirtualCluster
 
 POLES = 8
@@ -77,6 +78,14 @@ def feeder(regulators=((ganged, "reg", 1),), extra="", solar=48):
         master.write_text("\n".join([*lines, extra, "set voltagebases=[12.47]", "calcvoltagebases"]))
         scenario = import_feeder(master, FleetOrder(solar=solar, solar_kw=10, at_every_load=True)).scenario
     return with_regulators(replace(scenario, solar=0.5, load=0.5), "member")
+
+
+def with_devices_only(wanted, scenario):
+    """`wanted` has a flag for each device. The regulators must be on their own settings."""
+    kept = np.flatnonzero(wanted)
+    devices = replace(take(scenario.devices, kept), id=np.arange(len(kept), dtype=np.uint32))
+    links = np.searchsorted(kept, scenario.links[np.isin(scenario.links, kept).all(axis=1)])
+    return replace(scenario, devices=devices, links=links)
 
 
 @dataclass(frozen=True)

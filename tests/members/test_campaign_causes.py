@@ -16,8 +16,9 @@ MENDED = {
 OPEN = {
     "a sensor that reads 0.013 pu high cannot be told from a high bus": (470260, ["harm: needless curtailment"]),
     "one device holds a section that is as wide as the band": (470111, ["fairness: unfair"]),
+    "a renewal comes late on a stormy radio": (470204, ["fairness: unfair"]),
     "no inverter helps customers whom only a slow regulator sees": (407031, ["voltage: late"]),
-    "regulators in series are too slow for a sag to 0.87 pu": (470214, ["voltage: late"]),
+    "regulators in series are too slow for a sag to 0.81 pu": (470214, ["voltage: late"]),
     "a zone swings in its reserve for customers above every regulator": (
         470206,
         ["voltage: out too often", "voltage: not at limit", "fairness: unfair"],

@@ -1,11 +1,12 @@
-"""A plan must not outrun the taps, and a regulator must not wait long for a slow one below."""
+"""A plan must not outrun the taps, and taps must not wait long for news or for a slow regulator below."""
 
 from dataclasses import replace
 
 import numpy as np
 import pytest
-from known_faults import assert_kept
+from known_faults import assert_kept, still_broken
 from member_feeders import feeder, ganged, run, single_phase
+from zone_runs import play
 
 from fairvolt.control.reading import HIGH, LOW
 from fairvolt.control.rules.corridor.plan import KNOT, level
@@ -37,3 +38,13 @@ def test_a_regulator_covers_in_time_for_a_slow_one_whose_customers_are_out():
     slow = "\n".join(f"edit regcontrol.line{phase} tapdelay=15" for phase in "123")
     world = feeder(((ganged, "head", 1), (single_phase, "line", 4)), slow + "\nedit line.s5 length=9")
     assert_kept(run(world, 25, [{"at_s": 10, "kind": "load", "to": 2.0}], "none").summary)
+
+
+@still_broken("unequal legs leave so little room that buses claim the present")
+def test_taps_on_a_wide_feeder_with_few_devices_hear_of_a_cloud_in_time(shared):
+    """Only fairness is known to break. On old news the taps push customers out of band."""
+    order = FleetOrder(solar=600, batteries=150, seed=8)
+    world = import_feeder(shared / "feeders/ieee8500/Master-unbal.dss", order).scenario
+    world = with_regulators(replace(world, seed=1, solar=1.0, load=1.0), "member")
+    cloud = {"at_s": 30, "kind": "solar", "to": 0.3, "over_s": 120}
+    assert_kept(play(world, 170, [cloud], every_ticks=50).summary, "fairness: unfair")

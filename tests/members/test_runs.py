@@ -4,12 +4,11 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from member_feeders import SLOW, bank, feeder, ganged, open_delta, run, single_phase
+from member_feeders import SLOW, bank, feeder, ganged, open_delta, run, single_phase, with_devices_only
 
 from fairvolt.control.rules import DEFAULT_RULE
 from fairvolt.grid.unbalanced.network import standby_settings
 from fairvolt.scenario.members import with_regulators
-from fairvolt.scenario.regions import take
 from fairvolt.signals import Why
 from fairvolt.units import SWITCH
 
@@ -108,10 +107,7 @@ def test_one_bad_sensor_does_not_block_a_tap():
 
 def with_devices_only_at(poles, scenario):
     own = with_regulators(scenario, "own")
-    kept = np.flatnonzero([int(name[1]) in poles for name in own.buses.name[own.devices.bus]])
-    devices = replace(take(own.devices, kept), id=np.arange(len(kept), dtype=np.uint32))
-    links = np.searchsorted(kept, own.links[np.isin(own.links, kept).all(axis=1)])
-    return replace(own, devices=devices, links=links)
+    return with_devices_only([int(name[1]) in poles for name in own.buses.name[own.devices.bus]], own)
 
 
 def without_devices_beyond_the_regulator(extra=""):

@@ -29,6 +29,7 @@ _JUMP_PU = 0.004
 _JUMP_TICKS = 10
 _FROZEN_S = 1.0
 _BRIEFED_BY_S = 3.0
+_LEASE_RENEWED_S = 13.0
 _TERMINAL, _POSITION = 0, 1
 
 
@@ -42,7 +43,7 @@ class Outlook(RowState):
         self.heeded &= ~self._upstream
         self.served = lanes["served"] & self.heeded
         self.step_pu = lanes["step_pu"].mean(axis=2)
-        self.measured, self.leased = np.zeros((2, *self.heeded.shape), bool)
+        self.measured, self.leased, self.surely_leased = np.zeros((3, *self.heeded.shape), bool)
         self.read_pu, self.unaided_pu, self.coming_pu = np.full((3, *self.heeded.shape, 2), NOTHING_PU)
         self.crowding_pu = self.read_pu.copy()  # the worst of late: a new generation lacks far readings at first
         self.able_s, self.calm_s = np.zeros((2, count), np.float32)  # the latter since its terminal last jumped
@@ -114,6 +115,7 @@ class Outlook(RowState):
         )
         self.unaided_pu = np.maximum(self.unaided_pu, self.read_pu)
         self.leased = is_flagged(LEASED, value_pu, age_s, self._crossing_s)
+        self.surely_leased = self.leased & (age_s[..., LEASED] < _LEASE_RENEWED_S + self._crossing_s)
         older = is_known(value_pu) & (age_s > self.able_s[:, None, None] + _BRIEFED_BY_S) & self.served[..., None]
         self.briefed = (self.briefed | older.any(axis=(1, 2))) & (self.able_s > _FROZEN_S)
         self._note_drag(value_pu, age_s)

@@ -118,10 +118,10 @@ class Regulator(RowState):
         below_pu = highest(strain_pu, below)
         need_steps = ((below_pu + self._margin_pu) / self._size_pu - 0.5).clip(0, 2)
         wanted = (need_steps > 0) & (below_pu - whole_pu[:, ::-1] > _BALANCE_STEPS * self._size_pu)
-        read_pu = highest(outlook.read_pu, below)
-        haste = np.where(read_pu > AT_LIMIT_PU, wait_s / _COVER_AT_LIMIT_S, need_steps)
+        haste = np.where(highest(outlook.read_pu, below) > AT_LIMIT_PU, wait_s / _COVER_AT_LIMIT_S, need_steps)
         self._owed_below_s = (self._owed_below_s + haste * passed_s) * wanted
-        self._out_below_s = (self._out_below_s + passed_s) * (read_pu > 0)
+        out = highest(outlook.read_pu, below & outlook.surely_leased) > 0
+        self._out_below_s = (self._out_below_s + passed_s) * out
         turn = 1 + _COVER_TURN * (below.sum(axis=1, keepdims=True) - 1).clip(0)
         return (self._owed_below_s > turn * wait_s) | (wanted & (self._out_below_s > turn * _COVER_OUT_S))
 

@@ -14,7 +14,7 @@ _FIRST_FRAME_S = 2.0
 _REPEAT_TICKS = 2
 # A radio with many links and sections gathers its news into fewer frames, or a shock would make a storm.
 _MESSAGES_PER_TICK, _LONGEST_GAP_TICKS = 2, 15
-_NARROW_HOPS = 8  # across its zone. In a wider one the waits add up, and taps would answer old news
+_NARROW_HOPS = 17  # across its zone. In a wider one the waits add up, and taps would answer old news
 _ANSWERS = 2.5  # that an asker hopes for
 
 

@@ -1,0 +1,40 @@
+"""Customers whom a member regulator cannot see, or sees wrongly."""
+
+from known_faults import assert_kept, still_broken
+from member_feeders import feeder, ganged, run, single_phase, with_devices_only
+
+from fairvolt.scenario.members import with_regulators
+
+RISING_LOAD = {"at_s": 5, "kind": "load", "to": 1.0, "over_s": 20}
+
+
+def bus_names(world):
+    return world.buses.name[world.devices.bus].tolist()
+
+
+def members_with_devices(world, wanted):
+    """`wanted` is asked with each device's bus, and with how many devices come before it there."""
+    buses = bus_names(own := with_regulators(world, "own"))
+    kept = [wanted(bus, buses[:row].count(bus)) for row, bus in enumerate(buses)]
+    return with_regulators(with_devices_only(kept, own), "member")
+
+
+@still_broken("a regulator keeps its own control where no one voltage would suit a section with no device")
+def test_a_long_section_with_no_device_is_held():
+    world = members_with_devices(feeder(((ganged, "reg", 4),), "edit line.s5 length=40"), lambda bus, _: bus < "p5")
+    assert_kept(run(world, 25, [RISING_LOAD]).summary, "voltage: not at limit")
+
+
+@still_broken("a ganged regulator goes by the phases that have devices")
+def test_a_phase_with_no_device_under_a_ganged_regulator_is_held():
+    heavy = "\n".join(f"edit load.h{pole}_3 kw=150" for pole in range(2, 9))
+    world = members_with_devices(feeder(extra=heavy), lambda bus, _: not bus.endswith(".3"))
+    assert_kept(run(world, 30, [RISING_LOAD]).summary, "voltage: not at limit")
+
+
+@still_broken("the only device of a section has nobody to bear it out, and is believed")
+def test_a_lone_biased_sensor_taps_nobody_out_of_band():
+    world = members_with_devices(feeder(((single_phase, "reg", 7),)), lambda bus, before: bus < "p8" or not before)
+    liar = world.devices.name[bus_names(world).index("p8.1")]
+    bias = {"at_s": 10, "kind": "sensor", "devices": [liar], "fault": "bias", "pu": 0.1}
+    assert_kept(run(world, 50, [bias]).summary, "voltage: uncorroborated")
