@@ -14,10 +14,12 @@ Bus-seconds out of band fell by 11%, and curtailment rose by 4%. The fixes stay:
 
 **Causes.** In the older breaches that were traced:
 - On the IEEE 34 at moderate load, two buses beside the source stand at 1.0503 pu. The audit finds that the zone's limit would give 1.0494, so they are not held upstream. The zone's devices are far from their own limits, and do nothing.
-- Devices above the IEEE 34's regulators ask for a full spill. The far end says what it can bear, but the conflict leans to the high side there too, so it follows until it is at 0.939 pu.
+- Devices above the IEEE 34's regulators ask for a full spill. The far end says what it can bear, but devices in between help a side that has nothing more to ask for, and on one long line all count as in between. So it followed until it was at 0.939 pu.
 
 In the new ones, a spill ends a few seconds later than it did, a bus waits once too often for the plan, or a guardian spills for a ward beyond a cut.
 
-**Fix.** None has been tried.
+**Fix.** Beside own regulators, a spent side gets no such help. In 30 paired runs on the IEEE 34, mostly ones that broke a promise, that mended this run and changed no other verdict. No fix was tried for the other causes.
 
-**Tests.** `test_public_feeders.py`, all expected failures.
+**What failed.** Letting the far end name its district as soon as it objects: alone it left the harm, and with the fix it put a bus out too often.
+
+**Tests.** `test_public_feeders.py`: one for the fix, and four expected failures.
