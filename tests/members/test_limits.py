@@ -1,9 +1,16 @@
-"""Customers whom a member regulator cannot see, or sees wrongly."""
+"""What member regulators cannot see, see wrongly, or cannot keep up with."""
 
+from dataclasses import replace
+
+import pytest
 from known_faults import assert_kept, still_broken
-from member_feeders import feeder, ganged, run, single_phase, with_devices_only
+from member_feeders import SLOW, feeder, ganged, run, single_phase, with_devices_only
+from zone_runs import play
 
+from fairvolt.opendss.importer import FleetOrder, import_feeder
 from fairvolt.scenario.members import with_regulators
+
+pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
 
 RISING_LOAD = {"at_s": 5, "kind": "load", "to": 1.0, "over_s": 20}
 
@@ -38,3 +45,13 @@ def test_a_lone_biased_sensor_taps_nobody_out_of_band():
     liar = world.devices.name[bus_names(world).index("p8.1")]
     bias = {"at_s": 10, "kind": "sensor", "devices": [liar], "fault": "bias", "pu": 0.1}
     assert_kept(run(world, 50, [bias]).summary, "voltage: uncorroborated")
+
+
+@still_broken("taps and a plan are both too slow for it on so wide a feeder")
+def test_the_ieee_8500_stays_fair_after_its_load_rises_by_half_within_seconds(shared):
+    world = import_feeder(
+        shared / "feeders/ieee8500/Run.dss", FleetOrder(solar=2400, batteries=600, seed=5150)
+    ).scenario
+    world = replace(world, solar=0.0, load=0.6, inverters=replace(world.inverters, **SLOW))
+    steps = [{"at_s": 5 + 8 * step, "kind": "load", "to": 0.74 + 0.14 * step} for step in range(3)]
+    assert_kept(play(with_regulators(world, "member"), 65, steps, every_ticks=50).summary, "fairness: unfair")
