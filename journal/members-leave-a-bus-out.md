@@ -26,6 +26,8 @@ On 75 fresh seeds from 470200 the fixes showed no gain: voltage 2 -> 2, harm 1 -
 
 Seven simulations of the kills did not repeat the drill. Putting the plan that its record implies into the controllers did: 0.937 pu, and 0.952 with the fix. The need is still stale, and costs vars until it fades.
 
+**Counts.** On 49 fresh seeds from 500000, before and after alike: voltage 0, harm 1, fairness 5, on the same seeds. Bus-seconds went from 1,857 to 1,792.
+
 **What failed.** Covering only for a customer who is over a step out left the last step to the slow regulator. Covering after 2 s cost a fifth more steps on three seeds, and gained nothing. Without asking for a lately renewed lease, it fought a regulator that had gone back to its own setting.
 
 **Still open.**
@@ -35,4 +37,5 @@ Seven simulations of the kills did not repeat the drill. Putting the plan that i
 - In 470260 a sensor starts to read 0.013 pu high, which puts it at the limit and 0.006 pu above the next. The zone spills 8% for it. A real load could do just that, and the promises would then demand that spill.
 - 470111 is unfair: its section is as wide as the band, and one device holds the high end alone.
 - In 470204 the radio loses 40% of the frames and takes up to 1 s a hop. A device follows a fading need that its zone has renewed, and is unfair for 2 s.
-- `test_limits.py` has three kinds of section that a regulator cannot see, or sees wrongly.
+- In 500043, control pushes a customer to 0.937 pu 1.5 s after the start. It has not been traced.
+- `test_limits.py` has three kinds of section that a regulator cannot see, or sees wrongly, and a quick rise of load.

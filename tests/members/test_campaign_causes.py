@@ -17,6 +17,7 @@ OPEN = {
     "a sensor that reads 0.013 pu high cannot be told from a high bus": (470260, ["harm: needless curtailment"]),
     "one device holds a section that is as wide as the band": (470111, ["fairness: unfair"]),
     "a renewal comes late on a stormy radio": (470204, ["fairness: unfair"]),
+    "just after a start, control pushes a customer out": (500043, ["harm: pushed out of band", "fairness: unfair"]),
     "no inverter helps customers whom only a slow regulator sees": (407031, ["voltage: late"]),
     "regulators in series are too slow for a sag to 0.81 pu": (470214, ["voltage: late"]),
     "a zone swings in its reserve for customers above every regulator": (
