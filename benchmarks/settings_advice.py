@@ -51,7 +51,7 @@ def worst_of_seeds(scenario, args):
 
 
 def at_ends_of_a_day(scenario, args):
-    """Customer-seconds out of band in a steady minute of each."""
+    """Bus-seconds out of band in a steady minute of each."""
     ends = (replace(scenario, solar=sun, load=load, events=(), duration_s=60) for sun, load in ENDS_OF_A_DAY.values())
     runs = (fairvolt.simulate(end, control=args.control, jobs=1, record="light") for end in ends)
     return [f"{run.summary['out_of_band_bus_s']:,.1f}" for run in runs]
