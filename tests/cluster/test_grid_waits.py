@@ -4,6 +4,10 @@ import pytest
 from grid_schedules import ChangeLost, Schedule
 
 
+class StillWaiting(AssertionError):
+    pass
+
+
 @pytest.mark.parametrize(("hosts", "dead"), [(2, [1]), (3, [1, 2]), (4, [0, 2]), (7, [1, 2, 5])])
 def test_hosts_that_ran_on_keep_their_epochs_through_a_restart_whoever_is_dead(hosts, dead, tmp_path):
     assert Schedule(0, tmp_path, hosts=hosts).restart_without(dead) == [{1}] * (hosts - len(dead))
@@ -25,6 +29,16 @@ def test_one_of_three_that_was_away_goes_on_beside_one_that_ran_on(how, tmp_path
 @pytest.mark.parametrize(("hosts", "missing"), [(6, {1, 4}), (7, {0, 1})])
 def test_a_new_cluster_begins_with_a_majority_of_each_hosts_holders(hosts, missing, tmp_path):
     assert Schedule(0, tmp_path, hosts=hosts).cut_power_without(missing)[0] == {1}
+
+
+@pytest.mark.xfail(strict=True, raises=StillWaiting, reason="the dead may hold what a shared disk has lost")
+@pytest.mark.parametrize(("hosts", "missing"), [(3, {2}), (7, {0, 1})])
+def test_and_goes_on_without_them_after_a_power_cut(hosts, missing, tmp_path):
+    before, after = Schedule(0, tmp_path, hosts=hosts).cut_power_without(missing)
+    assert before == {1}
+    if None in after:
+        raise StillWaiting
+    assert min(after) > 1
 
 
 def test_a_host_that_is_given_up_but_answers_takes_part_in_a_start(tmp_path):
