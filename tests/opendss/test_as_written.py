@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from known_faults import assert_mended, still_broken
 
 from fairvolt.errors import InputError
 from fairvolt.grid.unbalanced.circuit import Circuit
@@ -127,6 +128,26 @@ STARS = "new load.one bus1=end.1 phases=1 kv=7.2 kw=500\nnew load.star bus1=end.
 def test_loads_draw_as_their_model_growth_neutral_and_switch_say(opendss, master, body, after):
     found = assert_as_written(opendss, master(body, after))
     assert compare_with_opendss(found.scenario)[0].error_pu < 1e-4
+
+
+GENERATOR = LOAD + "new generator.g bus1=end kv=12.47 kw=700 pf=1 maxkvar=500 minkvar=-500 model={}\n"
+KEEPS_ITS_POWER = still_broken("OpenDSS gives such a generator no power under that load model, and the import does")
+NOT_DIRECT = still_broken("that mode solves with every load as an admittance, and the import does not")
+
+
+@pytest.mark.parametrize(
+    ("body", "after", "most_pu"),
+    [
+        pytest.param(GENERATOR.format(3), "set loadmodel=admittance", 0.03, marks=KEEPS_ITS_POWER, id="model 3"),
+        pytest.param(GENERATOR.format(6), "set loadmodel=admittance", 0.05, marks=KEEPS_ITS_POWER, id="model 6"),
+        pytest.param(LOAD, "set mode=direct", 0.01, marks=NOT_DIRECT, id="direct"),
+    ],
+)
+def test_a_solution_by_admittances_is_as_written(opendss, master, body, after, most_pu):
+    path = master(body, after)
+    error_pu = largest_error_pu(import_feeder(path, FleetOrder()).scenario, original(opendss, path))
+    assert error_pu < most_pu
+    assert_mended(error_pu < 1e-4, error_pu)
 
 
 def test_a_floating_star_at_constant_power_is_close(opendss, master):
