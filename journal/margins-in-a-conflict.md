@@ -3,7 +3,9 @@
 | how it showed | cause | fix |
 |---|---|---|
 | An unmetered bus stayed 0.001 to 0.005 pu out while its guardian thought it in (seeds 402018, 880043, 452194). | A margin infers the load from the lane's own voltage, which the other branch's sun lifts. The error was 0.005 to 0.018 pu times the margin's term for that voltage. | While the limits cross, a margin allows 0.014 pu times that term. Before, only the caps allowed for it, so no trade began. |
-| A zone of ten swung between 0.91 and 1.12 pu (450015). | Where that term is large, the other side's push passes for load, and the margin ran away to 0.3 pu. | Such a margin may grow by only half while the limits cross. One bus still reaches 1.062 pu after a restart. |
+| A zone of ten swung between 0.91 and 1.12 pu (450015). | Where that term is large, the other side's push passes for load, and the margin ran away to 0.3 pu. | Such a *touchy* margin may grow by only 0.01 pu while the limits cross. To let it grow by half as well still took a bus to 1.062 pu, when two devices beside it crashed and their missing help passed for load. |
+| The first of these fixes pushed a bus to 1.069 pu (512983). | A touchy margin already overrates in a conflict, there by up to 0.04 pu, and the allowance came on top. | It gets no allowance. |
+| A guardian claimed its whole reserve under a cut, and the heal pushed a bus to 1.066 pu (512202). | Its ward was on the high branch, and a touchy ward's margin put it 0.04 pu below the lowest bus. Low wards had just lost their limit of distance. | In a conflict such a ward is not covered. |
 | The same zone leaned away from its low bus for 15 s. | A bus that had been far out for a moment kept its side's district. | A cap's holder takes the name over. |
 | A trade stopped short of the best dispatch (452198, 2011). | Batteries went on absorbing vars, the high side kept its guard, and the trade took 15 s. | Batteries trade too, the guard goes, and a deep one is quicker. |
 | No trade began (450050). | The low bus lay further below its neighbors than on a hard day, so it was doubted. | Only a jump, or a lead that the wires rule out, counts against a trade. |
@@ -15,4 +17,7 @@ Tests: `test_causes.py`, `test_conflicts.py` and `test_campaign_seeds.py`.
 
 **Tried and dropped.** To let only a bus that needs nearly the cap name its district did not stop the swings.
 
-**Still open.** Devices between the two buses give up only part of their vars (311830, 400418). The best dispatch has them inject, while one far roof spills. That takes a need for each district.
+A margin follows the lane's command at once and its voltage later, so a raise feeds itself for half a second. To delay the command by the inverter's lag stopped that, but alone made 450015 worse, mended none of 70 zones with touchy margins, and took their mean longest spell from 3.8 to 4.5 s.
+
+**Still open.** In 460001 one ratio holds both buses with 0.001 pu to spare, so fairness is due. Noise takes a battery past the pressed level every few seconds, and its droop adds 0.1. No fix was tried.
+Devices between the two buses give up only part of their vars (311830, 400418). The best dispatch has them inject, while one far roof spills. That takes a need for each district.

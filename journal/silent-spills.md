@@ -22,3 +22,11 @@ A silent roof spills over 2.5% only once its bus has left the band. On 50 fresh 
 Its reserve no longer counts in that guess (`test_schedule_zones.py`). On 21 fresh silent zones that heal from the reserve or near it, one broke voltage and none did harm, before and after.
 
 **Still open.** A deep spill of slow inverters can still be moving 20 s after the silence began.
+
+## Still open: a silent roof beside a high source
+
+In seed 490055 two silent roofs spill all their sun, which holds their buses at 1.0495 pu. Then the voltage rises, and they go on spilling at 1.055 pu. The source now holds those buses, so that reserve is spent in vain.
+
+A silent device is a group of one. If it alone moves its bus by 0.005 pu, or the bus lies 0.01 pu above the source, it must be at its limit; otherwise it must spend no reserve. Its settings tell it neither: they hold only what its whole zone can do, here 0.028 pu.
+A fix needs a new setting, the most that is worth absorbing alone, from a study of each device's own effect. That was not tried. To give up whenever the bus stays out would break the promise wherever capacity is short.
+Test: `test_silence_in_steady_weather.py`.

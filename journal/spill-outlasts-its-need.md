@@ -14,6 +14,14 @@ Three things had to follow:
 
 **Wrong guesses.** By the whole of the reserve's swing, a spill seems needed that is not, since batteries give part of it; it counts 85%. With slow inverters the zone's own answer passed for a relief, and it rang every 13 s. Beside regulators another phase's did.
 
+## When hosts return to a very wide zone
+
+A zone of 700 spilled 72% for 34 s after its dead host had come back (455019). Its lease is 33 s, and the lane that had asked for the spill could not take it back: it had tried 20 s before, and only a shock earned another try.
+The return of a ward that seemed dead now earns one too. Test: `test_causes.py`.
+
+**Tried and dropped.** To count any fall of voltage that the swing cannot explain mended it too, but with the swing underrated the zone's own spill passed for one. Two of 14 such relieved zones then rang and became unfair, and one became fair.
+A shorter lease was not tried: a renewal that came late would end a spill that is needed.
+
 ## With an overrated swing
 
 A deep spill took over 10 s to come. Droop held the buses at the edge by turns, so no lane stayed out for long enough to ask for more. A lane whose droop goes on spilling now claims half of that.

@@ -20,6 +20,7 @@ MENDED = {
     "a small island falls back too often by bad luck": 400194,
     "a guardian spills for a ward whose link to it is down": 450008,
     "no trade is made for a low bus that lies far below its neighbors": 450050,
+    "a margin that is many times a device's own sag overshoots in a conflict": 450015,
 }
 MENDED_ON_FEEDERS = {
     "an underrated swing drags the far end out": 405107,
@@ -32,11 +33,10 @@ OPEN = {
     "no dispatch is sought for two buses of one branch": (400418, ["voltage: conflict", "voltage: not at limit"]),
     "a false conflict under a cut outlasts 30 s": (400442, [UNFAIR]),
     "in a wide zone, the first caps come too late to close a split": (310438, [UNFAIR]),
-    "a margin that is many times a device's own sag overshoots in a conflict": (450015, ["harm: pushed out of band"]),
+    "droop answers noise where a common ratio has 0.001 pu to spare": (460001, [UNFAIR]),
 }
 OPEN_WITH_DEAD_HOSTS = {
     "a dead device that no neighbor can guard stays high unseen": (455002, [LATE, "voltage: out too often"]),
-    "in a zone of 700, a lease is too long to end a spill in time": (455019, ["harm: needless curtailment", UNFAIR]),
     "an island of a wide zone spills too late for its dead": (455061, [LATE, UNFAIR]),
     "a silent device stops short of its limit for a neighbor's bus": (455103, ["voltage: not at limit"]),
     "a margin counts on the dead, and a little sun is spilled for it": (455055, ["harm: needless curtailment"]),
@@ -88,6 +88,11 @@ def test_a_vast_zone_keeps_up_with_a_cloud():
     assert_kept(summary, "voltage: not at limit", UNFAIR)
 
 
+@still_broken("a bus that drifts out waits for a planned spill, and its whole zone crashes meanwhile")
+def test_a_drift_into_the_reserve_leaves_time_for_a_crash():
+    assert_kept(run_seed(460400, DEFAULT_RULE, "brief").summary, "voltage: nobody running")
+
+
 def test_a_guardian_spills_nothing_for_help_that_its_ward_may_not_be_missing():
     assert_kept(run_seed(403010, DEFAULT_RULE, "brief", wishes=forced("host-dies")).summary)
 
@@ -102,6 +107,14 @@ def test_an_unmetered_bus_comes_back_from_a_conflict(seed):
     assert_kept(run_seed(seed, DEFAULT_RULE, "brief", wishes=forced("opposed-branches")).summary)
 
 
+def test_a_touchy_margin_allows_for_nothing_unseen_in_a_conflict():
+    assert_kept(run_seed(512983, DEFAULT_RULE, "brief", wishes=forced("opposed-branches")).summary)
+
+
+def test_a_guardian_on_the_low_branch_pushes_nobody_out_for_a_ward_beyond_a_cut():
+    assert_kept(run_seed(512202, DEFAULT_RULE, "brief", wishes=forced("opposed-branches")).summary)
+
+
 def test_a_trade_and_its_narrow_room_end_once_the_low_side_has_vars_to_spare():
     assert_kept(run_seed(452103, DEFAULT_RULE, "brief", wishes=forced("opposed-branches")).summary)
 
@@ -114,8 +127,9 @@ def test_a_device_that_shares_its_bus_guards_the_low_buses_of_a_dead_neighbor():
     assert_kept(run_seed(403016, DEFAULT_RULE, "brief", wishes=forced("host-dies")).summary)
 
 
-def test_a_spill_ends_in_time_when_hosts_return_after_a_trial_of_it_has_failed():
-    assert_kept(run_seed(455063, DEFAULT_RULE, "brief", wishes=forced("host-dies")).summary)
+@pytest.mark.parametrize("seed", [455063, 455019], ids=["by its lease", "too wide for a lease"])
+def test_a_spill_ends_in_time_when_hosts_return_after_a_trial_of_it_has_failed(seed):
+    assert_kept(run_seed(seed, DEFAULT_RULE, "brief", wishes=forced("host-dies")).summary)
 
 
 @pytest.mark.parametrize(("seed", "regulators", "known"), expected_failures(OPEN_ON_FEEDERS))

@@ -53,6 +53,7 @@ class Neighbors(RowState):
         self._jump_pu = np.zeros(count, np.float32)
         self.since_shock_s, self._since_told_s = np.full((2, count), np.inf, np.float32)
         self.covering = np.zeros(count, bool)  # for a ward that seems dead
+        self.since_return_s = np.full(count, np.inf, np.float32)  # of a high ward that had seemed dead
         self._ward = np.asfortranarray(settings["ward"])
         self._ward_silent_s = np.asfortranarray(np.where(self._ward == NOBODY, -np.inf, 0), np.float32)
 
@@ -65,6 +66,9 @@ class Neighbors(RowState):
         if len(first := lane[~self._reported[lane]]):
             self._earlier_pu[first], self._reported[first] = _NO_REPORT, True
         self._ward_silent_s += TICK_S
+        self.since_return_s += TICK_S
+        from_ward = lane[self._ward[:, HIGH][lane] == sender]
+        self.since_return_s[from_ward[self._ward_silent_s[from_ward, HIGH] > _DEAD_S[1]]] = 0
         for side, direction in enumerate(DIRECTION):
             self._ward_silent_s[lane[self._ward[:, side][lane] == sender], side] = 0
             for kind, below_pu in ((_STRAIN, 1 - v_pu), (_BEYOND_OWN, reading.smooth_pu[lane] - v_pu)):
@@ -101,13 +105,20 @@ class Neighbors(RowState):
         """It has just seen one, and so has a neighbor. Nobody need be fair for a while."""
         return np.maximum(self.since_shock_s, self._since_told_s) < LAPSE_S
 
-    def cover(self, reading: Reading, view: View, applied: Array, guard_pu: Array, calm_s: Array) -> Array:
-        """Takes the buses of silent wards into the reading. Returns the ward that each lane calls, or NOBODY."""
+    def cover(
+        self, reading: Reading, view: View, applied: Array, guard_pu: Array, calm_s: Array, blind_below: Array
+    ) -> Array:
+        """Takes the buses of silent wards into the reading, but no low ones for lanes that are `blind_below`.
+
+        Returns the ward that each lane calls, or NOBODY.
+        """
         called, self.covering[:] = np.full(len(applied), NOBODY), False
         for side in (LOW, HIGH):
             silent_s, aim_pu = self._ward_silent_s[:, side], BAND_PU - guard_pu[:, side] - _LEAD_PU
             uncalled = silent_s > LAPSE_S
             near = reading.strain_pu[:, side] > aim_pu - MOST_WARD_MARGIN_PU[side]
+            if side == LOW:
+                near &= ~blind_below
             if len(at := which(near & (silent_s > _CALL_AFTER_S) & view.member & (view.silent_s < LAPSE_S))):
                 ward_pu = reading.ward_strain_pu(at, side, view.sun, applied)
                 at, ward_pu = at[matters := ward_pu > aim_pu[at]], ward_pu[matters]

@@ -12,7 +12,7 @@ from fairvolt.units import TICK_S, Array
 
 _LIFTED_PU, _MOST_UNSEEN_PU = 0.014, 0.008  # what the high branch's sun may add to its voltage, and hide of a margin
 _TOUCHY = 0.7  # of margin for each pu of its own voltage: it would take the other side's push for load, and run away
-_GROWTH, _GROWTH_PU = 1.5, 0.01
+_GROWTH_PU = 0.01
 _SHOCK_PU = 0.015  # in one reading: only the weather is so quick
 _SPLIT_S = 5.0  # a reset uncrosses the limits for a moment
 
@@ -20,15 +20,22 @@ _SPLIT_S = 5.0  # a reset uncrosses the limits for a moment
 class SplitMargins(RowState):
     def __init__(self, lanes: Lanes) -> None:
         per_strain = lanes.settings["margin_pu"][:, LOW, 1]
-        self._unseen_pu, self._touchy = clip(per_strain * _LIFTED_PU, 0, _MOST_UNSEEN_PU), per_strain > _TOUCHY
+        self._touchy = per_strain > _TOUCHY  # it already overrates in a conflict, so it allows for nothing unseen
+        self._unseen_pu = clip(per_strain * _LIFTED_PU, 0, _MOST_UNSEEN_PU) * ~self._touchy
+        self._touchy_ward = lanes.settings["ward_margin_pu"][:, LOW, 1] > _TOUCHY
         self._before_pu, self._split_s = np.zeros((2, len(per_strain)), np.float32)
+
+    @property
+    def blind_to_ward(self) -> Array:
+        """Its own voltage now tells nothing of its low ward's, which may even be on the high branch."""
+        return self._touchy_ward & (self._split_s > 0)
 
     def step(self, reading: Reading, at_odds: Array) -> None:
         strain_pu, own_pu = reading.strain_pu[:, LOW], reading.own_strain_pu[:, LOW]
+        self._split_s -= np.float32(TICK_S)
+        self._split_s[split := which(at_odds)] = _SPLIT_S
         if len(at := which(self._touchy)):
-            split_s = self._split_s[at] = np.where(at_odds[at], _SPLIT_S, self._split_s[at] - TICK_S)
-            held = (split_s > 0) & (abs(reading.step_pu[at]) < _SHOCK_PU)
+            held = (self._split_s[at] > 0) & (abs(reading.step_pu[at]) < _SHOCK_PU)
             before_pu = self._before_pu[at] = np.where(held, self._before_pu[at], (strain_pu - own_pu)[at])
-            strain_pu[at] = np.minimum(strain_pu[at], own_pu[at] + _GROWTH * before_pu + _GROWTH_PU)
-        if len(at := which(at_odds)):
-            strain_pu[at] += self._unseen_pu[at]
+            strain_pu[at] = np.minimum(strain_pu[at], own_pu[at] + before_pu + _GROWTH_PU)
+        strain_pu[split] += self._unseen_pu[split]
