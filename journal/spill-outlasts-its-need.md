@@ -18,6 +18,7 @@ Three things had to follow:
 
 A zone of 700 spilled 72% for 34 s after its dead host had come back (455019). Its lease is 33 s, and the lane that had asked for the spill could not take it back: it had tried 20 s before, and only a shock earned another try.
 The return of a ward that seemed dead now earns one too. Test: `test_causes.py`.
+In 30 fresh zones of 80 to 500, near or in their reserve, whose host died and came back, fairness broke in 4, not 7, and they curtailed 246 kWh, not 255. Harm stayed at 1 and voltage at 7 (`test_wards.py` pins one).
 
 **Tried and dropped.** To count any fall of voltage that the swing cannot explain mended it too, but with the swing underrated the zone's own spill passed for one. Two of 14 such relieved zones then rang and became unfair, and one became fair.
 A shorter lease was not tried: a renewal that came late would end a spill that is needed.

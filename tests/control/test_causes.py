@@ -1,9 +1,13 @@
 """A generated scenario for each cause of a breach of the default rule, mended or not."""
 
+from dataclasses import replace
+
 import pytest
 from known_faults import assert_kept, still_broken
+from zone_runs import play
 
 from fairvolt.control.rules import DEFAULT_RULE
+from fairvolt.launch.campaign.draw import draw_case
 from fairvolt.launch.campaign.run import run_seed
 from fairvolt.launch.campaign.traits import Wishes
 
@@ -33,13 +37,21 @@ OPEN = {
     "no dispatch is sought for two buses of one branch": (400418, ["voltage: conflict", "voltage: not at limit"]),
     "a false conflict under a cut outlasts 30 s": (400442, [UNFAIR]),
     "in a wide zone, the first caps come too late to close a split": (310438, [UNFAIR]),
-    "droop answers noise where a common ratio has 0.001 pu to spare": (460001, [UNFAIR]),
 }
 OPEN_WITH_DEAD_HOSTS = {
     "a dead device that no neighbor can guard stays high unseen": (455002, [LATE, "voltage: out too often"]),
     "an island of a wide zone spills too late for its dead": (455061, [LATE, UNFAIR]),
     "a silent device stops short of its limit for a neighbor's bus": (455103, ["voltage: not at limit"]),
     "a margin counts on the dead, and a little sun is spilled for it": (455055, ["harm: needless curtailment"]),
+}
+OPEN_IN_CONFLICTS = {
+    "an island's whole need reaches the high branch as a cut heals": (
+        516004,
+        "host-dies",
+        ["harm: pushed out of band"],
+    ),
+    "a deep spill outlasts its need beside dead devices": (516041, "host-dies", ["harm: needless curtailment"]),
+    "an island stays split, and spills in vain": (516018, "cut", [UNFAIR, "harm: needless curtailment"]),
 }
 OPEN_ON_FEEDERS = {
     "a strong zone gives up its common ratio": (200031, "own", [UNFAIR]),
@@ -53,8 +65,8 @@ OPEN_ON_FEEDERS = {
 }
 
 
-def forced(trait):
-    return Wishes((trait,), ("big-zone",))
+def forced(*traits):
+    return Wishes(traits, ("big-zone",))
 
 
 def expected_failures(causes):
@@ -86,6 +98,17 @@ def test_an_open_cause_breaks_nothing_when_a_host_dies(seed, known):
 def test_a_vast_zone_keeps_up_with_a_cloud():
     summary = run_seed(454061, DEFAULT_RULE, "brief", wishes=Wishes(("big-zone",), ())).summary
     assert_kept(summary, "voltage: not at limit", UNFAIR)
+
+
+@pytest.mark.parametrize(("seed", "fault", "known"), expected_failures(OPEN_IN_CONFLICTS))
+def test_an_open_cause_breaks_nothing_in_a_conflict(seed, fault, known):
+    assert_kept(run_seed(seed, DEFAULT_RULE, "brief", wishes=forced("opposed-branches", fault)).summary, *known)
+
+
+@still_broken("droop answers noise where a common ratio has 0.001 pu to spare")
+def test_a_zone_stays_fair_in_a_narrow_corridor():
+    world = replace(draw_case(460001, "brief").scenario, seed=1)
+    assert_kept(play(world, every_ticks=50).summary, UNFAIR)
 
 
 @still_broken("a bus that drifts out waits for a planned spill, and its whole zone crashes meanwhile")
