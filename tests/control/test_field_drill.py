@@ -1,0 +1,13 @@
+"""The drill `cloud-and-step` on 96 hosts, in virtual time."""
+
+from pathlib import Path
+
+from known_faults import assert_kept, still_broken
+
+
+@still_broken("in a zone that a cut has parted, two devices are 0.0403 apart for one tick")
+def test_the_first_draw_keeps_every_promise(monkeypatch):
+    monkeypatch.syspath_prepend(Path(__file__).parents[2] / "benchmarks")
+    from field_drill import simulated
+
+    assert_kept(simulated(("cloud", 96, 201)), "fairness: unfair", most=1)
