@@ -35,6 +35,4 @@ The runs were chosen because they fail, so the table says nothing of how often t
 **Tests.** `tests/control/test_open_breaches.py` has one strict expected failure for each kind of breach and of fault, most of them cut short.
 A run that is not pinned is of the same kind as one there, or in `test_imported_feeders.py`, `test_public_feeders.py` or `test_own_taps.py`.
 
-**Import.** `tests/opendss/test_as_written.py` pins three scripts that differ from OpenDSS: under `LoadModel=Admittance`, a generator of model 3 (0.021 pu off) or 6 (0.043), and `Set Mode=Direct` (0.006).
-
 Draw 201 of the drill `cloud-and-step` in virtual time is unfair for one tick, by 0.0003, in a zone that a cut has parted. It held at 73b29c0, and was not traced. `tests/control/test_field_drill.py` pins it.

@@ -2,7 +2,6 @@
 
 import numpy as np
 import pytest
-from known_faults import assert_mended, still_broken
 
 from fairvolt.errors import InputError
 from fairvolt.grid.unbalanced.circuit import Circuit
@@ -131,23 +130,16 @@ def test_loads_draw_as_their_model_growth_neutral_and_switch_say(opendss, master
 
 
 GENERATOR = LOAD + "new generator.g bus1=end kv=12.47 kw=700 pf=1 maxkvar=500 minkvar=-500 model={}\n"
-KEEPS_ITS_POWER = still_broken("OpenDSS gives such a generator no power under that load model, and the import does")
-NOT_DIRECT = still_broken("that mode solves with every load as an admittance, and the import does not")
 
 
-@pytest.mark.parametrize(
-    ("body", "after", "most_pu"),
-    [
-        pytest.param(GENERATOR.format(3), "set loadmodel=admittance", 0.03, marks=KEEPS_ITS_POWER, id="model 3"),
-        pytest.param(GENERATOR.format(6), "set loadmodel=admittance", 0.05, marks=KEEPS_ITS_POWER, id="model 6"),
-        pytest.param(LOAD, "set mode=direct", 0.01, marks=NOT_DIRECT, id="direct"),
-    ],
-)
-def test_a_solution_by_admittances_is_as_written(opendss, master, body, after, most_pu):
-    path = master(body, after)
-    error_pu = largest_error_pu(import_feeder(path, FleetOrder()).scenario, original(opendss, path))
-    assert error_pu < most_pu
-    assert_mended(error_pu < 1e-4, error_pu)
+@pytest.mark.parametrize("after", ["set loadmodel=admittance", "solve mode=di"])
+@pytest.mark.parametrize("model", [1, 3, 6, "3 conn=delta pf=-0.9", "3 status=fixed", "3 kw=0"])
+def test_a_solution_by_admittances_is_as_written(opendss, master, model, after):
+    assert_as_written(opendss, master("set genmult=0.5 loadmult=0.7\n" + GENERATOR.format(model), after))
+
+
+def test_a_direct_solution_before_a_snapshot_changes_no_load(opendss, master):
+    assert_as_written(opendss, master(LOAD, "solve mode=direct\nset mode=snapshot"))
 
 
 def test_a_floating_star_at_constant_power_is_close(opendss, master):

@@ -12,9 +12,7 @@ _ADMITTANCE = 2  # OpenDSS's number for that LoadModel
 
 def make_plain(engine: Engine) -> None:
     if engine.dss.Solution.LoadModel() == _ADMITTANCE:
-        for name in [element.name for element in engine.elements("load", "generator")]:
-            engine.command(f"edit {engine.in_command(name)} model=2")
-        engine.command("set loadmodel=powerflow")
+        _turn_into_admittances(engine)
     if engine.dss.Solution.Year():
         _apply_growth(engine)
     _disable_opened(engine)
@@ -22,23 +20,36 @@ def make_plain(engine: Engine) -> None:
     _close_floating_stars(engine)
 
 
+def _turn_into_admittances(engine: Engine) -> None:
+    """Under that load model, a generator that holds its voltage is an admittance of another size than its kW."""
+    as_written = _nominal_siemens(engine, "generator")
+    for name in [element.name for element in engine.elements("load", "generator")]:
+        engine.command(f"edit {engine.in_command(name)} model=2")
+    for name, siemens in _nominal_siemens(engine, "generator").items():
+        if siemens and siemens != as_written[name]:
+            engine.activate(name)
+            kva = complex(engine.number("kw"), engine.number("kvar")) * (as_written[name] / siemens).conjugate()
+            engine.command(f"edit {engine.in_command(name)} kw={kva.real} kvar={kva.imag}")
+    engine.command("set loadmodel=powerflow")
+
+
 def _apply_growth(engine: Engine) -> None:
-    grown = _nominal_siemens(engine)
+    grown = _nominal_siemens(engine, "load")
     engine.command("set year=0")
-    for name, siemens in _nominal_siemens(engine).items():
+    for name, siemens in _nominal_siemens(engine, "load").items():
         engine.activate(name)
-        factor = grown[name] / siemens if siemens else 1
+        factor = abs(grown[name] / siemens) if siemens else 1
         kw, kvar = factor * engine.number("kw"), engine.number("kvar")
         kvar *= 1 if engine.number("model") in (6, 7) else factor
         engine.command(f"edit {engine.in_command(name)} kw={kw} kvar={kvar}")
 
 
-def _nominal_siemens(engine: Engine) -> dict[str, float]:
+def _nominal_siemens(engine: Engine, kind: str) -> dict[str, complex]:
     """OpenDSS tells a load's growth only through its admittance, which it works out anew after an edit."""
-    for name, model in [(load.name, engine.text("model")) for load in engine.elements("load")]:
+    for name, model in [(element.name, engine.text("model")) for element in engine.elements(kind)]:
         engine.command(f"edit {engine.in_command(name)} model={model}")
     engine.dss.Solution.BuildYMatrix(1, True)
-    return {load.name: abs(engine.siemens()).max() for load in engine.elements("load")}
+    return {element.name: max(engine.siemens().diagonal().tolist(), key=abs) for element in engine.elements(kind)}
 
 
 def _disable_opened(engine: Engine) -> None:

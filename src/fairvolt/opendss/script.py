@@ -49,6 +49,10 @@ class Script:
         self.missing_coordinates: list[str] = []
         self.missing_shapes: list[str] = []
 
+    @property
+    def ends_in_direct_mode(self) -> bool:
+        return self._mode.lower().startswith("di")
+
     def run(self, path: Path) -> None:
         if path in self._reading or len(self._reading) > _DEEPEST:
             raise _Located(f"{path}: this file redirects to itself")
