@@ -10,3 +10,7 @@
 **Its own push** still eased when taps or neighbors relieved its bus (seed 405002, the silent IEEE 8500). Now a settled device lets go of nothing but a spill, so a battery can spend its reserve for nobody until the weather jumps or its voltage passes 1.0 pu.
 There it falls only until the voltage is back. A spill is held over more slack only where many spill together: in a zone that spills first, or if the voltage rose as it let go. To hold every spill so would be harm for a device that is silent alone.
 `test_corridor_droop.py` and `test_side_effects_of_spills.py` show it.
+
+**A capacitor taken for weather.** In seed 490055 a capacitor closed and raised silent roofs by 0.011 pu. That counted as a jump, so they followed their curves again, and let go of 0.056 as the taps answered.
+Quicker section news had only changed where the taps stood before. On a feeder with switches, a jump now has to pass 0.026 pu, as for a brace. A smaller step of the weather is met at the limit, like a drift.
+`test_corridor_droop.py` and `test_silence_in_steady_weather.py` show it.

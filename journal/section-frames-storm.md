@@ -12,6 +12,6 @@
 Sparing only sections over 17 hops wide was a regression: on the IEEE 8500 with unequal legs and 750 devices, taps answered old news, and a cloud's customers were pushed to 0.91 and 1.07 pu (`test_pace.py`).
 Letting only that feeder's switches wait still did harm in one of ten runs, and letting no switch wait took the IEEE 34 to 101%. So a switch counts as wide as its feeder's widest zone.
 A limit of 8 hops tipped generated feeder 407015 into harm, by 0.0001 pu: its pass is narrow.
-The limit of 17 tips 490055, which was broken already, over the fallback's 0.05 too: silent roofs move by up to 0.056. That is the lesser fault.
+The limit of 17 showed a fault of the fallback in 490055: see [a silent device that follows its neighbors](fallback-follows-neighbors.md).
 
 **Still open.** A small feeder with many regulators has over 20 links and 4 sections a radio, so even one frame of each passes the naive rate. Only delaying a first report would mend that, and voltage comes first.

@@ -15,9 +15,10 @@ ONE, NO = np.ones(1, np.float32), np.zeros(1, bool)
 
 
 class Bench:
-    def __init__(self, has_members=False):
+    def __init__(self, **settings):
         fleet = commission(zone(10)).take(np.array([9]))
-        fleet.settings["margin_pu"], fleet.settings["has_members"] = 0, has_members
+        for name, value in {"margin_pu": 0, **settings}.items():
+            fleet.settings[name] = value
         lanes = Lanes(fleet.settings, fleet.neighbors, ~NO)
         self.reading, self.droop, self.silent_s = Reading(lanes), Droop(lanes), 0.0
         self.rng = np.random.default_rng(0)
@@ -138,3 +139,10 @@ def test_beside_members_a_push_that_was_needed_again_at_once_keeps_some_slack():
     held, _ = bench.hold(0.953, 1)
     assert held > 0 and bench.hold(0.953, 20)[0] == pytest.approx(held)
     assert bench.hold(0.96, 20)[0] == 0
+
+
+def test_a_settled_silent_controller_does_not_take_a_capacitor_for_weather():
+    bench = Bench(regulated=True)
+    settled, _ = bench.hold(1.036, 20, hearing=False)
+    switched = [bench.hold(v_pu, 3, hearing=False)[0] for v_pu in (1.03, 1.023, 1.035, 1.028, 1.021, 1.014)]
+    assert settled < -0.3 and switched == [settled] * 6

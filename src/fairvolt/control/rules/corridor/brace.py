@@ -10,6 +10,7 @@ from fairvolt.control.reading import BAND_PU, Reading, clip
 from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes
 from fairvolt.control.rules.corridor.plan import SPARE_RATIO
+from fairvolt.control.rules.corridor.stillness import SWITCHES_JUMP_PU
 from fairvolt.units import TICK_S, Array
 
 _JUMP_PU = 0.012  # a little more than a shock; whatever room it leaves adds to that
@@ -20,7 +21,6 @@ _GAIN, _MOST_GAIN = 4.0, 2.0  # for its excess over the aim, and for the jump: l
 _UNFAIR_S = 30.0  # after a shock, the group need not be fair for this long
 _LASTS_S, _FADES_S = 24.0, 16.0
 _REBOUND_PU, _BRIEF_S = 0.07, 6.0  # taps and pushes that overshoot leave less strain, and get a brief brace
-_TAPS_JUMP_PU = 0.026  # regulators in series that step at once make less of a jump
 _EASE_PU, _EASE_S = 0.02, 2.0  # with more room than this it lets go sooner
 
 
@@ -44,7 +44,7 @@ class Brace(RowState):
         rebound = ((self._shaken_s[at, ::-1] > 0) | (helped < -SPARE_RATIO)) & (strain_pu < _REBOUND_PU)
         self._shaken_s[at] = np.where((beyond_pu > 0) & ~rebound, _UNFAIR_S, self._shaken_s[at] - TICK_S)
         shocked = beyond_pu > np.maximum(BAND_PU - strain_pu, 0)
-        shocked &= (strain_pu > BAND_PU) | (~rebound & (jump_pu > _TAPS_JUMP_PU))
+        shocked &= (strain_pu > BAND_PU) | (~rebound & (jump_pu > SWITCHES_JUMP_PU))
         self._before_pu[at] = np.where(shocked, reading.own_strain_pu[at], self._before_pu[at])
 
         push -= np.maximum(helped - self._helped[at], 0)  # what its zone takes over, it need not do as well

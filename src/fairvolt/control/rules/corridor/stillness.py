@@ -7,24 +7,27 @@ import numpy as np
 
 from fairvolt.control.reading import Reading
 from fairvolt.control.rows import RowState
-from fairvolt.control.rule import View
+from fairvolt.control.rule import Lanes, View
 from fairvolt.units import Array
 
 _FOLLOWS_S = 14.0  # the promise allows 20 s to settle
 _JUMP_PU = 0.0105  # in one reading
+SWITCHES_JUMP_PU = 0.026  # a capacitor, or regulators in series that step at once, make less of a jump
 _SUN_CHANGE = 0.02
 _NEEDY_PU, _RELIEVED_PU = 0.048, 0.045
 
 
 class Stillness(RowState):
-    def __init__(self, count: int) -> None:
+    def __init__(self, lanes: Lanes) -> None:
+        count = len(lanes.settings)
+        self._jump_pu = np.where(lanes.settings["regulated"], SWITCHES_JUMP_PU, _JUMP_PU).astype(np.float32)
         self._stirred_s, self._sun = np.zeros((2, count), np.float32)  # how long it had been silent then, and its sun
         self._needy, self.settled = np.zeros((2, count), bool)  # the latter: it has had its time to follow
 
     def step(self, reading: Reading, view: View, at: Array, new: Array) -> Array:
         """Which of these lanes hold still. For those that are `new`, the silence has only just begun."""
         stirred = new | (abs(view.sun[at] - self._sun[at]) > _SUN_CHANGE)
-        stirred |= abs(reading.step_pu[at]) > _JUMP_PU + reading.meter.step_pu[at]
+        stirred |= abs(reading.step_pu[at]) > self._jump_pu[at] + reading.meter.step_pu[at]
         lanes = at[stirred]
         self._stirred_s[lanes], self._sun[lanes] = view.silent_s[lanes], np.nan_to_num(view.sun[lanes])
         self._needy[at] = reading.strain_pu[at].max(axis=1) > np.where(self._needy[at], _RELIEVED_PU, _NEEDY_PU)
