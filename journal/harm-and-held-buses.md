@@ -35,7 +35,7 @@ noon, where a common ratio suited every other bus. Held buses now make no confli
 **Islands.** Held group by group, a silent zone that truly needed a ratio of -1.2 broke the promise. Each of its 100 devices is a group, and any one
 could stop curtailing with no bus leaving the band. No rule without a radio can know that. So a group is blamed only if undoing the curtailment of all
 groups together would leave its zone in band too. The same zone at a need of -0.5, where the fallback curve curtailed up to 77% for buses in band, stayed broken.
-Asking instead that the island's *own* bus be out blamed devices near the source that were doing their share.
+That excused too much: see [islands that excuse each other](islands-excuse-each-other.md).
 
 **A misled device.** Promise 2 wants a lone witness at its limit, and a biased sensor looks the same from inside. Campaign seed 35 broke harm
 for that alone. Its own solar is left out; its neighbors' is not.

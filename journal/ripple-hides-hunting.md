@@ -1,9 +1,11 @@
-# A neighbor's ripple hid hunting
 
-**Seen.** A silent device hunted by 0.4 between a high and a low bus, or by 0.09 across neutral at 1.0 pu, and kept fallback if a neighbor moved its voltage by 0.001 pu every 2 s.
+## Hunting no larger than the ripple
 
-**Cause.** Any move by others, however small, let it go there and back, however far.
+**Seen.** Hunting under twice the ripple still passed: between a high and a low bus, and in a spill that came and went every 2 s.
 
-**Fix.** Others must have moved the voltage at least half as far as the silent devices did. That does not catch a weak device at 1.0 pu, which moves nothing. But it is forced only back to neutral, so its unforced moves to either side now add up.
+**Cause.** The size of what others did was measured, but not whether it forced anything.
 
-**Tests.** The two on a ripple in `tests/audit/test_measured_excuses.py`.
+**Fix.** `audit/leeway.py` keeps the range of outputs that would have done at every second. Others excuse a turn only once that range is empty. Each need starts promise 6's 30 s again, so a device can always wait 20 s between two ends of a spill.
+Where others do force it both ways, it may still go twice as far as they did.
+
+**Tests.** The two on a ripple in `tests/audit/test_excuses_by_others.py`.

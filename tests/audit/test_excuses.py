@@ -2,7 +2,7 @@
 
 import pytest
 from audit_runs import EVERY_DEVICE, audit, broken, feeder, first_breach, load, state, steps
-from tiny_grids import event
+from tiny_grids import event, tiny
 
 from fairvolt.audit.table import lines
 
@@ -73,15 +73,30 @@ def test_a_fleet_that_keeps_restarting_does_not_cost_one_device_the_excuse_of_it
 
 @pytest.mark.parametrize(("late_s", "breaches"), [(1.1, set()), (1.2, {"not at limit"})])
 def test_a_fleet_that_keeps_restarting_is_not_judged_by_a_device_in_its_first_second(late_s, breaches):
-    ratio = steps((0, 2), (24, [1.9, 2, 2, 2]), (24 + late_s, 2))
-    epoch = steps(*((2 * starts, [starts] * 4) for starts in range(12)), (24, [12, 11, 11, 11]), (25.5, [12] * 4))
+    ratio = steps((0, 2), (24, [2, 2, 1.9, 2]), (24 + late_s, 2))
+    epoch = steps(*((2 * starts, [starts] * 4) for starts in range(12)), (24, [11, 11, 12, 11]), (25.5, [12] * 4))
     summary = audit(feeder(load(1, 4.5), duration_s=27), ratio=ratio, epoch=epoch)
     assert broken(summary, "voltage") == breaches
 
 
 @pytest.mark.parametrize(("late_s", "breaches"), [(0.1, set()), (1.5, {"not at limit"})])
 def test_a_fleet_that_keeps_restarting_is_not_judged_by_a_device_that_has_just_been_enrolled(late_s, breaches):
-    line = feeder(load(1, 4.5), event(24, "enroll", devices=[0]), duration_s=28)
-    ratio, commit = steps((0, [0, 2, 2, 2]), (25 + late_s, 2)), steps((25, (0, 2, 1.0, True)))
-    summary = audit(line, ratio=ratio, commit=commit, epoch=lambda t_s: [0] + [int(t_s // 2)] * 3)
+    line = feeder(load(1, 4.5), event(24, "enroll", devices=[3]), duration_s=28)
+    ratio, commit = steps((0, [2, 2, 2, 0]), (25 + late_s, 2)), steps((25, (3, 2, 1.0, True)))
+    summary = audit(line, ratio=ratio, commit=commit, epoch=lambda t_s: [int(t_s // 2)] * 3 + [0])
     assert broken(summary, "voltage") == breaches
+
+
+@pytest.mark.parametrize(("late_s", "breaches"), [(2.9, set()), (3.3, {"not at limit"})])
+def test_amid_restarts_a_device_whose_own_bus_is_in_band_has_three_seconds_to_hear(late_s, breaches):
+    def epoch(t_s):
+        return [int(min(t_s, 24) // 2)] + [int(t_s // 2)] * 3
+
+    ratio = steps((0, 2), (24, [1.9, 2, 2, 2]), (24 + late_s, 2))
+    assert broken(audit(feeder(load(1, 4.5), duration_s=29), ratio=ratio, epoch=epoch), "voltage") == breaches
+
+
+def test_a_device_that_has_just_started_is_not_blamed_for_being_the_only_one():
+    line = tiny([-1, 0], [{"bus": 1, "kva": 1, "kw": 1}], duration_s=30, load_kw=[0, 70])
+    ratio = steps((0, 2), (24, 0.5), (24.7, 2))
+    assert not broken(audit(line, ratio=ratio, epoch=lambda t_s: int(t_s // 2)), "voltage")

@@ -114,3 +114,23 @@ def test_a_rule_that_has_no_radio_is_not_judged():
     assert state(judge(line, block), "fallback") == "broken"
     assert state(judge(line, block, radio=False), "fallback") == "not exercised"
     assert state(judge(line, doctored(block, "transmissions", 0, 12, slice(None), 0)), "fallback") == "broken"
+
+
+def test_a_drift_of_twice_the_steady_pace_is_not_steady_in_its_first_half_minute():
+    line = sagging(load(0.1, 2 + 0.002 / 0.03, over_s=60), duration_s=50)
+    assert state(audit(line, ratio=lambda t_s: [0, 0, 0, 0.2 + t_s / 100], silent=SILENT), "fallback") == "kept"
+
+
+@pytest.mark.parametrize(("moves_at_s", "rules"), [(31, set()), (40, {"oscillates"})])
+def test_a_request_excuses_a_move_only_as_long_as_any_excuse_lasts(moves_at_s, rules):
+    line = sagging(event(30, "capacity", devices=[0], scale=0.99), duration_s=45)
+    ratio = steps((0, 0.2), (moves_at_s, [0.4, 0.2, 0.2, 0.2]))
+    assert broken(audit(line, ratio=ratio, silent=SILENT), "fallback") == rules
+
+
+@pytest.mark.parametrize(("size", "rules"), [(0, set()), (0.1, {"oscillates"})])
+def test_a_flicker_of_sun_hides_no_hunting_in_a_spill(size, rules):
+    flicker = [event(at_s, "solar", devices=EVERY_DEVICE, to=1 - at_s % 20 / 800) for at_s in range(10, 45, 10)]
+    line = feeder(load(0, -1.5), SILENCE, *flicker, duration_s=45)
+    summary = audit(line, ratio=lambda t_s: [-1, -1, -1, -1.3 + size * math.sin(2 * t_s)], silent=SILENT)
+    assert broken(summary, "fallback") == rules

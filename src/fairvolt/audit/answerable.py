@@ -5,7 +5,7 @@ import numpy as np
 from fairvolt.audit.excuses import LATE_AGE_TICKS
 from fairvolt.audit.groups import DEADLINE_TICKS, Grouping
 from fairvolt.audit.overdue import Overdue
-from fairvolt.audit.plant import SILENT_TICKS, Plant
+from fairvolt.audit.plant import EXCUSE_TICKS, SILENT_TICKS, Plant
 from fairvolt.audit.roster import NEVER, RequestExcuse
 from fairvolt.audit.stretch import Stretch
 from fairvolt.units import TICKS_PER_S, Array
@@ -13,7 +13,7 @@ from fairvolt.units import TICKS_PER_S, Array
 _LONGEST_LAPSE_TICKS = 30 * TICKS_PER_S
 _AIM_INSIDE_PU = 0.005  # a controller must hold back a little before the edge of the band
 _CATCHING_UP_TICKS = 2  # a tick that is judged makes up for one that was not
-_HEARING_TICKS = TICKS_PER_S  # for a controller that has just started to hear from its group
+_HEARING_TICKS = TICKS_PER_S  # for a controller that has just started to act on its own reading
 
 
 class Answerable:
@@ -67,10 +67,11 @@ class Answerable:
         if tick - judged_until <= longest_ticks:
             return rows
         # The zone's restarts then count no more, but a device that is new, dead or being re-rated now cannot answer.
-        devices = devices[self._enrolled_at[devices] + _HEARING_TICKS <= tick]
+        # One whose own bus is in band must first hear of it, from others that are restarting too.
+        hearing_ticks = np.where(np.isin(devices, case.seeing(devices)), _HEARING_TICKS, EXCUSE_TICKS)
+        devices = devices[np.maximum(self._enrolled_at, stretch.standing.back_at)[devices] + hearing_ticks <= tick]
         commanded = stretch.block.command_age_ticks[case.at, devices] <= LATE_AGE_TICKS
-        # Nor can one at its first command, which does not yet show how fast it moves, or one that has just started.
+        # Nor can one at its first command, which does not yet show how fast it moves.
         begun = stretch.before("epoch")[case.at, devices] == stretch.block.epoch[case.at, devices]
-        begun &= stretch.standing.back_at[devices] + _HEARING_TICKS <= tick
         able = devices[commanded & begun & rated[devices]]
         return able if len(able) else devices

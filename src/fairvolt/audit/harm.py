@@ -6,7 +6,7 @@ from dataclasses import replace
 import numpy as np
 
 from fairvolt.audit.groups import DEADLINE_TICKS
-from fairvolt.audit.plant import Plant, Point
+from fairvolt.audit.plant import WELL_INSIDE_PU, Plant, Point
 from fairvolt.audit.stretch import Stretch
 from fairvolt.audit.tally import Breach, Tally, names
 from fairvolt.audit.upstream import Upstream
@@ -132,20 +132,23 @@ class _Spills:
                 continue
             point = stretch.point(at)
             point.kw[own], point.kvar[own] = kw[own], new_kvar[own]
-            if self._helped(stretch, at, point, rows).any():
+            v_pu = plant.voltages(point)
+            if self._helped(stretch, at, point, v_pu, rows).any():
                 continue
-            # Islands that hold a bus together could each be spared alone, and cannot know it.
-            others = np.flatnonzero(solar & (kw > point.kw + 10 * plant.rounding_kw))
+            # Islands that hold their buses near the edge together could each be spared alone, and cannot know it.
+            sites = plant.scenario.devices.bus
+            own_buses = np.isin(np.r_[sites, -1][stretch.groups.nearest], sites[rows])
+            at_edge = own_buses & ((v_pu > plant.high_pu - WELL_INSIDE_PU) | (v_pu < plant.low_pu + WELL_INSIDE_PU))
+            if not (at_edge.any() and (solar & (kw > point.kw + 10 * plant.rounding_kw)).any()):
+                return True
             point = replace(point, kw=np.where(solar, kw, point.kw), kvar=np.where(solar, new_kvar, point.kvar))
-            own_buses = plant.zone_of_bus == plant.scenario.devices.zone[rows[0]]
-            if not (len(others) and self._helped(stretch, at, point, np.r_[rows, others])[own_buses].any()):
+            if not self._helped(stretch, at, point, plant.voltages(point), rows)[at_edge].any():
                 return True
         return False
 
-    def _helped(self, stretch: Stretch, at: int, uncurtailed: Point, rows: Array) -> Array:
-        """The buses that would be out of band without the curtailment of these rows, and are not held upstream."""
+    def _helped(self, stretch: Stretch, at: int, uncurtailed: Point, v_pu: Array, rows: Array) -> Array:
+        """The buses that would be out of band without the curtailment, and are not held upstream for these rows."""
         plant = self._plant
-        v_pu = plant.voltages(uncurtailed)
         side = plant.side_of(v_pu) * plant.scenario.buses.watched
         helped = side * (stretch.voltages.solved_pu[at] - v_pu) > _HELPED_PU
         if helped.any():

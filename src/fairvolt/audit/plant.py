@@ -14,6 +14,7 @@ from fairvolt.scenario.model import Scenario
 from fairvolt.units import BATTERY, SOLAR, SWITCH, TICK_S, TICKS_PER_S, Array
 
 ROUNDING_PU = 1e-6
+WELL_INSIDE_PU = 0.01  # a bus that is this far in band asks for no more
 CHARGE_ERROR = 0.001  # of capacity: how far a controller's estimate may be off
 SILENT_TICKS = 2 * TICKS_PER_S
 EXCUSE_TICKS = 3 * TICKS_PER_S  # and the time that a device's ramp and lag need

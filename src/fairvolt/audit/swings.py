@@ -5,12 +5,14 @@ import numpy as np
 from fairvolt.audit.forced_moves import STEADY_PU, ForcedMoves
 from fairvolt.audit.plant import Plant
 from fairvolt.audit.ratios import FULL_RAMP
+from fairvolt.audit.roster import NEVER
 from fairvolt.audit.stretch import Stretch
 from fairvolt.audit.tally import Tally
 from fairvolt.units import TICKS_PER_S, Array
 
 _STEADY_S = 60
 _SETTLE_TICKS = 20 * TICKS_PER_S
+_DRIFT_TICKS = 15 * TICKS_PER_S  # a move that keeps its way and its pace for so long is no ripple
 _SWING = 0.05
 _SUN_STEP = 0.01  # of kw; the lag then shows as a change in the share that is curtailed
 _LEAST_SEGMENT = 0.05  # of kw: a narrower part of the table would turn watts into swings
@@ -21,7 +23,8 @@ class Swings:
     def __init__(self, plant: Plant, tally: Tally) -> None:
         self._plant, self._tally, self._forced = plant, tally, ForcedMoves(plant)
         count = len(plant.kind)
-        self._steady_since, self._ramped_ticks = np.zeros((2, count), int)
+        self._steady_since, self._ramped_ticks, self._drifted_ticks = np.zeros((3, count), int)
+        self._excused_at = np.full(count, -NEVER)
         self._bare_pu = np.full((count, 2, _STEADY_S), np.nan, np.float32)  # least and most, by second
         self._last_bare_pu = np.full(count, np.nan, np.float32)
         self._watching, self._flagged, self._faulty, self._misled = np.zeros((4, count), bool)
@@ -40,10 +43,13 @@ class Swings:
             return
         bare_pu = plant.network.at_devices(stretch.voltages.uncontrolled_pu)
         disturbed[self._unsteady(stretch, bare_pu, np.flatnonzero(silent))] = True
+        disturbed |= self._drifting(stretch, bare_pu)
         self._last_bare_pu[:] = bare_pu[-1]
-        self._steady_since[disturbed | self._moved_by_its_own(stretch)] = stretch.ticks[-1] + 1
+        self._steady_since[disturbed | self._begins_anew(stretch)] = stretch.ticks[-1] + 1
         self._count_ramping(stretch)
         watching = self._steady_since + plant.delay_ticks + self._ramped_ticks <= stretch.first_tick - _SETTLE_TICKS
+        self._excused_at[self._must_adjust(stretch)] = stretch.ticks[-1]
+        watching &= self._excused_at + stretch.excuse_ticks < stretch.first_tick
         new, self._watching = watching & (~self._watching | self._flagged), watching
         self._base[..., new], self._strayed[..., new] = np.inf, 0
         if watching.any():
@@ -120,13 +126,24 @@ class Swings:
         stepped_pu = abs(self._last_bare_pu[rows] - own_pu[0])
         return rows[np.fmax(moved_pu, stepped_pu) >= STEADY_PU]
 
-    def _moved_by_its_own(self, stretch: Stretch) -> Array:
-        """For each device, whether its own sun, rating, restart or charge limit has moved it."""
+    def _drifting(self, stretch: Stretch, bare_pu: Array) -> Array:
+        """For each device, whether its weather is on its way to move too far within the minute."""
+        moved_pu = np.nan_to_num(bare_pu[-1] - self._last_bare_pu)
+        way = np.sign(moved_pu).astype(int) * (abs(moved_pu) >= STEADY_PU * len(stretch) / (_STEADY_S * TICKS_PER_S))
+        self._drifted_ticks = self._drifted_ticks * (way * self._drifted_ticks > 0) + way * len(stretch)
+        return abs(self._drifted_ticks) >= _DRIFT_TICKS
+
+    def _must_adjust(self, stretch: Stretch) -> Array:
+        """For each device, whether its own sun, a request or a new rating moves it. Those are excuses, which end."""
         plant, block, earlier = self._plant, stretch.block, stretch.earlier
-        disturbed = abs(block.sun_kw[-1] - earlier.sun_kw[-1]) > _SUN_STEP * plant.kw
-        disturbed &= (block.cmd_kw[-1] != 0) | plant.scenario.inverters.vars_fade  # else the sun moves no ratio
-        disturbed |= stretch.changed("scale") | ~stretch.able.all(axis=0)
-        disturbed |= np.maximum(stretch.standing.asked_at, stretch.standing.back_at) >= stretch.first_tick
+        by_sun = abs(block.sun_kw[-1] - earlier.sun_kw[-1]) > _SUN_STEP * plant.kw
+        by_sun &= (block.cmd_kw[-1] != 0) | plant.scenario.inverters.vars_fade  # else the sun moves no ratio
+        return by_sun | stretch.changed("scale") | (stretch.standing.asked_at >= stretch.first_tick)
+
+    def _begins_anew(self, stretch: Stretch) -> Array:
+        """For each device, whether a restart, a trip or its charge limit makes it settle again."""
+        plant, block, earlier = self._plant, stretch.block, stretch.earlier
+        disturbed = ~stretch.able.all(axis=0) | (stretch.standing.back_at >= stretch.first_tick)
         if stretch.active.any():
             absorb_kw, inject_kw = stretch.outputs.stoppable_kw
             kw, tapering = block.p_kw[-1], abs(block.p_kw[-1] - earlier.p_kw[-1]) > 10 * plant.rounding_kw
