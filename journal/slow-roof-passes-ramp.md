@@ -16,5 +16,6 @@ until no curtailment could have lasted: about a minute on default hardware, and 
 The two need first commands that are more than a step apart, so only waiting is safe in both. The test that wanted a tripped roof commanded within 4 s now counts the same time from its return.
 A retired roof is known by its record instead, so its enrollment after a restart takes 0.2 s on slow hardware, where it took up to 15.
 
-**Still open.** If every copy of the record was lost, nothing says whether the roof is retired, and no output is still taken for that. Waiting there too made a `reseed` of a retired roof
-take about a minute, and failed `test_a_record_that_is_lost_everywhere_is_reseeded_only_on_request`. It is an expected failure in `test_unknown_lag.py`.
+**With every copy of the record lost,** nothing said whether the roof was retired, and no output was still taken for that. Waiting there too made a `reseed` of a retired roof
+take about a minute. Now a disconnected inverter says so in its measurement, in the field that only switches used, and every other roof waits.
+`test_and_if_every_copy_of_its_record_was_lost` shows it. Beside a grid process of an earlier release, which does not say so, such a `reseed` takes that minute.

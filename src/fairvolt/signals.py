@@ -5,6 +5,7 @@ from enum import IntEnum
 import numpy as np
 
 LONG_STILL_TICKS = 2**16 - 1
+DISCONNECTED = 1
 
 MEASUREMENT = np.dtype(
     [
@@ -21,7 +22,7 @@ MEASUREMENT = np.dtype(
         ("epoch", "<u4"),  # the latest one granted; 0 before any
         ("start", "<u4"),  # the nonce of the start that it was granted to
         ("version", "<u4"),  # of the controller's durable record; 0 while that is still the row of devices.csv
-        ("position", "<i2"),  # a switch's tap, or its steps that are closed
+        ("position", "<i2"),  # a switch's tap, or its steps that are closed; a retired inverter's DISCONNECTED
         ("still_ticks", "<u2"),  # since a switch last moved, up to LONG_STILL_TICKS
     ],
     align=True,

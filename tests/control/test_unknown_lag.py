@@ -69,7 +69,6 @@ def test_also_if_it_gives_no_vars_and_its_curtailment_hides_all_of_the_sun(colum
     assert breaches(run) <= {"harm"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="with its record lost, it looks like a retired roof")
 def test_and_if_every_copy_of_its_record_was_lost():
     settings, measured = blank_settings(1), np.zeros(1, MEASUREMENT)
     settings[["kind", "kva", "kw", "lag_s"]], measured[["epoch", "sun_kw"]] = (SOLAR, 5.5, 5, 0.1), (2, 1)

@@ -5,6 +5,7 @@ import numpy as np
 from fairvolt.control.guards import MOST_LAG_ERROR
 from fairvolt.control.registry.records import MOST_SCALE
 from fairvolt.control.rows import RowState
+from fairvolt.signals import DISCONNECTED
 from fairvolt.units import SOLAR, TICK_S, TICKS_PER_S, Array
 
 _USUAL_LAG_ERROR = 2  # the lag is as the installer recorded it
@@ -27,7 +28,6 @@ class Curtailment(RowState):
         self._delay_s = 2 * settings["poll_s"] + settings["dead_s"]  # to take a set-point, and to show the outcome
         self._lag_s = np.maximum(settings["lag_s"], np.float32(1e-4))
         self._uncurtailed_tick = np.full(len(settings), np.inf)  # when the set-point was first seen so
-        self._record_known = np.zeros(len(settings), bool)  # the one that the inverter holds; not so after a reseed
         self._fading = _Fading(settings["poll_s"], MOST_LAG_ERROR * self._lag_s)
 
     def watch(self, measured: Array) -> None:
@@ -37,14 +37,13 @@ class Curtailment(RowState):
     def output_kw(self, measured: Array, scale: Array, at: Array) -> Array:
         """The output of the rows `at`, as a command would put it. `scale` is the inverter's: 0 if retired, or NaN."""
         own = measured[at]
-        self._uncurtailed_tick[at[(scale[at] == 0) & (own["p_kw"] == 0)]] = -np.inf  # off the grid, nothing lingers
+        retired = (scale[at] == 0) | (own["position"] == DISCONNECTED)  # the inverter's word outlasts a lost record
+        self._uncurtailed_tick[at[retired & (own["p_kw"] == 0)]] = -np.inf  # off the grid, nothing lingers
         fading_s = np.maximum((own["tick"] - self._uncurtailed_tick[at]) * TICK_S - self._delay_s[at], 0)
         kva = self._kva[at] * scale[at]
         at_rating = abs(np.hypot(own["p_kw"], own["q_kvar"]) - kva) <= _AT_RATING * kva
-        self._record_known[at] |= ~np.isnan(scale[at])
-        may_be_retired = (own["p_kw"] == 0) & (own["q_kvar"] == 0) & ~self._record_known[at]
         unlike_fading = self._fading.is_ruled_out(own, at, (fading_s > 0) & (own["p_kw"] > 0) & ~at_rating)
-        lag_s = self._lag_s[at] * np.where(may_be_retired | unlike_fading, _USUAL_LAG_ERROR, MOST_LAG_ERROR)
+        lag_s = self._lag_s[at] * np.where(unlike_fading, _USUAL_LAG_ERROR, MOST_LAG_ERROR)
         most_left_kw = self._deepest_kw[at] * np.exp(-fading_s / lag_s) * (own["epoch"] > 1)
         shortfall_kw = own["sun_kw"] - own["p_kw"]
         curtailed = (own["cmd_kw"] < 0) | ((shortfall_kw <= most_left_kw) & ~at_rating)
