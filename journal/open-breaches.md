@@ -30,7 +30,7 @@ Each was run again on 69015c7 and on 73b29c0, under that commit's own audit. The
 
 The runs were chosen because they fail, so the table says nothing of how often the rule does, nor of the runs that the same fixes mended.
 
-**Causes.** Mostly not traced, and no fix was tried. Both runs on ckt7 do their harm with sound inverters and a right swing too. They look like the known push of another phase.
+**Causes.** Mostly not traced, and no fix was tried. The runs on ckt7 were [the pull on another phase](harm-at-the-limit.md).
 
 **Tests.** `tests/control/test_open_breaches.py` has one strict expected failure for each kind of breach and of fault, most of them cut short.
 A run that is not pinned is of the same kind as one there, or in `test_imported_feeders.py`, `test_public_feeders.py` or `test_own_taps.py`.

@@ -8,7 +8,7 @@ import numpy as np
 from fairvolt.audit.delays import Delayed
 from fairvolt.audit.groups import Groups
 from fairvolt.audit.plant import SILENT_TICKS, Plant, Point
-from fairvolt.audit.ratios import Outputs, one_row_if_steady
+from fairvolt.audit.ratios import Outputs, one_row_if_steady, table_kw
 from fairvolt.audit.roster import Standing
 from fairvolt.audit.switching import commanded
 from fairvolt.grid.block import Block
@@ -72,7 +72,11 @@ class Stretch:
 
     @cached_property
     def outputs(self) -> Outputs:
-        return Outputs(self.plant, self.block, self.earlier, self.delayed)
+        plant, block, voltages, held = self.plant, self.block, self.voltages, None
+        if plant.next_phases:
+            kw = table_kw(plant, block)[1]
+            held = plant.next_phases.held(voltages.solved_pu, voltages.bare_pu, kw, block.q_kvar)
+        return Outputs(plant, block, self.earlier, self.delayed, held)
 
     @cached_property
     def spread_pu(self) -> Array:

@@ -9,6 +9,7 @@ from fairvolt.commissioning.districts import commission_districts
 from fairvolt.commissioning.holding import study_holding
 from fairvolt.commissioning.margins import commission_margins, commission_wards
 from fairvolt.commissioning.mistakes import as_recorded, miscount_hops
+from fairvolt.commissioning.next_phase import commission_next_phases
 from fairvolt.commissioning.radio import survey_radio
 from fairvolt.commissioning.sections import commission_sections
 from fairvolt.control.settings import NOBODY, Fleet, blank_settings
@@ -87,6 +88,8 @@ def _study_wires(scenario: Scenario, network: Network, settings: Array) -> None:
     loaded = network.voltages(nothing, nothing, every_bus, scenario.source_pu * every_bus)
     unloaded = network.voltages(nothing, nothing, 0 * every_bus, scenario.source_pu * every_bus)
     sag, rise = unloaded - loaded, network.response(sun_kw, nothing)
+    if scenario.circuit is not None:
+        commission_next_phases(scenario, network, settings, np.array([loaded, loaded + rise]))
     low = np.array([-unloaded, sag, -rise, -segments[2], -segments[3]])
     high = np.array([unloaded, -sag, rise, -segments[1], -segments[0]])
     terms = np.array([low, high])

@@ -68,6 +68,8 @@ class Rule(RowState, ABC):
 
     hurries: ClassVar[bool] = False  # commands make up for a slow inverter's lag
 
+    spares_next_phase: ClassVar[bool] = False  # a device holds back before it pulls another phase out of band
+
     def __init__(self, lanes: Lanes) -> None:
         self.lanes = lanes
         self._blank = np.zeros(len(lanes.settings), self.frame_type())

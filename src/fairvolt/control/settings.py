@@ -47,6 +47,9 @@ SETTINGS = np.dtype(
         ("margin_pu", "<f4", (2, 5)),
         ("ward", "<u4", 2),  # the neighbor whose buses it takes into its care while that one is silent
         ("ward_margin_pu", "<f4", (2, 5)),  # the same terms, for the worst of those
+        # For another phase of its service that it pulls down: how far, for a kW and a kvar; its own rise for
+        # each pu of that; the fleet's help, over the headroom and the reserve; and that phase's lead on its own.
+        ("next_phase_pu", "<f4", 6),
         ("district", "u1", 2),  # the part of its zone's wires where its worst bus lies
         ("sway", "<f4", DISTRICTS),  # how much it moves each district, on a log scale
         ("allowance_pu", "<f4"),  # how far the wires let its voltage stray from its neighbors'

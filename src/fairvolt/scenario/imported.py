@@ -21,6 +21,11 @@ def with_inverters_watched(buses: Buses, devices: Devices, circuit: Arrays) -> B
     return replace(buses, watched=buses.watched | np.isin(np.arange(len(buses)), carrier[unseen]))
 
 
+def services(buses: Buses) -> Array:
+    """A number that the phases of one OpenDSS bus share."""
+    return np.unique([name.partition(".")[0] for name in buses.name.tolist()], return_inverse=True)[1]
+
+
 def with_shaped_loads(buses: Buses, circuit: Arrays) -> tuple[Buses, dict[str, Array]]:
     """The loads at the sizes of which the feeder's load shapes are multiples."""
     arrays = dict(circuit)

@@ -1,0 +1,36 @@
+"""Finds the devices that pull another phase of their own service down, by more than the fleet lifts it."""
+
+import numpy as np
+
+from fairvolt.control.next_phase import MOST_HARM_PU
+from fairvolt.grid.network import Network
+from fairvolt.scenario.imported import services
+from fairvolt.scenario.model import Scenario
+from fairvolt.table import reach
+from fairvolt.units import Array
+
+_LEAST_PULL_PU = 0.004
+
+
+def commission_next_phases(scenario: Scenario, network: Network, settings: Array, loaded_pu: Array) -> None:
+    """`loaded_pu` has each bus's voltage under load and with no control, in the dark and in full sun."""
+    devices, service = scenario.devices, services(scenario.buses)
+    table = reach(devices.kind, devices.kva, devices.kw, devices.kwh, devices.kwh, 0 * devices.kw)  # at any charge
+    kw, kvar = table.power(np.c_[[1.0, 2.0]])
+    kvar = np.minimum(kvar, devices.kvar_inject)
+    lifted_pu = network.response(kw, kvar)  # (headroom and limit, buses)
+    least_pu = lifted_pu.min(axis=0) * (scenario.buses.watched & np.isin(service, service[devices.bus]))
+    harmed = np.flatnonzero(least_pu < -MOST_HARM_PU / 2)
+    for bus in harmed[np.argsort(-least_pu[harmed])].tolist():  # a device keeps the worst
+        per_kw, per_kvar = network.sensitivity(bus)
+        pull_pu = -per_kw * kw - per_kvar * kvar
+        rows = np.flatnonzero((service[devices.bus] == service[bus]) & (pull_pu[1] > _LEAST_PULL_PU))
+        together_pu = pull_pu[:, rows].sum(axis=1)
+        helped_pu = lifted_pu[:, bus] + together_pu
+        for row, own in zip(rows.tolist(), devices.bus[rows].tolist(), strict=True):
+            own_per_kw, own_per_kvar = network.sensitivity(own)
+            rise_pu = (own_per_kw * kw + own_per_kvar * kvar)[1, rows].sum()
+            lead_pu = (loaded_pu[:, bus] - loaded_pu[:, own]).min() + helped_pu[1] - (lifted_pu[1, own] - rise_pu)
+            many = together_pu[1] / pull_pu[1, row]  # it takes the others that pull to do as it does
+            pulls = -many * per_kw[row], -many * per_kvar[row], rise_pu / together_pu[1]
+            settings["next_phase_pu"][row] = *pulls, *np.diff(helped_pu, prepend=0), lead_pu

@@ -1,0 +1,90 @@
+"""A battery on one phase of a service holds back for the next phase, and the audit excuses that and no more."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from known_faults import assert_kept, still_broken
+from zone_runs import play
+
+from fairvolt.control.rules import DEFAULT_RULE, find_rule
+from fairvolt.opendss.importer import FleetOrder, import_feeder
+
+# No device can bring the mill in, so every zone goes to its limit.
+SHOP_AND_MILL = """
+new circuit.street basekv=12.47 pu=1.0 bus1=head
+new line.trunk bus1=head bus2=pole length=1 units=km r1=2 x1=3 r0=2 x0=3 c1=0 c0=0
+new transformer.shop buses=[pole drop] kvs=[12.47 0.208] kvas=[500 500] xhl=1 %rs=[0.2 0.2]
+new line.service bus1=drop bus2=shop length=1 r1=0.015 x1=0.003 r0=0.09 x0=0.018 c1=0 c0=0
+new load.shop bus1=shop kv=0.208 kw={shop_kw} pf=1 vminpu=0.7
+new line.spur bus1=pole bus2=mill length=1 units=km r1=30 x1=10 r0=30 x0=10 c1=0 c0=0
+new load.mill bus1=mill kv=12.47 kw=400 pf=1 vminpu=0.7
+new storage.shop phases=1 bus1=shop.1 kv=0.12 kwrated=15 kva=16.8 kwhrated=40 %stored=80
+new pvsystem.a phases=1 bus1=mill.1 kv=7.2 kva=5 pmpp=4
+new pvsystem.b like=a bus1=mill.2
+new pvsystem.c like=a bus1=mill.3
+set voltagebases=[12.47 0.208]
+calcvoltagebases
+"""
+NEAR_THE_EDGE_KW, FAR_INSIDE_KW = 104, 5
+
+
+@pytest.fixture(autouse=True, scope="module")
+def opendss():
+    pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
+
+
+def street(tmp_path, shop_kw):
+    (master := tmp_path / "master.dss").write_text(SHOP_AND_MILL.format(shop_kw=shop_kw))
+    return replace(import_feeder(master, FleetOrder()).scenario, solar=0.0, load=1.0)
+
+
+def giving(share):
+    """The default rule, but its batteries give this share of what the ratio asks."""
+
+    class Giving(find_rule(DEFAULT_RULE)):
+        spares_next_phase = False
+
+        def power(self, view, decision):
+            return [each * np.where(view.reach.inject_kw > 0, share, 1) for each in super().power(view, decision)]
+
+    return Giving
+
+
+def counts(run):
+    return {name: set(promise["counts"]) for name, promise in run.summary["promises"].items() if not promise["kept"]}
+
+
+def test_at_its_limit_the_battery_does_harm(tmp_path):
+    run = play(street(tmp_path, NEAR_THE_EDGE_KW), 20, rule=giving(1), hosts=1)
+    assert counts(run) == {"harm": {"pushed out of band"}}
+
+
+def test_so_it_gives_only_what_the_next_phase_can_bear(tmp_path):
+    run = play(street(tmp_path, NEAR_THE_EDGE_KW), 20, hosts=1)
+    assert 1 < run.p_kw[-1].max() < 10
+    assert_kept(run.summary)
+
+
+@pytest.mark.parametrize(("shop_kw", "share"), [(NEAR_THE_EDGE_KW, 0.03), (FAR_INSIDE_KW, 0.6)])
+def test_to_hold_back_for_a_customer_who_is_in_band_is_no_excuse(tmp_path, shop_kw, share):
+    run = play(street(tmp_path, shop_kw), 20, rule=giving(share), hosts=1)
+    assert counts(run) == {"voltage": {"not at limit"}}
+
+
+def test_where_the_next_phase_has_room_it_goes_to_its_limit(tmp_path):
+    run = play(street(tmp_path, FAR_INSIDE_KW), 20, hosts=1)
+    assert run.p_kw[-1].max() == pytest.approx(15, abs=0.1)
+    assert_kept(run.summary)
+
+
+def ckt7(shared, seed, **weather):
+    order = FleetOrder(solar=350, batteries=120, seed=seed)
+    return replace(import_feeder(shared / "feeders/epri-ckt7/Master_ckt7.dss", order).scenario, **weather)
+
+
+@still_broken("a device that spills or charges lifts the next phase of its service")
+def test_a_high_noon_on_epri_ckt7_lifts_no_other_phase_out(shared):
+    world = ckt7(shared, 3, load=0.2, solar=1.0)
+    run = play(replace(world, source_pu=world.source_pu + 0.03), 15, every_ticks=50)
+    assert_kept(run.summary, "harm: pushed out of band", "voltage: not at limit")
