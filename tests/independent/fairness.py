@@ -151,9 +151,6 @@ def judge_fairness(s, ratios, eras, history, verdicts):
         verdicts.sums["excused as silent"] += int(
             (active[rows, members] & silent[rows, members])[calm >= GRACE_TICKS].sum()
         )
-    if s.world.settings["radio"]["churn_per_min"]:  # an unfair group may be two groups
-        verdicts.sums["undecided_group_ticks"] += int((due & (apart > 2 * TOLERANCE)).sum())
-        due &= apart <= 2 * TOLERANCE
     verdicts.note_most("widest_spread", float(apart[due].max(initial=0)))
     names = "the group of " + s.world.devices.index
     verdicts.forbid("fairness", "fair 30 s after a shock", s, apart > 2 * TOLERANCE, due, names=names, spread=apart)

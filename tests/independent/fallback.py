@@ -59,9 +59,8 @@ def judge_fallback(s, ratios, verdicts):
     steady = abs(own_bus_pu - own_bus_pu[np.maximum(np.arange(len(s.tick)) - 10, 0)]) < STEADY_PU_PER_S
     misled = s.faulty_sensor & (abs(s.read_pu - s.v_pu) > doubt_pu)
     reading_jumps = (s.faulty_sensor != before(s.faulty_sensor)) & (misled | before(misled))
-    settled = (
-        ticks_since(~(alone & steady & s.in_service) | (s.scale != before(s.scale)) | reading_jumps) > SETTLE_TICKS
-    )
+    settled = ticks_since(~(alone & steady & s.in_service) | (s.scale != before(s.scale))) > SETTLE_TICKS
+    settled &= ticks_since(reading_jumps, never=-(10**6)) > excuse_ticks(s)
     lowest, highest = forced_reach(s, error_pu + 1, doubt_pu)
     swing, least, most = np.zeros(settled.shape, np.float32), np.inf, -np.inf
     for row in np.flatnonzero(settled.any(axis=1) | before(settled).any(axis=1)):

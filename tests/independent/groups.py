@@ -7,6 +7,7 @@ import pandas as pd
 from scipy import sparse
 from scipy.sparse.csgraph import connected_components
 
+from .churn import Churn
 from .world import ticks
 
 
@@ -45,8 +46,7 @@ def links_up(world, cuts, sender, hearer):
 
 
 def eras(s):
-    """Any running radio relays, enrolled or not, but for a regulator's. Links that churn takes down are in no
-    record, and count as up."""
+    """Any running radio relays, enrolled or not, but for a regulator's."""
     world, count = s.world, len(s.world.devices)
     a, b = (world.devices.index.get_indexer(world.links[end]) for end in "ab")
     sender, hearer = np.r_[a, b], np.r_[b, a]
@@ -57,18 +57,23 @@ def eras(s):
     moments = [ticks(event["at_s"]) for event in cuts]
     changes = (member[1:] != member[:-1]) | (s.running[1:] != s.running[:-1])
     changes = np.r_[True, changes.any(axis=1)] | np.isin(s.tick, moments)
-    starts, found = np.flatnonzero(changes), []
-    for start, end in zip(starts, [*starts[1:], len(s.tick)], strict=True):
-        now = s.tick[start]
-        up = links_up(world, [event for event in cuts if ticks(event["at_s"]) <= now], sender, hearer)
-        up &= s.running[start, sender] & s.running[start, hearer]
+    churn, found = Churn(world, sender, hearer), []
+    for row in np.flatnonzero(changes | churn.happens):
+        now = s.tick[row]
+        if changes[row]:
+            uncut = links_up(world, [event for event in cuts if ticks(event["at_s"]) <= now], sender, hearer)
+            uncut &= s.running[row, sender] & s.running[row, hearer]
+        up = uncut & ~churn.down(now) if churn.happens else uncut
         radio = sparse.csr_matrix((np.ones(up.sum()), (sender[up], hearer[up])), shape=(count, count))
         piece = connected_components(radio, connection="strong")[1]
-        label = np.where(member[start], pd.factorize(piece * (zone.max() + 1) + zone)[0], -1)
-        formed = np.full(count, start)
+        label = np.where(member[row], pd.factorize(piece * (zone.max() + 1) + zone)[0], -1)
+        formed = np.full(count, row)
         if found:
+            if not changes[row] and np.array_equal(label, found[-1].label):
+                continue
+            found[-1].end = row
             formed = np.where(same_members(found[-1].label, label), found[-1].formed, formed)
-        found.append(Era(start, end, label, formed))
+        found.append(Era(row, len(s.tick), label, formed))
     return found
 
 

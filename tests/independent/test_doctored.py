@@ -8,14 +8,16 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from independent.churn import Churn
 from independent.cluster import fairvolt
 from independent.drills import NOON, SUN
 from independent.fairness import ratio_of_group
 from independent.fallback import judge_fallback
+from independent.groups import eras
 from independent.history import History
 from independent.judge import judge, judge_region
 from independent.ratio import Ratios
-from independent.recording import read_stretches, region_files
+from independent.recording import read_stretches, region_files, ticks_since
 from independent.scenarios import write_scenario
 from independent.verdicts import SIX_PROMISES, Verdicts
 from independent.world import World
@@ -102,6 +104,15 @@ def test_the_end_of_a_false_reading_is_no_swing(record, bias_pu, rules):
         s.q_kvar[:, column] = -0.44 * s.kva[:, column] * np.where(s.tick < 555, 0.6, 0.3)
 
     assert fallback_after(record, doctor) == rules
+
+
+def test_the_end_of_a_false_reading_excuses_no_longer_than_anything_else(record):
+    def doctor(s, column):
+        s.faulty_sensor[:450, column], s.v_pu[:, column], s.cmd_kvar[:, column] = True, 1.02, 0
+        s.read_pu[:, column] = 1.02 + 0.02 * (s.tick < 450)
+        s.q_kvar[:, column] = -0.44 * s.kva[:, column] * np.where(s.tick < 555, 0.6, 0.3)
+
+    assert fallback_after(record, doctor) == {"steady after 20 s"}
 
 
 def test_a_new_rating_is_no_swing(record):
@@ -308,24 +319,53 @@ def test_an_idle_device_whose_own_bus_is_in_band_is_capacity_all_the_same(tmp_pa
     assert ("voltage", "back in band within 10 s, where capacity suffices") in verdicts.breaches
 
 
-def test_a_shock_across_the_band_gives_a_new_deadline_only_to_a_group_that_did_all_it_could(tmp_path):
+def thrown_across(folder):
+    """The home is low until 9 s, whatever its roof does, and then high."""
     settings = 'event = [{at_s = 9, kind = "load", to = 0}, {at_s = 9, kind = "source", to = 1.048}]'
-    buses, devices = ["home,pole,F,0.24,0.25,0.25,9,0,20,0"], ["roof,home,solar,8,0.1,0.5"]
-    verdicts = judged(tmp_path, settings, buses, devices, "corridor")
+    buses = ["home,pole,F,0.24,0.25,0.25,9,0,20,0", "barn,pole,F,0.24,0.01,0.01,0,9,0,0"]
+    verdicts = judged(folder, settings, buses, ["roof,home,solar,8,0.1,0.5"], "corridor")
     assert (verdicts.breach_lines(), list(verdicts.excused)) == ([], ["thrown across the band"])
-
-    def stop_short(s, history):
-        s.cmd_kvar[60:90] = s.q_kvar[60:90] = s.q_kvar[60]
-
-    assert verdicts_after(stop_short, tmp_path / "record").state("voltage") == "BROKEN"
+    return folder / "record"
 
 
-def test_a_group_that_is_unfair_under_churn_is_not_called_fair(record):
+def stop_short(s, history):
+    s.cmd_kvar[60:90] = s.q_kvar[60:90] = s.q_kvar[60]
+
+
+def idle_until_the_last_moment(s, history):
+    s.cmd_kvar[:90] = s.q_kvar[:90] = s.step_kw * np.maximum(np.arange(90) - 85, 0)[:, None]
+
+
+def shock_only_another_bus(s, history):
+    s.unprovoked_pu = s.unprovoked_pu.copy()
+    s.unprovoked_pu[:, s.world.buses.index.get_loc("home")] = 1
+
+
+@pytest.mark.parametrize("doctor", [stop_short, idle_until_the_last_moment, shock_only_another_bus])
+def test_a_shock_across_the_band_gives_a_new_deadline_only_to_a_group_that_did_all_it_could(tmp_path, doctor):
+    assert verdicts_after(doctor, thrown_across(tmp_path)).state("voltage") == "BROKEN"
+
+
+def test_a_group_that_is_unfair_under_churn_is_caught(record):
     def doctor(s, history):
         s.world.settings["radio"]["churn_per_min"] = 0.01
         put("q_kvar", PLAIN, slice(550, 560), 0)(s, history)
 
-    assert verdicts_after(doctor, record).state("fairness") == "undecided"
+    assert verdicts_after(doctor, record).state("fairness") == "BROKEN"
+
+
+def test_those_that_churn_leaves_alone_are_those_that_hear_nothing(tmp_path):
+    heavy = [{"at_s": 10, "kind": "radio", "churn_per_min": 1.6}]
+    record = simulated(tmp_path, "--seed", 5, events=[SUN, *heavy])
+    (s,) = read_stretches(record, region_files(record)[0])
+    ends = [s.world.devices.index.get_indexer(s.world.links[end]) for end in "ab"]
+    churn, count = Churn(s.world, *ends), len(s.world.devices)
+    linked = np.array([np.bincount(np.r_[*ends], np.tile(~churn.down(tick), 2), count) > 0 for tick in s.tick])
+    cut_off = ticks_since(linked) > 30
+    assert cut_off.mean() > 0.05 and (s.silent_ticks[cut_off] >= 20).all()
+    assert (s.silent_ticks[ticks_since(~linked) > 30] >= 20).mean() < 0.1
+    for era in eras(s):
+        assert (np.bincount(era.label)[era.label][~linked[era.start : era.end].all(axis=0)] == 1).all()
 
 
 def test_a_faulty_sensor_that_reads_in_band_excuses_no_spill(record):

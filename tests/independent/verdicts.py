@@ -57,8 +57,6 @@ class Verdicts:
             return "UNPROVEN, with breaches" if broken else "UNPROVEN"
         if broken:
             return "BROKEN"
-        if promise == "fairness" and self.sums["undecided_group_ticks"]:
-            return "undecided"
         if promise == "voltage" and self.excused.total():
             return "excused"
         return "kept" if self.count(promise) else "not exercised"

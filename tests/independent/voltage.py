@@ -1,11 +1,10 @@
 """Promise 2. No verdict of uncorroborated is given here, so such a tick counts as broken."""
 
-from functools import cached_property
 from itertools import pairwise
 
 import numpy as np
 
-from .fairness import GRACE_TICKS, being_changed, excuse_ticks, last_shock_by_zone
+from .fairness import EXCUSE_TICKS, GRACE_TICKS, being_changed, excuse_ticks, last_shock_by_zone, shocks
 from .ratio import TOLERANCE
 from .recording import SILENCE_TICKS, before, last_true, ticks_since
 from .whatif import WhatIf
@@ -103,13 +102,17 @@ class LateGroup(WhatIf):
         for bus in np.flatnonzero(opposite.any(axis=0)):
             left = row - 1 - opposite[::-1, bus].argmax()
             thrown = left + np.argmax(self.side[left:, bus] == needy[bus])
-            shocked = self._last_shock[self.s.world.bus_zone[bus], thrown] > thrown - STAY_TICKS
-            if shocked and self._at_limit(left, needy[bus])[self.members].all():
+            shocked = shocks(self.s.unprovoked_pu[: thrown + 1, [bus]])[-STAY_TICKS:].any()
+            if shocked and self._did_all_it_could(bus, left, needy[bus]):
                 yield bus
 
-    @cached_property
-    def _last_shock(self):
-        return last_shock_by_zone(self.s.world, self.s.unprovoked_pu, never=-GRACE_TICKS)
+    def _did_all_it_could(self, bus, left, sign):
+        """Its outputs were at their limit in the end, or it had been on its way there from 3 s into the spell."""
+        began = last_true(ticks_since(self.side[: left + 1, bus] != 0, never=-1000) >= STAY_TICKS)[-1] + 1
+        prompt = np.logical_and.reduce(
+            [self._at_limit(row, sign) for row in range(min(began + EXCUSE_TICKS, left), left + 1)]
+        )
+        return (prompt | (sign * self.ratios.actual[int(sign > 0)][left] >= 2 - TOLERANCE))[self.members].all()
 
     def verdict(self, row, needy):
         held = self.held(row) & (needy != 0)

@@ -46,6 +46,7 @@ class World:
         added = json_lines(record / "events.jsonl") + json_lines(record / "checker-cuts.jsonl")
         events = sorted(settings.get("event", []) + added, key=lambda event: event["at_s"])
         buses, devices, links = (read_table(folder / f"{name}.csv") for name in ("buses", "devices", "links"))
+        devices["fleet_row"] = devices.get("fleet_row", devices.index)
         for new in json_lines(record / "checker-installations.jsonl"):
             row = pd.DataFrame([OPTIONAL | new]).reindex(columns=devices.columns, fill_value=0)
             devices = pd.concat([devices, row])
