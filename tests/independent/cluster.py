@@ -66,6 +66,7 @@ class Cluster:
         self.record = work / "record"
         self.outages, self.cuts, self.ports, self._down = [], [], {}, {}
         self.twins, self.gone = [], set()
+        self.grid_options = ()  # for its starts from now on
         self.environment = None  # of the processes that start from now on
 
     def _read_folder(self, folder):
@@ -129,6 +130,7 @@ class ByHand(Cluster):
         role = ("host", self.folder, "--index", node)
         if is_grid(node):
             role = ("grid", self.folder, "--index", node.removeprefix("grid") or 0, "--out", self.record_of(node))
+            role += self.grid_options
         self.processes[node] = self._spawn(f"node-{node}", *role, "--data", self.data(node), "--addresses", addresses)
         self._all.append(self.processes[node])
 
@@ -193,6 +195,12 @@ class ByHand(Cluster):
 
     def wake_twin(self):
         self.twins[-1].process.send_signal(signal.SIGCONT)
+
+    def return_to_twin(self):
+        """Wakes it in the place of its dead successor."""
+        self.wake_twin()
+        node, self.processes[node], self.ports[node] = self.twins.pop()
+        self._came_up(node, restarts=False)
 
     def finish(self, verdicts, timeout_s):
         for node in set(range(self.hosts)) - self.gone:

@@ -14,6 +14,7 @@ class Relay:
     def __init__(self, nodes):
         self.private = {node: [] for node in nodes}
         self.cut_off = set()  # these hosts reach each other and the grid, and no other host
+        self.unplugged = set()  # private ports that reach nobody
         self.copies = None  # or a list that gets all that is carried
         self._public, self._selector = {}, selectors.DefaultSelector()
         for node in nodes:
@@ -40,10 +41,10 @@ class Relay:
 
     def forward(self, datagram, from_port, to):
         sender = next((node for node, ports in self.private.items() if from_port in ports), None)
-        if sender is None:
+        if sender is None or from_port in self.unplugged:
             return
         if "grid" in (sender, to) or (sender in self.cut_off) == (to in self.cut_off):
-            for port in self.private[to]:
+            for port in set(self.private[to]) - self.unplugged:
                 self._public[sender].sendto(datagram, (LOOPBACK, port))
 
     def close(self):

@@ -12,7 +12,7 @@ import tomllib
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from ..cluster import FAIRVOLT, limit_files, spare_port
+from ..cluster import FAIRVOLT, fairvolt, limit_files, spare_port
 from ..relay import LOOPBACK
 
 TRAP_S = 3
@@ -96,6 +96,9 @@ class Boxes:
 
     def upgrade(self):
         self.environment = None
+
+    def prepare_again(self):
+        fairvolt("prepare", self.work / "street", "--agents", self.work / "boxes.csv", "--out", self.work / "pilot")
 
     def fill_disk(self, row):
         limit_files(self.newest[row].process.pid, 0)

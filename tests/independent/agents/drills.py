@@ -141,6 +141,32 @@ def one_gone(rows):
     return [*steps, ("await_all",), ("restart", gone), ("await_all",)]
 
 
+def left_out_returns(chance, rows):
+    """A box misses cuts, and the power fails just as it is counted again. One disk is then empty, another is old,
+    and the only box that surely has the cuts boots last."""
+    steps = [step for row in rows for step in bounce(row)] + [("await_all",)]
+    for turn in range(3):
+        absent, blank, old, holder = rows[turn:] + rows[:turn]
+        steps += [("wait", 6), ("kill", absent), *(("cut", row) for row in (blank, old, holder)), ("wait", 4)]
+        steps += [("restart", absent), ("begin_cut", blank), ("wait", chance.uniform(2, 7))]
+        steps += [*(("kill", row) for row in rows), ("restart", blank, "empty"), ("restart", old, "old")]
+        steps += [("restart", absent), ("wait", 12), ("restart", holder), ("await_all",)]
+        steps += [("repeat_old", row, "engage", "capacity") for row in (blank, old)]
+    return steps
+
+
+def twin_as_witness(rows):
+    """A replaced box thaws while its replacement is down, just as a neighbor that has since been cut needs its word."""
+    steps = []
+    for row, disk in zip(rows, ["empty", "old", "empty"], strict=False):
+        box, holder = rows[row - 1], rows[row - 2]
+        steps += [*bounce(box), ("await_all",), ("wait", 6), ("freeze", row), ("start_twin", row), ("await_all",)]
+        steps += [("cut", row), ("cut", box), ("ask", box, "release"), *(("kill", each) for each in (row, box, holder))]
+        steps += [("thaw", row, True), ("restart", box, disk), ("wait", 12), ("restart", holder), ("wait", 8)]
+        steps += [("restart", row), ("await_all",), ("repeat_old", box, "engage", "capacity"), ("wait", 8)]
+    return steps
+
+
 def probed_in_vain(rows):
     """Most neighbors freeze during a probe, so its outcome is not stored in time. The box dies as it gives that up."""
     box, *frozen = rows[0], *rows[2:]
@@ -171,6 +197,13 @@ def upgrade(rows):
     return [*steps, *(("repeat_old", row, "engage", "capacity") for row in rows), *bounce(rows[2], "empty")]
 
 
+def prepared_again(rows):
+    """Each box in turn gets the file of a new `prepare`, as the steps of an upgrade say. Then one loses its disk."""
+    steps = [*(("cut", row) for row in rows), ("ask", rows[0], "release"), ("upgrade",), ("prepare_again",)]
+    steps += [*(step for row in rows for step in (("wait", 5), *bounce(row))), ("await_all",)]
+    return [*steps, *bounce(rows[1], "empty"), *(("repeat_old", row, "engage", "capacity") for row in rows)]
+
+
 def upgrade_in_turn(rows):
     steps = [*(("cut", row) for row in rows), ("ask", rows[0], "release"), ("upgrade",)]
     steps += [step for row in rows for step in (("wait", 12), *bounce(row))]
@@ -195,6 +228,14 @@ def agent_drills(seed):
         "agents-late-limit": Drill(late_enable(rows[0], "WMaxLimPctEna"), lossy=False, homes=HOMES[:4], clients=0),
         "agents-upgrade": Drill(upgrade(rows[:4]), homes=HOMES[:4], release=RELEASES[-1]),
         "agents-upgrade-in-turn": Drill(upgrade_in_turn(rows[:4]), homes=HOMES[:4], release=RELEASES[-1]),
+        **{
+            f"agents-prepared-again-{release}": Drill(prepared_again(rows[:3]), homes=HOMES[:3], release=release)
+            for release in RELEASES[1:]
+        },
+        "agents-left-out": Drill(left_out_returns(chance, rows[:4]), homes=HOMES[:4], clients=1),
+        "agents-twin-witness": Drill(twin_as_witness(rows[:4]), homes=HOMES[:4], clients=1),
+        "agents-pair-twins": Drill(twins(chance, rows[:2]), homes=HOMES[:2], clients=1),
+        "agents-five-gone": Drill(one_gone(rows[:5]), homes=HOMES[:5], clients=1),
     }
 
 

@@ -13,6 +13,7 @@ from .clients import Clients
 from .street import QUICK, Home, prepare
 
 NOTICE_S = 15
+GREED_W = 1000
 CHECKER = -1  # in place of a start's number
 CHANGES = {  # by home: the model, the point and its new value
     "swapped": (1, "SN", "another"),
@@ -22,6 +23,7 @@ CHANGES = {  # by home: the model, the point and its new value
 REFUSED = {"SMA": 1, "OutBack": 1, "FranklinWH": 0}  # with what `--check` exits: it cannot see a timer that never fires
 HOMES = [Home(name, "solar", "700 series", 5.6, 5, 2) for name in CHANGES]
 HOMES += [Home(make, "solar", make, 5.6, 5, 2) for make in REFUSED]
+HOMES += [Home("greedy", "battery", "700 series", 5.6, 5, 2)]
 
 
 def try_the_guards(work, seed):
@@ -45,6 +47,16 @@ def check_inverters(plant, verdicts):
     verdicts.expect("safety", "`--check` writes nothing", not any(server.writes for server in plant.servers))
 
 
+def charge_harder(der):
+    """While it is commanded, it takes 1 kW more than it is asked to, and its commands still read back."""
+    step = der.step
+
+    def harder(v_pu, sun_w, var, limit_w, battery_w):
+        step(v_pu, sun_w, var, limit_w, None if battery_w is None else battery_w - GREED_W)
+
+    der.step = harder
+
+
 def change_inverters(plant, clients, work, verdicts):
     expect = partial(verdicts.expect, "safety")
 
@@ -58,6 +70,7 @@ def change_inverters(plant, clients, work, verdicts):
         if home.make in REFUSED:
             expect("a refused inverter is as found", plant.settings(row) == plant.as_found[row], home.name)
     plant.source_pu = 1.06
+    charge_harder(plant.servers[-1].der)
     time.sleep(5)
     for server, change in zip(plant.servers, CHANGES.values(), strict=False):
         plant.loop.call_soon_threadsafe(server.set, *change)

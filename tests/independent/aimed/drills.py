@@ -15,29 +15,16 @@ from ..releases import RELEASES
 from ..scenarios import SLOW_METERS
 from ..service import BACK_S, SETTLE_S
 from ..world import read_table
+from .absent_hosts import given_up, successor_lost
 from .bounds import crowded_device, overload, repeated_datagrams
 from .commands import commands_in_faults, most_installations, stopped_commands
+from .errands import COPIED_AGAIN_S, begin_installing, change_quiet_devices
 from .stage import Aimed, until
 
 SEARCH_S = 10  # before `reseed` applies
-COPIED_AGAIN_S = 10  # "within seconds"
 GRID_WAIT_S = 60  # for hosts that do not answer
 VERSIONS_PER_EPOCH = 1000
 BAD_INPUT_EXIT = 2
-
-
-def change_quiet_devices(stage, request_id, *hosts):
-    """Cuts them all, and retires every other one."""
-    names = stage.quiet_devices(*hosts)
-    stage.for_each(names, lambda name: stage.ask(name, request_id, scale=round(stage.chance.uniform(0.6, 0.9), 3)))
-    stage.for_each(names[::2], lambda name: stage.ask(name, f"{request_id}, retired", "retire"))
-    return names
-
-
-def begin_installing(stage, label, count, grid="grid", buses=None):
-    for number in range(count):
-        bus = stage.chance.choice(buses or list(stage.devices.bus))
-        stage.operators.in_background(stage.operators.install, f"{label}/{number}", bus, stage.chance, grid)
 
 
 def installations(stage):
@@ -530,6 +517,9 @@ AIMED = {
     "crowded-device": Aimed(crowded_device, 3, clients=0, options=("--control", "local")),
     "overload": Aimed(overload, 3, settings={"source_pu": 0.93}, edit=drain),
     "repeated-datagrams": Aimed(repeated_datagrams, 3, Relayed),
+    "successor-lost": Aimed(successor_lost(frozen=False), 4, Relayed),
+    "successor-lost-frozen": Aimed(successor_lost(frozen=True), 3, Relayed),
+    **{f"given-up-{disk}": Aimed(given_up(disk), 6) for disk in ("kept", "lost", "old")},
     "upgrade-in-turn": Aimed(upgrade_in_turn, 5, release=RELEASES[-1]),
 }
 for suffix, script in ("", upgrade), ("-in-trouble", upgrade_in_trouble), ("-grid-lost", grid_lost_after_upgrade):

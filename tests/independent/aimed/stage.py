@@ -80,9 +80,10 @@ class Stage:
         with ThreadPoolExecutor(32) as pool:
             return list(pool.map(job, names))
 
-    def await_devices(self, when, seconds=BACK_S["other"]):
-        """Every device that was ever changed or installed shows its record."""
-        names, end_s = list(self.operators.changed()), time.monotonic() + seconds
+    def await_devices(self, when, seconds=BACK_S["other"], but=()):
+        """Every device that was ever changed or installed shows its record, `but` those of these hosts."""
+        names = [name for name in self.operators.changed() if self.cluster.placement[name] not in but]
+        end_s = time.monotonic() + seconds
         back = self.for_each(
             names, lambda name: until(lambda: "version" in self.status(name), end_s - time.monotonic())
         )
