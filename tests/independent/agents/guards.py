@@ -69,8 +69,9 @@ def change_inverters(plant, clients, work, verdicts):
         expect("only a timer that fires is trusted", done.returncode == (home.make in REFUSED), done.stdout)
         if home.make in REFUSED:
             expect("a refused inverter is as found", plant.settings(row) == plant.as_found[row], home.name)
+    charge_harder(plant.servers[-1].der)  # while it is far from its limit
+    time.sleep(NOTICE_S)
     plant.source_pu = 1.06
-    charge_harder(plant.servers[-1].der)
     time.sleep(5)
     for server, change in zip(plant.servers, CHANGES.values(), strict=False):
         plant.loop.call_soon_threadsafe(server.set, *change)
