@@ -21,6 +21,8 @@ FENCED_EXIT = 3
 TAKE_BACK_S = 2
 LAPSES = "a command outlives its controller by the revert time and no longer"
 TAKEN_BACK = "a thawed twin lands one write at most, and no second to undo it"
+AS_FOUND = "a release leaves the settings as found"
+INSIDE_NEW_RATING = "acknowledged only inside the new rating"
 RAMP, FIRST_RAMP = "ramp", "ramp from the output after a restart"
 
 
@@ -148,12 +150,13 @@ class Box:
         self._fits_some_order("no write passes an acknowledged cut or retirement", needs)
 
         for call in self.acknowledgments:
-            if call["answer"]["in_force"] and call["answer"]["enrolled"] and call["answer"]["new_scale"] < 1:
+            in_force = call["answer"].get("in_force", True)  # b27fd7b did not say
+            if in_force and call["answer"]["enrolled"] and call["answer"]["new_scale"] < 1:
                 lately = self.outputs(call["sent_s"] - self.pace.poll_s, call["answered_s"])
                 share = min(map(self._share_of_output, lately))
                 words = f"{self.at(call['answered_s'])}: the output is {share:.3f} of the rating at {call['answer']}"
                 fits = share <= call["answer"]["new_scale"] + ROUNDING
-                self.verdicts.expect("safety", "acknowledged only inside the new rating", fits, words)
+                self.verdicts.expect("safety", INSIDE_NEW_RATING, fits, words)
 
     def _share_of_output(self, sample):
         shares = (share_of_rating(name, sample[unit], self.home) for name, unit in (("var", "kvar"), ("limit", "kw")))
@@ -197,7 +200,7 @@ class Box:
             expect("durability", "nothing is written after a release", not late, late and self.describe(late[0]))
             if last := [write for write in self.writes if write["t_s"] < from_s and write not in self.in_flight]:
                 left = {k: v for k, v in last[-1]["after"].items() if v != self.seen["as_found"][self.row][k]}
-                expect("durability", "a release leaves the settings as found", not left, f"{self.at(from_s)}: {left}")
+                expect("durability", AS_FOUND, not left, f"{self.at(from_s)}: {left}")
 
     def twins(self):
         for write in filter(self._takes_back, self.writes if self.in_flight else []):
