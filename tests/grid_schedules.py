@@ -18,12 +18,13 @@ from fairvolt.cluster.grid_process.backing import voters
 from fairvolt.cluster.grid_process.holders import holders_of, keepers_of
 from fairvolt.cluster.grid_process.inverter_state import InverterState
 from fairvolt.cluster.grid_process.part import Part
+from fairvolt.cluster.grid_process.recollection import RECOLLECTED
 from fairvolt.commissioning.commission import commission
 from fairvolt.commissioning.placement import place
 from fairvolt.control.registry.placement import Placement, backup_holder
 from fairvolt.control.registry.records import Request
 from fairvolt.grid.simulator import Grid
-from fairvolt.host import grid_copy, shown
+from fairvolt.host import grid_copy, shown, tallies
 from fairvolt.host.api_messages import INSTALL_PATH
 from fairvolt.host.grid_copy import GridCopy
 from fairvolt.host.scripted_node import ScriptedNode
@@ -33,7 +34,7 @@ from fairvolt.units import KVAR_SHARE, TICK_S
 from fairvolt.wire import ledger
 from fairvolt.wire.addresses import grid_number
 from fairvolt.wire.answers import answers
-from fairvolt.wire.datagram import ROOM_BYTES, Datagram, Kind
+from fairvolt.wire.datagram import ROOM_BYTES, Datagram
 
 GRID = grid_number(0)
 FAULTS = ("crash", "full", "lost", "old", "damaged", "lost with a host", "old with a host", "a host's lost")
@@ -49,6 +50,10 @@ class ChangeLost(AssertionError):
 
 
 class EpochReused(AssertionError):
+    pass
+
+
+class EpochFell(AssertionError):
     pass
 
 
@@ -103,7 +108,7 @@ class GridMachine(Machine):
 
     def step(self, arrived):
         for datagram in arrived:
-            (self.recollection if datagram.kind == Kind.RECALLED else self.site.backing).hear(datagram)
+            (self.recollection if datagram.kind in RECOLLECTED else self.site.backing).hear(datagram)
         self.site.tend(0)
         if joins := self.site.poll():
             self.part.grow(joins)
@@ -120,7 +125,7 @@ class HostMachine(Machine):
         share, nonce = (region.fleet.take(rows), region.placement.take(rows)), world.random.getrandbits(32)
         self.node = ScriptedNode(*share, Slam, scenario.radio, [], [], scenario.seed, world.disks[number], nonce)
         self.copy = GridCopy(self.data, [0], self.node.records, self.send, None)
-        self.node.is_noted, self.tick = self.copy.shown.has_synced, -1
+        self.node.is_noted, self.tick = self.copy.is_noted, -1
 
     def step(self, arrived, measured):
         now_s = self.world.tick * TICK_S
@@ -161,6 +166,7 @@ class Schedule:
 
     marking = False  # as if there were other grid processes to answer
     cut_off = None  # a host that runs, but reaches nobody
+    island = frozenset()  # hosts that reach only each other and the grid process
     reseeding = False  # with every request; some disk always has the record, so it may have no effect
 
     def __init__(self, seed, folder, others_late=False, hosts=None, hosts_elsewhere=0, stormy=False):
@@ -184,7 +190,7 @@ class Schedule:
         # What was acknowledged, by name.
         rows = zip(devices.name.tolist(), devices.id.tolist(), self.placed.tolist(), devices.kva.tolist(), strict=True)
         self.devices = {name: self._device(id_, host, kva, True) for name, id_, host, kva in rows}
-        self.installing, self.asking, self.contents = {}, {}, {}
+        self.installing, self.asking, self.contents, self.starts = {}, {}, {}, {}
         self.recorded, self.forgetting, self.given_up, self.replaced = np.zeros(0), False, (), None
 
     @contextmanager
@@ -196,7 +202,7 @@ class Schedule:
     @contextmanager
     def _patched(self):
         with ExitStack() as patches:
-            for module in (ledger, shown, grid_copy, inverter_state):
+            for module in (ledger, shown, tallies, grid_copy, inverter_state):
                 patches.enter_context(mock.patch.object(module, "Saver", lambda *given: Saver(self.starting, *given)))
             patches.enter_context(mock.patch.multiple(install, JsonServer=mock.Mock(), _PATIENCE_S=0))
             patches.enter_context(mock.patch("fairvolt.saving.sync"))
@@ -411,6 +417,7 @@ class Schedule:
     def _forget_epochs(self):
         """So that the run goes on if one is granted again, which other tests look for."""
         self.forgetting = True
+        self.starts.clear()
         for device in self.devices.values():
             device["start"] = 0, 0
 
@@ -529,6 +536,61 @@ class Schedule:
                 for number in list(self.machines):
                     self._crash(number, 1)
             return epochs
+
+    def change_in_an_island(self, dead=()):
+        """It spans three hosts, of which the first shares a disk that was just backed up. Returns the three."""
+        name, device = next(iter(self.devices.items()))
+        self.island = [(device["host"] + step) % len(self.hosts) for step in range(3)]
+        self.old_records = self.machines[device["host"]].node.records()
+        for number in (GRID, device["host"]):
+            self._back_up(number)
+        for step in dead:
+            self._crash((device["host"] + step) % len(self.hosts), 10**6)
+        self.asking[name] = Request("only", device["id"], "capacity", 1.5)
+        self._wait(2 * WAIT_TICKS)
+        return self.island
+
+    def acknowledges_without(self, dead):
+        """These are counted from the changed device's host."""
+        with self._started():
+            self.change_in_an_island(dead)
+            return not self.asking
+
+    def lose_an_islands_holders(self, restored, dead=()):
+        """In a power cut. Returns the hosts that wait for them, counted from the changed device's."""
+        with self._started():
+            host, *holders = self.change_in_an_island(dead)
+            assert dead or not self.asking
+            self._cut_power(restored=(GRID, host) * restored, old_records=self.old_records)
+            self.island = ()
+            for holder in holders:
+                self._crash(holder, 4 * WAIT_TICKS)
+            self._wait(3 * WAIT_TICKS)
+            waiting = [other for other in self.hosts if other not in holders and not self._epochs_in_use(other)]
+            self._settle()
+            return [(other - host) % len(self.hosts) for other in waiting]
+
+    def change_a_device_while_another_waits(self):
+        """For one of its holders, since a shared disk shows its change as a proposal. Then both are silent."""
+        with self._started():
+            (name, device), *rest = self.devices.items()
+            host = device["host"]
+            self.island = _, *holders = [(host + step) % len(self.hosts) for step in range(3)]
+            self.asking[name] = Request("only", device["id"], "capacity", 1.5)
+            while not (old_records := self.machines[host].node.records()):
+                self._step()
+            for number in (GRID, host):
+                self._back_up(number)
+            while self.asking:
+                self._step()
+            self._cut_power(restored=(GRID, host), old_records=old_records)
+            self._crash(holders[0], 10**6)
+            self.island, sibling = (), next(other for other, each in rest if each["host"] == host)
+            self.asking[sibling] = Request("other", self.devices[sibling]["id"], "capacity", 1.5)
+            self._wait(4 * WAIT_TICKS)
+            assert not self.asking
+            self._cut_power(away=holders)
+            self._settle()
 
     def restart_on_full_disks(self, times):
         """Every host's disk is full, and one host starts again and again. Returns the states on it."""
@@ -713,6 +775,8 @@ class Schedule:
                 self._crash(host.number, 1)
         for host in [machine for machine in self.machines.values() if machine is not grid]:
             for sender, output in outputs:
+                if (sender.number in self.island) != (host.number in self.island):
+                    continue
                 if (sender.number in self.hosts) == (host.number in self.hosts):
                     host.node.arrive(sender.tick, output.frames, output.mail)
                 host.node.arrive_from_hosts([item for item in output.host_mail if item.to_host == host.number])
@@ -757,8 +821,10 @@ class Schedule:
                 assert self.contents.setdefault(key, content) == content, f"{key} has two contents"
                 assert abs(command["kvar"]) <= KVAR_SHARE * device["kva"] * command["scale"] * 1.0001 + 1e-6
                 start = command[["epoch", "start"]].item()
-                if start != device["start"] and start[0] <= device["start"][0]:
+                if self.starts.setdefault((device["id"], start[0]), start) != start:
                     raise EpochReused(f"{command} has a spent epoch")
+                if start[0] < device["start"][0]:
+                    raise EpochFell(f"{command} goes back on {device}")
                 device["start"] = start
 
     @staticmethod
@@ -770,8 +836,10 @@ class Schedule:
 class WildSchedule(Schedule):
     """The backup is of any moment, and hosts stop, freeze or fill their disks around it. Some return late."""
 
+    sizes = (2, 0), (3, 0), (3, 0), (4, 0), (5, 0), (7, 0), (1, 3), (2, 3)  # its own hosts, and another process's
+
     def __init__(self, seed, folder):
-        hosts, elsewhere = random.Random(-seed).choice(((2, 0), (3, 0), (3, 0), (4, 0), (5, 0), (7, 0), (1, 3), (2, 3)))
+        hosts, elsewhere = random.Random(-seed).choice(self.sizes)
         super().__init__(seed, folder, hosts=hosts, hosts_elsewhere=elsewhere)
         self.marking, self.reseeding = seed % 3 > 0, seed % 2 > 0
         self.frozen = {}  # with the tick at which each wakes
@@ -792,8 +860,14 @@ class WildSchedule(Schedule):
     def _states(self):
         return [{}] if self.frozen else super()._states()
 
+    def _choose_host(self):
+        return self.random.randrange(len(self.hosts))
+
+    def _choose_away(self, others):
+        return self.random.sample(others, self.random.randint(0, min(len(others), 3)))
+
     def _round(self, fault):
-        pick, host = self.random, self.random.randrange(len(self.hosts))
+        pick, host = self.random, self._choose_host()
         fault = pick.choice((fault, "old with a host"))
         hit = [host] if fault.startswith("a host") else [GRID, host] if fault.endswith("a host") else [GRID]
         others = [number for number in self.disks if number != host]
@@ -804,7 +878,7 @@ class WildSchedule(Schedule):
             self._back_up(number)
         self._trouble(host, others, pick.randint(0, 3))
         self._work(pick.choice((0, 3, 10, 30)))
-        away = pick.sample(others, pick.randint(0, min(len(others), 3)))
+        away = self._choose_away(others)
         for number in {*hit, *pick.choice(([host], self.disks, self.disks))}:
             self._crash(number, pick.choice((50, 4 * WAIT_TICKS)) if number in away else 1)
         for number in hit:
@@ -828,3 +902,19 @@ class WildSchedule(Schedule):
                 for number in pick.choice(([other], [other], [host], [GRID], [GRID, host], list(self.machines))):
                     self._crash(number, down_ticks if number == other else 1)
             self._work(pick.choice((0, 2, 5, 12, 45)))
+
+
+class IslandSchedule(WildSchedule):
+    """Three hosts of many hold all copies of their changes. Two of them are the last to return."""
+
+    sizes = (5, 0), (6, 0), (6, 0), (7, 0), (9, 0), (4, 3)
+
+    def _choose_host(self):
+        host = self.random.choice(list(self.devices.values())[-10:])["host"]
+        self.island = [(host + step) % len(self.disks) for step in range(3)]
+        return host
+
+    def _choose_away(self, others):
+        self._work(30)
+        holders, self.island = self.island[1:], ()
+        return [*holders, *self.random.sample(others, self.random.randint(0, 1))]

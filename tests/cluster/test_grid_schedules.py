@@ -1,6 +1,6 @@
 import numpy as np
 import pytest
-from grid_schedules import FAULTS, EpochReused, Schedule, WildSchedule
+from grid_schedules import FAULTS, EpochFell, IslandSchedule, Schedule, WildSchedule
 
 from fairvolt.cluster.grid_process import recollection
 from fairvolt.cluster.grid_process.backing import Backing
@@ -25,6 +25,11 @@ def test_they_outlast_a_backup_of_any_moment_amid_absences_and_full_disks(seed, 
     assert WildSchedule(seed, tmp_path).run()["acknowledged"]
 
 
+@pytest.mark.parametrize("seed", [0, 1])
+def test_they_outlast_it_while_all_that_hold_their_copies_are_silent(seed, tmp_path):
+    assert IslandSchedule(seed, tmp_path).run(rounds=1)["acknowledged"]
+
+
 @pytest.mark.parametrize("fault", ["lost with a host", "old with a host"])
 def test_a_host_that_shared_the_disk_waits_for_the_others(fault, tmp_path):
     assert Schedule(FAULTS.index(fault), tmp_path, others_late=True).run(rounds=1)["acknowledged"]
@@ -42,9 +47,8 @@ def test_it_does_so_while_one_of_its_two_holders_is_away(hosts, tmp_path):
 
 @pytest.mark.parametrize("hosts", [3, 4])
 def test_a_power_cut_brings_back_no_change_that_lacked_its_copies(hosts, tmp_path):
-    changed, *others = Schedule(0, tmp_path, hosts=hosts).cut_power_after_a_change_was_given_up()
-    assert changed["state"] == "starting"  # the absent host might have had it
-    assert {state["state"] for state in others} == {"enrolled" if hosts > 3 else "starting"}
+    states = Schedule(0, tmp_path, hosts=hosts).cut_power_after_a_change_was_given_up()
+    assert {(state["state"], state["version"]) for state in states} == {("enrolled", 0)}
 
 
 def test_a_host_that_was_still_recovering_does_not_pass_off_the_change_as_given_up(tmp_path):
@@ -87,9 +91,14 @@ def test_it_does_so_on_a_shared_disk_from_before_a_power_cut(hosts, absences, tm
     Schedule(0, tmp_path, hosts=hosts).restore_after_starts(*absences)
 
 
-@pytest.mark.xfail(strict=True, raises=EpochReused, reason="every disk that answers is empty, as in a new cluster")
 def test_it_does_so_if_three_hosts_begin_without_one_and_again_without_another(tmp_path):
     Schedule(0, tmp_path, hosts=3).restore_after_starts([1], [2], has_run=False)
+
+
+@pytest.mark.xfail(strict=True, raises=EpochFell, reason="no disk that answers knows that the other pair has run")
+@pytest.mark.parametrize("has_run", [False, True])
+def test_epochs_rise_too_if_the_pairs_come_in_the_other_order(has_run, tmp_path):
+    Schedule(0, tmp_path, hosts=3).restore_after_starts([2], [1], has_run=has_run)
 
 
 @pytest.mark.parametrize("others_late", [False, True])
@@ -120,7 +129,7 @@ def test_controllers_start_while_every_hosts_disk_is_full(tmp_path):
         (4, {3}, (), [1, 101]),
         (4, {2, 3}, (), [None, None]),
         (4, {2, 3}, {2, 3}, [1, 101]),
-        (3, {2}, (), [1, None]),
+        (3, {2}, (), [201, 501]),
         (3, {2}, {2}, [1, 101]),
     ],
 )

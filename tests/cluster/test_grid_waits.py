@@ -18,33 +18,63 @@ def test_they_wait_if_its_data_is_lost_too(tmp_path):
 
 
 def test_two_of_three_go_on_if_it_is(tmp_path):
-    assert Schedule(0, tmp_path, hosts=3).restart_without([2], fault="lost") == [{101}, {101}]
+    assert Schedule(0, tmp_path, hosts=3).restart_without([2], fault="lost") == [{201}, {201}]
 
 
 @pytest.mark.parametrize("how", ["restarting", "frozen"])
 def test_one_of_three_that_was_away_goes_on_beside_one_that_ran_on(how, tmp_path):
-    assert Schedule(0, tmp_path, hosts=3).restart_without([2], **{how: [0]}) == [{101}, {1}]
+    assert Schedule(0, tmp_path, hosts=3).restart_without([2], **{how: [0]}) == [{201}, {1}]
 
 
 @pytest.mark.parametrize(("hosts", "missing"), [(6, {1, 4}), (7, {0, 1})])
-def test_a_new_cluster_begins_with_a_majority_of_each_hosts_holders(hosts, missing, tmp_path):
+def test_a_new_cluster_begins_with_a_majority_of_its_hosts(hosts, missing, tmp_path):
     assert Schedule(0, tmp_path, hosts=hosts).cut_power_without(missing)[0] == {1}
 
 
-@pytest.mark.xfail(strict=True, raises=StillWaiting, reason="the dead may hold what a shared disk has lost")
-@pytest.mark.parametrize(("hosts", "missing"), [(3, {2}), (7, {0, 1})])
-def test_and_goes_on_without_them_after_a_power_cut(hosts, missing, tmp_path):
-    before, after = Schedule(0, tmp_path, hosts=hosts).cut_power_without(missing)
-    assert before == {1}
-    if None in after:
+@pytest.mark.parametrize(
+    ("hosts", "missing", "epochs"),
+    [(3, {0}, [1, 301]), (3, {2}, [201, 501]), (7, {0, 1}, [1, 101]), (12, {0, 1, 2, 5, 9}, [1, 101])],
+)
+def test_and_goes_on_without_them_after_a_power_cut(hosts, missing, epochs, tmp_path):
+    assert Schedule(0, tmp_path, hosts=hosts).cut_power_without(missing) == [{epoch} for epoch in epochs]
+
+
+@pytest.mark.parametrize(("restored", "waiting"), [(False, []), (True, [0])])
+def test_only_a_host_that_has_lost_a_change_waits_for_its_holders(restored, waiting, tmp_path):
+    assert Schedule(0, tmp_path, hosts=6).lose_an_islands_holders(restored) == waiting
+
+
+def test_three_hosts_that_were_left_alone_lose_no_change_that_the_others_know_nothing_of(tmp_path):
+    Schedule(0, tmp_path, hosts=6).lose_an_islands_holders(restored=True, dead=[3, 4, 5])
+
+
+def test_a_later_change_of_another_device_does_not_hide_a_lost_one(tmp_path):
+    Schedule(0, tmp_path, hosts=6).change_a_device_while_another_waits()
+
+
+@pytest.mark.parametrize(("hosts", "dead"), [(5, [3, 4]), (6, [3, 4])])
+def test_an_island_of_three_acknowledges_while_the_grid_process_reaches_a_majority(hosts, dead, tmp_path):
+    assert Schedule(0, tmp_path, hosts=hosts).acknowledges_without(dead)
+
+
+@pytest.mark.xfail(strict=True, raises=StillWaiting, reason="the others go on after a power cut, knowing nothing of it")
+def test_and_while_it_reaches_only_those_three(tmp_path):
+    if not Schedule(0, tmp_path, hosts=6).acknowledges_without([3, 4, 5]):
         raise StillWaiting
-    assert min(after) > 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=StillWaiting, reason="the dead may have acknowledged what a shared disk has lost"
+)
+def test_half_of_the_hosts_go_on_after_a_power_cut(tmp_path):
+    if None in Schedule(0, tmp_path, hosts=6).cut_power_without({0, 1, 2})[1]:
+        raise StillWaiting
 
 
 def test_a_host_that_is_given_up_but_answers_takes_part_in_a_start(tmp_path):
     schedule = Schedule(0, tmp_path, hosts=3)
     schedule.given_up = [2]
-    assert schedule.cut_power_without({1})[0] == {1}
+    assert schedule.cut_power_without({1})[0] == {101}
 
 
 def test_its_copy_of_a_change_counts_although_it_answers_last(tmp_path):

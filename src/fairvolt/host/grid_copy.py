@@ -9,6 +9,7 @@ import numpy as np
 from fairvolt.control.registry.records import Entry, Record
 from fairvolt.control.settings import NOBODY
 from fairvolt.host.shown import Shown
+from fairvolt.host.tallies import Tallies
 from fairvolt.saving import Saver, log_failure
 from fairvolt.scenario.join import Join
 from fairvolt.units import Array
@@ -16,17 +17,20 @@ from fairvolt.wire.addresses import grid_number
 from fairvolt.wire.datagram import Datagram, Kind
 from fairvolt.wire.endpoint import rows_of
 from fairvolt.wire.ledger import HELD, MARK, PIECE, Ledger, read_ledger, write_ledger
-from fairvolt.wire.recall import AWAITED, RECALL, RECALLED, Source, advice
+from fairvolt.wire.recall import AWAITED, RECALL, RECALLED, TALLY, WITNESSED, Source, advice
 
 FROM_GRID: dict[Kind, np.dtype] = {
     Kind.RECALL: RECALL,
     Kind.AWAITED: AWAITED,
     Kind.LEDGER_HELD: HELD,
     Kind.LEDGER_PIECES: PIECE,
+    Kind.TALLIES: TALLY,
+    Kind.WITNESSED: WITNESSED,
 }
 
 _TELLING_GAP_S = 1.0
 _REPEATING_GAP_S = 0.2
+_ASKING_GAP_S = 0.05
 _ADVICE_LIFE_S = 3.0
 _STANDSTILL_S = 2.0
 _JOINS_AT_ONCE = 100
@@ -34,12 +38,13 @@ _TURN = 0.618  # the golden ratio spreads its multiples most evenly
 
 
 class _Site:
-    """One grid process's installations and reserved epochs, as this host has them."""
+    """One grid process's installations, reserved epochs and tallies, as this host has them."""
 
     def __init__(self, data: Path, grid: int, saved: Callable[[], None]) -> None:
         self.ledger, path = Ledger(data / f"joins-{grid}.jsonl", saved), data / f"epochs-{grid}.jsonl"
         self.epochs = max(map(int, read_ledger(path)), default=0)
         self.epochs_saver = Saver(lambda epochs: write_ledger(path, [b"%d" % epochs]), self.epochs, log_failure, saved)
+        self.tallies = Tallies(data / f"tallies-{grid}.jsonl", saved)
         self.theirs: np.void | None = None  # the grid process's last word on its own
         self.taken = 0
         self.told, self.told_s, self.alike = b"", -math.inf, False
@@ -61,6 +66,10 @@ class GridCopy:
         self._sites: dict[int, _Site] = {}
         self._advice, self._advised_s = "", -math.inf
         self._awake_s = math.inf
+        self._own_grids = [grid_number(grid) for grid in grids]
+        self._witnessed: dict[int, int] = {}  # versions, by device
+        self._unwitnessed: dict[int, int] = {}  # those that are waited for
+        self._asked_s = -math.inf
         for grid in grids:
             self.keep_for(grid)
 
@@ -75,8 +84,18 @@ class GridCopy:
             self._advice, self._advised_s = advice(rows_of([datagram], AWAITED).tolist()), now_s
         elif datagram.kind == Kind.LEDGER_PIECES:
             site.ledger.take(rows_of([datagram], PIECE))
+        elif datagram.kind == Kind.TALLIES:
+            site.tallies.keep(rows_of([datagram], TALLY))
+        elif datagram.kind == Kind.WITNESSED:
+            self._witnessed.update(rows_of([datagram], WITNESSED).tolist())
         else:
             self._compare(grid, site, rows_of([datagram], HELD)[0])
+
+    def is_noted(self, record: Record) -> bool:
+        """Whether it would stay in force if its grid process lost its disk, alone or with this host's."""
+        if not (is_witnessed := self._witnessed.get(record.device, 0) >= record.version):
+            self._unwitnessed[record.device] = record.version
+        return is_witnessed and self.shown.has_synced(record)
 
     def hindrance(self, now_s: float) -> str:
         """Why some devices get no measurements, if a grid process has just said so."""
@@ -103,7 +122,10 @@ class GridCopy:
     def tend(self, now_s: float) -> None:
         """Several times a second."""
         self._notice_standstill(now_s)
+        self._ask_for_witnesses(now_s)
         for grid, site in self._sites.items():
+            if len(tallies := site.tallies.answer()):
+                self._send(grid, Kind.TALLIES, 0, tallies)
             held = site.ledger.held(site.theirs)
             held["epochs"] = site.epochs_saver.saved
             if held.tobytes() != site.told or now_s - site.told_s >= (
@@ -126,6 +148,13 @@ class GridCopy:
         for site in self._sites.values():
             site.ledger.close()
             site.epochs_saver.close()
+            site.tallies.close()
+
+    def _ask_for_witnesses(self, now_s: float) -> None:
+        if self._unwitnessed and now_s - self._asked_s >= _ASKING_GAP_S:
+            for grid in self._own_grids:
+                self._send(grid, Kind.WITNESSED, 0, np.array(list(self._unwitnessed.items()), WITNESSED))
+            self._unwitnessed, self._asked_s = {}, now_s
 
     def _notice_standstill(self, now_s: float) -> None:
         if now_s - self._awake_s > _STANDSTILL_S:

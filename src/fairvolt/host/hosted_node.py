@@ -8,6 +8,7 @@ import numpy as np
 from fairvolt.control.frames import Delivery, Mail
 from fairvolt.control.node import Inputs, Node, Output, needs_no_note
 from fairvolt.control.registry.join import NewDevice, joined
+from fairvolt.control.registry.owner import UNNOTED
 from fairvolt.control.registry.placement import Placement, backup_holder
 from fairvolt.control.registry.records import Answer, Entry, Record, Request
 from fairvolt.control.registry.transport import HostMail
@@ -100,7 +101,7 @@ class HostedNode:
             elif self._tick - answer.tick < _NOTING_TICKS:
                 self._answers.append(answer)
             else:
-                answers.append(Answer(answer.request, "retry", "its host cannot write to its disk"))
+                answers.append(Answer(answer.request, "retry", UNNOTED))
         return answers
 
     @property

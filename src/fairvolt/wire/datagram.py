@@ -40,6 +40,8 @@ class Kind(IntEnum):
     NAME = 18  # has one of your installations this name?
     AWAITED = 19  # some of your devices wait for these hosts
     LEDGER_HELD = 20
+    TALLIES = 21  # keep these; from a host: these are synced
+    WITNESSED = 22  # have enough hosts the tallies of these versions? From a grid process: they have
 
 
 class Datagram(NamedTuple):

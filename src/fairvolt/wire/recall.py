@@ -10,6 +10,8 @@ from fairvolt.grid.nameplates import SHOWN
 RECALL = np.dtype("u1")  # the question, which says nothing more
 RECALLED = np.dtype([*SHOWN.descr, ("source", "u1")])
 AWAITED = np.dtype("<u2")  # a host's number
+TALLY = np.dtype([("host", "<u2"), ("tally", "<i8")])
+WITNESSED = np.dtype([("device", "<u4"), ("version", "<u4")])
 
 
 class Source(IntEnum):

@@ -17,7 +17,7 @@ from fairvolt.logs import log
 from fairvolt.saving import Saver, log_failure
 from fairvolt.units import TICKS_PER_S, Array
 
-_HAS_LEDGER, _CAUGHT_UP_TICK = "has_ledger", "caught_up_tick"  # in the saved memory
+_HAS_LEDGER, _CAUGHT_UP_TICK, _DOUBTED = "has_ledger", "caught_up_tick", "doubted"  # in the saved memory
 
 
 class InverterState:
@@ -42,16 +42,17 @@ class InverterState:
     ) -> None:
         """The part begins at `first_tick`, and has its installed devices."""
         self._part = part
-        own = OwnData(0, 0, sys.maxsize, recorded_ticks)
+        own = OwnData(0, sys.maxsize, recorded_ticks)
         if found := self.found:
             part.restore(found)
-            epoch = int(found.nameplates["epoch"].max(initial=0))
-            own = OwnData(found.tick, epoch, int(found.memory.get(_CAUGHT_UP_TICK, 0)), recorded_ticks)
+            doubted = frozenset(map(int, found.memory.get(_DOUBTED, ())))
+            own = OwnData(found.tick, int(found.memory.get(_CAUGHT_UP_TICK, 0)), recorded_ticks, doubted)
         part.wait_for_disk()
         self._skip_to(whole_second_from(recorded_ticks))
         self.recollection = Recollection(part, backing, send, holders, own, given_up)
         self._offered = part.urgent_state
         self._taken = part.state(self.tick - 1)
+        self.recollection.witnesses.take_saved(self._taken.nameplates)
         self._saver = Saver(partial(nameplates.save, self._path), self._taken, log_failure)
 
     def catch_up(self, added: Mapping[int, bool]) -> None:
@@ -68,6 +69,7 @@ class InverterState:
         part = self._part
         if (saved := self._saver.saved) is not self._taken:
             part.take_saved(saved.nameplates)
+            self.recollection.witnesses.take_saved(saved.nameplates)
             self._taken = saved
         measured = part.step(lag_s)
         self.tick, self._unsaved = self.tick + 1, True
@@ -90,5 +92,6 @@ class InverterState:
         state, self._offered = self._part.state(self.tick - 1), self._part.urgent_state
         state.memory[_HAS_LEDGER] = np.array(True)
         state.memory[_CAUGHT_UP_TICK] = np.array(self.recollection.reached_tick)
+        state.memory[_DOUBTED] = np.array(self.recollection.doubted, np.int64)
         self._saver.offer(state)
         self._unsaved = False

@@ -21,6 +21,7 @@ from fairvolt.cluster.grid_process.inverter_state import InverterState
 from fairvolt.cluster.grid_process.names import NAME
 from fairvolt.cluster.grid_process.pace import PACE, Pace
 from fairvolt.cluster.grid_process.part import Part
+from fairvolt.cluster.grid_process.recollection import RECOLLECTED
 from fairvolt.cluster.grid_process.record import close_record, open_record, recorded_end_tick
 from fairvolt.cluster.grid_process.recording import Brief
 from fairvolt.cluster.grid_process.timing import Timing
@@ -38,7 +39,6 @@ from fairvolt.wire.endpoint import Endpoint, rows_of
 from fairvolt.wire.folder import ClusterFolder
 from fairvolt.wire.hearing import UNHEARD, HearingLog
 from fairvolt.wire.ledger import HELD, PIECE, Superseded
-from fairvolt.wire.recall import RECALLED
 from fairvolt.wire.service import RESTART_EXIT, Stop, Tail, usage
 
 CUT_SHORT_EXIT = 3
@@ -51,9 +51,9 @@ _GRACE_S = 1.0  # for its hosts to answer once another grid process has begun, a
 _FROM_HOST = {
     Kind.ANSWERS: ANSWER,
     Kind.UNHEARD: UNHEARD,
-    Kind.RECALLED: RECALLED,
     Kind.LEDGER_HELD: HELD,
     Kind.LEDGER_PIECES: PIECE,
+    **RECOLLECTED,
 }
 
 
@@ -214,7 +214,7 @@ class GridProcess:
                 self._pace.hear(datagram.sender, float(rows_of([datagram], PACE)[0]), now_s)
             elif datagram.kind == Kind.NAME:
                 self._site.names.hear(datagram)
-            elif datagram.kind == Kind.RECALLED:
+            elif datagram.kind in RECOLLECTED:
                 self._recollection.hear(datagram)
             elif datagram.kind in (Kind.LEDGER_HELD, Kind.LEDGER_PIECES):
                 self._site.backing.hear(datagram)

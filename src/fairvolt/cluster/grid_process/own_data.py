@@ -10,9 +10,9 @@ _MOST_APART_TICKS = 5 * TICKS_PER_S  # it is saved each second, on a disk that m
 @dataclass(frozen=True)
 class OwnData:
     tick: int
-    epoch: int  # the highest
     caught_up_tick: int  # what it holds up to here, it may only have been told by hosts
     recorded_ticks: int
+    doubted: frozenset[int] = frozenset()  # hosts whose tallies may have risen past a change that it lacks
 
     def is_confirmed_by(self, seen_tick: int, reached_tick: int) -> bool:
         """By a host that ran on, and whose last measurement was that. Some host has seen `reached_tick`."""

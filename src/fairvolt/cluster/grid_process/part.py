@@ -40,6 +40,7 @@ class Part:
         self.ids = ids
         by_id = ids.argsort(kind="stable")
         self._sorted_ids, self._row_of_sorted = ids[by_id], by_id
+        self._sorted_hosts = host[by_id]
         self._region_ends = np.cumsum([len(region.devices) for region in self.regions.values()])[:-1]
         self._last_sorted = ids, np.arange(len(ids)), self._region_ends
         self.host_rows = {int(host[by_id[group[0]]]): by_id[group] for group in rows_of_each(host[by_id])}
@@ -49,6 +50,9 @@ class Part:
 
     def hosts_of(self, some: Scenario) -> Array:
         return self._host[self._scenario.devices.id.searchsorted(some.devices.id)]
+
+    def hosts_by_id(self, ids: Array) -> Array:
+        return self._sorted_hosts[self._sorted_ids.searchsorted(ids)]
 
     def as_scenario(self) -> Scenario:
         if self._whole:

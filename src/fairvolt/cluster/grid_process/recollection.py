@@ -1,8 +1,8 @@
 """Gets back from the hosts whatever this process has shown them, and its own disk has lost.
 
 A host that has run on knows exactly what that was, unless another has taken its place meanwhile. One that has
-restarted may have shared the lost disk, and nothing can show that it did not. So the devices of either go by the
-copies of their records, and skip every epoch that was reserved.
+restarted may have shared the lost disk. So the devices of either skip every epoch that was reserved, and go by the
+copies of their records, unless the witnesses show that no change is missing.
 """
 
 import math
@@ -15,19 +15,22 @@ from fairvolt.cluster.grid_process.copies import choose, later_copies
 from fairvolt.cluster.grid_process.holders import Holders, keepers_of
 from fairvolt.cluster.grid_process.own_data import OwnData
 from fairvolt.cluster.grid_process.part import Part
+from fairvolt.cluster.grid_process.witnesses import Witnesses
 from fairvolt.control.registry.placement import OTHER_COPIES
 from fairvolt.grid.nameplates import Saved
 from fairvolt.logs import log
 from fairvolt.units import TICKS_PER_S, Array
 from fairvolt.wire.datagram import Datagram, Kind
 from fairvolt.wire.endpoint import rows_of
-from fairvolt.wire.recall import AWAITED, RECALL, RECALLED, Source, advice
+from fairvolt.wire.recall import AWAITED, RECALL, RECALLED, TALLY, WITNESSED, Source, advice
+
+RECOLLECTED: dict[Kind, np.dtype] = {Kind.RECALLED: RECALLED, Kind.TALLIES: TALLY, Kind.WITNESSED: WITNESSED}
 
 # In place of the tick that must have been saved before a device is measured.
 _AT_ONCE, _NEXT_TICK, _UNDECIDED = -1, 2**62, 2**62 + 1
 _MOST_NAMED = 100
 _MOST_MISSED_TICKS = TICKS_PER_S  # a host that was away for longer may have been replaced
-_GRACE_TICKS = TICKS_PER_S  # for a host that is given up, but is there all the same
+_GRACE_TICKS = TICKS_PER_S  # for a host that is given up, but is there all the same, or whose disk is slow
 
 
 def whole_second_from(tick: int) -> int:
@@ -49,19 +52,22 @@ class Recollection:
         self._holders, self._own = holders, own
         self._to_give_up, self._given_up = set(given_up), set[int]()
         self._has_begun = self._is_due = False
-        self._lacking = {*holders, *keepers_of(holders)}  # have yet to tell all
+        self._everyone = {*holders, *keepers_of(holders)}
+        self._lacking = self._everyone.copy()  # have yet to tell all
+        self.witnesses = Witnesses(part, self._everyone, send)
+        self._vouched: set[int] = set()  # hosts of which no acknowledged change is missing
         self._other_copies = min(OTHER_COPIES, len(self._lacking) - 1)
         self._rows: dict[int, Array] = {}  # by host: the latest for each device and source
         self._whole: set[int] = set()
         self._news: set[int] = set()
         self._new: list[int] = []
-        self._seen_tick = 0  # the latest of a host that has run on
-        self._earlier = self._ticks = 0
+        self._earlier = self._ticks = self._pair_ticks = 0
         self._logged: set[int] = set()
         # For each device of the part.
         self._ids = part.ids
         self._since_tick = np.full(len(part), _UNDECIDED)
-        self._epochs, self._reserved = np.zeros((2, len(part)), np.int64)
+        self._epochs = np.zeros(len(part), np.int64)
+        self._seen_epochs = np.full(len(part), -1)  # by a host that is believed. They were reserved then
 
     @property
     def silent(self) -> list[int]:
@@ -69,7 +75,28 @@ class Recollection:
 
     @property
     def has_reserved(self) -> bool:
-        return bool(self._reserved.min() >= self._reservation.wanted)
+        return self._reservation.is_made
+
+    @property
+    def doubted(self) -> list[int]:
+        """To be saved. While some devices of such a host wait, changes of the others may hide what those lack."""
+        is_undecided = self._since_tick == _UNDECIDED
+        return [
+            host
+            for host, rows in self._part.host_rows.items()
+            if host not in self._vouched
+            and (is_undecided[rows].any() or not self._backing.settled)
+            and (host in self._own.doubted or not is_undecided[rows].all())
+        ]
+
+    @property
+    def _is_reserved(self) -> Array:
+        """For each device: the next epoch."""
+        return (self._epochs <= self._seen_epochs) | self._reservation.covers(self._epochs + 1)
+
+    @property
+    def _knows_epochs(self) -> bool:
+        return len(self.silent) <= self._reservation.most_silent(len(self._everyone - (self._given_up & self._lacking)))
 
     def may_show(self, measured: Array, tick: int, saved_tick: int) -> Array:
         """For each of this tick's measurements. A controller asks for the epoch after the one that it is shown.
@@ -81,7 +108,7 @@ class Recollection:
         self._reservation.stay_ahead_of(int(measured["epoch"].max()))
         self._since_tick[self._since_tick == _NEXT_TICK] = tick
         self._epochs = measured["epoch"]
-        return (self._since_tick <= saved_tick) & (self._epochs < self._reserved)
+        return (self._since_tick <= saved_tick) & self._is_reserved
 
     def ask(self) -> None:
         """Once a tick."""
@@ -89,6 +116,7 @@ class Recollection:
             self._send(host, Kind.RECALL, 0, np.zeros(1, RECALL))
         for host in self._reservation.behind:
             self._backing.tell(host)
+        self.witnesses.tell()
         self._ticks += 1
         if self._ticks == _GRACE_TICKS:
             self._given_up = self._backing.given_up = self._to_give_up
@@ -98,6 +126,9 @@ class Recollection:
 
     def hear(self, datagram: Datagram) -> None:
         """The rows of several answers add up, since each may lose some datagrams."""
+        if datagram.kind != Kind.RECALLED:
+            self.witnesses.hear(datagram)
+            return
         host, rows = datagram.sender, rows_of([datagram], RECALLED)
         rows = np.concatenate([rows, self._rows.get(host, rows[:0])])
         keys = rows["device"].astype(np.int64) * 2 + (rows["source"] == Source.COPY)
@@ -116,24 +147,30 @@ class Recollection:
         self._news = set()
         if self._reservation.earlier > self._earlier:  # a late host knows of a run that all the others have forgotten
             self._earlier = self._reservation.earlier
-            self._skip_reserved(np.flatnonzero(self._since_tick != _UNDECIDED))
+            self._skip(np.flatnonzero(self._since_tick != _UNDECIDED), self._earlier)
         told = {host for host in self._lacking & self._whole if self._backing.has_all_of(host)}
+        told = set(filter(self.witnesses.has_heard, told))
         self._lacking -= told
         is_due, self._is_due = self._is_due or grown, False
         if told or is_due:
             self._decide()
         if self._reservation.has_news or is_due:
             self._reservation.has_news = False
-            for host, rows in self._part.host_rows.items():
-                for ignored in (set(), self._given_up):
-                    self._reserve(rows, self._reservation.safe_for(host, self._holders[host], ignored))
+            self._reservation.count_on(self._everyone)
+            self._reservation.count_on(self._everyone - self._given_up or self._everyone - self._lacking)
+        self._pair_ticks = (self._pair_ticks + 1) * self._reservation.is_made_by_a_pair
+        if self._has_begun and self._pair_ticks > _GRACE_TICKS:
+            rows = np.flatnonzero((self._since_tick != _UNDECIDED) & ~self._is_reserved)
+            self._skip(rows, self._reservation.before_the_pairs_block(self._epochs[rows]))
 
     def _say_who_is_awaited(self) -> None:
-        waiting, all_awaited = (self._since_tick == _UNDECIDED) | (self._epochs >= self._reserved), set[int]()
-        behind = set(self._reservation.behind)
+        is_undecided, all_awaited = self._since_tick == _UNDECIDED, set[int]()
+        waiting, silent = is_undecided | ~self._is_reserved, set(self.silent)
         for host in self._holders.keys() - self._lacking if waiting.any() else ():
-            holders = self._holders[host] - self._given_up
-            awaited = holders & self._lacking or (holders | {host}) & behind
+            if not is_undecided[self._part.host_rows[host]].any():
+                awaited = silent.union(self._reservation.behind) - self._given_up
+            else:
+                awaited = silent & self._holders[host] if self._knows_epochs else silent
             if awaited and waiting[self._part.host_rows[host]].any():
                 self._send(host, Kind.AWAITED, 0, np.array(sorted(awaited)[:_MOST_NAMED], AWAITED))
                 all_awaited |= awaited
@@ -146,8 +183,6 @@ class Recollection:
         """An epoch says that no earlier one has committed a later version, which a recovering host cannot say."""
         rows = rows[rows["source"] != Source.COPY]
         rows["epoch"][rows["source"] == Source.RECOVERING] = 0
-        seen = rows[(rows["source"] == Source.SEEN) & np.isin(rows["device"], self._ids)]
-        self._seen_tick = max(self._seen_tick, int(seen["tick"].max(initial=0)))
         self._take(rows)
 
     def _take(self, rows: Array) -> None:
@@ -160,45 +195,35 @@ class Recollection:
         is_new = ~np.isin(self._part.ids, self._ids)
         at = np.flatnonzero(is_new) - np.arange(is_new.sum())
         self._ids, self._since_tick = self._part.ids, np.insert(self._since_tick, at, _UNDECIDED)
-        self._epochs, self._reserved = np.insert(self._epochs, at, 0), np.insert(self._reserved, at, 0)
+        self._epochs, self._seen_epochs = np.insert(self._epochs, at, 0), np.insert(self._seen_epochs, at, -1)
 
     def _undecided(self, host: int) -> Array:
         rows = self._part.host_rows[host]
         return rows[self._since_tick[rows] == _UNDECIDED]
 
-    def _reserve(self, rows: Array, epoch: Array | int) -> None:
-        self._reserved[rows] = np.maximum(self._reserved[rows], epoch)
-
-    def _waited_for(self, host: int) -> set[int]:
-        return self._holders[host] - (self._given_up & self._lacking)
-
     def _decide(self) -> None:
         hosts = [host for host in self._holders.keys() - self._lacking if len(self._undecided(host))]
         for host in hosts if self._new else ():
             self._since_tick[(rows := self._undecided(host))[np.isin(self._ids[rows], self._new)]] = _AT_ONCE
-        silent = {host: len(self._waited_for(host) & self._lacking) for host in hosts}
-        # Otherwise the silent ones may have all copies of a change.
-        heard = {
-            host
-            for host in hosts
-            if silent[host] < max(self._other_copies, 1) or self._reservation.is_first(self._holders[host])
-        }
-        hosts = [host for host in hosts if host in heard or self._has_begun]
         plates = self._part.state(0).nameplates
+        self._vouched |= self.witnesses.vouch_for(plates).difference(self.doubted)
+        # Until it begins, the holders have time to answer: they may complete a change that a crash has cut short.
+        vouched = self._vouched if self._has_begun else set()
+        awaited = set(self.silent)
+        silent = {host: len(self._holders[host] & awaited) * (host not in vouched) for host in hosts}
+        # Otherwise the silent ones may have all copies of a change.
+        heard = {host for host in hosts if silent[host] < max(self._other_copies, 1) and self._knows_epochs}
+        hosts = [host for host in hosts if host in heard or self._has_begun]
         later = later_copies({host: self._from(host, Source.COPY) for host in self._rows} if hosts else {}, plates)
-        # Then no reservation was made behind the back of the host that confirms it.
-        is_current = self._has_begun and self._own.epoch < self._reservation.earlier
-        is_current = is_current and self._own.is_confirmed_by(self._seen_tick, self.reached_tick)
         renewed, taken = [np.zeros(0, int)], [np.zeros(0, RECALLED)]
         for host in hosts:
             ids = self._ids[self._undecided(host)]
             held = {holder: rows[np.isin(rows["device"], ids)] for holder, rows in later.items()}
             renewed.append(self._believe(host, np.concatenate([taken[0], *held.values()]), host in heard))
-            knows_epochs = is_current or silent[host] <= self._reservation.most_silent(self._waited_for(host))
-            if host in heard and knows_epochs and len(rows := self._undecided(host)):
+            if host in heard and len(rows := self._undecided(host)):
                 taken.append(self._choose_copies(host, rows, held, min(silent[host], 1)))
                 renewed.append(rows[self._since_tick[rows] != _UNDECIDED])
-        self._skip_reserved(np.concatenate(renewed))
+        self._skip(np.concatenate(renewed), self._reservation.earlier)
         self._take(np.concatenate(taken))
         self.has_taken_copies |= any(map(len, taken))
         self._reservation.stay_ahead_of(int(self._part.state(0).nameplates["epoch"].max()))
@@ -220,7 +245,7 @@ class Recollection:
         if has_successor or tick + _MOST_MISSED_TICKS < self.reached_tick or not (is_confirmed or has_heard_holders):
             return rows[:0]
         self._since_tick[rows] = _AT_ONCE
-        self._reserve(rows, seen["epoch"] + 1)  # as it was when it saw that one
+        self._seen_epochs[rows] = seen["epoch"]
         return rows[:0] if is_confirmed else rows
 
     def _choose_copies(self, host: int, rows: Array, later: dict[int, Array], silent: int) -> Array:
@@ -233,9 +258,9 @@ class Recollection:
         self._since_tick[rows[is_sure]] = np.where(np.isin(ids[is_sure], taken["device"]), _NEXT_TICK, _AT_ONCE)
         return taken
 
-    def _skip_reserved(self, rows: Array) -> None:
+    def _skip(self, rows: Array, to_epoch: Array | int) -> None:
         """The skipped epochs go to the latest known start. If that is still running, it asks for the next."""
         spent = np.zeros(len(rows), RECALLED)
-        spent["device"], spent["epoch"] = self._ids[rows], self._reservation.earlier
+        spent["device"], spent["epoch"] = self._ids[rows], to_epoch
         spent["start"] = self._part.state(0).nameplates["start"][rows]
         self._part.catch_up(spent)

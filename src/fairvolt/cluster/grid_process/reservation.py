@@ -3,19 +3,37 @@
 import heapq
 from collections.abc import Collection
 
+import numpy as np
+
 from fairvolt.control.registry.placement import OTHER_COPIES
+from fairvolt.units import Array
 
 EPOCHS_AT_ONCE = 100
+_PAIRS = 3  # among three hosts
+
+
+def quorum(hosts: int) -> int:
+    """On how many of a grid process's hosts a word is safe. Any one of them may share the process's disk."""
+    return min(max(hosts // 2 + 1, OTHER_COPIES + 1), hosts)
+
+
+def _pair_of(epochs: Array | int) -> Array:
+    """Blocks of epochs go to the pairs of three hosts in turn. A pair has the number of the host that it lacks."""
+    return (np.asarray(epochs, np.int64) - 1) // EPOCHS_AT_ONCE % _PAIRS
 
 
 class Reservation:
-    """Each figure is the highest epoch that may be granted."""
+    """Each figure is the highest epoch that may be granted.
+
+    Two hosts of three must go on, though the next two may know nothing of them. So a pair has blocks of its own.
+    """
 
     def __init__(self) -> None:
         self.wanted = 0
         self.earlier = 0  # by earlier starts of this process
         self.has_news = False
         self._synced: dict[int, int] = {}
+        self._safe = np.zeros(_PAIRS, np.int64)  # in the blocks of each pair
 
     def hear(self, host: int, synced: int) -> None:
         """Before that host is answered."""
@@ -31,25 +49,29 @@ class Reservation:
     def behind(self) -> list[int]:
         return [host for host, synced in self._synced.items() if synced < self.wanted]
 
-    def safe_for(self, host: int, holders: set[int], given_up: Collection[int] = ()) -> int:
-        """It needs one disk more than the holders' copies, since any one of them may be shared with this process."""
-        holders = holders.difference(given_up)
-        safe = self._on(_copies_on(holders) + 1, (holders | {host}).difference(given_up) or {host})
-        return safe if self.earlier or not holders else min(safe, self._on((len(holders) + 1) // 2, holders))
+    @property
+    def is_made(self) -> bool:
+        return bool(self._safe.min() >= self.wanted)
 
-    def _on(self, count: int, hosts: Collection[int]) -> int:
-        """The highest that so many of these have synced, or all of them."""
-        return heapq.nlargest(count, (self._synced.get(host, 0) for host in hosts))[-1]
+    @property
+    def is_made_by_a_pair(self) -> bool:
+        return not self.is_made and bool(self._safe.max() >= self.wanted)
 
-    def is_first(self, holders: Collection[int]) -> bool:
-        """A host's first reservation needs half of its holders. So it has never run if a majority knows of none."""
-        return not self.earlier and 2 * len(self._synced.keys() & holders) > len(holders)
+    def count_on(self, hosts: Collection[int]) -> None:
+        synced = [self._synced.get(host, 0) for host in sorted(hosts)]
+        self._safe = np.maximum(self._safe, min(heapq.nlargest(quorum(len(synced)), synced), default=0))
+        if len(synced) == _PAIRS:
+            self._safe = np.maximum(self._safe, [min(np.delete(synced, lacking)) for lacking in range(_PAIRS)])
 
-    def most_silent(self, holders: Collection[int]) -> int:
-        """How many of them could not hide an earlier reservation. A cluster in which none is known may begin."""
-        return _copies_on(holders) - 1 if self.earlier else len(holders)
+    def covers(self, epochs: Array) -> Array:
+        return epochs <= self._safe[_pair_of(epochs)]
 
+    def before_the_pairs_block(self, epochs: Array) -> Array:
+        """Whither each must skip, so that the next is one that the pair which is there may grant."""
+        blocks = (self._safe.argmax() - _pair_of(epochs + 1)) % _PAIRS
+        return np.where(blocks, (epochs // EPOCHS_AT_ONCE + blocks) * EPOCHS_AT_ONCE, epochs)
 
-def _copies_on(holders: Collection[int]) -> int:
-    """One will do where a host has only two holders, so that either may be down or have a full disk."""
-    return max(min(OTHER_COPIES, len(holders) - 1), 1)
+    @staticmethod
+    def most_silent(hosts: int) -> int:
+        """How many of them cannot hide a reservation of the epochs that the others would grant."""
+        return 1 if hosts == _PAIRS else max(quorum(hosts) - 2, 0)

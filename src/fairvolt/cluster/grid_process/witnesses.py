@@ -1,0 +1,90 @@
+"""Has a quorum of hosts witness each change before it is acknowledged, so that the survivors can expose an old disk.
+
+They keep only a tally for each host, which rises with every change on it. If this process and that host still reach
+the tally, they have lost nothing that was acknowledged, whoever holds the copies.
+"""
+
+from collections.abc import Collection
+
+import numpy as np
+
+from fairvolt.cluster.grid_process.backing import Send
+from fairvolt.cluster.grid_process.part import Part
+from fairvolt.cluster.grid_process.reservation import EPOCHS_AT_ONCE, quorum
+from fairvolt.control.registry.records import VERSIONS_PER_EPOCH
+from fairvolt.units import TICKS_PER_S, Array
+from fairvolt.wire.datagram import Datagram, Kind
+from fairvolt.wire.endpoint import rows_of
+from fairvolt.wire.recall import TALLY, WITNESSED
+
+_UNKNOWN = -1
+_SUM_BITS = 47
+
+
+class Witnesses:
+    def __init__(self, part: Part, witnesses: Collection[int], send: Send) -> None:
+        self._part, self._send = part, send
+        self._hosts, self._witnesses = np.array(sorted(part.host_rows)), np.array(sorted(witnesses))
+        self._others_needed = quorum(len(witnesses)) - 1
+        self._synced = np.full((len(witnesses), len(self._hosts)), _UNKNOWN)
+        # For each host.
+        self._saved, self._highest = np.zeros((2, len(self._hosts)), np.int64)
+        self._questions: dict[int, dict[tuple[int, int], int]] = {}  # by device and version, the tally that it takes
+        self._versions: dict[int, int] = {}  # saved, by device
+        self._ticks = 0
+
+    def has_heard(self, witness: int) -> bool:
+        return bool((self._synced[self._witnesses.searchsorted(witness)] != _UNKNOWN).all())
+
+    def vouch_for(self, nameplates: Array) -> set[int]:
+        """The hosts on which no acknowledged change can be later than these."""
+        silent = ((self._synced == _UNKNOWN) & (self._witnesses[:, None] != self._hosts)).sum(axis=0)
+        return set(self._hosts[(silent < self._others_needed) & (self._tallies(nameplates) >= self._highest)].tolist())
+
+    def take_saved(self, nameplates: Array) -> None:
+        """They hear of nothing sooner, or a crash would look like an old disk."""
+        self._saved = self._tallies(nameplates)
+        self._versions = dict(nameplates[["device", "version"]][nameplates["version"] > 0].tolist())
+        self._highest = np.maximum(self._highest, self._saved)
+
+    def tell(self) -> None:
+        """Once a tick. Each hears all of it once a second, since it may be on another disk by now."""
+        self._ticks += 1
+        is_turn = (self._witnesses + self._ticks) % TICKS_PER_S == 0
+        due = (self._synced < self._highest) | (is_turn[:, None] & (self._highest > 0))
+        rows = np.zeros(len(self._hosts), TALLY)
+        rows["host"], rows["tally"] = self._hosts, self._highest
+        for at in np.flatnonzero(due.any(axis=1)):
+            self._send(int(self._witnesses[at]), Kind.TALLIES, 0, rows[due[at]])
+
+    def hear(self, datagram: Datagram) -> None:
+        if datagram.kind == Kind.TALLIES:
+            rows = rows_of([datagram], TALLY)
+            rows = rows[np.isin(rows["host"], self._hosts)]
+            at = self._hosts.searchsorted(rows["host"])
+            self._synced[self._witnesses.searchsorted(datagram.sender), at] = rows["tally"]
+            self._highest[at] = np.maximum(self._highest[at], rows["tally"])
+            for host in self._questions.keys() & rows["host"].tolist():
+                self._answer(host)
+        elif (host := datagram.sender) in self._part.host_rows:
+            tally, earlier = int(self._saved[self._hosts.searchsorted(host)]), self._questions.get(host, {})
+            asked = [key for key in rows_of([datagram], WITNESSED).tolist() if self._versions.get(key[0], 0) >= key[1]]
+            self._questions[host] = dict.fromkeys(asked, tally) | earlier
+            self._answer(host)
+
+    def _answer(self, host: int) -> None:
+        others = np.sort(self._synced[self._witnesses != host, self._hosts.searchsorted(host)])[::-1]
+        safe, questions = min(others[: self._others_needed], default=np.inf), self._questions.pop(host)
+        if witnessed := [key for key, tally in questions.items() if tally <= safe]:
+            self._send(host, Kind.WITNESSED, 0, np.array(witnessed, WITNESSED))
+        if waiting := {key: tally for key, tally in questions.items() if tally > safe}:
+            self._questions[host] = waiting
+
+    def _tallies(self, nameplates: Array) -> Array:
+        """The sum of a host's versions. Their latest block of epochs comes first, to outrank any forgotten run."""
+        changed = nameplates[nameplates["version"] > 0]
+        at, versions = self._hosts.searchsorted(self._part.hosts_by_id(changed["device"])), changed["version"]
+        sums, newest = np.zeros((2, len(self._hosts)), np.int64)
+        np.add.at(sums, at, versions)
+        np.maximum.at(newest, at, versions)
+        return np.maximum(newest // VERSIONS_PER_EPOCH - 1, 0) // EPOCHS_AT_ONCE << _SUM_BITS | sums

@@ -1,0 +1,39 @@
+"""The tallies of changes that a host keeps as a witness for one grid process."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+import numpy as np
+
+from fairvolt.saving import Saver, log_failure
+from fairvolt.units import Array
+from fairvolt.wire.ledger import read_ledger, write_ledger
+from fairvolt.wire.recall import TALLY
+
+
+class Tallies:
+    def __init__(self, path: Path, saved: Callable[[], None]) -> None:
+        self._path = path
+        self._kept = {int(host): int(tally) for host, tally in map(bytes.split, read_ledger(path))}
+        self._saver = Saver(self._save, self._kept, log_failure, saved)
+        self._answered = self._kept
+        self._asked: set[int] = set()
+
+    def keep(self, rows: Array) -> None:
+        self._asked.update(rows["host"].tolist())
+        if higher := {host: tally for host, tally in rows.tolist() if tally > self._kept.get(host, 0)}:
+            self._kept = self._kept | higher
+            self._saver.offer(self._kept)
+
+    def answer(self) -> Array:
+        """What is synced, of those that were named or have risen since the last answer."""
+        if (saved := self._saver.saved) is not self._answered:
+            self._asked.update(host for host, _ in saved.items() - self._answered.items())
+        asked, self._asked, self._answered = self._asked, set(), saved
+        return np.array([(host, saved.get(host, 0)) for host in sorted(asked)], TALLY)
+
+    def close(self) -> None:
+        self._saver.close()
+
+    def _save(self, tallies: dict[int, int]) -> None:
+        write_ledger(self._path, [b"%d %d" % item for item in sorted(tallies.items())])
