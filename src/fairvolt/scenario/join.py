@@ -84,4 +84,5 @@ def with_device(scenario: Scenario, join: Join) -> Scenario:
         devices=Devices(**{name: np.append(old, np.array([new[name]], old.dtype)) for name, old in columns.items()}),
         links=np.r_[scenario.links, np.column_stack([neighbors, np.full(len(neighbors), row)])],
         events=(Event(0.0, "enroll", np.array([bus]), np.array([row])), *map(extended, scenario.events)),
+        installed_ids=(*scenario.installed_ids, join.id),
     )

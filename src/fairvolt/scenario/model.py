@@ -162,10 +162,15 @@ class Scenario:
     overrides: tuple[Mapping[str, Any], ...] = ()  # already applied to `circuit`; change them with `with_overrides`
     starts_at_h: float | None = None  # the time of day at 0 s, which pages show
     doubts: tuple[tuple[str, str], ...] = ()  # what was odd in its files but left no trace here: what about, and why
+    installed_ids: tuple[int, ...] = ()  # of the devices that joined a running cluster
 
     @property
     def ticks(self) -> int:
         return round(self.duration_s * TICKS_PER_S)
+
+    @property
+    def in_table(self) -> Array:
+        return ~np.isin(self.devices.id, self.installed_ids)
 
     @property
     def enrolled_at_start(self) -> Array:

@@ -84,7 +84,7 @@ class UnbalancedNetwork:
         self._sources_pu = np.empty(0)
 
         sun, load, source_pu = opening_weather(scenario)
-        sun_kw = np.minimum(devices.sun_kw(sun), devices.kva)
+        sun_kw = np.minimum(devices.sun_kw(sun), devices.kva * scenario.in_table)
         case = sun_kw, 0 * sun_kw, load, source_pu
         start = self._demand(*case)
         self._settle(*start)
@@ -218,13 +218,15 @@ class UnbalancedNetwork:
         self._center(scenario, self.sections, case, start)
 
     def _leave_standby_settings(self, scenario: Scenario, sections: Sections, case: Weather, start: Array) -> None:
+        """By the table's devices alone: nobody sets a regulator anew when a roof is installed."""
         own, devices = self.circuit.regulators, scenario.devices
+        kva, reads = devices.kva * scenario.in_table, (devices.kind != SWITCH) & scenario.in_table
         section = sections.nearest[own["switch"]]
         customers = section & scenario.buses.watched
-        is_read = (self.at_devices(section * 1.0) * (devices.kind != SWITCH)).any(axis=1) & customers.any(axis=1)
+        is_read = (self.at_devices(section * 1.0) * reads).any(axis=1) & customers.any(axis=1)
         corners, nodes = [], self._place[self.circuit.switch_nodes]
         for sun, load, share in CORNERS:
-            kw, kvar = np.minimum(devices.sun_kw(sun), devices.kva), share * KVAR_SHARE * devices.kva
+            kw, kvar = np.minimum(devices.sun_kw(sun), kva), share * KVAR_SHARE * kva
             weather = kw, kvar, np.full_like(case[2], load * max(scenario.load, 1)), case[3]
             v_pu = self._center(scenario, sections, weather, start)
             sensed_v = partial(_sensed_v, self._place, self.circuit.blocks(self.switches), nodes, self._flow.v.copy())
