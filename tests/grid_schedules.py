@@ -300,7 +300,7 @@ class Schedule:
             self.cut_off = self.replaced if cut_off else None
             self._wait(7) if briefly else self._settle()
             self.cut_off = None
-            for number in (GRID, *self.disks) if others_late else (GRID, host):
+            for number in (GRID, *self.hosts) if others_late else (GRID, host):
                 self._crash(number, 1 if number == GRID else 4 * WAIT_TICKS)
             self._spoil(GRID, fault, [])
             self.forgetting, self.machines[host], self.disks[host] = True, self.replaced, disk

@@ -112,3 +112,9 @@ def test_a_backup_from_the_moment_at_which_a_host_froze_does_not_vouch_for_it(tm
 @pytest.mark.xfail(strict=True, raises=ChangeLost, reason="it looks like a mere restart beside dead hosts")
 def test_nor_does_one_from_the_moment_at_which_it_was_cut_off(tmp_path):
     Schedule(0, tmp_path, hosts=4).wake_a_replaced_host(changing=True, others_late=True, fault="old", cut_off=True)
+
+
+def test_any_witness_of_the_successors_change_exposes_such_a_backup(tmp_path):
+    schedule = Schedule(0, tmp_path, hosts=3, hosts_elsewhere=3)
+    schedule.island = schedule.hosts
+    schedule.wake_a_replaced_host(changing=True, others_late=True, fault="old", cut_off=True)

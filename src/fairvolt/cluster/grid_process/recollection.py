@@ -206,14 +206,15 @@ class Recollection:
         for host in hosts if self._new else ():
             self._since_tick[(rows := self._undecided(host))[np.isin(self._ids[rows], self._new)]] = _AT_ONCE
         plates = self._part.state(0).nameplates
-        self._vouched |= self.witnesses.vouch_for(plates).difference(self.doubted)
+        whole, short = self.witnesses.judge(plates)
+        self._vouched |= whole.difference(self.doubted)
         # Until it begins, the holders have time to answer: they may complete a change that a crash has cut short.
         vouched = self._vouched if self._has_begun else set()
         awaited = set(self.silent)
         silent = {host: len(self._holders[host] & awaited) * (host not in vouched) for host in hosts}
         # Otherwise the silent ones may have all copies of a change.
         heard = {host for host in hosts if silent[host] < max(self._other_copies, 1) and self._knows_epochs}
-        hosts = [host for host in hosts if host in heard or self._has_begun]
+        hosts = [host for host in hosts if host in heard or (self._has_begun and host not in short)]
         later = later_copies({host: self._from(host, Source.COPY) for host in self._rows} if hosts else {}, plates)
         renewed, taken = [np.zeros(0, int)], [np.zeros(0, RECALLED)]
         for host in hosts:

@@ -36,10 +36,12 @@ class Witnesses:
     def has_heard(self, witness: int) -> bool:
         return bool((self._synced[self._witnesses.searchsorted(witness)] != _UNKNOWN).all())
 
-    def vouch_for(self, nameplates: Array) -> set[int]:
-        """The hosts on which no acknowledged change can be later than these."""
+    def judge(self, nameplates: Array) -> tuple[set[int], set[int]]:
+        """The hosts on which no acknowledged change can be later than these, and those on which some change is."""
         silent = ((self._synced == _UNKNOWN) & (self._witnesses[:, None] != self._hosts)).sum(axis=0)
-        return set(self._hosts[(silent < self._others_needed) & (self._tallies(nameplates) >= self._highest)].tolist())
+        is_short = self._tallies(nameplates) < self._highest
+        is_whole = ~is_short & (silent < self._others_needed)
+        return set(self._hosts[is_whole].tolist()), set(self._hosts[is_short].tolist())
 
     def take_saved(self, nameplates: Array) -> None:
         """They hear of nothing sooner, or a crash would look like an old disk."""
