@@ -8,8 +8,6 @@
 
 `--give-up`, left on, had two faults. A host that was given up did not count when it answered, so another's death stopped the rest. And its copy of a change was passed over if it answered a moment after the others, which lost the change. It now gets 1 s, and counts if it is there.
 
-**Not mended.** After a power cut, a host still waits while two of its holders are silent, and two of three wait for the third. Any three hosts may acknowledge a change, and nothing shows that the host's disk and the grid process's are not one, put back from a backup. Addresses and boot ids do not: containers and virtual machines share disks. Only the operator knows, and says so with `--give-up`.
-
-A host that is cut off from the network cannot tell that from the grid process's death. If it is replaced, and the grid process returns on a backup of that moment while all later witnesses stay silent, it is believed. That takes two disks. The only cure is the wait that this fix removes.
+**Not mended here.** The wait after a power cut: see [dead holders after a power cut](dead-holders-after-a-power-cut.md).
 
 **Tests.** `tests/cluster/test_grid_waits.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** Ticks decide nothing now. A change is on two other hosts, so a restarted host waits while two that may hold its copies are silent. Installations wait while the silent hosts and any one other make a majority. The rule needs no saved state.
 
-**Cost.** After a power cut, two missing hosts hold up their radio mesh and the hosts that they back up, until they are started or given up. So they do at a first start, which looks like a lost disk.
+**Cost.** After a power cut, two missing hosts held up their radio mesh, until [witnesses](dead-holders-after-a-power-cut.md) lifted that.
 
 **Tests.** `test_a_host_that_has_long_been_down_does_not_vouch_for_a_shared_disk`, `test_nor_does_one_that_stopped_just_as_the_backup_was_made`, and `WildSchedule`, which takes its backup at any moment.
