@@ -165,7 +165,7 @@ class Recollection:
 
     def _say_who_is_awaited(self) -> None:
         is_undecided, all_awaited = self._since_tick == _UNDECIDED, set[int]()
-        waiting, silent = is_undecided | ~self._is_reserved, set(self.silent)
+        waiting, silent = is_undecided | ~self._is_reserved | (not self._has_begun), set(self.silent)
         for host in self._holders.keys() - self._lacking if waiting.any() else ():
             if not is_undecided[self._part.host_rows[host]].any():
                 awaited = silent.union(self._reservation.behind) - self._given_up
