@@ -47,11 +47,13 @@ SETTINGS = np.dtype(
         ("margin_pu", "<f4", (2, 5)),
         ("ward", "<u4", 2),  # the neighbor whose buses it takes into its care while that one is silent
         ("ward_margin_pu", "<f4", (2, 5)),  # the same terms, for the worst of those
+        ("housemate_help_pu", "<f4", 2),  # if its high ward shares its bus: what that adds to its margin's last terms
         # For another phase of its service that it pulls down: how far, for a kW and a kvar; its own rise for
         # each pu of that; the fleet's help, over the headroom and the reserve; and that phase's lead on its own.
         ("next_phase_pu", "<f4", 6),
         ("district", "u1", 2),  # the part of its zone's wires where its worst bus lies
         ("sway", "<f4", DISTRICTS),  # how much it moves each district, on a log scale
+        ("outswayed", "<f4", DISTRICTS),  # and by how much more any device of its zone does
         ("allowance_pu", "<f4"),  # how far the wires let its voltage stray from its neighbors'
         ("lead_pu", "<f4", 2),  # how much lower [0] and higher [1] than its neighbors it reads on a hard day
         ("regulated", "?"),  # a tap changer on its feeder gives back part of whatever the zone does
