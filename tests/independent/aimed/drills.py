@@ -19,6 +19,7 @@ from .absent_hosts import given_up, successor_lost
 from .bounds import crowded_device, overload, repeated_datagrams
 from .commands import commands_in_faults, most_installations, stopped_commands
 from .errands import COPIED_AGAIN_S, begin_installing, change_quiet_devices
+from .lagging_disks import recent_snapshots, slow_disks
 from .stage import Aimed, until
 
 SEARCH_S = 10  # before `reseed` applies
@@ -520,6 +521,9 @@ AIMED = {
     "successor-lost": Aimed(successor_lost(frozen=False), 4, Relayed),
     "successor-lost-frozen": Aimed(successor_lost(frozen=True), 3, Relayed),
     **{f"given-up-{disk}": Aimed(given_up(disk), 6) for disk in ("kept", "lost", "old")},
+    "slow-disks": Aimed(slow_disks, 4),
+    "recent-snapshots": Aimed(recent_snapshots, 4),
+    "recent-snapshots-of-three": Aimed(recent_snapshots, 3),
     "upgrade-in-turn": Aimed(upgrade_in_turn, 5, release=RELEASES[-1]),
 }
 for suffix, script in ("", upgrade), ("-in-trouble", upgrade_in_trouble), ("-grid-lost", grid_lost_after_upgrade):
