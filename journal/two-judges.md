@@ -34,3 +34,14 @@ The check's `j1-noon` with seed 41 was unfair by the audit alone. Control provok
 Of 64 more seeds from 490000, each with a forced silence, conflict, dead host or change of the fleet or else beside own regulators, four differed. In 490014 the check took the end of a false reading for a swing, which is mended.
 In 490044 a silent battery goes to neutral for a retirement that it cannot commit, and is still moving 13 s later. The audit gives it 20 s to settle anew, and the check does not. 490004 is churn. 490055 breaks voltage by both judges, and harm by the check alone: a silent roof spills for a bus that the source holds,
 and the audit's harm excuses it because another island of its zone needs a spill.
+The audit no longer [does that](islands-excuse-each-other.md), but still finds no harm in this seed: the spill eases, by 0.0002 pu, two buses that are out of band and not held, which is all that the promise asks.
+
+## After the excuses by others were narrowed
+
+Balanced seeds 690000 to 690299 under `corridor`, with the audit of b90c07e: all with up to 400 devices and some with up to 1,000, 256 in all. The judges agree on which promises are broken in 253.
+They also agree in 21 of 22 seeds from 690300 with up to 150 devices, a forced silence and forced changes of the fleet.
+
+| seed | audit / check | why |
+|---|---|---|
+| 690043, 690301 | voltage broken / excused | A lone device with its own bus in band is short of its limit while a bus that it is nearest to is out. The promise asks it to go there. The check asks that of no silent device. |
+| 690118, 690161 | fairness broken / undecided | Churn. |
