@@ -84,3 +84,34 @@ def given_up(disk):
         time.sleep(COPIED_AGAIN_S)
 
     return script
+
+
+def minority_dead(count):
+    """A power cut leaves so many hosts dead, and the rest take changes. At the next those return and others are dead,
+    and the disk that the grid process shares with a host is old or lost."""
+
+    def script(stage):
+        cluster = stage.cluster
+        cluster.grid_options = ("--wait-s", 2)
+        for turn, disk in enumerate(["old", "lost", "old"]):
+            shared, *others = stage.chance.sample(stage.hosts, 1 + 2 * count)
+            first, second = others[:count], others[count:]
+            for node in "grid", shared:
+                cluster.back_up(node)
+            stage.cut_all_power()
+            stage.restart_all(but=first)
+            stage.await_devices(f"without hosts {first}", but=first)
+            begin_installing(stage, f"turn {turn}", 4)
+            change_quiet_devices(stage, f"turn {turn}", shared, *second)
+            for node in cluster.ports.keys() - first:
+                cluster.cut_power(node)
+            shutil.rmtree(cluster.record)
+            for node in cluster.ports.keys() - second:
+                cluster.restart(node, disk if node in ("grid", shared) else "kept")
+            time.sleep(BACK_S["kept"] + 5)
+            for host in second:
+                cluster.restart(host)
+            stage.await_devices(f"after turn {turn}")
+            time.sleep(COPIED_AGAIN_S)
+
+    return script

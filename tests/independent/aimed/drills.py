@@ -15,7 +15,7 @@ from ..releases import RELEASES
 from ..scenarios import SLOW_METERS
 from ..service import BACK_S, SETTLE_S
 from ..world import read_table
-from .absent_hosts import given_up, successor_lost
+from .absent_hosts import given_up, minority_dead, successor_lost
 from .bounds import crowded_device, overload, repeated_datagrams
 from .commands import commands_in_faults, most_installations, stopped_commands
 from .errands import COPIED_AGAIN_S, begin_installing, change_quiet_devices
@@ -521,6 +521,8 @@ AIMED = {
     "successor-lost": Aimed(successor_lost(frozen=False), 4, Relayed),
     "successor-lost-frozen": Aimed(successor_lost(frozen=True), 3, Relayed),
     **{f"given-up-{disk}": Aimed(given_up(disk), 6) for disk in ("kept", "lost", "old")},
+    "one-of-five-dead": Aimed(minority_dead(1), 5),
+    "two-of-six-dead": Aimed(minority_dead(2), 6),
     "slow-disks": Aimed(slow_disks, 4),
     "recent-snapshots": Aimed(recent_snapshots, 4),
     "recent-snapshots-of-three": Aimed(recent_snapshots, 3),
