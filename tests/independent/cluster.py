@@ -173,8 +173,11 @@ class ByHand(Cluster):
         self._came_up(node, restarts=True, disk="lost")
         self._launch(node, spare_port())
 
+    def _is_frozen(self, node):
+        return Path(f"/proc/{self.pid(node)}/stat").read_text().rpartition(")")[2].split()[0] == "T"
+
     def _copy_frozen(self, node, source, target):
-        while Path(f"/proc/{self.pid(node)}/stat").read_text().rpartition(")")[2].split()[0] != "T":
+        while not self._is_frozen(node):
             time.sleep(0.005)
         shutil.copytree(source, target)
 
@@ -198,8 +201,10 @@ class ByHand(Cluster):
 
     def return_to_twin(self):
         """Wakes it in the place of its dead successor."""
-        self.wake_twin()
         node, self.processes[node], self.ports[node] = self.twins.pop()
+        if self._is_frozen(node):  # it may have taken requests just before
+            self._down[node]["down_s"] = next(o["down_s"] for o in reversed(self.outages) if o.get("twin"))
+        self.processes[node].send_signal(signal.SIGCONT)
         self._came_up(node, restarts=False)
 
     def finish(self, verdicts, timeout_s):

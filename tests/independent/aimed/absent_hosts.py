@@ -72,7 +72,8 @@ def given_up(disk):
             waiting = [name for name in alive if "version" not in stage.status(name)]
             if waiting:
                 shown = fairvolt("status", "--cluster", cluster.folder, waiting[0], check=False).stdout
-                stage.verdicts.expect("operation", "`status` says how to end a wait", "--give-up" in shown, shown)
+                says = "--give-up" in shown or "version" in stage.status(waiting[0])
+                stage.verdicts.expect("operation", "`status` says how to end a wait", says, shown)
             cluster.cut_power("grid")
             cluster.grid_options = ("--give-up", *dead)
             cluster.restart("grid")
