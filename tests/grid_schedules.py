@@ -592,6 +592,16 @@ class Schedule:
             self._cut_power(away=holders)
             self._settle()
 
+    def restart_a_host_without(self, dead, times):
+        """The grid process runs on. Returns the epochs on host 0."""
+        with self._started():
+            self._crash(dead, 10**6)
+            for _ in range(times):
+                self._crash(0, 1)
+                self._wait(6)
+            self._wait(WAIT_TICKS)
+            return self._epochs_in_use(0)
+
     def restart_on_full_disks(self, times):
         """Every host's disk is full, and one host starts again and again. Returns the states on it."""
         with self._started():

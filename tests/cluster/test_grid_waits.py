@@ -118,3 +118,7 @@ def test_any_witness_of_the_successors_change_exposes_such_a_backup(tmp_path):
     schedule = Schedule(0, tmp_path, hosts=3, hosts_elsewhere=3)
     schedule.island = schedule.hosts
     schedule.wake_a_replaced_host(changing=True, others_late=True, fault="old", cut_off=True)
+
+
+def test_two_of_three_that_use_up_their_epochs_go_on_in_a_block_of_their_own(tmp_path):
+    assert {(epoch - 1) // 100 for epoch in Schedule(0, tmp_path, hosts=3).restart_a_host_without(2, times=110)} == {2}

@@ -20,8 +20,9 @@ class Tallies:
         self._asked: set[int] = set()
 
     def keep(self, rows: Array) -> None:
-        self._asked.update(rows["host"].tolist())
-        if higher := {host: tally for host, tally in rows.tolist() if tally > self._kept.get(host, 0)}:
+        higher = {host: tally for host, tally in rows.tolist() if tally > self._kept.get(host, 0)}
+        self._asked.update(set(rows["host"].tolist()).difference(higher))
+        if higher:
             self._kept = self._kept | higher
             self._saver.offer(self._kept)
 
