@@ -30,7 +30,7 @@ class Witnesses:
         # For each host.
         self._saved, self._highest = np.zeros((2, len(self._hosts)), np.int64)
         self._questions: dict[int, dict[tuple[int, int], int]] = {}  # by device and version, the tally that it takes
-        self._versions: dict[int, int] = {}  # saved, by device
+        self._devices = self._versions = np.zeros(0, np.uint32)  # as saved, by id
         self._ticks = 0
 
     def has_heard(self, witness: int) -> bool:
@@ -46,7 +46,8 @@ class Witnesses:
     def take_saved(self, nameplates: Array) -> None:
         """They hear of nothing sooner, or a crash would look like an old disk."""
         self._saved = self._tallies(nameplates)
-        self._versions = dict(nameplates[["device", "version"]][nameplates["version"] > 0].tolist())
+        by_id = nameplates["device"].argsort(kind="stable")
+        self._devices, self._versions = nameplates["device"][by_id], nameplates["version"][by_id]
         self._highest = np.maximum(self._highest, self._saved)
 
     def tell(self) -> None:
@@ -70,8 +71,10 @@ class Witnesses:
                 self._answer(host)
         elif (host := datagram.sender) in self._part.host_rows:
             tally, earlier = int(self._saved[self._hosts.searchsorted(host)]), self._questions.get(host, {})
-            asked = [key for key in rows_of([datagram], WITNESSED).tolist() if self._versions.get(key[0], 0) >= key[1]]
-            self._questions[host] = dict.fromkeys(asked, tally) | earlier
+            asked = rows_of([datagram], WITNESSED)
+            at = np.minimum(self._devices.searchsorted(asked["device"]), len(self._devices) - 1)
+            is_saved = (self._devices[at] == asked["device"]) & (self._versions[at] >= asked["version"])
+            self._questions[host] = dict.fromkeys(asked[is_saved].tolist(), tally) | earlier
             self._answer(host)
 
     def _answer(self, host: int) -> None:
