@@ -1,9 +1,9 @@
-# A drift into the reserve, and then a crash
+# A dip in the plan, and then a crash
 
-**How it shows.** In seed 460400 a bus is out for 11 s, and the verdict is "nobody running".
+**How it showed.** In seed 460400 a bus was out for 11 s, and the verdict was "nobody running".
 
-**Cause.** The sun rises slowly, and the vars run out. No sun is spilled on a forecast, so the bus leaves the band at 63 s, and its lane gives the plan some seconds, to stay fair. At 66 s the whole zone crashes for 7 s. Neither alone would miss the deadline.
+**Cause.** The zone is silent from 28 to 44 s, so nobody claims the instants that come into the horizon meanwhile. Their needs fade. Twenty seconds after the silence the ratio dips, under a rising sun, and a bus leaves the band. At 66 s the whole zone crashes for 7 s.
 
-**Tried and dropped.** To let a forecast spill 2.5% shortened the spell from 11.3 to 11.0 s. The audit then passed the seed, but the spell was still too long. A deeper spill on a forecast would be needless whenever the drift stops, and was not tried.
+**Fix.** A lane that hears again also claims the instants before the horizon, up to what the plan holds now. A slow radio already had that remedy. Test: `test_causes.py`, 460400.
 
-**Still open.** Test: `test_causes.py`.
+**Wrong guess.** That the vars had run out, and that the lane waited too long for a spill. The ratio was under 0.6. To let a forecast spill 2.5% shortened the spell by 0.3 s.

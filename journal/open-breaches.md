@@ -32,7 +32,10 @@ The runs were chosen because they fail, so the table says nothing of how often t
 
 **Causes.** Mostly not traced, and no fix was tried. The runs on ckt7 were [the pull on another phase](harm-at-the-limit.md).
 
+**Mended since.** In 491038 a restarted lane took the first plan that it heard for a change that had yet to arrive. For seconds it underrated the zone's push, claimed too little, and the spill dipped.
+It now goes by its own output for as long as it holds that. The gains had no part in it. 497100 holds since the changes for [wide zones](wide-zones.md), and so does the drill's draw 201; neither was traced.
+
 **Tests.** `tests/control/test_open_breaches.py` has one strict expected failure for each kind of breach and of fault, most of them cut short.
 A run that is not pinned is of the same kind as one there, or in `test_imported_feeders.py`, `test_public_feeders.py` or `test_own_taps.py`.
 
-Draw 201 of the drill `cloud-and-step` in virtual time is unfair for one tick, by 0.0003, in a zone that a cut has parted. It held at 73b29c0, and was not traced. `tests/control/test_field_drill.py` pins it.
+Draw 201 of the drill `cloud-and-step` in virtual time was unfair for one tick, by 0.0003, in a zone that a cut has parted. It held at 73b29c0, and was not traced.

@@ -40,7 +40,6 @@ OPEN = {
 }
 OPEN_WITH_DEAD_HOSTS = {
     "a dead device that no neighbor can guard stays high unseen": (455002, [LATE, "voltage: out too often"]),
-    "an island of a wide zone spills too late for its dead": (455061, [LATE, UNFAIR]),
     "a silent device stops short of its limit for a neighbor's bus": (455103, ["voltage: not at limit"]),
     "a margin counts on the dead, and a little sun is spilled for it": (455055, ["harm: needless curtailment"]),
 }
@@ -111,9 +110,12 @@ def test_a_zone_stays_fair_in_a_narrow_corridor():
     assert_kept(play(world, every_ticks=50).summary, UNFAIR)
 
 
-@still_broken("a bus that drifts out waits for a planned spill, and its whole zone crashes meanwhile")
-def test_a_drift_into_the_reserve_leaves_time_for_a_crash():
-    assert_kept(run_seed(460400, DEFAULT_RULE, "brief").summary, "voltage: nobody running")
+def test_a_plan_does_not_dip_after_a_silence_and_leaves_time_for_a_crash():
+    assert_kept(run_seed(460400, DEFAULT_RULE, "brief").summary)
+
+
+def test_an_island_of_a_wide_zone_spills_in_time_for_its_dead():
+    assert_kept(run_seed(455061, DEFAULT_RULE, "brief", wishes=forced("host-dies")).summary)
 
 
 def test_a_guardian_spills_nothing_for_help_that_its_ward_may_not_be_missing():

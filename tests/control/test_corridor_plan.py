@@ -8,7 +8,7 @@ from hypothesis import strategies as st
 from fairvolt.control.frames import FRAME_LIMIT_BYTES
 from fairvolt.control.reading import HIGH, LOW
 from fairvolt.control.rules import find_rule, rule_names
-from fairvolt.control.rules.corridor.plan import KNOTS, MARKS, NEVER, SHAPE, VALUE, Plan, choose_ratio, level
+from fairvolt.control.rules.corridor.plan import KNOTS, MARKS, NEVER, SHAPE, VALUE, Plan, choose_ratio, level, ramp
 
 LANE = np.array([0])
 
@@ -88,3 +88,12 @@ def test_a_fading_need_dwells_at_the_end_of_the_headroom():
     plan.claim(np.array([0]), LOW, level(np.float32([[[2] + [-2] * (KNOTS - 1)] * 2])))
     faded = VALUE[plan.levels[0, LOW, 0]]
     assert np.count_nonzero((faded <= 1) & (faded > 0.98)) == 2 and faded[-1] < 0.2
+
+
+@pytest.mark.parametrize(("start", "end"), [(0.5, 2), (2, 0.4), (1, 2), (-1, -0.2), (0.3, -1.6)])
+def test_a_steep_ramp_rests_where_the_reserve_begins(start, end):
+    share = np.linspace(0, 1, 101)
+    ratio = ramp(*(np.full_like(share, knot) for knot in (start, end)), share, share >= 0)
+    assert ratio[[0, -1]] == pytest.approx([start, end])
+    assert (np.diff(ratio) * (end - start) > -1e-9).all()
+    assert np.isclose(abs(ratio), 1).sum() in (20, 21)

@@ -2,12 +2,11 @@
 
 from pathlib import Path
 
-from known_faults import assert_kept, still_broken
+from known_faults import assert_kept
 
 
-@still_broken("in a zone that a cut has parted, two devices are 0.0403 apart for one tick")
 def test_the_first_draw_keeps_every_promise(monkeypatch):
     monkeypatch.syspath_prepend(Path(__file__).parents[2] / "benchmarks")
     from field_drill import simulated
 
-    assert_kept(simulated(("cloud", 96, 201)), "fairness: unfair", most=1)
+    assert_kept(simulated(("cloud", 96, 201)))

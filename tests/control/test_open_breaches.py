@@ -138,11 +138,10 @@ def test_a_deep_spill_is_fair_and_steady_under_a_one_way_cut():
     assert_kept(audited(world, 70, cut), SWINGS, UNFAIR)
 
 
-@still_broken("where two inverters give more vars than they are asked for, devices part after a restart")
 def test_a_strong_inverter_is_fair_after_a_restart():
     world = with_gain(needing(-1.09, zone(20, 491038, poll_s=1.0)), 1.5, [9, 19])
     crash = {"at_s": 41, "kind": "crash", "down_s": 0.2, "devices": far_end_first(world)[:5]}
-    assert_kept(audited(world, 55, crash), UNFAIR)
+    assert_kept(audited(world, 55, crash))
 
 
 @still_broken("the devices that still talk part for a moment after the source steps")
@@ -165,10 +164,9 @@ def test_a_conflict_is_fair_under_a_one_way_cut():
     assert_kept(run_seed(490224, DEFAULT_RULE, "brief", wishes=wishes).summary, UNFAIR)
 
 
-@still_broken("devices part for a moment in a drift")
 def test_a_zone_is_fair_on_a_quicker_radio_and_with_a_wrong_clock():
     world = replace(needing(-0.78, zone(200, 497100)), solar=0.4, radio=RadioSettings(delay_ms=(700, 700)))
     clock = {"at_s": 0, "kind": "clock", "by_s": 3600, "buses": ["F01h134"]}
     radio = {"at_s": 1, "kind": "radio", "delay_ms": [20, 60]}
     sunrise = {"at_s": 35, "kind": "solar", "to": 1.0, "over_s": 90}
-    assert_kept(audited(world, 105, clock, radio, sunrise), UNFAIR, most=2)
+    assert_kept(audited(world, 105, clock, radio, sunrise))

@@ -28,9 +28,8 @@ def test_an_island_ends_a_spill_that_it_has_only_heard_of():
     assert_kept(run_seed(311988, DEFAULT_RULE, "brief").summary)
 
 
-@still_broken("after reversals in a zone of thousands, a spill is taken back when fairness is already due")
 def test_a_reset_from_before_a_shock_does_not_prolong_a_spill():
-    assert_kept(run_seed(320017, DEFAULT_RULE, "brief").summary, "fairness: unfair")
+    assert_kept(run_seed(320017, DEFAULT_RULE, "brief").summary)
 
 
 def test_a_deep_spill_comes_in_time_with_an_overrated_swing():

@@ -12,6 +12,7 @@ from fairvolt.control.settings import NOBODY
 from fairvolt.units import TICKS_PER_S, Array
 
 _LONGEST_WAIT_TICKS = 120
+_WIDE_TWO_FRAMES_S = 0.3  # which keeps a burst under the naive rate
 _ASKED_AGAIN_TICKS, _COMPANY_TICKS = 100, 600
 
 
@@ -21,6 +22,7 @@ class SendingTuning:
     planned_gap_s: float = 1.2  # or of the future
     planned_gaps_s: float = np.inf  # over all hops: news that meets other news may wait at each
     two_frames_s: float = 1.0  # at most two in this time, which bounds the burst that a shock causes
+    wide_s: float = np.inf  # a zone that takes longer to cross has no time for gaps, and is never idle
     beat_s: tuple[float, float, float] = (8.0, 5.0, 1.0)  # by thinness
     idle_beat_s: float = 11.0
     beacon_s: float = 1.0
@@ -39,7 +41,9 @@ class Sending(RowState):
         self._dice = chance.keys(0, "voice", settings["id"].astype(np.uint64) << np.uint64(16) | settings["zone"])
         self._thinness = settings["thinness"].astype(np.int32)
         gap_s = tuning.planned_gaps_s / np.maximum(settings["hops"], 1)
+        self._wide = (settings["hops"] * settings["hop_s"] > tuning.wide_s) & ~settings["regulated"]
         self._planned_gap_s = gap_s.clip(tuning.planned_gap_s / 2, tuning.planned_gap_s)
+        self._two_frames_ticks = np.rint(np.where(self._wide, _WIDE_TWO_FRAMES_S, tuning.two_frames_s) * TICKS_PER_S)
         self._flight_ticks = np.ceil(1.5 * settings["hop_s"] * TICKS_PER_S).astype(np.int32)
         links = np.maximum((lanes.neighbors != NOBODY).sum(axis=1), 1)
         self._answer_odds = (255 * np.minimum(tuning.answers / links, 1)).astype(np.uint8)
@@ -61,7 +65,7 @@ class Sending(RowState):
         np.minimum.at(self._wait_ticks, at, ticks)
 
     def tell(self, at: Array, urgent: Array) -> None:
-        gap_ticks = np.where(urgent, self._tuning.urgent_gap_s, self._planned_gap_s[at]) * TICKS_PER_S
+        gap_ticks = np.where(urgent, self._tuning.urgent_gap_s, self._planned_gap_s[at]) * TICKS_PER_S * ~self._wide[at]
         self._send_within(at, np.maximum(np.rint(gap_ticks).astype(np.int32) - self._since_news_ticks[at], 0))
         self._has_news[at] = True
         self._echo_ticks[at] = self._wait_ticks[at] + 2 * self._flight_ticks[at] + 2
@@ -107,11 +111,12 @@ class Sending(RowState):
         self._unanswered *= curious
         self._ask_wait_ticks = self._ask_wait_ticks - (self._ask_wait_ticks > 0)
         asking = curious & (self._ask_wait_ticks == 0) & ~self._has_news
-        calling = acting & (self._quiet_ticks >= self._beacon_ticks)
+        # Far off in a wide zone, others may have been acting for a long time.
+        calling = (acting | self._wide) & (self._quiet_ticks >= self._beacon_ticks)
         calls = calls | (acting & (age_ticks < self._company_until))
         calling |= calls & (self._quiet_ticks >= self._tuning.call_s * TICKS_PER_S)
         at = which((self._wait_ticks <= 0) | asking | calling)
-        rested = self._quiet_ticks[at] + self._last_gap_ticks[at] >= round(self._tuning.two_frames_s * TICKS_PER_S)
+        rested = self._quiet_ticks[at] + self._last_gap_ticks[at] >= self._two_frames_ticks[at]
         at = at[rested | (self._thinness[at] == 2)]  # a bridge has no other way across
         odds = self._send(at, age_ticks, active, asking) if len(at) else at
         self._since_news_ticks += 1

@@ -14,7 +14,8 @@ from fairvolt.units import RATIO_LIMIT, TICK_S, Array
 
 _SAMPLE_TICKS, _SAMPLES = 12, 4
 _SLOWEST_PU_PER_S, _QUICKEST_PU_PER_S = 0.0002, 0.0013  # the guard covers a slower one, and a quicker one is a shock
-_SPARE_PU, _LEAST_SPARE_PU = 0.004, 0.0005
+_ROOMY_PU, _SPARE_PU, _LEAST_SPARE_PU = 0.008, 0.004, 0.0005
+_SOON_S = 12.0  # until the limit
 _LET_GO_PU, _RESPONSES = 0.0002, 4.0
 _SPREAD_SHARE = 0.7  # of a crossing, which is reckoned for a slower flood
 _NEAR_PU = 0.02
@@ -68,15 +69,19 @@ class Drift(RowState):
         strain_pu = needs.reading.strain_pu[at, side] - needs.neighbors.doubt_pu(needs.reading, at, side).suspect_pu
         over_pu = (strain_pu - PRESSED_PU)[:, None] + self._pu_per_s[at, side, None] * ahead_s
         moved_pu = needs.reading.swing.voltage_pu(needs.reached[at], at)[:, None] + direction * over_pu
-        notice = (ahead_s - timetable.period_s[at, None]) / timetable.crossing_s[at, None]
-        bare, spared = (
+        notice = (ahead_s - timetable.period_s[at, None]) / timetable.notice_s(at)[:, None]
+        bare, spared, roomy = (
             np.minimum(
                 direction * needs.reading.swing.ratio(moved_pu + direction * spare_pu, at[:, None]),
                 RATIO_LIMIT if side == LOW else 1,  # no sun is spilled on a forecast
             )
-            for spare_pu in (_LEAST_SPARE_PU, _SPARE_PU * clip(notice, 0.3, 1))
+            for spare_pu in (_LEAST_SPARE_PU, _SPARE_PU * clip(notice, 0.3, 1), _ROOMY_PU)
         )
         held = np.maximum(VALUE.take(claims.plan.levels[at, side, GUARD]), 0)
+        # Where all hear in time, room costs only vars. A nearer knot risks fairness, for a drift that may yet stop.
+        soon = PRESSED_PU - strain_pu < _SOON_S * self._pu_per_s[at, side]
+        bare = np.where(notice < 1, bare * soon[:, None], np.maximum(bare, np.minimum(spared, 1)))
+        spared = np.where(notice < 1, spared * (bare > held), np.maximum(spared, np.minimum(roomy, 1)))
         short = ((bare > held) & (KNOT >= _FIRST_KNOT) & (last[:, None] >= KNOT)).any(axis=1)
         levels = np.zeros((len(at), SHAPE[1], KNOTS), np.uint8)
         levels[:, GUARD] = level(spared) * (spared > 0)
