@@ -52,6 +52,8 @@ class Driver:
                 yield from self._hand_back()
             elif self.probe_wanted:
                 yield from self._probe()
+            else:
+                self.sees_twin = bool(self._inverter.command)
             self.read_s = self._clock()
             self.reading = Reading(self.read_s, 1.0, self._inverter.kw, self._inverter.kvar, 0.0, 0.5)
             yield

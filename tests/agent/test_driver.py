@@ -5,6 +5,7 @@ import time
 import pytest
 from driver_box import BATTERY_ROW, SOLAR_ROW, after
 from inverter_bench import Quirks, eventually
+from local_state import LocalState
 
 
 @pytest.mark.parametrize(
@@ -86,6 +87,25 @@ def test_a_twin_waits_until_the_first_stalls_and_the_first_then_stays_out(box):
     box.drive(0, 1, after(3), [first, twin])
     assert first.registers.writes == writes
     assert box.server.longest_command_s <= 2
+
+
+@pytest.mark.parametrize("row", [SOLAR_ROW, BATTERY_ROW])
+@pytest.mark.parametrize("watches", [False, True])
+def test_a_box_sees_the_commands_of_its_replacement_and_takes_none_of_an_earlier_start_for_them(box, row, watches):
+    box, kw = box(row, Quirks()), 3 if row == SOLAR_ROW else -1
+    box.assume_probed()
+    first, state = box.driver, LocalState()
+    box.drive(0, -1, lambda: first.first_written[0])
+    state.now = box.state.now
+    later = box.start(state)
+    box.drive(0, -1, lambda: "another client" in later.problem, [first, later])
+    assert not (first.sees_twin or later.sees_twin)
+    if watches:
+        box.state.save(engaged=False, to_restore=None)
+    box.drive(-1, 1, lambda: first.sees_twin and box.gives(kw, 1)(), [later])
+    assert not later.sees_twin
+    later.close()
+    eventually(lambda: not first.sees_twin)
 
 
 def test_a_scale_factor_that_changes_under_a_write_is_mended_before_the_next_poll(box):

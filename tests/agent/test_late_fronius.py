@@ -2,6 +2,7 @@
 
 import time
 
+import pytest
 from driver_box import BATTERY_ROW, SOLAR_ROW, after, client_of, poller
 from inverter_bench import MAKES, eventually
 from known_faults import assert_mended, still_broken
@@ -58,8 +59,12 @@ def test_it_ends_its_own_vars_and_not_the_limit_of_a_client_that_keeps_them_aliv
         assert (box.server.get(*limit), box.server.get(123, "WMaxLim_Ena")) == (45, 1)
 
 
-@still_broken("a request restarts the timer when it arrives, and Modbus cannot withdraw it")
-def test_a_read_that_is_delayed_on_its_way_does_not_prolong_a_command(box):
+HELPLESS = still_broken("a request restarts the timer when it arrives, and Modbus cannot withdraw it")
+
+
+@pytest.mark.parametrize("may_write", [True, pytest.param(False, marks=HELPLESS)])
+def test_a_read_that_is_delayed_on_its_way_does_not_prolong_a_command(box, may_write):
+    """A box that may not write stands for one that has died meanwhile."""
     box = engaged(box)
     box.drive(0, -1, box.gives(4, -1))
     driver, read_nameplate, delay_s = box.driver, box.driver._read_nameplate, 0.55
@@ -67,9 +72,34 @@ def test_a_read_that_is_delayed_on_its_way_does_not_prolong_a_command(box):
 
     def delayed(unit):
         box.server.quirks, driver.order = FRONIUS._replace(answer_s=delay_s), None
+        box.state.may_write = may_write
         read_nameplate(unit)
 
     driver._read_nameplate = delayed
     box.drive(0, -1, lambda: box.server.quirks.answer_s)
     eventually(lambda: not box.server.get(123, "VArPct_Ena"))
     assert_mended(box.server.longest_command_s <= most_s, box.server.longest_command_s)
+    assert not box.server.get(123, "WMaxLim_Ena")
+    box.server.quirks, driver._read_nameplate, box.state.may_write = FRONIUS, read_nameplate, True
+    box.drive(0, 1, box.gives(4, 1))
+
+
+@pytest.mark.parametrize("obstacle", ["it may not write", "its writes are refused"])
+@pytest.mark.parametrize("habits", [[READS_RENEW, VALUES_RENEW], []], ids=["engaged", "half probed"])
+def test_a_box_that_cannot_hand_back_does_not_keep_a_battery_discharging_by_reading(box, habits, obstacle):
+    box = engaged(box, BATTERY_ROW)
+    box.drive(2, -1, box.gives(2, -1))
+    cycle = box.driver._cycle
+
+    def release_first():
+        box.driver._cycle, box.driver.release_wanted = cycle, True
+        box.state.save(engaged=False, habits=habits)
+        box.state.may_write = obstacle != "it may not write"
+        box.server.quirks = FRONIUS._replace(control_off=obstacle == "its writes are refused")
+        return cycle()
+
+    box.driver._cycle = release_first
+    box.drive(2, -1, lambda: box.driver.release_wanted)
+    eventually(lambda: not box.server.get(124, "StorCtl_Mod"), 10)
+    box.server.quirks, box.state.may_write = FRONIUS, True
+    box.release()

@@ -29,6 +29,11 @@ class NotKept(InverterError):
 class Controls(ControlState):
     """Each method takes what `read` has just returned."""
 
+    @property
+    def _was_read_lately(self) -> bool:
+        """Otherwise, as after a freeze, somebody else may have the inverter."""
+        return time.monotonic() - self._read_s <= self._revert_s
+
     def set_up(self, seen: Values) -> None:
         changes = self.setup_changes(seen)
         self._make(seen, changes, lambda seen: self._changing(seen, changes))
@@ -92,6 +97,15 @@ class Controls(ControlState):
         self._make(seen, off, lambda seen: self._changing(seen, off))
         return seen | off
 
+    def end_unseen(self) -> bool:
+        """This start's command, with no look first, for where each request prolongs it. True if all was taken."""
+        for name in reversed(self._found):
+            if name in self._commanded and self._was_read_lately:
+                with contextlib.suppress(InverterError):  # it may yet land, and so prolong the other control
+                    self._store({self._found[name].enable: 0})
+                    del self._commanded[name]
+        return not self._commanded
+
     def restore(self, seen: Values) -> list[str]:
         """Returns what it would not take back. A control that still asks for something only loses an agent's timer.
 
@@ -145,8 +159,7 @@ class Controls(ControlState):
             failure = None
             try:
                 for step in steps:
-                    # After so long, as after a freeze, somebody else may have the inverter.
-                    if time.monotonic() - self._read_s > self._revert_s:
+                    if not self._was_read_lately:
                         raise Fenced(f"a command takes over {self._revert_s} s to write: raise `poll_s` and `revert_s`")
                     self._store(step)
             except InverterError as error:

@@ -62,7 +62,7 @@ class Driver:
         self.has_lease = self.writing = self.probe_wanted = self.release_wanted = False
         self.commands_lapsed = False  # no agent's command can be in force, whether or not the inverter answers
         self.problem = self.refusal = ""
-        self.sees_twin = False  # another start commands the inverter, which this one has had
+        self.sees_twin = False  # another start commands the inverter, which this one has had or only watches
         self.failures = 0
         self.read_s = 0.0  # when `reading` came
         self.controller_waits = waiting  # then there is no use in taking over yet
@@ -85,7 +85,7 @@ class Driver:
         self._written_s = self._rest_until_s = self._leased_s = -float("inf")
         self._commanded_s = self._landed_s = time.monotonic()
         self._pace, self._asking = Pace(settings), threading.Lock()
-        self._silence = Silence(settings, self.registers, lambda: self._reads_renew and not self.release_wanted)
+        self._silence = Silence(settings, self.registers, lambda: self._reads_renew and not self._hands_back)
         self.registers.check = self._silence.check
         self._thread = threading.Thread(target=self._run, name="inverter", daemon=True)
         self._thread.start()
@@ -113,7 +113,7 @@ class Driver:
         while not (self._state.may_write or self._pace.closed.wait(TICK_S / 5)):
             pass
         self._must_lapse = self._state.now.to_restore is not None
-        while not self._pace.closed.wait(self._silence_left_s()):
+        while not self._pace.closed.wait(self._silence_left_s(has_failed=failures_in_a_row > 0)):
             if self._reads_renew and not self._state.may_write:  # it could not end a command that its look prolongs
                 self._pace.closed.wait(TICK_S / 5)
                 continue
@@ -125,6 +125,8 @@ class Driver:
                 break
             except Hushed as lateness:
                 self._must_lapse, self.problem = True, noted(str(lateness), self.problem)
+                if self._unit and self.writing and self._silence.was_broken:
+                    self._end_own_command(self._unit.controls)
             except (InverterError, OSError) as error:
                 self.failures, failures_in_a_row = self.failures + 1, failures_in_a_row + 1
                 self.problem = noted(cause(error), self.problem)
@@ -136,6 +138,12 @@ class Driver:
             self.commands_lapsed |= bool(self.lease) and quiet_s >= self._pace.lapse_s
             self._await_beat()
         self.registers.close()
+
+    def _end_own_command(self, controls: Controls) -> None:
+        """A silence would now end it too late."""
+        self._silence.forget()
+        self._lose_lease()
+        self._must_lapse = not controls.end_unseen()
 
     def _cycle(self) -> str:
         """Returns what is wrong, if anything."""
@@ -150,10 +158,10 @@ class Driver:
         try:
             if state.now.to_restore is not None and unit.inverter.identity != state.now.identity:
                 self._part_with(unit)
-            if state.now.engaged and not self.release_wanted:
-                problem = self._drive(unit)
-            elif state.now.to_restore is not None:
+            if self._hands_back:
                 self._hand_back(unit.controls)
+            elif state.now.engaged and not self.release_wanted:
+                problem = self._drive(unit)
             else:
                 self._lose_lease()
                 self._look(unit.controls)
@@ -199,6 +207,8 @@ class Driver:
 
     def _look(self, controls: Controls) -> Values:
         seen = controls.read()
+        may_be_earlier = self._state.now.engaged and not self.lease  # the command of a start that this one replaces
+        self.sees_twin = not may_be_earlier and controls.has_twin(seen, timers_fire=True)
         self._must_lapse = controls.has_agents_command(seen)
         if self._must_lapse:
             self._note_command()
@@ -217,7 +227,6 @@ class Driver:
             raise InverterError(missing[0])
         self._read_nameplate(unit)
         seen, now_s = self._look(controls), time.monotonic()
-        self.sees_twin = bool(self.lease) and controls.has_twin(seen, timers_fire=True)
         if self._reads_renew and (prolonged := self._prolonged(controls, seen, now_s)):
             seen = self._evict(controls, seen, prolonged)
         if not (enabled := controls.enabled(seen)):
@@ -356,6 +365,7 @@ class Driver:
     def _hand_back(self, controls: Controls) -> None:
         self._lose_lease()
         self._silence.forget()
+        self._must_lapse = True  # if it fails
         hand_back(controls, self._state.now, self._pace)
         self._must_lapse = False
         self._state.save(engaged=False, to_restore=None)
@@ -376,12 +386,17 @@ class Driver:
 
     @property
     def _reads_renew(self) -> bool:
-        """Until it has been probed, any inverter may be one whose timers its reads would restart."""
+        """Until a probe has passed, any inverter may be one whose timers its reads would restart."""
         state = self._state.now
-        return state.to_restore is None or (state.engaged and READS_RENEW in state.habits)
+        return state.to_restore is None or READS_RENEW in state.habits or not (state.engaged or state.habits)
 
-    def _silence_left_s(self) -> float:
-        if self.release_wanted and self._state.now.to_restore is not None:
+    @property
+    def _hands_back(self) -> bool:
+        state = self._state.now
+        return state.to_restore is not None and (self.release_wanted or not state.engaged)
+
+    def _silence_left_s(self, has_failed: bool) -> float:
+        if self._hands_back and not has_failed:  # that ends a command sooner
             return 0
         if not (self._reads_renew and (self._must_lapse or (self.writing and not self._wanted()))):
             return 0

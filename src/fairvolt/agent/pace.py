@@ -8,6 +8,11 @@ from fairvolt.agent.settings import AgentSettings
 LAPSE_MARGIN_S = 0.5
 
 
+def lapse_s(settings: AgentSettings) -> float:
+    """By then a command that is not renewed has ended."""
+    return settings.inverter.revert_s + LAPSE_MARGIN_S
+
+
 class Closed(Exception):
     """Ends the cycle with nothing handed back."""
 
@@ -15,7 +20,7 @@ class Closed(Exception):
 class Pace:
     def __init__(self, settings: AgentSettings) -> None:
         self.closed = threading.Event()
-        self.lapse_s = settings.inverter.revert_s + LAPSE_MARGIN_S  # by then a command that is not renewed has ended
+        self.lapse_s = lapse_s(settings)
         self._poll_s, self._beat_s = settings.poll_s, time.monotonic()
 
     def await_beat(self, after_s: float | None = None) -> None:

@@ -9,7 +9,7 @@ from typing import NamedTuple
 from fairvolt.agent.control_state import SILENCE_S
 from fairvolt.agent.controls import READS_RENEW, VALUES_RENEW, Controls, NotKept, needs_edge
 from fairvolt.agent.inverter import Reading
-from fairvolt.agent.pace import LAPSE_MARGIN_S
+from fairvolt.agent.pace import LAPSE_MARGIN_S, lapse_s
 from fairvolt.agent.percentages import counts_from
 from fairvolt.agent.points import BATTERY_CONTROL, LIMIT_CONTROL, VAR_CONTROL
 from fairvolt.agent.ratings import Commands, Ratings
@@ -203,7 +203,7 @@ class Probe:
         self._commands, until_s = {}, time.monotonic() + self._revert_s + 1
         while self._controls.enabled(self._controls.read()):
             if time.monotonic() > until_s:
-                self._poll(self._revert_s + LAPSE_MARGIN_S)
+                self._poll(lapse_s(self._settings))
                 if enabled := self._controls.enabled(self._controls.read()):
                     raise Unfit(
                         f"the revert timer of its {enabled[0]} did not fire after {self._revert_s} s, {_OUTLIVES}; "

@@ -1,14 +1,16 @@
 """When the driver may ask nothing of an inverter whose timers any message restarts, since a command must lapse."""
 
+import math
 import time
 from collections.abc import Callable, Collection
 
-from fairvolt.agent.pace import LAPSE_MARGIN_S
+from fairvolt.agent.pace import lapse_s
 from fairvolt.agent.points import Point
 from fairvolt.agent.registers import Fenced, Registers
 from fairvolt.agent.settings import AgentSettings
 
 _LATE_SHARE = 0.2  # of a poll, and at least of a second
+_TRANSIT_S = 0.1  # that a request may take to arrive
 
 
 class Hushed(Fenced):
@@ -20,10 +22,21 @@ class Silence:
 
     def __init__(self, settings: AgentSettings, registers: Registers, is_needed: Callable[[], bool]) -> None:
         self._registers, self._is_needed = registers, is_needed
-        self._lapse_s = settings.inverter.revert_s + LAPSE_MARGIN_S
+        self._lapse_s = lapse_s(settings)
         self._patience_s = settings.poll_s + _LATE_SHARE * max(settings.poll_s, 1)
         self._points: Collection[Point] = ()
         self._since_s = 0.0
+
+    @property
+    def was_broken(self) -> bool:
+        """A request was answered so late that it may have restarted the timers after the silence had begun."""
+        return self._registers.asked_s > self._due_s + _TRANSIT_S
+
+    @property
+    def _due_s(self) -> float:
+        """When it begins, unless the command is renewed."""
+        stored_s = min((self._registers.stored_s.get(point, 0) for point in self._points), default=math.inf)
+        return max(stored_s, self._since_s) + self._patience_s
 
     def guard(self, points: Collection[Point]) -> None:
         """Before each command. From now on, each of these must be written at every poll."""
@@ -35,12 +48,8 @@ class Silence:
         self._points = ()
 
     def check(self) -> None:
-        now_s, registers = time.monotonic(), self._registers
-        if now_s - registers.sent_s >= self._lapse_s:
+        now_s = time.monotonic()
+        if now_s - self._registers.sent_s >= self._lapse_s:
             self.forget()
-        if self._points and self._is_needed():
-            written_s = max(min(registers.stored_s.get(point, 0) for point in self._points), self._since_s)
-            if now_s - written_s > self._patience_s:
-                raise Hushed(
-                    "its command was not renewed in time, and is left to lapse; if that repeats, raise `poll_s`"
-                )
+        if now_s > self._due_s and self._is_needed():
+            raise Hushed("its command was not renewed in time, and is left to lapse; if that repeats, raise `poll_s`")
