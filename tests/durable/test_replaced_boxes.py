@@ -95,17 +95,20 @@ def test_an_empty_disk_starts_beside_two_running_neighbors_of_three():
     assert street.ask(0, "capacity", scale=0.5)["in_force"]
 
 
-def return_to_a_pair(frozen, disk, away_s):
+def return_to_a_pair(frozen, disk, away_s, engage=False):
     """The replacement makes a cut and goes down, and its one witness forgets it."""
-    street = settled(2)
+    street = settled(2, engage)
     old = copy_of(street.disks[1], 1)
     street.silent.add(twin := street.replace_box(0, copy_of(street.disks[0], 0)))
     twin.frozen, back_tick = frozen, street.tick + 10 * away_s
+    if engage:  # its cable is out, so it has lost its inverter too
+        twin.driver.poll = lambda: None
     street.ask(0, "capacity", scale=0.5)
     street.kill(0)
     restart(street, 1, old if disk == "old" else disk)
     street.run(0.5)
-    street.run_until(lambda: street.tick == back_tick, away_s)
+    street.run_until(lambda: street.tick >= back_tick, away_s)
+    vars(twin.driver).pop("poll", None)
     twin.frozen, street.serving[0], street.silent = False, twin, set()
     for _ in range(10):
         street.run(2)
@@ -140,20 +143,66 @@ def test_within_a_shorter_freeze_no_replacement_acknowledges_anything():
     street.run_until(lambda: not street.errands[0], 2)
 
 
-@known_issue("it cannot be told from a plain restart of the one neighbor")
-@pytest.mark.parametrize("disk", ["old", "lost"])
-def test_nor_after_an_island(disk):
-    return_to_a_pair(False, disk, away_s=11)
+def test_nor_does_one_that_had_long_waited_for_their_witness():
+    street = settled(2)
+    twin = street.replace_box(0, copy_of(street.disks[0], 0))
+    street.silent.add(street.serving[0])
+    street.run(LONG_FREEZE_TICKS / 10)
+    twin.frozen, street.silent = True, set()
+    street.order(0, "capacity", scale=0.5)
+    street.run(LONG_FREEZE_TICKS / 10)
+    assert street.errands[0]
+    street.run_until(lambda: not street.errands[0], 2)
 
 
-@pytest.mark.parametrize("first", ["retire", "release"])
-def test_a_box_that_has_seen_its_replacements_commands_does_not_take_that_word_either(first):
+ONLY_WATCHES = known_issue("it cannot be told from a plain restart of the one neighbor")
+
+
+@pytest.mark.parametrize(
+    ("disk", "engage", "away_s"),
+    [
+        ("lost", False, 11),
+        ("lost", True, 11),
+        ("old", True, 11),
+        ("old", True, 20),
+        pytest.param("old", False, 11, marks=ONLY_WATCHES),
+    ],
+)
+def test_nor_after_an_island(disk, engage, away_s):
+    street = return_to_a_pair(False, disk, away_s, engage)
+    assert "if none has, restart it" in street.status(0)["problem"]
+
+
+@pytest.mark.parametrize(
+    ("engage", "disk", "down_s"), [(True, "kept", 60), (True, "lost", 60), (False, "kept", 60), (False, "lost", 5)]
+)
+def test_a_box_that_can_tell_needs_no_operator_when_its_one_neighbor_restarts(engage, disk, down_s):
+    street = settled(2, engage)
+    street.run(100)
+    street.kill(1, disk, 10 * down_s)
+    street.run(down_s)
+    street.settle()
+    street.ask(0, "capacity", scale=0.5)
+
+
+@pytest.mark.parametrize(("kind", "fields"), [("capacity", {"scale": 0.5}), ("capacity", {"scale": 2}), ("retire", {})])
+def test_a_replacement_acknowledges_no_change_while_the_earlier_box_commands(kind, fields):
     street = settled(2, engage=True)
+    street.ask(0, "capacity", scale=0.5)
+    street.silent.add(street.replace_box(0))
+    street.order(0, kind, **fields)
+    street.run(30)
+    assert street.errands[0]
+
+
+@pytest.mark.parametrize("first", ["retire", "release", "watch"])
+def test_a_box_that_has_seen_its_replacements_commands_does_not_take_that_word_either(first):
+    street = settled(2, engage=first != "watch")
     if first == "retire":
         street.ask(0, first)
     old = copy_of(street.disks[1], 1)
     street.silent.add(twin := street.replace_box(0))
-    for kind in ("release", "enroll", "engage") if first == "release" else ("enroll",):
+    for kind in ("enroll",) if first == "retire" else ("release", "enroll", "engage"):
         street.ask(0, kind)
     street.ask(0, "capacity", scale=0.5)
     street.kill(0)

@@ -63,6 +63,7 @@ class AgentNode(HostedNode):
         measured = self._measure(tick, driven) if driven == engaged else _NO_MEASUREMENT
         unread = now_s - driver.read_s > self._settings.inverter.revert_s
         self.registry.commands_lapsed = driver.commands_lapsed and (unread or (engaged and not driven))
+        self.registry.holds_inverter = driven and driver.writing and bool(len(measured))
         for request in self._state.requests():
             super().submit(request)
         output = self.step(tick, clock_s, measured)

@@ -32,13 +32,13 @@ class AgentRegistry(Registry):
     def __init__(self, fleet: Fleet, placement: Placement, seed: int, nonce: int, inherited: Inheritance) -> None:
         super().__init__(fleet, placement, seed, nonce)
         self.most_scale: float | None = None  # until the inverter has told its nameplate
+        self.holds_inverter = False  # its command is in force, so no replacement can have acknowledged a change
         self.replicas = self._store = WitnessStore(self._answer_as_holder, nonce)
         self._device, self._nonce, self._inherited = int(self._ids[0]), nonce, inherited
         ids = frozenset(fleet.neighbors[fleet.neighbors != NOBODY].tolist())
         self._witnesses, self._has_had_lease = Witnesses(ids, nonce), False
         # A roll call would otherwise leave the copies too little of the radio.
         self.transport = Transport(_BURST, len(ids) if self._witnesses.can_leave_one_out else BROADCAST_COST)
-        self._began_tick: int | None = None
         self._submitted_ticks: dict[Request, int] = {}
         self._held: list[Answer] = []
         self._saw_twin = False
@@ -128,8 +128,8 @@ class AgentRegistry(Registry):
             return self.recovery.delay
         if self.is_current and self.recovery.roll_call.expects(since_tick):
             return "a neighbor is silent, and the others have yet to learn that it does without that one"
-        # A twin that is frozen for less would take the word of their one witness, even on an old disk.
-        is_new = self._tick <= (self._began_tick or 0) + LONG_FREEZE_TICKS
+        # A twin that is away for less would take the word of their one witness, even on an old disk.
+        is_new = self._tick <= self.recovery.granted_tick + LONG_FREEZE_TICKS
         return _TOO_NEW if len(self._witnesses.ids) == 1 and is_new and self.recovery.epoch > 1 else ""
 
     def lacking(self, row: int) -> str:
@@ -138,7 +138,7 @@ class AgentRegistry(Registry):
     def see(self, tick: int, measured: Array, fresh: Array) -> None:
         if tick - self._tick > _FREEZE_TICKS:
             self.recovery.doubt(frozen_ticks=tick - self._tick)
-        self._tick, self._began_tick = tick, self._began_tick or tick
+        self._tick = tick
         owner = self._owners.get(self._device)
         self.recovery.step(tick, (owner.copied or owner.record) if owner else None)
         self._follow()
@@ -202,6 +202,20 @@ class AgentRegistry(Registry):
     def _meet(self, witness: int, start: int, caught_up: bool) -> None:
         if self._witnesses.meet(self._tick, witness, start, caught_up):  # its copies may be old or gone
             self._forget_copy_on(witness)
+            self._doubt_after_silence()
+
+    def _doubt_after_silence(self) -> None:
+        """Its single witness has restarted, and may have forgotten all that a replacement stored there meanwhile.
+
+        A box that would not write accepts a disk that has its record, or each reboot would call for an operator.
+        """
+        witnesses, owner = self._witnesses, self._owners.get(self._device)
+        silent_ticks = self._tick - witnesses.vouched_tick
+        if len(witnesses.ids) == 1 and silent_ticks > LONG_FREEZE_TICKS and not self.holds_inverter:
+            record, engagement = owner.record if owner else None, self.engagement
+            would_write = bool(record and record.enrolled and engagement and engagement.engaged)
+            self.recovery.doubt(frozen_ticks=silent_ticks * would_write)
+            self._follow()
 
     def _forget_copy_on(self, witness: int) -> None:
         self._doubt_copies(self._device)

@@ -13,7 +13,16 @@ from fairvolt.control.registry.records import VERSIONS_PER_EPOCH
 from fairvolt.control.registry.replication import OwnerContext
 from fairvolt.control.registry.transport import Message, MessageType
 from fairvolt.control.registry.views import NO_WITNESS, View
-from fairvolt.control.registry.witnesses import Memory, echo_in, is_from, is_unconfirmed, majority, start_of, view_in
+from fairvolt.control.registry.witnesses import (
+    Memory,
+    echo_in,
+    epoch_of,
+    is_from,
+    is_unconfirmed,
+    majority,
+    start_of,
+    view_in,
+)
 
 _OLD_DISKS = 1  # among the witnesses that have not caught up, as well as any that are empty and the agent's own
 _PATIENCE_TICKS = 10  # for the rest of the witnesses, once a majority has answered
@@ -47,6 +56,7 @@ class Witnesses:
         self.ids = ids
         self.starts: dict[tuple[int, int], Start] = {}  # by witness and nonce: a witness may have a twin
         self.heard_ticks: dict[int, int] = {}  # by witness: of any message
+        self.vouched_tick = 0  # of the last question to which one that counts knew of no later start of this agent
         self.view = View()  # the latest that this agent has given out
         self.needs_roll = len(ids) > 1 and len(ids) % 2 == 1  # two majorities may share only one witness
         self.can_leave_one_out = len(ids) == 3  # and not with more, where the rest are enough anyway
@@ -70,6 +80,10 @@ class Witnesses:
             start.version, start.view = max(start.version, answer.version), max(start.view, view_in(answer))
         if answer.kind == MessageType.GRANTED and answer.body.startswith(self.view.encode()):
             start.view = self.view  # an echo: a box that is yet to be upgraded keeps no view, and never catches up
+        answers_call = answer.kind == MessageType.GRANTED and not echo_in(answer)
+        if answers_call and start.trusted and epoch_of(answer.version) <= self.view.epoch:
+            asked_tick = start.heard_tick - (start.heard_tick - answer.round) % 256
+            self.vouched_tick = max(self.vouched_tick, asked_tick)
 
     def revoke_admissions(self) -> None:
         for start in self.starts.values():
@@ -215,6 +229,7 @@ class Poll:
         """Once it is won."""
         for grant in self._valid().values():
             grant.start.admitted = True
+            self._witnesses.vouched_tick = max(self._witnesses.vouched_tick, grant.asked_tick)
 
     def note_no_twin(self) -> None:
         """Less than an admission: it needs no witnesses that know, so one dead box does not prevent it."""

@@ -54,7 +54,7 @@ class Recovery:
         forget_copy_on: Callable[[int], None],
     ) -> None:
         self.epoch = inherited.epoch
-        self.record = table  # as adopted
+        self.record, self.granted_tick = table, 0  # as adopted, and when it got its epoch
         self._context, self._store, self._witnesses = context, store, witnesses
         self._table, self._inherited, self._nonce = table, inherited, nonce
         self._briefing = Briefing(context, witnesses)
@@ -161,6 +161,7 @@ class Recovery:
             and not self._is_misled()
         ):
             poll.admit()
+            self.granted_tick = tick
             self.roll_call.begin(tick, self.epoch, poll)
             newest = max((self._store.newest(device, device), *poll.granted.values()))
             self.stage, self._search = Stage.FETCHING, Search(self._context, newest, urgent=True)

@@ -102,7 +102,9 @@ class RollCall:
 
     def _call(self) -> None:
         witnesses, lacking = self._witnesses, self._lacking()
-        silences = map(self._silence, witnesses.ids if witnesses.can_leave_one_out else ())
+        silences = [*map(self._silence, witnesses.ids if witnesses.can_leave_one_out else ())]
+        if len(witnesses.ids) == 1:  # if that one restarts, it matters how long ago it last knew of no replacement
+            silences = [self._tick - witnesses.vouched_tick]
         overdue = [ticks for ticks in silences if ticks >= _OVERDUE_TICKS]
         is_news = lacking and self._tick - self._changed_tick < _EAGER_TICKS
         is_eager = is_news or any(ticks <= _GONE_TICKS for ticks in overdue)
