@@ -7,6 +7,7 @@ from zone_runs import zone
 
 from fairvolt.commissioning.commission import commission
 from fairvolt.control.inverter_model import Gain
+from fairvolt.control.registry.rating import METER_SHARE
 from fairvolt.signals import MEASUREMENT
 from fairvolt.units import KVAR_SHARE, TICK_S
 
@@ -18,19 +19,19 @@ METERS = {
 }
 
 
-def given_after_a_step(meter, first, then, first_limit=1.0):
+def given_after_a_step(meter, first, then, first_limit=1.0, meter_share=0.0, lift_tick=600):
     """The share of its vars that a sound inverter gives at each tick, after a minute at `first`."""
     settings = commission(zone(4, poll_s=1.0, dead_s=0.5, lag_s=LAG_S)).settings[:1]
-    gain, measured, most_kvar = Gain(settings), np.zeros(1, MEASUREMENT), KVAR_SHARE * settings["kva"]
+    gain, measured, most_kvar = Gain(settings, meter_share), np.zeros(1, MEASUREMENT), KVAR_SHARE * settings["kva"]
     measured["sun_kw"], written, given = settings["kw"], 0.0, [0.0]
-    for tick in range(900):
-        gain.make_up(kvar := most_kvar * np.float32(first if tick < 600 else then), measured)
+    for tick in range(lift_tick + 300):
+        gain.make_up(kvar := most_kvar * np.float32(first if tick < lift_tick else then), measured)
         measured["cmd_kvar"] = kvar.clip(-most_kvar, most_kvar)
         if tick % 10 == 0:
             written, measured["q_kvar"] = (measured["cmd_kvar"] / most_kvar).item(), most_kvar * meter(given[-1])
-        aim = min(written, first_limit if tick < 600 else 1)
+        aim = min(written, first_limit if tick < lift_tick else 1)
         given.append(given[-1] + (aim - given[-1]) * TICK_S / LAG_S)
-    return np.array(given[600:])
+    return np.array(given[lift_tick:])
 
 
 @pytest.mark.parametrize("then", [0.4, 1, -1])
@@ -41,12 +42,18 @@ def test_a_meter_that_is_a_little_off_at_a_small_command_does_not_spoil_a_large_
         assert abs(given[round(4 * LAG_S / TICK_S) :] - then).max() < 0.06
 
 
-NO_ROOM = still_broken("there is too little room to ask for more, so the limit passes for a low gain")
-
-
-@pytest.mark.parametrize(("first", "limit"), [(0.6, 0.3), (0.8, 0.7), (1, 0.3), pytest.param(0.95, 0.5, marks=NO_ROOM)])
-def test_an_inverter_whose_own_limit_has_lifted_gives_no_more_than_is_wanted(first, limit):
+@pytest.mark.parametrize("meter_share", [0, METER_SHARE])
+@pytest.mark.parametrize(
+    ("first", "limit"),
+    [(0.6, 0.3), (0.8, 0.7), (0.85, 0.25), (0.93, 0.25), (0.93, 0.7), (0.95, 0.5), (0.99, 0.5), (1, 0.3)],
+)
+def test_an_inverter_whose_own_limit_has_lifted_gives_no_more_than_is_wanted(first, limit, meter_share):
     wanted = limit + 0.1
-    most = given_after_a_step(lambda share: share, first, wanted, limit).max()
+    assert given_after_a_step(lambda share: share, first, wanted, limit, meter_share).max() < wanted + 0.02
+
+
+@still_broken("until it has been asked for more, nothing tells the limit from a low gain")
+def test_nor_does_one_whose_limit_lifts_just_as_it_is_asked_for_more():
+    most = given_after_a_step(lambda share: share, 0.6, 0.4, 0.3, lift_tick=120).max()
     assert most <= 1
-    assert_mended(most < wanted + 0.02, most)
+    assert_mended(most < 0.42, most)

@@ -164,6 +164,14 @@ def test_a_quiet_street_writes_nothing():
     assert [disk.writes for disk in street.disks] == writes
 
 
+def test_a_box_is_seldom_left_out_for_mere_loss():
+    """Each time, the failure of another would stop every change."""
+    street = settled(4, loss=0.4)
+    writes = sum(disk.writes for disk in street.disks)
+    street.run(200)
+    assert sum(disk.writes for disk in street.disks) - writes < 25
+
+
 def lose_one_in_the_power_cut():
     street = settled(4, engage=True)
     street.kill(2)

@@ -18,6 +18,7 @@ _GAIN_SLACK = 0.008  # of its vars: well inside what fairness allows
 _MOST_GAIN_ERROR, _LOW_SUN_GAIN_ERROR = 1 - _OBEYED_SHARE, 0.25
 _STEADY_SHARE = 0.1
 _REACH = 2.0  # times the error that was seen, which at a small command may be only a meter's offset or step
+_ROOM_SLACKS = 1.5  # that asking for all must add to the output, or it would not show whether that helps
 _GRACE_S = 3.0
 _RETRY_S = 600.0
 _LAPSE_S = 1.5  # without a command, after which a battery near its edge can still be given another
@@ -134,7 +135,7 @@ class Gain(RowState):
         count = len(settings)
         self._slack_kvar = max(_GAIN_SLACK * KVAR_SHARE, meter_share) * settings["kva"]
         self._most_kvar, self._least_sun_kw = settings["most_kvar"].copy(), _least_sun_kw(settings)
-        self._full_kvar = (1 - _GAIN_SLACK) * KVAR_SHARE * settings["kva"]
+        self._full_kvar = KVAR_SHARE * settings["kva"]
         self._fade = TICK_S / (1.5 * settings["lag_s"] + _delay_s(settings) + 2 * TICK_S)
         # On a slow poll a command waits for one, and its reading for another.
         self._patience_s = np.maximum(2 + _delay_s(settings), 3 * _delay_s(settings) - 1)
@@ -166,21 +167,26 @@ class Gain(RowState):
         due = self._off_s[at] > self._patience_s[at]
         self._off_s[at[due]] = 0
         # An output that is still closing in is slower than recorded, and not weak.
-        due &= abs(share - self._first_share[at]) < _STEADY_SHARE * abs(share - 1 - error / asked[at])
+        drift = abs(share - self._first_share[at])
+        due &= drift < _STEADY_SHARE * abs(share - 1 - error / asked[at])
+        # Nor may the rest of its way pass for an answer to the little more that can be asked.
+        room_kvar = share * (self._full_kvar[at] - abs(asked[at]))
+        due &= (share > 1) | (drift * abs(asked[at]) < np.maximum(room_kvar, self._slack_kvar[at]))
         # One that is held by its own limits, or is off, shows nothing of its gain. A low sun may be such a limit.
         due &= (asked[at] < self._most_kvar[at, 0]) & (-asked[at] < self._most_kvar[at, 1])
         due &= abs(share - 1) < np.where(sun_kw[at] > self._least_sun_kw[at], _MOST_GAIN_ERROR, _LOW_SUN_GAIN_ERROR)
         at, error = at[due], (error + off[at])[due]
-        error *= ~self._is_limited(at, asked[at], given[at], error)
+        error *= ~self._is_limited(at, asked[at], given[at], error, room_kvar[due])
         self._last_asked[at], self._last_given[at] = asked[at], given[at]
         self._gain[at] = (1 + error / asked[at]).clip(1 - _MOST_GAIN_ERROR, 1 + _MOST_GAIN_ERROR)
         self._most_error_kvar[at] = _REACH * abs(error)
 
-    def _is_limited(self, at: Array, asked: Array, given: Array, error: Array) -> Array:
+    def _is_limited(self, at: Array, asked: Array, given: Array, error: Array, room_kvar: Array) -> Array:
         """By a limit that nobody declared, and that may lift: asking for more has not helped, or cannot be tried."""
         slack_kvar, is_plain = self._slack_kvar[at], self._most_error_kvar[at] == 0
-        is_stuck = abs(given - self._last_given[at]) < slack_kvar / 4
-        is_raised, is_full = abs(asked) > abs(self._last_asked[at]) + slack_kvar, abs(asked) > self._full_kvar[at]
+        share, raised_kvar = given / asked, abs(asked) - abs(self._last_asked[at])
+        is_stuck = abs(given - self._last_given[at]) < np.maximum(slack_kvar / 4, share * raised_kvar / 2)
+        is_raised, is_full = raised_kvar > slack_kvar, room_kvar < _ROOM_SLACKS * slack_kvar
         return (error * asked < 0) & np.where(is_plain, is_stuck | is_full, is_stuck & is_raised)
 
 

@@ -17,7 +17,8 @@ from fairvolt.control.registry.views import NO_WITNESS
 from fairvolt.control.registry.witnesses import majority, view_message
 
 _GAP_TICKS, _EAGER_GAP_TICKS, _EAGER_TICKS = 10, 3, 20
-_OVERDUE_TICKS, _GONE_TICKS = 8, 20  # of silence
+_OVERDUE_TICKS, _LAST_CALL_TICKS, _GONE_TICKS = 8, 12, 20  # of silence
+_VOUCHING_TICKS = 15
 _SEALING_TICKS = 50  # of silence; then another witness is down, or its disk is full
 
 _Key = tuple[int, int]
@@ -102,14 +103,16 @@ class RollCall:
 
     def _call(self) -> None:
         witnesses, lacking = self._witnesses, self._lacking()
-        silences = [*map(self._silence, witnesses.ids if witnesses.can_leave_one_out else ())]
-        if len(witnesses.ids) == 1:  # if that one restarts, it matters how long ago it last knew of no replacement
-            silences = [self._tick - witnesses.vouched_tick]
+        silences = map(self._silence, witnesses.ids if witnesses.can_leave_one_out else ())
         overdue = [ticks for ticks in silences if ticks >= _OVERDUE_TICKS]
+        # If a single witness restarts, it matters how long ago it last knew of no replacement.
+        needs_word = len(witnesses.ids) == 1 and self._tick - witnesses.vouched_tick >= _VOUCHING_TICKS
         is_news = lacking and self._tick - self._changed_tick < _EAGER_TICKS
-        is_eager = is_news or any(ticks <= _GONE_TICKS for ticks in overdue)
+        is_eager = is_news or needs_word or any(ticks <= _GONE_TICKS for ticks in overdue)
         is_due = self._tick - self._sent_tick >= (_EAGER_GAP_TICKS if is_eager else _GAP_TICKS)
-        if is_due and (lacking or overdue):
+        # Until a box that was left out for mere loss is back, the failure of another would stop every change.
+        is_due |= any(_LAST_CALL_TICKS <= ticks < _GONE_TICKS for ticks in overdue)
+        if is_due and (lacking or overdue or needs_word):
             message = view_message(self._context.device, witnesses.view, [nonce for _, nonce in lacking])
             self._context.transport.send(
                 message.device, message._replace(host=self._context.host, round=self._tick % 256)
