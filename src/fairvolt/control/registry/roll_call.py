@@ -18,7 +18,7 @@ from fairvolt.control.registry.witnesses import majority, view_message
 
 _GAP_TICKS, _EAGER_GAP_TICKS, _EAGER_TICKS = 10, 3, 20
 _OVERDUE_TICKS, _LAST_CALL_TICKS, _GONE_TICKS = 8, 12, 20  # of silence
-_VOUCHING_TICKS = 15
+_VOUCHING_TICKS, _EAGER_VOUCHING_TICKS = 15, 60
 _SEALING_TICKS = 50  # of silence; then another witness is down, or its disk is full
 
 _Key = tuple[int, int]
@@ -106,9 +106,11 @@ class RollCall:
         silences = map(self._silence, witnesses.ids if witnesses.can_leave_one_out else ())
         overdue = [ticks for ticks in silences if ticks >= _OVERDUE_TICKS]
         # If a single witness restarts, it matters how long ago it last knew of no replacement.
-        needs_word = len(witnesses.ids) == 1 and self._tick - witnesses.vouched_tick >= _VOUCHING_TICKS
-        is_news = lacking and self._tick - self._changed_tick < _EAGER_TICKS
-        is_eager = is_news or needs_word or any(ticks <= _GONE_TICKS for ticks in overdue)
+        unvouched_ticks = (self._tick - witnesses.vouched_tick) * (len(witnesses.ids) == 1)
+        needs_word = unvouched_ticks >= _VOUCHING_TICKS
+        is_news = bool(lacking) and self._tick - self._changed_tick < _EAGER_TICKS
+        is_eager = is_news or any(ticks <= _GONE_TICKS for ticks in overdue)
+        is_eager |= needs_word and unvouched_ticks < _EAGER_VOUCHING_TICKS
         is_due = self._tick - self._sent_tick >= (_EAGER_GAP_TICKS if is_eager else _GAP_TICKS)
         # Until a box that was left out for mere loss is back, the failure of another would stop every change.
         is_due |= any(_LAST_CALL_TICKS <= ticks < _GONE_TICKS for ticks in overdue)
