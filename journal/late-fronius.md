@@ -14,8 +14,13 @@ Now a reading counts only while the command cannot have lapsed since. That test 
 **Commands lasted 5.0 and 6.3 s.** A replaced box that still ran read the inverter during its successor's silence. The successor's next look found its own command, took it for another's, and so renewed it too.
 Beside any poller that never ended, also for a battery. Now a box disables its own command when it finds it overdue, unless it is checking for a poller.
 
-**Still open.** The twin's reads prolong a command as any poller's do, and so does a request that waits on its way: the inverter restarts its timer when it serves a request, and Modbus cannot withdraw one.
-Only a box that never read could avoid that. Requests waited up to 1.5 s in that rig. A box whose polls are always late drives a Fronius only in bursts, and says so.
+**A delayed request prolonged a command.** The inverter restarts its timer when it serves a request, and Modbus cannot withdraw one. But the late answer shows it, so the box now disables its controls at once, power first.
+It does so with no look, and tries each write once, as every further request would prolong what is left. It does not wait until the timer is nearly out: a box that stalled between its two writes would then double the command's life.
+The cost is two more writes, and a gap that begins up to `revert_s` sooner.
+
+**Still open.** The twin's reads prolong a command as any poller's do, and so does a delayed request whose sender has died or may not write.
+No design that reads can avoid that. Let a read be the last thing that a box sends before it dies: the command then ends `revert_s` after that read arrives, and nothing bounds when it does.
+A design that never read could not see the voltage. Requests waited up to 1.5 s in that rig. A box whose polls are always late drives a Fronius only in bursts, and says so.
 
 **Wrong guess.** That a retirement is taken for a late write. The agent is silent then anyway.
 

@@ -13,6 +13,12 @@ Such an error at a small command also passed for disobedience, and cost the vars
 **Also.** A limit of vars that nobody declared, as on a roof that puts watts first, passed for a low gain. When it lifted, the inverter gave all of its vars for 0.4.
 Now a gain is dropped when asking for more brings no more, and none is learned at a full command. Dropping it whenever the output stayed the same made truly weak inverters hunt.
 
-**Left.** Such a limit still passes for a gain at a command just under the full one, which is an expected failure, and while the limit keeps moving.
+That check failed near the full command, in three ways. The little more that could be asked was lost in the slack, which for an agent is a ninth of its vars. The output was still closing in on the limit,
+which passed for an answer. And "no more" was a fixed amount, however much more was asked. Now no low gain is learned unless asking for all would show, the output must have settled to within that room,
+and an answer is at least half of what the gain predicts. Of 72 pairs of command and limit, with both kinds of meter, 36 overshot by 0.18 to 0.65 of the vars, and none does now.
+The cost: a weak inverter that is first asked for nearly all of its vars stays short by up to 1.5 times the slack.
+
+**Left.** Until it has been asked for more, a limit and a gain give the same readings. So a limit that lifts in the 3 s of that trial still overshoots, which is an expected failure, and so may one that keeps moving.
+Only a controller that never made up for a weak inverter could avoid it.
 
 **Tests.** `tests/control/test_gain.py`, and the last of `tests/agent/test_meters.py`.
