@@ -18,3 +18,6 @@ The earlier sightings left no log, and are only taken to be the same.
 
 The two real-process tests of `tests/agent/test_commands.py` once failed on 2 cores beside other drills. An agent takes 5 to 7% of a core. The tests passed on 2 cores beside 12 busy loops,
 and beside four drills. With over 50 agents there, a write took over 1 s, and the probe rightly refused to engage. The suite runs one test for each core, so they are unchanged.
+
+## A bound that the ramp had not reached
+Two tests of `tests/agent/test_odd_settings.py` expected the second write to be at a nameplate's limit. After a late first write the ramp rightly allows less: 1,333 W for 1,500. They now have no ramp, so only that limit can hold the command.

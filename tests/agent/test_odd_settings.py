@@ -4,7 +4,7 @@ from functools import partialmethod
 from itertools import chain
 
 import pytest
-from driver_box import BATTERY_ROW, ENABLE, LIMIT, SOLAR_ROW, changed, driven, stating, vars_in_percent
+from driver_box import BATTERY_ROW, ENABLE, LIMIT, NO_RAMP, SOLAR_ROW, changed, driven, stating, vars_in_percent
 from inverter_bench import Quirks
 
 from fairvolt.agent import points
@@ -63,14 +63,14 @@ def test_the_probe_does_not_charge_a_full_battery_whose_rates_it_finds_enabled(b
 
 @pytest.mark.parametrize(("point", "kvar"), [("VArRtgQ2", 2), ("VArRtgQ3", -2)])
 def test_a_battery_keeps_to_the_vars_that_it_is_rated_for_while_it_charges(box, point, kvar):
-    box = box(BATTERY_ROW, Quirks(legacy=True), prepare=stating(120, **{point: 600 * kvar}))
+    box = box(BATTERY_ROW, Quirks(legacy=True), prepare=stating(120, **{point: 600 * kvar}), told=NO_RAMP)
     box.assume_probed()
     assert 1190 < abs(written_next(box, "VArMaxPct", -1, kvar)) / 100 * box.server.der.most_var <= 1200.5
 
 
 @pytest.mark.parametrize(("point", "kw"), [("WChaRteMax", -4), ("WDisChaRteMax", 4)])
 def test_a_battery_keeps_to_the_rates_of_its_bank(box, point, kw):
-    box = box(BATTERY_ROW, Quirks(charge_in_802=True), prepare=stating(802, **{point: 1500}))
+    box = box(BATTERY_ROW, Quirks(charge_in_802=True), prepare=stating(802, **{point: 1500}), told=NO_RAMP)
     box.assume_probed()
     assert abs(written_next(box, "WSet", kw, 0)) == 1500
 

@@ -152,7 +152,7 @@ def test_nor_does_one_that_had_long_waited_for_their_witness():
     street.order(0, "capacity", scale=0.5)
     street.run(LONG_FREEZE_TICKS / 10)
     assert street.errands[0]
-    street.run_until(lambda: not street.errands[0], 2)
+    street.run_until(lambda: not street.errands[0], 5)
 
 
 ONLY_WATCHES = known_issue("it cannot be told from a plain restart of the one neighbor")

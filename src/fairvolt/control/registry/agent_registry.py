@@ -38,7 +38,8 @@ class AgentRegistry(Registry):
         ids = frozenset(fleet.neighbors[fleet.neighbors != NOBODY].tolist())
         self._witnesses, self._has_had_lease = Witnesses(ids, nonce), False
         # A roll call would otherwise leave the copies too little of the radio.
-        self.transport = Transport(_BURST, len(ids) if self._witnesses.can_leave_one_out else BROADCAST_COST)
+        calls_roll = self._witnesses.can_leave_one_out or len(ids) == 1
+        self.transport = Transport(_BURST, len(ids) if calls_roll else BROADCAST_COST)
         self._submitted_ticks: dict[Request, int] = {}
         self._held: list[Answer] = []
         self._saw_twin = False
