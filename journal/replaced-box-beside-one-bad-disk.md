@@ -22,27 +22,28 @@ Three more followed from those.
    That costs one more round when a witness starts, with an odd number of neighbors.
 5. An engaged twin in a pair ran on in an island, and then wrote past the cut beside an old disk. It had seen its replacement's commands on the inverter. That now counts as a long freeze.
 6. The 10 s counted from the start of the process, so a replacement that had waited that long for its neighbor acknowledged at once. They now count from its epoch.
-7. A twin that had lost both its radio and its inverter, as by one cable, saw nothing, and wrote past the cut beside an old disk. One that watched forgot the cut beside an empty disk.
-   A box now calls its single neighbor every 1.5 s. If that one restarts after over 10 s without an answer, the box doubts as after a freeze: a long one if it would write.
+7. A twin that had lost both its radio and its inverter, as by one cable, saw nothing, and wrote past the cut beside an old disk.
+   A box now calls its single neighbor every 1.5 s. If that one restarts after over 10 s without an answer, an engaged box takes that as a long freeze.
    A box that has commanded throughout need not, since no replacement acknowledges a change under its command. One that watches now notices a replacement's commands too.
 
-   The cost is a restart by hand after a new disk in the single neighbor of a box that is not driving, if that took over 10 s; and after that neighbor's plain reboot, if the box's command lapsed meanwhile.
+   The cost is a restart by hand after that neighbor's plain reboot, if the box's command lapsed meanwhile. The calls starved the copies at 40% loss (seed 2000164), until the radio's budget charged them for one link.
 
 Tests: `tests/durable/test_replaced_boxes.py`.
 
 ## What is left, and why no design mends it
-In a pair, box 0 watches, and hears nothing from 1 for a while. Then 1 starts, on a disk that has 0's record.
+In a pair, box 0 watches, and hears nothing from 1 for a while. Then 1 starts, on an old or empty disk.
 
 | harmless | a cut is lost |
 |---|---|
-| 1 was down, and has its own disk. | 0 was cut off and replaced. The replacement stored a cut on 1, and went down for good. 1's disk was put back from a backup. |
+| 1 was down. Its disk is its own, or was replaced. | 0 was cut off and replaced. The replacement stored a cut on 1, and went down for good. 1's disk was put back, or replaced. |
 
 The cut is then on no disk that is up. A test runs both histories, and finds the same state in 0, the same disk in 1, and an inverter that nobody has written to.
-From there on they are one history, so waiting tells nothing, and neither does the inverter of a box that only watches. The same holds if 0 was switched off and boots, engaged or not, and then also beside an empty disk.
+From there on they are one history, so waiting tells nothing, and neither does the inverter of a box that only watches. The same holds if 0 was switched off and boots, engaged or not.
 
 | design | |
 |---|---|
 | 0 waits for an operator there too | Every plain reboot of a box would stop a single neighbor that watches, and so itself, for good. A restart of 0 must then go on, or no pair would outlast a power cut; so the loss remains for a twin that boots. |
+| 0 waits only if 1's disk is empty | Built, and it closed that half for a twin that runs on. But no disk is replaced in 10 s, so every new disk then stopped the boxes that watch beside it. Their word no longer counted, so the box with the new disk could not start either: in `test_the_end_of_a_line_does_not_take_its_record_from_a_replaced_neighbor`, all three boxes waited for an operator. And the restart that they ask for is the twin that boots. Taken out again. |
 | A box with one neighbor takes no change | No pair, and no end of a line, could be cut or retired. |
 | The replacement waits until the earlier box is known to be off | A dead box cannot say so, and on a copied disk a replacement looks like a restart. |
 

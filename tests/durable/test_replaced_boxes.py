@@ -155,34 +155,35 @@ def test_nor_does_one_that_had_long_waited_for_their_witness():
     street.run_until(lambda: not street.errands[0], 5)
 
 
-ONLY_WATCHES = known_issue("it cannot be told from a plain restart of the one neighbor")
+@known_issue("it cannot be told from a plain restart of the one neighbor")
+@pytest.mark.parametrize("disk", ["old", "lost"])
+def test_nor_after_an_island(disk):
+    return_to_a_pair(False, disk, away_s=11)
 
 
-@pytest.mark.parametrize(
-    ("disk", "engage", "away_s"),
-    [
-        ("lost", False, 11),
-        ("lost", True, 11),
-        ("old", True, 11),
-        ("old", True, 20),
-        pytest.param("old", False, 11, marks=ONLY_WATCHES),
-    ],
-)
-def test_nor_after_an_island(disk, engage, away_s):
-    street = return_to_a_pair(False, disk, away_s, engage)
+@pytest.mark.parametrize("disk", ["old", "lost"])
+def test_an_engaged_box_that_has_lost_its_inverter_too_does_not_take_that_word(disk):
+    street = return_to_a_pair(False, disk, away_s=11, engage=True)
     assert "if none has, restart it" in street.status(0)["problem"]
 
 
-@pytest.mark.parametrize(
-    ("engage", "disk", "down_s"), [(True, "kept", 60), (True, "lost", 60), (False, "kept", 60), (False, "lost", 5)]
-)
-def test_a_box_that_can_tell_needs_no_operator_when_its_one_neighbor_restarts(engage, disk, down_s):
+@pytest.mark.parametrize("disk", ["kept", "lost"])
+@pytest.mark.parametrize("engage", [True, False])
+def test_a_box_that_drives_on_or_watches_needs_no_operator_when_its_one_neighbor_restarts(engage, disk):
     street = settled(2, engage)
-    street.run(100)
-    street.kill(1, disk, 10 * down_s)
-    street.run(down_s)
+    street.kill(1, disk, 300)
+    street.run(30)
     street.settle()
-    street.ask(0, "capacity", scale=0.5)
+
+
+def test_nor_does_one_whose_command_has_lapsed_if_that_neighbor_is_back_soon():
+    street = settled(2, engage=True)
+    street.run(30)
+    street.serving[0].driver.poll = lambda: None
+    street.kill(1, "kept", 50)
+    street.run(20)
+    del street.serving[0].driver.poll
+    street.settle()
 
 
 @pytest.mark.parametrize(("kind", "fields"), [("capacity", {"scale": 0.5}), ("capacity", {"scale": 2}), ("retire", {})])

@@ -208,14 +208,13 @@ class AgentRegistry(Registry):
     def _doubt_after_silence(self) -> None:
         """Its single witness has restarted, and may have forgotten all that a replacement stored there meanwhile.
 
-        A box that would not write accepts a disk that has its record, or each reboot would call for an operator.
+        A box that would not write goes on, or each reboot of its neighbor would call for an operator.
         """
-        witnesses, owner = self._witnesses, self._owners.get(self._device)
+        witnesses, owner, engagement = self._witnesses, self._owners.get(self._device), self.engagement
         silent_ticks = self._tick - witnesses.vouched_tick
-        if len(witnesses.ids) == 1 and silent_ticks > LONG_FREEZE_TICKS and not self.holds_inverter:
-            record, engagement = owner.record if owner else None, self.engagement
-            would_write = bool(record and record.enrolled and engagement and engagement.engaged)
-            self.recovery.doubt(frozen_ticks=silent_ticks * would_write)
+        would_write = owner and owner.record and owner.record.enrolled and engagement and engagement.engaged
+        if len(witnesses.ids) == 1 and silent_ticks > LONG_FREEZE_TICKS and would_write and not self.holds_inverter:
+            self.recovery.doubt(frozen_ticks=silent_ticks)
             self._follow()
 
     def _forget_copy_on(self, witness: int) -> None:
