@@ -57,12 +57,7 @@ def contents(folder):
     return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
 
 
-@pytest.mark.parametrize("out", ["pilot", "another"])
-def test_every_cut_retirement_and_engagement_outlasts_preparing_again(site, out):
-    before = settings_in(site / "pilot", 0)
-    assert prepare(site, out) == 0
-    after = settings_in(site / out, 0)
-    assert (after.key, after.token) == (before.key, before.token)
+def upgraded(site, out):
     street = Street()
     street.acknowledged = ACKNOWLEDGED.copy()
     for device, inverter in enumerate(street.inverters):
@@ -73,6 +68,16 @@ def test_every_cut_retirement_and_engagement_outlasts_preparing_again(site, out)
             street.kill(device, copy_of(disk, device))
         street.start(device, inherited)
     street.settle()
+    return street
+
+
+@pytest.mark.parametrize("out", ["pilot", "another"])
+def test_every_cut_retirement_and_engagement_outlasts_preparing_again(site, out):
+    before = settings_in(site / "pilot", 0)
+    assert prepare(site, out) == 0
+    after = settings_in(site / out, 0)
+    assert (after.key, after.token) == (before.key, before.token)
+    street = upgraded(site, out)
     assert street.insist(0, "capacity", id="cut", scale=0.5)["new_scale"] == 0.5
     street.ask(0, "release")
     street.ask(0, "engage")
@@ -80,6 +85,18 @@ def test_every_cut_retirement_and_engagement_outlasts_preparing_again(site, out)
         street.kill(device, "lost", down_ticks=1)
         street.settle()
     assert street.acknowledged == ACKNOWLEDGED
+
+
+@pytest.mark.parametrize("site", ["b27fd7b"], indirect=True)
+def test_an_engage_from_before_the_upgrade_is_not_carried_out_again(site):
+    assert prepare(site, "pilot") == 0
+    street = upgraded(site, "pilot")
+    assert street.insist(0, "engage", id="75d17ec7")["mode"] == "engaged"
+    street.ask(0, "release")
+    street.kill(2, "lost", down_ticks=1)
+    street.settle()
+    for device, last_id in (0, "75d17ec7"), (2, "88611c1c"):
+        assert street.insist(device, "engage", id=last_id)["status"] == "refused"
 
 
 def test_an_installers_settings_outlast_preparing_again(site):

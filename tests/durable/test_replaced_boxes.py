@@ -163,7 +163,7 @@ def test_nor_after_an_island(disk):
 
 @pytest.mark.parametrize("disk", ["old", "lost"])
 def test_an_engaged_box_that_has_lost_its_inverter_too_does_not_take_that_word(disk):
-    street = return_to_a_pair(False, disk, away_s=11, engage=True)
+    street = return_to_a_pair(False, disk, away_s=20, engage=True)
     assert "if none has, restart it" in street.status(0)["problem"]
 
 

@@ -7,7 +7,7 @@ import os
 from pathlib import Path
 
 from fairvolt.agent.settings import AgentSettings
-from fairvolt.agent.state import State
+from fairvolt.agent.state import State, engagement_id
 from fairvolt.control.registry.records import Engagement
 from fairvolt.control.registry.recovery import Inheritance
 from fairvolt.errors import InputError, require_format
@@ -43,7 +43,8 @@ def claim_folder(folder: Path, owner: str) -> Inheritance:
         if fields["format"] > 1:
             return Inheritance()
         engaged, probed = fields["engaged"] is True, State(**{name: fields[name] for name in _PROBED_IN_FORMAT_1})
-        return Inheritance(int(fields["epoch"]), Engagement(_UNKNOWN_REQUEST * engaged, engaged, probed.note()))
+        engagement, last_id = Engagement(_UNKNOWN_REQUEST * engaged, engaged, probed.note()), fields.get("engage_id")
+        return Inheritance(int(fields["epoch"]), engagement, engagement_id("engage", last_id) if last_id else "")
     except FileNotFoundError:
         pass
     except InputError:

@@ -4,7 +4,7 @@ from concurrent.futures import Future
 from dataclasses import dataclass
 
 from fairvolt.agent.driver import Driver
-from fairvolt.agent.state import ReplicatedState
+from fairvolt.agent.state import ReplicatedState, engagement_id
 from fairvolt.control.registry.owner import REQUEST_TIMEOUT_TICKS
 from fairvolt.control.registry.records import LATEST_VERSION, Answer, Engagement, EngagementKind, Request
 from fairvolt.host.api_messages import ID_LIMIT, refuse_unknown_fields, seen_version_field, text_field
@@ -21,7 +21,7 @@ class EngagementRequest(Request):
 
 def parse_engagement(kind: EngagementKind, message: Json, device: int) -> Request:
     refuse_unknown_fields(message, {"id", "device", "alone", "seen_version"})
-    request_id = f"{kind}\0{text_field(message, 'id', ID_LIMIT)}"  # one id may serve an engage and its release
+    request_id = engagement_id(kind, text_field(message, "id", ID_LIMIT))
     # A release that says nothing of its age, and cannot be told from a forgotten one, is carried out.
     is_ageless = kind == "release" and message.get("seen_version") is None
     seen_version = LATEST_VERSION if is_ageless else seen_version_field(message)

@@ -11,9 +11,21 @@ from concurrent.futures import Future
 from dataclasses import asdict, dataclass, field, replace
 from typing import Any
 
-from fairvolt.control.registry.records import LATEST_VERSION, NOTE_LIMIT_BYTES, Answer, Engagement, Request
+from fairvolt.control.registry.records import (
+    LATEST_VERSION,
+    NOTE_LIMIT_BYTES,
+    Answer,
+    Engagement,
+    EngagementKind,
+    Request,
+)
 
 _SAVE_S = 10.0
+
+
+def engagement_id(kind: EngagementKind, operators_id: str) -> str:
+    """As a record knows it: one id may serve an engage and its release."""
+    return f"{kind}\0{operators_id}"
 
 
 @dataclass(frozen=True)

@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from fairvolt.control.registry.briefing import Briefing
 from fairvolt.control.registry.polls import Poll, Witnesses
-from fairvolt.control.registry.records import VERSIONS_PER_EPOCH, Engagement, Record
+from fairvolt.control.registry.records import VERSIONS_PER_EPOCH, Engagement, Record, Request
 from fairvolt.control.registry.replication import OwnerContext, Replication, Search
 from fairvolt.control.registry.roll_call import RollCall
 from fairvolt.control.registry.transport import Message, MessageType
@@ -40,6 +40,7 @@ class Inheritance(NamedTuple):
 
     epoch: int = 0
     engagement: Engagement = Engagement()
+    engage_id: str = ""  # of its last `engage`, which a client may yet repeat
 
 
 class Recovery:
@@ -171,7 +172,7 @@ class Recovery:
 
     def _step_fetching(self, tick: int) -> None:
         if found := self._search.record:
-            adopted = found.with_engagement(found.engagement or self._inherited.engagement)
+            adopted = found.with_engagement(found.engagement) if found.engagement else self._with_inheritance(found)
             adopted = adopted._replace(version=self.epoch * VERSIONS_PER_EPOCH + 1)
             self._adoption = Replication(self._context, adopted, found.version, True, not found.engagement)
             self.stage = Stage.ADOPTING
@@ -179,6 +180,11 @@ class Recovery:
             self.claim()
         else:
             self._search.step(tick)
+
+    def _with_inheritance(self, record: Record) -> Record:
+        if engage_id := self._inherited.engage_id:
+            record = record.after(Request(engage_id, record.device, "engage"), 0, record.version)
+        return record.with_engagement(self._inherited.engagement)
 
     def _step_collecting(self) -> None:
         self._collecting_ticks += 1
