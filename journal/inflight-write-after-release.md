@@ -31,7 +31,13 @@ often none, and is just what an installer leaves who writes W. So one of these m
 | the timer travels in the enable's request | the same, after the late write. Also, no setting is written while it drives, since it may be in flash; and model 124 has read-only points between the two |
 | the sender undoes it | one write at most; and nothing, if it dies first |
 
-The last does harm least often: only after a late write that would never end. Only the first and last were run. A late enable of a limit at 100% limits nothing, so
+A value in the enable's request does not help either: 0 var and 0 W still override the inverter's own settings.
+
+The timer in the enable's request was built. In `agents-late-vars` and `agents-late-limit` the one write then landed and lapsed, with no second. But it leaves the timer at `revert_s` with nobody to put it back,
+so an installer's later export limit would lapse unnoticed. It writes a setting at each lease, and at each poll where only the enable restarts the timer. Where a limit is enabled from the factory, every value would have to carry it too.
+Model 124 cannot take it at all. So it was not kept.
+
+The last does harm least often: only after a late write that would never end. A late enable of a limit at 100% limits nothing, so
 it gets no second write, and stays on. These three are expected failures in `tests/agent/test_handing_back.py`.
 
 **So is a client that commands just as an agent would.** It leaves the same registers as an earlier box that is cut off, or whose timers have stuck. To learn more takes a wait of `revert_s`,

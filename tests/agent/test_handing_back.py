@@ -247,6 +247,49 @@ def test_a_release_stops_a_twin_that_never_sees_its_command_end(box):
     assert changed(box) == {}
 
 
+@pytest.mark.parametrize("has_stalled", [False, True])
+def test_a_twin_that_still_probes_commands_nothing_once_its_replacement_has_handed_back(box, has_stalled):
+    """It is cut off, so nothing fences it. The replacement acknowledges cuts from then on."""
+    box = box(SOLAR_ROW, Quirks())
+    box.as_found, twin, twin_state = box.server.settings(), box.driver, box.state
+    await_beat, handed_back = twin._pace.await_beat, []
+
+    def cut_off(**_):
+        raise TimeoutError
+
+    def be_replaced(*after_s):
+        if box.written("VarSetRvrtTms") and bool(box.written("WMaxLimPctEna")) == has_stalled and not handed_back:
+            twin_state.save, box.state = cut_off, LocalState()
+            box.state.now = twin_state.now
+            box.driver = box.start(box.state)
+            box.release()
+            handed_back.append(box.server.writes)
+        await_beat(*after_s)
+
+    twin._pace.await_beat = be_replaced
+    twin.ask_for_probe()
+    eventually(lambda: handed_back and (box.server.writes > handed_back[0] or not twin.probe_wanted), 40)
+    assert (box.server.writes, changed(box)) == (handed_back[0], {})
+
+
+def test_a_twin_that_cannot_store_that_it_has_handed_back_leaves_its_replacement_alone(box):
+    box = driven(box, SOLAR_ROW, Quirks())
+    twin, tries = box.driver, []
+
+    def cut_off(**changes):
+        tries.append(changes)
+        raise TimeoutError
+
+    box.state.save, twin.release_wanted = cut_off, True
+    eventually(lambda: tries)
+    writes, box.state = twin.registers.writes, LocalState()
+    box.driver = box.start(box.state)
+    box.assume_probed()
+    box.drive(0, 1, lambda: box.gives(4, 1)() or twin.registers.writes > writes)
+    box.drive(0, 1, after(1))
+    assert twin.registers.writes == writes
+
+
 def set_limit(box, percent, timer_s=0):
     """All at once, as on the inverter's own display."""
     for point, value in {TIMER: timer_s, LIMIT: percent, ENABLE: 1}.items():

@@ -269,7 +269,7 @@ def test_a_retired_box_in_an_island_hands_back_once_its_release_is_stored():
 
 
 def test_a_box_that_has_let_go_in_an_island_may_write_no_more():
-    """A real driver hands back again each time that its save has timed out."""
+    """A real driver tries again for as long as its inverter does not answer."""
     street = settled(4, engage=True)
     street.silent.add(box := street.serving[0])
     street.order(0, "release")

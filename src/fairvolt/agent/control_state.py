@@ -70,6 +70,11 @@ class ControlState:
         return {name: found.values[0] for name, found in self._found.items()}
 
     @property
+    def setup(self) -> Values:
+        """What must be written once, before any command."""
+        return {point: value for found in self._found.values() for point, value in found.setup.items()}
+
+    @property
     def var_wholes(self) -> tuple[float, ...]:
         return wholes(self._found[VAR_CONTROL].control, self._inverter) or (1,)
 
@@ -123,9 +128,7 @@ class ControlState:
         return any(seen[self._found[name].timer] == self._revert_s for name in names)
 
     def setup_changes(self, seen: Values) -> Values:
-        """What must be written once, before any command."""
-        wanted = {point: value for found in self._found.values() for point, value in found.setup.items()}
-        return {point: value for point, value in wanted.items() if seen[point] != value}
+        return {point: value for point, value in self.setup.items() if seen[point] != value}
 
     def differing(self, wanted: Values, seen: Values) -> list[str]:
         """A scale factor may have become coarser since the write."""

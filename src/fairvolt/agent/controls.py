@@ -48,9 +48,9 @@ class Controls(ControlState):
                 raise
             log("priority_not_set", level="warning", problem=str(problem))
 
-    def set_timer(self, seen: Values, name: str, seconds: int) -> None:
+    def set_timer(self, seen: Values, name: str, seconds: int) -> Values:
         wanted = {self._found[name].timer: seconds}
-        self._make(seen, wanted, lambda seen: self._changing(seen, wanted))
+        return self._make(seen, wanted, lambda seen: self._changing(seen, wanted))
 
     def stop_twins(self, seen: Values, names: Collection[str]) -> None:
         """Unlike a disable, which the next write may hide, this shows at a twin's every look."""

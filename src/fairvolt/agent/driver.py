@@ -79,6 +79,7 @@ class Driver:
         self._believed = False  # its voltage has borne out `nominal_v`
         self._unconfirmed = False  # a write was cut short, so the registers may hold the old values or the new
         self._must_lapse = False  # an agent's command may be in force, and is not renewed
+        self._is_handed_back = False  # and that is not stored yet
         self._has_evicted = False  # so no lapse has shown that it is the only client
         self._is_rechecking = False  # an idle command is left to lapse, to show that
         self._disobeyed = ""
@@ -148,6 +149,7 @@ class Driver:
     def _cycle(self) -> str:
         """Returns what is wrong, if anything."""
         state, self._must_lapse = self._state, self._must_lapse or self.writing
+        self._is_handed_back &= self._hands_back
         with self._asking:
             self.probe_wanted &= not self.release_wanted
         if self.probe_wanted and self.allowed and state.may_write and state.now.to_restore is None:
@@ -365,10 +367,12 @@ class Driver:
     def _hand_back(self, controls: Controls) -> None:
         self._lose_lease()
         self._silence.forget()
-        self._must_lapse = True  # if it fails
-        hand_back(controls, self._state.now, self._pace)
-        self._must_lapse = False
+        if not self._is_handed_back:  # a box that cannot store that may have been replaced, by one that drives again
+            self._must_lapse = True  # if it fails
+            hand_back(controls, self._state.now, self._pace)
+            self._must_lapse, self._is_handed_back = False, True
         self._state.save(engaged=False, to_restore=None)
+        self._is_handed_back = False
         log("released")
 
     def _read(self, inverter: Inverter) -> Reading:

@@ -64,6 +64,7 @@ class Probe:
         self._power = LIMIT_CONTROL if self._own["kind"] == SOLAR else BATTERY_CONTROL
         self._habits, self._sign, self._slow_writes = {VALUES_RENEW}, 1, 0
         self._commands: Commands = {}  # in force
+        self._setup: Values = {}  # as it has made it
         self._began_s = self._written_s = 0.0  # of its last command
         self._before = self._now = poll(0)
         most_kvar = min(KVAR_SHARE * float(self._own["kva"]) * scale, *self._own["most_kvar"].tolist())
@@ -91,6 +92,7 @@ class Probe:
         """The voltage is a witness only if no neighbor is probed meanwhile. An exception may leave commands on."""
         before, power, step = self._before, self._power, self._steps[VAR_CONTROL]
         self._controls.set_up(self._read_unclaimed())
+        self._setup = self._controls.setup
         if power == BATTERY_CONTROL:
             self._controls.offer(self._controls.read(), power, -self._steps[power])
         self._controls.put_vars_first(self._controls.read())
@@ -147,6 +149,8 @@ class Probe:
         controls, seen = self._controls, self._controls.read()
         if others := [name for name in controls.enabled(seen) if name not in controls.perhaps_agents(seen)]:
             raise Unfit(f"another client commands its {others[0]}")
+        if changed := [name for (model, name), value in self._setup.items() if seen[model, name] != value]:
+            raise Unfit(f"its setting {changed[0]} was changed or lost")  # as by a replacement that hands it back
         return seen
 
     def _bounded(self, commands: Commands) -> Commands:
@@ -224,10 +228,10 @@ class Probe:
     def _show_only_client(self) -> None:
         """A long timer on a neutral command fires on time only if nobody at all has spoken to the inverter."""
         controls, silence_s = self._controls, max(SILENCE_S, self._revert_s)
-        controls.set_timer(controls.read(), VAR_CONTROL, silence_s)
+        self._setup |= controls.set_timer(self._read_unclaimed(), VAR_CONTROL, silence_s)
         self._hold({VAR_CONTROL: 0}, VAR_CONTROL, lambda _: True)
         self._poll(silence_s + LAPSE_MARGIN_S)
-        if controls.enabled(seen := controls.read()):
+        if controls.enabled(seen := self._read_unclaimed()):
             raise Unfit(f"any message restarts its revert timers, and another client polls it, {_OUTLIVES}")
         controls.set_up(seen)
 

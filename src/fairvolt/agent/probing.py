@@ -85,8 +85,7 @@ class Probing:
         def attempt() -> Probed:
             probe = Probe(self._settings, controls, ratings, allowed.scale, self._poll)
             trial_kw = probe.plan(may_charge=not inverter.barred_from_grid)
-            if self._state.now.to_restore is None:
-                self._state.save(**found, habits=[])
+            self._state.save(**found, habits=[])  # each time, since a box that has been replaced meanwhile cannot
             return probe.run(trial_kw, alone)
 
         probed = self._despite_stalls(attempt)

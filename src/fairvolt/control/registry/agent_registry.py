@@ -23,7 +23,7 @@ from fairvolt.units import TICKS_PER_S, Array
 _ROW = np.array([0])
 _FREEZE_TICKS = TICKS_PER_S  # a replacement needs longer than this to take over the inverter
 _BURST = 480  # messages; an engagement travels whole, in many parts
-_HAND_BACK_TICKS = 8 * TICKS_PER_S  # less than a driver waits for its save, before it would hand back once more
+_HAND_BACK_TICKS = 8 * TICKS_PER_S  # then it may have been replaced, and must not begin to hand back
 _TOO_NEW = "with a single neighbor, it acknowledges nothing so soon after its start"
 _FOR_WITNESSES = (MessageType.STORE, MessageType.FETCH, MessageType.CLAIM, MessageType.CONFIRM)
 
