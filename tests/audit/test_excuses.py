@@ -100,3 +100,9 @@ def test_a_device_that_has_just_started_is_not_blamed_for_being_the_only_one():
     line = tiny([-1, 0], [{"bus": 1, "kva": 1, "kw": 1}], duration_s=30, load_kw=[0, 70])
     ratio = steps((0, 2), (24, 0.5), (24.7, 2))
     assert not broken(audit(line, ratio=ratio, epoch=lambda t_s: int(t_s // 2)), "voltage")
+
+
+@pytest.mark.parametrize(("level", "every_s"), [(2.2, 2), (2.4, 0.9)], ids=["no device sees it", "all see it"])
+def test_restarts_that_leave_no_time_to_hear_do_not_excuse_idling_for_ever(level, every_s):
+    line = feeder(load(1, level), duration_s=45)
+    assert broken(audit(line, epoch=lambda t_s: int(t_s // every_s)), "voltage") == {"late"}

@@ -3,6 +3,7 @@ import math
 import numpy as np
 import pytest
 from audit_runs import EVERY_DEVICE, audit, broken, doctored, feeder, first_breach, judge, load, play, state, steps
+from known_faults import assert_mended, still_broken
 from tiny_grids import event
 
 SILENCE = event(5, "silence", devices=EVERY_DEVICE)
@@ -134,3 +135,23 @@ def test_a_flicker_of_sun_hides_no_hunting_in_a_spill(size, rules):
     line = feeder(load(0, -1.5), SILENCE, *flicker, duration_s=45)
     summary = audit(line, ratio=lambda t_s: [-1, -1, -1, -1.3 + size * math.sin(2 * t_s)], silent=SILENT)
     assert broken(summary, "fallback") == rules
+
+
+@pytest.mark.parametrize(("size", "rules"), [(0, set()), (0.1, {"oscillates"})])
+def test_nor_does_a_flicker_that_never_pauses(size, rules):
+    flicker = [event(at_s, "solar", devices=[3], to=1 - at_s % 4 / 160) for at_s in range(2, 45, 2)]
+    line = feeder(load(0, -1.5), SILENCE, *flicker, duration_s=45)
+    summary = audit(line, ratio=lambda t_s: [-1, -1, -1, -1.3 + size * math.sin(2 * t_s)], silent=SILENT)
+    assert broken(summary, "fallback") == rules
+
+
+@still_broken("a restarted controller gets fallback's 20 s anew, and not the 3 s of an excuse")
+def test_a_restart_every_15_s_hides_no_hunting():
+    def hunting(**script):
+        summary = audit(sagging(), ratio=lambda t_s: 0.4 + 0.1 * math.sin(2 * t_s), silent=SILENT, **script)
+        return broken(summary, "fallback")
+
+    assert hunting() == {"oscillates"}
+    found = hunting(epoch=lambda t_s: int(t_s // 15))
+    assert found <= {"oscillates"}
+    assert_mended(found, "the audit finds no oscillation")

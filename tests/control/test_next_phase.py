@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from known_faults import assert_kept, still_broken
+from known_faults import assert_kept, assert_mended, still_broken
 from zone_runs import play
 
 from fairvolt.control.rules import DEFAULT_RULE, find_rule
@@ -23,10 +23,11 @@ new storage.shop phases=1 bus1=shop.1 kv=0.12 kwrated=15 kva=16.8 kwhrated=40 %s
 new pvsystem.a phases=1 bus1=mill.1 kv=7.2 kva=5 pmpp=4
 new pvsystem.b like=a bus1=mill.2
 new pvsystem.c like=a bus1=mill.3
+{roof}
 set voltagebases=[12.47 0.208]
 calcvoltagebases
 """
-NEAR_THE_EDGE_KW, FAR_INSIDE_KW = 104, 5
+NEAR_THE_EDGE_KW, FAR_INSIDE_KW, INSIDE_KW, FAR_UNDER_KW = 104, 5, 60, 160
 
 
 @pytest.fixture(autouse=True, scope="module")
@@ -34,8 +35,9 @@ def opendss():
     pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
 
 
-def street(tmp_path, shop_kw):
-    (master := tmp_path / "master.dss").write_text(SHOP_AND_MILL.format(shop_kw=shop_kw))
+def street(tmp_path, shop_kw, roof_phase=None):
+    roof = f"new pvsystem.shop phases=1 bus1=shop.{roof_phase} kv=0.12 kva=11 pmpp=10" if roof_phase else ""
+    (master := tmp_path / "master.dss").write_text(SHOP_AND_MILL.format(shop_kw=shop_kw, roof=roof))
     return replace(import_feeder(master, FleetOrder()).scenario, solar=0.0, load=1.0)
 
 
@@ -70,6 +72,44 @@ def test_so_it_gives_only_what_the_next_phase_can_bear(tmp_path):
 def test_to_hold_back_for_a_customer_who_is_in_band_is_no_excuse(tmp_path, shop_kw, share):
     run = play(street(tmp_path, shop_kw), 20, rule=giving(share), hosts=1)
     assert counts(run) == {"voltage": {"not at limit"}}
+
+
+@pytest.mark.parametrize(("shop_kw", "share"), [(NEAR_THE_EDGE_KW, 0.2), (FAR_UNDER_KW, 0.1)])
+def test_nor_is_it_for_one_who_has_hardly_been_harmed(tmp_path, shop_kw, share):
+    run = play(street(tmp_path, shop_kw), 20, rule=giving(share), hosts=1)
+    assert counts(run) == {"voltage": {"not at limit"}}
+
+
+@still_broken("the audit excuses a hold where the limit would have kept every promise")
+@pytest.mark.parametrize(
+    ("shop_kw", "roof_phase"), [(FAR_UNDER_KW, None), (INSIDE_KW, 1)], ids=["out of band anyway", "a roof in the dark"]
+)
+def test_nor_where_its_limit_would_break_no_promise(tmp_path, shop_kw, roof_phase):
+    world = street(tmp_path, shop_kw, roof_phase)
+    assert not counts(play(world, 12, rule=giving(1), hosts=1))
+    found = counts(play(world, 12, rule=giving(0.3), hosts=1))
+    assert found in ({}, {"voltage": {"not at limit"}})
+    assert_mended(found, "30% of its limit passes")
+
+
+@pytest.mark.parametrize(("to", "over_s"), [(0.75, 0), (0.6, 30)])
+def test_it_gives_more_as_the_load_falls(tmp_path, to, over_s):
+    falling = {"at_s": 15, "kind": "load", "to": to, "over_s": over_s}
+    run = play(street(tmp_path, NEAR_THE_EDGE_KW), 20 + over_s, [falling], hosts=1)
+    assert run.p_kw[-1].max() > 10
+    assert_kept(run.summary)
+
+
+def test_it_holds_back_for_a_roof_beside_it_too(tmp_path):
+    run = play(street(tmp_path, NEAR_THE_EDGE_KW, roof_phase=1), 20, hosts=1)
+    assert run.q_kvar[-1].max() == pytest.approx(0.44 * 11, abs=0.1)
+    assert_kept(run.summary)
+
+
+@still_broken("the battery counts on help from a roof of another zone, which is at rest")
+def test_it_holds_back_while_the_other_zones_rest(tmp_path):
+    run = play(replace(street(tmp_path, INSIDE_KW, roof_phase=2), solar=1.0), 8, hosts=1)
+    assert_kept(run.summary, "harm: pushed out of band")
 
 
 def test_where_the_next_phase_has_room_it_goes_to_its_limit(tmp_path):

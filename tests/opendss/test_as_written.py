@@ -142,6 +142,16 @@ def test_a_direct_solution_before_a_snapshot_changes_no_load(opendss, master):
     assert_as_written(opendss, master(LOAD, "solve mode=direct\nset mode=snapshot"))
 
 
+def test_a_direct_solution_moves_no_tap(opendss, master):
+    assert_as_written(opendss, master(REGULATOR.format("t"), "set mode=direct"))
+
+
+def test_a_new_circuit_forgets_the_direct_mode(opendss, master):
+    path = master(LOAD)
+    path.write_text(f"new circuit.earlier\nset mode=direct\nclear\n{path.read_text()}")
+    assert_as_written(opendss, path)
+
+
 def test_a_floating_star_at_constant_power_is_close(opendss, master):
     assert_as_written(opendss, master(STARS + "edit load.star model=1"), within_pu=0.001)
 

@@ -23,6 +23,7 @@ class Answerable:
         self._opposed_at = {side: np.full(len(plant.kind), -NEVER) for side in (1, -1)}
         self._requests = RequestExcuse(len(plant.kind))
         self._judged_until = np.full(len(plant.scenario.buses), -1)  # it falls behind while nobody answers
+        self._answered_at = np.full(len(plant.scenario.buses), -1)
 
     def begin(self, stretch: Stretch, in_spell: Array) -> None:
         """A silent controller must aim by its own voltage, and a misled one must heed a reading at the other edge.
@@ -63,13 +64,20 @@ class Answerable:
         judged_until = max(self._judged_until[case.buses].min(), overdue_since, tick - longest_ticks - _HEARING_TICKS)
         if len(rows):
             self._judged_until[case.buses] = min(judged_until + _CATCHING_UP_TICKS, tick)
+            self._answered_at[case.buses] = tick
             return heeding if len(heeding) else rows
         if tick - judged_until <= longest_ticks:
             return rows
         # The zone's restarts then count no more, but a device that is new, dead or being re-rated now cannot answer.
         # One whose own bus is in band must first hear of it, from others that are restarting too.
         hearing_ticks = np.where(np.isin(devices, case.seeing(devices)), _HEARING_TICKS, EXCUSE_TICKS)
-        devices = devices[np.maximum(self._enrolled_at, stretch.standing.back_at)[devices] + hearing_ticks <= tick]
+        ready = np.maximum(self._enrolled_at, stretch.standing.back_at)[devices] + hearing_ticks <= tick
+        if ready.any():
+            self._answered_at[case.buses] = tick
+        elif tick - max(self._answered_at[case.buses].min(), overdue_since) > 2 * longest_ticks:
+            # That excuse ends too, for those that need nobody to tell them.
+            ready = np.isin(devices, np.r_[case.seeing(devices), stretch.groups.nearest[case.buses]])
+        devices = devices[ready]
         commanded = stretch.block.command_age_ticks[case.at, devices] <= LATE_AGE_TICKS
         # Nor can one at its first command, which does not yet show how fast it moves.
         begun = stretch.before("epoch")[case.at, devices] == stretch.block.epoch[case.at, devices]

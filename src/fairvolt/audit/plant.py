@@ -4,7 +4,6 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fairvolt.audit.next_phase import NextPhases
 from fairvolt.audit.ratio_table import VAR_SHARE, Table
 from fairvolt.audit.territory import Territory
 from fairvolt.grid import hardware
@@ -39,7 +38,6 @@ class Plant:
     def __init__(self, scenario: Scenario, network: Network | None = None) -> None:
         self.scenario, self.network = scenario, network or build_network(scenario)
         devices, self.territory = scenario.devices, Territory(scenario)
-        self.next_phases = None if scenario.circuit is None else NextPhases(scenario, self.network)
         self.kind = devices.kind
         self.is_solar, self.is_battery = devices.kind == SOLAR, devices.kind == BATTERY
         self.is_switch, self.switch_rows = devices.kind == SWITCH, switch_rows(scenario)

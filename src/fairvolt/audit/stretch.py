@@ -8,7 +8,7 @@ import numpy as np
 from fairvolt.audit.delays import Delayed
 from fairvolt.audit.groups import Groups
 from fairvolt.audit.plant import SILENT_TICKS, Plant, Point
-from fairvolt.audit.ratios import Outputs, one_row_if_steady, table_kw
+from fairvolt.audit.ratios import Outputs, one_row_if_steady
 from fairvolt.audit.roster import Standing
 from fairvolt.audit.switching import commanded
 from fairvolt.grid.block import Block
@@ -54,6 +54,7 @@ class Stretch:
     talked_to: Array  # for each device: a neighbor has lately sent a frame
     missed: Array  # for each device: a neighbor has sent one since it last heard any
     excuse_ticks: Array  # for each device: how long an excuse lasts once its cause is over
+    held: Array | None  # as `NextPhases` gives it
 
     def __len__(self) -> int:
         return len(self.block)
@@ -72,11 +73,7 @@ class Stretch:
 
     @cached_property
     def outputs(self) -> Outputs:
-        plant, block, voltages, held = self.plant, self.block, self.voltages, None
-        if plant.next_phases:
-            kw = table_kw(plant, block)[1]
-            held = plant.next_phases.held(voltages.solved_pu, voltages.bare_pu, kw, block.q_kvar)
-        return Outputs(plant, block, self.earlier, self.delayed, held)
+        return Outputs(self.plant, self.block, self.earlier, self.delayed, self.held)
 
     @cached_property
     def spread_pu(self) -> Array:

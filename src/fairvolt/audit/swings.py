@@ -24,7 +24,8 @@ class Swings:
         self._plant, self._tally, self._forced = plant, tally, ForcedMoves(plant)
         count = len(plant.kind)
         self._steady_since, self._ramped_ticks, self._drifted_ticks = np.zeros((3, count), int)
-        self._excused_at = np.full(count, -NEVER)
+        self._excused_at, self._sun_stepped_at = np.full((2, count), -NEVER)
+        self._sun_kw = np.zeros((2, count), np.float32)  # least and most, while its steps excuse
         self._bare_pu = np.full((count, 2, _STEADY_S), np.nan, np.float32)  # least and most, by second
         self._last_bare_pu = np.full(count, np.nan, np.float32)
         self._watching, self._flagged, self._faulty, self._misled = np.zeros((4, count), bool)
@@ -50,7 +51,8 @@ class Swings:
         watching = self._steady_since + plant.delay_ticks + self._ramped_ticks <= stretch.first_tick - _SETTLE_TICKS
         self._excused_at[self._must_adjust(stretch)] = stretch.ticks[-1]
         watching &= self._excused_at + stretch.excuse_ticks < stretch.first_tick
-        new, self._watching = watching & (~self._watching | self._flagged), watching
+        sun_calmed = self._follow_sun(stretch)
+        new, self._watching = watching & (~self._watching | self._flagged | sun_calmed), watching
         self._base[..., new], self._strayed[..., new] = np.inf, 0
         if watching.any():
             self._judge(stretch, np.flatnonzero(watching), new)
@@ -76,7 +78,8 @@ class Swings:
         self._base[..., rows] = base[-1]
         unforced = np.maximum((ways - base).max(axis=0), self._across_neutral(rows, ways, base))
         rise, fall = np.maximum(unforced, self._to_and_fro(stretch, rows, ways)).max(axis=1)
-        wrong = np.maximum(rise, fall) >= _SWING
+        least_kw, most_kw = self._sun_kw[:, rows]
+        wrong = np.maximum(rise, fall) >= _SWING + 2 * (most_kw - least_kw) / np.maximum(least_kw, 1e-6)
         self._tally.flag(
             "oscillates",
             wrong[None],
@@ -134,11 +137,21 @@ class Swings:
         return abs(self._drifted_ticks) >= _DRIFT_TICKS
 
     def _must_adjust(self, stretch: Stretch) -> Array:
-        """For each device, whether its own sun, a request or a new rating moves it. Those are excuses, which end."""
-        plant, block, earlier = self._plant, stretch.block, stretch.earlier
-        by_sun = abs(block.sun_kw[-1] - earlier.sun_kw[-1]) > _SUN_STEP * plant.kw
-        by_sun &= (block.cmd_kw[-1] != 0) | plant.scenario.inverters.vars_fade  # else the sun moves no ratio
-        return by_sun | stretch.changed("scale") | (stretch.standing.asked_at >= stretch.first_tick)
+        """For each device, whether fading vars, a request or a new rating move it. Those are excuses, which end."""
+        plant, sun_kw = self._plant, _sun_kw(stretch)
+        most_kvar = plant.kvar_limits.clip(plant.kva + 0 * sun_kw, sun_kw, stretch.scale[-1])
+        fading = (np.ptp(sun_kw, axis=0) > _SUN_STEP * plant.kw) & (most_kvar[0] != most_kvar[1])
+        return fading | stretch.changed("scale") | (stretch.standing.asked_at >= stretch.first_tick)
+
+    def _follow_sun(self, stretch: Stretch) -> Array:
+        """A step in the sun that it curtails excuses a move of that size, either way. Returns where that has ended."""
+        sun_kw, stirred = _sun_kw(stretch), self._sun_kw[1] > 0
+        stepped = (np.ptp(sun_kw, axis=0) > _SUN_STEP * self._plant.kw) & (stretch.block.cmd_kw[-1] != 0)
+        self._sun_stepped_at[stepped] = stretch.ticks[-1]
+        excused = self._sun_stepped_at + stretch.excuse_ticks >= stretch.first_tick
+        seen_kw = np.r_[sun_kw, np.where(stirred, self._sun_kw, sun_kw)]
+        self._sun_kw = np.array([seen_kw.min(axis=0), seen_kw.max(axis=0)]) * excused
+        return stirred & ~excused
 
     def _begins_anew(self, stretch: Stretch) -> Array:
         """For each device, whether a restart, a trip or its charge limit makes it settle again."""
@@ -149,6 +162,11 @@ class Swings:
             kw, tapering = block.p_kw[-1], abs(block.p_kw[-1] - earlier.p_kw[-1]) > 10 * plant.rounding_kw
             disturbed |= tapering & plant.is_battery & ((kw > inject_kw[-1]) | (kw < -absorb_kw[-1]))
         return disturbed
+
+
+def _sun_kw(stretch: Stretch) -> Array:
+    """(before these ticks and at their end, devices)"""
+    return np.array([stretch.earlier.sun_kw[-1], stretch.block.sun_kw[-1]])
 
 
 def _least_kw(stretch: Stretch) -> Array:

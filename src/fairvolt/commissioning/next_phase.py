@@ -24,7 +24,9 @@ def commission_next_phases(scenario: Scenario, network: Network, settings: Array
     for bus in harmed[np.argsort(-least_pu[harmed])].tolist():  # a device keeps the worst
         per_kw, per_kvar = network.sensitivity(bus)
         pull_pu = -per_kw * kw - per_kvar * kvar
-        rows = np.flatnonzero((service[devices.bus] == service[bus]) & (pull_pu[1] > _LEAST_PULL_PU))
+        own_pull_pu = pull_pu[1] * (service[devices.bus] == service[bus])
+        # A weak one cannot tell whether a strong one pulls now, so the strong one holds back for both.
+        rows = np.flatnonzero(own_pull_pu > max(_LEAST_PULL_PU, own_pull_pu.max() / 2))
         together_pu = pull_pu[:, rows].sum(axis=1)
         helped_pu = lifted_pu[:, bus] + together_pu
         for row, own in zip(rows.tolist(), devices.bus[rows].tolist(), strict=True):
@@ -32,5 +34,5 @@ def commission_next_phases(scenario: Scenario, network: Network, settings: Array
             rise_pu = (own_per_kw * kw + own_per_kvar * kvar)[1, rows].sum()
             lead_pu = (loaded_pu[:, bus] - loaded_pu[:, own]).min() + helped_pu[1] - (lifted_pu[1, own] - rise_pu)
             many = together_pu[1] / pull_pu[1, row]  # it takes the others that pull to do as it does
-            pulls = -many * per_kw[row], -many * per_kvar[row], rise_pu / together_pu[1]
+            pulls = -many * per_kw[row], -many * per_kvar[row], rise_pu / together_pu[1] * loaded_pu[0, own]
             settings["next_phase_pu"][row] = *pulls, *np.diff(helped_pu, prepend=0), lead_pu

@@ -52,8 +52,8 @@ class Feeder(Engine):
         )
         for pattern in as_solar:
             self._turn_into_solar(pattern.lower())
-        if script.ends_in_direct_mode:  # which takes every load for an admittance, and ignores the multipliers
-            self.command("set loadmodel=admittance loadmult=1 genmult=1")
+        if script.ends_in_direct_mode:  # which takes loads for admittances, and ignores multipliers and controls
+            self.command("set loadmodel=admittance loadmult=1 genmult=1 controlmode=off")
         make_plain(self)
         self._solve_as_shipped()
         self._load_coordinates(coordinates)

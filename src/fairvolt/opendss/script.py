@@ -144,6 +144,7 @@ class Script:
         if kind != "circuit":
             self._edit(head, kind, settings[1:], name)
         elif command == "new":
+            self._mode = "snapshot"
             self._edit(head, "vsource", settings[1:])
             # Or OpenDSS seeks each new name among all before it, which takes most of a large feeder's time.
             self._send("set allowduplicates=yes")
