@@ -11,7 +11,7 @@ I had guessed a margin that was too small, but its own zone has nothing left to 
 **Fix.** Commissioning finds each device that pulls a phase of its own service down by more than the fleet lifts it. That device works out the customer's voltage from its own, and holds back just enough to keep it
 within 0.006 pu of the band, or within 0.007 pu of where no control would leave it.
 
-The audit counts it as at its limit only while control leaves that customer lower than none would, the device's own output has a part in that, and the customer is out of band, or would be under another sun.
+The audit counts it as at its limit only while control leaves that customer 0.005 pu lower than none would, and the customer is out of band, or would be under the worst sun.
 That last allowance is needed because a battery cannot see a roof that lifts one phase: without it, seed 7 was "not at limit". A customer who is out of band anyway counts too, since no meter tells 0.949 from 0.951 pu there,
 and the promise on conflicts gives the same weight to a bus that is already out.
 
@@ -25,6 +25,20 @@ and the promise on conflicts gives the same weight to a bus that is already out.
 **What failed.** The same hold on the high side. There the zones' ratios differ widely, so a device misjudges the help that the customer gets. Of six fleets at a high noon, one was newly harmed and late, and three newly unfair.
 Holding only for phases with no device of their own changed little there, and brought harm back on the low side.
 
-**Still open.** The high side, as an expected failure.
+**What a review found,** on the street of the tests.
+
+| showed | cause | fix |
+|---|---|---|
+| A battery at a tenth of its limit passed. | Any harm at all excused, and so did a sun that could only help. | The harm must be 0.005 pu, and only the worst sun counts. |
+| The default rule was "not at limit" at the tick of a fall in load. | The excuse ended before any device could act. | It ends as other excuses do. |
+| The same in a slow fall. | The device overrated its own rise by 7%, since a kW is less current at a higher voltage. | It scales that by its voltage. |
+| The same for a roof beside the battery, and on ckt7 in a silence. | The roof took the battery to pull as it did. | Only those that pull half as much as the strongest hold back. |
+
+**Still open,** each as an expected failure.
+- The high side.
+- The device counts on the other zones to act as its own does. If one that would lift the customer rests, the harm remains.
+- The proof covers only a customer who would be in band without control, in the sun that there is. Most holds on ckt7 are for customers at 0.91 to 0.945 pu, where the limit breaks promise 6 only if that customer is the feeder's lowest.
+  And a roof could tell the battery its sun: without that, the battery beside it gives 0.1 of 15 kW in the dark, where its limit does no harm. The audit excuses both.
+  To release the battery would lower customers who are already out of band, so that was not tried.
 
 **Tests.** `tests/control/test_next_phase.py`, and `test_a_zone_at_its_limit_pushes_no_customer_of_another_phase_out`.

@@ -8,4 +8,7 @@
 
 **Wrong guess.** The direct mode then differed by 0.01 pu under a `GenMult`, which I took for a stale matrix. That mode ignores `GenMult` and `LoadMult`, and so does the import now.
 
-**Test.** `test_a_solution_by_admittances_is_as_written`.
+**Found later.** That mode runs no controls either, so a regulator imported 0.066 pu off. And the mode outlasted `Clear`.
+After `AllocateLoads` with no solution to follow that renews them, OpenDSS solves with the loads' old power, though it shows their new kW. The import takes the kW shown.
+
+**Tests.** `test_a_solution_by_admittances_is_as_written`, and the three after it.
