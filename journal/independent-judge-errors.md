@@ -12,3 +12,25 @@ a faulty sensor excuses no voltage, and a spill only while it reads high. A sour
 **Tests.** Seven in `tests/independent/test_doctored.py`, which all fail with the earlier judge.
 
 **Wrong guesses.** The conflict looked like a wrong tolerance; the linear program was never reached. `schedule` was first listed as having no radio.
+
+## Two easings, and churn
+
+**How they showed.** A review found that a group could idle for 9 s, move at the last tick and earn a new deadline, also by a shock at another bus of its zone. A false reading gave a silent
+device 20 s to settle. And under churn no unfair tick was judged.
+
+**Fix.** The shock must be at that bus, and the outputs at their limit or on their way there from 3 s into the spell. A false reading excuses as long as anything else.
+The judge works out churn from the seed.
+
+**Tests.** Four cases in `test_doctored.py` fail with the earlier judge, and one holds its churn against the radio's log. Seeds 710225, 480013, 480029 and 480058 are still excused by both judges.
+710287, 710192, 480012, 480043, 480055 and 480071, which churn had confused, now agree on fairness, and `split` and `split+slow` are fair with seeds 43 and 47.
+
+## Where it differed from the audit
+
+All at de81874, with seed 43.
+
+| run | difference | who was wrong |
+|---|---|---|
+| `hill-lost` | a member on its own did not step by its own settings | The product. Each installation commissioned the standby settings anew, and after nine `rega` had some that `run.json` did not list. |
+| `drained` | voltage broken by the audit alone | The audit, as far as can be told: that record is gone, and a second run was excused by both. In 2 of 40 simulations with such faults it blamed a device within 1 s of its restart or its thaw. |
+| `j1-cloud` | highest voltages of 1.0494 and 1.0500 pu | Neither. Model 4 loads jump at 1.05 pu in OpenDSS, and fairvolt spreads that. Elsewhere the two agree to 0.00001 pu. |
+| `twins` | unproven by the audit alone | Neither, it seems. On busy cores all hosts are late alike, with or without a fault, and the audit also counts ticks with no new command. On quiet ones both call it kept, with seed 47. |
