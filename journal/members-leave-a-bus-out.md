@@ -30,6 +30,12 @@ Seven simulations of the kills did not repeat the drill. Putting the plan that i
 
 **What failed.** Covering only for a customer who is over a step out left the last step to the slow regulator. Covering after 2 s cost a fifth more steps on three seeds, and gained nothing. Without asking for a lately renewed lease, it fought a regulator that had gone back to its own setting.
 
+## A lone sensor that lies
+
+A section's only device read 0.1 pu high, nobody could bear it out, and its regulator tapped customers out of band.
+The regulator now holds such a reading against its own output. Beyond three times the modelled drop or rise, the capacitors' steps and 0.015 pu, it counts the section as unmeasured and goes back to its own control.
+To clip the reading would be wrong if the regulator's own sensor were the bad one. A smaller bias is still believed. Test: `test_limits.py`.
+
 **Still open.**
 - 407031 is out for 10.7 s. Its regulator takes a step each 5 s and is cut off in mid-ramp, and no inverter is asked to help customers whom only a switch sees.
 - 470214 sags to 0.81 pu at once, and one customer is still 0.0001 pu out after 10 s.
@@ -37,5 +43,5 @@ Seven simulations of the kills did not repeat the drill. Putting the plan that i
 - In 470260 a sensor starts to read 0.013 pu high, which puts it at the limit and 0.006 pu above the next. The zone spills 8% for it. A real load could do just that, and the promises would then demand that spill.
 - 470111 is unfair: its section is as wide as the band, and one device holds the high end alone.
 - In 470204 the radio loses 40% of the frames and takes up to 1 s a hop. A device follows a fading need that its zone has renewed, and is unfair for 2 s.
-- In 500043, control pushes a customer to 0.937 pu 1.5 s after the start. It has not been traced.
-- `test_limits.py` has three kinds of section that a regulator cannot see, or sees wrongly, and a quick rise of load.
+- In 500043, control pushes a customer to 0.937 pu 1.5 s after the start. One phase starts at 1.13 pu, and the whole zone's push for it drags the others down before any tap can move. No fix was tried.
+- `test_limits.py` has two kinds of section that a regulator cannot see, and a quick rise of load.

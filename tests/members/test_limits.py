@@ -39,12 +39,12 @@ def test_a_phase_with_no_device_under_a_ganged_regulator_is_held():
     assert_kept(run(world, 30, [RISING_LOAD]).summary, "voltage: not at limit")
 
 
-@still_broken("the only device of a section has nobody to bear it out, and is believed")
-def test_a_lone_biased_sensor_taps_nobody_out_of_band():
+@pytest.mark.parametrize("bias_pu", [0.1, -0.1])
+def test_a_lone_biased_sensor_taps_nobody_out_of_band(bias_pu):
     world = members_with_devices(feeder(((single_phase, "reg", 7),)), lambda bus, before: bus < "p8" or not before)
     liar = world.devices.name[bus_names(world).index("p8.1")]
-    bias = {"at_s": 10, "kind": "sensor", "devices": [liar], "fault": "bias", "pu": 0.1}
-    assert_kept(run(world, 50, [bias]).summary, "voltage: uncorroborated")
+    bias = {"at_s": 10, "kind": "sensor", "devices": [liar], "fault": "bias", "pu": bias_pu}
+    assert_kept(run(world, 50, [bias]).summary)
 
 
 @still_broken("taps and a plan are both too slow for it on so wide a feeder")

@@ -23,6 +23,7 @@ _START_S = 2.0
 _WIDEST_UNMETERED_PU = 0.075  # beyond it, no one voltage at the regulator suits every load and sun
 _WHOLLY = 0.99
 _LEAST_ALLOWANCE_PU = 0.004
+_REACH_MULTIPLE, _LEAST_REACH_PU = 3, 0.015  # of the usual drop or rise, and on top of it
 # Sun, load and share of the vars in the states that set how far nearby voltages can differ.
 _STATES = ((1, 0.1, 0), (1, 0.1, -1), (0, 1, 0), (0, 1, 1), (1, 1, 0))
 
@@ -69,7 +70,9 @@ def commission_sections(scenario: Scenario, network: Network) -> Array | None:
     lanes[rows] = np.array(sections, SECTION_LANE).reshape(-1, len(rows)).T
     lanes["inside"] |= section[:, None] == np.arange(len(sections))
     _note_upstream(scenario, found, lanes, rows)
-    _note_highest_output(scenario, network, lanes, states_pu[_STATES.index((0, 1, 0))], customers)
+    allowance_pu = _allowance_pu(scenario, network.at_devices(states_pu), section)
+    _note_output_limits(scenario, network, lanes, states_pu, customers)
+    lanes["reach_pu"][:, ~np.isin(np.arange(len(sections)), section[allowance_pu == 1])] = 0
     lanes["has_regulator"] = lanes["served"].any(axis=0)
     carried, hops = _carriers(scenario, lanes)
     lanes["section"] = np.where(carried, np.arange(len(sections)), NO_SECTION)
@@ -82,7 +85,7 @@ def commission_sections(scenario: Scenario, network: Network) -> Array | None:
     table = np.zeros(len(devices), switching_type(width))
     table["lanes"]["section"] = NO_SECTION
     table["lanes"][:, : len(sections)] = np.take_along_axis(lanes, np.argsort(~carried, kind="stable"), 1)[:, :width]
-    table["allowance_pu"] = _allowance_pu(scenario, network.at_devices(states_pu), section)
+    table["allowance_pu"] = allowance_pu
     table["allowance_pu"][rows] = 1  # nobody could bear it out
     table["poll_s"] = scenario.inverters.poll_s
     capacitors = rows[circuit.capacitors["switch"]]
@@ -142,16 +145,22 @@ def _note_upstream(scenario: Scenario, found: Sections, lanes: Array, rows: Arra
         lanes["heeded"][rows[switch]] |= stands_in
 
 
-def _note_highest_output(
-    scenario: Scenario, network: UnbalancedNetwork, lanes: Array, loaded_pu: Array, customers: Array
+def _note_output_limits(
+    scenario: Scenario, network: UnbalancedNetwork, lanes: Array, states_pu: Array, customers: Array
 ) -> None:
-    """The output, as a regulator reckons it, at which its highest customer is at the limit under full load."""
+    """For a regulator's output, as it reckons that: how high it may be, and how far its customers can lie from it."""
     assert network.sections is not None
+    loaded, read_pu = _STATES.index((0, 1, 0)), network.at_devices(states_pu)
+    capacitors_pu = abs(network.sections.step_pu[network.circuit.capacitors["switch"]]).sum(axis=0)
     for switch, row in enumerate(switch_rows(scenario)):
         position, bus = network.switches[switch], scenario.devices.bus[row]
-        terminal_pu = network.at_devices(loaded_pu)[row] - position * network.sections.step_pu[switch, bus]
-        room_pu = scenario.band_pu[1] - loaded_pu[customers[switch]].max(initial=0)
-        lanes["highest_output_pu"][row] = terminal_pu + position * lanes["step_pu"][row].mean(axis=1) + room_pu
+        terminal_pu = read_pu[:, [row]] - position * network.sections.step_pu[switch, bus]
+        output_pu, own_pu = terminal_pu + position * lanes["step_pu"][row].mean(axis=1), states_pu[:, customers[switch]]
+        lanes["highest_output_pu"][row] = output_pu[loaded] + scenario.band_pu[1] - own_pu[loaded].max(initial=0)
+        rise_pu = own_pu[..., None] - output_pu[:, None]
+        usual_pu = np.stack([(way * rise_pu).max(axis=(0, 1), initial=0) for way in (-1, 1)], axis=1)
+        unmodeled_pu = capacitors_pu[customers[switch]].max(initial=0) + _LEAST_REACH_PU
+        lanes["reach_pu"][row] = _REACH_MULTIPLE * usual_pu + unmodeled_pu
 
 
 def _carriers(scenario: Scenario, lanes: Array) -> tuple[Array, Array]:

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from fairvolt.control.reading import HIGH
+from fairvolt.control.reading import BAND_PU, HIGH
 from fairvolt.control.rows import RowState
 from fairvolt.control.switches.envelope import (
     COMING,
@@ -56,6 +56,7 @@ class Outlook(RowState):
         self._crossing_s = lanes["crossing_s"].clip(TICK_S)
         self._follows_terminal = lanes["follows_terminal"].copy()
         self._highest_output_pu = lanes["highest_output_pu"].copy()
+        self._reach_pu = np.where(lanes["reach_pu"] > 0, lanes["reach_pu"], np.float32(np.inf))
         self._terminal_step_pu = settings["terminal_step_pu"].copy()
         self._poll_ticks = np.rint(settings["poll_s"] / TICK_S).astype(int).clip(1)
         self._history = np.zeros((count, _HISTORY_TICKS, 2), np.float32)  # a ring
@@ -109,6 +110,9 @@ class Outlook(RowState):
         worse_pu[..., HIGH] = np.fmax(worse_pu[..., HIGH], np.minimum(unseen_pu, _MOST_UNCONFIRMED_PU))
         worse_pu += stepped_pu
         self.measured = is_known(value_pu[..., READ]).all(axis=2) & self.heeded
+        # Of a lone sensor and its own, it cannot tell which one lies. Its own control has a third.
+        output_pu = (self.output_pu()[..., None] - 1) * RAISES - BAND_PU
+        self.measured &= ~((value_pu[..., READ] + worse_pu[..., READ] - output_pu) > self._reach_pu).any(axis=2)
         self.read_pu, self.unaided_pu = (
             np.where(self.measured[..., None], value_pu[..., part] + worse_pu[..., part], NOTHING_PU)
             for part in (READ, UNAIDED)

@@ -24,6 +24,7 @@ SECTION_LANE = np.dtype(
         ("offset_pu", "<f4", 2),  # with no device inside: how far its customers may lie below and above its reading
         ("follows_terminal", "?"),  # whatever moves the switch's source side moves the section alike
         ("highest_output_pu", "<f4"),  # of its regulator: more puts a customer over the band even at full load
+        ("reach_pu", "<f4", 2),  # how far below and above that output the wires let a lone sensor read; else 0
     ]
 )
 
