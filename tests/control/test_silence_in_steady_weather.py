@@ -23,8 +23,7 @@ def test_a_large_feeder_that_spills_settles_when_it_falls_silent():
     assert_kept(run_seed(480056, DEFAULT_RULE, "feeders", "own").summary, "fairness: unfair", "fallback: oscillates")
 
 
-@still_broken("a silent roof spills for a bus that the source holds high")
 def test_a_silent_roof_beside_the_source_spends_no_reserve():
     pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
     outcome = run_seed(490055, DEFAULT_RULE, "feeders", "member", wishes=Wishes(("silent-zone",), ("large-feeder",)))
-    assert_kept(outcome.summary, "voltage: reserve spent in vain")
+    assert_kept(outcome.summary)

@@ -5,6 +5,7 @@ It reads the scenario's tables and its opening state, never its weather or fault
 
 import numpy as np
 
+from fairvolt.commissioning.alone import held_alone
 from fairvolt.commissioning.districts import commission_districts
 from fairvolt.commissioning.holding import study_holding
 from fairvolt.commissioning.margins import commission_margins, commission_wards
@@ -12,6 +13,7 @@ from fairvolt.commissioning.mistakes import as_recorded, miscount_hops
 from fairvolt.commissioning.next_phase import commission_next_phases
 from fairvolt.commissioning.radio import survey_radio
 from fairvolt.commissioning.sections import commission_sections
+from fairvolt.control.reading import HIGH
 from fairvolt.control.settings import NOBODY, Fleet, blank_settings
 from fairvolt.grid import hardware
 from fairvolt.grid.distance import allowance_pu
@@ -103,6 +105,7 @@ def _study_wires(scenario: Scenario, network: Network, settings: Array) -> None:
     worst_bus = commission_margins(scenario, settings, by_bus, own)
     commission_wards(scenario, settings, links, own, kw, kvar, by_bus, worst_bus)
     commission_districts(scenario, settings, worst_bus)
+    settings["held_alone"] = held_alone(scenario, network, settings["behind_regulator"], worst_bus[:, HIGH])
 
 
 def _leads(links: Array, own: Array) -> Array:

@@ -42,6 +42,7 @@ SETTINGS = np.dtype(
         ("held_strain_pu", "<f4", (2, 2)),  # the least strain that the taps leave it, and what full sun adds
         ("most_absorbed", "<f4"),  # the ratio worth spending on its high voltage: 1 if the taps hold it, 0 if a source
         ("vars_backfire", "?"),  # its fleet's absorption would close capacitors and wind up taps, and not hold the band
+        ("held_alone", "?"),  # the source holds its high voltage against all that it can do without its zone
         # How far the unmetered buses near it lie below [0] and above [1] it: a constant, and a term for each of its own
         # distance from 1.0 pu that way, the sun, and the headroom and the reserve used against it.
         ("margin_pu", "<f4", (2, 5)),
