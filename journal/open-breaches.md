@@ -30,7 +30,7 @@ Each was run again on 69015c7 and on 73b29c0, under that commit's own audit. The
 
 The runs were chosen because they fail, so the table says nothing of how often the rule does, nor of the runs that the same fixes mended.
 
-**Causes.** Mostly not traced, and no fix was tried. The runs on ckt7 were [the pull on another phase](harm-at-the-limit.md).
+**Causes.** Mostly not traced, and no fix was tried. 494030 and 495043 are [traced, and spill no more](spills-beside-own-taps.md). The runs on ckt7 were [the pull on another phase](harm-at-the-limit.md).
 
 **Mended since.** In 491038 a restarted lane took the first plan that it heard for a change that had yet to arrive. For seconds it underrated the zone's push, claimed too little, and the spill dipped.
 It now goes by its own output for as long as it holds that. The gains had no part in it. 497100 holds since the changes for [wide zones](wide-zones.md), and so does the drill's draw 201; neither was traced.

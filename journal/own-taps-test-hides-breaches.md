@@ -14,4 +14,5 @@
 | Steps of 0.005 or 0.015 pu; asking after 1 s | No sooner. After a step the common ratio needs 5 s to climb to where the curves already are. |
 
 **Still open.** 405013 is late by 0.3 s. Both are unfair, so the case is not mended. Never giving up is unfair there too, since each train of taps forces a claim on the present, and on other strong feeders it doubled the peak of a crash.
+[A move at an agreed instant](appointments.md) did not mend it either.
 `test_a_strong_zone_drags_no_bus_out_by_spilling_against_a_high_set_point` is the expected failure.

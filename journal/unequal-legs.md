@@ -16,3 +16,7 @@ In the same place, a device that was not enrolled at commissioning had no buses 
 None of the four does harm now.
 
 **Still open.** Three of them break fairness, since the legs leave so little room that buses claim the present, and one still breaks voltage. A margin infers the load from the device's own voltage, which taps and another branch's sun also move; that is the likely cause. A retired device's buses still go unseen unless it is somebody's ward.
+
+**Tried since.** With seed 8, the high bus's guard drags a low bus out while that counts on its taps, and the zone splits.
+Letting each side aim for no more than half of its section's room kept every promise at both noons. But both clouds stayed unfair, and seed 7's spell grew to 15 s, so it was not taken.
+These zones take 9 s to cross, too long for an [appointment](appointments.md).

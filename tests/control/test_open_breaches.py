@@ -57,12 +57,12 @@ def test_help_for_a_silent_far_end_pushes_nobody_out():
     assert_kept(audited(world, 70, silence, drift), PUSHED, LATE, CONFLICT, UNFAIR)
 
 
-@still_broken("with an underrated swing, a zone beside own taps spills in steady weather for nobody")
+@still_broken("no device sees the customers of another phase beside the source")
 def test_the_ieee_34_spills_nothing_needlessly_with_a_wrong_swing(shared):
     world = imported(
         shared / IEEE_34, FleetOrder(solar=80, batteries=20, seed=494030), solar=1.0, load=0.45, swing_error=0.5
     )
-    assert_kept(audited(world, 40), SPILLED)
+    assert_kept(audited(world, 40), LATE)
 
 
 @still_broken("with an overrated swing, a spill outlasts its need under a cut")
@@ -82,10 +82,10 @@ def test_a_silent_zone_of_slow_inverters_ends_its_spill():
     assert_kept(audited(world, 75, {"at_s": 0, "kind": "silence"}, fall), SPILLED, TOO_OFTEN, SWINGS)
 
 
-@still_broken("a biased sensor and a one-way cut keep a spill going beside own taps")
+@still_broken("a strong zone gives up its common ratio")
 def test_a_biased_sensor_beside_own_taps_spills_nothing_needlessly():
     pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
-    assert_kept(run_seed(495043, DEFAULT_RULE, "feeders", "own").summary, SPILLED, UNFAIR)
+    assert_kept(run_seed(495043, DEFAULT_RULE, "feeders", "own").summary, UNFAIR)
 
 
 @still_broken("a slow inverter is a little short of its limit after its controller restarts")

@@ -32,12 +32,12 @@ def test_the_ieee_34_holds_the_band_as_the_sun_rises(shared):
     assert_kept(run.summary, "voltage: out too often", "fairness: unfair")
 
 
-@still_broken("beside own taps, a guardian spills for a ward that is only cut off")
+@still_broken("a wide zone gives up its common ratio, and a silent device moves with its neighbors")
 def test_an_island_of_epri_j1_spills_nothing_needlessly(shared):
     world = replace(public_feeder(shared, "epri-j1/Master_noPV.dss", 620, 155, 494072), solar=1.0, load=0.21)
     far = world.devices.name[world.devices.bus > np.median(world.devices.bus)].tolist()
     run = play(world, 138, [{"at_s": 25, "kind": "partition", "devices": far}], every_ticks=10)
-    assert_kept(run.summary, "harm: needless curtailment", "fairness: unfair", "fallback: oscillates")
+    assert_kept(run.summary, "fairness: unfair", "fallback: oscillates")
 
 
 def test_a_spill_for_a_bus_above_the_ieee_34s_regulators_drags_nobody_out(shared):
@@ -49,3 +49,9 @@ def test_a_spill_for_a_bus_above_the_ieee_34s_regulators_drags_nobody_out(shared
 def test_customers_beside_the_ieee_34s_source_come_back(shared):
     world = replace(public_feeder(shared, IEEE_34, 200, 50, 494089), solar=0.4, load=0.45)
     assert_kept(play(world, 15, [], every_ticks=10).summary, "voltage: late")
+
+
+def test_a_zone_that_is_short_of_capacity_stays_at_its_limit(shared):
+    world = public_feeder(shared, "epri-ckt7/Master_ckt7.dss", 350, 120, 1)
+    world = replace(world, solar=1.0, load=0.2, source_pu=world.source_pu + 0.03)
+    assert_kept(play(world, 15, [], every_ticks=10).summary)
