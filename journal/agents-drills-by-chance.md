@@ -21,3 +21,7 @@ and beside four drills. With over 50 agents there, a write took over 1 s, and th
 
 ## A bound that the ramp had not reached
 Two tests of `tests/agent/test_odd_settings.py` expected the second write to be at a nameplate's limit. After a late first write the ramp rightly allows less: 1,333 W for 1,500. They now have no ramp, so only that limit can hold the command.
+
+## One port for two listeners
+The original case `retire_during_probe` once did not start, and left no log. Its rig draws each port at random from 10,000 and holds none, so it can draw one twice.
+That was seen later in the same rig: an agent and an inverter both got 20191, and the agent rightly refused to start. The rig is not part of this repository.
