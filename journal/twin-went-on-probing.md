@@ -1,7 +1,7 @@
 # A replaced box went on probing
 
 **How it showed.** Under random faults with real processes, a box froze for 1.6 s and was replaced. Eight seconds later, two power limits of 0.92 of the rating landed behind an acknowledged cut to 0.83.
-That run kept no logs. The cause below fits its timing and its refused `engage`, and a test shows it, but it is not proven to be that run's.
+That run kept no logs. With the fix, the same seed logged a probe that the new check stopped, and had no breach.
 
 **Cause.** A box that drives stops when its timers change, and asks its witnesses before each new lease. The probe did neither. A replacement finds the probe cut short, hands the inverter back, and
 then acknowledges cuts at once. The earlier box, which nobody hears any more, probed on: past those cuts, and on a timer of 0, so that its last command might never end.
