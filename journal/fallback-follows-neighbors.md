@@ -4,11 +4,11 @@
 
 **Cause.** It cannot tell that from a drift of the weather. Any curve follows, and play only delays it.
 
-**Fix.** After 18 s it holds still. The curve acts again for 14 s after a jump or a change of its sun, and while a bus in its care is within 0.002 pu of a limit. Starting only at the limit itself would let a drift put the bus out again and again.
+**Fix.** After 18 s it holds still. The curve acts again for 14 s after a jump or a change of its sun, and while a bus in its care is at a limit, until it is 0.005 pu inside.
 `tests/control/test_silence.py` shows it. On 200 scenarios with a silent zone no promise fared worse, and kvarh rose by 1%.
 
 **Its own push** still eased when taps or neighbors relieved its bus (seed 405002, the silent IEEE 8500). Now a settled device lets go of nothing but a spill, so a battery can spend its reserve for nobody until the weather jumps or its voltage passes 1.0 pu.
-There it falls only until the voltage is back. A spill is held over more slack only where many spill together: in a zone that spills first, or if the voltage rose as it let go. To hold every spill so would be harm for a device that is silent alone.
+There it falls only until the voltage is back. [Silent spills](silent-spills.md) has the slack that a spill keeps.
 `test_corridor_droop.py` and `test_side_effects_of_spills.py` show it.
 
 **A capacitor taken for weather.** In seed 490055 a capacitor closed and raised silent roofs by 0.011 pu. That counted as a jump, so they followed their curves again, and let go of 0.056 as the taps answered.

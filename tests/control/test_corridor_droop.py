@@ -111,8 +111,8 @@ def test_on_the_curve_a_push_does_not_quicken_while_the_voltage_follows():
 def test_once_settled_the_fallback_follows_no_drift_until_its_bus_is_at_the_limit():
     bench = Bench()
     settled = bench.hold(0.985, 20, hearing=False)[0]
-    drifted = [bench.hold(v_pu, 1, hearing=False)[0] for v_pu in np.arange(0.985, 0.9505, -0.001)]
-    assert drifted[30] == settled and drifted[-1] > 0.5
+    drifted = [bench.hold(v_pu, 1, hearing=False)[0] for v_pu in np.arange(0.985, 0.9485, -0.001)]
+    assert drifted[34] == settled and drifted[-1] > 0.5
 
 
 def test_a_settled_silent_controller_holds_its_reserve_when_taps_relieve_its_bus():

@@ -75,11 +75,10 @@ def test_an_island_of_the_ieee_34_spills_nothing_needlessly_with_a_wrong_swing(s
     assert_kept(audited(world, 45, {"at_s": 25, "kind": "partition", "devices": far}, cloud), SPILLED)
 
 
-@still_broken("silent slow inverters hover at the edge of the band, and keep their spill when the source falls")
 def test_a_silent_zone_of_slow_inverters_ends_its_spill():
     world = needing(-1.05, zone(20, 493041, **SLOW))
     fall = {"at_s": 40, "kind": "source", "to": world.source_pu - 0.025}
-    assert_kept(audited(world, 75, {"at_s": 0, "kind": "silence"}, fall), SPILLED, TOO_OFTEN, SWINGS)
+    assert_kept(audited(world, 75, {"at_s": 0, "kind": "silence"}, fall))
 
 
 @still_broken("a strong zone gives up its common ratio")
@@ -119,16 +118,14 @@ def test_a_conflict_whose_load_goes_on_growing_ends_in_band():
     assert_kept(audited(world, 176.6, *events), CONFLICT, most=1)
 
 
-@still_broken("with an overrated swing, a silent zone is still creeping into its spill after 20 s")
 def test_a_silent_zone_with_a_wrong_swing_settles_in_band():
     world = needing(-1.39, zone(20, 493093, swing_error=2))
-    assert_kept(audited(world, 45, {"at_s": 15, "kind": "silence"}), TOO_OFTEN, SWINGS)
+    assert_kept(audited(world, 45, {"at_s": 15, "kind": "silence"}))
 
 
-@still_broken("a silent device still moves after 20 s, where one inverter gives far fewer vars than it is asked for")
 def test_a_silent_zone_with_a_weak_inverter_settles():
     world = with_gain(needing(0.86, zone(20, 491021, **SLOW)), 0.3, [4])
-    assert_kept(audited(world, 70, {"at_s": 35, "kind": "silence"}), SWINGS)
+    assert_kept(audited(world, 70, {"at_s": 35, "kind": "silence"}))
 
 
 @still_broken("under a one-way cut, some devices spill all their sun and others do not follow")

@@ -2,6 +2,7 @@
 
 import pytest
 from known_faults import assert_kept, still_broken
+from member_feeders import SLOW
 from zone_runs import device_at, needing, play, turning_mild, zone
 
 
@@ -48,7 +49,23 @@ def test_a_silent_roof_spills_nothing_for_a_bus_that_is_just_in_band():
     assert_kept(run.summary)
 
 
-@still_broken("slow inverters are still trading a deep spill among themselves after 20 s")
 def test_a_deep_spill_of_slow_inverters_has_settled_in_time():
     run = play(needing(-1.6, zone(15, seed=470047, lag_s=2.0)), 55, [{"at_s": 0, "kind": "silence"}])
-    assert_kept(run.summary, "fallback: oscillates")
+    assert_kept(run.summary)
+
+
+@still_broken("with real meters and a wrong swing, a silent zone rings once more before it holds its spill")
+@pytest.mark.parametrize(
+    ("need", "devices", "seed", "swing_error", "known"),
+    [(-1.3, 30, 667022, 2.0, "voltage: out too often"), (-1.1, 10, 667038, 0.5, "fallback: oscillates")],
+)
+def test_a_silent_zone_with_real_meters_finds_its_spill_at_once(need, devices, seed, swing_error, known):
+    world = needing(need, zone(devices, seed, swing_error=swing_error, **SLOW))
+    assert_kept(play(world, 40, [{"at_s": 0, "kind": "silence"}]).summary, known)
+
+
+@still_broken("a silent roof cannot tell a small, slow relief from an overshoot")
+def test_a_silent_zone_with_real_meters_ends_a_spill_after_a_small_drift():
+    world = needing(-1.13, zone(20, 666007, **SLOW))
+    relief = {"at_s": 22, "kind": "source", "to": world.source_pu - 0.015, "over_s": 15}
+    assert_kept(play(world, 75, [{"at_s": 0, "kind": "silence"}, relief]).summary, "harm: needless curtailment", most=1)

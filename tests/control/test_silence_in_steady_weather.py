@@ -1,4 +1,4 @@
-"""Silent zones that still move or spill too much in steady weather."""
+"""Silent zones must not move or spill too much in steady weather."""
 
 import pytest
 from known_faults import assert_kept, still_broken
@@ -9,12 +9,11 @@ from fairvolt.launch.campaign.run import run_seed
 from fairvolt.launch.campaign.traits import Wishes
 
 
-@still_broken("a device steps as a slow drift nears the edge, before its bus is out")
 def test_a_drift_that_counts_as_steady_makes_no_swing():
     world = needing(0.5, zone(12))
     drift = {"at_s": 10, "kind": "source", "to": world.source_pu - 0.0045, "over_s": 300}
     run = play(world, 250, [{"at_s": 5, "kind": "silence"}, drift], every_ticks=10, hosts=1)
-    assert_kept(run.summary, "fallback: oscillates", most=2)
+    assert_kept(run.summary)
 
 
 @still_broken("behind a high set-point the zones are unfair, and once silent a few roofs swing")

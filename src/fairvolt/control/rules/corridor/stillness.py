@@ -5,6 +5,7 @@ So it follows its curve only after what is surely weather, and while a bus in it
 
 import numpy as np
 
+from fairvolt.control.droop import PRESSED_PU
 from fairvolt.control.reading import Reading
 from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes, View
@@ -14,7 +15,7 @@ _FOLLOWS_S = 14.0  # the promise allows 20 s to settle
 _JUMP_PU = 0.0105  # in one reading
 SWITCHES_JUMP_PU = 0.026  # a capacitor, or regulators in series that step at once, make less of a jump
 _SUN_CHANGE = 0.02
-_NEEDY_PU, _RELIEVED_PU = 0.048, 0.045
+_RELIEVED_PU = 0.045
 
 
 class Stillness(RowState):
@@ -22,6 +23,7 @@ class Stillness(RowState):
         count = len(lanes.settings)
         self._jump_pu = np.where(lanes.settings["regulated"], SWITCHES_JUMP_PU, _JUMP_PU).astype(np.float32)
         self._stirred_s, self._sun = np.zeros((2, count), np.float32)  # how long it had been silent then, and its sun
+        self.calm_s = np.zeros(count, np.float32)  # since then
         self._needy, self.settled = np.zeros((2, count), bool)  # the latter: it has had its time to follow
 
     def step(self, reading: Reading, view: View, at: Array, new: Array) -> Array:
@@ -30,6 +32,7 @@ class Stillness(RowState):
         stirred |= abs(reading.step_pu[at]) > self._jump_pu[at] + reading.meter.step_pu[at]
         lanes = at[stirred]
         self._stirred_s[lanes], self._sun[lanes] = view.silent_s[lanes], np.nan_to_num(view.sun[lanes])
-        self._needy[at] = reading.strain_pu[at].max(axis=1) > np.where(self._needy[at], _RELIEVED_PU, _NEEDY_PU)
-        self.settled[at] = view.silent_s[at] - self._stirred_s[at] > _FOLLOWS_S
+        self._needy[at] = reading.strain_pu[at].max(axis=1) > np.where(self._needy[at], _RELIEVED_PU, PRESSED_PU)
+        self.calm_s[at] = view.silent_s[at] - self._stirred_s[at]
+        self.settled[at] = self.calm_s[at] > _FOLLOWS_S
         return self.settled[at] & ~self._needy[at]
