@@ -27,13 +27,14 @@ class Start:
     disk: str
     data: Path
     process: subprocess.Popen
+    is_todays: bool
     started_s: float = field(default_factory=time.monotonic)
     killed: bool = False
     frozen: list = field(default_factory=list)  # [from_s, until_s]
     thawed: threading.Event = field(default_factory=threading.Event)
 
     def facts(self):
-        names = ("number", "row", "port", "disk", "started_s", "killed", "frozen")
+        names = ("number", "row", "port", "disk", "is_todays", "started_s", "killed", "frozen")
         return {name: getattr(self, name) for name in names} | {"exit": self.process.poll()}
 
 
@@ -65,7 +66,7 @@ class Boxes:
             process = subprocess.Popen(
                 [FAIRVOLT, "agent", settings, "--data", data], stdout=log, stderr=log, env=self.environment
             )
-        self.starts.append(Start(number, row, port, disk, data, process))
+        self.starts.append(Start(number, row, port, disk, data, process, self.environment is None))
         self.newest[row] = self.starts[-1]
 
     def running(self, row):

@@ -31,7 +31,7 @@ class Drill(NamedTuple):
     released: tuple = ()  # these rows are released and engaged again at random
     clients: int = 2  # for each box
     release: str | None = None  # the commit that it begins on
-    not_asked: tuple = ()  # rules that this commit breaks by itself
+    not_asked: tuple = ()  # of this commit's starts, which break these rules by themselves
 
 
 def in_turn(timetable):
@@ -339,9 +339,8 @@ def perform_on_agents(drill, work, seed, options=()):
         starts = [start.facts() for start in boxes.starts]
     seen = {"homes": drill.homes, "pace": drill.pace, "revert_s": boxes.revert_s, "calm_s": calm_s, "starts": starts}
     seen |= {name: getattr(plant, name) for name in ("as_found", "worst_lag_s", "writes", "samples")}
+    seen["not_asked"] = drill.not_asked
     (work / "street.json").write_text(
         json.dumps(seen | {"calls": clients.calls, "not_caught_up": street.not_caught_up})
     )
-    verdicts = judge_street(json.loads((work / "street.json").read_text()))
-    verdicts.breaches = {key: found for key, found in verdicts.breaches.items() if key[1] not in drill.not_asked}
-    return verdicts
+    return judge_street(json.loads((work / "street.json").read_text()))

@@ -90,6 +90,9 @@ class Box:
             from_s < last[0]["t_s"] and write["t_s"] < to_s for from_s, to_s in self._spans("release")
         )
 
+    def _asks(self, rule, start):
+        return rule not in self.seen["not_asked"] or start["is_todays"]
+
     def at(self, t_s):
         return f"{self.home.name} at {t_s - self.seen['starts'][0]['started_s']:.2f} s"
 
@@ -149,7 +152,7 @@ class Box:
                 needs.append(Needs(write["t_s"], write["t_s"], share, True, self.describe(write)))
         self._fits_some_order("no write passes an acknowledged cut or retirement", needs)
 
-        for call in self.acknowledgments:
+        for call in (call for call in self.acknowledgments if self._asks(INSIDE_NEW_RATING, self.start_of(call))):
             in_force = call["answer"].get("in_force", True)  # b27fd7b did not say
             if in_force and call["answer"]["enrolled"] and call["answer"]["new_scale"] < 1:
                 lately = self.outputs(call["sent_s"] - self.pace.poll_s, call["answered_s"])
@@ -200,7 +203,8 @@ class Box:
             expect("durability", "nothing is written after a release", not late, late and self.describe(late[0]))
             if last := [write for write in self.writes if write["t_s"] < from_s and write not in self.in_flight]:
                 left = {k: v for k, v in last[-1]["after"].items() if v != self.seen["as_found"][self.row][k]}
-                expect("durability", AS_FOUND, not left, f"{self.at(from_s)}: {left}")
+                if self._asks(AS_FOUND, self.starts[0]):  # the one that probed
+                    expect("durability", AS_FOUND, not left, f"{self.at(from_s)}: {left}")
 
     def twins(self):
         for write in filter(self._takes_back, self.writes if self.in_flight else []):
@@ -260,7 +264,8 @@ class Box:
                     for origins, took_s in ways
                 )
                 words = f"{self.describe(write)}: {amount:.3f} {unit}, which is {beyond:.3f} too far"
-                self.verdicts.expect("timing", RAMP if was_on else FIRST_RAMP, beyond <= ROUNDING, words)
+                if self._asks(rule := RAMP if was_on else FIRST_RAMP, self.seen["starts"][write["start"]]):
+                    self.verdicts.expect("timing", rule, beyond <= ROUNDING, words)
 
     def _fills_too_fast(self, t_s):
         """A quick inverter also charges more quickly than its agent can know, and is then stopped short."""
