@@ -23,6 +23,7 @@ from fairvolt.commissioning.commission import commission
 from fairvolt.commissioning.placement import place
 from fairvolt.control.registry.placement import Placement, backup_holder
 from fairvolt.control.registry.records import Request
+from fairvolt.grid import nameplates
 from fairvolt.grid.simulator import Grid
 from fairvolt.host import grid_copy, shown, tallies
 from fairvolt.host.api_messages import INSTALL_PATH
@@ -124,7 +125,8 @@ class HostMachine(Machine):
         rows = np.flatnonzero(region.placed == number)
         share, nonce = (region.fleet.take(rows), region.placement.take(rows)), world.random.getrandbits(32)
         self.node = ScriptedNode(*share, Slam, scenario.radio, [], [], scenario.seed, world.disks[number], nonce)
-        self.copy = GridCopy(self.data, [0], self.node.records, self.send, None)
+        self.copy = GridCopy(self.data, [0], self.node.records, self.send, None, world.disks[number] in world.used)
+        world.used.append(world.disks[number])
         self.node.is_noted, self.tick = self.copy.is_noted, -1
 
     def step(self, arrived, measured):
@@ -185,6 +187,7 @@ class Schedule:
         self.placed, self.fleet = place(self.scenario, len(self.hosts)), commission(self.scenario)
         self.placement = Placement.of(self.fleet, self.placed, count)
         self.disks = {host: VirtualDisk() for host in range(count)}
+        self.used = []  # the stores on which a host has started
         self.machines, self.back_at, self.wire, self.tick = {}, dict.fromkeys([GRID, *self.disks], 0), [], 0
         devices = self.scenario.devices
         # What was acknowledged, by name.
@@ -556,12 +559,12 @@ class Schedule:
             self.change_in_an_island(dead)
             return not self.asking
 
-    def lose_an_islands_holders(self, restored, dead=()):
+    def lose_an_islands_holders(self, restored, dead=(), shared=True):
         """In a power cut. Returns the hosts that wait for them, counted from the changed device's."""
         with self._started():
             host, *holders = self.change_in_an_island(dead)
             assert dead or not self.asking
-            self._cut_power(restored=(GRID, host) * restored, old_records=self.old_records)
+            self._cut_power(restored=(GRID, host)[: 1 + shared] * restored, old_records=self.old_records)
             self.island = ()
             for holder in holders:
                 self._crash(holder, 4 * WAIT_TICKS)
@@ -570,7 +573,80 @@ class Schedule:
             self._settle()
             return [(other - host) % len(self.hosts) for other in waiting]
 
-    def change_a_device_while_another_waits(self):
+    def upgrade_on_a_bad_disk(self, fault):
+        """A release without witnesses acknowledged a change. Its two holders are the last to return."""
+        with self._started():
+            host, *holders = self.change_in_an_island()
+            assert not self.asking
+            for number in (GRID, *self.disks):
+                self._crash(number, 4 * WAIT_TICKS if number in holders else 1)
+            for number in (GRID, host):
+                self._spoil(number, fault, self.old_records)
+            for number in self.disks:
+                shutil.rmtree(self.folder / str(number), ignore_errors=True)  # such a host had only its store
+            if found := nameplates.recover(path := self.folder / str(GRID) / "inverters.npz"):
+                del found.memory["doubted"]
+                nameplates.save(path, found)
+            self.island = ()
+            self._forget_epochs()
+            self._settle()
+
+    def acknowledges_once_one_is_replaced(self, dead):
+        """By a host on empty data."""
+        with self._started():
+            host = (self.change_in_an_island(dead)[0] + dead[0]) % len(self.hosts)
+            assert self.asking
+            self._back_up(host)
+            self._spoil(host, "lost", [])
+            self.back_at[host] = self.tick
+            self._wait(2 * WAIT_TICKS)
+            return not self.asking
+
+    def restore_after_giving_up(self, given_up, absent, then_absent):
+        """A shared disk is backed up, and a run without some hosts takes a change. The backup meets those again."""
+        with self._started():
+            name, device = next(iter(self.devices.items()))
+            host = device["host"]
+            given_up, absent, then_absent = (
+                [(host + step) % len(self.hosts) for step in steps] for steps in (given_up, absent, then_absent)
+            )
+            for number in (GRID, host):
+                self._back_up(number)
+            self.given_up = given_up
+            self._cut_power(away=given_up + absent)
+            self.asking[name] = Request("only", device["id"], "capacity", 1.5)
+            self._wait(3 * WAIT_TICKS)
+            self.given_up = ()
+            self._cut_power(then_absent, restored=(GRID, host))
+            for each in self.devices.values() if len(self.hosts) == 3 else ():
+                each["start"] = 0, 0  # another pair's epochs may be lower, which another test shows
+            for _ in range(3):  # it takes up one block of epochs after the other
+                self._wait(2 * WAIT_TICKS)
+                self._cut_power(then_absent)
+            self._settle()
+
+    def meet_the_holders_of_a_forgotten_run(self, committed):
+        """Half of six hosts ran alone, and lost a shared disk. The others took a change; all return in a power cut."""
+        with self._started():
+            name, device = next(iter(self.devices.items()))
+            host, *holders = half = [(device["host"] + step) % 6 for step in range(3)]
+            for number in (GRID, host):
+                self._back_up(number)
+            self.given_up = [other for other in self.hosts if other not in half]
+            self._cut_power(away=self.given_up)
+            self._wait(2 * WAIT_TICKS)
+            self._crash(host, 1)
+            self._wait(10)
+            self._propose(name, holders[0])
+            self._wait(WAIT_TICKS * committed)
+            self.given_up = ()
+            self._cut_power(restored=(GRID, host))
+            for holder in holders:
+                self._crash(holder, 10**6)
+            self._forget_epochs()
+            self._change_and_cut_power(name)
+
+    def change_a_device_while_another_waits(self, losing_data=False):
         """For one of its holders, since a shared disk shows its change as a proposal. Then both are silent."""
         with self._started():
             (name, device), *rest = self.devices.items()
@@ -590,6 +666,10 @@ class Schedule:
             self._wait(4 * WAIT_TICKS)
             assert not self.asking
             self._cut_power(away=holders)
+            if losing_data:
+                self._back_up(GRID)
+                self._crash(GRID, 1)
+                self._spoil(GRID, "lost", [])
             self._settle()
 
     def restart_a_host_without(self, dead, times):
@@ -697,6 +777,7 @@ class Schedule:
                 self.disks[number] = VirtualDisk()
                 self.disks[number].write(-1, old_records if "old" in fault else [])
                 self.disks[number].poll(0)
+                self.used += [self.disks[number]] * ("old" in fault)
         shutil.rmtree(self.folder / f"old-{number}")
 
     def _crash(self, number, down_ticks):

@@ -130,7 +130,7 @@ def test_controllers_start_while_every_hosts_disk_is_full(tmp_path):
         (4, {2, 3}, (), [None, None]),
         (4, {2, 3}, {2, 3}, [1, 101]),
         (3, {2}, (), [201, 501]),
-        (3, {2}, {2}, [1, 101]),
+        (3, {2}, {2}, [201, 501]),
     ],
 )
 def test_a_cluster_waits_for_hosts_that_may_hide_something_unless_they_are_given_up(

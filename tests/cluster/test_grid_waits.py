@@ -1,7 +1,7 @@
 """What a grid process that has started waits for, and what it must not take from a run that it has forgotten."""
 
 import pytest
-from grid_schedules import ChangeLost, Schedule
+from grid_schedules import ChangeLost, EpochReused, Schedule
 
 
 class StillWaiting(AssertionError):
@@ -50,6 +50,42 @@ def test_three_hosts_that_were_left_alone_lose_no_change_that_the_others_know_no
 
 def test_a_later_change_of_another_device_does_not_hide_a_lost_one(tmp_path):
     Schedule(0, tmp_path, hosts=6).change_a_device_while_another_waits()
+
+
+def test_nor_does_it_if_the_grid_process_then_loses_its_data(tmp_path):
+    Schedule(0, tmp_path, hosts=6).change_a_device_while_another_waits(losing_data=True)
+
+
+def test_a_host_that_gives_a_change_back_to_the_grid_process_needs_no_holders(tmp_path):
+    assert Schedule(0, tmp_path, hosts=6).lose_an_islands_holders(restored=True, shared=False) == []
+
+
+@pytest.mark.parametrize("fault", ["old", "lost"])
+def test_a_change_from_before_there_were_witnesses_outlasts_a_shared_disk(fault, tmp_path):
+    Schedule(0, tmp_path, hosts=6).upgrade_on_a_bad_disk(fault)
+
+
+@pytest.mark.parametrize(
+    ("hosts", "given_up", "absent", "then_absent"), [(3, [2], [], [1]), (3, [1], [], [2]), (4, [3], [2], [1])]
+)
+def test_no_epoch_is_granted_again_when_a_host_that_was_given_up_returns(
+    hosts, given_up, absent, then_absent, tmp_path
+):
+    Schedule(0, tmp_path, hosts=hosts).restore_after_giving_up(given_up, absent, then_absent)
+
+
+@pytest.mark.xfail(strict=True, raises=EpochReused, reason="no disk that answers knows that they were given up")
+def test_nor_when_half_of_them_return_and_the_others_are_silent(tmp_path):
+    Schedule(0, tmp_path, hosts=6).restore_after_giving_up([3, 4, 5], [], [1, 2])
+
+
+@pytest.mark.parametrize("committed", [False, True])
+def test_a_change_of_the_run_without_that_half_undoes_no_later_one(committed, tmp_path):
+    Schedule(0, tmp_path, hosts=6).meet_the_holders_of_a_forgotten_run(committed)
+
+
+def test_one_host_on_empty_data_lets_the_remaining_half_acknowledge_again(tmp_path):
+    assert Schedule(0, tmp_path, hosts=6).acknowledges_once_one_is_replaced([3, 4, 5])
 
 
 @pytest.mark.parametrize(("hosts", "dead"), [(5, [3, 4]), (6, [3, 4])])

@@ -59,10 +59,12 @@ class GridCopy:
         records: Callable[[], list[Entry]],
         send: Callable[[int, Kind, int, Array], None],
         saved: Callable[[], None],
+        had_store: bool = False,
     ) -> None:
         """`records` gives all that the host holds. `saved` is called, on another thread, after each sync."""
         self.shown = Shown(data / "inverters.npz", saved)
         self._data, self._records, self._send, self._saved = data, records, send, saved
+        self._had_store = had_store
         self._sites: dict[int, _Site] = {}
         self._advice, self._advised_s = "", -math.inf
         self._awake_s = math.inf
@@ -116,6 +118,8 @@ class GridCopy:
             site.reminded_s, site.reminders, site.told = now_s, site.reminders + 1, b""
             rows = np.concatenate([self.shown.recalled(), _newest(self._records()), np.zeros(1, RECALLED)])
             rows["device"][-1] = NOBODY
+            if self._had_store and not len(self.shown.rows):
+                rows["source"][-1] = Source.UPGRADED
             # A full socket drops the end, so that must be another each time.
             self._send(grid, Kind.RECALLED, 0, np.roll(rows, round(site.reminders * _TURN * len(rows))))
 

@@ -20,6 +20,7 @@ class Source(IntEnum):
     STORED = 2  # in an earlier one, by the host's disk
     COPY = 3  # the newest record that the host holds of any device. It may have been only proposed
     RECOVERING = 4  # as SEEN, but the measurement named a later version, whose record the host has yet to find
+    UPGRADED = 5  # as NOTHING, from a host that had a store but no measurement: it may have run without witnesses
 
 
 def advice(awaited: Sequence[int]) -> str:

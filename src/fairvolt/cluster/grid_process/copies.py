@@ -20,6 +20,12 @@ def later_copies(copies: dict[int, Array], nameplates: Array) -> dict[int, Array
     return later
 
 
+def only_of(copies: dict[int, Array], host: int) -> dict[int, Array]:
+    """Those that this host has too. Any other may be from a forgotten run, and would undo what was changed since."""
+    own = copies.get(host, np.zeros(0, RECALLED))
+    return {holder: rows[np.isin(_keys(rows), _keys(own))] for holder, rows in copies.items()}
+
+
 def choose(own: Array, others: list[Array], needed: int, silent: int) -> tuple[Array, Array]:
     """The later copies to commit, and the devices that must wait for a `silent` holder.
 
@@ -44,3 +50,7 @@ def _after(copies: Array, others: Array) -> Array:
     """Those that are newer than their device's among the others."""
     _, ours, theirs = np.intersect1d(copies["device"], others["device"], return_indices=True)
     return np.delete(copies, ours[copies["version"][ours] <= others["version"][theirs]])
+
+
+def _keys(copies: Array) -> Array:
+    return copies["device"].astype(np.uint64) << np.uint64(32) | copies["version"]

@@ -45,7 +45,7 @@ class InverterState:
         own = OwnData(0, sys.maxsize, recorded_ticks)
         if found := self.found:
             part.restore(found)
-            doubted = frozenset(map(int, found.memory.get(_DOUBTED, ())))
+            doubted = frozenset(map(int, found.memory.get(_DOUBTED, holders)))  # all, if it predates the witnesses
             own = OwnData(found.tick, int(found.memory.get(_CAUGHT_UP_TICK, 0)), recorded_ticks, doubted)
         part.wait_for_disk()
         self._skip_to(whole_second_from(recorded_ticks))

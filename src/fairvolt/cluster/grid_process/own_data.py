@@ -12,7 +12,11 @@ class OwnData:
     tick: int
     caught_up_tick: int  # what it holds up to here, it may only have been told by hosts
     recorded_ticks: int
-    doubted: frozenset[int] = frozenset()  # hosts whose tallies may have risen past a change that it lacks
+    doubted: frozenset[int] = frozenset()  # hosts of which it may lack a change that no tally shows
+
+    @property
+    def is_empty(self) -> bool:
+        return not self.tick
 
     def is_confirmed_by(self, seen_tick: int, reached_tick: int) -> bool:
         """By a host that ran on, and whose last measurement was that. Some host has seen `reached_tick`."""

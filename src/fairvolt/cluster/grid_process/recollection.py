@@ -11,7 +11,7 @@ from collections.abc import Collection, Mapping
 import numpy as np
 
 from fairvolt.cluster.grid_process.backing import Backing, Send
-from fairvolt.cluster.grid_process.copies import choose, later_copies
+from fairvolt.cluster.grid_process.copies import choose, later_copies, only_of
 from fairvolt.cluster.grid_process.holders import Holders, keepers_of
 from fairvolt.cluster.grid_process.own_data import OwnData
 from fairvolt.cluster.grid_process.part import Part
@@ -56,6 +56,7 @@ class Recollection:
         self._lacking = self._everyone.copy()  # have yet to tell all
         self.witnesses = Witnesses(part, self._everyone, send)
         self._vouched: set[int] = set()  # hosts of which no acknowledged change is missing
+        self._doubts = set(own.doubted)
         self._other_copies = min(OTHER_COPIES, len(self._lacking) - 1)
         self._rows: dict[int, Array] = {}  # by host: the latest for each device and source
         self._whole: set[int] = set()
@@ -81,12 +82,16 @@ class Recollection:
     def doubted(self) -> list[int]:
         """To be saved. While some devices of such a host wait, changes of the others may hide what those lack."""
         is_undecided = self._since_tick == _UNDECIDED
+        waiting = {
+            host: is_undecided[rows].all()
+            for host, rows in self._part.host_rows.items()
+            if host not in self._vouched and (is_undecided[rows].any() or not self._backing.settled)
+        }
+        risen = self.witnesses.risen(self._part.state(0).nameplates) if waiting else set()
         return [
             host
-            for host, rows in self._part.host_rows.items()
-            if host not in self._vouched
-            and (is_undecided[rows].any() or not self._backing.settled)
-            and (host in self._own.doubted or not is_undecided[rows].all())
+            for host, in_whole in waiting.items()
+            if host in self._doubts or not in_whole or (host in risen and not self._ran_in_whole(host))
         ]
 
     @property
@@ -116,7 +121,7 @@ class Recollection:
             self._send(host, Kind.RECALL, 0, np.zeros(1, RECALL))
         for host in self._reservation.behind:
             self._backing.tell(host)
-        self.witnesses.tell()
+        self.witnesses.tell(self._reservation.on_quorum)
         self._ticks += 1
         if self._ticks == _GRACE_TICKS:
             self._given_up = self._backing.given_up = self._to_give_up
@@ -134,6 +139,8 @@ class Recollection:
         keys = rows["device"].astype(np.int64) * 2 + (rows["source"] == Source.COPY)
         self._rows[host] = rows = rows[np.unique(keys, return_index=True)[1]]
         self._news.add(host)
+        if self._own.is_empty and (rows["source"] == Source.UPGRADED).any():
+            self._doubts, self._vouched = set(self._holders), set()
         if len(rows) >= datagram.total_rows:
             self._whole.add(host)
 
@@ -156,8 +163,8 @@ class Recollection:
             self._decide()
         if self._reservation.has_news or is_due:
             self._reservation.has_news = False
-            self._reservation.count_on(self._everyone)
-            self._reservation.count_on(self._everyone - self._given_up or self._everyone - self._lacking)
+            remaining = self._everyone - self._given_up or self._everyone - self._lacking
+            self._reservation.count_on(self._everyone, remaining)
         self._pair_ticks = (self._pair_ticks + 1) * self._reservation.is_made_by_a_pair
         if self._has_begun and self._pair_ticks > _GRACE_TICKS:
             rows = np.flatnonzero((self._since_tick != _UNDECIDED) & ~self._is_reserved)
@@ -197,6 +204,12 @@ class Recollection:
         self._ids, self._since_tick = self._part.ids, np.insert(self._since_tick, at, _UNDECIDED)
         self._epochs, self._seen_epochs = np.insert(self._epochs, at, 0), np.insert(self._seen_epochs, at, -1)
 
+    def _ran_in_whole(self, host: int) -> bool:
+        """By its own word, it last measured all its devices at once, and had their records. So none was waiting."""
+        rows, ids = self._rows.get(host, np.zeros(0, RECALLED)), self._part.ids[self._part.host_rows[host]]
+        rows = rows[np.isin(rows["source"], (Source.SEEN, Source.STORED)) & np.isin(rows["device"], ids)]
+        return len(rows) == len(ids) and bool(rows["epoch"].all()) and len(np.unique(rows["tick"])) == 1
+
     def _undecided(self, host: int) -> Array:
         rows = self._part.host_rows[host]
         return rows[self._since_tick[rows] == _UNDECIDED]
@@ -222,6 +235,8 @@ class Recollection:
             held = {holder: rows[np.isin(rows["device"], ids)] for holder, rows in later.items()}
             renewed.append(self._believe(host, np.concatenate([taken[0], *held.values()]), host in heard))
             if host in heard and len(rows := self._undecided(host)):
+                if host in self._vouched and host not in short:
+                    held = only_of(held, host)
                 taken.append(self._choose_copies(host, rows, held, min(silent[host], 1)))
                 renewed.append(rows[self._since_tick[rows] != _UNDECIDED])
         self._skip(np.concatenate(renewed), self._reservation.earlier)

@@ -31,6 +31,7 @@ class Reservation:
     def __init__(self) -> None:
         self.wanted = 0
         self.earlier = 0  # by earlier starts of this process
+        self.on_quorum = 0  # of all hosts, so that any later start hears of it, whoever was given up
         self.has_news = False
         self._synced: dict[int, int] = {}
         self._safe = np.zeros(_PAIRS, np.int64)  # in the blocks of each pair
@@ -57,11 +58,17 @@ class Reservation:
     def is_made_by_a_pair(self) -> bool:
         return not self.is_made and bool(self._safe.max() >= self.wanted)
 
-    def count_on(self, hosts: Collection[int]) -> None:
-        synced = [self._synced.get(host, 0) for host in sorted(hosts)]
-        self._safe = np.maximum(self._safe, min(heapq.nlargest(quorum(len(synced)), synced), default=0))
-        if len(synced) == _PAIRS:
+    def count_on(self, hosts: Collection[int], remaining: Collection[int]) -> None:
+        """A quorum of those `remaining` will do too, but a pair keeps to its blocks: the third may yet return."""
+        if len(hosts) == _PAIRS:
+            synced = [self._synced.get(host, 0) for host in sorted(hosts)]
             self._safe = np.maximum(self._safe, [min(np.delete(synced, lacking)) for lacking in range(_PAIRS)])
+            remaining = hosts if len(remaining) > 1 else remaining
+        self.on_quorum = max(self.on_quorum, self._on_quorum_of(hosts))
+        self._safe = np.maximum(self._safe, max(self.on_quorum, self._on_quorum_of(remaining)))
+
+    def _on_quorum_of(self, hosts: Collection[int]) -> int:
+        return min(heapq.nlargest(quorum(len(hosts)), (self._synced.get(host, 0) for host in hosts)), default=0)
 
     def covers(self, epochs: Array) -> Array:
         return epochs <= self._safe[_pair_of(epochs)]
@@ -74,4 +81,4 @@ class Reservation:
     @staticmethod
     def most_silent(hosts: int) -> int:
         """How many of them cannot hide a reservation of the epochs that the others would grant."""
-        return 1 if hosts == _PAIRS else max(quorum(hosts) - 2, 0)
+        return max(quorum(hosts) - 2, 0)

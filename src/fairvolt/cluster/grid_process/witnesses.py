@@ -4,6 +4,7 @@ They keep only a tally for each host, which rises with every change on it. If th
 the tally, they have lost nothing that was acknowledged, whoever holds the copies.
 """
 
+import math
 from collections.abc import Collection
 
 import numpy as np
@@ -13,7 +14,7 @@ from fairvolt.cluster.grid_process.part import Part
 from fairvolt.cluster.grid_process.reservation import EPOCHS_AT_ONCE, quorum
 from fairvolt.control.registry.records import VERSIONS_PER_EPOCH
 from fairvolt.units import TICKS_PER_S, Array
-from fairvolt.wire.datagram import Datagram, Kind
+from fairvolt.wire.datagram import ROOM_BYTES, Datagram, Kind
 from fairvolt.wire.endpoint import rows_of
 from fairvolt.wire.recall import TALLY, WITNESSED
 
@@ -31,7 +32,8 @@ class Witnesses:
         self._saved, self._highest = np.zeros((2, len(self._hosts)), np.int64)
         self._questions: dict[int, dict[tuple[int, int], int]] = {}  # by device and version, the tally that it takes
         self._devices = self._versions = np.zeros(0, np.uint32)  # as saved, by id
-        self._ticks = 0
+        self._at_start = self._tallies(part.state(0).nameplates)
+        self._ticks, self._turn_ticks = 0, TICKS_PER_S * math.ceil(len(self._hosts) / (ROOM_BYTES // TALLY.itemsize))
 
     def has_heard(self, witness: int) -> bool:
         return bool((self._synced[self._witnesses.searchsorted(witness)] != _UNKNOWN).all())
@@ -43,17 +45,25 @@ class Witnesses:
         is_whole = ~is_short & (silent < self._others_needed)
         return set(self._hosts[is_whole].tolist()), set(self._hosts[is_short].tolist())
 
+    def risen(self, nameplates: Array) -> set[int]:
+        """The hosts on which these have more than this process's own data had."""
+        return set(self._hosts[self._tallies(nameplates) > self._at_start].tolist())
+
     def take_saved(self, nameplates: Array) -> None:
         """They hear of nothing sooner, or a crash would look like an old disk."""
         self._saved = self._tallies(nameplates)
         by_id = nameplates["device"].argsort(kind="stable")
         self._devices, self._versions = nameplates["device"][by_id], nameplates["version"][by_id]
-        self._highest = np.maximum(self._highest, self._saved)
 
-    def tell(self) -> None:
-        """Once a tick. Each hears all of it once a second, since it may be on another disk by now."""
+    def tell(self, reserved_epoch: int) -> None:
+        """Once a tick. Each hears all of it again and again, at a datagram a second: it may be on another disk by now.
+
+        A later run might not outrank a tally from past the `reserved_epoch`, and would take it for a loss.
+        """
+        is_reserved = (self._saved >> _SUM_BITS) * EPOCHS_AT_ONCE < reserved_epoch
+        self._highest = np.maximum(self._highest, self._saved * is_reserved)
         self._ticks += 1
-        is_turn = (self._witnesses + self._ticks) % TICKS_PER_S == 0
+        is_turn = (self._witnesses + self._ticks) % self._turn_ticks == 0
         due = (self._synced < self._highest) | (is_turn[:, None] & (self._highest > 0))
         rows = np.zeros(len(self._hosts), TALLY)
         rows["host"], rows["tally"] = self._hosts, self._highest
