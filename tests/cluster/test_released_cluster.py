@@ -2,6 +2,7 @@
 
 import json
 import shutil
+from contextlib import closing
 from functools import reduce
 from operator import getitem
 from pathlib import Path
@@ -15,10 +16,12 @@ from fairvolt.host.routes import LETTER
 from fairvolt.host.share import read_share
 from fairvolt.host.store_file import read_store
 from fairvolt.signals import MEASUREMENT
-from fairvolt.wire.addresses import loopback_addresses
+from fairvolt.wire.addresses import grid_number, loopback_addresses
 from fairvolt.wire.answers import ANSWER
 from fairvolt.wire.datagram import Datagram, Kind, Seal
+from fairvolt.wire.endpoint import Endpoint, rows_of
 from fairvolt.wire.folder import ClusterFolder
+from fairvolt.wire.recall import RECALL, RECALLED, Source
 
 SAMPLES = Path(__file__).with_name("written_by_870f34c")
 DATAGRAMS = json.loads((SAMPLES / "datagrams.json").read_text())
@@ -64,6 +67,23 @@ def test_the_cluster_goes_on_where_it_was_stopped(folder, tmp_path):
         assert fairvolt("set-capacity", halved, "--scale", 0.5, "--cluster", folder.path).returncode == 0
         assert (status(halved)["scale"], status(halved)["epoch"]) == (0.25, 2)
     assert not logged(tmp_path / "hosts.log", "store_damaged")
+
+
+@pytest.mark.parametrize("kept", [True, False])
+def test_a_host_says_that_it_may_have_run_without_witnesses_unless_its_data_is_new(kept, folder, tmp_path):
+    if not kept:
+        shutil.rmtree(folder.data_path("host", 0))
+    addresses = folder.addresses()
+    with started() as start, closing(Endpoint(grid_number(0), addresses.grids[0], folder.key())) as grid:
+        grid.add_peer(0, addresses.hosts[0], {Kind.RECALLED: RECALLED})
+        start(tmp_path / "host.log", "host", folder.path, "--index", 0)
+
+        def answer():
+            grid.greet_silent()
+            grid.send(0, Kind.RECALL, 0, np.zeros(1, RECALL))
+            return grid.receive(0.2)
+
+        assert (Source.UPGRADED in rows_of(until(answer), RECALLED)["source"]) == kept
 
 
 @pytest.mark.parametrize("name", DATAGRAMS)
