@@ -28,7 +28,7 @@ B sees the same, and must drive in the first. So A and B must share a second hos
 1. Power is cut, and all but a and b return. Nobody was ever given up.
 2. In that power cut h's shared disk is backed up. Then h, a and b start with `--give-up`, and acknowledge a change. Power is cut, the backup is restored, and all but a and b return, without the option.
 
-The only traces of the giving up are on a and b. A quorum can shrink safely only with the word of the old quorum. With the given-up hosts left out of it, `restore_after_giving_up` loses the change. The same two histories repeat an epoch, which cannot be helped if the three are to drive.
+The only traces of the giving up are on a and b. A quorum can shrink safely only with the word of the old quorum. With the given-up hosts left out of it, `restore_after_giving_up` loses the change. If the three are to drive, the same two histories can give a lower epoch. It is never a repeated one: such a remnant has every tenth block to itself.
 
 **Rising epochs for every pair of three hosts.** From one state, start h with a, restore h's shared disk, and start h with b. Or take b first. Each pair starts from the same disks in both histories, so it grants the same epoch in both, and in one of them the later epoch is not the higher. So at most one pair could go on alone. Nothing is acknowledged without all three, so only the number is at stake, and control matters more. Blocks of 100 epochs go to the pairs in turn, so no epoch is granted twice, also in a new cluster. When the third host returns, all skip past what it knows. A floor from the wall clock does not fit: a version's 32 bits hold 14,316 rounds of three blocks, which is ten days at one a minute.
 

@@ -602,7 +602,7 @@ class Schedule:
             self._wait(2 * WAIT_TICKS)
             return not self.asking
 
-    def restore_after_giving_up(self, given_up, absent, then_absent):
+    def restore_after_giving_up(self, given_up, absent, then_absent, may_fall=True):
         """A shared disk is backed up, and a run without some hosts takes a change. The backup meets those again."""
         with self._started():
             name, device = next(iter(self.devices.items()))
@@ -618,9 +618,9 @@ class Schedule:
             self._wait(3 * WAIT_TICKS)
             self.given_up = ()
             self._cut_power(then_absent, restored=(GRID, host))
-            for each in self.devices.values() if len(self.hosts) == 3 else ():
-                each["start"] = 0, 0  # another pair's epochs may be lower, which another test shows
-            for _ in range(3):  # it takes up one block of epochs after the other
+            for each in self.devices.values() if may_fall else ():
+                each["start"] = 0, 0
+            for _ in range(10):  # it takes up one block of epochs after the other
                 self._wait(2 * WAIT_TICKS)
                 self._cut_power(then_absent)
             self._settle()
@@ -682,14 +682,17 @@ class Schedule:
             self._wait(WAIT_TICKS)
             return self._epochs_in_use(0)
 
-    def restart_on_full_disks(self, times):
+    def restart_on_full_disks(self, times, power_cuts=0, times_before=0):
         """Every host's disk is full, and one host starts again and again. Returns the states on it."""
         with self._started():
-            for _ in range(times):
+            for _ in range(power_cuts):
+                self._cut_power()
+                self._wait(WAIT_TICKS)
+            for count in range(times_before + times):
                 self._crash(0, 1)
                 self._step()
                 for host in self.hosts:
-                    self.machines[host].full = True
+                    self.machines[host].full = count >= times_before
                 self._wait(6)
             return self._states_on(0)
 

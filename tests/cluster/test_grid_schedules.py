@@ -123,12 +123,17 @@ def test_controllers_start_while_every_hosts_disk_is_full(tmp_path):
     assert {state.get("epoch") for state in Schedule(0, tmp_path, hosts=3).restart_on_full_disks(20)} == {21}
 
 
+def test_they_do_so_across_the_epochs_that_are_kept_for_a_remnant(tmp_path):
+    states = Schedule(0, tmp_path, hosts=3).restart_on_full_disks(30, power_cuts=8, times_before=90)
+    assert all(state.get("epoch", 0) > 1000 for state in states)
+
+
 @pytest.mark.parametrize(
     ("hosts", "missing", "given_up", "epochs"),
     [
         (4, {3}, (), [1, 101]),
         (4, {2, 3}, (), [None, None]),
-        (4, {2, 3}, {2, 3}, [1, 101]),
+        (4, {2, 3}, {2, 3}, [901, 1901]),
         (3, {2}, (), [201, 501]),
         (3, {2}, {2}, [201, 501]),
     ],

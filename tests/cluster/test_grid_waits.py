@@ -1,7 +1,7 @@
 """What a grid process that has started waits for, and what it must not take from a run that it has forgotten."""
 
 import pytest
-from grid_schedules import ChangeLost, EpochReused, Schedule
+from grid_schedules import ChangeLost, EpochFell, Schedule
 
 
 class StillWaiting(AssertionError):
@@ -66,17 +66,18 @@ def test_a_change_from_before_there_were_witnesses_outlasts_a_shared_disk(fault,
 
 
 @pytest.mark.parametrize(
-    ("hosts", "given_up", "absent", "then_absent"), [(3, [2], [], [1]), (3, [1], [], [2]), (4, [3], [2], [1])]
+    ("hosts", "given_up", "absent", "then_absent", "may_fall"),
+    [(3, [2], [], [1], True), (3, [1, 2], [], [1], True), (4, [3], [2], [1], False), (6, [3, 4, 5], [], [1, 2], True)],
 )
-def test_no_epoch_is_granted_again_when_a_host_that_was_given_up_returns(
-    hosts, given_up, absent, then_absent, tmp_path
+def test_no_epoch_is_granted_again_when_hosts_that_were_given_up_return(
+    hosts, given_up, absent, then_absent, may_fall, tmp_path
 ):
-    Schedule(0, tmp_path, hosts=hosts).restore_after_giving_up(given_up, absent, then_absent)
+    Schedule(0, tmp_path, hosts=hosts).restore_after_giving_up(given_up, absent, then_absent, may_fall)
 
 
-@pytest.mark.xfail(strict=True, raises=EpochReused, reason="no disk that answers knows that they were given up")
-def test_nor_when_half_of_them_return_and_the_others_are_silent(tmp_path):
-    Schedule(0, tmp_path, hosts=6).restore_after_giving_up([3, 4, 5], [], [1, 2])
+@pytest.mark.xfail(strict=True, raises=EpochFell, reason="no disk that answers knows of the run without them")
+def test_nor_a_lower_one_if_they_are_half_and_the_others_are_silent(tmp_path):
+    Schedule(0, tmp_path, hosts=6).restore_after_giving_up([3, 4, 5], [], [1, 2], may_fall=False)
 
 
 @pytest.mark.parametrize("committed", [False, True])

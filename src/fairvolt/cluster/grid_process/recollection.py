@@ -62,7 +62,7 @@ class Recollection:
         self._whole: set[int] = set()
         self._news: set[int] = set()
         self._new: list[int] = []
-        self._earlier = self._ticks = self._pair_ticks = 0
+        self._earlier = self._ticks = self._lane_ticks = 0
         self._logged: set[int] = set()
         # For each device of the part.
         self._ids = part.ids
@@ -165,10 +165,11 @@ class Recollection:
             self._reservation.has_news = False
             remaining = self._everyone - self._given_up or self._everyone - self._lacking
             self._reservation.count_on(self._everyone, remaining)
-        self._pair_ticks = (self._pair_ticks + 1) * self._reservation.is_made_by_a_pair
-        if self._has_begun and self._pair_ticks > _GRACE_TICKS:
+        self._lane_ticks = (self._lane_ticks + 1) * self._reservation.is_made_in_one_lane
+        if self._has_begun and (self._reservation.is_made or self._lane_ticks > _GRACE_TICKS):
             rows = np.flatnonzero((self._since_tick != _UNDECIDED) & ~self._is_reserved)
-            self._skip(rows, self._reservation.before_the_pairs_block(self._epochs[rows]))
+            if len(rows):
+                self._skip(rows, self._reservation.before_an_open_block(self._epochs[rows]))
 
     def _say_who_is_awaited(self) -> None:
         is_undecided, all_awaited = self._since_tick == _UNDECIDED, set[int]()

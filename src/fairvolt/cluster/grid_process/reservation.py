@@ -10,6 +10,8 @@ from fairvolt.units import Array
 
 EPOCHS_AT_ONCE = 100
 _PAIRS = 3  # among three hosts
+_REMNANT = _PAIRS  # the lane of hosts that are no quorum, but go on since the others are given up
+_BLOCKS_PER_REMNANT = 10
 
 
 def quorum(hosts: int) -> int:
@@ -17,15 +19,17 @@ def quorum(hosts: int) -> int:
     return min(max(hosts // 2 + 1, OTHER_COPIES + 1), hosts)
 
 
-def _pair_of(epochs: Array | int) -> Array:
+def _lane_of(epochs: Array) -> Array:
     """Blocks of epochs go to the pairs of three hosts in turn. A pair has the number of the host that it lacks."""
-    return (np.asarray(epochs, np.int64) - 1) // EPOCHS_AT_ONCE % _PAIRS
+    blocks = (epochs.astype(np.int64) - 1) // EPOCHS_AT_ONCE
+    return np.where((blocks + 1) % _BLOCKS_PER_REMNANT, blocks % _PAIRS, _REMNANT)
 
 
 class Reservation:
     """Each figure is the highest epoch that may be granted.
 
-    Two hosts of three must go on, though the next two may know nothing of them. So a pair has blocks of its own.
+    Two hosts of three must go on, though the next two may know nothing of them. So a pair has a lane: blocks of its
+    own. So has a remnant, of which a later quorum may know nothing. A quorum uses the lanes of all pairs.
     """
 
     def __init__(self) -> None:
@@ -34,7 +38,7 @@ class Reservation:
         self.on_quorum = 0  # of all hosts, so that any later start hears of it, whoever was given up
         self.has_news = False
         self._synced: dict[int, int] = {}
-        self._safe = np.zeros(_PAIRS, np.int64)  # in the blocks of each pair
+        self._safe = np.zeros(_PAIRS + 1, np.int64)  # in each lane
 
     def hear(self, host: int, synced: int) -> None:
         """Before that host is answered."""
@@ -44,7 +48,8 @@ class Reservation:
         self._synced[host] = synced
 
     def stay_ahead_of(self, epoch: int) -> None:
-        self.wanted = ((epoch + EPOCHS_AT_ONCE // 2) // EPOCHS_AT_ONCE + 1) * EPOCHS_AT_ONCE
+        blocks = (epoch + EPOCHS_AT_ONCE // 2) // EPOCHS_AT_ONCE + 1
+        self.wanted = (blocks + (blocks % _BLOCKS_PER_REMNANT == 0)) * EPOCHS_AT_ONCE  # a quorum skips that one
 
     @property
     def behind(self) -> list[int]:
@@ -52,31 +57,32 @@ class Reservation:
 
     @property
     def is_made(self) -> bool:
-        return bool(self._safe.min() >= self.wanted)
+        return self.on_quorum >= self.wanted
 
     @property
-    def is_made_by_a_pair(self) -> bool:
+    def is_made_in_one_lane(self) -> bool:
         return not self.is_made and bool(self._safe.max() >= self.wanted)
 
     def count_on(self, hosts: Collection[int], remaining: Collection[int]) -> None:
-        """A quorum of those `remaining` will do too, but a pair keeps to its blocks: the third may yet return."""
-        if len(hosts) == _PAIRS:
-            synced = [self._synced.get(host, 0) for host in sorted(hosts)]
-            self._safe = np.maximum(self._safe, [min(np.delete(synced, lacking)) for lacking in range(_PAIRS)])
-            remaining = hosts if len(remaining) > 1 else remaining
+        """The `remaining` are those that are not given up."""
         self.on_quorum = max(self.on_quorum, self._on_quorum_of(hosts))
-        self._safe = np.maximum(self._safe, max(self.on_quorum, self._on_quorum_of(remaining)))
+        safe = [self.on_quorum] * _PAIRS
+        if len(hosts) == _PAIRS:
+            safe = [self._on_quorum_of(set(hosts) - {lacking}) for lacking in sorted(hosts)]
+        remnant = self._on_quorum_of(remaining) if len(remaining) < len(hosts) else 0
+        self._safe = np.maximum(self._safe, [*safe, remnant])
+
+    def covers(self, epochs: Array) -> Array:
+        return epochs <= self._safe[_lane_of(epochs)]
+
+    def before_an_open_block(self, epochs: Array) -> Array:
+        """Whither each must skip, so that the next is one that the hosts which are there may grant."""
+        ahead = epochs[:, None] + 1 + EPOCHS_AT_ONCE * np.arange(_BLOCKS_PER_REMNANT)
+        blocks = (self._safe[_lane_of(ahead)] >= self.wanted).argmax(axis=1)
+        return np.where(blocks, (epochs // EPOCHS_AT_ONCE + blocks) * EPOCHS_AT_ONCE, epochs)
 
     def _on_quorum_of(self, hosts: Collection[int]) -> int:
         return min(heapq.nlargest(quorum(len(hosts)), (self._synced.get(host, 0) for host in hosts)), default=0)
-
-    def covers(self, epochs: Array) -> Array:
-        return epochs <= self._safe[_pair_of(epochs)]
-
-    def before_the_pairs_block(self, epochs: Array) -> Array:
-        """Whither each must skip, so that the next is one that the pair which is there may grant."""
-        blocks = (self._safe.argmax() - _pair_of(epochs + 1)) % _PAIRS
-        return np.where(blocks, (epochs // EPOCHS_AT_ONCE + blocks) * EPOCHS_AT_ONCE, epochs)
 
     @staticmethod
     def most_silent(hosts: int) -> int:
