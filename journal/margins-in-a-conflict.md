@@ -23,5 +23,4 @@ In 45 others with a touchy ward, and a cut or a dead host, harm and voltage stay
 A margin follows the lane's command at once and its voltage later, so a raise feeds itself for half a second. To delay the command by the inverter's lag stopped that, but alone made 450015 worse, mended none of 70 zones with touchy margins, and took their mean longest spell from 3.8 to 4.5 s.
 
 **Still open.** In 460001 one ratio holds both buses with 0.001 pu to spare, so fairness is due. Noise takes a battery past the pressed level every few seconds, and its droop adds 0.1. That breaks fairness with 3 of 8 draws of the noise and the radio, and the seed's own draw passes or fails by luck.
-In 516004 a cut heals, the low island's need for the whole reserve reaches the high branch before any cap, and a bus there goes to 1.067 pu. In 516041 and 516018 the high side spills in vain for 30 s. No fix was tried for these.
-Devices between the two buses give up only part of their vars (311830, 400418). The best dispatch has them inject, while one far roof spills. That takes a need for each district.
+516004, 516041, 516018, 311830 and 400418 are in [deep conflicts](deep-conflicts.md).

@@ -10,9 +10,7 @@
 
 To let every such device guard took an idle zone over its limit for messages. They now come last among a ward's four.
 
-**Still open.** On the high side a dead device can have no guardian (455002), and a margin that counts on the dead can spill a little in vain (455055). A ward beyond a cut still looks dead.
-In 455055 the lane's housemate and two other devices are dead. Its margin adds 0.012 pu for help that lowers its own bus more than the unmetered one, part of that help is missing, and it overrates that bus by 0.003 pu.
-Not tried: to leave the housemate's help out would underrate the bus whenever the housemate lives, so the lane would have to be told who that is, and listen for it.
+**Still open.** On the high side a dead device can have no guardian (455002). [A margin that counted on a dead housemate](deep-conflicts.md) is mended. A ward beyond a cut still looks dead.
 An island of a wide zone spilled half a second too late (455061), until the changes for [wide zones](wide-zones.md).
 
 **Wrong guess.** The slow spells were put down to high margins that no longer count on other devices' help. To count on 0.002 pu of it changed nothing.

@@ -33,24 +33,16 @@ MENDED_ON_FEEDERS = {
 
 UNFAIR, LATE = "fairness: unfair", "voltage: late"
 OPEN = {
-    "a trade stops short of the best dispatch": (311830, ["voltage: conflict"]),
-    "no dispatch is sought for two buses of one branch": (400418, ["voltage: conflict", "voltage: not at limit"]),
+    "a trade ends seconds after a cloud has ended its conflict": (400418, ["voltage: not at limit"]),
     "a false conflict under a cut outlasts 30 s": (400442, [UNFAIR]),
     "in a wide zone, the first caps come too late to close a split": (310438, [UNFAIR]),
 }
 OPEN_WITH_DEAD_HOSTS = {
     "a dead device that no neighbor can guard stays high unseen": (455002, [LATE, "voltage: out too often"]),
     "a silent device stops short of its limit for a neighbor's bus": (455103, ["voltage: not at limit"]),
-    "a margin counts on the dead, and a little sun is spilled for it": (455055, ["harm: needless curtailment"]),
 }
 OPEN_IN_CONFLICTS = {
-    "an island's whole need reaches the high branch as a cut heals": (
-        516004,
-        "host-dies",
-        ["harm: pushed out of band"],
-    ),
-    "a deep spill outlasts its need beside dead devices": (516041, "host-dies", ["harm: needless curtailment"]),
-    "an island stays split, and spills in vain": (516018, "cut", [UNFAIR, "harm: needless curtailment"]),
+    "an island stays split for a high ward beyond the cut": (516018, "cut", [UNFAIR]),
 }
 OPEN_ON_FEEDERS = {
     "a strong zone gives up its common ratio": (200031, "own", [UNFAIR]),

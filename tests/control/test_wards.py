@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 import pytest
-from known_faults import assert_kept, still_broken
+from known_faults import assert_kept
 from zone_runs import device_at, needing, play, zone
 
 
@@ -22,8 +22,7 @@ def test_the_buses_of_a_dead_third_come_back_with_time_to_spare(seed):
     assert summary["recovery_s"] < 6
 
 
-@still_broken("a zone that needs a spill from its start, and then loses a third, raises it too slowly")
 def test_a_wide_zone_that_spills_makes_up_for_a_dead_third_in_time():
     world = needing(-1.1168, zone(300, 517004))
     summary = play(world, 30, [{"at_s": 3, "kind": "kill", "hosts": [0], "down_s": 34}], every_ticks=50).summary
-    assert_kept(summary, "voltage: late", "voltage: out too often")
+    assert_kept(summary)

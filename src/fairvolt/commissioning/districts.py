@@ -30,4 +30,7 @@ def commission_districts(scenario: Scenario, settings: Array, worst_bus: Array) 
         # Over the root of the landmark's depth, so that of two buses on one line each gets the devices around it.
         sway = np.log(shared_ohm + _LEAST_OHM) - np.log(depth_ohm[landmark] + _LEAST_OHM) / 2
         settings["sway"][:, number] = sway[2::3]
+        most = np.full(len(scenario.zones), -np.inf)
+        np.maximum.at(most, devices.zone[settings["enrolled"]], sway[2::3][settings["enrolled"]])
+        settings["outswayed"][:, number] = np.maximum(most[devices.zone] - sway[2::3], 0)
     settings["district"] = district.reshape(-1, 3)[:, :2]

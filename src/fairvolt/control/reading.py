@@ -158,9 +158,9 @@ class Reading(RowState):
         self._unmoved_s = (self._unmoved_s + TICK_S) * (repeated & self.seeing & (moved | (self._unmoved_s > 0)))
         self.stuck |= self._unmoved_s > 2 * (self._delay_s + meter.poll_s)
 
-    def ward_strain_pu(self, at: Array, side: int, sun: Array, applied: Array) -> Array:
+    def ward_strain_pu(self, at: Array, side: int, sun: Array) -> Array:
         """The strain of the worst bus in the care of each lane's ward, if the ward is dead."""
-        own_pu, push = DIRECTION[side] * (1 - self.smooth_pu[at]), DIRECTION[side] * applied[at]
+        own_pu, push = DIRECTION[side] * (1 - self.smooth_pu[at]), DIRECTION[side] * self._shown[at]
         margin_pu, _ = _margins_pu(self._ward_terms_pu[at, side].T, own_pu, sun[at], push)
         return self.own_strain_pu[at, side] + np.minimum(margin_pu, MOST_WARD_MARGIN_PU[side])
 

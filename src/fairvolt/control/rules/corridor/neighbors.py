@@ -18,6 +18,7 @@ _MOST_LEAD_PU = 0.03  # no one roof lifts its own voltage further above every ne
 _JUMP_PU = 0.02  # a reading that jumps this far is doubted, unless a neighbor tells of a shock
 _SHOCK_PU = 0.0105  # in one reading
 _JUMP_FADE_PU = 1e-5  # a tick, since it may be a real load
+_APART_PU = (0.04, 0.015)  # a ward that is so much better off than its guardian has other weather, on another branch
 _CALL_AFTER_S = 2.0  # of a ward's silence
 _DEAD_S = (3.5, 7.5)  # the shorter just after urgent news, which everyone passes on
 _ASK_AROUND_S, _ASKING_S, _ASK_AGAIN_S = 4.6, 4.0, 15.0  # of its silence: from when, for how long, and how often
@@ -55,6 +56,9 @@ class Neighbors(RowState):
         self.covering = np.zeros(count, bool)  # for a ward that seems dead
         self.since_return_s = np.full(count, np.inf, np.float32)  # of a high ward that had seemed dead
         self._ward = np.asfortranarray(settings["ward"])
+        self._housemate_help_pu = settings["housemate_help_pu"].copy()
+        self._is_housemate = np.c_[np.zeros(count, bool), self._housemate_help_pu[:, 0] > 0]
+        self._ward_apart = np.zeros((count, 2), bool, order="F")  # when it was last heard, unless a shock came since
         self._ward_silent_s = np.asfortranarray(np.where(self._ward == NOBODY, -np.inf, 0), np.float32)
 
     def step(self, reading: Reading, age_ticks: Array, lane: Array, sender: Array, v_pu: Array) -> None:
@@ -70,7 +74,9 @@ class Neighbors(RowState):
         from_ward = lane[self._ward[:, HIGH][lane] == sender]
         self.since_return_s[from_ward[self._ward_silent_s[from_ward, HIGH] > _DEAD_S[1]]] = 0
         for side, direction in enumerate(DIRECTION):
-            self._ward_silent_s[lane[self._ward[:, side][lane] == sender], side] = 0
+            at = lane[told := which(self._ward[:, side][lane] == sender)]
+            self._ward_silent_s[at, side] = 0
+            self._ward_apart[at, side] = direction * (v_pu[told] - reading.smooth_pu[at]) > _APART_PU[side]
             for kind, below_pu in ((_STRAIN, 1 - v_pu), (_BEYOND_OWN, reading.smooth_pu[lane] - v_pu)):
                 np.maximum.at(self._recent_pu[:, kind, side], lane, direction * below_pu)
 
@@ -80,8 +86,8 @@ class Neighbors(RowState):
         self._ward_silent_s[lane[row], side] = 0
 
     def hear_of_retired(self, lane: Array, sender: Array) -> None:
-        """A retired ward's sun lifts no bus any more. Its low buses still need a guardian."""
-        self._ward_silent_s[lane[self._ward[lane, HIGH] == sender], HIGH] = 0
+        """A retired ward's sun lifts no bus any more. Its low buses still need a guardian. A housemate is missed."""
+        self._ward_silent_s[lane[(self._ward[lane, HIGH] == sender) & ~self._is_housemate[lane, HIGH]], HIGH] = 0
 
     def asks_around(self, at: Array, called: Array) -> Array:
         """Whether the ward that each of these lanes calls has left so many calls unanswered that others should try."""
@@ -96,7 +102,8 @@ class Neighbors(RowState):
         self._since_told_s[told] = 0
         if len(at := which((abs(reading.step_pu) > _SHOCK_PU) | (self._jump_pu != 0))):
             step_pu = reading.step_pu[at]
-            self.since_shock_s[at[abs(step_pu) > _SHOCK_PU + reading.meter.step_pu[at]]] = 0
+            shocked = at[abs(step_pu) > _SHOCK_PU + reading.meter.step_pu[at]]
+            self.since_shock_s[shocked], self._ward_apart[shocked] = 0, False
             jump_pu = self._jump_pu[at] + step_pu * (abs(step_pu) > _JUMP_PU)
             jump_pu -= clip(jump_pu, -_JUMP_FADE_PU, _JUMP_FADE_PU)
             self._jump_pu[at] = jump_pu * ((self._since_told_s[at] > LAPSE_S) & (view.silent_s[at] < 2 * LAPSE_S))
@@ -117,17 +124,25 @@ class Neighbors(RowState):
             silent_s, aim_pu = self._ward_silent_s[:, side], BAND_PU - guard_pu[:, side] - _LEAD_PU
             uncalled = silent_s > LAPSE_S
             near = reading.strain_pu[:, side] > aim_pu - MOST_WARD_MARGIN_PU[side]
+            near &= ~self._ward_apart[:, side]
             if side == LOW:
                 near &= ~blind_below
             if len(at := which(near & (silent_s > _CALL_AFTER_S) & view.member & (view.silent_s < LAPSE_S))):
-                ward_pu = reading.ward_strain_pu(at, side, view.sun, applied)
-                at, ward_pu = at[matters := ward_pu > aim_pu[at]], ward_pu[matters]
+                ward_pu = reading.ward_strain_pu(at, side, view.sun)
+                matters = np.where(self._is_housemate[at, side], reading.strain_pu[at, side], ward_pu) > aim_pu[at]
+                at, ward_pu = at[matters], ward_pu[matters]
                 called[at], uncalled[at] = self._ward[at, side], False
                 at, ward_pu = at[dead := silent_s[at] > np.clip(calm_s[at], *_DEAD_S)], ward_pu[dead]
                 self.covering[at] = True
-                reading.strain_pu[at, side] = np.maximum(reading.strain_pu[at, side], ward_pu)
+                unaided_pu = reading.strain_pu[at, side] - self._missed_pu(at, applied) * (side == HIGH)
+                reading.strain_pu[at, side] = np.maximum(unaided_pu, ward_pu)
             silent_s[uncalled] = LAPSE_S  # a longer silence counts only if it was called
         return called
+
+    def _missed_pu(self, at: Array, applied: Array) -> Array:
+        """By how much a lane's high margin overrates while its housemate gives no help."""
+        per_head, per_reserve = self._housemate_help_pu[at].T
+        return per_head * clip(-applied[at], -1, 1) + per_reserve * np.maximum(-applied[at] - 1, 0)
 
     def lone_pu(self, reading: Reading, at: Array) -> Array:
         """The part of a lane's voltage that is its own house's or its own sensor's."""

@@ -12,13 +12,14 @@ from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes, View
 from fairvolt.control.rules.corridor.claims import Claims
 from fairvolt.control.rules.corridor.droop import EDGE_PU
-from fairvolt.control.rules.corridor.plan import TRADE
+from fairvolt.control.rules.corridor.plan import NEVER, TRADE
 from fairvolt.control.selection import which
 from fairvolt.units import BATTERY, RATIO_LIMIT, TICK_S, Array
 
 _SPENT = 1.9
 _WAIT_S = 3.0  # spent and still out, before any sun is spilled for it
 _STEP_S = 1.0
+_NOTICE_S = 1.5  # after it has heard that the low side has spent its headroom
 _DEEP_PU = 0.055  # a bus this far out needs all that a trade can give, and soon
 _RISE_PER_PU_S, _MOST_RISE_PER_S, _FADE_PER_S = 200, 0.25, 0.01
 _SLOWING_S = 8.0  # of crossing, at which it rises half as fast
@@ -29,7 +30,8 @@ class Trade(RowState):
     def __init__(self, lanes: Lanes) -> None:
         swing_pu = lanes.settings["swing_pu"]
         self.vars = np.zeros(len(swing_pu), np.float32)  # the ratio of vars that the high side gives up
-        self._unhelped_s = np.zeros(len(swing_pu), np.float32)
+        self._unhelped_s, self._spent_s = np.zeros((2, len(swing_pu)), np.float32)
+        self._old_mark = np.full(len(swing_pu), NEVER)
         self._spill_per_vars = _SPILL_PER_VARS * np.minimum(swing_pu[:, 1] / swing_pu[:, 0], 1)
         self._is_battery = lanes.settings["kind"] == BATTERY
         self._allowed = ~lanes.settings["regulated"]  # taps would answer it
@@ -37,13 +39,19 @@ class Trade(RowState):
     def step(self, claims: Claims, at: Array, torn: Array) -> None:
         """It is a fading mark, which a low bus raises for as long as its own side cannot bring it in."""
         needs, plan, timetable = claims.needs, claims.plan, claims.timetable
-        held = timetable.left(plan, at, TRADE, _FADE_PER_S) * plan.crossed[at]
-        self.vars[at] = held * clip(2 * plan.capped_need(at, LOW) - 1, 0, 1)  # no sun goes while the low side has vars
+        held, low_need = timetable.left(plan, at, TRADE, _FADE_PER_S) * plan.crossed[at], plan.capped_need(at, LOW)
+        self._spent_s[at] = (self._spent_s[at] + TICK_S * (low_need > _SPENT - 1)) * plan.crossed[at]
+        # A trade may be from beyond a healed cut, and needless with the whole zone's help. A real one is raised again.
+        self._old_mark[at] = np.where(self._spent_s[at] < _NOTICE_S, plan.marks[at, TRADE], self._old_mark[at])
+        fresh = plan.marks[at, TRADE] > self._old_mark[at]
+        self.vars[at] = held * fresh * clip(2 * low_need - 1, 0, 1)  # no sun goes while the low side has vars
         strain_pu = needs.reading.strain_pu[at, LOW]
-        unhelped = torn & self._allowed[at] & _is_spent(needs.reached[at], needs.droop.applied[at])
-        unhelped &= strain_pu > np.where(held > 0, EDGE_PU, PRESSED_PU)
+        spent = _is_spent(needs.reached[at], needs.droop.applied[at])
+        spent |= (low_need > _SPENT) & (needs.reached[at] > 1) & (strain_pu > _DEEP_PU)
+        unhelped = self._allowed[at] & spent & (strain_pu > PRESSED_PU)
         unhelped_s = self._unhelped_s[at] = (self._unhelped_s[at] + TICK_S) * unhelped
-        if len(rows := which(unhelped_s > np.where((held > 0) | (strain_pu > _DEEP_PU), _STEP_S, _WAIT_S))):
+        wait_s = np.where((held > 0) | (strain_pu > _DEEP_PU), _STEP_S, _WAIT_S)
+        if len(rows := which(torn & (unhelped_s > wait_s))):
             at = at[rows]
             excess_pu = strain_pu[rows] - needs.neighbors.doubt_pu(needs.reading, at, LOW).suspect_pu - EDGE_PU
             rise = clip(_RISE_PER_PU_S * excess_pu, 0, np.where(excess_pu > _DEEP_PU - EDGE_PU, 1, _MOST_RISE_PER_S))
@@ -58,7 +66,9 @@ class Trade(RowState):
             limit_kw, head = view.reach.absorb_limit_kw[at], clip(ratio[at], -1, 1)
             # A battery that can take no more still gives up its vars, and the solar makes up for that.
             unspilled = np.where(self._is_battery[at], np.inf, clip(RATIO_LIMIT + ratio[at], 0, 1))
-            traded = np.minimum(self.vars[at] * clip(-lean[at], 0, 1), np.minimum(1 - head, unspilled / spill_per_vars))
+            # Those in between trade too, or they would give fewer vars than the lanes on either side of them.
+            traded = self.vars[at] * clip(1 - lean[at], 0, 1)
+            traded = np.minimum(traded, np.minimum(1 - head, unspilled / spill_per_vars))
             kw[at] = np.maximum(kw[at] - traded * spill_per_vars * limit_kw, -limit_kw)
             kvar[at] += traded * view.reach.kvar[at]
         return kw, kvar

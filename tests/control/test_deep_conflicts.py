@@ -1,0 +1,54 @@
+"""Generated zones with a high and a low branch, one for each way in which a deep conflict went wrong."""
+
+from dataclasses import replace
+
+import pytest
+from known_faults import assert_kept, still_broken
+from zone_runs import play
+
+from fairvolt.launch.campaign.draw import draw_case
+from fairvolt.launch.campaign.traits import Wishes
+
+
+def drawn(seed, *traits):
+    return draw_case(seed, "brief", wishes=Wishes(traits, ("big-zone",) if traits else ())).scenario
+
+
+def assert_keeps(world):
+    assert_kept(play(world, every_ticks=50).summary)
+
+
+@pytest.mark.parametrize("radio", [311830, 2])
+def test_devices_near_the_fork_help_a_spent_low_side_in_time(radio):
+    assert_keeps(replace(drawn(311830), seed=radio))
+
+
+@pytest.mark.parametrize("radio", [516004, 1])
+def test_an_island_whose_cut_heals_pushes_nobody_out_and_spills_no_sun(radio):
+    summary = play(replace(drawn(516004, "opposed-branches", "host-dies"), seed=radio), every_ticks=50).summary
+    assert_kept(summary)
+    assert summary["curtailed_kwh"] < 0.05
+
+
+def test_two_high_buses_do_not_take_turns_at_being_out():
+    assert_keeps(drawn(602298, "opposed-branches"))
+
+
+def test_no_sun_is_spilled_for_a_ward_on_the_dark_branch():
+    assert_keeps(drawn(602166, "opposed-branches"))
+
+
+@pytest.mark.parametrize(("seed", "traits"), [(516041, ["opposed-branches"]), (455055, [])])
+def test_no_sun_is_spilled_for_help_that_a_dead_housemate_does_not_give(seed, traits):
+    assert_keeps(drawn(seed, *traits, "host-dies"))
+
+
+def test_a_push_that_rang_in_a_conflict_ends_with_it():
+    assert_keeps(drawn(603400, "opposed-branches"))
+
+
+@still_broken("a ward that died before the branches parted is taken to have its guardian's sun, or is not covered")
+@pytest.mark.parametrize(("seed", "harm"), [(604134, "needless curtailment"), (604240, "pushed out of band")])
+def test_no_harm_is_done_for_a_ward_that_died_before_the_conflict(seed, harm):
+    summary = play(drawn(seed, "opposed-branches", "host-dies"), every_ticks=50).summary
+    assert_kept(summary, f"harm: {harm}", "voltage: conflict")
