@@ -73,9 +73,17 @@ def test_separate_folders_and_two_grid_processes_make_one_record(tmp_path, start
     assert [grid.wait(PATIENCE_S) for grid in grids] == [0, 0]
     for name in ("devices.parquet", "signals"):
         shutil.copytree(tmp_path / "out1" / name, tmp_path / "out0" / name, dirs_exist_ok=True)
-    done = fairvolt("check", tmp_path / "out0")
-    assert done.returncode == 0, done.stdout + done.stderr
-    assert summary_of(tmp_path / "out0")["requests"]["acknowledged"] == 2
+    done, summary = fairvolt("check", tmp_path / "out0"), summary_of(tmp_path / "out0")
+    assert done.returncode == (0 if summary["real_time"]["kept"] else 2), done.stdout + done.stderr
+    assert summary["promises"]["safety"]["kept"] and summary["promises"]["durability"]["kept"]
+    assert summary["requests"]["acknowledged"] == 2
+
+    # Only a busy machine may have made it late: not the processes' own work, nor the merging of the record.
+    ends = [logged(tmp_path / f"grid{n}.log", "finished")[0] for n in range(2)]
+    assert max(end["cpu_s"] for end in ends) < 15 / 2
+    assert max(metrics(address)["busiest_second_cpu_seconds"] for address in free.hosts) < 0.5
+    in_time = sum(end["commands"] - end["late_commands"] for end in ends) / (3500 * 150)
+    assert summary["real_time"]["kept"] or in_time < 0.98 or max(end["worst_lag_ms"] for end in ends) > 2000
 
 
 def test_the_merged_record_shows_a_lost_host_and_no_cut_for_a_rule_that_never_talks(tmp_path, start):
