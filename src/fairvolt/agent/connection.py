@@ -18,6 +18,7 @@ class Connection(ModbusTcpClient):
 
     def __init__(self, address: Address, timeout_s: float) -> None:
         super().__init__(address[0], port=address[1], timeout=timeout_s, retries=0)
+        self.timeout_s = timeout_s  # of each answer
         self.resend_s = timeout_s  # for how long the kernel may resend the next request
         self.check: Callable[[], None] = lambda: None  # raises if the next request must not leave
 

@@ -49,7 +49,7 @@ class AgentNode(HostedNode):
         self.is_measured = False
         self.commanding = False  # its latest command is meant for the inverter
         self._settings, self._state, self._driver = settings, state, driver
-        self._lease: int | None = None  # None unless it drives
+        self.lease: int | None = None  # of its set-point, and None unless it drives; the driver may have a later one
         self._tick = self._leased_tick = 0
         self._turned_away: list[Answer] = []
 
@@ -79,7 +79,7 @@ class AgentNode(HostedNode):
         driver.allowed = Allowed(record.scale, record.enrolled) if (record := self.registry.record(0)) else None
         self._state.write_until_s = now_s + self._settings.wake_s + _STALL_S if current else -math.inf
         if driven and self.is_measured and terminal.set_point:
-            driver.order = Order(self._lease or 0, now_s, terminal.set_point)
+            driver.order = Order(self.lease or 0, now_s, terminal.set_point)
         return output
 
     def submit(self, request: Request) -> None:
@@ -136,12 +136,12 @@ class AgentNode(HostedNode):
 
     @property
     def _drives(self) -> bool:
-        return self._lease is not None and self.engager.mode == "engaged" and not self.registry.commands_lapsed
+        return self.lease is not None and self.engager.mode == "engaged" and not self.registry.commands_lapsed
 
     def _follow_lease(self, lease: int | None) -> None:
-        if lease == self._lease:
+        if lease == self.lease:
             return
-        self._lease, self._leased_tick = lease, self._tick
+        self.lease, self._leased_tick = lease, self._tick
         self.core.restart_control(_ROW)
         self.terminal.restart()
         if lease is not None:  # its controls had lapsed: a replacement may have cut or released it
@@ -157,7 +157,7 @@ class AgentNode(HostedNode):
         lease, version, written_s = self._driver.first_written
         own = self._settings.controller[0]
         followed_s = reading.at_s - written_s - float(own["dead_s"])
-        obeyed = lease == self._lease and followed_s >= 0
+        obeyed = lease == self.lease and followed_s >= 0
         if obeyed and followed_s >= _FOLLOWING_LAGS * own["lag_s"]:  # a meter that is off never shows the set-point
             self.core.note_taken(_ROW)
         return self.terminal.measure(tick, reading, driven and not handed_back, record, version * obeyed)

@@ -1,6 +1,7 @@
 """The writes that give an inverter a command, or put everything back."""
 
 import contextlib
+import math
 import time
 from collections.abc import Callable, Collection, Mapping
 
@@ -171,7 +172,15 @@ class Controls(ControlState):
                 return wanted
             if time.monotonic() > until_s:
                 break
+        with contextlib.suppress(InverterError):
+            self._correct_scale(steps, seen)
         raise failure or NotKept(f"it does not keep what is written: {wrong[0]}")
+
+    def _correct_scale(self, steps: list[Values], seen: Values) -> None:
+        """Even once it is too late for a command: a value that a new scale factor has magnified must not stay."""
+        for step in steps:
+            if _is_magnified(step, seen) and _is_magnified(step, self.read()) and self._was_read_lately:
+                self._store(step)
 
     def _store(self, step: Values) -> None:
         writes = self._registers.writes
@@ -198,3 +207,9 @@ class Controls(ControlState):
             if changed and changed <= late.keys() and not (self._is_timed(name, seen) or self.differing(late, seen)):
                 self._registers.undo({point: as_found[point] for point in late})
                 log("took_back_late_write", level="warning", control=name)
+
+
+def _is_magnified(written: Values, seen: Values) -> bool:
+    """By a power of ten, so it is this write, and not another client's."""
+    ratios = [seen[point] / value for point, value in written.items() if value]
+    return any(ratio > 2 and math.isclose(ratio, 10 ** round(math.log10(ratio)), rel_tol=0.01) for ratio in ratios)

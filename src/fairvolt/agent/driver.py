@@ -10,6 +10,7 @@ import math
 import random
 import threading
 import time
+from collections import deque
 from typing import Any, NamedTuple
 
 from fairvolt.agent.control_state import Memory
@@ -41,6 +42,7 @@ _IDLE_KW = 0.05
 _CLEAR_OF_LIMIT = 0.8  # of a limit: below it, an output is not held by it
 _FAILURES_BEFORE_DISCOVERY = 3
 _NOT_WRITTEN = 0, 0, 0.0
+_TIMED_READS = 10  # the quickest of so many shows how long this inverter needs
 
 
 class Order(NamedTuple):
@@ -64,7 +66,8 @@ class Driver:
         self.problem = self.refusal = ""
         self.sees_twin = False  # another start commands the inverter, which this one has had or only watches
         self.failures = 0
-        self.read_s = 0.0  # when `reading` came
+        self.read_s = 0.0  # when `reading` came, or would have if nothing had held it up
+        self._read_takes_s: deque[float] = deque(maxlen=_TIMED_READS)
         self.controller_waits = waiting  # then there is no use in taking over yet
         access = settings.inverter
         first_timeout_s = (access.revert_s - settings.poll_s) / 3
@@ -380,7 +383,10 @@ class Driver:
         state = self._state.now
         if not (self._believed or (state.engaged and nominal_habit(self._settings.inverter) in state.habits)):
             inverter.check_nominal(reading)
-        self._believed, self.reading, self.read_s = True, self._values.with_sun(reading), time.monotonic()
+        took_s, needs_s = time.monotonic() - reading.at_s, min(self._read_takes_s, default=0)
+        self._read_takes_s.append(took_s)
+        self._believed, self.reading = True, self._values.with_sun(reading)
+        self.read_s = reading.at_s + min(took_s, needs_s)
         return self.reading
 
     def _await_beat(self) -> None:

@@ -140,7 +140,7 @@ class AgentProcess:
             if self._node.commanding and (in_force := self._node.terminal.set_point):
                 output.commands["kw"], output.commands["kvar"] = in_force.kw, in_force.kvar
                 # A record tells a new start of the ramp by its epoch, and each lease is one.
-                output.commands["epoch"] = output.commands["epoch"] * _LEASES_PER_EPOCH + self._driver.lease
+                output.commands["epoch"] = output.commands["epoch"] * _LEASES_PER_EPOCH + (self._node.lease or 0)
                 command = output.commands.tobytes()
             with contextlib.suppress(OSError):
                 self._tracer.sendto(tick.to_bytes(4) + output.reports.tobytes() + command, (LOOPBACK, self._trace_port))

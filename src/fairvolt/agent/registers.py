@@ -17,6 +17,7 @@ from fairvolt.agent.points import Point
 from fairvolt.wire.addresses import Address, address_text
 
 _LAST_TIMEOUT_S = 10.0  # as Fronius asks
+_QUICK_ANSWERS = 40  # in a row, which is three polls or more: then it needs that patience no longer
 _BUSY_PAUSE_S = 0.1
 _BUSY = (
     ExcCodes.DEVICE_FAILURE,  # a GEN24 answers so just after a write
@@ -76,6 +77,7 @@ class Registers(SunSpecModbusClientDevice):
         self._read_error: InverterError | None = None  # `scan` hides it
         self._was_blank: dict[tuple[int, int], bool] = {}
         self._client: Connection | None = None
+        self._quick_answers = 0
         self._timeouts_s = first_timeout_s, first_timeout_s, max(first_timeout_s, _LAST_TIMEOUT_S)
         self._address, self._unit, self._name = address, unit, address_text(address)
 
@@ -242,7 +244,8 @@ class Registers(SunSpecModbusClientDevice):
             check()
             began_s, connected = time.monotonic(), False
             try:
-                self._client = self._client or Connection(self._address, timeout_s)
+                if not self._client:
+                    self._client, self._quick_answers = Connection(self._address, timeout_s), 0
                 self._client.resend_s, self._client.check = timeout_s, check
                 if not (connected := self._client.connect()):
                     raise ConnectionError
@@ -257,6 +260,7 @@ class Registers(SunSpecModbusClientDevice):
             finally:  # even a request that was withdrawn may have left, if this process froze over it
                 self.sent_s, self.asked_s = began_s, time.monotonic()
                 self.writes += connected and verb == "write"
+            self._end_needless_patience()
             if not answer.isError():
                 return answer
             failure = refusal = Refused(f"{verb} register {address}", answer.exception_code)
@@ -264,3 +268,10 @@ class Registers(SunSpecModbusClientDevice):
                 break
             time.sleep(_BUSY_PAUSE_S)
         raise failure
+
+    def _end_needless_patience(self) -> None:
+        """A connection keeps the timeout that it was made with, and would wait that long for a request that is lost."""
+        brief_s = self._timeouts_s[0]
+        self._quick_answers = (self._quick_answers + 1) * (self.asked_s - self.sent_s < brief_s)
+        if self._quick_answers >= _QUICK_ANSWERS and self._client and self._client.timeout_s > brief_s:
+            self.close()
