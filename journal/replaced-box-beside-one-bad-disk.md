@@ -27,6 +27,10 @@ Three more followed from those.
    A box that has commanded throughout need not, since no replacement acknowledges a change under its command. One that watches now notices a replacement's commands too.
 
    The cost is a restart by hand after that neighbor's plain reboot, if the box's command lapsed meanwhile. The calls starved the copies at 40% loss (seed 2000164), until the radio's budget charged them for one link.
+8. A twin that was cut off during its probe did not count as engaged. The old disk stored its outcome, and it wrote past the cut. An `engage` that was asked for now counts.
+
+The wait of 7 cannot end by itself. A replacement can acknowledge a retirement without one write, so a box that watches its inverter throughout sees the same
+as beside a plain reboot; a test runs both histories. The restart is the operator's word that no box has replaced it. The wait is a strict expected failure.
 
 Tests: `tests/durable/test_replaced_boxes.py`.
 

@@ -1,5 +1,7 @@
 """A box that was replaced comes back, beside one lost or old disk. The street judges every write and every answer."""
 
+import random
+
 import pytest
 
 pytest.importorskip("pymodbus", reason="needs fairvolt[sunspec]")
@@ -167,6 +169,28 @@ def test_an_engaged_box_that_has_lost_its_inverter_too_does_not_take_that_word(d
     assert "if none has, restart it" in street.status(0)["problem"]
 
 
+@pytest.mark.parametrize("disk", ["old", "lost"])
+@pytest.mark.parametrize(("kind", "fields"), [("capacity", {"scale": 0.5}), ("retire", {}), ("release", {})])
+def test_nor_does_one_that_was_cut_off_during_its_probe(kind, fields, disk):
+    street = settled(2)
+    street.order(0, "engage")
+    street.run_until(lambda: street.serving[0].writes, 10)
+    old = copy_of(street.disks[1], 1)
+    street.silent.add(twin := street.replace_box(0, copy_of(street.disks[0], 0)))
+    twin.driver.poll = lambda: None
+    street.errands[0].clear()
+    street.ask(0, "engage")
+    street.ask(0, kind, **fields)
+    street.kill(0)
+    restart(street, 1, old if disk == "old" else disk)
+    street.run(4)
+    street.serving[0], street.silent = twin, set()
+    street.run(3)
+    del twin.driver.poll
+    street.run(20)
+    assert "if none has, restart it" in street.status(0)["problem"]
+
+
 @pytest.mark.parametrize("disk", ["kept", "lost"])
 @pytest.mark.parametrize("engage", [True, False])
 def test_a_box_that_drives_on_or_watches_needs_no_operator_when_its_one_neighbor_restarts(engage, disk):
@@ -235,6 +259,53 @@ def pair_after_a_minute(replaced, disk):
 @pytest.mark.parametrize("disk", ["old", "lost"])
 def test_there_neither_box_nor_the_inverter_holds_a_trace_of_the_replacement(disk):
     assert pair_after_a_minute(True, disk) == pair_after_a_minute(False, disk)
+
+
+def pair_after_a_lapse(replaced):
+    """The command of box 0 lapses while it hears nothing. Then it watches its inverter, until 1 starts again."""
+    street = settled(2, engage=True, loss=0)
+    box, old, back_tick = street.serving[0], copy_of(street.disks[1], 1), street.tick + 600
+    street.silent.add(box)
+    box.driver.poll = lambda: None
+    street.run(3)
+    del box.driver.poll
+    street.run(1)
+    if replaced:  # by a box that reaches the inverter only once the retirement is stored
+        street.replace_box(0, copy_of(street.disks[0], 0))
+        street.serving[0].driver.poll = lambda: None
+        street.order(0, "retire")
+        street.run(15)
+        del street.serving[0].driver.poll
+        street.run_until(lambda: not street.errands[0], 20)
+        street.kill(0)
+    street.kill(1, old)
+    street.run_until(lambda: street.tick == back_tick, 60)
+    street.serving[0], street.silent = box, set()
+    return street
+
+
+def test_nor_does_anything_tell_a_box_whose_command_has_lapsed_that_it_may_go_on(monkeypatch):
+    """So its wait cannot end by itself: the restart that it asks for is an operator's word."""
+    ids, states = random.Random(), []
+    monkeypatch.setattr("secrets.token_hex", lambda size: ids.randbytes(size).hex())
+    for replaced in True, False:
+        ids.seed(0)
+        street = pair_after_a_lapse(replaced)
+        assert street.acknowledged[0].enrolled != replaced
+        records = street.serving[0].node.records()
+        states.append((street.status(0), records, street.disks[1].load([1]), vars(street.inverters[0])))
+    assert states[0] == states[1]
+
+
+@known_issue("it cannot be told from a replacement whose changes that neighbor's disk has lost")
+def test_a_box_whose_command_has_lapsed_needs_no_operator_after_its_one_neighbors_long_reboot():
+    street = pair_after_a_lapse(replaced=False)
+    street.start(1)
+    street.run(60)
+    if "if none has, restart it" in (street.status(0)["problem"] or ""):
+        restart(street, 0)
+        street.settle()
+        raise Breach("it waits for a restart by hand")
 
 
 def leave_the_replacement_alone(street, twin, seconds):

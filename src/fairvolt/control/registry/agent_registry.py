@@ -212,7 +212,8 @@ class AgentRegistry(Registry):
         """
         witnesses, owner, engagement = self._witnesses, self._owners.get(self._device), self.engagement
         silent_ticks = self._tick - witnesses.vouched_tick
-        would_write = owner and owner.record and owner.record.enrolled and engagement and engagement.engaged
+        # One that still probes is engaged as soon as that witness stores the outcome.
+        would_write = owner and owner.record and owner.record.enrolled and engagement and engagement.asked_by
         if len(witnesses.ids) == 1 and silent_ticks > LONG_FREEZE_TICKS and would_write and not self.holds_inverter:
             self.recovery.doubt(frozen_ticks=silent_ticks)
             self._follow()
