@@ -4,8 +4,12 @@ import time
 from types import SimpleNamespace
 
 import pytest
-from driver_box import LIMIT, NO_RAMP, SOLAR_ROW, after, client_of
+
+pytest.importorskip("pymodbus", reason="needs fairvolt[sunspec]")
+pytest.importorskip("sunspec2", reason="needs fairvolt[sunspec]")
+
 from drill_agents import settled
+from driver_box import LIMIT, NO_RAMP, SOLAR_ROW, after, client_of
 from inverter_bench import Quirks, eventually
 
 from fairvolt.agent.controls import VALUES_RENEW
