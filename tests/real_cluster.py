@@ -86,3 +86,8 @@ def is_alive(pid):
 
 def summary_of(out):
     return json.loads((out / "summary.json").read_text())
+
+
+def exit_without_breach(out):
+    """A busy machine may not keep real time, and the promises about time are then unproven."""
+    return 0 if summary_of(out)["real_time"]["kept"] else 2

@@ -13,6 +13,7 @@ import numpy as np
 import pytest
 from real_cluster import (
     PATIENCE_S,
+    exit_without_breach,
     fairvolt,
     logged,
     metrics,
@@ -74,7 +75,7 @@ def test_separate_folders_and_two_grid_processes_make_one_record(tmp_path, start
     for name in ("devices.parquet", "signals"):
         shutil.copytree(tmp_path / "out1" / name, tmp_path / "out0" / name, dirs_exist_ok=True)
     done, summary = fairvolt("check", tmp_path / "out0"), summary_of(tmp_path / "out0")
-    assert done.returncode == (0 if summary["real_time"]["kept"] else 2), done.stdout + done.stderr
+    assert done.returncode == exit_without_breach(tmp_path / "out0"), done.stdout + done.stderr
     assert summary["promises"]["safety"]["kept"] and summary["promises"]["durability"]["kept"]
     assert summary["requests"]["acknowledged"] == 2
 

@@ -11,6 +11,7 @@ from typing import ClassVar
 
 import numpy as np
 import pytest
+from real_cluster import exit_without_breach
 
 import fairvolt
 from fairvolt.control.rule import Decision, Rule
@@ -74,7 +75,7 @@ def test_a_class_and_its_name_give_the_same_run(folder, monkeypatch):
 def test_the_command_line_finds_a_rule_in_the_current_folder(folder, command):
     words = [*command, "sunny", "--control", "my_rule:WorstVoltage", "--out", "out"]
     done = subprocess.run([sys.executable, "-P", "-m", "fairvolt", *words], cwd=folder, capture_output=True, text=True)
-    assert done.returncode in (0, 1), done.stderr
+    assert done.returncode in (exit_without_breach(folder / "out"), 1), done.stderr
     summary = json.loads((folder / "out/summary.json").read_text())
     assert summary["kvarh"] > 0 < summary["messages_mean_per_s"]
 

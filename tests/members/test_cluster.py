@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import numpy as np
 from member_feeders import feeder
-from real_cluster import fairvolt, summary_of
+from real_cluster import exit_without_breach, fairvolt, summary_of
 
 from fairvolt.commissioning.placement import place
 from fairvolt.record.read import Record
@@ -24,7 +24,7 @@ def test_a_regulator_outlives_the_kill_of_its_host(tmp_path):
     ]
     write_scenario(with_events(scenario, events), tmp_path / "scenario")
     done = fairvolt("run", tmp_path / "scenario", "--out", tmp_path / "out", "--hosts", 3, "--control", "none")
-    assert done.returncode in (0, 1), done.stdout + done.stderr
+    assert done.returncode in (exit_without_breach(tmp_path / "out"), 1), done.stdout + done.stderr
     assert json.loads((tmp_path / "out/cluster/placement.json").read_text())["transformer.reg"] == host
     assert summary_of(tmp_path / "out")["promises"]["safety"]["kept"]
     record = Record(tmp_path / "out")

@@ -4,7 +4,7 @@ import signal
 
 import pytest
 from pages import ABOVE_BAND, find, pixels, reading, states, text
-from real_cluster import fairvolt, scenario_folder, started, summary_of, until
+from real_cluster import exit_without_breach, fairvolt, scenario_folder, started, summary_of, until
 
 
 def watch(visit, live, address=None):
@@ -167,7 +167,7 @@ def test_a_real_run_waits_for_a_reload_and_ends_as_check_says(visit, tmp_path):
         page.wait_for_selector("#link:text-is('finished')")
         assert states(page) == checked(out) and "safety" in log.read_text()
         page.close()
-        assert run.wait() == 0
+        assert run.wait() == exit_without_breach(out)
 
 
 def test_the_last_picture_stays_when_the_run_is_gone(visit, live):
