@@ -18,6 +18,9 @@ which passed for an answer. And "no more" was a fixed amount, however much more 
 and an answer is at least half of what the gain predicts. Of 72 pairs of command and limit, with both kinds of meter, 36 overshot by 0.18 to 0.65 of the vars, and none does now.
 The cost: a weak inverter that is first asked for nearly all of its vars stays short by up to 1.5 times the slack.
 
+A very low limit still passed for a gain for good: asked for more, the inverter gave under a fifth, seemed off, and taught nothing. Once the limit lifted
+it gave 1.9 times what was wanted for over 10 s. Such a gain is now dropped too.
+
 **Left.** Until it has been asked for more, a limit and a gain give the same readings. So a limit that lifts in the 3 s of that trial still overshoots, which is an expected failure, and so may one that keeps moving.
 Only a controller that never made up for a weak inverter could avoid it.
 

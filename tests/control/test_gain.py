@@ -52,6 +52,11 @@ def test_an_inverter_whose_own_limit_has_lifted_gives_no_more_than_is_wanted(fir
     assert given_after_a_step(lambda share: share, first, wanted, limit, meter_share).max() < wanted + 0.02
 
 
+@pytest.mark.parametrize(("first", "limit"), [(0.3, 0.09), (0.5, 0.15), (0.6, 0.15)])
+def test_nor_does_one_whose_limit_was_so_low_that_it_seemed_off_once_asked_for_more(first, limit):
+    assert given_after_a_step(lambda share: share, first, limit, limit).max() < limit + 0.02
+
+
 @still_broken("until it has been asked for more, nothing tells the limit from a low gain")
 def test_nor_does_one_whose_limit_lifts_just_as_it_is_asked_for_more():
     most = given_after_a_step(lambda share: share, 0.6, 0.4, 0.3, lift_tick=120).max()

@@ -174,9 +174,12 @@ class Gain(RowState):
         due &= (share > 1) | (drift * abs(asked[at]) < np.maximum(room_kvar, self._slack_kvar[at]))
         # One that is held by its own limits, or is off, shows nothing of its gain. A low sun may be such a limit.
         due &= (asked[at] < self._most_kvar[at, 0]) & (-asked[at] < self._most_kvar[at, 1])
-        due &= abs(share - 1) < np.where(sun_kw[at] > self._least_sun_kw[at], _MOST_GAIN_ERROR, _LOW_SUN_GAIN_ERROR)
-        at, error = at[due], (error + off[at])[due]
-        error *= ~self._is_limited(at, asked[at], given[at], error, room_kvar[due])
+        most_error = np.where(sun_kw[at] > self._least_sun_kw[at], _MOST_GAIN_ERROR, _LOW_SUN_GAIN_ERROR)
+        error += off[at]
+        is_limited = self._is_limited(at, asked[at], given[at], error, room_kvar)
+        # But a limit that has passed for a gain is unlearned, however far below the raised command it lies.
+        due &= (abs(share - 1) < most_error) | (is_limited & (self._most_error_kvar[at] > 0))
+        at, error = at[due], (error * ~is_limited)[due]
         self._last_asked[at], self._last_given[at] = asked[at], given[at]
         self._gain[at] = (1 + error / asked[at]).clip(1 - _MOST_GAIN_ERROR, 1 + _MOST_GAIN_ERROR)
         self._most_error_kvar[at] = _REACH * abs(error)
