@@ -2,6 +2,7 @@
 
 import pytest
 from known_faults import assert_kept, still_broken
+from zone_runs import EVENING, NOON, needing, play, zone
 
 from fairvolt.control.rules import DEFAULT_RULE
 from fairvolt.launch.campaign.run import run_seed
@@ -24,6 +25,19 @@ def test_a_mended_cause_breaks_nothing(cause):
     summary = audited(*MENDED[cause])
     assert summary["messages_peak_share"] < 1
     assert_kept(summary)
+
+
+def weather(at_s, levels, source_pu):
+    return [{"at_s": at_s, "kind": kind, "to": to} for kind, to in {**levels, "source": source_pu}.items()]
+
+
+def test_a_host_that_restarts_amid_reversals_spills_little_more_than_one_that_runs_on():
+    noon, evening = (needing(ratio, zone(200, 721801)) for ratio in (-0.8, 0.8))
+    reversals = weather(12, EVENING, evening.source_pu) + weather(13.5, NOON, noon.source_pu)
+    restart = {"at_s": 11.8, "kind": "kill", "hosts": [0], "down_s": 1.7}
+    summary = play(noon, 45, [*reversals, restart], every_ticks=50).summary
+    assert_kept(summary)
+    assert summary["curtailed_kwh"] < 2 * play(noon, 45, reversals, every_ticks=50).summary["curtailed_kwh"]
 
 
 @still_broken("a drift reaches the limit before the first plan lands")

@@ -112,6 +112,10 @@ class Neighbors(RowState):
         """It has just seen one, and so has a neighbor. Nobody need be fair for a while."""
         return np.maximum(self.since_shock_s, self._since_told_s) < LAPSE_S
 
+    def knows_no_shock(self) -> Array:
+        """It has neither seen one nor been told of one since it started."""
+        return np.isinf(np.minimum(self.since_shock_s, self._since_told_s))
+
     def cover(
         self, reading: Reading, view: View, applied: Array, guard_pu: Array, calm_s: Array, blind_below: Array
     ) -> Array:
