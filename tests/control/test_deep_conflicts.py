@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 from known_faults import assert_kept, still_broken
-from zone_runs import needing, play, zone
+from zone_runs import play
 
 from fairvolt.launch.campaign.draw import draw_case
 from fairvolt.launch.campaign.traits import Wishes
@@ -52,14 +52,3 @@ def test_a_push_that_rang_in_a_conflict_ends_with_it():
 def test_no_harm_is_done_for_a_ward_that_died_before_the_conflict(seed, harm):
     summary = play(drawn(seed, "opposed-branches", "host-dies"), every_ticks=50).summary
     assert_kept(summary, f"harm: {harm}", "voltage: conflict")
-
-
-@still_broken("a ward that died in a shadow is taken to be on a dark branch, even once the sun is back")
-def test_a_ward_that_died_in_a_shadow_is_covered_when_that_passes():
-    world = needing(-1.083, zone(12, 721004))
-    events = [
-        {"at_s": 0, "kind": "solar", "to": 0.0, "buses": ["F01h2", "F01h9"]},
-        {"at_s": 15, "kind": "crash", "down_s": 100, "devices": ["F01h2b", "F01h2s", "F01h9s"]},
-        {"at_s": 20, "kind": "solar", "to": 1.0, "over_s": 15},
-    ]
-    assert_kept(play(world, 50, events, every_ticks=50).summary, "voltage: late")

@@ -69,3 +69,10 @@ def test_a_silent_zone_with_real_meters_ends_a_spill_after_a_small_drift():
     world = needing(-1.13, zone(20, 666007, **SLOW))
     relief = {"at_s": 22, "kind": "source", "to": world.source_pu - 0.015, "over_s": 15}
     assert_kept(play(world, 75, [{"at_s": 0, "kind": "silence"}, relief]).summary, "harm: needless curtailment", most=1)
+
+
+@still_broken("a silent roof that has long pressed at the edge lurches when its bus at last goes out")
+def test_a_silent_zone_holds_still_under_a_source_just_above_the_band():
+    rise = {"at_s": 30, "kind": "source", "to": 1.052635}
+    run = play(needing(-1.2541, zone(25, 721315)), 60, [{"at_s": 1, "kind": "silence"}, rise])
+    assert_kept(run.summary, "fallback: oscillates")

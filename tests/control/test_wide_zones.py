@@ -58,3 +58,11 @@ def test_a_reversal_ends_in_time_with_an_overrated_swing():
 @still_broken("slow inverters part for some seconds after their radio has become far slower")
 def test_a_zone_stays_fair_in_a_radio_storm():
     assert_kept(audited(624217, "mid-zone", "hardware"), "fairness: unfair")
+
+
+@still_broken("a spill claimed in a reversal outlives the reset of its shock, and ends when fairness is already due")
+def test_a_host_that_restarts_just_after_a_reversal_leaves_its_zone_fair():
+    noon, evening = (needing(ratio, zone(700, 721904)) for ratio in (-0.968, 0.8))
+    reversals = weather(12, EVENING, evening.source_pu) + weather(14, NOON, noon.source_pu)
+    restart = {"at_s": 11.8, "kind": "kill", "hosts": [2], "down_s": 2.3666}
+    assert_kept(play(noon, 48, [*reversals, restart], every_ticks=50).summary, "fairness: unfair")
