@@ -646,6 +646,34 @@ class Schedule:
             self._forget_epochs()
             self._change_and_cut_power(name)
 
+    def restore_after_a_start_on_empty_data(self):
+        """The backup of the shared disk shows a proposal as dropped. The start on empty data puts it in force."""
+        with self._started():
+            name, device = next(iter(self.devices.items()))
+            self.island = host, *holders = [(device["host"] + step) % len(self.hosts) for step in range(3)]
+            self.asking[name] = Request("first", device["id"], "capacity", 0.5)
+            self._settle()
+            self.asking[name] = Request("forgotten", device["id"], "capacity", 1.5)
+            while not all(any(copy.version == 1002 for copy in self.machines[h].node.records()) for h in holders):
+                self._step()
+            del self.asking[name]
+            device["sent"] = False
+            self._cut_power(away=holders)
+            self.island = ()
+            self._settle()
+            old_records = self.machines[host].node.records()
+            for number in (GRID, host):
+                self._back_up(number)
+                self._crash(number, 1)
+                shutil.rmtree(self.folder / str(number))
+            self.disks[host], self.forgetting = VirtualDisk(), True
+            self.asking[name] = Request("forgotten", device["id"], "capacity", 1.5)
+            self._cut_power()
+            self._settle()
+            assert device["version"] == 1002
+            self._cut_power(restored=(GRID, host), old_records=old_records)
+            self._settle()
+
     def change_a_device_while_another_waits(self, losing_data=False):
         """For one of its holders, since a shared disk shows its change as a proposal. Then both are silent."""
         with self._started():

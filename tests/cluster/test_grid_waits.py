@@ -85,6 +85,10 @@ def test_a_change_of_the_run_without_that_half_undoes_no_later_one(committed, tm
     Schedule(0, tmp_path, hosts=6).meet_the_holders_of_a_forgotten_run(committed)
 
 
+def test_a_dropped_proposal_that_was_acknowledged_after_all_outlasts_a_backup_from_between(tmp_path):
+    Schedule(0, tmp_path, hosts=6).restore_after_a_start_on_empty_data()
+
+
 def test_one_host_on_empty_data_lets_the_remaining_half_acknowledge_again(tmp_path):
     assert Schedule(0, tmp_path, hosts=6).acknowledges_once_one_is_replaced([3, 4, 5])
 

@@ -57,6 +57,7 @@ class Recollection:
         self.witnesses = Witnesses(part, self._everyone, send)
         self._vouched: set[int] = set()  # hosts of which no acknowledged change is missing
         self._doubts = set(own.doubted)
+        self._gone_back: set[int] = set()  # hosts that have lacked a witnessed change
         self._other_copies = min(OTHER_COPIES, len(self._lacking) - 1)
         self._rows: dict[int, Array] = {}  # by host: the latest for each device and source
         self._whole: set[int] = set()
@@ -229,6 +230,9 @@ class Recollection:
         # Otherwise the silent ones may have all copies of a change.
         heard = {host for host in hosts if silent[host] < max(self._other_copies, 1) and self._knows_epochs}
         hosts = [host for host in hosts if host in heard or (self._has_begun and host not in short)]
+        self._gone_back |= short
+        # What their old disks show as dropped, a run on empty data may have put in force since.
+        plates["epoch"][np.isin(self._part.hosts_by_id(plates["device"]), list(self._gone_back))] = 0
         later = later_copies({host: self._from(host, Source.COPY) for host in self._rows} if hosts else {}, plates)
         renewed, taken = [np.zeros(0, int)], [np.zeros(0, RECALLED)]
         for host in hosts:
