@@ -10,6 +10,7 @@
 All four apply beside own regulators and capacitors only.
 
 **Costs.** A ward that has really been dead for 30 s gets no spill unless its guardian's own bus needs one.
+On a resistive line whose far end is dead, that puts a customer out too often, by some 0.001 pu, and makes the zone unfair. de81874 kept the band there.
 494030 now breaks voltage by 0.0003 pu: the spill had lifted two customers of another phase so far that they counted as held upstream.
 Their phase has no device above the regulators, so nobody sees them. It is the same breach as `test_customers_beside_the_ieee_34s_source_come_back`.
 
@@ -26,3 +27,16 @@ Nor did the counts of crashes that do harm. Curtailment fell from 13.1 to 12.8 k
 | Slack that outlasts a round of the plan counts up to five times | 494085 and 494018 still spilled needlessly, and 642025 was out too often. |
 | The gain for an overdue bus runs over a whole spell, with its short returns | With the row above it mended 494018, but 111063 spilled 39% for 25%, and its crash rose from 0.040 to 0.067 pu over no control. |
 | A ramp of the sun no longer counts as taps (each reading of it does) | 640114 stayed fair, but 443027 gained a conflict. |
+
+**Dead wards against islands.** A guardian cannot tell the two apart. Each variant ran on J1 islands (732002, 732004, 732005, as in the test), and on seven resistive lines with a dead far end.
+
+| after 30 s, a ward counts for a spill | islands that spill needlessly | lines that break voltage, fairness |
+|---|---|---|
+| never (kept) | 0 of 3 | 1, 4 |
+| always, as before | 3 of 3 | 0, 0 |
+| while the guardian's own bus would be out without the spill | 2 of 2 | 0, 0 |
+| the same, by 0.55 of the swing | 2 of 2 | not all run |
+| the same, by 0.35 | 0 of 3 | 0, 4 |
+
+An island overrates its swing, so its spill seems needed. The last row lies close to the harm and was tuned on these runs alone, so it was not taken.
+Harm ranks above voltage, so the 30 s stay. `test_a_dead_far_end_stays_in_band_for_as_long_as_it_is_dead` is the expected failure.

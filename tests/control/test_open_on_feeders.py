@@ -1,0 +1,68 @@
+"""Kinds of breach beside own regulators that are still open, each cut short once it has shown."""
+
+from dataclasses import replace
+
+import pytest
+from known_faults import assert_kept, still_broken
+from member_feeders import feeder
+from zone_runs import play
+
+from fairvolt.launch.campaign.draw import draw_case
+from fairvolt.opendss.importer import FleetOrder, import_feeder
+from fairvolt.scenario.members import with_regulators
+from fairvolt.scenario.model import InverterSettings, RadioSettings
+
+pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
+
+PUSHED, SPILLED, UNFAIR = "harm: pushed out of band", "harm: needless curtailment", "fairness: unfair"
+TOO_OFTEN, SHORT, IN_VAIN = "voltage: out too often", "voltage: not at limit", "voltage: reserve spent in vain"
+SILENCE = {"at_s": 0, "kind": "silence"}
+DRAWN = {
+    "a bias that sets in while its controller is down shows no jump": (640032, "feeders", 153, [SPILLED, UNFAIR]),
+    "a wide zone keeps a deep spill after the source steps": (640149, "feeders", 96, [SPILLED, UNFAIR]),
+    "a zone with an underrated swing pulls a customer far down": (642020, "feeders+hardware", 78, [PUSHED, UNFAIR]),
+    "slow inverters behind a high set-point leave a bus out again and again": (640072, "feeders", 35, [TOO_OFTEN]),
+}
+
+
+def audited(world, seconds, events=None):
+    return play(world, seconds, events, every_ticks=10).summary
+
+
+@pytest.mark.parametrize(
+    ("seed", "family", "seconds", "known"),
+    [pytest.param(*case, id=str(case[0]), marks=still_broken(cause)) for cause, case in DRAWN.items()],
+)
+def test_a_drawn_feeder_keeps_every_promise(seed, family, seconds, known):
+    assert_kept(audited(draw_case(seed, family, "own").scenario, seconds), *known)
+
+
+@still_broken("after 30 s a guardian takes a dead ward for one that is cut off, and spills no sun for it")
+def test_a_dead_far_end_stays_in_band_for_as_long_as_it_is_dead():
+    resistive = "batchedit line..* r1=6 x1=0.2 r0=6 x0=0.2\nedit line.s1 r1=0.1 r0=0.1\nbatchedit load..* kw=1"
+    world = replace(with_regulators(feeder(extra=resistive, solar=21), "own"), solar=1.0, load=0.2)
+    far_end = [name for name in world.buses.name if name.startswith("p8.")]
+    crash = {"at_s": 3, "kind": "crash", "down_s": 500, "buses": far_end}
+    assert_kept(audited(world, 75, [crash]), TOO_OFTEN, UNFAIR)
+
+
+@still_broken("a silent roof keeps the overshoot of its push")
+def test_silent_roofs_spill_nothing_needlessly_after_the_source_rises():
+    world = draw_case(733021, "feeders", "own").scenario
+    world = replace(world, radio=RadioSettings(), inverters=InverterSettings(), solar=1.0, load=0.24, source_pu=1.0505)
+    assert_kept(audited(world, 62, [SILENCE, {"at_s": 25, "kind": "source", "to": 1.0698}]), SPILLED)
+
+
+@still_broken("with the source at 1.06 pu, one silent roof still spends its reserve")
+def test_no_silent_roof_of_the_ieee_34_spills_for_a_held_bus(shared):
+    order = FleetOrder(solar=200, batteries=50, seed=733061)
+    world = import_feeder(shared / "feeders/ieee34/ieee34Mod1.dss", order).scenario
+    world = replace(world, seed=order.seed, solar=1.0, load=0.24, source_pu=1.0605)
+    assert_kept(audited(world, 15, [SILENCE]), IN_VAIN)
+
+
+@still_broken("a customer is pushed down just after the start, and some batteries stop short of their limit")
+def test_a_moderate_evening_on_epri_ckt7_pushes_nobody_out(shared):
+    order = FleetOrder(solar=350, batteries=120, seed=700005)
+    world = import_feeder(shared / "feeders/epri-ckt7/Master_ckt7.dss", order).scenario
+    assert_kept(audited(replace(world, solar=0.0, load=0.75), 12, []), PUSHED, SHORT)
