@@ -54,6 +54,12 @@ def test_a_deep_spill_of_slow_inverters_has_settled_in_time():
     assert_kept(run.summary)
 
 
+@still_broken("a silent lane gathers speed while it waits, and the zone then overshoots far out of band")
+def test_slow_roofs_that_have_waited_for_their_voltage_do_not_all_let_go_at_once():
+    world = needing(-1.453, zone(40, 721621, poll_s=1.0, dead_s=0.5, lag_s=1.0))
+    assert_kept(play(world, 30, [{"at_s": 1, "kind": "silence"}]).summary, "fallback: oscillates")
+
+
 @still_broken("with real meters and a wrong swing, a silent zone rings once more before it holds its spill")
 @pytest.mark.parametrize(
     ("need", "devices", "seed", "swing_error", "known"),
