@@ -1,11 +1,11 @@
-# Open breaches beside own regulators
+# Open breaches on imported feeders
 
-`tests/control/test_open_on_feeders.py` has an expected failure for each. The dead far end is [told elsewhere](spills-beside-own-taps.md).
+`tests/control/test_open_on_feeders.py` has an expected failure for each run of the table, all with own regulators. The dead far end is [told elsewhere](spills-beside-own-taps.md).
 
 | run | how it shows | what is known |
 |---|---|---|
-| 733021, silent | After the source rises by 0.019 pu, three roofs spill 36 to 88% of their sun needlessly. | New since de81874. So small a step no longer counts as weather (19e5271), and a push keeps its overshoot (4af4b67). It passes with both undone, and not with one. They mend more runs than they break, so they stay. |
-| 733061, silent IEEE 34 | With the source at 1.06 pu, one roof spends its reserve on a bus that the source holds. | As on de81874 with a rise to that source. `held_alone` mends 733062 and 733063. Not traced. |
+| 733021, silent | After the source rises by 0.019 pu, three roofs spill 36 to 88% of their sun needlessly. | New since de81874. So small a step no longer counts as weather (19e5271), and a push keeps its overshoot (4af4b67). It passes with both undone, and not with one. Both stay for [what they mend](silent-spills.md). |
+| 733061, silent IEEE 34 | With the source at 1.06 pu, one roof spends its reserve on a bus that the source holds. | As on de81874 with a rise to that source. 733062 and 733063 broke the same way, and are mended. Not traced. |
 | `feeders` 640032 | A spill of 40% for a biased sensor. | The bias sets in while its controller is down, so no jump shows. |
 | `feeders` 640149 | A needless spill of 49% after the source steps. | Not traced. |
 | `feeders+hardware` 642020 | A customer is at 0.9399 pu for four ticks, and would be at 1.004 without control. | Not traced. |
@@ -13,3 +13,7 @@
 | ckt7 700005, load 0.75 | A customer goes from 0.953 to 0.940 pu at 2.2 s. Four batteries are short of their limit at 10 s. | Not traced. |
 
 No fix was tried for these. In `feeders` 640062, 640115, 640130, 640147, 640154 and 641097 voltage is broken too, by rules that other expected failures break.
+
+**A lone sensor that tells the truth.** Since 54d7b06 a member regulator doubts its section's only sensor beyond three times the usual drop. A customer at four times its peak load
+then stays at 0.942 pu, where de81874 had it back in 9.0 s. At 3.5 times it takes 12.1 s for 4.8, and at 3 times nothing changes. The audit says "short of capacity".
+The doubt stays, since a biased sensor did harm without it. The regulator's own current might tell the two apart; that was not tried. The expected failure is in `tests/members/test_limits.py`.

@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 import pytest
-from known_faults import assert_kept, still_broken
+from known_faults import assert_kept, assert_mended, still_broken
 from member_feeders import SLOW, feeder, ganged, run, single_phase, with_devices_only
 from zone_runs import play
 
@@ -45,6 +45,15 @@ def test_a_lone_biased_sensor_taps_nobody_out_of_band(bias_pu):
     liar = world.devices.name[bus_names(world).index("p8.1")]
     bias = {"at_s": 10, "kind": "sensor", "devices": [liar], "fault": "bias", "pu": bias_pu}
     assert_kept(run(world, 50, [bias]).summary)
+
+
+@still_broken("a drop of over three times the usual is taken for a bad sensor, so the taps stop short")
+def test_a_lone_customer_at_four_times_its_peak_load_comes_back():
+    long_line = feeder(((single_phase, "reg", 7),), extra="edit line.s8 length=25")
+    world = members_with_devices(long_line, lambda bus, before: bus < "p8" or not before)
+    summary = run(world, 25, [{"at_s": 10, "kind": "load", "to": 4, "buses": ["p8.1"]}]).summary
+    assert_kept(summary)
+    assert_mended(summary["recovery_s"] < 10, summary["recovery_s"])
 
 
 @still_broken("taps and a plan are both too slow for it on so wide a feeder")
