@@ -17,3 +17,5 @@ No fix was tried for these. In `feeders` 640062, 640115, 640130, 640147, 640154 
 **A lone sensor that tells the truth.** Since 54d7b06 a member regulator doubts its section's only sensor beyond three times the usual drop. A customer at four times its peak load
 then stays at 0.942 pu, where de81874 had it back in 9.0 s. At 3.5 times it takes 12.1 s for 4.8, and at 3 times nothing changes. The audit says "short of capacity".
 The doubt stays, since a biased sensor did harm without it. The regulator's own current might tell the two apart; that was not tried. The expected failure is in `tests/members/test_limits.py`.
+
+**Fair too late beside members.** `feeders` 730029 with members is unfair for 1.4 s, on a lossy radio with a silent zone. It passes with 4af4b67 undone. Not traced further.

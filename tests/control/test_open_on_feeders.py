@@ -1,4 +1,4 @@
-"""Kinds of breach beside own regulators that are still open, each cut short once it has shown."""
+"""Kinds of breach on imported feeders that are still open, each cut short once it has shown."""
 
 from dataclasses import replace
 
@@ -66,3 +66,8 @@ def test_a_moderate_evening_on_epri_ckt7_pushes_nobody_out(shared):
     order = FleetOrder(solar=350, batteries=120, seed=700005)
     world = import_feeder(shared / "feeders/epri-ckt7/Master_ckt7.dss", order).scenario
     assert_kept(audited(replace(world, solar=0.0, load=0.75), 12, []), PUSHED, SHORT)
+
+
+@still_broken("on a lossy radio, a zone that was silent takes 31.4 s to be fair")
+def test_a_zone_beside_members_is_fair_in_time_after_a_silence():
+    assert_kept(audited(draw_case(730029, "feeders", "member").scenario, 63), UNFAIR)
