@@ -316,7 +316,7 @@ def test_a_data_folder_keeps_its_owner_and_a_damaged_name_is_set_aside(tmp_path)
     assert (tmp_path / "damaged-agent.json").exists()
 
 
-@pytest.mark.parametrize("seed", [*range(8), *ONCE_FAILED])
+@pytest.mark.parametrize("seed", [*range(8), *ONCE_FAILED, 2000836])
 def test_a_seeded_fault_schedule(seed):
     assert AgentSchedule(seed).run()["engage acknowledged"]
 

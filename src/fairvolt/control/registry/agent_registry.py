@@ -125,9 +125,9 @@ class AgentRegistry(Registry):
 
     def _delay(self, since_tick: int) -> str:
         """Why it may not yet acknowledge a request of that tick."""
-        if self.is_collecting:
+        if self.is_collecting or not self.is_current:  # an answer that was held may have outlasted a freeze
             return self.recovery.delay
-        if self.is_current and self.recovery.roll_call.expects(since_tick):
+        if self.recovery.roll_call.expects(since_tick):
             return "a neighbor is silent, and the others have yet to learn that it does without that one"
         # A twin that is away for less would take the word of their one witness, even on an old disk.
         is_new = self._tick <= self.recovery.granted_tick + LONG_FREEZE_TICKS
