@@ -1,6 +1,6 @@
 # Tallies vouched for hosts that lacked a change
 
-All but the last were found by reading [the witnesses](dead-holders-after-a-power-cut.md); that one by schedules that restore one disk again and again. Each case has a test in `tests/cluster/test_grid_waits.py` that failed first. In the first two, six hosts start while the two holders of a change are silent.
+All but the last were found by reading [the witnesses](dead-holders-after-a-power-cut.md); that one by schedules that restore one disk again and again. [Two more](dropped-proposals-outrank-a-change.md) have their own entry. Each case has a test in `tests/cluster/test_grid_waits.py` that failed first. In the first two, six hosts start while the two holders of a change are silent.
 
 | how it showed | cause | fix |
 |---|---|---|
@@ -15,7 +15,5 @@ All but the last were found by reading [the witnesses](dead-holders-after-a-powe
 **At rest** every witness heard all tallies each second. Now it hears a datagram a second. With 1,000 hosts that all have changes, that is 1,000 datagrams a second each way in place of 8,000, and 0.09 s of the grid process's time in place of 0.43 (`Witnesses` alone, without sockets). A tick with a commit still takes 57 ms there.
 
 **Options that lost.** To doubt every host that gives a change back would make the loss of the grid process's disk alone wait for dead holders. To ignore a tally that no quorum has fails as soon as one witness is silent.
-
-**Not tried.** To give a revived proposal a new version before it is acknowledged. That would also keep a second dropped proposal from outranking it after a further lost disk.
 
 **Wrong guess.** A returning third host seemed able to witness a change before the others had skipped past its epochs. It stores no copy before its first measurement, which comes after that skip.

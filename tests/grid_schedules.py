@@ -625,8 +625,11 @@ class Schedule:
                 self._cut_power(then_absent)
             self._settle()
 
-    def meet_the_holders_of_a_forgotten_run(self, committed):
-        """Half of six hosts ran alone, and lost a shared disk. The others took a change; all return in a power cut."""
+    def meet_the_holders_of_a_forgotten_run(self, committed, losing_disk=False):
+        """Half of six hosts ran alone, and lost a shared disk. The others took a change; all return in a power cut.
+
+        The half is asked for a change. Unless `losing_disk` at the end, it is made to propose that all the same.
+        """
         with self._started():
             name, device = next(iter(self.devices.items()))
             host, *holders = half = [(device["host"] + step) % 6 for step in range(3)]
@@ -637,7 +640,12 @@ class Schedule:
             self._wait(2 * WAIT_TICKS)
             self._crash(host, 1)
             self._wait(10)
-            self._propose(name, holders[0])
+            if losing_disk:
+                self.machines[host].node.submit(Request("forgotten", device["id"], "capacity", 1.5))
+                self._wait(5)
+            else:
+                self.machines[host].node.is_noted = lambda record: not record.version
+                self._propose(name, holders[0])
             self._wait(WAIT_TICKS * committed)
             self.given_up = ()
             self._cut_power(restored=(GRID, host))
@@ -645,6 +653,19 @@ class Schedule:
                 self._crash(holder, 10**6)
             self._forget_epochs()
             self._change_and_cut_power(name)
+            if losing_disk:
+                self._lose_a_shared_disk(host)
+                self._settle()
+
+    def change_once_the_given_up_return(self):
+        """Half of six hosts go on alone. Returns the version that is acknowledged after the others have come."""
+        with self._started():
+            name, device = next(iter(self.devices.items()))
+            self.given_up = [(device["host"] + step) % 6 for step in range(3, 6)]
+            self._cut_power(away=self.given_up)
+            self.asking[name] = Request("only", device["id"], "capacity", 1.5)
+            self._settle()
+            return device["version"]
 
     def restore_after_a_start_on_empty_data(self):
         """The backup of the shared disk shows a proposal as dropped. The start on empty data puts it in force."""
@@ -670,9 +691,40 @@ class Schedule:
             self.asking[name] = Request("forgotten", device["id"], "capacity", 1.5)
             self._cut_power()
             self._settle()
-            assert device["version"] == 1002
+            assert device["version"] > 1002 and any(copy.version == 1002 for copy in self.machines[host].node.records())
             self._cut_power(restored=(GRID, host), old_records=old_records)
             self._settle()
+
+    def revive_the_older_of_two_proposals(self, restarting):
+        """Each reached one holder. A shared disk fails while that of the later is away, and again once it is back."""
+        with self._started():
+            name, device = next(iter(self.devices.items()))
+            host, first, second = [(device["host"] + step) % len(self.hosts) for step in range(3)]
+            self.asking[name] = Request("first", device["id"], "capacity", 1.5)
+            self._settle()
+            older, later = (Request(str(scale), device["id"], "capacity", scale) for scale in (0.5, 1.2))
+            for request, holder in ((older, first), (later, second)):
+                self.island = host, holder
+                self.machines[host].node.submit(request)
+                self._wait(2 * WAIT_TICKS)
+            self.island = ()
+            self._lose_a_shared_disk(host, away=[second])
+            self._wait(2 * WAIT_TICKS)
+            assert self.machines[host].node.status(device["id"])["version"] == 1002
+            if restarting:
+                self._crash(host, 1)
+            self.asking[name] = older
+            self._settle()
+            self._lose_a_shared_disk(host)
+            self._settle()
+
+    def _lose_a_shared_disk(self, host, away=()):
+        for number in (GRID, *self.disks):
+            self._crash(number, 4 * WAIT_TICKS if number in away else 1)
+        for number in (GRID, host):
+            self._back_up(number)
+            self._spoil(number, "lost", [])
+        self.forgetting = True
 
     def change_a_device_while_another_waits(self, losing_data=False):
         """For one of its holders, since a shared disk shows its change as a proposal. Then both are silent."""

@@ -85,8 +85,22 @@ def test_a_change_of_the_run_without_that_half_undoes_no_later_one(committed, tm
     Schedule(0, tmp_path, hosts=6).meet_the_holders_of_a_forgotten_run(committed)
 
 
+@pytest.mark.parametrize("committed", [False, True])
+def test_nor_does_it_when_the_shared_disk_is_lost_later(committed, tmp_path):
+    Schedule(0, tmp_path, hosts=6).meet_the_holders_of_a_forgotten_run(committed, losing_disk=True)
+
+
+def test_that_half_takes_changes_in_its_own_epochs_once_the_others_are_back(tmp_path):
+    assert Schedule(0, tmp_path, hosts=6).change_once_the_given_up_return() == 901001
+
+
 def test_a_dropped_proposal_that_was_acknowledged_after_all_outlasts_a_backup_from_between(tmp_path):
     Schedule(0, tmp_path, hosts=6).restore_after_a_start_on_empty_data()
+
+
+@pytest.mark.parametrize("restarting", [False, True])
+def test_no_later_dropped_proposal_outranks_it(restarting, tmp_path):
+    Schedule(0, tmp_path, hosts=6).revive_the_older_of_two_proposals(restarting)
 
 
 def test_one_host_on_empty_data_lets_the_remaining_half_acknowledge_again(tmp_path):

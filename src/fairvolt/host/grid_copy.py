@@ -6,7 +6,7 @@ from pathlib import Path
 
 import numpy as np
 
-from fairvolt.control.registry.records import Entry, Record
+from fairvolt.control.registry.records import VERSIONS_PER_EPOCH, Entry, Record
 from fairvolt.control.settings import NOBODY
 from fairvolt.host.shown import Shown
 from fairvolt.host.tallies import Tallies
@@ -17,7 +17,7 @@ from fairvolt.wire.addresses import grid_number
 from fairvolt.wire.datagram import Datagram, Kind
 from fairvolt.wire.endpoint import rows_of
 from fairvolt.wire.ledger import HELD, MARK, PIECE, Ledger, read_ledger, write_ledger
-from fairvolt.wire.recall import AWAITED, RECALL, RECALLED, TALLY, WITNESSED, Source, advice
+from fairvolt.wire.recall import AWAITED, RECALL, RECALLED, TALLY, WITNESSED, Source, advice, is_for_a_remnant
 
 FROM_GRID: dict[Kind, np.dtype] = {
     Kind.RECALL: RECALL,
@@ -94,10 +94,15 @@ class GridCopy:
             self._compare(grid, site, rows_of([datagram], HELD)[0])
 
     def is_noted(self, record: Record) -> bool:
-        """Whether it would stay in force if its grid process lost its disk, alone or with this host's."""
-        if not (is_witnessed := self._witnessed.get(record.device, 0) >= record.version):
-            self._unwitnessed[record.device] = record.version
-        return is_witnessed and self.shown.has_synced(record)
+        """Whether it would stay in force if its grid process lost its disk, alone or with this host's.
+
+        Nor may its epoch be forgotten then: a proposal made in it would outrank the changes of later runs.
+        """
+        epochs = self.shown.rows["epoch"][self.shown.rows["device"] == record.device]
+        version = max(record.version, int(epochs[is_for_a_remnant(epochs)].max(initial=0)) * VERSIONS_PER_EPOCH)
+        if not (is_witnessed := self._witnessed.get(record.device, 0) >= version):
+            self._unwitnessed[record.device] = version
+        return is_witnessed and (not record.version or self.shown.has_synced(record))
 
     def hindrance(self, now_s: float) -> str:
         """Why some devices get no measurements, if a grid process has just said so."""

@@ -5,13 +5,17 @@ from enum import IntEnum
 
 import numpy as np
 
+from fairvolt.control.registry.records import block_of
 from fairvolt.grid.nameplates import SHOWN
+from fairvolt.units import Array
 
 RECALL = np.dtype("u1")  # the question, which says nothing more
 RECALLED = np.dtype([*SHOWN.descr, ("source", "u1")])
 AWAITED = np.dtype("<u2")  # a host's number
 TALLY = np.dtype([("host", "<u2"), ("tally", "<i8")])
-WITNESSED = np.dtype([("device", "<u4"), ("version", "<u4")])
+WITNESSED = np.dtype([("device", "<u4"), ("version", "<u4")])  # an epoch's version 0 stands for that epoch
+
+BLOCKS_PER_REMNANT = 10
 
 
 class Source(IntEnum):
@@ -21,6 +25,11 @@ class Source(IntEnum):
     COPY = 3  # the newest record that the host holds of any device. It may have been only proposed
     RECOVERING = 4  # as SEEN, but the measurement named a later version, whose record the host has yet to find
     UPGRADED = 5  # as NOTHING, from a host that had a store but no measurement: it may have run without witnesses
+
+
+def is_for_a_remnant(epochs: Array) -> Array:
+    """Kept for hosts that are no quorum, but go on since the others are given up."""
+    return (block_of(epochs) + 1) % BLOCKS_PER_REMNANT == 0
 
 
 def advice(awaited: Sequence[int]) -> str:

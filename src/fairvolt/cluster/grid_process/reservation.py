@@ -6,12 +6,12 @@ from collections.abc import Collection
 import numpy as np
 
 from fairvolt.control.registry.placement import OTHER_COPIES
+from fairvolt.control.registry.records import EPOCHS_AT_ONCE, block_of
 from fairvolt.units import Array
+from fairvolt.wire.recall import BLOCKS_PER_REMNANT, is_for_a_remnant
 
-EPOCHS_AT_ONCE = 100
 _PAIRS = 3  # among three hosts
-_REMNANT = _PAIRS  # the lane of hosts that are no quorum, but go on since the others are given up
-_BLOCKS_PER_REMNANT = 10
+_REMNANT = _PAIRS  # the lane after theirs
 
 
 def quorum(hosts: int) -> int:
@@ -21,8 +21,7 @@ def quorum(hosts: int) -> int:
 
 def _lane_of(epochs: Array) -> Array:
     """Blocks of epochs go to the pairs of three hosts in turn. A pair has the number of the host that it lacks."""
-    blocks = (epochs.astype(np.int64) - 1) // EPOCHS_AT_ONCE
-    return np.where((blocks + 1) % _BLOCKS_PER_REMNANT, blocks % _PAIRS, _REMNANT)
+    return np.where(is_for_a_remnant(epochs), _REMNANT, block_of(epochs) % _PAIRS)
 
 
 class Reservation:
@@ -49,7 +48,7 @@ class Reservation:
 
     def stay_ahead_of(self, epoch: int) -> None:
         blocks = (epoch + EPOCHS_AT_ONCE // 2) // EPOCHS_AT_ONCE + 1
-        self.wanted = (blocks + (blocks % _BLOCKS_PER_REMNANT == 0)) * EPOCHS_AT_ONCE  # a quorum skips that one
+        self.wanted = (blocks + (blocks % BLOCKS_PER_REMNANT == 0)) * EPOCHS_AT_ONCE  # a quorum skips that one
 
     @property
     def behind(self) -> list[int]:
@@ -77,7 +76,7 @@ class Reservation:
 
     def before_an_open_block(self, epochs: Array) -> Array:
         """Whither each must skip, so that the next is one that the hosts which are there may grant."""
-        ahead = epochs[:, None] + 1 + EPOCHS_AT_ONCE * np.arange(_BLOCKS_PER_REMNANT)
+        ahead = epochs[:, None] + 1 + EPOCHS_AT_ONCE * np.arange(BLOCKS_PER_REMNANT)
         blocks = (self._safe[_lane_of(ahead)] >= self.wanted).argmax(axis=1)
         return np.where(blocks, (epochs // EPOCHS_AT_ONCE + blocks) * EPOCHS_AT_ONCE, epochs)
 

@@ -11,8 +11,8 @@ import numpy as np
 
 from fairvolt.cluster.grid_process.backing import Send
 from fairvolt.cluster.grid_process.part import Part
-from fairvolt.cluster.grid_process.reservation import EPOCHS_AT_ONCE, quorum
-from fairvolt.control.registry.records import VERSIONS_PER_EPOCH
+from fairvolt.cluster.grid_process.reservation import quorum
+from fairvolt.control.registry.records import EPOCHS_AT_ONCE, VERSIONS_PER_EPOCH
 from fairvolt.units import TICKS_PER_S, Array
 from fairvolt.wire.datagram import ROOM_BYTES, Datagram, Kind
 from fairvolt.wire.endpoint import rows_of
@@ -32,6 +32,7 @@ class Witnesses:
         self._saved, self._highest = np.zeros((2, len(self._hosts)), np.int64)
         self._questions: dict[int, dict[tuple[int, int], int]] = {}  # by device and version, the tally that it takes
         self._devices = self._versions = np.zeros(0, np.uint32)  # as saved, by id
+        self._reserved_epoch = 0
         self._at_start = self._tallies(part.state(0).nameplates)
         self._ticks, self._turn_ticks = 0, TICKS_PER_S * math.ceil(len(self._hosts) / (ROOM_BYTES // TALLY.itemsize))
 
@@ -60,6 +61,7 @@ class Witnesses:
 
         A later run might not outrank a tally from past the `reserved_epoch`, and would take it for a loss.
         """
+        self._reserved_epoch = reserved_epoch
         is_reserved = (self._saved >> _SUM_BITS) * EPOCHS_AT_ONCE < reserved_epoch
         self._highest = np.maximum(self._highest, self._saved * is_reserved)
         self._ticks += 1
@@ -83,7 +85,9 @@ class Witnesses:
             tally, earlier = int(self._saved[self._hosts.searchsorted(host)]), self._questions.get(host, {})
             asked = rows_of([datagram], WITNESSED)
             at = np.minimum(self._devices.searchsorted(asked["device"]), len(self._devices) - 1)
-            is_saved = (self._devices[at] == asked["device"]) & (self._versions[at] >= asked["version"])
+            epochs, counts = np.divmod(asked["version"], VERSIONS_PER_EPOCH)
+            is_saved = np.where(counts, self._versions[at] >= asked["version"], epochs <= self._reserved_epoch)
+            is_saved &= self._devices[at] == asked["device"]
             self._questions[host] = dict.fromkeys(asked[is_saved].tolist(), tally) | earlier
             self._answer(host)
 

@@ -9,11 +9,14 @@ from typing import Literal, NamedTuple, get_args
 
 import numpy as np
 
+from fairvolt.units import Array
+
 # Formats 2 and 3 are laid out as 4 and 5, but remember a request by its `hash` alone, and cannot say `absent`.
 RECORD_FORMAT = 4
 AGENT_RECORD_FORMAT = 5  # followed by an engagement
 # A version is `epoch * VERSIONS_PER_EPOCH + n`. An epoch is granted once, so no version ever names two contents.
 VERSIONS_PER_EPOCH = 1000
+EPOCHS_AT_ONCE = 100  # a block. A grid process that may have forgotten something goes on in a later one
 LATEST_VERSION = 2**32 - 1
 REMEMBERED_REQUESTS = 64  # hashes in a record, one or two for each request; see `history` for the earlier ones
 PAGES_LIMIT = 512
@@ -209,6 +212,10 @@ class Entry(NamedTuple):
     device: int
     version: int
     body: bytes | None
+
+
+def block_of(epochs: Array | int) -> Array:
+    return (np.asarray(epochs, np.int64) - 1) // EPOCHS_AT_ONCE
 
 
 def is_page(body: bytes) -> bool:
