@@ -4,7 +4,7 @@ A start on empty data takes the newest copy of each record. That is sound only i
 
 | how it showed | cause | fix |
 |---|---|---|
-| A cut and then a raise each reached one holder. The shared disk was lost while the raise's holder was away, and a repeat of the cut was acknowledged. The disk was lost again, and the raise replaced the cut. | The revived cut kept its version, 1002. The raise had 1003. | A record from an earlier block of epochs is stored and committed again under a new version before anything is acknowledged by it. Every start that may revive a proposal skips to a later block. |
+| A cut and then another change each reached one holder. The shared disk was lost while the latter's holder was away, and a repeat of the cut was acknowledged. The disk was lost again, and the other change replaced the cut. | The revived cut kept its version, 1002. The other had 1003. | A record from an earlier block of epochs is stored and committed again under a new version before it acknowledges or refuses a repeat. Every start that may revive a proposal skips to a later block. |
 | Half of the hosts proposed a raise under `--give-up`, and their shared disk was restored. The others acknowledged a cut. All met, the shared disk was lost, and the raise replaced the cut. | The raise was of epoch 902, which no later quorum had heard of. The cut was of epoch 101. | In a remnant's epoch nothing is proposed until a quorum has reserved that epoch. A host asks that as it asks for a witness, by the epoch's version 0. |
 
 **Cost.** After a power cut, the first repeat of an applied request takes one more commit, and answers with a higher version. In a remnant, a device's first change used to take effect while its answer stayed "try again"; now it does not take effect. Devices that had been changed before already waited.

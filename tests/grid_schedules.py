@@ -44,6 +44,7 @@ BATTERY = SOLAR | {"kind": "battery", "kwh": 0.03, "soc": 0.5, "soc_min": 0.2, "
 FIRST_ID_ELSEWHERE = 10**6
 WAIT_TICKS = 30
 SETTLE_TICKS = 900
+FAR_TOO_MUCH = 15  # for a rating that has been raised by half
 
 
 class ChangeLost(AssertionError):
@@ -695,14 +696,14 @@ class Schedule:
             self._cut_power(restored=(GRID, host), old_records=old_records)
             self._settle()
 
-    def revive_the_older_of_two_proposals(self, restarting):
+    def revive_the_older_of_two_proposals(self, restarting, scale=0.5):
         """Each reached one holder. A shared disk fails while that of the later is away, and again once it is back."""
         with self._started():
             name, device = next(iter(self.devices.items()))
             host, first, second = [(device["host"] + step) % len(self.hosts) for step in range(3)]
             self.asking[name] = Request("first", device["id"], "capacity", 1.5)
             self._settle()
-            older, later = (Request(str(scale), device["id"], "capacity", scale) for scale in (0.5, 1.2))
+            older, later = (Request(str(each), device["id"], "capacity", each) for each in (scale, 0.8))
             for request, holder in ((older, first), (later, second)):
                 self.island = host, holder
                 self.machines[host].node.submit(request)
@@ -976,8 +977,11 @@ class Schedule:
     def _hear(self, answer):
         request = answer.request
         name, device = next(item for item in self.devices.items() if item[1]["id"] == request.device)
-        assert answer.status != "refused", answer
+        assert answer.status != "refused" or request.scale == FAR_TOO_MUCH, answer
         device["sent"] = False
+        if answer.status == "refused":
+            del self.asking[name]
+            self.done["refused"] += 1
         if answer.status == "acknowledged":
             del self.asking[name]
             device["scale"] *= request.scale or 1

@@ -1,7 +1,7 @@
 """What a grid process that has started waits for, and what it must not take from a run that it has forgotten."""
 
 import pytest
-from grid_schedules import ChangeLost, EpochFell, Schedule
+from grid_schedules import FAR_TOO_MUCH, ChangeLost, EpochFell, Schedule
 
 
 class StillWaiting(AssertionError):
@@ -101,6 +101,12 @@ def test_a_dropped_proposal_that_was_acknowledged_after_all_outlasts_a_backup_fr
 @pytest.mark.parametrize("restarting", [False, True])
 def test_no_later_dropped_proposal_outranks_it(restarting, tmp_path):
     Schedule(0, tmp_path, hosts=6).revive_the_older_of_two_proposals(restarting)
+
+
+def test_nor_a_revived_refusal_whose_request_it_would_bring_within_range(tmp_path):
+    schedule = Schedule(0, tmp_path, hosts=6)
+    schedule.revive_the_older_of_two_proposals(restarting=False, scale=FAR_TOO_MUCH)
+    assert schedule.done["refused"] == 1
 
 
 def test_one_host_on_empty_data_lets_the_remaining_half_acknowledge_again(tmp_path):
