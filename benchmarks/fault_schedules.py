@@ -31,6 +31,8 @@ def main() -> int:
     parser.add_argument("--first", type=int, default=0, help="seed")
     parser.add_argument("--jobs", type=int)
     parser.add_argument("--control", help="for every schedule; otherwise most throw devices between their limits")
+    # Picks the other subject: use it after a change to agents. Off because the default is hosts. No gain was measured.
+    # journal/agent-witnesses.md
     parser.add_argument("--agents", action="store_true", help="boxes on inverters that keep no epochs, not hosts")
     args = parser.parse_args()
     began_s, failures, totals = time.monotonic(), 0, Counter[str]()

@@ -32,6 +32,8 @@ class InverterAccess:
     unit: int
     nominal_v: float
     revert_s: int  # how long a command outlives its last write
+    # -1 lets an inverter with a reversed meter be read rightly: set it for those alone, since it is wrong for all
+    # others. No gain was measured, and it has no journal entry.
     meter_var_sign: int = 1  # -1 if its meter shows absorbed vars as positive
 
 
@@ -49,6 +51,8 @@ class AgentSettings:
     neighbors: list[Neighbor]
     relays: list[int]
     mesh_size: int  # of the agents that the radio joins it to, itself included
+    # Waking every 0.5 s took 3.4 to 4.1% of a core, against 4.3 to 4.8%. Off because the longest spell rose from 2.5 to
+    # 3.0 s to 3.4 to 3.7 s. Use it only on a box that is short of processor time. journal/pilot-rig.md
     wake_s: float = TICK_S  # it steps the ticks of this long at once, which saves processor time and delays the radio
 
     @property

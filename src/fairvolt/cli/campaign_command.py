@@ -40,6 +40,8 @@ def configure(parser: argparse.ArgumentParser) -> None:
     add("--results", type=Path, metavar="FILE", help="write each seed's traits and summary, a line of JSON each")
     add("--against", type=Path, metavar="FILE", help="end with paired counts against these saved results")
     add("--compare", type=Path, nargs=2, metavar="FILE", help="only print paired counts of two saved results")
+    # For choosing seeds; off because it simulates nothing. It only changes what is printed, so no gain was measured and
+    # it has no journal entry.
     add("--list", action="store_true", help="only print each seed's traits")
     add("--write", type=Path, metavar="DIR", help="only write the first seed's scenario to this new folder")
 

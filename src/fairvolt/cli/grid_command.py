@@ -10,6 +10,9 @@ def configure(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--wait-s", type=float, default=60, help="begin without hosts that have not answered by then (default: 60)"
     )
+    # Ends the wait for dead hosts, which after a power cut can keep every device idle; the gain was not measured. Off
+    # because such a host may hold the only copies of a change. Use it for hosts that `fairvolt status` names and that
+    # cannot be started again. journal/hosts-wait-for-dead-holders.md
     parser.add_argument(
         "--give-up",
         type=int,

@@ -34,12 +34,16 @@ def configure(parser: argparse.ArgumentParser) -> None:
         metavar="KW",
         help="mean size of the placed solar, which batteries scale with (default: 7, or less to stay within the load)",
     )
+    # `all` gives a larger fleet; no gain was measured. Off because it puts a roof on a lumped load or a plant, of which
+    # J1 has four. Use it if those stand for homes. journal/misread-inputs.md
     parser.add_argument(
         "--place-at",
         choices=("homes", "all"),
         default="homes",
         help="the loads that get placed devices: not lumped loads and plants (default), or all",
     )
+    # Lets such generation follow the weather and take part. Off because the files do not say which of it is solar: name
+    # what you know to be. No gain was measured, and it has no journal entry.
     parser.add_argument(
         "--as-solar",
         nargs="+",
@@ -58,6 +62,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--band", type=float, nargs=2, metavar=("LOW", "HIGH"), help="the voltage band in pu (default: 0.95 1.05)"
     )
+    # `member` is explained at RegulatorSettings.control.
     parser.add_argument(
         "--regulators",
         choices=REGULATOR_CONTROLS,
@@ -65,12 +70,17 @@ def configure(parser: argparse.ArgumentParser) -> None:
         help="regulators and capacitors keep their own settings (default), or join the consensus",
     )
     parser.add_argument("--coordinates", type=Path, metavar="FILE", help="a file for OpenDSS's BusCoords command")
+    # In a cloud on the IEEE 8500, `section` was fair 95 to 98% of the time, against 30 to 51%. Off because over an hour
+    # sections fought each other: a spell of 131 s, against 7. Use it only to study short runs. Measured under an
+    # earlier rule. journal/opendss-zones.md
     parser.add_argument(
         "--zones",
         choices=("phase", "section"),
         default="phase",
         help="a zone for each phase (default), or for each phase of each section between regulators",
     )
+    # `nearest` had no measured gain. Off because it took 23% of the naive messages in a cloud on the IEEE 8500, against
+    # 12%, under an earlier rule. Use it if your radios do link across phases. journal/opendss-zones.md
     parser.add_argument(
         "--links",
         choices=("zone", "nearest"),

@@ -17,12 +17,15 @@ def configure(parser: argparse.ArgumentParser) -> None:
     what = parser.add_mutually_exclusive_group(required=True)
     what.add_argument("--out", type=Path, metavar="DIR", help="for the records")
     what.add_argument("--report", type=Path, nargs="+", metavar="LOG", help="run nothing: sum up these agents' logs")
+    # For scripts; off because people read the default. It only changes what is printed, so no gain was measured and it
+    # has no journal entry.
     parser.add_argument("--json", action="store_true", help="with --report: as JSON")
     parser.add_argument(
         "--scenario", metavar="DIR", help="in place of the cases: yours, with a box at each that takes part"
     )
     add_control_option(parser)
     parser.add_argument("--homes", type=int, default=24, metavar="N", help="4 agents for every 3 (default: 24)")
+    # Explained at AgentSettings.wake_s.
     parser.add_argument("--wake-s", type=float, default=0.1, metavar="S", help="how often agents wake (default: 0.1)")
     parser.add_argument("--jobs", type=int, metavar="N", help="cases at once (default: one for every 4 cores)")
 

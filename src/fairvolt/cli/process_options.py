@@ -16,7 +16,11 @@ def add_process_options(parser: argparse.ArgumentParser) -> None:
         "--data", type=Path, metavar="DIR", help="for what outlives a restart (default: in CLUSTER/data)"
     )
     parser.add_argument("--addresses", type=Path, metavar="FILE", help="in place of CLUSTER/addresses.txt")
+    # Lets a process be reached where its own name resolves to loopback: use it there. Off so that no more is exposed
+    # than the listed address. No gain was measured, and it has no journal entry.
     parser.add_argument("--listen", metavar="IP", help="listen here, such as 0.0.0.0, and not on its own listed name")
+    # Leaves no orphan when a launcher dies, so launchers set it. Off because a process that was started by hand must
+    # outlive its shell. No gain was measured, and it has no journal entry.
     parser.add_argument("--die-with-parent", action="store_true", help=argparse.SUPPRESS)
 
 
@@ -29,6 +33,7 @@ def add_cluster_options(parser: argparse.ArgumentParser) -> None:
 
 def add_scenario_options(parser: argparse.ArgumentParser) -> None:
     _add_scenario(parser)
+    # `member` is explained at RegulatorSettings.control.
     parser.add_argument(
         "--regulators",
         choices=("own", "member"),
@@ -62,6 +67,9 @@ def _add_scenario(parser: argparse.ArgumentParser) -> None:
 
 
 def add_parts_option(parser: argparse.ArgumentParser) -> None:
+    # Gains time: `day:small` in 28 parts on 16 cores took about 170 s, against about 18.5 min serially (docs/days.md).
+    # Off because a seam can change a verdict: 0.9 s out of band where the truth was 159 s. Use it for a rough first
+    # look at a day. journal/day-in-parts-default.md
     parser.add_argument(
         "--parts",
         type=int,

@@ -17,6 +17,8 @@ def configure(parser: argparse.ArgumentParser) -> None:
         help="for the record; replaces an earlier one (default: out)",
     )
     parser.add_argument("--port", type=int, default=0, help="of the dashboard, on loopback (default: any free one)")
+    # These two are for scripts, and off because a person wants to watch the run. They only change what is shown, so no
+    # gain was measured and they have no journal entry.
     parser.add_argument("--no-dashboard", action="store_true")
     parser.add_argument("--quiet", action="store_true", help="print only trouble and the audit")
 

@@ -9,6 +9,8 @@ from fairvolt.operator.log import Json
 
 def configure(parser: argparse.ArgumentParser) -> None:
     add_options(parser, "", changes=False, timeout_s=2)
+    # For a whole fleet; off because that can be thousands of lines. It only changes what is printed, so no gain was
+    # measured and it has no journal entry.
     parser.add_argument("--all", action="store_true", help="every device")
 
 

@@ -12,10 +12,16 @@ _ALL_DAY = "from light load in full sun to the evening peak"
 
 def configure(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("scenario", nargs="?", default=".", help="a folder or an embedded name (default: this folder)")
+    # For working through every warning; off because they can run to pages. It only changes what is printed, so no gain
+    # was measured and it has no journal entry.
     parser.add_argument(
         "--all", action="store_true", help=f"every warning, not the worst {_SHOWN_OF_A_TOPIC} of a kind"
     )
+    # Lets a script stop at a warning: use it there. Off because a warning can be wrong: 5 of 17 runs that were warned
+    # of a conflict had none. No gain was measured. journal/preflight.md
     parser.add_argument("--strict", action="store_true", help="exit with 1 if there is a warning")
+    # Adds a check of airtime. Off because a scenario does not state its radios' rate: give it once you know it. No gain
+    # was measured, and it has no journal entry.
     parser.add_argument("--kbit-s", type=float, metavar="RATE", help="the radios' bit rate, to work out their airtime")
 
 

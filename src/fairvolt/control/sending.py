@@ -20,6 +20,10 @@ _ASKED_AGAIN_TICKS, _COMPANY_TICKS = 100, 600
 class SendingTuning:
     urgent_gap_s: float = 0.6  # between two frames with news of the present
     planned_gap_s: float = 1.2  # or of the future
+    # `planned_gaps_s`, `wide_s` and `reminders` are off here because they cost messages, and were tuned only for
+    # `corridor`, which turns all three on. Do that in a rule whose news must cross wide or thinned zones in time.
+    # Shorter gaps left 1 run unfair in place of 11, for 9.3% of naive in place of 9.0 (journal/late-news.md). The other
+    # two were not measured alone (journal/wide-zones.md, journal/wards.md).
     planned_gaps_s: float = np.inf  # over all hops: news that meets other news may wait at each
     two_frames_s: float = 1.0  # at most two in this time, which bounds the burst that a shock causes
     wide_s: float = np.inf  # a zone that takes longer to cross has no time for gaps, and is never idle

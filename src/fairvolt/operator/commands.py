@@ -34,9 +34,14 @@ def add_options(parser: argparse.ArgumentParser, columns: str, changes: bool = T
     parser.add_argument(
         "--timeout", type=float, default=timeout_s, metavar="S", help=f"keep trying this long (default: {timeout_s})"
     )
+    # For scripts; off because people read the default. It only changes what is printed, so no gain was measured and it
+    # has no journal entry.
     parser.add_argument("--json", action="store_true", help="print a JSON object for each device")
     if changes:
         parser.add_argument("--id", metavar="ID", help="repeat the request with this id: it takes effect only once")
+        # Frees a device whose record is lost everywhere, which otherwise waits for good; no gain was measured. Off
+        # because it forgets that device's earlier changes. Use it once every copy is known to be gone, and state the
+        # rating or retirement again. journal/reseed-undoes-findable-record.md
         parser.add_argument(
             "--reseed", action="store_true", help="if every copy of its record is lost, start again from the table"
         )

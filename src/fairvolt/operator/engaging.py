@@ -14,6 +14,8 @@ _REACH_S = 5
 
 def add_options(parser: argparse.ArgumentParser, timeout_s: int) -> None:
     commands.add_options(parser, "", changes=False, timeout_s=timeout_s)
+    # Saves naming every agent: use it for a whole pilot. Off so that no real inverter is touched by a slip. No gain was
+    # measured, and it has no journal entry.
     parser.add_argument("--all", action="store_true", help="every agent")
 
 
