@@ -36,4 +36,4 @@ The only traces of the giving up are on a and b. A quorum can shrink safely only
 1. The grid process and all other hosts die, and the grid process returns.
 2. At that same moment the host is cut off, and the grid process is backed up. A successor acknowledges a change. All but the old host die, and the grid process returns on the backup.
 
-The two see the same. The second takes two disks, the replaced host's and the grid process's, and now also the silence of every witness of the change. Any one of them that answers exposes the backup; before, one that had neither a copy nor a later tick was passed over.
+The two see the same, so such a host [waits for the witnesses too](cut-off-host-confirms-a-backup.md).

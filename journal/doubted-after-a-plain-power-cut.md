@@ -1,10 +1,11 @@
 # A sound host waited for two dead ones after a plain power cut
 
-**How it showed.** In the independent check's `two-of-six-dead`, seed 53, at 397d71d: all disks were intact and hosts 4 and 5 stayed dead. Host 2 waited for them, while the other three drove. Nothing was lost.
+**How it showed.** The independent check found it in `two-of-six-dead`, seed 53, at 397d71d: all disks were intact, hosts 4 and 5 stayed dead, and host 2 waited for them. Nothing was lost. The seed does not repeat it. A client that repeats an installation while six real hosts come back without two did, in 11 power cuts of 12.
 
-**Cause.** Not found. The grid process had saved host 2 as doubted, so it trusted no tally of it. Half a minute earlier, that host had returned late to a grid process on old data. A device was also installed on it 0.2 s after the last start.
+**Cause.** An installation needs only the hosts' ledgers, and so could come into force just before the last tally arrived. Its device was decided at once. A host that is decided in part is in doubt, since the new device's changes could hide a loss in the sum, and nothing vouches for a host in doubt.
 
-**What failed.** I guessed that the new device, which is decided at once, made its host look partly decided before the witnesses could vouch for it. None of 46 runs in virtual time showed the wait:
-with the earlier restore, with a power cut amid a change or an installation, with an installation just after the start, or with that host late too.
+**Fix.** The witnesses vouch first, and no device is decided until enough hosts have answered for that. Then none of 12 power cuts left a host waiting.
 
-**Test.** None yet.
+**What failed.** 46 runs in virtual time did not show it: there a tally always arrives before an installation's round trips are over. To vouch first is not enough by itself, as the last tally may come a tick later still.
+
+**Test.** `test_a_device_that_is_installed_as_they_come_back_puts_no_host_in_doubt` holds the tallies back.

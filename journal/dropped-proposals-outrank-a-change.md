@@ -12,3 +12,5 @@ A start on empty data takes the newest copy of each record. That is sound only i
 **Options that lost.** A new version after every restart of a controller failed 23 tests that count commits, and a plain restart revives nothing. To ignore copies from a later block than the tally's fails as soon as a sibling's change raises the tally. To renew only what the controller had to fetch fails at its next crash, and when its own old disk has the proposal.
 
 **Wrong guess.** That a new version would mend both. The second cut is acknowledged in the epoch that made it.
+
+**A second reading** took each defense out in turn, and every one failed a test but `_gone_back`: the acknowledged repeat now has a new version, and no longer needs it. It still keeps a revived proposal in force that nobody has repeated, but that commands and `status` have shown. `test_so_does_one_that_was_only_put_in_force` fails without it.

@@ -8,6 +8,8 @@
 
 `--give-up`, left on, had two faults. A host that was given up did not count when it answered, so another's death stopped the rest. And its copy of a change was passed over if it answered a moment after the others, which lost the change. It now gets 1 s, and counts if it is there.
 
+**Undone in part.** Confirmed data [lost a successor's changes](cut-off-host-confirms-a-backup.md), so a host that ran on now needs witnesses, though still no holders.
+
 **Not mended here.** The wait after a power cut: see [dead holders after a power cut](dead-holders-after-a-power-cut.md).
 
 **Tests.** `tests/cluster/test_grid_waits.py`.

@@ -35,7 +35,7 @@ from fairvolt.units import KVAR_SHARE, TICK_S
 from fairvolt.wire import ledger
 from fairvolt.wire.addresses import grid_number
 from fairvolt.wire.answers import answers
-from fairvolt.wire.datagram import ROOM_BYTES, Datagram
+from fairvolt.wire.datagram import ROOM_BYTES, Datagram, Kind
 
 GRID = grid_number(0)
 FAULTS = ("crash", "full", "lost", "old", "damaged", "lost with a host", "old with a host", "a host's lost")
@@ -346,8 +346,11 @@ class Schedule:
         tick = self.machines[GRID].state.tick
         return {state.get("epoch") for state in self._states_on(host) if self.machines[host].tick > tick - 20} - {None}
 
-    def forget_a_successors_proposal(self):
-        """It ran for a moment, and reached one host. That stays away while the replaced host takes a change."""
+    def forget_a_successors_proposal(self, fault="lost"):
+        """It ran for a moment, and reached one host. That stays away while the replaced host takes a change.
+
+        After an `old` disk of the grid process, the disk that it shares with that host is lost at the end.
+        """
         with self._started():
             name, device = next(iter(self.devices.items()))
             host = device["host"]
@@ -361,13 +364,13 @@ class Schedule:
             self._propose(name, holder)
             for number in (GRID, host, holder):
                 self._crash(number, 1 if number == GRID else 10**6)
-            self._spoil(GRID, "lost", [])
+            self._spoil(GRID, fault, [])
             self.machines |= asleep | {host: old}
             self.disks[host] = disk
             self._forget_epochs()
             del self.back_at[host]
             self._wait(2 * WAIT_TICKS)
-            self._change_and_cut_power(name)
+            self._change_and_cut_power(name, losing_disk=fault == "old")
 
     def forget_a_first_runs_proposal(self):
         """Three hosts begin without one, and then without another and a shared disk. The proposal is of epoch 2."""
@@ -436,11 +439,11 @@ class Schedule:
         del self.asking[name]
         self.devices[name]["sent"] = False
 
-    def _change_and_cut_power(self, name):
+    def _change_and_cut_power(self, name, losing_disk=False):
         self.asking[name] = Request("cut", self.devices[name]["id"], "capacity", 0.5)
         self._wait(100)
         assert not self.asking
-        self._cut_power()
+        self._lose_a_shared_disk(self.devices[name]["host"]) if losing_disk else self._cut_power()
         self._settle()
 
     def restore_after_starts(self, *absences, has_run=True):
@@ -540,6 +543,27 @@ class Schedule:
                 for number in list(self.machines):
                     self._crash(number, 1)
             return epochs
+
+    def install_after_a_power_cut(self, dead, unheard):
+        """At once, before the tallies of the `unheard` hosts arrive. Returns the hosts that go on waiting."""
+        with self._started():
+            self._cut_power()
+            for host in dead:
+                self._crash(host, 10**6)
+            grid = self.machines[GRID]
+            hear = grid.recollection.hear
+            grid.recollection.hear = lambda word: (word.kind == Kind.TALLIES and word.sender in unheard) or hear(word)
+            for number, bus in enumerate(self.scenario.buses.name[self.scenario.devices.bus].tolist()):
+                self.installing[f"new {number}"] = SOLAR | {"device": f"new {number}", "bus": bus}
+            while self.installing:
+                self._step()
+            grid.recollection.hear = hear
+            self._wait(3 * WAIT_TICKS)
+            alive = [host for host in self.hosts if host not in dead]
+            waiting = [host for host in alive if not all("version" in state for state in self._states_on(host))]
+            self.back_at = dict.fromkeys(self.back_at, 0)
+            self._settle()
+            return waiting
 
     def change_in_an_island(self, dead=()):
         """It spans three hosts, of which the first shares a disk that was just backed up. Returns the three."""
@@ -668,7 +692,7 @@ class Schedule:
             self._settle()
             return device["version"]
 
-    def restore_after_a_start_on_empty_data(self):
+    def restore_after_a_start_on_empty_data(self, repeated=True):
         """The backup of the shared disk shows a proposal as dropped. The start on empty data puts it in force."""
         with self._started():
             name, device = next(iter(self.devices.items()))
@@ -689,10 +713,15 @@ class Schedule:
                 self._crash(number, 1)
                 shutil.rmtree(self.folder / str(number))
             self.disks[host], self.forgetting = VirtualDisk(), True
-            self.asking[name] = Request("forgotten", device["id"], "capacity", 1.5)
             self._cut_power()
+            self._wait(2 * WAIT_TICKS)
+            assert self.machines[host].node.status(device["id"])["version"] == 1002
+            if repeated:
+                self.asking[name] = Request("forgotten", device["id"], "capacity", 1.5)
+            else:
+                device |= {"version": 1002, "scale": 1.5 * device["scale"]}
             self._settle()
-            assert device["version"] > 1002 and any(copy.version == 1002 for copy in self.machines[host].node.records())
+            assert (device["version"] > 1002) == repeated
             self._cut_power(restored=(GRID, host), old_records=old_records)
             self._settle()
 

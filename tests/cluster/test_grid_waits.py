@@ -1,19 +1,36 @@
 """What a grid process that has started waits for, and what it must not take from a run that it has forgotten."""
 
 import pytest
-from grid_schedules import FAR_TOO_MUCH, ChangeLost, EpochFell, Schedule
+from grid_schedules import FAR_TOO_MUCH, EpochFell, Schedule
 
 
 class StillWaiting(AssertionError):
     pass
 
 
-@pytest.mark.parametrize(("hosts", "dead"), [(2, [1]), (3, [1, 2]), (4, [0, 2]), (7, [1, 2, 5])])
-def test_hosts_that_ran_on_keep_their_epochs_through_a_restart_whoever_is_dead(hosts, dead, tmp_path):
-    assert Schedule(0, tmp_path, hosts=hosts).restart_without(dead) == [{1}] * (hosts - len(dead))
+HALF_DEAD = [(2, [1]), (3, [1, 2]), (4, [0, 2]), (7, [1, 2, 5])]
 
 
-def test_they_wait_if_its_data_is_lost_too(tmp_path):
+@pytest.mark.parametrize(("hosts", "dead"), [(1, []), (3, []), (7, []), *HALF_DEAD])
+def test_hosts_that_ran_on_keep_their_epochs_through_a_restart_if_the_dead_are_given_up(hosts, dead, tmp_path):
+    schedule = Schedule(0, tmp_path, hosts=hosts)
+    schedule.given_up = dead
+    assert schedule.restart_without(dead) == [{1}] * (hosts - len(dead))
+
+
+@pytest.mark.parametrize(("hosts", "dead", "epoch"), [(3, [2], 201), (4, [0], 101), (7, [1, 2], 101)])
+def test_they_go_on_in_new_epochs_while_a_few_are_dead(hosts, dead, epoch, tmp_path):
+    assert Schedule(0, tmp_path, hosts=hosts).restart_without(dead) == [{epoch}] * (hosts - len(dead))
+
+
+@pytest.mark.xfail(strict=True, raises=StillWaiting, reason="the dead may have witnessed a successor's change")
+@pytest.mark.parametrize(("hosts", "dead"), HALF_DEAD)
+def test_and_while_about_half_are(hosts, dead, tmp_path):
+    if not all(Schedule(0, tmp_path, hosts=hosts).restart_without(dead)):
+        raise StillWaiting
+
+
+def test_half_of_them_wait_if_its_data_is_lost(tmp_path):
     assert Schedule(0, tmp_path, hosts=4).restart_without([0, 2], fault="lost") == [set(), set()]
 
 
@@ -23,7 +40,7 @@ def test_two_of_three_go_on_if_it_is(tmp_path):
 
 @pytest.mark.parametrize("how", ["restarting", "frozen"])
 def test_one_of_three_that_was_away_goes_on_beside_one_that_ran_on(how, tmp_path):
-    assert Schedule(0, tmp_path, hosts=3).restart_without([2], **{how: [0]}) == [{201}, {1}]
+    assert Schedule(0, tmp_path, hosts=3).restart_without([2], **{how: [0]}) == [{201}, {201}]
 
 
 @pytest.mark.parametrize(("hosts", "missing"), [(6, {1, 4}), (7, {0, 1})])
@@ -37,6 +54,11 @@ def test_a_new_cluster_begins_with_a_majority_of_its_hosts(hosts, missing, tmp_p
 )
 def test_and_goes_on_without_them_after_a_power_cut(hosts, missing, epochs, tmp_path):
     assert Schedule(0, tmp_path, hosts=hosts).cut_power_without(missing) == [{epoch} for epoch in epochs]
+
+
+@pytest.mark.parametrize("unheard", [[0, 1, 2, 3], [3]])
+def test_a_device_that_is_installed_as_they_come_back_puts_no_host_in_doubt(unheard, tmp_path):
+    assert Schedule(0, tmp_path, hosts=6).install_after_a_power_cut([4, 5], unheard) == []
 
 
 @pytest.mark.parametrize(("restored", "waiting"), [(False, []), (True, [0])])
@@ -98,6 +120,10 @@ def test_a_dropped_proposal_that_was_acknowledged_after_all_outlasts_a_backup_fr
     Schedule(0, tmp_path, hosts=6).restore_after_a_start_on_empty_data()
 
 
+def test_so_does_one_that_was_only_put_in_force(tmp_path):
+    Schedule(0, tmp_path, hosts=6).restore_after_a_start_on_empty_data(repeated=False)
+
+
 @pytest.mark.parametrize("restarting", [False, True])
 def test_no_later_dropped_proposal_outranks_it(restarting, tmp_path):
     Schedule(0, tmp_path, hosts=6).revive_the_older_of_two_proposals(restarting)
@@ -148,6 +174,10 @@ def test_a_forgotten_successors_proposal_undoes_no_later_change(tmp_path):
     Schedule(0, tmp_path, hosts=4).forget_a_successors_proposal()
 
 
+def test_nor_does_it_after_a_backup_from_just_before_that_successor(tmp_path):
+    Schedule(0, tmp_path, hosts=4).forget_a_successors_proposal(fault="old")
+
+
 def test_nor_does_that_of_a_forgotten_first_run(tmp_path):
     Schedule(0, tmp_path, hosts=3).forget_a_first_runs_proposal()
 
@@ -170,9 +200,9 @@ def test_a_backup_from_the_moment_at_which_a_host_froze_does_not_vouch_for_it(tm
     Schedule(0, tmp_path, hosts=4).wake_a_replaced_host(changing=True, others_late=True, fault="old")
 
 
-@pytest.mark.xfail(strict=True, raises=ChangeLost, reason="it looks like a mere restart beside dead hosts")
-def test_nor_does_one_from_the_moment_at_which_it_was_cut_off(tmp_path):
-    Schedule(0, tmp_path, hosts=4).wake_a_replaced_host(changing=True, others_late=True, fault="old", cut_off=True)
+@pytest.mark.parametrize("hosts", [2, 3, 4, 7])
+def test_nor_does_one_from_the_moment_at_which_it_was_cut_off(hosts, tmp_path):
+    Schedule(0, tmp_path, hosts=hosts).wake_a_replaced_host(changing=True, others_late=True, fault="old", cut_off=True)
 
 
 def test_any_witness_of_the_successors_change_exposes_such_a_backup(tmp_path):

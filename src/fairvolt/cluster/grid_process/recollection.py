@@ -217,20 +217,20 @@ class Recollection:
         return rows[self._since_tick[rows] == _UNDECIDED]
 
     def _decide(self) -> None:
-        hosts = [host for host in self._holders.keys() - self._lacking if len(self._undecided(host))]
-        for host in hosts if self._new else ():
-            self._since_tick[(rows := self._undecided(host))[np.isin(self._ids[rows], self._new)]] = _AT_ONCE
         plates = self._part.state(0).nameplates
         whole, short = self.witnesses.judge(plates)
         self._vouched |= whole.difference(self.doubted)
-        # Until it begins, the holders have time to answer: they may complete a change that a crash has cut short.
-        vouched = self._vouched if self._has_begun else set()
-        awaited = set(self.silent)
-        silent = {host: len(self._holders[host] & awaited) * (host not in vouched) for host in hosts}
-        # Otherwise the silent ones may have all copies of a change.
-        heard = {host for host in hosts if silent[host] < max(self._other_copies, 1) and self._knows_epochs}
-        hosts = [host for host in hosts if host in heard or (self._has_begun and host not in short)]
         self._gone_back |= short
+        hosts = [host for host in self._holders.keys() - self._lacking if self._knows_epochs]
+        # No sooner, or the witnesses could not vouch for a host that is decided in part.
+        for host in hosts if self._new else ():
+            self._since_tick[(rows := self._undecided(host))[np.isin(self._ids[rows], self._new)]] = _AT_ONCE
+        awaited = set(self.silent)
+        silent = {host: len(self._holders[host] & awaited) for host in hosts if len(self._undecided(host))}
+        hiding = {host: count * (host not in self._vouched) for host, count in silent.items()}
+        # Until it begins, the holders have time to answer: they may complete a change that a crash has cut short.
+        # Then the silent ones must be too few to have all copies of an acknowledged one.
+        hosts = [host for host in silent if not silent[host] or (self._has_begun and hiding[host] < self._other_copies)]
         # What their old disks show as dropped, a run on empty data may have put in force since.
         plates["epoch"][np.isin(self._part.hosts_by_id(plates["device"]), list(self._gone_back))] = 0
         later = later_copies({host: self._from(host, Source.COPY) for host in self._rows} if hosts else {}, plates)
@@ -238,11 +238,11 @@ class Recollection:
         for host in hosts:
             ids = self._ids[self._undecided(host)]
             held = {holder: rows[np.isin(rows["device"], ids)] for holder, rows in later.items()}
-            renewed.append(self._believe(host, np.concatenate([taken[0], *held.values()]), host in heard))
-            if host in heard and len(rows := self._undecided(host)):
+            renewed.append(self._believe(host, np.concatenate([taken[0], *held.values()]), not silent[host]))
+            if len(rows := self._undecided(host)):
                 if host in self._vouched and host not in short:
                     held = only_of(held, host)
-                taken.append(self._choose_copies(host, rows, held, min(silent[host], 1)))
+                taken.append(self._choose_copies(host, rows, held, min(hiding[host], 1)))
                 renewed.append(rows[self._since_tick[rows] != _UNDECIDED])
         self._skip(np.concatenate(renewed), self._reservation.earlier)
         self._take(np.concatenate(taken))
@@ -252,22 +252,22 @@ class Recollection:
     def _from(self, host: int, source: Source) -> Array:
         return self._rows[host][self._rows[host]["source"] == source]
 
-    def _believe(self, host: int, later: Array, has_heard_holders: bool) -> Array:
+    def _believe(self, host: int, later: Array, has_all_holders: bool) -> Array:
         """What it has seen since its own start. Returns the rows of which a successor may have spent epochs.
 
-        With data from the end of the last run, this process would know of a successor, so it needs no holders.
+        Data from the end of the last run would show a successor. But a backup from when this host was cut off looks the
+        same, and any silent holder may have that successor's proposal, which this host's changes must outrank.
         """
         rows, seen = self._undecided(host), self._from(host, Source.SEEN)
         _, ours, theirs = np.intersect1d(self._ids[rows], seen["device"], return_indices=True)
         rows, seen = rows[ours], seen[theirs]
         later, tick = later[np.isin(later["device"], seen["device"])], int(seen["tick"].max(initial=0))
         has_successor = (later["epoch"] > seen["epoch"][seen["device"].searchsorted(later["device"])]).any()
-        is_confirmed = self._own.is_confirmed_by(tick, self.reached_tick)
-        if has_successor or tick + _MOST_MISSED_TICKS < self.reached_tick or not (is_confirmed or has_heard_holders):
+        if has_successor or tick + _MOST_MISSED_TICKS < self.reached_tick:
             return rows[:0]
         self._since_tick[rows] = _AT_ONCE
         self._seen_epochs[rows] = seen["epoch"]
-        return rows[:0] if is_confirmed else rows
+        return rows[:0] if has_all_holders and self._own.is_confirmed_by(tick, self.reached_tick) else rows
 
     def _choose_copies(self, host: int, rows: Array, later: dict[int, Array], silent: int) -> Array:
         ids = self._ids[rows]

@@ -1,0 +1,15 @@
+# A host that had been cut off confirmed a backup, and its successor's changes were lost
+
+**How it showed.** Found by reading the code, in two forms. A host is cut off and replaced, and the grid process later gets its data back from the moment of the cut.
+1. Every witness of the successor's change is silent. The old host went on without that change.
+2. The successor had only proposed a change, to one holder, which is silent. The old host kept its epoch and acknowledged a cut as version 1001. When a shared disk was lost later, the proposal 2001 replaced the cut.
+
+**Cause.** A host that had run on, and had last seen the tick at which the data ends, needed nobody's word. That [kept it driving](hosts-wait-for-dead-holders.md) through a restart of the grid process, whoever was dead. [No design](dead-holders-after-a-power-cut.md#what-no-design-can-have) has that and keeps the change. The loss had been put down to two disks, but only the grid process's is at fault: the others are merely silent.
+
+**Fix.** The exception is gone. Every host waits for the same witnesses, and it keeps its epochs only if all its holders have answered. `--give-up` gives the old behavior.
+
+**Cost.** A restart of the grid process now waits as a power cut does: while 1 of 2 hosts is dead, 2 of 3 to 5, 3 of 6 or 7, or 24 of 48. With fewer dead, the hosts that they hold copies for skip to the next block of epochs.
+
+**Options that lost.** To drive on and take the change when a witness returns would drive a retired device meanwhile. A lease would hold up every change after a host's restart for as long as a grid process may be down. A backup cannot be told by its file's age or inode, which a snapshot keeps.
+
+**Tests.** `test_nor_does_one_from_the_moment_at_which_it_was_cut_off` and `test_nor_does_it_after_a_backup_from_just_before_that_successor`, in `tests/cluster/test_grid_waits.py`.
