@@ -29,13 +29,17 @@ class Driver:
 
     def __init__(self, inverter, state, clock, see_write):
         self.reading = self.order = self.nameplate = self.allowed = None
-        self.lease, self.read_s, self.first_written = 0, 0.0, (0, 0, 0.0)
+        self.lease, self.read_s, self._first_written, self._held_until_s = 0, 0.0, (0, 0, 0.0), 0.0
         self.has_lease = self.writing = self.probe_wanted = self.release_wanted = self.commands_lapsed = False
         self.problem = self.refusal = ""
         self.controller_waits, self.sees_twin = True, False
         self._inverter, self._state, self._clock, self._see_write = inverter, state, clock, see_write
         self._written = None
         self._cycles = self._run()
+
+    @property
+    def first_written(self):
+        return self._first_written if self._clock() < self._held_until_s else (0, 0, 0.0)
 
     def ask_for_probe(self, alone):
         self.refusal, self.release_wanted, self.probe_wanted = "", False, True
@@ -70,7 +74,8 @@ class Driver:
             if (command or seen) and self._write(command=command):
                 self._written, self.writing = command, bool(command)
                 if command and self.first_written[:2] != (self.lease, command.version):
-                    self.first_written = self.lease, command.version, self._clock()
+                    self._first_written = self.lease, command.version, self._clock()
+                self._held_until_s = self._clock() + REVERT_S
 
     def _probe(self):
         found = [[704, "VarSetRvrtTms", self._inverter.timer_s]]

@@ -50,7 +50,7 @@ class AgentNode(HostedNode):
         self.commanding = False  # its latest command is meant for the inverter
         self._settings, self._state, self._driver = settings, state, driver
         self.lease: int | None = None  # of its set-point, and None unless it drives; the driver may have a later one
-        self._tick = self._leased_tick = 0
+        self._tick = self._unheld_tick = 0  # the last at which no command of this lease was sure to be in force
         self._turned_away: list[Answer] = []
 
     def tick(self, tick: int, clock_s: float) -> Output:
@@ -58,6 +58,8 @@ class AgentNode(HostedNode):
         engaged = self.engager.mode == "engaged"
         driven = engaged and driver.has_lease
         self._follow_lease(driver.lease if driven else None)
+        if driver.first_written[0] != self.lease:
+            self._unheld_tick = tick
         self.registry.follow_twin(driver.sees_twin)
         just_read = now_s - driver.read_s < self._settings.wake_s + TICK_S / 2
         measured = self._measure(tick, driven) if driven == engaged else _NO_MEASUREMENT
@@ -103,12 +105,12 @@ class AgentNode(HostedNode):
                 answers.append(Answer(answer.request, "retry", "its inverter is still being handed back"))
             elif answer.record and self.engager.mode == "probing" and answer.request.kind != "enroll":
                 answers.append(Answer(answer.request, "retry", "the probe of its inverter has not ended yet"))
-            elif answer.record and answer.record.enrolled and self._drives and answer.tick < self._leased_tick:
+            elif answer.record and answer.record.enrolled and self._drives and answer.tick <= self._unheld_tick:
                 # It was held back meanwhile, and says nothing of the output.
-                answers.append(Answer(answer.request, "retry", "its inverter has only just come under its command"))
+                answers.append(Answer(answer.request, "retry", "its command has not been in force throughout"))
             else:
                 answers.append(answer)
-        return answers + self.engager.answers(self._tick)
+        return answers + self.engager.answers(self._tick, self.registry.why_silent)
 
     def describe(self, answer: Answer) -> dict[str, Any]:
         message, request = super().describe(answer), answer.request
@@ -130,8 +132,8 @@ class AgentNode(HostedNode):
             status = {"host": status["host"], "tick": status["tick"], "state": "recovering"}
         if "p_kw" in status and (reading := driver.reading):  # and not as if it obeyed
             status |= {"p_kw": round(reading.p_kw, 4), "q_kvar": round(reading.q_kvar, 4), **command}
-        if self.registry.is_collecting or not self.registry.is_current:  # a replacement may have released it
-            return status | {"mode": "recovering", "problem": self.registry.recovery.delay or None}
+        if why_silent := self.registry.why_silent:  # a replacement may have released it
+            return status | {"mode": "recovering", "problem": why_silent}
         return status | {"mode": self.engager.mode, "problem": driver.problem or driver.refusal or None}
 
     @property
@@ -141,7 +143,7 @@ class AgentNode(HostedNode):
     def _follow_lease(self, lease: int | None) -> None:
         if lease == self.lease:
             return
-        self.lease, self._leased_tick = lease, self._tick
+        self.lease = lease
         self.core.restart_control(_ROW)
         self.terminal.restart()
         if lease is not None:  # its controls had lapsed: a replacement may have cut or released it

@@ -81,10 +81,13 @@ class Engager:
             if self.mode == "watching":
                 self._driver.ask_for_probe(request.alone)
 
-    def answers(self, tick: int) -> list[Answer]:
+    def answers(self, tick: int, why_silent: str) -> list[Answer]:
+        """Given `why_silent`, a replacement may have undone what the driver has come to."""
         outcomes = [(answer, self._outcome(answer)) for answer in self._recorded]
         self._recorded, given = [], []
         for answer, outcome in outcomes:
+            if why_silent and outcome.status != "retry":
+                outcome = Answer(answer.request, "retry", why_silent)
             if outcome.status == "retry" != answer.status and tick < self._until_tick[answer.request]:
                 self._recorded.append(answer)
             else:

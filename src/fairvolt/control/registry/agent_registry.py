@@ -67,6 +67,11 @@ class AgentRegistry(Registry):
         return self.recovery.stage == Stage.COLLECTING
 
     @property
+    def why_silent(self) -> str:
+        """Why it may not answer, if it may not. That goes for an answer that was held over a freeze too."""
+        return self.recovery.delay if self.is_collecting or not self.is_current else ""
+
+    @property
     def engagement(self) -> Engagement | None:
         """As last known; None until it has first caught up."""
         owner = self._owners.get(self._device)
@@ -114,7 +119,7 @@ class AgentRegistry(Registry):
         answers, self._held, given = self._held + super().answers(), [], []
         for answer in answers:
             since_tick = self._submitted_ticks.get(answer.request, self._tick)
-            is_promise = answer.status == "acknowledged" and answer.request.kind != "note"
+            is_promise = answer.status != "retry" and answer.request.kind != "note"  # a refusal must last too
             delay = self._delay(since_tick) if is_promise else ""
             if delay and self._tick < since_tick + REQUEST_TIMEOUT_TICKS:
                 self._held.append(answer)
@@ -124,9 +129,9 @@ class AgentRegistry(Registry):
         return given
 
     def _delay(self, since_tick: int) -> str:
-        """Why it may not yet acknowledge a request of that tick."""
-        if self.is_collecting or not self.is_current:  # an answer that was held may have outlasted a freeze
-            return self.recovery.delay
+        """Why it may not yet settle a request of that tick."""
+        if why_silent := self.why_silent:
+            return why_silent
         if self.recovery.roll_call.expects(since_tick):
             return "a neighbor is silent, and the others have yet to learn that it does without that one"
         # A twin that is away for less would take the word of their one witness, even on an old disk.
