@@ -59,7 +59,7 @@ def test_a_write_that_an_outage_has_held_up_never_lands(box, still_waits):
 @pytest.mark.parametrize(
     ("row", "quirks", "point", "writes_after"),
     [
-        (SOLAR_ROW, Quirks(enable_timers=True), "WMaxLimPctEna", 0),  # a limit of 100% asks for nothing
+        (SOLAR_ROW, Quirks(enable_timers=True), "WMaxLimPctEna", 1),
         (SOLAR_ROW, Quirks(enable_timers=True), "VarSetEna", 1),
         (SOLAR_ROW, Quirks(factory_limit=True), "WMaxLimPct", 1),
         (BATTERY_ROW, Quirks(enable_timers=True), "WSetEna", 1),
@@ -73,13 +73,13 @@ def test_a_frozen_boxs_write_that_lands_after_a_release_does_not_last(box, row, 
     assert (box.server.get(*LIMIT), writes) == (100, 1 + writes_after)
 
 
-def thaw_after_a_release(box, point):
+def thaw_after_a_release(box, point, value=None):
     """How many writes a box lands that was frozen as it wrote this point."""
     old, old_state, write = box.driver.registers, box.state, box.driver.registers.write
     frozen, thaw, landed = threading.Event(), threading.Event(), []
 
     def freeze_in_mid_write(address, data):
-        if address != 40_000 + box.server.map.points[704, point][0]:
+        if address != 40_000 + box.server.map.points[704, point][0] or value not in (None, int.from_bytes(data)):
             return write(address, data)
         frozen.set()
         thaw.wait(30)
@@ -147,13 +147,24 @@ def test_a_frozen_box_lands_one_write_at_most_after_a_release(box):
         raise Breach
 
 
-@pytest.mark.xfail(strict=True, raises=Breach, reason="it limits nothing, and undoing it would be a second write")
 def test_a_late_enable_of_a_full_limit_is_put_back_after_a_release(box):
     box = driven(box, SOLAR_ROW, Quirks(enable_timers=True))
     thaw_after_a_release(box, "WMaxLimPctEna")
-    assert changed(box) in ({}, {ENABLE: 1})
-    if changed(box):
-        raise Breach
+    assert changed(box) == {}
+
+
+def test_or_an_inverter_that_needs_an_edge_would_ignore_an_installers_next_limit(box):
+    box = driven(box, SOLAR_ROW, Quirks(enable_timers=True, limit_on_edge=True))
+    thaw_after_a_release(box, "WMaxLimPctEna", value=1)
+    with client_of(box) as installer:
+        installer.store({LIMIT: 40})
+        installer.store({ENABLE: 1})
+    eventually(lambda: abs(box.server.der.w - 2000) < 20, 10)
+
+
+def test_a_limit_that_was_found_enabled_stays_so_after_a_late_enable(box):
+    box = driven(box, SOLAR_ROW, Quirks(enable_timers=True, factory_limit=True))
+    assert (thaw_after_a_release(box, "WMaxLimPctEna"), changed(box)) == (1, {})
 
 
 @pytest.mark.xfail(strict=True, raises=Breach, reason="nobody else can tell that write from an installer's")

@@ -10,6 +10,7 @@ from known_faults import assert_mended, still_broken
 from fairvolt.agent.controls import READS_RENEW, VALUES_RENEW
 
 FRONIUS = MAKES["Fronius"]._replace(zeros_every_s=0)
+CHECKS_OF_A_REQUEST = 3  # before it connects, and before and after the kernel has it
 
 
 def engaged(box, row=SOLAR_ROW):
@@ -82,6 +83,42 @@ def test_a_read_that_is_delayed_on_its_way_does_not_prolong_a_command(box, may_w
     assert not box.server.get(123, "WMaxLim_Ena")
     box.server.quirks, driver._read_nameplate, box.state.may_write = FRONIUS, read_nameplate, True
     box.drive(0, 1, box.gives(4, 1))
+
+
+@still_broken("no process can check the time and send in one step, and the kernel holds a request for 0.2 s only")
+def test_nor_does_a_read_over_which_the_box_itself_stalls(box):
+    """On a saturated processor: its last check passes just in time, and its leave to write runs out in the stall."""
+    box = engaged(box)
+    box.drive(0, -1, box.gives(4, -1))
+    server, registers, patience_s = box.server, box.driver.registers, box.settings.poll_s + 0.2
+    check, has_changed, checks, stalled = registers.check, box.driver._unit.inverter.has_changed, [], []
+
+    def late_s():
+        return time.monotonic() - server._written_s["var"]
+
+    def stall_at_the_last_check():
+        checks.append(check())
+        if len(checks) == CHECKS_OF_A_REQUEST and late_s() > patience_s - 0.15:  # or it tries at the next poll
+            box.state.may_write = False
+            time.sleep(1)
+            stalled.append(True)
+
+    def poll_late():
+        if box.driver.writing:
+            time.sleep(max(patience_s - 0.08 - late_s(), 0))
+            checks.clear()
+            registers.check = stall_at_the_last_check
+        try:
+            return has_changed()
+        finally:
+            registers.check = check
+
+    box.driver._unit.inverter.has_changed = poll_late
+    box.drive(0, -1, lambda: stalled, limit_s=60)
+    eventually(lambda: not server.get(123, "VArPct_Ena"))
+    assert not server.get(123, "WMaxLim_Ena")
+    prolonged_s = server._renewed_s["var"] - server._written_s["var"]
+    assert_mended(prolonged_s <= patience_s, prolonged_s)
 
 
 @pytest.mark.parametrize("obstacle", ["it may not write", "its writes are refused"])

@@ -82,9 +82,14 @@ def test_a_new_start_does_not_prolong_the_last_command_of_its_twin(box, row, qui
     box = box(row, quirks)
     box.assume_probed(READS_RENEW)
     box.drive(0, -1, box.gives(kw, -1))
-    twin, revert_s = twin_of(box, caught_up), box.settings.inverter.revert_s
-    box.drive(0, -1, after(revert_s - 0.5))  # so it ends a second before the twin's first look
-    box.driver.close()
+    revert_s, power = box.settings.inverter.revert_s, {(123, "WMaxLim_Ena"): 1} if kw else {(124, "StorCtl_Mod"): 3}
+    with client_of(box) as first:  # a driver that is late may prolong its own command; test_stalls.py bounds that
+        box.driver.close()
+        twin = twin_of(box, caught_up)
+        eventually(after(revert_s - 0.5))  # so its last command comes a second before the twin's first look
+        first.store({(123, "VArPct_Ena"): 1})
+        first.store(power)
+    box.server.longest_command_s = 0
     eventually(lambda: not is_commanded(box))
     assert box.server.longest_command_s <= revert_s + box.settings.poll_s
     if caught_up:

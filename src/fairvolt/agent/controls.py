@@ -194,14 +194,15 @@ class Controls(ControlState):
     def _take_back(self, late: Values) -> None:
         """A frozen box's write may land after its replacement has put the timers back, and would then never end.
 
-        Only this box can tell it from an installer's. It undoes it if that write alone keeps a control in force.
+        Only this box can tell it from an installer's. It undoes it if that write alone keeps a control enabled.
         """
         seen = self._fetch()
         if all(self._is_timed(name, seen) for name in self._found):
             return  # it will lapse, and on some inverters a later look would put that off
         time.sleep(_LANDING_S)
         seen, as_found = self._fetch(), self._as_found()
-        for name in self.asking(seen):
+        # Even a limit of 100%: some inverters would see no edge when an installer enables the next one.
+        for name in (name for name, found in self._found.items() if seen[found.enable]):
             points = as_found.keys() & self._found[name].points
             changed = {point for point in points if self.differing({point: as_found[point]}, seen)}
             if changed and changed <= late.keys() and not (self._is_timed(name, seen) or self.differing(late, seen)):
