@@ -48,7 +48,7 @@ def _prepare_agents(args: argparse.Namespace) -> int:
     boxes = [(names[row], at) for row, (listen, inverter) in sites.items() for at in (listen, inverter.address)]
     earlier = find_earlier(args.out, args.agents, boxes)
     prepare_agents(scenario, args.out, args.control, sites, earlier=earlier)
-    for warning in warnings:
+    for warning in warnings + (earlier.warnings if earlier else []):
         print(f"warning: {warning}", file=sys.stderr)
     if earlier:
         print(f"These boxes stay the cluster of {earlier.folder.path}. Put each new file in the place of the old one.")

@@ -1,0 +1,13 @@
+# Preparing again dropped a corrected nominal voltage
+
+**How it showed.** A tester of the tools corrected `nominal_v` in the boxes' table from 230 to 240, and a bus's `kv`. The files kept the old voltage, so a box would read 240 V as 1.043 pu.
+
+**Cause.** A value that equalled the bus's was taken for "the table says nothing", and whatever the earlier file held for an installer's edit, even if `prepare` had written it.
+The reverse went wrong too: any other value in the table undid a true edit.
+
+**Fix.** `cluster.json` notes what the table and the bus said. A file that still has that follows them. An edited one stands, with a warning, until the table's value changes.
+A folder of an earlier release has no such note: there the table wins, and without a value in it the file does, with the warning.
+
+`revert_s` is still never shortened, since a new timer disengages a box.
+
+**Tests.** The three after `test_an_installers_settings_outlast_preparing_again`, in `tests/durable/test_agent_upgrade.py`.
