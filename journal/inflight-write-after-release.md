@@ -37,8 +37,12 @@ The timer in the enable's request was built. In `agents-late-vars` and `agents-l
 so an installer's later export limit would lapse unnoticed. It writes a setting at each lease, and at each poll where only the enable restarts the timer. Where a limit is enabled from the factory, every value would have to carry it too.
 Model 124 cannot take it at all. So it was not kept.
 
-The last does harm least often: only after a late write that would never end. A late enable of a limit at 100% limits nothing, so
-it gets no second write, and stays on. These three are expected failures in `tests/agent/test_handing_back.py`.
+The last does harm least often: only after a late write that would never end. The second write and the sender's death are expected failures in `tests/agent/test_handing_back.py`.
 
-**So is a client that commands just as an agent would.** It leaves the same registers as an earlier box that is cut off, or whose timers have stuck. To learn more takes a wait of `revert_s`,
+**A late enable of a limit at 100% stayed on for good.** The independent check's `agents-late-limit` found it. It was spared the second write, as it limits nothing. But an inverter that takes a limit
+only on the enable's edge then ignores an installer's next one, and a later probe would keep the enable as found. So it is now undone like any other, at the cost of that write.
+Never enabling a limit of 100% would not do: the late enable may be that of a real limit, whose value the release has put back. The test is
+`test_or_an_inverter_that_needs_an_edge_would_ignore_an_installers_next_limit`.
+
+**Also open is a client that commands just as an agent would.** It leaves the same registers as an earlier box that is cut off, or whose timers have stuck. To learn more takes a wait of `revert_s`,
 in which a dead box's command may outlive its promise: a read restarts a Fronius's timer, and so does the write of a timer that stops a twin. Safety comes first, so both are switched off.

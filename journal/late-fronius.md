@@ -22,6 +22,13 @@ The cost is two more writes, and a gap that begins up to `revert_s` sooner.
 No design that reads can avoid that. Let a read be the last thing that a box sends before it dies: the command then ends `revert_s` after that read arrives, and nothing bounds when it does.
 A design that never read could not see the voltage. Requests waited up to 1.5 s in that rig. A box whose polls are always late drives a Fronius only in bursts, and says so.
 
+The box's own stall is such a delay. A read whose last check passes just before the silence is due lies in the kernel, which sends it 0.2 s later; the same stall ends the leave to write.
+The test measured 0.63 s, where a poll and its margin are 0.5. Without the kernel's hold the delay would be the whole stall.
+
+**A test that failed now and then.** `test_a_new_start_does_not_prolong_the_last_command_of_its_twin` failed in 2 of 32 runs, with 16 at once on two cores. The requests' times showed no fault of the new start:
+the *earlier* box was late in its last poll, fell silent in mid-command, and so prolonged its own command by up to 0.5 s, as it may. The test allowed 0.3 s for both boxes together.
+A plain client now sends the last command, under the same bound. It passed 40 of 40 runs with 20 at once, and fails without the new start's disable or its wait for leave.
+
 **Wrong guess.** That a retirement is taken for a late write. The agent is silent then anyway.
 
 **Tests.** `tests/agent/test_late_fronius.py`, and the last of `tests/durable/test_agent_answers.py`.
