@@ -1,7 +1,7 @@
 """The operator's side of the API."""
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from http import HTTPStatus
 from typing import TYPE_CHECKING
@@ -22,7 +22,7 @@ _PAUSE_S = 0.3
 
 
 class Client:
-    """Each call is one attempt. It talks only to the addresses in the cluster's folder, and follows no redirect."""
+    """Each call is one attempt. It talks only to the addresses that it was given, and follows no redirect."""
 
     def __init__(self, cluster: "ClusterFolder") -> None:
         self._token, self._addresses = cluster.token(), cluster.addresses()
@@ -32,6 +32,9 @@ class Client:
     @property
     def has_agents(self) -> bool:
         return not self._addresses.grids
+
+    def follow(self, moved: Mapping[int, tuple[str, int]]) -> None:
+        self._addresses.follow(moved)
 
     def names(self) -> list[str]:
         return list(self._host_of)

@@ -6,13 +6,12 @@ import threading
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple
 
-from fairvolt.control.registry.records import Request
+from fairvolt.control.registry.records import EARLIEST_VERSION, Request
 from fairvolt.host.api_messages import answer_message, parse_request
 from fairvolt.operator.client import CONCURRENT_REQUESTS, Client
-from fairvolt.operator.log import Json, append_lines, log_line
+from fairvolt.operator.log import Json, log_line
 from fairvolt.scenario.model import Event, Scenario
 from fairvolt.units import TICK_S, TICKS_PER_S
 
@@ -21,6 +20,7 @@ if TYPE_CHECKING:
     from fairvolt.wire.folder import ClusterFolder
 
 _RETRY_TICKS = 3
+_UNSAVED_TICKS = 2 * TICKS_PER_S  # a grid process that starts again may repeat so many
 
 
 class _Pending(NamedTuple):
@@ -32,8 +32,9 @@ class _Pending(NamedTuple):
 class _Schedule:
     """One request at a time for each device, in the order of the events."""
 
-    def __init__(self, scenario: Scenario) -> None:
-        self._devices = scenario.devices
+    def __init__(self, scenario: Scenario, sent_before_tick: int = 0) -> None:
+        """An earlier start may have sent the events before that tick."""
+        self._devices, self._sent_before_tick = scenario.devices, sent_before_tick
         self._order = itertools.count()
         self._timed: list[tuple[int, int, _Pending]] = []
         self._queues: dict[int, deque[_Pending]] = {}
@@ -44,6 +45,8 @@ class _Schedule:
     def add(self, event: Event) -> None:
         if event.kind in ("enroll", "retire", "capacity"):
             asks = {"scale": float(event.fields["scale"])} if event.kind == "capacity" else {}
+            if event.tick < self._sent_before_tick:
+                asks["seen_version"] = EARLIEST_VERSION
             for row in event.devices:
                 device, name = int(self._devices.id[row]), str(self._devices.name[row])
                 message = {"id": f"event-{event.number}-{device}", "device": name, "kind": event.kind, **asks}
@@ -61,7 +64,7 @@ class _Schedule:
                 due += [pending] * (len(queue) == 1)
         for pending in due:
             if not pending.sent_before and (version := self._versions.get(pending.device)):
-                pending.message["seen_version"] = version
+                pending.message.setdefault("seen_version", version)
         return due
 
     def answered(self, tick: int, pending: _Pending, answer: Json) -> None:
@@ -106,9 +109,16 @@ class Operator:
 class HttpOperator:
     """In real time, over the hosts' API, from threads of its own."""
 
-    def __init__(self, scenario: Scenario, cluster: "ClusterFolder", log: Path, now_s: Callable[[], float]) -> None:
-        self._schedule = _Schedule(scenario)
-        self._client, self._log, self._now_s = Client(cluster), log, now_s
+    def __init__(
+        self,
+        scenario: Scenario,
+        cluster: "ClusterFolder",
+        log: Callable[[Json], None],
+        now_s: Callable[[], float],
+        resumed_tick: int,
+    ) -> None:
+        self._schedule = _Schedule(scenario, resumed_tick and resumed_tick + _UNSAVED_TICKS)
+        self.client, self._log, self._now_s = Client(cluster), log, now_s
         self._lock = threading.Lock()
         self._closed = threading.Event()
         self._senders = ThreadPoolExecutor(CONCURRENT_REQUESTS, "operator")
@@ -138,7 +148,7 @@ class HttpOperator:
     def _send(self, pending: _Pending) -> None:
         if not pending.sent_before:
             self._write(pending, None)
-        answer = self._client.attempt(pending.message)
+        answer = self.client.attempt(pending.message)
         self._write(pending, answer)
         with self._lock:
             self._schedule.answered(self._tick(), pending, answer)
@@ -146,4 +156,4 @@ class HttpOperator:
     def _write(self, pending: _Pending, answer: Json | None) -> None:
         with self._lock:
             if not self._closed.is_set():
-                append_lines(self._log, [log_line(pending.message, self._now_s(), answer)])
+                self._log(log_line(pending.message, self._now_s(), answer))

@@ -175,7 +175,8 @@ class Record:
                     columns = rearranged.read(ticks, devices)
                 yield from _as_blocks(ticks, columns | signals, wanted)
         expected = len(range(0, self.info.get("ticks", 0), layout.LIGHT_EVERY_TICKS if self.light else 1))
-        if self.info.get("complete") and held_ticks < expected:
+        # One grid process cannot speak for another, whose part may have been copied in. The audit says "ends early".
+        if self.info.get("complete") and self.info.get("grids", 1) == 1 and held_ticks < expected:
             raise InputError(f"{self.folder / layout.SIGNALS}: holds {held_ticks} of a region's {expected} ticks")
 
     def _lines(self, name: str) -> list[dict[str, Any]]:

@@ -4,7 +4,7 @@ import ipaddress
 import random
 import re
 import socket
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -31,6 +31,11 @@ class Addresses:
             if address in seen:
                 raise InputError(f"address {address_text(address)} is given to two processes; give each its own port")
             seen.add(address)
+
+    def follow(self, moved: Mapping[int, Address]) -> None:
+        """By number on the wire. The lists change in place, for all who hold them."""
+        for number, address in moved.items():
+            (self.hosts if number < MOST_HOSTS else self.grids)[number % MOST_HOSTS] = address
 
     def text(self) -> str:
         roles = (("grid", self.grids), ("host", self.hosts))

@@ -82,7 +82,10 @@ class ClusterFolder:
         try:
             folder.mkdir(parents=True, exist_ok=True)
             if any(path.name != owner for path in folder.glob("*.owner")):
-                raise InputError(f"{folder}: holds the data of another process or cluster; choose another --data")
+                raise InputError(
+                    f"{folder}: holds the data of another process or cluster. To keep its changes, start it with the "
+                    "folder and --index that it last had; to begin again from the tables, choose another --data"
+                )
             (folder / owner).touch()
         except OSError as error:
             raise InputError(f"{folder}: cannot keep data here: {error.strerror}") from error

@@ -196,6 +196,7 @@ class GridProcess:
                 if ready or overdue:
                     break
                 until_s = min(until_s, turn_ends_s + _GRACE_S)
+        self._pace.skip_to(self._tick, time.monotonic() + TICK_S)  # one that began first may be far behind
         if (origin_s := self._pace.origin_s) is not None:
             origin_time = round(time.time() - time.monotonic() + origin_s, 3)
             beat = {"origin_time": origin_time, "origin_monotonic_s": origin_s}
@@ -246,7 +247,7 @@ class GridProcess:
     def _report(self) -> None:
         self._tell_pace()
         self._endpoint.greet_silent()
-        self._feed.put("origin", self._pace.origin_s)
+        self._feed.put("origin", self._pace.origin_s, self._first_tick, self._endpoint.moved)
         silent_hosts, self._heard = len(self._part.host_rows) - len(self._heard), set()
         progress = {"tick": self._tick, "origin_monotonic_s": self._pace.origin_s, "silent_hosts": silent_hosts}
         log("progress", **progress, **self._timing.counts())

@@ -61,9 +61,12 @@ def note_restart(out: Path, index: int, tick: int) -> None:
 
 
 def close_record(out: Path, ticks: int, wall_s: float) -> None:
-    """A restart may have left a hole, so such a record is never called complete."""
+    """A restart may have left a hole, so such a record is never called complete. Nor is one that another still owes."""
     with _locked(out):
-        finish_record(out, ticks=ticks, wall_s=round(wall_s, 3), complete="grid_restarted" not in Record(out).info)
+        record = Record(out)
+        regions = record.regions() if record.info["grids"] > 1 else []
+        complete = "grid_restarted" not in record.info and all(record.end_tick(each) in (0, ticks) for each in regions)
+        finish_record(out, ticks=ticks, wall_s=round(wall_s, 3), complete=complete)
 
 
 @contextmanager

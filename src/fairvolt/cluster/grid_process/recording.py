@@ -7,15 +7,16 @@ import os
 import signal
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 
 from fairvolt.cluster.grid_process.feed import Feed, messages
 from fairvolt.cluster.grid_process.record import note_joins, note_restart
+from fairvolt.errors import InputError
 from fairvolt.logs import json_log, log
-from fairvolt.operator.log import append_lines
+from fairvolt.operator.log import Json, append_lines
 from fairvolt.operator.scripted import HttpOperator
 from fairvolt.record import layout
 from fairvolt.record.write import Recorder
@@ -45,48 +46,64 @@ def main() -> int:
         with json_log(recorder=brief.index):
             log("ready")
             os.close(int(sys.argv[1]))  # the grid process waits for this
-            try:
-                _serve(brief, inbox)
-            except OSError as error:
-                log("record_failed", level="error", problem=str(error))
-                return 1
+            _serve(brief, inbox, disk := _Disk())
+            return int(disk.has_failed)
     return 0
 
 
-def _serve(brief: Brief, inbox: Iterator[tuple]) -> None:
+class _Disk:
+    """The record ends at the first write that fails, since one with holes proves nothing. Control goes on."""
+
+    has_failed = False
+
+    def write(self, writer: Callable[..., None], *content: object) -> None:
+        try:
+            if not self.has_failed:
+                writer(*content)
+        except (OSError, InputError) as error:
+            self.has_failed = True
+            log("record_failed", level="error", problem=str(error))
+
+
+def _serve(brief: Brief, inbox: Iterator[tuple], disk: _Disk) -> None:
     origin_s, operator, watcher = time.monotonic(), None, None
 
     def now_s() -> float:
         return time.monotonic() - origin_s
 
+    def log_request(line: Json) -> None:
+        disk.write(append_lines, brief.out / layout.REQUESTS, [line])
+
     with ExitStack() as held:
         recorders = {part: Recorder(brief.out, region) for part, region in brief.regions.items()}
         for recorder in recorders.values():
-            held.callback(recorder.close)
+            held.callback(disk.write, recorder.close)
         if brief.watch_fd is not None:
             watcher = Feed(os.fdopen(brief.watch_fd, "wb"), _WATCH_BLOCKS * len(recorders))
         for message in inbox:
             match message:
                 case ("block", part, block):
-                    recorders[part](block)
+                    disk.write(recorders[part], block)
                     if watcher and watcher.full:
                         watcher = None
                         log("dashboard_dropped", level="warning")
                     if watcher:
                         watcher.put(part, block)
                 case ("joins", joins):
-                    note_joins(brief.out, joins)
+                    disk.write(note_joins, brief.out, joins)
                 case ("restart", tick):
-                    note_restart(brief.out, brief.index, tick)
+                    disk.write(note_restart, brief.out, brief.index, tick)
                 case ("widen", part, region):
-                    recorders[part].widen(region)
+                    disk.write(recorders[part].widen, region)
                 case ("hearing", line):
-                    append_lines(layout.hearing_path(brief.out, brief.index), [line])
-                case ("origin", seconds):
+                    disk.write(append_lines, layout.hearing_path(brief.out, brief.index), [line])
+                case ("origin", seconds, first_tick, moved):
                     origin_s = seconds
                     if brief.operating and not operator:
-                        operator = HttpOperator(*brief.operating, brief.out / layout.REQUESTS, now_s)
+                        operator = HttpOperator(*brief.operating, log_request, now_s, first_tick)
                         held.callback(operator.close)
+                    if operator:
+                        operator.client.follow(moved)
                 case ("event", event) if operator:
                     operator.add(event)
     if watcher:

@@ -155,6 +155,8 @@ class _Launcher:
         for entry in processes.grid_news(_TURN_S):
             self._origin_s = entry.get("origin_monotonic_s", self._origin_s)
             self.progress.hear(entry)
+            if entry["event"] == "record_failed":  # the rest of the run could not be audited
+                processes.grids[entry["recorder"]].terminate()
         for index, grid in enumerate(processes.grids):
             if grid.poll():
                 self._lose_grid(index, grid.returncode, processes)

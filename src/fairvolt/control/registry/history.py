@@ -15,6 +15,7 @@ class History:
     def __init__(self, context: OwnerContext) -> None:
         self.search: Search | None = None  # for the newest page that it lacks
         self.unknown_up_to = 0  # the ids of the changes up to this version may be missing; 0 if none is
+        self.reseeded_at = 0  # those up to this one were given up by an operator
         self._context = context
         self.pages: list[int] = []  # versions, newest first
         self._hashes: set[bytes] = set()  # of the pages, and of the record in force
@@ -61,12 +62,13 @@ class History:
 
     def _read_from(self, record: Record) -> None:
         self.search = None
-        while record.previous_page and len(self.pages) < PAGES_LIMIT:
+        while record.previous_page and not record.reseeded and len(self.pages) < PAGES_LIMIT:
             if not (page := self._stored(record.previous_page)):
                 self.search = Search(self._context, record.previous_page, urgent=False)
                 break
             self._add(record := page)
-        self.unknown_up_to = record.previous_page or record.forgot_up_to
+        lacking = record.previous_page or record.forgot_up_to
+        self.unknown_up_to, self.reseeded_at = (0, lacking) if record.reseeded else (lacking, 0)
 
     def _add(self, page: Record) -> None:
         self.pages.append(page.version)

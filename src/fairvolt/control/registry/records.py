@@ -18,6 +18,7 @@ AGENT_RECORD_FORMAT = 5  # followed by an engagement
 VERSIONS_PER_EPOCH = 1000
 EPOCHS_AT_ONCE = 100  # a block. A grid process that may have forgotten something goes on in a later one
 LATEST_VERSION = 2**32 - 1
+EARLIEST_VERSION = 1  # as a `seen_version`: the first attempt may have come before every change
 REMEMBERED_REQUESTS = 64  # hashes in a record, one or two for each request; see `history` for the earlier ones
 PAGES_LIMIT = 512
 SCALE_LIMIT = 1000.0  # of one request
@@ -30,7 +31,7 @@ NOTE_LIMIT_BYTES = 700
 _PAGED = struct.Struct("<BfBdBI")
 _FIELDS = {1: struct.Struct("<BfBd")} | dict.fromkeys((2, 3, 4, 5), _PAGED)  # by format, which is their first byte
 _WITH_ENGAGEMENT = (3, AGENT_RECORD_FORMAT)
-_ENROLLED, _ABSENT = 1, 2  # bits of one byte
+_ENROLLED, _ABSENT, _RESEEDED = 1, 2, 4  # bits of one byte
 _PAGE_FILL = REMEMBERED_REQUESTS - 1  # from here on, the next request's hashes might not fit
 _ENGAGEMENT = struct.Struct("<?BH")  # after `asked_by` and the note, with their lengths
 _CHECK = struct.Struct("<I")
@@ -124,6 +125,7 @@ class Record(NamedTuple):
     format: int = RECORD_FORMAT  # kept, since a version has only one encoding
     engagement: Engagement | None = None  # an agent's
     absent: bool = False  # it has been neither enrolled nor retired
+    reseeded: bool = False  # `previous_page` is the record that was lost, and is not sought
 
     @property
     def forgot_up_to(self) -> int:
@@ -152,7 +154,7 @@ class Record(NamedTuple):
         record = cls(
             device, version, scale, bool(state & _ENROLLED), anchor_soc, hashes, page_fill, previous_page, form
         )
-        return record._replace(engagement=engagement, absent=bool(state & _ABSENT))
+        return record._replace(engagement=engagement, absent=bool(state & _ABSENT), reseeded=bool(state & _RESEEDED))
 
     def has_applied(self, request: Request) -> bool:
         """Lately, or has marked it as refused."""
@@ -178,6 +180,7 @@ class Record(NamedTuple):
             request_hashes=(*self.request_hashes, *request.hashes)[-REMEMBERED_REQUESTS:],
             page_fill=(0 if was_page else self.page_fill) + len(request.hashes),
             previous_page=self.version if was_page else self.previous_page,
+            reseeded=self.reseeded and not was_page,
             format=AGENT_RECORD_FORMAT if self.engagement else RECORD_FORMAT,
             engagement=self.engagement and self.engagement.after(request),
         )
@@ -187,7 +190,7 @@ class Record(NamedTuple):
 
     def _head(self) -> bytes:
         paging = (self.page_fill, self.previous_page) if self.format > 1 else ()
-        state = _ENROLLED * self.enrolled | _ABSENT * self.absent
+        state = _ENROLLED * self.enrolled | _ABSENT * self.absent | _RESEEDED * self.reseeded
         return _FIELDS[self.format].pack(self.format, self.scale, state, self.anchor_soc, *paging)
 
     def _scale_after(self, request: Request, table_kva: float) -> float:

@@ -1,0 +1,154 @@
+"""Real grid processes that fall behind each other, die alone, fill their disk, or outlive a move or a reseed."""
+
+import json
+import resource
+import shutil
+
+import pytest
+from real_cluster import PATIENCE_S, fairvolt, logged, scenario_folder, started, until
+
+from fairvolt.grid import nameplates
+from fairvolt.host.api_client import call
+from fairvolt.operator.client import Client
+from fairvolt.record.layout import region_prefix
+from fairvolt.record.read import Record
+from fairvolt.wire.addresses import Addresses, address_text, loopback_addresses
+from fairvolt.wire.folder import ClusterFolder
+
+TWO_REGIONS = "cloud:3500"
+
+
+class Cluster:
+    def __init__(self, path, start):
+        self.path, self.folder, self.out, self._start = path, ClusterFolder(path / "cluster"), path / "out", start
+
+    def prepare(self, *options, duration_s=3000, events=(), name="noon:12"):
+        scenario = scenario_folder(self.path / "scenario", duration_s, events, name)
+        assert fairvolt("prepare", scenario, "--out", self.folder.path, "--control", "none", *options).returncode == 0
+        self.hosts = [self.start_host(number) for number in range(self.folder.plan()["hosts"])]
+        self.names = list(self.folder.placement())
+
+    def start_host(self, number, *options):
+        return self._start(self.path / f"host-{number}.log", "host", self.folder.path, "--index", number, *options)
+
+    def start_grid(self, number=0, *options):
+        words = "grid", self.folder.path, "--index", number, "--out", self.out, "--wait-s", 600, *options
+        return self._start(self.path / f"grid-{number}.log", *words)
+
+    def logged(self, event, grid=0):
+        return logged(self.path / f"grid-{grid}.log", event)
+
+    def await_tick(self, tick, grid=0):
+        until(lambda: any(entry["tick"] >= tick for entry in self.logged("progress", grid)))
+
+    def stop_grid(self, process, number=0):
+        recorders = len(self.logged("stopped", number))
+        process.kill()
+        until(lambda: len(self.logged("stopped", number)) > recorders)
+
+    def status(self, name, client=None):
+        return until(lambda: "version" in (state := (client or Client(self.folder)).status(name)) and state)
+
+    def answers(self):
+        return [line["status"] for line in Record(self.out).requests() if line["status"] not in ("sent", "retry")]
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with started() as start:
+        yield Cluster(tmp_path, start)
+
+
+def test_the_grid_process_that_is_ahead_does_not_wait_for_the_others_beat_to_reach_it(cluster):
+    cluster.prepare("--hosts", 3, "--grids", 2, name=TWO_REGIONS)
+    for number, grid in enumerate([cluster.start_grid(0), cluster.start_grid(1)]):
+        cluster.await_tick(20, number)
+        cluster.stop_grid(grid, number)
+    path = cluster.folder.data_path("grid", 0) / "inverters.npz"
+    nameplates.save(path, nameplates.load(path)._replace(tick=20_000))  # as if it had run on alone
+    cluster.start_grid(1, "--wait-s", 1)
+    until(lambda: len(cluster.logged("started", 1)) == 2)
+    cluster.start_grid(0)
+    cluster.await_tick(20_030)
+
+
+def test_the_record_can_be_read_if_one_of_two_grid_processes_dies(cluster):
+    cluster.prepare("--hosts", 3, "--grids", 2, name=TWO_REGIONS, duration_s=12)
+    survivor, victim = cluster.start_grid(0), cluster.start_grid(1)
+    cluster.await_tick(10, 1)
+    cluster.stop_grid(victim, 1)
+    assert survivor.wait(PATIENCE_S) == 0
+    assert not Record(cluster.out).info["complete"]
+    for complete in (False, True):  # the latter is what a merge by copying leaves
+        (cluster.out / "run.json").write_text(json.dumps(Record(cluster.out).info | {"complete": complete}))
+        done = fairvolt("check", cluster.out)
+        assert done.returncode == 2 and "ends early" in done.stdout, done.stderr
+    for path in cluster.out.glob(f"*/{region_prefix(Record(cluster.out).regions()[-1])}*"):
+        path.unlink()  # as if its recorder had died too
+    assert "ends early" in fairvolt("check", cluster.out).stdout
+
+
+def test_control_and_the_scenarios_operator_go_on_when_the_records_disk_is_full(cluster):
+    cluster.prepare(events=lambda names: [{"at_s": 18, "kind": "retire", "devices": names[:1]}])
+    grid = cluster.start_grid()
+    cluster.await_tick(120)
+    until(lambda: list((cluster.out / "signals").iterdir()))
+    (recorder,) = (entry["pid"] for entry in cluster.logged("ready") if "recorder" in entry)
+    resource.prlimit(recorder, resource.RLIMIT_FSIZE, (0, 0))
+    until(lambda: grid.poll() is not None or Client(cluster.folder).status(cluster.names[0]).get("state") == "retired")
+    assert grid.poll() is None
+    grid.terminate()
+    assert grid.wait(PATIENCE_S) == 3
+    done = fairvolt("check", cluster.out)
+    assert done.returncode == 2 and "ends early" in done.stdout, done.stderr
+
+
+def test_run_stops_then_since_it_has_nothing_to_audit(tmp_path):
+    scenario = scenario_folder(tmp_path / "scenario", 3000, name="noon:12")
+    log = tmp_path / "out/cluster/logs/grid-0.jsonl"
+    with started() as start:
+        run = start(tmp_path / "run.log", "run", scenario, "--out", tmp_path / "out", "--no-dashboard")
+        until(lambda: logged(log, "progress"))
+        (recorder,) = (entry["pid"] for entry in logged(log, "ready") if "recorder" in entry)
+        resource.prlimit(recorder, resource.RLIMIT_FSIZE, (0, 0))
+        assert run.wait(PATIENCE_S) == 3
+    assert "record failed" in (tmp_path / "run.log").read_text()
+
+
+def test_a_restart_does_not_play_the_scenarios_requests_on_a_reseeded_device_again(cluster):
+    halving = {"at_s": 0.5, "kind": "capacity", "scale": 0.5}
+    cluster.prepare("--hosts", 1, events=lambda names: [halving | {"devices": names[:1]}])
+    grid, name = cluster.start_grid(), cluster.names[0]
+    cluster.await_tick(20)
+    until(cluster.answers)
+    cluster.hosts[0].kill()
+    cluster.hosts[0].wait()
+    shutil.rmtree(cluster.folder.data_path("host", 0))
+    cluster.start_host(0)
+    again = fairvolt(
+        "set-capacity", name, "--scale", 0.5, "--reseed", "--cluster", cluster.folder.path, "--timeout", 100
+    )
+    assert again.returncode == 0, again.stdout + again.stderr
+    cluster.stop_grid(grid)
+    cluster.start_grid()
+    until(lambda: len(cluster.answers()) == 2)
+    assert cluster.status(name)["scale"] == 0.5
+
+
+def test_redirects_and_the_scenarios_operator_follow_a_host_and_a_grid_process_that_have_moved(cluster):
+    cluster.prepare(events=lambda names: [{"at_s": 5, "kind": "retire", "devices": names[:1]}])
+    name, old, new = cluster.names[0], cluster.folder.addresses(), loopback_addresses(1, 1)
+    host = cluster.folder.placement()[name]
+    cluster.hosts[host].kill()
+    hosts = [*old.hosts[:host], *new.hosts, *old.hosts[host + 1 :]]
+    for role, own in (("host", Addresses(hosts, old.grids)), ("grid", Addresses(old.hosts, new.grids))):
+        (cluster.path / f"{role}.txt").write_text(own.text())
+    cluster.start_host(host, "--addresses", cluster.path / "host.txt")
+    cluster.start_grid(0, "--addresses", cluster.path / "grid.txt")
+
+    def ask_another(device):
+        return call(old.hosts[host - 1], cluster.folder.token(), f"/v1/devices/{device}", None, 10)
+
+    until(lambda: address_text(new.hosts[0]) in ask_another(name)[1].get("host", ""))
+    until(lambda: ask_another("nobody")[0] == 404)
+    assert until(cluster.answers) == ["acknowledged"]
