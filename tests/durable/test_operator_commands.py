@@ -86,6 +86,7 @@ def test_a_cluster_that_is_down_never_denies_a_device(tmp_path, capsys):
         ("set-capacity", "device,scale\na,half\n", "row 2, scale: 'half' is not a number"),
         ("retire", "device\na\na\n", "duplicate name 'a'"),
         ("enroll a --kva 5", None, "a new device needs a bus"),
+        ("enroll", "device,bus,kind,lag_s\na,b,solar,2\n", "leave out `lag_s`"),
         ("retire a", None, "holds no cluster yet"),
     ],
 )

@@ -21,7 +21,7 @@ if TYPE_CHECKING:
 
 ROWS_LIMIT = 200_000
 
-_SHARES = ("soc", "soc_min", "soc_max", "efficiency", "scale")
+_SHARES = ("soc", "soc_min", "soc_max", "soc_target", "efficiency", "scale")
 _EXIT_CODES = {"refused": 1, "retry": 3}
 
 
@@ -50,7 +50,7 @@ def add_options(parser: argparse.ArgumentParser, columns: str, changes: bool = T
 
 def read_rows(args: argparse.Namespace, texts: Sequence[str] = (), numbers: Sequence[str] = ()) -> list[Json]:
     """A row for each device, with the cells that are filled. An option fills those that the file leaves empty."""
-    options = {name: getattr(args, name) for name in (*texts, *numbers) if getattr(args, name) is not None}
+    options = {name: value for name in (*texts, *numbers) if (value := getattr(args, name, None)) is not None}
     if bool(args.devices) == bool(args.csv):
         raise InputError("give either the names of devices or --csv FILE")
     if args.devices:
