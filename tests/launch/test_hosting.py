@@ -11,6 +11,7 @@ import fairvolt
 from fairvolt.cli import main
 from fairvolt.control.rule import Decision, Rule
 from fairvolt.control.rules import rule_name
+from fairvolt.grid.weather import Weather
 from fairvolt.launch.hosting import run, settling
 from fairvolt.launch.hosting.fleet import as_case
 from fairvolt.launch.hosting.limits import Limit, Limits
@@ -178,6 +179,20 @@ def test_the_weather_stays_as_the_scenario_leaves_it():
     )
     figures = tried(feeder(solar=0.5, events=later), 130, "none")
     assert isinstance(figures, Figures) and figures.highest_pu == pytest.approx(1.045, abs=1e-3)
+
+
+@pytest.mark.parametrize("kind", ["solar", "load", "source"])
+def test_so_does_a_ramp_that_the_end_cuts_short(kind):
+    places = [{"devices": rows} if kind == "solar" else {"buses": rows} for rows in ([1], [0, 1, 2], [2])]
+    ramps = [
+        event(at_s, kind, to=to, over_s=60, **rows)
+        for at_s, to, rows in zip((1, 4, 7), (0.9, 1.1, 0.95), places, strict=True)
+    ]
+    scenario = replace(street(), events=tuple(ramps))
+    given, held = Weather(scenario), Weather(settling.with_weather_held(scenario, 100))
+    for tick in range(1000):
+        for found, wanted in zip(held.at(tick), given.at(min(tick, scenario.ticks)), strict=True):
+            np.testing.assert_allclose(found, wanted, atol=1e-9)
 
 
 def street():

@@ -1,6 +1,7 @@
 """When a feeder has come to rest in the weather with which its scenario ends."""
 
 from collections import deque
+from collections.abc import Iterator
 from dataclasses import replace
 
 import numpy as np
@@ -8,6 +9,7 @@ import numpy as np
 from fairvolt.audit.plant import Point
 from fairvolt.grid.block import Block
 from fairvolt.grid.network import build_network
+from fairvolt.grid.weather import Weather
 from fairvolt.launch.hosting.limits import SETTLING, Limit
 from fairvolt.scenario.model import Event, Scenario
 from fairvolt.scenario.problems import quoted
@@ -26,15 +28,30 @@ _RESTLESS_S = 330  # longer than a capacitor's usual time to discharge
 def with_weather_held(scenario: Scenario, duration_s: float) -> Scenario:
     """Longer, with nothing new after its own end."""
 
-    def held(event: Event) -> Event:
-        if (profile := event.fields.get("profile")) is None:
-            return event
-        profile, end_s = np.asarray(profile, float), scenario.duration_s - event.at_s
-        last = [end_s, np.interp(end_s, *profile.T)]
-        return replace(event, fields={**event.fields, "profile": np.vstack([profile[profile[:, 0] < end_s], last])})
+    events: list[Event] = []
+    for event in scenario.events:
+        if event.tick >= scenario.ticks:
+            continue
+        end_s = scenario.duration_s - event.at_s
+        if (profile := event.fields.get("profile")) is not None:
+            profile = np.asarray(profile, float)
+            profile = np.vstack([profile[profile[:, 0] < end_s], [end_s, np.interp(end_s, *profile.T)]])
+            events.append(replace(event, fields={**event.fields, "profile": profile}))
+        elif event.fields.get("over_s", 0) > end_s:
+            events += _ramps_to_the_end(replace(scenario, events=(*events, event)), end_s)
+        else:
+            events.append(event)
+    return replace(scenario, duration_s=duration_s, events=tuple(events))
 
-    events = tuple(held(event) for event in scenario.events if event.tick < scenario.ticks)
-    return replace(scenario, duration_s=duration_s, events=events)
+
+def _ramps_to_the_end(scenario: Scenario, over_s: float) -> Iterator[Event]:
+    """The last event, cut short. Places that it found at different levels get to different ones."""
+    event = scenario.events[-1]
+    sun, load, source_pu = Weather(scenario).at(scenario.ticks)
+    column, rows = ("devices", event.devices) if event.kind == "solar" else ("buses", event.buses)
+    levels = {"solar": sun, "load": load, "source": source_pu}[event.kind][rows]
+    for level in np.unique(levels).tolist():
+        yield replace(event, **{column: rows[levels == level]}, fields={"to": level, "over_s": over_s})
 
 
 class Settling:
