@@ -91,6 +91,16 @@ def test_a_finished_run_leaves_no_secret_and_can_be_replaced(scenario, record):
     assert not (record / "cluster").exists()
 
 
+@pytest.mark.parametrize("name", ["data/backup.tgz", "data/host-0/records.sqlite.bak", "logs/mine.jsonl"])
+def test_a_backup_that_is_made_while_a_run_goes_on_stays_its_owners(scenario, tmp_path, name):
+    out, backup = tmp_path / "out", tmp_path / "out/cluster" / name
+    words = ["run", scenario, "--out", out, "--quiet", "--no-dashboard"]
+    with subprocess.Popen([*FAIRVOLT, *words], stdout=subprocess.DEVNULL):
+        until(backup.parent.exists)
+        backup.write_text("mine")
+    assert command(*words) == 2 and backup.read_text() == "mine"
+
+
 def test_a_live_run_is_locked_and_a_killed_one_leaves_only_whole_tables(scenario, tmp_path, capsys):
     write_scenario(replace(fairvolt.load(scenario), duration_s=80_000), tmp_path / "long")
     out = tmp_path / "out"

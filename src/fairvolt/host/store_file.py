@@ -27,7 +27,7 @@ _WRITE_VERSION_AT = 18  # in SQLite's header; a wrong one makes the file read-on
 _READ_AGAIN_S, _READ_TRIES = 1.0, 30
 _NO_ROOM_FOR_INDEX = (sqlite3.SQLITE_IOERR_SHMOPEN, sqlite3.SQLITE_IOERR_SHMSIZE, sqlite3.SQLITE_CANTOPEN)
 _NEEDS_UNDOING = sqlite3.SQLITE_READONLY_ROLLBACK  # a crash as the file was being made; only a writer can undo that
-_PARTS = ("-shm", "-wal", "-journal", "")
+PARTS = ("-shm", "-wal", "-journal", "")
 _NOT_THE_FILES_FAULT = (
     sqlite3.SQLITE_BUSY,
     sqlite3.SQLITE_LOCKED,
@@ -97,7 +97,7 @@ def replace_damaged(path: Path, error: BaseException, saved: Iterable[Entry] = (
     """Nothing is deleted: the file and its log keep a name of their own beside the new one."""
     names = (f"damaged-{f'{count}-' * (count > 1)}{path.name}" for count in itertools.count(1))
     aside = next(name for name in names if not any(path.parent.glob(f"{name}*")))
-    for part in _PARTS:
+    for part in PARTS:
         with contextlib.suppress(FileNotFoundError):
             path.with_name(path.name + part).rename(path.with_name(aside + part))
     log("store_damaged", level="error", file=str(path), problem=str(error)[:200], kept_as=aside)

@@ -9,13 +9,14 @@ from fairvolt import files
 from fairvolt.cluster.grid_process.record import run_info
 from fairvolt.cluster.prepare import write_cluster
 from fairvolt.commissioning.placement import place
+from fairvolt.host.store_file import FILE_NAME, PARTS
 from fairvolt.record import layout
 from fairvolt.record.write import starting_record
 from fairvolt.scenario.model import Scenario
 from fairvolt.wire.folder import ClusterFolder
 
 _SECRETS = ("key", "token")
-_GROWING = [f"{layout.CLUSTER}/{name}" for name in ("logs/*.jsonl", "data/*", "host-events.jsonl")]
+_STORED = (*(FILE_NAME + part for part in PARTS), "inverters.npz", layout.JOINS)
 
 
 @contextmanager
@@ -31,10 +32,24 @@ def launched_cluster(
     # This waits until its input closes, so the secrets also go if the launcher is killed.
     words = ["sh", "-c", 'read _; rm -f -- "$@"', "sh", *(str(folder.path / name) for name in _SECRETS)]
     remover = subprocess.Popen(words, stdin=subprocess.PIPE, process_group=0)
+    growing = _written_by_processes(hosts, grids)
     try:
-        files.start_growing(claim.folder, _GROWING)
+        files.start_growing(claim.folder, growing)
         yield folder
     finally:
         remover.communicate()
         with suppress(OSError):
-            files.stop_growing(claim.folder, [*_GROWING, *layout.GROWING])
+            files.stop_growing(claim.folder, [*growing, *layout.GROWING])
+
+
+def _written_by_processes(hosts: int, grids: int) -> list[str]:
+    """Name by name, so that a backup that an operator makes there meanwhile stays the operator's."""
+
+    def numbered(name: str, count: int) -> list[str]:
+        return [f"{name}-{'[0-9]' * (digits + 1)}" for digits in range(len(str(count)))]
+
+    processes = numbered("host", hosts) + numbered("grid", grids)
+    ledgers = [f"{each}.jsonl" for name in ("joins", "epochs", "tallies") for each in numbered(name, grids)]
+    names = [f"data/{each}/{name}" for each in processes for name in (*_STORED, *ledgers, "*.owner", "damaged-*")]
+    names += [f"logs/{each}.jsonl" for each in processes]
+    return [f"{layout.CLUSTER}/{name}" for name in (*names, "host-events.jsonl")]
