@@ -59,6 +59,7 @@ def test_a_log_that_fails_after_the_change_is_no_bad_input(record, monkeypatch, 
 def test_a_command_that_is_killed_has_shown_its_id(tmp_path, stop):
     prepare(WORLD, tmp_path / "cluster", "none")
     words = [*FAIRVOLT, "set-capacity", NAME, "--scale", "0.5", "--cluster", tmp_path / "cluster"]
+    words = ["env", "--default-signal", *words]  # under `nohup` it would inherit a deaf ear
     with subprocess.Popen(words, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as command:
         shown = command.stderr.readline()
         command.send_signal(stop)
