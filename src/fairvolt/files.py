@@ -208,7 +208,7 @@ def write_text(path: Path, text: str, kind: str, set_aside: bool = False) -> Non
         draft.write_text(text, encoding="utf-8", newline="")
 
 
-def withdraw(path: Path, kind: str) -> None:
+def withdraw(path: Path, kind: str | None = None) -> None:
     """Removes a file that no longer holds, or sets it aside if it is not just as fairvolt wrote it."""
     _set_aside_if_changed(path, kind)
     path.unlink(missing_ok=True)
@@ -332,7 +332,7 @@ def _files_under(folder: Path, names: Iterable[str]) -> list[Path]:
     return sorted(found)
 
 
-def _set_aside_if_changed(path: Path, kind: str) -> None:
+def _set_aside_if_changed(path: Path, kind: str | None) -> None:
     if os.path.lexists(path) and not _List(path.parent).has(path, kind):
         _set_aside(path.parent, [path])
 

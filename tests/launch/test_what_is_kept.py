@@ -9,6 +9,7 @@ import pytest
 from interrupted_runs import contents
 from tiny_grids import tiny
 
+from fairvolt.cli import main
 from fairvolt.scenario.events import with_events
 from fairvolt.simulation import simulate, team
 from fairvolt.simulation.checkpoints import Checkpoints
@@ -55,15 +56,60 @@ def test_an_edit_to_anything_that_a_rule_is_made_of_starts_the_work_again(tmp_pa
     assert found[:1] == unedited and len(set(found)) == 1 + len(MODULES)
 
 
+SCRIPT = """
+import dataclasses, functools, sys, threading, time, types
+from pathlib import Path
+import numpy as np
+from fairvolt.control.rules.none import RULE
+from fairvolt.simulation.checkpoints import Checkpoints
+BEGAN, LOCK, WORDS = time.time(), threading.Lock(), set("abcdefgh")
+
+@dataclasses.dataclass(frozen=True)
+class Options:
+    absorb: float = 0
+
+@functools.cache
+def helper():
+    return HELPED, LOCK, WORDS, helper
+
+def made(gain):
+    return lambda self: gain
+
+for changed in range(-1, 8):
+    a, GAIN, HELPED, d, e, f, g, h = (changed == each for each in range(8))
+    table = np.zeros(5000)
+    table[2500] = e
+    class Mine(RULE):
+        options, enclosed = Options(a), made(d)
+        curve, space = {"volts": table}, types.SimpleNamespace(gain=f)
+        bound = staticmethod(functools.partial(max, g))
+        @property
+        def gain(self):
+            return [GAIN for _ in range(2)], helper()
+        def offset(self, by=h):
+            return by
+    print(Checkpoints(Path("out"), (), [Mine]).fingerprint)
+"""
+
+
+@pytest.mark.parametrize("typed", [False, True])
+def test_so_does_any_value_that_a_script_gives_its_rule(tmp_path, typed):
+    (tmp_path / "study.py").write_text(SCRIPT)
+    command = [sys.executable, *(["-c", SCRIPT] if typed else ["study.py"])]
+    first, again = (subprocess.run(command, cwd=tmp_path, capture_output=True, check=True).stdout for _ in range(2))
+    assert first == again and len(set(first.split())) == 9
+
+
 @pytest.mark.parametrize(
     "damage",
     [
         lambda out: shutil.rmtree(out / "signals"),
         lambda out: next((out / "devices.parquet").iterdir()).unlink(),
         lambda out: (out / "scenario/buses.csv").unlink(),
+        lambda out: main(["report", str(out)]),
     ],
 )
-def test_a_record_that_has_lost_a_file_starts_again(tmp_path, monkeypatch, damage):
+def test_a_record_that_has_lost_a_file_or_gained_a_report_ends_as_a_whole_run(tmp_path, monkeypatch, damage):
     scenario, keep = tiny([-1, 0], [{"bus": 1}], duration_s=25), Checkpoints.keep
     monkeypatch.setattr(simulate, "_LONGEST_BLOCK_S", 1)
     simulate.simulate(scenario, tmp_path / "whole", jobs=1)
@@ -79,7 +125,7 @@ def test_a_record_that_has_lost_a_file_starts_again(tmp_path, monkeypatch, damag
     damage(tmp_path / "stopped")
     simulate.simulate(scenario, tmp_path / "stopped", jobs=1)
     assert contents(tmp_path / "stopped") == contents(tmp_path / "whole")
-    assert (tmp_path / "stopped/scenario/buses.csv").exists()
+    assert (tmp_path / "stopped/scenario/buses.csv").exists() and not (tmp_path / "stopped/report.html").exists()
 
 
 @pytest.mark.parametrize("hosts", [2, 3])

@@ -2,7 +2,6 @@
 
 import ast
 import os
-import re
 import site
 import sys
 from collections.abc import Iterator
@@ -10,36 +9,34 @@ from contextlib import suppress
 from importlib.machinery import ModuleSpec, PathFinder
 from importlib.util import resolve_name
 from pathlib import Path
-from types import FunctionType
-
-import numpy as np
 
 from fairvolt.control.rule import Rule
-
-_ADDRESS = re.compile(r" at 0x[0-9a-f]+")
-_PLAIN = (int, float, str, bytes, tuple, list, dict, np.ndarray, np.generic)
+from fairvolt.simulation.rule_values import values_in
 
 
 def makings_of(rule: type[Rule]) -> list[object]:
     """Its classes, their modules, what those import and the files that they name, and their values."""
     classes = [each for each in rule.__mro__ if _is_users(each.__module__)]
     packages = {each.__module__.partition(".")[0] for each in classes}
-    found: list[object] = [_values(each) for each in classes]
+
+    def is_own(module: str) -> bool:
+        path = _file_of(module) if _is_users(module) else None
+        return _is_users(module) and (not path or not _is_installed(path) or module.partition(".")[0] in packages)
+
+    found: list[object] = [values_in(classes, is_own)]
     waiting, seen = [each.__module__ for each in classes], set()
     while waiting:
         if (name := waiting.pop()) in seen or not _is_users(name):
             continue
         seen.add(name)
-        if not (path := _file_of(name)) or (_is_installed(path) and name.partition(".")[0] not in packages):
+        if not is_own(name) or not (path := _file_of(name)):
             continue
         source = path.read_bytes()
         found += [name, source, *_named_files(source, path.parent)]
         if name in sys.modules and name != "__main__":  # a script's values include its own clock and results
-            found.append(_values(sys.modules[name]))
+            found.append(values_in(sys.modules[name], is_own))
         waiting += _imports(source, name if path.stem == "__init__" else name.rpartition(".")[0])
-    # One that was typed at a prompt is known only as those objects.
-    typed = (each for each in classes if not _file_of(each.__module__))
-    return found + [repr(value) for each in typed for value in vars(each).values() if isinstance(value, FunctionType)]
+    return found
 
 
 def _is_users(module: str) -> bool:
@@ -85,10 +82,3 @@ def _named_files(source: bytes, folder: Path) -> Iterator[bytes]:
         folders = tops + [top / name for top in tops for name in names if os.path.isdir(top / name)]
         paths = {each / name for each in folders for name in names}
         yield from (path.read_bytes() for path in sorted(paths) if os.path.isfile(path) and os.access(path, os.R_OK))
-
-
-def _values(owner: object) -> list[str]:
-    plain = [(name, value) for name, value in vars(owner).items() if isinstance(value, _PLAIN) and name[:2] != "__"]
-    with np.printoptions(threshold=sys.maxsize, floatmode="unique"):
-        # An address differs from one process to the next.
-        return [_ADDRESS.sub("", repr(each)) for each in plain]

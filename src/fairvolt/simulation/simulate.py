@@ -123,6 +123,8 @@ def _begin(order: Order, claim: files.Claim, host: Array) -> None:
         earlier = json.loads((order.out / layout.INFO).read_bytes())
         if earlier.get("fingerprint") == order.kept.fingerprint and not earlier["complete"] and order.kept.can_go_on():
             files.remove_drafts(order.out)
+            for name in layout.DERIVED:  # they speak of the interrupted run
+                files.withdraw(order.out / name)
             return
     info = {"mode": "simulate", "control": order.control, "hosts": order.hosts, "bundle_devices": BUNDLE_DEVICES}
     is_rule = order.node_factory is VirtualCluster

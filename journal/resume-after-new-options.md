@@ -1,0 +1,12 @@
+# A study went on with the results of other options
+
+**How it showed.** A tester of the operator's tools interrupted `hosting`, changed the rule's `options` from the script's command line, and ran it again: 210 kW, where a fresh folder gave 96.
+
+**Cause.** The fingerprint had only values of a few plain types, at the top of a class or of an imported module. Dataclasses, closures, defaults and a script's globals were left out.
+
+**Fix.** `simulation/rule_values.py` walks all that the rule's classes reach. Of a script's globals it takes those that its functions name, since the others include its clock and its results.
+A value that differs in each process now makes the work start again, which is safe.
+
+**Not taken.** `cloudpickle` walks the same way, but gives each class a random id.
+
+**Test.** `test_so_does_any_value_that_a_script_gives_its_rule`.
