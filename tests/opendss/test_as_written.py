@@ -304,3 +304,18 @@ def test_the_campaigns_feeders_import_as_written(opendss, master):
 @pytest.mark.parametrize("solve", ["solve snap", "Solve All"])
 def test_a_stray_word_after_solve_is_passed_over(imported, solve):
     assert imported(LOAD, f"{solve} loadmult=0.5").load_kw == pytest.approx(750)
+
+
+@pytest.mark.parametrize(
+    ("taps", "control"),
+    [
+        ("mintap=.9 maxtap=1.1 numtaps=5", "vreg=140 band=6"),
+        ("mintap=.9 maxtap=1.1 numtaps=5", "vreg=100 band=6"),
+        ("mintap=.95 maxtap=1.05 numtaps=4 tap=1.04", "band=20"),
+        ("mintap=.95 maxtap=1.05 numtaps=4 tap=0.96", "vreg=140"),
+        ("mintap=.95 maxtap=1.05 numtaps=4 tap=0.96", "vreg=118 band=4"),
+    ],
+)
+def test_taps_need_not_lie_whole_steps_from_neutral(opendss, master, taps, control):
+    edits = f"edit transformer.r wdg=2 {taps}\nedit regcontrol.r {control}\n"
+    assert_as_written(opendss, master(REGULATOR.format("r") + edits))

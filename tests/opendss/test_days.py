@@ -59,6 +59,10 @@ def end_pu_in_opendss(opendss, path, hour, *commands):
         load("a", "kw=300 pf=1 daily=night") + load("b", "kw=-300 pf=1 daily=day"),
         load("a", "kw=900 pf=.95 daily=day status=exempt") + "set loadmult=0.5",
         load("a", "kw=900 pf=.95 daily=day status=fixed"),
+        "new loadshape.steps npts=4 interval=0 hour=[0 6 11 24] mult=[.2 .3 1.2 .2] interpolation=edge\n"
+        + load("a", "kw=900 pf=1 daily=steps"),
+        "new loadshape.steps npts=3 interval=0 hour=[8 11 24] mult=[.3 1.2 .2] qmult=[.1 .5 .1] interpolation=edge\n"
+        + load("a", "kw=900 daily=steps"),
         load("a", "kw=600 daily=day") + "edit vsource.source daily=head",
         load("a", "kw=600 daily=day") + "edit vsource.source daily=kv",
         "new loadshape.mapped npts=24 interval=1 memorymapping=yes mult=(file=shape.csv)\n"
@@ -72,6 +76,15 @@ def test_the_day_is_that_of_opendss(opendss, master, tmp_path, body):
     day = load_scenario(out / "day")
     for hour in (7, 12):
         assert end_pu(day, hour) == pytest.approx(end_pu_in_opendss(opendss, path, hour), abs=2e-4)
+
+
+def test_a_yearly_shape_exempts_no_load_from_the_multiplier(opendss, master, tmp_path):
+    path = master(SHAPES + load("a", "kw=900 pf=.95 yearly=day status=exempt") + "set loadmult=0.5")
+    day, dss = load_scenario(import_to(tmp_path / "out", path) / "day"), opendss.dss.NewContext()
+    for command in (f'redirect "{path}"', "set tolerance=1e-7 mode=yearly number=12", "solve"):
+        dss.Text.Command(command)
+    wanted_pu = dss.Circuit.AllBusMagPu()[dss.Circuit.AllNodeNames().index("end.2")]
+    assert end_pu(day, 12) == pytest.approx(wanted_pu, abs=2e-4)
 
 
 def test_a_load_with_no_shape_follows_a_day_of_homes_beside_one_that_has_one(opendss, master, tmp_path):

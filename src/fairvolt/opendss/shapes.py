@@ -90,7 +90,11 @@ class _LoadsDay:
         )
         self._is_actual = np.array([shapes[label].is_actual for label in self._labels], bool)
         self._has_qmult = np.array([shapes[label].of_kvar is not None for label in self._labels], bool)
-        self._kw_for_one = np.where(self._is_actual, 1, self.shipped_kw)
+        is_yearly = np.array([label.startswith("yearly") for label in self._labels], bool)
+        is_exempt = np.bincount(self._load, self._branches["follows"]) == 0
+        # OpenDSS's yearly solution exempts no load from the multiplier.
+        in_year = np.where(is_yearly & is_exempt, feeder.dss.Solution.LoadMult(), 1)
+        self._kw_for_one = np.where(self._is_actual, 1, self.shipped_kw * in_year)
         highest = {label: np.abs(shape.value).max() for label, shape in shapes.items()}
         peak_kw = self._kw_for_one * [highest[label] for label in self._labels]
         self.peak_kw = np.maximum(np.abs(self.shipped_kw), np.abs(peak_kw))
@@ -100,7 +104,7 @@ class _LoadsDay:
         self._written_kvar, per_kw = written.T
         shipped_kvar = np.bincount(self._load, self._branches["kva"].imag) / np.bincount(self._load, self._share.real)
         self.peak_kva = self.peak_kw + 1j * np.where(self.peak_kw > 0, self.peak_kw * per_kw, shipped_kvar)
-        kvar_for_one = np.where(self._is_actual, np.where(self._has_qmult, 1, per_kw), shipped_kvar)
+        kvar_for_one = np.where(self._is_actual, np.where(self._has_qmult, 1, per_kw), shipped_kvar * in_year)
         self._kvar_for_one = kvar_for_one * self._scales_kvar
 
     def with_own_kvar(self) -> Array:
@@ -233,12 +237,17 @@ def _read_shape(feeder: Feeder, label: str, day_of_year: int) -> _Shape | None:
     times_s = interval_s * np.arange(1, len(values) + 1) if interval_s else 3600 * np.array(shapes.TimeArray())
     if times_s[-1] <= 0:
         return None
-    step_s = max(np.diff(times_s).min(), _FINEST_S)
+    feeder.dss.Circuit.SetActiveClass("loadshape")
+    feeder.dss.ActiveClass.Name(name)
+    in_steps = not interval_s and feeder.text("interpolation") == "edge"
+    step_s = _FINEST_S if in_steps else max(np.diff(times_s).min(), _FINEST_S)
     clock_s = np.unique(np.append(np.arange(0, _DAY_S, min(step_s, 3600)), _DAY_S).round())
     from_s = (day_of_year - 1) * _DAY_S * (use == "yearly")
     of_kvar, is_actual = np.array(shapes.QMult()), bool(shapes.UseActual())
     has_own = len(of_kvar) == len(values) and (of_kvar.any() if is_actual else (of_kvar != values).any())
+    passed = times_s.searchsorted((from_s + clock_s) % times_s[-1], "right")
     value, *own = (
-        np.interp(from_s + clock_s, times_s, v, period=times_s[-1]) for v in (values, of_kvar)[: 1 + has_own]
+        np.r_[0, v][passed] if in_steps else np.interp(from_s + clock_s, times_s, v, period=times_s[-1])
+        for v in (values, of_kvar)[: 1 + has_own]
     )
     return _Shape(clock_s, value, is_actual, *own)

@@ -1,5 +1,6 @@
 """Regulators and switched capacitors: each one's admittance in every position, and its control's settings."""
 
+import math
 from dataclasses import dataclass
 from typing import Any
 
@@ -15,6 +16,7 @@ from fairvolt.units import Array
 _CAPACITOR_TYPES = {"voltage": circuit.BY_VOLTAGE, "current": circuit.BY_CURRENT, "kvar": circuit.BY_KVAR}
 _PICKS = {"max": circuit.HIGHEST, "min": circuit.LOWEST, "avg": circuit.MEAN}
 _WHOLE_MATRIX = 2
+_ROUNDED_TAP_PU = 0.0005  # as when 1.03125 is written 1.031
 Settings = dict[str, Any]
 
 
@@ -26,18 +28,18 @@ class Switch:
     highest: int
     start: int
     winding: int = 0  # the tapped one of a transformer
-    step_pu: float = 0.0
+    taps_pu: tuple[float, ...] = ()  # from `lowest` to `highest`
 
     def position(self, feeder: Feeder) -> int:
         feeder.element(self.element.name)
         if self.winding:
-            return round((feeder.numbers("taps")[self.winding - 1] - 1) / self.step_pu)
+            return self.lowest + int(np.abs(np.array(self.taps_pu) - feeder.numbers("taps")[self.winding - 1]).argmin())
         return _steps_closed(feeder, self.element)
 
     def move(self, feeder: Feeder, position: int) -> None:
         name = feeder.in_command(self.element.name)
         if self.winding:
-            feeder.command(f"edit {name} wdg={self.winding} tap={1 + position * self.step_pu!r}")
+            feeder.command(f"edit {name} wdg={self.winding} tap={self.taps_pu[position - self.lowest]!r}")
             return
         feeder.command(f"edit {name} states={[int(step < position) for step in range(self.highest)]}")
         feeder.command(f"{'close' if position else 'open'} {name} 1")  # as a control does
@@ -113,8 +115,8 @@ class Switches:
         step_pu = (highest - lowest) / max(feeder.number("numtaps"), 1)
         if step_pu <= 0:
             return None
-        low, high, start = (round((value - 1) / step_pu) for value in (lowest, highest, tap))
-        self.all.append(Switch(transformer, control.name, low, high, min(max(start, low), high), tapped, step_pu))
+        low, high, start, taps_pu = _taps(lowest, highest, min(max(tap, lowest), highest), step_pu)
+        self.all.append(Switch(transformer, control.name, low, high, start, tapped, taps_pu))
 
         terminal, phases = wires.nodes(transformer)[sensed - 1], _phases(own["ptphase"], transformer.phases)
         other = [(phase + 1) % 3 if delta and transformer.phases == 3 else -1 for phase in phases]
@@ -204,6 +206,18 @@ class Switches:
         bus, *numbers = spec.split(".")
         names = [f"{bus}.{number}" for number in [*numbers, *"123"[len(numbers) :]][:3]]
         return np.array([next(iter(np.flatnonzero(self._wires.name == name)), GROUND) for name in names])
+
+
+def _taps(lowest: float, highest: float, tap: float, step_pu: float) -> tuple[int, int, int, tuple[float, ...]]:
+    """The lowest, highest and present position, and each one's ratio.
+
+    OpenDSS steps from wherever the tap stands, and its last step is cut short at the limit.
+    """
+    start = round((tap - 1) / step_pu)
+    middle = tap - start * step_pu if abs(tap - 1 - start * step_pu) > _ROUNDED_TAP_PU else 1
+    low = min(math.floor((lowest + _ROUNDED_TAP_PU - middle) / step_pu), start)
+    high = max(math.ceil((highest - _ROUNDED_TAP_PU - middle) / step_pu), start)
+    return low, high, start, tuple(min(max(middle + each * step_pu, lowest), highest) for each in range(low, high + 1))
 
 
 def _open_phases(feeder: Feeder, capacitor: Element) -> list[bool]:
