@@ -3,8 +3,9 @@
 import shutil
 import tempfile
 import weakref
-from collections.abc import Sequence
-from contextlib import nullcontext
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, nullcontext, suppress
+from dataclasses import fields, is_dataclass, replace
 from pathlib import Path
 from typing import Any, Literal
 
@@ -26,7 +27,7 @@ from fairvolt.launch.hosting.fleet import USUAL_CASES
 from fairvolt.launch.hosting.limits import Limits
 from fairvolt.record import layout
 from fairvolt.record.read import Record
-from fairvolt.scenario.load import load_scenario
+from fairvolt.scenario.load import as_if_loaded, load_scenario
 from fairvolt.scenario.model import Scenario
 from fairvolt.simulation import simulate as simulating
 from fairvolt.units import KINDS, SWITCH, TICKS_PER_S
@@ -56,7 +57,8 @@ class Run:
     def __init__(self, folder: str | Path) -> None:
         self._record = Record(folder)
         self.folder: Path = self._record.folder
-        self.scenario: Scenario = self._record.scenario
+        self._written = self._written_now()
+        self.scenario: Scenario = _for_varying(self._record.scenario)
         self.summary: dict[str, Any]
         self.summary, self._series, self._accounts = results_of(self._record)
 
@@ -119,14 +121,16 @@ class Run:
             if unknown or not names:
                 raise InputError(f"names: no device is named {min(map(repr, unknown))}" if names else "names: is empty")
             filters.append(("device", "in", names))
-        table = pd.read_parquet(self.folder / layout.DEVICES, filters=filters, read_dictionary=["device"])
+        with self._own_record():
+            table = pd.read_parquet(self.folder / layout.DEVICES, filters=filters, read_dictionary=["device"])
         return table.sort_values("t_s", kind="stable", ignore_index=True)
 
     def buses(self, t_s: float) -> pd.DataFrame:
         """The voltage of every bus at one tick."""
         tick, parts = round(t_s * TICKS_PER_S), []
         for region in self._record.regions():
-            block = next(self._record.blocks(region, only_ticks=np.array([tick])), None)
+            with self._own_record():
+                block = next(self._record.blocks(region, only_ticks=np.array([tick])), None)
             if block is None:
                 raise InputError(f"t_s: the record holds no tick at {t_s} s")
             network = build_network(region)
@@ -137,7 +141,22 @@ class Run:
 
     def report(self, out: str | Path | None = None) -> Path:
         """Writes the HTML report, by default into the run's folder."""
-        return write_report(self.folder, out)
+        with self._own_record():
+            return write_report(self.folder, out)
+
+    @contextmanager
+    def _own_record(self) -> Iterator[None]:
+        with files.Lock(self.folder):
+            if self._written_now() != self._written:
+                raise InputError(f"{self.folder}: no longer holds this run's record; give each run a folder of its own")
+            yield
+
+    def _written_now(self) -> tuple[int, int] | None:
+        """Each new record writes its scenario anew."""
+        with suppress(OSError):
+            found = (self.folder / layout.SCENARIO / "scenario.toml").stat()
+            return found.st_ino, found.st_mtime_ns
+        return None
 
     def _each_second(self, label: str, columns: Sequence[str]) -> pd.DataFrame:
         parts = []
@@ -150,7 +169,7 @@ class Run:
 
 def load(scenario: str | Path) -> Scenario:
     """A scenario from its folder, or an embedded one by name."""
-    return load_scenario(scenario)
+    return _for_varying(load_scenario(scenario))
 
 
 def simulate(
@@ -169,6 +188,7 @@ def simulate(
     folder = tempfile.mkdtemp(prefix="fairvolt-") if out is None else out
     try:
         world = _loaded(scenario)
+        seed, hosts, jobs, parts = _plain((seed, hosts, jobs, parts))
         simulating.simulate(world, folder, control, seed, hosts, jobs, record, regulators=regulators, parts=parts)
         run = Run(folder)
     except BaseException:
@@ -191,7 +211,7 @@ def compare(
     parts: int | None = None,
 ) -> pd.DataFrame:
     """The table of `fairvolt compare`, a row for each rule. With `out`, its files are kept there too."""
-    scenario = _loaded(scenario)
+    scenario, (seed, jobs, parts) = _loaded(scenario), _plain((seed, jobs, parts))
     if out is None:
         with tempfile.TemporaryDirectory(prefix="fairvolt-") as folder:
             summaries = comparing.compare(scenario, Path(folder), rules, seed, jobs, regulators, parts)
@@ -217,7 +237,8 @@ def hosting(
     peak_pu: float | None = None,
 ) -> pd.DataFrame:
     """The table of `fairvolt hosting`. With `out`, its files are kept there too."""
-    scenario, limits = _loaded(scenario), Limits(curtailed, loading, customer_loss, time_out_s, peak_pu)
+    scenario, limits = _loaded(scenario), _plain(Limits(curtailed, loading, customer_loss, time_out_s, peak_pu))
+    jobs, cases = _plain((jobs, cases))
     with nullcontext() if out is None else files.Claim(out, hosting_page.FILES) as claim:
         moved, folder = Path(master) if master else None, claim.folder if claim else None
         study = studying.hosting(scenario, rules, limits, grow, regulators, jobs, moved, cases, folder)
@@ -227,4 +248,17 @@ def hosting(
 
 
 def _loaded(scenario: Scenario | str | Path) -> Scenario:
-    return scenario if isinstance(scenario, Scenario) else load(scenario)
+    return as_if_loaded(_plain(scenario)) if isinstance(scenario, Scenario) else load(scenario)
+
+
+def _for_varying(scenario: Scenario) -> Scenario:
+    return replace(scenario, loaded_radio=scenario.radio)
+
+
+def _plain(value: Any) -> Any:
+    """A sweep gives NumPy's numbers, which JSON and TOML do not take."""
+    if is_dataclass(value) and not isinstance(value, type):
+        return replace(value, **{each.name: _plain(getattr(value, each.name)) for each in fields(value)})
+    if type(value) is tuple:
+        return tuple(map(_plain, value))
+    return value.item() if isinstance(value, np.generic) else value

@@ -10,6 +10,7 @@ import pandas as pd
 import pytest
 
 import fairvolt
+from fairvolt.cli import main
 
 
 @pytest.fixture(scope="module")
@@ -77,3 +78,31 @@ def test_hosting_gives_the_table_that_it_writes(stormy, tmp_path, monkeypatch):
     table = fairvolt.hosting(replace(stormy, duration_s=15), tmp_path, rules=["none"], jobs=1, cases=1)
     written = pd.read_csv(tmp_path / "hosting.csv", encoding="utf-8-sig")
     assert list(written.columns) == list(table.columns) and list(written.rule) == list(table.rule) != []
+
+
+def test_a_run_whose_folder_is_used_again_gives_nothing_of_the_later_one(stormy, tmp_path):
+    first, later = (fairvolt.simulate(stormy, tmp_path, control=name, jobs=1) for name in ("none", "local"))
+    for read in (first.devices, first.report, lambda: first.buses(1)):
+        with pytest.raises(fairvolt.InputError, match="a folder of its own"):
+            read()
+    assert not first.feeders().equals(later.feeders()) and len(later.devices())
+
+
+@pytest.mark.parametrize(("key", "value"), [("neighbors", 2), ("range_m", 900)])
+def test_a_setting_that_shapes_the_links_acts_as_it_does_in_the_file(tmp_path, key, value):
+    assert main(["new", str(tmp_path / "mine")]) == 0
+    scenario = replace(fairvolt.load(tmp_path / "mine"), duration_s=1)
+    (tmp_path / "mine/other.toml").write_text(f"duration_s = 1\n[radio]\n{key} = {value}\n")
+    varied = replace(scenario, radio=replace(scenario.radio, **{key: value}))
+    links = fairvolt.simulate(varied, jobs=1).scenario.links
+    assert np.array_equal(links, fairvolt.load(tmp_path / "mine/other.toml").links)
+    assert not np.array_equal(links, scenario.links)
+    listed = replace(varied, links=scenario.links[1:])
+    assert np.array_equal(fairvolt.simulate(listed, jobs=1).scenario.links, listed.links)
+
+
+def test_a_sweep_may_give_numpys_numbers():
+    scenario = fairvolt.load("small:24")
+    scenario = replace(scenario, duration_s=np.int64(1), radio=replace(scenario.radio, loss=np.float32(0.5)))
+    run = fairvolt.simulate(scenario, seed=np.int64(7), hosts=np.int64(2), jobs=np.int64(1))
+    assert (run.scenario.seed, run.scenario.radio.loss, run.scenario.duration_s) == (7, 0.5, 1)

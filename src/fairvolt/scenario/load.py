@@ -4,7 +4,7 @@ import re
 import tomllib
 import zipfile
 import zlib
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
@@ -20,7 +20,9 @@ from fairvolt.scenario.links import installed_links
 from fairvolt.scenario.members import with_regulators, with_switch_rows
 from fairvolt.scenario.model import (
     REGULATOR_CONTROLS,
+    Buses,
     Devices,
+    Event,
     InverterSettings,
     RadioSettings,
     RegulatorSettings,
@@ -180,8 +182,7 @@ def _load_folder(path: Path, any_units: bool) -> Scenario:
     problems.raise_any()
     assert buses is not None and devices is not None
     if links is None:
-        radio = replace(settings["radio"], neighbors=_neighbors(settings["radio"].neighbors, devices, path))
-        links = installed_links(buses, devices, radio, events)
+        links = _drawn_links(buses, devices, settings["radio"], events, path)
     scenario = Scenario(
         **settings, buses=buses, devices=devices, zones=zones, links=links, events=events, circuit=circuit
     )
@@ -193,6 +194,29 @@ def _load_folder(path: Path, any_units: bool) -> Scenario:
     return with_regulators(scenario, scenario.regulators.control)
 
 
+def as_if_loaded(scenario: Scenario) -> Scenario:
+    """A program has replaced some settings. What loading works out from those follows, unless the links were listed."""
+    was, now, control = scenario.loaded_radio or scenario.radio, scenario.radio, scenario.regulators.control
+    scenario = with_regulators(scenario, control)
+    if (was.neighbors, was.range_m) == (now.neighbors, now.range_m):
+        return scenario
+
+    def linked(radio: RadioSettings) -> Scenario:
+        links = _drawn_links(scenario.buses, scenario.devices, radio, scenario.events, scenario.name)
+        return with_regulators(replace(scenario, links=links, radio=radio, loaded_radio=radio), control)
+
+    def pairs(links: Array) -> set[frozenset[int]]:
+        return set(map(frozenset, links.tolist()))
+
+    return linked(now) if pairs(linked(was).links) == pairs(scenario.links) else scenario
+
+
+def _drawn_links(
+    buses: Buses, devices: Devices, radio: RadioSettings, events: Iterable[Event], path: Path | str
+) -> Array:
+    return installed_links(buses, devices, replace(radio, neighbors=_neighbors(radio.neighbors, devices, path)), events)
+
+
 def _feeders_source_pu(circuit: Mapping[str, Array], beside: Path, problems: Problems) -> float:
     """The earliest imports hold it only in the scenario beside their tables."""
     if "source_pu" in circuit:
@@ -201,7 +225,7 @@ def _feeders_source_pu(circuit: Mapping[str, Array], beside: Path, problems: Pro
     return (_DEFAULTS | keys.check_keys(given, _TOP_KEYS, str(beside), problems))["source_pu"]
 
 
-def _neighbors(asked: int, devices: Devices, path: Path) -> int:
+def _neighbors(asked: int, devices: Devices, path: Path | str) -> int:
     """A number past the size of every zone only means that everyone hears everyone."""
     others = int(np.bincount(devices.zone).max(initial=1)) - 1
     if asked > limits.MAX_NEIGHBORS and others > limits.MAX_LINKS_PER_DEVICE:
