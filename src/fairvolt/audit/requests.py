@@ -7,6 +7,9 @@ from dataclasses import dataclass
 from itertools import pairwise
 from typing import Any
 
+import numpy as np
+from scipy.optimize import linear_sum_assignment
+
 from fairvolt.audit.durability import State
 from fairvolt.audit.tally import Breach, Tally
 from fairvolt.errors import InputError, require_format
@@ -18,7 +21,7 @@ _IN_FLIGHT_S = 1.0
 _UNTOUCHED = State(0, 0, 1.0, True)
 
 
-@dataclass
+@dataclass(eq=False)
 class Request:
     id: str
     device: str
@@ -40,14 +43,15 @@ class Request:
 
 
 def parse(lines: Iterable[Mapping[str, Any]]) -> list[Request]:
-    requests: dict[tuple[str, str], Request] = {}
+    """An id that was refused may be used again, so what is asked is part of a request's identity."""
+    requests: dict[tuple[object, ...], Request] = {}
     for number, line in enumerate(lines, 1):
         where = f"requests.jsonl, line {number}"
         require_format(where, line.get("format"), FORMAT)
         try:
             scale, kva = (None if line.get(name) is None else float(line[name]) for name in ("scale", "kva"))
             new = Request(str(line["id"]), str(line["device"]), line["kind"], scale, kva)
-            request, t_s = requests.setdefault((new.id, new.device), new), float(line["t_s"])
+            request, t_s = requests.setdefault((new.id, new.device, new.kind, scale, kva), new), float(line["t_s"])
             request.sent_s, request.last_logged_s = min(request.sent_s, t_s), max(request.last_logged_s, t_s)
             request.refused |= line["status"] == "refused"
             if line["status"] == "acknowledged" and t_s < request.acknowledged_s:
@@ -78,26 +82,18 @@ class Ledger:
             self._judge_device(device, by_device[device], states.get(device, [_UNTOUCHED]), table_kva.get(device, 0))
 
     def _judge_device(self, device: str, requests: list[Request], states: list[State], kva: float) -> None:
-        waiting = [request for request in requests if request.answer or not request.refused]
-        done: dict[str, State] = {}
-        refusals = len(requests) - len(waiting)
-        for old, new in pairwise(states):
+        causes = _causes(requests, states, kva)
+        done = {request: states[step + 1] for step, request in causes.items()}
+        for step, (old, new) in enumerate(pairwise(states)):
             change = f"scale {old.scale:.6g} became {new.scale:.6g}, enrolled {old.enrolled} became {new.enrolled}"
-            fitting = [request for request in requests if _same(request.applied(old, kva), new)]
-            cause = next((request for request in waiting if request in fitting), None)
-            same = _same((old.scale, old.enrolled), new)
+            earlier = (r for r, commit in done.items() if commit.tick < new.tick and _same(r.applied(old, kva), new))
             if new.version <= old.version:
                 self._broken(
                     "change undone", new.tick, device, f"{change}, as version {old.version} became {new.version}"
                 )
-            elif same and refusals and not (cause and cause.answer and cause.answer.version == new.version):
-                refusals -= 1  # a stored refusal takes a version, which must not use up a later request
-            elif cause:
-                waiting.remove(cause)
-                done[cause.id] = new
-            elif same:
+            elif step in causes or _same((old.scale, old.enrolled), new):
                 continue
-            elif repeat := next((r for r in fitting if r.id in done and self._repeats(r, done[r.id], new)), None):
+            elif repeat := next((r for r in earlier if self._repeats(r, done[r], new)), None):
                 self._broken("applied twice", new.tick, device, f"{change}, by request {repeat.id} again")
             elif self._closed:
                 self._broken("change undone", new.tick, device, f"{change}, which no request asked for")
@@ -105,7 +101,7 @@ class Ledger:
                 self.unlogged.append((device, new.tick))
         for request in requests:
             if request.answer and request.answer.tick < self._recorded_ticks:
-                self._judge_answer(request, request.answer, done.get(request.id), states, kva)
+                self._judge_answer(request, request.answer, done.get(request), states, kva)
 
     def _repeats(self, request: Request, first: State, second: State) -> bool:
         """An unlogged client may have asked for the same again, so a live run needs a retry or a restart as a cause."""
@@ -116,7 +112,7 @@ class Ledger:
         self, request: Request, answer: State, commit: State | None, states: list[State], kva: float
     ) -> None:
         self.durability.exercised = True
-        held = [state for state in states if state.tick <= max(answer.tick, 0)][-1]
+        held = _held_at(answer, states)
         took_effect = commit.tick <= answer.tick if commit else _same(request.applied(held, kva), held)
         if not took_effect or held.version < answer.version or not _same((answer.scale, answer.enrolled), held):
             detail = (
@@ -134,6 +130,33 @@ class Ledger:
 
     def _broken(self, rule: str, tick: int, device: str, detail: str) -> None:
         self.durability.add(Breach(rule, tick / TICKS_PER_S, detail, devices=(device,)))
+
+
+def _causes(requests: list[Request], states: list[State], kva: float) -> dict[int, Request]:
+    """For steps from one state to the next, the requests behind them: the pairing that explains the most.
+
+    A step that changes nothing may be a stored refusal, or a request that asked for what already held.
+    """
+    asking = [request for request in requests if request.answer or not request.refused]
+    any_refused, worth = any(request.refused for request in requests), np.zeros((len(asking), len(states) - 1))
+    for row, request in enumerate(asking):
+        answer = request.answer
+        needs_one = answer and not _same(request.applied(held := _held_at(answer, states), kva), held)
+        for step, (old, new) in enumerate(pairwise(states)):
+            if new.version <= old.version or not _same(request.applied(old, kva), new):
+                continue
+            was_sent = request.sent_s <= new.tick / TICKS_PER_S + _IN_FLIGHT_S or not any_refused
+            in_time = not answer or (new.tick <= answer.tick and (was_sent or answer.version == new.version))
+            changes = not _same((old.scale, old.enrolled), new)
+            if gain := changes * (3 + 2 * in_time) + in_time * (2 + 2 * bool(needs_one)):
+                # Among equals, the first request goes with the first step.
+                worth[row, step] = gain + (1 - row / len(asking)) * (1 - step / len(states)) / len(states)
+    pairs = zip(*linear_sum_assignment(worth, maximize=True), strict=True)
+    return {int(step): asking[row] for row, step in pairs if worth[row, step]}
+
+
+def _held_at(answer: State, states: list[State]) -> State:
+    return [state for state in states if state.tick <= max(answer.tick, 0)][-1]
 
 
 def _order_of_commits(request: Request) -> tuple[float, ...]:

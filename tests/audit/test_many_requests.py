@@ -1,0 +1,67 @@
+"""Several clients at one device, with refusals among their requests."""
+
+import random
+
+import pytest
+
+from fairvolt.audit.durability import State
+from fairvolt.audit.requests import Ledger, parse
+
+KVA = 8
+ASKED = [
+    {"kind": "retire"},
+    {"kind": "enroll"},
+    *({"kind": "capacity", "scale": scale} for scale in (0.5, 1, 2)),
+    *({"kind": "capacity", "kva": kva} for kva in (4, 8)),
+]
+
+
+def lines(name, asked, sent_tick, held=None):
+    line = {"format": 1, "id": name, "device": "d", **asked}
+    answer = {"status": "refused", "t_s": sent_tick / 10 + 1}
+    if held:
+        answer = {"status": "acknowledged", "t_s": held.tick / 10, "tick": held.tick, "version": held.version}
+        answer |= {"new_scale": held.scale, "enrolled": held.enrolled}
+    return [line | {"status": "sent", "t_s": sent_tick / 10}, line | answer]
+
+
+def broken(log, states):
+    ledger = Ledger(True, 10**6)
+    ledger.judge(parse(log), {"d": states}, {"d": KVA})
+    return {breach.rule for breach in ledger.durability.breaches}
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_a_right_history_is_kept_whenever_its_answers_come(seed):
+    dice, states, log = random.Random(seed), [State(0, 0, 1, True)], []
+    requests = [(dice.choice(ASKED), dice.random() < 0.2) for _ in range(40)]
+    for number, (asked, refused) in enumerate(requests, 1):
+        scale, enrolled = states[-1].scale, states[-1].enrolled
+        if not refused and asked["kind"] == "capacity":
+            scale = scale * asked["scale"] if "scale" in asked else asked["kva"] / KVA
+        elif not refused:
+            enrolled = asked["kind"] == "enroll"
+        states.append(State(20 * number, 1000 + number, scale, enrolled))
+    for number, (asked, refused) in enumerate(requests, 1):
+        held = None if refused else states[min(number + dice.randrange(4), len(requests))]
+        log += lines(str(number), asked, 20 * number - dice.randrange(60), held)
+    assert not broken(log, states)
+
+
+def test_a_refused_id_may_be_used_for_the_corrected_request():
+    states = [State(0, 0, 1, True), State(20, 1001, 1, True), State(60, 1002, 0.5, True)]
+    log = lines("a", {"kind": "capacity", "kva": 4000}, 10) + lines("a", {"kind": "capacity", "kva": 4}, 50, states[2])
+    assert not broken(log, states)
+
+
+def test_another_request_under_a_used_id_must_hold_if_it_is_acknowledged():
+    states = [State(0, 0, 1, True), State(20, 1001, 1, False)]
+    log = lines("a", {"kind": "retire"}, 10, states[1]) + lines("a", {"kind": "enroll"}, 50, State(60, 1001, 1, False))
+    assert broken(log, states) == {"acknowledged but not held"}
+
+
+def test_an_earlier_refusals_version_does_not_stand_in_for_a_lost_request():
+    states = [State(0, 0, 1, True), State(20, 1001, 1, False), State(40, 1002, 1, False), State(60, 1003, 1, True)]
+    log = lines("a", {"kind": "retire"}, 10, states[1]) + lines("b", {"kind": "capacity", "scale": 500}, 30)
+    log += lines("c", {"kind": "enroll"}, 50, states[3]) + lines("d", {"kind": "retire"}, 90, State(100, 1003, 1, True))
+    assert broken(log, states) == {"acknowledged but not held"}
