@@ -2,12 +2,11 @@
 
 import numpy as np
 
-from fairvolt.audit.excuses import LATE_AGE_TICKS
 from fairvolt.audit.groups import DEADLINE_TICKS, Grouping
 from fairvolt.audit.overdue import Overdue
 from fairvolt.audit.plant import EXCUSE_TICKS, SILENT_TICKS, Plant
 from fairvolt.audit.roster import NEVER, RequestExcuse
-from fairvolt.audit.stretch import Stretch
+from fairvolt.audit.stretch import LATE_AGE_TICKS, Stretch
 from fairvolt.units import TICKS_PER_S, Array
 
 _LONGEST_LAPSE_TICKS = 30 * TICKS_PER_S
@@ -47,14 +46,16 @@ class Answerable:
                 needing = groups.of_bus[in_spell[(sides == side).any(axis=0)]]
                 lagging |= asked & np.isin(groups.label, needing) & ~stretch.outputs.settled.at_limit(side)
             self._asked_until[lagging.any(axis=0)] = tick
-            self._requests.used_ticks += lagging.sum(axis=0)
+            restarting = stretch.ticks[:, None] <= standing.back_at + stretch.excuse_ticks  # which is its own excuse
+            self._requests.used_ticks += (lagging & ~restarting).sum(axis=0)
 
     def among(self, case: Overdue, devices: Array) -> Array:
         """The devices that nothing excuses. The others are held as they are, like another group."""
         stretch, tick = case.stretch, case.tick
         over_if_before = tick - stretch.excuse_ticks
         rated = (self._rerated_at < over_if_before) & (self._asked_until < tick)
-        bound = self._grouping.long_with(case.buses[0], tick, stretch.excuse_ticks) & rated
+        alive = ~stretch.just_stopped[case.at]
+        bound = self._grouping.long_with(case.buses[0], tick, stretch.excuse_ticks) & rated & alive
         rows = devices[(bound & (stretch.standing.back_at < over_if_before))[devices]]
         informed = np.isin(rows, case.seeing(rows)) | (self._astray_at < over_if_before)[rows]
         heeding = rows[informed & (self._opposed_at[case.side] < over_if_before)[rows]]
@@ -72,14 +73,17 @@ class Answerable:
         # One whose own bus is in band must first hear of it, from others that are restarting too.
         hearing_ticks = np.where(np.isin(devices, case.seeing(devices)), _HEARING_TICKS, EXCUSE_TICKS)
         ready = np.maximum(self._enrolled_at, stretch.standing.back_at)[devices] + hearing_ticks <= tick
-        if ready.any():
-            self._answered_at[case.buses] = tick
-        elif tick - max(self._answered_at[case.buses].min(), overdue_since) > 2 * longest_ticks:
-            # That excuse ends too, for those that need nobody to tell them.
-            ready = np.isin(devices, np.r_[case.seeing(devices), stretch.groups.nearest[case.buses]])
-        devices = devices[ready]
         commanded = stretch.block.command_age_ticks[case.at, devices] <= LATE_AGE_TICKS
         # Nor can one at its first command, which does not yet show how fast it moves.
         begun = stretch.before("epoch")[case.at, devices] == stretch.block.epoch[case.at, devices]
-        able = devices[commanded & begun & rated[devices]]
-        return able if len(able) else devices
+        able = alive[devices] & begun & rated[devices]
+        if (ready & able).any():
+            self._answered_at[case.buses] = tick
+            ready &= able
+        elif tick - max(self._answered_at[case.buses].min(), overdue_since) > 2 * longest_ticks:
+            # Those excuses end too, for those that need nobody to tell them.
+            ready |= np.isin(devices, np.r_[case.seeing(devices), stretch.groups.nearest[case.buses]])
+        else:
+            return rows
+        acting = ready & able & commanded
+        return devices[acting if acting.any() else ready]

@@ -6,13 +6,12 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from fairvolt.audit.excuses import LATE_AGE_TICKS
 from fairvolt.audit.groups import Groups
 from fairvolt.audit.plant import CHARGE_ERROR, Plant
 from fairvolt.audit.ratio_table import VAR_SHARE
 from fairvolt.audit.roster import NEVER
 from fairvolt.audit.safety import past_rating
-from fairvolt.audit.stretch import Stretch
+from fairvolt.audit.stretch import LATE_AGE_TICKS, Stretch
 from fairvolt.audit.tally import Breach, Tally
 from fairvolt.scenario.links import relay_lanes
 from fairvolt.scenario.model import Event

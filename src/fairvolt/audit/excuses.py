@@ -10,8 +10,6 @@ from fairvolt.audit.roster import NEVER, RequestExcuse
 from fairvolt.audit.stretch import Stretch
 from fairvolt.units import TICKS_PER_S, Array
 
-LATE_AGE_TICKS = 2
-
 
 @dataclass(frozen=True)
 class Excused:
@@ -53,9 +51,7 @@ class Excuses:
         restart_until = np.where(restarted, standing.back_at, self._joined_at) + excuse_ticks
         busy = groups.spread(groups.reduce(np.maximum, stretch.active), False)
         self.note_idle(stretch, ~busy)
-        # A controller that has just died still counts as running, and only its next epoch will show the restart.
-        age_ticks = stretch.block.command_age_ticks
-        stopped = (age_ticks > LATE_AGE_TICKS) & (age_ticks <= TICKS_PER_S)
+        stopped = stretch.just_stopped
         running_on = np.maximum(self._caused_at + excuse_ticks, restart_until) >= stretch.first_tick
         rows = np.flatnonzero(busy & ((cause | stopped).any(axis=0) | asked | running_on))
         if not len(rows):

@@ -12,10 +12,11 @@ from fairvolt.audit.ratios import Outputs, one_row_if_steady
 from fairvolt.audit.roster import Standing
 from fairvolt.audit.switching import commanded
 from fairvolt.grid.block import Block
-from fairvolt.units import Array
+from fairvolt.units import TICKS_PER_S, Array
 
 COLUMNS = [column.name for column in fields(Block) if column.name != "first_tick"]
 NO_COMMAND_AGE = 255
+LATE_AGE_TICKS = 2
 
 Sky = tuple[Array, Array, Array]  # the sun's share, the load multiplier and source_pu
 
@@ -24,6 +25,7 @@ def cut(block: Block, start: int, stop: int) -> Block:
     return Block(block.first_tick + start, **{name: getattr(block, name)[start:stop] for name in COLUMNS})
 
 
+_RUNNING_OUT_S = 30  # a command, its expiry and its ramp, behind a lag that a new controller has yet to measure
 _GROSS_ERROR_PU = 0.01  # such a reading can be uncorroborated, and then its device must go to its limit
 
 
@@ -109,6 +111,21 @@ class Stretch:
     @cached_property
     def silent(self) -> Array:
         return (self.block.silent_ticks >= SILENT_TICKS) & self.groups.member
+
+    @cached_property
+    def just_stopped(self) -> Array:
+        """A controller that has just died still counts as running, and only its next epoch will show the restart.
+
+        That takes longer if its battery is about to run out: no command may then be safe until the last one has
+        expired, since any other would prolong it.
+        """
+        age_ticks, kw = self.block.command_age_ticks, self.block.cmd_kw
+        stopped = (age_ticks > LATE_AGE_TICKS) & (age_ticks <= TICKS_PER_S)
+        if (lapsing := (age_ticks > TICKS_PER_S) & (kw != 0)).any():
+            plant, soc = self.plant, self.block.soc
+            room_kwh = np.where(kw > 0, soc - plant.soc_min, plant.soc_max - soc) * plant.kwh
+            stopped |= lapsing & plant.is_battery & (room_kwh * 3600 < abs(kw) * _RUNNING_OUT_S)
+        return stopped
 
     @cached_property
     def misled(self) -> Array:
