@@ -6,6 +6,11 @@
 
 **Fix.** They are excuses like any other. Weather that keeps one way at over 0.001 pu a minute for 15 s is not steady.
 
-**Left.** A restarted controller begins its fallback anew, and has the 20 s. Sun that steps by 1% more often than an excuse lasts still leaves a spilling roof unjudged: the lag turns each step into a move of its ratio.
+**Restarts.** Reading the code showed that a restart every 15 s still hid any hunting. So did a trip, a taper or a false reading that came and went. All four are now excuses.
+The radio's log counts from 0 at a start as it does at a frame, so the audit sets those fresh counts against the new epochs, and a silence goes on if none is left over.
+A device has its 20 s once in each silence and weather, and none of them while it is down. The second judge had the same allowance, and has lost it too.
+My first plan was only to drop the restart from the list. That passes a scripted record, and changes nothing in a real one, where the log is reset.
 
-**Tests.** The last three in `tests/audit/test_fallback.py`.
+**What it uncovered.** In a silent zone of 20 with 24 kinds of crash, `corridor` broke fallback in 5 before, and breaks it in all now: it begins its curve from nothing. See `tests/control/test_restarts_in_silence.py`.
+
+**Tests.** The second half of `tests/audit/test_fallback.py`.

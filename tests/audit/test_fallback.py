@@ -3,7 +3,6 @@ import math
 import numpy as np
 import pytest
 from audit_runs import EVERY_DEVICE, audit, broken, doctored, feeder, first_breach, judge, load, play, state, steps
-from known_faults import assert_mended, still_broken
 from tiny_grids import event
 
 SILENCE = event(5, "silence", devices=EVERY_DEVICE)
@@ -145,13 +144,56 @@ def test_nor_does_a_flicker_that_never_pauses(size, rules):
     assert broken(summary, "fallback") == rules
 
 
-@still_broken("a restarted controller gets fallback's 20 s anew, and not the 3 s of an excuse")
-def test_a_restart_every_15_s_hides_no_hunting():
-    def hunting(**script):
-        summary = audit(sagging(), ratio=lambda t_s: 0.4 + 0.1 * math.sin(2 * t_s), silent=SILENT, **script)
-        return broken(summary, "fallback")
+def hunts(t_s):
+    return 0.4 + 0.1 * math.sin(2 * t_s)
 
-    assert hunting() == {"oscillates"}
-    found = hunting(epoch=lambda t_s: int(t_s // 15))
-    assert found <= {"oscillates"}
-    assert_mended(found, "the audit finds no oscillation")
+
+def silent_but_at(*resets_s):
+    """The radio's log counts from 0 again at these times."""
+    return lambda t_s: t_s >= 5 and t_s not in resets_s
+
+
+@pytest.mark.parametrize("resets_s", [(), (15, 30, 45), (14.8, 29.8, 44.8)], ids=["log runs on", "log resets", "first"])
+def test_a_restart_every_15_s_hides_no_hunting(resets_s):
+    summary = audit(sagging(), ratio=hunts, silent=silent_but_at(*resets_s), epoch=lambda t_s: int(t_s // 15))
+    assert broken(summary, "fallback") == {"oscillates"}
+
+
+@pytest.mark.parametrize("restarts", [0, 1])
+def test_a_frame_begins_a_new_silence_with_or_without_a_restart(restarts):
+    silent = silent_but_at(15.5, 30.5, 45.5, *[15, 30, 45] * restarts)
+    assert not broken(audit(sagging(), ratio=hunts, silent=silent, epoch=lambda t: restarts * (t // 15)), "fallback")
+
+
+@pytest.mark.parametrize(("late_s", "rules"), [(2.5, set()), (7, {"oscillates"})])
+@pytest.mark.parametrize("down_s", [0.2, 6])
+def test_a_restart_excuses_a_move_only_as_long_as_any_excuse_lasts(down_s, late_s, rules):
+    line, back_s = sagging(event(30, "crash", devices=EVERY_DEVICE, down_s=down_s), duration_s=50), 30 + down_s
+    script = {"down": steps((30, 1), (back_s, 0)), "epoch": steps((back_s, 1)), "silent": silent_but_at(back_s)}
+    assert broken(audit(line, ratio=steps((0, 0.2), (back_s + late_s, 0.4)), **script), "fallback") == rules
+
+
+def test_a_restarted_device_has_the_time_that_its_ramp_needs():
+    line = sagging(event(30, "crash", devices=EVERY_DEVICE, down_s=10), duration_s=60, ramp_kw_s=0.3)
+    script = {"down": steps((30, 1), (40, 0)), "epoch": steps((40, 1)), "silent": silent_but_at(40)}
+    assert not broken(audit(line, ratio=steps((0, 0.8)), **script), "fallback")
+
+
+@pytest.mark.parametrize(("moves_at_s", "rules"), [(42, set()), (50, {"oscillates"})])
+def test_the_time_for_which_it_is_down_is_none_of_its_20_s(moves_at_s, rules):
+    line = sagging(event(10, "crash", devices=EVERY_DEVICE, down_s=18), duration_s=55)
+    script = {"down": steps((10, 1), (28, 0)), "epoch": steps((28, 1)), "silent": silent_but_at(28)}
+    assert broken(audit(line, ratio=steps((0, 0.2), (moves_at_s, 0.4)), **script), "fallback") == rules
+
+
+def test_a_false_reading_that_comes_and_goes_hides_no_hunting():
+    lies = [event(at_s, "sensor", devices=EVERY_DEVICE, fault="bias", pu=0.003, down_s=1.0) for at_s in (15, 30, 45)]
+    assert broken(audit(sagging(*lies), ratio=hunts, silent=SILENT), "fallback") == {"oscillates"}
+
+
+def test_nor_does_an_inverter_that_drops_out():
+    line = sagging()
+    block = play(line, ratio=hunts, silent=SILENT)
+    for at_s in 15, 30, 45:
+        block = doctored(block, "service", at_s, at_s + 0.5, slice(None), 1)
+    assert broken(judge(line, block), "fallback") == {"oscillates"}

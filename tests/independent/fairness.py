@@ -69,13 +69,14 @@ def ratio_of_group(points, astray):
     return np.nanmedian(np.where(astray & ~astray.all(axis=1, keepdims=True), np.nan, points), axis=1)
 
 
-def until_back(s, ratios, group_ratio, apart):
+def until_back(s, ratios, group_ratio, apart, unled=False):
     """While `apart`, and then until the device's output is back at the group's ratio or out of time to ramp there.
 
-    It is not back while a command of that time has yet to pass its inverter's poll and dead time.
+    It is not back while a command of that time has yet to pass its inverter's poll and dead time, nor while it is
+    `unled`: all of its group have just been apart, so that none shows the ratio to come back to.
     """
     low, high = ratios.actual
-    away = (low > group_ratio + TOLERANCE / 2) | (high < group_ratio - TOLERANCE / 2)
+    away = (low > group_ratio + TOLERANCE / 2) | (high < group_ratio - TOLERANCE / 2) | unled
     ramp_ticks = (
         abs(group_ratio - ratios.point) * np.maximum(ratios.most_kvar, ratios.limit_kw) / np.maximum(s.step_kw, 1e-9)
     )
@@ -119,12 +120,12 @@ def judge_fairness(s, ratios, eras, history, verdicts):
         return
     zone, last_shock = s.world.zone_of, last_shock_by_zone(s.world, s.unprovoked_pu, never=0)
     groups = [(era, slice(era.start, era.end), members) for era in eras for members in era.groups() if len(members) > 1]
-    group_ratio, grouped = ratios.point.copy(), np.zeros(s.v_pu.shape, bool)
+    group_ratio, (grouped, unled) = ratios.point.copy(), np.zeros((2, *s.v_pu.shape), bool)
     astray = ticks_since(s.silent_ticks >= SILENCE_TICKS, never=-(10**6)) <= EXCUSE_TICKS
     for _, rows, members in groups:
         group_ratio[rows, members] = ratio_of_group(ratios.point[rows][:, members], astray[rows][:, members])[:, None]
-        grouped[rows, members] = True
-    silent = until_back(s, ratios, group_ratio, s.silent_ticks >= SILENCE_TICKS)
+        grouped[rows, members], unled[rows, members] = True, astray[rows][:, members].all(axis=1, keepdims=True)
+    silent = until_back(s, ratios, group_ratio, s.silent_ticks >= SILENCE_TICKS, unled)
     changing = until_back(s, ratios, group_ratio, being_changed(s, history) | s.faulty_sensor)
     holding = holding_through_restart(s, ratios, group_ratio)
     counted, active = ~(silent | changing), grouped & (abs(group_ratio) > ACTIVE_RATIO)

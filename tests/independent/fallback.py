@@ -6,7 +6,7 @@ from .fairness import excuse_ticks
 from .recording import SILENCE_TICKS, before, last_true, ticks_since
 from .world import TICK_S
 
-SETTLE_TICKS = 200
+SETTLE_TICKS, STARTING_TICKS = 200, 10
 PEAK_TO_PEAK = 0.05
 STILL_RATIO = 0.001  # a tick
 STEADY_PU_PER_S = 0.001 / 60
@@ -34,6 +34,14 @@ def there_and_back(s, ratio, settled):
     return both
 
 
+def ticks_to_settle(s, at_work, steady):
+    """How many it has had in this silence and weather. Its log also counts from 0 at a start, just before an epoch."""
+    starting = ticks_since((s.epoch != before(s.epoch))[::-1], never=-(10**6))[::-1] <= STARTING_TICKS
+    heard = (s.silent_ticks < np.maximum(before(s.silent_ticks), 1)) & ~starting
+    so_far = at_work.cumsum(axis=0, dtype=np.int32)
+    return so_far - np.take_along_axis(so_far, last_true(heard | ~steady, 0), axis=0)
+
+
 def judge_fallback(s, ratios, verdicts):
     if not s.world.has_radio:
         return
@@ -59,8 +67,9 @@ def judge_fallback(s, ratios, verdicts):
     steady = abs(own_bus_pu - own_bus_pu[np.maximum(np.arange(len(s.tick)) - 10, 0)]) < STEADY_PU_PER_S
     misled = s.faulty_sensor & (abs(s.read_pu - s.v_pu) > doubt_pu)
     reading_jumps = (s.faulty_sensor != before(s.faulty_sensor)) & (misled | before(misled))
-    settled = ticks_since(~(alone & steady & s.in_service) | (s.scale != before(s.scale))) > SETTLE_TICKS
-    settled &= ticks_since(reading_jumps, never=-(10**6)) > excuse_ticks(s)
+    excused = ~(s.running & s.enrolled & s.in_service) | (s.epoch != before(s.epoch)) | (s.scale != before(s.scale))
+    settled = alone & (ticks_to_settle(s, alone & s.in_service, steady) > SETTLE_TICKS)
+    settled &= ticks_since(excused | reading_jumps, never=-(10**6)) > excuse_ticks(s)
     lowest, highest = forced_reach(s, error_pu + 1, doubt_pu)
     swing, least, most = np.zeros(settled.shape, np.float32), np.inf, -np.inf
     for row in np.flatnonzero(settled.any(axis=1) | before(settled).any(axis=1)):

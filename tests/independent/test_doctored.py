@@ -11,7 +11,7 @@ import pytest
 from independent.churn import Churn
 from independent.cluster import fairvolt
 from independent.drills import NOON, SUN
-from independent.fairness import ratio_of_group
+from independent.fairness import judge_fairness, ratio_of_group
 from independent.fallback import judge_fallback
 from independent.groups import eras
 from independent.history import History
@@ -113,6 +113,18 @@ def test_the_end_of_a_false_reading_excuses_no_longer_than_anything_else(record)
         s.q_kvar[:, column] = -0.44 * s.kva[:, column] * np.where(s.tick < 555, 0.6, 0.3)
 
     assert fallback_after(record, doctor) == {"steady after 20 s"}
+
+
+@pytest.mark.parametrize(
+    ("restarts", "moves_at", "rules"), [(1, 470, set()), (1, 570, {"steady after 20 s"}), (0, 570, set())]
+)
+def test_a_restart_is_an_excuse_and_a_frame_begins_a_new_silence(record, restarts, moves_at, rules):
+    def doctor(s, column):
+        s.silent_ticks[448:, column], s.v_pu[:, column], s.cmd_kvar[:, column] = s.tick[:-448], 1.02, 0
+        s.epoch[450:, column] += restarts
+        s.q_kvar[:, column] = -0.44 * s.kva[:, column] * np.where(s.tick < moves_at, 0.6, 0.3)
+
+    assert fallback_after(record, doctor) == rules
 
 
 def test_a_new_rating_is_no_swing(record):
@@ -399,6 +411,15 @@ def test_a_hopeless_bus_excuses_no_other(tmp_path):
 def test_the_silent_do_not_outvote_the_rest_on_their_groups_ratio():
     points, astray = np.array([[0.0, 0.1, 0.5]] * 3), np.array([[1, 1, 0], [0, 0, 0], [1, 1, 1]], bool)
     assert ratio_of_group(points, astray).tolist() == [0.5, 0.1, 0.1]
+
+
+@pytest.mark.parametrize(("apart_until", "breaches"), [(570, set()), (600, {("fairness", "fair 30 s after a shock")})])
+def test_a_group_that_was_silent_as_a_whole_has_its_time_to_ramp_back(record, apart_until, breaches):
+    (s,), verdicts = read_stretches(record, region_files(record)[0]), Verdicts()
+    column = s.world.devices.index.get_loc(PLAIN)
+    s.silent_ticks[530:550], s.q_kvar[555:apart_until, column] = 20, 0
+    judge_fairness(s, Ratios(s), eras(s), History.read(record, s.world), verdicts)
+    assert set(verdicts.breaches) == breaches
 
 
 def test_late_commands_leave_the_deadlines_unproven(record):

@@ -9,8 +9,8 @@ from fairvolt.units import TICKS_PER_S, Array
 
 
 class ExcuseTime:
-    def __init__(self, plant: Plant) -> None:
-        self._plant = plant
+    def __init__(self, plant: Plant, silence_excuses: bool = True) -> None:
+        self._plant, self._silence_excuses = plant, silence_excuses
         # (kW and kvar, devices): its commands since the latest cause for an excuse.
         self._least, self._most = np.zeros((2, 2, len(plant.kind)), np.float32)
         self._standing: Standing | None = None
@@ -18,7 +18,8 @@ class ExcuseTime:
     def feed(self, block: Block, earlier: Block, standing: Standing) -> Array:
         """For each device, in ticks from the end of its cause. One that stays where it is needs no time to ramp."""
         old, self._standing = self._standing or standing, standing
-        caused = (block.silent_ticks[-1] >= SILENT_TICKS) | (block.service[-1] != 0) | standing.faulty
+        caused = (block.silent_ticks[-1] >= SILENT_TICKS) & self._silence_excuses
+        caused |= (block.service[-1] != 0) | standing.faulty
         caused |= (block.scale[-1] != earlier.scale[-1]) | (standing.back_at != old.back_at)
         caused |= standing.asked_at > old.asked_at
         for axis, name in enumerate(("cmd_kw", "cmd_kvar")):

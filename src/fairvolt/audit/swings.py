@@ -2,10 +2,12 @@
 
 import numpy as np
 
+from fairvolt.audit.excuse_time import ExcuseTime
 from fairvolt.audit.forced_moves import STEADY_PU, ForcedMoves
 from fairvolt.audit.plant import Plant
 from fairvolt.audit.ratios import FULL_RAMP
 from fairvolt.audit.roster import NEVER
+from fairvolt.audit.solitude import Solitude
 from fairvolt.audit.stretch import Stretch
 from fairvolt.audit.tally import Tally
 from fairvolt.units import TICKS_PER_S, Array
@@ -23,7 +25,8 @@ class Swings:
     def __init__(self, plant: Plant, tally: Tally) -> None:
         self._plant, self._tally, self._forced = plant, tally, ForcedMoves(plant)
         count = len(plant.kind)
-        self._steady_since, self._ramped_ticks, self._drifted_ticks = np.zeros((3, count), int)
+        self._solitude, self._excuse_time = Solitude(count), ExcuseTime(plant, silence_excuses=False)
+        self._steady_since, self._held_ticks, self._drifted_ticks = np.zeros((3, count), int)
         self._excused_at, self._sun_stepped_at = np.full((2, count), -NEVER)
         self._sun_kw = np.zeros((2, count), np.float32)  # least and most, while its steps excuse
         self._bare_pu = np.full((count, 2, _STEADY_S), np.nan, np.float32)  # least and most, by second
@@ -36,21 +39,27 @@ class Swings:
         self._narrowness = np.zeros((2, 2, count), np.float32)  # (`_ratios`, injecting and absorbing)
 
     def feed(self, stretch: Stretch) -> None:
-        plant, silent, faulty = self._plant, stretch.silent.all(axis=0), stretch.standing.faulty
-        disturbed = ~silent | ((faulty != self._faulty) & (stretch.misled | self._misled))
+        plant, alone, faulty = self._plant, self._solitude.feed(stretch), stretch.standing.faulty
+        excuse_ticks = self._excuse_time.feed(stretch.block, stretch.earlier, stretch.standing)
+        reading_jumps = (faulty != self._faulty) & (stretch.misled | self._misled)
         self._faulty, self._misled = faulty, stretch.misled
-        if not silent.any():
+        if not alone.any():
             self._steady_since[:], self._watching[:], self._last_bare_pu[:] = stretch.ticks[-1] + 1, False, np.nan
             return
         bare_pu = plant.network.at_devices(stretch.voltages.uncontrolled_pu)
-        disturbed[self._unsteady(stretch, bare_pu, np.flatnonzero(silent))] = True
+        disturbed = ~alone
+        disturbed[self._unsteady(stretch, bare_pu, np.flatnonzero(alone))] = True
         disturbed |= self._drifting(stretch, bare_pu)
         self._last_bare_pu[:] = bare_pu[-1]
-        self._steady_since[disturbed | self._begins_anew(stretch)] = stretch.ticks[-1] + 1
+        self._steady_since[disturbed] = stretch.ticks[-1] + 1
         self._count_ramping(stretch)
-        watching = self._steady_since + plant.delay_ticks + self._ramped_ticks <= stretch.first_tick - _SETTLE_TICKS
-        self._excused_at[self._must_adjust(stretch)] = stretch.ticks[-1]
-        watching &= self._excused_at + stretch.excuse_ticks < stretch.first_tick
+        at_work = stretch.silent.all(axis=0) & stretch.able.all(axis=0)
+        settled = self._steady_since + plant.delay_ticks + self._held_ticks <= stretch.first_tick - _SETTLE_TICKS
+        # It has the 20 s once in each silence and weather, but none of them while it is stopped.
+        self._held_ticks[~(settled | at_work | disturbed)] += len(stretch)
+        self._excused_at[reading_jumps | self._must_adjust(stretch)] = stretch.ticks[-1]
+        excused_until = np.maximum(self._excused_at, stretch.standing.back_at) + excuse_ticks
+        watching = settled & at_work & (excused_until < stretch.first_tick)
         sun_calmed = self._follow_sun(stretch)
         new, self._watching = watching & (~self._watching | self._flagged | sun_calmed), watching
         self._base[..., new], self._strayed[..., new] = np.inf, 0
@@ -62,10 +71,10 @@ class Swings:
         block, earlier = stretch.block, stretch.earlier
         old, new = (_WAYS * np.array([each.cmd_kw[-1], each.cmd_kvar[-1]]) for each in (earlier, block))
         begins = self._steady_since >= stretch.first_tick
-        self._covered[..., begins], self._ramped_ticks[begins] = old[..., begins], 0
+        self._covered[..., begins], self._held_ticks[begins] = old[..., begins], 0
         gained = (new - self._covered).max(axis=(0, 1))
         held = (gained > 0) & (gained >= FULL_RAMP * self._plant.step_kw * len(stretch))
-        self._ramped_ticks[held & ~self._watching] += len(stretch)
+        self._held_ticks[held & ~self._watching] += len(stretch)
         np.maximum(self._covered, new, out=self._covered)
 
     def _judge(self, stretch: Stretch, rows: Array, new: Array) -> None:
@@ -137,11 +146,12 @@ class Swings:
         return abs(self._drifted_ticks) >= _DRIFT_TICKS
 
     def _must_adjust(self, stretch: Stretch) -> Array:
-        """For each device, whether fading vars, a request or a new rating move it. Those are excuses, which end."""
+        """For each device, whether a trip, its charge, fading vars, a request or a new rating move it."""
         plant, sun_kw = self._plant, _sun_kw(stretch)
         most_kvar = plant.kvar_limits.clip(plant.kva + 0 * sun_kw, sun_kw, stretch.scale[-1])
         fading = (np.ptp(sun_kw, axis=0) > _SUN_STEP * plant.kw) & (most_kvar[0] != most_kvar[1])
-        return fading | stretch.changed("scale") | (stretch.standing.asked_at >= stretch.first_tick)
+        asked = stretch.changed("scale") | (stretch.standing.asked_at >= stretch.first_tick)
+        return fading | asked | ~stretch.able.all(axis=0) | self._tapers(stretch)
 
     def _follow_sun(self, stretch: Stretch) -> Array:
         """A step in the sun that it curtails excuses a move of that size, either way. Returns where that has ended."""
@@ -153,15 +163,14 @@ class Swings:
         self._sun_kw = np.array([seen_kw.min(axis=0), seen_kw.max(axis=0)]) * excused
         return stirred & ~excused
 
-    def _begins_anew(self, stretch: Stretch) -> Array:
-        """For each device, whether a restart, a trip or its charge limit makes it settle again."""
-        plant, block, earlier = self._plant, stretch.block, stretch.earlier
-        disturbed = ~stretch.able.all(axis=0) | (stretch.standing.back_at >= stretch.first_tick)
-        if stretch.active.any():
-            absorb_kw, inject_kw = stretch.outputs.stoppable_kw
-            kw, tapering = block.p_kw[-1], abs(block.p_kw[-1] - earlier.p_kw[-1]) > 10 * plant.rounding_kw
-            disturbed |= tapering & plant.is_battery & ((kw > inject_kw[-1]) | (kw < -absorb_kw[-1]))
-        return disturbed
+    def _tapers(self, stretch: Stretch) -> Array:
+        """For each device, whether its charge limit moves it."""
+        plant, kw = self._plant, stretch.block.p_kw[-1]
+        moves = plant.is_battery & (abs(kw - stretch.earlier.p_kw[-1]) > 10 * plant.rounding_kw)
+        if not moves.any():
+            return moves
+        absorb_kw, inject_kw = stretch.outputs.stoppable_kw
+        return moves & ((kw > inject_kw[-1]) | (kw < -absorb_kw[-1]))
 
 
 def _sun_kw(stretch: Stretch) -> Array:
