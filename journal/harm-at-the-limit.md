@@ -37,8 +37,7 @@ Holding only for phases with no device of their own changed little there, and br
 **Still open,** each as an expected failure.
 - The high side.
 - The device counts on the other zones to act as its own does. If one that would lift the customer rests, the harm remains.
-- The proof covers only a customer who would be in band without control, in the sun that there is. Most holds on ckt7 are for customers at 0.91 to 0.945 pu, where the limit breaks promise 6 only if that customer is the feeder's lowest.
-  And a roof could tell the battery its sun: without that, the battery beside it gives 0.1 of 15 kW in the dark, where its limit does no harm. The audit excuses both.
-  To release the battery would lower customers who are already out of band, so that was not tried.
+
+The excuse for the worst sun and for a customer who is out anyway was [narrowed later](next-phase-excuses-too-much.md).
 
 **Tests.** `tests/control/test_next_phase.py`, and `test_a_zone_at_its_limit_pushes_no_customer_of_another_phase_out`.

@@ -4,8 +4,8 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from known_faults import assert_kept, assert_mended, still_broken
-from zone_runs import play
+from known_faults import assert_kept, still_broken
+from zone_runs import play, voltages_pu
 
 from fairvolt.control.rules import DEFAULT_RULE, find_rule
 from fairvolt.opendss.importer import FleetOrder, import_feeder
@@ -27,7 +27,8 @@ new pvsystem.c like=a bus1=mill.3
 set voltagebases=[12.47 0.208]
 calcvoltagebases
 """
-NEAR_THE_EDGE_KW, FAR_INSIDE_KW, INSIDE_KW, FAR_UNDER_KW = 104, 5, 60, 160
+SHOP = ["shop.1", "shop.2", "shop.3"]
+NEAR_THE_EDGE_KW, FAR_INSIDE_KW, INSIDE_KW, FAR_UNDER_KW, LOWEST_KW = 104, 5, 60, 160, 230
 
 
 @pytest.fixture(autouse=True, scope="module")
@@ -35,9 +36,9 @@ def opendss():
     pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
 
 
-def street(tmp_path, shop_kw, roof_phase=None):
+def street(tmp_path, shop_kw, roof_phase=None, script=SHOP_AND_MILL):
     roof = f"new pvsystem.shop phases=1 bus1=shop.{roof_phase} kv=0.12 kva=11 pmpp=10" if roof_phase else ""
-    (master := tmp_path / "master.dss").write_text(SHOP_AND_MILL.format(shop_kw=shop_kw, roof=roof))
+    (master := tmp_path / "master.dss").write_text(script.format(shop_kw=shop_kw, roof=roof))
     return replace(import_feeder(master, FleetOrder()).scenario, solar=0.0, load=1.0)
 
 
@@ -80,16 +81,37 @@ def test_nor_is_it_for_one_who_has_hardly_been_harmed(tmp_path, shop_kw, share):
     assert counts(run) == {"voltage": {"not at limit"}}
 
 
-@still_broken("the audit excuses a hold where the limit would have kept every promise")
 @pytest.mark.parametrize(
     ("shop_kw", "roof_phase"), [(FAR_UNDER_KW, None), (INSIDE_KW, 1)], ids=["out of band anyway", "a roof in the dark"]
 )
 def test_nor_where_its_limit_would_break_no_promise(tmp_path, shop_kw, roof_phase):
     world = street(tmp_path, shop_kw, roof_phase)
     assert not counts(play(world, 12, rule=giving(1), hosts=1))
-    found = counts(play(world, 12, rule=giving(0.3), hosts=1))
-    assert found in ({}, {"voltage": {"not at limit"}})
-    assert_mended(found, "30% of its limit passes")
+    assert counts(play(world, 12, rule=giving(0.3), hosts=1)) == {"voltage": {"not at limit"}}
+
+
+@pytest.mark.parametrize(("shop_kw", "roof_phase"), [(FAR_UNDER_KW, None), (INSIDE_KW / 2, 1)])
+def test_there_it_goes_to_its_limit(tmp_path, shop_kw, roof_phase):
+    run = play(street(tmp_path, shop_kw, roof_phase), 12, hosts=1)
+    assert run.p_kw[-1, run.batteries] == pytest.approx(15, abs=0.1)
+    assert_kept(run.summary)
+
+
+@pytest.mark.parametrize(("sun", "to"), [(0.0, 1.0), (1.0, 0.0)])
+@pytest.mark.parametrize("shop_kw", [INSIDE_KW, NEAR_THE_EDGE_KW])
+def test_it_follows_the_sun_of_a_roof_on_its_own_phase(tmp_path, shop_kw, sun, to):
+    world = replace(street(tmp_path, shop_kw, roof_phase=1), solar=sun)
+    assert_kept(play(world, 30, [{"at_s": 15.3, "kind": "solar", "to": to}], hosts=1).summary)
+
+
+def test_it_takes_no_customer_far_under_the_lowest(tmp_path):
+    # With `like`, two roofs end up between a phase and itself, where 0 pu would be the lowest.
+    world = street(tmp_path, LOWEST_KW, script=SHOP_AND_MILL.replace("like=a", "phases=1 kv=7.2 kva=5 pmpp=4"))
+    lowest_pu = voltages_pu(world)[world.buses.watched].min()
+    assert play(world, 5, rule=giving(1), hosts=1).summary["v_min_pu"] < lowest_pu - 0.01
+    run = play(world, 20, hosts=1)
+    assert run.summary["v_min_pu"] > lowest_pu - 0.01
+    assert_kept(run.summary)
 
 
 @pytest.mark.parametrize(("to", "over_s"), [(0.75, 0), (0.6, 30)])
@@ -112,6 +134,12 @@ def test_it_holds_back_while_the_other_zones_rest(tmp_path):
     assert_kept(run.summary, "harm: pushed out of band")
 
 
+@still_broken("it keeps 0.005 pu in hand, and a step of up to 0.01 pu is no shock")
+def test_a_small_step_of_load_does_no_harm_while_it_holds_back(tmp_path):
+    run = play(street(tmp_path, 80), 15, [{"at_s": 12, "kind": "load", "to": 1.24, "buses": SHOP}], hosts=1)
+    assert_kept(run.summary, "harm: pushed out of band")
+
+
 def test_where_the_next_phase_has_room_it_goes_to_its_limit(tmp_path):
     run = play(street(tmp_path, FAR_INSIDE_KW), 20, hosts=1)
     assert run.p_kw[-1].max() == pytest.approx(15, abs=0.1)
@@ -121,6 +149,17 @@ def test_where_the_next_phase_has_room_it_goes_to_its_limit(tmp_path):
 def ckt7(shared, seed, **weather):
     order = FleetOrder(solar=350, batteries=120, seed=seed)
     return replace(import_feeder(shared / "feeders/epri-ckt7/Master_ckt7.dss", order).scenario, **weather)
+
+
+@pytest.mark.parametrize(("load", "sun"), [(1.0, 0.0), (1.15, 0.3)])
+def test_on_epri_ckt7_it_holds_back_no_more_than_it_must(shared, load, sun):
+    assert_kept(play(ckt7(shared, 1, load=load, solar=sun), 12, every_ticks=50).summary)
+
+
+@still_broken("it overrates by 0.002 pu the harm that it does to a customer at the very edge")
+def test_on_epri_ckt7_it_gives_all_that_a_customer_at_the_edge_can_bear(shared):
+    run = play(ckt7(shared, 800003, load=1.0, solar=0.0), 22, [{"at_s": 13.3, "kind": "solar", "to": 1.0}])
+    assert_kept(run.summary, "voltage: not at limit")
 
 
 @still_broken("a device that spills or charges lifts the next phase of its service")

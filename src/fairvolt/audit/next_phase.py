@@ -1,9 +1,13 @@
 """Where promises 2 and 6 pull apart: a device on one phase pulls the next phase of its own service down."""
 
+from collections import deque
+
 import numpy as np
 
 from fairvolt.audit.conflicts import CLOSE_PU
-from fairvolt.audit.plant import Plant
+from fairvolt.audit.plant import EXCUSE_TICKS, SILENT_TICKS, Plant
+from fairvolt.audit.ratio_table import VAR_SHARE
+from fairvolt.audit.ratios import TOLERANCE
 from fairvolt.audit.roster import NEVER
 from fairvolt.audit.stretch import Voltages
 from fairvolt.grid.block import Block
@@ -11,6 +15,7 @@ from fairvolt.scenario.imported import services
 from fairvolt.units import Array
 
 _TO_BLAME_PU = 0.004  # at its limit
+_UNTOLD_PU = 0.01  # with no meter there, a device cannot tell a customer who is this far out from one who is just in
 
 
 class NextPhases:
@@ -22,30 +27,53 @@ class NextPhases:
             scenario.buses.watched & np.isin(self._service, self._service[devices.bus]) & phased
         )
         self._pullers: dict[int, tuple[Array, Array]] = {}
+        self._roofless = ~np.isin(devices.zone, devices.zone[plant.is_solar])
+        self._recent_suns: deque[tuple[int, Array]] = deque()
         self._held_at, self._held_kvar = np.full(len(devices), -NEVER), np.zeros(len(devices), np.float32)
 
     def feed(self, block: Block, voltages: Voltages, excuse_ticks: Array) -> Array | None:
         """(ticks, devices): whether a device is held. Once it is freed it has an excuse's time, if it gives no less."""
+        if not len(self._buses):
+            return None
+        self._recent_suns.append((block.first_tick, block.sun_kw[0].copy()))
+        while self._recent_suns[0][0] < block.first_tick - EXCUSE_TICKS:
+            self._recent_suns.popleft()
         held, ticks = self._at_the_brink(block, voltages), block.first_tick + np.arange(len(block))
         if not (held.any() or (self._held_at + excuse_ticks >= block.first_tick).any()):
             return None
+        least_kvar = block.q_kvar - TOLERANCE * VAR_SHARE * self._plant.kva  # its meter's noise moves it
         for at, tick in enumerate(ticks.tolist()):
-            self._held_at[held[at]], self._held_kvar[held[at]] = tick, block.q_kvar[at, held[at]]
+            self._held_at[held[at]], self._held_kvar[held[at]] = tick, least_kvar[at, held[at]]
             held[at] = (tick <= self._held_at + excuse_ticks) & (block.q_kvar[at] >= self._held_kvar)
         return held
 
     def _at_the_brink(self, block: Block, voltages: Voltages) -> Array:
-        """Control has harmed a customer whom it pulls, and who is under the band, or would be in another sun."""
+        """Control has harmed a customer whom it pulls, so that a step too small for a shock would break promise 6."""
         held, v_pu = np.zeros(block.p_kw.shape, bool), voltages.solved_pu[:, self._buses]
-        harmed = v_pu < voltages.bare_pu[:, self._buses] - CLOSE_PU
+        bare_pu, low_pu = voltages.bare_pu[:, self._buses], self._plant.low_pu
+        harmed = v_pu < bare_pu - CLOSE_PU
         if not (harmed.any() and (block.cmd_kvar > 0).any()):
             return held
+        lowest_pu = voltages.bare_pu[:, self._plant.scenario.buses.watched].min(axis=1, keepdims=True)
         for column in np.flatnonzero(harmed.any(axis=0)).tolist():
             rows, lead_per_kw = self._pulling(int(self._buses[column]))
-            # What a device makes of its own voltage is right in one sun only, and a battery sees none.
-            unseen_pu = block.sun_kw @ lead_per_kw - np.minimum(self._full_sun_kw @ lead_per_kw, 0)
-            held[:, rows] |= harmed[:, [column]] & (v_pu[:, [column]] - unseen_pu < self._plant.low_pu)
+            lower_pu, higher_pu = self._unseen_pu(block, rows, lead_per_kw)
+            # One who is out of band anyway is harmed only by becoming the lowest of all.
+            edge_pu = np.where(bare_pu[:, [column]] + higher_pu > low_pu - _UNTOLD_PU, low_pu, lowest_pu)
+            held[:, rows] |= harmed[:, [column]] & (v_pu[:, [column]] + lower_pu < edge_pu)
         return held & (block.cmd_kw >= 0) & (block.cmd_kvar >= 0)
+
+    def _unseen_pu(self, block: Block, rows: Array, lead_per_kw: Array) -> tuple[Array, Array]:
+        """(ticks, rows): how much lower and higher that customer may be, in any sun that a device may believe in.
+
+        A battery sees none, and must be told by a roof. That takes as long as any news.
+        """
+        believed_pu = np.array([sun_kw for _, sun_kw in self._recent_suns]) @ lead_per_kw
+        now_pu, full_pu = block.sun_kw @ lead_per_kw, self._full_sun_kw @ lead_per_kw
+        untold = (block.silent_ticks[:, rows] >= SILENT_TICKS) | self._roofless[rows]
+        least_pu = np.where(untold, np.minimum(full_pu, 0), believed_pu.min(axis=0))
+        most_pu = np.where(untold, np.maximum(full_pu, 0), believed_pu.max(axis=0))
+        return np.minimum(least_pu - now_pu, 0), np.maximum(most_pu - now_pu, 0)
 
     def _pulling(self, bus: int) -> tuple[Array, Array]:
         """The devices of its service that pull it down, and (devices, those): how a kW lifts it more than them."""

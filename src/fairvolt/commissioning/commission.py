@@ -91,7 +91,7 @@ def _study_wires(scenario: Scenario, network: Network, settings: Array) -> None:
     unloaded = network.voltages(nothing, nothing, 0 * every_bus, scenario.source_pu * every_bus)
     sag, rise = unloaded - loaded, network.response(sun_kw, nothing)
     if scenario.circuit is not None:
-        commission_next_phases(scenario, network, settings, np.array([loaded, loaded + rise]))
+        commission_next_phases(scenario, network, settings, unloaded, np.array([loaded, loaded + rise]))
     low = np.array([-unloaded, sag, -rise, -segments[2], -segments[3]])
     high = np.array([unloaded, -sag, rise, -segments[1], -segments[0]])
     terms = np.array([low, high])

@@ -10,9 +10,12 @@ from fairvolt.table import reach
 from fairvolt.units import Array
 
 _LEAST_PULL_PU = 0.004
+_LEAST_SAG_PU = 0.01
 
 
-def commission_next_phases(scenario: Scenario, network: Network, settings: Array, loaded_pu: Array) -> None:
+def commission_next_phases(
+    scenario: Scenario, network: Network, settings: Array, unloaded_pu: Array, loaded_pu: Array
+) -> None:
     """`loaded_pu` has each bus's voltage under load and with no control, in the dark and in full sun."""
     devices, service = scenario.devices, services(scenario.buses)
     table = reach(devices.kind, devices.kva, devices.kw, devices.kwh, devices.kwh, 0 * devices.kw)  # at any charge
@@ -29,10 +32,15 @@ def commission_next_phases(scenario: Scenario, network: Network, settings: Array
         rows = np.flatnonzero(own_pull_pu > max(_LEAST_PULL_PU, own_pull_pu.max() / 2))
         together_pu = pull_pu[:, rows].sum(axis=1)
         helped_pu = lifted_pu[:, bus] + together_pu
+        gap_pu = (loaded_pu[:, bus] - loaded_pu[:, scenario.buses.watched].min(axis=1)).min()
+        sag_pu = max(unloaded_pu[bus] - loaded_pu[0, bus], _LEAST_SAG_PU)
+        settings["next_phase_gap"][rows] = unloaded_pu[bus], gap_pu / sag_pu
         for row, own in zip(rows.tolist(), devices.bus[rows].tolist(), strict=True):
             own_per_kw, own_per_kvar = network.sensitivity(own)
             rise_pu = (own_per_kw * kw + own_per_kvar * kvar)[1, rows].sum()
-            lead_pu = (loaded_pu[:, bus] - loaded_pu[:, own]).min() + helped_pu[1] - (lifted_pu[1, own] - rise_pu)
+            dark_pu, sunny_pu = loaded_pu[:, bus] - loaded_pu[:, own]
+            settings["next_phase_sun_pu"][row] = sunny_pu - dark_pu
+            lead_pu = min(dark_pu, sunny_pu) + helped_pu[1] - (lifted_pu[1, own] - rise_pu)
             many = together_pu[1] / pull_pu[1, row]  # it takes the others that pull to do as it does
             pulls = -many * per_kw[row], -many * per_kvar[row], rise_pu / together_pu[1] * loaded_pu[0, own]
             settings["next_phase_pu"][row] = *pulls, *np.diff(helped_pu, prepend=0), lead_pu

@@ -2,32 +2,58 @@
 
 import numpy as np
 
-from fairvolt.units import SOLAR, Array
+from fairvolt.control.rows import RowState
+from fairvolt.control.selection import which
+from fairvolt.units import SOLAR, TICK_S, Array
 
 # Promise 6 allows 0.01 pu for each.
 MOST_HARM_PU = 0.007  # against no control
-_MOST_OUT_PU = 0.006
+_MOST_OUT_PU = 0.005  # the rest is for a step of the sun or the load that is too small to be a shock
 _LEAST_ALLOWED_PU = 1e-4
+_SURELY_OUT_PU, _STILL_OUT_PU = 0.006, 0.004  # its estimate of that customer can be off by 0.002 pu
+_WARY_TICKS = 20  # a move of its own voltage may be that of a sun that it has yet to hear of
+_ARRIVING_PER_S = 0.5  # of ratio: the fleet's help is slower than the news
 
 
-class NextPhase:
-    """Holds such a device back as far as it takes to keep that customer near the band, or nearly unharmed."""
+class NextPhase(RowState):
+    """Holds such a device back as far as it takes to keep that customer near the band, or nearly unharmed.
+
+    One who is out of band anyway may fall as low as the feeder's lowest, since promise 2 then asks for the limit.
+    """
 
     def __init__(self, settings: Array) -> None:
-        self._at = np.flatnonzero(settings["next_phase_pu"].any(axis=1))
-        self._own = settings[self._at]
+        self._settings, self._pulls = settings.copy(), np.count_nonzero(settings["next_phase_pu"], axis=1)
+        self._arrived, self._out_anyway = np.zeros(len(settings), np.float32), np.zeros(len(settings), bool)
+        self._recent_pu = np.full((len(settings), 2, _WARY_TICKS), np.nan, np.float32)  # its least and most estimate
 
-    def spare(self, kw: Array, kvar: Array, ratio: Array, measured: Array) -> None:
-        if not len(at := self._at):
+    def spare(self, kw: Array, kvar: Array, ratio: Array, sun: Array | None, measured: Array) -> None:
+        """`sun` is NaN where it is not known."""
+        if not len(at := which(self._pulls)):
             return
-        own, seen, ratio = self._own, measured[at], ratio[at]
+        own, seen, ratio = self._settings[at], measured[at], ratio[at]
         per_kw, per_kvar, own_rise, per_head, per_reserve, lead_pu = own["next_phase_pu"].T
         pull_pu = per_kw * (seen["p_kw"] - seen["sun_kw"] * (own["kind"] == SOLAR)) + per_kvar * seen["q_kvar"]
         # The same power is less current at a higher voltage.
         unpulled_pu = seen["v_pu"] - own_rise * pull_pu / seen["v_pu"].clip(0.5) + lead_pu
-        helped_pu = per_head * ratio.clip(0, 1) + per_reserve * (ratio - 1).clip(0, 1)
-        allowed_pu = np.fmax(unpulled_pu - own["band_pu"][:, 0] + _MOST_OUT_PU, MOST_HARM_PU + helped_pu)
+        now_pu = unpulled_pu + _by_sun_pu(own["next_phase_sun_pu"], np.nan if sun is None else sun[at])
+        recent_pu = self._recent_pu[at] = np.dstack([self._recent_pu[at, :, 1:], now_pu.T])
+        least_pu, most_pu = np.fmin.reduce(recent_pu[:, 0], axis=1), np.fmax.reduce(recent_pu[:, 1], axis=1)
+
+        arrived = self._arrived[at] = np.minimum(ratio, self._arrived[at] + _ARRIVING_PER_S * TICK_S).clip(0)
+        helped_pu, arrived_pu = (per_head * u.clip(0, 1) + per_reserve * (u - 1).clip(0, 1) for u in (ratio, arrived))
+        low_pu, bare_pu = own["band_pu"][:, 0], most_pu - np.minimum(arrived_pu, helped_pu)
+        self._out_anyway[at] = low_pu - bare_pu > np.where(self._out_anyway[at], _STILL_OUT_PU, _SURELY_OUT_PU)
+        unloaded_pu, gap_share = own["next_phase_gap"].T
+        gap_pu = gap_share * (unloaded_pu - bare_pu) * self._out_anyway[at]
+
+        allowed_pu = np.fmax(least_pu - low_pu + _MOST_OUT_PU, MOST_HARM_PU + helped_pu + gap_pu)
         allowed_pu = allowed_pu.clip(_LEAST_ALLOWED_PU)
         share = allowed_pu / np.maximum((per_kw * kw[at] + per_kvar * kvar[at]) * (ratio > 0), allowed_pu)
         kw[at] *= share
         kvar[at] *= share
+
+
+def _by_sun_pu(per_sun_pu: Array, sun: Array | float) -> Array:
+    """The least and the most that this sun adds to the customer's lead in the worst one."""
+    gain_pu = per_sun_pu * sun - np.minimum(per_sun_pu, 0)
+    return np.where(np.isnan(gain_pu), [0 * per_sun_pu, abs(per_sun_pu)], gain_pu)

@@ -11,7 +11,7 @@ from fairvolt.control.settings import NOBODY
 from fairvolt.table import Reach
 from fairvolt.units import Array
 
-FRAME_VERSION = 4  # raised whenever a frame of any rule changes its meaning
+FRAME_VERSION = 5  # raised whenever a frame of any rule changes its meaning
 FRAME_HEADER = [("version", "u1"), ("sender", "<u4"), ("to", "<u4"), ("zone", "<u2")]  # `to` NOBODY: broadcast
 
 
@@ -57,6 +57,7 @@ class Decision:
     senders: Array = field(default_factory=lambda: np.empty(0, np.intp))  # a lane for each frame
     frames: Array | None = None  # from `Rule.blank_frames`
     total_kvar: Array | None = None  # each lane's share of its group's reactive headroom; shares sum to the total
+    sun: Array | None = None  # for `spares_next_phase`: each lane's own, or one that it has heard of, or NaN
 
 
 class Rule(RowState, ABC):

@@ -52,6 +52,8 @@ SETTINGS = np.dtype(
         # For another phase of its service that it pulls down: how far, for a kW and a kvar; its own rise for
         # each pu of that; the fleet's help, over the headroom and the reserve; and that phase's lead on its own.
         ("next_phase_pu", "<f4", 6),
+        ("next_phase_sun_pu", "<f4"),  # that lead is the least of dark and full sun; how much more it is in the latter
+        ("next_phase_gap", "<f4", 2),  # that phase with no load, in pu; how much further the lowest customer sags
         ("district", "u1", 2),  # the part of its zone's wires where its worst bus lies
         ("sway", "<f4", DISTRICTS),  # how much it moves each district, on a log scale
         ("outswayed", "<f4", DISTRICTS),  # and by how much more any device of its zone does
