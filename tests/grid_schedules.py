@@ -14,7 +14,7 @@ import numpy as np
 from drill import Slam, village
 
 from fairvolt.cluster.grid_process import install, inverter_state
-from fairvolt.cluster.grid_process.backing import voters
+from fairvolt.cluster.grid_process.backing import Replaced, voters
 from fairvolt.cluster.grid_process.holders import holders_of, keepers_of
 from fairvolt.cluster.grid_process.inverter_state import InverterState
 from fairvolt.cluster.grid_process.part import Part
@@ -103,7 +103,6 @@ class GridMachine(Machine):
         holders, ids = holders_of(self.part, len(world.disks)), range(len(scenario.devices), FIRST_ID_ELSEWHERE)
         company = install.Company(voters(list(holders), keepers_of(holders)), (), self.send)
         self.site = install.InstallApi(None, "", scenario, world.placed, ids, self.data / "joins.jsonl", (), company)
-        self.site._needs_mark = world.marking
         self.part.grow(self.site.poll())
         self.state.begin(self.part, self.site.backing, self.send, holders, world.given_up)
         self.recollection = self.state.recollection
@@ -167,7 +166,6 @@ class Elsewhere:
 class Schedule:
     """Each round has one fault of a disk, amid crashes. Then everything must come back as it was acknowledged."""
 
-    marking = False  # as if there were other grid processes to answer
     cut_off = None  # a host that runs, but reaches nobody
     island = frozenset()  # hosts that reach only each other and the grid process
     reseeding = False  # with every request; some disk always has the record, so it may have no effect
@@ -311,6 +309,47 @@ class Schedule:
             del self.back_at[host]
             self._wait(6 * WAIT_TICKS)
             self._settle()
+
+    def wake_a_replaced_grid_process(self, installing):
+        """Its successor is down, and no host has seen both. Returns whether it has stopped."""
+        with self._started():
+            old, data = self.machines.pop(GRID), self.folder / str(GRID)
+            data.rename(self.folder / "frozen")
+            self.back_at[GRID], self.forgetting = self.tick, True
+            self._install("acknowledged")
+            self._settle()
+            self._cut_power()
+            self._crash(GRID, 4 * WAIT_TICKS)
+            data.rename(self.folder / "successor")
+            (self.folder / "frozen").rename(data)
+            if installing:
+                late = SOLAR | {"device": "late", "bus": self.scenario.buses.name[self.scenario.devices.bus[1]]}
+                assert old.site._route(INSTALL_PATH, late).code == 503
+            self.machines[GRID] = self.replaced = old
+            self._wait(WAIT_TICKS)
+            has_stopped = self.machines.get(GRID) is not old
+            self._crash(GRID, 1)
+            shutil.rmtree(data)
+            (self.folder / "successor").rename(data)
+            self._settle()
+            return has_stopped
+
+    def lose_its_data_while_a_host_is_down(self, fault, holders_down=False):
+        """Returns the scales that the record shows for a device of that host, once cut, while it stays down."""
+        with self._started():
+            name, device = next(iter(self.devices.items()))
+            self._back_up(GRID)
+            self.island = host, *holders = [(device["host"] + step) % len(self.hosts) for step in range(3)]
+            self.asking[name] = Request("only", device["id"], "capacity", 0.25)
+            self._settle()
+            for number in (host, *holders * holders_down):
+                self._crash(number, 4 * WAIT_TICKS)
+            self._crash(GRID, 1)
+            self._spoil(GRID, fault, [])
+            self.forgetting, scales, see_block = True, set(), self.see_block
+            self.see_block = lambda part, block: scales.update(block.scale[:, 0].tolist()) or see_block(part, block)
+            self._settle()
+            return scales
 
     def restart_beside_a_frozen_host(self, replaced):
         """It wakes as the grid process starts again on its own data. Returns whether its rows are fenced."""
@@ -958,6 +997,10 @@ class Schedule:
         except ledger.Superseded:
             self._crash(GRID, 5)
             grid, measured = None, {}
+        except Replaced:
+            assert grid is self.replaced, "a grid process with no twin has been fenced"
+            self._crash(GRID, 10**6)
+            grid, measured = None, {}
         measured |= self.elsewhere.step() if self.elsewhere else {}
         for host in [machine for machine in self.machines.values() if machine is not grid]:
             try:
@@ -1048,7 +1091,7 @@ class WildSchedule(Schedule):
     def __init__(self, seed, folder):
         hosts, elsewhere = random.Random(-seed).choice(self.sizes)
         super().__init__(seed, folder, hosts=hosts, hosts_elsewhere=elsewhere)
-        self.marking, self.reseeding = seed % 3 > 0, seed % 2 > 0
+        self.reseeding = seed % 2 > 0
         self.frozen = {}  # with the tick at which each wakes
 
     def _step(self):

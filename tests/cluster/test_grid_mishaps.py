@@ -3,8 +3,10 @@
 import json
 import resource
 import shutil
+import signal
 
 import pytest
+from drill import Drill, village
 from real_cluster import PATIENCE_S, fairvolt, logged, scenario_folder, started, until
 
 from fairvolt.grid import nameplates
@@ -152,3 +154,56 @@ def test_redirects_and_the_scenarios_operator_follow_a_host_and_a_grid_process_t
     until(lambda: address_text(new.hosts[0]) in ask_another(name)[1].get("host", ""))
     until(lambda: ask_another("nobody")[0] == 404)
     assert until(cluster.answers) == ["acknowledged"]
+
+
+def test_a_replaced_grid_process_that_wakes_beside_its_successor_exits(cluster):
+    cluster.prepare()
+    old = cluster.start_grid()
+    cluster.await_tick(10)
+    old.send_signal(signal.SIGSTOP)
+    (own := cluster.path / "own.txt").write_text(
+        Addresses(cluster.folder.addresses().hosts, loopback_addresses(1, 1).grids).text()
+    )
+    cluster.out = cluster.path / "new out"
+    new = cluster.start_grid(0, "--addresses", own, "--data", cluster.path / "new data")
+    until(lambda: len(cluster.logged("started")) == 2)
+    old.send_signal(signal.SIGCONT)
+    assert old.wait(PATIENCE_S) == 3
+    tick = cluster.status(cluster.names[0])["tick"]
+    until(lambda: cluster.status(cluster.names[0])["tick"] > tick + 30)
+    assert new.poll() is None
+
+
+def test_a_grid_process_that_restarts_far_behind_the_others_beat_joins_it(cluster):
+    cluster.prepare("--hosts", 3, "--grids", 2, name=TWO_REGIONS)
+    for number in range(2):
+        grid = cluster.start_grid(number, "--wait-s", 1)
+        cluster.await_tick(20, number)
+        cluster.stop_grid(grid, number)
+    path = cluster.folder.data_path("grid", 0) / "inverters.npz"
+    nameplates.save(path, nameplates.load(path)._replace(tick=20_000))
+    cluster.start_grid(0, "--wait-s", 1)
+    cluster.await_tick(20_010)
+    cluster.start_grid(1)
+    done = fairvolt("retire", cluster.names[-1], "--cluster", cluster.folder.path, "--timeout", PATIENCE_S - 20)
+    assert done.returncode == 0, done.stdout
+    assert cluster.status(cluster.names[-1])["state"] == "retired"
+
+
+def test_an_answer_waits_for_its_witnesses_although_its_grid_process_lags():
+    drill = Drill(village(12))
+    drill.run(5)
+    answer, node = drill.ask(3, "retire"), drill.serving[drill.host_of[3]].node
+    node._answers, node.is_noted = [answer := answer._replace(tick=0)], lambda _: False
+    assert node.answers() == []
+    node.is_noted = lambda _: True
+    assert node.answers() == [answer]
+
+
+def test_a_list_that_may_lack_installed_devices_says_so(cluster):
+    cluster.prepare()
+    words = "status", "--all", "--cluster", cluster.folder.path, "--timeout", 60
+    done = fairvolt(*words)
+    assert (done.returncode, len(done.stdout.splitlines())) == (3, 12) and "may be missing" in done.stderr
+    cluster.start_grid()
+    until(lambda: fairvolt(*words).returncode == 0)

@@ -1,7 +1,7 @@
 """What a grid process that has started waits for, and what it must not take from a run that it has forgotten."""
 
 import pytest
-from grid_schedules import FAR_TOO_MUCH, EpochFell, Schedule
+from grid_schedules import FAR_TOO_MUCH, ChangeLost, EpochFell, Schedule
 
 
 class StillWaiting(AssertionError):
@@ -213,3 +213,19 @@ def test_any_witness_of_the_successors_change_exposes_such_a_backup(tmp_path):
 
 def test_two_of_three_that_use_up_their_epochs_go_on_in_a_block_of_their_own(tmp_path):
     assert {(epoch - 1) // 100 for epoch in Schedule(0, tmp_path, hosts=3).restart_a_host_without(2, times=110)} == {2}
+
+
+@pytest.mark.parametrize("fault", ["lost", "old"])
+def test_the_inverters_of_a_dead_host_keep_their_cuts_if_the_grid_process_loses_them(fault, tmp_path):
+    assert Schedule(0, tmp_path, hosts=5).lose_its_data_while_a_host_is_down(fault) == {0.25}
+
+
+@pytest.mark.xfail(strict=True, raises=ChangeLost, reason="no disk that answers has the record")
+def test_and_if_both_holders_are_down_too(tmp_path):
+    if Schedule(0, tmp_path, hosts=7).lose_its_data_while_a_host_is_down("lost", holders_down=True) != {0.25}:
+        raise ChangeLost
+
+
+@pytest.mark.parametrize("installing", [False, True])
+def test_a_replaced_grid_process_that_wakes_stops_and_undoes_no_installation(installing, tmp_path):
+    assert Schedule(0, tmp_path, hosts=3).wake_a_replaced_grid_process(installing)

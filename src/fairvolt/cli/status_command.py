@@ -1,10 +1,13 @@
 """fairvolt status"""
 
 import argparse
+import sys
 import time
 
 from fairvolt.operator.commands import add_options, connect, read_rows, report, show
 from fairvolt.operator.log import Json
+
+_TRY_AGAIN_EXIT = 3
 
 
 def configure(parser: argparse.ArgumentParser) -> None:
@@ -19,7 +22,13 @@ def main(args: argparse.Namespace) -> int:
 
     client = connect(args)
     if args.all:
-        return show(args, client.all_statuses(time.monotonic() + args.timeout).items(), _describe)
+        states = client.all_statuses(time.monotonic() + args.timeout)
+        code = show(args, states.items(), _describe)
+        # A host learns of its installed devices from its grid process.
+        if client.has_agents or not any(state.get("state") in ("starting", "unmeasured") for state in states.values()):
+            return code
+        print("Installed devices may be missing: a host has no current word from its grid process.", file=sys.stderr)
+        return _TRY_AGAIN_EXIT
 
     def ask(row: Json) -> Json:
         return insist(lambda: client.status(row["device"]), time.monotonic() + args.timeout)

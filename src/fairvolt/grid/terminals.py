@@ -51,6 +51,7 @@ class Terminals:
         self.cited_tick = np.full(count, _NEVER, np.int32)
         self.refused: Counter[str] = Counter()
         self._saved: dict[str, Array] = {}  # empty unless it waits for a disk
+        self._presumed: tuple[Array, Array] | None = None  # rows, and their nameplates
         self.commits = 0  # rises with each grant and each new version
         self._echoed_since_tick = np.zeros(count, np.int32)
         self._ramp_step = (ramp_kw_s * TICK_S).astype(np.float32)
@@ -81,7 +82,16 @@ class Terminals:
 
     def in_force(self, name: str) -> Array:
         """An epoch, a version or what goes with one, as the inverter shows and obeys it."""
-        return self._saved.get(name, getattr(self, name))
+        column = self._saved.get(name, getattr(self, name))
+        if self._presumed and name in _RISING[1]:
+            (rows, plates), column = self._presumed, column.copy()
+            column[rows] = plates[name]
+        return column
+
+    def presume(self, plates: Array) -> None:
+        """Until the next call these inverters obey those versions, though none is committed. One for each at most."""
+        plates = plates[np.isin(plates["device"], self.ids)]
+        self._presumed = (self.ids.searchsorted(plates["device"]), plates) if len(plates) else None
 
     def wait_for_disk(self) -> None:
         """From now on a grant or a commit takes effect only with `take_saved`, so no crash takes one back."""

@@ -43,6 +43,7 @@ class HostedNode:
         self.is_noted: Callable[[Record], bool] = needs_no_note
         self._tick = 0
         self._answers: list[Answer] = []
+        self._held_since_ticks: dict[Request, int] = {}  # an answer's own tick is that of a grid process that may lag
         self._host_mail: list[HostMail] = []
         self._split_ticks = 0
         self._reclaim_after_ticks = _RECLAIM_TICKS + nonce % _RECLAIM_TICKS
@@ -95,10 +96,12 @@ class HostedNode:
 
     def answers(self) -> list[Answer]:
         waiting, self._answers, answers = self._answers, [], []
+        since_ticks, self._held_since_ticks = self._held_since_ticks, {}
         for answer in waiting:
             if answer.status != "acknowledged" or answer.record is None or self.is_noted(answer.record):
                 answers.append(answer)
-            elif self._tick - answer.tick < _NOTING_TICKS:
+            elif self._tick - (since_tick := since_ticks.get(answer.request, self._tick)) < _NOTING_TICKS:
+                self._held_since_ticks[answer.request] = since_tick
                 self._answers.append(answer)
             else:
                 answers.append(Answer(answer.request, "retry", UNNOTED))

@@ -9,11 +9,9 @@ from fairvolt.host.hosted_node import HostedNode
 from fairvolt.host.routes import HOST_LETTER, LETTER, Routes, host_letters, host_mail_of, mail_of
 from fairvolt.wire.addresses import Address
 from fairvolt.wire.datagram import Datagram, Kind
-from fairvolt.wire.endpoint import Endpoint, rows_of
+from fairvolt.wire.endpoint import DISPLACED_S, Endpoint, rows_of
 
 FENCED_EXIT = 3
-
-_DISPLACED_S = 2.5  # a twin that took our place wrongly has found itself fenced by then, and has gone
 
 
 class PeerLink:
@@ -62,7 +60,7 @@ class PeerLink:
 
     def displaced_at(self, peers: Iterable[int]) -> int:
         """How many of these keep saying that they talk to a later start of this process."""
-        return sum(self._endpoint.displaced_for_s(peer) >= _DISPLACED_S for peer in peers)
+        return sum(self._endpoint.displaced_for_s(peer) >= DISPLACED_S for peer in peers)
 
     def numbers(self) -> dict[str, float]:
         counts = self._endpoint.counts

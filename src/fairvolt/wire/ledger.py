@@ -24,7 +24,7 @@ HELD = np.dtype(
         ("count", "<u4"),
         ("check", "<u4"),
         ("synced", "<u4"),
-        ("settled", "?"),  # from a grid process: it has all that was ever acknowledged
+        ("settled", "?"),  # from a grid process: it has all that was ever acknowledged, and a majority has all this
         ("answered_count", "<u4"),  # what the other said, if its lines are not these
         ("answered_check", "<u4"),
         ("epochs", "<u4"),  # up to which a grid process reserves them, or a host has synced that

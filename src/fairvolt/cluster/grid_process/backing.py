@@ -2,7 +2,7 @@
 
 One counts once a majority of the hosts has synced it. A disk cannot tell that it is old, so after each start the
 process adds none, and denies none, until a majority has nothing that it lacks, and no other majority can have more.
-The same words carry its reservation of epochs.
+The same words carry its reservation of epochs. Each start adds a line of its own, so it learns of a later start too.
 """
 
 import threading
@@ -18,6 +18,10 @@ from fairvolt.wire.endpoint import rows_of
 from fairvolt.wire.ledger import HELD, PIECE, Ledger
 
 Send = Callable[[int, Kind, int, Array], None]
+
+
+class Replaced(Exception):
+    """A later start of this grid process has taken its place."""
 
 
 def voters(hosts: Sequence[int], keepers: Sequence[int]) -> list[int]:
@@ -38,6 +42,8 @@ class Backing:
         self._majority = min(len(hosts) // 2 + 1, len(hosts))
         self._held: dict[int, np.void] = {}
         self._offered = ledger.synced
+        self._inherited = len(ledger)  # how many lines are from earlier starts
+        self._confirmed = 0  # how many a majority has had
         self._change = threading.Condition()
 
     def has_all_of(self, host: int) -> bool:
@@ -49,19 +55,17 @@ class Backing:
             self._held[host] = held = rows_of([datagram], HELD)[0]
             self.reservation.hear(host, int(held["epochs"]))
             self._offer(host, held["count"])
-            if not self.settled and ledger.differs_from(held) and self._is_outvoted:
+            if not self._is_final and ledger.differs_from(held) and self._is_outvoted:
                 self._give_way()
-        elif ledger.take(rows_of([datagram], PIECE)):
-            self.in_force = len(ledger)
-        else:
+        elif not self._take(rows_of([datagram], PIECE)):
             return
         self.settled = self.settled or self._has_all_acknowledged
-        self.tell(host)
         self._count()
+        self.tell(host)
 
     def tell(self, host: int) -> None:
         word = self._ledger.held(self._held.get(host))
-        word["settled"] = self.settled
+        word["settled"] = self._is_final
         word["epochs"] = self.reservation.wanted * (host in self._held)  # it says first what it had before
         self._send(host, Kind.LEDGER_HELD, 0, word)
 
@@ -90,6 +94,11 @@ class Backing:
         return self.in_force if self.given_up - self._held.keys() else self.safe
 
     @property
+    def _is_final(self) -> bool:
+        """A host may give its own lines up for these. Being settled is not enough: a later start may have run since."""
+        return self.settled and self._confirmed >= len(self._ledger)
+
+    @property
     def _votes(self) -> list[np.void]:
         return [held for host, held in list(self._held.items()) if host in self._hosts]
 
@@ -108,6 +117,15 @@ class Backing:
         """No majority can have its lines, so they were never acknowledged."""
         return sum(map(self._ledger.differs_from, self._votes)) > len(self._hosts) - self._majority
 
+    def _take(self, pieces: Array) -> bool:
+        has_added = len(self._ledger) > self._inherited
+        if not self._ledger.take(pieces):
+            return False
+        if has_added:
+            raise Replaced
+        self.in_force = self._inherited = len(self._ledger)
+        return True
+
     def _give_way(self) -> NoReturn:
         """Hosts with the same lines must too, or each start might take them from the quickest of those again."""
         for host in self._held:
@@ -123,7 +141,8 @@ class Backing:
             self._send(host, Kind.LEDGER_PIECES, 0, self._ledger.pieces(int(first), self._ledger.synced))
 
     def _count(self) -> None:
-        if self.in_force < len(self._ledger):
-            self.in_force = max(self.in_force, self.safe)
+        if self._confirmed < len(self._ledger):
+            self._confirmed = max(self._confirmed, self.safe)
+            self.in_force = max(self.in_force, self._confirmed)
         with self._change:
             self._change.notify_all()

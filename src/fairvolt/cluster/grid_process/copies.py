@@ -32,14 +32,14 @@ def choose(own: Array, others: list[Array], needed: int, silent: int) -> tuple[A
     A disk from a moment ago looks like a crash, so a change that has the `needed` copies is committed now. So is one
     that the device's `own` host has lost. Any other was given up, unless the silent holder has it too.
     """
-    newest = _newest_on(1, others)
+    newest = newest_on(1, others)
     lost = _after(newest, own)
-    taken = np.concatenate([lost, _after(_newest_on(needed, others) if needed else own, lost)])
-    unsure = _after(_newest_on(needed - silent, others), taken)["device"] if silent else np.zeros(0, int)
+    taken = np.concatenate([lost, _after(newest_on(needed, others) if needed else own, lost)])
+    unsure = _after(newest_on(needed - silent, others), taken)["device"] if silent else np.zeros(0, int)
     return taken[~np.isin(taken["device"], unsure)], unsure
 
 
-def _newest_on(count: int, hosts: list[Array]) -> Array:
+def newest_on(count: int, hosts: list[Array]) -> Array:
     """For each device, the newest copy that so many of these hosts have reached."""
     rows = np.sort(np.concatenate([np.zeros(0, RECALLED), *hosts]), order=["device", "version"])[::-1]
     _, first, holders = np.unique(rows["device"], return_index=True, return_counts=True)

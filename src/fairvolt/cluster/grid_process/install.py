@@ -143,7 +143,7 @@ class InstallApi:
         self._planning, self._reading = threading.RLock(), threading.Lock()  # the loop never waits for the first
         self._ledger = Ledger(log, company.wake if company.hosts else lambda: self.backing.tend())
         self.backing = Backing(self._ledger, company.hosts, company.send)
-        self._needs_mark = bool(company.grids)
+        self._needs_mark = bool(company.hosts or company.grids)
         self.names = Names(company.grids, self._verdict, company.send, company.wake)
         self._server = JsonServer(address, token, self._route)
         self.port = self._server.port
@@ -188,7 +188,10 @@ class InstallApi:
             return self._joins.copy()
 
     def _mark(self) -> None:
-        """Takes the next place in the ledger, so that no unacknowledged line from a late host or an old disk fits."""
+        """Takes the next place in the ledger, so that no unacknowledged line from a late host or an old disk fits.
+
+        An earlier start that still runs learns by it that it has been replaced.
+        """
         count = len(self._ledger)
         if self._ledger.append(b'%s"%s"}' % (MARK, secrets.token_hex(8).encode()), count):
             self._needs_mark, self._mark_end = False, count + 1

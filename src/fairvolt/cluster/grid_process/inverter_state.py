@@ -48,7 +48,7 @@ class InverterState:
             doubted = frozenset(map(int, found.memory.get(_DOUBTED, holders)))  # all, if it predates the witnesses
             own = OwnData(found.tick, int(found.memory.get(_CAUGHT_UP_TICK, 0)), recorded_ticks, doubted)
         part.wait_for_disk()
-        self._skip_to(whole_second_from(recorded_ticks))
+        self.skip_to(whole_second_from(recorded_ticks))
         self.recollection = Recollection(part, backing, send, holders, own, given_up)
         self._offered = part.urgent_state
         self._taken = part.state(self.tick - 1)
@@ -59,9 +59,9 @@ class InverterState:
         """Between any two ticks, and before the first. It may skip some. See `Recollection.catch_up`."""
         self.recollection.catch_up(added)
         reached_tick = self.recollection.reached_tick
-        self._skip_to(reached_tick - reached_tick % TICKS_PER_S)
+        self.skip_to(reached_tick - reached_tick % TICKS_PER_S)
         if self.recollection.has_taken_copies:  # an answer may have named an earlier version in the unsaved second
-            self._skip_to(self.first_tick + TICKS_PER_S)
+            self.skip_to(self.first_tick + TICKS_PER_S)
         self.recollection.ask()
 
     def step(self, lag_s: float = 0.0) -> Iterator[tuple[int, Array]]:
@@ -82,7 +82,7 @@ class InverterState:
             self._save()
         self._saver.close()
 
-    def _skip_to(self, tick: int) -> None:
+    def skip_to(self, tick: int) -> None:
         if tick > self.tick:
             log("skipped", level="warning", from_tick=self.tick, to_tick=tick)
             self.tick = tick

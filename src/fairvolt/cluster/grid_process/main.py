@@ -13,7 +13,7 @@ from pathlib import Path
 
 import numpy as np
 
-from fairvolt.cluster.grid_process.backing import voters
+from fairvolt.cluster.grid_process.backing import Replaced, voters
 from fairvolt.cluster.grid_process.feed import Feed
 from fairvolt.cluster.grid_process.holders import holders_of, keepers_of
 from fairvolt.cluster.grid_process.install import Company, InstallApi
@@ -35,7 +35,7 @@ from fairvolt.units import TICK_S, TICKS_PER_S
 from fairvolt.wire.addresses import grid_number, listening
 from fairvolt.wire.answers import ANSWER
 from fairvolt.wire.datagram import Datagram, Kind
-from fairvolt.wire.endpoint import Endpoint, rows_of
+from fairvolt.wire.endpoint import DISPLACED_S, Endpoint, rows_of
 from fairvolt.wire.folder import ClusterFolder
 from fairvolt.wire.hearing import UNHEARD, HearingLog
 from fairvolt.wire.ledger import HELD, PIECE, Superseded
@@ -46,6 +46,7 @@ _RECORDER = "from fairvolt.cluster.grid_process.recording import main; raise Sys
 _RECORD_BACKLOG_S = 20  # past this the ticks wait for the disk, since a record with holes proves nothing
 _MOST_ANSWERS_PER_DEVICE = 32  # between two ticks
 _CATCH_UP_GAP_S = TICK_S / 4  # hosts still get to answer while a grid that was held up makes good the time
+_MOST_LAG_S = 5.0
 _END_OF_IDS = 0xFFFF0000  # where those of backup hosts begin
 _GRACE_S = 1.0  # for its hosts to answer once another grid process has begun, and for their disks
 _FROM_HOST = {
@@ -93,7 +94,7 @@ class GridProcess:
             self._held = self._held.pop_all()
         self._live_events, self._event_number = Tail(out / layout.EVENTS), len(self._scenario.events)
         self._answers: list[Datagram] = []
-        self._answer_rows = 0
+        self._answer_rows = self._first_tick = 0
         self._heard: set[int] = set()
 
     def _start_recorder(self, watch_fd: int | None) -> None:
@@ -153,6 +154,9 @@ class GridProcess:
         except Superseded:
             log("must_restart", level="error", problem=Superseded.__doc__)
             return RESTART_EXIT
+        except Replaced:
+            log("fenced", level="error", problem=Replaced.__doc__)
+            return CUT_SHORT_EXIT
 
     def _serve(self, stop: Stop, wait_s: float) -> int:
         log("ready", hosts=len(self._part.host_rows), first_tick=self._tick, **usage())
@@ -266,10 +270,25 @@ class GridProcess:
                 log("installed", device=join.name, host=join.host)
         return self._site.origins(joins)
 
+    def _mind_twins(self) -> None:
+        """Twins may each have some of the hosts. The one with more stays, or else the one with the first."""
+        endpoint, hosts = self._endpoint, self._part.host_rows.keys()
+        if displaced_s := {host: for_s for host in hosts if (for_s := endpoint.displaced_for_s(host))}:
+            self._site.backing.settled = False
+            theirs = [-host for host, for_s in sorted(displaced_s.items()) if for_s >= DISPLACED_S]
+            ours = [-host for host in sorted(hosts - displaced_s.keys() - set(endpoint.missing()))]
+            if (len(theirs), theirs) > (len(ours), ours):
+                raise Replaced
+
     def _catch_up(self) -> bool:
         """With new installations, and with whatever hosts know that this process does not. True if it skips ticks."""
+        self._mind_twins()
         tick = self._tick
         self._state.catch_up(self._install())
+        # It is no use to replay what the others ran without it: a restart has left its record incomplete anyway.
+        if self._others and self._first_tick and (lag_s := time.monotonic() - self._pace.due_s(tick)) > _MOST_LAG_S:
+            beat_tick = min(tick + int(lag_s / TICK_S), self._scenario.ticks - 1)
+            self._state.skip_to(beat_tick - beat_tick % TICKS_PER_S)
         if skips := self._tick > tick:
             self._hearing = HearingLog(resumed=True)
             self._pace.skip_to(self._tick, time.monotonic())

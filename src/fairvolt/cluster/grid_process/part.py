@@ -97,6 +97,10 @@ class Part:
         for grid in self._grids.values():
             grid.take_saved(nameplates)
 
+    def presume(self, nameplates: Array) -> None:
+        for grid in self._grids.values():
+            grid.presume(nameplates)
+
     def catch_up(self, shown: Array) -> int:
         """As `Grid.catch_up`."""
         return max(grid.catch_up(shown) for grid in self._grids.values())

@@ -11,7 +11,7 @@ from collections.abc import Collection, Mapping
 import numpy as np
 
 from fairvolt.cluster.grid_process.backing import Backing, Send
-from fairvolt.cluster.grid_process.copies import choose, later_copies, only_of
+from fairvolt.cluster.grid_process.copies import choose, later_copies, newest_on, only_of
 from fairvolt.cluster.grid_process.holders import Holders, keepers_of
 from fairvolt.cluster.grid_process.own_data import OwnData
 from fairvolt.cluster.grid_process.part import Part
@@ -233,7 +233,8 @@ class Recollection:
         hosts = [host for host in silent if not silent[host] or (self._has_begun and hiding[host] < self._other_copies)]
         # What their old disks show as dropped, a run on empty data may have put in force since.
         plates["epoch"][np.isin(self._part.hosts_by_id(plates["device"]), list(self._gone_back))] = 0
-        later = later_copies({host: self._from(host, Source.COPY) for host in self._rows} if hosts else {}, plates)
+        copies = {host: self._from(host, Source.COPY) for host in self._rows} if hosts or short else {}
+        later = later_copies(copies, plates)
         renewed, taken = [np.zeros(0, int)], [np.zeros(0, RECALLED)]
         for host in hosts:
             ids = self._ids[self._undecided(host)]
@@ -246,6 +247,9 @@ class Recollection:
                 renewed.append(rows[self._since_tick[rows] != _UNDECIDED])
         self._skip(np.concatenate(renewed), self._reservation.earlier)
         self._take(np.concatenate(taken))
+        # Their inverters run meanwhile, and must not do so by records that are known to be out of date.
+        waiting = self._ids[np.concatenate([np.zeros(0, int), *map(self._undecided, short)])]
+        self._part.presume(newest_on(1, [rows[np.isin(rows["device"], waiting)] for rows in later.values()]))
         self.has_taken_copies |= any(map(len, taken))
         self._reservation.stay_ahead_of(int(self._part.state(0).nameplates["epoch"].max()))
 
