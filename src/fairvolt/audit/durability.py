@@ -32,6 +32,7 @@ class State:
     enrolled: bool
     epoch: int = 0
     last_outside_tick: int = -1  # the last at which its actual output was past this rating
+    unseen_from: int | None = None  # the record has a break from that tick to this, which may hide any changes
 
 
 class Durability:
@@ -42,6 +43,8 @@ class Durability:
         self.worst_charge_error = 0.0
         self._plant, self._totals = plant, _Totals(plant, self.tally)
         self._states: dict[int, list[State]] = {}
+        self._unseen_from: int | None = None
+        self._last_shown = np.zeros(len(plant.kind), int), np.ones(len(plant.kind)), np.ones(len(plant.kind), bool)
         self._crashes: list[Event] = []
         self._kills: list[Event] = []
         self._old_epoch = np.zeros(len(plant.kind), np.int64)
@@ -54,6 +57,10 @@ class Durability:
             self._kills.append(replace(event, devices=np.flatnonzero(np.isin(self._hosts, event.fields["hosts"]))))
         if event.kind == "crash":
             insort(self._crashes, event, key=lambda queued: queued.tick)
+
+    def lose_track(self, tick: int) -> None:
+        """From this tick until the next stretch, the record is missing or was written twice."""
+        self._unseen_from = tick if self._unseen_from is None else min(tick, self._unseen_from)
 
     def states(self) -> dict[str, list[State]]:
         """By name, for each device whose state has ever differed from its row in devices.csv."""
@@ -132,13 +139,16 @@ class Durability:
         block, earlier = stretch.block, stretch.earlier
         columns = block.version, block.scale, block.enrolled, block.epoch
         old = earlier.version[-1], earlier.scale[-1], earlier.enrolled[-1]
-        changed = stretch.changed("version") | stretch.changed("scale") | stretch.changed("enrolled")
+        if (unseen_from := self._unseen_from) is not None:
+            old = self._last_shown
+        self._unseen_from, self._last_shown = None, (block.version[-1], block.scale[-1], block.enrolled[-1])
+        changed = np.any([(column != was).any(axis=0) for column, was in zip(columns, old, strict=False)], axis=0)
         for row in np.flatnonzero(changed | (~block.enrolled[0] & (stretch.first_tick == 0))).tolist():
             states = self._states.setdefault(row, [State(0, *(column[row].item() for column in old))])
             for at, tick in enumerate(stretch.ticks.tolist()):
                 new, last = State(tick, *(column[at, row].item() for column in columns)), states[-1]
                 if (new.version, new.scale, new.enrolled) != (last.version, last.scale, last.enrolled):
-                    states.append(new)
+                    states.append(new if at else replace(new, unseen_from=unseen_from))
         if not self._states:
             return
         outside = past_rating(self._plant, block.p_kw, block.q_kvar, block.scale)

@@ -87,7 +87,9 @@ class Ledger:
         for step, (old, new) in enumerate(pairwise(states)):
             change = f"scale {old.scale:.6g} became {new.scale:.6g}, enrolled {old.enrolled} became {new.enrolled}"
             earlier = (r for r, commit in done.items() if commit.tick < new.tick and _same(r.applied(old, kva), new))
-            if new.version <= old.version:
+            if new.unseen_from is not None:
+                self._judge_break(requests, new)
+            elif new.version <= old.version:
                 self._broken(
                     "change undone", new.tick, device, f"{change}, as version {old.version} became {new.version}"
                 )
@@ -103,6 +105,14 @@ class Ledger:
             if request.answer and request.answer.tick < self._recorded_ticks:
                 self._judge_answer(request, request.answer, done.get(request), states, kva)
 
+    def _judge_break(self, requests: list[Request], after: State) -> None:
+        """Whatever a break in the record hides, it takes back nothing that was acknowledged."""
+        for request in requests:
+            if (answer := request.answer) and answer.tick < after.tick and not _includes(after, answer):
+                detail = f"request {request.id} had version {answer.version}; its inverter then held {after.version}"
+                self._broken("change undone", after.tick, request.device, f"{detail}, at scale {after.scale:.6g}")
+                return
+
     def _repeats(self, request: Request, first: State, second: State) -> bool:
         """An unlogged client may have asked for the same again, so a live run needs a retry or a restart as a cause."""
         retried = request.answer is None or second.tick <= (request.last_logged_s + _IN_FLIGHT_S) * TICKS_PER_S
@@ -112,8 +122,12 @@ class Ledger:
         self, request: Request, answer: State, commit: State | None, states: list[State], kva: float
     ) -> None:
         self.durability.exercised = True
+        breaks = [(state.unseen_from, state.tick) for state in states if state.unseen_from is not None]
+        if any(first <= answer.tick < end for first, end in breaks):
+            return
         held = _held_at(answer, states)
         took_effect = commit.tick <= answer.tick if commit else _same(request.applied(held, kva), held)
+        took_effect |= any((request.sent_s - _IN_FLIGHT_S) * TICKS_PER_S <= end <= answer.tick for _, end in breaks)
         if not took_effect or held.version < answer.version or not _same((answer.scale, answer.enrolled), held):
             detail = (
                 f"request {request.id} ({request.kind}) was acknowledged with version {answer.version} and scale"
@@ -163,6 +177,12 @@ def _order_of_commits(request: Request) -> tuple[float, ...]:
     """By the version that its answer cites. Clients log by clocks of their own, which only break ties."""
     version = request.answer.version if request.answer else math.inf
     return version, request.acknowledged_s, request.sent_s
+
+
+def _includes(held: State, answer: State) -> bool:
+    return held.version > answer.version or (
+        held.version == answer.version and _same((answer.scale, answer.enrolled), held)
+    )
 
 
 def _same(wanted: tuple[float, bool], state: State) -> bool:

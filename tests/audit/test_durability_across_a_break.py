@@ -1,0 +1,39 @@
+"""A grid process that restarts leaves a hole in its record, or writes some ticks twice."""
+
+import pytest
+from audit_runs import broken, feeder, judge, play, state, steps
+
+from fairvolt.audit.auditor import cut
+
+LINE = feeder(duration_s=12)
+BREAKS = {"a hole": (40, 70), "a late start": (0, 70), "ticks written twice": (70, 40)}
+
+
+def halving(tick):
+    line = {"format": 1, "id": "a", "device": "d0", "kind": "capacity", "scale": 0.5}
+    answer = {"status": "acknowledged", "tick": tick, "version": 1001, "new_scale": 0.5, "enrolled": True}
+    return [line | {"t_s": 1, "status": "sent"}, line | {"t_s": tick / 10} | answer]
+
+
+def judged(kind, first_life, second_life, answered_tick):
+    end, start = BREAKS[kind]
+    blocks = [cut(play(LINE, commit=steps(*first_life)), 0, end)] if end else []
+    blocks.append(cut(play(LINE, commit=steps(*second_life)), start, 120))
+    return judge(LINE, *blocks, requests=halving(answered_tick), mode="run")
+
+
+@pytest.mark.parametrize("answered_tick", [55, 90])
+@pytest.mark.parametrize("kind", BREAKS)
+def test_a_change_that_the_break_hides_is_no_breach(kind, answered_tick):
+    assert state(judged(kind, [], [(5, (0, 1001, 0.5, True))], answered_tick), "durability") == "unproven"
+
+
+@pytest.mark.parametrize("kind", ["a hole", "ticks written twice"])
+@pytest.mark.parametrize("after", [[], [(1, (0, 1001, 1, True))]], ids=["version 0", "another content"])
+def test_an_acknowledged_change_that_is_gone_after_it_is_one(kind, after):
+    assert broken(judged(kind, [(2, (0, 1001, 0.5, True))], after, 30), "durability") == {"change undone"}
+
+
+@pytest.mark.parametrize("kind", BREAKS)
+def test_so_is_one_that_never_shows(kind):
+    assert broken(judged(kind, [], [], 55), "durability") == {"acknowledged but not held"}
