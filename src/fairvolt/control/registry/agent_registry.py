@@ -146,7 +146,7 @@ class AgentRegistry(Registry):
             self.recovery.doubt(frozen_ticks=tick - self._tick)
         self._tick = tick
         owner = self._owners.get(self._device)
-        self.recovery.step(tick, (owner.copied or owner.record) if owner else None)
+        self.recovery.step(tick, (owner.copied or owner.record) if owner else None, bool(owner and owner.page_is_lost))
         self._follow()
 
     def _step_owner(
@@ -192,7 +192,9 @@ class AgentRegistry(Registry):
             is_unconfirmed = not start.trusted and self.recovery.record.version > 0
             self._store.unconfirmed_for[message.device] = is_unconfirmed
             self._store.may_have_twin_for[message.device] = is_unconfirmed and not start.told_of_no_twin
-        if message.kind in _FOR_WITNESSES:
+        if message.kind in (MessageType.FETCH_PAGE, MessageType.PAGE):
+            self.recovery.pages.hear(message)
+        elif message.kind in _FOR_WITNESSES:
             self._store.serve(self._device, self._context.host, message)
         elif is_witness:
             self._meet(message.host, start_of(message), is_from(Memory.CAUGHT_UP, message))

@@ -4,7 +4,9 @@ A record that has 63 or 64 hashes since the previous page is a page: it is never
 So the pages are copied like any record, and a controller that lacks one asks for it like any record.
 """
 
-from fairvolt.control.registry.records import ID_BYTES, PAGES_LIMIT, Record, Request
+from itertools import chain
+
+from fairvolt.control.registry.records import ID_BYTES, NEW_ENGAGEMENT, PAGES_LIMIT, Record, Request
 from fairvolt.control.registry.replication import OwnerContext, Search
 from fairvolt.control.registry.transport import Message
 
@@ -41,6 +43,14 @@ class History:
 
     def has_refused(self, request: Request) -> bool:
         return request.is_refused_among(self._hashes)
+
+    def is_of_earlier_engagement(self, engage: Request) -> bool:
+        """Of one that it has applied."""
+        for record in filter(None, chain([self._followed], map(self._stored, self.pages))):
+            for known in reversed(record.request_hashes):
+                if known == NEW_ENGAGEMENT or engage.is_among([known]):
+                    return known == NEW_ENGAGEMENT
+        return False
 
     def knows_id(self, request: Request) -> bool:
         return request.hash[:ID_BYTES] in self._old_ids or not self._hashes.isdisjoint(request.hashes_of_id)

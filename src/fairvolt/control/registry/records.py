@@ -27,6 +27,7 @@ _MOST_KVA_STEP = 4
 _SCALE_ROUNDING = 1.0001
 ID_BYTES = 6
 NOTE_LIMIT_BYTES = 700
+NEW_ENGAGEMENT = b"\0engaged"  # in the place of a hash: every `engage` before it was refused, or released since
 
 _PAGED = struct.Struct("<BfBdBI")
 _FIELDS = {1: struct.Struct("<BfBd")} | dict.fromkeys((2, 3, 4, 5), _PAGED)  # by format, which is their first byte
@@ -172,13 +173,15 @@ class Record(NamedTuple):
 
     def after(self, request: Request, table_kva: float, version: int) -> "Record":
         was_page = self.page_fill >= _PAGE_FILL
+        begins_anew = request.kind == "engage" and self.engagement and not self.engagement.asked_by
+        hashes = (NEW_ENGAGEMENT, *request.hashes) if begins_anew else request.hashes
         return self._replace(
             version=version,
             scale=float(np.float32(self._scale_after(request, table_kva))),
             enrolled={"enroll": True, "retire": False}.get(request.kind, self.enrolled),
             absent=self.absent and request.kind not in ("enroll", "retire"),
-            request_hashes=(*self.request_hashes, *request.hashes)[-REMEMBERED_REQUESTS:],
-            page_fill=(0 if was_page else self.page_fill) + len(request.hashes),
+            request_hashes=(*self.request_hashes, *hashes)[-REMEMBERED_REQUESTS:],
+            page_fill=(0 if was_page else self.page_fill) + len(hashes),
             previous_page=self.version if was_page else self.previous_page,
             reseeded=self.reseeded and not was_page,
             format=AGENT_RECORD_FORMAT if self.engagement else RECORD_FORMAT,

@@ -11,6 +11,7 @@ from enum import Enum, auto
 from typing import NamedTuple
 
 from fairvolt.control.registry.briefing import Briefing
+from fairvolt.control.registry.page_collection import PageCollection
 from fairvolt.control.registry.polls import Poll, Witnesses
 from fairvolt.control.registry.records import VERSIONS_PER_EPOCH, Engagement, Record, Request
 from fairvolt.control.registry.replication import OwnerContext, Replication, Search
@@ -59,6 +60,7 @@ class Recovery:
         self._context, self._store, self._witnesses = context, store, witnesses
         self._table, self._inherited, self._nonce = table, inherited, nonce
         self._briefing = Briefing(context, witnesses)
+        self.pages, self._has_collected = PageCollection(context, store), False
         self.roll_call = RollCall(context, witnesses, forget_copy_on)
         self._last_version = 0  # in force, as far as it knows
         self._collecting_ticks = 0
@@ -77,7 +79,8 @@ class Recovery:
         if self.stage == Stage.FETCHING:
             return "it is catching up: no neighbor has given its record back yet"
         if self.stage == Stage.COLLECTING:
-            return f"it is catching up: it collects its copies of the records of {self._awaited()}"
+            awaited = sorted({*self._awaited(), *self.pages.awaited})
+            return f"it is catching up: it collects its copies of the records of {awaited}"
         if self.stage == Stage.ADOPTING:
             return f"it is catching up: {'it has stored its record' if self._adoption.done else self._adoption.missing}"
         if self._is_misled():
@@ -128,7 +131,7 @@ class Recovery:
         elif self.stage == Stage.ADOPTING and self._witnesses.counts(answer):
             self._adoption.hear(answer)
 
-    def step(self, tick: int, copied: Record | None) -> None:
+    def step(self, tick: int, copied: Record | None, page_is_lost: bool) -> None:
         """`copied` is the last change that a majority has stored, if it has made one."""
         latest = copied if copied and copied.version > self.record.version else self.record
         self._last_version = latest.version
@@ -144,7 +147,7 @@ class Recovery:
                 self.record, self.stage = self._adoption.record, Stage.COLLECTING
                 latest = self.record
         if self.stage == Stage.COLLECTING:
-            self._step_collecting()
+            self._step_collecting(tick, page_is_lost)
         if self.stage in (Stage.ADOPTING, Stage.COLLECTING, Stage.CURRENT):
             self.roll_call.step(tick, (self._adoption.record if self.stage == Stage.ADOPTING else latest).version)
             self._briefing.step(tick, self.epoch, None if self.stage == Stage.ADOPTING else latest)
@@ -186,10 +189,13 @@ class Recovery:
             record = record.after(Request(engage_id, record.device, "engage"), 0, record.version)
         return record.with_engagement(self._inherited.engagement)
 
-    def _step_collecting(self) -> None:
-        self._collecting_ticks += 1
-        if not self._awaited():
-            self.stage, self._collecting_ticks = Stage.CURRENT, _BRIEFING_ENDS_TICKS
+    def _step_collecting(self, tick: int, page_is_lost: bool) -> None:
+        if not self._has_collected:
+            self._collecting_ticks += 1
+            self.pages.step(tick, page_is_lost)
+            self._has_collected = not (self._awaited() or self.pages.awaited)
+        if self._has_collected:
+            self.stage = Stage.CURRENT
 
     def _awaited(self) -> list[int]:
         store, ticks, met = self._store, self._collecting_ticks, {witness for witness, _ in self._witnesses.starts}
