@@ -8,6 +8,7 @@ The reverse went wrong too: any other value in the table undid a true edit.
 **Fix.** `cluster.json` notes what the table and the bus said. A file that still has that follows them. An edited one stands, with a warning, until the table's value changes.
 A folder of an earlier release has no such note: there the table wins, and without a value in it the file does, with the warning.
 
-`revert_s` is still never shortened, since a new timer disengages a box.
-
 **Tests.** The three after `test_an_installers_settings_outlast_preparing_again`, in `tests/durable/test_agent_upgrade.py`.
+
+**A second pilot was taken for the first,** for the same tester: both had a `solar1` at `192.168.1.20`. An inverter's address now marks a box only within a scenario of the same name,
+and the refusal says what to do with other boxes. The test is `test_boxes_of_another_scenario_are_not_known_by_their_inverters_alone`.

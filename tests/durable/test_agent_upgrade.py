@@ -194,6 +194,16 @@ def test_boxes_that_have_all_moved_are_known_by_their_inverters(site):
     assert (after.cluster, after.listen == before.listen) == (before.cluster, False)
 
 
+@pytest.mark.parametrize("moved", [False, True])
+def test_boxes_of_another_scenario_are_not_known_by_their_inverters_alone(site, moved):
+    table, toml = site / "boxes.csv", site / "street" / "scenario.toml"
+    table.write_text(re.sub(r":\d+,", lambda port: f":{int(port[0][1:-1]) + moved},", table.read_text()))
+    toml.write_text('name = "south"\n' + re.sub(r"(?m)^name = .*", "", toml.read_text()))
+    assert prepare(site, "another") == 0
+    before, after = (settings_in(site / out, 0) for out in ("pilot", "another"))
+    assert (after.cluster != before.cluster, after.key != before.key) == (moved, moved)
+
+
 @pytest.mark.parametrize("out", ["far/away", "pilot/new"])
 def test_a_folder_from_which_agents_would_not_find_their_data_is_refused(site, capsys, out):
     before = contents(site)

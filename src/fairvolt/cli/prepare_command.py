@@ -46,7 +46,7 @@ def _prepare_agents(args: argparse.Namespace) -> int:
     sites, warnings = read_sites(scenario, args.agents)
     names = scenario.devices.name
     boxes = [(names[row], at) for row, (listen, inverter) in sites.items() for at in (listen, inverter.address)]
-    earlier = find_earlier(args.out, args.agents, boxes)
+    earlier = find_earlier(args.out, args.agents, boxes, scenario.name)
     prepare_agents(scenario, args.out, args.control, sites, earlier=earlier)
     for warning in warnings + (earlier.warnings if earlier else []):
         print(f"warning: {warning}", file=sys.stderr)
