@@ -48,3 +48,33 @@ def test_a_retirement_is_acknowledged_though_the_set_point_was_taken_over_just_b
     node.core.restart_control(np.array([0]))
     node.terminal.set_point = SetPoint(0, 0, 1, True)
     assert (inverter.command, street.ask(0, "retire")["status"]) == (None, "acknowledged")
+
+
+def test_the_charge_is_the_batterys_own_after_the_table_has_changed():
+    street = Street()
+    street.ask(0, "capacity", scale=0.5)
+    settings = street._settings(0)
+    settings.controller["soc"], street._settings = 0.9, lambda device: settings
+    street.kill(0, down_ticks=1)
+    street.settle()
+    street.run(1)
+    assert street.status(0)["soc"] == pytest.approx(street.serving[0].driver.reading.soc, abs=0.001)
+
+
+def test_no_charge_is_shown_that_the_battery_does_not_show():
+    street = Street()
+    street.settle()
+    driver = street.serving[0].driver
+    driver.poll, driver.reading = lambda: None, driver.reading._replace(soc=None)
+    street.step()
+    assert street.status(0)["soc"] is None
+
+
+def test_no_reading_is_shown_once_the_next_is_a_second_overdue():
+    street = Street()
+    street.settle()
+    driver = street.serving[0].driver
+    driver.poll = lambda: None
+    street.run_until(lambda: "p_kw" not in street.status(0), 10)
+    assert street.status(0)["state"] == "unmeasured"
+    assert street.tick / 10 - driver.read_s == pytest.approx(drill_inverter.POLL_TICKS / 10 + 1, abs=0.11)

@@ -50,6 +50,7 @@ class Memory(NamedTuple):
 
     as_found: Callable[[], Values]  # by the probe; empty unless it must be handed back
     commanded: dict[str, Values]  # this start's values that may be in force; empty after a write that failed
+    probed_s: Callable[[], int] = int  # the timers that the probe set, if the record tells
 
 
 class ControlState:
@@ -57,8 +58,7 @@ class ControlState:
 
     def __init__(self, registers: Registers, revert_s: int, kind: int, inverter: Inverter, memory: Memory) -> None:
         self._registers, self._revert_s, self._read_s = registers, revert_s, 0.0
-        self._stopping_s = revert_s + 1  # no agent writes under a timer that is not its own
-        self._inverter, (self._as_found, self._commanded) = inverter, memory
+        self._inverter, (self._as_found, self._commanded, self._probed_s) = inverter, memory
         self._found: dict[str, _Found] = {}
         self.lacking: list[str] = []  # a reason for each control that it needs and has not
         for name in _NEEDED.get(kind, ()):
@@ -125,7 +125,17 @@ class ControlState:
 
     def has_agents_command(self, seen: Values, control: str | None = None) -> bool:
         names = (name for name in self.enabled(seen) if control in (name, None))
-        return any(seen[self._found[name].timer] == self._revert_s for name in names)
+        return any(seen[self._found[name].timer] in self._timers_s(seen) for name in names)
+
+    def has_earlier_timers(self, seen: Values) -> bool:
+        """No command is in force, and all is set up, but for timers that an earlier start's `revert_s` has left."""
+        changes, timers = self.setup_changes(seen), {found.timer for found in self._found.values()}
+        are_earlier = all(point in timers and seen[point] in self._timers_s(seen) for point in changes)
+        return bool(changes) and are_earlier and not self.asking(seen)
+
+    def longest_timer_s(self, seen: Values) -> int:
+        """That any start may have commanded under."""
+        return max(self._timers_s(seen))
 
     def setup_changes(self, seen: Values) -> Values:
         return {point: value for point, value in self.setup.items() if seen[point] != value}
@@ -150,7 +160,22 @@ class ControlState:
     def _is_timed(self, name: str, seen: Values) -> bool:
         found = self._found[name]
         is_probes = name == VAR_CONTROL and seen[found.timer] == SILENCE_S and not seen[found.values[0]]
-        return is_probes or seen[found.timer] in (self._revert_s, self._stopping_s)
+        return is_probes or seen[found.timer] in (*self._timers_s(seen), self._stopping_s(seen))
+
+    def _timers_s(self, seen: Values) -> set[int]:
+        """An earlier start may have had another `revert_s`. Unless the record tells, one that the probe gave to all."""
+        if not (as_found := self._as_found()):
+            return {self._revert_s}
+        if probed_s := self._probed_s():
+            return {self._revert_s, probed_s}
+        timers = [found.timer for found in self._found.values()]
+        shown_s = {seen[timer] for timer in timers}
+        is_probes = len(shown_s) == 1 and any(seen[timer] != as_found.get(timer) for timer in timers)
+        return {self._revert_s, *(shown_s - {0} if is_probes else ())}
+
+    def _stopping_s(self, seen: Values) -> int:
+        """No agent writes under a timer that is not its own."""
+        return self.longest_timer_s(seen) + 1
 
     def _is_own(self, name: str, seen: Values) -> bool:
         if not (values := self._commanded.get(name)):

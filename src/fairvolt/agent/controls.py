@@ -39,6 +39,10 @@ class Controls(ControlState):
         changes = self.setup_changes(seen)
         self._make(seen, changes, lambda seen: self._changing(seen, changes))
 
+    def retime(self, seen: Values) -> bool:
+        """Whether it takes this start's timers."""
+        return not any(self._put_back(seen, {point: value}) for point, value in self.setup_changes(seen).items())
+
     def put_vars_first(self, seen: Values) -> None:
         """Some inverters have that fixed. The probe shows whether their vars follow all the same."""
         wanted = dict.fromkeys(self._found[VAR_CONTROL].priority, VARS_FIRST)
@@ -55,7 +59,7 @@ class Controls(ControlState):
 
     def stop_twins(self, seen: Values, names: Collection[str]) -> None:
         """Unlike a disable, which the next write may hide, this shows at a twin's every look."""
-        wanted = {self._found[name].timer: self._stopping_s for name in names}
+        wanted = {self._found[name].timer: self._stopping_s(seen) for name in names}
         self._make(seen, wanted, lambda seen: self._changing(seen, wanted))
 
     def offer(self, seen: Values, name: str, kw_or_kvar: float) -> None:

@@ -75,7 +75,7 @@ class Driver:
         self._settings, self._state = settings, state
         self._values, self._obedience = ControlValues(settings), Obedience(settings)
         self._unit: Unit | None = None
-        self._memory = Memory(lambda: as_found(state.now), {})
+        self._memory = Memory(lambda: as_found(state.now), {}, lambda: state.now.revert_s)
         self._described: object = None
         self._written: Values = {}
         self._alone = True
@@ -171,11 +171,14 @@ class Driver:
                 self._lose_lease()
                 self._look(unit.controls)
                 self._read_nameplate(unit)
+                if unit.inverter.unshown:
+                    unit.inverter.find_readings()
         finally:
             self._read(unit.inverter)
         return problem or (BARRED_FROM_GRID if unit.inverter.barred_from_grid else "")
 
     def _discover(self) -> Unit:
+        self._unit = None  # a scan that fails leaves it none of its models
         inverter, controls, _ = self._unit = discover(self._settings, self.registers, self._memory)
         self.nameplate = self._unit.ratings.nameplate
         if (described := (inverter.identity, controls.lacking)) != self._described:
@@ -295,6 +298,8 @@ class Driver:
 
     def _write(self, unit: Unit, seen: Values, wanted: SetPoint, reading: Reading) -> str:
         controls, state = unit.controls, self._state.now
+        if not self.writing and self._take_new_timer(controls, seen):
+            return ""
         if changed := controls.setup_changes(seen):
             # Writing it again at each poll could wear out the inverter's flash.
             return self._disengage(f"its setting {next(iter(changed))[1]} was changed or lost")
@@ -338,6 +343,18 @@ class Driver:
         if self._first_written[:2] != (self.lease, wanted.version) and self._values.are_final:
             self._first_written = self.lease, wanted.version, time.monotonic()
         return fault.text if fault else unit.ratings.oversized(wanted.scale)
+
+    def _take_new_timer(self, controls: Controls, seen: Values) -> bool:
+        """If `revert_s` has changed since the probe. The record has it before any command, for the next start."""
+        revert_s = self._settings.inverter.revert_s
+        if controls.has_earlier_timers(seen):
+            if not controls.retime(seen):
+                return False
+        elif controls.setup_changes(seen) or self._state.now.revert_s in (0, revert_s):
+            return False
+        self._state.save(revert_s=revert_s)
+        log("new_timer", revert_s=revert_s)
+        return True
 
     def _rest(self) -> None:
         """For a random time, so that twins that began together do not do so again."""

@@ -80,6 +80,14 @@ class Inverter:
         self.stated: Values = {}  # the points of its nameplate, in W, var and VA
         self.read_nameplate()
         self._phases = self._best_phases()
+        self._kind = kind
+        self.find_readings()
+        self.barred_from_grid = kind == BATTERY and 0 in registers.implemented([points.GRID_CHARGING]).values()
+        self._last_pu: float | None = None
+
+    def find_readings(self) -> None:
+        """Some show these only by day."""
+        registers, kind = self._registers, self._kind
         self._vars = self._first(points.VARS)
         self._charge = self._first(points.CHARGE_PERCENT) if kind == BATTERY else None
         self._sun = self._first(points.AVAILABLE_WATTS) if kind == SOLAR else None
@@ -89,8 +97,6 @@ class Inverter:
         shown = {"its battery's power apart from its solar" if self.is_hybrid else "its power": self._watts}
         has = {**shown, "its vars": self._vars, "its charge": self._charge or kind != BATTERY}
         self.unshown = [name for name, found in has.items() if not found]
-        self.barred_from_grid = kind == BATTERY and 0 in registers.implemented([points.GRID_CHARGING]).values()
-        self._last_pu: float | None = None
 
     @property
     def nameplate(self) -> Nameplate:

@@ -28,6 +28,6 @@ class Pace:
         self._beat_s = max(self._beat_s + (after_s or self._poll_s), time.monotonic())
         self.closed.wait(self._beat_s - time.monotonic())
 
-    def await_lapse(self) -> None:
-        if self.closed.wait(self.lapse_s):
+    def await_lapse(self, timer_s: int) -> None:
+        if self.closed.wait(timer_s + LAPSE_MARGIN_S):
             raise Closed

@@ -114,6 +114,9 @@ class Probe:
         quick = abs(self._hold(trial, power, lambda _: True).p_kw - kw) < 0.1 * self._steps[power]
         for control, wanted in trial.items():
             held = self._hold(trial, control, self._near(control, wanted, 1 - _CLEAR_SHARE))
+        if power == LIMIT_CONTROL and needs_edge(power) not in self._habits:
+            self._show_no_need_of_edge(trial)
+            held = self._hold(trial, power, self._near(power, kw, 1 - _CLEAR_SHARE))
         self._await_lapse()
         left = self._await_return(VAR_CONTROL, kvar)
         self._await_return(power, kw)
@@ -122,6 +125,14 @@ class Probe:
         if READS_RENEW in self._habits:
             self._show_only_client()
         return Probed(self._sign, quick and power == BATTERY_CONTROL, sorted(self._habits))
+
+    def _show_no_need_of_edge(self, trial: Commands) -> None:
+        """A cloud lowers the output as a limit would. But no weather lifts it over one that an edge has latched."""
+        kw, step, habits = trial[LIMIT_CONTROL], self._steps[LIMIT_CONTROL], self._habits.copy()
+        self._controls.disable(self._read_unclaimed(), [LIMIT_CONTROL])
+        self._write(trial)
+        self._habits = habits  # that was no lapse
+        self._hold(trial | {LIMIT_CONTROL: kw + step}, LIMIT_CONTROL, lambda given: given > kw + _CLEAR_SHARE * step)
 
     def _learn_whole(self, wanted: Commands) -> None:
         """Percentages count from the greater limit of vars, until a settled output has shown that to be too little."""
@@ -200,7 +211,7 @@ class Probe:
             self._poll(0)
             if there_s < math.inf and reached(self._output(control)):
                 return self._now
-        raise Unfit(f"its {control} did not follow a command within {_LONGEST_ANSWER_S:g} s")
+        raise Unfit(f"its {control} did not follow a command within {_LONGEST_ANSWER_S:g} s{_or_a_cloud(control)}")
 
     def _await_lapse(self) -> None:
         """First while it goes on reading, and then, if the timers seem dead, in silence."""
@@ -221,19 +232,24 @@ class Probe:
         until_s, stays = time.monotonic() + _LONGEST_ANSWER_S, self._near(control, commanded, _CLEAR_SHARE)
         while self._now.at_s < until_s:
             self._poll(0)
-            if not stays(self._output(control)):
+            if not stays(given := self._output(control)) and (control != LIMIT_CONTROL or given > commanded):
                 return self._now
-        raise Unfit(f"the revert timer of its {control} fired but the output stayed, {_OUTLIVES}")
+        raise Unfit(f"the revert timer of its {control} fired but the output stayed, {_OUTLIVES}{_or_a_cloud(control)}")
 
     def _show_only_client(self) -> None:
         """A long timer on a neutral command fires on time only if nobody at all has spoken to the inverter."""
         controls, silence_s = self._controls, max(SILENCE_S, self._revert_s)
+        self._hold({VAR_CONTROL: 0}, VAR_CONTROL, lambda _: True)  # a later start knows that timer only by this value
         self._setup |= controls.set_timer(self._read_unclaimed(), VAR_CONTROL, silence_s)
         self._hold({VAR_CONTROL: 0}, VAR_CONTROL, lambda _: True)
         self._poll(silence_s + LAPSE_MARGIN_S)
         if controls.enabled(seen := self._read_unclaimed()):
             raise Unfit(f"any message restarts its revert timers, and another client polls it, {_OUTLIVES}")
         controls.set_up(seen)
+
+
+def _or_a_cloud(control: str) -> str:
+    return "; if the sun has faded meanwhile, engage it again" if control == LIMIT_CONTROL else ""
 
 
 def _against(first: Reading, second: Reading) -> bool:

@@ -75,7 +75,8 @@ class Probing:
         inverter.check_nominal(self._poll(0))
         if reasons := obstacles(self._asker.registers, inverter, controls, seen := controls.read()):
             raise Unfit("; ".join(reasons))
-        found = {"identity": inverter.identity, "to_restore": [[*point, value] for point, value in seen.items()]}
+        to_restore = [[*point, value] for point, value in seen.items()]
+        found = {"identity": inverter.identity, "to_restore": to_restore, "revert_s": self._settings.inverter.revert_s}
         if not controls.points:
             self._state.save(**found)
             return Probed(1, False, [])

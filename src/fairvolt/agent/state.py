@@ -36,6 +36,7 @@ class State:
     identity: str = ""  # of the inverter that was probed
     # Set from before the first write until the inverter is handed back: [model, point, value], as they were found.
     to_restore: list[list[Any]] | None = None
+    revert_s: int = 0  # to which the probe set the timers; the settings may differ since. 0 from an earlier release
     habits: list[str] = field(default_factory=list)
 
     def note(self) -> bytes:

@@ -40,7 +40,7 @@ class Terminal:
         row["version"] = obeyed if driven else set_point.version
         if reading.soc is not None:
             # Counters that make the controller's estimate equal the charge that the battery reports.
-            gained_kwh = (reading.soc - own["soc"]) * own["kwh"]
+            gained_kwh = (reading.soc - record.anchor_soc) * own["kwh"]
             row["in_kwh"], row["out_kwh"] = (
                 max(gained_kwh, 0) / own["efficiency"],
                 max(-gained_kwh, 0) * own["efficiency"],

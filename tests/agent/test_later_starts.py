@@ -1,0 +1,114 @@
+"""A start finds its inverter otherwise than its settings, or the night before, would have it."""
+
+from dataclasses import replace
+
+import pytest
+from driver_box import BATTERY_ROW, SOLAR_ROW, after, changed
+from inverter_bench import MAKES, Quirks, eventually
+
+from fairvolt.agent import probe
+from fairvolt.agent.control_state import SILENCE_S
+from fairvolt.agent.controls import READS_RENEW, VALUES_RENEW
+from fairvolt.agent.pace import Closed
+
+FRONIUS = MAKES["Fronius"]._replace(zeros_every_s=0)
+
+
+def restart_with(box, revert_s):
+    box.settings = replace(box.settings, inverter=replace(box.settings.inverter, revert_s=revert_s))
+    box.restart()
+
+
+def driven_under_a_timer_of_six(box, quirks, noted_s):
+    """An earlier release did not note that timer."""
+    box = box(BATTERY_ROW, quirks, revert_s=6)
+    box.as_found = box.server.settings()
+    eventually(lambda: box.driver.reading)
+    to_restore = [[*point, value] for point, value in box.driver._unit.controls._fetch().items()]
+    box.assume_probed(VALUES_RENEW, *[READS_RENEW] * quirks.any_message_timers)
+    box.state.save(to_restore=to_restore, revert_s=noted_s)
+    box.drive(2, -1, box.gives(2, -1))
+    return box
+
+
+def test_the_probe_notes_its_timer(box):
+    box = box(SOLAR_ROW, Quirks())
+    assert (box.engage(), box.state.now.revert_s) == ("", box.settings.inverter.revert_s)
+
+
+@pytest.mark.parametrize("noted_s", [6, 0])
+def test_a_start_with_a_shorter_timer_hands_back_the_command_of_the_one_before(box, noted_s):
+    box = driven_under_a_timer_of_six(box, FRONIUS, noted_s)
+    restart_with(box, 2)
+    box.release()
+    assert [name for model, name in changed(box) if model == 124 or "VAr" in name] == []  # of its two controls
+
+
+@pytest.mark.parametrize("noted_s", [6, 0])
+@pytest.mark.parametrize(("quirks", "revert_s"), [(FRONIUS, 2), (Quirks(legacy=True), 8)])
+def test_a_start_with_another_timer_sets_it_once_and_drives_on(box, quirks, revert_s, noted_s):
+    box = driven_under_a_timer_of_six(box, quirks, noted_s)
+    restart_with(box, revert_s)
+    box.drive(-1, 1, box.gives(-1, 1), limit_s=40)
+    assert (box.state.now.engaged, box.state.now.revert_s) == (True, revert_s)
+    assert box.written("VArPct_RvrtTms") == box.written("InOutWRte_RvrtTms") == [revert_s]
+
+
+def test_it_is_disengaged_if_the_inverter_does_not_take_that_timer(box):
+    box = driven_under_a_timer_of_six(box, Quirks(legacy=True), 6)
+    box.server._holds_what_it_refuses = lambda: box.server.get(123, "VArPct_RvrtTms") == 2
+    restart_with(box, 2)
+    box.drive(0, 0, lambda: box.state.now.to_restore is None, limit_s=40)
+    assert box.written("VArPct_RvrtTms") == [2, 0]
+
+
+@pytest.mark.parametrize("noted_s", [6, 0])
+def test_its_release_outwaits_the_longer_timer_of_vars_that_were_left_alone(box, noted_s):
+    box = driven_under_a_timer_of_six(box, Quirks(), noted_s)
+    box.driver.close()
+    box.server.set(704, "WSetEna", 0)  # as after a death between two writes
+    restart_with(box, 2)
+    box.release()
+    assert [box.server.get(704, name) for name in ("VarSetEna", "VarSetRvrtTms", "WSetRvrtTms")] == [0, 0, 0]
+
+
+def test_a_death_under_the_probes_long_timer_leaves_nothing_after_a_release(box, monkeypatch):
+    """The probe ramps from the inverter's own vars."""
+    monkeypatch.setattr(probe, "_FIRST_MOVE_S", 0)
+    box = box(SOLAR_ROW, FRONIUS, told={"ramp_kw_s": 0.8}, prepare=lambda bench: setattr(bench, "source_pu", 1.05))
+    box.as_found, store, first = box.server.settings(), box.driver.registers.store, box.driver
+
+    def die(adjacent):
+        if first._pace.closed.is_set():
+            raise Closed
+        store(adjacent)
+        if box.server.get(123, "VArPct_RvrtTms") == SILENCE_S and box.server.get(123, "VArPct_Ena"):
+            first._pace.closed.set()
+
+    eventually(after(1))
+    first.registers.store = die
+    first.ask_for_probe()
+    eventually(first._pace.closed.is_set, 120)
+    box.restart()
+    box.release()
+    assert changed(box) == {}
+
+
+@pytest.mark.parametrize(
+    ("row", "points"), [(SOLAR_ROW, [(101, "W"), (101, "VAr")]), (BATTERY_ROW, [(124, "ChaState")])]
+)
+def test_readings_that_were_blank_for_a_night_are_read_again(box, row, points):
+    box = box(row, Quirks(legacy=True), prepare=lambda bench: setattr(bench, "source_pu", 1.05))
+    driver, server, measure = box.driver, box.server, box.server._measure
+    eventually(lambda: driver.reading)
+
+    def at_night():
+        measure()
+        for point in points:
+            server.blank(*point)
+
+    server._measure = at_night
+    eventually(lambda: (unit := driver._unit) and unit.inverter.unshown and not driver.problem)
+    server._measure = measure
+    true = server.der.w / 1000, server.der.var / 1000, server.der.soc or None
+    eventually(lambda: (*driver.reading[2:4], driver.reading.soc) == pytest.approx(true, abs=0.05), 10)
