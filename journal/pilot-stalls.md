@@ -15,4 +15,7 @@ needed a plant that is slow to catch up: with 40 ms added to its step, three sta
 
 **Tests.** `tests/agent/test_stalls.py`, and the last in `test_meters.py`.
 
+**A later run that was unproven on time** was on a busy machine. At 8a7c93f, on three cores of its own, no tick of the plant was late in the first four cases, `cloud-faults` among them,
+its longest lag there was 0.05 s, and `make pilot` exited with 0. Nothing in the rig was changed for that.
+
 **Wrong guess.** That the whole machine had stalled. The agents' logs have a line for every second.

@@ -52,3 +52,10 @@ From there on they are one history, so waiting tells nothing, and neither does t
 | The replacement waits until the earlier box is known to be off | A dead box cannot say so, and on a copied disk a replacement looks like a restart. |
 
 Both of the record's disks are behind here, which is one more than two copies can outlast. A second neighbor mends it. It is a strict expected failure.
+
+Two more places for a trace were weighed later, by argument only.
+
+| place | |
+|---|---|
+| The operator's folder, as a `seen_version` for each box | It would refuse only that operator's next change. `status` would still show the old rating, an engaged twin that boots would still drive by it, and that twin takes the replacement's very epoch, so its versions need not be lower. |
+| The single neighbor's own neighbors | A pair has none, so the loss stays. At the end of a line it is a third copy, and a change there would then need three boxes up in place of two. Not built. |
