@@ -42,7 +42,8 @@ def ticks_to_settle(s, at_work, steady):
     return so_far - np.take_along_axis(so_far, last_true(heard | ~steady, 0), axis=0)
 
 
-def judge_fallback(s, ratios, verdicts):
+def judge_fallback(s, ratios, verdicts, asked=False):
+    """`asked` is where a device may be ramping into a request."""
     if not s.world.has_radio:
         return
     alone = (s.silent_ticks >= SILENCE_TICKS) & s.running & s.enrolled
@@ -68,7 +69,7 @@ def judge_fallback(s, ratios, verdicts):
     misled = s.faulty_sensor & (abs(s.read_pu - s.v_pu) > doubt_pu)
     reading_jumps = (s.faulty_sensor != before(s.faulty_sensor)) & (misled | before(misled))
     excused = ~(s.running & s.enrolled & s.in_service) | (s.epoch != before(s.epoch)) | (s.scale != before(s.scale))
-    settled = alone & (ticks_to_settle(s, alone & s.in_service, steady) > SETTLE_TICKS)
+    settled = alone & np.logical_not(asked) & (ticks_to_settle(s, alone & s.in_service, steady) > SETTLE_TICKS)
     settled &= ticks_since(excused | reading_jumps, never=-(10**6)) > excuse_ticks(s)
     lowest, highest = forced_reach(s, error_pu + 1, doubt_pu)
     swing, least, most = np.zeros(settled.shape, np.float32), np.inf, -np.inf

@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from .durability import judge_history, judge_restarts, judge_totals
-from .fairness import judge_fairness, judge_silent_share
+from .fairness import being_changed, judge_fairness, judge_silent_share
 from .fallback import judge_fallback
 from .groups import eras
 from .harm import judge_harm
@@ -42,7 +42,7 @@ def judge_region(stretches, history, verdicts):
         judge_switches(s, verdicts)
         judge_voltage(s, ratios, groups, history, verdicts)
         judge_fairness(s, ratios, groups, history, verdicts)
-        judge_fallback(s, ratios, verdicts)
+        judge_fallback(s, ratios, verdicts, being_changed(s, history))
         judge_harm(s, ratios, groups, verdicts)
         judge_restarts(s, history, verdicts)
         judge_driven(s, history, verdicts)

@@ -135,6 +135,16 @@ def test_a_new_rating_is_no_swing(record):
     assert fallback_after(record, doctor) == set()
 
 
+@pytest.mark.parametrize(("asked_s", "state"), [(54, "kept"), (30, "BROKEN")])
+def test_nor_is_the_ramp_into_one_for_as_long_as_an_excuse_lasts(record, asked_s, state):
+    def doctor(s, history):
+        column = s.world.devices.index.get_loc(SILENCED)
+        s.q_kvar[:, column] = -0.44 * s.kva[:, column] * np.where(s.tick < 550, 0.6, 0.3)
+        history.calls[SILENCED] = [history.calls[CUT][0] | {"sent_s": asked_s, "code": 503, "answer": {}}]
+
+    assert verdicts_after(doctor, record).state("fallback") == state
+
+
 def put(column, name, rows, value):
     def doctor(s, history):
         values, index = getattr(s, column), s.world.devices.index.get_loc(name)
