@@ -65,3 +65,16 @@ def test_an_earlier_refusals_version_does_not_stand_in_for_a_lost_request():
     log = lines("a", {"kind": "retire"}, 10, states[1]) + lines("b", {"kind": "capacity", "scale": 500}, 30)
     log += lines("c", {"kind": "enroll"}, 50, states[3]) + lines("d", {"kind": "retire"}, 90, State(100, 1003, 1, True))
     assert broken(log, states) == {"acknowledged but not held"}
+
+
+def test_nor_does_an_equal_change_that_was_made_before_it_was_sent():
+    states = [State(0, 0, 1, True), State(20, 1001, 0.5, True)]
+    log = lines("a", {"kind": "capacity", "kva": 4}, 10, states[1])
+    log += lines("b", {"kind": "capacity", "scale": 0.5}, 200, State(210, 1001, 0.5, True))
+    assert broken(log, states) == {"acknowledged but not held"}
+
+
+def test_a_later_request_does_not_explain_a_change_that_a_restart_undid():
+    states = [State(0, 0, 1, True), State(20, 1001, 1, False), State(50, 2000, 1, True), State(200, 2001, 1, True)]
+    log = lines("a", {"kind": "retire"}, 10, states[1]) + lines("b", {"kind": "enroll"}, 190, states[3])
+    assert broken(log, states) == broken(log[:-1], states[:-1]) == {"change undone"}

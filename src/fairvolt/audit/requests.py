@@ -29,10 +29,16 @@ class Request:
     scale: float | None
     kva: float | None
     sent_s: float = math.inf
+    announced: bool = False  # it was logged before it was sent
     refused: bool = False
     answer: State | None = None  # the first acknowledgment, with the tick that it cites
     acknowledged_s: float = math.inf
     last_logged_s: float = -math.inf
+
+    def was_sent_by(self, tick: int) -> bool:
+        """A client's clock counts unless it is shown to be ahead of the record's."""
+        first = (self.sent_s - _IN_FLIGHT_S) * TICKS_PER_S
+        return first <= tick or not self.announced or (self.answer is not None and first > self.answer.tick)
 
     def applied(self, state: State, table_kva: float) -> tuple[float, bool]:
         if self.kind != "capacity":
@@ -53,6 +59,7 @@ def parse(lines: Iterable[Mapping[str, Any]]) -> list[Request]:
             new = Request(str(line["id"]), str(line["device"]), line["kind"], scale, kva)
             request, t_s = requests.setdefault((new.id, new.device, new.kind, scale, kva), new), float(line["t_s"])
             request.sent_s, request.last_logged_s = min(request.sent_s, t_s), max(request.last_logged_s, t_s)
+            request.announced |= line["status"] == "sent"
             request.refused |= line["status"] == "refused"
             if line["status"] == "acknowledged" and t_s < request.acknowledged_s:
                 request.acknowledged_s = t_s
@@ -82,7 +89,7 @@ class Ledger:
             self._judge_device(device, by_device[device], states.get(device, [_UNTOUCHED]), table_kva.get(device, 0))
 
     def _judge_device(self, device: str, requests: list[Request], states: list[State], kva: float) -> None:
-        causes = _causes(requests, states, kva)
+        causes = _causes(requests, states, kva, self._closed)
         done = {request: states[step + 1] for step, request in causes.items()}
         for step, (old, new) in enumerate(pairwise(states)):
             change = f"scale {old.scale:.6g} became {new.scale:.6g}, enrolled {old.enrolled} became {new.enrolled}"
@@ -146,23 +153,25 @@ class Ledger:
         self.durability.add(Breach(rule, tick / TICKS_PER_S, detail, devices=(device,)))
 
 
-def _causes(requests: list[Request], states: list[State], kva: float) -> dict[int, Request]:
+def _causes(requests: list[Request], states: list[State], kva: float, closed: bool) -> dict[int, Request]:
     """For steps from one state to the next, the requests behind them: the pairing that explains the most.
 
     A step that changes nothing may be a stored refusal, or a request that asked for what already held.
     """
     asking = [request for request in requests if request.answer or not request.refused]
-    any_refused, worth = any(request.refused for request in requests), np.zeros((len(asking), len(states) - 1))
+    worth = np.zeros((len(asking), len(states) - 1))
     for row, request in enumerate(asking):
         answer = request.answer
         needs_one = answer and not _same(request.applied(held := _held_at(answer, states), kva), held)
         for step, (old, new) in enumerate(pairwise(states)):
             if new.version <= old.version or not _same(request.applied(old, kva), new):
                 continue
-            was_sent = request.sent_s <= new.tick / TICKS_PER_S + _IN_FLIGHT_S or not any_refused
-            in_time = not answer or (new.tick <= answer.tick and (was_sent or answer.version == new.version))
-            changes = not _same((old.scale, old.enrolled), new)
-            if gain := changes * (3 + 2 * in_time) + in_time * (2 + 2 * bool(needs_one)):
+            changes, was_sent = not _same((old.scale, old.enrolled), new), request.was_sent_by(new.tick)
+            if closed and not was_sent:
+                continue
+            in_time = was_sent and (not answer or new.tick <= answer.tick)
+            # Out of its time it is the last resort: it may have been sent before, by a client that keeps no log.
+            if gain := (6 if changes else 2 + 2 * bool(needs_one)) if in_time else changes:
                 # Among equals, the first request goes with the first step.
                 worth[row, step] = gain + (1 - row / len(asking)) * (1 - step / len(states)) / len(states)
     pairs = zip(*linear_sum_assignment(worth, maximize=True), strict=True)
