@@ -17,6 +17,8 @@ from fairvolt.workers import job_count
 def configure(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("cases", nargs="*", metavar="CASE", help=f"{', '.join(CASES)} (default: all, 25 minutes)")
     add_control_option(parser)
+    # Tries the harness quickly: use it for that alone. Off because its figures are not the benchmark's. No gain was
+    # measured, and it has no journal entry.
     parser.add_argument(
         "--shrink", type=float, default=1, metavar="N", help="a trial, with fleets and time divided by N"
     )

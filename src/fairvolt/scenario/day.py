@@ -26,6 +26,8 @@ class Day:
     from_h: float = 6.0
     to_h: float = 20.0
     sky: str = "broken"
+    # Lets loads follow shapes that their shipped sizes cannot; no gain was measured. Off because it needs the arrays of
+    # such an import, and `import` turns it on where it wrote them. journal/day-shape-cut-at-20.md
     shaped_loads: bool = False
 
     @property
