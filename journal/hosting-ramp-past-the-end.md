@@ -6,4 +6,6 @@
 
 **Fix.** A ramp is cut there too. It starts from whatever level it finds, which may differ from place to place, so it becomes one ramp for each level that it reaches.
 
+**What failed.** At first each piece of a load's ramp kept all the devices, so the saved scenario had another load. A tester of the fix found that, and the test now goes through the file.
+
 **Test.** `test_so_does_a_ramp_that_the_end_cuts_short`.

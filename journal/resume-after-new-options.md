@@ -7,6 +7,8 @@
 **Fix.** `simulation/rule_values.py` walks all that the rule's classes reach. Of a script's globals it takes those that its functions name, since the others include its clock and its results.
 A value that differs in each process now makes the work start again, which is safe.
 
+**What failed.** A tester of the fix crashed it with a deep tree, and passed it with a dict that has every attribute, and with the environment. A rule that cannot be walked now never goes on, and each string brings the variable of its name.
+
 **Not taken.** `cloudpickle` walks the same way, but gives each class a random id.
 
 **Test.** `test_so_does_any_value_that_a_script_gives_its_rule`.

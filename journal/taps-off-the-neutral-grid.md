@@ -5,5 +5,6 @@
 **Cause.** Every position was 1 plus whole steps, and the check moved OpenDSS's taps to the same places.
 
 **Fix.** Steps count from where the tap stands, and the last one ends at the limit. OpenDSS steps back from a limit by whole steps, so there a tap can still differ by part of one.
+A tap that is written outside its own range contradicts itself. It is moved inside, as OpenDSS does at its first step, and now with a warning.
 
 **Test.** `test_taps_need_not_lie_whole_steps_from_neutral`.

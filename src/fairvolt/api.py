@@ -252,7 +252,7 @@ def _loaded(scenario: Scenario | str | Path) -> Scenario:
 
 
 def _for_varying(scenario: Scenario) -> Scenario:
-    return replace(scenario, loaded_radio=scenario.radio)
+    return replace(scenario, as_loaded=scenario)
 
 
 def _plain(value: Any) -> Any:

@@ -19,6 +19,7 @@ from fairvolt.launch.hosting.run import hosting
 from fairvolt.launch.hosting.search import RESOLUTION, Search, Trial
 from fairvolt.launch.hosting.table import conclusions, table_rows, table_text
 from fairvolt.launch.hosting.trial import Figures, try_fleet
+from fairvolt.scenario.events import with_events
 from fairvolt.scenario.write import write_scenario
 
 
@@ -182,14 +183,12 @@ def test_the_weather_stays_as_the_scenario_leaves_it():
 
 
 @pytest.mark.parametrize("kind", ["solar", "load", "source"])
-def test_so_does_a_ramp_that_the_end_cuts_short(kind):
-    places = [{"devices": rows} if kind == "solar" else {"buses": rows} for rows in ([1], [0, 1, 2], [2])]
-    ramps = [
-        event(at_s, kind, to=to, over_s=60, **rows)
-        for at_s, to, rows in zip((1, 4, 7), (0.9, 1.1, 0.95), places, strict=True)
-    ]
-    scenario = replace(street(), events=tuple(ramps))
-    given, held = Weather(scenario), Weather(settling.with_weather_held(scenario, 100))
+def test_so_does_a_ramp_that_the_end_cuts_short(tmp_path, kind):
+    moves = [(1, 0.9, {"devices": ["roof3"]}), (4, 1.0, {}), (7, 0.95, {"devices": ["roof5"]})]
+    ramps = [{"at_s": at_s, "kind": kind, "to": to, "over_s": 60, **where} for at_s, to, where in moves]
+    scenario = with_events(replace(street(), solar=0.5, load=0.5), ramps)
+    write_scenario(settling.with_weather_held(scenario, 100), tmp_path / "held")
+    given, held = Weather(scenario), Weather(fairvolt.load(tmp_path / "held"))
     for tick in range(1000):
         for found, wanted in zip(held.at(tick), given.at(min(tick, scenario.ticks)), strict=True):
             np.testing.assert_allclose(found, wanted, atol=1e-9)

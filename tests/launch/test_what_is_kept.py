@@ -4,12 +4,15 @@ import shutil
 import subprocess
 import sys
 from contextlib import suppress
+from functools import reduce
 
+import numpy as np
 import pytest
 from interrupted_runs import contents
 from tiny_grids import tiny
 
 from fairvolt.cli import main
+from fairvolt.control.rules import find_rule
 from fairvolt.scenario.events import with_events
 from fairvolt.simulation import simulate, team
 from fairvolt.simulation.checkpoints import Checkpoints
@@ -57,7 +60,7 @@ def test_an_edit_to_anything_that_a_rule_is_made_of_starts_the_work_again(tmp_pa
 
 
 SCRIPT = """
-import dataclasses, functools, sys, threading, time, types
+import dataclasses, functools, os, sys, threading, time, types
 from pathlib import Path
 import numpy as np
 from fairvolt.control.rules.none import RULE
@@ -75,19 +78,29 @@ def helper():
 def made(gain):
     return lambda self: gain
 
-for changed in range(-1, 8):
-    a, GAIN, HELPED, d, e, f, g, h = (changed == each for each in range(8))
+class Dotted(dict):
+    def __getattr__(self, name):
+        return self.setdefault(name, Dotted())
+
+class Decorator:
+    def __init__(self, gain):
+        functools.update_wrapper(self, made).gain = gain
+
+for changed in range(-1, 12):
+    a, GAIN, HELPED, d, e, f, g, h, i, j, made.gain, k = (changed == each for each in range(12))
+    os.environ["ABSORB"] = str(k)
     table = np.zeros(5000)
     table[2500] = e
     class Mine(RULE):
         options, enclosed = Options(a), made(d)
         curve, space = {"volts": table}, types.SimpleNamespace(gain=f)
         bound = staticmethod(functools.partial(max, g))
+        dotted, decorated = Dotted(gain=i), Decorator(j)
         @property
         def gain(self):
             return [GAIN for _ in range(2)], helper()
         def offset(self, by=h):
-            return by
+            return by, made.gain, os.environ["ABSORB"]
     print(Checkpoints(Path("out"), (), [Mine]).fingerprint)
 """
 
@@ -97,7 +110,15 @@ def test_so_does_any_value_that_a_script_gives_its_rule(tmp_path, typed):
     (tmp_path / "study.py").write_text(SCRIPT)
     command = [sys.executable, *(["-c", SCRIPT] if typed else ["study.py"])]
     first, again = (subprocess.run(command, cwd=tmp_path, capture_output=True, check=True).stdout for _ in range(2))
-    assert first == again and len(set(first.split())) == 9
+    assert first == again and len(set(first.split())) == 13
+
+
+@pytest.mark.parametrize(
+    "value", [reduce(lambda inner, _: [inner], range(5000), []), np.frompyfunc(abs, 1, 1)], ids=type
+)
+def test_a_rule_that_cannot_be_described_runs_and_never_goes_on(tmp_path, value):
+    rule = type("Odd", (find_rule("none"),), {"__module__": __name__, "held": value})
+    assert len({Checkpoints(tmp_path, (), [rule]).fingerprint for _ in range(2)}) == 2
 
 
 @pytest.mark.parametrize(

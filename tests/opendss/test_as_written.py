@@ -319,3 +319,8 @@ def test_a_stray_word_after_solve_is_passed_over(imported, solve):
 def test_taps_need_not_lie_whole_steps_from_neutral(opendss, master, taps, control):
     edits = f"edit transformer.r wdg=2 {taps}\nedit regcontrol.r {control}\n"
     assert_as_written(opendss, master(REGULATOR.format("r") + edits))
+
+
+def test_a_tap_outside_its_own_range_is_named(imported):
+    found = imported(REGULATOR.format("r") + "edit transformer.r wdg=2 tap=1.15\nedit regcontrol.r vreg=130 band=40\n")
+    assert any("transformer.r, 1.15" in line for line in found.warnings)

@@ -91,7 +91,7 @@ def test_a_finished_run_leaves_no_secret_and_can_be_replaced(scenario, record):
     assert not (record / "cluster").exists()
 
 
-@pytest.mark.parametrize("name", ["data/backup.tgz", "data/host-0/records.sqlite.bak", "logs/mine.jsonl"])
+@pytest.mark.parametrize("name", ["data/backup.tgz", "data/host-0/records.sqlite.bak", "logs/host-9.jsonl"])
 def test_a_backup_that_is_made_while_a_run_goes_on_stays_its_owners(scenario, tmp_path, name):
     out, backup = tmp_path / "out", tmp_path / "out/cluster" / name
     words = ["run", scenario, "--out", out, "--quiet", "--no-dashboard"]

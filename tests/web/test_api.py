@@ -97,6 +97,9 @@ def test_a_setting_that_shapes_the_links_acts_as_it_does_in_the_file(tmp_path, k
     links = fairvolt.simulate(varied, jobs=1).scenario.links
     assert np.array_equal(links, fairvolt.load(tmp_path / "mine/other.toml").links)
     assert not np.array_equal(links, scenario.links)
+    absent = replace(varied, devices=replace(varied.devices, takes_part=np.arange(len(varied.devices)) > 0))
+    fewer = fairvolt.simulate(absent, jobs=1).scenario.links
+    assert 0 not in fewer and abs(len(fewer) - len(links)) < abs(len(scenario.links) - len(links))
     listed = replace(varied, links=scenario.links[1:])
     assert np.array_equal(fairvolt.simulate(listed, jobs=1).scenario.links, listed.links)
 

@@ -115,6 +115,8 @@ class Switches:
         step_pu = (highest - lowest) / max(feeder.number("numtaps"), 1)
         if step_pu <= 0:
             return None
+        if not lowest - _ROUNDED_TAP_PU <= tap <= highest + _ROUNDED_TAP_PU:
+            feeder.warnings.append(f"The tap of {transformer.name}, {tap:g}, is moved to within its mintap and maxtap")
         low, high, start, taps_pu = _taps(lowest, highest, min(max(tap, lowest), highest), step_pu)
         self.all.append(Switch(transformer, control.name, low, high, start, tapped, taps_pu))
 

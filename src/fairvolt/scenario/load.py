@@ -196,19 +196,21 @@ def _load_folder(path: Path, any_units: bool) -> Scenario:
 
 def as_if_loaded(scenario: Scenario) -> Scenario:
     """A program has replaced some settings. What loading works out from those follows, unless the links were listed."""
-    was, now, control = scenario.loaded_radio or scenario.radio, scenario.radio, scenario.regulators.control
-    scenario = with_regulators(scenario, control)
-    if (was.neighbors, was.range_m) == (now.neighbors, now.range_m):
-        return scenario
 
-    def linked(radio: RadioSettings) -> Scenario:
-        links = _drawn_links(scenario.buses, scenario.devices, radio, scenario.events, scenario.name)
-        return with_regulators(replace(scenario, links=links, radio=radio, loaded_radio=radio), control)
+    def shaping(each: Scenario) -> tuple[object, ...]:
+        return each.radio.neighbors, each.radio.range_m, each.devices.takes_part.tolist(), each.devices.zone.tolist()
 
-    def pairs(links: Array) -> set[frozenset[int]]:
-        return set(map(frozenset, links.tolist()))
+    def linked(each: Scenario) -> Scenario:
+        links = _drawn_links(each.buses, each.devices, each.radio, each.events, each.name)
+        return with_regulators(replace(each, links=links), each.regulators.control)
 
-    return linked(now) if pairs(linked(was).links) == pairs(scenario.links) else scenario
+    def pairs(each: Scenario) -> set[frozenset[int]]:
+        return set(map(frozenset, each.links.tolist()))
+
+    was, now = scenario.as_loaded, with_regulators(replace(scenario, as_loaded=None), scenario.regulators.control)
+    if was and shaping(was) != shaping(scenario) and pairs(scenario) == pairs(was) == pairs(linked(was)):
+        return linked(now)
+    return now
 
 
 def _drawn_links(

@@ -173,7 +173,7 @@ class Scenario:
     starts_at_h: float | None = None  # the time of day at 0 s, which pages show
     doubts: tuple[tuple[str, str], ...] = ()  # what was odd in its files but left no trace here: what about, and why
     installed_ids: tuple[int, ...] = ()  # of the devices that joined a running cluster
-    loaded_radio: RadioSettings | None = None  # shows when a program has changed what shapes the links
+    as_loaded: "Scenario | None" = field(default=None, repr=False, compare=False)  # shows what a program has replaced
 
     @property
     def ticks(self) -> int:

@@ -1,20 +1,28 @@
 """The values that a user's rule can reach as it runs, as bytes that are the same in the next process."""
 
 import io
+import os
 import pickle
 import re
+import secrets
 from collections.abc import Callable
 from contextlib import suppress
 from functools import cached_property
+from inspect import getattr_static
 from types import CodeType, FunctionType, MappingProxyType, ModuleType
 from typing import Any
+
+import numpy as np
 
 _ADDRESS = re.compile(r" at 0x[0-9a-f]+")
 
 
 def values_in(owner: object, is_own: Callable[[str], bool]) -> bytes:
     """Classes, functions and modules that are not the user's own count by their names."""
-    _Describer(described := io.BytesIO(), is_own).dump(owner)
+    try:
+        _Describer(described := io.BytesIO(), is_own).dump(owner)
+    except Exception:  # what cannot be described never passes for unchanged
+        return secrets.token_bytes()
     return described.getvalue()
 
 
@@ -23,12 +31,12 @@ class _Describer(pickle.Pickler):
 
     def __init__(self, file: io.BytesIO, is_own: Callable[[str], bool]) -> None:
         super().__init__(file)
-        self._is_own = is_own
+        self._is_own, self._environment = is_own, dict(os.environ)
 
     def persistent_id(self, value: Any) -> Any:
         """The order of a set, and which equal strings are one object, differ from one process to the next."""
-        if type(value) is str:
-            return value.encode(errors="backslashreplace")
+        if type(value) is str:  # it may name a variable of the environment
+            return repr((value, self._environment.get(value))).encode()
         return sorted(value, key=repr) if type(value) in (set, frozenset) else None
 
     def reducer_override(self, value: Any) -> Any:
@@ -47,8 +55,10 @@ class _Describer(pickle.Pickler):
             return str, (), [value.fget if isinstance(value, property) else value.func]
         if isinstance(value, MappingProxyType):
             return str, (), [dict(value)]
-        with suppress(Exception):  # a cache or a compiler around a function
-            return str, (), [value.__wrapped__]
+        if getattr_static(value, "__wrapped__", None) and not self._is_own(type(value).__module__):
+            return str, (), [value.__wrapped__]  # a cache or a compiler around a function
+        if isinstance(value, np.ufunc) and not value.__name__.isidentifier():
+            raise pickle.PicklingError("it hides a function of Python's")
         with suppress(Exception):
             reduced = value.__reduce_ex__(pickle.DEFAULT_PROTOCOL)
             return (str, (reduced,)) if isinstance(reduced, str) else reduced
@@ -66,7 +76,7 @@ def _reached(function: FunctionType) -> list[object]:
         with suppress(ValueError):  # not bound yet
             cells.append(cell.cell_contents)
     used = [(name, function.__globals__[name]) for name in _names(function.__code__) if name in function.__globals__]
-    return [function.__code__, function.__defaults__, function.__kwdefaults__, cells, used]
+    return [function.__code__, function.__defaults__, function.__kwdefaults__, cells, used, vars(function)]
 
 
 def _names(code: CodeType) -> list[str]:

@@ -46,7 +46,8 @@ def _written_by_processes(hosts: int, grids: int) -> list[str]:
     """Name by name, so that a backup that an operator makes there meanwhile stays the operator's."""
 
     def numbered(name: str, count: int) -> list[str]:
-        return [f"{name}-{'[0-9]' * (digits + 1)}" for digits in range(len(str(count)))]
+        """A pattern for each ten."""
+        return [f"{name}-{first // 10 or ''}[0-{min(count - 1 - first, 9)}]" for first in range(0, count, 10)]
 
     processes = numbered("host", hosts) + numbered("grid", grids)
     ledgers = [f"{each}.jsonl" for name in ("joins", "epochs", "tallies") for each in numbered(name, grids)]

@@ -48,10 +48,14 @@ def _ramps_to_the_end(scenario: Scenario, over_s: float) -> Iterator[Event]:
     """The last event, cut short. Places that it found at different levels get to different ones."""
     event = scenario.events[-1]
     sun, load, source_pu = Weather(scenario).at(scenario.ticks)
-    column, rows = ("devices", event.devices) if event.kind == "solar" else ("buses", event.buses)
-    levels = {"solar": sun, "load": load, "source": source_pu}[event.kind][rows]
+    bus_of, is_sun = scenario.devices.bus[event.devices], event.kind == "solar"
+    levels = sun[event.devices] if is_sun else (load if event.kind == "load" else source_pu)[event.buses]
     for level in np.unique(levels).tolist():
-        yield replace(event, **{column: rows[levels == level]}, fields={"to": level, "over_s": over_s})
+        # Both selections shrink, since a scenario's file states them as one.
+        buses = np.unique(bus_of[levels == level]) if is_sun else event.buses[levels == level]
+        devices = event.devices[levels == level if is_sun else np.isin(bus_of, buses)]
+        buses = event.buses if (levels == level).all() else buses
+        yield replace(event, buses=buses, devices=devices, fields={"to": level, "over_s": over_s})
 
 
 class Settling:
