@@ -1,6 +1,7 @@
 """Real processes, and a grid process that starts on data that is lost, old or of the last release."""
 
 import json
+import os
 import shutil
 import signal
 from dataclasses import replace
@@ -12,9 +13,13 @@ from real_cluster import PATIENCE_S, fairvolt, logged, scenario_folder, started,
 from tiny_grids import tiny
 
 from fairvolt.cli import main
+from fairvolt.cluster.grid_process.record import earlier_joins, note_joins, recorded_joins
+from fairvolt.host.api_client import call
+from fairvolt.host.api_messages import INSTALL_PATH
 from fairvolt.host.share import read_share
 from fairvolt.operator.client import Client
 from fairvolt.record.read import Record
+from fairvolt.scenario.join import Join
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.write import write_scenario
 from fairvolt.wire.addresses import loopback_addresses
@@ -22,6 +27,9 @@ from fairvolt.wire.folder import ClusterFolder
 
 SAMPLES = Path(__file__).with_name("written_by_00ae572")
 ROOF = "--bus", "F01h0", "--kind", "solar", "--kva", 3, "--kw", 2.5, "--ramp-kw-s", 2
+EARLIER_NAMES = "F01h0s", "barn", "shed", "cellar"
+EARLIER_STATES = [("retired", 1), ("enrolled", 0.5), ("enrolled", 1), ("enrolled", 1)]
+HUT = {"device": "hut", "bus": "F01h0", "kind": "solar", "kva": 3, "kw": 2.5, "ramp_kw_s": 2}
 
 
 class Cluster:
@@ -177,16 +185,103 @@ def test_the_last_releases_cluster_goes_on_with_its_installations_even_past_a_to
     released.ask("set-capacity", "barn", "--scale", 0.5, "--id", "halve")
     released.ask("enroll", "hut", *ROOF)
     assert released.states(*names) == expected
-    assert released.status("cellar")["epoch"] == 2 and released.status("cellar")["soc"] > 0.5
+    assert released.status("cellar")["epoch"] == 1001 and released.status("cellar")["soc"] > 0.5
     assert released.record("record").scenario.devices.name[14:].tolist() == ["cellar", "hut"]
     released.start_grid("another")
     assert released.states(*names, "hut") == [*expected, ("enrolled", 1)]
 
 
 def test_the_last_releases_data_is_not_run_without_the_record_that_has_its_installations(tmp_path, released):
+    released.start_hosts()
     done = fairvolt("grid", released.folder.path, "--out", tmp_path / "another")
-    assert (done.returncode, "lacks 3 installed" in done.stderr) == (2, True)
-    assert not (tmp_path / "another").exists()
+    assert (done.returncode, "has 3 installed device(s) that neither" in done.stderr) == (2, True)
+    assert not list((tmp_path / "another" / "devices.parquet").iterdir())
+    released.start_grid("record")
+    assert released.states("barn", "shed", "cellar") == [("enrolled", 0.5), ("enrolled", 1), ("enrolled", 1)]
+    assert released.status("cellar")["soc"] > 0.5
+
+
+@pytest.fixture
+def upgraded(released):
+    released.data = released.folder.data_path("grid", 0)
+    released.start_hosts()
+    return released
+
+
+def stop_grid(upgraded):
+    upgraded.grid.terminate()
+    upgraded.grid.wait(PATIENCE_S)
+
+
+def ask_grid(upgraded, path, message=None):
+    return call(upgraded.folder.addresses().grids[0], upgraded.folder.token(), INSTALL_PATH + path, message, PATIENCE_S)
+
+
+def ids(record):
+    return {join.name: join.id for join in recorded_joins(record)}
+
+
+@pytest.mark.parametrize("fault", ["empty", "damaged"])
+def test_installations_come_from_the_record_and_no_id_or_epoch_is_given_again(upgraded, fault, tmp_path):
+    before = ids(tmp_path / "record")
+    shutil.rmtree(upgraded.data) if fault == "empty" else os.truncate(upgraded.data / "inverters.npz", 100)
+    upgraded.start_grid("record")
+    upgraded.ask("enroll", "hut", *ROOF)
+    assert upgraded.record("record").joins()[-1].id == 15
+    assert ids(tmp_path / "record") == before | {"hut": 15}
+    upgraded.start_grid("another")
+    assert upgraded.states(*EARLIER_NAMES, "hut") == [*EARLIER_STATES, ("enrolled", 1)]
+    assert all(upgraded.status(name)["epoch"] > 1 for name in upgraded.folder.placement())
+
+
+@pytest.mark.parametrize("first_out", ["record", "another"])
+def test_the_right_data_may_follow_a_first_start_without_it(upgraded, first_out, tmp_path):
+    kept = upgraded.data.rename(tmp_path / "kept")
+    upgraded.start_grid(first_out)
+    assert upgraded.states("F01h0s") == EARLIER_STATES[:1]
+    if first_out == "another":
+        until(lambda: "with the --out it last had" in str(ask_grid(upgraded, "/barn")))
+        assert (ask_grid(upgraded, "/barn")[0], ask_grid(upgraded, "", HUT)[0]) == (503, 503)
+    stop_grid(upgraded)
+    shutil.rmtree(upgraded.data)
+    kept.rename(upgraded.data)
+    upgraded.start_grid("record")
+    until(lambda: upgraded.grid.poll() or len(logged(tmp_path / "grid.log", "started")) == 2)
+    if upgraded.grid.poll() == 1:  # the hosts' ledger has begun without them
+        upgraded.start_grid("record")
+    upgraded.ask("enroll", "hut", *ROOF)
+    assert upgraded.states(*EARLIER_NAMES) == EARLIER_STATES
+    assert upgraded.status("cellar")["soc"] > 0.5
+    assert [host.poll() for host in upgraded.hosts] == [None] * 3
+
+
+def test_once_the_record_is_given_up_a_new_device_gets_no_id_that_a_host_has_a_record_of(upgraded, tmp_path):
+    shutil.rmtree(upgraded.data)
+    upgraded.start(tmp_path / "grid.log", "grid", upgraded.folder.path, "--out", tmp_path / "another", "--give-up", 0)
+    upgraded.ask("enroll", "hut", *ROOF)
+    assert until(lambda: ids(tmp_path / "another")) == {"hut": 15}
+    assert ask_grid(upgraded, "/barn")[0] == 404
+
+
+def test_a_backup_from_before_the_upgrade_catches_up_without_the_record(upgraded, tmp_path):
+    backup = shutil.copytree(upgraded.data, tmp_path / "backup")
+    upgraded.start_grid("record")
+    upgraded.ask("enroll", "hut", *ROOF)
+    stop_grid(upgraded)
+    shutil.rmtree(upgraded.data)
+    backup.rename(upgraded.data)
+    upgraded.start_grid("another")
+    until(lambda: upgraded.grid.poll() or len(logged(tmp_path / "grid.log", "started")) == 2)
+    assert upgraded.grid.poll() is None
+    assert upgraded.states(*EARLIER_NAMES, "hut") == [*EARLIER_STATES, ("enrolled", 1)]
+
+
+def test_only_what_an_earlier_release_installed_is_ever_taken_from_a_record(released, tmp_path):
+    record, name = tmp_path / "record", released.folder.plan()["cluster"]
+    before = recorded_joins(record)
+    note_joins(record, [Join(**vars(before[0]) | {"id": 15, "name": "unacknowledged"})])
+    assert (len(recorded_joins(record)), earlier_joins(record, name, False)) == (4, before)
+    assert earlier_joins(record, "another cluster", True) == []
 
 
 def test_a_replaced_host_that_wakes_to_a_new_installation_still_gives_way(tmp_path, cluster):

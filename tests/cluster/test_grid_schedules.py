@@ -95,8 +95,10 @@ def test_it_does_so_if_three_hosts_begin_without_one_and_again_without_another(t
     Schedule(0, tmp_path, hosts=3).restore_after_starts([1], [2], has_run=False)
 
 
-@pytest.mark.xfail(strict=True, raises=EpochFell, reason="no disk that answers knows that the other pair has run")
-@pytest.mark.parametrize("has_run", [False, True])
+UNKNOWN_RUN = pytest.mark.xfail(strict=True, raises=EpochFell, reason="no disk that answers knows of the other pair")
+
+
+@pytest.mark.parametrize("has_run", [False, pytest.param(True, marks=UNKNOWN_RUN)])
 def test_epochs_rise_too_if_the_pairs_come_in_the_other_order(has_run, tmp_path):
     Schedule(0, tmp_path, hosts=3).restore_after_starts([2], [1], has_run=has_run)
 

@@ -1,11 +1,13 @@
 """Installing devices: their settings, their names, and the ledger that holds them."""
 
 import errno
+import itertools
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from dataclasses import replace
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -23,13 +25,14 @@ from fairvolt.commissioning.commission import commission
 from fairvolt.control.registry.join import joined
 from fairvolt.control.registry.placement import Placement
 from fairvolt.control.settings import NOBODY
+from fairvolt.errors import InputError
 from fairvolt.host.api_client import call
 from fairvolt.host.api_messages import INSTALL_PATH
 from fairvolt.host.grid_copy import GridCopy
 from fairvolt.scenario.join import Join, read_joins, with_device
 from fairvolt.wire.addresses import LOOPBACK, grid_number
 from fairvolt.wire.datagram import Datagram, Kind
-from fairvolt.wire.ledger import Ledger, Superseded, write_ledger
+from fairvolt.wire.ledger import Ledger, Superseded, read_ledger, write_ledger
 
 WORLD = village(24)
 BUS = str(WORLD.buses.name[WORLD.devices.bus[5]])
@@ -252,3 +255,30 @@ def test_a_records_list_is_read_through_what_failed_appends_left_in_it():
     )
     content = first[:40] + first + b"\n" + lost + b"\n" + kept + b"\n" + first[:70]
     assert [join.name for join in read_joins(content)] == ['{"format":', "kept"]
+
+
+def test_no_flipped_bit_of_a_seal_passes_for_a_later_format(tmp_path, monkeypatch):
+    write_ledger(path := tmp_path / "epochs-0.jsonl", [b"100"])
+    sound = path.read_bytes()
+    for at, bit in itertools.product(range(len(sound)), range(8)):
+        path.write_bytes(sound[:at] + bytes([sound[at] ^ 1 << bit]) + sound[at + 1 :])
+        assert read_ledger(path) in ([], [b"100"])
+    with monkeypatch.context() as patch:
+        patch.setattr("fairvolt.wire.ledger.FORMAT", 3)
+        write_ledger(path, [b"100"])
+    with pytest.raises(InputError, match="has format 3"):
+        read_ledger(path)
+
+
+def test_an_installation_that_is_not_stored_yet_is_no_reason_to_refuse_another(site, monkeypatch):
+    verdicts = []
+    api = site(company=Company(send=lambda *sent: verdicts.extend(sent[-1]["verdict"])))
+    question = Datagram(Kind.NAME, 9, 8, 0, 0, 1, 0, np.array([(1, digest("barn"), Verdict.ASKED)], NAME).tobytes())
+    with monkeypatch.context() as patch:
+        patch.setattr(saving, "sync", mock.Mock(side_effect=OSError(errno.ENOSPC, "No space left on device")))
+        patch.setattr(install, "_PATIENCE_S", 0.05)
+        assert [post(api, ROOF), post(api, ROOF | {"kva": 4})] == [503, 503]
+        api.names.hear(question)
+    assert insist(api, ROOF | {"kva": 4}) == 409
+    api.names.hear(question)
+    assert verdicts == [Verdict.UNSURE, Verdict.TAKEN]

@@ -62,7 +62,7 @@ def test_the_cluster_goes_on_with_its_changes_its_request_ids_and_its_members(tm
     assert not logged(tmp_path / "hosts.log", "store_damaged")
     record = Record(tmp_path / "out")
     *_, last = record.blocks(record.regions()[0])
-    assert last.epoch[-1, switch_rows(record.scenario)].tolist() == [2, 2]
+    assert last.epoch[-1, switch_rows(record.scenario)].tolist() == [1001, 1001]
 
 
 @pytest.fixture(params=["run", "light"])

@@ -65,7 +65,7 @@ def test_the_cluster_goes_on_where_it_was_stopped(folder, tmp_path):
         until(lambda: len(logged(tmp_path / "hosts.log", "stepping")) >= 3)
         until(lambda: status(retired)["state"] == "retired")
         assert fairvolt("set-capacity", halved, "--scale", 0.5, "--cluster", folder.path).returncode == 0
-        assert (status(halved)["scale"], status(halved)["epoch"]) == (0.25, 2)
+        assert (status(halved)["scale"], status(halved)["epoch"]) == (0.25, 1001)
     assert not logged(tmp_path / "hosts.log", "store_damaged")
 
 

@@ -146,8 +146,13 @@ class Ledger:
 
 def write_ledger(path: Path, lines: list[bytes]) -> None:
     """The last line of the file vouches for the others."""
-    seal = json.dumps({"format": FORMAT, "crc32": zlib.crc32(b"".join(lines))}).encode()
+    seal = json.dumps({"format": FORMAT, "crc32": _checksum(FORMAT, lines)}).encode()
     write_whole(path, b"\n".join([*lines, seal, b""]))
+
+
+def _checksum(of_format: object, lines: list[bytes]) -> int:
+    """It covers the number of any later format, so that a damaged number is not taken for one."""
+    return zlib.crc32(b"".join(lines), 0 if of_format in (1, 2) else zlib.crc32(str(of_format).encode()))
 
 
 def read_ledger(path: Path) -> list[bytes]:
@@ -159,7 +164,8 @@ def read_ledger(path: Path) -> list[bytes]:
         raise InputError(f"{path}: cannot be read: {error.strerror}") from error
     try:
         seal = json.loads(last)
-        found, sound = seal["format"], seal["crc32"] == zlib.crc32(b"".join(lines))
+        found = seal["format"]
+        sound = seal["crc32"] == _checksum(found, lines)
     except (ValueError, KeyError, TypeError):
         sound = False
     if not sound:

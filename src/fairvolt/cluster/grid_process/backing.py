@@ -6,7 +6,7 @@ The same words carry its reservation of epochs. Each start adds a line of its ow
 """
 
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import NoReturn
 
 import numpy as np
@@ -38,6 +38,8 @@ class Backing:
         self.reservation = Reservation()
         self.in_force = len(ledger)  # how many of its lines the simulator runs
         self.settled = not hosts
+        # By device id, the hosts that hold a record of it. None until enough of them have told.
+        self.holders_by_id: Mapping[int, Collection[int]] | None = {}
         self._ledger, self._hosts, self._send = ledger, set(hosts), send
         self._majority = min(len(hosts) // 2 + 1, len(hosts))
         self._held: dict[int, np.void] = {}
@@ -48,6 +50,9 @@ class Backing:
 
     def has_all_of(self, host: int) -> bool:
         return host in self._held and self._agrees(self._held[host])
+
+    def is_majority(self, hosts: Collection[int]) -> bool:
+        return len(self._hosts.intersection(hosts)) >= self._majority
 
     def hear(self, datagram: Datagram) -> None:
         host, ledger = datagram.sender, self._ledger
@@ -76,6 +81,12 @@ class Backing:
                 self._offer(host, max(held["count"], self._offered))
             self._offered = synced
             self._count()
+
+    def inherit(self, lines: Sequence[bytes]) -> None:
+        """An earlier release's installations, which are in force already. Before this start adds any line."""
+        for line in lines:
+            self._ledger.append(line, len(self._ledger))
+        self.in_force = self._inherited = len(self._ledger)
 
     def wait_for(self, count: int, timeout_s: float) -> bool:
         """Until that many are safe."""

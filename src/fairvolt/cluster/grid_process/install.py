@@ -4,7 +4,7 @@ import math
 import secrets
 import threading
 from bisect import bisect_right
-from collections.abc import Callable, Container, Sequence
+from collections.abc import Callable, Collection, Container, Sequence
 from dataclasses import dataclass
 from http import HTTPStatus
 from pathlib import Path
@@ -15,6 +15,7 @@ import numpy as np
 from fairvolt.cluster.grid_process.backing import Backing, Send
 from fairvolt.cluster.grid_process.names import Names, Verdict, digest
 from fairvolt.cluster.grid_process.newcomers import commissioned
+from fairvolt.cluster.grid_process.upgrade import LAST_OUT, lacking_joins
 from fairvolt.errors import InputError
 from fairvolt.grid.distance import nearest_device
 from fairvolt.host.api_messages import INSTALL_PATH, NAME_LIMIT, number_field, refuse_unknown_fields, text_field
@@ -135,10 +136,11 @@ class InstallApi:
         company = company or Company()
         self._planned, self._hosts, self._ids, self._log, self._taken = scenario, hosts, ids, log, taken
         self._table_rows, self._polled = len(scenario.devices), 0
+        self.recorded: Sequence[Join] = ()  # by an earlier release, until they have been compared with the hosts'
         self._joins: list[Join] = []
         self._ends: list[int] = []  # for each of them, the length of the ledger with it
         self._lines_read, self._mark_end = 0, math.inf
-        self._digests: set[bytes] = set()
+        self._digests: dict[bytes, int] = {}  # the same, by the digest of its name
         self._planned_here: set[bytes] = set()
         self._planning, self._reading = threading.RLock(), threading.Lock()  # the loop never waits for the first
         self._ledger = Ledger(log, company.wake if company.hosts else lambda: self.backing.tend())
@@ -157,6 +159,10 @@ class InstallApi:
             return self._planned
 
     def tend(self, now_s: float) -> None:
+        if self.recorded and self.backing.settled:
+            if {join.id for join in self.recorded}.difference(join.id for join in self._stored()):
+                self.backing.inherit([join.encode() for join in lacking_joins(self.scenario, self.recorded)])
+            self.recorded = ()
         if self._needs_mark and self.backing.settled:
             self._mark()
         self.backing.tend()
@@ -184,7 +190,7 @@ class InstallApi:
                 if not line.startswith(MARK):
                     self._joins.append(join := Join.decode(line))
                     self._ends.append(self._lines_read)
-                    self._digests.add(digest(join.name))
+                    self._digests[digest(join.name)] = self._lines_read
             return self._joins.copy()
 
     def _mark(self) -> None:
@@ -197,9 +203,28 @@ class InstallApi:
             self._needs_mark, self._mark_end = False, count + 1
 
     def _verdict(self, name: bytes) -> Verdict:
-        is_marked = self.backing.safe >= self._mark_end
+        is_sure = self.backing.safe >= self._mark_end and not self._doubt()
         self._stored()
-        return Verdict.TAKEN if name in self._digests else Verdict.FREE if is_marked else Verdict.UNSURE
+        if name in self._digests:
+            return Verdict.TAKEN if self._digests[name] <= self.backing.known else Verdict.UNSURE
+        return Verdict.FREE if is_sure else Verdict.UNSURE
+
+    def _doubt(self) -> str:
+        """Why a device that is not in the ledger may have been installed all the same."""
+        if not self.backing.settled or self.recorded or self.backing.holders_by_id is None:
+            return _CATCHING_UP
+        for id_, hosts in self._strangers().items():
+            if self.backing.given_up.isdisjoint(hosts):
+                return (
+                    f"host {min(hosts)} has the record of an installed device, id {id_}, that the grid process lacks. "
+                    f"{LAST_OUT}. If that is lost, add `--give-up {min(hosts)}`"
+                )
+        return ""
+
+    def _strangers(self) -> dict[int, Collection[int]]:
+        """The ids after the ledger's last that hosts have records of, with those hosts."""
+        last_id, held = max((join.id for join in self._stored()), default=-1), self.backing.holders_by_id or {}
+        return {id_: hosts for id_, hosts in held.items() if id_ > last_id and id_ in self._ids}
 
     def _route(self, path: str, message: Json | None) -> Reply:
         if message is None and path.startswith(f"{INSTALL_PATH}/"):
@@ -214,11 +239,11 @@ class InstallApi:
             return obstacle
         scenario = self.scenario
         row = int(np.flatnonzero(scenario.devices.name == name)[0])
-        if not _is_described(scenario, row, message):
-            return refusal(HTTPStatus.CONFLICT, "a different device already has that name")
         if row >= self._table_rows and not self.backing.wait_for(self._ends[row - self._table_rows], _PATIENCE_S):
             problem = self._ledger.problem
             return retry(f"cannot store the installation: {problem.strerror if problem else 'too few disks have it'}")
+        if not _is_described(scenario, row, message):
+            return refusal(HTTPStatus.CONFLICT, "a different device already has that name")
         devices, links = scenario.devices, scenario.links
         neighbors = devices.name[links[:, ::-1][links == row]].tolist()
         place = {"host": int(self._hosts[row]), "zone": scenario.zones[devices.zone[row]], "neighbors": neighbors}
@@ -229,8 +254,8 @@ class InstallApi:
         elsewhere = refusal(HTTPStatus.CONFLICT, "another substation has a device of that name")
         if name in self._taken:
             return elsewhere
-        if not self.backing.settled:
-            return retry(_CATCHING_UP)
+        if doubt := self._doubt():
+            return retry(doubt)
         with self.names.holding(name, _PATIENCE_S) as verdict, self._planning:
             lines = len(self._ledger)
             if name in (scenario := self.scenario).devices.name:
@@ -239,7 +264,8 @@ class InstallApi:
                 return elsewhere
             if verdict == Verdict.UNSURE:
                 return retry("another grid process cannot say yet whether that name is free")
-            count, last_id = len(scenario.devices) - self._table_rows, int(scenario.devices.id[-1])
+            count = len(scenario.devices) - self._table_rows
+            last_id = max([int(scenario.devices.id[-1]), *self._strangers()])
             if count >= JOINS_LIMIT:
                 return refusal(HTTPStatus.CONFLICT, f"at most {JOINS_LIMIT} devices can join one grid process")
             if not (free := self._ids[bisect_right(self._ids, last_id) :]):
@@ -249,7 +275,7 @@ class InstallApi:
             return None if self._ledger.append(line, lines) else retry(_CATCHING_UP)
 
     def _find(self, name: str) -> Reply:
-        settled, table = self.backing.settled, slice(self._table_rows)
+        doubt, table = self._doubt(), slice(self._table_rows)
         hosts = self._hosts[table][self._planned.devices.name[table] == name].tolist()
         for number, join in enumerate(self._stored()):
             if join.name == name:
@@ -258,7 +284,7 @@ class InstallApi:
                 hosts = [join.host]
         if hosts:
             return Reply(HTTPStatus.OK, {"device": name, "status": "installed", "host": hosts[0]})
-        return refusal(HTTPStatus.NOT_FOUND, f"there is no device {name!r}") if settled else retry(_CATCHING_UP)
+        return retry(doubt) if doubt else refusal(HTTPStatus.NOT_FOUND, f"there is no device {name!r}")
 
 
 def _is_described(scenario: Scenario, row: int, message: Json) -> bool:

@@ -12,12 +12,15 @@ from fairvolt.cluster.grid_process.holders import Holders
 from fairvolt.cluster.grid_process.own_data import OwnData
 from fairvolt.cluster.grid_process.part import Part
 from fairvolt.cluster.grid_process.recollection import Recollection, first_tick_after, whole_second_from
+from fairvolt.cluster.grid_process.upgrade import LAST_OUT
+from fairvolt.errors import InputError
 from fairvolt.grid import nameplates
 from fairvolt.logs import log
 from fairvolt.saving import Saver, log_failure
 from fairvolt.units import TICKS_PER_S, Array
 
-_HAS_LEDGER, _CAUGHT_UP_TICK, _DOUBTED = "has_ledger", "caught_up_tick", "doubted"  # in the saved memory
+# In the saved memory.
+_HAS_LEDGER, _CAUGHT_UP_TICK, _DOUBTED, _STRAYS = "has_ledger", "caught_up_tick", "doubted", "strays"
 
 
 class InverterState:
@@ -26,6 +29,12 @@ class InverterState:
         self.found = found = nameplates.recover(self._path)
         self.first_tick = self.tick = first_tick_after(found)  # `tick` is the next one
         self._unsaved = False
+        # The inverters of an earlier release's data, until the hosts have confirmed the installation of each.
+        self._strays = np.zeros(0, nameplates.SHOWN)
+        if found and self.predates_ledger:
+            plates = np.zeros(len(found.nameplates), nameplates.SHOWN)
+            plates[list(nameplates.NAMEPLATE.names or ())] = found.nameplates
+            self._strays = found.memory.get(_STRAYS, plates)
 
     @property
     def predates_ledger(self) -> bool:
@@ -41,7 +50,7 @@ class InverterState:
         recorded_ticks: int = 0,
     ) -> None:
         """The part begins at `first_tick`, and has its installed devices."""
-        self._part = part
+        self._part, self._backing = part, backing
         own = OwnData(0, sys.maxsize, recorded_ticks)
         if found := self.found:
             part.restore(found)
@@ -57,6 +66,8 @@ class InverterState:
 
     def catch_up(self, added: Mapping[int, bool]) -> None:
         """Between any two ticks, and before the first. It may skip some. See `Recollection.catch_up`."""
+        if len(self._strays) and (added or self._backing.settled):
+            self._take_in_strays()
         self.recollection.catch_up(added)
         reached_tick = self.recollection.reached_tick
         self.skip_to(reached_tick - reached_tick % TICKS_PER_S)
@@ -82,6 +93,16 @@ class InverterState:
             self._save()
         self._saver.close()
 
+    def _take_in_strays(self) -> None:
+        self._part.catch_up(self._strays)
+        if self._backing.settled:
+            if lacking := len(np.setdiff1d(self._strays["device"], self._part.ids)):
+                raise InputError(
+                    f"{self._path}: has {lacking} installed device(s) that neither the hosts nor the record know. "
+                    f"{LAST_OUT}. If that is lost, start it on empty --data"
+                )
+            self._strays = self._strays[:0]
+
     def skip_to(self, tick: int) -> None:
         if tick > self.tick:
             log("skipped", level="warning", from_tick=self.tick, to_tick=tick)
@@ -90,7 +111,10 @@ class InverterState:
 
     def _save(self) -> None:
         state, self._offered = self._part.state(self.tick - 1), self._part.urgent_state
-        state.memory[_HAS_LEDGER] = np.array(True)
+        if len(self._strays):
+            state.memory[_STRAYS] = self._strays
+        else:
+            state.memory[_HAS_LEDGER] = np.array(True)
         state.memory[_CAUGHT_UP_TICK] = np.array(self.recollection.reached_tick)
         state.memory[_DOUBTED] = np.array(self.recollection.doubted, np.int64)
         self._saver.offer(state)

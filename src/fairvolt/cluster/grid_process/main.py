@@ -22,7 +22,7 @@ from fairvolt.cluster.grid_process.names import NAME
 from fairvolt.cluster.grid_process.pace import PACE, Pace
 from fairvolt.cluster.grid_process.part import Part
 from fairvolt.cluster.grid_process.recollection import RECOLLECTED
-from fairvolt.cluster.grid_process.record import close_record, open_record, recorded_end_tick
+from fairvolt.cluster.grid_process.record import close_record, earlier_joins, open_record, recorded_end_tick
 from fairvolt.cluster.grid_process.recording import Brief
 from fairvolt.cluster.grid_process.timing import Timing
 from fairvolt.cluster.grid_process.upgrade import take_over_joins
@@ -119,8 +119,9 @@ class GridProcess:
             scenario, host, self._numbers, lambda *sunk: self._feed.put("block", *sunk), self._tick
         )
         own, address, hosts = part.as_scenario(), self._endpoint.address, list(part.host_rows)
+        recorded = earlier_joins(out, self._plan["cluster"], state.predates_ledger)
         if state.found and state.predates_ledger:
-            take_over_joins(out, self._plan["cluster"], own, state.found, data / layout.JOINS)
+            take_over_joins(recorded, own, state.found.nameplates["device"], data / layout.JOINS)
         self._held.enter_context(open_record(out, scenario, self._plan, host))
         self._feed.put(Brief(index, out, dict(part.regions), watch_fd, (scenario, folder) if index == 0 else None))
 
@@ -133,6 +134,7 @@ class GridProcess:
                 address, folder.token(), own, part.hosts_of(own), ids, data / layout.JOINS, placement, company
             )
         self._held.callback(self._site.close)
+        self._site.recorded = recorded
         self._install()
         recorded_ticks = recorded_end_tick(out, list(part.regions.values()))
         state.begin(part, self._site.backing, send, holders, given_up, recorded_ticks)

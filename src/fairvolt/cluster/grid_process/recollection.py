@@ -29,6 +29,7 @@ RECOLLECTED: dict[Kind, np.dtype] = {Kind.RECALLED: RECALLED, Kind.TALLIES: TALL
 # In place of the tick that must have been saved before a device is measured.
 _AT_ONCE, _NEXT_TICK, _UNDECIDED = -1, 2**62, 2**62 + 1
 _MOST_NAMED = 100
+_UNRESERVED_EPOCHS = 1000  # earlier releases reserved none, and granted one at each start of a controller
 _MOST_MISSED_TICKS = TICKS_PER_S  # a host that was away for longer may have been replaced
 _GRACE_TICKS = TICKS_PER_S  # for a host that is given up, but is there all the same, or whose disk is slow
 
@@ -51,7 +52,8 @@ class Recollection:
         self._part, self._backing, self._send, self._reservation = part, backing, send, backing.reservation
         self._holders, self._own = holders, own
         self._to_give_up, self._given_up = set(given_up), set[int]()
-        self._has_begun = self._is_due = False
+        self._has_begun = self._is_due = self._has_upgraded = False
+        backing.holders_by_id = None
         self._everyone = {*holders, *keepers_of(holders)}
         self._lacking = self._everyone.copy()  # have yet to tell all
         self.witnesses = Witnesses(part, self._everyone, send)
@@ -140,8 +142,10 @@ class Recollection:
         keys = rows["device"].astype(np.int64) * 2 + (rows["source"] == Source.COPY)
         self._rows[host] = rows = rows[np.unique(keys, return_index=True)[1]]
         self._news.add(host)
-        if self._own.is_empty and (rows["source"] == Source.UPGRADED).any():
-            self._doubts, self._vouched = set(self._holders), set()
+        if (rows["source"] == Source.UPGRADED).any():
+            self._has_upgraded, self._reservation.earlier = True, max(self._reservation.earlier, _UNRESERVED_EPOCHS)
+            if self._own.is_empty:
+                self._doubts, self._vouched = set(self._holders), set()
         if len(rows) >= datagram.total_rows:
             self._whole.add(host)
 
@@ -152,6 +156,8 @@ class Recollection:
             self._new += [id_ for id_, is_new in added.items() if is_new]
         for host in self._rows.keys() if grown else self._news:
             self._take_shown(self._rows[host])
+        if self._backing.settled and (self._news or self._backing.holders_by_id is None):
+            self._name_strangers()
         self._news = set()
         if self._reservation.earlier > self._earlier:  # a late host knows of a run that all the others have forgotten
             self._earlier = self._reservation.earlier
@@ -187,6 +193,22 @@ class Recollection:
             level = "warning" if self._reservation.earlier else "info"  # at a first start, hosts come one by one
             log("waiting_for_hosts", level=level, advice=advice(sorted(all_awaited)[:_MOST_NAMED]))
         self._logged = all_awaited
+
+    def _name_strangers(self) -> None:
+        """The devices that hosts hold records of, and that may be installations of which no ledger knows."""
+        unheard = self._everyone - self._whole - self._given_up
+        if self._backing.holders_by_id is None:
+            doubted = self._doubts - self._vouched if self._has_upgraded else ()
+            if any(len(self._holders[host] & unheard) >= max(self._other_copies, 1) for host in doubted):
+                return
+            if not self._backing.is_majority(self._whole):
+                return
+        holders: dict[int, list[int]] = {}
+        for host in self._rows:
+            ids = self._from(host, Source.COPY)["device"]
+            for id_ in ids[ids > self._ids.max()].tolist():
+                holders.setdefault(id_, []).append(host)
+        self._backing.holders_by_id = holders
 
     def _take_shown(self, rows: Array) -> None:
         """An epoch says that no earlier one has committed a later version, which a recovering host cannot say."""

@@ -17,10 +17,13 @@ from fairvolt.scenario.join import Join, read_joins
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import TICKS_PER_S, Array
 
+_EARLIER_JOINS = "earlier_joins"  # in run.json: the ids that a release without ledgers has installed
+
 
 def run_info(plan: dict[str, Any]) -> dict[str, Any]:
     """What run.json says of the cluster. An earlier version's plan has no `radio`."""
-    return {key: plan[key] for key in ("control", "radio", "hosts", "grids", "cluster") if key in plan}
+    about = {key: plan[key] for key in ("control", "radio", "hosts", "grids", "cluster") if key in plan}
+    return about | {_EARLIER_JOINS: []}
 
 
 def open_record(out: Path, scenario: Scenario, plan: dict[str, Any], host: Array) -> Lock:
@@ -44,12 +47,28 @@ def recorded_joins(out: Path) -> list[Join]:
     return read_joins(path.read_bytes()) if path.exists() else []
 
 
+def earlier_joins(out: Path, cluster: str, is_expected: bool) -> list[Join]:
+    """Those of which this record may be the only copy. Any later one may never have been acknowledged.
+
+    A record that has lost its run.json is taken for this cluster's only if one `is_expected`.
+    """
+    info = {"cluster": cluster} if is_expected else {}
+    with suppress(InputError):
+        info = Record(out).info
+    with suppress(InputError, OSError):  # the hosts may have them
+        joins = recorded_joins(out) if info.get("cluster") == cluster else []
+        return [join for join in joins if join.id in info.get(_EARLIER_JOINS, [join.id])]
+    return []
+
+
 def note_joins(out: Path, joins: Sequence[Join]) -> None:
     """The record's list is only a copy. Each process puts its own installations there at each start."""
     with _locked(out):
         known: list[Join] = []
         with suppress(InputError):
             known = recorded_joins(out)
+        if _EARLIER_JOINS not in (info := Record(out).info):
+            finish_record(out, complete=info["complete"], **{_EARLIER_JOINS: [join.id for join in known]})
         by_id = {join.id: join.for_record() + b"\n" for join in (*known, *joins)}
         write_whole(out / layout.JOINS, b"".join(by_id.values()))
 
