@@ -205,3 +205,13 @@ def test_a_library_that_gives_up_with_1_is_not_a_broken_promise(record):
         "sys.exit(fairvolt.cli.main(sys.argv[1:]))"
     )
     assert subprocess.run([sys.executable, "-c", script, "check", record]).returncode == 3
+
+
+@pytest.mark.parametrize("verb", ["simulate", "run", "grid"])
+def test_no_record_replaces_the_scenario_of_a_prepared_cluster(tmp_path, capsys, verb):
+    ours, other = tmp_path / "ours", tmp_path / "other"
+    assert command("prepare", "noon:12", "--out", ours) == command("prepare", "noon:20", "--out", other) == 0
+    before = contents(ours)
+    assert command(verb, other if verb == "grid" else "noon:20", "--out", ours) == 2
+    assert "is a cluster's folder" in capsys.readouterr().err
+    assert contents(ours) == before

@@ -2,7 +2,7 @@
 
 import json
 from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -33,9 +33,13 @@ _PUBLIC_SCHEMA = pa.schema(
 _SIGNAL_SCHEMA = pa.schema([(name, pa.large_binary()) for name in ("ticks", *layout.SIGNAL_COLUMNS)])
 
 
-def claim_record(out: Path | str, with_cluster: bool = False) -> files.Claim:
+def claim_record(out: Path | str, with_cluster: bool = False, cluster: str | None = None) -> files.Claim:
     """The right to replace the record in `out`, if any, with all that was worked out from it."""
     out = Path(out)
+    if _prepared_in(out) not in (None, cluster):
+        raise InputError(
+            f"{out}: is a cluster's folder, whose {layout.SCENARIO}/ a record would replace; choose another"
+        )
     names, earlier = [layout.INFO, layout.KEPT_SUMMARY, *layout.EVIDENCE, *layout.DERIVED], _earlier_info(out)
     if earlier is None or files.is_listed(out, layout.INFO):
         with_cluster |= files.is_listed(out, f"{layout.CLUSTER}/cluster.json")
@@ -78,7 +82,7 @@ def start_record(
     out: Path | str, scenario: Scenario, record: str = "full", placement: Array | None = None, **info: Any
 ) -> files.Lock:
     """Makes `out` an empty record, with each device's host as `placement` says. Keep the lock while writing."""
-    claim = claim_record(out)
+    claim = claim_record(out, cluster=info.get("cluster"))
     try:
         with starting_record(claim, scenario, record, placement, info):
             return claim
@@ -113,6 +117,14 @@ def _as_json(content: Mapping[str, Any]) -> str:
 
 def _write_json(path: Path, content: Mapping[str, Any]) -> None:
     files.write_text(path, _as_json(content), "", set_aside=True)
+
+
+def _prepared_in(out: Path) -> str | None:
+    """The cluster whose grid processes read their scenario there."""
+    with suppress(OSError, ValueError, LookupError, TypeError):
+        plan = json.loads((out / "cluster.json").read_bytes())
+        return plan["cluster"] if plan["grids"] else None
+    return None
 
 
 def _earlier_info(out: Path) -> dict[str, Any] | None:
