@@ -324,3 +324,9 @@ def test_taps_need_not_lie_whole_steps_from_neutral(opendss, master, taps, contr
 def test_a_tap_outside_its_own_range_is_named(imported):
     found = imported(REGULATOR.format("r") + "edit transformer.r wdg=2 tap=1.15\nedit regcontrol.r vreg=130 band=40\n")
     assert any("transformer.r, 1.15" in line for line in found.warnings)
+
+
+@pytest.mark.parametrize("fault", ["", "new fault.f bus1=end.1 r=5\n"])
+@pytest.mark.parametrize("study", ["solve mode=faultstudy", "set mode=f", "solve mode=F\nnew fault.g bus1=end.2 r=9"])
+def test_a_fault_study_takes_the_faults_away(opendss, master, fault, study):
+    assert_as_written(opendss, master(LOAD + fault, f"solve\n{study}\nset mode=snap\n"))

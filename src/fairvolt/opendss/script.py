@@ -237,6 +237,8 @@ class Script:
                 self._send("init")
         else:
             self.skipped[f"solve mode={self._mode}"] = None
+            if self._mode.lower().startswith("f"):  # a fault study leaves every fault disabled
+                self._send("batchedit fault..* enabled=no")
             self.skipped_series |= is_series and self._dss.Solution.ControlMode() >= 0
 
     def _find(self, name: str) -> Path | None:
