@@ -159,6 +159,25 @@ def test_devices_that_their_records_would_no_longer_fit_are_refused(site, capsys
 
 
 @pytest.mark.parametrize("out", ["pilot", "another"])
+def test_a_box_that_was_left_out_for_a_while_is_still_known(site, capsys, out):
+    table, devices = site / "boxes.csv", site / "street" / "devices.csv"
+    boxes, rows = table.read_text(), devices.read_text()
+    edit(site / "pilot" / "agents" / "agent-3.toml", "nominal_v = 240.0", "nominal_v = 208.0")
+    table.write_text(boxes[: boxes.index("roof3")])
+    words = ["takes_part", "yes", "yes", "yes", "no"]
+    devices.write_text("".join(f"{row},{word}\n" for row, word in zip(rows.splitlines(), words, strict=True)))
+    assert prepare(site, out) == prepare(site, out) == 0
+    table.write_text(boxes)
+    devices.write_text(rows.replace("roof3,b3,solar,7.6", "roof3,b3,solar,9.9"))
+    assert prepare(site, out) == 2
+    assert "'roof3' had another kind or rating" in capsys.readouterr().err
+    devices.write_text(rows)
+    assert prepare(site, out) == 0
+    assert settings_in(site / out, 3).inverter.nominal_v == 208
+    assert not (site / out / "left-out").exists()
+
+
+@pytest.mark.parametrize("out", ["pilot", "another"])
 @pytest.mark.parametrize("damage", ["a line of addresses.txt", "addresses.txt", "placement.json"])
 def test_boxes_are_known_by_their_settings_files_alone(site, out, damage):
     before, addresses = settings_in(site / "pilot", 0), site / "pilot" / "addresses.txt"
