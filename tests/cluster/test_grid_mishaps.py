@@ -51,6 +51,18 @@ class Cluster:
     def status(self, name, client=None):
         return until(lambda: "version" in (state := (client or Client(self.folder)).status(name)) and state)
 
+    def stop_host(self, number):
+        self.hosts[number].kill()
+        self.hosts[number].wait()
+
+    def skip_to(self, tick):
+        """As if grid process 0, which is down, had run that long."""
+        path = self.folder.data_path("grid", 0) / "inverters.npz"
+        nameplates.save(path, nameplates.load(path)._replace(tick=tick))
+
+    def settle(self, request):
+        return until(lambda: (answer := Client(self.folder).attempt(request))["status"] != "retry" and answer)
+
     def answers(self):
         return [line["status"] for line in Record(self.out).requests() if line["status"] not in ("sent", "retry")]
 
@@ -66,8 +78,7 @@ def test_the_grid_process_that_is_ahead_does_not_wait_for_the_others_beat_to_rea
     for number, grid in enumerate([cluster.start_grid(0), cluster.start_grid(1)]):
         cluster.await_tick(20, number)
         cluster.stop_grid(grid, number)
-    path = cluster.folder.data_path("grid", 0) / "inverters.npz"
-    nameplates.save(path, nameplates.load(path)._replace(tick=20_000))  # as if it had run on alone
+    cluster.skip_to(20_000)
     cluster.start_grid(1, "--wait-s", 1)
     until(lambda: len(cluster.logged("started", 1)) == 2)
     cluster.start_grid(0)
@@ -117,31 +128,50 @@ def test_run_stops_then_since_it_has_nothing_to_audit(tmp_path):
     assert "record failed" in (tmp_path / "run.log").read_text()
 
 
-def test_a_restart_does_not_play_the_scenarios_requests_on_a_reseeded_device_again(cluster):
+def reseed(cluster, *later_events):
+    """The scenario halves a device and an operator halves it again. Its only host then loses its disk."""
     halving = {"at_s": 0.5, "kind": "capacity", "scale": 0.5}
-    cluster.prepare("--hosts", 1, events=lambda names: [halving | {"devices": names[:1]}])
-    grid, name = cluster.start_grid(), cluster.names[0]
+    cluster.prepare("--hosts", 1, events=lambda names: [e | {"devices": names[:1]} for e in (halving, *later_events)])
+    grid, first = cluster.start_grid(), {"id": "first", "device": cluster.names[0], "kind": "capacity", "scale": 0.5}
     cluster.await_tick(20)
     until(cluster.answers)
-    cluster.hosts[0].kill()
-    cluster.hosts[0].wait()
+    assert cluster.settle(first | {"seen_version": 0})["new_scale"] == 0.25
+    cluster.stop_host(0)
     shutil.rmtree(cluster.folder.data_path("host", 0))
-    cluster.start_host(0)
-    again = fairvolt(
-        "set-capacity", name, "--scale", 0.5, "--reseed", "--cluster", cluster.folder.path, "--timeout", 100
-    )
-    assert again.returncode == 0, again.stdout + again.stderr
-    cluster.stop_grid(grid)
+    cluster.hosts[0] = cluster.start_host(0)
+    assert cluster.settle(first | {"id": "again", "scale": 0.25, "reseed": True})["new_scale"] == 0.25
+    assert cluster.settle(first | {"seen_version": 0})["status"] == "refused"
+    return grid
+
+
+@pytest.mark.parametrize("losing_data", [False, True])
+def test_a_restart_does_not_play_the_scenarios_requests_on_a_reseeded_device_again(losing_data, cluster):
+    cluster.stop_grid(reseed(cluster))
+    if losing_data:  # it begins at tick 0, before its host is back
+        cluster.stop_host(0)
+        shutil.rmtree(cluster.folder.data_path("grid", 0))
+        cluster.out = cluster.path / "new out"
+    cluster.start_grid(0, "--wait-s", 1)
+    until(lambda: len(cluster.logged("started")) == 2)
+    if losing_data:
+        cluster.start_host(0)
+    until(lambda: len(cluster.answers()) == 2 - losing_data)
+    assert cluster.status(cluster.names[0])["scale"] == 0.25
+
+
+def test_its_later_requests_are_taken(cluster):
+    cluster.stop_grid(reseed(cluster, {"at_s": 2003, "kind": "retire"}))
+    cluster.skip_to(20_000)
     cluster.start_grid()
-    until(lambda: len(cluster.answers()) == 2)
-    assert cluster.status(name)["scale"] == 0.5
+    until(lambda: len(cluster.answers()) == 3)
+    assert cluster.status(cluster.names[0])["state"] == "retired"
 
 
 def test_redirects_and_the_scenarios_operator_follow_a_host_and_a_grid_process_that_have_moved(cluster):
     cluster.prepare(events=lambda names: [{"at_s": 5, "kind": "retire", "devices": names[:1]}])
     name, old, new = cluster.names[0], cluster.folder.addresses(), loopback_addresses(1, 1)
     host = cluster.folder.placement()[name]
-    cluster.hosts[host].kill()
+    cluster.stop_host(host)
     hosts = [*old.hosts[:host], *new.hosts, *old.hosts[host + 1 :]]
     for role, own in (("host", Addresses(hosts, old.grids)), ("grid", Addresses(old.hosts, new.grids))):
         (cluster.path / f"{role}.txt").write_text(own.text())
@@ -180,8 +210,7 @@ def test_a_grid_process_that_restarts_far_behind_the_others_beat_joins_it(cluste
         grid = cluster.start_grid(number, "--wait-s", 1)
         cluster.await_tick(20, number)
         cluster.stop_grid(grid, number)
-    path = cluster.folder.data_path("grid", 0) / "inverters.npz"
-    nameplates.save(path, nameplates.load(path)._replace(tick=20_000))
+    cluster.skip_to(20_000)
     cluster.start_grid(0, "--wait-s", 1)
     cluster.await_tick(20_010)
     cluster.start_grid(1)

@@ -4,7 +4,7 @@ import math
 from collections.abc import Mapping
 from typing import Any, get_args
 
-from fairvolt.control.registry.records import LATEST_VERSION, SCALE_LIMIT, Answer, Kind, Request
+from fairvolt.control.registry.records import EARLIEST_VERSION, LATEST_VERSION, SCALE_LIMIT, Answer, Kind, Request
 from fairvolt.errors import InputError
 
 ID_LIMIT = 128
@@ -41,7 +41,9 @@ def number_field(message: Mapping[str, Any], name: str, most: float) -> float | 
 
 
 def seen_version_field(message: Mapping[str, Any]) -> int:
-    return int(number_field(message, "seen_version", LATEST_VERSION) or 0)
+    """0 if there is none. A device that was seen at version 0 was seen before every change."""
+    version = number_field(message, "seen_version", LATEST_VERSION)
+    return 0 if version is None else max(int(version), EARLIEST_VERSION)
 
 
 def refuse_unknown_fields(message: Mapping[str, Any], known: set[str]) -> None:

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TYPE_CHECKING, NamedTuple
 
-from fairvolt.control.registry.records import EARLIEST_VERSION, Request
+from fairvolt.control.registry.records import Request
 from fairvolt.host.api_messages import answer_message, parse_request
 from fairvolt.operator.client import CONCURRENT_REQUESTS, Client
 from fairvolt.operator.log import Json, log_line
@@ -20,21 +20,21 @@ if TYPE_CHECKING:
     from fairvolt.wire.folder import ClusterFolder
 
 _RETRY_TICKS = 3
-_UNSAVED_TICKS = 2 * TICKS_PER_S  # a grid process that starts again may repeat so many
+_FRESH_TICKS = 5 * TICKS_PER_S  # too few for a record to be lost and reseeded
 
 
 class _Pending(NamedTuple):
     device: int
     message: Json
+    event_tick: int
     sent_before: bool = False
 
 
 class _Schedule:
     """One request at a time for each device, in the order of the events."""
 
-    def __init__(self, scenario: Scenario, sent_before_tick: int = 0) -> None:
-        """An earlier start may have sent the events before that tick."""
-        self._devices, self._sent_before_tick = scenario.devices, sent_before_tick
+    def __init__(self, scenario: Scenario) -> None:
+        self._devices = scenario.devices
         self._order = itertools.count()
         self._timed: list[tuple[int, int, _Pending]] = []
         self._queues: dict[int, deque[_Pending]] = {}
@@ -45,12 +45,10 @@ class _Schedule:
     def add(self, event: Event) -> None:
         if event.kind in ("enroll", "retire", "capacity"):
             asks = {"scale": float(event.fields["scale"])} if event.kind == "capacity" else {}
-            if event.tick < self._sent_before_tick:
-                asks["seen_version"] = EARLIEST_VERSION
             for row in event.devices:
                 device, name = int(self._devices.id[row]), str(self._devices.name[row])
                 message = {"id": f"event-{event.number}-{device}", "device": name, "kind": event.kind, **asks}
-                self._at(event.tick, _Pending(device, message))
+                self._at(event.tick, _Pending(device, message, event.tick))
 
     def due(self, tick: int) -> list[_Pending]:
         due = []
@@ -63,8 +61,8 @@ class _Schedule:
                 queue.append(pending)
                 due += [pending] * (len(queue) == 1)
         for pending in due:
-            if not pending.sent_before and (version := self._versions.get(pending.device)):
-                pending.message.setdefault("seen_version", version)
+            if not pending.sent_before:
+                pending.message["seen_version"] = self._versions.get(pending.device, 0)
         return due
 
     def answered(self, tick: int, pending: _Pending, answer: Json) -> None:
@@ -115,9 +113,8 @@ class HttpOperator:
         cluster: "ClusterFolder",
         log: Callable[[Json], None],
         now_s: Callable[[], float],
-        resumed_tick: int,
     ) -> None:
-        self._schedule = _Schedule(scenario, resumed_tick and resumed_tick + _UNSAVED_TICKS)
+        self._schedule = _Schedule(scenario)
         self.client, self._log, self._now_s = Client(cluster), log, now_s
         self._lock = threading.Lock()
         self._closed = threading.Event()
@@ -149,9 +146,17 @@ class HttpOperator:
         if not pending.sent_before:
             self._write(pending, None)
         answer = self.client.attempt(pending.message)
+        if answer["status"] == "refused" and (version := self._version_at_event(pending)):
+            pending.message["seen_version"] = version
+            answer = self.client.attempt(pending.message)
         self._write(pending, answer)
         with self._lock:
             self._schedule.answered(self._tick(), pending, answer)
+
+    def _version_at_event(self, pending: _Pending) -> int:
+        """For a device that lacks old ids. 0 for an event long past, which an earlier start may have sent."""
+        state = self.client.status(pending.message["device"])
+        return state["version"] if "version" in state and state["tick"] < pending.event_tick + _FRESH_TICKS else 0
 
     def _write(self, pending: _Pending, answer: Json | None) -> None:
         with self._lock:

@@ -253,7 +253,7 @@ class GridProcess:
     def _report(self) -> None:
         self._tell_pace()
         self._endpoint.greet_silent()
-        self._feed.put("origin", self._pace.origin_s, self._first_tick, self._endpoint.moved)
+        self._feed.put("origin", self._pace.origin_s, self._endpoint.moved)
         silent_hosts, self._heard = len(self._part.host_rows) - len(self._heard), set()
         progress = {"tick": self._tick, "origin_monotonic_s": self._pace.origin_s, "silent_hosts": silent_hosts}
         log("progress", **progress, **self._timing.counts())

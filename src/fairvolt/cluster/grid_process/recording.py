@@ -97,10 +97,10 @@ def _serve(brief: Brief, inbox: Iterator[tuple], disk: _Disk) -> None:
                     disk.write(recorders[part].widen, region)
                 case ("hearing", line):
                     disk.write(append_lines, layout.hearing_path(brief.out, brief.index), [line])
-                case ("origin", seconds, first_tick, moved):
+                case ("origin", seconds, moved):
                     origin_s = seconds
                     if brief.operating and not operator:
-                        operator = HttpOperator(*brief.operating, log_request, now_s, first_tick)
+                        operator = HttpOperator(*brief.operating, log_request, now_s)
                         held.callback(operator.close)
                     if operator:
                         operator.client.follow(moved)
