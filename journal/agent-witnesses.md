@@ -59,3 +59,6 @@ I had thought that a quorum of one must fail at once. But a broadcast reaches ne
 | the pilot | A thawed agent keeps its epoch now, so the audit counted its first command's ramp from neutral, not from the output. | The pilot's record numbers each lease. |
 
 Not covered: the Modbus driver, which has threads and is a stand-in in the schedules, and a write that is in flight at a freeze.
+
+**A false alarm of the schedules.** Seed 2100490 held a box's rating against what was acknowledged, while an order that had been planned earlier was in force and about to be acknowledged.
+The schedule had waited for open requests first, and then no longer looked for them. It now compares a box only while none of its requests is open.

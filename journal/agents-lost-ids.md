@@ -17,6 +17,6 @@ Now it collects them too before it answers (`page_collection.py`). It sees for i
 **Cost.** A new disk answers 1.5 s later for each page of a neighbor, which is 32 cuts, and more under loss. It drives meanwhile, and obeys what it is sent. A page that nobody sends is waited for 30 s.
 
 **A refused `engage` was acknowledged** at a repeat, once another had passed: the answer came from the present mode. An `engage` that finds the box released now leaves a mark among the ids, and any before that mark is refused.
-Marking the refused one instead would miss a second `engage` that had joined its probe.
+Marking the refused one instead would miss a second `engage` that had joined its probe. For the same reason none is refused while the record names any.
 
 **Tests.** `tests/durable/test_agents_ids.py`.

@@ -49,7 +49,8 @@ class AgentSchedule:
     def _settle(self):
         street = self.street
         self._wait_for(lambda: not any(street.errands))
-        self._wait_for(lambda: all(map(street.is_as_acknowledged, street.devices)))
+        # An order that was planned may come meanwhile, and be in force before its acknowledgment.
+        self._wait_for(lambda: all(not street.errands[d] and street.is_as_acknowledged(d) for d in street.devices))
 
     def _wait_for(self, reached):
         """As their operator would, it restarts each box that asks for that."""

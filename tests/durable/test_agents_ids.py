@@ -50,6 +50,19 @@ def test_a_refused_engage_stays_refused_once_another_has_passed(changes):
     assert answers == ["refused", "acknowledged", "acknowledged"]
 
 
+def test_so_does_one_whose_probe_a_second_engage_had_joined():
+    street = Street(3, loss=0)
+    street.settle()
+    driver = street.serving[0].driver
+    driver.poll = lambda: None
+    assert [street.attempt(0, "engage", id=each)["status"] for each in ("first", "abandoned")] == ["retry"] * 2
+    driver.probe_wanted, driver.refusal = False, "too little sun"
+    del driver.poll
+    assert street.insist(0, "engage", id="first")["status"] == "refused"
+    street.ask(0, "engage")
+    assert street.insist(0, "engage", id="first")["status"] == "refused"
+
+
 def with_pages(count, **options):
     street = Street(count, **options)
     street.ask(0, "release", id="old release")

@@ -76,8 +76,8 @@ class Engager:
             return
         if request.kind == "release":
             self._driver.refusal = ""
-        elif engagement.asked_by == request.hash != self._probed_for and not self._is_withdrawing:
-            self._probed_for = request.hash
+        elif engagement.asked_by not in (b"", self._probed_for) and not self._is_withdrawing:
+            self._probed_for = engagement.asked_by  # this one, or a later one that has joined it
             if self.mode == "watching":
                 self._driver.ask_for_probe(request.alone)
 
@@ -108,9 +108,9 @@ class Engager:
         elif answer.status == "acknowledged" and mode == "probing":
             return Answer(request, "retry", driver.problem or "its inverter is being probed")
         elif answer.status == "acknowledged" and mode != "engaged":
-            if self._engagement and self._engagement.asked_by == request.hash:
-                # While the record names it, a repeat after a restart would be probed for again.
-                if mode == "watching" and not self._is_withdrawing:
+            if self._engagement and (asked_by := self._engagement.asked_by):
+                # While the record names one, a repeat after a restart would be probed for again.
+                if mode == "watching" and asked_by == self._probed_for and not self._is_withdrawing:
                     self._withdrawal = self._state.begin_saving(engaged=False)
                 return Answer(request, "retry", _NOT_WITHDRAWN)
             return Answer(
