@@ -30,6 +30,8 @@ B sees the same, and must drive in the first. So A and B must share a second hos
 
 The only traces of the giving up are on a and b. A quorum can shrink safely only with the word of the old quorum. With the given-up hosts left out of it, `restore_after_giving_up` loses the change. If the three are to drive, the same two histories can give a lower epoch. It is never a repeated one: such a remnant has every tenth block to itself.
 
+**Rising epochs after a remnant's run.** The four that start in those two histories have the same disks in both, so they grant the same epoch, say E. The remnant may restart its controllers any number of times, and must grant a higher epoch each time, so it passes any E. Either it stops for good after a fixed number of starts, or the four wait for the other two, or epochs fall. A gap below E that is kept for a remnant is the first of these. It would end control in the very case that `--give-up` is for, to protect a number that fences nothing there: that run acknowledged nothing, and none of its epochs is granted again.
+
 **Rising epochs for every pair of three hosts.** From one state, start h with a, restore h's shared disk, and start h with b. Or take b first. Each pair starts from the same disks in both histories, so it grants the same epoch in both, and in one of them the later epoch is not the higher. So at most one pair could go on alone. Nothing is acknowledged without all three, so only the number is at stake, and control matters more. Blocks of 100 epochs go to the pairs in turn, so no epoch is granted twice, also in a new cluster. When the third host returns, all skip past what it knows. A floor from the wall clock does not fit: a version's 32 bits hold 14,316 rounds of three blocks, which is ten days at one a minute.
 
 **A host that was cut off and replaced.** Let a host that ran on keep driving through a restart of the grid process, whoever is dead.

@@ -1,9 +1,12 @@
 """Real grid processes that fall behind each other, die alone, fill their disk, or outlive a move or a reseed."""
 
 import json
+import os
 import resource
 import shutil
 import signal
+import subprocess
+import sys
 
 import pytest
 from drill import Drill, village
@@ -12,7 +15,6 @@ from real_cluster import PATIENCE_S, fairvolt, logged, scenario_folder, started,
 from fairvolt.grid import nameplates
 from fairvolt.host.api_client import call
 from fairvolt.operator.client import Client
-from fairvolt.record.layout import region_prefix
 from fairvolt.record.read import Record
 from fairvolt.wire.addresses import Addresses, address_text, loopback_addresses
 from fairvolt.wire.folder import ClusterFolder
@@ -51,6 +53,9 @@ class Cluster:
     def status(self, name, client=None):
         return until(lambda: "version" in (state := (client or Client(self.folder)).status(name)) and state)
 
+    def recorder(self, grid=0):
+        return next(entry["pid"] for entry in self.logged("ready", grid) if "recorder" in entry)
+
     def stop_host(self, number):
         self.hosts[number].kill()
         self.hosts[number].wait()
@@ -85,20 +90,20 @@ def test_the_grid_process_that_is_ahead_does_not_wait_for_the_others_beat_to_rea
     cluster.await_tick(20_030)
 
 
-def test_the_record_can_be_read_if_one_of_two_grid_processes_dies(cluster):
+@pytest.mark.parametrize("with_its_recorder", [False, True])
+def test_the_record_can_be_read_if_one_of_two_grid_processes_dies(with_its_recorder, cluster):
     cluster.prepare("--hosts", 3, "--grids", 2, name=TWO_REGIONS, duration_s=12)
     survivor, victim = cluster.start_grid(0), cluster.start_grid(1)
     cluster.await_tick(10, 1)
-    cluster.stop_grid(victim, 1)
+    if with_its_recorder:
+        os.kill(cluster.recorder(1), signal.SIGKILL)
+    victim.kill()
     assert survivor.wait(PATIENCE_S) == 0
     assert not Record(cluster.out).info["complete"]
     for complete in (False, True):  # the latter is what a merge by copying leaves
         (cluster.out / "run.json").write_text(json.dumps(Record(cluster.out).info | {"complete": complete}))
         done = fairvolt("check", cluster.out)
         assert done.returncode == 2 and "ends early" in done.stdout, done.stderr
-    for path in cluster.out.glob(f"*/{region_prefix(Record(cluster.out).regions()[-1])}*"):
-        path.unlink()  # as if its recorder had died too
-    assert "ends early" in fairvolt("check", cluster.out).stdout
 
 
 def test_control_and_the_scenarios_operator_go_on_when_the_records_disk_is_full(cluster):
@@ -106,14 +111,23 @@ def test_control_and_the_scenarios_operator_go_on_when_the_records_disk_is_full(
     grid = cluster.start_grid()
     cluster.await_tick(120)
     until(lambda: list((cluster.out / "signals").iterdir()))
-    (recorder,) = (entry["pid"] for entry in cluster.logged("ready") if "recorder" in entry)
-    resource.prlimit(recorder, resource.RLIMIT_FSIZE, (0, 0))
+    resource.prlimit(cluster.recorder(), resource.RLIMIT_FSIZE, (0, 0))
     until(lambda: grid.poll() is not None or Client(cluster.folder).status(cluster.names[0]).get("state") == "retired")
     assert grid.poll() is None
     grid.terminate()
     assert grid.wait(PATIENCE_S) == 3
     done = fairvolt("check", cluster.out)
     assert done.returncode == 2 and "ends early" in done.stdout, done.stderr
+
+
+def test_a_full_disk_leaves_no_half_line_for_the_next_start_to_append_to(tmp_path):
+    script = """import pathlib, resource, sys
+from fairvolt.operator.log import append_lines
+resource.setrlimit(resource.RLIMIT_FSIZE, (15, 15))
+for number in range(2):
+    append_lines(pathlib.Path(sys.argv[1]), [{"n": number}])"""
+    done = subprocess.run([sys.executable, "-B", "-c", script, tmp_path / "log"], capture_output=True, text=True)
+    assert "OSError" in done.stderr and (tmp_path / "log").read_text() == '{"n": 0}\n'
 
 
 def test_run_stops_then_since_it_has_nothing_to_audit(tmp_path):

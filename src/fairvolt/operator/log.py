@@ -1,6 +1,8 @@
 """requests.jsonl: what an operator sent and what came back, for the audit."""
 
+import errno
 import json
+import os
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Any
@@ -23,4 +25,7 @@ def append_lines(path: Path, lines: Iterable[Json]) -> None:
     """One appending write, so that several operators can share the file."""
     refuse_links(path.parent, [path.name])
     with open(path, "ab", buffering=0) as file:
-        file.write("".join(json.dumps(line) + "\n" for line in lines).encode())
+        text = "".join(json.dumps(line) + "\n" for line in lines).encode()
+        if (written := file.write(text)) < len(text):  # the next line would be glued to this half
+            file.truncate(file.tell() - written)
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), str(path))

@@ -73,6 +73,13 @@ def note_joins(out: Path, joins: Sequence[Join]) -> None:
         write_whole(out / layout.JOINS, b"".join(by_id.values()))
 
 
+def note_writer(out: Path, index: int) -> None:
+    """So that one that dies before its first piece is not taken for one that writes elsewhere."""
+    with _locked(out):
+        if (info := Record(out).info)["grids"] > 1:
+            finish_record(out, complete=False, written_by_grids=sorted({index, *info.get("written_by_grids", ())}))
+
+
 def note_restart(out: Path, index: int, tick: int) -> None:
     with _locked(out):
         notes = [*Record(out).info["notes"], f"Grid process {index} started again at {tick / TICKS_PER_S:g} s."]
@@ -84,7 +91,9 @@ def close_record(out: Path, ticks: int, wall_s: float) -> None:
     with _locked(out):
         record = Record(out)
         regions = record.regions() if record.info["grids"] > 1 else []
-        complete = "grid_restarted" not in record.info and all(record.end_tick(each) in (0, ticks) for each in regions)
+        is_shared = len(record.info.get("written_by_grids", ())) == record.info["grids"]
+        ends = (ticks,) if is_shared else (0, ticks)
+        complete = "grid_restarted" not in record.info and all(record.end_tick(each) in ends for each in regions)
         finish_record(out, ticks=ticks, wall_s=round(wall_s, 3), complete=complete)
 
 

@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from fairvolt.cluster.grid_process.feed import Feed, messages
-from fairvolt.cluster.grid_process.record import note_joins, note_restart
+from fairvolt.cluster.grid_process.record import note_joins, note_restart, note_writer
 from fairvolt.errors import InputError
 from fairvolt.logs import json_log, log
 from fairvolt.operator.log import Json, append_lines
@@ -74,6 +74,7 @@ def _serve(brief: Brief, inbox: Iterator[tuple], disk: _Disk) -> None:
     def log_request(line: Json) -> None:
         disk.write(append_lines, brief.out / layout.REQUESTS, [line])
 
+    disk.write(note_writer, brief.out, brief.index)
     with ExitStack() as held:
         recorders = {part: Recorder(brief.out, region) for part, region in brief.regions.items()}
         for recorder in recorders.values():
