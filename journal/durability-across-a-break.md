@@ -6,4 +6,4 @@
 
 **Fix.** The state after a break is held against the last one before it. Any changes may lie between them, but none that was acknowledged may be gone.
 
-**Test.** `tests/audit/test_durability_across_a_break.py`.
+**Test.** `tests/audit/test_across_a_break.py`.

@@ -69,6 +69,8 @@ class Durability:
     def feed(self, stretch: Stretch) -> None:
         self._check_epochs(stretch)
         self._check_estimates(stretch)
+        if self._unseen_from is not None:
+            self._totals.unsettle(stretch.first_tick)
         self._follow_states(stretch)
         self._totals.feed(stretch)
 
@@ -182,11 +184,14 @@ class _Totals:
         self._last_right = np.zeros(len(plant.kind) + zones, int)
         self._groups: Groups | None = None
 
+    def unsettle(self, tick: int) -> None:
+        self._changed[:] = tick
+
     def feed(self, stretch: Stretch) -> None:
         block, groups, tick = stretch.block, stretch.groups, int(stretch.ticks[-1])
         share = block.total_kvar[-1]
         if np.isnan(share).all():
-            self._changed[:] = tick
+            self.unsettle(tick)
             return
         if groups is not self._groups:
             old = self._groups or groups

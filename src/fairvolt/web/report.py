@@ -53,7 +53,8 @@ def _data(record: Record, jobs: int | None) -> dict[str, Any]:
     with record.progress("Drawing"):
         frames, moves, extremes = zip(*in_parallel(_film, tasks, jobs), strict=True)
     if not all(frames):
-        raise InputError(f"{record.folder}: the record holds no tick to show")
+        which = " of one of its regions; `fairvolt check` reads the others" * any(frames)
+        raise InputError(f"{record.folder}: the record holds no tick to show{which}")
     world, film = World(regions, record.hosts()), film_for_page(frames, job_count(jobs))
     return {
         "world": world.for_page(record.info),

@@ -1,7 +1,7 @@
 """A grid process that restarts leaves a hole in its record, or writes some ticks twice."""
 
 import pytest
-from audit_runs import broken, feeder, judge, play, state, steps
+from audit_runs import broken, feeder, judge, load, play, state, steps
 
 from fairvolt.audit.auditor import cut
 
@@ -37,3 +37,16 @@ def test_an_acknowledged_change_that_is_gone_after_it_is_one(kind, after):
 @pytest.mark.parametrize("kind", BREAKS)
 def test_so_is_one_that_never_shows(kind):
     assert broken(judged(kind, [], [], 55), "durability") == {"acknowledged but not held"}
+
+
+def test_no_deadline_runs_through_a_hole():
+    line = feeder(load(27, 2.4), load(32, 1), load(38, 2.4), load(42, 1), duration_s=45)
+    block = play(line)
+    assert state(judge(line, cut(block, 0, 300), cut(block, 380, 450), mode="run"), "voltage") == "unproven"
+
+
+@pytest.mark.parametrize(("unfair_until_s", "verdict"), [(42, "unproven"), (100, "broken")])
+def test_a_group_has_time_to_agree_after_one(unfair_until_s, verdict):
+    line = feeder(duration_s=100)
+    block = play(line, ratio=steps((0, 0.5), (35, [0, 0.5, 0.5, 0.5]), (unfair_until_s, 0.5)))
+    assert state(judge(line, cut(block, 0, 300), cut(block, 380, 1000), mode="run"), "fairness") == verdict

@@ -1,0 +1,11 @@
+# Deadlines ran on through a hole in the record
+
+**How it showed.** A tester of the hosts' fixes killed a grid process with its recorder. Two seconds after the restart, `check` called both zones unfair. I then found that two short spells on either side of a hole counted as one long one.
+
+**Cause.** The audit emptied its groups at a hole, but no judge ever saw them empty, so each kept its clocks.
+
+**Fix.** For a minute after a break, which is the longest window of any promise, what the judges of voltage, fairness, fallback and harm find does not count. Such a record is unproven anyway, and a breach that lasts is found afterwards.
+
+**Not taken.** Resetting each judge. They keep some thirty clocks, and one that is forgotten gives a false breach.
+
+**Tests.** `tests/audit/test_across_a_break.py`.
