@@ -19,7 +19,6 @@ from fairvolt.host.api_messages import INSTALL_PATH
 from fairvolt.host.share import read_share
 from fairvolt.operator.client import Client
 from fairvolt.record.read import Record
-from fairvolt.scenario.join import Join
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.write import write_scenario
 from fairvolt.wire.addresses import loopback_addresses
@@ -263,6 +262,22 @@ def test_once_the_record_is_given_up_a_new_device_gets_no_id_that_a_host_has_a_r
     assert ask_grid(upgraded, "/barn")[0] == 404
 
 
+class InstallationDenied(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=InstallationDenied, reason="only the record that was not given knows of it")
+def test_a_device_that_was_never_enrolled_is_not_denied_without_its_record(upgraded, tmp_path):
+    shutil.copytree(record := tmp_path / "record", tmp_path / "older")
+    with (record / "joins.jsonl").open("ab") as file:
+        file.write(replace(recorded_joins(record)[0], id=15, name="idle").for_record() + b"\n")
+    shutil.rmtree(upgraded.data)
+    upgraded.start_grid("older")
+    upgraded.ask("enroll", "hut", *ROOF)
+    if ask_grid(upgraded, "/idle")[0] == 404:
+        raise InstallationDenied
+
+
 def test_a_backup_from_before_the_upgrade_catches_up_without_the_record(upgraded, tmp_path):
     backup = shutil.copytree(upgraded.data, tmp_path / "backup")
     upgraded.start_grid("record")
@@ -279,7 +294,7 @@ def test_a_backup_from_before_the_upgrade_catches_up_without_the_record(upgraded
 def test_only_what_an_earlier_release_installed_is_ever_taken_from_a_record(released, tmp_path):
     record, name = tmp_path / "record", released.folder.plan()["cluster"]
     before = recorded_joins(record)
-    note_joins(record, [Join(**vars(before[0]) | {"id": 15, "name": "unacknowledged"})])
+    note_joins(record, [replace(before[0], id=15, name="unacknowledged")])
     assert (len(recorded_joins(record)), earlier_joins(record, name, False)) == (4, before)
     assert earlier_joins(record, "another cluster", True) == []
 
