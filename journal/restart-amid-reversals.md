@@ -17,4 +17,4 @@ The output was from before the reversal. So a lane that read 1.10 pu while its z
 
 **What failed.** The band alone, or agreement alone, left spills of several times the usual. To guess only once, as de81874 did, was unfair in 5 of 6 zones with two strong inverters, against 1.
 
-**Still open.** In 2 of 16 other such zones, devices part for 1 to 3 s when fairness is due; de81874 kept both. One (721904) holds without the reset that is dated from the shock. To make no guess at all where the output harms the lane's own bus did not help.
+**Later.** In 2 of 16 other such zones, devices part for 1 to 3 s when fairness is due; de81874 kept both. One (721904) is [traced and mended](four-wrong-spills.md); the other was not run again. To make no guess at all where the output harms the lane's own bus did not help.

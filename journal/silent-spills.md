@@ -65,10 +65,10 @@ Of 40 generated feeders with a silent zone, 662038 swings again by 0.085, as it 
 Tests: `test_silence.py`.
 
 **A lane gathers speed while it waits.** While a slow lane holds for what is on its way, the time that sets its creep runs on. All then let go at once: 721621 went from 1.04 to 1.085 pu, and was still ringing at 30 s.
-Two fixes were tried on 60 slow silent zones, and neither was kept, since each did harm somewhere new:
+Two fixes were tried on 60 slow silent zones before [the one that was kept](silent-lurches.md). Each did harm somewhere new:
 
 | that time, while it waits | broken | harm | voltage | fallback | |
 |---|---|---|---|---|---|
-| runs on, as now | 20 | 3 | 9 | 18 | |
+| runs on | 20 | 3 | 9 | 18 | |
 | starts anew | 15 | 3 | 7 | 10 | two of the three are new, and 666007 has more needless spills |
 | stands still | 17 | 4 | 8 | 14 | |

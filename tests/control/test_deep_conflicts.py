@@ -52,3 +52,9 @@ def test_a_push_that_rang_in_a_conflict_ends_with_it():
 def test_no_harm_is_done_for_a_ward_that_died_before_the_conflict(seed, harm):
     summary = play(drawn(seed, "opposed-branches", "host-dies"), every_ticks=50).summary
     assert_kept(summary, f"harm: {harm}", "voltage: conflict")
+
+
+@still_broken("a flapping cut makes guardians overclaim, and a low bus that had come back goes out again")
+def test_a_bus_stays_back_from_a_conflict_under_a_flapping_cut():
+    world = draw_case(606070, "hardware", wishes=Wishes(("opposed-branches",), ("big-zone", "mid-zone"))).scenario
+    assert_kept(play(world, every_ticks=50).summary, "voltage: conflict")

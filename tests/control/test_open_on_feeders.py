@@ -18,7 +18,6 @@ PUSHED, SPILLED, UNFAIR = "harm: pushed out of band", "harm: needless curtailmen
 TOO_OFTEN, SHORT, IN_VAIN = "voltage: out too often", "voltage: not at limit", "voltage: reserve spent in vain"
 SILENCE = {"at_s": 0, "kind": "silence"}
 DRAWN = {
-    "a bias that sets in while its controller is down shows no jump": (640032, "feeders", 153, [SPILLED, UNFAIR]),
     "a wide zone keeps a deep spill after the source steps": (640149, "feeders", 96, [SPILLED, UNFAIR]),
     "a zone with an underrated swing pulls a customer far down": (642020, "feeders+hardware", 78, [PUSHED, UNFAIR]),
     "slow inverters behind a high set-point leave a bus out again and again": (640072, "feeders", 35, [TOO_OFTEN]),
@@ -37,13 +36,22 @@ def test_a_drawn_feeder_keeps_every_promise(seed, family, seconds, known):
     assert_kept(audited(draw_case(seed, family, "own").scenario, seconds), *known)
 
 
-@still_broken("after 30 s a guardian takes a dead ward for one that is cut off, and spills no sun for it")
-def test_a_dead_far_end_stays_in_band_for_as_long_as_it_is_dead():
+def test_no_sun_is_spilled_for_a_bias_that_sets_in_while_its_controller_is_down():
+    assert_kept(audited(draw_case(640032, "feeders", "own").scenario, 153))
+
+
+UNDERRATED = still_broken("its guardians underrate how far above them a dead end with many roofs lies")
+
+
+@pytest.mark.parametrize(
+    ("roofs", "known"), [(21, []), (26, []), pytest.param(30, [TOO_OFTEN, "voltage: late"], marks=UNDERRATED)]
+)
+def test_a_dead_far_end_stays_in_band_for_as_long_as_it_is_dead(roofs, known):
     resistive = "batchedit line..* r1=6 x1=0.2 r0=6 x0=0.2\nedit line.s1 r1=0.1 r0=0.1\nbatchedit load..* kw=1"
-    world = replace(with_regulators(feeder(extra=resistive, solar=21), "own"), solar=1.0, load=0.2)
+    world = replace(with_regulators(feeder(extra=resistive, solar=roofs), "own"), solar=1.0, load=0.2)
     far_end = [name for name in world.buses.name if name.startswith("p8.")]
     crash = {"at_s": 3, "kind": "crash", "down_s": 500, "buses": far_end}
-    assert_kept(audited(world, 75, [crash]), TOO_OFTEN, UNFAIR)
+    assert_kept(audited(world, 75, [crash]), *known)
 
 
 @still_broken("a silent roof keeps the overshoot of its push")

@@ -54,20 +54,30 @@ def test_a_deep_spill_of_slow_inverters_has_settled_in_time():
     assert_kept(run.summary)
 
 
-@still_broken("a silent lane gathers speed while it waits, and the zone then overshoots far out of band")
 def test_slow_roofs_that_have_waited_for_their_voltage_do_not_all_let_go_at_once():
     world = needing(-1.453, zone(40, 721621, poll_s=1.0, dead_s=0.5, lag_s=1.0))
-    assert_kept(play(world, 30, [{"at_s": 1, "kind": "silence"}]).summary, "fallback: oscillates")
+    assert_kept(play(world, 30, [{"at_s": 1, "kind": "silence"}]).summary)
 
 
-@still_broken("with real meters and a wrong swing, a silent zone rings once more before it holds its spill")
-@pytest.mark.parametrize(
-    ("need", "devices", "seed", "swing_error", "known"),
-    [(-1.3, 30, 667022, 2.0, "voltage: out too often"), (-1.1, 10, 667038, 0.5, "fallback: oscillates")],
-)
-def test_a_silent_zone_with_real_meters_finds_its_spill_at_once(need, devices, seed, swing_error, known):
+@pytest.mark.parametrize(("need", "devices", "seed", "swing_error"), [(-1.3, 30, 667022, 2.0), (-1.1, 10, 667038, 0.5)])
+def test_a_silent_zone_with_real_meters_finds_its_spill_at_once(need, devices, seed, swing_error):
     world = needing(need, zone(devices, seed, swing_error=swing_error, **SLOW))
-    assert_kept(play(world, 40, [{"at_s": 0, "kind": "silence"}]).summary, known)
+    assert_kept(play(world, 40, [{"at_s": 0, "kind": "silence"}]).summary)
+
+
+def test_a_polled_zone_does_not_take_its_own_swings_for_weather():
+    world = needing(-0.8684, zone(30, 810025, swing_error=0.5, poll_s=1.0, dead_s=0.5, lag_s=1.0))
+    assert_kept(play(world, 50, [{"at_s": 1, "kind": "silence"}]).summary)
+
+
+@still_broken("with real meters, a silent zone rings once more before it holds its spill")
+@pytest.mark.parametrize(
+    ("need", "devices", "seed", "swing_error", "at_s", "known"),
+    [(-1.48, 37, 810196, 2.0, 15, "voltage: out too often"), (-1.283, 19, 819016, 1.0, 0, "fallback: oscillates")],
+)
+def test_a_silent_zone_with_real_meters_rings_no_second_time(need, devices, seed, swing_error, at_s, known):
+    world = needing(need, zone(devices, seed, swing_error=swing_error, **SLOW))
+    assert_kept(play(world, 35, [{"at_s": at_s, "kind": "silence"}]).summary, known)
 
 
 @still_broken("a silent roof cannot tell a small, slow relief from an overshoot")
@@ -77,8 +87,7 @@ def test_a_silent_zone_with_real_meters_ends_a_spill_after_a_small_drift():
     assert_kept(play(world, 75, [{"at_s": 0, "kind": "silence"}, relief]).summary, "harm: needless curtailment", most=1)
 
 
-@still_broken("a silent roof that has long pressed at the edge lurches when its bus at last goes out")
 def test_a_silent_zone_holds_still_under_a_source_just_above_the_band():
     rise = {"at_s": 30, "kind": "source", "to": 1.052635}
     run = play(needing(-1.2541, zone(25, 721315)), 60, [{"at_s": 1, "kind": "silence"}, rise])
-    assert_kept(run.summary, "fallback: oscillates")
+    assert_kept(run.summary)

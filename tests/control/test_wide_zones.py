@@ -60,9 +60,13 @@ def test_a_zone_stays_fair_in_a_radio_storm():
     assert_kept(audited(624217, "mid-zone", "hardware"), "fairness: unfair")
 
 
-@still_broken("a spill claimed in a reversal outlives the reset of its shock, and ends when fairness is already due")
 def test_a_host_that_restarts_just_after_a_reversal_leaves_its_zone_fair():
     noon, evening = (needing(ratio, zone(700, 721904)) for ratio in (-0.968, 0.8))
     reversals = weather(12, EVENING, evening.source_pu) + weather(14, NOON, noon.source_pu)
     restart = {"at_s": 11.8, "kind": "kill", "hosts": [2], "down_s": 2.3666}
-    assert_kept(play(noon, 48, [*reversals, restart], every_ticks=50).summary, "fairness: unfair")
+    assert_kept(play(noon, 48, [*reversals, restart], every_ticks=50).summary)
+
+
+@still_broken("claims on the present go on for seconds after a reversal, and the last of them crosses too late")
+def test_a_vast_zone_is_fair_within_a_crossing_of_a_reversal():
+    assert_kept(audited(620027, "big-zone"), "fairness: unfair")

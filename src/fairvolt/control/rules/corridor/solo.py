@@ -17,8 +17,9 @@ _FIRST_CREEP_PER_S, _PUSHES_GENTLY_S = 0.07, 1.5
 _QUICKENS_S = 3.0  # at most, or a slow inverter would miss its deadlines
 _EASING_LEAD = 2.5  # in delays: no command hurries a slow roof's sun back
 _STEADY_CREEP = 0.15  # what is left to let go of is then too little to risk another spell
+_SLOW_CREEP_PER_S = 0.06  # a slow zone has let go of all that is on its way before any of it shows
 _SMALL_SPILL = 0.1  # does too little to be worth any slack
-_HOLD_PU, _STEADY_HOLD_PU, _WIDE_HOLD_PU = 0.002, 0.003, 0.011  # the last for a great overshoot, or a tap
+_HOLD_PU, _STEADY_HOLD_PU, _WIDE_HOLD_PU = 0.002, 0.003, 0.01  # the last for a great overshoot, or a tap
 _OVERSHOOT_PU, _OVERSHOOT_PU_S = 0.005, 0.007  # of a push, and more for each second of delay
 _SHOCK_S = 0.3  # a push that begins so soon answers the weather, and its neighbors' vars have yet to come
 
@@ -46,7 +47,8 @@ class Solo(RowState):
         quickens_s = np.minimum(2 * delay_s, _QUICKENS_S)
         hurried_s = for_s - np.where(pushing, _PUSHES_GENTLY_S, quickens_s)
         creep = _FIRST_CREEP_PER_S * pushing + CREEP_PER_S * clip(hurried_s / quickens_s, 0, MOST_CREEP)
-        creep *= np.where(self._steady[at] & ~pushing, _STEADY_CREEP, 1)
+        eased = np.where(self._steady[at], creep * _STEADY_CREEP, creep)
+        creep = np.where(pushing, creep, np.where(self._slow[at], np.minimum(creep, _SLOW_CREEP_PER_S), eased))
         full = left_pu / (2 * swing_pu * delay_s) + creep
         return full * np.maximum(1 - coming_pu / np.maximum(left_pu, 1e-6), 0)
 

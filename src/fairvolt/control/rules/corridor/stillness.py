@@ -9,11 +9,12 @@ from fairvolt.control.droop import PRESSED_PU
 from fairvolt.control.reading import Reading
 from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes, View
-from fairvolt.units import Array
+from fairvolt.units import TICK_S, Array
 
 _FOLLOWS_S = 14.0  # the promise allows 20 s to settle
 _JUMP_PU = 0.0105  # in one reading
 SWITCHES_JUMP_PU = 0.026  # a capacitor, or regulators in series that step at once, make less of a jump
+_MOVING_S = 3.0
 _SUN_CHANGE = 0.02
 _RELIEVED_PU = 0.045
 
@@ -23,13 +24,17 @@ class Stillness(RowState):
         count = len(lanes.settings)
         self._jump_pu = np.where(lanes.settings["regulated"], SWITCHES_JUMP_PU, _JUMP_PU).astype(np.float32)
         self._stirred_s, self._sun = np.zeros((2, count), np.float32)  # how long it had been silent then, and its sun
+        self._moving_pu_s = np.zeros(count, np.float32)  # how fast its voltage has lately moved, either way
         self.calm_s = np.zeros(count, np.float32)  # since then
         self._needy, self.settled = np.zeros((2, count), bool)  # the latter: it has had its time to follow
 
     def step(self, reading: Reading, view: View, at: Array, new: Array) -> Array:
         """Which of these lanes hold still. For those that are `new`, the silence has only just begun."""
         stirred = new | (abs(view.sun[at] - self._sun[at]) > _SUN_CHANGE)
-        stirred |= abs(reading.step_pu[at]) > self._jump_pu[at] + reading.meter.step_pu[at]
+        # A polled meter shows its own zone's moves as jumps too, but one after another.
+        step_pu, meter = abs(reading.step_pu[at]), reading.meter
+        stirred |= step_pu > self._jump_pu[at] + meter.step_pu[at] + 2 * self._moving_pu_s[at] * meter.poll_s[at]
+        self._moving_pu_s[at] += (step_pu - self._moving_pu_s[at] * TICK_S) / _MOVING_S
         lanes = at[stirred]
         self._stirred_s[lanes], self._sun[lanes] = view.silent_s[lanes], np.nan_to_num(view.sun[lanes])
         self._needy[at] = reading.strain_pu[at].max(axis=1) > np.where(self._needy[at], _RELIEVED_PU, PRESSED_PU)
