@@ -45,3 +45,26 @@ They also agree in 21 of 22 seeds from 690300 with up to 150 devices, a forced s
 |---|---|---|
 | 690043, 690301 | voltage broken / excused | A lone device with its own bus in band is short of its limit while a bus that it is nearest to is out. The promise asks it to go there. The check asks that of no silent device. |
 | 690118, 690161 | fairness broken / undecided | Churn. |
+
+## After a restart became an excuse
+
+All of the balanced seeds 800000 to 800299 under `corridor`, at ce9db84. The audit calls 20 broken. The judges agree on which promises are broken in 299, and on the spells and voltages in all.
+
+| seed | audit / check | why |
+|---|---|---|
+| 800037 | fairness kept / broken | One battery follows another into the reserve at its full ramp, up to 0.12 behind. The promise counts a device that its ramp holds while it moves toward the group's ratio, and the check gives no such credit. At b581380 the check also blamed a group of two as it came back from a silence, which is mended. |
+
+With a forced silence and a forced crash and no big zone, at 84ed0be, they differed in 4 of 60 balanced seeds from 801000, and in 8 of 40 of `hardware` from 801060.
+
+| seed | audit / check | why |
+|---|---|---|
+| 801051, 801083, 801063 | fallback kept / broken | A silent device ramps into a request. The check now excuses that, and agrees. |
+| 801006, 801019, 801028 | voltage broken / excused | A device that is or was silent is short of its limit for a bus of its group. The check asks less of those, as in 690043. |
+| 801006, 801082 | fallback broken / kept | Devices move some seconds after a restart. The check gives each a whole ramp from neutral, and the audit only the way that it went. |
+| 801060, 801088 | fallback kept / broken | Slow polls. The audit adds a poll and a dead time to the 20 s, and the check does not. |
+| 801070 | fallback kept / broken | A polled device answers a false reading at its next poll, where the check does not look for one. |
+| 801077 | fallback kept / broken | A roof ends a needless spill, as promise 6 demands. |
+| 801062 | voltage excused / broken | A battery tapers at its floor while its lagging vars follow a full command. |
+| 801063 | voltage excused / broken | Two reversals 7 s apart, with a lag of 2.2 s. It looks like 710225, but was not traced to the tick. |
+
+The scripted attack, on 20 seeds from 800000, missed no breach and blamed no honest twin, but for one pair that is "unproven" for its late commands.
