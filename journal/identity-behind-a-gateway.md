@@ -7,3 +7,6 @@
 **Fix.** It reads it at each poll while it probes, drives or hands back. That is one more request.
 
 **Test.** `tests/agent/test_identity.py`.
+
+**A placeholder for a serial number.** A tester's inverter showed zeros for some seconds as it booted. That passed for another inverter, so the box was disengaged and forgot what to put back.
+A serial number of only zeros and dashes, or only F, now counts as not shown. Any other placeholder still passes for another inverter. The test is in `tests/agent/test_later_starts.py`.

@@ -6,7 +6,7 @@
 The reverse went wrong too: any other value in the table undid a true edit.
 
 **Fix.** `cluster.json` notes what the table and the bus said. A file that still has that follows them. An edited one stands, with a warning, until the table's value changes.
-A folder of an earlier release has no such note: there the table wins, and without a value in it the file does, with the warning.
+A folder of an earlier release has no such note: there the file stands, with the warning. At first the table won there, and a tester of that fix showed an upgrade that undid an installer's 208 V, so that the box no longer drove.
 
 **Tests.** The three after `test_an_installers_settings_outlast_preparing_again`, in `tests/durable/test_agent_upgrade.py`.
 

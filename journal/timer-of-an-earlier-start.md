@@ -5,7 +5,7 @@ the charge passed its floor, and `release` was acknowledged with the command in 
 
 **Cause.** An agent's command was known only by the `revert_s` of the present file.
 
-**Fix.** The record notes the timer that the probe set, and a command under either timer is an agent's. A release waits for the longer. Once no command is in force, a start writes its own timer,
+**Fix.** The record notes the timer that the probe set, and a command under either timer is an agent's. Every silence lasts for the longer; at first only a release's did, and a tester of the fix showed a start that could not write, and so renewed the command for good. Once no command is in force, a start writes its own timer,
 and stores that before it commands. A record of an earlier release has no such note: there a timer that all controls share, and that the probe did not find, is taken for the probe's.
 
 | option | |

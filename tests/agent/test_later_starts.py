@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 import pytest
-from driver_box import BATTERY_ROW, SOLAR_ROW, after, changed
+from driver_box import BATTERY_ROW, SOLAR_ROW, after, changed, driven
 from inverter_bench import MAKES, Quirks, eventually
 
 from fairvolt.agent import probe
@@ -52,6 +52,27 @@ def test_a_start_with_another_timer_sets_it_once_and_drives_on(box, quirks, reve
     box.drive(-1, 1, box.gives(-1, 1), limit_s=40)
     assert (box.state.now.engaged, box.state.now.revert_s) == (True, revert_s)
     assert box.written("VArPct_RvrtTms") == box.written("InOutWRte_RvrtTms") == [revert_s]
+
+
+@pytest.mark.parametrize("noted_s", [6, 0])
+@pytest.mark.parametrize("fault", [{"control_off": True}, {"unreadable": ("ChaState",)}], ids=["writes", "charge"])
+def test_a_start_that_cannot_end_that_command_keeps_silent_for_the_longer_timer(box, fault, noted_s):
+    box = driven_under_a_timer_of_six(box, FRONIUS, noted_s)
+    box.driver.close()
+    box.server.quirks = FRONIUS._replace(**fault)
+    restart_with(box, 2)
+    eventually(lambda: not box.server.get(124, "StorCtl_Mod"))
+
+
+@pytest.mark.parametrize("serial", ["0000000000", "FFFFFFFF"])
+def test_a_placeholder_for_a_serial_number_is_not_another_inverter(box, serial):
+    box = driven(box, SOLAR_ROW, Quirks(), prepare=lambda bench: bench.servers[0].set(1, "SN", "A17"))
+    box.server.set(1, "SN", serial)
+    eventually(lambda: "does not say which" in box.driver.problem or not box.state.now.engaged)
+    box.server.set(1, "SN", "A17")
+    box.drive(-1, 1, box.gives(3, 1))
+    box.release()
+    assert changed(box) == {}
 
 
 def test_it_is_disengaged_if_the_inverter_does_not_take_that_timer(box):

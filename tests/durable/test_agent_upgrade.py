@@ -119,7 +119,7 @@ def prepared_nominal_v(site, listed=""):
 
 
 def test_a_nominal_voltage_that_is_corrected_in_the_table_or_at_the_bus_is_taken(site, capsys):
-    assert [prepared_nominal_v(site, listed) for listed in (208, 240, 230, "")] == [208, 240, 230, 240]
+    assert [prepared_nominal_v(site, listed) for listed in ("", 208, 240, 230, "")] == [240, 208, 240, 230, 240]
     edit(site / "street" / "buses.csv", ",0.24,", ",0.23,")
     assert prepared_nominal_v(site) == 230
     assert "nominal_v" not in capsys.readouterr().err
@@ -127,15 +127,17 @@ def test_a_nominal_voltage_that_is_corrected_in_the_table_or_at_the_bus_is_taken
 
 @pytest.mark.parametrize(("listed", "corrected"), [("", 240), (240, 230), (230, 240)])
 def test_one_that_an_installer_has_set_stands_until_the_table_changes(site, capsys, listed, corrected):
+    prepared_nominal_v(site)
     found_v = prepared_nominal_v(site, listed)
     edit(site / "pilot" / "agents" / "agent-0.toml", f"nominal_v = {found_v}", "nominal_v = 208.0")
     assert [prepared_nominal_v(site, each) for each in (listed, listed, corrected)] == [208, 208, corrected]
     assert capsys.readouterr().err.count("'roof0' keeps the `nominal_v` of 208 V") == 2
 
 
-def test_the_table_outranks_a_file_of_an_earlier_release(site):
+def test_so_does_one_in_a_file_of_an_earlier_release(site, capsys):
     edit(site / "pilot" / "agents" / "agent-0.toml", "nominal_v = 240.0", "nominal_v = 208.0")
-    assert prepared_nominal_v(site, 240) == 240
+    assert [prepared_nominal_v(site, 240) for _ in range(2)] == [208, 208]
+    assert "'roof0' keeps the `nominal_v` of 208 V" in capsys.readouterr().err
 
 
 @pytest.mark.parametrize("out", ["pilot", "another"])

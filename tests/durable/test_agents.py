@@ -321,6 +321,6 @@ def test_a_seeded_fault_schedule(seed):
     assert AgentSchedule(seed).run()["engage acknowledged"]
 
 
-@pytest.mark.parametrize("seed", [*range(3), 58, 254, 5003, 10790])
+@pytest.mark.parametrize("seed", [*range(3), 58, 254, 5003, 10790, 2100490])
 def test_a_seeded_schedule_of_bad_witnesses(seed):
     assert WitnessSchedule(seed).run()["capacity acknowledged"]

@@ -77,6 +77,7 @@ class Driver:
         self._unit: Unit | None = None
         self._memory = Memory(lambda: as_found(state.now), {}, lambda: state.now.revert_s)
         self._described: object = None
+        self._shown_timer_s = 0  # where the record does not tell the probe's
         self._written: Values = {}
         self._alone = True
         self._believed = False  # its voltage has borne out `nominal_v`
@@ -88,7 +89,7 @@ class Driver:
         self._disobeyed = ""
         self._written_s = self._rest_until_s = self._leased_s = -float("inf")
         self._commanded_s = self._landed_s = time.monotonic()
-        self._pace, self._asking = Pace(settings), threading.Lock()
+        self._pace, self._asking = Pace(settings, self._probed_timer_s), threading.Lock()
         self._silence = Silence(settings, self.registers, lambda: self._reads_renew and not self._hands_back)
         self.registers.check = self._silence.check
         self._thread = threading.Thread(target=self._run, name="inverter", daemon=True)
@@ -181,10 +182,16 @@ class Driver:
         self._unit = None  # a scan that fails leaves it none of its models
         inverter, controls, _ = self._unit = discover(self._settings, self.registers, self._memory)
         self.nameplate = self._unit.ratings.nameplate
+        if self._state.now.to_restore and not self._state.now.revert_s:
+            self._shown_timer_s = controls.longest_timer_s(controls.read())
         if (described := (inverter.identity, controls.lacking)) != self._described:
             log("inverter", identity=inverter.identity, lacks=controls.lacking)
         self._described = described
         return self._unit
+
+    def _probed_timer_s(self) -> int:
+        state = self._state.now
+        return 0 if state.to_restore is None else state.revert_s or self._shown_timer_s
 
     def _read_nameplate(self, unit: Unit) -> None:
         state = self._state.now

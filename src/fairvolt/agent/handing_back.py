@@ -24,26 +24,23 @@ def as_found(state: State) -> Values:
 
 def _end_commands(controls: Controls, seen: Values, timers_fire: bool, pace: Pace) -> Values:
     """Every agent's. Whatever asks for something in what it returns is another client's."""
-    timer_s = controls.longest_timer_s(seen)
     if not controls.has_twin(seen, timers_fire):
         controls.disable(seen, controls.own(seen))
         pace.await_beat()  # a twin may have had a write in flight
         seen = controls.read()
         is_timed = set(controls.perhaps_agents(seen)) & set(controls.asking(seen))
         if is_timed and not controls.has_twin(seen, timers_fire):
-            seen = _outwait(
-                controls, pace, timer_s
-            )  # what is left of an agent's command lapses, unlike what is renewed
+            seen = _outwait(controls, pace)  # what is left of an agent's command lapses, unlike what is renewed
     if controls.has_twin(seen, timers_fire) or controls.own(seen):
         names = controls.perhaps_agents(seen)
         controls.stop_twins(controls.disable(seen, names), names)
-        if again := set(names) & set(controls.perhaps_agents(seen := _outwait(controls, pace, timer_s))):
+        if again := set(names) & set(controls.perhaps_agents(seen := _outwait(controls, pace))):
             controls.disable(seen, again)
-            seen = _outwait(controls, pace, timer_s)  # whoever enables them once more is no agent
+            seen = _outwait(controls, pace)  # whoever enables them once more is no agent
     return seen
 
 
-def _outwait(controls: Controls, pace: Pace, timer_s: int) -> Values:
+def _outwait(controls: Controls, pace: Pace) -> Values:
     """Looks again after a silence in which an agent's command lapses, and any write that it had begun lands."""
-    pace.await_lapse(timer_s)
+    pace.await_lapse()
     return controls.read()

@@ -2,6 +2,7 @@
 
 import threading
 import time
+from collections.abc import Callable
 
 from fairvolt.agent.settings import AgentSettings
 
@@ -18,16 +19,21 @@ class Closed(Exception):
 
 
 class Pace:
-    def __init__(self, settings: AgentSettings) -> None:
+    def __init__(self, settings: AgentSettings, earlier_timer_s: Callable[[], int]) -> None:
         self.closed = threading.Event()
-        self.lapse_s = lapse_s(settings)
+        self._own_lapse_s, self._earlier_timer_s = lapse_s(settings), earlier_timer_s
         self._poll_s, self._beat_s = settings.poll_s, time.monotonic()
+
+    @property
+    def lapse_s(self) -> float:
+        """Also of an earlier start's command, whose `revert_s` may have been longer."""
+        return max(self._own_lapse_s, self._earlier_timer_s() + LAPSE_MARGIN_S)
 
     def await_beat(self, after_s: float | None = None) -> None:
         """A poll after the last one, or `after_s`."""
         self._beat_s = max(self._beat_s + (after_s or self._poll_s), time.monotonic())
         self.closed.wait(self._beat_s - time.monotonic())
 
-    def await_lapse(self, timer_s: int) -> None:
-        if self.closed.wait(timer_s + LAPSE_MARGIN_S):
+    def await_lapse(self) -> None:
+        if self.closed.wait(self.lapse_s):
             raise Closed
