@@ -36,12 +36,41 @@ A section's only device read 0.1 pu high, nobody could bear it out, and its regu
 The regulator now holds such a reading against its own output. Beyond three times the modelled drop or rise, the capacitors' steps and 0.015 pu, it counts the section as unmeasured and goes back to its own control.
 To clip the reading would be wrong if the regulator's own sensor were the bad one. A smaller bias is still believed. Test: `test_limits.py`.
 
-**Still open.**
-- 407031 is out for 10.7 s. Its regulator takes a step each 5 s and is cut off in mid-ramp, and no inverter is asked to help customers whom only a switch sees.
-- 470214 sags to 0.81 pu at once, and one customer is still 0.0001 pu out after 10 s.
-- In 470206 the source holds customers above every regulator high, and the zone swings in its reserve for them.
-- In 470260 a sensor starts to read 0.013 pu high, which puts it at the limit and 0.006 pu above the next. The zone spills 8% for it. A real load could do just that, and the promises would then demand that spill.
-- 470111 is unfair: its section is as wide as the band, and one device holds the high end alone.
-- In 470204 the radio loses 40% of the frames and takes up to 1 s a hop. A device follows a fading need that its zone has renewed, and is unfair for 2 s.
-- In 500043, control pushes a customer to 0.937 pu 1.5 s after the start. One phase starts at 1.13 pu, and the whole zone's push for it drags the others down before any tap can move. No fix was tried.
-- `test_limits.py` has two kinds of section that a regulator cannot see, and a quick rise of load.
+## A third round
+
+The campaign or a test of a limit had found each of these, but for the last, which turned up in the twin of 470260 below.
+
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| A long section with no device fell to 0.889 pu, and 407031 was out for 10.7 s while its regulator was cut off. | Only regulators with a device in their section got standby settings. The others stayed on a set-point with no line drop compensation. | Every regulator with customers gets them. The section stays in band, and 407031 is out for 8.3 s. | `test_limits.py`, `test_campaign_causes.py` |
+| A lone customer at four times its peak load stayed low. | Its regulator took the reading for a lie, and its own control had no compensation. | A jolt at the source side, just as the reading leaves its range, bears out four times as much: back in 9.0 s. A regulator with a lone sensor always gets standby settings, which hold a slow rise. | `test_limits.py` |
+| 470214 was out for 10.1 s. | Its zone counted on the taps for 8 s, although they needed 13 s more. | In a narrow zone it stops counting on them after 4 s, if they cannot make it: 8.4 s. | `test_campaign_causes.py` |
+| 470206 swung in its reserve every 25 s. | With half the true swing, the vars alone seemed enough, so 0.2 of the spill went at once. | A bus that goes out as a spill ends allows for three times its swing for 10 minutes. | the same |
+| One roof spilled 7% more than its zone, for good. | The slack that ends ringing, 0.003 pu, is more than a spilling zone ever leaves. | In a spill that slack ends after 18 s. | `test_lasting_push.py` |
+
+**Counts**, with [the fix for past peaks](taps-answer-a-past-peak.md), on 200 seeds from 830000, of which about a dozen guided it. Voltage 3 -> 2, harm 1 -> 1, fairness 11 -> 11, and no seed is new.
+Bus-seconds went from 11,591 to 11,134, and the kvarh and messages stayed the same. The last fix then still applied outside spills too.
+
+## Still open, and what failed
+
+**500043** starts with one phase at 1.13 pu above ganged regulators, and half the true swing. The push for it takes customers below them to 0.90 pu, for 224 ticks of harm.
+Four changes were tried: a dragged device gives back what it took of a sudden push; it does not follow a plan while out of band; a device above the regulators counts its shortfall only once; and it claims in stages of 0.015 pu.
+Together they left 0.9315 pu and 9 to 16 ticks, and 830118 and 830135 did better too. But with the stages 830127 was out for 16.5 s in place of 7.2 s, and did harm. Without them 500043 broke voltage too.
+Holding back the reserve until the vars have arrived, and objecting sooner the further out a bus is, gained nothing more. The plan's pace assumes a tap every 2 s, and these take longer. Commissioning that pace has not been tried.
+
+**470260.** A sensor starts to read 0.013 pu high, and its zone spills 8% for it. Refusing a spill for any jump over 0.0105 pu that no neighbor tells of mends it.
+But a real load that goes off gives the same jump: in a twin, 0.014 pu, with 0.003 pu at the next highest roof. That roof then spilled alone, which added 100 unfair ticks. Such loads are far commoner than such sensors.
+
+**Customers whom no device sees** get no help from the inverters, so a step of their load is answered at the taps' pace.
+For a phase with no device under a ganged regulator, no controller can know. With that phase at 0.3 of its load, and other loads at 0.57 to 1.03 of theirs, every sensor reads the same within 0.000004 pu.
+The lowest customer is then at 0.984 pu in place of 0.898, and the 0.052 pu that the one case needs would take the other to 1.065.
+
+**470111.** Its section is as wide as the band: by its margin the low end seems to be at 0.950 pu, where it is at 0.953. So the zone will not take over from the device that holds the high end.
+Ending that device's slack took its push from 0.34 to 0.14, but not to 0, and was not kept.
+
+**470204.** The only link to 24 devices loses every frame for 14 s. They cannot know whether the others renewed a need or let it go. Holding steady needs for two more instants on a slow radio outlasts this outage, but not a longer one, and was not kept.
+
+**730029 and 830175** are fair a second or so too late. In the first, the brace fades faster than slow taps step. A bus reaches its limit 23.5 s after the shock, and its claim crosses 1.4 s too late. The silence is no part of it. It passes since regulators wait longer before they cover, which is luck, so 830175 now pins the symptom. That one was not traced.
+Letting such a bus wait for the next tap, for up to 3.6 s and 0.002 pu, mended it and 830032. But 830100 and 830111 were then out for over 11 s in place of 8, since a ramp of 5 s is no shock to a device.
+
+**A rise of the load by half** on the IEEE 8500 is answered by braces that fade while the plan, 13 s wide, is still on its way. The fixes and the first attempts above together took it from 136 unfair ticks to 20, which the audit put down to the crossing.

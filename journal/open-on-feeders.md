@@ -20,4 +20,4 @@ No fix was tried for the others. In `feeders` 640062, 640115, 640130, 640147, 64
 then stays at 0.942 pu, where de81874 had it back in 9.0 s. At 3.5 times it takes 12.1 s for 4.8, and at 3 times nothing changes. The audit says "short of capacity".
 The doubt stays, since a biased sensor did harm without it. The regulator's own current might tell the two apart; that was not tried. The expected failure is in `tests/members/test_limits.py`.
 
-**Fair too late beside members.** `feeders` 730029 with members is unfair for 1.4 s, on a lossy radio with a silent zone. It passes with 4af4b67 undone. Not traced further.
+**Fair too late beside members.** `feeders` 730029 with members was unfair for 1.4 s, on a lossy radio with a silent zone. It passes now, but [the cause stays](members-leave-a-bus-out.md#still-open-and-what-failed).

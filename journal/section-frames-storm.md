@@ -15,3 +15,6 @@ A limit of 8 hops tipped generated feeder 407015 into harm, by 0.0001 pu: its pa
 The limit of 17 showed a fault of the fallback in 490055: see [a silent device that follows its neighbors](fallback-follows-neighbors.md).
 
 **Still open.** A small feeder with many regulators has over 20 links and 4 sections a radio, so even one frame of each passes the naive rate. Only delaying a first report would mend that, and voltage comes first.
+
+**Tried since.** Each radio sent one section's frame at a time, with a tick between for every four links. The worst second went from 142% to 95% in 470121, and from 143% to 90% in 480019.
+But the taps of 407015 then heard too late, and it did harm: 0.937 pu in place of 0.944. In 407031 it left 217%. There a radio has 22 links, and the rule's frames alone reach 156%.

@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 import pytest
-from known_faults import assert_kept, assert_mended, still_broken
+from known_faults import assert_kept, still_broken
 from member_feeders import SLOW, feeder, ganged, run, single_phase, with_devices_only
 from zone_runs import play
 
@@ -26,10 +26,18 @@ def members_with_devices(world, wanted):
     return with_regulators(with_devices_only(kept, own), "member")
 
 
-@still_broken("a regulator keeps its own control where no one voltage would suit a section with no device")
+def long_section_with_no_device():
+    return members_with_devices(feeder(((ganged, "reg", 4),), "edit line.s5 length=40"), lambda bus, _: bus < "p5")
+
+
 def test_a_long_section_with_no_device_is_held():
-    world = members_with_devices(feeder(((ganged, "reg", 4),), "edit line.s5 length=40"), lambda bus, _: bus < "p5")
-    assert_kept(run(world, 25, [RISING_LOAD]).summary, "voltage: not at limit")
+    assert_kept(run(long_section_with_no_device(), 45, [RISING_LOAD]).summary)
+
+
+@still_broken("no inverter hears of those customers, and the taps alone are too slow")
+def test_a_long_section_with_no_device_is_back_in_time_after_its_load_doubles_at_once():
+    summary = run(long_section_with_no_device(), 25, [RISING_LOAD | {"over_s": 0}]).summary
+    assert_kept(summary, "voltage: not at limit", "voltage: late")
 
 
 @still_broken("a ganged regulator goes by the phases that have devices")
@@ -47,13 +55,15 @@ def test_a_lone_biased_sensor_taps_nobody_out_of_band(bias_pu):
     assert_kept(run(world, 50, [bias]).summary)
 
 
-@still_broken("a drop of over three times the usual is taken for a bad sensor, so the taps stop short")
-def test_a_lone_customer_at_four_times_its_peak_load_comes_back():
+@pytest.mark.parametrize(("over_s", "longest_s"), [(0, 10), (100, 1)])
+def test_a_lone_customer_at_four_times_its_peak_load_comes_back(over_s, longest_s):
+    """A step shows at the regulator's source side too. A slow rise is left to its line drop compensation."""
     long_line = feeder(((single_phase, "reg", 7),), extra="edit line.s8 length=25")
     world = members_with_devices(long_line, lambda bus, before: bus < "p8" or not before)
-    summary = run(world, 25, [{"at_s": 10, "kind": "load", "to": 4, "buses": ["p8.1"]}]).summary
+    rise = {"at_s": 10, "kind": "load", "to": 4, "over_s": over_s, "buses": ["p8.1"]}
+    summary = run(world, 25 + over_s, [rise]).summary
     assert_kept(summary)
-    assert_mended(summary["recovery_s"] < 10, summary["recovery_s"])
+    assert summary["recovery_s"] < longest_s
 
 
 @still_broken("taps and a plan are both too slow for it on so wide a feeder")

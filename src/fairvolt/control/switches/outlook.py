@@ -27,6 +27,9 @@ _EASING_PU = 0.012  # in a crossing: how fast it believes that a section has mor
 _MOST_UNCONFIRMED_PU = 0.01
 _JUMP_PU = 0.004
 _JUMP_TICKS = 10
+_JOLT_TICKS, _JOLT_MULTIPLE = 20, 4.0  # before a reading, and how much more a load may move its own section
+_TAPS_PU_S, _BELOW_MARGIN_PU = 0.003, 0.01  # of a member below
+_FAR_S = 8.0  # of crossing. From a nearer section the news itself comes in time
 _FROZEN_S = 1.0
 _BRIEFED_BY_S = 3.0
 _LEASE_RENEWED_S = 13.0
@@ -42,9 +45,11 @@ class Outlook(RowState):
         self._upstream = lanes["upstream"] & self.heeded
         self.heeded &= ~self._upstream
         self.served = lanes["served"] & self.heeded
+        self._below = self.heeded & ~self.served & self.served.any(axis=1, keepdims=True)
         self.step_pu = lanes["step_pu"].mean(axis=2)
         self.measured, self.leased, self.surely_leased = np.zeros((3, *self.heeded.shape), bool)
         self.read_pu, self.unaided_pu, self.coming_pu = np.full((3, *self.heeded.shape, 2), NOTHING_PU)
+        self.feared_pu = self.read_pu.copy()  # with the steps that the section's own regulator may have made unheard
         self.crowding_pu = self.read_pu.copy()  # the worst of late: a new generation lacks far readings at first
         self.able_s, self.calm_s = np.zeros((2, count), np.float32)  # the latter since its terminal last jumped
         self.briefed = np.zeros(count, bool)  # its sections have been talking since well before it was able to
@@ -54,9 +59,12 @@ class Outlook(RowState):
         self._still_before_s = np.zeros(count, np.float32)  # its history's start
         self._position = np.zeros(count, np.int16)
         self._crossing_s = lanes["crossing_s"].clip(TICK_S)
+        self.news_below_s = (self._crossing_s * self._below).max(axis=1, keepdims=True)
+        self._far_below = self._below & (self._crossing_s > _FAR_S)
         self._follows_terminal = lanes["follows_terminal"].copy()
         self._highest_output_pu = lanes["highest_output_pu"].copy()
         self._reach_pu = np.where(lanes["reach_pu"] > 0, lanes["reach_pu"], np.float32(np.inf))
+        self._borne_out_pu, self._out_of_reach = np.zeros_like(self.read_pu), np.zeros(self.read_pu.shape, bool)
         self._terminal_step_pu = settings["terminal_step_pu"].copy()
         self._poll_ticks = np.rint(settings["poll_s"] / TICK_S).astype(int).clip(1)
         self._history = np.zeros((count, _HISTORY_TICKS, 2), np.float32)  # a ring
@@ -109,13 +117,13 @@ class Outlook(RowState):
         unseen_pu = self.output_pu() - self._highest_output_pu - value_pu[..., HIGH] - stepped_pu[..., HIGH]
         worse_pu[..., HIGH] = np.fmax(worse_pu[..., HIGH], np.minimum(unseen_pu, _MOST_UNCONFIRMED_PU))
         worse_pu += stepped_pu
-        self.measured = is_known(value_pu[..., READ]).all(axis=2) & self.heeded
-        # Of a lone sensor and its own, it cannot tell which one lies. Its own control has a third.
-        output_pu = (self.output_pu()[..., None] - 1) * RAISES - BAND_PU
-        self.measured &= ~((value_pu[..., READ] + worse_pu[..., READ] - output_pu) > self._reach_pu).any(axis=2)
+        known = is_known(value_pu[..., READ])
+        believed = ~self._doubts(known, value_pu[..., READ] + worse_pu[..., READ], age_ticks[..., READ])
+        # One side of a section below still counts while the other, which it has voided, is on its way again.
+        known &= (self.heeded & believed & (known.all(axis=2) | self._below))[..., None]
+        self.measured = known.any(axis=2)
         self.read_pu, self.unaided_pu = (
-            np.where(self.measured[..., None], value_pu[..., part] + worse_pu[..., part], NOTHING_PU)
-            for part in (READ, UNAIDED)
+            np.where(known, value_pu[..., part] + worse_pu[..., part], NOTHING_PU) for part in (READ, UNAIDED)
         )
         self.unaided_pu = np.maximum(self.unaided_pu, self.read_pu)
         self.leased = is_flagged(LEASED, value_pu, age_s, self._crossing_s)
@@ -129,12 +137,25 @@ class Outlook(RowState):
         self.moved, self._position = position - self._position, position
         stepped_pu = (self.moved[:, None] * self.step_pu)[..., None] * RAISES
         eased_pu = self.crowding_pu + stepped_pu - (_EASING_PU * passed_s[:, None] / self._crossing_s)[..., None]
-        self.crowding_pu = np.maximum(eased_pu, self.read_pu).astype(np.float32)
+        unheard_pu = (self.unaided_pu[..., ::-1] + _BELOW_MARGIN_PU).clip(0, _TAPS_PU_S * age_s[..., READ])
+        self.feared_pu = self.read_pu + unheard_pu * (known & (self.leased & self._far_below)[..., None])
+        self.crowding_pu = np.maximum(eased_pu, self.feared_pu).astype(np.float32)
 
     def output_pu(self) -> Array:
         """(switches, lanes): about the voltage that a regulator gives each of its sections; NaN if it cannot tell."""
         terminal_pu, position = self._history[np.arange(len(self._head)), self._head].T[..., None]
         return np.where(self._follows_terminal, terminal_pu + position * self.step_pu, np.nan)
+
+    def _doubts(self, known: Array, read_pu: Array, age_ticks: Array) -> Array:
+        """(switches, lanes): of a lone sensor and its own, it cannot tell which one lies. Its own control has a third.
+
+        But a real load moves its source side too, just as that sensor's reading leaves the usual range.
+        """
+        beyond_pu = read_pu - ((self.output_pu()[..., None] - 1) * RAISES - BAND_PU) - self._reach_pu
+        jolt_pu = self._change(_TERMINAL, age_ticks + self._poll_ticks[:, None, None] + _JOLT_TICKS) * RAISES
+        self._borne_out_pu = np.where(self._out_of_reach, self._borne_out_pu, _JOLT_MULTIPLE * jolt_pu.clip(0))
+        self._out_of_reach = np.where(known, beyond_pu > 0, self._out_of_reach)
+        return (beyond_pu > self._borne_out_pu).any(axis=2)
 
     def _note_drag(self, value_pu: Array, age_s: Array) -> None:
         beyond_taps = (self._upstream & ~self.leased & is_known(value_pu[..., READ]).all(axis=2))[..., None]

@@ -94,7 +94,7 @@ class Regulator(RowState):
         urgent &= self._gain_pu(outlook, read_pu) > (_URGENT_BALANCE_STEPS - 1) * self._size_pu
         # A section below may be too wide to make room. Then its regulator answers the step instead.
         self._out_s = (self._out_s + passed_s) * (urgent & (read_pu > AT_LIMIT_PU))
-        below_pu = highest(outlook.read_pu, _members_below(outlook))
+        below_pu = highest(outlook.feared_pu, _members_below(outlook))
         bearable_pu = np.maximum(read_pu, np.minimum(read_pu + ahead_pu, -self._size_pu))
         # After a jump at its source side, those above may be about to answer the same one.
         urgent &= (read_pu > _NEAR_PU) | (outlook.calm_s > _ABOVE_FIRST_S)[:, None]
@@ -118,12 +118,15 @@ class Regulator(RowState):
         below_pu = highest(strain_pu, below)
         need_steps = ((below_pu + self._margin_pu) / self._size_pu - 0.5).clip(0, 2)
         wanted = (need_steps > 0) & (below_pu - whole_pu[:, ::-1] > _BALANCE_STEPS * self._size_pu)
-        haste = np.where(highest(outlook.read_pu, below) > AT_LIMIT_PU, wait_s / _COVER_AT_LIMIT_S, need_steps)
+        # An entry stands for a crossing, so only after that can it tell a lasting need from a shock's first peak.
+        at_limit_s = np.maximum(_COVER_AT_LIMIT_S, 1.5 * outlook.news_below_s)
+        out_s = np.maximum(_COVER_OUT_S, outlook.news_below_s - 1)
+        haste = np.where(highest(outlook.read_pu, below) > AT_LIMIT_PU, wait_s / at_limit_s, need_steps)
         self._owed_below_s = (self._owed_below_s + haste * passed_s) * wanted
         out = highest(outlook.read_pu, below & outlook.surely_leased) > 0
         self._out_below_s = (self._out_below_s + passed_s) * out
         turn = 1 + _COVER_TURN * (below.sum(axis=1, keepdims=True) - 1).clip(0)
-        return (self._owed_below_s > turn * wait_s) | (wanted & (self._out_below_s > turn * _COVER_OUT_S))
+        return (self._owed_below_s > turn * wait_s) | (wanted & (self._out_below_s > turn * out_s))
 
     def _strain_pu(self, outlook: Outlook, passed_s: Array) -> Array:
         """(switches, lanes, side): what its steps are to mend.

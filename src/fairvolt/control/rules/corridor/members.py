@@ -15,6 +15,7 @@ from fairvolt.units import RATIO_LIMIT, TICK_S, Array
 GUARD_PU = 0.014  # two taps, for a bus that the taps cannot help
 _WAIT_S = 8.0  # taps that leave a bus near its limit for this long cannot help it,
 _CRAMPED_PU = 0.073  # nor can they take over from a brace in a section this wide
+_TRIED_S, _NARROW_S = 4.0, 5.0  # by then the braces have arrived. A wider zone's claim would land on top of the taps
 _EASY_PU, _FORGETS = 0.032, 0.1  # with less strain it slowly comes to count on them again
 _BRACE_SHARE = 0.25  # of its own brace, how much the zone is taken to be doing
 _HEDGE_PU = 0.02  # the most that it plans for a shock, in case the taps cannot take it all
@@ -33,6 +34,7 @@ class BesideMembers(RowState):
         self._waited_s = np.zeros((len(settings), 2), np.float32)
         self._swing_pu = settings["swing_pu"][:, [2, 1]].clip(1e-6)
         self._ratio_per_s = np.where(beside, TAPS_PU_S / settings["zone_swing_pu"].clip(1e-6), np.float32(np.inf))
+        self._tried_s = np.where(settings["hops"] * settings["hop_s"] < _NARROW_S, _TRIED_S, np.inf)[:, None]
         self._beside, self._deferred = beside, np.zeros(len(settings), np.float32)
 
     def step(self, at: Array, view: View, reading: Reading, reached: Array) -> tuple[Array, Array]:
@@ -46,6 +48,9 @@ class BesideMembers(RowState):
         easy = worst_pu < np.where(waited_s < _WAIT_S, TAPS_AIM_PU, _EASY_PU)
         waited_s += TICK_S * ((worst_pu > NEAR_PU) - _FORGETS * easy)
         waited_s[(relief_pu > 0) & ~arriving & (strain_pu + section_pu[:, ::-1] > _CRAMPED_PU)] = 2 * _WAIT_S
+        excess_s = (strain_pu - BAND_PU) / TAPS_PU_S  # that the taps would need
+        too_deep = (waited_s > self._tried_s[at]) & (excess_s > np.maximum(_WAIT_S - waited_s, 0))
+        waited_s[too_deep] = np.maximum(waited_s[too_deep], _WAIT_S)
         patient = self._drag.step(at, strain_pu, section_pu, np.broadcast_to(view.resuming, view.member.shape)[at])
         self._waited_s[at] = np.where(
             opposed, _WAIT_S * (~patient & (strain_pu > BAND_PU)), waited_s.clip(0, 2 * _WAIT_S)

@@ -1,0 +1,19 @@
+# Member taps went on down for a peak that was long past
+
+**How it showed.** The independent check found it, in `run` on busy cores: 16 s after the host of the IEEE 8500's first regulator woke from a freeze in a noon step, a customer was pushed to 0.940 pu.
+
+**In virtual time.** The freeze alone gave 0.947 pu at worst, and skipped ticks added nothing. With 14% of the ticks skipped, every command a tick late and hops of 120 to 550 ms, the worst of 16 runs was 0.9401 pu.
+
+**Wrong guess.** That a woken host reported old measurements as new. Its inbox drops those.
+
+| cause | fix |
+|---|---|
+| A woken regulator voids a high entry that it cannot correct. That also made it forget the section's low entry, until news came back 10 s later. | One side of a section below counts without the other. |
+| It covered for a section below that was "out for 3 s". That was one reading from the shock's first second, which stands for a crossing of up to 12 s. | It waits for about a crossing. |
+| It took a far section's low entry for the present, although that section's own regulator had since stepped down by 0.03 pu. | It allows for the steps that the other entry must have called for, at the taps' pace. |
+
+**Test.** `members/test_frozen_host.py`.
+
+**What failed.**
+- Allowing for unheard steps in every section. On narrow feeders it held up urgent steps: 830111 was out for 11.2 s, and for 6.3 s without. It now applies beyond 8 s of crossing.
+- Renewing an entry whose fall a drift has since hidden, and not waiting for those above after their second step. With the first fix, both gained 0.003 pu. The first made a noon with unequal legs do harm. Neither was kept.

@@ -1,0 +1,47 @@
+"""A host with the substation's regulator is frozen through a noon step, while all hosts run late."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from known_faults import assert_kept
+from zone_runs import play
+
+from fairvolt.commissioning.placement import place
+from fairvolt.opendss.importer import FleetOrder, import_feeder
+from fairvolt.scenario.members import with_regulators
+from fairvolt.simulation.region_run import VirtualCluster
+
+pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
+
+HOSTS, SKIPPED_SHARE = 6, 0.14
+
+
+def run_late(monkeypatch, seed):
+    """As on busy cores: some ticks are skipped, and every command is a tick late."""
+    step, dice, answers = VirtualCluster.step, np.random.default_rng(seed), []
+
+    def late_step(cluster, tick, measurements):
+        if answers and dice.random() < SKIPPED_SHARE and tick > 50:
+            return tuple(part[:0] for part in answers[-1])
+        answers[:] = [*answers[-1:], step(cluster, tick, measurements)]
+        return answers[0][0], answers[-1][1]
+
+    monkeypatch.setattr(VirtualCluster, "step", late_step)
+
+
+@pytest.mark.parametrize("seed", [1, 7])
+def test_the_taps_do_not_go_on_down_for_a_peak_that_is_long_past(shared, monkeypatch, seed):
+    run_late(monkeypatch, seed)
+    world = import_feeder(shared / "feeders/ieee8500/Run.dss", FleetOrder(solar=2400, batteries=600)).scenario
+    world = with_regulators(replace(world, seed=seed, solar=0.4, load=0.25), "member")
+    host, names = place(world, HOSTS), world.devices.name
+    frozen = names[host == host[names.tolist().index("transformer.feeder_rega")]].tolist()
+    events = [
+        {"at_s": 0.1, "kind": "radio", "delay_ms": [120, 550]},
+        {"at_s": 19.8, "kind": "pause", "devices": frozen, "down_s": 8},
+        {"at_s": 20, "kind": "solar", "to": 1.0},
+    ]
+    summary = play(world, 55, events, hosts=HOSTS, every_ticks=50).summary
+    assert_kept(summary)
+    assert summary["v_min_pu"] > 0.945
