@@ -6,10 +6,12 @@
 
 **Cause.** A host that had run on, and had last seen the tick at which the data ends, needed nobody's word. That [kept it driving](hosts-wait-for-dead-holders.md) through a restart of the grid process, whoever was dead. [No design](dead-holders-after-a-power-cut.md#what-no-design-can-have) has that and keeps the change. The loss had been put down to two disks, but only the grid process's is at fault: the others are merely silent.
 
-**Fix.** The exception is gone. Every host waits for the same witnesses, and it keeps its epochs only if all its holders have answered. `--give-up` gives the old behavior.
+**Fix.** The exception is gone. Every host waits for the same witnesses, and it keeps its epochs only if all its holders have answered.
+
+**Under `--give-up`** a second tester still lost the change, also after its holders were back. No design has it while they are away, nor once a quorum without them has built on the old record. But hosts that are no quorum now go on in a remnant's epochs, and begin no change until a quorum has told all that it has. If a returning host exposes a loss, the host that lacks it is decided again. The first attempt did that at once, and a controller then ramped from a command past the cut; so its commands lapse first.
 
 **Cost.** A restart of the grid process now waits as a power cut does: while 1 of 2 hosts is dead, 2 of 3 to 5, 3 of 6 or 7, or 24 of 48. With fewer dead, the hosts that they hold copies for skip to the next block of epochs.
 
 **Options that lost.** To drive on and take the change when a witness returns would drive a retired device meanwhile. A lease would hold up every change after a host's restart for as long as a grid process may be down. A backup cannot be told by its file's age or inode, which a snapshot keeps.
 
-**Tests.** `test_nor_does_one_from_the_moment_at_which_it_was_cut_off` and `test_nor_does_it_after_a_backup_from_just_before_that_successor`, in `tests/cluster/test_grid_waits.py`.
+**Tests.** `test_nor_does_one_from_the_moment_at_which_it_was_cut_off` `test_witnesses_that_were_given_up_bring_the_change_back_before_the_next` and `test_nor_does_it_after_a_backup_from_just_before_that_successor`, in `tests/cluster/test_grid_waits.py`.

@@ -310,6 +310,33 @@ class Schedule:
             self._wait(6 * WAIT_TICKS)
             self._settle()
 
+    def give_up_a_successors_witnesses(self):
+        """The backup is from when the old host was cut off. Another change waits as the witnesses return.
+
+        Returns the scales that the device has while they are away, and in the end.
+        """
+        with self._started():
+            name, device = next(iter(self.devices.items()))
+            host = device["host"]
+            for number in (GRID, host):
+                self._back_up(number)
+            self.cut_off, disk = self.machines.pop(host), self.disks[host]
+            self._spoil(host, "lost", [])
+            self.back_at[host], self.asking[name] = self.tick, Request("cut", device["id"], "capacity", 0.5)
+            self._settle()
+            self.given_up = [other for other in self.hosts if other != host]
+            self._cut_power(away=self.given_up)
+            self._crash(GRID, 1)
+            self._spoil(GRID, "old", [])
+            self.machines[host], self.disks[host], self.cut_off = self.cut_off, disk, None
+            self._forget_epochs()
+            device["version"] = 0  # so that the run goes on
+            self._wait(2 * WAIT_TICKS)
+            meanwhile = self._states_on(host)[0]["scale"]
+            self.asking[name] = Request("next", device["id"], "capacity", 0.5)
+            self._settle()
+            return meanwhile, self._states_on(host)[0]["scale"]
+
     def wake_a_replaced_grid_process(self, installing):
         """Its successor is down, and no host has seen both. Returns whether it has stopped."""
         with self._started():

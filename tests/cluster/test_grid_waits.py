@@ -11,11 +11,16 @@ class StillWaiting(AssertionError):
 HALF_DEAD = [(2, [1]), (3, [1, 2]), (4, [0, 2]), (7, [1, 2, 5])]
 
 
-@pytest.mark.parametrize(("hosts", "dead"), [(1, []), (3, []), (7, []), *HALF_DEAD])
-def test_hosts_that_ran_on_keep_their_epochs_through_a_restart_if_the_dead_are_given_up(hosts, dead, tmp_path):
+@pytest.mark.parametrize("hosts", [1, 3, 7])
+def test_hosts_that_ran_on_keep_their_epochs_through_a_restart(hosts, tmp_path):
+    assert Schedule(0, tmp_path, hosts=hosts).restart_without([]) == [{1}] * hosts
+
+
+@pytest.mark.parametrize(("hosts", "dead"), HALF_DEAD)
+def test_they_go_on_in_new_epochs_if_the_dead_are_given_up(hosts, dead, tmp_path):
     schedule = Schedule(0, tmp_path, hosts=hosts)
     schedule.given_up = dead
-    assert schedule.restart_without(dead) == [{1}] * (hosts - len(dead))
+    assert schedule.restart_without(dead) == [{101 if hosts == 7 else 901}] * (hosts - len(dead))
 
 
 @pytest.mark.parametrize(("hosts", "dead", "epoch"), [(3, [2], 201), (4, [0], 101), (7, [1, 2], 101)])
@@ -26,8 +31,9 @@ def test_they_go_on_in_new_epochs_while_a_few_are_dead(hosts, dead, epoch, tmp_p
 @pytest.mark.xfail(strict=True, raises=StillWaiting, reason="the dead may have witnessed a successor's change")
 @pytest.mark.parametrize(("hosts", "dead"), HALF_DEAD)
 def test_and_while_about_half_are(hosts, dead, tmp_path):
-    if not all(Schedule(0, tmp_path, hosts=hosts).restart_without(dead)):
+    if (epochs := Schedule(0, tmp_path, hosts=hosts).restart_without(dead)) == [set()] * (hosts - len(dead)):
         raise StillWaiting
+    assert all(epochs)
 
 
 def test_half_of_them_wait_if_its_data_is_lost(tmp_path):
@@ -203,6 +209,17 @@ def test_a_backup_from_the_moment_at_which_a_host_froze_does_not_vouch_for_it(tm
 @pytest.mark.parametrize("hosts", [2, 3, 4, 7])
 def test_nor_does_one_from_the_moment_at_which_it_was_cut_off(hosts, tmp_path):
     Schedule(0, tmp_path, hosts=hosts).wake_a_replaced_host(changing=True, others_late=True, fault="old", cut_off=True)
+
+
+@pytest.mark.parametrize("hosts", [2, 3, 4, 6])
+def test_witnesses_that_were_given_up_bring_the_change_back_before_the_next(hosts, tmp_path):
+    assert Schedule(0, tmp_path, hosts=hosts).give_up_a_successors_witnesses()[1] == 0.25
+
+
+@pytest.mark.xfail(strict=True, raises=ChangeLost, reason="every disk that has the change was given up")
+def test_it_holds_while_they_are_away(tmp_path):
+    if Schedule(0, tmp_path, hosts=4).give_up_a_successors_witnesses()[0] == 1:
+        raise ChangeLost
 
 
 def test_any_witness_of_the_successors_change_exposes_such_a_backup(tmp_path):

@@ -36,5 +36,6 @@ def advice(awaited: Sequence[int]) -> str:
     numbers = " ".join(map(str, awaited))
     return (
         f"the grid process has started, and waits for what these hosts keep for it: {numbers}. "
-        f"Start them, with room on their disks, or start `fairvolt grid` again, adding `--give-up {numbers}`"
+        f"Start them, with room on their disks, or, if its own data is neither lost nor old, "
+        f"start `fairvolt grid` again, adding `--give-up {numbers}`"
     )

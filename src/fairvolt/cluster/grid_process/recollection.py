@@ -15,6 +15,7 @@ from fairvolt.cluster.grid_process.copies import choose, later_copies, newest_on
 from fairvolt.cluster.grid_process.holders import Holders, keepers_of
 from fairvolt.cluster.grid_process.own_data import OwnData
 from fairvolt.cluster.grid_process.part import Part
+from fairvolt.cluster.grid_process.reservation import quorum
 from fairvolt.cluster.grid_process.witnesses import Witnesses
 from fairvolt.control.registry.placement import OTHER_COPIES
 from fairvolt.grid.nameplates import Saved
@@ -60,6 +61,7 @@ class Recollection:
         self._vouched: set[int] = set()  # hosts of which no acknowledged change is missing
         self._doubts = set(own.doubted)
         self._gone_back: set[int] = set()  # hosts that have lacked a witnessed change
+        self._stopping: set[int] = set()  # are decided again once their commands have lapsed, as a cut needs
         self._other_copies = min(OTHER_COPIES, len(self._lacking) - 1)
         self._rows: dict[int, Array] = {}  # by host: the latest for each device and source
         self._whole: set[int] = set()
@@ -116,6 +118,10 @@ class Recollection:
         self._reservation.stay_ahead_of(int(measured["epoch"].max()))
         self._since_tick[self._since_tick == _NEXT_TICK] = tick
         self._epochs = measured["epoch"]
+        for host in list(self._stopping):
+            if not any(measured[name][self._part.host_rows[host]].any() for name in ("cmd_kw", "cmd_kvar")):
+                self._stopping.remove(host)
+                self._is_due = True
         return (self._since_tick <= saved_tick) & self._is_reserved
 
     def ask(self) -> None:
@@ -124,7 +130,9 @@ class Recollection:
             self._send(host, Kind.RECALL, 0, np.zeros(1, RECALL))
         for host in self._reservation.behind:
             self._backing.tell(host)
-        self.witnesses.tell(self._reservation.on_quorum)
+        # Hosts that went on without a quorum begin no change until one has told what they may lack.
+        has_told = len(self._everyone - self._lacking) >= quorum(len(self._everyone))
+        self.witnesses.tell(self._reservation.on_quorum * has_told)
         self._ticks += 1
         if self._ticks == _GRACE_TICKS:
             self._given_up = self._backing.given_up = self._to_give_up
@@ -167,7 +175,7 @@ class Recollection:
         self._lacking -= told
         is_due, self._is_due = self._is_due or grown, False
         if told or is_due:
-            self._decide()
+            self._decide(reconsidering=bool(told & self._given_up))
         if self._reservation.has_news or is_due:
             self._reservation.has_news = False
             remaining = self._everyone - self._given_up or self._everyone - self._lacking
@@ -238,12 +246,16 @@ class Recollection:
         rows = self._part.host_rows[host]
         return rows[self._since_tick[rows] == _UNDECIDED]
 
-    def _decide(self) -> None:
+    def _decide(self, reconsidering: bool) -> None:
+        """`reconsidering` if a host that was given up has come after all, and may have what another went on without."""
         plates = self._part.state(0).nameplates
         whole, short = self.witnesses.judge(plates)
         self._vouched |= whole.difference(self.doubted)
         self._gone_back |= short
-        hosts = [host for host in self._holders.keys() - self._lacking if self._knows_epochs]
+        for host in short if reconsidering else ():
+            self._since_tick[self._part.host_rows[host]] = _UNDECIDED
+            self._stopping.add(host)
+        hosts = [host for host in self._holders.keys() - self._lacking - self._stopping if self._knows_epochs]
         # No sooner, or the witnesses could not vouch for a host that is decided in part.
         for host in hosts if self._new else ():
             self._since_tick[(rows := self._undecided(host))[np.isin(self._ids[rows], self._new)]] = _AT_ONCE
@@ -261,7 +273,9 @@ class Recollection:
         for host in hosts:
             ids = self._ids[self._undecided(host)]
             held = {holder: rows[np.isin(rows["device"], ids)] for holder, rows in later.items()}
-            renewed.append(self._believe(host, np.concatenate([taken[0], *held.values()]), not silent[host]))
+            if host not in short:
+                has_all_holders = self._lacking.isdisjoint(self._holders[host])
+                renewed.append(self._believe(host, np.concatenate([taken[0], *held.values()]), has_all_holders))
             if len(rows := self._undecided(host)):
                 if host in self._vouched and host not in short:
                     held = only_of(held, host)
