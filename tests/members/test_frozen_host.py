@@ -1,10 +1,10 @@
-"""A host with the substation's regulator is frozen through a noon step, while all hosts run late."""
+"""A host with the substation's regulator is frozen through a noon step."""
 
 from dataclasses import replace
 
 import numpy as np
 import pytest
-from known_faults import assert_kept
+from known_faults import assert_kept, still_broken
 from zone_runs import play
 
 from fairvolt.commissioning.placement import place
@@ -30,18 +30,25 @@ def run_late(monkeypatch, seed):
     monkeypatch.setattr(VirtualCluster, "step", late_step)
 
 
-@pytest.mark.parametrize("seed", [1, 7])
-def test_the_taps_do_not_go_on_down_for_a_peak_that_is_long_past(shared, monkeypatch, seed):
-    run_late(monkeypatch, seed)
-    world = import_feeder(shared / "feeders/ieee8500/Run.dss", FleetOrder(solar=2400, batteries=600)).scenario
+def frozen_at_noon(shared, fleet_seed, seed, seconds, events=()):
+    order = FleetOrder(solar=2400, batteries=600, seed=fleet_seed)
+    world = import_feeder(shared / "feeders/ieee8500/Run.dss", order).scenario
     world = with_regulators(replace(world, seed=seed, solar=0.4, load=0.25), "member")
     host, names = place(world, HOSTS), world.devices.name
     frozen = names[host == host[names.tolist().index("transformer.feeder_rega")]].tolist()
-    events = [
-        {"at_s": 0.1, "kind": "radio", "delay_ms": [120, 550]},
-        {"at_s": 19.8, "kind": "pause", "devices": frozen, "down_s": 8},
-        {"at_s": 20, "kind": "solar", "to": 1.0},
-    ]
-    summary = play(world, 55, events, hosts=HOSTS, every_ticks=50).summary
+    freeze = {"at_s": 19.8, "kind": "pause", "devices": frozen, "down_s": 8}
+    noon = {"at_s": 20, "kind": "solar", "to": 1.0}
+    return play(world, seconds, [*events, freeze, noon], hosts=HOSTS, every_ticks=50).summary
+
+
+@pytest.mark.parametrize("seed", [1, 7])
+def test_the_taps_do_not_go_on_down_for_a_peak_that_is_long_past(shared, monkeypatch, seed):
+    run_late(monkeypatch, seed)
+    summary = frozen_at_noon(shared, 1, seed, 55, [{"at_s": 0.1, "kind": "radio", "delay_ms": [120, 550]}])
     assert_kept(summary)
     assert summary["v_min_pu"] > 0.945
+
+
+@still_broken("a bus reaches its lower limit late, and its claim has not crossed when fairness is due")
+def test_the_zones_are_fair_in_time_after_the_host_has_woken(shared):
+    assert_kept(frozen_at_noon(shared, 5150, 7, 60), "fairness: unfair")
