@@ -35,6 +35,8 @@ The runs were chosen because they fail, so the table says nothing of how often t
 **Mended since.** In 491038 a restarted lane took the first plan that it heard for a change that had yet to arrive. For seconds it underrated the zone's push, claimed too little, and the spill dipped.
 It now goes by its own output for as long as it holds that. The gains had no part in it. 497100 holds since the changes for [wide zones](wide-zones.md), and so does the drill's draw 201; neither was traced.
 
+**497017** is a steep ramp through a ratio of 1 in a slot of 2 s. To rest there, as longer slots do, mends it, but only one of 26 unfair runs among 120 like it (from 827000). It was not kept.
+
 **Tests.** `tests/control/test_open_breaches.py` has one strict expected failure for each kind of breach and of fault, most of them cut short.
 A run that is not pinned is of the same kind as one there, or in `test_imported_feeders.py`, `test_public_feeders.py` or `test_own_taps.py`.
 

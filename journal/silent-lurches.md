@@ -36,3 +36,6 @@ Counts are of the second row.
 | The same with a curve that falls more slowly instead | 10 | 34 | 61 |
 
 **Still open.** Over half of the slow zones that must spill still break a promise, most by a small move after 20 s. 662038 is of the kind of 480056.
+
+**The silent IEEE 8500.** Four of five fresh fleets and weathers (from 826000) spill needlessly. The fifth, 826003, rings and pushes customers out, as it did on b581380; it is pinned in `test_side_effects_of_spills.py`.
+To keep no slack for the first 15% of a spill mended the pinned spill and one of four others, but added 11% to the bus-seconds out of band. With 20%, two more runs swung. Neither was kept.
