@@ -11,6 +11,6 @@ The radio's log counts from 0 at a start as it does at a frame, so the audit set
 A device has its 20 s once in each silence and weather, and none of them while it is down. The second judge had the same allowance, and has lost it too.
 My first plan was only to drop the restart from the list. That passes a scripted record, and changes nothing in a real one, where the log is reset.
 
-**What it uncovered.** In a silent zone of 20 with 24 kinds of crash, `corridor` broke fallback in 5 before, and breaks it in all now: it begins its curve from nothing. See `tests/control/test_restarts_in_silence.py`.
+**What it uncovered.** In a silent zone of 20 with 24 kinds of crash, `corridor` broke fallback in 5 before, and in all of them under this audit: it [began its curve from nothing](restart-in-a-silence.md).
 
 **Tests.** The second half of `tests/audit/test_fallback.py`.

@@ -2,14 +2,14 @@
 
 import pytest
 from known_faults import assert_kept, still_broken
-from zone_runs import needing, play, zone
+from zone_runs import EVENING, MILD, needing, play, zone
 
 
-def restarting(ratio, kind, down_s):
+def restarting(ratio, kind, down_s, *later, seconds=55):
     world = needing(ratio, zone(20))
     names = world.devices.name.tolist()
     stop = {"at_s": 40, "kind": kind, "down_s": down_s, "devices": names[::3]}
-    return play(world, 55, [{"at_s": 5, "kind": "silence", "devices": names}, stop]).summary
+    return play(world, seconds, [{"at_s": 5, "kind": "silence", "devices": names}, stop, *later]).summary
 
 
 @pytest.mark.parametrize("ratio", [0.5, -0.5])
@@ -17,7 +17,17 @@ def test_one_that_was_only_frozen_goes_back_to_where_it_was(ratio):
     assert_kept(restarting(ratio, "pause", 3))
 
 
-@still_broken("a restarted controller begins its fallback anew, and so moves for longer than an excuse lasts")
-@pytest.mark.parametrize(("ratio", "down_s"), [(0.5, 0.2), (-0.5, 5), (-1.4, 0.2)])
-def test_one_that_has_restarted_is_still_again_within_its_excuse(ratio, down_s):
-    assert_kept(restarting(ratio, "crash", down_s), "fallback: oscillates")
+@pytest.mark.parametrize("ratio", [0.5, -1.4, 1.4])
+def test_one_that_finds_its_command_in_force_goes_on_from_there(ratio):
+    assert_kept(restarting(ratio, "crash", 0.2))
+
+
+@pytest.mark.parametrize(("ratio", "to"), [(0.5, MILD), (-0.5, EVENING)])
+def test_it_still_follows_the_weather_afterwards(ratio, to):
+    turn = [{"at_s": 47, "kind": kind, "to": level} for kind, level in to.items()]
+    assert_kept(restarting(ratio, "crash", 0.2, *turn, seconds=85))
+
+
+@still_broken("once its command has lapsed it begins its fallback anew, and moves for longer than an excuse lasts")
+def test_one_that_was_down_for_longer_is_still_again_within_its_excuse():
+    assert_kept(restarting(-0.5, "crash", 5), "fallback: oscillates")

@@ -27,10 +27,19 @@ class Stillness(RowState):
         self._moving_pu_s = np.zeros(count, np.float32)  # how fast its voltage has lately moved, either way
         self.calm_s = np.zeros(count, np.float32)  # since then
         self._needy, self.settled = np.zeros((2, count), bool)  # the latter: it has had its time to follow
+        self._resumed = np.zeros(count, bool)
+
+    def resume(self, view: View, at: Array) -> None:
+        """These lanes may have had their time before they restarted, and get no more until the weather moves."""
+        self._resumed[at], self._sun[at] = True, np.nan_to_num(view.sun[at])
+        self._stirred_s[at] = -_FOLLOWS_S
+
+    def hear(self, hearing: Array) -> None:
+        self._resumed &= ~hearing
 
     def step(self, reading: Reading, view: View, at: Array, new: Array) -> Array:
         """Which of these lanes hold still. For those that are `new`, the silence has only just begun."""
-        stirred = new | (abs(view.sun[at] - self._sun[at]) > _SUN_CHANGE)
+        stirred = new & ~self._resumed[at] | (abs(view.sun[at] - self._sun[at]) > _SUN_CHANGE)
         # A polled meter shows its own zone's moves as jumps too, but one after another.
         step_pu, meter = abs(reading.step_pu[at]), reading.meter
         stirred |= step_pu > self._jump_pu[at] + meter.step_pu[at] + 2 * self._moving_pu_s[at] * meter.poll_s[at]
