@@ -48,7 +48,7 @@ They also agree in 21 of 22 seeds from 690300 with up to 150 devices, a forced s
 
 ## After a restart became an excuse
 
-All of the balanced seeds 800000 to 800299 under `corridor`, at ce9db84. The audit calls 20 broken. The judges agree on which promises are broken in 299, and on the spells and voltages in all.
+All of the balanced seeds 800000 to 800299 under `corridor`, at ce9db84, and again with the same result at 3580a02 with [the fix for a restart in a silence](restart-in-a-silence.md). The audit calls 20 broken. The judges agree on which promises are broken in 299, and on the spells and voltages in all.
 
 | seed | audit / check | why |
 |---|---|---|
