@@ -6,4 +6,7 @@
 
 **Fix.** The state after a break is held against the last one before it. Any changes may lie between them, but none that was acknowledged may be gone.
 
+**What I missed.** Testers of the fix found two more false breaches: a scripted crash inside a hole, whose new epoch was taken for the old one, and a request that was repeated over a second after the hole that hid its effect.
+Epochs are now held against the highest that was shown. After a break, an answer is judged only by the state that it cites.
+
 **Test.** `tests/audit/test_across_a_break.py`.

@@ -2,6 +2,7 @@
 
 import pytest
 from audit_runs import broken, feeder, judge, load, play, state, steps
+from tiny_grids import event
 
 from fairvolt.audit.auditor import cut
 
@@ -50,3 +51,22 @@ def test_a_group_has_time_to_agree_after_one(unfair_until_s, verdict):
     line = feeder(duration_s=100)
     block = play(line, ratio=steps((0, 0.5), (35, [0, 0.5, 0.5, 0.5]), (unfair_until_s, 0.5)))
     assert state(judge(line, cut(block, 0, 300), cut(block, 380, 1000), mode="run"), "fairness") == verdict
+
+
+def test_a_request_that_is_repeated_long_after_a_break_may_have_taken_effect_in_it():
+    block = cut(play(LINE, commit=steps((2, (0, 1002, 0.25, True)))), 40, 120)
+    sent, answer = halving(100)
+    answer |= {"version": 1002, "new_scale": 0.25}
+    assert state(judge(LINE, block, requests=[sent | {"t_s": 9.8}, answer], mode="run"), "durability") == "unproven"
+
+
+@pytest.mark.parametrize(("restarts", "rules"), [(1, set()), (0, {"epoch reused"})])
+def test_a_crash_in_a_hole_needs_an_epoch_above_the_last_that_was_seen(restarts, rules):
+    line = feeder(event(4.5, "crash", devices=[0], down_s=1.0), duration_s=12)
+    block = play(line, down=steps((4.5, [1, 0, 0, 0]), (5.5, 0)), epoch=steps((5.5, [restarts, 0, 0, 0])))
+    assert broken(judge(line, cut(block, 0, 40), cut(block, 70, 120), mode="run"), "durability") == rules
+
+
+def test_an_epoch_does_not_fall_across_one():
+    blocks = cut(play(LINE, epoch=steps((1, 1))), 0, 40), cut(play(LINE), 70, 120)
+    assert broken(judge(LINE, *blocks, mode="run"), "durability") == {"epoch fell"}

@@ -45,6 +45,7 @@ class Durability:
         self._states: dict[int, list[State]] = {}
         self._unseen_from: int | None = None
         self._last_shown = np.zeros(len(plant.kind), int), np.ones(len(plant.kind)), np.ones(len(plant.kind), bool)
+        self._epoch_shown = np.zeros(len(plant.kind), np.int64)  # the highest so far
         self._crashes: list[Event] = []
         self._kills: list[Event] = []
         self._old_epoch = np.zeros(len(plant.kind), np.int64)
@@ -68,6 +69,7 @@ class Durability:
 
     def feed(self, stretch: Stretch) -> None:
         self._check_epochs(stretch)
+        self._epoch_shown = np.maximum(self._epoch_shown, stretch.block.epoch[-1])
         self._check_estimates(stretch)
         if self._unseen_from is not None:
             self._totals.unsettle(stretch.first_tick)
@@ -78,6 +80,8 @@ class Durability:
         self.tally.flag(rule, wrong, self._plant.scenario, stretch.first_tick, detail)
 
     def _check_epochs(self, stretch: Stretch) -> None:
+        if (fenced := stretch.block.epoch < self._epoch_shown).any():  # the tick before shows nothing across a break
+            self._flag("epoch fell", fenced & stretch.accepted, stretch, lambda t, d: "it commands in an earlier epoch")
         if not (self._crashes or self._kills or (self._new_epoch_from < NEVER).any() or stretch.changed("epoch").any()):
             return
         epoch, before = stretch.block.epoch, stretch.before("epoch")
@@ -86,7 +90,8 @@ class Durability:
             self.restarts += int(np.count_nonzero((epoch > before) & (before > 0)))
         while self._crashes and self._crashes[0].tick <= stretch.ticks[-1]:
             event = self._crashes.pop(0)
-            self._old_epoch[event.devices] = before[max(event.tick - stretch.first_tick, 0), event.devices]
+            at = event.tick - stretch.first_tick
+            self._old_epoch[event.devices] = (before[at] if at > 0 else self._epoch_shown)[event.devices]
             # A real host may act on the event a little late.
             down_ticks = max(round(event.fields["down_s"] * TICKS_PER_S), TICKS_PER_S)
             self._new_epoch_from[event.devices] = event.tick + down_ticks

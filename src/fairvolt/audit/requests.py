@@ -134,7 +134,8 @@ class Ledger:
             return
         held = _held_at(answer, states)
         took_effect = commit.tick <= answer.tick if commit else _same(request.applied(held, kva), held)
-        took_effect |= any((request.sent_s - _IN_FLIGHT_S) * TICKS_PER_S <= end <= answer.tick for _, end in breaks)
+        if not took_effect and any(end <= answer.tick for _, end in breaks):
+            took_effect, commit = True, None  # it may repeat a request that the break hides
         if not took_effect or held.version < answer.version or not _same((answer.scale, answer.enrolled), held):
             detail = (
                 f"request {request.id} ({request.kind}) was acknowledged with version {answer.version} and scale"
