@@ -9,6 +9,19 @@ Asking the output to dwell at the limit was not built: a cloud can dwell too.
 
 **Cost.** A roof's probe takes two more steps of its output, and one more off and on. It is refused if the sun falls by over 4% of the rating meanwhile, and says so.
 
+**A tester of that fix found more.**
+
+| fault | fix |
+|---|---|
+| The probe's own off frees the output, which needs seconds to come back. A cloud that passed just then looked like the rise. | The output settles for six times `lag_s` before the limit is raised. In all, a roof's probe takes about 25 s longer. |
+| The fix refused a roof on its own volt-watt curve, which could not rise over the trial. | The latched limit is a step below the present output, and is raised only to that. |
+| A GEN24 under a deep cut was refused: its output was still falling to the cut, so it never counted as unmoved. | The wait for a move begins anew at each move, and the wait for an answer at the edge. |
+| A `revert_s` of 30 or more was refused, as one hold must outlast it. | The wait is longer by `revert_s`. |
+| Each new limit of a cut GEN24 lifted the cut. With answers of 40 ms it was past it for 55 s of 120. | Under a cut it keeps one limit, which fits any vars. It was then past it for none. |
+
+The last costs that roof's curtailment, which is an expected failure: safety comes before voltage. Writing the value before the off would only halve the gap, and no one request can hold both the off and the on.
+A roof that is merely listed below its nameplate still curtails, or it never could.
+
 **An `engage` in an outage killed the agent,** for the same tester. The probe's discovery failed after emptying the map, and the next poll used the earlier one. A discovery now forgets that first.
 
 **Tests.** `tests/agent/test_probe_upsets.py`.

@@ -1,12 +1,14 @@
 """Weather or an outage meets a probe."""
 
 import pytest
-from driver_box import SOLAR_ROW
+from driver_box import SOLAR_ROW, after
 from inverter_bench import Quirks, eventually
+from known_faults import assert_mended, still_broken
 
 from fairvolt.agent import probe
-from fairvolt.agent.controls import needs_edge
+from fairvolt.agent.controls import VALUES_RENEW, needs_edge
 from fairvolt.agent.registers import Unanswered
+from fairvolt.agent.set_points import Allowed
 
 
 @pytest.mark.parametrize("clears", ["never", "soon", "at the lapse"])
@@ -28,6 +30,90 @@ def test_a_cloud_does_not_pass_for_a_limit_that_is_obeyed_without_an_edge(box, m
     refusal = box.engage()
     assert polls
     assert "if the sun has faded" in refusal or needs_edge("curtailment") in box.state.now.habits
+
+
+def test_nor_does_one_that_passes_while_the_probes_own_edge_has_freed_the_output(box, monkeypatch):
+    monkeypatch.setattr(probe, "_FIRST_MOVE_S", 0)
+    box = box(SOLAR_ROW, Quirks(limit_on_edge=True))
+    read, step = box.driver._read, box.server.step
+
+    def under_a_cloud(inverter):
+        if min(box.written("WMaxLimPct"), default=100) < 71 and 0 not in box.written("WMaxLimPctEna"):
+            box.bench.sun = 0.7
+        return read(inverter)
+
+    def freed_by_an_off(*arguments):
+        if box.bench.sun < 0.8 and 0 in box.written("WMaxLimPctEna"):
+            box.bench.sun = 0.8
+            box.server.der.step(1, 4000, 0, None, None)
+        step(*arguments)
+
+    box.driver._read, box.server.step = under_a_cloud, freed_by_an_off
+    assert box.engage() == ""
+    assert needs_edge("curtailment") in box.state.now.habits
+
+
+def test_a_roof_that_cannot_rise_over_its_trial_is_engaged(box):
+    """As when the trial's vars lift it further onto its own volt-watt curve."""
+    box = box(SOLAR_ROW, Quirks())
+    read = box.driver._read
+
+    def held_down(inverter):
+        box.bench.sun = 0.73 if box.server.get(704, "VarSetEna") else 0.8
+        return read(inverter)
+
+    box.driver._read = held_down
+    assert box.engage() == ""
+    assert needs_edge("curtailment") not in box.state.now.habits
+
+
+def test_an_edge_is_tried_once_the_output_has_fallen_to_a_deep_cut(box, monkeypatch):
+    monkeypatch.setattr(probe, "_FIRST_MOVE_S", 0)
+    box = box(SOLAR_ROW, Quirks(limit_on_edge=True))
+    box.driver.allowed, step, hold = Allowed(0.3, True), box.server.der.step, probe.Probe._hold
+
+    def falling_until_the_trial(v_pu, sun_w, var, limit_w, battery_w):
+        step(v_pu, sun_w, var, limit_w and limit_w + late_w[0], battery_w)
+
+    def noting(self, wanted, control, reached):
+        if control == "curtailment" and late_w[0] and self._commands[control] == wanted[control]:
+            late_w[0] = 0
+        return hold(self, wanted, control, reached)
+
+    late_w, box.server.der.step = [1000], falling_until_the_trial
+    monkeypatch.setattr(probe.Probe, "_hold", noting)
+    assert box.engage() == ""
+    assert needs_edge("curtailment") in box.state.now.habits
+
+
+def test_a_timer_that_is_longer_than_the_wait_for_an_answer_is_probed(box, monkeypatch):
+    monkeypatch.setattr(probe, "_LONGEST_ANSWER_S", 5)
+    assert box(SOLAR_ROW, Quirks(), revert_s=6).engage() == ""
+
+
+def cut_and_in_need_of_an_edge(box):
+    box = box(SOLAR_ROW, Quirks(limit_on_edge=True, answer_s=0.01), told={"kva": 5})
+    box.assume_probed(VALUES_RENEW, needs_edge("curtailment"))
+    box.drive(0, 0, lambda: box.driver.writing and box.server.der.w < 2000, scale=0.4)
+    box.drive(0, 0, after(2), scale=0.4)
+    return box
+
+
+def test_no_edge_lifts_a_cut(box):
+    box = cut_and_in_need_of_an_edge(box)
+    offs = box.written("WMaxLimPctEna").count(0)
+    for kw, kvar in (-1, 0), (0, -0.8), (-0.5, 0.5):
+        box.drive(kw, kvar, lambda kvar=kvar: abs(box.server.der.var / 1000 - kvar) < 0.02, scale=0.4)
+        box.drive(kw, kvar, after(1), scale=0.4)
+    assert box.written("WMaxLimPctEna").count(0) == offs
+    box.drive(0, 0, lambda: box.server.der.w < 2000, scale=0.4)
+
+
+@still_broken("each new limit would lift its cut for a moment")
+def test_such_a_roof_curtails_below_its_cut(box):
+    box = cut_and_in_need_of_an_edge(box)
+    box.drive(-1, 0, after(4), scale=0.4)
+    assert_mended(box.server.der.w < 1100, box.server.der.w)
 
 
 def test_an_inverter_that_needs_no_edge_is_not_taken_to(box):

@@ -14,7 +14,7 @@ from collections import deque
 from typing import Any, NamedTuple
 
 from fairvolt.agent.control_state import Memory
-from fairvolt.agent.controls import READS_RENEW, Controls, NotKept
+from fairvolt.agent.controls import READS_RENEW, Controls, NotKept, needs_edge
 from fairvolt.agent.fitness import BARRED_FROM_GRID
 from fairvolt.agent.handing_back import as_found, hand_back
 from fairvolt.agent.inverter import Inverter, Reading
@@ -320,7 +320,13 @@ class Driver:
             reading = self._read(unit.inverter)
         # A write that got no answer may have landed only now.
         since_s = 0 if self._unconfirmed else time.monotonic() - self._landed_s
+        # Each new limit would lift the cut for a moment, and safety comes before voltage.
+        if keeps_limit := wanted.scale < 1 and needs_edge(LIMIT_CONTROL) in state.habits:
+            wanted = wanted._replace(kw=0)
         commands = self._values.of(wanted, reading, unit.ratings, state.quick_battery, since_s)
+        if keeps_limit:
+            limit_kw = min(commands[LIMIT_CONTROL], unit.ratings.steady_limit_kw(wanted.scale))
+            commands = commands | {LIMIT_CONTROL: limit_kw}
         fault = self._obedience.judge(reading, commands)
         if fault and fault.dangerous:
             return self._disengage(fault.text)

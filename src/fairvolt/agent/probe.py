@@ -128,20 +128,28 @@ class Probe:
 
     def _show_no_need_of_edge(self, trial: Commands) -> None:
         """A cloud lowers the output as a limit would. But no weather lifts it over one that an edge has latched."""
-        kw, step, habits = trial[LIMIT_CONTROL], self._steps[LIMIT_CONTROL], self._habits.copy()
-        self._controls.disable(self._read_unclaimed(), [LIMIT_CONTROL])
-        self._write(trial)
+        limit, step = LIMIT_CONTROL, self._steps[LIMIT_CONTROL]
+        # Below the present output, which the inverter's own volt-watt curve may keep from rising.
+        low = self._bounded(trial | {limit: max(min(self._now.p_kw, trial[limit]) - step, step)})
+        self._hold(low, limit, lambda _: True)
+        habits = self._habits.copy()
+        self._controls.disable(self._read_unclaimed(), [limit])
+        self._write(low)
         self._habits = habits  # that was no lapse
-        self._hold(trial | {LIMIT_CONTROL: kw + step}, LIMIT_CONTROL, lambda given: given > kw + _CLEAR_SHARE * step)
+        self._settle(low, limit)  # the off has freed the output
+        self._hold(low | {limit: low[limit] + step}, limit, lambda given: given > low[limit] + _CLEAR_SHARE * step)
+
+    def _settle(self, wanted: Commands, control: str) -> None:
+        settling_s = float(self._own["dead_s"] + _SETTLING_LAGS * self._own["lag_s"]) + 2 * self._settings.poll_s
+        until_s = time.monotonic() + settling_s
+        while self._hold(wanted, control, lambda _: True).at_s < until_s:
+            pass
 
     def _learn_whole(self, wanted: Commands) -> None:
         """Percentages count from the greater limit of vars, until a settled output has shown that to be too little."""
         kvar, share = wanted[VAR_CONTROL], self._controls.least_var_share
         self._hold(wanted, VAR_CONTROL, lambda given: given / kvar > _CLEAR_SHARE * share)
-        settling_s = float(self._own["dead_s"] + _SETTLING_LAGS * self._own["lag_s"]) + 2 * self._settings.poll_s
-        until_s = time.monotonic() + settling_s
-        while self._hold(wanted, VAR_CONTROL, lambda _: True).at_s < until_s:
-            pass
+        self._settle(wanted, VAR_CONTROL)
         if abs(self._now.q_kvar / kvar - share) < min((1 - share) / 4, 0.1 * share):
             wholes = self._controls.var_wholes
             self._habits.add(counts_from(self._sign * kvar, wholes.index(min(wholes))))
@@ -198,20 +206,24 @@ class Probe:
         return ramped == wanted
 
     def _hold(self, wanted: Commands, control: str, reached: Callable[[float], bool]) -> Reading:
-        there_s, unmoved = math.inf, self._near(control, self._output(control), _UNMOVED_SHARE)
+        there_s, moved_s, unmoved = math.inf, 0.0, self._near(control, self._output(control), _UNMOVED_SHARE)
         patience_s = _FIRST_MOVE_S + float(self._own["dead_s"]) + self._revert_s + 2 * self._settings.poll_s
-        while (waited_s := self._now.at_s - there_s) < _LONGEST_ANSWER_S:
+        longest_s = _LONGEST_ANSWER_S + self._revert_s  # some holds must outlast the timer
+        while self._now.at_s - there_s < longest_s:
+            if not unmoved(given := self._output(control)):  # perhaps still toward an earlier command
+                moved_s, unmoved = self._now.at_s, self._near(control, given, _UNMOVED_SHARE)
             with contextlib.suppress(Fenced) if self._commands else contextlib.nullcontext():
-                if waited_s > patience_s and unmoved(self._output(control)) and needs_edge(control) not in self._habits:
+                if self._now.at_s - max(there_s, moved_s) > patience_s and needs_edge(control) not in self._habits:
                     self._controls.disable(self._controls.read(), [control])
                     self._habits.add(needs_edge(control))
                     self._commands.pop(control)
+                    there_s = math.inf
                 if self._write(wanted):
                     there_s = min(there_s, time.monotonic())
             self._poll(0)
             if there_s < math.inf and reached(self._output(control)):
                 return self._now
-        raise Unfit(f"its {control} did not follow a command within {_LONGEST_ANSWER_S:g} s{_or_a_cloud(control)}")
+        raise Unfit(f"its {control} did not follow a command within {longest_s:g} s{_or_a_cloud(control)}")
 
     def _await_lapse(self) -> None:
         """First while it goes on reading, and then, if the timers seem dead, in silence."""

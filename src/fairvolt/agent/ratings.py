@@ -38,6 +38,11 @@ class Ratings:
         rated_kw = _room_kw(Rating(self._own["kva"] * scale, self._own["kw"] * scale), kvar)
         return scale < 1 or rated_kw < _SAME_RATING * _room_kw(self.nameplate, kvar)
 
+    def steady_limit_kw(self, scale: float) -> float:
+        """A roof's limit that is inside this cut whatever vars it gives."""
+        widest = ({VAR_CONTROL: kvar, LIMIT_CONTROL: math.inf} for kvar in (-math.inf, math.inf))
+        return min(self.within(commands, scale, None)[LIMIT_CONTROL] for commands in widest)
+
     def oversized(self, scale: float) -> str:
         """What is wrong, if the device is taken for more than the inverter is."""
         for unit, own, stated in zip(("kVA", "kW"), (self._own["kva"], self._own["kw"]), self.nameplate, strict=True):
