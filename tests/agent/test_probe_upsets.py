@@ -35,20 +35,16 @@ def test_a_cloud_does_not_pass_for_a_limit_that_is_obeyed_without_an_edge(box, m
 def test_nor_does_one_that_passes_while_the_probes_own_edge_has_freed_the_output(box, monkeypatch):
     monkeypatch.setattr(probe, "_FIRST_MOVE_S", 0)
     box = box(SOLAR_ROW, Quirks(limit_on_edge=True))
-    read, step = box.driver._read, box.server.step
+    read = box.driver._read
 
     def under_a_cloud(inverter):
-        if min(box.written("WMaxLimPct"), default=100) < 71 and 0 not in box.written("WMaxLimPctEna"):
-            box.bench.sun = 0.7
-        return read(inverter)
+        """It passes with the first off, and the output then needs a second to come back to its limit."""
+        offs_s = [at_s for at_s, name, value in box.sent if (name, value) == ("WMaxLimPctEna", 0)]
+        box.bench.sun = 0.7 if min(box.written("WMaxLimPct"), default=100) < 71 and not offs_s else 0.8
+        reading = read(inverter)
+        return reading._replace(p_kw=4) if offs_s and reading.at_s < offs_s[0] + 1 else reading
 
-    def freed_by_an_off(*arguments):
-        if box.bench.sun < 0.8 and 0 in box.written("WMaxLimPctEna"):
-            box.bench.sun = 0.8
-            box.server.der.step(1, 4000, 0, None, None)
-        step(*arguments)
-
-    box.driver._read, box.server.step = under_a_cloud, freed_by_an_off
+    box.driver._read = under_a_cloud
     assert box.engage() == ""
     assert needs_edge("curtailment") in box.state.now.habits
 
