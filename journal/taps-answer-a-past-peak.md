@@ -12,6 +12,13 @@
 | It covered for a section below that was "out for 3 s". That was one reading from the shock's first second, which stands for a crossing of up to 12 s. | It waits for about a crossing. |
 | It took a far section's low entry for the present, although that section's own regulator had since stepped down by 0.03 pu. | It allows for the steps that the other entry must have called for, at the taps' pace. |
 
+| eight runs each | lowest voltage: worst and mean, pu | operations | unfair within reach |
+|---|---|---|---|
+| mostly with late hosts, chosen for being bad before | 0.9401 and 0.9465 -> 0.9456 and 0.9509 | 75 -> 68 | 4 -> 5 |
+| the freeze alone, seeds 1 to 8 | 0.9468 and 0.9547 -> 0.9474 and 0.9567 | 60 -> 59 | 0 -> 1 |
+
+**Still open.** The zone's plan for the shock lands on top of the taps, so a bus can still touch its lower limit 25 s after the step. Its claim then crosses too late for fairness. The drill itself was not run again.
+
 **Test.** `members/test_frozen_host.py`.
 
 **What failed.**
