@@ -50,6 +50,7 @@ The campaign or a test of a limit had found each of these, but for the last, whi
 
 **Counts**, with [the fix for past peaks](taps-answer-a-past-peak.md), on 200 seeds from 830000, of which about a dozen guided it. Voltage 3 -> 2, harm 1 -> 1, fairness 11 -> 11, and no seed is new.
 Bus-seconds went from 11,591 to 11,134, and the kvarh and messages stayed the same. The last fix then still applied outside spills too.
+On 40 fresh seeds of `feeders+hardware` from 840000 the same six broke, one of them by one more rule of voltage.
 
 ## Still open, and what failed
 

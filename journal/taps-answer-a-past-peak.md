@@ -17,6 +17,9 @@
 | mostly with late hosts, chosen for being bad before | 0.9401 and 0.9465 -> 0.9456 and 0.9509 | 75 -> 68 | 4 -> 5 |
 | the freeze alone, seeds 1 to 8 | 0.9468 and 0.9547 -> 0.9474 and 0.9567 | 60 -> 59 | 0 -> 1 |
 
+**Cost.** The first fix made one of the four runs with [unequal legs](unequal-legs.md) worse: fleet 7's cloud is out for 6.3 s in place of 3.0 s, and falls to 0.929 pu in place of 0.948. It still breaks only fairness, and was not traced.
+Without that fix the frozen host gives 0.9405 pu again, so it stays. Fleet 8's noon went from 9.8 to 8.0 s.
+
 **Still open.** The zone's plan for the shock lands on top of the taps, so a bus can still touch its lower limit 25 s after the step. Its claim then crosses too late for fairness. The drill itself was not run again.
 
 **Test.** `members/test_frozen_host.py`.
