@@ -131,8 +131,8 @@ class HostedNode:
         return status | {"problem": self.hindrance} if is_hindered else status
 
     def records(self) -> list[Entry]:
-        """Its controllers' own, and the copies that they and the host hold for others."""
-        return self.disk.load([*self.core.ids.tolist(), *map(backup_holder, range(self.placement.count))])
+        """All on its disk, also those of controllers whose installation this host has yet to hear of again."""
+        return self.disk.load(self.disk.holders)
 
     def counts(self) -> dict[str, int]:
         return self.core.counts() | {"disk_writes": self.disk.writes, "disk_failed_writes": self.disk.failed_writes}

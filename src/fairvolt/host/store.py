@@ -48,6 +48,10 @@ class Disk(ABC):
                 self.failed_writes += 1
         return finished
 
+    @property
+    def holders(self) -> list[int]:
+        return list(self._image)
+
     def load(self, holders: Iterable[int]) -> list[Entry]:
         present = sorted(self._image.keys() & holders)
         return [Entry(holder, *key, body) for holder in present for key, body in self._image[holder].items()]

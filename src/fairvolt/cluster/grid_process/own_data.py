@@ -14,10 +14,6 @@ class OwnData:
     recorded_ticks: int
     doubted: frozenset[int] = frozenset()  # hosts of which it may lack a change that no tally shows
 
-    @property
-    def is_empty(self) -> bool:
-        return not self.tick
-
     def is_confirmed_by(self, seen_tick: int, reached_tick: int) -> bool:
         """By a host that ran on, and whose last measurement was that. Some host has seen `reached_tick`."""
         end_tick = max(self.tick, self.recorded_ticks, reached_tick)

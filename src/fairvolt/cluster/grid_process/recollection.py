@@ -60,6 +60,7 @@ class Recollection:
         self.witnesses = Witnesses(part, self._everyone, send)
         self._vouched: set[int] = set()  # hosts of which no acknowledged change is missing
         self._doubts = set(own.doubted)
+        self._is_blank = not part.state(0).nameplates["epoch"].any()  # also after a run that no host came to
         self._gone_back: set[int] = set()  # hosts that have lacked a witnessed change
         self._stopping: set[int] = set()  # are decided again once their commands have lapsed, as a cut needs
         self._other_copies = min(OTHER_COPIES, len(self._lacking) - 1)
@@ -152,7 +153,7 @@ class Recollection:
         self._news.add(host)
         if (rows["source"] == Source.UPGRADED).any():
             self._has_upgraded, self._reservation.earlier = True, max(self._reservation.earlier, _UNRESERVED_EPOCHS)
-            if self._own.is_empty:
+            if self._is_blank:
                 self._doubts, self._vouched = set(self._holders), set()
         if len(rows) >= datagram.total_rows:
             self._whole.add(host)
@@ -267,7 +268,8 @@ class Recollection:
         hosts = [host for host in silent if not silent[host] or (self._has_begun and hiding[host] < self._other_copies)]
         # What their old disks show as dropped, a run on empty data may have put in force since.
         plates["epoch"][np.isin(self._part.hosts_by_id(plates["device"]), list(self._gone_back))] = 0
-        copies = {host: self._from(host, Source.COPY) for host in self._rows} if hosts or short else {}
+        behind = short | (self._doubts - self._vouched)
+        copies = {host: self._from(host, Source.COPY) for host in self._rows} if hosts or behind else {}
         later = later_copies(copies, plates)
         renewed, taken = [np.zeros(0, int)], [np.zeros(0, RECALLED)]
         for host in hosts:
@@ -283,8 +285,8 @@ class Recollection:
                 renewed.append(rows[self._since_tick[rows] != _UNDECIDED])
         self._skip(np.concatenate(renewed), self._reservation.earlier)
         self._take(np.concatenate(taken))
-        # Their inverters run meanwhile, and must not do so by records that are known to be out of date.
-        waiting = self._ids[np.concatenate([np.zeros(0, int), *map(self._undecided, short)])]
+        # Their inverters run meanwhile, and must not do so by records that are out of date, or that no tally can check.
+        waiting = self._ids[np.concatenate([np.zeros(0, int), *map(self._undecided, behind)])]
         self._part.presume(newest_on(1, [rows[np.isin(rows["device"], waiting)] for rows in later.values()]))
         self.has_taken_copies |= any(map(len, taken))
         self._reservation.stay_ahead_of(int(self._part.state(0).nameplates["epoch"].max()))

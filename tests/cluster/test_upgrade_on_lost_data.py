@@ -1,0 +1,90 @@
+"""An upgrade on lost grid data. Of an earlier release, the hosts have only their records, and no tally or ledger."""
+
+import shutil
+
+import pytest
+from grid_schedules import GRID, SOLAR, WAIT_TICKS, Schedule
+
+from fairvolt.control.registry.records import Request
+from fairvolt.host.api_messages import INSTALL_PATH
+
+
+class DeviceMissing(AssertionError):
+    pass
+
+
+class Upgrade(Schedule):
+    def run_the_earlier_release(self):
+        self.roof = next(iter(self.devices))
+        self._install("barn")
+        self._settle()
+        for name, kind, scale in ((self.roof, "retire", None), ("barn", "capacity", 0.25)):
+            self.asking[name] = Request("only", self.devices[name]["id"], kind, scale)
+        self._settle()
+        self.joins = self.machines[GRID].site._stored()
+        for number in list(self.machines):
+            self._crash(number, 1)
+            shutil.rmtree(self.folder / str(number))
+        self.forgetting = True
+
+    def start_grid(self, joins):
+        self._crash(GRID, 1)
+        self._step()
+        self.machines[GRID].site.recorded = joins
+
+    def upgrade_without_a_host(self, step, ran_alone=False):
+        """Returns what the record shows: whether the roof is enrolled, and the barn's scale, or None without it."""
+        with self._started():
+            self.run_the_earlier_release()
+            if ran_alone:  # so its data is no longer empty when the hosts come
+                self.back_at |= dict.fromkeys(self.hosts, self.tick + 2 * WAIT_TICKS + 1)
+                self._wait(2 * WAIT_TICKS)
+            self._crash((self.devices[self.roof]["host"] + step) % len(self.hosts), 5 * WAIT_TICKS)
+            enrolled, scales, see_block = set(), set(), self.see_block
+
+            def see(part, block):
+                enrolled.update(block.enrolled[:, 0].tolist())
+                scales.update(block.scale[:, len(self.scenario.devices) :].ravel().tolist() or [None])
+                see_block(part, block)
+
+            self.see_block = see
+            self.start_grid(self.joins)
+            self._settle()
+            return enrolled, scales
+
+
+@pytest.mark.parametrize("hosts", [1, 2, 3])
+def test_an_installed_device_keeps_its_changes(hosts, tmp_path):
+    with (world := Upgrade(0, tmp_path, hosts=hosts))._started():
+        world.run_the_earlier_release()
+        world.start_grid(world.joins)
+        world._settle()
+        assert list(world._states())[-1]["kva"] == pytest.approx(SOLAR["kva"] * 0.25)
+
+
+def test_without_the_record_a_lone_host_keeps_its_id_from_a_new_device(tmp_path):
+    with (world := Upgrade(0, tmp_path, hosts=1))._started():
+        world.run_the_earlier_release()
+        world._wait(3 * WAIT_TICKS)
+        site, bus = world.machines[GRID].site, world.scenario.buses.name[world.scenario.devices.bus[0]]
+        for reply in (
+            site._route(f"{INSTALL_PATH}/barn", None),
+            site._route(INSTALL_PATH, SOLAR | {"device": "shed", "bus": bus}),
+        ):
+            assert reply.code == 503 and "has the record of an installed device" in reply.body["reason"]
+        world.start_grid(world.joins)
+        world._settle()
+
+
+@pytest.mark.parametrize("ran_alone", [False, True])
+@pytest.mark.parametrize(("hosts", "step"), [(3, 0), (3, 1), (5, 0)])
+def test_changes_hold_while_a_host_is_down(hosts, step, ran_alone, tmp_path):
+    enrolled, scales = Upgrade(0, tmp_path, hosts=hosts).upgrade_without_a_host(step, ran_alone)
+    assert enrolled == {False} and scales - {None} == {0.25}
+    assert hosts == 3 or None not in scales
+
+
+@pytest.mark.xfail(strict=True, raises=DeviceMissing, reason="the silent host may have a ledger that comes first")
+def test_installed_devices_run_while_one_host_of_three_is_down(tmp_path):
+    if None in Upgrade(0, tmp_path, hosts=3).upgrade_without_a_host(1)[1]:
+        raise DeviceMissing
