@@ -13,6 +13,7 @@ from drill import Drill, village
 from real_cluster import PATIENCE_S, fairvolt, logged, scenario_folder, started, until
 
 from fairvolt.grid import nameplates
+from fairvolt.grid.simulator import Grid
 from fairvolt.host.api_client import call
 from fairvolt.operator.client import Client
 from fairvolt.record.read import Record
@@ -216,6 +217,76 @@ def test_a_replaced_grid_process_that_wakes_beside_its_successor_exits(cluster):
     tick = cluster.status(cluster.names[0])["tick"]
     until(lambda: cluster.status(cluster.names[0])["tick"] > tick + 30)
     assert new.poll() is None
+
+
+@pytest.mark.parametrize("hosts", [2, 3])
+def test_so_does_a_whole_machine_with_the_grid_process_and_the_first_host(hosts, cluster):
+    cluster.prepare("--hosts", hosts)
+    old = [cluster.start_grid(), cluster.hosts[0]]
+    cluster.await_tick(20)
+    for process in old:
+        process.send_signal(signal.SIGSTOP)
+    moved = loopback_addresses(1, 1)
+    (own := cluster.path / "own.txt").write_text(
+        Addresses(moved.hosts + cluster.folder.addresses().hosts[1:], moved.grids).text()
+    )
+    cluster.out = cluster.path / "new out"
+    new = [
+        cluster.start_grid(0, "--addresses", own, "--data", cluster.path / "new grid"),
+        cluster.start_host(0, "--addresses", own, "--data", cluster.path / "new host"),
+    ]
+    cluster.await_tick(cluster.logged("progress")[-1]["tick"] + 40)
+    for process in old:
+        process.send_signal(signal.SIGCONT)
+    assert [process.wait(PATIENCE_S) for process in old] == [3, 3]
+    cluster.await_tick(cluster.logged("progress")[-1]["tick"] + 60)
+    assert [process.poll() for process in new] == [None, None]
+
+
+def test_no_command_outlasts_a_skip():
+    grid = Grid(village(12), lambda _: None)
+    grid.step()
+    grid._terminals.set_point[1] = 2.0
+    grid.skip_to(70)
+    assert not grid.step()["cmd_kvar"].any()
+
+
+class Refused(AssertionError):
+    pass
+
+
+class Unmeasured(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="an earlier start may have sent it before the reseed")
+def test_an_event_that_is_held_up_is_taken_by_a_reseeded_device(cluster):
+    cluster.stop_grid(reseed(cluster, {"at_s": 2003, "kind": "retire"}))
+    cluster.skip_to(20_000)
+    cluster.stop_host(0)
+    cluster.start_grid(0, "--wait-s", 1)
+    cluster.await_tick(20_100)
+    cluster.start_host(0)
+    until(lambda: len(cluster.answers()) == 3)
+    if cluster.answers()[-1] == "refused":
+        raise Refused
+    assert cluster.status(cluster.names[0])["state"] == "retired"
+
+
+@pytest.mark.xfail(strict=True, raises=Unmeasured, reason="it replays the missed time, to keep its record whole")
+def test_a_grid_process_that_first_starts_far_behind_the_others_beat_has_readings(cluster):
+    cluster.prepare("--hosts", 3, "--grids", 2, name=TWO_REGIONS)
+    grid = cluster.start_grid(0, "--wait-s", 1)
+    cluster.await_tick(20)
+    cluster.stop_grid(grid)
+    cluster.skip_to(20_000)
+    cluster.start_grid(0, "--wait-s", 1)
+    cluster.await_tick(20_010)
+    cluster.start_grid(1)
+    cluster.await_tick(200, 1)
+    if cluster.logged("progress", 1)[-1]["tick"] < 20_000:
+        raise Unmeasured
+    assert cluster.status(cluster.names[-1])["state"] == "enrolled"
 
 
 def test_a_grid_process_that_restarts_far_behind_the_others_beat_joins_it(cluster):

@@ -273,13 +273,18 @@ class GridProcess:
         return self._site.origins(joins)
 
     def _mind_twins(self) -> None:
-        """Twins may each have some of the hosts. The one with more stays, or else the one with the first."""
+        """An earlier twin that takes a host back finds this start's line there, and has gone before the wait is over.
+
+        A host on empty data shows it none. So hosts that have never heard this process only count if they are half.
+        """
         endpoint, hosts = self._endpoint, self._part.host_rows.keys()
         if displaced_s := {host: for_s for host in hosts if (for_s := endpoint.displaced_for_s(host))}:
             self._site.backing.settled = False
-            theirs = [-host for host, for_s in sorted(displaced_s.items()) if for_s >= DISPLACED_S]
-            ours = [-host for host in sorted(hosts - displaced_s.keys() - set(endpoint.missing()))]
-            if (len(theirs), theirs) > (len(ours), ours):
+            has_left = (
+                for_s >= DISPLACED_S for host, for_s in displaced_s.items() if not endpoint.displaces_unheard(host)
+            )
+            theirs = sum(for_s >= 2 * DISPLACED_S for for_s in displaced_s.values())
+            if any(has_left) or theirs >= max(len(hosts - displaced_s.keys() - set(endpoint.missing())), 1):
                 raise Replaced
 
     def _catch_up(self) -> bool:
