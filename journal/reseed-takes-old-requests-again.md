@@ -8,6 +8,6 @@
 
 **What failed.** A second tester broke the first fix three ways. It took 0 for none, so a device's first change was still applied twice. The operator's own last version shut out its new events for good. And its guess of which events were past, from the tick at its start, was wrong if a late host moved that tick on.
 
-**Cost.** On a reseeded device, an event of the scenario that is held up for over 5 s may be refused.
+**Cost.** On a reseeded device, an event of the scenario that is held up for over 5 s may be refused. To count the wait as fresh would apply an old event twice if a grid process on empty data replays the scenario while the host is away.
 
 **Test.** In `tests/cluster/test_grid_mishaps.py`: `test_a_restart_does_not_play_the_scenarios_requests_on_a_reseeded_device_again` and `tests/durable/test_reseeded_ids.py`.

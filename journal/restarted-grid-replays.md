@@ -6,4 +6,6 @@
 
 **Fix.** A restarted process skips to the beat. One that has never restarted still replays, since its record can be complete. An answer's wait counts in the host's own ticks.
 
+**What failed.** A second tester stalled a process that had restarted earlier. It skipped with its commands in force, and the audit found them held past their expiry. A skip of over 2 s now ends them, as a restart does.
+
 **Test.** `test_a_grid_process_that_restarts_far_behind_the_others_beat_joins_it` and the next, in `tests/cluster/test_grid_mishaps.py`.
