@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import sys
+from contextlib import suppress
 
 import pytest
 from drill import Drill, village
@@ -221,7 +222,7 @@ def test_a_replaced_grid_process_that_wakes_beside_its_successor_exits(cluster):
 
 @pytest.mark.parametrize("hosts", [2, 3])
 def test_so_does_a_whole_machine_with_the_grid_process_and_the_first_host(hosts, cluster):
-    cluster.prepare("--hosts", hosts)
+    cluster.prepare("--hosts", hosts, "--control", "corridor")  # its frames keep the new host in its place
     old = [cluster.start_grid(), cluster.hosts[0]]
     cluster.await_tick(20)
     for process in old:
@@ -241,6 +242,31 @@ def test_so_does_a_whole_machine_with_the_grid_process_and_the_first_host(hosts,
     assert [process.wait(PATIENCE_S) for process in old] == [3, 3]
     cluster.await_tick(cluster.logged("progress")[-1]["tick"] + 60)
     assert [process.poll() for process in new] == [None, None]
+
+
+def test_a_replaced_host_that_wakes_while_no_grid_process_runs_exits_and_its_successor_stays(cluster):
+    cluster.prepare()
+    grid, old = cluster.start_grid(), cluster.hosts[0]
+    cluster.await_tick(20)
+    old.send_signal(signal.SIGSTOP)
+    cluster.await_tick(cluster.logged("progress")[-1]["tick"] + 40)
+    cluster.stop_grid(grid)
+    addresses = cluster.folder.addresses()
+    moved = Addresses(loopback_addresses(1, 1).hosts + addresses.hosts[1:], addresses.grids)
+    (own := cluster.path / "own.txt").write_text(moved.text())
+    new = cluster.start_host(0, "--addresses", own, "--data", cluster.path / "new host")
+    until(lambda: logged(cluster.path / "host-1.log", "peer_moved"))
+    old.send_signal(signal.SIGCONT)
+    for _ in range(PATIENCE_S // 6):  # idle twins race for their peers, and a new start always wins
+        with suppress(subprocess.TimeoutExpired):
+            old.wait(6)
+        assert new.poll() is None
+        if old.returncode is not None:
+            break
+        new.kill()
+        new.wait()
+        new = cluster.start_host(0, "--addresses", own, "--data", cluster.path / "new host")
+    assert old.returncode == 3
 
 
 def test_no_command_outlasts_a_skip():
