@@ -28,4 +28,6 @@ I first blamed the step itself, and aimed at 0.003 pu under the band. That is le
 
 **A false breach on the way.** A battery that had just been freed lost its excuse if noise took it a var under its last output. It now has the promise's 0.02.
 
+One roof's sun was taken for all, which [did harm](another-roofs-sun.md). The table is from before that was mended.
+
 **Tests.** `tests/control/test_next_phase.py`.

@@ -3,6 +3,7 @@
 import numpy as np
 
 from fairvolt.control.next_phase import MOST_HARM_PU
+from fairvolt.control.settings import NOBODY, TELLING_ROOFS
 from fairvolt.grid.network import Network
 from fairvolt.scenario.imported import services
 from fairvolt.scenario.model import Scenario
@@ -11,6 +12,7 @@ from fairvolt.units import Array
 
 _LEAST_PULL_PU = 0.004
 _LEAST_SAG_PU = 0.01
+_NEAR_ROOF_PU = 0.001  # those that move a lead less are far off, where their phases cancel
 
 
 def commission_next_phases(
@@ -38,9 +40,23 @@ def commission_next_phases(
         for row, own in zip(rows.tolist(), devices.bus[rows].tolist(), strict=True):
             own_per_kw, own_per_kvar = network.sensitivity(own)
             rise_pu = (own_per_kw * kw + own_per_kvar * kvar)[1, rows].sum()
-            dark_pu, sunny_pu = loaded_pu[:, bus] - loaded_pu[:, own]
-            settings["next_phase_sun_pu"][row] = sunny_pu - dark_pu
-            lead_pu = min(dark_pu, sunny_pu) + helped_pu[1] - (lifted_pu[1, own] - rise_pu)
+            worst_sun_pu = _name_roofs(scenario, settings, row, (per_kw - own_per_kw) * devices.sun_kw(1.0))
+            lead_pu = loaded_pu[0, bus] - loaded_pu[0, own] + worst_sun_pu
+            lead_pu += helped_pu[1] - (lifted_pu[1, own] - rise_pu)
             many = together_pu[1] / pull_pu[1, row]  # it takes the others that pull to do as it does
             pulls = -many * per_kw[row], -many * per_kvar[row], rise_pu / together_pu[1] * loaded_pu[0, own]
             settings["next_phase_pu"][row] = *pulls, *np.diff(helped_pu, prepend=0), lead_pu
+
+
+def _name_roofs(scenario: Scenario, settings: Array, row: int, by_roof_pu: Array) -> float:
+    """`by_roof_pu` is what each roof's full sun adds to the lead. Returns what the worst clouds would leave of that."""
+    devices, near = scenario.devices, abs(by_roof_pu) > _NEAR_ROOF_PU
+    heard = np.union1d(scenario.links[(scenario.links == row).any(axis=1)], [row]).astype(np.intp)
+    heard = heard[near[heard] & (devices.zone[heard] == devices.zone[row])]
+    named = heard[np.argsort(-abs(by_roof_pu[heard]))][:TELLING_ROOFS]
+    apart_pu = np.r_[by_roof_pu[near], by_roof_pu[~near].sum()]
+    settings["next_phase_roofs"][row] = np.r_[devices.id[named], [NOBODY] * (TELLING_ROOFS - len(named))]
+    sun_pu = settings["next_phase_sun_pu"][row]
+    sun_pu[:], sun_pu[: len(named)] = 0, by_roof_pu[named]
+    sun_pu[-1] = abs(apart_pu).sum() - abs(by_roof_pu[named]).sum()
+    return float(np.minimum(apart_pu, 0).sum())

@@ -26,7 +26,7 @@ class NextPhase(RowState):
         self._arrived, self._out_anyway = np.zeros(len(settings), np.float32), np.zeros(len(settings), bool)
         self._recent_pu = np.full((len(settings), 2, _WARY_TICKS), np.nan, np.float32)  # its least and most estimate
 
-    def spare(self, kw: Array, kvar: Array, ratio: Array, sun: Array | None, measured: Array) -> None:
+    def spare(self, kw: Array, kvar: Array, ratio: Array, sun: Array | None, alone: Array, measured: Array) -> None:
         """`sun` is NaN where it is not known."""
         if not len(at := which(self._pulls)):
             return
@@ -35,12 +35,18 @@ class NextPhase(RowState):
         pull_pu = per_kw * (seen["p_kw"] - seen["sun_kw"] * (own["kind"] == SOLAR)) + per_kvar * seen["q_kvar"]
         # The same power is less current at a higher voltage.
         unpulled_pu = seen["v_pu"] - own_rise * pull_pu / seen["v_pu"].clip(0.5) + lead_pu
-        now_pu = unpulled_pu + _by_sun_pu(own["next_phase_sun_pu"], np.nan if sun is None else sun[at])
+        suns = np.full_like(own["next_phase_sun_pu"], np.nan)
+        if sun is not None:
+            suns[:, :-1] = sun[at]
+        now_pu = unpulled_pu + _by_sun_pu(own["next_phase_sun_pu"], suns).sum(axis=-1)
         recent_pu = self._recent_pu[at] = np.dstack([self._recent_pu[at, :, 1:], now_pu.T])
         least_pu, most_pu = np.fmin.reduce(recent_pu[:, 0], axis=1), np.fmax.reduce(recent_pu[:, 1], axis=1)
 
         arrived = self._arrived[at] = np.minimum(ratio, self._arrived[at] + _ARRIVING_PER_S * TICK_S).clip(0)
         helped_pu, arrived_pu = (per_head * u.clip(0, 1) + per_reserve * (u - 1).clip(0, 1) for u in (ratio, arrived))
+        # Alone, it cannot tell what the others do, and they may pull too.
+        worst_pu = per_head + np.minimum(per_reserve, 0)
+        helped_pu = np.where(alone[at] & (worst_pu < 0), worst_pu, helped_pu)
         low_pu, bare_pu = own["band_pu"][:, 0], most_pu - np.minimum(arrived_pu, helped_pu)
         self._out_anyway[at] = low_pu - bare_pu > np.where(self._out_anyway[at], _STILL_OUT_PU, _SURELY_OUT_PU)
         unloaded_pu, gap_share = own["next_phase_gap"].T
@@ -53,7 +59,7 @@ class NextPhase(RowState):
         kvar[at] *= share
 
 
-def _by_sun_pu(per_sun_pu: Array, sun: Array | float) -> Array:
-    """The least and the most that this sun adds to the customer's lead in the worst one."""
+def _by_sun_pu(per_sun_pu: Array, sun: Array) -> Array:
+    """The least and the most that each roof's sun adds to the customer's lead in the worst one."""
     gain_pu = per_sun_pu * sun - np.minimum(per_sun_pu, 0)
     return np.where(np.isnan(gain_pu), [0 * per_sun_pu, abs(per_sun_pu)], gain_pu)

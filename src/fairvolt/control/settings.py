@@ -8,6 +8,7 @@ from fairvolt.units import RATIO_LIMIT, V_HIGH_PU, V_LOW_PU, Array
 
 NOBODY = np.uint32(0xFFFFFFFF)
 DISTRICTS = 16
+TELLING_ROOFS = 3
 # A bus further off cannot be told from a lane's own voltage. To overrate a low one [0] costs no sun.
 MOST_WARD_MARGIN_PU = (0.06, 0.03)
 
@@ -52,7 +53,9 @@ SETTINGS = np.dtype(
         # For another phase of its service that it pulls down: how far, for a kW and a kvar; its own rise for
         # each pu of that; the fleet's help, over the headroom and the reserve; and that phase's lead on its own.
         ("next_phase_pu", "<f4", 6),
-        ("next_phase_sun_pu", "<f4"),  # that lead is the least of dark and full sun; how much more it is in the latter
+        ("next_phase_roofs", "<u4", TELLING_ROOFS),  # those that move that lead most, of the roofs that it can hear
+        # That lead is for the worst sun on each roof. What full sun does to it: on each of those, and on all others.
+        ("next_phase_sun_pu", "<f4", TELLING_ROOFS + 1),
         ("next_phase_gap", "<f4", 2),  # that phase with no load, in pu; how much further the lowest customer sags
         ("district", "u1", 2),  # the part of its zone's wires where its worst bus lies
         ("sway", "<f4", DISTRICTS),  # how much it moves each district, on a log scale
@@ -75,6 +78,7 @@ def blank_settings(count: int) -> Array:
     settings = np.zeros(count, SETTINGS)
     settings["soc_target"], settings["most_kvar"], settings["band_pu"] = np.nan, np.inf, (V_LOW_PU, V_HIGH_PU)
     settings["most_absorbed"], settings["ward"] = RATIO_LIMIT, NOBODY
+    settings["next_phase_roofs"] = NOBODY
     return settings
 
 

@@ -1,0 +1,28 @@
+# A battery took another roof's sun for that of its own service
+
+**How it showed.** A tester of [the narrower hold](next-phase-excuses-too-much.md) put a cloud over part of the street. In four of six cases a customer was pushed out of band, as far as 0.934 pu, and in two the battery was short of its limit.
+A silent battery also trusted its last sun for 15 s, and did harm for 83 ticks.
+
+**Cause.** It believed whichever roof it had heard last. But the next phase's lead is almost all the work of one to four roofs on or near its service, and on EPRI ckt7 most of those are in other zones, whose frames it never hears.
+The tests had moved the sun of all roofs at once.
+
+**Fix.** Commissioning works out what each roof does to that lead, and names up to three that the battery can hear. Each speaks for itself alone, and every other roof counts as in its worst sun.
+So does a named one in a silence, or when it has not answered within 2 s of a move in the battery's voltage. A roof tells what it can give as a share of its commissioned rating: a derated one had told full sun, which did harm for 244 ticks.
+
+**What failed.** With the worst sun, the silence still did harm for 7 ticks. The battery took the roof beside it to ease off as its own fallback did, while that roof stayed at its limit and pulled too. Alone, it now assumes the worst of the others.
+
+**Cost.** No harm is bought with holds that the audit does not excuse.
+
+| ckt7, fleets 1, 7 and 800001 to 800003, 12 s in 3 heavy weathers | before | after |
+|---|---|---|
+| runs that do harm | 0 | 0 |
+| "not at limit" | 0 | 7 of 15 |
+| bus-seconds out of band | 180,775 | 180,782 |
+
+The lowest voltage is the same in each. To leave out the far roofs did not help in three of those runs: the cause is the near ones in other zones.
+
+**Still open,** each as an expected failure: those holds, a battery that idles beside a roof that takes no part or is dead, and one beside a derated roof, whose vars it overrates.
+The audit takes a battery to know the sun on every roof if its zone has one. With no radio path, though, it cannot tell a dark roof and a customer who is out of band anyway from a sunny roof and one who is in.
+Either such a roof's sun must reach it, or the audit must allow any sun there.
+
+**Tests.** `tests/control/test_next_phase.py`, from `test_it_takes_no_roofs_sun_for_anothers`.
