@@ -140,9 +140,7 @@ def test_a_regulator_with_no_device_in_its_section_goes_by_its_own_terminals():
     assert 2 <= found.summary["tap_operations"] <= 6
 
 
-def test_it_keeps_its_own_control_if_no_one_voltage_would_suit_that_section(monkeypatch):
-    """With the same settings, it steps exactly as if it were no member. `test_limits.py` has its standby settings."""
-    monkeypatch.setattr("fairvolt.grid.unbalanced.network.standby_controls", lambda own, *_: own)
+def test_it_keeps_its_own_control_if_no_one_voltage_would_suit_that_section():
     own = without_devices_beyond_the_regulator("edit line.s5 length=40")
     sag = [{**SAG, "to": 0.97, "over_s": 0}]
     found, expected = run(with_regulators(own, "member"), 30, sag, "none"), run(own, 30, sag, "none")

@@ -27,7 +27,6 @@ _EASING_PU = 0.012  # in a crossing: how fast it believes that a section has mor
 _MOST_UNCONFIRMED_PU = 0.01
 _JUMP_PU = 0.004
 _JUMP_TICKS = 10
-_JOLT_TICKS, _JOLT_MULTIPLE = 20, 4.0  # before a reading, and how much more a load may move its own section
 _TAPS_PU_S, _BELOW_MARGIN_PU = 0.003, 0.01  # of a member below
 _FAR_S = 8.0  # of crossing. From a nearer section the news itself comes in time
 _FROZEN_S = 1.0
@@ -64,7 +63,6 @@ class Outlook(RowState):
         self._follows_terminal = lanes["follows_terminal"].copy()
         self._highest_output_pu = lanes["highest_output_pu"].copy()
         self._reach_pu = np.where(lanes["reach_pu"] > 0, lanes["reach_pu"], np.float32(np.inf))
-        self._borne_out_pu, self._out_of_reach = np.zeros_like(self.read_pu), np.zeros(self.read_pu.shape, bool)
         self._terminal_step_pu = settings["terminal_step_pu"].copy()
         self._poll_ticks = np.rint(settings["poll_s"] / TICK_S).astype(int).clip(1)
         self._history = np.zeros((count, _HISTORY_TICKS, 2), np.float32)  # a ring
@@ -118,7 +116,7 @@ class Outlook(RowState):
         worse_pu[..., HIGH] = np.fmax(worse_pu[..., HIGH], np.minimum(unseen_pu, _MOST_UNCONFIRMED_PU))
         worse_pu += stepped_pu
         known = is_known(value_pu[..., READ])
-        believed = ~self._doubts(known, value_pu[..., READ] + worse_pu[..., READ], age_ticks[..., READ])
+        believed = ~self._doubts(value_pu[..., READ] + worse_pu[..., READ])
         # One side of a section below still counts while the other, which it has voided, is on its way again.
         known &= (self.heeded & believed & (known.all(axis=2) | self._below))[..., None]
         self.measured = known.any(axis=2)
@@ -146,16 +144,10 @@ class Outlook(RowState):
         terminal_pu, position = self._history[np.arange(len(self._head)), self._head].T[..., None]
         return np.where(self._follows_terminal, terminal_pu + position * self.step_pu, np.nan)
 
-    def _doubts(self, known: Array, read_pu: Array, age_ticks: Array) -> Array:
-        """(switches, lanes): of a lone sensor and its own, it cannot tell which one lies. Its own control has a third.
-
-        But a real load moves its source side too, just as that sensor's reading leaves the usual range.
-        """
-        beyond_pu = read_pu - ((self.output_pu()[..., None] - 1) * RAISES - BAND_PU) - self._reach_pu
-        jolt_pu = self._change(_TERMINAL, age_ticks + self._poll_ticks[:, None, None] + _JOLT_TICKS) * RAISES
-        self._borne_out_pu = np.where(self._out_of_reach, self._borne_out_pu, _JOLT_MULTIPLE * jolt_pu.clip(0))
-        self._out_of_reach = np.where(known, beyond_pu > 0, self._out_of_reach)
-        return (beyond_pu > self._borne_out_pu).any(axis=2)
+    def _doubts(self, read_pu: Array) -> Array:
+        """(switches, lanes): of a lone sensor and its own, it cannot tell which lies. Its own control has a third."""
+        output_pu = (self.output_pu()[..., None] - 1) * RAISES - BAND_PU
+        return (read_pu - output_pu > self._reach_pu).any(axis=2)
 
     def _note_drag(self, value_pu: Array, age_s: Array) -> None:
         beyond_taps = (self._upstream & ~self.leased & is_known(value_pu[..., READ]).all(axis=2))[..., None]

@@ -223,8 +223,7 @@ class UnbalancedNetwork:
         kva, reads = devices.kva * scenario.in_table, (devices.kind != SWITCH) & scenario.in_table
         section = sections.nearest[own["switch"]]
         customers = section & scenario.buses.watched
-        inside = (self.at_devices(section * 1.0) > 0) & reads
-        has_lone_sensor = np.array([(np.bincount(devices.zone[row]) == 1).any() for row in inside])
+        is_read = (self.at_devices(section * 1.0) * reads).any(axis=1) & customers.any(axis=1)
         corners, nodes = [], self._place[self.circuit.switch_nodes]
         for sun, load, share in CORNERS:
             kw, kvar = np.minimum(devices.sun_kw(sun), kva), share * KVAR_SHARE * kva
@@ -232,8 +231,7 @@ class UnbalancedNetwork:
             v_pu = self._center(scenario, sections, weather, start)
             sensed_v = partial(_sensed_v, self._place, self.circuit.blocks(self.switches), nodes, self._flow.v.copy())
             corners.append(Corner(sensed_v, np.where(customers, v_pu, 2).min(axis=1), (customers * v_pu).max(axis=1)))
-        standby = standby_controls(own, corners, scenario.band_pu, customers.any(axis=1), has_lone_sensor)
-        self.circuit = replace(self.circuit, regulators=standby)
+        self.circuit = replace(self.circuit, regulators=standby_controls(own, corners, scenario.band_pu, is_read))
         self._controls = SwitchControls(self.circuit, self._place)
 
     def _center(self, scenario: Scenario, sections: Sections, case: Weather, start: Array) -> Array:

@@ -23,13 +23,10 @@ class Corner(NamedTuple):
     highest_pu: Array
 
 
-def standby_controls(
-    own: Array, corners: list[Corner], band_pu: tuple[float, float], has_customers: Array, has_lone_sensor: Array
-) -> Array:
+def standby_controls(own: Array, corners: list[Corner], band_pu: tuple[float, float], is_member: Array) -> Array:
     """The table of regulators. A member whose own settings could leave a customer out of band gets new ones.
 
     Those have the line drop compensation and the set-point that best keep its section in the middle of the band.
-    So does one that goes by a lone sensor, which it doubts at a load beyond the corners.
     """
     lowest_pu, highest_pu = np.array([corner[1:] for corner in corners]).transpose(1, 0, 2)
     v_per_pu, standby = abs(own["step_v"] / own["step_pu"]), own.copy()
@@ -55,7 +52,7 @@ def standby_controls(
         centered_v, wishes_v = effects_v - effects_v.mean(axis=0), wanted_v[:, row]
         drop = np.linalg.lstsq(centered_v, wishes_v.mean() - wishes_v, _LEAST_EFFECT)[0]
         standby["drop"][row], standby["target_v"][row] = complex(*drop), (wishes_v + effects_v @ drop).mean().round(1)
-    return np.where((unfit | has_lone_sensor) & has_customers, standby, own)
+    return np.where(unfit & is_member, standby, own)
 
 
 def changed_settings(circuit: Circuit, own: Array) -> dict[str, dict[str, float]]:
