@@ -42,14 +42,24 @@ The campaign or a test of a limit had found each of these, but for the last, whi
 
 | how it showed | cause | fix | test |
 |---|---|---|---|
-| A long section with no device fell to 0.889 pu, and 407031 was out for 10.7 s while its regulator was cut off. | Only regulators with a device in their section got standby settings. The others stayed on a set-point with no line drop compensation. | Every regulator with customers gets them. The section stays in band, and 407031 is out for 8.3 s. | `test_limits.py`, `test_campaign_causes.py` |
-| A lone customer at four times its peak load stayed low. | Its regulator took the reading for a lie, and its own control had no compensation. | A jolt at the source side, just as the reading leaves its range, bears out four times as much: back in 9.0 s. A regulator with a lone sensor always gets standby settings, which hold a slow rise. | `test_limits.py` |
 | 470214 was out for 10.1 s. | Its zone counted on the taps for 8 s, although they needed 13 s more. | In a narrow zone it stops counting on them after 4 s, if they cannot make it: 8.4 s. | `test_campaign_causes.py` |
 | 470206 swung in its reserve every 25 s. | With half the true swing, the vars alone seemed enough, so 0.2 of the spill went at once. | A bus that goes out as a spill ends allows for three times its swing for 10 minutes. | the same |
 | One roof spilled 7% more than its zone, for good. | The slack that ends ringing, 0.003 pu, is more than a spilling zone ever leaves. | In a spill that slack ends after 18 s. | `test_lasting_push.py` |
 
 **Counts**, with [the fix for past peaks](taps-answer-a-past-peak.md), on 200 seeds from 830000, of which about a dozen guided it. Voltage 3 -> 2, harm 1 -> 1, fairness 11 -> 11, and no seed is new.
-Bus-seconds went from 11,591 to 11,134, and the kvarh and messages stayed the same. The last fix then still applied outside spills too.
+Bus-seconds went from 11,591 to 11,134, and the kvarh and messages stayed the same. The last fix then still applied outside spills too, and the two that were undone were still in.
+
+## Two fixes that were undone
+
+Both were in 77ed77f. A tester who tried to break them found that each tapped customers out of band for good, who had been in band before. `test_limits.py` now has both cases, and the old faults as expected failures.
+
+**Standby settings for a section with no device, or a lone sensor.** They held a long section that had fallen to 0.889 pu, took 407031 from 10.7 s to 8.3 s, and held a slow rise of a lone customer's load.
+But the six corners scale every load alike, and a ganged control senses one phase. As that phase unloaded, its compensation tapped the others down to 0.940 pu, where the own settings left 0.966. With no device, that control is always in charge.
+Corners with unequal loads have not been tried. A section with devices whose own settings are unfit still gets such compensation, for when its controller is lost.
+
+**A jolt at the source side bore out a lone sensor**, by four times as much. That brought a customer at four times its peak load back in 9.0 s.
+The wrong guess was that such a jolt is the section's own load. A step of the source looks the same, and a sensor that began to lie within 2 s of one was believed from then on: 1.072 pu in place of 1.022.
+A credit that fades would still tap for the lie while it lasted, and has not been tried.
 On 40 fresh seeds of `feeders+hardware` from 840000 the same six broke, one of them by one more rule of voltage.
 
 ## Still open, and what failed

@@ -91,3 +91,10 @@ def test_a_silent_zone_holds_still_under_a_source_just_above_the_band():
     rise = {"at_s": 30, "kind": "source", "to": 1.052635}
     run = play(needing(-1.2541, zone(25, 721315)), 60, [{"at_s": 1, "kind": "silence"}, rise])
     assert_kept(run.summary)
+
+
+@still_broken("slow roofs let go too far, spill again, and then hold that with a wide slack")
+def test_a_silent_zone_of_slow_inverters_ends_a_spill_after_a_large_relief():
+    world = needing(-1.34966, zone(10, 851544, poll_s=1.0, dead_s=0.5, lag_s=1.0))
+    relief = {"at_s": 12, "kind": "source", "to": round(world.source_pu - 0.04324, 4)}
+    assert_kept(play(world, 54, [{"at_s": 1, "kind": "silence"}, relief]).summary, "harm: needless curtailment", most=1)
