@@ -53,13 +53,15 @@ Bus-seconds went from 11,591 to 11,134, and the kvarh and messages stayed the sa
 
 Both were in 77ed77f. A tester who tried to break them found that each tapped customers out of band for good, who had been in band before. `test_limits.py` now has both cases, and the old faults as expected failures.
 
-**Standby settings for a section with no device, or a lone sensor.** They held a long section that had fallen to 0.889 pu, took 407031 from 10.7 s to 8.3 s, and held a slow rise of a lone customer's load.
+**Standby settings for a section with no device, or a lone sensor.** They held a long section that had fallen to 0.889 pu, and held a slow rise of a lone customer's load.
 But the six corners scale every load alike, and a ganged control senses one phase. As that phase unloaded, its compensation tapped the others down to 0.940 pu, where the own settings left 0.966. With no device, that control is always in charge.
+They were also credited with taking 407031 from 10.7 s to 8.3 s, but it keeps that without them.
 Corners with unequal loads have not been tried. A section with devices whose own settings are unfit still gets such compensation, for when its controller is lost.
 
 **A jolt at the source side bore out a lone sensor**, by four times as much. That brought a customer at four times its peak load back in 9.0 s.
 The wrong guess was that such a jolt is the section's own load. A step of the source looks the same, and a sensor that began to lie within 2 s of one was believed from then on: 1.072 pu in place of 1.022.
 A credit that fades would still tap for the lie while it lasted, and has not been tried.
+As before the credit, a lie of 0.15 pu upward after a rise of the source spills 0.8 kWh needlessly. That was not traced.
 On 40 fresh seeds of `feeders+hardware` from 840000 the same six broke, one of them by one more rule of voltage.
 
 ## Still open, and what failed

@@ -12,6 +12,7 @@ MENDED = {
     "pushes ring between regulators in series": 407015,
     "pushes ring while a regulator is cut off": 470123,
     "three regulators in series cover at once": 470262,
+    "a regulator with no device in its section is cut off": 407031,
     "regulators in series are too slow for a sag to 0.81 pu": 470214,
     "a zone with an underrated swing lets go of too much of its spill": 470206,
 }
@@ -21,7 +22,6 @@ OPEN = {
     "the only link between two parts of a zone loses every frame for 14 s": (470204, ["fairness: unfair"]),
     "on a lossy radio, a zone is fair a second too late after a shock": (830175, ["fairness: unfair"]),
     "just after a start, control pushes a customer out": (500043, ["harm: pushed out of band", "fairness: unfair"]),
-    "no inverter helps customers whom only a slow regulator sees": (407031, ["voltage: late"]),
 }
 
 

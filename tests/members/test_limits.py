@@ -63,15 +63,26 @@ def test_a_lone_biased_sensor_taps_nobody_out_of_band(bias_pu):
     assert_kept(run(world, 50, [bias]).summary)
 
 
-@pytest.mark.parametrize(("step_pu", "bias_pu"), [(-0.04, -0.12), (-0.025, -0.1), (0.04, 0.15)])
-def test_a_step_of_the_source_does_not_bear_out_a_lone_biased_sensor(step_pu, bias_pu):
+def biased_just_after_a_step_of_the_source(step_pu, bias_pu):
     world = members_with_devices(feeder(((single_phase, "reg", 7),)), lambda bus, before: bus < "p8" or not before)
     liar = world.devices.name[bus_names(world).index("p8.1")]
     step = {"at_s": 15, "kind": "source", "to": 1 + step_pu / 2}
     bias = {"at_s": 15.5, "kind": "sensor", "devices": [liar], "fault": "bias", "pu": bias_pu}
-    summary = run(replace(world, source_pu=1 - step_pu / 2), 60, [step, bias]).summary
+    return run(replace(world, source_pu=1 - step_pu / 2), 60, [step, bias]).summary
+
+
+@pytest.mark.parametrize(("step_pu", "bias_pu"), [(-0.04, -0.12), (-0.025, -0.1)])
+def test_a_step_of_the_source_does_not_bear_out_a_lone_biased_sensor(step_pu, bias_pu):
+    summary = biased_just_after_a_step_of_the_source(step_pu, bias_pu)
     assert summary["out_of_band_bus_s"] == 0
     assert_kept(summary)
+
+
+@still_broken("the taps doubt that sensor, but sun is still spilled")
+def test_a_lone_sensor_that_reads_far_too_high_after_a_rise_of_the_source_spills_nothing():
+    summary = biased_just_after_a_step_of_the_source(0.04, 0.15)
+    assert summary["v_min_pu"] > 0.95
+    assert_kept(summary, "harm: needless curtailment")
 
 
 @still_broken("a drop of over three times the usual is taken for a bad sensor, so the taps stop short")
