@@ -48,6 +48,7 @@ The campaign or a test of a limit had found each of these, but for the last, whi
 
 **Counts**, with [the fix for past peaks](taps-answer-a-past-peak.md), on 200 seeds from 830000, of which about a dozen guided it. Voltage 3 -> 2, harm 1 -> 1, fairness 11 -> 11, and no seed is new.
 Bus-seconds went from 11,591 to 11,134, and the kvarh and messages stayed the same. The last fix then still applied outside spills too, and the two that were undone were still in.
+On 40 fresh seeds of `feeders+hardware` from 840000 the same six broke, one of them by one more rule of voltage.
 
 ## Two fixes that were undone
 
@@ -62,7 +63,6 @@ Corners with unequal loads have not been tried. A section with devices whose own
 The wrong guess was that such a jolt is the section's own load. A step of the source looks the same, and a sensor that began to lie within 2 s of one was believed from then on: 1.072 pu in place of 1.022.
 A credit that fades would still tap for the lie while it lasted, and has not been tried.
 As before the credit, a lie of 0.15 pu upward after a rise of the source spills 0.8 kWh needlessly. That was not traced.
-On 40 fresh seeds of `feeders+hardware` from 840000 the same six broke, one of them by one more rule of voltage.
 
 ## Still open, and what failed
 
