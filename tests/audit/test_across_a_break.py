@@ -1,5 +1,8 @@
 """A grid process that restarts leaves a hole in its record, or writes some ticks twice."""
 
+from dataclasses import replace
+
+import numpy as np
 import pytest
 from audit_runs import broken, feeder, judge, load, play, state, steps
 from tiny_grids import event
@@ -70,3 +73,17 @@ def test_a_crash_in_a_hole_needs_an_epoch_above_the_last_that_was_seen(restarts,
 def test_an_epoch_does_not_fall_across_one():
     blocks = cut(play(LINE, epoch=steps((1, 1))), 0, 40), cut(play(LINE), 70, 120)
     assert broken(judge(LINE, *blocks, mode="run"), "durability") == {"epoch fell"}
+
+
+@pytest.mark.parametrize(("lag_s", "rules"), [(4, set()), (0, {"epoch reused"})])
+def test_a_grid_process_that_is_behind_may_show_a_crash_early(lag_s, rules):
+    line = feeder(event(7, "crash", devices=[0], down_s=1.0), duration_s=12)
+    block = play(line, epoch=steps((4.5, [1, 0, 0, 0])))
+    block = replace(block, lag_s=np.where(np.arange(120) // 20 == 2, lag_s, 0).astype(np.float32))
+    assert broken(judge(line, block, mode="run"), "durability") == rules
+
+
+def test_the_old_command_that_a_skip_ends_with_is_not_a_restarted_controllers():
+    line = feeder(event(5, "crash", devices=[0], down_s=1.0), duration_s=12)
+    block = play(line, down=steps((4, [1, 0, 0, 0]), (7.5, 0)), epoch=steps((7.5, [1, 0, 0, 0])))
+    assert not broken(judge(line, cut(block, 0, 40), cut(block, 70, 120), mode="run"), "durability")

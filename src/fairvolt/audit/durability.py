@@ -88,9 +88,11 @@ class Durability:
         if (epoch != before).any():
             self._flag("epoch fell", epoch < before, stretch, lambda t, d: f"epoch {epoch[t, d]} after {before[t, d]}")
             self.restarts += int(np.count_nonzero((epoch > before) & (before > 0)))
-        while self._crashes and self._crashes[0].tick <= stretch.ticks[-1]:
+        # Hosts play a crash by the foremost grid process's clock, which this one may lag behind.
+        due_ticks = stretch.ticks + np.maximum(stretch.block.lag_s * TICKS_PER_S, 0).astype(int)
+        while self._crashes and self._crashes[0].tick <= due_ticks.max():
             event = self._crashes.pop(0)
-            at = event.tick - stretch.first_tick
+            at = int(np.argmax(due_ticks >= event.tick))
             self._old_epoch[event.devices] = (before[at] if at > 0 else self._epoch_shown)[event.devices]
             # A real host may act on the event a little late.
             down_ticks = max(round(event.fields["down_s"] * TICKS_PER_S), TICKS_PER_S)

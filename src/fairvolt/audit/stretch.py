@@ -153,7 +153,10 @@ class Stretch:
     def accepted(self) -> Array:
         """Whether a new command came into force."""
         age = self.block.command_age_ticks
-        return (age <= self.before("command_age_ticks")) & (age < NO_COMMAND_AGE)
+        new = (age <= self.before("command_age_ticks")) & (age < NO_COMMAND_AGE)
+        if self.earlier.first_tick == self.first_tick:  # after a break, only its age can show that
+            new[0] &= age[0] <= 1
+        return new
 
     def point(self, at: int) -> Point:
         """One tick as recorded. The outputs are copies, for a what-if to change."""
