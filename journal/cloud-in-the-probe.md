@@ -20,7 +20,10 @@ Asking the output to dwell at the limit was not built: a cloud can dwell too.
 | Each new limit of a cut GEN24 lifted the cut. With answers of 40 ms it was past it for 55 s of 120. | Under a cut it keeps one limit, which fits any vars. It was then past it for none. |
 
 The last costs that roof's curtailment, which is an expected failure: safety comes before voltage. Writing the value before the off would only halve the gap, and no one request can hold both the off and the on.
-A roof that is merely listed below its nameplate still curtails, or it never could.
+
+**A roof that is merely listed below its nameplate** was at first left to curtail, as it otherwise never can. Reading that fix showed the same off and on, five times in the test's three commands, each of which frees it from its listed rating.
+It now keeps one limit too, if its nameplate would let it pass that rating at any vars. That costs all its curtailment, which is an expected failure, and up to a tenth of its listed kVA in full sun, as room for vars.
+The limit is also worked out for no vars: a roof whose kW alone is listed lower needs none at full vars.
 
 **An `engage` in an outage killed the agent,** for the same tester. The probe's discovery failed after emptying the map, and the next poll used the earlier one. A discovery now forgets that first.
 

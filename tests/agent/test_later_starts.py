@@ -5,6 +5,7 @@ from dataclasses import replace
 import pytest
 from driver_box import BATTERY_ROW, SOLAR_ROW, after, changed, driven
 from inverter_bench import MAKES, Quirks, eventually
+from known_faults import assert_mended, still_broken
 
 from fairvolt.agent import probe
 from fairvolt.agent.control_state import SILENCE_S
@@ -73,6 +74,16 @@ def test_a_placeholder_for_a_serial_number_is_not_another_inverter(box, serial):
     box.drive(-1, 1, box.gives(3, 1))
     box.release()
     assert changed(box) == {}
+
+
+@still_broken("only zeros, dashes and F are known for placeholders")
+def test_nor_is_any_other_that_it_shows_for_a_moment(box):
+    box = driven(box, SOLAR_ROW, Quirks(), prepare=lambda bench: bench.servers[0].set(1, "SN", "A17"))
+    box.server.set(1, "SN", "123456789")
+    eventually(lambda: "does not say which" in box.driver.problem or not box.state.now.engaged)
+    box.server.set(1, "SN", "A17")
+    box.release()
+    assert_mended(changed(box) == {}, changed(box))
 
 
 def test_it_is_disengaged_if_the_inverter_does_not_take_that_timer(box):

@@ -105,10 +105,44 @@ def test_no_edge_lifts_a_cut(box):
     box.drive(0, 0, lambda: box.server.der.w < 2000, scale=0.4)
 
 
+@pytest.mark.parametrize("listed", [{"kva": 2, "kw": 2}, {"kva": 5, "kw": 3}, {"kva": 3, "kw": 5}], ids=str)
+def test_nor_a_rating_that_is_only_listed_below_the_nameplate(box, listed):
+    box = box(SOLAR_ROW, Quirks(limit_on_edge=True, answer_s=0.01), told=listed)
+    box.assume_probed(VALUES_RENEW, needs_edge("curtailment"))
+
+    def is_inside():
+        return box.driver.writing and box.server.der.w < 1000 * min(listed.values())
+
+    box.drive(0, 0, is_inside)
+    box.drive(0, 0, after(2))
+    offs = box.written("WMaxLimPctEna").count(0)
+    for kw, kvar in (-1, 0), (0, -0.8), (-0.5, 0.5):
+        box.drive(kw, kvar, lambda kvar=kvar: abs(box.server.der.var / 1000 - kvar) < 0.02)
+        box.drive(kw, kvar, after(1))
+    assert box.written("WMaxLimPctEna").count(0) == offs
+    assert is_inside()
+
+
+def test_such_a_roof_curtails_if_it_is_listed_at_its_nameplate(box):
+    box = box(SOLAR_ROW, Quirks(limit_on_edge=True))
+    box.assume_probed(VALUES_RENEW, needs_edge("curtailment"))
+    box.drive(0, 0, box.gives(4, 0))
+    box.drive(-1, -1, box.gives(3, -1))
+
+
 @still_broken("each new limit would lift its cut for a moment")
 def test_such_a_roof_curtails_below_its_cut(box):
     box = cut_and_in_need_of_an_edge(box)
     box.drive(-1, 0, after(4), scale=0.4)
+    assert_mended(box.server.der.w < 1100, box.server.der.w)
+
+
+@still_broken("each new limit would let it pass its listed rating for a moment")
+def test_or_below_a_rating_that_is_listed_under_its_nameplate(box):
+    box = box(SOLAR_ROW, Quirks(limit_on_edge=True), told={"kva": 2, "kw": 2})
+    box.assume_probed(VALUES_RENEW, needs_edge("curtailment"))
+    box.drive(0, 0, lambda: box.driver.writing and box.server.der.w < 2000)
+    box.drive(-1, 0, after(4))
     assert_mended(box.server.der.w < 1100, box.server.der.w)
 
 

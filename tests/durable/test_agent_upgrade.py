@@ -23,6 +23,7 @@ from drill_agents import Standing, Street, copy_of
 from drill_inverter import REVERT_S
 
 from fairvolt.agent.data_folder import claim_folder, owner_of
+from fairvolt.agent.driver import Driver
 from fairvolt.agent.process import AgentProcess
 from fairvolt.agent.settings import read_settings
 from fairvolt.cli import main
@@ -306,3 +307,13 @@ def test_a_box_outwaits_a_replaced_twin_that_has_taken_its_place_on_the_radio(si
         settings = replace(settings, neighbors=[], listen=loopback_addresses(1, 0).hosts[0], inverter=inverter)
         process = AgentProcess(settings, site / "pilot" / "agents" / "agent-3-data")
         assert process.serve(stop) == code
+
+
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnhandledThreadExceptionWarning")
+@pytest.mark.parametrize("site", ["00ae572"], indirect=True)
+@pytest.mark.parametrize("part", [(Driver, "_run"), (AgentProcess, "_step")], ids=["inverter", "controller"])
+def test_a_box_that_crashes_asks_for_a_restart_unlike_a_fenced_one(site, monkeypatch, part):
+    monkeypatch.setattr(*part, lambda *_: 1 / 0)
+    settings = replace(settings_in(site / "pilot", 3), neighbors=[], listen=loopback_addresses(1, 0).hosts[0])
+    process = AgentProcess(settings, site / "pilot" / "agents" / "agent-3-data")
+    assert process.serve(SimpleNamespace(asked=False)) == 1

@@ -320,13 +320,13 @@ class Driver:
             reading = self._read(unit.inverter)
         # A write that got no answer may have landed only now.
         since_s = 0 if self._unconfirmed else time.monotonic() - self._landed_s
-        # Each new limit would lift the cut for a moment, and safety comes before voltage.
-        if keeps_limit := wanted.scale < 1 and needs_edge(LIMIT_CONTROL) in state.habits:
+        # Each new limit would let it pass its rating for a moment, and safety comes before voltage.
+        steady_kw = unit.ratings.steady_limit_kw(wanted.scale)
+        if keeps_limit := steady_kw < math.inf and needs_edge(LIMIT_CONTROL) in state.habits:
             wanted = wanted._replace(kw=0)
         commands = self._values.of(wanted, reading, unit.ratings, state.quick_battery, since_s)
         if keeps_limit:
-            limit_kw = min(commands[LIMIT_CONTROL], unit.ratings.steady_limit_kw(wanted.scale))
-            commands = commands | {LIMIT_CONTROL: limit_kw}
+            commands = commands | {LIMIT_CONTROL: min(commands[LIMIT_CONTROL], steady_kw)}
         fault = self._obedience.judge(reading, commands)
         if fault and fault.dangerous:
             return self._disengage(fault.text)

@@ -5,6 +5,7 @@ import logging
 import secrets
 import socket
 import time
+import traceback
 from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
@@ -18,7 +19,7 @@ from fairvolt.agent.state import ReplicatedState
 from fairvolt.control.node import Output
 from fairvolt.control.registry.recovery import Inheritance
 from fairvolt.control.rules import find_rule
-from fairvolt.errors import CutShort, InputError
+from fairvolt.errors import InputError
 from fairvolt.host.api import HostApi
 from fairvolt.host.api_messages import ENGAGE_PATH, RELEASE_PATH
 from fairvolt.host.metrics import StepTimes, exposition, heading
@@ -28,7 +29,7 @@ from fairvolt.logs import log
 from fairvolt.units import TICK_S, TICKS_PER_S
 from fairvolt.wire.addresses import LOOPBACK, listening
 from fairvolt.wire.endpoint import Endpoint
-from fairvolt.wire.service import Stop, usage
+from fairvolt.wire.service import RESTART_EXIT, Stop, usage
 
 _GREETING_TICKS = 5
 _LEASES_PER_EPOCH = 1000
@@ -82,10 +83,17 @@ class AgentProcess:
         with self._held:
             while not stop.asked and not displaced:
                 if not self._driver.alive:
-                    raise CutShort("the thread that talks to the inverter has failed")
+                    log("must_restart", level="error", problem="the thread that talks to the inverter has failed")
+                    return RESTART_EXIT
                 time.sleep(max((tick + self._wake_ticks) * TICK_S - time.monotonic(), 0))
                 tick = max(tick + self._wake_ticks, present_tick())
-                displaced = self._wake(tick)
+                try:
+                    displaced = self._wake(tick)
+                except InputError:
+                    raise
+                except Exception:  # the command line's code for a crash would pass for a fence
+                    log("must_restart", level="error", problem=traceback.format_exc())
+                    return RESTART_EXIT
         log("fenced" if displaced else "stopped", **usage())
         return FENCED_EXIT if displaced else 0
 

@@ -39,9 +39,9 @@ class Ratings:
         return scale < 1 or rated_kw < _SAME_RATING * _room_kw(self.nameplate, kvar)
 
     def steady_limit_kw(self, scale: float) -> float:
-        """A roof's limit that is inside this cut whatever vars it gives."""
-        widest = ({VAR_CONTROL: kvar, LIMIT_CONTROL: math.inf} for kvar in (-math.inf, math.inf))
-        return min(self.within(commands, scale, None)[LIMIT_CONTROL] for commands in widest)
+        """A roof's limit that is inside its rating whatever vars it gives. Infinite if its own bounds see to that."""
+        extremes = ({VAR_CONTROL: kvar, LIMIT_CONTROL: math.inf} for kvar in (-math.inf, 0, math.inf))
+        return min(self.within(commands, scale, None)[LIMIT_CONTROL] for commands in extremes)
 
     def oversized(self, scale: float) -> str:
         """What is wrong, if the device is taken for more than the inverter is."""

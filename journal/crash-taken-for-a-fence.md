@@ -1,0 +1,9 @@
+# An agent's crash passed for a fence
+
+**How it showed.** Reading the code, after an `engage` in an outage had killed an agent. It exited with 3, as a replaced one does, so a supervisor that is set up as for a host never restarted it.
+
+**Cause.** A dead inverter thread raised `CutShort`, which the command line turns into 3, like any other crash.
+
+**Fix.** If that thread or the controller's loop crashes, it logs `must_restart` and exits with 1, a host's code for that. The restart is an ordinary one: it catches up before it commands.
+
+**Test.** The last in `tests/durable/test_agent_upgrade.py`.
