@@ -11,6 +11,7 @@ from fairvolt.agent import probe
 from fairvolt.agent.control_state import SILENCE_S
 from fairvolt.agent.controls import READS_RENEW, VALUES_RENEW
 from fairvolt.agent.pace import Closed
+from fairvolt.agent.registers import Unanswered
 
 FRONIUS = MAKES["Fronius"]._replace(zeros_every_s=0)
 
@@ -72,6 +73,25 @@ def test_a_placeholder_for_a_serial_number_is_not_another_inverter(box, serial):
     eventually(lambda: "does not say which" in box.driver.problem or not box.state.now.engaged)
     box.server.set(1, "SN", "A17")
     box.drive(-1, 1, box.gives(3, 1))
+    box.release()
+    assert changed(box) == {}
+
+
+def test_a_release_that_fails_under_a_placeholder_is_made_once_the_inverter_is_itself_again(box):
+    box = driven(box, SOLAR_ROW, Quirks(), prepare=lambda bench: bench.servers[0].set(1, "SN", "A17"))
+    box.server.set(1, "SN", "0000000000")
+    eventually(lambda: "does not say which" in box.driver.problem)
+    store, tries = box.driver.registers.store, []
+
+    def still_booting(values):
+        tries.append(values)
+        raise Unanswered("no answer")
+
+    box.driver.registers.store, box.driver.release_wanted = still_booting, True
+    eventually(lambda: tries)
+    box.server.set(1, "SN", "A17")
+    eventually(lambda: box.driver._described[0].endswith("A17"))
+    box.driver.registers.store = store
     box.release()
     assert changed(box) == {}
 

@@ -1,5 +1,7 @@
 """Weather or an outage meets a probe."""
 
+import time
+
 import pytest
 from driver_box import SOLAR_ROW, after
 from inverter_bench import Quirks, eventually
@@ -7,8 +9,10 @@ from known_faults import assert_mended, still_broken
 
 from fairvolt.agent import probe
 from fairvolt.agent.controls import VALUES_RENEW, needs_edge
+from fairvolt.agent.driver import Order
+from fairvolt.agent.inverter import Inverter
 from fairvolt.agent.registers import Unanswered
-from fairvolt.agent.set_points import Allowed
+from fairvolt.agent.set_points import Allowed, SetPoint
 
 
 @pytest.mark.parametrize("clears", ["never", "soon", "at the lapse"])
@@ -47,6 +51,42 @@ def test_nor_does_one_that_passes_while_the_probes_own_edge_has_freed_the_output
     box.driver._read = under_a_cloud
     assert box.engage() == ""
     assert needs_edge("curtailment") in box.state.now.habits
+
+
+@pytest.mark.parametrize("from_percent", [71, 65], ids=["the trial", "the latched limit"])
+def test_a_cloud_that_keeps_the_output_below_its_limit_teaches_no_edge(box, monkeypatch, from_percent):
+    monkeypatch.setattr(probe, "_FIRST_MOVE_S", 0)
+    box = box(SOLAR_ROW, Quirks())
+    read, is_over = box.driver._read, []
+
+    def under_a_cloud(inverter):
+        if not is_over and min(box.written("WMaxLimPct"), default=100) < from_percent:
+            is_over.append(after(12))
+        box.bench.sun = 0.4 if is_over and not is_over[0]() else 0.8
+        return read(inverter)
+
+    box.driver._read = under_a_cloud
+    assert box.engage() == ""
+    assert is_over
+    assert needs_edge("curtailment") not in box.state.now.habits
+
+
+def test_a_roof_that_goes_on_falling_while_it_injects_is_engaged(box, monkeypatch):
+    """Its own curves absorb vars, so the trial injects them, and its volt-watt curve answers that slowly."""
+    monkeypatch.setattr(probe, "_LONGEST_ANSWER_S", 8)
+    box = box(SOLAR_ROW, Quirks())
+    eventually(lambda: box.driver.reading)
+    read, is_down = box.driver._read, []
+
+    def on_its_curves(inverter):
+        reading = read(inverter)
+        is_down[:] = (is_down or [after(1.5)]) if reading.q_kvar > 0.5 else []
+        box.bench.sun = 0.55 if is_down and is_down[0]() else 0.8
+        return reading if box.server.get(704, "VarSetEna") else reading._replace(q_kvar=-1)
+
+    box.driver._read = on_its_curves
+    assert box.engage() == ""
+    assert needs_edge("curtailment") not in box.state.now.habits
 
 
 def test_a_roof_that_cannot_rise_over_its_trial_is_engaged(box):
@@ -128,6 +168,40 @@ def test_such_a_roof_curtails_if_it_is_listed_at_its_nameplate(box):
     box.assume_probed(VALUES_RENEW, needs_edge("curtailment"))
     box.drive(0, 0, box.gives(4, 0))
     box.drive(-1, -1, box.gives(3, -1))
+
+
+def test_a_cut_that_ends_a_curtailment_counts_as_written_only_after_the_last_edge(box):
+    box = box(SOLAR_ROW, Quirks(limit_on_edge=True), told={"ramp_kw_s": 1})
+    box.assume_probed(VALUES_RENEW, needs_edge("curtailment"))
+    box.drive(0, 0, box.gives(4, 0))
+    box.drive(-3, 0, box.gives(1, 0))
+
+    def is_written():
+        box.driver.order = Order(box.driver.lease, time.monotonic(), SetPoint(-3, 0, 0.8, True, version=1))
+        return box.driver.first_written[1] == 1
+
+    eventually(is_written)
+    offs = box.written("WMaxLimPctEna").count(0)
+    box.drive(-3, 0, after(2), scale=0.8)
+    assert box.written("WMaxLimPctEna").count(0) == offs
+
+
+@still_broken("it takes no lower limit without an edge")
+def test_no_edge_lifts_a_cut_for_a_further_one(box):
+    box = cut_and_in_need_of_an_edge(box)
+    offs = box.written("WMaxLimPctEna").count(0)
+    box.drive(0, 0, lambda: box.server.der.w < 1500, scale=0.3)
+    assert_mended(box.written("WMaxLimPctEna").count(0) == offs, box.written("WMaxLimPctEna"))
+
+
+@still_broken("a trim is a new limit")
+def test_nor_for_a_meter_that_reads_high(box, monkeypatch):
+    read = Inverter.read
+    monkeypatch.setattr(Inverter, "read", lambda self: (seen := read(self))._replace(p_kw=1.015 * seen.p_kw))
+    box = cut_and_in_need_of_an_edge(box)
+    offs = box.written("WMaxLimPctEna").count(0)
+    box.drive(0, -0.88, after(8), scale=0.4)
+    assert_mended(box.written("WMaxLimPctEna").count(0) == offs, box.written("WMaxLimPctEna"))
 
 
 @still_broken("each new limit would lift its cut for a moment")

@@ -205,6 +205,8 @@ class Driver:
         is_unclear = not identity or unit.inverter.shows_only_part_of(state.identity)
         if is_unclear and not (identity and is_same_unit and self.release_wanted):
             raise InverterError("it does not say which inverter it is")
+        if is_unclear:  # it is handed back under its recorded identity, which it may show again before that is done
+            return
         self._believed, reason = False, f"{identity!r} is not the inverter or firmware that was probed"
         if not is_same_unit:
             self._memory.commanded.clear()
@@ -353,7 +355,8 @@ class Driver:
         self._unconfirmed = self._must_lapse = False
         self._first_written = self.first_written
         self._held_until_s = self._written_s + self._settings.inverter.revert_s
-        if self._first_written[:2] != (self.lease, wanted.version) and self._values.are_final:
+        are_final = self._values.are_final and not (keeps_limit and self._values.curtails)  # or more edges follow
+        if self._first_written[:2] != (self.lease, wanted.version) and are_final:
             self._first_written = self.lease, wanted.version, time.monotonic()
         return fault.text if fault else unit.ratings.oversized(wanted.scale)
 

@@ -116,7 +116,8 @@ class Probe:
             held = self._hold(trial, control, self._near(control, wanted, 1 - _CLEAR_SHARE))
         if power == LIMIT_CONTROL and needs_edge(power) not in self._habits:
             self._show_no_need_of_edge(trial)
-            held = self._hold(trial, power, self._near(power, kw, 1 - _CLEAR_SHARE))
+            for control, wanted in trial.items():
+                held = self._hold(trial, control, self._near(control, wanted, 1 - _CLEAR_SHARE), tries_edge=False)
         self._await_lapse()
         left = self._await_return(VAR_CONTROL, kvar)
         self._await_return(power, kw)
@@ -130,7 +131,8 @@ class Probe:
         """A cloud lowers the output as a limit would. But no weather lifts it over one that an edge has latched."""
         limit, step = LIMIT_CONTROL, self._steps[LIMIT_CONTROL]
         # Below the present output, which the inverter's own volt-watt curve may keep from rising.
-        low = self._bounded(trial | {limit: max(min(self._now.p_kw, trial[limit]) - step, step)})
+        low_kw = max(min(self._now.p_kw, trial[limit]) - step, step)
+        low = self._bounded({VAR_CONTROL: -self._steps[VAR_CONTROL], limit: low_kw})  # injecting would lower that curve
         self._hold(low, limit, lambda _: True)
         habits = self._habits.copy()
         self._controls.disable(self._read_unclaimed(), [limit])
@@ -205,13 +207,19 @@ class Probe:
             raise Unfit(f"a command takes {taken_s:.1f} s to write: raise `poll_s` and `revert_s`")
         return ramped == wanted
 
-    def _hold(self, wanted: Commands, control: str, reached: Callable[[float], bool]) -> Reading:
+    def _hold(
+        self, wanted: Commands, control: str, reached: Callable[[float], bool], tries_edge: bool = True
+    ) -> Reading:
         there_s, moved_s, unmoved = math.inf, 0.0, self._near(control, self._output(control), _UNMOVED_SHARE)
         patience_s = _FIRST_MOVE_S + float(self._own["dead_s"]) + self._revert_s + 2 * self._settings.poll_s
         longest_s = _LONGEST_ANSWER_S + self._revert_s  # some holds must outlast the timer
+        # An output that is below both the old limit and the new is held by the weather, so its rest shows nothing.
+        least = min(self._commands.get(control, math.inf), wanted[control]) - (1 - _CLEAR_SHARE) * self._steps[control]
         while self._now.at_s - there_s < longest_s:
             if not unmoved(given := self._output(control)):  # perhaps still toward an earlier command
                 moved_s, unmoved = self._now.at_s, self._near(control, given, _UNMOVED_SHARE)
+            if not tries_edge or (control == LIMIT_CONTROL and given < least):
+                moved_s = self._now.at_s
             with contextlib.suppress(Fenced) if self._commands else contextlib.nullcontext():
                 if self._now.at_s - max(there_s, moved_s) > patience_s and needs_edge(control) not in self._habits:
                     self._controls.disable(self._controls.read(), [control])

@@ -45,6 +45,10 @@ class ControlValues:
         self.scale = 1.0  # that its last commands were inside
         self.are_final = True  # they are inside the wanted scale, and are not being trimmed further
 
+    @property
+    def curtails(self) -> bool:
+        return self._curtailed_kw > 0
+
     def forget(self, but: Collection[str] = ()) -> None:
         """No other control holds a command."""
         self._last = {name: value for name, value in self._last.items() if name in but}
