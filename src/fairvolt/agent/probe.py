@@ -63,6 +63,7 @@ class Probe:
         self._own, self._revert_s = settings.controller[0], settings.inverter.revert_s
         self._power = LIMIT_CONTROL if self._own["kind"] == SOLAR else BATTERY_CONTROL
         self._habits, self._sign, self._slow_writes = {VALUES_RENEW}, 1, 0
+        self._knows_edges = False  # so an output that then rests teaches none
         self._commands: Commands = {}  # in force
         self._setup: Values = {}  # as it has made it
         self._began_s = self._written_s = 0.0  # of its last command
@@ -116,8 +117,9 @@ class Probe:
             held = self._hold(trial, control, self._near(control, wanted, 1 - _CLEAR_SHARE))
         if power == LIMIT_CONTROL and needs_edge(power) not in self._habits:
             self._show_no_need_of_edge(trial)
+            self._knows_edges = True
             for control, wanted in trial.items():
-                held = self._hold(trial, control, self._near(control, wanted, 1 - _CLEAR_SHARE), tries_edge=False)
+                held = self._hold(trial, control, self._near(control, wanted, 1 - _CLEAR_SHARE))
         self._await_lapse()
         left = self._await_return(VAR_CONTROL, kvar)
         self._await_return(power, kw)
@@ -207,9 +209,7 @@ class Probe:
             raise Unfit(f"a command takes {taken_s:.1f} s to write: raise `poll_s` and `revert_s`")
         return ramped == wanted
 
-    def _hold(
-        self, wanted: Commands, control: str, reached: Callable[[float], bool], tries_edge: bool = True
-    ) -> Reading:
+    def _hold(self, wanted: Commands, control: str, reached: Callable[[float], bool]) -> Reading:
         there_s, moved_s, unmoved = math.inf, 0.0, self._near(control, self._output(control), _UNMOVED_SHARE)
         patience_s = _FIRST_MOVE_S + float(self._own["dead_s"]) + self._revert_s + 2 * self._settings.poll_s
         longest_s = _LONGEST_ANSWER_S + self._revert_s  # some holds must outlast the timer
@@ -218,7 +218,7 @@ class Probe:
         while self._now.at_s - there_s < longest_s:
             if not unmoved(given := self._output(control)):  # perhaps still toward an earlier command
                 moved_s, unmoved = self._now.at_s, self._near(control, given, _UNMOVED_SHARE)
-            if not tries_edge or (control == LIMIT_CONTROL and given < least):
+            if self._knows_edges or (control == LIMIT_CONTROL and given < least):
                 moved_s = self._now.at_s
             with contextlib.suppress(Fenced) if self._commands else contextlib.nullcontext():
                 if self._now.at_s - max(there_s, moved_s) > patience_s and needs_edge(control) not in self._habits:
