@@ -6,7 +6,7 @@
 
 **Fix.** A host gives way only to a ledger that a majority has synced. A grid process exits if a host that knew it keeps turning it away, or half of them do, and denies no name meanwhile. Every start adds a line to the ledger, as it did among several grid processes; a later line from the hosts then proves a successor, even one that is down and that no running host has seen. That takes up to a second, in which the hosts' own copies refuse what has gone back.
 
-**What failed.** At first the twin with more hosts stayed, or else the one with host 0. A second tester replaced a machine with both the grid process and host 0: the old pair vouched for each other. A host that has stood still, and whose grid process is silent, now also goes by its peers. If the only other host loses its disk before the old pair has gone, nothing that it meets knows of the successor; that is still open.
+**What failed.** At first the twin with more hosts stayed, or else the one with host 0. A second tester replaced a machine with both the grid process and host 0: the old pair vouched for each other. A host that has stood still, and whose grid process is silent, now also goes by its peers. If the only other host loses its disk before the old pair has gone, nothing that it meets knows of the successor; that is still open, with an expected failure in `tests/cluster/test_twins.py`.
 
 **Options that lost.** To start over after every loss of contact would make the survivors wait whenever half of the hosts die. The reservation of epochs does not rise for a successor on a fresh copy of the data.
 

@@ -3,10 +3,12 @@
 import shutil
 
 import pytest
-from grid_schedules import GRID, SOLAR, WAIT_TICKS, Schedule
+from grid_schedules import GRID, SOLAR, WAIT_TICKS, ChangeLost, Schedule
+from known_faults import assert_mended, still_broken
 
 from fairvolt.control.registry.records import Request
 from fairvolt.host.api_messages import INSTALL_PATH
+from fairvolt.host.store import VirtualDisk
 
 
 class DeviceMissing(AssertionError):
@@ -88,3 +90,24 @@ def test_changes_hold_while_a_host_is_down(hosts, step, ran_alone, tmp_path):
 def test_installed_devices_run_while_one_host_of_three_is_down(tmp_path):
     if None in Upgrade(0, tmp_path, hosts=3).upgrade_without_a_host(1)[1]:
         raise DeviceMissing
+
+
+@pytest.mark.parametrize(
+    "grid_data", ["kept", pytest.param("lost", marks=still_broken("only that data knew that no tally covers the host"))]
+)
+def test_a_host_that_missed_the_upgrade_gets_its_changes_back_on_empty_data(grid_data, tmp_path):
+    with (world := Upgrade(0, tmp_path, hosts=3))._started():
+        world.run_the_earlier_release()
+        world._crash(host := world.devices[world.roof]["host"], 10**6)
+        world.start_grid(world.joins)
+        world._wait(5 * WAIT_TICKS)
+        world._crash(GRID, 1)
+        if grid_data == "lost":
+            shutil.rmtree(tmp_path / str(GRID))
+        world.start_grid(world.joins)
+        world._wait(5 * WAIT_TICKS)
+        world.disks[host], world.back_at[host] = VirtualDisk(), world.tick
+        try:
+            world._settle()
+        except ChangeLost as lost:
+            assert_mended(False, lost)
