@@ -64,8 +64,9 @@ def woken_host_gives_way(end, peers):
     return process.HostProcess._is_displaced(host)
 
 
-@pytest.mark.parametrize("count", [3, 4, 5])
-@still_broken("one host that has left may have made a majority with a replaced one")
+@pytest.mark.parametrize(
+    "count", [pytest.param(3, marks=still_broken("with a replaced one, that is a majority")), 4, 5]
+)
 def test_a_grid_process_stays_if_a_second_start_reaches_only_one_host(count, network):
     hosts = [network.start(number) for number in range(count)]
     first = network.start(GRID, *hosts)
@@ -120,10 +121,9 @@ def test_a_replaced_host_that_wakes_without_a_grid_process_gives_way(network):
     assert woken_host_gives_way(old, [0]) and not woken_host_gives_way(new, [0])
 
 
-@still_broken("a peer does not say which of the two it heard first")
 def test_its_replacement_stays_though_it_stood_still_just_then(network):
     peer, old, new = replace_a_host(network)
     network.run(3, peer, old)
     network.run(4, old, peer, new)
     assert new.displaced_for_s(0) > endpoint.DISPLACED_S
-    assert_mended(not woken_host_gives_way(new, [0]), "the replacement has left")
+    assert not woken_host_gives_way(new, [0])

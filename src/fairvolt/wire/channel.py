@@ -8,6 +8,7 @@ receiver has forgotten its tickets and a restarted sender must use a new one, so
 import secrets
 from collections import deque
 from enum import Enum, auto
+from itertools import takewhile
 
 _WINDOW = 4096  # how far datagrams may be reordered
 _SERIALS_OF_ONE_PROCESS = 2**40  # each starts at a random one of 2**62
@@ -37,6 +38,11 @@ class Inbound:
     def has_heard(self, serial: int) -> bool:
         """Whether that process holds the ticket, or has held an earlier one."""
         return any(_of_one_process(serial, known) for known in self._senders)
+
+    def heard_after_sender(self, serial: int) -> bool:
+        """Whether that process first held a ticket later than the one that holds it now."""
+        later = takewhile(lambda known: not self.is_from_sender(known), reversed(self._senders))
+        return any(_of_one_process(serial, known) for known in later)
 
     def judge(self, ticket: int, serial: int, length: int = 1) -> Verdict:
         """Of a train of `length` datagrams from that serial number on, as a whole."""

@@ -276,6 +276,7 @@ class GridProcess:
         """An earlier twin that takes a host back finds this start's line there, and has gone before the wait is over.
 
         A host on empty data shows it none. So hosts that have never heard this process only count if they are half.
+        A twin may have each host but ours, and one on its own machine. Without a majority it changes nothing.
         """
         endpoint, hosts = self._endpoint, self._part.host_rows.keys()
         if displaced_s := {host: for_s for host in hosts if (for_s := endpoint.displaced_for_s(host))}:
@@ -284,7 +285,9 @@ class GridProcess:
                 for_s >= DISPLACED_S for host, for_s in displaced_s.items() if not endpoint.displaces_unheard(host)
             )
             theirs = sum(for_s >= 2 * DISPLACED_S for for_s in displaced_s.values())
-            if any(has_left) or theirs >= max(len(hosts - displaced_s.keys() - set(endpoint.missing())), 1):
+            ours = len(hosts - displaced_s.keys() - set(endpoint.missing()))
+            twin_may_act = 2 * (len(hosts) - ours + 1) > len(hosts)
+            if (any(has_left) and twin_may_act) or theirs >= max(ours, 1):
                 raise Replaced
 
     def _catch_up(self) -> bool:
