@@ -4,10 +4,13 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from known_faults import assert_kept, still_broken
 from zone_runs import host_devices, needing, play, voltages_pu, zone
 
+import fairvolt
 from fairvolt.commissioning.commission import commission
 from fairvolt.control.settings import NOBODY
+from fairvolt.scenario.events import with_events
 
 STEP = {"at_s": 15.7, "kind": "solar", "to": 1.0}
 
@@ -58,3 +61,16 @@ def test_a_zone_that_has_lost_half_its_radios_spends_all_its_headroom_after_a_sh
     whole, thinned = (play(world, 25, [*deaths, STEP]) for deaths in ([], [dead(world.devices.name[::2])]))
     assert whole.ratio[-1].min() > -0.8 and np.median(thinned.ratio[-1, 1::2]) == -1
     assert not thinned.broken and not thinned[20:].curtailed_kw.any()
+
+
+@pytest.mark.parametrize(
+    "scale", [1, pytest.param(1.33, marks=still_broken("a ward's margin is for its first rating"))]
+)
+def test_a_roof_whose_rating_was_raised_before_its_host_died(scale):
+    events = [
+        {"at_s": 1, "kind": "capacity", "scale": scale, "devices": ["F05h122s"]},
+        {"at_s": 26, "kind": "kill", "hosts": [3, 1], "down_s": 40},
+        {"at_s": 30.7, "kind": "solar", "to": 1},
+    ]
+    world = with_events(replace(fairvolt.load("noon:2280"), duration_s=45), events)
+    assert_kept(fairvolt.simulate(world, hosts=6, jobs=1).summary, "voltage: late")
