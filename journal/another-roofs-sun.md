@@ -21,8 +21,10 @@ So does a named one in a silence, or when it has not answered within 2 s of a mo
 
 The lowest voltage is the same in each. To leave out the far roofs did not help in three of those runs: the cause is the near ones in other zones.
 
-**Still open,** each as an expected failure: those holds, a battery that idles beside a roof that takes no part or is dead, and one beside a derated roof, whose vars it overrates.
-The audit takes a battery to know the sun on every roof if its zone has one. With no radio path, though, it cannot tell a dark roof and a customer who is out of band anyway from a sunny roof and one who is in.
-Either such a roof's sun must reach it, or the audit must allow any sun there.
+**Those holds are the best that any design can do.** With no radio path to a roof, a battery cannot tell a dark roof and a customer who is out of band anyway from a sunny roof and one who is in.
+Its limit would be right in the first case and harm in the second. So the audit now allows any sun on a roof to which no chain of links leads, as it did where a zone had no roof. The table's "not at limit" is from before that.
+The four ckt7 tests that showed it keep every promise again.
+
+**Still open,** each as an expected failure: a battery that idles beside a roof that takes no part or is dead, and one beside a derated roof, whose vars it overrates.
 
 **Tests.** `tests/control/test_next_phase.py`, from `test_it_takes_no_roofs_sun_for_anothers`.

@@ -204,10 +204,9 @@ def ckt7(shared, seed, **weather):
     return replace(import_feeder(shared / "feeders/epri-ckt7/Master_ckt7.dss", order).scenario, **weather)
 
 
-@still_broken(UNHEARD_ROOF)
 @pytest.mark.parametrize(("load", "sun"), [(1.0, 0.0), (1.15, 0.3)])
 def test_on_epri_ckt7_it_holds_back_no_more_than_it_must(shared, load, sun):
-    assert_kept(play(ckt7(shared, 1, load=load, solar=sun), 12, every_ticks=50).summary, "voltage: not at limit")
+    assert_kept(play(ckt7(shared, 1, load=load, solar=sun), 12, every_ticks=50).summary)
 
 
 @still_broken("it overrates by 0.002 pu the harm that it does to a customer at the very edge")

@@ -44,10 +44,9 @@ def with_gain(world, gain, rows):
     return replace(world, devices=replace(world.devices, kvar_gain=gains))
 
 
-@still_broken("a battery assumes the worst sun on a roof of another zone, and so holds back more than it must")
 def test_an_evening_on_epri_ckt7_pushes_nobody_out(shared):
     world = imported(shared / CKT7, FleetOrder(solar=350, batteries=120, seed=494090), solar=0.0, load=0.5)
-    assert_kept(audited(world, 50, {"at_s": 30.7, "kind": "load", "to": 1.0}), "voltage: not at limit")
+    assert_kept(audited(world, 50, {"at_s": 30.7, "kind": "load", "to": 1.0}))
 
 
 @still_broken("with its far end silent, a zone at its limit pushes a customer over the band as the source rises")

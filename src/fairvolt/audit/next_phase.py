@@ -3,6 +3,8 @@
 from collections import deque
 
 import numpy as np
+from scipy.sparse import coo_array
+from scipy.sparse.csgraph import connected_components
 
 from fairvolt.audit.conflicts import CLOSE_PU
 from fairvolt.audit.plant import EXCUSE_TICKS, SILENT_TICKS, Plant
@@ -27,7 +29,8 @@ class NextPhases:
             scenario.buses.watched & np.isin(self._service, self._service[devices.bus]) & phased
         )
         self._pullers: dict[int, tuple[Array, Array]] = {}
-        self._roofless = ~np.isin(devices.zone, devices.zone[plant.is_solar])
+        links = coo_array((np.ones(len(scenario.links)), tuple(scenario.links.T)), (len(devices), len(devices)))
+        self._mesh = connected_components(links, directed=False)[1]  # no news leaves one
         self._recent_suns: deque[tuple[int, Array]] = deque()
         self._held_at, self._held_kvar = np.full(len(devices), -NEVER), np.zeros(len(devices), np.float32)
 
@@ -66,13 +69,15 @@ class NextPhases:
     def _unseen_pu(self, block: Block, rows: Array, lead_per_kw: Array) -> tuple[Array, Array]:
         """(ticks, rows): how much lower and higher that customer may be, in any sun that a device may believe in.
 
-        A battery sees none, and must be told by a roof. That takes as long as any news.
+        A battery sees none, and must be told by a roof. That takes as long as any news, and needs a path by radio.
         """
-        believed_pu = np.array([sun_kw for _, sun_kw in self._recent_suns]) @ lead_per_kw
-        now_pu, full_pu = block.sun_kw @ lead_per_kw, self._full_sun_kw @ lead_per_kw
-        untold = (block.silent_ticks[:, rows] >= SILENT_TICKS) | self._roofless[rows]
-        least_pu = np.where(untold, np.minimum(full_pu, 0), believed_pu.min(axis=0))
-        most_pu = np.where(untold, np.maximum(full_pu, 0), believed_pu.max(axis=0))
+        told_per_kw = lead_per_kw * (self._mesh[:, None] == self._mesh[rows])
+        believed_pu = np.array([sun_kw for _, sun_kw in self._recent_suns]) @ told_per_kw
+        beyond_pu = self._full_sun_kw[:, None] * (lead_per_kw - told_per_kw)
+        now_pu, full_pu = block.sun_kw @ lead_per_kw, self._full_sun_kw @ told_per_kw
+        untold = block.silent_ticks[:, rows] >= SILENT_TICKS
+        least_pu = np.where(untold, np.minimum(full_pu, 0), believed_pu.min(axis=0)) + beyond_pu.clip(max=0).sum(axis=0)
+        most_pu = np.where(untold, np.maximum(full_pu, 0), believed_pu.max(axis=0)) + beyond_pu.clip(min=0).sum(axis=0)
         return np.minimum(least_pu - now_pu, 0), np.maximum(most_pu - now_pu, 0)
 
     def _pulling(self, bus: int) -> tuple[Array, Array]:
