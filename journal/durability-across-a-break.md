@@ -8,6 +8,6 @@
 
 **What I missed.** Testers of the fix found two more false breaches: a scripted crash inside a hole, whose new epoch was taken for the old one, and a request that was repeated over a second after the hole that hid its effect.
 Epochs are now held against the highest that was shown. After a break, an answer is judged only by the state that it cites.
-The next tester found the crash again with two grid processes: one that lags shows the new epoch before the crash's tick, and after a skip any old command passed for a new one. Both are mended.
+The next tester found the crash again with two grid processes: one that lags shows the new epoch before the crash's tick, and after a skip any old command passed for a new one. Both are mended. My first mend allowed for any lag, which hid a reused epoch between two close crashes; only a lag beyond the crash's own length counts now.
 
 **Test.** `tests/audit/test_across_a_break.py`.

@@ -87,3 +87,10 @@ def test_the_old_command_that_a_skip_ends_with_is_not_a_restarted_controllers():
     line = feeder(event(5, "crash", devices=[0], down_s=1.0), duration_s=12)
     block = play(line, down=steps((4, [1, 0, 0, 0]), (7.5, 0)), epoch=steps((7.5, [1, 0, 0, 0])))
     assert not broken(judge(line, cut(block, 0, 40), cut(block, 70, 120), mode="run"), "durability")
+
+
+def test_a_lag_that_is_shorter_than_a_crash_hides_no_reused_epoch():
+    line = feeder(*(event(at_s, "crash", devices=[0], down_s=1.2) for at_s in (3, 4.5)), duration_s=12)
+    down = steps((3, [1, 0, 0, 0]), (4.2, 0), (4.5, [1, 0, 0, 0]), (5.7, 0))
+    block = replace(play(line, down=down, epoch=steps((4.2, [1, 0, 0, 0]))), lag_s=np.full(120, 0.5, np.float32))
+    assert broken(judge(line, block, mode="run"), "durability") == {"epoch reused"}

@@ -4,11 +4,12 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from known_faults import assert_kept, still_broken
+from known_faults import assert_kept, assert_mended, still_broken
 from zone_runs import play, voltages_pu
 
 from fairvolt.control.rules import DEFAULT_RULE, find_rule
 from fairvolt.opendss.importer import FleetOrder, import_feeder
+from fairvolt.opendss.zoning import with_links_across_zones
 
 # No device can bring the mill in, so every zone goes to its limit.
 SHOP_AND_MILL = """
@@ -128,6 +129,29 @@ def test_it_takes_no_roofs_sun_for_anothers(tmp_path, shop_kw, roof_phase, sun, 
     assert_kept(play(three_roofs_at_the_mill(tmp_path, shop_kw, roof_phase, sun), 40, [cloud], hosts=1).summary)
 
 
+@pytest.mark.parametrize("sun", [1.0, pytest.param(0.5, marks=still_broken(UNHEARD_ROOF))])
+def test_it_does_no_harm_beside_a_roof_with_more_panels_than_inverter(tmp_path, sun):
+    script = SHOP_AND_MILL.replace("like=a", "phases=1 kv=7.2 kva=5 pmpp=4")
+    script = script.replace("{roof}", "{roof} kva=10 pmpp=14")
+    assert_kept(
+        play(replace(street(tmp_path, INSIDE_KW, 1, script), solar=sun), 40, hosts=1).summary,
+        "voltage: not at limit",
+        "fairness: unfair",
+    )
+
+
+@still_broken(UNHEARD_ROOF)
+def test_it_goes_to_its_limit_beside_a_dark_roof_and_a_customer_far_under_the_band(tmp_path):
+    run = play(three_roofs_at_the_mill(tmp_path, FAR_UNDER_KW, 2, 0.0), 15, hosts=1)
+    assert_kept(run.summary, "voltage: not at limit")
+
+
+@still_broken("the audit's excuse is all or nothing, and counts what another zone's roof does to the customer")
+def test_a_roof_that_it_cannot_hear_is_no_excuse_for_giving_nothing(tmp_path):
+    run = play(three_roofs_at_the_mill(tmp_path, 70, 3, 1.0), 15, hosts=1, rule=giving(0))
+    assert_mended(counts(run) == {"voltage": {"not at limit"}}, counts(run))
+
+
 def clouding_over(tmp_path, fault):
     events = [{"at_s": 12, **fault}, {"at_s": 13, "kind": "solar", "to": 0.0, "over_s": 10}]
     return play(three_roofs_at_the_mill(tmp_path, NEAR_THE_EDGE_KW, 1, 1.0), 40, events, hosts=1).summary
@@ -207,6 +231,12 @@ def ckt7(shared, seed, **weather):
 @pytest.mark.parametrize(("load", "sun"), [(1.0, 0.0), (1.15, 0.3)])
 def test_on_epri_ckt7_it_holds_back_no_more_than_it_must(shared, load, sun):
     assert_kept(play(ckt7(shared, 1, load=load, solar=sun), 12, every_ticks=50).summary)
+
+
+@still_broken(UNHEARD_ROOF)
+def test_on_epri_ckt7_it_learns_the_sun_where_links_cross_the_zones(shared):
+    world = with_links_across_zones(ckt7(shared, 1, load=1.0, solar=0.0))
+    assert_kept(play(world, 12, every_ticks=50).summary, "voltage: not at limit")
 
 
 @still_broken("it overrates by 0.002 pu the harm that it does to a customer at the very edge")

@@ -88,11 +88,8 @@ class Durability:
         if (epoch != before).any():
             self._flag("epoch fell", epoch < before, stretch, lambda t, d: f"epoch {epoch[t, d]} after {before[t, d]}")
             self.restarts += int(np.count_nonzero((epoch > before) & (before > 0)))
-        # Hosts play a crash by the foremost grid process's clock, which this one may lag behind.
-        due_ticks = stretch.ticks + np.maximum(stretch.block.lag_s * TICKS_PER_S, 0).astype(int)
-        while self._crashes and self._crashes[0].tick <= due_ticks.max():
-            event = self._crashes.pop(0)
-            at = int(np.argmax(due_ticks >= event.tick))
+        while self._crashes and (due := _may_be_over(self._crashes[0], stretch)).any():
+            event, at = self._crashes.pop(0), int(due.argmax())
             self._old_epoch[event.devices] = (before[at] if at > 0 else self._epoch_shown)[event.devices]
             # A real host may act on the event a little late.
             down_ticks = max(round(event.fields["down_s"] * TICKS_PER_S), TICKS_PER_S)
@@ -177,6 +174,12 @@ class Durability:
                 f" and gives {block.p_kw[t, d]:.3f} kW"
             ),
         )
+
+
+def _may_be_over(crash: Event, stretch: Stretch) -> Array:
+    """(ticks,). Hosts go by the foremost grid process's clock, so one that lags enough shows the restart early."""
+    early_s = np.maximum(stretch.block.lag_s - crash.fields["down_s"], 0)
+    return stretch.ticks + np.ceil(early_s * TICKS_PER_S) >= crash.tick
 
 
 class _Totals:

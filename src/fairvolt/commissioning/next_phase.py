@@ -52,7 +52,8 @@ def _name_roofs(scenario: Scenario, settings: Array, row: int, by_roof_pu: Array
     """`by_roof_pu` is what each roof's full sun adds to the lead. Returns what the worst clouds would leave of that."""
     devices, near = scenario.devices, abs(by_roof_pu) > _NEAR_ROOF_PU
     heard = np.union1d(scenario.links[(scenario.links == row).any(axis=1)], [row]).astype(np.intp)
-    heard = heard[near[heard] & (devices.zone[heard] == devices.zone[row])]
+    unclipped = devices.kw <= np.minimum(devices.kw_max, devices.kva)  # or its news would understate its pull
+    heard = heard[near[heard] & unclipped[heard] & (devices.zone[heard] == devices.zone[row])]
     named = heard[np.argsort(-abs(by_roof_pu[heard]))][:TELLING_ROOFS]
     apart_pu = np.r_[by_roof_pu[near], by_roof_pu[~near].sum()]
     settings["next_phase_roofs"][row] = np.r_[devices.id[named], [NOBODY] * (TELLING_ROOFS - len(named))]
