@@ -1,11 +1,20 @@
+import random
 from contextlib import ExitStack
 
 import pytest
+from steady_clock import steady_clock
 
 
 @pytest.fixture
-def box():
+def clock():
+    with steady_clock() as clock:
+        yield clock
+
+
+@pytest.fixture
+def box(clock, monkeypatch):
     from driver_box import Box  # it skips without fairvolt[pilot]
 
+    monkeypatch.setattr("fairvolt.agent.driver.random", random.Random(0))
     with ExitStack() as held:
         yield lambda row, quirks, **options: Box(held, row, quirks, **options)

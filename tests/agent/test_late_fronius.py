@@ -86,7 +86,7 @@ def test_a_read_that_is_delayed_on_its_way_does_not_prolong_a_command(box, may_w
 
 
 @still_broken("no process can check the time and send in one step, and the kernel holds a request for 0.2 s only")
-def test_nor_does_a_read_over_which_the_box_itself_stalls(box):
+def test_nor_does_a_read_over_which_the_box_itself_stalls(box, clock):
     """On a saturated processor: its last check passes just in time, and its leave to write runs out in the stall."""
     box = engaged(box)
     box.drive(0, -1, box.gives(4, -1))
@@ -100,7 +100,8 @@ def test_nor_does_a_read_over_which_the_box_itself_stalls(box):
         checks.append(check())
         if len(checks) == CHECKS_OF_A_REQUEST and late_s() > patience_s - 0.15:  # or it tries at the next poll
             box.state.may_write = False
-            time.sleep(1)
+            clock.freeze(0.2)
+            time.sleep(0.8)
             stalled.append(True)
 
     def poll_late():
