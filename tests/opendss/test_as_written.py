@@ -321,9 +321,19 @@ def test_taps_need_not_lie_whole_steps_from_neutral(opendss, master, taps, contr
     assert_as_written(opendss, master(REGULATOR.format("r") + edits))
 
 
-def test_a_tap_outside_its_own_range_is_named(imported):
-    found = imported(REGULATOR.format("r") + "edit transformer.r wdg=2 tap=1.15\nedit regcontrol.r vreg=130 band=40\n")
-    assert any("transformer.r, 1.15" in line for line in found.warnings)
+@pytest.mark.parametrize(("tap", "control"), [(1.15, "vreg=130 band=40"), (1.104, "vreg=150"), (0.85, "vreg=90")])
+def test_a_tap_that_rests_outside_its_own_range_is_refused(opendss, master, tap, control):
+    script = REGULATOR.format("r") + f"edit transformer.r wdg=2 tap={tap}\nedit regcontrol.r {control}\n"
+    with pytest.raises(InputError, match=rf"transformer.r, {tap}, is outside its mintap and maxtap \(0.9 to 1.1\)"):
+        import_feeder(master(script), FleetOrder())
+    for remedy in ("edit transformer.r wdg=2 mintap=0.8 maxtap=1.2 numtaps=64", "disable regcontrol.r"):
+        assert_as_written(opendss, master(script + remedy))
+
+
+@pytest.mark.parametrize("tap", [1.15, 1.104, 0.85])
+@pytest.mark.parametrize("edit", ["", "edit regcontrol.r maxtapchange=0", "set controlmode=off"])
+def test_one_that_steps_into_it_or_is_locked_imports_as_written(opendss, master, tap, edit):
+    assert_as_written(opendss, master(REGULATOR.format("r") + f"edit transformer.r wdg=2 tap={tap}\n{edit}"))
 
 
 @pytest.mark.parametrize("fault", ["", "new fault.f bus1=end.1 r=5\n"])

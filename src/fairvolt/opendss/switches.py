@@ -6,6 +6,7 @@ from typing import Any
 
 import numpy as np
 
+from fairvolt.errors import InputError
 from fairvolt.grid.unbalanced import circuit
 from fairvolt.grid.unbalanced.circuit import GROUND
 from fairvolt.opendss.engine import Element
@@ -116,7 +117,11 @@ class Switches:
         if step_pu <= 0:
             return None
         if not lowest - _ROUNDED_TAP_PU <= tap <= highest + _ROUNDED_TAP_PU:
-            feeder.warnings.append(f"The tap of {transformer.name}, {tap:g}, is moved to within its mintap and maxtap")
+            # OpenDSS has left it there, and can never step back to it, so it is no position of this regulator.
+            raise InputError(
+                f"{feeder.master}: the tap of {transformer.name}, {tap:g}, is outside its mintap and maxtap"
+                f" ({lowest:g} to {highest:g}). Change the tap or widen that range, or disable {control.name}"
+            )
         low, high, start, taps_pu = _taps(lowest, highest, min(max(tap, lowest), highest), step_pu)
         self.all.append(Switch(transformer, control.name, low, high, start, tapped, taps_pu))
 
