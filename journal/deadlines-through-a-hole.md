@@ -8,4 +8,7 @@
 
 **Not taken.** Resetting each judge. They keep some thirty clocks, and one that is forgotten gives a false breach.
 
+**Can it yield "kept"?** No. The blind minute and the trust in a repeat's answer both begin in `Auditor._lose_track`. Each call of that first notes a flaw of the record, and one flaw in any region leaves all six promises unproven, live or final.
+A test holds that for holes and repeats down to one tick. What remains is a breach that is called "unproven", with exit code 2 in place of 1. That is pinned.
+
 **Tests.** `tests/audit/test_across_a_break.py`.

@@ -4,10 +4,12 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from audit_runs import broken, feeder, judge, load, play, state, steps
+from audit_runs import broken, feeder, findings_of, judge, load, play, state, steps
+from known_faults import assert_mended, still_broken
 from tiny_grids import event
 
 from fairvolt.audit.auditor import cut
+from fairvolt.audit.summary import exit_code, summarize
 
 LINE = feeder(duration_s=12)
 BREAKS = {"a hole": (40, 70), "a late start": (0, 70), "ticks written twice": (70, 40)}
@@ -94,3 +96,34 @@ def test_a_lag_that_is_shorter_than_a_crash_hides_no_reused_epoch():
     down = steps((3, [1, 0, 0, 0]), (4.2, 0), (4.5, [1, 0, 0, 0]), (5.7, 0))
     block = replace(play(line, down=down, epoch=steps((4.2, [1, 0, 0, 0]))), lag_s=np.full(120, 0.5, np.float32))
     assert broken(judge(line, block, mode="run"), "durability") == {"epoch reused"}
+
+
+@pytest.mark.parametrize("live", [False, True])
+@pytest.mark.parametrize("mode", ["run", "simulate"])
+@pytest.mark.parametrize(("end", "start"), [*BREAKS.values(), (40, 41), (41, 40), (0, 1), (798, 799), (800, 799)])
+def test_no_promise_is_kept_after_one_however_long_ago_and_in_whichever_region(end, start, mode, live):
+    line = feeder(duration_s=80)
+    block, info = play(line, ratio=steps((0, 0.5))), {"mode": mode, "live": live}
+    whole, parts = findings_of(line, block), [cut(block, 0, end), cut(block, start, 800)]
+    assert exit_code(summarize([whole], [], info)) == 0
+    summary = summarize([whole, findings_of(line, *filter(len, parts))], [], info)
+    assert {(promise["state"], promise["kept"]) for promise in summary["promises"].values()} == {("unproven", False)}
+    assert exit_code(summary) == 2
+
+
+@still_broken("for a minute after a break, no deadline is judged")
+def test_a_spell_that_lies_wholly_after_a_hole_is_a_breach():
+    line = feeder(load(20, 2.4), load(40, 1), duration_s=45)
+    block = play(line)
+    assert state(judge(line, block, mode="run"), "voltage") == "broken"
+    verdict = state(judge(line, cut(block, 0, 40), cut(block, 70, 450), mode="run"), "voltage")
+    assert verdict in ("broken", "unproven")
+    assert_mended(verdict == "broken", verdict)
+
+
+def test_an_answer_that_is_trusted_after_one_proves_nothing():
+    """It cites a change that no request made. After a hole, that cannot be told from a repeat of a hidden one."""
+    block, lines = play(LINE, commit=steps((2, (0, 1001, 0.5, True)))), halving(100)
+    lines = [line | {"scale": 0.2} for line in lines]
+    assert broken(judge(LINE, block, requests=lines, mode="run"), "durability") == {"acknowledged but not held"}
+    assert state(judge(LINE, cut(block, 40, 120), requests=lines, mode="run"), "durability") == "unproven"
