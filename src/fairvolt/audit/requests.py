@@ -20,6 +20,12 @@ FORMAT = 1
 _IN_FLIGHT_S = 1.0
 _UNTOUCHED = State(0, 0, 1.0, True)
 
+# What it is worth to pair a request with a step.
+_EXPLAINS_A_CHANGE = 6
+_EXPLAINS_AN_ANSWER = 4  # the step changes nothing, but without it the answer would be a breach
+_MERELY_FITS = 2
+_LAST_RESORT = 1  # a change, out of the request's time: it may have been sent before, by a client that keeps no log
+
 
 @dataclass(eq=False)
 class Request:
@@ -170,9 +176,11 @@ def _causes(requests: list[Request], states: list[State], kva: float, closed: bo
             changes, was_sent = not _same((old.scale, old.enrolled), new), request.was_sent_by(new.tick)
             if closed and not was_sent:
                 continue
-            in_time = was_sent and (not answer or new.tick <= answer.tick)
-            # Out of its time it is the last resort: it may have been sent before, by a client that keeps no log.
-            if gain := (6 if changes else 2 + 2 * bool(needs_one)) if in_time else changes:
+            if was_sent and (not answer or new.tick <= answer.tick):
+                gain = _EXPLAINS_A_CHANGE if changes else _EXPLAINS_AN_ANSWER if needs_one else _MERELY_FITS
+            else:
+                gain = _LAST_RESORT if changes else 0
+            if gain:
                 # Among equals, the first request goes with the first step.
                 worth[row, step] = gain + (1 - row / len(asking)) * (1 - step / len(states)) / len(states)
     pairs = zip(*linear_sum_assignment(worth, maximize=True), strict=True)
