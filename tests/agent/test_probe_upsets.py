@@ -210,14 +210,13 @@ def test_no_edge_lifts_a_cut_for_a_further_one(box):
     assert_mended(box.written("WMaxLimPctEna").count(0) == offs, box.written("WMaxLimPctEna"))
 
 
-@still_broken("a trim is a new limit")
-def test_nor_for_a_meter_that_reads_high(box, monkeypatch):
+def test_no_edge_lifts_a_cut_for_a_meter_that_reads_high(box, monkeypatch):
     read = Inverter.read
     monkeypatch.setattr(Inverter, "read", lambda self: (seen := read(self))._replace(p_kw=1.015 * seen.p_kw))
     box = cut_and_in_need_of_an_edge(box)
     offs = box.written("WMaxLimPctEna").count(0)
     box.drive(0, -0.88, after(8), scale=0.4)
-    assert_mended(box.written("WMaxLimPctEna").count(0) == offs, box.written("WMaxLimPctEna"))
+    assert box.written("WMaxLimPctEna").count(0) == offs
 
 
 @still_broken("each new limit would lift its cut for a moment")

@@ -322,13 +322,8 @@ class Driver:
             reading = self._read(unit.inverter)
         # A write that got no answer may have landed only now.
         since_s = 0 if self._unconfirmed else time.monotonic() - self._landed_s
-        # Each new limit would let it pass its rating for a moment, and safety comes before voltage.
-        steady_kw = unit.ratings.steady_limit_kw(wanted.scale)
-        if keeps_limit := steady_kw < math.inf and needs_edge(LIMIT_CONTROL) in state.habits:
-            wanted = wanted._replace(kw=0)
-        commands = self._values.of(wanted, reading, unit.ratings, state.quick_battery, since_s)
-        if keeps_limit:
-            commands = commands | {LIMIT_CONTROL: min(commands[LIMIT_CONTROL], steady_kw)}
+        on_edge = needs_edge(LIMIT_CONTROL) in state.habits
+        commands = self._values.of(wanted, reading, unit.ratings, state.quick_battery, since_s, on_edge)
         fault = self._obedience.judge(reading, commands)
         if fault and fault.dangerous:
             return self._disengage(fault.text)
@@ -355,10 +350,9 @@ class Driver:
         self._unconfirmed = self._must_lapse = False
         self._first_written = self.first_written
         self._held_until_s = self._written_s + self._settings.inverter.revert_s
-        are_final = self._values.are_final and not (keeps_limit and self._values.curtails)  # or more edges follow
-        if self._first_written[:2] != (self.lease, wanted.version) and are_final:
+        if self._first_written[:2] != (self.lease, wanted.version) and self._values.are_final:
             self._first_written = self.lease, wanted.version, time.monotonic()
-        return fault.text if fault else unit.ratings.oversized(wanted.scale)
+        return fault.text if fault else unit.ratings.oversized(wanted.scale) or self._values.problem
 
     def _take_new_timer(self, controls: Controls, seen: Values) -> bool:
         """If `revert_s` has changed since the probe. The record has it before any command, for the next start."""

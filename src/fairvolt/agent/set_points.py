@@ -6,6 +6,7 @@ from collections.abc import Collection
 from typing import NamedTuple
 
 from fairvolt.agent.inverter import Reading
+from fairvolt.agent.kept_limit import KeptLimit
 from fairvolt.agent.points import BATTERY_CONTROL, LIMIT_CONTROL, VAR_CONTROL
 from fairvolt.agent.ratings import Commands, Ratings
 from fairvolt.agent.settings import AgentSettings
@@ -42,12 +43,13 @@ class ControlValues:
         self._last: Commands = {}
         self._curtailed_kw = 0.0  # by the last limit
         self._ramp_kw_s, self._trims = float(settings.controller["ramp_kw_s"][0]), Trims(settings)
+        self._kept = KeptLimit(settings)
         self.scale = 1.0  # that its last commands were inside
         self.are_final = True  # they are inside the wanted scale, and are not being trimmed further
 
     @property
-    def curtails(self) -> bool:
-        return self._curtailed_kw > 0
+    def problem(self) -> str:
+        return self._kept.problem
 
     def forget(self, but: Collection[str] = ()) -> None:
         """No other control holds a command."""
@@ -67,7 +69,13 @@ class ControlValues:
         return reading._replace(sun_kw=self._sun_kw)
 
     def of(
-        self, wanted: SetPoint, reading: Reading, ratings: Ratings, quick_battery: bool, since_s: float | None = None
+        self,
+        wanted: SetPoint,
+        reading: Reading,
+        ratings: Ratings,
+        quick_battery: bool,
+        since_s: float | None = None,
+        limit_needs_edge: bool = False,
     ) -> Commands:
         """`since_s` has passed since the last commands landed; by default a poll.
 
@@ -77,8 +85,14 @@ class ControlValues:
         trims = self._trims
         if not self._last or wanted.scale < self.scale:
             trims.forget()
-        trims.follow(reading, wanted.scale, ratings.is_cut(wanted.scale))
-        asked = self._aims(wanted, reading, quick_battery, step)
+        # Each new limit would let it pass its rating for a moment, and safety comes before voltage.
+        keeps_limit = limit_needs_edge and ratings.steady_limit_kw(wanted.scale) < math.inf
+        if not (keeps_limit and LIMIT_CONTROL in self._last):
+            self._kept.forget()
+        trims.follow(reading, wanted.scale, ratings.is_cut(wanted.scale), keeps_limit)
+        asked = self._aims(wanted._replace(kw=0) if keeps_limit else wanted, reading, quick_battery, step)
+        if keeps_limit and LIMIT_CONTROL not in self._last:  # no limit holds it down, so it ramps up from none
+            self._curtailed_kw, asked[LIMIT_CONTROL] = 0, math.inf
         aims, untrimmed = trims.within(asked, ratings, reading.soc), ratings.within(asked, wanted.scale, reading.soc)
         trims.note_held([name for name in aims if abs(aims[name]) < abs(untrimmed[name])])
         # A first command ramps from the output, unless that is past a cut.
@@ -90,6 +104,9 @@ class ControlValues:
         }
         self._last, self.scale = self._bounded(aims | ramped, ratings, wanted.scale, reading)
         self.are_final = self.scale == wanted.scale and not trims.are_at_work
+        if keeps_limit:
+            self._last[LIMIT_CONTROL] = self._kept.of(reading, ratings, wanted.scale, self._last[LIMIT_CONTROL])
+            self.are_final &= self._kept.has_shown and not self._curtailed_kw  # or more edges follow
         return self._last
 
     def _aims(self, wanted: SetPoint, reading: Reading, quick_battery: bool, step: float) -> Commands:

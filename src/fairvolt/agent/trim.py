@@ -10,11 +10,11 @@ from fairvolt.agent.settings import AgentSettings
 from fairvolt.control.registry.rating import METER_SHARE
 from fairvolt.units import KVAR_SHARE
 
-_MOST = METER_SHARE / KVAR_SHARE  # of its rating; more is disobedience
+MOST_TRIM = METER_SHARE / KVAR_SHARE  # of its rating; more is disobedience
 _STILL = 0.6  # of what was past the cut a lag ago; an output that is on its way has 0.37 left
 _BEYOND = 0.003  # of its rating, so that the reading crosses the cut and does not only near it
 _TRIES = 5  # lags in a row in which the reading comes no nearer
-_FLAT = 0.01  # of its rating: a command holds an output this still, and a cloud does not
+FLAT = 0.01  # of its rating: a command holds an output this still, and a cloud does not
 
 
 class Trims:
@@ -35,16 +35,15 @@ class Trims:
         self._vars.forget()
         self._power.forget()
 
-    def follow(self, reading: Reading, scale: float, is_cut: bool) -> None:
-        """Once a poll."""
+    def follow(self, reading: Reading, scale: float, is_cut: bool, keeps_limit: bool) -> None:
+        """Once a poll. A roof that `keeps_limit` has only its vars trimmed here."""
         if scale != self._cut or not is_cut:
             self._cut, self._vars.size, self._power.size = scale, 0.0, 0.0
             self.forget()
         if is_cut:
-            kw, kvar = abs(reading.p_kw), abs(reading.q_kvar)
-            power_share = max(_share(kw, self._kw), _share(math.hypot(kw, kvar), self._kva))
-            self._vars.follow(reading.at_s, _share(kvar, KVAR_SHARE * self._kva), scale)
-            self._power.follow(reading.at_s, power_share, scale)
+            self._vars.follow(reading.at_s, _share(abs(reading.q_kvar), KVAR_SHARE * self._kva), scale)
+        if is_cut and not keeps_limit:
+            self._power.follow(reading.at_s, power_share(reading, self._kw, self._kva), scale)
 
     def within(self, commands: Commands, ratings: Ratings, soc: float | None) -> Commands:
         of_vars = ratings.within(commands, self._cut - self._vars.size, soc)
@@ -60,8 +59,7 @@ class _Trim:
     """Nothing tells a meter that is off from an inverter that gives too much, so the reading is believed."""
 
     def __init__(self, settings: AgentSettings) -> None:
-        own = settings.controller[0]
-        self._answer_s = float(own["dead_s"] + own["lag_s"]) + settings.poll_s
+        self._answer_s = answer_s(settings)
         self.size, self.holds, self.is_at_work, self._tries = 0.0, False, False, 0
         self._earlier: tuple[float, float] | None = None  # a reading's time, and how far it was past the cut
         self._held: deque[float] = deque(maxlen=math.ceil(_TRIES * self._answer_s / settings.poll_s))
@@ -71,10 +69,10 @@ class _Trim:
         self._held.clear()
 
     def follow(self, at_s: float, share: float, scale: float) -> None:
-        past, most = share - scale, min(_MOST + _BEYOND, scale)
+        past, most = share - scale, min(MOST_TRIM + _BEYOND, scale)
         earlier_s, earlier_past = self._earlier = self._earlier or (at_s, past)
         if at_s - earlier_s >= self._answer_s:
-            if 0 < earlier_past <= _MOST and past > _STILL * earlier_past:
+            if 0 < earlier_past <= MOST_TRIM and past > _STILL * earlier_past:
                 self.size = min(self.size + past + _BEYOND, most)
             self._tries = self._tries + 1 if past > max(earlier_past - _BEYOND, 0) else 0
             self._earlier = at_s, past
@@ -85,10 +83,21 @@ class _Trim:
         """What a slow output or a few bad readings took, once it has long held the reading well inside."""
         held = self._held
         held.append(past) if self.holds else held.clear()
-        is_flat = len(held) == held.maxlen and max(held) - min(held) < _FLAT
-        if is_flat and -self.size - METER_SHARE < max(held) < -_FLAT:  # further down, it is the sun that holds it
+        is_flat = len(held) == held.maxlen and max(held) - min(held) < FLAT
+        if is_flat and -self.size - METER_SHARE < max(held) < -FLAT:  # further down, it is the sun that holds it
             self.size = max(self.size + max(held) + _BEYOND, 0)
             held.clear()
+
+
+def answer_s(settings: AgentSettings) -> float:
+    """From a write until a reading shows most of its effect."""
+    own = settings.controller[0]
+    return float(own["dead_s"] + own["lag_s"]) + settings.poll_s
+
+
+def power_share(reading: Reading, kw: float, kva: float) -> float:
+    """Of whichever of these ratings it comes nearer to."""
+    return max(_share(abs(reading.p_kw), kw), _share(math.hypot(reading.p_kw, reading.q_kvar), kva))
 
 
 def _share(size: float, rating: float) -> float:
