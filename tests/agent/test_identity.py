@@ -25,7 +25,10 @@ def swap_between_polls(box, point, when=lambda: True):
 def test_it_stops_driving_at_the_next_poll(box, point, is_handed_back):
     box = driven(box, SOLAR_ROW, Quirks())
     sent = swap_between_polls(box, point)
-    box.drive(-1, -1, lambda: box.state.now.to_restore is None)
+    box.drive(-1, -1, lambda: box.state.now.to_restore is None or "was probed" in box.driver.problem)
+    assert (box.state.now.to_restore is None) == is_handed_back
+    box.drive(-1, -1, after(3))
+    box.release()
     assert "is not the inverter or firmware that was probed" in box.driver.refusal
     assert (changed(box) == {}, len(box.sent) > sent[0]) == (is_handed_back, is_handed_back)
 

@@ -96,13 +96,45 @@ def test_a_release_that_fails_under_a_placeholder_is_made_once_the_inverter_is_i
     assert changed(box) == {}
 
 
-@still_broken("only zeros, dashes and F are known for placeholders")
-def test_nor_is_any_other_that_it_shows_for_a_moment(box):
-    box = driven(box, SOLAR_ROW, Quirks(), prepare=lambda bench: bench.servers[0].set(1, "SN", "A17"))
+def under_a_stand_in(box, quirks):
+    box = driven(box, SOLAR_ROW, quirks, prepare=lambda bench: bench.servers[0].set(1, "SN", "A17"))
     box.server.set(1, "SN", "123456789")
-    eventually(lambda: "does not say which" in box.driver.problem or not box.state.now.engaged)
+    box.drive(-1, -1, lambda: "was probed" in box.driver.problem or not box.state.now.engaged)
+    return box
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("quirks", [Quirks(), FRONIUS], ids=["700 series", "Fronius"])
+def test_under_any_other_serial_number_it_only_watches_until_its_own_returns(box, quirks, restarts):
+    box = under_a_stand_in(box, quirks)
+    writes = box.server.writes
+    if restarts:
+        box.restart()
+    box.drive(-1, -1, after(8))
+    assert box.server.writes == writes
+    assert not (box.server.get(123, "VArPct_Ena") if quirks.legacy else box.server.get(704, "VarSetEna"))
     box.server.set(1, "SN", "A17")
+    box.drive(0, 1, lambda: box.server.der.w < 2000 and box.server.der.var > 900, scale=0.4, limit_s=40)
     box.release()
+    assert changed(box) == {}
+
+
+def test_an_operator_can_engage_the_other_unit(box):
+    box = under_a_stand_in(box, Quirks())
+    writes, box.driver.stranger_wanted = box.server.writes, True
+    eventually(lambda: box.state.now.to_restore is None)
+    eventually(after(3))
+    assert (box.server.writes, box.engage()) == (writes, "")
+    assert (box.state.now.identity.split()[-1], box.driver.stranger) == ("123456789", "")
+    box.drive(-1, 1, box.gives(3, 1))
+
+
+@still_broken("a release must end, and nothing tells a stand-in from another unit")
+def test_a_release_under_such_a_serial_number_puts_its_settings_back(box):
+    box = under_a_stand_in(box, Quirks())
+    box.release()
+    box.server.set(1, "SN", "A17")
+    eventually(after(3))
     assert_mended(changed(box) == {}, changed(box))
 
 

@@ -87,3 +87,21 @@ def test_a_new_release_goes_through_once_every_neighbor_has_denied_having_the_ol
         street.kill(device, disk, down_ticks=1)
     street.settle()
     assert street.ask(0, "release")["mode"] == "watching"
+
+
+def test_a_box_that_watches_another_unit_takes_no_old_release_or_new_engage_for_done():
+    street = Street(3, loss=0)
+    street.ask(0, "release", id="old")
+    street.ask(0, "engage")
+    driver = street.serving[0].driver
+    driver.stranger, driver.stranger_wanted = "Model 1 serial 123456789", False
+    street.run(1)
+    assert street.status(0)["mode"] == "watching"
+    assert street.insist(0, "capacity", id="cut", scale=1)["in_force"] is False
+    assert street.insist(0, "release", id="old")["status"] == "refused"
+    assert not driver.stranger_wanted
+    assert street.attempt(0, "engage", id="new")["status"] == "retry"
+    assert (driver.stranger_wanted, driver.probe_wanted) == (True, False)
+    driver.stranger = ""
+    assert street.insist(0, "engage", id="new")["mode"] == "engaged"
+    street.settle()

@@ -52,7 +52,7 @@ class Order(NamedTuple):
 
 
 class Driver:
-    """Other threads read its attributes, and set `order`, `allowed`, `controller_waits` and `release_wanted`."""
+    """Other threads read its attributes, and set `order`, `allowed`, `controller_waits` and those named `wanted`."""
 
     def __init__(self, settings: AgentSettings, state: ReplicatedState, waiting: bool = False) -> None:
         self.reading: Reading | None = None
@@ -64,6 +64,8 @@ class Driver:
         self.has_lease = self.writing = self.probe_wanted = self.release_wanted = False
         self.commands_lapsed = False  # no agent's command can be in force, whether or not the inverter answers
         self.problem = self.refusal = ""
+        self.stranger = ""  # the identity that shows in place of the engaged unit's, which may only be booting
+        self.stranger_wanted = False  # the operator engages it, so the engaged unit is forgotten
         self.sees_twin = False  # another start commands the inverter, which this one has had or only watches
         self.failures = 0
         self.read_s = 0.0  # when `reading` came, or would have if nothing had held it up
@@ -154,6 +156,8 @@ class Driver:
         """Returns what is wrong, if anything."""
         state, self._must_lapse = self._state, self._must_lapse or self.writing
         self._is_handed_back &= self._hands_back
+        if not state.now.engaged:
+            self.stranger, self.stranger_wanted = "", False
         with self._asking:
             self.probe_wanted &= not self.release_wanted
         if self.probe_wanted and self.allowed and state.may_write and state.now.to_restore is None:
@@ -163,10 +167,12 @@ class Driver:
         unit, problem = self._unit or self._discover(), ""
         try:
             if state.now.to_restore is not None and unit.inverter.identity != state.now.identity:
-                self._part_with(unit)
-            if self._hands_back:
+                problem = self._part_with(unit)
+            else:
+                self.stranger, self.stranger_wanted = "", False
+            if self._hands_back and not problem:
                 self._hand_back(unit.controls)
-            elif state.now.engaged and not self.release_wanted:
+            elif self._is_engaged and not self.release_wanted:
                 problem = self._drive(unit)
             else:
                 self._lose_lease()
@@ -195,26 +201,34 @@ class Driver:
 
     def _read_nameplate(self, unit: Unit) -> None:
         state = self._state.now
-        unit.inverter.read_nameplate(state.habits if state.engaged else ())
+        unit.inverter.read_nameplate(state.habits if self._is_engaged else ())
         self.nameplate = unit.ratings.nameplate
 
-    def _part_with(self, unit: Unit) -> None:
-        """New firmware keeps the old settings, so those that it still has are then handed back."""
+    def _part_with(self, unit: Unit) -> str:
+        """New firmware keeps the old settings, so those that it still has are then handed back.
+
+        Another unit is only watched, until the engaged one returns or an operator decides. It then returns why.
+        """
         identity, state = unit.inverter.identity, self._state.now
         is_same_unit = unit.inverter.is_same_unit(state.identity)
         is_unclear = not identity or unit.inverter.shows_only_part_of(state.identity)
         if is_unclear and not (identity and is_same_unit and self.release_wanted):
             raise InverterError("it does not say which inverter it is")
         if is_unclear:  # it is handed back under its recorded identity, which it may show again before that is done
-            return
-        self._believed, reason = False, f"{identity!r} is not the inverter or firmware that was probed"
+            return ""
+        self._believed &= identity == self.stranger
+        reason = f"{identity!r} is not the inverter or firmware that was probed"
         if not is_same_unit:
+            self.stranger = identity
+            if not (self._hands_back or self.stranger_wanted):
+                return f"{reason}: unless that one returns, engage it again"
             self._memory.commanded.clear()
             self._disengage(reason, to_restore=None)
-            return
+            return ""
         shown = as_found(state) if unit.controls.lacking else unit.controls.read()  # it may still be starting
         kept = [[*point, value] for point, value in as_found(state).items() if point in shown]
         self._disengage(reason, identity=identity, to_restore=kept)
+        return ""
 
     def _disengage(self, reason: str, **changes: Any) -> str:
         self.refusal = f"{reason}: engage it again"
@@ -408,7 +422,7 @@ class Driver:
     def _read(self, inverter: Inverter) -> Reading:
         reading = inverter.read()
         state = self._state.now
-        if not (self._believed or (state.engaged and nominal_habit(self._settings.inverter) in state.habits)):
+        if not (self._believed or (self._is_engaged and nominal_habit(self._settings.inverter) in state.habits)):
             inverter.check_nominal(reading)
         took_s, needs_s = time.monotonic() - reading.at_s, min(self._read_takes_s, default=0)
         self._read_takes_s.append(took_s)
@@ -422,10 +436,16 @@ class Driver:
         self._pace.await_beat(TICK_S if taking_over else None)
 
     @property
+    def _is_engaged(self) -> bool:
+        """With the unit that shows."""
+        return self._state.now.engaged and not self.stranger
+
+    @property
     def _reads_renew(self) -> bool:
         """Until a probe has passed, any inverter may be one whose timers its reads would restart."""
         state = self._state.now
-        return state.to_restore is None or READS_RENEW in state.habits or not (state.engaged or state.habits)
+        is_unprobed = state.to_restore is None or bool(self.stranger) or not (state.engaged or state.habits)
+        return is_unprobed or READS_RENEW in state.habits
 
     @property
     def _hands_back(self) -> bool:

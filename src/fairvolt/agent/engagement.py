@@ -12,6 +12,7 @@ from fairvolt.host.api_server import Json
 
 _ANSWER_TICKS = REQUEST_TIMEOUT_TICKS + 5
 _NOT_WITHDRAWN = "the refusal of an `engage` is not stored yet"
+_NOT_FORGOTTEN = "it is still engaged with another inverter than the one that shows"
 
 
 @dataclass(frozen=True, eq=False)
@@ -46,8 +47,12 @@ class Engager:
         if self._driver.probe_wanted:
             return "probing"
         if self._state.now.engaged:
-            return "engaged"
+            return "watching" if self._driver.stranger else "engaged"
         return "watching" if self._state.now.to_restore is None else "releasing"
+
+    def _is_suspended(self, mode: str) -> bool:
+        """It only watches another unit, and drives again if the engaged one returns."""
+        return mode == "watching" and self._state.now.engaged
 
     @property
     def _is_withdrawing(self) -> bool:
@@ -63,6 +68,9 @@ class Engager:
         """An answer if it must not reach the record yet."""
         if request.kind == "engage" and self.mode == "releasing":
             return Answer(request, "retry", self._driver.problem or "it is still being released")
+        if request.kind == "engage" and self._is_suspended(self.mode):
+            self._driver.stranger_wanted = True
+            return Answer(request, "retry", _NOT_FORGOTTEN)
         if request.kind == "engage" and self._is_withdrawing:
             return Answer(request, "retry", _NOT_WITHDRAWN)
         self._until_tick[request] = tick + _ANSWER_TICKS
@@ -78,7 +86,7 @@ class Engager:
             self._driver.refusal = ""
         elif engagement.asked_by not in (b"", self._probed_for) and not self._is_withdrawing:
             self._probed_for = engagement.asked_by  # this one, or a later one that has joined it
-            if self.mode == "watching":
+            if self.mode == "watching" and not self._state.now.engaged:
                 self._driver.ask_for_probe(request.alone)
 
     def answers(self, tick: int, why_silent: str) -> list[Answer]:
@@ -100,13 +108,15 @@ class Engager:
         if request.kind == "release":
             if answer.status == "retry":
                 return Answer(request, "retry", f"the release is not stored yet: {answer.reason}")
-            if mode == "engaged":
+            if mode == "engaged" or self._is_suspended(mode):
                 return Answer(request, "refused", "it was engaged again since this was first asked")
             if mode != "watching":
                 problem = driver.problem or "slow"
                 return Answer(request, "retry", f"it has stopped commanding, but cannot hand back yet: {problem}")
         elif answer.status == "acknowledged" and mode == "probing":
             return Answer(request, "retry", driver.problem or "its inverter is being probed")
+        elif answer.status == "acknowledged" and self._is_suspended(mode):
+            return Answer(request, "retry", _NOT_FORGOTTEN)
         elif answer.status == "acknowledged" and mode != "engaged":
             if self._engagement and (asked_by := self._engagement.asked_by):
                 # While the record names one, a repeat after a restart would be probed for again.
