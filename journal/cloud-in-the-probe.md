@@ -32,7 +32,7 @@ The limit is also worked out for no vars: a roof whose kW alone is listed lower 
 | Under a cloud no rise came, so the probe tried an edge, and took the sun's return for proof. A healthy roof then never curtailed under a cut. | No edge is tried while the output is below both the old limit and the new, or once none was needed. A long cloud gives a refusal. One that rests just at the limit can still teach it, which is an expected failure. |
 | On weak wires the trial's injected vars kept a roof falling along its volt-watt curve, so it was refused. | The rise is shown with absorbed vars. |
 | A cut that met a curtailment was acknowledged while the limit still climbed to it, with an edge at each poll. | It counts as written only after the climb, so its answer comes that much later. One write would break the ramp. |
-| A further cut lifts the earlier one for a moment, and so does each trim for a meter that reads high. | Open, with expected failures. No lower limit is taken without an edge. A leap itself can start a trim: in the tester's case of a cut that meets a curtailment, that gave 2 of 4 roofs one more edge. A wider margin in place of trims was not tried. |
+| A further cut lifts the earlier one for a moment, and so does each trim for a meter that reads high. | See `edges-for-a-trim.md`: the trims are mended, and the further cut cannot be. |
 
 **An `engage` in an outage killed the agent,** for the same tester. The probe's discovery failed after emptying the map, and the next poll used the earlier one. A discovery now forgets that first.
 

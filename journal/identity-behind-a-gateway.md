@@ -9,9 +9,13 @@
 **Test.** `tests/agent/test_identity.py`.
 
 **A placeholder for a serial number.** A tester's inverter showed zeros for some seconds as it booted. That passed for another inverter, so the box was disengaged and forgot what to put back.
-A serial number of only zeros and dashes, or only F, now counts as not shown. Any other placeholder still passes for another inverter. The test is in `tests/agent/test_later_starts.py`.
+A serial number of only zeros and dashes, or only F, now counts as not shown. The test is in `tests/agent/test_later_starts.py`.
 
 A tester of that fix asked for a `release` under the placeholder, while writes failed. The agent stored the placeholder as the identity, and took the true one for another unit. It now keeps the recorded one.
 
-**Still open,** with an expected failure there; found by reading that fix. No pattern tells `123456789` from a true serial number, and a wrong guess would write one unit's settings into another.
-A mend must keep what to put back, with its identity, beside the replicated state until that unit returns. That changes the record's meaning, and was not tried.
+**Any other stand-in,** found by reading that fix, still disengaged the box for good, so a cut was not in force. No pattern tells `123456789` from a true serial number, and a wrong guess would write one unit's settings into another.
+So the agent no longer decides. It leaves its record as it is, only watches, and drives again if the engaged unit returns. To an operator it is `watching`, as before; an `engage` or a `release` makes it forget that unit.
+The record's format is the same. A second engagement in the record, and a time limit for the boot, lost to that: the first changes the format, and any limit can be outlasted.
+
+**Still open,** with an expected failure there. A `release` or an `engage` under the stand-in forgets what to put back. It cannot write, as the unit may be another's; it cannot wait, as a swapped unit never returns;
+and a box that was released has promised to write no more. What stays is the revert timers and modes, and no command.
