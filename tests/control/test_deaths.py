@@ -63,9 +63,7 @@ def test_a_zone_that_has_lost_half_its_radios_spends_all_its_headroom_after_a_sh
     assert not thinned.broken and not thinned[20:].curtailed_kw.any()
 
 
-@pytest.mark.parametrize(
-    "scale", [1, pytest.param(1.33, marks=still_broken("a ward's margin is for its first rating"))]
-)
+@pytest.mark.parametrize("scale", [1, 1.33])
 def test_a_roof_whose_rating_was_raised_before_its_host_died(scale):
     events = [
         {"at_s": 1, "kind": "capacity", "scale": scale, "devices": ["F05h122s"]},
@@ -73,4 +71,35 @@ def test_a_roof_whose_rating_was_raised_before_its_host_died(scale):
         {"at_s": 30.7, "kind": "solar", "to": 1},
     ]
     world = with_events(replace(fairvolt.load("noon:2280"), duration_s=45), events)
-    assert_kept(fairvolt.simulate(world, hosts=6, jobs=1).summary, "voltage: late")
+    assert_kept(fairvolt.simulate(world, hosts=6, jobs=1).summary)
+
+
+def raised_then_lost(world, roofs, scales, cut_off=False):
+    """`scales` has the factor of each change, by its time."""
+    changes = [{"at_s": at_s, "kind": "capacity", "scale": scale, "devices": roofs} for at_s, scale in scales.items()]
+    lost = {"at_s": 16, "kind": "silence", "devices": roofs} if cut_off else dead(roofs, 16)
+    events = [*changes, lost, {**STEP, "at_s": 20.7}]
+    return play(replace(world, solar=0.4), 60, events, every_ticks=10).summary
+
+
+def test_its_guardians_hear_of_a_raise_that_comes_just_before_its_death():
+    assert_kept(raised_then_lost(needing(-1.0, zone(200, 28)), ["F01h12s"], {14.5: 2}))
+
+
+def test_nothing_is_spilled_for_a_raise_that_was_taken_back():
+    world = needing(-0.8, zone(100, 19))
+    taken_back, never = (raised_then_lost(world, ["F01h88s"], {2: scale, 12: 1 / scale}) for scale in (2, 1))
+    assert taken_back["curtailed_kwh"] == pytest.approx(never["curtailed_kwh"], abs=0.05)
+    assert_kept(taken_back)
+
+
+@still_broken("wards were chosen by their first ratings, and this roof is nobody's")
+def test_a_dead_roof_that_only_its_raise_made_the_highest():
+    assert_kept(raised_then_lost(needing(-1.2, zone(100, 18)), ["F01h73s"], {2: 2}), "voltage: late")
+
+
+@still_broken("a ward that is cut off looks dead, and a raised one helps itself more than its guardians allow for")
+def test_nothing_is_spilled_for_raised_roofs_that_are_only_cut_off():
+    roofs = ["F01h62s", "F01h29s", "F01h134s"]
+    summary = raised_then_lost(needing(-0.8, zone(200, 9)), roofs, {12: 1.6}, cut_off=True)
+    assert_kept(summary, "harm: needless curtailment")

@@ -158,10 +158,15 @@ class Reading(RowState):
         self._unmoved_s = (self._unmoved_s + TICK_S) * (repeated & self.seeing & (moved | (self._unmoved_s > 0)))
         self.stuck |= self._unmoved_s > 2 * (self._delay_s + meter.poll_s)
 
-    def ward_strain_pu(self, at: Array, side: int, sun: Array) -> Array:
-        """The strain of the worst bus in the care of each lane's ward, if the ward is dead."""
+    def ward_strain_pu(self, at: Array, side: int, sun: Array, raised_pu: Array) -> Array:
+        """The strain of the worst bus in the care of each lane's ward, if the ward is dead.
+
+        `raised_pu` is what a raise of the ward's rating adds to its high one in full sun.
+        """
         own_pu, push = DIRECTION[side] * (1 - self.smooth_pu[at]), DIRECTION[side] * self._shown[at]
         margin_pu, _ = _margins_pu(self._ward_terms_pu[at, side].T, own_pu, sun[at], push)
+        if side == HIGH:
+            margin_pu += raised_pu[at] * np.fmax(sun[at], 0)
         return self.own_strain_pu[at, side] + np.minimum(margin_pu, MOST_WARD_MARGIN_PU[side])
 
 

@@ -11,7 +11,7 @@ from fairvolt.control.settings import NOBODY
 from fairvolt.table import Reach
 from fairvolt.units import Array
 
-FRAME_VERSION = 5  # raised whenever a frame of any rule changes its meaning
+FRAME_VERSION = 6  # raised whenever a frame of any rule changes its meaning
 FRAME_HEADER = [("version", "u1"), ("sender", "<u4"), ("to", "<u4"), ("zone", "<u2")]  # `to` NOBODY: broadcast
 
 

@@ -49,6 +49,7 @@ SETTINGS = np.dtype(
         ("margin_pu", "<f4", (2, 5)),
         ("ward", "<u4", 2),  # the neighbor whose buses it takes into its care while that one is silent
         ("ward_margin_pu", "<f4", (2, 5)),  # the same terms, for the worst of those
+        ("ward_sun_pu", "<f4"),  # what its high ward's own roof adds to that margin, in full sun at its first rating
         ("housemate_help_pu", "<f4", 2),  # if its high ward shares its bus: what that adds to its margin's last terms
         # For another phase of its service that it pulls down: how far, for a kW and a kvar; its own rise for
         # each pu of that; the fleet's help, over the headroom and the reserve; and that phase's lead on its own.

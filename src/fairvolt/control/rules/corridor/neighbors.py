@@ -117,7 +117,14 @@ class Neighbors(RowState):
         return np.isinf(np.minimum(self.since_shock_s, self._since_told_s))
 
     def cover(
-        self, reading: Reading, view: View, applied: Array, guard_pu: Array, calm_s: Array, blind_below: Array
+        self,
+        reading: Reading,
+        view: View,
+        applied: Array,
+        guard_pu: Array,
+        calm_s: Array,
+        blind_below: Array,
+        raised_pu: Array,
     ) -> Array:
         """Takes the buses of silent wards into the reading, but no low ones for lanes that are `blind_below`.
 
@@ -132,7 +139,7 @@ class Neighbors(RowState):
             if side == LOW:
                 near &= ~blind_below
             if len(at := which(near & (silent_s > _CALL_AFTER_S) & view.member & (view.silent_s < LAPSE_S))):
-                ward_pu = reading.ward_strain_pu(at, side, view.sun)
+                ward_pu = reading.ward_strain_pu(at, side, view.sun, raised_pu)
                 matters = np.where(self._is_housemate[at, side], reading.strain_pu[at, side], ward_pu) > aim_pu[at]
                 at, ward_pu = at[matters], ward_pu[matters]
                 called[at], uncalled[at] = self._ward[at, side], False
