@@ -111,14 +111,10 @@ STARS = "new load.one bus1=end.1 phases=1 kv=7.2 kw=500\nnew load.star bus1=end.
         (STARS, ""),
         (STARS + "new generator.g bus1=end.1.2.3.4 kv=12.47 kw=300 model=2", ""),
         (STARS + "new line.n phases=1 bus1=end.4 bus2=rod.1\nnew reactor.rod bus1=rod.1 phases=1 r=5 x=0", ""),
-        (STARS + LOAD, "open load.end 1"),
-        (LOAD, "open load.end 1 2"),
-        (LOAD, "set year=19\nopen load.end 1 1"),
         (STARS + "edit load.star rneut=0", ""),
         (LOAD + "new load.s bus1=end.1.4 phases=1 kv=7.2 kw=500 rneut=0", ""),
         (LOAD + "new generator.g bus1=end kv=12.47 kw=700", "open generator.g 1"),
         (LOAD + "new load.up bus1=mid kv=12.47 kw=500\nnew isource.i bus1=end amps=20", "open line.tail 1"),
-        (LOAD, "open load.end 1 1\nopen load.end 1 3"),
         (STARS + "new load.twin bus1=mid.3.1.2.7 kv=12.47 kw=900 model=2 rneut=50", ""),
         (STARS + "new reactor.earth bus1=end.4 phases=1 r=20 x=5", ""),
         (LOAD + "edit load.end phases=1 kv=7.2 kw=300 bus1=end.1.4\nnew reactor.earth bus1=end.4 phases=1 r=2 x=1", ""),
@@ -127,6 +123,25 @@ STARS = "new load.one bus1=end.1 phases=1 kv=7.2 kw=500\nnew load.star bus1=end.
 def test_loads_draw_as_their_model_growth_neutral_and_switch_say(opendss, master, body, after):
     found = assert_as_written(opendss, master(body, after))
     assert compare_with_opendss(found.scenario)[0].error_pu < 1e-4
+
+
+# OpenDSS goes on injecting an open load's last current, or whatever its memory held. An impedance injects none.
+NO_LAST_CURRENT = "edit load.end model=2\nsolve\nedit load.end model=1\n"
+
+
+@pytest.mark.parametrize(
+    ("body", "after"),
+    [
+        (STARS + LOAD, "open load.end 1"),
+        (LOAD, "open load.end 1 2"),
+        (LOAD, "set year=19\nopen load.end 1 1"),
+        (LOAD, "open load.end 1 1\nopen load.end 1 3"),
+    ],
+)
+def test_an_open_load_is_an_impedance_on_the_phases_that_remain(opendss, master, body, after):
+    scenario = import_feeder(master(body, after), FleetOrder()).scenario
+    assert compare_with_opendss(scenario)[0].error_pu < 1e-4
+    assert largest_error_pu(scenario, original(opendss, master(body, NO_LAST_CURRENT + after))) < 1e-4
 
 
 GENERATOR = LOAD + "new generator.g bus1=end kv=12.47 kw=700 pf=1 maxkvar=500 minkvar=-500 model={}\n"

@@ -18,6 +18,7 @@ from fairvolt.units import Array
 ITERATIONS = 500
 UNLIMITED_A = 1e12  # stands for a line's normamps=0, since OpenDSS also gives 0 to one whose wires have no rating
 TRIES = ((1e-7, False), (1e-4, False), (1e-4, True), (1e-3, True))  # tolerance, and whether to start anew
+_WHOLE_MATRIX = 2  # OpenDSS's number for that way to build it
 
 
 class NoSolution(InputError):
@@ -109,6 +110,13 @@ class Engine:
                 return
         self.dss.Solution.SolveDirect()  # or what it strayed to would spoil the next case
         raise NoSolution(f"{self.master}: OpenDSS finds no solution in {ITERATIONS} iterations")
+
+    def build_matrix(self) -> None:
+        """As a solution would, with room for the voltages."""
+        try:
+            self.dss.Solution.BuildYMatrix(_WHOLE_MATRIX, True)
+        except self._errors as error:
+            raise InputError(f"OpenDSS says: {self.stage.as_users(str(error))}") from None
 
     def volts(self) -> Array:
         """Complex, for each node."""

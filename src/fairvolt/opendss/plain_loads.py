@@ -20,6 +20,21 @@ def make_plain(engine: Engine) -> None:
     _close_floating_stars(engine)
 
 
+def clear_currents_of_opened(engine: Engine) -> None:
+    """OpenDSS goes on injecting an open load's last current, or whatever its memory held if it had none.
+
+    Asking for a load's currents works them out anew, and at no voltage they are zero.
+    """
+    dss = engine.dss
+    engine.build_matrix()
+    volts = engine.live_volts()
+    before, volts[:] = volts.copy(), 0
+    for _ in dss.Loads:
+        if dss.CktElement.IsOpen(1, 0):
+            dss.CktElement.Currents()
+    volts[:] = before
+
+
 def _turn_into_admittances(engine: Engine) -> None:
     """Under that load model, a generator that holds its voltage is an admittance of another size than its kW."""
     as_written = _nominal_siemens(engine, "generator")

@@ -13,6 +13,7 @@ from fairvolt.errors import InputError
 from fairvolt.opendss import harmless
 from fairvolt.opendss.apart import now_reading
 from fairvolt.opendss.engine import UNLIMITED_A, Engine
+from fairvolt.opendss.plain_loads import clear_currents_of_opened
 from fairvolt.opendss.staging import as_typed
 from fairvolt.opendss.syntax import Setting, Vocabulary, joined, quoted, split
 
@@ -45,6 +46,7 @@ class Script:
         self._line = 0
         self._without_data: set[tuple[str, str]] = set()  # shapes, by class and name
         self._has_equations = False
+        self._opens_a_load = False
         self.skipped: dict[str, None] = {}
         self.missing_coordinates: list[str] = []
         self.missing_shapes: list[str] = []
@@ -116,8 +118,10 @@ class Script:
                 self._set([(name, value) for name, value in rest if name])
                 self._solve()
             case "estimate" | "allocateloads":  # the first also exports
-                self._send("allocateloads")
+                self._calculate("allocateloads")
                 self._mode = "snapshot"
+            case "_solvenocontrol" | "_solvepflow":
+                self._calculate(command)
             case "buscoords" | "latlongcoords":
                 for _, name in rest[:1]:
                     if (found := self._find(name)) and found.is_file():
@@ -132,6 +136,7 @@ class Script:
                 self._variables["@result"] = self._engine.result().decode("latin-1")
             case _ if command in harmless.COMMANDS:
                 self._send(f"{command} {joined(rest)}")
+                self._opens_a_load |= command == "open" and self._active_class() == "load"
             case _:
                 self.skipped[command] = None
 
@@ -232,7 +237,7 @@ class Script:
             raise InputError(f"the taps that this leaves are kept, so it needs the file {self.missing_shapes[0]!r}")
         if self._mode == "snapshot" or (is_series and self._with_series):
             with suppress(InputError):  # the last solution has higher limits, and tells what is still wrong
-                self._send("solve")
+                self._calculate("solve")
             if not self._dss.Solution.Converged():
                 self._send("init")
         else:
@@ -240,6 +245,11 @@ class Script:
             if self._mode.lower().startswith("f"):  # a fault study leaves every fault disabled
                 self._send("batchedit fault..* enabled=no")
             self.skipped_series |= is_series and self._dss.Solution.ControlMode() >= 0
+
+    def _calculate(self, command: str) -> None:
+        if self._opens_a_load:
+            clear_currents_of_opened(self._engine)
+        self._send(command)
 
     def _find(self, name: str) -> Path | None:
         return self._stage.find(name, self._reading[-1])
