@@ -81,7 +81,9 @@ def test_a_step_of_the_source_does_not_bear_out_a_lone_biased_sensor(step_pu, bi
 @still_broken("the taps doubt that sensor, but sun is still spilled")
 def test_a_lone_sensor_that_reads_far_too_high_after_a_rise_of_the_source_spills_nothing():
     summary = biased_just_after_a_step_of_the_source(0.04, 0.15)
-    assert summary["v_min_pu"] > 0.95
+    honest = biased_just_after_a_step_of_the_source(0.04, 0)  # the step itself puts customers over the band for 1 s
+    assert summary["v_min_pu"] > 0.95 and summary["recovery_s"] <= 1
+    assert summary["v_max_pu"] <= honest["v_max_pu"] and summary["out_of_band_bus_s"] <= honest["out_of_band_bus_s"]
     assert_kept(summary, "harm: needless curtailment")
 
 
