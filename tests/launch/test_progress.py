@@ -38,3 +38,12 @@ def test_every_long_command_counts_its_workers_up_to_the_end_and_the_api_is_sile
     assert shares(capfd, "Simulating") == [25, 50, 75, 99]
     fairvolt.simulate(scenario, control="none")
     assert capfd.readouterr().err == ""
+
+
+@pytest.mark.parametrize("jobs", ["1", "2"])
+def test_a_campaign_counts_its_seeds_and_not_the_steps_of_their_imports(capfd, jobs):
+    pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
+    main(
+        ["campaign", "2", "4", "--family", "feeders", "--control", "none", "--without", "large-feeder", "--jobs", jobs]
+    )
+    assert shares(capfd, "Campaign") == [50, 99]

@@ -118,7 +118,8 @@ def _run(seeds: Sequence[int], args: argparse.Namespace, results: TextIO) -> dic
     tried, failed, broken = Counter[str](), Counter[str](), Counter[str]()
     passed = out_of_reach = 0
     finished = {}
-    with Progress("Campaign", len(seeds)) as progress:
+    # The inner one is never shown. It takes the steps that a seed's own import counts.
+    with Progress("Campaign", len(seeds)) as progress, Progress("Seed", 1):
         for outcome in run_campaign(seeds, args.control, args.jobs, args.family, args.regulators, args.wishes):
             line = {"family": args.family, **asdict(outcome)}
             print(json.dumps(line), file=results, flush=True)
