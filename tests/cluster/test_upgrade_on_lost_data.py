@@ -3,12 +3,12 @@
 import shutil
 
 import pytest
-from grid_schedules import GRID, SOLAR, WAIT_TICKS, ChangeLost, Schedule
-from known_faults import assert_mended, still_broken
+from grid_schedules import GRID, SOLAR, WAIT_TICKS, Schedule
 
 from fairvolt.control.registry.records import Request
 from fairvolt.host.api_messages import INSTALL_PATH
 from fairvolt.host.store import VirtualDisk
+from fairvolt.wire.datagram import Kind
 
 
 class DeviceMissing(AssertionError):
@@ -34,6 +34,30 @@ class Upgrade(Schedule):
         self._step()
         self.machines[GRID].site.recorded = joins
 
+    def upgrade_without_the_roofs_host(self):
+        self.run_the_earlier_release()
+        self._crash(host := self.devices[self.roof]["host"], 10**6)
+        self.start_grid(self.joins)
+        self._wait(5 * WAIT_TICKS)
+        return host
+
+    def restart_grid(self, losing_data=True):
+        self._crash(GRID, 1)
+        if losing_data:
+            shutil.rmtree(self.folder / str(GRID))
+        self.start_grid(self.joins)
+
+    def replace(self, host):
+        self._crash(host, 1)
+        shutil.rmtree(self.folder / str(host), ignore_errors=True)
+        self.disks[host] = VirtualDisk()
+
+    def watch_the_roof(self):
+        """The set that it returns fills with what the record shows: whether the roof is enrolled."""
+        enrolled, see_block = set(), self.see_block
+        self.see_block = lambda part, block: enrolled.update(block.enrolled[:, 0].tolist()) or see_block(part, block)
+        return enrolled
+
     def upgrade_without_a_host(self, step, ran_alone=False):
         """Returns what the record shows: whether the roof is enrolled, and the barn's scale, or None without it."""
         with self._started():
@@ -42,10 +66,9 @@ class Upgrade(Schedule):
                 self.back_at |= dict.fromkeys(self.hosts, self.tick + 2 * WAIT_TICKS + 1)
                 self._wait(2 * WAIT_TICKS)
             self._crash((self.devices[self.roof]["host"] + step) % len(self.hosts), 5 * WAIT_TICKS)
-            enrolled, scales, see_block = set(), set(), self.see_block
+            enrolled, scales, see_block = self.watch_the_roof(), set(), self.see_block
 
             def see(part, block):
-                enrolled.update(block.enrolled[:, 0].tolist())
                 scales.update(block.scale[:, len(self.scenario.devices) :].ravel().tolist() or [None])
                 see_block(part, block)
 
@@ -92,22 +115,85 @@ def test_installed_devices_run_while_one_host_of_three_is_down(tmp_path):
         raise DeviceMissing
 
 
-@pytest.mark.parametrize(
-    "grid_data", ["kept", pytest.param("lost", marks=still_broken("only that data knew that no tally covers the host"))]
-)
-def test_a_host_that_missed_the_upgrade_gets_its_changes_back_on_empty_data(grid_data, tmp_path):
+@pytest.mark.parametrize("hosts", [3, 5])
+@pytest.mark.parametrize("grid_data", ["kept", "lost", "lost in a power cut"])
+def test_a_host_that_missed_the_upgrade_gets_its_changes_back_on_empty_data(grid_data, hosts, tmp_path):
+    with (world := Upgrade(0, tmp_path, hosts=hosts))._started():
+        host = world.upgrade_without_the_roofs_host()
+        for number in list(world.machines) if "power" in grid_data else ():
+            world._crash(number, 1)
+        enrolled = world.watch_the_roof()
+        world.restart_grid(losing_data=grid_data != "kept")
+        world._wait(5 * WAIT_TICKS)
+        world.replace(host)
+        world._settle()
+        assert enrolled == {False}
+
+
+def test_a_host_that_was_replaced_meanwhile_passes_the_doubt_on(tmp_path):
+    with (world := Upgrade(0, tmp_path, hosts=5))._started():
+        host = world.upgrade_without_the_roofs_host()
+        world.replace(spare := (host - 1) % 5)
+        world._wait(WAIT_TICKS)
+        world.restart_grid()
+        grid = world.machines[GRID].recollection
+        hear, grid.hear = grid.hear, lambda word: word.sender != spare or hear(word)
+        world._wait(WAIT_TICKS)
+        assert host in grid.doubted
+
+
+def test_the_doubt_outlasts_a_crash_before_the_grid_process_has_heard_of_it(tmp_path):
+    with (world := Upgrade(0, tmp_path, hosts=3))._started():
+        host = world.upgrade_without_the_roofs_host()
+        world.restart_grid()
+        grid = world.machines[GRID].recollection
+        hear, grid.hear = grid.hear, lambda word: word.kind == Kind.TALLIES or hear(word)
+        world._wait(2 * WAIT_TICKS)
+        world.restart_grid(losing_data=False)
+        world._wait(WAIT_TICKS)
+        world.replace(host)
+        world._settle()
+
+
+def test_once_every_host_has_joined_lost_data_puts_none_in_doubt(tmp_path):
+    with (world := Upgrade(0, tmp_path, hosts=5))._started():
+        host = world.upgrade_without_the_roofs_host()
+        world.replace(host)
+        world._settle()
+        world._crash(host, 10**6)
+        world.restart_grid()
+        world._wait(2 * WAIT_TICKS)
+        assert not world.machines[GRID].recollection.witnesses.may_miss_changes
+        world.replace(host)
+        world._settle()
+
+
+@pytest.mark.parametrize("late", [False, True])
+@pytest.mark.parametrize("hosts", [2, 3])
+def test_a_change_outlasts_a_disk_that_one_of_its_holders_shared_with_the_grid_process(hosts, late, tmp_path):
+    with (world := Upgrade(0, tmp_path, hosts=hosts))._started():
+        world.run_the_earlier_release()
+        host = world.devices[world.roof]["host"]
+        world.replace((host + 1) % hosts)
+        if late:
+            world._crash((host - 1) % hosts, 5 * WAIT_TICKS)
+        enrolled = world.watch_the_roof()
+        world.start_grid(world.joins)
+        world._settle()
+        assert enrolled == {False}
+
+
+def test_an_installed_device_keeps_its_changes_if_only_the_ledger_is_lost_before_any_tally(tmp_path):
     with (world := Upgrade(0, tmp_path, hosts=3))._started():
         world.run_the_earlier_release()
-        world._crash(host := world.devices[world.roof]["host"], 10**6)
+        host = world.devices["barn"]["host"]
+        world.replace(host)
         world.start_grid(world.joins)
-        world._wait(5 * WAIT_TICKS)
-        world._crash(GRID, 1)
-        if grid_data == "lost":
-            shutil.rmtree(tmp_path / str(GRID))
-        world.start_grid(world.joins)
-        world._wait(5 * WAIT_TICKS)
-        world.disks[host], world.back_at[host] = VirtualDisk(), world.tick
-        try:
-            world._settle()
-        except ChangeLost as lost:
-            assert_mended(False, lost)
+        grid = world.machines[GRID]
+        while grid.part.state(0).nameplates["version"][-1] != world.devices["barn"]["version"]:
+            world._step()
+        grid.state._save()
+        grid.sync()
+        (grid.data / "joins.jsonl").unlink()
+        world.restart_grid(losing_data=False)
+        world._settle()

@@ -17,7 +17,18 @@ from fairvolt.wire.addresses import grid_number
 from fairvolt.wire.datagram import Datagram, Kind
 from fairvolt.wire.endpoint import rows_of
 from fairvolt.wire.ledger import HELD, MARK, PIECE, Ledger, read_ledger, write_ledger
-from fairvolt.wire.recall import AWAITED, RECALL, RECALLED, TALLY, WITNESSED, Source, advice, is_for_a_remnant
+from fairvolt.wire.recall import (
+    AWAITED,
+    RECALL,
+    RECALLED,
+    TALLY,
+    UNCOVERED,
+    UPGRADE,
+    WITNESSED,
+    Source,
+    advice,
+    is_for_a_remnant,
+)
 
 FROM_GRID: dict[Kind, np.dtype] = {
     Kind.RECALL: RECALL,
@@ -64,7 +75,7 @@ class GridCopy:
         """`records` gives all that the host holds. `saved` is called, on another thread, after each sync."""
         self.shown = Shown(data / "inverters.npz", saved)
         self._data, self._records, self._send, self._saved = data, records, send, saved
-        self._had_store = had_store
+        self._is_upgraded = had_store and not len(self.shown.rows)
         self._sites: dict[int, _Site] = {}
         self._advice, self._advised_s = "", -math.inf
         self._awake_s = math.inf
@@ -76,7 +87,9 @@ class GridCopy:
             self.keep_for(grid)
 
     def keep_for(self, grid: int) -> None:
-        self._sites[grid_number(grid)] = _Site(self._data, grid, self._saved)
+        self._sites[grid_number(grid)] = site = _Site(self._data, grid, self._saved)
+        if self._is_upgraded:
+            site.tallies.keep(np.array([(UPGRADE, UNCOVERED)], TALLY))
 
     def hear(self, datagram: Datagram, now_s: float) -> None:
         grid, site = datagram.sender, self._sites[datagram.sender]
@@ -123,7 +136,7 @@ class GridCopy:
             site.reminded_s, site.reminders, site.told = now_s, site.reminders + 1, b""
             rows = np.concatenate([self.shown.recalled(), _newest(self._records()), np.zeros(1, RECALLED)])
             rows["device"][-1] = NOBODY
-            if self._had_store and not len(self.shown.rows):
+            if self._is_upgraded and not len(self.shown.rows):
                 rows["source"][-1] = Source.UPGRADED
             # A full socket drops the end, so that must be another each time.
             self._send(grid, Kind.RECALLED, 0, np.roll(rows, round(site.reminders * _TURN * len(rows))))

@@ -17,6 +17,9 @@ WITNESSED = np.dtype([("device", "<u4"), ("version", "<u4")])  # an epoch's vers
 
 BLOCKS_PER_REMNANT = 10
 
+# A tally of no host. Earlier releases kept none, so after an upgrade it says whether the others cover every change yet.
+UPGRADE, UNCOVERED, COVERED = 2**16 - 1, 1, 2
+
 
 class Source(IntEnum):
     NOTHING = 0  # so that an answer is never empty

@@ -32,10 +32,13 @@ def choose(own: Array, others: list[Array], needed: int, silent: int) -> tuple[A
     A disk from a moment ago looks like a crash, so a change that has the `needed` copies is committed now. So is one
     that the device's `own` host has lost. Any other was given up, unless the silent holder has it too.
     """
-    newest = newest_on(1, others)
-    lost = _after(newest, own)
-    taken = np.concatenate([lost, _after(newest_on(needed, others) if needed else own, lost)])
-    unsure = _after(newest_on(needed - silent, others), taken)["device"] if silent else np.zeros(0, int)
+
+    def copied(times: int) -> Array:
+        return newest_on(times, others) if times > 0 else own
+
+    lost = _after(copied(1), own)
+    taken = np.concatenate([lost, _after(copied(needed), lost)])
+    unsure = _after(copied(needed - silent), taken)["device"] if silent else np.zeros(0, int)
     return taken[~np.isin(taken["device"], unsure)], unsure
 
 

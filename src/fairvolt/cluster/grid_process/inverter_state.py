@@ -21,6 +21,7 @@ from fairvolt.units import TICKS_PER_S, Array
 
 # In the saved memory.
 _HAS_LEDGER, _CAUGHT_UP_TICK, _DOUBTED, _STRAYS = "has_ledger", "caught_up_tick", "doubted", "strays"
+_IS_BLANK = "is_blank"
 
 
 class InverterState:
@@ -55,7 +56,8 @@ class InverterState:
         if found := self.found:
             part.restore(found)
             doubted = frozenset(map(int, found.memory.get(_DOUBTED, holders)))  # all, if it predates the witnesses
-            own = OwnData(found.tick, int(found.memory.get(_CAUGHT_UP_TICK, 0)), recorded_ticks, doubted)
+            is_blank = bool(found.memory.get(_IS_BLANK)) or len(found.nameplates) > len(part)
+            own = OwnData(found.tick, int(found.memory.get(_CAUGHT_UP_TICK, 0)), recorded_ticks, doubted, is_blank)
         part.wait_for_disk()
         self.skip_to(whole_second_from(recorded_ticks))
         self.recollection = Recollection(part, backing, send, holders, own, given_up)
@@ -117,5 +119,6 @@ class InverterState:
             state.memory[_HAS_LEDGER] = np.array(True)
         state.memory[_CAUGHT_UP_TICK] = np.array(self.recollection.reached_tick)
         state.memory[_DOUBTED] = np.array(self.recollection.doubted, np.int64)
+        state.memory[_IS_BLANK] = np.array(self.recollection.stays_blank)
         self._saver.offer(state)
         self._unsaved = False

@@ -13,6 +13,7 @@ class OwnData:
     caught_up_tick: int  # what it holds up to here, it may only have been told by hosts
     recorded_ticks: int
     doubted: frozenset[int] = frozenset()  # hosts of which it may lack a change that no tally shows
+    is_blank: bool = False  # it has lost installations, or was lost itself and no run since has learned whom to doubt
 
     def is_confirmed_by(self, seen_tick: int, reached_tick: int) -> bool:
         """By a host that ran on, and whose last measurement was that. Some host has seen `reached_tick`."""

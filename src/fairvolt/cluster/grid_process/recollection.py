@@ -60,7 +60,8 @@ class Recollection:
         self.witnesses = Witnesses(part, self._everyone, send)
         self._vouched: set[int] = set()  # hosts of which no acknowledged change is missing
         self._doubts = set(own.doubted)
-        self._is_blank = not part.state(0).nameplates["epoch"].any()  # also after a run that no host came to
+        self._is_blank = own.is_blank or not part.state(0).nameplates["epoch"].any()  # or no host came to its last run
+        self.stays_blank = self._is_blank  # to be saved, until enough hosts have told whether they were upgraded
         self._gone_back: set[int] = set()  # hosts that have lacked a witnessed change
         self._stopping: set[int] = set()  # are decided again once their commands have lapsed, as a cut needs
         self._other_copies = min(OTHER_COPIES, len(self._lacking) - 1)
@@ -140,11 +141,16 @@ class Recollection:
             self._is_due = True
         if self._ticks % TICKS_PER_S == 0:
             self._say_who_is_awaited()
+            if self.witnesses.may_miss_changes and not self.doubted:
+                self.witnesses.cover(self._part.state(0).nameplates)
 
     def hear(self, datagram: Datagram) -> None:
         """The rows of several answers add up, since each may lose some datagrams."""
         if datagram.kind != Kind.RECALLED:
+            knew = self.witnesses.may_miss_changes
             self.witnesses.hear(datagram)
+            if self.witnesses.may_miss_changes and not knew:
+                self._hear_of_an_upgrade()
             return
         host, rows = datagram.sender, rows_of([datagram], RECALLED)
         rows = np.concatenate([rows, self._rows.get(host, rows[:0])])
@@ -152,9 +158,8 @@ class Recollection:
         self._rows[host] = rows = rows[np.unique(keys, return_index=True)[1]]
         self._news.add(host)
         if (rows["source"] == Source.UPGRADED).any():
-            self._has_upgraded, self._reservation.earlier = True, max(self._reservation.earlier, _UNRESERVED_EPOCHS)
-            if self._is_blank:
-                self._doubts, self._vouched = set(self._holders), set()
+            self._reservation.earlier = max(self._reservation.earlier, _UNRESERVED_EPOCHS)
+            self._hear_of_an_upgrade()
         if len(rows) >= datagram.total_rows:
             self._whole.add(host)
 
@@ -186,6 +191,12 @@ class Recollection:
             rows = np.flatnonzero((self._since_tick != _UNDECIDED) & ~self._is_reserved)
             if len(rows):
                 self._skip(rows, self._reservation.before_an_open_block(self._epochs[rows]))
+
+    def _hear_of_an_upgrade(self) -> None:
+        """Only its own data says which hosts have changes that no tally covers."""
+        self._has_upgraded = True
+        if self._is_blank:
+            self._doubts, self._vouched = set(self._holders), set()
 
     def _say_who_is_awaited(self) -> None:
         is_undecided, all_awaited = self._since_tick == _UNDECIDED, set[int]()
@@ -250,6 +261,7 @@ class Recollection:
     def _decide(self, reconsidering: bool) -> None:
         """`reconsidering` if a host that was given up has come after all, and may have what another went on without."""
         plates = self._part.state(0).nameplates
+        self.stays_blank &= not self._knows_epochs
         whole, short = self.witnesses.judge(plates)
         self._vouched |= whole.difference(self.doubted)
         self._gone_back |= short
@@ -281,7 +293,8 @@ class Recollection:
             if len(rows := self._undecided(host)):
                 if host in self._vouched and host not in short:
                     held = only_of(held, host)
-                taken.append(self._choose_copies(host, rows, held, min(hiding[host], 1)))
+                for some, needed in self._by_copies_needed(host, rows):
+                    taken.append(self._choose_copies(host, some, held, needed, min(hiding[host], 1)))
                 renewed.append(rows[self._since_tick[rows] != _UNDECIDED])
         self._skip(np.concatenate(renewed), self._reservation.earlier)
         self._take(np.concatenate(taken))
@@ -311,11 +324,19 @@ class Recollection:
         self._seen_epochs[rows] = seen["epoch"]
         return rows[:0] if has_all_holders and self._own.is_confirmed_by(tick, self.reached_tick) else rows
 
-    def _choose_copies(self, host: int, rows: Array, later: dict[int, Array], silent: int) -> Array:
+    def _by_copies_needed(self, host: int, rows: Array) -> list[tuple[Array, int]]:
+        """Under an earlier release a host noted no commit, and one of its holders may have shared the lost disk."""
+        if not self._has_upgraded:
+            return [(rows, self._other_copies)]
+        shown = np.concatenate([self._from(host, Source.SEEN), self._from(host, Source.STORED)])
+        is_noted = np.isin(self._ids[rows], shown["device"][shown["epoch"] > 0])
+        return [(rows[is_noted], self._other_copies), (rows[~is_noted], max(self._other_copies - 1, 0))]
+
+    def _choose_copies(self, host: int, rows: Array, later: dict[int, Array], needed: int, silent: int) -> Array:
         ids = self._ids[rows]
         held = {holder: copies[np.isin(copies["device"], ids)] for holder, copies in later.items()}
         own = held.pop(host, np.zeros(0, RECALLED))
-        taken, unsure = choose(own, list(held.values()), self._other_copies, silent)
+        taken, unsure = choose(own, list(held.values()), needed, silent)
         is_sure, recovering = ~np.isin(ids, unsure), self._from(host, Source.RECOVERING)
         self._part.catch_up(recovering[np.isin(recovering["device"], ids[is_sure])])
         self._since_tick[rows[is_sure]] = np.where(np.isin(ids[is_sure], taken["device"]), _NEXT_TICK, _AT_ONCE)

@@ -16,7 +16,7 @@ from fairvolt.control.registry.records import EPOCHS_AT_ONCE, VERSIONS_PER_EPOCH
 from fairvolt.units import TICKS_PER_S, Array
 from fairvolt.wire.datagram import ROOM_BYTES, Datagram, Kind
 from fairvolt.wire.endpoint import rows_of
-from fairvolt.wire.recall import TALLY, WITNESSED
+from fairvolt.wire.recall import COVERED, TALLY, UNCOVERED, UPGRADE, WITNESSED
 
 _UNKNOWN = -1
 _SUM_BITS = 47
@@ -25,7 +25,7 @@ _SUM_BITS = 47
 class Witnesses:
     def __init__(self, part: Part, witnesses: Collection[int], send: Send) -> None:
         self._part, self._send = part, send
-        self._hosts, self._witnesses = np.array(sorted(part.host_rows)), np.array(sorted(witnesses))
+        self._hosts, self._witnesses = np.array([*sorted(part.host_rows), UPGRADE]), np.array(sorted(witnesses))
         self._others_needed = quorum(len(witnesses)) - 1
         self._synced = np.full((len(witnesses), len(self._hosts)), _UNKNOWN)
         # For each host.
@@ -33,8 +33,21 @@ class Witnesses:
         self._questions: dict[int, dict[tuple[int, int], int]] = {}  # by device and version, the tally that it takes
         self._devices = self._versions = np.zeros(0, np.uint32)  # as saved, by id
         self._reserved_epoch = 0
+        self._to_cover: Array | None = None
         self._at_start = self._tallies(part.state(0).nameplates)
         self._ticks, self._turn_ticks = 0, TICKS_PER_S * math.ceil(len(self._hosts) / (ROOM_BYTES // TALLY.itemsize))
+
+    @property
+    def may_miss_changes(self) -> bool:
+        """Those of an earlier release."""
+        return bool(self._highest[-1] == UNCOVERED)
+
+    def cover(self, nameplates: Array) -> None:
+        """These have every change of that release. The witnesses are told so, once enough of them have the tallies."""
+        if self._to_cover is None:
+            self._to_cover = self._tallies(nameplates)
+        if all(tally <= self._witnessed(host) for host, tally in zip(self._hosts[:-1], self._to_cover, strict=False)):
+            self._highest[-1] = COVERED
 
     def has_heard(self, witness: int) -> bool:
         return bool((self._synced[self._witnesses.searchsorted(witness)] != _UNKNOWN).all())
@@ -44,7 +57,7 @@ class Witnesses:
         silent = ((self._synced == _UNKNOWN) & (self._witnesses[:, None] != self._hosts)).sum(axis=0)
         is_short = self._tallies(nameplates) < self._highest
         is_whole = ~is_short & (silent < self._others_needed)
-        return set(self._hosts[is_whole].tolist()), set(self._hosts[is_short].tolist())
+        return set(self._hosts[is_whole].tolist()) - {UPGRADE}, set(self._hosts[is_short].tolist()) - {UPGRADE}
 
     def risen(self, nameplates: Array) -> set[int]:
         """The hosts on which these have more than this process's own data had."""
@@ -91,9 +104,13 @@ class Witnesses:
             self._questions[host] = dict.fromkeys(asked[is_saved].tolist(), tally) | earlier
             self._answer(host)
 
-    def _answer(self, host: int) -> None:
+    def _witnessed(self, host: int) -> float:
+        """Its highest tally that enough others have synced."""
         others = np.sort(self._synced[self._witnesses != host, self._hosts.searchsorted(host)])[::-1]
-        safe, questions = min(others[: self._others_needed], default=np.inf), self._questions.pop(host)
+        return min(others[: self._others_needed].tolist(), default=math.inf)
+
+    def _answer(self, host: int) -> None:
+        safe, questions = self._witnessed(host), self._questions.pop(host)
         if witnessed := [key for key, tally in questions.items() if tally <= safe]:
             self._send(host, Kind.WITNESSED, 0, np.array(witnessed, WITNESSED))
         if waiting := {key: tally for key, tally in questions.items() if tally > safe}:

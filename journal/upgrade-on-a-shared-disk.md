@@ -1,0 +1,15 @@
+# An upgrade lost the changes that had a copy on a lost shared disk
+
+**How it showed.** Random schedules, written to try [another fix](host-that-missed-the-upgrade.md), upgraded on empty grid data beside one empty host. In 36 of 86, all with two or three hosts, a change of another host's device was undone, although that host had the record.
+
+**Cause.** A change that its own host has, and fewer than two holders, counted as given up. That is sound because a host notes each commit before it is acknowledged. Earlier releases noted none, and one of the two holders was on the lost disk.
+
+**Fix.** After an upgrade, a device of which its host has noted nothing needs one holder fewer. If only its own host has the change, it waits for a silent holder.
+
+**Cost.** A request from the earlier release's last epoch that reached one holder, and was never answered, now takes effect. That is so on sound data too, which looks like a backup.
+
+**Option that lost.** To take the host's own newest copy always would commit a record that no other disk has.
+
+**Wrong guess.** That the new fix had caused it. The code before it loses the same changes.
+
+**Test.** `test_a_change_outlasts_a_disk_that_one_of_its_holders_shared_with_the_grid_process` in `tests/cluster/test_upgrade_on_lost_data.py`.
