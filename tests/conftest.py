@@ -3,10 +3,17 @@ from pathlib import Path
 
 import pytest
 from hypothesis import settings
+from steady_clock import steady_clock
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 settings.register_profile("seeded", derandomize=True, deadline=None, database=None, max_examples=50)
 settings.load_profile("seeded")
+
+
+@pytest.fixture
+def clock():
+    with steady_clock() as clock:
+        yield clock
 
 
 @pytest.fixture(scope="session")

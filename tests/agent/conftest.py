@@ -2,13 +2,6 @@ import random
 from contextlib import ExitStack
 
 import pytest
-from steady_clock import steady_clock
-
-
-@pytest.fixture
-def clock():
-    with steady_clock() as clock:
-        yield clock
 
 
 @pytest.fixture

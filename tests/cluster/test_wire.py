@@ -7,6 +7,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from real_cluster import metrics_page
+from steady_clock import steady_clock
 
 from fairvolt.errors import InputError
 from fairvolt.host.api_server import JsonServer
@@ -195,7 +196,7 @@ def turns(ends, seconds, until=lambda: False):
     return taken
 
 
-def test_a_twin_that_wakes_is_told_so_and_gets_the_place_only_once_it_is_free(pair, monkeypatch):
+def test_a_twin_that_wakes_is_told_so_and_gets_the_place_only_once_it_is_free(clock, pair, monkeypatch):
     grid, twin = pair.ends
     pair.addresses[1], pair.ends[1] = loopback_addresses(1, 0).hosts[0], None
     pair.restart(1)
@@ -282,9 +283,10 @@ def test_ipv6_carries_rows_and_http():
         ends = [Endpoint(number, ("::1", 0), KEY) for number in (0, 1)]
     except InputError:
         pytest.skip("this machine has no IPv6 loopback")
-    for number, end in enumerate(ends):
-        end.add_peer(1 - number, ends[1 - number].address, {Kind.FRAMES: ROW})
-    assert set(turns(ends, 0.5)) == {ends[1].address[1]}
+    with steady_clock():
+        for number, end in enumerate(ends):
+            end.add_peer(1 - number, ends[1 - number].address, {Kind.FRAMES: ROW})
+        assert set(turns(ends, 0.5)) == {ends[1].address[1]}
     server = JsonServer(ends[0].address, "token", None, {"/metrics": lambda: "up 1"})
     assert metrics_page(ends[0].address) == "up 1"
     with pytest.raises(InputError, match="IPv6 address of '127"):
