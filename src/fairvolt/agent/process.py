@@ -91,7 +91,7 @@ class AgentProcess:
                     displaced = self._wake(tick)
                 except InputError:
                     raise
-                except Exception:  # the command line's code for a crash would pass for a fence
+                except Exception:
                     log("must_restart", level="error", problem=traceback.format_exc())
                     return RESTART_EXIT
         log("fenced" if displaced else "stopped", **usage())

@@ -50,10 +50,12 @@ def main(argv: Sequence[str] | None = None) -> int:
             setattr(sys, name, open(os.devnull, "w"))  # noqa: SIM115
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="replace")  # for names that the terminal cannot show
+    crashed = CUT_SHORT
     try:
         with native_exit_becomes(CUT_SHORT), progress.shown():
             args = _parsed(list(sys.argv[1:] if argv is None else argv))
-            return args.main(args)
+            with native_exit_becomes(crashed := _code_for_a_crash(args)):
+                return args.main(args)
     except InputError as error:
         return _failed(BAD_INPUT, *error.problems)
     except BrokenPipeError:
@@ -63,11 +65,20 @@ def main(argv: Sequence[str] | None = None) -> int:
     except CutShort as error:
         return _failed(CUT_SHORT, str(error))
     except MemoryError:
-        return _failed(CUT_SHORT, "out of memory; a smaller scenario or fewer --jobs need less")
+        return _failed(crashed, "out of memory; a smaller scenario or fewer --jobs need less")
     except KeyboardInterrupt as error:
         return _failed(INTERRUPTED, " ".join(["interrupted.", *getattr(error, "__notes__", [])]))
     except Exception:
-        return _failed(CUT_SHORT, f"crashed, so this is no verdict:\n{traceback.format_exc()}")
+        return _failed(crashed, f"crashed, so this is no verdict:\n{traceback.format_exc()}")
+
+
+def _code_for_a_crash(args: argparse.Namespace) -> int:
+    """To a supervisor, `CUT_SHORT` means that a later start has taken over, and that this one must stay down."""
+    if args.command in ("host", "grid") or (args.command == "agent" and args.check is None):
+        from fairvolt.wire.service import RESTART_EXIT
+
+        return RESTART_EXIT
+    return CUT_SHORT
 
 
 def _failed(code: int, *problems: str) -> int:
