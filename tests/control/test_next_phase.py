@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from known_faults import assert_kept, assert_mended, still_broken
+from known_faults import assert_kept, still_broken
 from zone_runs import play, voltages_pu
 
 from fairvolt.control.rules import DEFAULT_RULE, find_rule
@@ -146,10 +146,23 @@ def test_it_goes_to_its_limit_beside_a_dark_roof_and_a_customer_far_under_the_ba
     assert_kept(run.summary, "voltage: not at limit")
 
 
-@still_broken("the audit's excuse is all or nothing, and counts what another zone's roof does to the customer")
-def test_a_roof_that_it_cannot_hear_is_no_excuse_for_giving_nothing(tmp_path):
-    run = play(three_roofs_at_the_mill(tmp_path, 70, 3, 1.0), 15, hosts=1, rule=giving(0))
-    assert_mended(counts(run) == {"voltage": {"not at limit"}}, counts(run))
+@pytest.mark.parametrize(
+    ("shop_kw", "roof_phase", "sun", "safe_share"),
+    [(70, 3, 1.0, 0.15), (FAR_UNDER_KW, 3, 1.0, 0.1), (98, 3, 0.0, 0.15), (NEAR_THE_EDGE_KW, 1, 0.0, 0.05)],
+)
+def test_a_roof_that_pulls_too_is_no_excuse_for_giving_nothing(tmp_path, shop_kw, roof_phase, sun, safe_share):
+    """No link leads to a roof on another phase, but what its vars leave of promise 6's margin is safe in any sun."""
+    world = three_roofs_at_the_mill(tmp_path, shop_kw, roof_phase, sun)
+    assert counts(play(world, 15, hosts=1, rule=giving(0))) == {"voltage": {"not at limit"}}
+    assert not counts(play(world, 15, hosts=1, rule=giving(safe_share)))
+    assert_kept(play(world, 15, hosts=1).summary)
+
+
+def test_two_that_hold_back_together_need_each_use_only_its_part_of_the_margin(tmp_path):
+    script = SHOP_AND_MILL.replace("like=a", "phases=1 kv=7.2 kva=5 pmpp=4").replace("{roof}", "{roof} kva=8 pmpp=7.2")
+    run = play(street(tmp_path, 113, 3, script), 13, hosts=1)
+    assert 0 < run.q_kvar[-1, 3] < 0.44 * 8 / 2
+    assert_kept(run.summary)
 
 
 def clouding_over(tmp_path, fault):

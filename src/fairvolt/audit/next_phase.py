@@ -1,23 +1,44 @@
 """Where promises 2 and 6 pull apart: a device on one phase pulls the next phase of its own service down."""
 
 from collections import deque
+from dataclasses import dataclass
 
 import numpy as np
-from scipy.sparse import coo_array
-from scipy.sparse.csgraph import connected_components
 
 from fairvolt.audit.conflicts import CLOSE_PU
+from fairvolt.audit.harm import PUSHED_PU
 from fairvolt.audit.plant import EXCUSE_TICKS, SILENT_TICKS, Plant
 from fairvolt.audit.ratio_table import VAR_SHARE
-from fairvolt.audit.ratios import TOLERANCE
+from fairvolt.audit.ratios import TOLERANCE, table_kw
 from fairvolt.audit.roster import NEVER
 from fairvolt.audit.stretch import Voltages
 from fairvolt.grid.block import Block
+from fairvolt.scenario.graphs import pieces
 from fairvolt.scenario.imported import services
 from fairvolt.units import Array
 
 _TO_BLAME_PU = 0.004  # at its limit
 _UNTOLD_PU = 0.01  # with no meter there, a device cannot tell a customer who is this far out from one who is just in
+
+
+@dataclass(frozen=True)
+class _Pullers:
+    """The devices of a customer's service that pull it down."""
+
+    rows: Array
+    pu_per_unit: Array  # (kW and kvar, rows)
+    limit_pu: Array  # how far each pulls at its limit
+    lead_per_kw: Array  # (devices, rows): how a kW lifts the customer more than them
+
+    def as_much_again_pu(self, given: Array) -> Array:
+        """(ticks, rows): the further pull if one gave twice as much, and the others added that share of their limits.
+
+        `given` is (kW and kvar, ticks, devices).
+        """
+        pull_pu = (given[..., self.rows] * self.pu_per_unit[:, None]).sum(axis=0)
+        left_pu = (self.limit_pu - pull_pu).clip(0)
+        added_pu = np.minimum((pull_pu / self.limit_pu)[..., None] * self.limit_pu, left_pu[:, None])
+        return pull_pu + added_pu.sum(axis=-1, where=~np.eye(len(self.rows), dtype=bool))
 
 
 class NextPhases:
@@ -28,9 +49,8 @@ class NextPhases:
         self._buses = np.flatnonzero(
             scenario.buses.watched & np.isin(self._service, self._service[devices.bus]) & phased
         )
-        self._pullers: dict[int, tuple[Array, Array]] = {}
-        links = coo_array((np.ones(len(scenario.links)), tuple(scenario.links.T)), (len(devices), len(devices)))
-        self._mesh = connected_components(links, directed=False)[1]  # no news leaves one
+        self._pullers: dict[int, _Pullers] = {}
+        self._mesh = pieces(scenario.links, len(devices))  # no news leaves one
         self._recent_suns: deque[tuple[int, Array]] = deque()
         self._held_at, self._held_kvar = np.full(len(devices), -NEVER), np.zeros(len(devices), np.float32)
 
@@ -58,12 +78,16 @@ class NextPhases:
         if not (harmed.any() and (block.cmd_kvar > 0).any()):
             return held
         lowest_pu = voltages.bare_pu[:, self._plant.scenario.buses.watched].min(axis=1, keepdims=True)
+        given = np.array([table_kw(self._plant, block)[0], block.q_kvar])
         for column in np.flatnonzero(harmed.any(axis=0)).tolist():
-            rows, lead_per_kw = self._pulling(int(self._buses[column]))
-            lower_pu, higher_pu = self._unseen_pu(block, rows, lead_per_kw)
+            pullers = self._pulling(int(self._buses[column]))
+            rows, harm_pu = pullers.rows, bare_pu[:, [column]] - v_pu[:, [column]]
+            # What others leave of promise 6's margin is safe in any sun. It must use half: no meter tells it more.
+            spent = harmed[:, [column]] & (harm_pu + pullers.as_much_again_pu(given) > PUSHED_PU)
+            lower_pu, higher_pu = self._unseen_pu(block, rows, pullers.lead_per_kw)
             # One who is out of band anyway is harmed only by becoming the lowest of all.
             edge_pu = np.where(bare_pu[:, [column]] + higher_pu > low_pu - _UNTOLD_PU, low_pu, lowest_pu)
-            held[:, rows] |= harmed[:, [column]] & (v_pu[:, [column]] + lower_pu < edge_pu)
+            held[:, rows] |= spent & (v_pu[:, [column]] + lower_pu < edge_pu)
         return held & (block.cmd_kw >= 0) & (block.cmd_kvar >= 0)
 
     def _unseen_pu(self, block: Block, rows: Array, lead_per_kw: Array) -> tuple[Array, Array]:
@@ -80,14 +104,14 @@ class NextPhases:
         most_pu = np.where(untold, np.maximum(full_pu, 0), believed_pu.max(axis=0)) + beyond_pu.clip(min=0).sum(axis=0)
         return np.minimum(least_pu - now_pu, 0), np.maximum(most_pu - now_pu, 0)
 
-    def _pulling(self, bus: int) -> tuple[Array, Array]:
-        """The devices of its service that pull it down, and (devices, those): how a kW lifts it more than them."""
+    def _pulling(self, bus: int) -> _Pullers:
         if bus not in self._pullers:
             plant, sites = self._plant, self._plant.scenario.devices.bus
             per_kw, per_kvar = plant.network.sensitivity(bus)
             kw, kvar = plant.table(np.ones(len(sites)), plant.soc_max, 0 * self._full_sun_kw).power(2.0)
-            pulls = per_kw * kw + per_kvar * kvar < -_TO_BLAME_PU
-            rows = np.flatnonzero(pulls & (self._service[sites] == self._service[bus]))
+            limit_pu = -per_kw * kw - per_kvar * kvar
+            rows = np.flatnonzero((limit_pu > _TO_BLAME_PU) & (self._service[sites] == self._service[bus]))
             leads = [per_kw - plant.network.sensitivity(site)[0] for site in sites[rows].tolist()]
-            self._pullers[bus] = rows, np.reshape(leads, (len(rows), len(sites))).T
+            lead_per_kw = np.reshape(leads, (len(rows), len(sites))).T
+            self._pullers[bus] = _Pullers(rows, -np.array([per_kw, per_kvar])[:, rows], limit_pu[rows], lead_per_kw)
         return self._pullers[bus]

@@ -6,7 +6,7 @@ from fairvolt.control.rows import RowState
 from fairvolt.control.selection import which
 from fairvolt.units import SOLAR, TICK_S, Array
 
-# Promise 6 allows 0.01 pu for each.
+_HARM_PU = 0.01  # what promise 6 allows for each of the next two
 MOST_HARM_PU = 0.007  # against no control
 _MOST_OUT_PU = 0.005  # the rest is for a step of the sun or the load that is too small to be a shock
 _LEAST_ALLOWED_PU = 1e-4
@@ -53,6 +53,8 @@ class NextPhase(RowState):
         gap_pu = gap_share * (unloaded_pu - bare_pu) * self._out_anyway[at]
 
         allowed_pu = np.fmax(least_pu - low_pu + _MOST_OUT_PU, MOST_HARM_PU + helped_pu + gap_pu)
+        # Where others pull too, it keeps a share of what they leave in hand, or it would idle with room to spare.
+        allowed_pu = np.fmax(allowed_pu, MOST_HARM_PU * (1 + np.minimum(helped_pu, 0) / _HARM_PU))
         allowed_pu = allowed_pu.clip(_LEAST_ALLOWED_PU)
         share = allowed_pu / np.maximum((per_kw * kw[at] + per_kvar * kvar[at]) * (ratio > 0), allowed_pu)
         kw[at] *= share
