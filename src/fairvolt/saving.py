@@ -2,6 +2,7 @@
 
 import itertools
 import threading
+import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Generic, TypeVar
@@ -12,6 +13,7 @@ from fairvolt.logs import log
 State = TypeVar("State")
 
 _REST_AFTER_FAILURE_S = 0.25
+_READ_AGAIN_S, _READ_TRIES = 1.0, 30
 
 
 class Saver(Generic[State]):
@@ -80,6 +82,26 @@ def write_whole(path: Path, content: bytes) -> None:
     sync(draft)
     draft.replace(path)
     sync(*path.absolute().parents[:2])  # the folder may be new, too
+
+
+def wait_to_read_again(path: Path, error: BaseException, tries: int) -> None:
+    """A file that cannot be read is not an empty one. The process waits for it, and then exits to be started again."""
+    log("store_unreadable", level="error", file=str(path), problem=str(error))
+    if tries >= _READ_TRIES:
+        raise SystemExit(f"fairvolt: {path}: cannot read its records: {error}")
+    time.sleep(_READ_AGAIN_S)
+
+
+def read_whole(path: Path) -> bytes | None:
+    """None if there is no such file."""
+    tries = 0
+    while True:
+        try:
+            return path.read_bytes()
+        except FileNotFoundError:
+            return None
+        except OSError as error:
+            wait_to_read_again(path, error, tries := tries + 1)
 
 
 def set_aside(path: Path, problem: str) -> None:

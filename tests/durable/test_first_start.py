@@ -4,13 +4,13 @@ import shutil
 import sqlite3
 from contextlib import closing
 
-from fairvolt.host import store_file
+from fairvolt import saving
 from fairvolt.host.store_file import FILE_NAME, open_store, read_store
 
 
 def test_a_power_cut_while_the_store_is_made_does_not_keep_the_host_from_starting(tmp_path, monkeypatch):
     """Until a file has its log, SQLite changes it through a journal, which a crash leaves behind."""
-    monkeypatch.setattr(store_file, "_READ_AGAIN_S", 0)
+    monkeypatch.setattr(saving, "_READ_AGAIN_S", 0)
     (tmp_path / "making").mkdir()
     with closing(sqlite3.connect(tmp_path / "making" / FILE_NAME, isolation_level=None)) as connection:
         connection.executescript("PRAGMA cache_size = 1; BEGIN; CREATE TABLE spilled AS SELECT zeroblob(500000)")

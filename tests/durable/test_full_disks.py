@@ -7,6 +7,7 @@ from contextlib import closing
 
 import pytest
 
+from fairvolt import saving
 from fairvolt.control.registry.records import Entry, Record
 from fairvolt.host import store_file
 
@@ -60,8 +61,8 @@ def test_a_start_waits_for_a_store_that_it_cannot_read(tmp_path, monkeypatch, co
     with closing(sqlite3.connect(path, isolation_level=None)) as other:
         other.execute("PRAGMA locking_mode = EXCLUSIVE")
         other.execute("BEGIN EXCLUSIVE")
-        monkeypatch.setattr(store_file.time, "sleep", lambda seconds: comes_back and other.close())
-        monkeypatch.setattr(store_file, "_READ_TRIES", 2, raising=False)
+        monkeypatch.setattr(saving.time, "sleep", lambda seconds: comes_back and other.close())
+        monkeypatch.setattr(saving, "_READ_TRIES", 2)
         if comes_back:
             assert store_file.read_store(path) == ([ENTRY], True)
         else:

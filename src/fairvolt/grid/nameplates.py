@@ -8,10 +8,11 @@ import numpy as np
 
 from fairvolt.errors import InputError, require_format
 from fairvolt.grid.lasting import Memory
-from fairvolt.saving import set_aside, write_whole
+from fairvolt.saving import read_whole, set_aside, write_whole
 from fairvolt.units import Array
 
 FORMAT = 1
+FILE_NAME = "inverters.npz"
 NAMEPLATE = np.dtype(
     [
         ("device", "<u4"),
@@ -44,12 +45,9 @@ def save(path: Path, saved: Saved) -> None:
     write_whole(path, content.getvalue())
 
 
-def load(path: Path) -> Saved:
-    problem = f"{path}: cannot read the inverters' saved numbers"
-    try:
-        content = path.read_bytes()
-    except OSError as error:
-        raise InputError(f"{problem}: {error}") from error
+def load(path: Path) -> Saved | None:
+    if (content := read_whole(path)) is None:
+        return None
     try:
         with np.load(io.BytesIO(content)) as file:
             arrays = dict(file)
@@ -58,13 +56,13 @@ def load(path: Path) -> Saved:
     except InputError:
         raise
     except Exception as error:  # zipfile and NumPy have a dozen kinds for a changed byte
-        raise Damaged(f"{problem}: {error}") from error
+        raise Damaged(f"{path}: cannot read the inverters' saved numbers: {error}") from error
 
 
 def recover(path: Path) -> Saved | None:
     """None if it is missing or damaged, since grid processes and hosts give each other back what they have lost."""
     try:
-        return load(path) if path.exists() else None
+        return load(path)
     except Damaged as error:
         set_aside(path, str(error.__cause__))
         return None

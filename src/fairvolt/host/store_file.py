@@ -4,7 +4,6 @@ import contextlib
 import itertools
 import re
 import sqlite3
-import time
 from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
@@ -13,6 +12,7 @@ from fairvolt.control.registry.records import Entry, Record
 from fairvolt.errors import require_format
 from fairvolt.files import sync
 from fairvolt.logs import log
+from fairvolt.saving import wait_to_read_again
 
 STORE_FORMAT = 2  # the table is that of 1, whose releases cannot read today's records
 FILE_NAME = "records.sqlite"
@@ -24,7 +24,6 @@ _TABLE = """CREATE TABLE records (
 _INDEX = "CREATE INDEX repeated_keys ON records (version, device, holder)"
 _LATER_FORMATS = range(STORE_FORMAT + 1, 256)
 _WRITE_VERSION_AT = 18  # in SQLite's header; a wrong one makes the file read-only, which no check reports
-_READ_AGAIN_S, _READ_TRIES = 1.0, 30
 _NO_ROOM_FOR_INDEX = (sqlite3.SQLITE_IOERR_SHMOPEN, sqlite3.SQLITE_IOERR_SHMSIZE, sqlite3.SQLITE_CANTOPEN)
 _NEEDS_UNDOING = sqlite3.SQLITE_READONLY_ROLLBACK  # a crash as the file was being made; only a writer can undo that
 PARTS = ("-shm", "-wal", "-journal", "")
@@ -47,11 +46,9 @@ class Found(NamedTuple):
 
 
 def read_store(path: Path) -> Found:
-    """A damaged file is set aside, and a new one gets the records that still pass their own checksums.
-
-    A file that cannot be read is not an empty one, so the process waits for it, and then exits to be started again.
-    """
-    for _ in range(_READ_TRIES):
+    """A damaged file is set aside, and a new one gets the records that still pass their own checksums."""
+    tries = 0
+    while True:
         entries: list[Entry] = []
         try:
             return Found(entries, _read_file(path, entries))
@@ -60,9 +57,7 @@ def read_store(path: Path) -> Found:
         except FAILURES as error:
             if is_damage(error):
                 return _salvaged(path, error, entries)
-            log("store_unreadable", level="error", file=str(path), problem=(problem := str(error)))
-            time.sleep(_READ_AGAIN_S)
-    raise SystemExit(f"fairvolt: {path}: cannot read its records: {problem}")
+            wait_to_read_again(path, error, tries := tries + 1)
 
 
 def open_store(path: Path) -> sqlite3.Connection:

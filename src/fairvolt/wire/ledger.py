@@ -12,8 +12,8 @@ from typing import NoReturn
 
 import numpy as np
 
-from fairvolt.errors import InputError, require_format
-from fairvolt.saving import Saver, log_failure, set_aside, write_whole
+from fairvolt.errors import require_format
+from fairvolt.saving import Saver, log_failure, read_whole, set_aside, write_whole
 from fairvolt.units import Array
 
 FORMAT = 2  # 1 had no marks
@@ -156,12 +156,9 @@ def _checksum(of_format: object, lines: list[bytes]) -> int:
 
 
 def read_ledger(path: Path) -> list[bytes]:
-    try:
-        *lines, last = path.read_bytes().removesuffix(b"\n").split(b"\n")
-    except FileNotFoundError:
+    if (content := read_whole(path)) is None:
         return []
-    except OSError as error:
-        raise InputError(f"{path}: cannot be read: {error.strerror}") from error
+    *lines, last = content.removesuffix(b"\n").split(b"\n")
     try:
         seal = json.loads(last)
         found = seal["format"]
