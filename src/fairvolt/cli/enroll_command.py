@@ -4,10 +4,10 @@ import argparse
 
 from fairvolt.errors import InputError
 from fairvolt.operator.commands import add_options, change, read_rows
+from fairvolt.scenario.model import DEVICE_LIMITS
 
 _TEXTS = ("bus", "kind", "zone")
 _NUMBERS = ("kva", "kw", "kwh", "soc", "soc_min", "soc_max", "ramp_kw_s", "efficiency")
-_LIMITS = ("kw_min", "kw_max", "kvar_inject", "kvar_absorb", "soc_target")
 _HARDWARE = ("lag_s", "poll_s", "dead_s", "kvar_gain", "recorded_bus")
 
 
@@ -19,7 +19,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
 
 
 def main(args: argparse.Namespace) -> int:
-    rows = read_rows(args, (*_TEXTS, *_HARDWARE), (*_NUMBERS, *_LIMITS))
+    rows = read_rows(args, (*_TEXTS, *_HARDWARE), (*_NUMBERS, *DEVICE_LIMITS))
     if odd := [(row["device"], name) for row in rows for name in _HARDWARE if name in row]:
         raise InputError(f"{odd[0][0]!r}: leave out `{odd[0][1]}`; a new device has the hardware of [inverters]")
     described = [row | {"kind": row.get("kind", "").lower()} for row in rows if len(row) > 1]

@@ -8,6 +8,7 @@ import numpy as np
 
 from fairvolt.control.registry.records import VERSIONS_PER_EPOCH, Entry, Record
 from fairvolt.control.settings import NOBODY
+from fairvolt.grid import nameplates
 from fairvolt.host.shown import Shown
 from fairvolt.host.tallies import Tallies
 from fairvolt.saving import Saver, log_failure
@@ -38,6 +39,7 @@ FROM_GRID: dict[Kind, np.dtype] = {
     Kind.TALLIES: TALLY,
     Kind.WITNESSED: WITNESSED,
 }
+SITE_FILES = "joins-{}.jsonl", "epochs-{}.jsonl", "tallies-{}.jsonl"  # with a grid process's index
 
 _TELLING_GAP_S = 1.0
 _REPEATING_GAP_S = 0.2
@@ -52,10 +54,11 @@ class _Site:
     """One grid process's installations, reserved epochs and tallies, as this host has them."""
 
     def __init__(self, data: Path, grid: int, saved: Callable[[], None]) -> None:
-        self.ledger, path = Ledger(data / f"joins-{grid}.jsonl", saved), data / f"epochs-{grid}.jsonl"
+        joins, path, tallies = (data / name.format(grid) for name in SITE_FILES)
+        self.ledger = Ledger(joins, saved)
         self.epochs = max(map(int, read_ledger(path)), default=0)
         self.epochs_saver = Saver(lambda epochs: write_ledger(path, [b"%d" % epochs]), self.epochs, log_failure, saved)
-        self.tallies = Tallies(data / f"tallies-{grid}.jsonl", saved)
+        self.tallies = Tallies(tallies, saved)
         self.theirs: np.void | None = None  # the grid process's last word on its own
         self.taken = 0
         self.told, self.told_s, self.alike = b"", -math.inf, False
@@ -73,7 +76,7 @@ class GridCopy:
         had_store: bool = False,
     ) -> None:
         """`records` gives all that the host holds. `saved` is called, on another thread, after each sync."""
-        self.shown = Shown(data / "inverters.npz", saved)
+        self.shown = Shown(data / nameplates.FILE_NAME, saved)
         self._data, self._records, self._send, self._saved = data, records, send, saved
         self._is_upgraded = had_store and not len(self.shown.rows)
         self._sites: dict[int, _Site] = {}

@@ -21,7 +21,7 @@ from fairvolt.grid.distance import nearest_device
 from fairvolt.host.api_messages import INSTALL_PATH, NAME_LIMIT, number_field, refuse_unknown_fields, text_field
 from fairvolt.host.api_server import Json, JsonServer, Reply, refusal, retry
 from fairvolt.scenario.join import Join, with_device
-from fairvolt.scenario.model import RARE_DEVICE_NUMBERS, Scenario
+from fairvolt.scenario.model import DEVICE_LIMITS, RARE_DEVICE_NUMBERS, Scenario
 from fairvolt.scenario.tables import DEFAULT_EFFICIENCY, DEVICE_NUMBERS
 from fairvolt.scenario.tree import sums_along, tops
 from fairvolt.units import BATTERY, KINDS, KVAR_SHARE, SENSOR, Array
@@ -36,20 +36,21 @@ _MOST_OWN_SHIFT_PU = 0.25
 _MOST_PER_KVA = {"kw": 10, "kwh": 100, "ramp_kw_s": 200}
 _LEAST_WATTS, _MOST_TIMES_NEAREST = 1000, 4
 _SHARES = ("soc", "soc_min", "soc_max", "soc_target", "efficiency")
-_LIMITS = ("kw_min", "kw_max", "kvar_inject", "kvar_absorb", "soc_target")
 _NEEDED = {"solar": ("kva", "kw", "ramp_kw_s"), "battery": DEVICE_NUMBERS[:-1], "sensor": ()}
 
 
 def read_ratings(message: Json) -> tuple[int, dict[str, float]]:
     """The kind and the numbers of a row of devices.csv."""
-    refuse_unknown_fields(message, {"device", "bus", "kind", "zone", *DEVICE_NUMBERS, *_LIMITS})
+    refuse_unknown_fields(message, {"device", "bus", "kind", "zone", *DEVICE_NUMBERS, *DEVICE_LIMITS})
     if message.get("kind") not in KINDS:
         raise InputError(f"`kind` must be one of {', '.join(KINDS)}")
     kind = KINDS.index(message["kind"])
-    given = {name: number_field(message, name, 1 if name in _SHARES else 1e6) for name in (*DEVICE_NUMBERS, *_LIMITS)}
+    given = {
+        name: number_field(message, name, 1 if name in _SHARES else 1e6) for name in (*DEVICE_NUMBERS, *DEVICE_LIMITS)
+    }
     if missing := [name for name in _NEEDED[message["kind"]] if given[name] is None]:
         raise InputError(f"a {message['kind']} device needs {', '.join(missing)}")
-    ratings = {name: value or 0.0 for name, value in given.items() if value is not None or name not in _LIMITS}
+    ratings = {name: value or 0.0 for name, value in given.items() if value is not None or name not in DEVICE_LIMITS}
     if given["efficiency"] is None or kind != BATTERY:
         ratings["efficiency"] = DEFAULT_EFFICIENCY
     if kind == BATTERY and min(ratings["kwh"], ratings["efficiency"], ratings["ramp_kw_s"]) < 1e-3:
@@ -292,9 +293,9 @@ def _is_described(scenario: Scenario, row: int, message: Json) -> bool:
     zone = scenario.zones[devices.zone[row]]
     found = devices.kind[row], scenario.buses.name[devices.bus[row]], zone
     numbers = DEVICE_NUMBERS if kind == BATTERY else _NEEDED[KINDS[kind]]
-    stated = {key: ratings[key] for key in (*numbers, *_LIMITS) if key in ratings}
+    stated = {key: ratings[key] for key in (*numbers, *DEVICE_LIMITS) if key in ratings}
     if not scenario.in_table[row]:  # a row of the table may be described without its limits
-        stated = {key: RARE_DEVICE_NUMBERS[key] for key in _LIMITS} | stated
+        stated = {key: RARE_DEVICE_NUMBERS[key] for key in DEVICE_LIMITS} | stated
     same = np.allclose([getattr(devices, key)[row] for key in stated], [*stated.values()], 1e-9, 0, equal_nan=True)
     return same and found == (
         kind,

@@ -26,7 +26,7 @@ _IS_BLANK = "is_blank"
 
 class InverterState:
     def __init__(self, data: Path) -> None:
-        self._path = data / "inverters.npz"
+        self._path = data / nameplates.FILE_NAME
         self.found = found = nameplates.recover(self._path)
         self.first_tick = self.tick = first_tick_after(found)  # `tick` is the next one
         self._unsaved = False

@@ -9,6 +9,8 @@ from fairvolt import files
 from fairvolt.cluster.grid_process.record import run_info
 from fairvolt.cluster.prepare import write_cluster
 from fairvolt.commissioning.placement import place
+from fairvolt.grid import nameplates
+from fairvolt.host.grid_copy import SITE_FILES
 from fairvolt.host.store_file import FILE_NAME, PARTS
 from fairvolt.record import layout
 from fairvolt.record.write import starting_record
@@ -16,7 +18,7 @@ from fairvolt.scenario.model import Scenario
 from fairvolt.wire.folder import ClusterFolder
 
 _SECRETS = ("key", "token")
-_STORED = (*(FILE_NAME + part for part in PARTS), "inverters.npz", layout.JOINS)
+_STORED = (*(FILE_NAME + part for part in PARTS), nameplates.FILE_NAME, layout.JOINS)
 
 
 @contextmanager
@@ -45,12 +47,12 @@ def launched_cluster(
 def _written_by_processes(hosts: int, grids: int) -> list[str]:
     """Name by name, so that a backup that an operator makes there meanwhile stays the operator's."""
 
-    def numbered(name: str, count: int) -> list[str]:
+    def numbered(prefix: str, count: int) -> list[str]:
         """A pattern for each ten."""
-        return [f"{name}-{first // 10 or ''}[0-{min(count - 1 - first, 9)}]" for first in range(0, count, 10)]
+        return [f"{prefix}{first // 10 or ''}[0-{min(count - 1 - first, 9)}]" for first in range(0, count, 10)]
 
-    processes = numbered("host", hosts) + numbered("grid", grids)
-    ledgers = [f"{each}.jsonl" for name in ("joins", "epochs", "tallies") for each in numbered(name, grids)]
+    processes = numbered("host-", hosts) + numbered("grid-", grids)
+    ledgers = [name.format(each) for name in SITE_FILES for each in numbered("", grids)]
     names = [f"data/{each}/{name}" for each in processes for name in (*_STORED, *ledgers, "*.owner", "damaged-*")]
     names += [f"logs/{each}.jsonl" for each in processes]
     return [f"{layout.CLUSTER}/{name}" for name in (*names, "host-events.jsonl")]
