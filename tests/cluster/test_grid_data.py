@@ -13,7 +13,12 @@ from real_cluster import PATIENCE_S, fairvolt, logged, scenario_folder, started,
 from tiny_grids import tiny
 
 from fairvolt.cli import main
-from fairvolt.cluster.grid_process.record import earlier_joins, note_joins, recorded_joins
+from fairvolt.cluster.grid_process.record import (
+    _has_changes_of_an_unfinished_run,
+    earlier_joins,
+    note_joins,
+    recorded_joins,
+)
 from fairvolt.host.api_client import call
 from fairvolt.host.api_messages import INSTALL_PATH
 from fairvolt.host.share import read_share
@@ -319,3 +324,41 @@ def test_a_replaced_host_that_wakes_to_a_new_installation_still_gives_way(tmp_pa
     assert cluster.hosts[host].wait(PATIENCE_S) == 3
     successor.send_signal(signal.SIGCONT)
     assert cluster.status("barn")["epoch"] == 1
+
+
+def test_one_folder_serves_as_data_and_as_record_through_an_upgrade_and_a_restart(released, tmp_path):
+    record = tmp_path / "record"
+    shutil.copytree(released.folder.data_path("grid", 0), record, dirs_exist_ok=True)
+    words = tmp_path / "grid.log", "grid", released.folder.path, "--out", record, "--data", record
+    released.grid = released.start(*words, "--wait-s", 0)
+    until(lambda: logged(tmp_path / "grid.log", "progress"))
+    stop_grid(released)
+    released.start_hosts()
+    grid = released.start(*words)
+    until(lambda: grid.poll() or len(logged(tmp_path / "grid.log", "started")) == 2)
+    assert not logged(tmp_path / "grid.log", "store_damaged")
+    assert released.states(*EARLIER_NAMES) == EARLIER_STATES
+
+
+def test_a_cluster_that_is_prepared_anew_does_not_replace_the_only_copy_of_installations(released, tmp_path):
+    record, anew = tmp_path / "record", tmp_path / "anew"
+    assert "no change or installation" in fairvolt("prepare", released.folder.scenario_path, "--out", anew).stdout
+    grid = released.start(tmp_path / "grid.log", "grid", anew, "--out", record)
+    until(lambda: grid.poll() or logged(tmp_path / "grid.log", "ready"))
+    assert grid.poll() == 2 and "unfinished run of another cluster" in (tmp_path / "grid.log").read_text()
+    assert len(recorded_joins(record)) == 3
+
+
+@pytest.mark.parametrize(
+    ("is_changed", "is_finished", "is_kept"), [(True, False, True), (False, False, False), (True, True, False)]
+)
+def test_nor_an_unfinished_record_that_shows_a_change(is_changed, is_finished, is_kept, tmp_path):
+    world = load_scenario("noon:12")
+    events = [{"at_s": 0.5, "kind": "retire", "devices": [world.devices.name[0]]}] * is_changed
+    scenario, record = scenario_folder(tmp_path / "scenario", 10, events, "noon:12"), tmp_path / "record"
+    assert main(["simulate", str(scenario), "--out", str(record)]) in (0, 1)
+    info = json.loads((record / "run.json").read_text()) | {"cluster": "earlier"}
+    if not is_finished:
+        del info["ticks"]
+    (record / "run.json").write_text(json.dumps(info))
+    assert _has_changes_of_an_unfinished_run(record) == is_kept

@@ -30,7 +30,8 @@ def main(args: argparse.Namespace) -> int:
     addresses = _addresses(args)
     plan = prepare(chosen_scenario(args), args.out, args.control, args.hosts, args.grids, addresses).plan()
     folder = shlex.quote(str(args.out))
-    print(f"Prepared {plan['scenario']} in {folder}. It holds secrets: key and token. Start, in any order:")
+    print(f"Prepared {plan['scenario']} in {folder}. It holds secrets: key and token.")
+    print("This is a new cluster: it has no change or installation of an earlier one. Start, in any order:")
     print(f"  fairvolt host {folder} --index N            # N from 0 to {plan['hosts'] - 1}")
     print(f"  fairvolt grid {folder} --index N --out DIR  # N from 0 to {plan['grids'] - 1}")
     return 0

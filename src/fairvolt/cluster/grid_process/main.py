@@ -22,7 +22,13 @@ from fairvolt.cluster.grid_process.names import NAME
 from fairvolt.cluster.grid_process.pace import PACE, Pace
 from fairvolt.cluster.grid_process.part import Part
 from fairvolt.cluster.grid_process.recollection import RECOLLECTED
-from fairvolt.cluster.grid_process.record import close_record, earlier_joins, open_record, recorded_end_tick
+from fairvolt.cluster.grid_process.record import (
+    close_record,
+    earlier_joins,
+    ledger_path,
+    open_record,
+    recorded_end_tick,
+)
 from fairvolt.cluster.grid_process.recording import Brief
 from fairvolt.cluster.grid_process.timing import Timing
 from fairvolt.cluster.grid_process.upgrade import take_over_joins
@@ -120,8 +126,9 @@ class GridProcess:
         )
         own, address, hosts = part.as_scenario(), self._endpoint.address, list(part.host_rows)
         recorded = earlier_joins(out, self._plan["cluster"], state.predates_ledger)
+        ledger = ledger_path(data, out)
         if state.found and state.predates_ledger:
-            take_over_joins(recorded, own, state.found.nameplates["device"], data / layout.JOINS)
+            take_over_joins(recorded, own, state.found.nameplates["device"], ledger)
         self._held.enter_context(open_record(out, scenario, self._plan, host))
         self._feed.put(Brief(index, out, dict(part.regions), watch_fd, (scenario, folder) if index == 0 else None))
 
@@ -130,9 +137,7 @@ class GridProcess:
         send = self._endpoint.send
         company = Company(voters(hosts, self._keepers), self._others, send, self._endpoint.wake)
         with listening(address):
-            self._site = InstallApi(
-                address, folder.token(), own, part.hosts_of(own), ids, data / layout.JOINS, placement, company
-            )
+            self._site = InstallApi(address, folder.token(), own, part.hosts_of(own), ids, ledger, placement, company)
         self._held.callback(self._site.close)
         self._site.recorded = recorded
         self._install()

@@ -7,6 +7,8 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
+import numpy as np
+
 from fairvolt.errors import InputError
 from fairvolt.files import Lock
 from fairvolt.record import layout
@@ -17,7 +19,15 @@ from fairvolt.scenario.join import Join, read_joins
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import TICKS_PER_S, Array
 
+_LEDGER_IN_A_RECORD = "own-joins.jsonl"
 _EARLIER_JOINS = "earlier_joins"  # in run.json: the ids that a release without ledgers has installed
+
+
+def ledger_path(data: Path, out: Path) -> Path:
+    """Where a grid process keeps its installations. In a record's folder, the record's copy has the usual name."""
+    apart = data / _LEDGER_IN_A_RECORD
+    is_record = data.resolve() == out.resolve() or (data / layout.INFO).exists()
+    return apart if is_record or apart.exists() else data / layout.JOINS
 
 
 def run_info(plan: dict[str, Any]) -> dict[str, Any]:
@@ -32,7 +42,26 @@ def open_record(out: Path, scenario: Scenario, plan: dict[str, Any], host: Array
         with suppress(InputError):
             if Record(out).info.get("cluster") == plan["cluster"]:
                 return Lock(out)
+        if _has_changes_of_an_unfinished_run(out):
+            raise InputError(
+                f"{out}: holds the unfinished run of another cluster, whose devices were changed or installed. "
+                "To keep that, start every process with the folder and --data that it last had. "
+                "To begin again from the tables, remove this record, or choose another --out"
+            )
         return start_record(out, scenario, placement=host, mode="run", **run_info(plan))
+
+
+def _has_changes_of_an_unfinished_run(out: Path) -> bool:
+    """Of a cluster that could go on. One that `fairvolt run` has launched cannot."""
+    with suppress(InputError):
+        record = Record(out)
+        if "cluster" in record.info and "ticks" not in record.info and not (out / layout.CLUSTER / "logs").exists():
+            return bool(recorded_joins(out)) or any(
+                block.version.any()
+                for region in record.regions()
+                for block in record.blocks(region, only_ticks=np.array([record.end_tick(region) - 1]))
+            )
+    return False
 
 
 def recorded_end_tick(out: Path, regions: Sequence[Scenario]) -> int:
