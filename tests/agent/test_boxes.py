@@ -1,7 +1,9 @@
 """The list of boxes that `prepare --agents` reads. Its addresses are only text: nothing here connects."""
 
 import json
+import shutil
 from dataclasses import replace
+from itertools import combinations
 
 import numpy as np
 import pytest
@@ -86,3 +88,45 @@ def test_a_column_that_is_not_read_is_named_and_refused_if_it_may_be_a_setting(p
     got, _, said = prepare([f"{line},126" for line in FIVE], header=f"device,agent,inverter,{column}")
     assert got == code
     assert f"the column {column.lower().replace(' ', '_')!r} is not read" in said
+
+
+def listed(rows):
+    return [f"{NAMES[row]},[fd00::{row}],192.168.1.20" for row in rows]
+
+
+def move_files_to_the_boxes(tmp_path):
+    shutil.rmtree(tmp_path / "out" / "agents")
+
+
+@pytest.mark.parametrize("files_moved", [False, True])
+def test_a_pilot_that_grows_keeps_a_copy_of_each_record_among_its_boxes_neighbors(prepare, tmp_path, files_moved):
+    _, before, _ = prepare(FIVE)
+    if files_moved:
+        move_files_to_the_boxes(tmp_path)
+    plan = (tmp_path / "out" / "cluster.json").read_text()
+    code, _, said = prepare(listed(range(40)), rows=range(40))
+    assert (code, (tmp_path / "out" / "cluster.json").read_text()) == (2, plan)
+    assert "of the 4 neighbors that hold its copies" in said
+    ring = [*zip(ROWS, [*ROWS[1:], ROWS[0]], strict=True)]
+    code, after, _ = prepare(listed(range(40)), rows=range(40), links=[*ring, *((0, row) for row in range(1, 40))])
+    assert code == 0
+    for row in ROWS:
+        for majority in combinations(dict(before[row].neighbors), 3):
+            assert dict(after[row].neighbors).keys() & majority
+
+
+def test_boxes_that_are_gone_for_good_may_be_most_of_a_boxs_neighbors(prepare):
+    prepare(FIVE)
+    code, agents, _ = prepare(FIVE[:2], rows=ROWS[:2])
+    assert (code, [*dict(agents[3].neighbors)]) == (0, [4])
+
+
+def test_a_rating_is_known_although_the_files_were_moved_to_the_boxes(prepare, tmp_path, monkeypatch):
+    prepare(FIVE)
+    move_files_to_the_boxes(tmp_path)
+    with monkeypatch.context() as larger:
+        larger.setitem(globals(), "WORLD", replace(WORLD, devices=replace(WORLD.devices, kva=2 * WORLD.devices.kva)))
+        code, _, said = prepare(FIVE)
+    assert code == 2 and "had another kind or rating" in said
+    code, _, said = prepare(FIVE)
+    assert (code, said.count("repeat any edit")) == (0, 5)

@@ -110,6 +110,20 @@ def test_an_installers_settings_outlast_preparing_again(site):
     assert read_settings(path).inverter == before
 
 
+def test_so_does_a_shorter_revert_time(site):
+    edit(site / "pilot" / "agents" / "agent-2.toml", "revert_s = 3", "revert_s = 2")
+    assert prepare(site, "pilot") == 0
+    assert settings_in(site / "pilot", 2).inverter.revert_s == 2
+
+
+def test_a_box_of_which_nothing_is_known_without_its_file_is_refused(site, capsys):
+    (site / "pilot" / "agents" / "agent-2.toml").unlink()
+    before = contents(site)
+    assert prepare(site, "pilot") == 2
+    assert "the file of 'roof2' is missing" in capsys.readouterr().err
+    assert contents(site) == before
+
+
 def prepared_nominal_v(site, listed=""):
     rows = [line.split(",")[:3] for line in (site / "boxes.csv").read_text().splitlines()]
     (site / "boxes.csv").write_text(
