@@ -116,6 +116,13 @@ def test_so_does_a_shorter_revert_time(site):
     assert settings_in(site / "pilot", 2).inverter.revert_s == 2
 
 
+def test_so_does_the_rule_until_another_is_named(site):
+    words = [*map(str, ["prepare", site / "street", "--agents", site / "boxes.csv", "--out", site / "pilot"])]
+    for option, rule in (["--control", "local"], "local"), ([], "local"), (["--control", "corridor"], "corridor"):
+        assert main(words + option) == 0
+        assert settings_in(site / "pilot", 0).control == rule
+
+
 def test_a_box_of_which_nothing_is_known_without_its_file_is_refused(site, capsys):
     (site / "pilot" / "agents" / "agent-2.toml").unlink()
     before = contents(site)

@@ -4,12 +4,14 @@ import sys
 from pathlib import Path
 
 from fairvolt.cli.process_options import add_cluster_options, chosen_scenario
+from fairvolt.control.rules import DEFAULT_RULE
 from fairvolt.errors import InputError
 from fairvolt.wire.addresses import GRID_PORT, HOST_PORT, Addresses, parse_address, read_addresses
 
 
 def configure(parser: argparse.ArgumentParser) -> None:
     add_cluster_options(parser)
+    parser.set_defaults(control=None)  # boxes that are prepared again keep theirs
     parser.add_argument(
         "--out", type=Path, required=True, metavar="CLUSTER", help="a new folder; for agents, also their earlier one"
     )
@@ -28,7 +30,8 @@ def main(args: argparse.Namespace) -> int:
     if args.agents:
         return _prepare_agents(args)
     addresses = _addresses(args)
-    plan = prepare(chosen_scenario(args), args.out, args.control, args.hosts, args.grids, addresses).plan()
+    control = DEFAULT_RULE if args.control is None else args.control
+    plan = prepare(chosen_scenario(args), args.out, control, args.hosts, args.grids, addresses).plan()
     folder = shlex.quote(str(args.out))
     print(f"Prepared {plan['scenario']} in {folder}. It holds secrets: key and token.")
     print("This is a new cluster: it has no change or installation of an earlier one. Start, in any order:")
@@ -48,7 +51,8 @@ def _prepare_agents(args: argparse.Namespace) -> int:
     names = scenario.devices.name
     boxes = [(names[row], at) for row, (listen, inverter) in sites.items() for at in (listen, inverter.address)]
     earlier = find_earlier(args.out, args.agents, boxes, scenario.name)
-    prepare_agents(scenario, args.out, args.control, sites, earlier=earlier)
+    usual = earlier.control if earlier else DEFAULT_RULE
+    prepare_agents(scenario, args.out, usual if args.control is None else args.control, sites, earlier=earlier)
     for warning in warnings + (earlier.warnings if earlier else []):
         print(f"warning: {warning}", file=sys.stderr)
     if earlier:
