@@ -122,7 +122,8 @@ class Run:
                 raise InputError(f"names: no device is named {min(map(repr, unknown))}" if names else "names: is empty")
             filters.append(("device", "in", names))
         with self._own_record():
-            table = pd.read_parquet(self.folder / layout.DEVICES, filters=filters, read_dictionary=["device"])
+            path = layout.for_arrow(self.folder / layout.DEVICES)
+            table = pd.read_parquet(path, filters=filters, read_dictionary=["device"])
         return table.sort_values("t_s", kind="stable", ignore_index=True)
 
     def buses(self, t_s: float) -> pd.DataFrame:

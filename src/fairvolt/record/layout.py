@@ -64,3 +64,8 @@ def hearing_path(folder: Path, grid: int) -> Path:
 def piece_paths(folder: Path, stem: str) -> tuple[Path, Path]:
     """A piece is some seconds of one region: a file of public columns and a file of signals."""
     return folder / DEVICES / f"{stem}.parquet", folder / SIGNALS / f"{stem}.arrow"
+
+
+def for_arrow(path: Path) -> str:
+    """In a relative path, Arrow takes `noon:1140` for an address and `~` for the home folder."""
+    return str(path.absolute())

@@ -31,10 +31,10 @@ def read_as_written(file: pq.ParquetFile, group: int, ticks: Array, names: pa.Ar
 
 
 def open_table(path: Path) -> pq.ParquetFile:
-    missing = [name for name in _COLUMNS if name not in pq.read_schema(path).names]
+    missing = [name for name in _COLUMNS if name not in pq.read_schema(layout.for_arrow(path)).names]
     if missing:
         raise InputError(f"{path}: has no column {', '.join(missing)}")
-    return pq.ParquetFile(path, read_dictionary=["device"], pre_buffer=False)
+    return pq.ParquetFile(layout.for_arrow(path), read_dictionary=["device"], pre_buffer=False)
 
 
 def table_files(path: Path) -> list[Path]:

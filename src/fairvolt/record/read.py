@@ -199,7 +199,7 @@ def _parsed(text: bytes, where: str) -> dict[str, Any]:
 
 def _signals(path: Path) -> Iterator[tuple[Array, Callable[[Iterable[str]], Columns]]]:
     """Each block's ticks, and a function that reads columns of it by name."""
-    with pa.OSFile(str(path)) as file:
+    with pa.OSFile(layout.for_arrow(path)) as file:
         whole = pa.ipc.open_file(file)
         stored = whole.schema.names
 

@@ -185,7 +185,7 @@ class _Piece:
         # Not beside the pieces, where DuckDB and Polars would trip over them.
         self._drafts = public, signals = files.draft_in(out), files.draft_in(out)
         self._public = pq.ParquetWriter(
-            public,
+            layout.for_arrow(public),
             _PUBLIC_SCHEMA,
             compression="lz4",
             use_dictionary=["device"],
@@ -194,7 +194,7 @@ class _Piece:
             write_batch_size=16384,
             store_schema=False,  # so that `device` is read as plain strings
         )
-        self._file = pa.OSFile(str(signals), "wb")
+        self._file = pa.OSFile(layout.for_arrow(signals), "wb")
         options = pa.ipc.IpcWriteOptions(compression="lz4", use_threads=False)
         self._signals = pa.ipc.new_file(self._file, _SIGNAL_SCHEMA, options=options)
 
