@@ -17,15 +17,18 @@ class Reports:
     def __init__(self, ids: Array, first_tick: int) -> None:
         self._ids = ids
         self._shown_tick = np.full(len(ids), first_tick, np.int32)
+        self._cited_tick = np.zeros(len(ids), np.uint32)  # the newest among this tick's reports
         self._columns = {name: np.zeros(len(ids), REPORT[name]) for name in _LATEST + _COUNTED}
         self._columns["soc_estimate"][:] = self._columns["total_kvar"][:] = np.nan
         self._counting = False
 
-    def accept(self, reports: Array, now_tick: int) -> None:
-        for rows, turn in addressed(self._ids, reports):
-            self._shown_tick[rows] = now_tick + 1
+    def accept(self, reports: Array, now_tick: int, cited_ticks: Array | None = None) -> None:
+        """`cited_ticks` has that of the command beside each report, where a network may have reordered them."""
+        for rows, turn in addressed(self._ids, reports if cited_ticks is None else self._newest(reports, cited_ticks)):
             for name in _LATEST:
                 self._columns[name][rows] = turn[name]
+        for rows, turn in addressed(self._ids, reports):
+            self._shown_tick[rows] = now_tick + 1
             for name in _COUNTED:
                 count = turn[name]
                 if self._counting:
@@ -38,4 +41,14 @@ class Reports:
         columns = self._columns | {"running": self._shown_tick > tick - _RUNNING_TICKS}
         self._columns |= {name: np.zeros(len(self._ids), REPORT[name]) for name in _COUNTED}
         self._counting = False
+        self._cited_tick[:] = 0
         return columns
+
+    def _newest(self, reports: Array, cited_ticks: Array) -> Array:
+        """Those that no other report of this tick has overtaken, so that the record pairs a command with its own."""
+        if not len(self._ids):
+            return reports
+        rows = np.minimum(self._ids.searchsorted(reports["device"]), len(self._ids) - 1)
+        np.maximum.at(self._cited_tick, rows, cited_ticks * (self._ids[rows] == reports["device"]))
+        newest = cited_ticks >= self._cited_tick[rows]
+        return reports if newest.all() else reports[newest]

@@ -124,7 +124,7 @@ class Part:
 
     def accept(self, answers: Array) -> None:
         for grid, rows in zip(self._grids.values(), self._by_region(answers), strict=True):
-            grid.accept(rows["command"], rows["report"])
+            grid.accept(rows["command"], rows["report"], rows["command"]["tick"])
 
     def step(self, lag_s: float = 0.0) -> Array:
         return _joined([grid.step(lag_s) for grid in self._grids.values()])
