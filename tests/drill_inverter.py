@@ -32,7 +32,7 @@ class Driver:
         self.lease, self.read_s, self._first_written, self._held_until_s = 0, 0.0, (0, 0, 0.0), 0.0
         self.has_lease = self.writing = self.probe_wanted = self.release_wanted = self.commands_lapsed = False
         self.problem = self.refusal = self.stranger = ""
-        self.controller_waits, self.sees_twin = True, False
+        self.controller_waits, self.sees_twin, self.only_settings_remain = True, False, False
         self._inverter, self._state, self._clock, self._see_write = inverter, state, clock, see_write
         self._written = None
         self._cycles = self._run()

@@ -1,7 +1,7 @@
 """Behind a gateway, an inverter can be swapped or updated while the connection stays up."""
 
 import pytest
-from driver_box import SOLAR_ROW, after, changed, driven
+from driver_box import SOLAR_ROW, after, changed, driven, stating
 from inverter_bench import Quirks, eventually
 
 SWAPS = pytest.mark.parametrize(("point", "is_handed_back"), [("Vr", True), ("SN", False)])
@@ -58,10 +58,10 @@ def spoil_identity(box, spoil):
     return sent[0]
 
 
-@pytest.mark.parametrize("blank", [("SN",), ("Md", "SN")])
+@pytest.mark.parametrize("blank", [("SN",), ("Md", "SN"), ("Mn",), ("Vr",)])
 def test_an_inverter_that_shows_only_part_of_its_identity_for_a_while_stays_engaged(box, blank):
-    box = driven(box, SOLAR_ROW, Quirks())
-    shown = {"Md": "OpenDER", "SN": box.server.serial}
+    box = driven(box, SOLAR_ROW, Quirks(), prepare=stating(1, Vr="1.4", SN="A17"))
+    shown = {"Mn": Quirks().make, "Md": "OpenDER", "Vr": "1.4", "SN": "A17"}
     sent = spoil_identity(box, lambda: [box.server.blank(1, name) for name in blank])
     box.drive(-1, -1, after(3))
     assert (box.state.now.engaged, len(box.sent)) == (True, sent)
@@ -70,6 +70,14 @@ def test_an_inverter_that_shows_only_part_of_its_identity_for_a_while_stays_enga
     box.drive(-1, 1, box.gives(3, 1))
     box.release()
     assert changed(box) == {}
+
+
+@pytest.mark.parametrize(("version", "is_new"), [("0.0.0", False), ("1.4", True)])
+def test_zeros_are_no_new_firmware_but_a_shorter_name_is(box, version, is_new):
+    box = driven(box, SOLAR_ROW, Quirks(), prepare=stating(1, Vr="1.4 beta", SN="A17"))
+    spoil_identity(box, lambda: box.server.set(1, "Vr", version))
+    box.drive(-1, -1, after(5))
+    assert box.state.now.engaged != is_new
 
 
 def test_an_inverter_that_hides_its_serial_number_for_good_can_be_released(box):

@@ -138,6 +138,17 @@ def test_a_release_under_such_a_serial_number_puts_its_settings_back(box):
     assert_mended(changed(box) == {}, changed(box))
 
 
+@pytest.mark.parametrize("probed_sign", [1, -1])
+def test_a_start_with_another_sign_for_the_meter_commands_vars_as_a_new_probe_would(box, probed_sign):
+    box = box(SOLAR_ROW, Quirks(), meter_var_sign=probed_sign)
+    assert box.engage(alone=False) == ""
+    box.drive(0, -1, box.gives(4, -probed_sign))
+    box.settings = replace(box.settings, inverter=replace(box.settings.inverter, meter_var_sign=-probed_sign))
+    box.restart()
+    box.drive(0, -1, box.gives(4, probed_sign))
+    box.drive(0, -1, lambda: box.driver.reading.q_kvar == pytest.approx(-1, abs=0.02))
+
+
 def test_it_is_disengaged_if_the_inverter_does_not_take_that_timer(box):
     box = driven_under_a_timer_of_six(box, Quirks(legacy=True), 6)
     box.server._holds_what_it_refuses = lambda: box.server.get(123, "VArPct_RvrtTms") == 2

@@ -105,3 +105,16 @@ def test_a_box_that_watches_another_unit_takes_no_old_release_or_new_engage_for_
     driver.stranger = ""
     assert street.insist(0, "engage", id="new")["mode"] == "engaged"
     street.settle()
+
+
+def test_a_release_that_the_inverter_refuses_holds_up_a_retirement_only_while_a_command_is_left():
+    street = Street(3, loss=0)
+    street.ask(0, "engage")
+    street.settle()
+    driver = street.serving[0].driver
+    driver._write = lambda **registers: False
+    assert street.attempt(0, "release", id="end")["status"] == "retry"
+    assert street.attempt(0, "retire", id="out")["status"] == "retry"
+    driver.only_settings_remain = True
+    answer = street.insist(0, "retire", id="out")
+    assert (answer["status"], answer["mode"], answer["enrolled"]) == ("acknowledged", "releasing", False)

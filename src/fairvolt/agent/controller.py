@@ -7,6 +7,7 @@ import numpy as np
 
 from fairvolt.agent.driver import Driver, Order
 from fairvolt.agent.engagement import EngagementRequest, Engager
+from fairvolt.agent.probing import var_sign
 from fairvolt.agent.ratings import Rating
 from fairvolt.agent.set_points import Allowed
 from fairvolt.agent.settings import AgentSettings
@@ -65,7 +66,8 @@ class AgentNode(HostedNode):
         just_read = now_s - driver.read_s < self._settings.wake_s + TICK_S / 2
         measured = self._measure(tick, driven) if driven == engaged else _NO_MEASUREMENT
         unread = now_s - driver.read_s > self._settings.inverter.revert_s
-        self.registry.commands_lapsed = driver.commands_lapsed and (unread or (engaged and not driven))
+        is_idle = driver.commands_lapsed and (unread or (engaged and not driven))
+        self.registry.commands_lapsed = is_idle or (driver.only_settings_remain and self.engager.mode == "releasing")
         self.registry.holds_inverter = driven and driver.writing and bool(len(measured))
         for request in self._state.requests():
             super().submit(request)
@@ -118,7 +120,8 @@ class AgentNode(HostedNode):
         if not answer.record:
             return message
         if isinstance(request, EngagementRequest):
-            return {"status": answer.status, "mode": self.engager.mode, "vars_reversed": self._state.now.var_sign < 0}
+            vars_reversed = var_sign(self._state.now, self._settings.inverter) < 0
+            return {"status": answer.status, "mode": self.engager.mode, "vars_reversed": vars_reversed}
         in_force = self._drives if answer.record.enrolled else request.kind == "retire"
         if in_force and answer.excess > 0:
             # Nothing tells a meter that is off from an inverter that gives too much.

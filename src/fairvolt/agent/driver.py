@@ -22,10 +22,10 @@ from fairvolt.agent.obedience import Obedience
 from fairvolt.agent.pace import Closed, Pace
 from fairvolt.agent.points import BATTERY_CONTROL, LIMIT_CONTROL, VAR_CONTROL
 from fairvolt.agent.probe import Unfit
-from fairvolt.agent.probing import Cancelled, Probing, nominal_habit
+from fairvolt.agent.probing import Cancelled, Probing, nominal_habit, var_sign
 from fairvolt.agent.problems import cause, noted
 from fairvolt.agent.ratings import Rating, Ratings
-from fairvolt.agent.registers import InverterError, Registers, Values
+from fairvolt.agent.registers import InverterError, Refused, Registers, Values
 from fairvolt.agent.set_points import Allowed, ControlValues, SetPoint
 from fairvolt.agent.settings import AgentSettings
 from fairvolt.agent.silence import Hushed, Silence
@@ -41,6 +41,7 @@ _TAKEOVER_S = 1.0
 _IDLE_KW = 0.05
 _CLEAR_OF_LIMIT = 0.8  # of a limit: below it, an output is not held by it
 _FAILURES_BEFORE_DISCOVERY = 3
+_BARRED_S = 5.0  # beyond a lapse: in so long without a lease, waiting changes are answered as not in force
 _NOT_WRITTEN = 0, 0, 0.0
 _TIMED_READS = 10  # the quickest of so many shows how long this inverter needs
 
@@ -63,6 +64,7 @@ class Driver:
         self.lease = 0  # counts up each time that it finds the inverter free
         self.has_lease = self.writing = self.probe_wanted = self.release_wanted = False
         self.commands_lapsed = False  # no agent's command can be in force, whether or not the inverter answers
+        self.only_settings_remain = False  # it refuses to be handed back, but shows no agent's command
         self.problem = self.refusal = ""
         self.stranger = ""  # the identity that shows in place of the engaged unit's, which may only be booting
         self.stranger_wanted = False  # the operator engages it, so the engaged unit is forgotten
@@ -88,8 +90,8 @@ class Driver:
         self._is_handed_back = False  # and that is not stored yet
         self._has_evicted = False  # so no lapse has shown that it is the only client
         self._is_rechecking = False  # an idle command is left to lapse, to show that
-        self._disobeyed = ""
-        self._written_s = self._rest_until_s = self._leased_s = -float("inf")
+        self._disobeyed = self._barred = ""  # the latter is why it refused the last command, if it did so for good
+        self._written_s = self._rest_until_s = self._barred_until_s = self._leased_s = -float("inf")
         self._commanded_s = self._landed_s = time.monotonic()
         self._pace, self._asking = Pace(settings, self._probed_timer_s), threading.Lock()
         self._silence = Silence(settings, self.registers, lambda: self._reads_renew and not self._hands_back)
@@ -140,6 +142,8 @@ class Driver:
                 if failures_in_a_row >= _FAILURES_BEFORE_DISCOVERY:
                     self._unit = None  # it may come back with other firmware
                     self._lose_lease()
+                    if self._barred == self.problem:
+                        self._barred_until_s = time.monotonic() + self._pace.lapse_s + _BARRED_S
             quiet_s = began_s - max(self._commanded_s, renewed_s)
             # Until it has once had the lease, an earlier start may still be writing.
             self.commands_lapsed |= bool(self.lease) and quiet_s >= self._pace.lapse_s
@@ -156,6 +160,7 @@ class Driver:
         """Returns what is wrong, if anything."""
         state, self._must_lapse = self._state, self._must_lapse or self.writing
         self._is_handed_back &= self._hands_back
+        self.only_settings_remain &= self._hands_back
         if not state.now.engaged:
             self.stranger, self.stranger_wanted = "", False
         with self._asking:
@@ -264,6 +269,8 @@ class Driver:
             has_lapsed = self._written or (self.writing and self._is_overdue(now_s))  # though it was never read back
             if has_lapsed or self._leased_s < self._rest_until_s <= now_s:  # after a rest the ramp begins anew
                 self._lose_lease()
+            if now_s < self._barred_until_s:
+                return self._barred
             if not (self.has_lease or self.controller_waits):
                 self.lease += 1
                 self.has_lease, self._leased_s = True, now_s
@@ -351,12 +358,16 @@ class Driver:
         self._written_s, self.commands_lapsed, self._is_rechecking = time.monotonic(), False, False
         self._silence.guard([*controls.points.values()])
         try:
-            signed = {name: value * (state.var_sign if name == VAR_CONTROL else 1) for name, value in commands.items()}
+            sign = var_sign(state, self._settings.inverter)
+            signed = {name: value * (sign if name == VAR_CONTROL else 1) for name, value in commands.items()}
             self._written = controls.command(seen, signed, state.habits)
         except NotKept:
             self._rest()
             self._lose_lease()
             controls.disable(seen := controls.read(), controls.perhaps_agents(seen))
+            raise
+        except Refused as refusal:
+            self._barred = cause(refusal) if refusal.for_good else ""
             raise
         finally:
             self._note_command()
@@ -413,7 +424,11 @@ class Driver:
         self._silence.forget()
         if not self._is_handed_back:  # a box that cannot store that may have been replaced, by one that drives again
             self._must_lapse = True  # if it fails
-            hand_back(controls, self._state.now, self._pace)
+            try:
+                hand_back(controls, self._state.now, self._pace)
+            except Refused as refusal:
+                self.only_settings_remain = refusal.for_good and not controls.perhaps_agents(controls.read())
+                raise
             self._must_lapse, self._is_handed_back = False, True
         self._state.save(engaged=False, to_restore=None)
         self._is_handed_back = False

@@ -31,6 +31,7 @@ _BATTERY_RATES = {*_MOST_IN, *_MOST_OUT}  # these may fall to 0
 _BATTERY_LIMITS = {*_BATTERY_RATES, *points.MOST_INJECTED_CHARGING, *points.MOST_ABSORBED_CHARGING}
 
 _PLACEHOLDER = re.compile(r"[0-]+|[Ff]+")  # for a serial number that it has yet to load
+_NO_VERSION = re.compile(r"[0.-]+")
 
 # How a hybrid labels the rows of model 160.
 _PANELS = re.compile(r"mppt|pv|string|solar", re.IGNORECASE)
@@ -74,11 +75,14 @@ class Inverter:
         self._registers, self._access = registers, access
         common = self._read_common()
         self.identity = _identity(common)
-        self.make = str(common.get((1, "Mn"), "")).strip()
-        self._model, self._serial = (str(common.get((1, name)) or "").strip() for name in ("Md", "SN"))
+        self.make = str(common.get((1, "Mn")) or "").strip()
+        self._model, version, self._serial = (str(common.get((1, name)) or "").strip() for name in ("Md", "Vr", "SN"))
         self._shown = set(self.identity.split())
         if _PLACEHOLDER.fullmatch(self._serial):
             self._shown, self._serial = self._shown - {self._serial}, ""
+        if _NO_VERSION.fullmatch(version):
+            self._shown, version = self._shown - {version}, ""
+        self._shows_all = all((self.make, self._model, version, self._serial))
         self.volts = registers.implemented(chain(*points.VOLTAGES))
         self.stated_v = next(filter(None, registers.implemented(points.NOMINAL_VOLTAGE).values()), None)
         self._limits = [point for point in chain(*_NAMEPLATE) if kind == BATTERY or point not in _BATTERY_LIMITS]
@@ -123,7 +127,7 @@ class Inverter:
 
     def shows_only_part_of(self, identity: str) -> bool:
         """As an inverter does that is starting, or whose gateway has yet to reach it."""
-        return not (self._model and self._serial) and self._shown < set(identity.split())
+        return not self._shows_all and self._shown < set(identity.split())
 
     def is_same_unit(self, identity: str) -> bool:
         """As the one that had this identity, whatever its firmware."""

@@ -13,7 +13,7 @@ from fairvolt.agent.problems import cause, noted
 from fairvolt.agent.registers import Fenced, InverterError, Registers, Unanswered
 from fairvolt.agent.set_points import Allowed
 from fairvolt.agent.settings import AgentSettings, InverterAccess
-from fairvolt.agent.state import ReplicatedState
+from fairvolt.agent.state import ReplicatedState, State
 from fairvolt.agent.unit import Unit
 from fairvolt.logs import log
 from fairvolt.units import TICK_S
@@ -40,6 +40,15 @@ class Asker(Protocol):
 def nominal_habit(access: InverterAccess) -> str:
     """So that a restart in a deep sag believes the inverter too."""
     return f"its nominal is {access.nominal_v:g} V"
+
+
+def _meter_habit(meter_var_sign: int) -> str:
+    return f"its meter's sign is {meter_var_sign}"
+
+
+def var_sign(state: State, access: InverterAccess) -> int:
+    """Of its commands. The probe learned it through the meter, so it turns with a corrected `meter_var_sign`."""
+    return -state.var_sign if _meter_habit(-access.meter_var_sign) in state.habits else state.var_sign
 
 
 class Probing:
@@ -90,7 +99,13 @@ class Probing:
             return probe.run(trial_kw, alone)
 
         probed = self._despite_stalls(attempt)
-        habits = [*probed.habits, *map(states, inverter.stated), nominal_habit(self._settings.inverter)]
+        access = self._settings.inverter
+        habits = [
+            *probed.habits,
+            *map(states, inverter.stated),
+            nominal_habit(access),
+            _meter_habit(access.meter_var_sign),
+        ]
         return probed._replace(habits=habits)
 
     def _despite_stalls(self, attempt: Callable[[], Probed]) -> Probed:
