@@ -224,6 +224,14 @@ def test_it_holds_back_while_the_other_zones_rest(tmp_path):
     assert_kept(run.summary, "harm: pushed out of band")
 
 
+@still_broken("the battery counts on the vars of a roof of another zone, and cannot hear that they are gone")
+@pytest.mark.parametrize("change", [{"kind": "retire"}, {"kind": "capacity", "scale": 0.2}], ids=["retired", "cut"])
+def test_it_holds_back_further_once_the_next_phase_has_lost_its_roof(tmp_path, change):
+    world = three_roofs_at_the_mill(tmp_path, NEAR_THE_EDGE_KW, 2, 1.0)
+    run = play(world, 30, [{"at_s": 12, "devices": SHOP_ROOF, **change}], hosts=1)
+    assert_kept(run.summary, "harm: pushed out of band")
+
+
 @still_broken("it keeps 0.005 pu in hand, and a step of up to 0.01 pu is no shock")
 def test_a_small_step_of_load_does_no_harm_while_it_holds_back(tmp_path):
     run = play(street(tmp_path, 80), 15, [{"at_s": 12, "kind": "load", "to": 1.24, "buses": SHOP}], hosts=1)
