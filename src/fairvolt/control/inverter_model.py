@@ -198,7 +198,7 @@ class Obedience(RowState):
 
     def __init__(self, settings: Array, meter_share: float = 0.0) -> None:
         self._telling_kvar = max(_TELLING_SHARE * KVAR_SHARE, meter_share / (1 - _OBEYED_SHARE)) * settings["kva"]
-        self._most_kvar = settings["most_kvar"].copy()
+        self._most_kvar, self._unseen_kva = settings["most_kvar"].copy(), meter_share * settings["kva"]
         self._least_sun_kw = _least_sun_kw(settings)
         self._patience_s = _GRACE_S + 3 * settings["lag_s"] + 2 * _delay_s(settings)
         self._ignored_s, self._retry_in_s = np.zeros((2, len(settings)), np.float32)
@@ -211,10 +211,12 @@ class Obedience(RowState):
         if len(at := which(short)):
             asked = np.clip(asked_kvar[at], -self._most_kvar[at, 1], self._most_kvar[at, 0])
             telling = (abs(asked) > self._telling_kvar[at]) & (given_kvar[at] * asked < _OBEYED_SHARE * asked**2)
+            # A real meter shows some standby draw, so there any inverter that reads next to nothing may have stopped.
+            unseen_kva = self._unseen_kva[at]
             tripped = (
-                (measured["p_kw"][at] == 0)
-                & (given_kvar[at] == 0)
-                & (measured["sun_kw"][at] + abs(measured["cmd_kw"][at]) > 0)
+                (abs(measured["p_kw"][at]) <= unseen_kva)
+                & (abs(given_kvar[at]) <= unseen_kva)
+                & (measured["sun_kw"][at] + abs(measured["cmd_kw"][at]) + unseen_kva > 0)
             )
             telling &= (measured["sun_kw"][at] > self._least_sun_kw[at]) & ~tripped
             self._ignored_s[at] = (self._ignored_s[at] + TICK_S) * telling

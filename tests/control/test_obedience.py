@@ -1,0 +1,47 @@
+"""An inverter that has stopped gives no vars, and that is no disobedience, though a real meter seldom reads 0."""
+
+import numpy as np
+import pytest
+
+from fairvolt.control.inverter_model import Obedience
+from fairvolt.control.registry.rating import METER_SHARE
+from fairvolt.control.settings import blank_settings
+from fairvolt.signals import MEASUREMENT
+from fairvolt.units import BATTERY, SOLAR
+
+
+def is_given_up(kind, **readings):
+    """After a minute in which an inverter of 10 kVA is asked to absorb all its vars."""
+    settings, measured = blank_settings(1), np.zeros(1, MEASUREMENT)
+    settings["kind"], settings["kva"], settings["poll_s"] = kind, 10, 1
+    for name, value in {"cmd_kvar": -4.4, **readings}.items():
+        measured[name] = value
+    obedience = Obedience(settings, METER_SHARE)
+    return any(len(obedience.step(measured)) for _ in range(600))
+
+
+@pytest.mark.parametrize(
+    ("kind", "readings"),
+    [
+        (BATTERY, {"cmd_kw": -3, "p_kw": -0.015}),
+        (BATTERY, {"cmd_kw": -3, "q_kvar": 0.1}),
+        (BATTERY, {"p_kw": -0.015}),
+        (SOLAR, {"sun_kw": 8, "cmd_kw": -7.97, "p_kw": 0.03}),
+    ],
+    ids=["standby draw", "a filter's vars", "a full battery", "a roof that spills all its sun"],
+)
+def test_an_inverter_at_rest_is_still_asked_for_vars(kind, readings):
+    assert not is_given_up(kind, **readings)
+
+
+@pytest.mark.parametrize(
+    ("kind", "readings"),
+    [
+        (BATTERY, {"cmd_kw": -3, "p_kw": -3}),
+        (BATTERY, {"q_kvar": 4.4}),
+        (SOLAR, {"sun_kw": 8, "p_kw": 8}),
+        (SOLAR, {"sun_kw": 8, "cmd_kw": -7.97, "p_kw": 0.03, "q_kvar": 4.4}),
+    ],
+)
+def test_one_that_runs_without_them_or_gives_the_opposite_ones_is_not(kind, readings):
+    assert is_given_up(kind, **readings)
