@@ -35,6 +35,8 @@ The seal has a wait of its own, also an expected failure. If a second box goes a
 Its disk says that no change was made without it, and a later start may rely on that. No design avoids both waits: if changes went on, two backups and a power cut
 would leave the three disks just as they are when the first box never came back. A test shows that loss. The same way out applies. Seed 1100998 met this at 40% loss. Calling a returning box more often did not mend it, and was taken out again.
 
+Seed 2200051 met it at 20% loss: the link to a second box broke for good 1.1 s after the first was heard again.
+
 So did seed 2100011, where the first box had never been away. At 40% loss, four calls in a row often went unanswered, so sound boxes were left out, and each time opened that window.
 A box now calls at every tick for the last 0.8 s before it leaves one out. In 200 s of an idle street at that loss, that happened 4 times in place of 15, for 7.2 transmissions a second in place of 5.9.
 The test is `test_a_box_is_seldom_left_out_for_mere_loss`.
