@@ -5,15 +5,16 @@ from types import SimpleNamespace
 
 import pytest
 from driver_box import BATTERY_ROW, SOLAR_ROW, settings_of
+from known_faults import assert_mended, still_broken
 
 from fairvolt.agent.inverter import Nameplate, Reading
 from fairvolt.agent.ratings import Ratings
 from fairvolt.agent.set_points import ControlValues, SetPoint
 
 
-def outputs(shares, suns_kw):
+def outputs(shares, suns_kw, **told):
     """Of a 5 kW inverter that takes 25 polls to rise from nothing to full, told each poll what share to curtail."""
-    settings = settings_of(SOLAR_ROW, ("127.0.0.1", 1))
+    settings = settings_of(SOLAR_ROW, ("127.0.0.1", 1), told=told)
     values, kw = ControlValues(settings), suns_kw[0]
     ratings = Ratings(settings, SimpleNamespace(nameplate=Nameplate(*[None] * 6), make=""))
     for share, sun_kw in zip(shares, suns_kw, strict=True):
@@ -29,6 +30,24 @@ def test_less_curtailment_never_gives_less_output():
 
 def test_a_cloud_under_a_limit_is_seen():
     assert [*outputs([0.5] * 30, [4] * 10 + [1] * 20)][-1] == pytest.approx(0.5)
+
+
+def after_a_shadow(seconds, shaded_kw):
+    suns_kw = [4] * 20 + [shaded_kw] * seconds + [4] * 120
+    return [*outputs([0.3] * len(suns_kw), suns_kw, poll_s=1, lag_s=2.2, dead_s=0.5)][10:]
+
+
+@pytest.mark.parametrize(("seconds", "shaded_kw"), [(1, 0.5), (5, 1), (10, 2)])
+def test_a_passing_shadow_does_not_deepen_a_curtailment(seconds, shaded_kw):
+    kw = after_a_shadow(seconds, shaded_kw)
+    assert kw[-100] == kw[-1] == max(kw) == pytest.approx(0.7 * 4)
+
+
+@still_broken("only a higher limit would show the sun, and under a cloud that stays it would lift the voltage")
+def test_nor_does_a_longer_one():
+    kw = after_a_shadow(40, 1)
+    assert max(kw) == pytest.approx(0.7 * 4)
+    assert_mended(kw[-1] > 2.7, kw[-1])
 
 
 def test_a_quick_batterys_lagging_value_ramps_into_a_cut():

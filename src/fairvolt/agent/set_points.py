@@ -10,11 +10,12 @@ from fairvolt.agent.kept_limit import KeptLimit
 from fairvolt.agent.points import BATTERY_CONTROL, LIMIT_CONTROL, VAR_CONTROL
 from fairvolt.agent.ratings import Commands, Ratings
 from fairvolt.agent.settings import AgentSettings
-from fairvolt.agent.trim import Trims
+from fairvolt.agent.trim import Trims, answer_s
 from fairvolt.units import BATTERY, SOLAR
 
 _HELD_SHARE = 0.03  # of its kw: an output this near its limit is held by it
 _RISING_SHARE = 0.005  # of its kw, in a poll
+_SHADOW_LAGS = 4  # a dip that ends sooner says nothing of the sun that a curtailment hides
 
 
 class SetPoint(NamedTuple):
@@ -38,8 +39,9 @@ class ControlValues:
         self._poll_s = settings.poll_s
         self._sun_kw = self._last_kw = 0.0
         self._is_held = False
-        answer_s = float(settings.controller["dead_s"][0]) + self._lag_s
-        self._limits_kw: deque[float] = deque(maxlen=math.ceil(answer_s / self._poll_s) + 2)  # of the last polls
+        self._shaded_s, self._shadow_s = 0.0, _SHADOW_LAGS * answer_s(settings)
+        polls = math.ceil((float(settings.controller["dead_s"][0]) + self._lag_s) / self._poll_s) + 2
+        self._limits_kw: deque[float] = deque(maxlen=polls)  # of the last polls
         self._last: Commands = {}
         self._curtailed_kw = 0.0  # by the last limit
         self._ramp_kw_s, self._trims = float(settings.controller["ramp_kw_s"][0]), Trims(settings)
@@ -64,7 +66,10 @@ class ControlValues:
         is_rising = self._is_held and reading.p_kw > self._last_kw + _RISING_SHARE * self._kw
         self._is_held = is_rising or reading.p_kw > min(self._limits_kw) - _HELD_SHARE * self._kw
         self._last_kw = reading.p_kw
-        guess_kw = max(self._sun_kw, reading.p_kw) if self._is_held else reading.p_kw
+        # A guess that is lowered lowers the limit, which then hides the sun's return until the curtailment ends.
+        self._shaded_s = 0 if self._is_held else self._shaded_s + self._poll_s
+        may_pass = self._curtailed_kw > 0 and LIMIT_CONTROL in self._last and self._shaded_s <= self._shadow_s
+        guess_kw = max(self._sun_kw, reading.p_kw) if self._is_held or may_pass else reading.p_kw
         self._sun_kw = max(guess_kw if reading.sun_kw is None else reading.sun_kw, 0)
         return reading._replace(sun_kw=self._sun_kw)
 
