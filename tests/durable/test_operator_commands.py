@@ -84,6 +84,8 @@ def test_a_cluster_that_is_down_never_denies_a_device(tmp_path, capsys):
         ("set-capacity a", None, "needs either `scale` or `kva`"),
         ("set-capacity a --scale nan", None, "`scale` must be a number"),
         ("set-capacity", "device,scale\na,half\n", "row 2, scale: 'half' is not a number"),
+        ("set-capacity", "device,kva,kw\na,5,2\n", "these columns are not read: 'kw'"),
+        ("enroll", "device,bus,kind,kw_max (kW)\na,b,solar,3\n", "the column kw_max is missing"),
         ("retire", "device\na\na\n", "duplicate name 'a'"),
         ("enroll a --kva 5", None, "a new device needs a bus"),
         ("enroll", "device,bus,kind,lag_s\na,b,solar,2\n", "leave out `lag_s`"),

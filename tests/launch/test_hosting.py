@@ -71,6 +71,13 @@ def test_a_feeder_that_is_out_of_band_already_takes_none():
     assert "with no solar added, voltage: " in table_text(study)
 
 
+def test_a_feeder_with_no_customer_is_refused():
+    scenario = feeder()
+    scenario = replace(scenario, buses=replace(scenario.buses, watched=np.zeros(len(scenario.buses), bool)))
+    with pytest.raises(fairvolt.InputError, match="has no customer"):
+        answer(scenario)
+
+
 def test_a_feeder_that_needs_the_solar_says_so():
     row = answer(feeder(load_kw=80))
     assert (row["from_kw"], row["hosting_kw"]) == (40, just_under(130))

@@ -67,6 +67,8 @@ def read_rows(args: argparse.Namespace, texts: Sequence[str] = (), numbers: Sequ
     problems.raise_any()
     if not len(table):
         raise InputError(f"{args.csv}: there are no devices")
+    if numbers and table.ignored:
+        print(f"warning: {args.csv}: these columns are not read: {str(table.ignored)[1:-1]}", file=sys.stderr)
     rows = zip(*(column.tolist() for column in columns.values()), strict=True)
     return [
         options | {name: cell for name, cell in zip(columns, row, strict=True) if cell not in ("", -1)} for row in rows

@@ -22,6 +22,7 @@ from fairvolt.units import Array
 
 _DELIMITERS = ",;\t|"
 _TOTALS = re.compile(r"(?=.*\|(\||$))\|*(grand )?(totals?|sum):?(\|[-+0-9.,]*)+", re.IGNORECASE)  # cells joined by |
+_WITH_UNIT = re.compile(r"(.+?)_?[(\[](.{1,8})[)\]]")
 _HEADER_WITHIN_ROWS = 30
 _HEADER_WITHIN_CHARACTERS = 100_000
 
@@ -141,7 +142,14 @@ def _check_header(path: Path, header: _Header, required: Sequence[str], optional
             # Extra columns are allowed, so only one that is a letter away from an optional one counts as a slip.
             similar = [other for other in extra if abs(len(other) - len(name)) <= 1 and other != f"{name}s"]
             close = difflib.get_close_matches(name, similar, 1, 1 - 1.01 / len(name))
+            close += [other for other in extra if _is_with_unit(other, name)]
         if close or name in required:
             wrong.append(f"the column {name} is missing" + (f"; is {quoted(close[0])} a misspelling?" if close else ""))
     if wrong:
         raise InputError(*(f"{path}, row {header.row}: {why}" for why in wrong))
+
+
+def _is_with_unit(column: str, name: str) -> bool:
+    """As `kw_max (kW)` or `lag (s)`. The unit may be another than the column's own, so it is not read."""
+    found = _WITH_UNIT.fullmatch(column)
+    return found is not None and name in (found[1], f"{found[1]}_{found[2].replace('/', '_')}")

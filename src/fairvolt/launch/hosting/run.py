@@ -101,6 +101,8 @@ def hosting(
     names, load_kw = list(map(rule_name, rules)), study.load_kw
     if not 1 <= cases <= MOST_CASES:
         raise InputError(f"cases: must be from 1 to {MOST_CASES}, not {cases}")
+    if not scenario.buses.watched.any():
+        raise InputError(f"{scenario.name}: has no customer to keep in band; see the column `customer` of buses.csv")
     if study.limits.highest_pu(scenario.band_pu) < scenario.band_pu[1]:
         raise InputError(f"peak_pu: must not be under the band's upper limit, {scenario.band_pu[1]:g} pu")
     if master is not None and not master.is_file():
