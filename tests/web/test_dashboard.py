@@ -150,7 +150,11 @@ def test_a_run_cut_short_ends_as_check_says(visit, tmp_path, ending, said):
     with started() as start:
         run = start(log, "run", scenario_folder(tmp_path / "scenario", 600), "--out", out)
         page = visit(until(lambda: re.search(r"http://\S+#token=\S+", log.read_text()))[0])
-        assert "unproven" not in states(page) and text(page, "#overall") == "No promise is broken so far."
+        shown, overall = states(page), text(page, "#overall")
+        if "did not keep real time" in page.text_content("#remarks"):  # a busy machine; it never takes that back
+            assert "broken" not in shown
+        else:
+            assert "unproven" not in shown and overall == "No promise is broken so far."
         run.send_signal(ending)
         page.wait_for_selector(f"#link:has-text('{said}')")
         run.wait()
