@@ -49,7 +49,7 @@ def replay(folder: Path, master: Path | None = None, every_ticks: int = TICKS_PE
     """Holds OpenDSS's voltages against those in the record, and against the model's at every customer."""
     record = Record(folder)
     scenario = record.scenario
-    twin = Twin(scenario, master)
+    twin = Twin(scenario, master, raised=_raised(record))
     network, weather = UnbalancedNetwork(scenario), Weather(scenario)
     watched = scenario.buses.watched
     at_devices, at_customers, switching = WorstError(), WorstError(), SwitchCount(len(network.switches))
@@ -96,6 +96,15 @@ def replay(folder: Path, master: Path | None = None, every_ticks: int = TICKS_PE
             )
         },
     }
+
+
+def _raised(record: Record) -> list[str]:
+    """By the ratings in force, since not every client logs its requests."""
+    region = record.regions()[0]
+    raised = np.zeros(len(region.devices), bool)
+    for _, scale in record.signal(region, "scale"):
+        raised[: scale.shape[1]] |= (scale > 1).any(axis=0)
+    return region.devices.name[raised].tolist()
 
 
 def out_of_band(v_pu: Array, band_pu: tuple[float, float]) -> int:

@@ -1,5 +1,6 @@
 """An imported scenario rebuilt in OpenDSS from the feeder's own files, to check fairvolt's voltages against."""
 
+from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
@@ -25,8 +26,13 @@ _SAME_SOLUTION_PU = 5e-4
 class Twin:
     """The feeder with its controls off and the devices in it."""
 
-    def __init__(self, scenario: Scenario, master: Path | None = None, opened: Opened | None = None) -> None:
-        """It takes over and changes a feeder that is already `opened`, or else reads the files."""
+    def __init__(
+        self, scenario: Scenario, master: Path | None = None, opened: Opened | None = None, raised: Sequence[str] = ()
+    ) -> None:
+        """It takes over and changes a feeder that is already `opened`, or else reads the files.
+
+        `raised` names the devices whose ratings operators have raised, which the scenario does not show.
+        """
         if scenario.circuit is None:
             raise InputError(f"scenario {scenario.name!r} was not imported from OpenDSS")
         self.circuit = circuit = Circuit.from_arrays(scenario.circuit)
@@ -57,7 +63,7 @@ class Twin:
             bus = bus_of_row[circuit.source_row[circuit.source_node == first][0]]
             self._source_pu.append(feeder.number("pu"))
             self._sources.append((source.name, bus, overridden_pu.get(source.name, self._source_pu[-1])))
-        self.inverters = TwinInverters(scenario, feeder, wires, self.device_wiring, self.connection)
+        self.inverters = TwinInverters(scenario, feeder, wires, self.device_wiring, self.connection, raised)
 
     def connection(self, row: int) -> tuple[str, float]:
         """The bus, as OpenDSS spells it, and the kV across one of the circuit's rows."""

@@ -4,7 +4,7 @@ The feeder's own PVSystem and Storage get the sun and the set-points, and OpenDS
 can disagree with fairvolt. Generators stand in for every other device.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 import numpy as np
 from scipy import sparse
@@ -37,10 +37,11 @@ class TwinInverters:
         wires: Wires,
         wiring: sparse.csr_array,
         connection: Callable[[int], tuple[str, float]],
+        raised: Sequence[str] = (),
     ) -> None:
         """`wiring` is (devices, the circuit's rows), and `connection` gives a row's bus and kV."""
         self._feeder, self._devices, self._connection = feeder, scenario.devices, connection
-        self.own = _unchanged_inverters(scenario, feeder, wires)
+        self.own = _unchanged_inverters(scenario, feeder, wires, raised)
         self.replaced = [e.name for e in feeder.elements("pvsystem", "storage") if e.name not in self.own]
         for name in self.replaced:
             feeder.command(f"disable {feeder.in_command(name)}")
@@ -97,7 +98,7 @@ def _made_anew(feeder: Feeder, name: str, row: int) -> str:
     return f"{kind}.fairvolt_{row}"
 
 
-def _unchanged_inverters(scenario: Scenario, feeder: Feeder, wires: Wires) -> dict[str, int]:
+def _unchanged_inverters(scenario: Scenario, feeder: Feeder, wires: Wires, raised: Sequence[str]) -> dict[str, int]:
     """The devices' rows, by name, of those that have the place and the size that the feeder gives them."""
     if next(feeder.elements("pvsystem", "storage"), None) is None:
         return {}
@@ -112,6 +113,7 @@ def _unchanged_inverters(scenario: Scenario, feeder: Feeder, wires: Wires) -> di
         for unit in units
         if (row := row_of.get(unit.name)) is not None
         and unit.name not in rewired
+        and unit.name not in raised
         and (scenario.buses.name[devices.bus[row]], devices.kind[row]) == (rows.all[unit.bus].name, unit.kind)
         and np.allclose([devices.kva[row], devices.kw[row]], [unit.kva, unit.kw])
     }

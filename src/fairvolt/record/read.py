@@ -114,12 +114,12 @@ class Record:
         with self._readable():
             yield from with_late_joiners(blocks, region) if (self.folder / layout.JOINS).exists() else blocks
 
-    def switches(self, region: Scenario) -> Iterator[tuple[Array, Array]]:
-        """Ticks, and the positions of the regulators and capacitors in them. Far quicker than whole blocks."""
+    def signal(self, region: Scenario, name: str) -> Iterator[tuple[Array, Array]]:
+        """Ticks, and one of `SIGNAL_COLUMNS` in them, without devices that joined later. Far quicker than whole blocks."""
         with self._readable():
             for _, path in self._pieces(region):
                 for ticks, read in _signals(path):
-                    yield ticks, read(["switches"])["switches"]
+                    yield ticks, read([name])[name]
 
     def end_tick(self, region: Scenario) -> int:
         """The one after the last that it holds of this region."""

@@ -95,7 +95,7 @@ def _film(task: tuple[Path, Scenario, Series, Array]) -> tuple[list[Frame], Move
     frames, moves, extremes = [], Moves(region), {}
     parted = np.unique(wanted[wanted % TICKS_PER_S > 0] // TICKS_PER_S)
     closely = (parted[:, None] * TICKS_PER_S + np.arange(TICKS_PER_S)).ravel()
-    moving = ticks_of_moves(record.switches(region) if region.circuit else ())
+    moving = ticks_of_moves(record.signal(region, "switches") if region.circuit else ())
     for block in record.blocks(region, only_ticks=np.union1d(np.union1d(wanted, closely), moving)):
         moves.note(block)
         if block.first_tick in closely:
