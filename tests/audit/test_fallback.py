@@ -128,6 +128,21 @@ def test_a_request_excuses_a_move_only_as_long_as_any_excuse_lasts(moves_at_s, r
     assert broken(audit(line, ratio=ratio, silent=SILENT), "fallback") == rules
 
 
+@pytest.mark.parametrize(
+    ("asked", "moves", "rules"),
+    [
+        (True, {50: 0.0}, set()),
+        (False, {50: 0.0}, {"oscillates"}),
+        (True, {40: 0.2, 55: 0.0}, {"oscillates"}),
+        (True, {31: 0.2, 50: 0.0}, {"oscillates"}),
+    ],
+)
+def test_an_open_request_may_reach_it_late_but_excuses_only_one_move(asked, moves, rules):
+    line = sagging(*[event(30, "retire", devices=[0])] * asked, duration_s=60)
+    ratio = steps((0, 0.4), *((at_s, [to, 0.4, 0.4, 0.4]) for at_s, to in moves.items()))
+    assert broken(audit(line, ratio=ratio, silent=SILENT), "fallback") == rules
+
+
 @pytest.mark.parametrize(("size", "rules"), [(0, set()), (0.1, {"oscillates"})])
 def test_a_flicker_of_sun_hides_no_hunting_in_a_spill(size, rules):
     flicker = [event(at_s, "solar", devices=EVERY_DEVICE, to=1 - at_s % 20 / 800) for at_s in range(10, 45, 10)]

@@ -5,7 +5,7 @@ import numpy as np
 from fairvolt.audit.excuse_time import ExcuseTime
 from fairvolt.audit.forced_moves import STEADY_PU, ForcedMoves
 from fairvolt.audit.plant import Plant
-from fairvolt.audit.ratios import FULL_RAMP
+from fairvolt.audit.ratios import FULL_RAMP, table_kw
 from fairvolt.audit.roster import NEVER
 from fairvolt.audit.solitude import Solitude
 from fairvolt.audit.stretch import Stretch
@@ -28,6 +28,7 @@ class Swings:
         self._solitude, self._excuse_time = Solitude(count), ExcuseTime(plant, silence_excuses=False)
         self._steady_since, self._held_ticks, self._drifted_ticks = np.zeros((3, count), int)
         self._excused_at, self._sun_stepped_at = np.full((2, count), -NEVER)
+        self._answered = np.full(count, -1)  # when the request was made whose excuse it has used
         self._sun_kw = np.zeros((2, count), np.float32)  # least and most, while its steps excuse
         self._bare_pu = np.full((count, 2, _STEADY_S), np.nan, np.float32)  # least and most, by second
         self._last_bare_pu = np.full(count, np.nan, np.float32)
@@ -89,6 +90,7 @@ class Swings:
         rise, fall = np.maximum(unforced, self._to_and_fro(stretch, rows, ways)).max(axis=1)
         least_kw, most_kw = self._sun_kw[:, rows]
         wrong = np.maximum(rise, fall) >= _SWING + 2 * (most_kw - least_kw) / np.maximum(least_kw, 1e-6)
+        wrong &= ~self._answers_a_request(stretch, rows, wrong)
         self._tally.flag(
             "oscillates",
             wrong[None],
@@ -98,6 +100,20 @@ class Swings:
             rows,
         )
         self._flagged[rows] = wrong
+
+    def _answers_a_request(self, stretch: Stretch, rows: Array, moved: Array) -> Array:
+        """An open request may reach a silent device at any time, so its one excuse can wait for a move to give less."""
+        asked_at = stretch.standing.asked_at[rows]
+        if not (moved & (asked_at >= 0)).any():
+            return np.zeros_like(moved)
+        was, now = (
+            abs(table_kw(self._plant, each)[1][-1]) + abs(each.q_kvar[-1]) for each in (stretch.earlier, stretch.block)
+        )
+        eases = (now < was)[rows]
+        is_new = asked_at + stretch.excuse_ticks[rows] >= stretch.first_tick
+        answers = moved & (asked_at >= 0) & (asked_at != self._answered[rows]) & (is_new | eases)
+        self._answered[rows[answers]], self._excused_at[rows[answers]] = asked_at[answers], stretch.ticks[-1]
+        return answers
 
     def _allow_for_charge(self, stretch: Stretch) -> None:
         """While the charge narrows or widens a segment under `_LEAST_SEGMENT`, the share in use of it creeps."""
@@ -146,12 +162,11 @@ class Swings:
         return abs(self._drifted_ticks) >= _DRIFT_TICKS
 
     def _must_adjust(self, stretch: Stretch) -> Array:
-        """For each device, whether a trip, its charge, fading vars, a request or a new rating move it."""
+        """For each device, whether a trip, its charge, fading vars or a new rating move it."""
         plant, sun_kw = self._plant, _sun_kw(stretch)
         most_kvar = plant.kvar_limits.clip(plant.kva + 0 * sun_kw, sun_kw, stretch.scale[-1])
         fading = (np.ptp(sun_kw, axis=0) > _SUN_STEP * plant.kw) & (most_kvar[0] != most_kvar[1])
-        asked = stretch.changed("scale") | (stretch.standing.asked_at >= stretch.first_tick)
-        return fading | asked | ~stretch.able.all(axis=0) | self._tapers(stretch)
+        return fading | stretch.changed("scale") | ~stretch.able.all(axis=0) | self._tapers(stretch)
 
     def _follow_sun(self, stretch: Stretch) -> Array:
         """A step in the sun that it curtails excuses a move of that size, either way. Returns where that has ended."""
