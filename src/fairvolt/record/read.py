@@ -115,7 +115,7 @@ class Record:
             yield from with_late_joiners(blocks, region) if (self.folder / layout.JOINS).exists() else blocks
 
     def signal(self, region: Scenario, name: str) -> Iterator[tuple[Array, Array]]:
-        """Ticks, and one of `SIGNAL_COLUMNS` in them, without devices that joined later. Far quicker than whole blocks."""
+        """Ticks, and one of `SIGNAL_COLUMNS` in them, for the devices of that time. Far quicker than whole blocks."""
         with self._readable():
             for _, path in self._pieces(region):
                 for ticks, read in _signals(path):
