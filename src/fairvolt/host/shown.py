@@ -18,7 +18,7 @@ from fairvolt.units import TICKS_PER_S, Array
 from fairvolt.wire.recall import RECALLED, Source
 
 _RISING = ("epoch", "version", "in_kwh", "out_kwh")
-_SAVING_GAP_TICKS = 5 * TICKS_PER_S  # while no epoch or version changes
+SAVING_GAP_TICKS = 5 * TICKS_PER_S  # while no epoch or version changes
 
 
 class Shown:
@@ -57,7 +57,7 @@ class Shown:
             self._changed |= len(answers) > 0
             self._unnoted.update(zip(new["device"].tolist(), new["version"].tolist(), strict=True))
         self._ticks_unsaved += 1
-        if self._changed or self._ticks_unsaved >= _SAVING_GAP_TICKS:
+        if self._changed or self._ticks_unsaved >= SAVING_GAP_TICKS:
             self._saver.offer(self._to_save())
             self._changed, self._ticks_unsaved = False, 0
 

@@ -15,6 +15,7 @@ from fairvolt.cluster.grid_process.recollection import Recollection, first_tick_
 from fairvolt.cluster.grid_process.upgrade import LAST_OUT
 from fairvolt.errors import InputError
 from fairvolt.grid import nameplates
+from fairvolt.host.shown import SAVING_GAP_TICKS
 from fairvolt.logs import log
 from fairvolt.saving import Saver, log_failure
 from fairvolt.units import TICKS_PER_S, Array
@@ -29,7 +30,7 @@ class InverterState:
         self._path = data / nameplates.FILE_NAME
         self.found = found = nameplates.recover(self._path)
         self.first_tick = self.tick = first_tick_after(found)  # `tick` is the next one
-        self._unsaved = False
+        self._unsaved = self._has_stepped = False
         # The inverters of an earlier release's data, until the hosts have confirmed the installation of each.
         self._strays = np.zeros(0, nameplates.SHOWN)
         if found and self.predates_ledger:
@@ -75,6 +76,8 @@ class InverterState:
         self.skip_to(reached_tick - reached_tick % TICKS_PER_S)
         if self.recollection.has_taken_copies:  # an answer may have named an earlier version in the unsaved second
             self.skip_to(self.first_tick + TICKS_PER_S)
+        if self.recollection.was_behind and not self._has_stepped:  # or in what the hosts saw, and had yet to save
+            self.skip_to(whole_second_from(reached_tick + 1 + SAVING_GAP_TICKS * self.recollection.has_taken_copies))
         self.recollection.ask()
 
     def step(self, lag_s: float = 0.0) -> Iterator[tuple[int, Array]]:
@@ -85,7 +88,7 @@ class InverterState:
             self.recollection.witnesses.take_saved(saved.nameplates)
             self._taken = saved
         measured = part.step(lag_s)
-        self.tick, self._unsaved = self.tick + 1, True
+        self.tick, self._unsaved, self._has_stepped = self.tick + 1, True, True
         yield from part.for_hosts(measured, self.recollection.may_show(measured, self.tick - 1, saved.tick))
         if part.urgent_state != self._offered or self.tick % TICKS_PER_S == 0:
             self._save()

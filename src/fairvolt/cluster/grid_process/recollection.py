@@ -50,6 +50,7 @@ class Recollection:
         """Nothing waits for more than a moment for the hosts that are `given_up`."""
         self.reached_tick = 0  # the latest that a host has seen
         self.has_taken_copies = False
+        self.was_behind = False  # a host has shown a commit that its own data lacks
         self._part, self._backing, self._send, self._reservation = part, backing, send, backing.reservation
         self._holders, self._own = holders, own
         self._to_give_up, self._given_up = set(given_up), set[int]()
@@ -234,13 +235,15 @@ class Recollection:
         """An epoch says that no earlier one has committed a later version, which a recovering host cannot say."""
         rows = rows[rows["source"] != Source.COPY]
         rows["epoch"][rows["source"] == Source.RECOVERING] = 0
-        self._take(rows)
+        self.was_behind |= self._take(rows)
 
-    def _take(self, rows: Array) -> None:
+    def _take(self, rows: Array) -> bool:
+        """Whether any was later."""
         commits = self._part.commits
         self.reached_tick = max(self.reached_tick, self._part.catch_up(rows))
         if self._part.commits > commits:
             log("caught_up", level="warning", devices=self._part.commits - commits)
+        return self._part.commits > commits
 
     def _grow(self) -> None:
         is_new = ~np.isin(self._part.ids, self._ids)
