@@ -22,7 +22,7 @@ from fairvolt.units import TICKS_PER_S, Array
 
 # In the saved memory.
 _HAS_LEDGER, _CAUGHT_UP_TICK, _DOUBTED, _STRAYS = "has_ledger", "caught_up_tick", "doubted", "strays"
-_IS_BLANK = "is_blank"
+_IS_BLANK, _ABSENTEES, _BASES = "is_blank", "absentees", "bases"
 
 
 class InverterState:
@@ -58,7 +58,10 @@ class InverterState:
             part.restore(found)
             doubted = frozenset(map(int, found.memory.get(_DOUBTED, holders)))  # all, if it predates the witnesses
             is_blank = bool(found.memory.get(_IS_BLANK)) or len(found.nameplates) > len(part)
-            own = OwnData(found.tick, int(found.memory.get(_CAUGHT_UP_TICK, 0)), recorded_ticks, doubted, is_blank)
+            caught_up_tick = int(found.memory.get(_CAUGHT_UP_TICK, 0))
+            absentees = tuple(map(int, found.memory.get(_ABSENTEES, ())))
+            bases = tuple((int(host), int(tally)) for host, tally in found.memory.get(_BASES, ()))
+            own = OwnData(found.tick, caught_up_tick, recorded_ticks, doubted, is_blank, absentees, bases)
         part.wait_for_disk()
         self.skip_to(whole_second_from(recorded_ticks))
         self.recollection = Recollection(part, backing, send, holders, own, given_up)
@@ -86,6 +89,7 @@ class InverterState:
         if (saved := self._saver.saved) is not self._taken:
             part.take_saved(saved.nameplates)
             self.recollection.witnesses.take_saved(saved.nameplates)
+            self.recollection.absentees.take_saved(saved.memory[_ABSENTEES].tolist())
             self._taken = saved
         measured = part.step(lag_s)
         self.tick, self._unsaved, self._has_stepped = self.tick + 1, True, True
@@ -123,5 +127,6 @@ class InverterState:
         state.memory[_CAUGHT_UP_TICK] = np.array(self.recollection.reached_tick)
         state.memory[_DOUBTED] = np.array(self.recollection.doubted, np.int64)
         state.memory[_IS_BLANK] = np.array(self.recollection.stays_blank)
+        state.memory[_ABSENTEES], state.memory[_BASES] = map(np.array, self.recollection.absentees_to_save)
         self._saver.offer(state)
         self._unsaved = False

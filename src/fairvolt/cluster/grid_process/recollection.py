@@ -10,6 +10,7 @@ from collections.abc import Collection, Mapping
 
 import numpy as np
 
+from fairvolt.cluster.grid_process.absentees import Absentees
 from fairvolt.cluster.grid_process.backing import Backing, Send
 from fairvolt.cluster.grid_process.copies import choose, later_copies, newest_on, only_of
 from fairvolt.cluster.grid_process.holders import Holders, keepers_of
@@ -58,7 +59,8 @@ class Recollection:
         backing.holders_by_id = None
         self._everyone = {*holders, *keepers_of(holders)}
         self._lacking = self._everyone.copy()  # have yet to tell all
-        self.witnesses = Witnesses(part, self._everyone, send)
+        self.absentees = Absentees(given_up, own)
+        self.witnesses = Witnesses(part, self._everyone, send, self.absentees)
         self._vouched: set[int] = set()  # hosts of which no acknowledged change is missing
         self._doubts = set(own.doubted)
         self._is_blank = own.is_blank or not part.state(0).nameplates["epoch"].any()  # or no host came to its last run
@@ -103,9 +105,17 @@ class Recollection:
         ]
 
     @property
+    def absentees_to_save(self) -> tuple[list[int], list[tuple[int, int]]]:
+        return self.absentees.to_save(self._lacking, any(len(self._undecided(host)) for host in self.absentees.exposed))
+
+    @property
     def _is_reserved(self) -> Array:
         """For each device: the next epoch."""
         return (self._epochs <= self._seen_epochs) | self._reservation.covers(self._epochs + 1)
+
+    @property
+    def _has_quorum_told(self) -> bool:
+        return len(self._everyone - self._lacking) >= quorum(len(self._everyone))
 
     @property
     def _knows_epochs(self) -> bool:
@@ -134,8 +144,7 @@ class Recollection:
         for host in self._reservation.behind:
             self._backing.tell(host)
         # Hosts that went on without a quorum begin no change until one has told what they may lack.
-        has_told = len(self._everyone - self._lacking) >= quorum(len(self._everyone))
-        self.witnesses.tell(self._reservation.on_quorum * has_told)
+        self.witnesses.tell(self._reservation.on_quorum * self._has_quorum_told)
         self._ticks += 1
         if self._ticks == _GRACE_TICKS:
             self._given_up = self._backing.given_up = self._to_give_up
@@ -182,7 +191,7 @@ class Recollection:
         self._lacking -= told
         is_due, self._is_due = self._is_due or grown, False
         if told or is_due:
-            self._decide(reconsidering=bool(told & self._given_up))
+            self._decide(reconsidering=bool(told & self._given_up.union(self._own.absentees)))
         if self._reservation.has_news or is_due:
             self._reservation.has_news = False
             remaining = self._everyone - self._given_up or self._everyone - self._lacking
@@ -301,11 +310,23 @@ class Recollection:
                 renewed.append(rows[self._since_tick[rows] != _UNDECIDED])
         self._skip(np.concatenate(renewed), self._reservation.earlier)
         self._take(np.concatenate(taken))
+        if self.absentees.hosts:
+            self._mind_absentees(hosts)
         # Their inverters run meanwhile, and must not do so by records that are out of date, or that no tally can check.
         waiting = self._ids[np.concatenate([np.zeros(0, int), *map(self._undecided, behind)])]
         self._part.presume(newest_on(1, [rows[np.isin(rows["device"], waiting)] for rows in later.values()]))
         self.has_taken_copies |= any(map(len, taken))
         self._reservation.stay_ahead_of(int(self._part.state(0).nameplates["epoch"].max()))
+
+    def _mind_absentees(self, decided: list[int]) -> None:
+        self.witnesses.go_on(decided, self._part.state(0).nameplates)
+        if self._lacking.isdisjoint(self.absentees.hosts):  # or the last of them may be the one that has the copy
+            self.absentees.exposed -= {host for host in decided if not len(self._undecided(host))}
+        # A running device's next change erases its dropped proposals. Decided again, it must not be given one of those.
+        running = self._ids[self._since_tick != _UNDECIDED]
+        for host in self._rows.keys() - self._lacking if self._has_quorum_told else ():
+            rows = self._rows[host]
+            self._rows[host] = rows[(rows["source"] != Source.COPY) | ~np.isin(rows["device"], running)]
 
     def _from(self, host: int, source: Source) -> Array:
         return self._rows[host][self._rows[host]["source"] == source]
