@@ -8,6 +8,8 @@
 
 **What failed.** At first the twin with more hosts stayed, or else the one with host 0. A second tester replaced a machine with both the grid process and host 0: the old pair vouched for each other. A host that has stood still, and whose grid process is silent, now also goes by its peers. If the only other host loses its disk before the old pair has gone, nothing that it meets knows of the successor; that is still open, with an expected failure in `tests/cluster/test_twins.py`.
 
+No design mends that in whole. While the replacement is silent, the old pair and the empty host have just what they would have after a mere freeze and the loss of one disk, and then they must go on. Once they have acknowledged a change, neither history can be dropped. `test_a_change_of_that_replacement_outlasts_it` pins the loss itself.
+
 **Options that lost.** To start over after every loss of contact would make the survivors wait whenever half of the hosts die. The reservation of epochs does not rise for a successor on a fresh copy of the data.
 
 **Cost.** One line of 28 bytes on each host for each start.

@@ -46,3 +46,48 @@ def test_and_although_it_was_changed_itself(tmp_path):
     scale = scale_once_they_return(Schedule(0, tmp_path, hosts=5), "itself")
     assert scale in (0.5, 0.75)
     assert_mended(scale == 0.75, scale)
+
+
+@pytest.mark.parametrize("is_saved", [False, True])
+def test_on_sound_data_their_return_puts_no_host_in_doubt(is_saved, tmp_path):
+    with (world := Schedule(0, tmp_path, hosts=5))._started():
+        name, device = next(iter(world.devices.items()))
+        world.given_up = away = [(device["host"] + step) % 5 for step in (1, 2)]
+        world._cut_power()
+        for host in away:
+            world._crash(host, 10**6)
+        world.asking[name] = Request("meanwhile", device["id"], "capacity", 0.5)
+        world._wait(3 * WAIT_TICKS)
+        assert not world.asking
+        world.back_at[away[0]] = world.tick
+        world.machines[GRID].full = not is_saved
+        world._wait(WAIT_TICKS)
+        world._crash(GRID, 1)
+        world._wait(2 * WAIT_TICKS)
+        assert not world.machines[GRID].recollection.absentees.exposed
+        world.back_at[away[1]] = world.tick
+        world._settle()
+
+
+@pytest.mark.parametrize("return_ticks", [0, 6])
+def test_no_device_is_given_a_dropped_proposal_that_has_been_erased_since(return_ticks, tmp_path):
+    with (world := Schedule(0, tmp_path, hosts=5))._started():
+        (_, device), *rest = world.devices.items()
+        host, *holders = world.change_in_an_island(dead=[3, 4])
+        world.island, world.given_up = (), holders
+        world._cut_power(restored=(GRID, host), old_records=world.old_records)
+        for holder in holders:
+            world._crash(holder, 10**6)
+        device["version"] = 0  # so that the run goes on
+        first, second = [name for name, each in rest if each["host"] == host][:2]
+        world.asking[first] = Request("meanwhile", world.devices[first]["id"], "capacity", 0.5)
+        world._wait(4 * WAIT_TICKS)
+        id_, others = world.devices[second]["id"], [world.machines[(host + step) % 5].node for step in (3, 4)]
+        world.machines[host].node.submit(Request("dropped", id_, "capacity", 1.5))
+        while not all(any(copy.device == id_ for copy in node.records()) for node in others):
+            world._step()
+        world._crash(GRID, 1)
+        world._wait(2 * WAIT_TICKS)
+        world.asking[second] = Request("erases it", id_, "capacity", 1.2)
+        world.back_at = dict.fromkeys(world.back_at, world.tick + return_ticks)
+        world._settle()

@@ -1,18 +1,25 @@
 """Which of two starts of one process gives way. Real sockets and the processes' own verdicts, on a virtual clock."""
 
+import shutil
 from contextlib import ExitStack, closing
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
+from grid_schedules import WAIT_TICKS, ChangeLost, Schedule
 from known_faults import assert_mended, still_broken
 
 from fairvolt.cluster.grid_process.backing import Replaced
 from fairvolt.cluster.grid_process.main import GridProcess
+from fairvolt.control.registry.records import Request
 from fairvolt.host import process
 from fairvolt.host.peer_link import PeerLink
+from fairvolt.host.store import VirtualDisk
+from fairvolt.signals import MEASUREMENT
 from fairvolt.units import TICK_S, TICKS_PER_S
 from fairvolt.wire import endpoint
 from fairvolt.wire.addresses import grid_number, loopback_addresses
+from fairvolt.wire.datagram import Kind
 
 GRID = grid_number(0)
 
@@ -103,6 +110,58 @@ def test_of_two_machines_the_replacement_stays_if_the_other_loses_its_disk_as_th
     network.run(8, old, old_host, empty, new, new_host)
     assert new.displaces_unheard(1)
     assert_mended(grid_gives_way(old, 2) and not grid_gives_way(new, 2), "the replacement has left, with its changes")
+
+
+@pytest.mark.parametrize(
+    "disk", ["kept", pytest.param("lost", marks=still_broken("only the machine that has left knows of the change"))]
+)
+def test_a_change_of_that_replacement_outlasts_it(disk, tmp_path):
+    with (world := Schedule(0, tmp_path, hosts=2))._started():
+        name, device = next(item for item in world.devices.items() if item[1]["host"] == 1)
+        asleep, store = {number: world.machines.pop(number) for number in (GRID, 0)}, world.disks[0]
+        for number in asleep:
+            (tmp_path / str(number)).rename(tmp_path / f"asleep-{number}")
+            world.back_at[number] = world.tick
+        world.disks[0], world.forgetting = VirtualDisk(), True
+        world.asking[name] = Request("only", device["id"], "retire")
+        world._settle()
+        for number in (GRID, 0, 1):
+            world._crash(number, 1 if number == 1 else 10**6)
+        for number in (GRID, 0, 1)[: 2 + (disk == "lost")]:
+            shutil.rmtree(tmp_path / str(number))
+        for number in asleep:
+            (tmp_path / f"asleep-{number}").rename(tmp_path / str(number))
+        if disk == "lost":
+            world.disks[1] = VirtualDisk()
+        world.machines |= asleep
+        world.disks[0], world.replaced = store, asleep[GRID]
+        world._forget_epochs()
+        try:
+            world._wait(2 * WAIT_TICKS)
+        except ChangeLost as lost:
+            assert_mended(False, lost)
+        assert GRID not in world.machines
+
+
+@pytest.mark.parametrize("stays", [False, True])
+def test_a_host_does_not_give_way_to_a_twin_that_a_new_grid_process_has_yet_to_measure(stays, network):
+    """If that twin is the earlier, the measurement fences it."""
+    grid = network.start(GRID)
+    first = network.start(1, grid)
+    network.run(2, grid, first)
+    second = network.start(1, grid)
+    network.run(2, grid, second)
+    grid.close()
+    network._free.append(grid.address)
+    grid = network.start(GRID, first)
+    grid.unjudged = {1}
+    network.run(1, grid, first)
+    network.run(8, grid, first, second)
+    assert grid.reaches(1) and not second.displaced_for_s(GRID)
+    grid.send(1, Kind.MEASUREMENTS, 0, np.zeros(1, MEASUREMENT))
+    network.run(4, grid, second, *[first] * stays)
+    assert (second.displaced_for_s(GRID) >= endpoint.DISPLACED_S) == stays
+    assert (second.heard_s(GRID) > network.now_s - 1) != stays
 
 
 def replace_a_host(network):

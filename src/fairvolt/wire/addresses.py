@@ -1,5 +1,6 @@
 """Where each process of a cluster listens."""
 
+import errno
 import ipaddress
 import random
 import re
@@ -62,7 +63,9 @@ def listening(address: Address) -> Iterator[None]:
     try:
         yield
     except OSError as error:
-        raise InputError(f"cannot listen on {address_text(address)}: {error.strerror}") from error
+        # Early in a boot the machine may not have its address yet. A service manager tries again after 1, not 2.
+        failure = SystemExit if error.errno == errno.EADDRNOTAVAIL else InputError
+        raise failure(f"cannot listen on {address_text(address)}: {error.strerror}") from error
 
 
 def parse_address(text: str, default_port: int, where: str) -> Address:

@@ -92,6 +92,7 @@ class GridProcess:
             self._held.callback(self._endpoint.close)
             self._start_recorder(watch_fd)
             self._load(folder.claim_data("grid", index, data), watch_fd, given_up)
+            self._endpoint.unjudged.update(self._part.host_rows)
             for host in (*self._part.host_rows, *self._keepers):
                 self._endpoint.add_peer(host, addresses.hosts[host], _FROM_HOST)
             for number, address in others.items():
