@@ -58,6 +58,30 @@ After [the later causes](#conflicts-and-wards), against the rule of 73b29c0. The
 | `brief`, big zones only | 454000 | 50 | 4, 4 | 1, 1 | 3, 3 | 0, 0 |
 | `hardware` without big zones | 456000 | 100 | 7, 7 | 2, 1 | 5, 6 | 1, 1 |
 
+The rule of e25dcca against that of 73b29c0 on 800 fresh seeds of `brief` from 460000: 16 broken against 21, with 7 mended and 2 new (p = 0.18).
+That of 7f72f2b against 00ae572 on 150 `feeders` with own regulators from 430000: 28 and 28.
+
+## Breaches on the published seeds
+
+The campaign from 900000 found these. No fix was tried, since a change would have made those seeds no longer fresh.
+
+| seeds | what the record shows | pinned in `tests/control` |
+|---|---|---|
+| 900088, 900103, 900361, 900364, 900371, 900463, 900675, 900756 | High and low branches, and unfair in or after their split. Six are under a cut. | as other seeds, in `test_causes.py` |
+| 900514 | A zone that takes 26 s to cross rests at a ratio of -1.13 after a sun step, with its highest device at 1.047 pu. | `test_open_seeds.py` |
+| 900504 | In a conflict, some devices stay at -1.13 while none reads over 1.042 pu. | the same |
+| 900279 | News takes 55 s to cross, and the low branch goes out again as the middle of the zone goes to -1. | the same |
+| 900014 | An island of eight is unfair for one tick as it passes -1. | the same |
+| 900308 | 40 s after a reversal a bus drifts to 0.951 pu, and the zone splits though no device reads over 1.023. | the same |
+| `feeders` 900039, 900114, 900135, 900140 | Needless spills of 8 to 44%. Not traced. | `test_open_on_feeders.py` |
+| `feeders` 900148 | Late by 1.4 s, with an underrated swing. Not traced. | the same |
+
+The other `feeders` that broke were sorted by their traits alone: 900087 spills with an overrated swing, 900069 and 900070 are out too often behind a high set-point, and 26 are only unfair.
+With real meters, seed 104 of the IEEE 8500's noon with members is unfair for six ticks, 32 s after the step. It is pinned in `tests/members/test_limits.py`, and was not traced.
+
+**Five seeds whose family was not noted.** 720004, 720237, 731014, 731016 and 790004 were run in all five families, the feeders with both kinds of regulator, and with no forced trait. The first three keep every promise.
+790004 stays split under a cut in `balanced` and `hardware`, which is known. In `balanced` 731016, on a radio with bursts, a part of the zone follows a planned rise 3 s late. That is in `test_open_seeds.py`.
+
 ## Next
 
 Splits under cuts, reversals in zones of thousands, and phases that ring in the reserve (feeder 111063).

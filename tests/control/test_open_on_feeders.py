@@ -21,6 +21,11 @@ DRAWN = {
     "a wide zone keeps a deep spill after the source steps": (640149, "feeders", 96, [SPILLED, UNFAIR]),
     "a zone with an underrated swing pulls a customer far down": (642020, "feeders+hardware", 78, [PUSHED, UNFAIR]),
     "slow inverters behind a high set-point leave a bus out again and again": (640072, "feeders", 35, [TOO_OFTEN]),
+    "a small zone keeps a deep spill after the source steps": (900039, "feeders", 116, [SPILLED]),
+    "a spill is kept behind a high set-point, in a run with a silence": (900114, "feeders", 163, [SPILLED, UNFAIR]),
+    "the same, in a run with a cut": (900135, "feeders", 113, [SPILLED, UNFAIR]),
+    "a noisy zone on a poor radio keeps a spill after a reversal": (900140, "feeders", 281, [SPILLED, UNFAIR]),
+    "with an underrated swing, a sun step is met too late": (900148, "feeders", 33, ["voltage: late"]),
 }
 
 

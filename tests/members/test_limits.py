@@ -106,3 +106,12 @@ def test_the_ieee_8500_stays_fair_after_its_load_rises_by_half_within_seconds(sh
     world = replace(world, solar=0.0, load=0.6, inverters=replace(world.inverters, **SLOW))
     steps = [{"at_s": 5 + 8 * step, "kind": "load", "to": 0.74 + 0.14 * step} for step in range(3)]
     assert_kept(play(with_regulators(world, "member"), 65, steps, every_ticks=50).summary, "fairness: unfair")
+
+
+@still_broken("with real meters, a zone is fair 2 s too late in about one run of ten")
+def test_the_ieee_8500_is_fair_in_time_after_a_noon_step_with_real_meters(shared):
+    order = FleetOrder(solar=2400, batteries=600, seed=5150)
+    world = import_feeder(shared / "feeders/ieee8500/Run.dss", order).scenario
+    world = replace(world, seed=104, solar=0.4, load=0.25, inverters=replace(world.inverters, **SLOW))
+    noon = {"at_s": 30.7, "kind": "solar", "to": 1.0}
+    assert_kept(play(with_regulators(world, "member"), 65, [noon], every_ticks=50).summary, "fairness: unfair")
