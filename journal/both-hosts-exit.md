@@ -9,3 +9,5 @@
 **Option that lost.** To exit with 1 would let a replaced host start anew, and fence its replacement.
 
 **Test.** `test_a_host_does_not_give_way_to_a_twin_that_a_new_grid_process_has_yet_to_measure` in `tests/cluster/test_twins.py`.
+
+**Still open.** The same tester rebooted a machine without its network, replaced it, and repaired the network. The old start had never had a ticket, so it took the place, and the replacement exited. No change was lost. No fix was built. To let such a start wait for a free place would end a replacement that was itself cut off at first; telling the two apart takes each start's age in the greeting, which is a new format. It is an expected failure in the same file.

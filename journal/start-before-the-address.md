@@ -7,3 +7,5 @@
 **Fix.** An address that the machine does not have gives 1, as a name server that is not up yet does. A mistyped one is therefore tried again too. The unit now waits 3 s between starts.
 
 **Test.** `tests/cluster/test_early_boot.py`.
+
+An `OSError` in a host or grid process that was already running gave 2 as well, which reading the code showed. It now logs `must_restart` and gives 1.

@@ -164,6 +164,19 @@ def test_a_host_does_not_give_way_to_a_twin_that_a_new_grid_process_has_yet_to_m
     assert (second.heard_s(GRID) > network.now_s - 1) != stays
 
 
+@still_broken("a start that has never been answered passes for the latest")
+def test_a_replacement_stays_if_the_replaced_host_had_restarted_without_a_network(network):
+    grid = network.start(GRID)
+    network.run(2, grid, network.start(1, grid))
+    old = network.start(1)
+    network.run(30, grid, old)
+    network.run(30, grid, old, new := network.start(1, grid))
+    assert new.reaches(GRID) and not new.displaced_for_s(GRID)
+    old.add_peer(GRID, grid.address, {})
+    network.run(4, grid, old, new)
+    assert_mended(new.displaced_for_s(GRID) < endpoint.DISPLACED_S, "the replacement gives way")
+
+
 def replace_a_host(network):
     """Then the grid process dies. Returns a peer, the old start and the new."""
     grid, peer = network.start(GRID), network.start(0)

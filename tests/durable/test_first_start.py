@@ -19,3 +19,13 @@ def test_a_power_cut_while_the_store_is_made_does_not_keep_the_host_from_startin
     assert read_store(path) == ([], False)
     open_store(path).close()
     assert read_store(path) == ([], True)
+
+
+def test_a_read_only_header_is_damage_even_if_the_table_was_only_in_a_lost_log(tmp_path):
+    with closing(open_store(tmp_path / "running" / FILE_NAME)):
+        content = bytearray((tmp_path / "running" / FILE_NAME).read_bytes())
+    content[18] ^= 4
+    (path := tmp_path / FILE_NAME).write_bytes(content)
+    assert read_store(path) == ([], False) and (tmp_path / f"damaged-{FILE_NAME}").exists()
+    open_store(path).close()
+    assert read_store(path) == ([], True)

@@ -134,7 +134,7 @@ def _read_checked(connection: sqlite3.Connection, path: Path, writable: bool, en
     """Adds to `entries` as it reads, and raises on any damage. False for a file that was only just created."""
     connection.execute("BEGIN")
     (found,), schema = connection.execute("PRAGMA user_version").fetchone(), _schema(connection)
-    if not found and not schema:
+    if not found and not schema and (writable or not path.stat().st_size):
         return False
     rows = 0
     if _TABLE in schema:

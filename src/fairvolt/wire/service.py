@@ -10,7 +10,7 @@ import threading
 from collections.abc import Iterator
 from pathlib import Path
 
-from fairvolt.logs import json_log
+from fairvolt.logs import json_log, log
 
 RESTART_EXIT = 1
 
@@ -47,6 +47,12 @@ class Stop:
 
     def _ask(self, *_: object) -> None:
         self.asked = True
+
+
+def must_restart(error: Exception) -> int:
+    """For a process that has been running. To the command line, an `OSError` would be bad input."""
+    log("must_restart", level="error", problem=str(error) if isinstance(error, OSError) else error.__doc__)
+    return RESTART_EXIT
 
 
 def die_with_parent() -> None:

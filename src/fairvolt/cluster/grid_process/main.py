@@ -45,7 +45,7 @@ from fairvolt.wire.endpoint import DISPLACED_S, Endpoint, rows_of
 from fairvolt.wire.folder import ClusterFolder
 from fairvolt.wire.hearing import UNHEARD, HearingLog
 from fairvolt.wire.ledger import HELD, PIECE, Superseded
-from fairvolt.wire.service import RESTART_EXIT, Stop, Tail, usage
+from fairvolt.wire.service import Stop, Tail, must_restart, usage
 
 CUT_SHORT_EXIT = 3
 _RECORDER = "from fairvolt.cluster.grid_process.recording import main; raise SystemExit(main())"
@@ -159,9 +159,8 @@ class GridProcess:
     def serve(self, stop: Stop, wait_s: float) -> int:
         try:
             return self._serve(stop, wait_s)
-        except Superseded:
-            log("must_restart", level="error", problem=Superseded.__doc__)
-            return RESTART_EXIT
+        except (Superseded, OSError) as error:
+            return must_restart(error)
         except Replaced:
             log("fenced", level="error", problem=Replaced.__doc__)
             return CUT_SHORT_EXIT
