@@ -14,8 +14,11 @@ A serial number of only zeros and dashes, or only F, now counts as not shown. Th
 A tester of that fix asked for a `release` under the placeholder, while writes failed. The agent stored the placeholder as the identity, and took the true one for another unit. It now keeps the recorded one.
 
 **Any other stand-in,** found by reading that fix, still disengaged the box for good, so a cut was not in force. No pattern tells `123456789` from a true serial number, and a wrong guess would write one unit's settings into another.
-So the agent no longer decides. It leaves its record as it is, only watches, and drives again if the engaged unit returns. To an operator it is `watching`, as before; an `engage` or a `release` makes it forget that unit.
+So the agent no longer decides. It keeps its engagement, only watches, and drives again if the engaged unit returns. To an operator it is `watching`, as before; an `engage` or a `release` makes it forget that unit.
 The record's format is the same. A second engagement in the record, and a time limit for the boot, lost to that: the first changes the format, and any limit can be outlasted.
+
+A tester of that fix swapped the inverter for one of the same model, which later booted with a blank serial number. It passed for the engaged unit with new firmware, and got that unit's settings.
+The record's habits now note that another unit has shown. From then until the next probe, one without a serial number is never taken for the engaged unit.
 
 **Still open,** with an expected failure there. A `release` or an `engage` under the stand-in forgets what to put back. It cannot write, as the unit may be another's; it cannot wait, as a swapped unit never returns;
 and a box that was released has promised to write no more. What stays is the revert timers and modes, and no command.

@@ -4,8 +4,10 @@
 
 **Cause.** The probe learns the sign of the commands through the meter, and the record did not say under which setting.
 
-**Fix.** It notes that among the habits, in 17 more bytes. A start under the other setting turns its commands round, as a new probe would. Disengaging it instead would end its cut.
+**Fix.** It notes that among the habits, in 17 more bytes. A start under the other setting gives no vars, and says so, until the setting is put back or it is probed anew. Disengaging it instead would end its cut.
+
+**What failed.** At first it turned its commands round, as a new probe would. A tester of that fix started a spare box whose file lacked the edit: it injected all its vars at a high voltage, and no guard could see that.
 
 **Left.** An engagement of an earlier release has no such note, and nothing else tells the setting of its probe. Release such a box and engage it again after the correction.
 
-**Test.** `test_a_start_with_another_sign_for_the_meter_commands_vars_as_a_new_probe_would`, in `tests/agent/test_later_starts.py`.
+**Test.** `test_a_start_with_another_sign_for_the_meter_keeps_its_cut_and_gives_no_vars_until_it_is_probed`, in `tests/agent/test_later_starts.py`.

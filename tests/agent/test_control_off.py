@@ -17,6 +17,7 @@ def test_it_stands_back_long_enough_for_an_answer_and_drives_again_once_it_may(b
     box.server.quirks, driver, busy_s = quirks._replace(control_off=True), box.driver, [time.monotonic()]
 
     def has_long_stood_back():
+        driver.answer_wanted_s = time.monotonic()
         if driver.has_lease or not driver.commands_lapsed:
             busy_s[0] = time.monotonic()
         return time.monotonic() - busy_s[0] > 3
@@ -26,6 +27,15 @@ def test_it_stands_back_long_enough_for_an_answer_and_drives_again_once_it_may(b
     assert box.gives(4, box.server.der.var / 1000)()
     box.server.quirks = quirks
     box.drive(-1, 1, box.gives(3, 1), limit_s=25)
+
+
+@pytest.mark.parametrize("seconds", [1.5, 3, 6])
+def test_while_nobody_waits_for_an_answer_it_drives_again_at_once(box, seconds):
+    box = driven(box, SOLAR_ROW, Quirks())
+    box.server.quirks = Quirks(control_off=True)
+    box.drive(-1, -1, after(seconds))
+    box.server.quirks = Quirks()
+    box.drive(-1, 1, lambda: box.server.der.var > 500, limit_s=4)
 
 
 @EACH_MAKE

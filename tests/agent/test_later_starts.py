@@ -119,6 +119,23 @@ def test_under_any_other_serial_number_it_only_watches_until_its_own_returns(box
     assert changed(box) == {}
 
 
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("version", ["", "2.0"], ids=["the same firmware", "newer"])
+def test_the_other_unit_is_not_written_to_when_it_boots_without_its_serial_number(box, version, restarts):
+    box = under_a_stand_in(box, Quirks())
+    writes = box.server.writes
+    if restarts:
+        box.driver.close()
+    box.server.blank(1, "SN")
+    if version:
+        box.server.set(1, "Vr", version)
+    if restarts:
+        box.restart()
+    box.drive(-1, -1, after(5))
+    box.release()
+    assert box.server.writes == writes
+
+
 def test_an_operator_can_engage_the_other_unit(box):
     box = under_a_stand_in(box, Quirks())
     writes, box.driver.stranger_wanted = box.server.writes, True
@@ -139,14 +156,19 @@ def test_a_release_under_such_a_serial_number_puts_its_settings_back(box):
 
 
 @pytest.mark.parametrize("probed_sign", [1, -1])
-def test_a_start_with_another_sign_for_the_meter_commands_vars_as_a_new_probe_would(box, probed_sign):
+def test_a_start_with_another_sign_for_the_meter_keeps_its_cut_and_gives_no_vars_until_it_is_probed(box, probed_sign):
     box = box(SOLAR_ROW, Quirks(), meter_var_sign=probed_sign)
     assert box.engage(alone=False) == ""
     box.drive(0, -1, box.gives(4, -probed_sign))
     box.settings = replace(box.settings, inverter=replace(box.settings.inverter, meter_var_sign=-probed_sign))
     box.restart()
+    box.drive(0, -1, lambda: box.driver.writing and box.gives(2.49, 0)(), scale=0.5)
+    box.drive(0, -1, after(3), scale=0.5)
+    assert box.gives(2.49, 0)() and "`meter_var_sign` has changed" in box.driver.problem
+    box.release()
+    eventually(box.gives(4, 0))
+    assert box.engage(alone=False) == ""
     box.drive(0, -1, box.gives(4, probed_sign))
-    box.drive(0, -1, lambda: box.driver.reading.q_kvar == pytest.approx(-1, abs=0.02))
 
 
 def test_it_is_disengaged_if_the_inverter_does_not_take_that_timer(box):

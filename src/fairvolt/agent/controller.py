@@ -91,6 +91,7 @@ class AgentNode(HostedNode):
         if nameplate := self._driver.nameplate:
             self.registry.most_scale = _most_scale(self._settings.controller[0], nameplate)
         if not isinstance(request, EngagementRequest):
+            self._driver.answer_wanted_s = self._tick * TICK_S
             super().submit(request)
         elif answer := self.engager.admit(self._tick, request):
             self._turned_away.append(answer)

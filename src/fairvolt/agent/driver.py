@@ -22,7 +22,7 @@ from fairvolt.agent.obedience import Obedience
 from fairvolt.agent.pace import Closed, Pace
 from fairvolt.agent.points import BATTERY_CONTROL, LIMIT_CONTROL, VAR_CONTROL
 from fairvolt.agent.probe import Unfit
-from fairvolt.agent.probing import Cancelled, Probing, nominal_habit, var_sign
+from fairvolt.agent.probing import Cancelled, Probing, has_other_meter_sign, nominal_habit, var_sign
 from fairvolt.agent.problems import cause, noted
 from fairvolt.agent.ratings import Rating, Ratings
 from fairvolt.agent.registers import InverterError, Refused, Registers, Values
@@ -42,6 +42,9 @@ _IDLE_KW = 0.05
 _CLEAR_OF_LIMIT = 0.8  # of a limit: below it, an output is not held by it
 _FAILURES_BEFORE_DISCOVERY = 3
 _BARRED_S = 5.0  # beyond a lapse: in so long without a lease, waiting changes are answered as not in force
+_REPEAT_S = 10.0  # by then an operator who still waits for an answer has asked again
+_MET_A_STRANGER = "another unit has shown"  # a habit, so that a later start knows it too
+_OTHER_METER_SIGN = "it gives no vars, as `meter_var_sign` has changed: put that back, or release and engage it"
 _NOT_WRITTEN = 0, 0, 0.0
 _TIMED_READS = 10  # the quickest of so many shows how long this inverter needs
 
@@ -68,6 +71,7 @@ class Driver:
         self.problem = self.refusal = ""
         self.stranger = ""  # the identity that shows in place of the engaged unit's, which may only be booting
         self.stranger_wanted = False  # the operator engages it, so the engaged unit is forgotten
+        self.answer_wanted_s = -math.inf  # when an operator last asked for a change
         self.sees_twin = False  # another start commands the inverter, which this one has had or only watches
         self.failures = 0
         self.read_s = 0.0  # when `reading` came, or would have if nothing had held it up
@@ -142,7 +146,7 @@ class Driver:
                 if failures_in_a_row >= _FAILURES_BEFORE_DISCOVERY:
                     self._unit = None  # it may come back with other firmware
                     self._lose_lease()
-                    if self._barred == self.problem:
+                    if self._barred == self.problem and began_s - self.answer_wanted_s < _REPEAT_S:
                         self._barred_until_s = time.monotonic() + self._pace.lapse_s + _BARRED_S
             quiet_s = began_s - max(self._commanded_s, renewed_s)
             # Until it has once had the lease, an earlier start may still be writing.
@@ -217,6 +221,8 @@ class Driver:
         identity, state = unit.inverter.identity, self._state.now
         is_same_unit = unit.inverter.is_same_unit(state.identity)
         is_unclear = not identity or unit.inverter.shows_only_part_of(state.identity)
+        if identity and not unit.inverter.shows_serial and (self.stranger or _MET_A_STRANGER in state.habits):
+            is_same_unit = is_unclear = False  # it may be that other unit, of the same model
         if is_unclear and not (identity and is_same_unit and self.release_wanted):
             raise InverterError("it does not say which inverter it is")
         if is_unclear:  # it is handed back under its recorded identity, which it may show again before that is done
@@ -226,6 +232,9 @@ class Driver:
         if not is_same_unit:
             self.stranger = identity
             if not (self._hands_back or self.stranger_wanted):
+                self._lose_lease()
+                if _MET_A_STRANGER not in state.habits:
+                    self._state.save(habits=[*state.habits, _MET_A_STRANGER])
                 return f"{reason}: unless that one returns, engage it again"
             self._memory.commanded.clear()
             self._disengage(reason, to_restore=None)
@@ -343,6 +352,8 @@ class Driver:
             reading = self._read(unit.inverter)
         # A write that got no answer may have landed only now.
         since_s = 0 if self._unconfirmed else time.monotonic() - self._landed_s
+        if doubts_vars := has_other_meter_sign(state, self._settings.inverter):
+            wanted = wanted._replace(kvar=0)
         on_edge = needs_edge(LIMIT_CONTROL) in state.habits
         commands = self._values.of(wanted, reading, unit.ratings, state.quick_battery, since_s, on_edge)
         fault = self._obedience.judge(reading, commands)
@@ -377,7 +388,8 @@ class Driver:
         self._held_until_s = self._written_s + self._settings.inverter.revert_s
         if self._first_written[:2] != (self.lease, wanted.version) and self._values.are_final:
             self._first_written = self.lease, wanted.version, time.monotonic()
-        return fault.text if fault else unit.ratings.oversized(wanted.scale) or self._values.problem
+        problem = _OTHER_METER_SIGN * doubts_vars or unit.ratings.oversized(wanted.scale) or self._values.problem
+        return fault.text if fault else problem
 
     def _take_new_timer(self, controls: Controls, seen: Values) -> bool:
         """If `revert_s` has changed since the probe. The record has it before any command, for the next start."""

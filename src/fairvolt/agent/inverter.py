@@ -129,6 +129,10 @@ class Inverter:
         """As an inverter does that is starting, or whose gateway has yet to reach it."""
         return not self._shows_all and self._shown < set(identity.split())
 
+    @property
+    def shows_serial(self) -> bool:
+        return bool(self._serial)
+
     def is_same_unit(self, identity: str) -> bool:
         """As the one that had this identity, whatever its firmware."""
         if self._serial:

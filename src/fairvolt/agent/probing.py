@@ -46,9 +46,14 @@ def _meter_habit(meter_var_sign: int) -> str:
     return f"its meter's sign is {meter_var_sign}"
 
 
+def has_other_meter_sign(state: State, access: InverterAccess) -> bool:
+    """Than it was probed with. Nothing tells a correction from a mistake."""
+    return _meter_habit(-access.meter_var_sign) in state.habits
+
+
 def var_sign(state: State, access: InverterAccess) -> int:
-    """Of its commands. The probe learned it through the meter, so it turns with a corrected `meter_var_sign`."""
-    return -state.var_sign if _meter_habit(-access.meter_var_sign) in state.habits else state.var_sign
+    """Of its commands. The probe learned it through the meter, so it turns with `meter_var_sign`."""
+    return -state.var_sign if has_other_meter_sign(state, access) else state.var_sign
 
 
 class Probing:
