@@ -8,3 +8,5 @@
 They do not refuse them, since a copy of `devices.csv` is a fair input, and `kw` follows `kva` as documented.
 
 **Test.** The cases with brackets in `tests/scenario/test_load.py`, and in `test_bad_input_is_refused_before_anything_is_sent`.
+
+**What failed.** The first fix took anything in brackets for a unit, and a tester showed that it refused `Customer (name)`. Only known units count.

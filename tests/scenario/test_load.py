@@ -116,7 +116,7 @@ def test_embedded_scenarios_tell_the_reference_stories(shared, name):
         (edited("buses.csv", "0.5,0.25", ",0.25"), "buses.csv, row 5, r_ohm: is empty"),
         (edited("buses.csv", "r_ohm", "r_ohms"), "the column r_ohm is missing; is 'r_ohms' a misspelling?"),
         (edited("devices.csv", "zone", "zome"), "the column zone is missing; is 'zome' a misspelling?"),
-        (edited("devices.csv", "zone", "Zone [no.]"), "the column zone is missing; is 'zone_[no.]' a misspelling?"),
+        (edited("devices.csv", "zone", "SoC target [%]"), "is 'soc_target_[%]' a misspelling?"),
         (edited("devices.csv", "zone", "kw_max (kW)"), "the column kw_max is missing; is 'kw_max_(kw)' a misspelling?"),
         (edited("devices.csv", "zone", "Lag (s)"), "the column lag_s is missing; is 'lag_(s)' a misspelling?"),
         (edited("devices.csv", "barn", "roof"), "devices.csv, row 5, device: duplicate name 'roof', first in row 2"),
@@ -246,3 +246,10 @@ def test_what_differs_by_device_survives_splitting_and_writing(tmp_path):
     write_scenario(scenario, tmp_path / "b")
     assert_same(scenario, load_scenario(tmp_path / "b"))
     assert subset(scenario, np.array([0, 1, 2])).devices.recorded_bus.tolist() == [2, -1, -1]
+
+
+@pytest.mark.parametrize("column", ["Customer (name)", "Customer (ID)", "Customer(s)"])
+def test_brackets_that_hold_no_unit_leave_a_column_somebodys_own(tmp_path, column):
+    head, *rows = FILES["buses.csv"].splitlines()
+    buses = "\n".join([f"{head},{column}", *(f"{row},0" for row in rows)])
+    assert load(tmp_path, {"buses.csv": buses}).buses.watched.all()
