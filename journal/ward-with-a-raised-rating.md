@@ -20,6 +20,6 @@ Commissioning tells a guardian how far its high ward's own sun lifts that bus ov
 
 A guardian cannot tell the two apart, and a ward that is alive helps itself. Its estimate of a raised one used to be too low, which hid that.
 
-**Still open,** each as an expected failure: that spill, and a roof that is nobody's ward, since wards are chosen by their first ratings. A guardian that restarts after its ward has died also knows only the first rating.
+**Still open,** each as an expected failure: that spill; a roof that is nobody's ward, since wards are chosen by their first ratings; and a guardian that restarts after its ward has died, which forgets the raise.
 
 **Tests.** `tests/control/test_deaths.py`, from `test_a_roof_whose_rating_was_raised_before_its_host_died`.
