@@ -19,6 +19,9 @@ Only where others take all of it may the device idle.
 
 **Cost.** Where others pull, less is kept in hand against a wrong estimate: 30% of what they leave, where it was up to 0.003 pu. The pulled customer is a little longer out of band, by up to 1.1 bus-seconds of 49 on those streets. The lowest voltage is the same in each.
 
+**What got worse.** A tester found that a roof beside the battery whose rating is raised by half now puts the customer 0.0001 pu past promise 6's line. The old margin covered that up to a raise of 1.6, though not of 2.
+The battery takes the roof at its commissioned rating. It was the only new harm in that tester's 263 random streets, and one went away, so the change stays and this is pinned.
+
 **What failed.** To ask that of each device alone. Where a battery and a small roof hold back by the same share, the roof was blamed although the two used 70% of the margin. So the others count as adding that share too.
 
 **Wrong guess.** That the test of the customer's edge mixed two opposite suns. It does, but the customer is lower with control than without, so one sun between them always meets both conditions.

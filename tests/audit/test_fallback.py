@@ -134,6 +134,8 @@ def test_a_request_excuses_a_move_only_as_long_as_any_excuse_lasts(moves_at_s, r
         (True, {50: 0.0}, set()),
         (False, {50: 0.0}, {"oscillates"}),
         (True, {40: 0.2, 55: 0.0}, {"oscillates"}),
+        (True, {50: 0.0, 52: 0.4}, {"oscillates"}),
+        (True, {50: 0.0, 50.5: 0.3}, {"oscillates"}),
         (True, {31: 0.2, 50: 0.0}, {"oscillates"}),
     ],
 )

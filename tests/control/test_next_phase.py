@@ -232,6 +232,13 @@ def test_it_holds_back_further_once_the_next_phase_has_lost_its_roof(tmp_path, c
     assert_kept(run.summary, "harm: pushed out of band")
 
 
+@still_broken("it takes the roof beside it to pull as at its commissioned rating")
+def test_it_holds_back_further_once_the_roof_beside_it_is_raised(tmp_path):
+    script = SHOP_AND_MILL.replace("like=a", "phases=1 kv=7.2 kva=5 pmpp=4").replace("{roof}", "{roof} kva=8 pmpp=7.2")
+    raising = {"at_s": 12, "kind": "capacity", "scale": 1.6, "devices": SHOP_ROOF}
+    assert_kept(play(street(tmp_path, 110, 1, script), 30, [raising], hosts=1).summary, "harm: pushed out of band")
+
+
 @still_broken("it keeps 0.005 pu in hand, and a step of up to 0.01 pu is no shock")
 def test_a_small_step_of_load_does_no_harm_while_it_holds_back(tmp_path):
     run = play(street(tmp_path, 80), 15, [{"at_s": 12, "kind": "load", "to": 1.24, "buses": SHOP}], hosts=1)

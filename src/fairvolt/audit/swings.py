@@ -27,7 +27,7 @@ class Swings:
         count = len(plant.kind)
         self._solitude, self._excuse_time = Solitude(count), ExcuseTime(plant, silence_excuses=False)
         self._steady_since, self._held_ticks, self._drifted_ticks = np.zeros((3, count), int)
-        self._excused_at, self._sun_stepped_at = np.full((2, count), -NEVER)
+        self._excused_at, self._eased_at, self._sun_stepped_at = np.full((3, count), -NEVER)
         self._answered = np.full(count, -1)  # when the request was made whose excuse it has used
         self._sun_kw = np.zeros((2, count), np.float32)  # least and most, while its steps excuse
         self._bare_pu = np.full((count, 2, _STEADY_S), np.nan, np.float32)  # least and most, by second
@@ -90,7 +90,8 @@ class Swings:
         rise, fall = np.maximum(unforced, self._to_and_fro(stretch, rows, ways)).max(axis=1)
         least_kw, most_kw = self._sun_kw[:, rows]
         wrong = np.maximum(rise, fall) >= _SWING + 2 * (most_kw - least_kw) / np.maximum(least_kw, 1e-6)
-        wrong &= ~self._answers_a_request(stretch, rows, wrong)
+        self._flagged[rows] = wrong
+        wrong &= ~self._answers_a_request(stretch, rows, wrong, ratio)
         self._tally.flag(
             "oscillates",
             wrong[None],
@@ -99,21 +100,25 @@ class Swings:
             lambda _, d: f"in steady weather its ratio rose by {rise[d]:.3f} and fell by {fall[d]:.3f}",
             rows,
         )
-        self._flagged[rows] = wrong
 
-    def _answers_a_request(self, stretch: Stretch, rows: Array, moved: Array) -> Array:
-        """An open request may reach a silent device at any time, so its one excuse can wait for a move to give less."""
-        asked_at = stretch.standing.asked_at[rows]
-        if not (moved & (asked_at >= 0)).any():
-            return np.zeros_like(moved)
+    def _answers_a_request(self, stretch: Stretch, rows: Array, moved: Array, ratio: Array) -> Array:
+        """An open request may reach a silent device at any time, so its one excuse can wait for a move to give less.
+
+        A late one excuses only that move, and not the way back.
+        """
+        asked_at, excuse_ticks = stretch.standing.asked_at[rows], stretch.excuse_ticks[rows]
+        if not (moved := moved & (asked_at >= 0)).any():
+            return moved
         was, now = (
             abs(table_kw(self._plant, each)[1][-1]) + abs(each.q_kvar[-1]) for each in (stretch.earlier, stretch.block)
         )
-        eases = (now < was)[rows]
-        is_new = asked_at + stretch.excuse_ticks[rows] >= stretch.first_tick
-        answers = moved & (asked_at >= 0) & (asked_at != self._answered[rows]) & (is_new | eases)
-        self._answered[rows[answers]], self._excused_at[rows[answers]] = asked_at[answers], stretch.ticks[-1]
-        return answers
+        regained = (abs(ratio) - np.minimum.accumulate(abs(ratio))).max(axis=(0, 1))
+        eases = moved & (now < was)[rows] & (regained < _SWING)
+        unused = asked_at != self._answered[rows]
+        at_once = moved & unused & (asked_at + excuse_ticks >= stretch.first_tick)
+        self._excused_at[rows[at_once]] = self._eased_at[rows[eases & unused]] = stretch.ticks[-1]
+        self._answered[rows] = np.where(at_once | eases, asked_at, self._answered[rows])
+        return at_once | eases & (self._eased_at[rows] + excuse_ticks >= stretch.first_tick)
 
     def _allow_for_charge(self, stretch: Stretch) -> None:
         """While the charge narrows or widens a segment under `_LEAST_SEGMENT`, the share in use of it creeps."""
