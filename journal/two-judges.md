@@ -68,3 +68,13 @@ With a forced silence and a forced crash and no big zone, at 84ed0be, they diffe
 | 801063 | voltage excused / broken | Two reversals 7 s apart, with a lag of 2.2 s. It looks like 710225, but was not traced to the tick. |
 
 The scripted attack, on 20 seeds from 800000, missed no breach and blamed no honest twin, but for one pair that is "unproven" for its late commands.
+
+## Seeds from 950000
+
+All of the balanced seeds 950000 to 950299 under `corridor`. At c6034d8 the judges agree on which promises are broken in 298, and at f3983a8 in 299, where the audit calls 13 broken. They agree on the spells and voltages in all.
+The second run is not independent of the first, which led to a fix. When that fix was narrowed, the 29 seeds with changes of the fleet were run again, with the same verdicts.
+
+| seed | audit / check | why |
+|---|---|---|
+| 950217 | fairness seldom due / broken | One battery of 2,925 devices hears nothing for 2.1 s and falls back for two ticks. Its output then lags back to the limit. The audit excuses it until it stays there. The check counts 9 ticks in which its vars are 2% short or less, while its kW are in the reserve. |
+| 950267 | fallback broken / kept | A silent roof ramps into its retirement. The audit was wrong, and [is mended](late-request-in-a-silence.md). |
