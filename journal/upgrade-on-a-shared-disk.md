@@ -8,6 +8,8 @@
 
 **Cost.** A request from the earlier release's last epoch that reached one holder, and was never answered, now takes effect. That is so on sound data too, which looks like a backup.
 
+**What it broke.** A tester of the fixes damaged one host's `inverters.npz`, in a cluster that was never upgraded, and a dropped `enroll` took effect. Such a host passes for upgraded. Where the tallies vouch for it, all the copies are needed again: `test_a_host_that_has_only_lost_its_notes_revives_no_dropped_request`.
+
 **Option that lost.** To take the host's own newest copy always would commit a record that no other disk has.
 
 **Wrong guess.** That the new fix had caused it. The code before it loses the same changes.

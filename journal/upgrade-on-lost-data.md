@@ -9,3 +9,5 @@
 Taking every line of the record was the first plan. It would bring back an installation that was never acknowledged, after its name had been called free, so `run.json` lists the earlier ones. Skipping the id without waiting was the second: the right record could then never be put back, since devices stand in the order of their ids.
 
 **Test.** From `test_installations_come_from_the_record_and_no_id_or_epoch_is_given_again` on, in `tests/cluster/test_grid_data.py`.
+
+**Still open.** A device that was installed and never enrolled has no record on any host. If the grid process's data and its record are both lost, every remaining disk is as it would be without that installation, so no design can know of it.

@@ -91,3 +91,29 @@ def test_no_device_is_given_a_dropped_proposal_that_has_been_erased_since(return
         world.asking[second] = Request("erases it", id_, "capacity", 1.2)
         world.back_at = dict.fromkeys(world.back_at, world.tick + return_ticks)
         world._settle()
+
+
+@pytest.mark.parametrize("restarts", [0, 1])
+def test_they_are_witnesses_again_while_the_host_that_lacks_the_change_is_down(restarts, tmp_path):
+    with (world := Schedule(0, tmp_path, hosts=5))._started():
+        (_, device), *rest = world.devices.items()
+        host, *holders = world.change_in_an_island(dead=[3, 4])
+        world.island, world.given_up = (), holders
+        world._cut_power(restored=(GRID, host), old_records=world.old_records)
+        for holder in holders:
+            world._crash(holder, 10**6)
+        version, device["version"] = device["version"], 0  # so that the run goes on
+        for step, name in ((0, "hides it"), (3, "needs them")):
+            other = next(other for other, each in rest if each["host"] == (host + step) % 5)
+            world.asking[other] = Request(name, world.devices[other]["id"], "capacity", 0.5)
+            world._wait(4 * WAIT_TICKS)
+            assert not world.asking
+            if not step:
+                world.given_up, device["version"] = (), version
+                world._cut_power()
+                world._crash(host, 10**6)
+        for _ in range(restarts):
+            world._crash(GRID, 1)
+            world._wait(2 * WAIT_TICKS)
+        world.back_at[host] = world.tick
+        world._settle()

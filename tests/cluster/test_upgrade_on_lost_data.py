@@ -197,3 +197,15 @@ def test_an_installed_device_keeps_its_changes_if_only_the_ledger_is_lost_before
         (grid.data / "joins.jsonl").unlink()
         world.restart_grid(losing_data=False)
         world._settle()
+
+
+def test_a_host_that_has_only_lost_its_notes_revives_no_dropped_request(tmp_path):
+    with (world := Schedule(0, tmp_path, hosts=3))._started():
+        device = next(iter(world.devices.values()))
+        host = device["host"]
+        world._crash((host + 1) % 3, 3 * WAIT_TICKS)
+        world.machines[host].node.submit(Request("dropped", device["id"], "capacity", 1.5))
+        world._settle()
+        (tmp_path / str(host) / "inverters.npz").unlink()
+        world._cut_power()
+        world._settle()

@@ -8,7 +8,7 @@ from fairvolt.cluster.grid_process.own_data import OwnData
 class Absentees:
     def __init__(self, given_up: Collection[int], own: OwnData) -> None:
         self.hosts = {*given_up, *own.absentees}
-        self.exposed: set[int] = set()  # hosts that lack a change which one of them has witnessed
+        self.exposed = set(own.exposed)  # hosts that lack a change which one of them has witnessed
         self.untold = set(self.hosts)  # of any tally, while a restart would take that for one from before
         self._heard: set[int] = set()
         self._earlier = set(own.absentees)
@@ -24,9 +24,9 @@ class Absentees:
         bases = self._bases_for({witness})
         self.exposed.update(host for host, tally in tallies.items() if tally > bases.get(host, tally))
 
-    def to_save(self, lacking: Collection[int], is_mending: bool) -> tuple[list[int], list[tuple[int, int]]]:
+    def to_save(self, lacking: Collection[int]) -> tuple[list[int], list[tuple[int, int]]]:
         """Those of one start only: the others' tallies may rightly be past its bases."""
-        hosts = self.hosts if is_mending else self.hosts.intersection(lacking)
+        hosts = self.hosts.intersection(lacking)
         hosts = hosts & self._earlier or hosts
         return sorted(hosts), list(self._bases_for(hosts).items()) if hosts else []
 

@@ -22,7 +22,7 @@ from fairvolt.units import TICKS_PER_S, Array
 
 # In the saved memory.
 _HAS_LEDGER, _CAUGHT_UP_TICK, _DOUBTED, _STRAYS = "has_ledger", "caught_up_tick", "doubted", "strays"
-_IS_BLANK, _ABSENTEES, _BASES = "is_blank", "absentees", "bases"
+_IS_BLANK, _ABSENTEES, _BASES, _EXPOSED = "is_blank", "absentees", "bases", "exposed"
 
 
 class InverterState:
@@ -59,9 +59,9 @@ class InverterState:
             doubted = frozenset(map(int, found.memory.get(_DOUBTED, holders)))  # all, if it predates the witnesses
             is_blank = bool(found.memory.get(_IS_BLANK)) or len(found.nameplates) > len(part)
             caught_up_tick = int(found.memory.get(_CAUGHT_UP_TICK, 0))
-            absentees = tuple(map(int, found.memory.get(_ABSENTEES, ())))
+            absentees, exposed = (tuple(map(int, found.memory.get(key, ()))) for key in (_ABSENTEES, _EXPOSED))
             bases = tuple((int(host), int(tally)) for host, tally in found.memory.get(_BASES, ()))
-            own = OwnData(found.tick, caught_up_tick, recorded_ticks, doubted, is_blank, absentees, bases)
+            own = OwnData(found.tick, caught_up_tick, recorded_ticks, doubted, is_blank, absentees, bases, exposed)
         part.wait_for_disk()
         self.skip_to(whole_second_from(recorded_ticks))
         self.recollection = Recollection(part, backing, send, holders, own, given_up)
@@ -128,5 +128,6 @@ class InverterState:
         state.memory[_DOUBTED] = np.array(self.recollection.doubted, np.int64)
         state.memory[_IS_BLANK] = np.array(self.recollection.stays_blank)
         state.memory[_ABSENTEES], state.memory[_BASES] = map(np.array, self.recollection.absentees_to_save)
+        state.memory[_EXPOSED] = np.array(self.recollection.exposed_to_save, np.int64)
         self._saver.offer(state)
         self._unsaved = False

@@ -16,6 +16,7 @@ class OwnData:
     is_blank: bool = False  # it has lost installations, or was lost itself and no run since has learned whom to doubt
     absentees: tuple[int, ...] = ()
     bases: tuple[tuple[int, int], ...] = ()  # as in `Absentees`
+    exposed: tuple[int, ...] = ()
 
     def is_confirmed_by(self, seen_tick: int, reached_tick: int) -> bool:
         """By a host that ran on, and whose last measurement was that. Some host has seen `reached_tick`."""

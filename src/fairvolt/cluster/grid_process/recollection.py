@@ -106,7 +106,11 @@ class Recollection:
 
     @property
     def absentees_to_save(self) -> tuple[list[int], list[tuple[int, int]]]:
-        return self.absentees.to_save(self._lacking, any(len(self._undecided(host)) for host in self.absentees.exposed))
+        return self.absentees.to_save(self._lacking)
+
+    @property
+    def exposed_to_save(self) -> list[int]:
+        return [host for host in self.absentees.exposed if len(self._undecided(host))]
 
     @property
     def _is_reserved(self) -> Array:
@@ -303,14 +307,14 @@ class Recollection:
                 has_all_holders = self._lacking.isdisjoint(self._holders[host])
                 renewed.append(self._believe(host, np.concatenate([taken[0], *held.values()]), has_all_holders))
             if len(rows := self._undecided(host)):
-                if host in self._vouched and host not in short:
+                if is_whole := host in self._vouched and host not in short:
                     held = only_of(held, host)
-                for some, needed in self._by_copies_needed(host, rows):
+                for some, needed in self._by_copies_needed(host, rows, is_whole):
                     taken.append(self._choose_copies(host, some, held, needed, min(hiding[host], 1)))
                 renewed.append(rows[self._since_tick[rows] != _UNDECIDED])
         self._skip(np.concatenate(renewed), self._reservation.earlier)
         self._take(np.concatenate(taken))
-        if self.absentees.hosts:
+        if self.absentees.hosts or self.absentees.exposed:
             self._mind_absentees(hosts)
         # Their inverters run meanwhile, and must not do so by records that are out of date, or that no tally can check.
         waiting = self._ids[np.concatenate([np.zeros(0, int), *map(self._undecided, behind)])]
@@ -348,9 +352,9 @@ class Recollection:
         self._seen_epochs[rows] = seen["epoch"]
         return rows[:0] if has_all_holders and self._own.is_confirmed_by(tick, self.reached_tick) else rows
 
-    def _by_copies_needed(self, host: int, rows: Array) -> list[tuple[Array, int]]:
+    def _by_copies_needed(self, host: int, rows: Array, is_whole: bool) -> list[tuple[Array, int]]:
         """Under an earlier release a host noted no commit, and one of its holders may have shared the lost disk."""
-        if not self._has_upgraded:
+        if is_whole or not self._has_upgraded:
             return [(rows, self._other_copies)]
         shown = np.concatenate([self._from(host, Source.SEEN), self._from(host, Source.STORED)])
         is_noted = np.isin(self._ids[rows], shown["device"][shown["epoch"] > 0])
