@@ -13,7 +13,7 @@ Only where others take all of it may the device idle.
 
 | under the new audit | old rule | new rule |
 |---|---|---|
-| 108 streets (a roof of 5 to 13 kVA on each phase, six weathers): "not at limit" | 12 | 0 |
+| 108 streets (a roof of 5 to 13 kVA on each phase, six weathers): "not at limit" | 11 | 0 |
 | the same: harm | 0 | 0 |
 | EPRI ckt7, fleets 1, 7 and 950001 to 950006 in three heavy weathers: any breach | 0 of 24 | 0 of 24 |
 
