@@ -21,6 +21,7 @@ from fairvolt.units import TICK_S
 from fairvolt.wire.addresses import url
 
 PATIENCE_S = 120
+BUSY_MACHINE = "the machine was too busy to keep real time, so only what needs none was checked"
 FAIRVOLT = [sys.executable, "-m", "fairvolt"]
 
 

@@ -7,8 +7,8 @@ import urllib.request
 import numpy as np
 import pytest
 from real_cluster import (
+    BUSY_MACHINE,
     PATIENCE_S,
-    exit_without_breach,
     fairvolt,
     is_alive,
     logged,
@@ -44,19 +44,22 @@ def test_hosts_are_killed_wiped_and_frozen_while_the_operator_works(tmp_path):
     scenario = scenario_folder(tmp_path / "scenario", 25, events)
     with watched_machine() as is_quiet:
         done = fairvolt("run", scenario, "--out", out)
-        assert done.returncode == (0 if is_quiet() else exit_without_breach(out)), done.stdout + done.stderr
+        is_excused = done.returncode == 2 and not is_quiet() and not summary_of(out)["real_time"]["kept"]
+    assert done.returncode == 0 or is_excused, done.stdout + done.stderr
     summary = summary_of(out)
     assert (summary["hosts"], summary["requests"]["acknowledged"]) == (3, 6)
     assert summary["promises"]["durability"]["state"] == "kept"
     host = np.array(list(json.loads((out / "cluster/placement.json").read_text()).values()))
-    epoch, scale, age, lag_s = columns(out, "epoch", "scale", "command_age_ticks", "lag_s")
+    epoch, scale, age = columns(out, "epoch", "scale", "command_age_ticks")
     assert epoch[-1].tolist() == np.array([2, 2, 1])[host].tolist()
     assert scale[-1].tolist() == [0.5] * 6 + [1] * 54
-    assert age[90:120, host == 2].max() > 20 - int(10 * lag_s[70:120].max())  # a freeze is timed by the clock
     found = figures(out / "cluster/logs")
     assert found["hosts"] == 3
     assert found["host_busiest_second_cores"]["max"] < 0.5  # so their own work did not make the machine busy
     assert not any(map(is_alive, pids(out / "cluster/logs")))
+    if is_excused:
+        pytest.skip(BUSY_MACHINE)
+    assert age[90:120, host == 2].max() > 20
 
 
 @pytest.fixture

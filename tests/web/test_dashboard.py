@@ -4,7 +4,16 @@ import signal
 
 import pytest
 from pages import ABOVE_BAND, find, pixels, reading, states, text
-from real_cluster import exit_without_breach, fairvolt, scenario_folder, started, summary_of, until
+from real_cluster import (
+    BUSY_MACHINE,
+    exit_without_breach,
+    fairvolt,
+    scenario_folder,
+    started,
+    summary_of,
+    until,
+    watched_machine,
+)
 
 
 def watch(visit, live, address=None):
@@ -147,18 +156,20 @@ def test_a_lost_connection_is_said_and_tried_again(visit, live, stalls):
 @pytest.mark.parametrize(("ending", "said"), [(signal.SIGINT, "cut short"), (signal.SIGKILL, "connection lost")])
 def test_a_run_cut_short_ends_as_check_says(visit, tmp_path, ending, said):
     log, out = tmp_path / "log", tmp_path / "out"
-    with started() as start:
-        run = start(log, "run", scenario_folder(tmp_path / "scenario", 600), "--out", out)
+    scenario = scenario_folder(tmp_path / "scenario", 600)
+    with started() as start, watched_machine() as is_quiet:
+        run = start(log, "run", scenario, "--out", out)
         page = visit(until(lambda: re.search(r"http://\S+#token=\S+", log.read_text()))[0])
         shown, overall = states(page), text(page, "#overall")
-        if "did not keep real time" in page.text_content("#remarks"):  # a busy machine; it never takes that back
-            assert "broken" not in shown
-        else:
-            assert "unproven" not in shown and overall == "No promise is broken so far."
+        is_excused = "did not keep real time" in page.text_content("#remarks") and not is_quiet()
+        assert "broken" not in shown
         run.send_signal(ending)
         page.wait_for_selector(f"#link:has-text('{said}')")
         run.wait()
     assert states(page) == checked(out) == ["unproven"] * 6
+    if is_excused:
+        pytest.skip(BUSY_MACHINE)
+    assert "unproven" not in shown and overall == "No promise is broken so far."
 
 
 def test_a_real_run_waits_for_a_reload_and_ends_as_check_says(visit, tmp_path):
