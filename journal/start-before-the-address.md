@@ -9,3 +9,4 @@
 **Test.** `tests/cluster/test_early_boot.py`.
 
 An `OSError` in a host or grid process that was already running gave 2 as well, which reading the code showed. It now logs `must_restart` and gives 1.
+A tester of the fixes killed a grid process's recorder, which ended it with 3. That gives 1 too: see the last test of `tests/cluster/test_grid_data.py`.

@@ -19,6 +19,7 @@ from fairvolt.cluster.grid_process.record import (
     note_joins,
     recorded_joins,
 )
+from fairvolt.cluster.launcher.processes import read_log
 from fairvolt.host.api_client import call
 from fairvolt.host.api_messages import INSTALL_PATH
 from fairvolt.host.share import read_share
@@ -362,3 +363,15 @@ def test_nor_an_unfinished_record_that_shows_a_change(is_changed, is_finished, i
         del info["ticks"]
     (record / "run.json").write_text(json.dumps(info))
     assert _has_changes_of_an_unfinished_run(record) == is_kept
+
+
+def test_a_grid_process_whose_recorder_is_killed_exits_to_be_started_again(tmp_path, cluster):
+    scenario = scenario_folder(tmp_path / "scenario", 3000, name="noon:12")
+    assert fairvolt("prepare", scenario, "--out", cluster.folder.path).returncode == 0
+    grid = cluster.start(
+        log := tmp_path / "grid.log", "grid", cluster.folder.path, "--out", tmp_path / "out", "--wait-s", 0
+    )
+    until(lambda: logged(log, "progress"))
+    (recorder,) = until(lambda: {entry["pid"] for entry in read_log(log)} - {grid.pid})
+    os.kill(recorder, signal.SIGKILL)
+    assert grid.wait(PATIENCE_S) == 1 and logged(log, "must_restart")

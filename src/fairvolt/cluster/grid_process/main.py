@@ -184,6 +184,8 @@ class GridProcess:
             close_record(self._out, self._tick, wall_s)
         figures = self._timing.figures() | {"refused": self._part.refused, "dropped": self._endpoint.dropped()}
         log("finished" if whole else "stopped", tick=self._tick, wall_s=round(wall_s, 2), **figures, **usage())
+        if self._tick < self._scenario.ticks and not stop.asked:
+            return must_restart(BrokenPipeError("the process that writes its record has died"))
         return 0 if whole else CUT_SHORT_EXIT
 
     def _gather(self, stop: Stop, until_s: float) -> None:
