@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 import pytest
-from driver_box import BATTERY_ROW, SOLAR_ROW, after, changed, driven
+from driver_box import BATTERY_ROW, SOLAR_ROW, after, changed, driven, stating
 from inverter_bench import MAKES, Quirks, eventually
 from known_faults import assert_mended, still_broken
 
@@ -134,6 +134,35 @@ def test_the_other_unit_is_not_written_to_when_it_boots_without_its_serial_numbe
     box.drive(-1, -1, after(5))
     box.release()
     assert box.server.writes == writes
+
+
+def booting_without_a_serial_number(box, **shown):
+    box = driven(box, SOLAR_ROW, Quirks(), prepare=stating(1, SN="A17", Vr="1.0"))
+    box.driver.close()
+    stating(1, SN="00000000", **shown)(box.bench)
+    writes = box.server.writes
+    box.restart()
+    box.drive(-1, -1, after(5))
+    assert box.server.writes == writes
+    return box
+
+
+@pytest.mark.parametrize(("serial", "is_handed_back"), [("B22", False), ("A17", True)])
+def test_other_firmware_is_handed_back_only_once_its_serial_number_shows(box, serial, is_handed_back):
+    box = booting_without_a_serial_number(box, Vr="2.0")
+    writes = box.server.writes
+    box.server.set(1, "SN", serial)
+    box.drive(-1, -1, after(5))
+    box.release()
+    assert (changed(box) == {}, box.server.writes > writes) == (is_handed_back, is_handed_back)
+
+
+@still_broken("it looks just like the engaged unit, which must be released even if it hides its serial number for good")
+def test_a_release_spares_a_like_unit_that_has_yet_to_show_its_serial_number(box):
+    box = booting_without_a_serial_number(box)
+    writes = box.server.writes
+    box.release()
+    assert_mended(box.server.writes == writes, box.server.writes - writes)
 
 
 def test_an_operator_can_engage_the_other_unit(box):

@@ -22,7 +22,7 @@ from fairvolt.agent.obedience import Obedience
 from fairvolt.agent.pace import Closed, Pace
 from fairvolt.agent.points import BATTERY_CONTROL, LIMIT_CONTROL, VAR_CONTROL
 from fairvolt.agent.probe import Unfit
-from fairvolt.agent.probing import Cancelled, Probing, has_other_meter_sign, nominal_habit, var_sign
+from fairvolt.agent.probing import SHOWS_SERIAL, Cancelled, Probing, has_other_meter_sign, nominal_habit, var_sign
 from fairvolt.agent.problems import cause, noted
 from fairvolt.agent.ratings import Rating, Ratings
 from fairvolt.agent.registers import InverterError, Refused, Registers, Values
@@ -221,8 +221,13 @@ class Driver:
         identity, state = unit.inverter.identity, self._state.now
         is_same_unit = unit.inverter.is_same_unit(state.identity)
         is_unclear = not identity or unit.inverter.shows_only_part_of(state.identity)
-        if identity and not unit.inverter.shows_serial and (self.stranger or _MET_A_STRANGER in state.habits):
-            is_same_unit = is_unclear = False  # it may be that other unit, of the same model
+        is_suspect = self.stranger or _MET_A_STRANGER in state.habits
+        if (
+            identity
+            and not unit.inverter.shows_serial
+            and (is_suspect or (SHOWS_SERIAL in state.habits and not is_unclear))
+        ):
+            is_same_unit = is_unclear = False  # it may be another unit, of the same model
         if is_unclear and not (identity and is_same_unit and self.release_wanted):
             raise InverterError("it does not say which inverter it is")
         if is_unclear:  # it is handed back under its recorded identity, which it may show again before that is done

@@ -18,6 +18,8 @@ from fairvolt.agent.unit import Unit
 from fairvolt.logs import log
 from fairvolt.units import TICK_S
 
+SHOWS_SERIAL = "it shows a serial"  # a habit
+
 _ATTEMPTS = 3
 _LONGEST_OUTAGE_S = 30.0
 _RETURNING_LAGS = 3
@@ -111,7 +113,7 @@ class Probing:
             nominal_habit(access),
             _meter_habit(access.meter_var_sign),
         ]
-        return probed._replace(habits=habits)
+        return probed._replace(habits=habits + [SHOWS_SERIAL] * inverter.shows_serial)
 
     def _despite_stalls(self, attempt: Callable[[], Probed]) -> Probed:
         """What a probe saw across a stall says nothing of the inverter. Settings that it made are not written again."""
