@@ -32,6 +32,8 @@ Three more followed from those.
 The wait of 7 cannot end by itself. A replacement can acknowledge a retirement without one write, so a box that watches its inverter throughout sees the same
 as beside a plain reboot; a test runs both histories. The restart is the operator's word that no box has replaced it. The wait is a strict expected failure.
 
+The same wait needs no long silence if that neighbor comes back on an empty disk while the box begins to command anew: any lapse may hide a replacement's command. Random faults on a line of real agents met it once, just as a second probe ended. It is an expected failure too.
+
 Tests: `tests/durable/test_replaced_boxes.py`.
 
 ## What is left, and why no design mends it

@@ -308,6 +308,20 @@ def test_a_box_whose_command_has_lapsed_needs_no_operator_after_its_one_neighbor
         raise Breach("it waits for a restart by hand")
 
 
+@known_issue("a replacement may have commanded during the lapse, and the empty disk would not know")
+def test_nor_if_that_neighbor_loses_its_disk_just_as_the_command_begins_anew():
+    street = settled(2, engage=True)
+    street.kill(1, "lost")
+    street.inverters[0].command = None
+    street.run(3)
+    street.start(1)
+    street.run(60)
+    if "if none has, restart it" in (street.status(0)["problem"] or ""):
+        restart(street, 0)
+        street.settle()
+        raise Breach("it waits for a restart by hand")
+
+
 def leave_the_replacement_alone(street, twin, seconds):
     street.settle()
     writes = twin.writes
