@@ -297,15 +297,19 @@ def test_nor_does_anything_tell_a_box_whose_command_has_lapsed_that_it_may_go_on
     assert states[0] == states[1]
 
 
-@known_issue("it cannot be told from a replacement whose changes that neighbor's disk has lost")
-def test_a_box_whose_command_has_lapsed_needs_no_operator_after_its_one_neighbors_long_reboot():
-    street = pair_after_a_lapse(replaced=False)
+def go_on_once_the_neighbor_is_back(street):
     street.start(1)
     street.run(60)
     if "if none has, restart it" in (street.status(0)["problem"] or ""):
         restart(street, 0)
         street.settle()
         raise Breach("it waits for a restart by hand")
+
+
+@known_issue("it cannot be told from a replacement whose changes that neighbor's disk has lost")
+def test_a_box_whose_command_has_lapsed_needs_no_operator_after_its_one_neighbors_long_reboot():
+    street = pair_after_a_lapse(replaced=False)
+    go_on_once_the_neighbor_is_back(street)
 
 
 @known_issue("a replacement may have commanded during the lapse, and the empty disk would not know")
@@ -314,12 +318,7 @@ def test_nor_if_that_neighbor_loses_its_disk_just_as_the_command_begins_anew():
     street.kill(1, "lost")
     street.inverters[0].command = None
     street.run(3)
-    street.start(1)
-    street.run(60)
-    if "if none has, restart it" in (street.status(0)["problem"] or ""):
-        restart(street, 0)
-        street.settle()
-        raise Breach("it waits for a restart by hand")
+    go_on_once_the_neighbor_is_back(street)
 
 
 def leave_the_replacement_alone(street, twin, seconds):
