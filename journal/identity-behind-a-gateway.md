@@ -24,3 +24,4 @@ With the same firmware, or under an earlier release's engagement, it cannot be t
 
 **Still open,** with an expected failure there. A `release` or an `engage` under the stand-in forgets what to put back. It cannot write, as the unit may be another's; it cannot wait, as a swapped unit never returns;
 and a box that was released has promised to write no more. What stays is the revert timers and modes, and no command.
+That tester also showed that once a stand-in has shown, a `release` under a blank serial number ends the same way, until the next probe.

@@ -26,4 +26,4 @@ The battery takes the roof at its commissioned rating. It was the only new harm 
 
 **Wrong guess.** That the test of the customer's edge mixed two opposite suns. It does, but the customer is lower with control than without, so one sun between them always meets both conditions.
 
-**Tests.** `test_a_roof_that_pulls_too_is_no_excuse_for_giving_nothing`, and the one after it.
+**Tests.** `test_a_roof_that_pulls_too_is_no_excuse_for_giving_nothing`, and the one after it, in `tests/control/test_next_phase.py`.

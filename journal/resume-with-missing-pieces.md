@@ -6,4 +6,4 @@
 
 **Fix.** Each checkpoint lists the record's files and their sizes. If one is gone, the run starts again.
 
-**Test.** `test_a_record_that_has_lost_a_file_starts_again`.
+**Test.** `test_a_record_that_has_lost_a_file_or_gained_a_report_ends_as_a_whole_run`.

@@ -8,4 +8,6 @@
 
 **Cost.** An idle battery that cannot give vars is still asked for them. The agent's own check reports that in `problem`.
 
+**Left.** An inverter that does count as disobeying shows that in `why`, and not as a `problem`.
+
 **Test.** `tests/control/test_obedience.py`.

@@ -6,4 +6,6 @@
 
 **Fix.** Only an empty file, or one whose header allows writing, counts as new.
 
+**Left.** With the log alone damaged, that tester saw it dropped with no `store_damaged`, and nothing set aside. The records came back from other hosts.
+
 **Test.** The last in `tests/durable/test_first_start.py`.

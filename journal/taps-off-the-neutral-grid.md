@@ -5,8 +5,10 @@
 **Cause.** Every position was 1 plus whole steps, and the check moved OpenDSS's taps to the same places.
 
 **Fix.** Steps count from where the tap stands, and the last one ends at the limit. OpenDSS steps back from a limit by whole steps, so there a tap can still differ by part of one.
-A tap that is written outside its own range contradicts itself. It was first moved inside, with a warning, but then the voltages are not those of the file: 0.05 pu off for a tap of 1.15.
+A tester of the fixes wrote a tap outside its own range, which contradicts itself. It was first moved inside, with a warning, but then the voltages are not those of the file: 0.05 pu off for a tap of 1.15.
 OpenDSS leaves such a tap until its control wants to step inward, and never returns to it. A regulator here can return to any of its positions, and a member would.
 So a tap that OpenDSS leaves outside is refused. One that steps inside as the feeder is solved, or is locked, imports as written.
+
+**Cost.** Another tester showed that `replay` refuses an earlier record of such a feeder too, since it reads the files again. That stays: the earlier `replay` confirmed a tap that it had moved itself.
 
 **Test.** `test_taps_need_not_lie_whole_steps_from_neutral`, and the two after it.

@@ -15,7 +15,7 @@ A clock that skips its waits was 8 times as quick, but the kernel then had no ti
 Two tests of the wire, which gave rows 0.2 s and 0.5 s to arrive, use that clock too.
 
 ## An open browser
-Playwright's event loop stayed open for the whole session, so a later `asyncio.run` in that worker failed, as in `fairvolt pilot`. Only the order of the folders hid that. Each module now closes its browser.
+Playwright's event loop stayed open until pytest ended, so a later `asyncio.run` in that worker failed, as in `fairvolt pilot`. Only the order of the folders hid that. Each module now closes its browser.
 
 ## Two real runs that had to keep real time
 `test_hosts_are_killed_wiped_and_frozen_while_the_operator_works` failed with freezes of 0.7 s: `run` rightly said that the machine had not kept real time.

@@ -22,4 +22,6 @@ A guardian cannot tell the two apart, and a ward that is alive helps itself. Its
 
 **Still open,** each as an expected failure: that spill; a roof that is nobody's ward, since wards are chosen by their first ratings; and a guardian that restarts after its ward has died, which forgets the raise.
 
+**An upgraded cluster keeps the fault.** Its folder lacks `ward_sun_pu`, which then reads as 0, and a folder that is prepared anew is [another cluster](upgrade-step-for-hosts.md). Boxes get it when they are prepared again.
+
 **Tests.** `tests/control/test_deaths.py`, from `test_a_roof_whose_rating_was_raised_before_its_host_died`.
