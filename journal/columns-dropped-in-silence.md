@@ -9,4 +9,4 @@ They do not refuse them, since a copy of `devices.csv` is a fair input, and `kw`
 
 **Test.** The cases with brackets in `tests/scenario/test_load.py`, and in `test_bad_input_is_refused_before_anything_is_sent`.
 
-**What failed.** The first fix took anything in brackets for a unit, and a tester showed that it refused `Customer (name)`. Only known units count.
+**What failed.** The first fix took anything in brackets for a unit, and a tester showed that it refused `Customer (name)`. A list of known units then missed `(kW AC)`, as another tester showed. So any brackets count, except after `customer`.

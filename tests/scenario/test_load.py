@@ -118,6 +118,8 @@ def test_embedded_scenarios_tell_the_reference_stories(shared, name):
         (edited("devices.csv", "zone", "zome"), "the column zone is missing; is 'zome' a misspelling?"),
         (edited("devices.csv", "zone", "SoC target [%]"), "is 'soc_target_[%]' a misspelling?"),
         (edited("devices.csv", "zone", "kw_max (kW)"), "the column kw_max is missing; is 'kw_max_(kw)' a misspelling?"),
+        (edited("devices.csv", "zone", "kw_max (kW AC)"), "the column kw_max is missing"),
+        (edited("devices.csv", "zone", "Zone [no.]"), "the column zone is missing"),
         (edited("devices.csv", "zone", "Lag (s)"), "the column lag_s is missing; is 'lag_(s)' a misspelling?"),
         (edited("devices.csv", "barn", "roof"), "devices.csv, row 5, device: duplicate name 'roof', first in row 2"),
         (edited("devices.csv", "barn,b1", "barn,B1"), "row 5, bus: 'B1' is not in buses.csv; did you mean 'b1'?"),

@@ -22,7 +22,8 @@ from fairvolt.units import Array
 
 _DELIMITERS = ",;\t|"
 _TOTALS = re.compile(r"(?=.*\|(\||$))\|*(grand )?(totals?|sum):?(\|[-+0-9.,]*)+", re.IGNORECASE)  # cells joined by |
-_WITH_UNIT = re.compile(r"(.+?)_?[(\[]((?:[km]?(?:wh?|v|var?|s|m|ohms?)|%|pu)(?:/s)?)[)\]]")
+_WITH_UNIT = re.compile(r"(.+?)_?[(\[](.{1,12})[)\]]")
+_USUAL_EXTRA = "customer"  # as in `Customer (name)`
 _HEADER_WITHIN_ROWS = 30
 _HEADER_WITHIN_CHARACTERS = 100_000
 
@@ -151,5 +152,5 @@ def _check_header(path: Path, header: _Header, required: Sequence[str], optional
 
 def _is_with_unit(column: str, name: str) -> bool:
     """As `kw_max (kW)` or `lag (s)`. The unit may be another than the column's own, so it is not read."""
-    found = _WITH_UNIT.fullmatch(column) if column != f"{name}(s)" else None  # that is a plural
+    found = _WITH_UNIT.fullmatch(column) if name != _USUAL_EXTRA else None
     return found is not None and name in (found[1], f"{found[1]}_{found[2].replace('/', '_')}")

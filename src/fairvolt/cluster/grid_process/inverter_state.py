@@ -128,6 +128,6 @@ class InverterState:
         state.memory[_DOUBTED] = np.array(self.recollection.doubted, np.int64)
         state.memory[_IS_BLANK] = np.array(self.recollection.stays_blank)
         state.memory[_ABSENTEES], state.memory[_BASES] = map(np.array, self.recollection.absentees_to_save)
-        state.memory[_EXPOSED] = np.array(self.recollection.exposed_to_save, np.int64)
+        state.memory[_EXPOSED] = np.array(sorted(self.recollection.absentees.exposed), np.int64)
         self._saver.offer(state)
         self._unsaved = False

@@ -109,10 +109,6 @@ class Recollection:
         return self.absentees.to_save(self._lacking)
 
     @property
-    def exposed_to_save(self) -> list[int]:
-        return [host for host in self.absentees.exposed if len(self._undecided(host))]
-
-    @property
     def _is_reserved(self) -> Array:
         """For each device: the next epoch."""
         return (self._epochs <= self._seen_epochs) | self._reservation.covers(self._epochs + 1)
