@@ -12,7 +12,7 @@
 
 **Beside a quorum** that goes on, the drop was for good after any change on that host, which raised its tally past the absent witnesses'. Pinning that showed it to be needless. The grid process now saves the tallies with which it went on, and holds a returning witness's first word against those. Random schedules broke the first attempt twice. It took a dropped proposal that had been erased since, and the device waited for that record for good; so it forgets the copies of running devices. And after a crash it took a tally that it had itself told the witness for a loss; so it tells none until the return is saved, which takes up to a second. A tester of the fixes then found returned witnesses told nothing for as long as the host that they had exposed was down, so changes elsewhere waited. That host is now saved in their place. See `tests/cluster/test_giving_up.py`.
 
-If that very device was changed, two acknowledged records have one parent, and no design can keep both in their order: the later was answered with a rating that lacks the earlier. Nor can it wait, since old data looks like sound data. The same holds where the only note of the giving up is lost with the grid process's data again. While an earlier start's absentees are away, those of a later one are not saved: their tallies may rightly be past the saved ones, and to keep a set for each start has no bound.
+If that very device was changed, two acknowledged records have one parent, and no design can keep both in their order: the later was answered with a rating that lacks the earlier. Nor can it wait, since old data looks like sound data. The same holds where the only note of the giving up is lost with the grid process's data again. While an earlier start's absentees are away, those of a later one are not saved: their tallies may rightly be past the saved ones, and to keep a set for each start has no bound. Both are expected failures. The second lost the change only when the earlier absentee, one of its holders, returned on an empty disk; with sound disks it came back in all of 18 schedules, at the latest with that host.
 
 **Cost.** A restart of the grid process now waits as a power cut does: while 1 of 2 hosts is dead, 2 of 3 to 5, 3 of 6 or 7, or 24 of 48. With fewer dead, the hosts that they hold copies for skip to the next block of epochs.
 

@@ -198,6 +198,7 @@ def test_a_start_with_another_sign_for_the_meter_keeps_its_cut_and_gives_no_vars
     eventually(box.gives(4, 0))
     assert box.engage(alone=False) == ""
     box.drive(0, -1, box.gives(4, probed_sign))
+    box.drive(0, -1, lambda: box.driver.reading.q_kvar == pytest.approx(-1, abs=0.02))
 
 
 def test_it_is_disengaged_if_the_inverter_does_not_take_that_timer(box):

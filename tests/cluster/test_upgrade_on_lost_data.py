@@ -4,8 +4,10 @@ import shutil
 
 import pytest
 from grid_schedules import GRID, SOLAR, WAIT_TICKS, Schedule
+from known_faults import assert_mended, still_broken
 
 from fairvolt.control.registry.records import Request
+from fairvolt.grid import nameplates
 from fairvolt.host.api_messages import INSTALL_PATH
 from fairvolt.host.store import VirtualDisk
 from fairvolt.wire.datagram import Kind
@@ -28,6 +30,15 @@ class Upgrade(Schedule):
             self._crash(number, 1)
             shutil.rmtree(self.folder / str(number))
         self.forgetting = True
+
+    def upgrade_on_sound_disks(self):
+        """All stop, and keep what an earlier release would have left: the stores, and the inverters' numbers."""
+        found = self.machines[GRID].part.state(self.machines[GRID].state.tick - 1)
+        for number in list(self.machines):
+            self._crash(number, 1)
+            shutil.rmtree(self.folder / str(number))
+        (data := self.folder / str(GRID)).mkdir()
+        nameplates.save(data / nameplates.FILE_NAME, found)
 
     def start_grid(self, joins):
         self._crash(GRID, 1)
@@ -209,3 +220,22 @@ def test_a_host_that_has_only_lost_its_notes_revives_no_dropped_request(tmp_path
         (tmp_path / str(host) / "inverters.npz").unlink()
         world._cut_power()
         world._settle()
+
+
+@pytest.mark.parametrize(
+    "upgrading", [False, pytest.param(True, marks=still_broken("sound data of that release looks like a backup"))]
+)
+def test_a_start_on_sound_disks_revives_no_dropped_request(upgrading, tmp_path):
+    with (world := Upgrade(0, tmp_path, hosts=3))._started():
+        name, roof = next(iter(world.devices.items()))
+        world.asking[name] = Request("only", roof["id"], "retire")
+        world._settle()
+        world._crash((roof["host"] + 1) % 3, 3 * WAIT_TICKS)
+        world.machines[roof["host"]].node.submit(Request("dropped", roof["id"], "enroll"))
+        world._settle()  # it is still retired
+        world.upgrade_on_sound_disks() if upgrading else world._cut_power()
+        world._wait(5 * WAIT_TICKS)
+        state = next(world._states())["state"]
+        roof["enrolled"] = state == "enrolled"  # all else must be as it was acknowledged
+        world._settle()
+        assert_mended(state == "retired", state)

@@ -232,6 +232,15 @@ def test_it_holds_back_further_once_the_next_phase_has_lost_its_roof(tmp_path, c
     assert_kept(run.summary, "harm: pushed out of band")
 
 
+@still_broken("the battery counts on the vars of a roof of another zone, and cannot hear that they have lapsed")
+def test_it_holds_back_further_while_that_roofs_controller_is_down(tmp_path):
+    script = SHOP_AND_MILL.replace("like=a", "phases=1 kv=7.2 kva=5 pmpp=4")
+    world = street(tmp_path, 113, 3, script.replace("{roof}", "{roof} kva=12 pmpp=10.8"))
+    assert not counts(play(world, 22, hosts=1))
+    run = play(world, 22, [{"at_s": 10, "kind": "crash", "down_s": 3, "devices": SHOP_ROOF}], hosts=1)
+    assert_kept(run.summary, "harm: pushed out of band")
+
+
 @still_broken("it takes the roof beside it to pull as at its commissioned rating")
 def test_it_holds_back_further_once_the_roof_beside_it_is_raised(tmp_path):
     script = SHOP_AND_MILL.replace("like=a", "phases=1 kv=7.2 kva=5 pmpp=4").replace("{roof}", "{roof} kva=8 pmpp=7.2")
