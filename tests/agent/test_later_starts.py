@@ -165,6 +165,15 @@ def test_a_release_spares_a_like_unit_that_has_yet_to_show_its_serial_number(box
     assert_mended(box.server.writes == writes, box.server.writes - writes)
 
 
+@still_broken("it looks just like a replacement of the same model, which must not be written to")
+def test_a_release_while_new_firmware_boots_without_its_serial_number_puts_its_settings_back(box):
+    box = booting_without_a_serial_number(box, Vr="2.0")
+    box.release()
+    box.server.set(1, "SN", "A17")
+    eventually(after(3))
+    assert_mended(changed(box) == {}, changed(box))
+
+
 def test_an_operator_can_engage_the_other_unit(box):
     box = under_a_stand_in(box, Quirks())
     writes, box.driver.stranger_wanted = box.server.writes, True
