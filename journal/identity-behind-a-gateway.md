@@ -25,3 +25,5 @@ With the same firmware, or under an earlier release's engagement, it cannot be t
 **Still open,** with an expected failure there. A `release` or an `engage` under the stand-in forgets what to put back. It cannot write, as the unit may be another's; it cannot wait, as a swapped unit never returns;
 and a box that was released has promised to write no more. What stays is the revert timers and modes, and no command.
 That tester also showed that once a stand-in has shown, a `release` under a blank serial number ends the same way, until the next probe.
+
+**What that cost.** A tester showed that a `release` during the same unit's first boot on new firmware, with a blank serial number, now puts nothing back. That unit looks just like a replacement, and a write to a replacement is worse. It is an expected failure in `tests/agent/test_later_starts.py`.
