@@ -210,6 +210,18 @@ def test_a_start_with_another_sign_for_the_meter_keeps_its_cut_and_gives_no_vars
     box.drive(0, -1, lambda: box.driver.reading.q_kvar == pytest.approx(-1, abs=0.02))
 
 
+@still_broken("an earlier release did not note the sign with which it probed")
+def test_nor_reversed_ones_if_an_earlier_release_engaged_it(box):
+    box = box(SOLAR_ROW, Quirks(), meter_var_sign=-1)
+    assert box.engage(alone=False) == ""
+    box.state.save(habits=[habit for habit in box.state.now.habits if "meter's sign" not in habit])
+    box.settings = replace(box.settings, inverter=replace(box.settings.inverter, meter_var_sign=1))
+    box.restart()
+    box.drive(0, -1, lambda: box.driver.writing)
+    box.drive(0, -1, after(3))
+    assert_mended(box.server.der.var < 50, box.server.der.var)
+
+
 def test_it_is_disengaged_if_the_inverter_does_not_take_that_timer(box):
     box = driven_under_a_timer_of_six(box, Quirks(legacy=True), 6)
     box.server._holds_what_it_refuses = lambda: box.server.get(123, "VArPct_RvrtTms") == 2
