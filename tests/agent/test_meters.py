@@ -4,6 +4,10 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
+
+pytest.importorskip("pymodbus", reason="needs fairvolt[sunspec]")
+pytest.importorskip("sunspec2", reason="needs fairvolt[sunspec]")
+
 from drill import Slam
 from drill_agents import KVA, KW, Street
 from driver_box import BATTERY_ROW, SOLAR_ROW, settings_of

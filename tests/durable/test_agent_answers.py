@@ -3,6 +3,10 @@
 import math
 
 import pytest
+
+pytest.importorskip("pymodbus", reason="needs fairvolt[sunspec]")
+pytest.importorskip("sunspec2", reason="needs fairvolt[sunspec]")
+
 from drill_agents import KVA, KW, Street
 
 from fairvolt.control.registry import owner
