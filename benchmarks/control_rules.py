@@ -1,6 +1,6 @@
 """The rules side by side on one feeder of each size, through a step of the sun and through the cloud.
 
-python benchmarks/control_rules.py [--devices 10 30 100 300 1000 3000] [--rules ratio schedule corridor] [--seeds 3]
+python benchmarks/control_rules.py [--devices 10 30 100 300 1000 3000] [--rules ratio corridor] [--seeds 3]
 
 Every feeder is loaded so that it needs a ratio of 0.5. A large one is run twice: with each radio linked to its eight
 nearest, and with as many links of longer range, which makes fewer hops. Figures are the worst of the seeds.
@@ -61,7 +61,7 @@ def row(mesh: tuple[int, bool], rule: str, runs: list[dict]) -> dict:
 if __name__ == "__main__":
     parser = command_line(__doc__)
     parser.add_argument("--devices", type=int, nargs="+", default=[10, 30, 100, 300, 1000, 3000])
-    parser.add_argument("--rules", nargs="+", default=["ratio", "schedule", "corridor"])
+    parser.add_argument("--rules", nargs="+", default=["ratio", "corridor"])
     parser.add_argument("--seeds", type=int, default=3)
     asked = parser.parse_args()
     meshes = [(n, long_range) for n in asked.devices for long_range in (True, False) if n >= LARGE or not long_range]

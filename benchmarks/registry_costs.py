@@ -26,7 +26,7 @@ VARIANTS = {
 
 
 class Rig:
-    def __init__(self, scenario: Scenario, rule: str = "schedule", hosts: int = 3) -> None:
+    def __init__(self, scenario: Scenario, rule: str = "corridor", hosts: int = 3) -> None:
         self.cluster = VirtualCluster(scenario, rule, place(scenario, hosts), hosts)
         self.run = RegionRun(scenario, self.cluster, lambda block: None)
         self.messages = 0

@@ -51,3 +51,11 @@ outranks older bounds, and is forgotten after two crossings so that a later heal
 
 The guard is why the cloud costs about three times the least reactive energy (260 against 84 kvarh). It is what lets a zone that
 takes 11 s to cross meet a drift fairly. The design ranks effort last, so the guard stayed, scaled to each zone's crossing time.
+
+## Removed
+
+3a68a72 is the last commit that has this rule, and `benchmarks/merge_kernel.py`, which timed its merge. It broke 71 of 1,000 `brief` seeds at 928262f, and on
+the IEEE 34 and 8500 it fought the regulators and did harm, so its 1,170 lines only gave users a way to do worse.
+
+A cluster or a box that was prepared for it runs `corridor`. Refusing to start would have left a fleet without control after an upgrade. A name that is typed
+is refused instead, since a study that silently ran another rule would be a wrong answer.

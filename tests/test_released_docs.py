@@ -65,7 +65,7 @@ def test_the_campaign_program():
     from fairvolt.launch.campaign.run import run_seed
 
     assert draw_case(7).traits
-    assert set(run_seed(7, "schedule").broken) <= {"safety", "voltage", "fairness", "durability", "fallback", "harm"}
+    assert set(run_seed(7, "corridor").broken) <= {"safety", "voltage", "fairness", "durability", "fallback", "harm"}
 
 
 def test_the_programs_on_runs_and_records(tmp_path):

@@ -5,6 +5,9 @@ The Python API is in `fairvolt.api`, and is loaded on first use: hosts and `--he
 
 from typing import TYPE_CHECKING
 
+from fairvolt.version import VERSION
+
+__version__ = VERSION
 __all__ = ["CutShort", "InputError", "Run", "Scenario", "compare", "hosting", "load", "simulate"]
 
 if TYPE_CHECKING:

@@ -12,8 +12,8 @@ SLICE = range(2000, 2011)
 MOST_DEVICES = 200  # larger ones are left to the full campaign
 
 
-def assert_seed_keeps(seed, rule=DEFAULT_RULE):
-    outcome = run_seed(seed, rule)
+def assert_seed_keeps(seed):
+    outcome = run_seed(seed, DEFAULT_RULE)
     assert not outcome.error, outcome.error
     breaches = [b["detail"] for promise in outcome.summary["promises"].values() for b in promise["breaches"]]
     assert not outcome.broken, (outcome.traits, breaches[:3])
@@ -26,11 +26,6 @@ def test_a_scenario_that_once_broke_a_promise_keeps_them(seed):
 
 def test_a_conflict_in_a_silent_zone_is_resolved():
     assert_kept(run_seed(2011, DEFAULT_RULE).summary)
-
-
-@pytest.mark.parametrize("seed", [88, 138, 246, 247])
-def test_schedule_keeps_the_promises_there(seed):
-    assert_seed_keeps(seed, "schedule")
 
 
 @pytest.mark.parametrize(("seed", "family"), [(90295, "balanced"), (90295, "hardware"), (90256, "hardware")])

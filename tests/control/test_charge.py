@@ -33,15 +33,12 @@ def test_batteries_of_any_size_and_charge_use_up_the_same_share_of_their_room(ne
     assert not run.exchanged_kw.any()
 
 
-@pytest.mark.parametrize(
-    ("need", "rule"),
-    [(1.9, "corridor"), (-1.6, "corridor"), (-1.6, "schedule")],
-)
-def test_batteries_that_run_out_in_the_reserve_stop_at_the_edge_and_the_rest_carry_on(need, rule):
+@pytest.mark.parametrize("need", [1.9, -1.6])
+def test_batteries_that_run_out_in_the_reserve_stop_at_the_edge_and_the_rest_carry_on(need):
     world = zone(30, battery_share=0.4)
     fleet, room = world.devices, np.linspace(0, 0.003, 30) * (world.devices.kwh > 0)
     fleet = replace(fleet, soc=fleet.soc_min + room if need > 0 else fleet.soc_max - room)
-    run = play(needing(need, replace(world, devices=fleet)), 90, rule=rule)
+    run = play(needing(need, replace(world, devices=fleet)), 90)
     left = (run.soc - fleet.soc_min if need > 0 else fleet.soc_max - run.soc)[:, run.batteries]
     assert not run.broken
     assert left.min() >= -1e-6 and left[-1].max() < 0.0002

@@ -4,11 +4,15 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from hypothesis import given
+from hypothesis import strategies as st
 from known_faults import assert_kept
 from zone_runs import device_at, needing, play, zone
 
 from fairvolt.control.zone_clock import Clock
 from fairvolt.scenario.model import RadioSettings
+
+LANE = np.array([0])
 
 
 def ramp_with_one_clock_ahead(ahead_s, delay_ms):
@@ -33,3 +37,32 @@ def test_a_radio_that_is_quicker_than_commissioned_does_not_run_zone_time_away()
         clock.tick(host_s + tick / 10)
         clock.follow(np.r_[ring, ring], np.r_[np.roll(stamp_s, 1), np.roll(stamp_s, -1)])
     assert np.ptp(clock.time_s) < 0.2 and clock.time_s.max() < 3630 + 12 * 0.9
+
+
+def clock_at(host_s):
+    clock = Clock(1)
+    clock.tick(np.array([host_s]))
+    return clock
+
+
+def test_a_clock_joins_a_neighbor_that_is_ahead_and_then_runs_at_its_own_rate():
+    clock = clock_at(100.0)
+    clock.follow(LANE, np.array([3700.0]))
+    clock.tick(np.array([110.0]))
+    assert clock.time_s[0] == pytest.approx(3710.1)
+
+
+@given(st.lists(st.floats(), min_size=1, max_size=5))
+def test_no_stamp_sets_a_clock_back_or_breaks_it(stamps_s):
+    clock = clock_at(100.0)
+    clock.follow(LANE.repeat(len(stamps_s)), np.array(stamps_s))
+    assert 100 <= clock.time_s[0] < 2e12
+
+
+def test_two_clocks_do_not_drive_each_other_forward():
+    clock = Clock(2)
+    for tick in range(1000):
+        sent_s = clock.time_s
+        clock.tick(np.array([0, 3600]) + tick / 10)
+        clock.follow(np.array([0, 1]), sent_s[::-1])
+    np.testing.assert_allclose(clock.time_s, 3699.9, atol=1e-6)

@@ -14,17 +14,11 @@ def assert_settled(late):
     assert late.rebound < SETTLED
 
 
-@pytest.mark.parametrize(
-    ("swing_error", "lag_s", "need", "rule"),
-    [
-        *((3.0, 0.2, need, "corridor") for need in (-1.4, -0.5, 0.5, 1.4)),
-        *((0.5, 2.0, need, "corridor") for need in (-1.4, -0.5, 0.5, 1.4)),
-        (0.5, 2.0, -0.5, "schedule"),
-    ],
-)
-def test_ten_devices_settle_with_the_swing_wrong_either_way(need, swing_error, lag_s, rule):
+@pytest.mark.parametrize("need", [-1.4, -0.5, 0.5, 1.4])
+@pytest.mark.parametrize(("swing_error", "lag_s"), [(3.0, 0.2), (0.5, 2.0)])
+def test_ten_devices_settle_with_the_swing_wrong_either_way(need, swing_error, lag_s):
     world = zone(10, swing_error=swing_error, lag_s=lag_s, noise_pu=0.0005)
-    assert_settled(play(needing(need, world), 100, rule=rule)[60:])
+    assert_settled(play(needing(need, world), 100)[60:])
 
 
 def test_three_thousand_noisy_devices_with_400_ms_delays_settle():
@@ -35,10 +29,9 @@ def test_three_thousand_noisy_devices_with_400_ms_delays_settle():
     assert_settled(run[70:])
 
 
-@pytest.mark.parametrize("rule", ["corridor", "schedule"])
-def test_letting_go_is_not_mistaken_for_worsening_weather(rule):
+def test_letting_go_is_not_mistaken_for_worsening_weather():
     world = zone(100, seed=3, swing_error=0.5, lag_s=2.0, noise_pu=0.0005)
-    assert_settled(play(needing(0.5, world), 130, rule=rule)[60:])
+    assert_settled(play(needing(0.5, world), 130)[60:])
 
 
 def test_the_zones_own_help_is_not_mistaken_for_a_shock_that_has_passed():

@@ -100,7 +100,7 @@ def test_twins_that_split_a_host_between_them_end_as_one():
 
 def test_lag_compensation_never_moves_a_retiring_device_off_neutral():
     world = replace(WORLD, inverters=replace(WORLD.inverters, lag_s=1.0), source_pu=1.06)
-    drill, kvar = Drill(story(world, (6, "retire", [3], {})), rule=find_rule("schedule")), []
+    drill, kvar = Drill(story(world, (6, "retire", [3], {})), rule=find_rule("corridor")), []
     drill.run(6)
     drill.run_until(lambda: kvar.append(drill.judge.block.cmd_kvar[0, 3]) or not drill.judge.block.enrolled[0, 3], 15)
     assert kvar[0] < 0 == kvar[-1]

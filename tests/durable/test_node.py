@@ -80,7 +80,7 @@ def test_devices_from_no_table_join_find_their_neighbors_and_take_their_share(ru
     assert block.soc_estimate[0, 24:] == pytest.approx(block.soc[0, 24:], abs=1e-5)
     for join in joins:
         assert all(join.id in row for row in node.fleet.neighbors[np.isin(node.fleet.settings["id"], join.neighbors)])
-    if rule == "schedule":
+    if rule == "corridor":
         assert block.ratio[0, 0] < -0.05
         assert block.cmd_kvar[0, 24:] / (0.44 * 5.6) == pytest.approx(max(block.ratio[0, 0], -1), abs=0.02)
 

@@ -34,7 +34,7 @@ sys.exit(main(sys.argv[1:]))
         (0, "balanced", {}),
         (2, "hardware", {}),
         (9, "brief", {}),
-        (4, "brief", {"control": "schedule"}),
+        (4, "brief", {"control": "ratio"}),
         (5, "balanced", {"control": "ratio"}),
         (0, "balanced", {"control": "ieee1547:v3=1.01"}),
         (0, "balanced", {"control": "central", "node_factory": CentralControl}),

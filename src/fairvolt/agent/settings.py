@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from fairvolt.control.registry.placement import Placement
+from fairvolt.control.rules import stored_rule
 from fairvolt.control.settings import Fleet, blank_settings
 from fairvolt.errors import InputError
 from fairvolt.units import SENSOR, TICK_S, Array
@@ -138,7 +139,8 @@ def _parsed(top: _Table) -> AgentSettings:
     relays = controller.take("relays", list, lambda zones: all(type(z) is int and 0 <= z < 2**16 for z in zones))
     row = _controller_row(controller)
     settings = AgentSettings(
-        **{name: top.take(name, str, bool, "text") for name in ("cluster", "name", "control", "token")},
+        **{name: top.take(name, str, bool, "text") for name in ("cluster", "name", "token")},
+        control=stored_rule(top.take("control", str, bool, "text")),
         seed=top.take("seed", int),
         key=bytes.fromhex(top.take("key", str, lambda key: len(key) == 2 * KEY_BYTES, f"{2 * KEY_BYTES} hex digits")),
         listen=top.address("listen", HOST_PORT),

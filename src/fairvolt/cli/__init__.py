@@ -12,6 +12,7 @@ from contextlib import suppress
 from fairvolt import progress
 from fairvolt.cli.native_exit import native_exit_becomes
 from fairvolt.errors import CutShort, InputError
+from fairvolt.version import VERSION
 
 BAD_INPUT, CUT_SHORT, INTERRUPTED = 2, 3, 130  # 1 is for a broken promise alone
 
@@ -96,6 +97,7 @@ def _failed(code: int, *problems: str) -> int:
 
 def _parsed(words: list[str]) -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="fairvolt", description="Leaderless voltage control for batteries and solar.")
+    parser.add_argument("--version", action="version", version=f"fairvolt {VERSION}")
     commands = parser.add_subparsers(dest="command", required=True, metavar="COMMAND")
     for name, summary in COMMANDS.items():
         command = commands.add_parser(name, help=summary, description=summary)

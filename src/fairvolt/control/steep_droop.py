@@ -1,4 +1,4 @@
-"""The droop of `schedule`, `ratio` and `average` on top of the group's ratio. Alone, they do as `corridor` does."""
+"""The droop of `ratio` and `average` on top of the group's ratio. Alone, they do as `corridor` does."""
 
 import numpy as np
 
@@ -32,16 +32,13 @@ class Droop(RowState):
         self._slew = TICK_S * clip(settings["ramp_kw_s"] / np.maximum(KVAR_SHARE * settings["kva"], 1e-3), 0.02, 2)
         self._ratio_per_pu = 1 / settings["swing_pu"].max(axis=1)
 
-    def would_act_alone(self) -> Array:
-        return self._fallback.curve_would_act(self.reading)
-
     def step(self, view: View, common: Array) -> tuple[Array, Array]:
         """Each lane's ratio, and why."""
         self.reading.step(view, self.applied)
         return self.act(view, common)
 
-    def act(self, view: View, common: Array, patient: Array | bool = False) -> tuple[Array, Array]:
-        """`step` for a rule that has stepped the reading itself. A patient lane does not start to droop."""
+    def act(self, view: View, common: Array) -> tuple[Array, Array]:
+        """`step` for a rule that has stepped the reading itself."""
         common = clip(common.astype(np.float32), -RATIO_LIMIT, RATIO_LIMIT)
         low, high = self.reading.strain_pu[:, LOW], self.reading.strain_pu[:, HIGH]
         strain = np.maximum(low, high)
@@ -53,7 +50,7 @@ class Droop(RowState):
         at = np.flatnonzero(self._was_silent & ~silent & (strain > _RELIEVED_PU))
         beyond = self._alone[at] - common[at]
         self.push[at], self._common[at] = beyond * (beyond * self._alone[at] > 0), common[at]
-        at = np.flatnonzero(((strain > PRESSED_PU) > patient) | (self.push != 0))
+        at = np.flatnonzero((strain > PRESSED_PU) | (self.push != 0))
         if len(at):
             ratio[at] = self._pressed(at, common[at], strain[at], np.sign(low[at] - high[at]))
             why[at[self.push[at] != 0]] = Why.DROOP

@@ -6,6 +6,7 @@ import secrets
 from pathlib import Path
 from typing import Any
 
+from fairvolt.control.rules import stored_rule
 from fairvolt.errors import InputError, require_format
 from fairvolt.wire.addresses import Addresses, read_addresses
 from fairvolt.wire.datagram import KEY_BYTES
@@ -35,7 +36,7 @@ class ClusterFolder:
         except (OSError, ValueError, KeyError, TypeError) as error:
             raise InputError(f"{self.plan_path}: cannot be read ({error}); `fairvolt prepare` writes it") from error
         require_format(self.plan_path, found, FORMAT)
-        return plan
+        return plan | {"control": stored_rule(plan["control"])}
 
     def addresses(self) -> Addresses:
         path, plan = self.addresses_path, self.plan()

@@ -14,6 +14,7 @@ if TYPE_CHECKING:
     from fairvolt.control.rule import Rule
 
 DEFAULT_RULE = "corridor"
+_SUCCESSORS = {"schedule": "corridor"}  # of rules that earlier releases had
 
 # Classes that were handed in, which may have no importable name. Forked workers inherit them.
 _given: "dict[str, type[Rule]]" = {}
@@ -25,6 +26,11 @@ def rule_names() -> list[str]:
 
 def control_help() -> str:
     return f"{', '.join(rule_names())}, or your own rule as module:Name (default: {DEFAULT_RULE})"
+
+
+def stored_rule(name: str) -> str:
+    """The rule that runs where a cluster or a box was prepared for this one."""
+    return _SUCCESSORS.get(name, name)
 
 
 def rule_name(control: "str | type[Rule]") -> str:
@@ -48,6 +54,8 @@ def find_rule(control: "str | type[Rule]", folder: Path | None = None) -> "type[
     name, *options = control.split(SEPARATOR)
     if name in rule_names():
         rule = importlib.import_module(f"{__name__}.{name}").RULE
+    elif control in _SUCCESSORS:
+        raise InputError(f"the control rule {control!r} was removed; use {_SUCCESSORS[control]}")
     elif options and "=" not in options[0]:
         name = f"{name}:{options.pop(0)}"
         rule = _given.get(name) or _tried(_checked(_imported(name, folder), name), name)

@@ -1,5 +1,0 @@
-"""Schedule consensus, with its parts."""
-
-from fairvolt.control.rules.schedule.rule import RULE
-
-__all__ = ["RULE"]
