@@ -45,7 +45,7 @@ class Schedule:
         radio = replace(world.radio, loss=pick.choice((0.2, 0.2, 0.4)), burst_s=pick.choice((0, 0, 1.0)))
         inverters = replace(world.inverters, lag_s=pick.choice((0.2, 0.2, 0, 1.0)))
         world = replace(world, seed=seed, radio=radio, inverters=inverters, source_pu=pick.choice((0.955, 1.05)))
-        self.rule = find_rule(pick.choice(("schedule", "ratio"))) if seed % 5 == 0 else Slam
+        self.rule = find_rule(pick.choice(("corridor", "ratio"))) if seed % 5 == 0 else Slam
         self.rule = find_rule(control) if control else self.rule
         self.placed = Drill(world, hosts).host_of
         self.scenario = story(world, *self._requests(world), *self._events(len(world.devices)))

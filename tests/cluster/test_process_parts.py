@@ -178,7 +178,7 @@ def test_mail_goes_to_exactly_the_hosts_in_range(prepared):
 @given(st.data())
 def test_any_bytes_as_frames_or_mail_leave_commands_within_the_rating(prepared, data):
     share = read_share(prepared[1].share_path(0))
-    rule = find_rule(data.draw(st.sampled_from(["ratio", "schedule"])))
+    rule = find_rule(data.draw(st.sampled_from(["ratio", "corridor"])))
     node = ScriptedNode(share.fleet, share.placement, rule, replace(share.radio, loss=0), [], [], 1, VirtualDisk())
     own, rng = share.fleet.settings, np.random.default_rng(data.draw(st.integers(0, 2**32)))
     measured = np.zeros(len(own), MEASUREMENT)

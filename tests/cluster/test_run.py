@@ -131,7 +131,7 @@ def test_a_refused_run_leaves_its_folder_as_it_was(tmp_path):
 
 
 def test_bench_prints_and_audits():
-    done = fairvolt("bench", "simulate", "small-host", "--shrink", 200, "--control", "schedule")
+    done = fairvolt("bench", "simulate", "small-host", "--shrink", 200, "--control", "corridor")
     assert done.returncode == 0, done.stdout + done.stderr
     assert all(text in done.stdout for text in ("times real time", "of a core", "no promise broken"))
 
