@@ -28,10 +28,12 @@ class Network:
     def __init__(self, stack):
         self.now_s, self._stack, self._free = 1000.0, stack, list(loopback_addresses(12, 0).hosts)
 
-    def start(self, number, *peers):
+    def start(self, number, *peers, generation=0, data=None):
         """It and these know each other. One that knew an earlier start of it learns of this one when it calls."""
-        end = self._stack.enter_context(closing(endpoint.Endpoint(number, self._free.pop(), bytes(32))))
+        end = self._stack.enter_context(closing(endpoint.Endpoint(number, self._free.pop(), bytes(32), generation)))
         end.number = number
+        if data:
+            end.generations.keep_in(data)
         for peer in peers:
             end.add_peer(peer.number, peer.address, {})
             if not peer.knows(number):
@@ -96,20 +98,19 @@ def test_it_gives_way_to_a_replaced_machine_that_may_have_a_majority(count, reac
     assert grid_gives_way(first, count)
 
 
-@still_broken("a host on empty data cannot tell which is the later")
 def test_of_two_machines_the_replacement_stays_if_the_other_loses_its_disk_as_the_old_one_wakes(network):
     old_host, other = network.start(0), network.start(1)
     old = network.start(GRID, old_host, other)
     network.run(2, old, old_host, other)
-    new = network.start(GRID, new_host := network.start(0), other)
+    new = network.start(GRID, new_host := network.start(0, generation=1), other, generation=1)
     network.run(2, new, new_host, other)
     other.close()
     network._free.append(other.address)
     empty = network.start(1, old)
     network.run(1, old, old_host, empty)
     network.run(8, old, old_host, empty, new, new_host)
-    assert new.displaces_unheard(1)
-    assert_mended(grid_gives_way(old, 2) and not grid_gives_way(new, 2), "the replacement has left, with its changes")
+    assert grid_gives_way(old, 2) and not grid_gives_way(new, 2)
+    assert new.heard_s(1) == network.now_s
 
 
 @pytest.mark.parametrize(
@@ -164,17 +165,54 @@ def test_a_host_does_not_give_way_to_a_twin_that_a_new_grid_process_has_yet_to_m
     assert (second.heard_s(GRID) > network.now_s - 1) != stays
 
 
-@still_broken("a start that has never been answered passes for the latest")
-def test_a_replacement_stays_if_the_replaced_host_had_restarted_without_a_network(network):
-    grid = network.start(GRID)
-    network.run(2, grid, network.start(1, grid))
-    old = network.start(1)
-    network.run(30, grid, old)
-    network.run(30, grid, old, new := network.start(1, grid))
-    assert new.reaches(GRID) and not new.displaced_for_s(GRID)
+@pytest.mark.parametrize(("replaced", "other"), [(1, GRID), (GRID, 1)])
+@pytest.mark.parametrize("generation", [0, 255])
+def test_a_replacement_stays_if_the_replaced_had_restarted_without_a_network(replaced, other, generation, network):
+    peer = network.start(other)
+    network.run(2, peer, network.start(replaced, peer, generation=generation))
+    old = network.start(replaced, generation=generation)
+    network.run(30, peer, old)
+    network.run(30, peer, old, new := network.start(replaced, peer, generation=generation + 1))
+    old.add_peer(other, peer.address, {})
+    network.run(4, peer, old, new)
+    assert new.heard_s(other) == network.now_s and not new.displaced_for_s(other)
+    assert not new.generations.why_outranked
+    assert f"--generation {generation + 2}" in old.generations.why_outranked and not old.reaches(other)
+
+
+@pytest.mark.parametrize("restarting", [False, True])
+def test_a_replaced_host_is_not_heard_while_its_replacement_is_down(restarting, network, tmp_path):
+    grid = network.start(GRID, data=tmp_path)
+    network.run(2, grid, old := network.start(1, grid))
+    network.run(2, grid, network.start(1, grid, generation=1))
+    network.run(5, grid)
+    if restarting:
+        grid.close()
+        network._free.append(grid.address)
+        grid = network.start(GRID, old, data=tmp_path)
+    network.run(1, grid, old)
+    assert grid.missing() == [1] and old.generations.why_outranked
+
+
+def test_nor_can_it_open_a_ticket_without_naming_its_generation(network):
+    grid, old = network.start(GRID), network.start(1)
+    grid.add_peer(1, old.address, {Kind.ANSWERS: np.dtype("u1")})
     old.add_peer(GRID, grid.address, {})
-    network.run(4, grid, old, new)
-    assert_mended(new.displaced_for_s(GRID) < endpoint.DISPLACED_S, "the replacement gives way")
+    network.run(2, grid, old)
+    network.run(2, grid, network.start(1, grid, generation=1))
+    old._say_hello = lambda *_: None  # each is lost
+    for _ in range(50):
+        network.now_s += TICK_S
+        old.send(GRID, Kind.ANSWERS, 0, np.zeros(1, "u1"))
+        assert not grid.receive(0.001)
+        old.receive(0.001)
+
+
+def test_a_second_start_of_an_earlier_generation_ends_no_grid_process(network):
+    hosts = [network.start(number) for number in range(3)]
+    network.run(2, first := network.start(GRID, *hosts, generation=1), *hosts)
+    network.run(8, second := network.start(GRID, hosts[0]), first, *hosts)
+    assert grid_gives_way(second, 1) and not grid_gives_way(first, 3)
 
 
 def replace_a_host(network):

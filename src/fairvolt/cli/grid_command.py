@@ -34,5 +34,7 @@ def main(args: argparse.Namespace) -> int:
         from fairvolt.wire.folder import ClusterFolder
 
         folder = ClusterFolder(args.cluster, args.addresses)
-        process = GridProcess(folder, args.index, args.out, args.data, args.listen, args.watch_fd, args.give_up)
+        process = GridProcess(
+            folder, args.index, args.out, args.data, args.listen, args.watch_fd, args.give_up, args.generation
+        )
         return process.serve(stop, args.wait_s)

@@ -22,4 +22,4 @@ def main(args: argparse.Namespace) -> int:
         from fairvolt.wire.folder import ClusterFolder
 
         folder = ClusterFolder(args.cluster, args.addresses)
-        return HostProcess(folder, args.index, args.data, args.listen, args.direct).serve(stop)
+        return HostProcess(folder, args.index, args.data, args.listen, args.direct, args.generation).serve(stop)

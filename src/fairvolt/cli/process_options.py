@@ -1,6 +1,7 @@
 """Options that several commands share."""
 
 import argparse
+import re
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -8,6 +9,8 @@ from fairvolt.control.rules import DEFAULT_RULE, control_help
 
 if TYPE_CHECKING:
     from fairvolt.scenario.model import Scenario
+
+_MOST_GENERATION = 2**32 - 1
 
 
 def add_process_options(parser: argparse.ArgumentParser) -> None:
@@ -22,6 +25,23 @@ def add_process_options(parser: argparse.ArgumentParser) -> None:
     # Leaves no orphan when a launcher dies, so launchers set it. Off because a process that was started by hand must
     # outlive its shell. No gain was measured, and it has no journal entry.
     parser.add_argument("--die-with-parent", action="store_true", help=argparse.SUPPRESS)
+    add_generation_option(parser)
+
+
+def add_generation_option(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--generation",
+        type=_generation,
+        default=0,
+        metavar="N",
+        help="on a replacement: a higher number than the replaced machine had (default: the one in its data, or 0)",
+    )
+
+
+def _generation(text: str) -> int:
+    if not re.fullmatch(r"[0-9]{1,10}", text) or int(text) > _MOST_GENERATION:
+        raise argparse.ArgumentTypeError(f"must be a whole number from 0 to {_MOST_GENERATION}, not {text!r}")
+    return int(text)
 
 
 def add_cluster_options(parser: argparse.ArgumentParser) -> None:

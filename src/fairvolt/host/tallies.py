@@ -7,15 +7,14 @@ import numpy as np
 
 from fairvolt.saving import Saver, log_failure
 from fairvolt.units import Array
-from fairvolt.wire.ledger import read_ledger, write_ledger
+from fairvolt.wire.ledger import read_numbers, write_numbers
 from fairvolt.wire.recall import TALLY
 
 
 class Tallies:
     def __init__(self, path: Path, saved: Callable[[], None]) -> None:
-        self._path = path
-        self._kept = {int(host): int(tally) for host, tally in map(bytes.split, read_ledger(path))}
-        self._saver = Saver(self._save, self._kept, log_failure, saved)
+        self._kept = read_numbers(path)
+        self._saver = Saver(lambda tallies: write_numbers(path, tallies), self._kept, log_failure, saved)
         self._answered = self._kept
         self._asked: set[int] = set()
 
@@ -35,6 +34,3 @@ class Tallies:
 
     def close(self) -> None:
         self._saver.close()
-
-    def _save(self, tallies: dict[int, int]) -> None:
-        write_ledger(self._path, [b"%d %d" % item for item in sorted(tallies.items())])

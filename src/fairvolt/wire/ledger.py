@@ -6,7 +6,7 @@ Each says how many lines it holds, with a checksum of them all. Whoever has thos
 import json
 import threading
 import zlib
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import NoReturn
 
@@ -170,3 +170,11 @@ def read_ledger(path: Path) -> list[bytes]:
         return []
     require_format(path, found, 1, FORMAT)
     return lines
+
+
+def write_numbers(path: Path, by_process: Mapping[int, int]) -> None:
+    write_ledger(path, [b"%d %d" % item for item in sorted(by_process.items())])
+
+
+def read_numbers(path: Path) -> dict[int, int]:
+    return {int(process): int(number) for process, number in map(bytes.split, read_ledger(path))}

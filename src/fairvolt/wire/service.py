@@ -9,10 +9,13 @@ import sys
 import threading
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 from fairvolt.logs import json_log, log
+from fairvolt.wire.generations import Generations
 
 RESTART_EXIT = 1
+_FENCED_EXIT = 3
 
 _PR_SET_PDEATHSIG = 1
 
@@ -53,6 +56,18 @@ def must_restart(error: Exception) -> int:
     """For a process that has been running. To the command line, an `OSError` would be bad input."""
     log("must_restart", level="error", problem=str(error) if isinstance(error, OSError) else error.__doc__)
     return RESTART_EXIT
+
+
+def give_way(generations: Generations, is_displaced: bool, **figures: Any) -> int:
+    """For a process whose place another start has had. It `is_displaced` if that one still holds the place.
+
+    If it does not, it may have been an earlier generation, among peers that had lost all memory of this one.
+    """
+    if generations.own and not (generations.why_outranked or is_displaced):
+        log("must_restart", level="error", problem="another start has had its place, and has left it", **figures)
+        return RESTART_EXIT
+    log("fenced", level="error", problem=generations.why_outranked or "a later start has taken its place", **figures)
+    return _FENCED_EXIT
 
 
 def die_with_parent() -> None:

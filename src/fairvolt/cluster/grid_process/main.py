@@ -45,7 +45,7 @@ from fairvolt.wire.endpoint import DISPLACED_S, Endpoint, rows_of
 from fairvolt.wire.folder import ClusterFolder
 from fairvolt.wire.hearing import UNHEARD, HearingLog
 from fairvolt.wire.ledger import HELD, PIECE, Superseded
-from fairvolt.wire.service import Stop, Tail, must_restart, usage
+from fairvolt.wire.service import Stop, Tail, give_way, must_restart, usage
 
 CUT_SHORT_EXIT = 3
 _RECORDER = "from fairvolt.cluster.grid_process.recording import main; raise SystemExit(main())"
@@ -74,6 +74,7 @@ class GridProcess:
         listen: str | None = None,
         watch_fd: int | None = None,
         given_up: Collection[int] = (),
+        generation: int = 0,
     ) -> None:
         self._plan = plan = folder.plan()
         if not 0 <= index < plan["grids"]:
@@ -88,7 +89,7 @@ class GridProcess:
         self._others = list(others)
         self._pace, self._timing = Pace(self._others), Timing()
         with ExitStack() as self._held:
-            self._endpoint = Endpoint(grid_number(index), (listen or name, port), folder.key())
+            self._endpoint = Endpoint(grid_number(index), (listen or name, port), folder.key(), generation)
             self._held.callback(self._endpoint.close)
             self._start_recorder(watch_fd)
             self._load(folder.claim_data("grid", index, data), watch_fd, given_up)
@@ -117,6 +118,7 @@ class GridProcess:
 
     def _load(self, data: Path, watch_fd: int | None, given_up: Collection[int]) -> None:
         folder, index, out = self._folder, self._index, self._out
+        self._endpoint.generations.keep_in(data)
         self._scenario = scenario = load_scenario(folder.scenario_path)
         self._state = state = InverterState(data)
         self._require_time_left()
@@ -162,8 +164,8 @@ class GridProcess:
         except (Superseded, OSError) as error:
             return must_restart(error)
         except Replaced:
-            log("fenced", level="error", problem=Replaced.__doc__)
-            return CUT_SHORT_EXIT
+            is_displaced = any(map(self._endpoint.displaced_for_s, self._part.host_rows))
+            return give_way(self._endpoint.generations, is_displaced)
 
     def _serve(self, stop: Stop, wait_s: float) -> int:
         log("ready", hosts=len(self._part.host_rows), first_tick=self._tick, **usage())
@@ -286,6 +288,8 @@ class GridProcess:
         A twin may have each host but ours, and one on its own machine. Without a majority it changes nothing.
         """
         endpoint, hosts = self._endpoint, self._part.host_rows.keys()
+        if endpoint.generations.why_outranked:
+            raise Replaced
         if displaced_s := {host: for_s for host in hosts if (for_s := endpoint.displaced_for_s(host))}:
             self._site.backing.settled = False
             has_left = (

@@ -1,0 +1,59 @@
+"""Generation numbers: an operator gives a replacement a higher one than the machine that it replaces.
+
+Processes name theirs in every greeting. That a generation has existed stays true, so even a replayed word counts.
+"""
+
+from pathlib import Path
+
+from fairvolt.saving import Saver, log_failure
+from fairvolt.wire.ledger import read_numbers, write_numbers
+
+FILE_NAME = "generations.jsonl"
+_BYTES = 4
+
+
+def generation_bytes(generation: int) -> bytes:
+    """None for the first, 0."""
+    return generation.to_bytes(_BYTES, "little") if generation else b""
+
+
+def generation_in(rows: bytes) -> int:
+    return int.from_bytes(rows[:_BYTES], "little")
+
+
+class Generations:
+    def __init__(self, number: int, own: int) -> None:
+        self.own = own
+        self.why_outranked = ""  # once a peer has heard a later generation of this process
+        self._number = number
+        self._highest: dict[int, int] = {}  # by number on the wire
+        self._saver: Saver[dict[int, int]] | None = None
+
+    def keep_in(self, data: Path) -> None:
+        """Before any peer is added. A restart then keeps its own, and lets no replaced peer back in."""
+        self._highest = read_numbers(path := data / FILE_NAME)
+        self._saver = Saver(lambda highest: write_numbers(path, highest), self._highest, log_failure)
+        self.own = max(self.own, self.of(self._number))
+        self.learn(self._number, self.own)
+
+    def of(self, number: int) -> int:
+        return self._highest.get(number, 0)
+
+    def learn(self, number: int, generation: int) -> bool:
+        """Whether it is higher than any before."""
+        if is_news := generation > self.of(number):
+            self._highest = self._highest | {number: generation}
+            if self._saver:
+                self._saver.offer(self._highest)
+        return is_news
+
+    def hear_of_successor(self, generation: int) -> None:
+        if generation > self.own:
+            self.why_outranked = (
+                f"this is generation {self.own}, and generation {generation} has replaced it. "
+                f"Only if this machine is to replace that one, start it with --generation {generation + 1}"
+            )
+
+    def close(self) -> None:
+        if self._saver:
+            self._saver.close()
