@@ -1,5 +1,7 @@
 """The corridor's droop and fallback, for one controller whose voltage the test dictates."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 from zone_runs import zone
@@ -8,7 +10,9 @@ from fairvolt.commissioning.commission import commission
 from fairvolt.control.reading import Reading
 from fairvolt.control.rule import Lanes, View
 from fairvolt.control.rules import find_rule
-from fairvolt.control.rules.corridor.droop import Droop, State
+from fairvolt.control.rules.corridor.act.droop import Conduct, Droop, State
+from fairvolt.control.rules.corridor.regulators.terms import terms_for
+from fairvolt.control.rules.corridor.sense.values import Voltage
 from fairvolt.errors import InputError
 
 ONE, NO = np.ones(1, np.float32), np.zeros(1, bool)
@@ -20,7 +24,7 @@ class Bench:
         for name, value in {"margin_pu": 0, **settings}.items():
             fleet.settings[name] = value
         lanes = Lanes(fleet.settings, fleet.neighbors, ~NO)
-        self.reading, self.droop, self.silent_s = Reading(lanes), Droop(lanes), 0.0
+        self.reading, self.droop, self.silent_s = Reading(lanes), Droop(lanes, terms_for(lanes.settings)), 0.0
         self.rng = np.random.default_rng(0)
 
     def hold(self, v_pu, seconds, common=0.0, hearing=True, on_curve=NO):
@@ -29,7 +33,8 @@ class Bench:
             self.silent_s = 0.0 if hearing else self.silent_s + 0.1
             view = View(ONE, ONE * (v_pu + 1e-4 * self.rng.normal()), ~NO, ONE * self.silent_s, ONE, 0 * ONE, None)
             self.reading.step(view, self.droop.applied)
-            (ratio,) = self.droop.step(self.reading, view, common * ONE, on_curve, 2 * ONE)
+            voltage = Voltage.of(self.reading, self.reading.strain_pu)
+            (ratio,) = self.droop.step(voltage, view, common * ONE, replace(Conduct.plain(1), on_curve=on_curve))
         return ratio, self.droop.state[0]
 
 

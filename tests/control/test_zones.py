@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from zone_runs import device_at, needing, play, zone
 
-from fairvolt.control.rules.corridor.claims import Claims
+from fairvolt.control.rules.corridor.claim.claims import Claims
 from fairvolt.scenario.links import default_links, pieces
 from fairvolt.signals import Why
 

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from member_feeders import SLOW, feeder, run
 
-from fairvolt.control.rules.corridor.brace import Brace
+from fairvolt.control.rules.corridor.regulators.brace import Brace
 from fairvolt.units import SWITCH
 
 WEAK = "edit line.s2 length=20"

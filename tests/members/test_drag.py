@@ -7,7 +7,8 @@ import pytest
 from member_feeders import run
 
 from fairvolt.control.rule import Lanes
-from fairvolt.control.rules.corridor.drag import Drag
+from fairvolt.control.rules.corridor.act.withholding import Withholding
+from fairvolt.control.rules.corridor.regulators.drag import Drag
 from fairvolt.control.settings import NOBODY, blank_settings
 from fairvolt.launch.campaign.draw import draw_case
 from fairvolt.units import TICK_S
@@ -18,14 +19,15 @@ ONE, NO_NEWS = np.array([0]), np.zeros((1, 2), np.float32)
 def drag():
     settings = blank_settings(1)
     settings["swing_pu"] = 0.1
-    return Drag(Lanes(settings, np.full((1, 1), NOBODY), np.ones(1, bool)))
+    return Drag(Lanes(settings, np.full((1, 1), NOBODY), np.ones(1, bool))), Withholding(settings)
 
 
 def follow(lane, v_pu, commons, resuming=False, section_pu=NO_NEWS):
     """What it follows of each ratio, and whether it then still bears the push."""
     strain_pu = np.array([[1 - v_pu, v_pu - 1]], np.float32)
-    seen = strain_pu, section_pu, np.array([resuming])
-    steps = [(lane.step(ONE, *seen)[0, 0], lane.borne(ONE, np.float32([u]))[0]) for u in commons]
+    dragged, withholding = lane
+    leeway = dragged.leeway(ONE, strain_pu, section_pu, np.array([resuming]), brace=0 * strain_pu)
+    steps = [(dragged.step(ONE, strain_pu)[0, 0], withholding.step(np.float32([u]), leeway)[0]) for u in commons]
     return [ratio for _, ratio in steps], steps[-1][0]
 
 

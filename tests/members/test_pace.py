@@ -22,9 +22,9 @@ def test_a_need_that_the_other_side_held_back_lands_no_faster_than_taps_can_foll
     step = Corridor.step
 
     def step_with_stale_needs(rule, view, heard):
-        decision, lanes = step(rule, view, heard), np.flatnonzero(rule._age_ticks == 50)
+        decision, lanes = step(rule, view, heard), np.flatnonzero(rule._sense._age_ticks == 50)
         for side, push, last_knot in ((HIGH, 0.26, 5), (LOW, 0.0, 2)):
-            rule._plan.claim(lanes, side, level(np.full((len(lanes), 2, 1), push)) * (last_knot >= KNOT))
+            rule._agree.draft.plan.claim(lanes, side, level(np.full((len(lanes), 2, 1), push)) * (last_knot >= KNOT))
         return decision
 
     monkeypatch.setattr(Corridor, "step", step_with_stale_needs)

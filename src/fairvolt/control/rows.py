@@ -1,7 +1,7 @@
 """Saving and restoring some rows of a batch, which is how a single controller freezes or starts afresh."""
 
 from functools import cache
-from typing import Any
+from typing import Any, ClassVar
 
 import numpy as np
 
@@ -27,6 +27,8 @@ def every(flags: Array) -> bool:
 
 class RowState:
     """Every array attribute has a row for each lane; so has every attribute that is itself a RowState."""
+
+    voided_by: ClassVar[tuple[str, ...]] = ()  # a lane begins this state afresh when one of these settings changes
 
     def save(self, rows: Array) -> Saved:
         saved: Saved = {}

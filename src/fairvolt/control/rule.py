@@ -67,6 +67,8 @@ class Rule(RowState, ABC):
 
     remembers_links: ClassVar[bool] = True  # its state follows the order of a lane's links, so a new link voids it
 
+    voided_by: ClassVar[tuple[str, ...]] = ("zone",)
+
     hurries: ClassVar[bool] = False  # commands make up for a slow inverter's lag
 
     spares_next_phase: ClassVar[bool] = False  # a device holds back before it pulls another phase out of band

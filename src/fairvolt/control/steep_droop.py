@@ -6,7 +6,9 @@ from fairvolt.control.droop import PRESSED_PU, SILENCE_S
 from fairvolt.control.reading import BAND_PU, HIGH, LOW, Reading, clip
 from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes, View
-from fairvolt.control.rules.corridor.droop import Droop as Fallback
+from fairvolt.control.rules.corridor.act.droop import Droop as Fallback
+from fairvolt.control.rules.corridor.regulators.terms import terms_for
+from fairvolt.control.rules.corridor.sense.values import Voltage
 from fairvolt.signals import Why
 from fairvolt.units import KVAR_SHARE, RATIO_LIMIT, TICK_S, Array
 
@@ -27,7 +29,7 @@ class Droop(RowState):
         self.deeper_pu = np.zeros(count, np.float32)  # how much further inside the limit than usual it aims
         self._common = np.zeros(count, np.float32)
         self._alone = np.zeros(count, np.float32)
-        self._fallback = Fallback(lanes)
+        self._fallback = Fallback(lanes, terms_for(lanes.settings))
         self._was_silent = np.zeros(count, bool)
         self._slew = TICK_S * clip(settings["ramp_kw_s"] / np.maximum(KVAR_SHARE * settings["kva"], 1e-3), 0.02, 2)
         self._ratio_per_pu = 1 / settings["swing_pu"].max(axis=1)
@@ -54,7 +56,7 @@ class Droop(RowState):
         if len(at):
             ratio[at] = self._pressed(at, common[at], strain[at], np.sign(low[at] - high[at]))
             why[at[self.push[at] != 0]] = Why.DROOP
-        self._alone = self._fallback.stand_by(self.reading, view, ratio)
+        self._alone = self._fallback.stand_by(Voltage.of(self.reading, self.reading.strain_pu), view, ratio)
         ratio[silent], why[silent], self.push[silent] = self._alone[silent], Why.FALLBACK, 0
         self._was_silent, self._common = silent, common
         self.applied += clip(ratio * view.member - self.applied, -self._slew, self._slew)

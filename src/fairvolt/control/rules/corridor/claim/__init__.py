@@ -1,0 +1,1 @@
+"""Claim: decides which needs go into the plan, and for which knots."""

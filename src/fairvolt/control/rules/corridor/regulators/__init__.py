@@ -1,0 +1,1 @@
+"""Regulators: all that the rule knows of taps, capacitors and sources. The other stages see only limits."""

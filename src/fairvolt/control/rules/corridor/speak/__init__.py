@@ -1,0 +1,1 @@
+"""Speak: decides who sends a frame in this tick, and what it says."""

@@ -1,0 +1,12 @@
+"""The thresholds that several stages share."""
+
+EDGE_PU = 0.049  # the strain that is aimed for where there is no room for a guard
+LAPSE_S = 4.0  # a silence up to this long is bad luck
+FREE_SPILL = 0.025  # under the 5% that counts as harm
+SPILLING = 1.04  # a push of nearly those 5%
+SOLAR_SHARE = 0.7  # of the reserve's swing, what is surely curtailment's
+SPREAD_SHARE = 0.17  # of a crossing: the time constant with which an unplanned change takes effect
+CAP_RENEWAL_S, CAP_OVERDUE_S = 4.0, 2.5  # a cap's holder renews it so often, and is taken for gone so much later
+CAP_LEAD_S = 8.0  # a contested cap is dated this far ahead
+GIVEN_UP_S = 600.0  # longer than the gaps in broken cloud
+SPILL_NOTICE_TICKS = 20  # from a reset of the high side to the end of its spill
