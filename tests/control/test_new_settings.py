@@ -1,0 +1,104 @@
+"""Running controllers take other settings and zones, and keep what those do not void."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from zone_runs import needing, play, zone
+
+from fairvolt.commissioning.commission import commission
+from fairvolt.control.controllers import Controllers
+from fairvolt.control.node import Node
+from fairvolt.control.rules import DEFAULT_RULE, find_rule
+from fairvolt.control.settings import NOBODY
+from fairvolt.launch.campaign.draw import draw_case
+
+
+def play_with_change(world, seconds, at_s, new_fleet, **options):
+    step = Node.step
+
+    def changing_step(node, inputs):
+        if inputs.tick == 10 * at_s:
+            node.take_settings(new_fleet)
+        return step(node, inputs)
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(Node, "step", changing_step)
+        return play(world, seconds, **options)
+
+
+def told(world, rows=slice(None), **settings):
+    fleet = commission(world)
+    for name, value in settings.items():
+        fleet.settings[name][rows] = value
+    return fleet
+
+
+def near_half(world):
+    swing_pu = commission(world).settings["swing_pu"][:, 2]
+    return swing_pu < np.median(swing_pu)
+
+
+@pytest.mark.parametrize("rule", [DEFAULT_RULE, "ratio"])
+def test_the_same_settings_again_change_no_command(rule):
+    world = needing(0.5, zone(30))
+    again = play_with_change(world, 12, 6, commission(world), rule=rule)
+    assert again.q_kvar.any()
+    np.testing.assert_array_equal(again.q_kvar, play(world, 12, rule=rule).q_kvar)
+
+
+def test_nor_do_they_beside_member_regulators():
+    pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
+    world, events = draw_case(5, "feeders", "member").scenario, [{"at_s": 5, "kind": "source", "to": 0.93}]
+    again = play_with_change(world, 15, 9, commission(world), events=events)  # switches decide in every third tick
+    assert again.q_kvar.any()
+    np.testing.assert_array_equal(again.v_pu, play(world, 15, events).v_pu)
+
+
+def test_a_narrower_band_is_held_from_then_on():
+    world = needing(0.2, zone(30))
+    run = play_with_change(world, 35, 15, told(world, band_pu=(0.975, 1.05)))
+    assert run[14:15].v_pu.min() < 0.975 < run[25:].v_pu.min()
+
+
+def test_a_zone_that_grows_wider_keeps_its_plan():
+    """Its knots are then further apart, so its slots are counted anew."""
+    world = needing(0.5, zone(30))
+    for before, after in ((3, 30), (30, 3)):
+        run = play_with_change(world, 45, 30, told(world, hops=after), fleet=told(world, hops=before))[29:]
+        assert run.in_band and run.ratio.min() > 0.5
+
+
+def test_devices_that_move_to_another_zone_leave_the_old_plan_and_the_rest_keep_it():
+    world = needing(0.2, zone(40))
+    near = near_half(world)
+    fleet = replace(told(world, near, zone=1), relays=np.where(near, 0, NOBODY).astype(np.uint32)[:, None])
+    run = play_with_change(world, 45, 15, fleet)
+    assert run[14:15].ratio.min() > 0.2
+    assert not run[15.3:16].ratio[:, near].any()
+    assert run[14:].ratio[:, ~near].min() > 0.2 and run[20:].in_band
+
+
+def test_devices_that_join_a_zone_take_up_its_ratio():
+    world = needing(0.2, zone(40))
+    near = near_half(world)
+    run = play_with_change(world, 25, 15, commission(world), fleet=told(world, near, zone=1))
+    assert np.ptp(run[14:15].ratio, axis=1).min() > 0.1
+    assert np.ptp(run[20:].ratio, axis=1).max() < 0.04 and run[14:].in_band
+
+
+def test_a_lane_that_leaves_its_regulator_forgets_that_its_zone_gave_up():
+    world = zone(10)
+    controllers = Controllers(told(world, regulated=True, behind_regulator=True), find_rule(DEFAULT_RULE))
+    controllers._rule._regulators._own_taps.given_up[:] = True
+    moved = controllers.with_settings(told(world, slice(4), regulated=True, behind_regulator=True))
+    assert moved._rule._regulators._own_taps.given_up.tolist() == [True] * 4 + [False] * 6
+
+
+def test_ratings_and_links_do_not_change_this_way():
+    world = zone(10)
+    controllers = Controllers(fleet := commission(world), find_rule(DEFAULT_RULE))
+    with pytest.raises(ValueError, match="kva"):
+        controllers.with_settings(told(world, kva=99))
+    with pytest.raises(ValueError, match="same devices"):
+        controllers.with_settings(fleet.take(np.arange(9)))
