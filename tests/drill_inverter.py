@@ -1,5 +1,6 @@
 """In virtual time, an inverter with no epochs and no versions, and a driver that keeps to the real one's contract."""
 
+from fairvolt.agent.custody import Custody
 from fairvolt.agent.inverter import Reading
 from fairvolt.agent.set_points import SetPoint
 from fairvolt.units import KVAR_SHARE, TICK_S
@@ -31,7 +32,8 @@ class Driver:
         self.reading = self.order = self.nameplate = self.allowed = None
         self.lease, self.read_s, self._first_written, self._held_until_s = 0, 0.0, (0, 0, 0.0), 0.0
         self.has_lease = self.writing = self.probe_wanted = self.release_wanted = self.commands_lapsed = False
-        self.problem = self.refusal = self.stranger = ""
+        self.problem = self.refusal = ""
+        self.custody = Custody(state, REVERT_S)
         self.controller_waits, self.sees_twin, self.only_settings_remain = True, False, False
         self._inverter, self._state, self._clock, self._see_write = inverter, state, clock, see_write
         self._written = None

@@ -391,7 +391,7 @@ def test_new_firmware_is_handed_back_and_another_inverter_is_not_touched(box, po
     box.server.set(1, point, "7.1 beta")
     writes = box.server.writes
     box.restart()
-    eventually(lambda: box.state.now.to_restore is None if is_handed_back else box.driver.stranger)
+    eventually(lambda: box.state.now.to_restore is None if is_handed_back else box.driver.custody.stranger)
     box.release()
     assert "is not the inverter or firmware that was probed" in box.driver.refusal
     assert (changed(box) == {}, box.server.writes > writes) == (is_handed_back, is_handed_back)

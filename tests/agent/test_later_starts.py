@@ -157,40 +157,37 @@ def test_other_firmware_is_handed_back_only_once_its_serial_number_shows(box, se
     assert (changed(box) == {}, box.server.writes > writes) == (is_handed_back, is_handed_back)
 
 
-@still_broken("it looks just like the engaged unit, which must be released even if it hides its serial number for good")
 def test_a_release_spares_a_like_unit_that_has_yet_to_show_its_serial_number(box):
     box = booting_without_a_serial_number(box)
     writes = box.server.writes
     box.release()
-    assert_mended(box.server.writes == writes, box.server.writes - writes)
+    assert box.server.writes == writes
 
 
-@still_broken("it looks just like a replacement of the same model, which must not be written to")
 def test_a_release_while_new_firmware_boots_without_its_serial_number_puts_its_settings_back(box):
     box = booting_without_a_serial_number(box, Vr="2.0")
     box.release()
     box.server.set(1, "SN", "A17")
     eventually(after(3))
-    assert_mended(changed(box) == {}, changed(box))
+    assert changed(box) == {}
 
 
 def test_an_operator_can_engage_the_other_unit(box):
     box = under_a_stand_in(box, Quirks())
-    writes, box.driver.stranger_wanted = box.server.writes, True
+    writes, box.driver.custody.stranger_wanted = box.server.writes, True
     eventually(lambda: box.state.now.to_restore is None)
     eventually(after(3))
     assert (box.server.writes, box.engage()) == (writes, "")
-    assert (box.state.now.identity.split()[-1], box.driver.stranger) == ("123456789", "")
+    assert (box.state.now.identity.split()[-1], box.driver.custody.stranger) == ("123456789", "")
     box.drive(-1, 1, box.gives(3, 1))
 
 
-@still_broken("a release must end, and nothing tells a stand-in from another unit")
 def test_a_release_under_such_a_serial_number_puts_its_settings_back(box):
     box = under_a_stand_in(box, Quirks())
     box.release()
     box.server.set(1, "SN", "A17")
     eventually(after(3))
-    assert_mended(changed(box) == {}, changed(box))
+    assert changed(box) == {}
 
 
 @pytest.mark.parametrize("probed_sign", [1, -1])

@@ -5,7 +5,7 @@ import pytest
 pytest.importorskip("pymodbus", reason="needs fairvolt[sunspec]")
 pytest.importorskip("sunspec2", reason="needs fairvolt[sunspec]")
 
-from drill_agents import KVA, KW, Street
+from drill_agents import KVA, KW, Street, restart
 
 from fairvolt.agent.ratings import Rating
 from fairvolt.host.store import Disk, VirtualDisk
@@ -94,17 +94,42 @@ def test_a_box_that_watches_another_unit_takes_no_old_release_or_new_engage_for_
     street.ask(0, "release", id="old")
     street.ask(0, "engage")
     driver = street.serving[0].driver
-    driver.stranger, driver.stranger_wanted = "Model 1 serial 123456789", False
+    driver.custody.stranger, driver.custody.stranger_wanted = "Model 1 serial 123456789", False
     street.run(1)
     assert street.status(0)["mode"] == "watching"
     assert street.insist(0, "capacity", id="cut", scale=1)["in_force"] is False
     assert street.insist(0, "release", id="old")["status"] == "refused"
-    assert not driver.stranger_wanted
+    assert not driver.custody.stranger_wanted
     assert street.attempt(0, "engage", id="new")["status"] == "retry"
-    assert (driver.stranger_wanted, driver.probe_wanted) == (True, False)
-    driver.stranger = ""
+    assert (driver.custody.stranger_wanted, driver.probe_wanted) == (True, False)
+    driver.custody.stranger = ""
     assert street.insist(0, "engage", id="new")["mode"] == "engaged"
     street.settle()
+
+
+@pytest.mark.parametrize(("request_id", "status"), [("present", "acknowledged"), ("released", "refused")])
+@pytest.mark.parametrize("disk", [None, "kept", "lost"])
+def test_a_repeated_engage_does_not_make_it_give_up_its_own_unit(request_id, status, disk):
+    street = Street(3, loss=0)
+    for kind, each_id in ("engage", "released"), ("release", "release"), ("engage", "present"):
+        street.ask(0, kind, id=each_id)
+    if disk:
+        restart(street, 0, disk)
+    custody = street.serving[0].driver.custody
+    custody.stranger = "Model 1 serial UNKNOWN"
+    assert street.insist(0, "engage", id=request_id)["status"] == status
+    assert not custody.stranger_wanted
+    custody.stranger = ""
+    street.settle()
+
+
+def test_a_release_names_the_unit_whose_settings_are_still_owed():
+    street = Street(3, loss=0)
+    street.ask(0, "engage")
+    saved = street.serving[0].driver._state.begin_saving(owed=[{"identity": "A17", "to_restore": [], "revert_s": 2}])
+    street.run_until(saved.done, 10)
+    restart(street, 0, "lost")
+    assert "'A17' gets its revert timers and modes back" in street.ask(0, "release")["reason"]
 
 
 def test_a_release_that_the_inverter_refuses_holds_up_a_retirement_only_while_a_command_is_left():

@@ -14,7 +14,7 @@ from fairvolt.errors import InputError, require_format
 from fairvolt.files import sync
 from fairvolt.logs import log
 
-FORMAT = 3  # a release of format 2 cannot read the records beside it, and would start without them
+FORMAT = 4  # the releases of formats 2 and 3 cannot read all that the records beside it hold
 FILE_NAME = "agent.json"
 
 _PROBED_IN_FORMAT_1 = ("var_sign", "quick_battery", "identity", "to_restore")
@@ -34,10 +34,10 @@ def claim_folder(folder: Path, owner: str) -> Inheritance:
     folder.mkdir(parents=True, exist_ok=True)
     try:
         fields = json.loads(path.read_bytes())
-        require_format(path, fields["format"], 1, 2, FORMAT)
+        require_format(path, fields["format"], *range(1, FORMAT + 1))
         if fields["owner"] != owner:
             raise InputError(f"{folder}: {_whose(str(fields['owner']), owner)}")
-        if fields["format"] == 2:
+        if 1 < fields["format"] < FORMAT:
             with contextlib.suppress(OSError):  # a disk that is full takes no record either
                 forget_inheritance(folder, owner)
         if fields["format"] > 1:

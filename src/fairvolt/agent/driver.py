@@ -11,10 +11,11 @@ import random
 import threading
 import time
 from collections import deque
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 from fairvolt.agent.control_state import Memory
 from fairvolt.agent.controls import READS_RENEW, Controls, NotKept, needs_edge
+from fairvolt.agent.custody import Custody
 from fairvolt.agent.fitness import BARRED_FROM_GRID
 from fairvolt.agent.handing_back import as_found, hand_back
 from fairvolt.agent.inverter import Inverter, Reading
@@ -22,7 +23,7 @@ from fairvolt.agent.obedience import Obedience
 from fairvolt.agent.pace import Closed, Pace
 from fairvolt.agent.points import BATTERY_CONTROL, LIMIT_CONTROL, VAR_CONTROL
 from fairvolt.agent.probe import Unfit
-from fairvolt.agent.probing import SHOWS_SERIAL, Cancelled, Probing, has_other_meter_sign, nominal_habit, var_sign
+from fairvolt.agent.probing import Cancelled, Probing, has_other_meter_sign, nominal_habit, var_sign
 from fairvolt.agent.problems import cause, noted
 from fairvolt.agent.ratings import Rating, Ratings
 from fairvolt.agent.registers import InverterError, Refused, Registers, Values
@@ -43,7 +44,6 @@ _CLEAR_OF_LIMIT = 0.8  # of a limit: below it, an output is not held by it
 _FAILURES_BEFORE_DISCOVERY = 3
 _BARRED_S = 5.0  # beyond a lapse: in so long without a lease, waiting changes are answered as not in force
 _REPEAT_S = 10.0  # by then an operator who still waits for an answer has asked again
-_MET_A_STRANGER = "another unit has shown"  # a habit, so that a later start knows it too
 _OTHER_METER_SIGN = "it gives no vars, as `meter_var_sign` has changed: put that back, or release and engage it"
 _NOT_WRITTEN = 0, 0, 0.0
 _TIMED_READS = 10  # the quickest of so many shows how long this inverter needs
@@ -69,8 +69,7 @@ class Driver:
         self.commands_lapsed = False  # no agent's command can be in force, whether or not the inverter answers
         self.only_settings_remain = False  # it refuses to be handed back, but shows no agent's command
         self.problem = self.refusal = ""
-        self.stranger = ""  # the identity that shows in place of the engaged unit's, which may only be booting
-        self.stranger_wanted = False  # the operator engages it, so the engaged unit is forgotten
+        self.custody = Custody(state, settings.inverter.revert_s)
         self.answer_wanted_s = -math.inf  # when an operator last asked for a change
         self.sees_twin = False  # another start commands the inverter, which this one has had or only watches
         self.failures = 0
@@ -165,20 +164,15 @@ class Driver:
         state, self._must_lapse = self._state, self._must_lapse or self.writing
         self._is_handed_back &= self._hands_back
         self.only_settings_remain &= self._hands_back
-        if not state.now.engaged:
-            self.stranger, self.stranger_wanted = "", False
         with self._asking:
             self.probe_wanted &= not self.release_wanted
         if self.probe_wanted and self.allowed and state.may_write and state.now.to_restore is None:
             self._engage()
-        if self._unit and state.now.to_restore is not None and self._unit.inverter.has_changed():
+        if self._unit and (state.now.to_restore is not None or state.now.owed) and self._unit.inverter.has_changed():
             self._unit = None
         unit, problem = self._unit or self._discover(), ""
         try:
-            if state.now.to_restore is not None and unit.inverter.identity != state.now.identity:
-                problem = self._part_with(unit)
-            else:
-                self.stranger, self.stranger_wanted = "", False
+            problem = self._identify(unit)
             if self._hands_back and not problem:
                 self._hand_back(unit.controls)
             elif self._is_engaged and not self.release_wanted:
@@ -199,8 +193,8 @@ class Driver:
         self.nameplate = self._unit.ratings.nameplate
         if self._state.now.to_restore and not self._state.now.revert_s:
             self._shown_timer_s = controls.longest_timer_s(controls.read())
-        if (described := (inverter.identity, controls.lacking)) != self._described:
-            log("inverter", identity=inverter.identity, lacks=controls.lacking)
+        if (described := (str(inverter.identity), controls.lacking)) != self._described:
+            log("inverter", identity=str(inverter.identity), lacks=controls.lacking)
         self._described = described
         return self._unit
 
@@ -213,47 +207,24 @@ class Driver:
         unit.inverter.read_nameplate(state.habits if self._is_engaged else ())
         self.nameplate = unit.ratings.nameplate
 
-    def _part_with(self, unit: Unit) -> str:
-        """New firmware keeps the old settings, so those that it still has are then handed back.
+    def _identify(self, unit: Unit) -> str:
+        """Returns why it may only watch this unit, if so."""
+        stranger = self.custody.stranger
+        if reason := self.custody.follow(unit, self._hands_back):
+            self._note_disengaged(reason)
+            if self._state.now.to_restore is None:
+                self._memory.commanded.clear()
+        self._believed &= not reason and self.custody.stranger in ("", stranger)
+        return self.custody.doubt
 
-        Another unit is only watched, until the engaged one returns or an operator decides. It then returns why.
-        """
-        identity, state = unit.inverter.identity, self._state.now
-        is_same_unit = unit.inverter.is_same_unit(state.identity)
-        is_unclear = not identity or unit.inverter.shows_only_part_of(state.identity)
-        is_suspect = self.stranger or _MET_A_STRANGER in state.habits
-        if (
-            identity
-            and not unit.inverter.shows_serial
-            and (is_suspect or (SHOWS_SERIAL in state.habits and not is_unclear))
-        ):
-            is_same_unit = is_unclear = False  # it may be another unit, of the same model
-        if is_unclear and not (identity and is_same_unit and self.release_wanted):
-            raise InverterError("it does not say which inverter it is")
-        if is_unclear:  # it is handed back under its recorded identity, which it may show again before that is done
-            return ""
-        self._believed &= identity == self.stranger
-        reason = f"{identity!r} is not the inverter or firmware that was probed"
-        if not is_same_unit:
-            self.stranger = identity
-            if not (self._hands_back or self.stranger_wanted):
-                self._lose_lease()
-                if _MET_A_STRANGER not in state.habits:
-                    self._state.save(habits=[*state.habits, _MET_A_STRANGER])
-                return f"{reason}: unless that one returns, engage it again"
-            self._memory.commanded.clear()
-            self._disengage(reason, to_restore=None)
-            return ""
-        shown = as_found(state) if unit.controls.lacking else unit.controls.read()  # it may still be starting
-        kept = [[*point, value] for point, value in as_found(state).items() if point in shown]
-        self._disengage(reason, identity=identity, to_restore=kept)
-        return ""
+    def _disengage(self, reason: str) -> str:
+        self._note_disengaged(reason)
+        self._state.save(engaged=False)
+        return self.refusal
 
-    def _disengage(self, reason: str, **changes: Any) -> str:
+    def _note_disengaged(self, reason: str) -> None:
         self.refusal = f"{reason}: engage it again"
         log("disengaged", level="warning", reason=self.refusal)
-        self._state.save(engaged=False, **changes)
-        return self.refusal
 
     def _look(self, controls: Controls) -> Values:
         seen = controls.read()
@@ -470,13 +441,13 @@ class Driver:
     @property
     def _is_engaged(self) -> bool:
         """With the unit that shows."""
-        return self._state.now.engaged and not self.stranger
+        return self._state.now.engaged and not self.custody.doubt
 
     @property
     def _reads_renew(self) -> bool:
         """Until a probe has passed, any inverter may be one whose timers its reads would restart."""
         state = self._state.now
-        is_unprobed = state.to_restore is None or bool(self.stranger) or not (state.engaged or state.habits)
+        is_unprobed = state.to_restore is None or bool(self.custody.doubt) or not (state.engaged or state.habits)
         return is_unprobed or READS_RENEW in state.habits
 
     @property

@@ -47,7 +47,7 @@ class Engager:
         if self._driver.probe_wanted:
             return "probing"
         if self._state.now.engaged:
-            return "watching" if self._driver.stranger else "engaged"
+            return "watching" if self._driver.custody.stranger else "engaged"
         return "watching" if self._state.now.to_restore is None else "releasing"
 
     def _is_suspended(self, mode: str) -> bool:
@@ -64,12 +64,12 @@ class Engager:
             self._state.follow(engagement)
             self._driver.release_wanted = not engagement.asked_by
 
-    def admit(self, tick: int, request: Request) -> Answer | None:
-        """An answer if it must not reach the record yet."""
+    def admit(self, tick: int, request: Request, is_new: bool) -> Answer | None:
+        """An answer if it must not reach the record yet. Unless the record shows that it `is_new`, it does nothing."""
         if request.kind == "engage" and self.mode == "releasing":
             return Answer(request, "retry", self._driver.problem or "it is still being released")
-        if request.kind == "engage" and self._is_suspended(self.mode):
-            self._driver.stranger_wanted = True
+        if request.kind == "engage" and is_new and self._is_suspended(self.mode):
+            self._driver.custody.stranger_wanted = True
             return Answer(request, "retry", _NOT_FORGOTTEN)
         if request.kind == "engage" and self._is_withdrawing:
             return Answer(request, "retry", _NOT_WITHDRAWN)
@@ -113,10 +113,13 @@ class Engager:
             if mode != "watching":
                 problem = driver.problem or "slow"
                 return Answer(request, "retry", f"it has stopped commanding, but cannot hand back yet: {problem}")
+            if answer.status == "acknowledged" and (owed := self._state.now.owed):
+                reason = f"{owed[-1]['identity']!r} gets its revert timers and modes back if it shows again"
+                return answer._replace(reason=reason)
         elif answer.status == "acknowledged" and mode == "probing":
             return Answer(request, "retry", driver.problem or "its inverter is being probed")
         elif answer.status == "acknowledged" and self._is_suspended(mode):
-            return Answer(request, "retry", _NOT_FORGOTTEN)
+            return answer._replace(reason=_NOT_FORGOTTEN)
         elif answer.status == "acknowledged" and mode != "engaged":
             if self._engagement and (asked_by := self._engagement.asked_by):
                 # While the record names one, a repeat after a restart would be probed for again.

@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable
 from typing import Protocol
 
+from fairvolt.agent.custody import SHOWS_SERIAL, before_a_probe
 from fairvolt.agent.fitness import obstacles
 from fairvolt.agent.inverter import Inverter, Reading, states
 from fairvolt.agent.pace import Closed, Pace
@@ -17,8 +18,6 @@ from fairvolt.agent.state import ReplicatedState, State
 from fairvolt.agent.unit import Unit
 from fairvolt.logs import log
 from fairvolt.units import TICK_S
-
-SHOWS_SERIAL = "it shows a serial"  # a habit
 
 _ATTEMPTS = 3
 _LONGEST_OUTAGE_S = 30.0
@@ -91,8 +90,7 @@ class Probing:
         inverter.check_nominal(self._poll(0))
         if reasons := obstacles(self._asker.registers, inverter, controls, seen := controls.read()):
             raise Unfit("; ".join(reasons))
-        to_restore = [[*point, value] for point, value in seen.items()]
-        found = {"identity": inverter.identity, "to_restore": to_restore, "revert_s": self._settings.inverter.revert_s}
+        found = before_a_probe(self._unit, self._state.now, seen) | {"revert_s": self._settings.inverter.revert_s}
         if not controls.points:
             self._state.save(**found)
             return Probed(1, False, [])
@@ -113,7 +111,7 @@ class Probing:
             nominal_habit(access),
             _meter_habit(access.meter_var_sign),
         ]
-        return probed._replace(habits=habits + [SHOWS_SERIAL] * inverter.shows_serial)
+        return probed._replace(habits=habits + [SHOWS_SERIAL] * inverter.identity.shows_serial)
 
     def _despite_stalls(self, attempt: Callable[[], Probed]) -> Probed:
         """What a probe saw across a stall says nothing of the inverter. Settings that it made are not written again."""

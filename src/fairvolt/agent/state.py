@@ -9,7 +9,7 @@ import zlib
 from collections.abc import Callable
 from concurrent.futures import Future
 from dataclasses import asdict, dataclass, field, replace
-from typing import Any
+from typing import Any, TypedDict
 
 from fairvolt.control.registry.records import (
     LATEST_VERSION,
@@ -28,6 +28,14 @@ def engagement_id(kind: EngagementKind, operators_id: str) -> str:
     return f"{kind}\0{operators_id}"
 
 
+class Debt(TypedDict):
+    """The fields of a `State` whose inverter did not show when it was to be handed back."""
+
+    identity: str
+    to_restore: list[list[Any]]
+    revert_s: int
+
+
 @dataclass(frozen=True)
 class State:
     engaged: bool = False
@@ -38,6 +46,7 @@ class State:
     to_restore: list[list[Any]] | None = None
     revert_s: int = 0  # to which the probe set the timers; the settings may differ since. 0 from an earlier release
     habits: list[str] = field(default_factory=list)
+    owed: list[Debt] = field(default_factory=list)  # oldest first
 
     def note(self) -> bytes:
         fields = {name: value for name, value in asdict(self).items() if value != getattr(State(), name)}

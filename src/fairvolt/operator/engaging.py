@@ -49,5 +49,6 @@ def ask_agents(args: argparse.Namespace, path: str, undone: str, at_once: int | 
 def _describe(answer: Json) -> str:
     if answer["status"] == "acknowledged":
         reversed_vars = answer["mode"] == "engaged" and answer["vars_reversed"]
-        return answer["mode"] + ", with the sign of its vars reversed" * reversed_vars
+        reason = f"; {answer['reason']}" if "reason" in answer else ""
+        return answer["mode"] + ", with the sign of its vars reversed" * reversed_vars + reason
     return f"{'refused' if answer['status'] == 'refused' else 'not confirmed'}: {answer['reason']}"

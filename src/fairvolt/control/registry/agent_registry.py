@@ -79,6 +79,10 @@ class AgentRegistry(Registry):
             return None
         return owner.engagement if self._lets_go else owner.record.engagement
 
+    def is_new(self, request: Request) -> bool:
+        """Its record is current, and would take this as a change."""
+        return self.is_current and self._owners[self._device].would_take(request)
+
     def doubt(self) -> None:
         """At each lease. It neither acts nor answers until its witnesses confirm that no later start has taken over."""
         if self._has_had_lease:
