@@ -3,7 +3,7 @@
 import json
 import shutil
 from dataclasses import replace
-from itertools import combinations
+from itertools import combinations, pairwise
 
 import numpy as np
 import pytest
@@ -21,9 +21,9 @@ FIVE = [f"{NAMES[row]},[fd00::{row}],192.168.1.20" for row in ROWS]
 
 @pytest.fixture
 def prepare(tmp_path, capsys):
-    def prepare(lines, header="device,agent,inverter", rows=ROWS, links=None):
+    def prepare(lines, header="device,agent,inverter", rows=ROWS, links=None, options=(), **radio):
         devices = replace(WORLD.devices, takes_part=np.isin(np.arange(40), rows))
-        write_scenario(replace(WORLD, devices=devices), tmp_path / "feeder")
+        write_scenario(replace(WORLD, devices=devices, radio=replace(WORLD.radio, **radio)), tmp_path / "feeder")
         (tmp_path / "feeder" / "links.csv").unlink(missing_ok=True)
         if links:
             (tmp_path / "feeder" / "links.csv").write_text(
@@ -31,7 +31,7 @@ def prepare(tmp_path, capsys):
             )
         (tmp_path / "boxes.csv").write_text("\n".join([header, *lines]))
         words = ["prepare", tmp_path / "feeder", "--agents", tmp_path / "boxes.csv", "--out", tmp_path / "out"]
-        code, agents = main([*map(str, words)]), map(read_settings, (tmp_path / "out").glob("agents/*.toml"))
+        code, agents = main([*map(str, words), *options]), map(read_settings, (tmp_path / "out").glob("agents/*.toml"))
         return code, {settings.id: settings for settings in agents}, capsys.readouterr().err
 
     return prepare
@@ -47,7 +47,7 @@ def test_five_boxes_among_other_roofs_may_each_have_the_same_private_address(pre
 
 
 def test_listed_links_to_devices_without_a_box_are_left_out_and_a_lonely_box_is_named(prepare):
-    code, agents, warned = prepare(FIVE, links=[(3, 4), (4, 5), (5, 17), (30, 39)])
+    code, agents, warned = prepare(FIVE, links=[(3, 4), (4, 5), (5, 17), (30, 39)], options=["--few-neighbors"])
     assert {row: [*dict(each.neighbors)] for row, each in agents.items()} == {
         3: [4],
         4: [3],
@@ -56,6 +56,31 @@ def test_listed_links_to_devices_without_a_box_are_left_out_and_a_lonely_box_is_
         39: [30],
     }
     assert (code, f"1 of the boxes, such as {NAMES[17]!r}, have no link" in warned) == (0, True)
+
+
+@pytest.mark.parametrize("neighbors", [0, 1])
+def test_boxes_that_the_map_gives_a_single_neighbor_get_more(prepare, neighbors):
+    _, few, _ = prepare(FIVE, neighbors=neighbors, options=["--few-neighbors"])
+    ends = [row for row, each in few.items() if len(each.neighbors) == 1]
+    code, agents, warned = prepare(FIVE, neighbors=neighbors)
+    assert (code, {len(agents[row].neighbors) for row in ends}) == (0, {4})
+    assert f"{NAMES[ends[0]]!r} had too few neighbors" in warned
+    for row, each in agents.items():
+        assert set(each.neighbors) >= set(few[row].neighbors)
+        assert all(row in dict(agents[other].neighbors) for other, _ in each.neighbors)
+
+
+@pytest.mark.parametrize("mesh", [{"range_m": 1}, {"links": [*combinations(ROWS[1:], 2), (3, 4), (3, 5)]}])
+def test_it_is_refused_if_they_reach_no_more_boxes(prepare, mesh):
+    code, agents, error = prepare(FIVE, **mesh)
+    assert (code, agents) == (2, {})
+    assert f"such as {NAMES[3]!r}, would have under 2 neighbors" in error
+
+
+@pytest.mark.parametrize(("rows", "links"), [(ROWS[:2], None), (ROWS, [*pairwise(ROWS)])])
+def test_a_pair_or_a_line_that_the_user_has_listed_is_made_with_a_warning(prepare, rows, links):
+    code, _, warned = prepare(listed(rows), rows=rows, links=links)
+    assert (code, f"2 of the boxes, such as {NAMES[3]!r}, have a single neighbor" in warned) == (0, True)
 
 
 @pytest.mark.parametrize(

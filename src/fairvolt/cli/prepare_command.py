@@ -1,6 +1,7 @@
 import argparse
 import shlex
 import sys
+from dataclasses import replace
 from pathlib import Path
 
 from fairvolt.cli.process_options import add_cluster_options, chosen_scenario
@@ -22,6 +23,11 @@ def configure(parser: argparse.ArgumentParser) -> None:
     where.add_argument(
         "--agents", type=Path, metavar="FILE", help="for real inverters: a CSV of `device`, `agent` and `inverter`"
     )
+    # Keeps a pilot's links as they are, for radios that reach no more boxes. Off because a box with one neighbor can
+    # lose changes. No gain was measured. journal/enough-neighbors.md
+    parser.add_argument(
+        "--few-neighbors", action="store_true", help="with --agents: let a box have one neighbor or none"
+    )
 
 
 def main(args: argparse.Namespace) -> int:
@@ -29,6 +35,8 @@ def main(args: argparse.Namespace) -> int:
 
     if args.agents:
         return _prepare_agents(args)
+    if args.few_neighbors:
+        raise InputError("--few-neighbors goes with --agents")
     addresses = _addresses(args)
     control = DEFAULT_RULE if args.control is None else args.control
     plan = prepare(chosen_scenario(args), args.out, control, args.hosts, args.grids, addresses).plan()
@@ -41,6 +49,7 @@ def main(args: argparse.Namespace) -> int:
 
 
 def _prepare_agents(args: argparse.Namespace) -> int:
+    from fairvolt.cluster.box_links import plan_links
     from fairvolt.cluster.earlier_agents import find_earlier
     from fairvolt.cluster.prepare_agents import agent_path, prepare_agents, read_sites
 
@@ -48,12 +57,13 @@ def _prepare_agents(args: argparse.Namespace) -> int:
         raise InputError("--agents has all the addresses, and needs no hosts or grid processes")
     scenario = chosen_scenario(args)
     sites, warnings = read_sites(scenario, args.agents)
-    names = scenario.devices.name
+    links, link_warnings = plan_links(scenario, sites, args.few_neighbors)
+    scenario, names = replace(scenario, links=links), scenario.devices.name
     boxes = [(names[row], at) for row, (listen, inverter) in sites.items() for at in (listen, inverter.address)]
     earlier = find_earlier(args.out, args.agents, boxes, scenario.name)
     usual = earlier.control if earlier else DEFAULT_RULE
     prepare_agents(scenario, args.out, usual if args.control is None else args.control, sites, earlier=earlier)
-    for warning in warnings + (earlier.warnings if earlier else []):
+    for warning in warnings + link_warnings + (earlier.warnings if earlier else []):
         print(f"warning: {warning}", file=sys.stderr)
     if earlier:
         print(f"These boxes stay the cluster of {earlier.folder.path}. Put each new file in the place of the old one.")
