@@ -380,7 +380,10 @@ def test_its_own_command_is_ended_if_the_inverter_loses_the_timer(box):
     box = driven(box, SOLAR_ROW, Quirks())
     stand_still(box)
     box.server.set(*TIMER, 0)
-    eventually(lambda: box.state.now.to_restore is None, 10)
+    eventually(lambda: not (box.server.get(*ENABLE) or box.server.get(704, "VarSetEna")), 10)
+    box.drive(-2, 1, box.gives(2, 1))
+    assert box.server.get(*TIMER) == box.settings.inverter.revert_s
+    box.release()
     assert changed(box) == {}
 
 

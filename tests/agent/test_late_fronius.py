@@ -8,6 +8,7 @@ from inverter_bench import MAKES, eventually
 from known_faults import assert_mended, still_broken
 
 from fairvolt.agent.controls import READS_RENEW, VALUES_RENEW
+from fairvolt.agent.pace import Closed
 
 FRONIUS = MAKES["Fronius"]._replace(zeros_every_s=0)
 CHECKS_OF_A_REQUEST = 3  # before it connects, and before and after the kernel has it
@@ -60,12 +61,8 @@ def test_it_ends_its_own_vars_and_not_the_limit_of_a_client_that_keeps_them_aliv
         assert (box.server.get(*limit), box.server.get(123, "WMaxLim_Ena")) == (45, 1)
 
 
-HELPLESS = still_broken("a request restarts the timer when it arrives, and Modbus cannot withdraw it")
-
-
-@pytest.mark.parametrize("may_write", [True, pytest.param(False, marks=HELPLESS)])
+@pytest.mark.parametrize("may_write", [True, False])
 def test_a_read_that_is_delayed_on_its_way_does_not_prolong_a_command(box, may_write):
-    """A box that may not write stands for one that has died meanwhile."""
     box = engaged(box)
     box.drive(0, -1, box.gives(4, -1))
     driver, read_nameplate, delay_s = box.driver, box.driver._read_nameplate, 0.55
@@ -79,10 +76,27 @@ def test_a_read_that_is_delayed_on_its_way_does_not_prolong_a_command(box, may_w
     driver._read_nameplate = delayed
     box.drive(0, -1, lambda: box.server.quirks.answer_s)
     eventually(lambda: not box.server.get(123, "VArPct_Ena"))
-    assert_mended(box.server.longest_command_s <= most_s, box.server.longest_command_s)
+    assert box.server.longest_command_s <= most_s
     assert not box.server.get(123, "WMaxLim_Ena")
     box.server.quirks, driver._read_nameplate, box.state.may_write = FRONIUS, read_nameplate, True
     box.drive(0, 1, box.gives(4, 1))
+
+
+@still_broken("a request restarts the timer when it arrives, and Modbus cannot withdraw it")
+def test_nor_if_its_sender_has_died_meanwhile(box):
+    box = engaged(box)
+    box.drive(0, -1, box.gives(4, -1))
+
+    def last_request(_):
+        box.server.quirks = FRONIUS._replace(answer_s=0.55)
+        box.driver.registers.fetch([(1, "Mn")])
+        raise Closed
+
+    box.driver._read_nameplate = last_request
+    box.drive(0, -1, lambda: not box.driver.alive)
+    eventually(lambda: not box.server.get(123, "VArPct_Ena"))
+    most_s = box.settings.inverter.revert_s + box.settings.poll_s + 0.2
+    assert_mended(box.server.longest_command_s <= most_s, box.server.longest_command_s)
 
 
 @still_broken("no process can check the time and send in one step, and the kernel holds a request for 0.2 s only")

@@ -5,7 +5,6 @@ from dataclasses import replace
 import pytest
 from driver_box import BATTERY_ROW, SOLAR_ROW, after, changed, driven, stating
 from inverter_bench import MAKES, Quirks, eventually
-from known_faults import assert_mended, still_broken
 
 from fairvolt.agent import probe
 from fairvolt.agent.control_state import SILENCE_S
@@ -207,7 +206,6 @@ def test_a_start_with_another_sign_for_the_meter_keeps_its_cut_and_gives_no_vars
     box.drive(0, -1, lambda: box.driver.reading.q_kvar == pytest.approx(-1, abs=0.02))
 
 
-@still_broken("an earlier release did not note the sign with which it probed")
 def test_nor_reversed_ones_if_an_earlier_release_engaged_it(box):
     box = box(SOLAR_ROW, Quirks(), meter_var_sign=-1)
     assert box.engage(alone=False) == ""
@@ -216,7 +214,7 @@ def test_nor_reversed_ones_if_an_earlier_release_engaged_it(box):
     box.restart()
     box.drive(0, -1, lambda: box.driver.writing)
     box.drive(0, -1, after(3))
-    assert_mended(box.server.der.var < 50, box.server.der.var)
+    assert abs(box.server.der.var) < 50 and "`meter_var_sign` has changed" in box.driver.problem
 
 
 def test_it_is_disengaged_if_the_inverter_does_not_take_that_timer(box):

@@ -19,11 +19,12 @@ from fairvolt.agent.custody import Custody
 from fairvolt.agent.fitness import BARRED_FROM_GRID
 from fairvolt.agent.handing_back import as_found, hand_back
 from fairvolt.agent.inverter import Inverter, Reading
+from fairvolt.agent.lost_settings import LostSettings, are_lost
 from fairvolt.agent.obedience import Obedience
 from fairvolt.agent.pace import Closed, Pace
 from fairvolt.agent.points import BATTERY_CONTROL, LIMIT_CONTROL, VAR_CONTROL
 from fairvolt.agent.probe import Unfit
-from fairvolt.agent.probing import Cancelled, Probing, has_other_meter_sign, nominal_habit, var_sign
+from fairvolt.agent.probing import Cancelled, Probing, nominal_habit
 from fairvolt.agent.problems import cause, noted
 from fairvolt.agent.ratings import Rating, Ratings
 from fairvolt.agent.registers import InverterError, Refused, Registers, Values
@@ -31,7 +32,9 @@ from fairvolt.agent.set_points import Allowed, ControlValues, SetPoint
 from fairvolt.agent.settings import AgentSettings
 from fairvolt.agent.silence import Hushed, Silence
 from fairvolt.agent.state import ReplicatedState
+from fairvolt.agent.stray_command import StrayCommand
 from fairvolt.agent.unit import Unit, discover
+from fairvolt.agent.var_sign import OTHER_METER_SIGN, MeterSign, var_sign
 from fairvolt.logs import log
 from fairvolt.units import TICK_S
 
@@ -44,7 +47,6 @@ _CLEAR_OF_LIMIT = 0.8  # of a limit: below it, an output is not held by it
 _FAILURES_BEFORE_DISCOVERY = 3
 _BARRED_S = 5.0  # beyond a lapse: in so long without a lease, waiting changes are answered as not in force
 _REPEAT_S = 10.0  # by then an operator who still waits for an answer has asked again
-_OTHER_METER_SIGN = "it gives no vars, as `meter_var_sign` has changed: put that back, or release and engage it"
 _NOT_WRITTEN = 0, 0, 0.0
 _TIMED_READS = 10  # the quickest of so many shows how long this inverter needs
 
@@ -81,6 +83,7 @@ class Driver:
         self.registers = Registers(access.address, access.unit, first_timeout_s, lambda: state.may_write)
         self._settings, self._state = settings, state
         self._values, self._obedience = ControlValues(settings), Obedience(settings)
+        self._meter_sign, self._lost_settings = MeterSign(settings), LostSettings()
         self._unit: Unit | None = None
         self._memory = Memory(lambda: as_found(state.now), {}, lambda: state.now.revert_s)
         self._described: object = None
@@ -99,6 +102,7 @@ class Driver:
         self._pace, self._asking = Pace(settings, self._probed_timer_s), threading.Lock()
         self._silence = Silence(settings, self.registers, lambda: self._reads_renew and not self._hands_back)
         self.registers.check = self._silence.check
+        self._stray = StrayCommand(settings, self.registers, self._pace, lambda: self._unit or self._discover())
         self._thread = threading.Thread(target=self._run, name="inverter", daemon=True)
         self._thread.start()
 
@@ -123,10 +127,13 @@ class Driver:
         failures_in_a_row = 0
         # Only its record tells whether a first read would keep an earlier start's command alive.
         while not (self._state.may_write or self._pace.closed.wait(TICK_S / 5)):
-            pass
+            self._stray.attend()
+        self._unit = None  # its record tells which controls were probed
         self._must_lapse = self._state.now.to_restore is not None
         while not self._pace.closed.wait(self._silence_left_s(has_failed=failures_in_a_row > 0)):
-            if self._reads_renew and not self._state.may_write:  # it could not end a command that its look prolongs
+            if self._reads_renew and not self._state.may_write:  # its polls would keep a command alive
+                self._end_if_late()
+                self._stray.attend()
                 self._pace.closed.wait(TICK_S / 5)
                 continue
             began_s, renewed_s = time.monotonic(), self.registers.asked_s if self._reads_renew else -math.inf
@@ -137,8 +144,7 @@ class Driver:
                 break
             except Hushed as lateness:
                 self._must_lapse, self.problem = True, noted(str(lateness), self.problem)
-                if self._unit and self.writing and self._silence.was_broken:
-                    self._end_own_command(self._unit.controls)
+                self._end_if_late()
             except (InverterError, OSError) as error:
                 self.failures, failures_in_a_row = self.failures + 1, failures_in_a_row + 1
                 self.problem = noted(cause(error), self.problem)
@@ -152,6 +158,10 @@ class Driver:
             self.commands_lapsed |= bool(self.lease) and quiet_s >= self._pace.lapse_s
             self._await_beat()
         self.registers.close()
+
+    def _end_if_late(self) -> None:
+        if self._unit and self.writing and self._silence.was_broken:
+            self._end_own_command(self._unit.controls)
 
     def _end_own_command(self, controls: Controls) -> None:
         """A silence would now end it too late."""
@@ -235,6 +245,7 @@ class Driver:
             self._note_command()
             return seen
         self._silence.forget()
+        self._stray.forget()
         if self.lease:
             self.commands_lapsed = not controls.perhaps_agents(seen)
         return seen
@@ -259,9 +270,10 @@ class Driver:
             if not (self.has_lease or self.controller_waits):
                 self.lease += 1
                 self.has_lease, self._leased_s = True, now_s
+                self._lost_settings.predate_lease = bool(controls.setup_changes(seen))
         elif not self._holds(controls, seen, now_s):
             if controls.has_lost_its_timer(seen):
-                return self._disengage("the timer of its last command was changed or lost")
+                return self._mend_settings(controls, seen)
             if self._written:
                 self._rest()
             self._lose_lease()
@@ -275,7 +287,11 @@ class Driver:
             controls.disable(seen, controls.perhaps_agents(seen))
             self._stop_writing()
         elif now_s >= self._rest_until_s and now_s - reading.at_s < self._settings.inverter.revert_s:
-            return self._write(unit, seen, wanted, reading)
+            try:
+                return self._write(unit, seen, wanted, reading)
+            except Refused as refusal:
+                self._barred = cause(refusal) if refusal.for_good else ""
+                raise
         return ""
 
     def _prolonged(self, controls: Controls, seen: Values, now_s: float) -> list[str]:
@@ -315,9 +331,8 @@ class Driver:
         controls, state = unit.controls, self._state.now
         if not self.writing and self._take_new_timer(controls, seen):
             return ""
-        if changed := controls.setup_changes(seen):
-            # Writing it again at each poll could wear out the inverter's flash.
-            return self._disengage(f"its setting {next(iter(changed))[1]} was changed or lost")
+        if controls.setup_changes(seen):
+            return self._mend_settings(controls, seen)
         is_due = self._has_evicted or time.monotonic() - self._leased_s > RECHECK_S
         if READS_RENEW in state.habits and self.writing and is_due and _is_idle(wanted, reading, unit.ratings):
             self._has_evicted, self._is_rechecking = False, True
@@ -328,7 +343,7 @@ class Driver:
             reading = self._read(unit.inverter)
         # A write that got no answer may have landed only now.
         since_s = 0 if self._unconfirmed else time.monotonic() - self._landed_s
-        if doubts_vars := has_other_meter_sign(state, self._settings.inverter):
+        if doubts_vars := self._meter_sign.has_changed(state):
             wanted = wanted._replace(kvar=0)
         on_edge = needs_edge(LIMIT_CONTROL) in state.habits
         commands = self._values.of(wanted, reading, unit.ratings, state.quick_battery, since_s, on_edge)
@@ -340,7 +355,9 @@ class Driver:
         if fault and fault.control != self._disobeyed:
             self._unconfirmed = True
             seen = controls.disable(seen, [fault.control])  # an inverter may take a value when it is enabled anew
+        self._meter_sign.follow(reading, commands.get(VAR_CONTROL, 0))
         self._disobeyed = fault.control if fault else ""
+        self._stray.note_command()
         self._unconfirmed = self.writing = True
         self._written_s, self.commands_lapsed, self._is_rechecking = time.monotonic(), False, False
         self._silence.guard([*controls.points.values()])
@@ -353,9 +370,6 @@ class Driver:
             self._lose_lease()
             controls.disable(seen := controls.read(), controls.perhaps_agents(seen))
             raise
-        except Refused as refusal:
-            self._barred = cause(refusal) if refusal.for_good else ""
-            raise
         finally:
             self._note_command()
             self._landed_s = self._commanded_s
@@ -364,8 +378,23 @@ class Driver:
         self._held_until_s = self._written_s + self._settings.inverter.revert_s
         if self._first_written[:2] != (self.lease, wanted.version) and self._values.are_final:
             self._first_written = self.lease, wanted.version, time.monotonic()
-        problem = _OTHER_METER_SIGN * doubts_vars or unit.ratings.oversized(wanted.scale) or self._values.problem
+        problem = OTHER_METER_SIGN * doubts_vars or unit.ratings.oversized(wanted.scale) or self._values.problem
         return fault.text if fault else problem
+
+    def _mend_settings(self, controls: Controls, seen: Values) -> str:
+        """Its timers or modes are not as the probe set them."""
+        lost, found = self._lost_settings, as_found(self._state.now)
+        _, name = next(iter(controls.setup_changes(seen)))
+        if controls.has_earlier_timers(seen) or not are_lost(controls, seen, found):
+            return self._disengage(f"its setting {name} was changed")
+        if time.monotonic() < lost.due_s:
+            self._barred, self._barred_until_s = f"it keeps losing its setting {name}", lost.due_s
+        elif lost.predate_lease and not controls.enabled(seen):
+            lost.set_again(controls, seen, found)
+            return ""
+        self._lose_lease()
+        controls.disable(seen, controls.own(seen))
+        return f"it has lost its setting {name}"
 
     def _take_new_timer(self, controls: Controls, seen: Values) -> bool:
         """If `revert_s` has changed since the probe. The record has it before any command, for the next start."""
@@ -391,6 +420,7 @@ class Driver:
         self._written, self.writing, self._unconfirmed = {}, False, False
         self._values.forget()
         self._obedience.forget()
+        self._meter_sign.forget()
 
     def _engage(self) -> None:
         """It probes once for each time that it is asked, whatever goes wrong: a probe writes to flash."""

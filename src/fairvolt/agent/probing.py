@@ -14,8 +14,9 @@ from fairvolt.agent.problems import cause, noted
 from fairvolt.agent.registers import Fenced, InverterError, Registers, Unanswered
 from fairvolt.agent.set_points import Allowed
 from fairvolt.agent.settings import AgentSettings, InverterAccess
-from fairvolt.agent.state import ReplicatedState, State
+from fairvolt.agent.state import ReplicatedState
 from fairvolt.agent.unit import Unit
+from fairvolt.agent.var_sign import meter_habit
 from fairvolt.logs import log
 from fairvolt.units import TICK_S
 
@@ -41,20 +42,6 @@ class Asker(Protocol):
 def nominal_habit(access: InverterAccess) -> str:
     """So that a restart in a deep sag believes the inverter too."""
     return f"its nominal is {access.nominal_v:g} V"
-
-
-def _meter_habit(meter_var_sign: int) -> str:
-    return f"its meter's sign is {meter_var_sign}"
-
-
-def has_other_meter_sign(state: State, access: InverterAccess) -> bool:
-    """Than it was probed with. Nothing tells a correction from a mistake."""
-    return _meter_habit(-access.meter_var_sign) in state.habits
-
-
-def var_sign(state: State, access: InverterAccess) -> int:
-    """Of its commands. The probe learned it through the meter, so it turns with `meter_var_sign`."""
-    return -state.var_sign if has_other_meter_sign(state, access) else state.var_sign
 
 
 class Probing:
@@ -109,7 +96,7 @@ class Probing:
             *probed.habits,
             *map(states, inverter.stated),
             nominal_habit(access),
-            _meter_habit(access.meter_var_sign),
+            meter_habit(access.meter_var_sign),
         ]
         return probed._replace(habits=habits + [SHOWS_SERIAL] * inverter.identity.shows_serial)
 

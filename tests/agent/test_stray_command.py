@@ -1,0 +1,61 @@
+"""An owner's monitor polls a Fronius, and so keeps alive the command of a box that has lost its majority."""
+
+import pytest
+from driver_box import BATTERY_ROW, SOLAR_ROW, after, poller
+from inverter_bench import MAKES, eventually
+from local_state import LocalState
+
+from fairvolt.agent.controls import READS_RENEW, VALUES_RENEW
+
+FRONIUS = MAKES["Fronius"]._replace(zeros_every_s=0)
+
+
+def commanding(box, row, kw):
+    box = box(row, FRONIUS)
+    box.assume_probed(READS_RENEW, VALUES_RENEW)
+    box.drive(kw, -1, box.gives(kw + 4 * (row == SOLAR_ROW), -1))
+    return box
+
+
+def is_commanded(box):
+    return any(box.server.get(*point) for point in ((123, "VArPct_Ena"), box.power))
+
+
+@pytest.mark.parametrize(("row", "power"), [(SOLAR_ROW, (123, "WMaxLim_Ena")), (BATTERY_ROW, (124, "StorCtl_Mod"))])
+def test_it_ends_its_own_command_as_soon_as_that_should_have_lapsed(box, row, power):
+    box = commanding(box, row, -2)
+    box.power = power
+    with poller(box, 0.5):
+        box.state.may_write = False
+        eventually(lambda: not is_commanded(box), box.settings.inverter.revert_s + 1.5)
+
+
+@pytest.mark.parametrize(("kw", "end"), [(2, "soc_min"), (-2, "soc_max")])
+def test_a_start_without_a_majority_ends_an_earlier_command_before_the_battery_leaves_its_range(box, kw, end):
+    box = commanding(box, BATTERY_ROW, kw)
+    box.power, measure = (124, "StorCtl_Mod"), box.server._measure
+    nearly = 100 * box.settings.controller[end][0] + 0.01 * kw / 2
+
+    def nearly_at_the_end():
+        measure()
+        box.server.set(124, "ChaState", nearly)
+
+    with poller(box, 0.5):
+        box.state.may_write = False
+        box.restart()
+        writes = box.server.writes
+        eventually(after(9))
+        assert (box.server.writes, is_commanded(box)) == (writes, True)
+        box.server._measure = nearly_at_the_end
+        eventually(lambda: not is_commanded(box), box.settings.inverter.revert_s + 1)
+
+
+def test_a_box_that_thaws_leaves_the_very_same_command_of_its_replacement_alone(box):
+    box = commanding(box, BATTERY_ROW, 2)
+    old, attend, state = box.driver, box.driver._stray.attend, LocalState()
+    old._stray.attend, box.state.may_write, state.now = lambda: None, False, box.state.now
+    new = box.start(state)
+    box.drive(2, -1, after(6), [new])
+    old._stray.attend, writes, lease = attend, old.registers.writes, new.lease
+    box.drive(2, -1, after(6), [new])
+    assert (old.registers.writes, new.lease, new.writing) == (writes, lease, True)
