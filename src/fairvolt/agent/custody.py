@@ -43,7 +43,7 @@ class Custody:
             self._trust()
             return ""
         reason = f"{str(identity)!r} is not the inverter or firmware that was probed"
-        if match == Match.NEW_FIRMWARE:
+        if match == Match.NEW_FIRMWARE and (identity.shows_serial or self._only_hides_serial(unit)):
             self._state.save(engaged=False, **_payable(unit, self._debt))
         elif hands_back or self.stranger_wanted:
             self._set_aside(unit)

@@ -49,6 +49,6 @@ class Identity(NamedTuple):
         )
         if not all(known) and set(str(known).split()) < set(recorded.split()):
             return Match.PARTIAL
-        if known.serial and recorded.startswith(self.make) and f" {recorded}".endswith(f" {known.serial}"):
+        if self.serial and recorded.startswith(self.make) and f" {recorded}".endswith(f" {self.serial}"):
             return Match.NEW_FIRMWARE
         return Match.OTHER
