@@ -1,6 +1,7 @@
 """A box is late, beside an inverter whose timers any message restarts."""
 
 import time
+from contextlib import suppress
 
 import pytest
 from driver_box import BATTERY_ROW, SOLAR_ROW, after, client_of, poller
@@ -9,6 +10,7 @@ from known_faults import assert_mended, still_broken
 
 from fairvolt.agent.controls import READS_RENEW, VALUES_RENEW
 from fairvolt.agent.pace import Closed
+from fairvolt.agent.registers import InverterError
 
 FRONIUS = MAKES["Fronius"]._replace(zeros_every_s=0)
 CHECKS_OF_A_REQUEST = 3  # before it connects, and before and after the kernel has it
@@ -89,7 +91,8 @@ def test_nor_if_its_sender_has_died_meanwhile(box):
 
     def last_request(_):
         box.server.quirks = FRONIUS._replace(answer_s=0.55)
-        box.driver.registers.fetch([(1, "Mn")])
+        with suppress(InverterError):
+            box.driver.registers.fetch([(1, "Mn")])
         raise Closed
 
     box.driver._read_nameplate = last_request
@@ -99,7 +102,6 @@ def test_nor_if_its_sender_has_died_meanwhile(box):
     assert_mended(box.server.longest_command_s <= most_s, box.server.longest_command_s)
 
 
-@still_broken("no process can check the time and send in one step, and the kernel holds a request for 0.2 s only")
 def test_nor_does_a_read_over_which_the_box_itself_stalls(box, clock):
     """On a saturated processor: its last check passes just in time, and its leave to write runs out in the stall."""
     box = engaged(box)
@@ -133,7 +135,8 @@ def test_nor_does_a_read_over_which_the_box_itself_stalls(box, clock):
     eventually(lambda: not server.get(123, "VArPct_Ena"))
     assert not server.get(123, "WMaxLim_Ena")
     prolonged_s = server._renewed_s["var"] - server._written_s["var"]
-    assert_mended(prolonged_s <= patience_s, prolonged_s)
+    assert prolonged_s <= patience_s
+    assert server.longest_command_s <= box.settings.inverter.revert_s + patience_s
 
 
 @pytest.mark.parametrize("obstacle", ["it may not write", "its writes are refused"])

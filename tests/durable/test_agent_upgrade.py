@@ -278,11 +278,13 @@ def test_boxes_prepared_elsewhere_are_told_how_to_keep_their_data(site, capsys):
 
 
 @pytest.mark.parametrize("site", ["00ae572"], indirect=True)
-def test_a_folder_that_this_release_has_used_is_one_that_the_earlier_refuses(site):
+@pytest.mark.parametrize("found", [2, 3])
+def test_a_folder_that_this_release_has_used_is_one_that_the_earlier_refuses(site, found):
     path = site / "pilot" / "agents" / "agent-0-data" / "agent.json"
-    before = json.loads(path.read_text())
+    before = json.loads(path.read_text()) | {"format": found}
+    path.write_text(json.dumps(before))
     assert claim_folder(path.parent, before["owner"]) == Inheritance()
-    assert json.loads(path.read_text()) == before | {"format": before["format"] + 1}
+    assert json.loads(path.read_text()) == before | {"format": 4}
 
 
 @pytest.mark.parametrize("site", ["b27fd7b"], indirect=True)
