@@ -80,8 +80,8 @@ class Boxes:
     def data(self, row):
         return self.out / "agents" / f"agent-{row}-data"
 
-    def start(self, row):
-        command = [sys.executable, "-m", "fairvolt", "agent", self.out / "agents" / f"agent-{row}.toml"]
+    def start(self, row, *options):
+        command = [sys.executable, "-m", "fairvolt", "agent", self.out / "agents" / f"agent-{row}.toml", *options]
         self.processes[row] = self._held.enter_context(subprocess.Popen(command, stdout=subprocess.DEVNULL))
         self._held.callback(self.processes[row].kill)
 
@@ -97,14 +97,14 @@ class Boxes:
             shutil.copytree(disk, self.data(row))
         self.start(row)
 
-    def start_twin(self):
+    def start_twin(self, *options):
         """Of agent 0, on an empty disk at another port. The operator then talks to the twin."""
         first = address_text(self.addresses[0])
         elsewhere = address_text((self.addresses[0][0], loopback_addresses(1, 0).hosts[0][1]))
         settings, addresses = self.out / "agents" / "agent-0.toml", ClusterFolder(self.out).addresses_path
         settings.with_name("agent-twin.toml").write_text(settings.read_text().replace(first, elsewhere))
         addresses.write_text(addresses.read_text().replace(first, elsewhere))
-        self.start("twin")
+        self.start("twin", *options)
         return lambda: addresses.write_text(addresses.read_text().replace(elsewhere, first))
 
 
@@ -196,6 +196,25 @@ def test_no_old_disk_thawed_box_or_repeated_id_undoes_what_was_acknowledged(boxe
     assert boxes.post(0, ENGAGE_PATH, "once")["status"] == "refused"
     assert boxes.processes["twin"].wait(30) == 3
     assert server.writes == writes
+
+
+def test_a_replaced_box_that_boots_again_does_not_take_the_place_of_a_later_generation(boxes):
+    boxes.shows(0, mode="watching", state="enrolled")
+    boxes.start_twin("--generation", "1")
+    assert boxes.processes[0].wait(30) == 3
+    assert boxes.operate("set-capacity", NAMES[0], "--scale", "0.5")[0] == 0
+    for row in ("twin", 1, 2, 3):
+        boxes.kill(row)
+    for row in range(4):
+        boxes.start(row)
+    assert boxes.processes[0].wait(30) == 3
+    boxes.start("twin")
+    boxes.shows(0, scale=0.5, epoch=10_002)
+
+
+def test_a_generation_that_no_version_has_room_for_is_refused(capsys):
+    assert main(["agent", "agent-0.toml", "--generation", "20270108"]) == 2
+    assert "at most 200" in capsys.readouterr().err
 
 
 def test_a_settings_file_is_small_private_and_whole(tmp_path):

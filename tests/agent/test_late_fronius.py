@@ -2,6 +2,7 @@
 
 import time
 from contextlib import suppress
+from unittest.mock import Mock
 
 import pytest
 from driver_box import BATTERY_ROW, SOLAR_ROW, after, client_of, poller
@@ -93,7 +94,7 @@ def test_nor_if_its_sender_has_died_meanwhile(box):
         box.server.quirks = FRONIUS._replace(answer_s=0.55)
         with suppress(InverterError):
             box.driver.registers.fetch([(1, "Mn")])
-        raise Closed
+        box.driver.registers.check = Mock(side_effect=Closed)
 
     box.driver._read_nameplate = last_request
     box.drive(0, -1, lambda: not box.driver.alive)

@@ -9,7 +9,7 @@ pytest.importorskip("sunspec2", reason="needs fairvolt[sunspec]")
 
 from drill_agents import copy_of, restart, settled
 
-from fairvolt.control.registry.recovery import LONG_FREEZE_TICKS
+from fairvolt.control.registry.recovery import LONG_FREEZE_TICKS, MOST_GENERATION, Inheritance
 
 
 class Breach(Exception):
@@ -161,6 +161,26 @@ def test_nor_does_one_that_had_long_waited_for_their_witness():
 @pytest.mark.parametrize("disk", ["old", "lost"])
 def test_nor_after_an_island(disk):
     return_to_a_pair(False, disk, away_s=11)
+
+
+@pytest.mark.parametrize(("disk", "generation"), [("old", 1), ("lost", MOST_GENERATION)])
+def test_a_later_generation_has_its_changes_again_when_it_returns(disk, generation):
+    """Meanwhile the replaced box has started twice, beside a witness that has forgotten the replacement."""
+    street, inherited = settled(2), Inheritance().in_generation(generation)
+    replaced, old = copy_of(street.disks[0], 0), copy_of(street.disks[1], 1)
+    street.kill(0, "lost")
+    street.start(0, inherited)
+    street.ask(0, "capacity", scale=0.5)
+    replacement = copy_of(street.disks[0], 0)
+    street.kill(0, replaced)
+    restart(street, 1, old if disk == "old" else disk)
+    for _ in range(2):
+        street.start(0).epoch_before = 0  # nothing that is up knows of a later one
+        street.run_until(lambda: "version" in street.status(0), 30)
+        street.kill(0)
+    street.disks[0] = replacement
+    street.start(0, inherited)
+    assert street.ask(0, "capacity", scale=0.5)["new_scale"] == 0.25
 
 
 @pytest.mark.parametrize("disk", ["old", "lost"])

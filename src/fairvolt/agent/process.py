@@ -23,13 +23,13 @@ from fairvolt.errors import InputError
 from fairvolt.host.api import HostApi
 from fairvolt.host.api_messages import ENGAGE_PATH, RELEASE_PATH
 from fairvolt.host.metrics import StepTimes, exposition, heading
-from fairvolt.host.peer_link import FENCED_EXIT, PeerLink
+from fairvolt.host.peer_link import PeerLink
 from fairvolt.host.store_sqlite import SqliteDisk
 from fairvolt.logs import log
 from fairvolt.units import TICK_S, TICKS_PER_S
 from fairvolt.wire.addresses import LOOPBACK, listening
 from fairvolt.wire.endpoint import Endpoint
-from fairvolt.wire.service import RESTART_EXIT, Stop, usage
+from fairvolt.wire.service import RESTART_EXIT, Stop, give_way, usage
 
 _GREETING_TICKS = 5
 _LEASES_PER_EPOCH = 1000
@@ -43,7 +43,7 @@ def present_tick() -> int:
 
 
 class AgentProcess:
-    def __init__(self, settings: AgentSettings, data: Path, trace_port: int | None = None) -> None:
+    def __init__(self, settings: AgentSettings, data: Path, trace_port: int | None = None, generation: int = 0) -> None:
         """To `trace_port` on loopback go each tick's report and command, for the pilot's record."""
         logging.getLogger("pymodbus").setLevel(logging.CRITICAL)  # the driver logs each problem once
         rule = find_rule(settings.control, data.parent)
@@ -52,13 +52,15 @@ class AgentProcess:
         self._clock_offset_s = time.time() - time.monotonic()
         with ExitStack() as held:
             # The port comes first: a second copy on this box must not touch the first one's data.
-            self._endpoint = Endpoint(settings.id, settings.listen, settings.key)
+            self._endpoint = Endpoint(settings.id, settings.listen, settings.key, generation)
             held.callback(self._endpoint.close)
             try:
                 inherited = claim_folder(data, owner_of(settings))
             except OSError as error:
                 raise InputError(f"{data}: cannot keep data here: {error.strerror}") from error
             self._data, self._has_inheritance = data, inherited != Inheritance()
+            self._endpoint.generations.keep_in(data)
+            inherited = inherited.in_generation(self._endpoint.generations.own)
             disk = held.enter_context(contextlib.closing(SqliteDisk(data)))
             state = ReplicatedState(settings.id)
             self._driver = held.enter_context(contextlib.closing(Driver(settings, state, waiting=True)))
@@ -79,9 +81,9 @@ class AgentProcess:
     def serve(self, stop: Stop) -> int:
         band_pu = [round(limit, 4) for limit in self._settings.controller["band_pu"][0].tolist()]
         log("ready", name=self._settings.name, band_pu=band_pu, neighbors=len(self._link.peers), **usage())
-        tick, displaced = present_tick(), False
+        tick, displaced, generations = present_tick(), False, self._endpoint.generations
         with self._held:
-            while not stop.asked and not displaced:
+            while not (stop.asked or displaced or generations.why_outranked):
                 if not self._driver.alive:
                     log("must_restart", level="error", problem="the thread that talks to the inverter has failed")
                     return RESTART_EXIT
@@ -94,8 +96,10 @@ class AgentProcess:
                 except Exception:
                     log("must_restart", level="error", problem=traceback.format_exc())
                     return RESTART_EXIT
-        log("fenced" if displaced else "stopped", **usage())
-        return FENCED_EXIT if displaced else 0
+        if displaced or generations.why_outranked:
+            return give_way(generations, any(map(self._endpoint.displaced_for_s, self._link.peers)), **usage())
+        log("stopped", **usage())
+        return 0
 
     def _wake(self, last: int) -> bool:
         """Steps the ticks up to that one. True if a later start has taken over."""

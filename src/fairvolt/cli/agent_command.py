@@ -5,6 +5,7 @@ import logging
 from importlib.util import find_spec
 from pathlib import Path
 
+from fairvolt.cli.process_options import add_generation_option
 from fairvolt.errors import InputError
 
 
@@ -15,6 +16,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--data", type=Path, metavar="DIR", help="for what outlives a restart (default: beside FILE)")
     parser.add_argument("--unit", type=int, metavar="N", help="with --check: its Modbus unit (default: 1)")
     parser.add_argument("--nominal-v", type=float, metavar="V", help="with --check: 1.0 pu (default: a guess)")
+    add_generation_option(parser)
     # For the pilot's rig alone, which audits what it is sent. Off because a real box has nobody to tell. No gain was
     # measured. journal/pilot-rig.md
     parser.add_argument("--trace-port", type=int, help=argparse.SUPPRESS)
@@ -24,6 +26,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
 
 def main(args: argparse.Namespace) -> int:
     from fairvolt.agent.settings import read_settings
+    from fairvolt.control.registry.recovery import MOST_GENERATION
     from fairvolt.wire.service import service
 
     if not (find_spec("pymodbus") and find_spec("sunspec2")):
@@ -32,12 +35,14 @@ def main(args: argparse.Namespace) -> int:
         return _check(args)
     if args.unit is not None or args.nominal_v is not None:
         raise InputError("--unit and --nominal-v go with --check; an agent has them in its FILE")
+    if args.generation > MOST_GENERATION:
+        raise InputError(f"a box's --generation is at most {MOST_GENERATION}: count its replacements from 1")
     settings = read_settings(args.file)
     with service(args.die_with_parent, agent=settings.id) as stop:
         from fairvolt.agent.process import AgentProcess
 
         data = args.data or args.file.with_name(f"{args.file.stem}-data")
-        return AgentProcess(settings, data, args.trace_port).serve(stop)
+        return AgentProcess(settings, data, args.trace_port, args.generation).serve(stop)
 
 
 def _check(args: argparse.Namespace) -> int:
