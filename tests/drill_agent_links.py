@@ -37,7 +37,7 @@ class LinkedBox(process.AgentProcess):
         self.out_of_reach = set()  # neighbors
         link._admit = self._if_in_reach(link._admit, lambda datagram, *_: datagram.sender)
         link._send = self._if_in_reach(link._send, lambda peer, *_: peer.number)
-        link._send_to = self._if_in_reach(link._send_to, lambda _, datagram: datagram.receiver)
+        link._send_to = self._if_in_reach(link._send_to, lambda _, datagram, generation: datagram.receiver)
 
     def _if_in_reach(self, act, neighbor):
         return lambda *given: self.cut_off or neighbor(*given) in self.out_of_reach or act(*given)
