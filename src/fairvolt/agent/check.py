@@ -53,7 +53,8 @@ def _guessed_nominal_v(inverter: Inverter) -> float:
 
 
 def _description(registers: Registers, inverter: Inverter, access: InverterAccess, guessed: bool) -> Iterator[str]:
-    yield f"{inverter.identity or 'A device without a name'}, at {address_text(access.address)}, unit {access.unit}"
+    title = str(inverter.identity) or "A device without a name"
+    yield f"{title}, at {address_text(access.address)}, unit {access.unit}"
     yield f"  SunSpec models: {', '.join(str(model.model_id) for model in registers.model_list)}"
     yield "  voltages: " + (", ".join(f"{name} {v:.1f} V" for (_, name), v in inverter.volts.items()) or "none")
     yield f"  nominal voltage: {access.nominal_v:g} V" + ", a guess; give yours with --nominal-v" * guessed

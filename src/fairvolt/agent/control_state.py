@@ -83,6 +83,10 @@ class ControlState:
         """Of a command, that it may give until the probe has learned what its percentages count from."""
         return min(self.var_wholes) / max(self.var_wholes)
 
+    @property
+    def timers(self) -> list[Point]:
+        return [found.timer for found in self._found.values()]
+
     def read(self) -> Values:
         """Also renews the scale factors for the next write."""
         began_s, seen = time.monotonic(), self._fetch()
@@ -129,7 +133,7 @@ class ControlState:
 
     def has_earlier_timers(self, seen: Values) -> bool:
         """No command is in force, and all is set up, but for timers that an earlier start's `revert_s` has left."""
-        changes, timers = self.setup_changes(seen), {found.timer for found in self._found.values()}
+        changes, timers = self.setup_changes(seen), self.timers
         are_earlier = all(point in timers and seen[point] in self._timers_s(seen) for point in changes)
         return bool(changes) and are_earlier and not self.asking(seen)
 
@@ -168,7 +172,7 @@ class ControlState:
             return {self._revert_s}
         if probed_s := self._probed_s():
             return {self._revert_s, probed_s}
-        timers = [found.timer for found in self._found.values()]
+        timers = self.timers
         shown_s = {seen[timer] for timer in timers}
         is_probes = len(shown_s) == 1 and any(seen[timer] != as_found.get(timer) for timer in timers)
         return {self._revert_s, *(shown_s - {0} if is_probes else ())}

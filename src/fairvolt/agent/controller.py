@@ -7,12 +7,12 @@ import numpy as np
 
 from fairvolt.agent.driver import Driver, Order
 from fairvolt.agent.engagement import EngagementRequest, Engager
-from fairvolt.agent.probing import var_sign
 from fairvolt.agent.ratings import Rating
 from fairvolt.agent.set_points import Allowed
 from fairvolt.agent.settings import AgentSettings
 from fairvolt.agent.state import ReplicatedState
 from fairvolt.agent.terminal import Terminal
+from fairvolt.agent.var_sign import var_sign
 from fairvolt.control.node import Node, Output
 from fairvolt.control.registry.agent_registry import AgentRegistry
 from fairvolt.control.registry.rating import METER_SHARE
@@ -93,7 +93,7 @@ class AgentNode(HostedNode):
         if not isinstance(request, EngagementRequest):
             self._driver.answer_wanted_s = self._tick * TICK_S
             super().submit(request)
-        elif answer := self.engager.admit(self._tick, request):
+        elif answer := self.engager.admit(self._tick, request, self.registry.is_new(request)):
             self._turned_away.append(answer)
         else:
             super().submit(request)
@@ -122,7 +122,8 @@ class AgentNode(HostedNode):
             return message
         if isinstance(request, EngagementRequest):
             vars_reversed = var_sign(self._state.now, self._settings.inverter) < 0
-            return {"status": answer.status, "mode": self.engager.mode, "vars_reversed": vars_reversed}
+            reason = {"reason": answer.reason} if answer.reason else {}
+            return {"status": answer.status, "mode": self.engager.mode, "vars_reversed": vars_reversed, **reason}
         in_force = self._drives if answer.record.enrolled else request.kind == "retire"
         if in_force and answer.excess > 0:
             # Nothing tells a meter that is off from an inverter that gives too much.

@@ -107,9 +107,14 @@ class Controls(ControlState):
         for name in reversed(self._found):
             if name in self._commanded and self._was_read_lately:
                 with contextlib.suppress(InverterError):  # it may yet land, and so prolong the other control
-                    self._store({self._found[name].enable: 0})
-                    del self._commanded[name]
+                    self.end_without_leave([name])
         return not self._commanded
+
+    def end_without_leave(self, names: Collection[str]) -> None:
+        """Even a box that may not write may do what a revert timer should have done."""
+        for name in (name for name in reversed(self._found) if name in names and self._was_read_lately):
+            self._registers.undo({self._found[name].enable: 0})
+            self._commanded.pop(name, None)
 
     def restore(self, seen: Values) -> list[str]:
         """Returns what it would not take back. A control that still asks for something only loses an agent's timer.

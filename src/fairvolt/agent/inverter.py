@@ -8,6 +8,7 @@ from itertools import chain
 from typing import NamedTuple
 
 from fairvolt.agent import points
+from fairvolt.agent.identity import Identity
 from fairvolt.agent.points import Point
 from fairvolt.agent.registers import InverterError, Registers, Values
 from fairvolt.agent.settings import InverterAccess
@@ -29,9 +30,6 @@ _NAMEPLATE = (
 )
 _BATTERY_RATES = {*_MOST_IN, *_MOST_OUT}  # these may fall to 0
 _BATTERY_LIMITS = {*_BATTERY_RATES, *points.MOST_INJECTED_CHARGING, *points.MOST_ABSORBED_CHARGING}
-
-_PLACEHOLDER = re.compile(r"[0-]+|[Ff]+")  # for a serial number that it has yet to load
-_NO_VERSION = re.compile(r"[0.-]+")
 
 # How a hybrid labels the rows of model 160.
 _PANELS = re.compile(r"mppt|pv|string|solar", re.IGNORECASE)
@@ -73,16 +71,8 @@ class Inverter:
     def __init__(self, registers: Registers, access: InverterAccess, kind: int) -> None:
         registers.discover()
         self._registers, self._access = registers, access
-        common = self._read_common()
-        self.identity = _identity(common)
-        self.make = str(common.get((1, "Mn")) or "").strip()
-        self._model, version, self._serial = (str(common.get((1, name)) or "").strip() for name in ("Md", "Vr", "SN"))
-        self._shown = set(self.identity.split())
-        if _PLACEHOLDER.fullmatch(self._serial):
-            self._shown, self._serial = self._shown - {self._serial}, ""
-        if _NO_VERSION.fullmatch(version):
-            self._shown, version = self._shown - {version}, ""
-        self._shows_all = all((self.make, self._model, version, self._serial))
+        self.identity = Identity.read(registers)
+        self.make = self.identity.make
         self.volts = registers.implemented(chain(*points.VOLTAGES))
         self.stated_v = next(filter(None, registers.implemented(points.NOMINAL_VOLTAGE).values()), None)
         self._limits = [point for point in chain(*_NAMEPLATE) if kind == BATTERY or point not in _BATTERY_LIMITS]
@@ -123,21 +113,7 @@ class Inverter:
 
     def has_changed(self) -> bool:
         """Behind a gateway, its unit or its firmware can change while the connection stays up."""
-        return all(_identity(self._read_common()) != self.identity for _ in range(2))  # one frame may be bad
-
-    def shows_only_part_of(self, identity: str) -> bool:
-        """As an inverter does that is starting, or whose gateway has yet to reach it."""
-        return not self._shows_all and self._shown < set(identity.split())
-
-    @property
-    def shows_serial(self) -> bool:
-        return bool(self._serial)
-
-    def is_same_unit(self, identity: str) -> bool:
-        """As the one that had this identity, whatever its firmware."""
-        if self._serial:
-            return identity.startswith(self.make) and f" {identity}".endswith(f" {self._serial}")
-        return f"{identity} ".startswith(f"{self.make} {self._model} ")
+        return all(Identity.read(self._registers) != self.identity for _ in range(2))  # one frame may be bad
 
     def read(self) -> Reading:
         """A voltage that jumps is read again at once: one bad frame moves nothing, and a true step loses no poll."""
@@ -166,9 +142,6 @@ class Inverter:
                 f"it shows {volts:.1f} V, which is {reading.v_pu:.3f} pu if `nominal_v` of {nominal_v:g} V is right; "
                 f"it is not believed until it has once been between {_USUAL_PU[0]} and {_USUAL_PU[1]} pu"
             )
-
-    def _read_common(self) -> Values:
-        return self._registers.implemented((1, name) for name in points.IDENTITY)
 
     def _read(self) -> Reading:
         if not self._phases:
@@ -235,7 +208,3 @@ class Inverter:
 
     def _one(self, candidates: Iterable[Point]) -> list[Point]:
         return [*self._registers.implemented(candidates)][:1]
-
-
-def _identity(common: Values) -> str:
-    return " ".join(str(value).strip() for value in common.values() if value)

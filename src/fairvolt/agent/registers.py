@@ -136,7 +136,7 @@ class Registers(SunSpecModbusClientDevice):
         self.stored_s |= dict.fromkeys(adjacent, self.sent_s)
 
     def undo(self, adjacent: Values) -> None:
-        """Like `store`, but for a box that may not write. Only to put back what its own late write has changed."""
+        """Like `store`, but for a box that may not write. Only to end a command, or take a late write back."""
         self._write(*self._encoded(adjacent), may_write=lambda: True)
 
     def read(self, addr: float, count: float) -> bytes:

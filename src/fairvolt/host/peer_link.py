@@ -11,8 +11,6 @@ from fairvolt.wire.addresses import Address
 from fairvolt.wire.datagram import Datagram, Kind
 from fairvolt.wire.endpoint import DISPLACED_S, Endpoint, rows_of
 
-FENCED_EXIT = 3
-
 
 class PeerLink:
     def __init__(self, number: int, endpoint: Endpoint, node: HostedNode, addresses: Mapping[int, Address]) -> None:

@@ -87,7 +87,8 @@ class ClusterFolder:
                     f"{folder}: holds the data of another process or cluster. To keep its changes, start it with the "
                     "folder and --index that it last had; to begin again from the tables, choose another --data"
                 )
-            (folder / owner).touch()
+            if not (folder / owner).exists():  # the disk may have come back read-only
+                (folder / owner).touch()
         except OSError as error:
             raise InputError(f"{folder}: cannot keep data here: {error.strerror}") from error
         return folder

@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from fairvolt.logs import json_log, log
+from fairvolt.wire.disk_faults import restart_on_disk_fault
 from fairvolt.wire.generations import Generations
 
 RESTART_EXIT = 1
@@ -98,7 +99,7 @@ def service(leashed: bool, **identity: int) -> Iterator[Stop]:
     if leashed:
         die_with_parent()
     allow_many_sockets()
-    with json_log(**identity):
+    with json_log(**identity), restart_on_disk_fault():
         yield Stop()
 
 

@@ -20,7 +20,9 @@ from fairvolt.control.registry.transport import Message, MessageType
 from fairvolt.control.registry.witnesses import Memory, WitnessStore, claim, epoch_of
 
 LONG_FREEZE_TICKS = 100  # after a shorter one, a neighbor's plain restart must not call for an operator
+MOST_GENERATION = 200  # a version has 32 bits
 
+_EPOCHS_PER_GENERATION = 10_000
 _BRIEFING_BEGINS_TICKS = 50  # or that neighbor is down, or lacks witnesses; it then cannot start without them either
 _BRIEFING_ENDS_TICKS = 300
 _SEARCH_TICKS = 100  # then the only holder has gone, and another majority will do
@@ -42,6 +44,10 @@ class Inheritance(NamedTuple):
     epoch: int = 0
     engagement: Engagement = Engagement()
     engage_id: str = ""  # of its last `engage`, which a client may yet repeat
+
+    def in_generation(self, generation: int) -> "Inheritance":
+        """Its versions then outrank those of a box that it replaced, even among neighbors that forgot it meanwhile."""
+        return self._replace(epoch=max(self.epoch, generation * _EPOCHS_PER_GENERATION))
 
 
 class Recovery:
