@@ -22,7 +22,7 @@ The record's habits now note that another unit has shown. From then until the ne
 The same tester then let the replacement boot so the first time, with other firmware; earlier releases wrote to it too. The probe now notes that it saw a serial number, and other firmware without one is only watched.
 With the same firmware, or under an earlier release's engagement, it cannot be told from the engaged unit. The former is written to only by a `release`, which must also work for a unit that hides its serial number for good; that is an expected failure.
 
-**Still open,** with an expected failure there. A `release` or an `engage` under the stand-in forgets what to put back. It cannot write, as the unit may be another's; it cannot wait, as a swapped unit never returns;
+**Open until [settings were owed](settings-owed.md).** A `release` or an `engage` under the stand-in forgets what to put back. It cannot write, as the unit may be another's; it cannot wait, as a swapped unit never returns;
 and a box that was released has promised to write no more. What stays is the revert timers and modes, and no command.
 That tester also showed that once a stand-in has shown, a `release` under a blank serial number ends the same way, until the next probe.
 

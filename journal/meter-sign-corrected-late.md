@@ -8,6 +8,7 @@
 
 **What failed.** At first it turned its commands round, as a new probe would. A tester of that fix started a spare box whose file lacked the edit: it injected all its vars at a high voltage, and no guard could see that.
 
-**Left.** An engagement of an earlier release has no such note, and nothing else tells the setting of its probe. Release such a box and engage it again after the correction.
+**An engagement of an earlier release** has no such note. But under the other setting the meter shows the mirror image of each command. Once it has for a lag, the dead time and a poll, the box gives no vars
+until its next start: within 7 s, on a model of a real meter (`tests/agent/test_var_sign.py`). That is not stored, as a change of the record would hold up the driver in an island, and let its cut lapse.
 
 **Test.** `test_a_start_with_another_sign_for_the_meter_keeps_its_cut_and_gives_no_vars_until_it_is_probed`, in `tests/agent/test_later_starts.py`.

@@ -6,6 +6,7 @@ from dataclasses import replace
 import pytest
 from driver_box import BATTERY_ROW, SOLAR_ROW, TIMER, after, changed, driven, stating
 from inverter_bench import Quirks, eventually
+from known_faults import assert_mended, still_broken
 
 from fairvolt.agent.identity import Identity, Match
 from fairvolt.control.registry.records import NOTE_LIMIT_BYTES
@@ -72,6 +73,22 @@ def test_a_second_probe_does_not_take_the_first_ones_timers_for_the_owners(box):
     assert box.engage() == ""
     box.release()
     assert changed(box) == {}
+
+
+@pytest.mark.parametrize(
+    "is_engaged_later", [True, pytest.param(False, marks=still_broken("it may be a neighbor's engaged inverter"))]
+)
+def test_a_first_probe_that_began_under_a_stand_in_leaves_nothing(box, is_engaged_later):
+    box = box(SOLAR_ROW, Quirks(), prepare=stating(1, SN="UNKNOWN"))
+    box.as_found = box.server.settings()
+    box.driver.ask_for_probe()
+    eventually(lambda: box.written("VarSet"))
+    box.server.set(1, "SN", "A17")
+    eventually(after(4))
+    if is_engaged_later:
+        assert box.engage() == ""
+    box.release()
+    assert_mended(changed(box) == {}, changed(box))
 
 
 def test_a_loaned_unit_and_the_repaired_one_each_get_their_own_settings(box):

@@ -3,6 +3,7 @@
 import pytest
 from driver_box import BATTERY_ROW, SOLAR_ROW, after, poller
 from inverter_bench import MAKES, eventually
+from known_faults import assert_mended, still_broken
 from local_state import LocalState
 
 from fairvolt.agent.controls import READS_RENEW, VALUES_RENEW
@@ -59,3 +60,12 @@ def test_a_box_that_thaws_leaves_the_very_same_command_of_its_replacement_alone(
     old._stray.attend, writes, lease = attend, old.registers.writes, new.lease
     box.drive(2, -1, after(6), [new])
     assert (old.registers.writes, new.lease, new.writing) == (writes, lease, True)
+
+
+@still_broken("the timer is all that a dead box leaves, and each poll restarts it")
+def test_a_dead_boxs_command_lapses(box):
+    box = commanding(box, BATTERY_ROW, 2)
+    with poller(box, 0.5):
+        box.driver.close()
+        eventually(after(2 * box.settings.inverter.revert_s))
+        assert_mended(not box.server.get(124, "StorCtl_Mod"), box.server.longest_command_s)
