@@ -16,7 +16,7 @@ from fairvolt import files
 from fairvolt.control.rule import Rule
 from fairvolt.control.rules import DEFAULT_RULE
 from fairvolt.errors import CutShort, InputError
-from fairvolt.grid.network import build_network
+from fairvolt.grid.live_network import LiveNetwork
 from fairvolt.grid.weather import Weather
 from fairvolt.launch.compare import run as comparing
 from fairvolt.launch.compare.table import table_rows
@@ -127,14 +127,14 @@ class Run:
         return table.sort_values("t_s", kind="stable", ignore_index=True)
 
     def buses(self, t_s: float) -> pd.DataFrame:
-        """The voltage of every bus at one tick."""
+        """The voltage of every bus at one tick; 0 if it is dead."""
         tick, parts = round(t_s * TICKS_PER_S), []
         for region in self._record.regions():
             with self._own_record():
                 block = next(self._record.blocks(region, only_ticks=np.array([tick])), None)
             if block is None:
                 raise InputError(f"t_s: the record holds no tick at {t_s} s")
-            network = build_network(region)
+            network = LiveNetwork(region).at(tick)
             network.switches = block.switches[0].copy()
             v_pu = network.voltages(block.p_kw[0], block.q_kvar[0], *Weather(region).at(tick)[1:])
             parts.append(pd.DataFrame({"bus": region.buses.name, "feeder": region.buses.feeder, "v_pu": v_pu}))

@@ -54,7 +54,8 @@ class Accounts:
 
     def _count_trips(self, stretch: Stretch) -> None:
         """A trip is control's doing if the inverter would have been under its setting with every inverter neutral."""
-        tripped = (stretch.block.service == Service.TRIPPED) & (stretch.before("service") != Service.TRIPPED)
+        was_off = np.isin(stretch.before("service"), (Service.TRIPPED, Service.DEAD_BUS, Service.BACKUP))
+        tripped = (stretch.block.service == Service.TRIPPED) & ~was_off
         if tripped.any():
             self._trips += tripped.sum(axis=0)
             bare_pu = self._plant.network.at_devices(stretch.bare_before_pu)

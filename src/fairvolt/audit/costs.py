@@ -66,7 +66,9 @@ class Costs:
         self._least_soc -= self._least_power[1] * len(stretch) * _TICK_H
 
         if stretch.first_tick >= TICKS_PER_S:
-            self._absent += int(np.count_nonzero(block.enrolled[0] & ~member & ~plant.is_switch)) * len(stretch)
+            self._absent += int(
+                np.count_nonzero(block.enrolled[0] & ~member & ~plant.is_switch & ~plant.off_grid)
+            ) * len(stretch)
         self._taps += int(abs(block.switches - stretch.before("switches")).sum())
 
     def spent(self, ticks: int, real_time: RealTime) -> Spent:
@@ -91,6 +93,8 @@ class Costs:
         self._solved_until, self._solved_pu = stretch.first_tick + _STEADY_TICKS, bare_pu
         connected, enrolled = plant.connected(block.enrolled[at]), block.enrolled[at]
         scale, sun_kw = block.scale[at] * connected, block.sun_kw[at] * connected
+        if (out := plant.knocked_out(block.service[at])).any():
+            enrolled, sun_kw = enrolled & ~out, np.where(out, block.p_kw[at] * plant.is_solar, sun_kw)
         if plant.scenario.circuit is None:
             watched = watched & (plant.scenario.buses.parent >= 0)  # a source's own bus is held
         else:

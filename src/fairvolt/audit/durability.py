@@ -15,6 +15,7 @@ from fairvolt.audit.stretch import LATE_AGE_TICKS, Stretch
 from fairvolt.audit.tally import Breach, Tally
 from fairvolt.scenario.links import relay_lanes
 from fairvolt.scenario.model import Event
+from fairvolt.scenario.switchgear import power_cuts
 from fairvolt.units import TICKS_PER_S, Array
 
 _TOTAL_ERROR = 0.02
@@ -50,7 +51,7 @@ class Durability:
         self._kills: list[Event] = []
         self._old_epoch = np.zeros(len(plant.kind), np.int64)
         self._new_epoch_from = np.full(len(plant.kind), NEVER)
-        for event in plant.scenario.events:
+        for event in (*plant.scenario.events, *power_cuts(plant.scenario)):
             self.add(event)
 
     def add(self, event: Event) -> None:
@@ -58,6 +59,10 @@ class Durability:
             self._kills.append(replace(event, devices=np.flatnonzero(np.isin(self._hosts, event.fields["hosts"]))))
         if event.kind == "crash":
             insort(self._crashes, event, key=lambda queued: queued.tick)
+
+    def note_wires(self, tick: int) -> None:
+        self._totals = _Totals(self._plant, self.tally)
+        self._totals.unsettle(tick)
 
     def lose_track(self, tick: int) -> None:
         """From this tick until the next stretch, the record is missing or was written twice."""

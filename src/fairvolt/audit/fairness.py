@@ -56,6 +56,7 @@ class Fairness:
         self._ticks_to_fair, self._group_ticks, self._fair_ticks = np.zeros((3, zones), np.int64)
         self._crossing_s, self._largest = np.zeros(zones), np.zeros(zones, int)
         self._unfair_now, self._overdue_now = np.zeros((2, zones), bool)
+        self.reported_at = np.full(zones + 1, -NEVER)  # when each zone is told of the switchings so far
         self._measured: Groups | None = None
         self._counts: Counter[str] = Counter()
 
@@ -71,7 +72,7 @@ class Fairness:
             clocks["misled"][groups.reduce(np.maximum, newly)] = stretch.first_tick
         self._misled = (self._misled | newly) & stretch.standing.faulty
         since = np.maximum(last_shock[:, groups.zone], clocks["since"])
-        due = ticks - since >= SETTLE_TICKS
+        due = self._due(stretch, since)
         fair = np.ones(since.shape, bool)
         if stretch.active.any():
             span = stretch.outputs.exact
@@ -103,6 +104,9 @@ class Fairness:
         ticks = self._ticks_to_fair, self._group_ticks, self._fair_ticks
         return deepcopy(Shares(*ticks, self._crossing_s, self._unfair_now, self._overdue_now, self._counts))
 
+    def _due(self, stretch: Stretch, since: Array) -> Array:
+        return stretch.ticks[:, None] - np.maximum(since, self.reported_at[stretch.groups.zone]) >= SETTLE_TICKS
+
     def _regroup(self, groups: Groups, tick: int) -> None:
         """A few devices that keep coming and going put the deadline off for 30 s in all, and no more."""
         fresh = np.array([(tick, tick - 1, *_FRESH.values())], _CLOCKS)
@@ -129,7 +133,7 @@ class Fairness:
         self, stretch: Stretch, since: Array, fair: Array, acting: Array, excused: Excused | None, credited: Span
     ) -> None:
         groups = stretch.groups
-        due, unfair = stretch.ticks[:, None] - since >= SETTLE_TICKS, ~fair
+        due, unfair = self._due(stretch, since), ~fair
         bound = np.broadcast_to(self._powered, due.shape)
         if excused is not None:
             powered = self._plant.kva > 0

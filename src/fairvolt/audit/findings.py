@@ -42,3 +42,4 @@ class Findings:
     series: Series
     now: Now
     loads: Loads | None  # of an imported feeder
+    dead_bus_ticks: int

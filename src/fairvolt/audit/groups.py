@@ -105,7 +105,6 @@ class Grouping:
     def __init__(self, scenario: Scenario, mesh: Mesh | None = None) -> None:
         self._scenario, self.mesh = scenario, mesh or Mesh(scenario)
         self._territory = Territory(scenario)
-        self._nearest: tuple[Array, Array] | None = None
         self.current = self._groups(-1, np.full(len(scenario.devices), -1))
         self._recent = deque([self.current])
         self._retuned = {event.tick for event in scenario.events if event.kind == "radio"}
@@ -115,8 +114,13 @@ class Grouping:
         if event.kind == "radio":
             self._retuned.add(event.tick)
 
+    def rewire(self, scenario: Scenario, mesh: Mesh, tick: int) -> None:
+        """From this tick on, with other wires and zones."""
+        self._scenario, self.mesh, self._territory = scenario, mesh, Territory(scenario)
+        self._retuned.add(tick)
+
     def at(self, tick: int, member: Array) -> Groups:
-        """The same object for as long as no group and no radio setting changes. Ticks must rise."""
+        """The same object for as long as no group, wire or radio setting changes. Ticks must rise."""
         component = self.mesh.components(tick, member)
         if component is not None or tick in self._retuned:
             component = self.current.label if component is None else component
@@ -151,9 +155,4 @@ class Grouping:
         return stayed
 
     def _groups(self, tick: int, label: Array) -> Groups:
-        return Groups(self._scenario, tick, label, self.mesh.flood(), partial(self._nearest_of, label >= 0))
-
-    def _nearest_of(self, member: Array) -> Array:
-        if self._nearest is None or not np.array_equal(member, self._nearest[0]):
-            self._nearest = member, self._territory.nearest(member)
-        return self._nearest[1]
+        return Groups(self._scenario, tick, label, self.mesh.flood(), partial(self._territory.nearest, label >= 0))

@@ -1,4 +1,4 @@
-"""The fixed facts about a region that every rule needs, in single precision like the record."""
+"""The facts about a region that every rule needs, in single precision like the record. Only its wires change."""
 
 from dataclasses import dataclass
 
@@ -7,6 +7,7 @@ import numpy as np
 from fairvolt.audit.ratio_table import VAR_SHARE, Table
 from fairvolt.audit.territory import Territory
 from fairvolt.grid import hardware
+from fairvolt.grid.live_wires import LiveWires
 from fairvolt.grid.network import Network, build_network
 from fairvolt.grid.polling import Beats
 from fairvolt.scenario.members import switch_rows
@@ -60,6 +61,18 @@ class Plant:
         own_limits = np.isfinite([devices.kvar_inject, devices.kvar_absorb]).any()
         self.limits_kvar = bool(own_limits or scenario.inverters.vars_fade)
         self._always_connected = ~devices.takes_part
+        self.dead = np.zeros(len(scenario.buses), bool)
+        self.off_grid = self._had_outage = np.zeros(len(devices), bool)
+
+    def rewire(self, wires: LiveWires, network: Network, restored: Array) -> None:
+        """`restored` has the buses that have come back from an outage."""
+        self.scenario, self.network, self.territory = wires.scenario, network, Territory(wires.scenario)
+        self.dead, self.off_grid = wires.dead, wires.off_grid
+        self._had_outage = (wires.dead | restored)[self.scenario.devices.bus]
+
+    def knocked_out(self, service: Array) -> Array:
+        """For each inverter, whether it is out of service after an outage, which no control could have spared it."""
+        return self._had_outage & (service != 0)
 
     def connected(self, enrolled: Array) -> Array:
         """The roof of a customer who takes no part produces all the same."""

@@ -35,7 +35,7 @@ class Series:
 
     t_s: Array
     feeders: Array  # names
-    v_min_pu: Array  # (seconds, feeders)
+    v_min_pu: Array  # (seconds, feeders); NaN while all of one is dead
     v_max_pu: Array
     zones: Array  # names
     ratio: Array  # (seconds, zones): of the zone's largest group, from actual outputs
@@ -61,14 +61,12 @@ class SeriesBuilder:
     _messages: Array
     _buses_out: int
 
-    def __init__(self, plant: Plant) -> None:
+    def __init__(self, plant: Plant, zones: Array) -> None:
+        """`zones` are those that have devices at any time, in ascending order."""
         self._plant = plant
-        buses, devices = plant.scenario.buses, plant.scenario.devices
+        buses, self._zones = plant.scenario.buses, zones
         self._feeders = np.unique(buses.feeder[buses.watched].astype(str))
         self.note_customers()
-        self._zones, zone = np.unique(devices.zone, return_inverse=True)
-        self._charged, battery_zone = np.unique(zone[plant.batteries], return_inverse=True)
-        self._by_zone = Partition(battery_zone)
         self._rows: dict[str, list[Any]] = defaultdict(list)
         self._history: list[tuple[int, Array]] = []
         self._shown: Groups | None = None
@@ -78,13 +76,18 @@ class SeriesBuilder:
         buses = self._plant.scenario.buses
         feeder = buses.feeder.astype(str)
         charted = buses.watched & np.isin(feeder, self._feeders)
-        self._by_feeder = Partition(np.where(charted, self._feeders.searchsorted(feeder), -1))
+        live_feeders = np.unique(feeder[charted])
+        self._charted = self._feeders.searchsorted(live_feeders)
+        self._by_feeder = Partition(np.where(charted, live_feeders.searchsorted(feeder), -1))
+        zone = self._zones.searchsorted(self._plant.scenario.devices.zone)
+        self._charged, battery_zone = np.unique(zone[self._plant.batteries], return_inverse=True)
+        self._by_zone = Partition(battery_zone)
 
     def feed(self, stretch: Stretch, fair: Array, buses_out: int) -> None:
         groups, voltages = stretch.groups, stretch.voltages
         zone = np.searchsorted(self._zones, groups.zone)
-        self._v_min = np.minimum(self._v_min, self._by_feeder.reduce(np.minimum, voltages.lowest_pu))
-        self._v_max = np.maximum(self._v_max, self._by_feeder.reduce(np.maximum, voltages.highest_pu))
+        np.fmin.at(self._v_min, self._charted, self._by_feeder.reduce(np.minimum, voltages.lowest_pu))
+        np.fmax.at(self._v_max, self._charted, self._by_feeder.reduce(np.maximum, voltages.highest_pu))
         self._fair += np.bincount(zone, fair.sum(axis=0), len(self._zones))
         self._group_ticks += np.bincount(zone, minlength=len(self._zones)) * len(stretch)
         self._messages[stretch.ticks % TICKS_PER_S] = stretch.block.messages.sum(axis=1, dtype=np.uint32)
@@ -116,7 +119,7 @@ class SeriesBuilder:
         )
 
     def _begin_second(self) -> None:
-        self._v_min, self._v_max = np.full(len(self._feeders), np.inf), np.full(len(self._feeders), -np.inf)
+        self._v_min, self._v_max = np.full((2, len(self._feeders)), np.nan)
         self._fair, self._group_ticks = np.zeros((2, len(self._zones)))
         self._messages, self._buses_out = np.zeros(TICKS_PER_S, int), 0
 

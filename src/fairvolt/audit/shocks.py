@@ -25,10 +25,16 @@ class Shocks:
         self._history = np.empty((_KEPT_TICKS, buses), np.float32)
         # The least and most of each second that the history touches.
         self._least_pu, self._most_pu = np.empty((2, _KEPT_S + 1, buses), np.float32)
-        devices, has_zone = plant.scenario.devices, np.flatnonzero(plant.zone_of_bus >= 0)
-        self._bus, self._zone = np.r_[has_zone, devices.bus], np.r_[plant.zone_of_bus[has_zone], devices.zone]
         self._latest = np.full(len(plant.scenario.zones) + 1, -NEVER)
         self._next_tick = -1
+        self.note_wires(plant, self._latest)
+
+    def note_wires(self, plant: Plant, switched_at: Array) -> None:
+        """A switching is a shock to its zones, however little it moves their voltage."""
+        devices, has_zone = plant.scenario.devices, np.flatnonzero(plant.zone_of_bus >= 0)
+        self._bus, self._zone = np.r_[has_zone, devices.bus], np.r_[plant.zone_of_bus[has_zone], devices.zone]
+        self._latest = np.maximum(self._latest, switched_at)
+        np.maximum(self.of_bus, switched_at[plant.zone_of_bus], out=self.of_bus)
 
     def feed(self, stretch: Stretch, bare: Array) -> Array:
         """(ticks, zones): the tick of each zone's latest shock in `bare`. A last column is for buses of no zone."""

@@ -12,7 +12,7 @@ MINUTE_TICKS = 60 * TICKS_PER_S
 
 class ShortSpells:
     def __init__(self, zone_of_bus: Array) -> None:
-        self._zone = zone_of_bus
+        self.zone_of_bus = zone_of_bus
         self.over_since = np.full(len(zone_of_bus), -NEVER)  # for one that is out too long: when that sum began
         self._ticks_out = np.zeros(len(zone_of_bus), np.int64)
         self._out_at = np.zeros((len(zone_of_bus), DEADLINE_TICKS), np.int32)  # a ring of its latest ticks out
@@ -21,6 +21,6 @@ class ShortSpells:
         count = self._ticks_out[out]
         cell = out, count % DEADLINE_TICKS
         first = np.where(count >= DEADLINE_TICKS, self._out_at[cell], -NEVER)
-        in_a_calm_minute = (first > tick - MINUTE_TICKS) & (first >= last_shock[self._zone[out]] + SETTLE_TICKS)
+        in_a_calm_minute = (first > tick - MINUTE_TICKS) & (first >= last_shock[self.zone_of_bus[out]] + SETTLE_TICKS)
         self.over_since[out] = np.where(in_a_calm_minute, first, -NEVER)
         self._out_at[cell], self._ticks_out[out] = tick, count + 1

@@ -209,6 +209,7 @@ def _voltage(findings: Sequence[Findings]) -> Summary:
         "recovery_with_capacity_s": max(part.longest_with_capacity_s for part in spells),
         "time_to_limit_s": max((part.to_limit_s for part in spells if part.to_limit_s is not None), default=None),
         "out_of_band_bus_s": round(sum(part.out_of_band_bus_s for part in spells), 1),
+        "dead_bus_s": sum(region.dead_bus_ticks for region in findings) / TICKS_PER_S,
         **_extreme("v_min", min((part.lowest for part in spells), key=lambda extreme: extreme.v_pu)),
         **_extreme("v_max", max((part.highest for part in spells), key=lambda extreme: extreme.v_pu)),
         "verdict_group_ticks": dict(sum((part.verdicts for part in spells), Counter[str]())),

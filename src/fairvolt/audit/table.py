@@ -75,6 +75,8 @@ def rows(summary: Summary) -> list[tuple[str, str, str]]:
         )
     if summary["tap_operations"]:
         costs["switching"] = f"{summary['tap_operations']:,} tap and capacitor operations"
+    if summary.get("dead_bus_s"):
+        costs["outages"] = f"{summary['dead_bus_s']:,} bus-seconds dead, which is not out of band"
     if summary.get("trips"):
         costs["trips"] = (
             f"{summary['trips']:,} on overvoltage, {summary['trips_by_control']:,} of them by control's doing;"

@@ -13,6 +13,7 @@ class Territory:
     def __init__(self, scenario: Scenario) -> None:
         self._scenario = scenario
         self._zone = np.r_[scenario.devices.zone.astype(np.intp), -1]
+        self._last: tuple[Array, Array] | None = None
 
     @cached_property
     def owner(self) -> Array:
@@ -25,6 +26,11 @@ class Territory:
 
     def nearest(self, present: Array) -> Array:
         """Each bus's nearest present device of its own zone; -1 if there is none on its wires."""
+        if self._last is None or not np.array_equal(present, self._last[0]):
+            self._last = present.copy(), self._search(present)
+        return self._last[1]
+
+    def _search(self, present: Array) -> Array:
         nearest = nearest_device(self._scenario, present)
         strayed = (nearest >= 0) & (self._zone[nearest] != self.zone_of_bus)
         for zone in np.unique(self.zone_of_bus[strayed]):

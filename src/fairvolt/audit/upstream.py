@@ -67,7 +67,7 @@ class Upstream:
 
     def held(self, stretch: Stretch, at: int, rows: Array, point: Point, commanded: Array | None = None) -> Held:
         """As `rows` see it, with all else as at `point`. A `commanded` switch's setting holds nothing."""
-        plant, buses = self._plant, self._plant.scenario.buses
+        plant, buses = stretch.plant, stretch.plant.scenario.buses
         if plant.scenario.circuit is None:  # only a source's own bus, which no device moves at all
             sides = plant.side_of(stretch.voltages.solved_pu[at]) * (buses.watched & (buses.parent < 0))
             return Held(sides, np.arange(len(buses)))

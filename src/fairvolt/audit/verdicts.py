@@ -27,6 +27,9 @@ class Judge:
         self._allowance, self._in_conflict = Allowance(plant.scenario), Conflicts(plant)
         self._waiting: set[tuple[int, int]] = set()  # groups and sides whose conflict stands through this stretch
 
+    def note_wires(self) -> None:
+        self._allowance, self._in_conflict = Allowance(self._plant.scenario), Conflicts(self._plant)
+
     def begin(self, stretch: Stretch, in_spell: Array) -> None:
         self._waiting = set()
         self._answerable.begin(stretch, in_spell)
@@ -119,6 +122,7 @@ class Judge:
     def _without_group(self, case: Overdue) -> Verdict:
         plant = self._plant
         own = (plant.scenario.devices.zone == case.zone) & case.stretch.block.enrolled[case.at] & ~plant.is_switch
+        own &= ~plant.off_grid & ~plant.knocked_out(case.stretch.block.service[case.at])
         if not own.any():
             return Verdict(SHORT, True)
         return Verdict(NOBODY, False, "no controller of its zone is running on its wires", np.flatnonzero(own))

@@ -80,6 +80,10 @@ class Voltage:
         self._verdicts: Counter[str] = Counter()
         self._wrong: dict[tuple[int, int, int], Verdict] = {}
 
+    def note_wires(self) -> None:
+        self._sums.zone_of_bus = self._plant.zone_of_bus
+        self._judge.note_wires()
+
     def feed(self, stretch: Stretch, last_shock: Array) -> None:
         plant, voltages = self._plant, stretch.voltages
         self._began_at, self._last_tick = min(self._began_at, stretch.first_tick), int(stretch.ticks[-1])

@@ -34,6 +34,10 @@ class Wires:
         # Where the weather alone would have left the switches, and where the steps that it asked for have.
         self._left_alone: tuple[Array, Array] | None = None
 
+    def note_wires(self) -> None:
+        self._replay = self._network = self._plant.network
+        self._last_bare = None
+
     def solve(self, block: Block, earlier: Block, skies: list[Sky]) -> Voltages:
         plant, earlier_bare = self._plant, self._last_bare[3] if self._last_bare else None
         switched = np.flatnonzero((block.switches[1:] != block.switches[:-1]).any(axis=1)) + 1
@@ -52,6 +56,9 @@ class Wires:
                 if less_steps is not bare:
                     less_steps[ticks] = bare[ticks] - stepped_pu
         judged, watched = self._with_recorded(block, solved), plant.scenario.buses.watched
+        if plant.dead.any():  # such a bus is not out of band, and asks for nothing
+            for v_pu in (solved, judged, bare):
+                v_pu[:, plant.dead] = plant.middle_pu
         lowest, highest = (np.where(watched, extreme(axis=0), plant.middle_pu) for extreme in (judged.min, judged.max))
         earlier_bare = bare[0] if earlier_bare is None else earlier_bare
         return Voltages(solved, judged, bare, uncontrolled, weather, earlier_bare, lowest, highest)

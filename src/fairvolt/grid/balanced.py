@@ -39,7 +39,9 @@ class _Flows:
 class BalancedNetwork:
     """Implements `network.Network` for finite inputs. Each bus follows the `source_pu` of its source's row."""
 
-    def __init__(self, scenario: Scenario) -> None:
+    def __init__(self, scenario: Scenario, dead: Array | None = None) -> None:
+        """A `dead` bus has no parent, and is at 0 pu."""
+        self._dead = np.empty(0, int) if dead is None else np.flatnonzero(dead)
         self.switches = np.empty(0, np.int16)
         self._buses = buses = scenario.buses
         self._tree = tree = Tree(buses.parent)
@@ -98,6 +100,7 @@ class BalancedNetwork:
             return self._unpowered[2]
         fall = self._rise(self._of_loads, load * self._buses.load_kw, load * self._buses.load_kvar)
         v_pu = source_pu.take(self._source, axis=-1) - fall
+        v_pu[..., self._dead] = 0
         if all(given.flags.owndata and not given.flags.writeable for given in (load, source_pu)):
             self._unpowered = load, source_pu, v_pu
         return v_pu

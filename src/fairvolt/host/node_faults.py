@@ -31,8 +31,10 @@ class Fault:
 
 def faults(scenario: Scenario, hosts: Array | None = None, events: Iterable[Event] | None = None) -> list[Fault]:
     """Given each device's host, faults of whole hosts strike their controllers. Real hosts suffer those for real."""
+    from fairvolt.scenario.switchgear import power_cuts  # it needs SciPy, which a host does not import
+
     found = []
-    for event in scenario.events if events is None else events:
+    for event in (*scenario.events, *power_cuts(scenario)) if events is None else events:
         if event.kind in ("crash", "pause", "clock"):
             rows, kind, disk = event.devices, event.kind, event.fields.get("disk", "kept")
         elif event.kind in _HOST_FAULTS and hosts is not None:

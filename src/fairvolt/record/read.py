@@ -15,7 +15,7 @@ import pyarrow as pa
 from fairvolt import files, progress
 from fairvolt.errors import InputError, require_format
 from fairvolt.grid.block import Block
-from fairvolt.grid.network import build_network
+from fairvolt.grid.live_network import LiveNetwork
 from fairvolt.grid.weather import Weather
 from fairvolt.record import joined, layout, public
 from fairvolt.record.bundles import bundled_regions
@@ -241,7 +241,7 @@ def _as_blocks(ticks: Array, columns: Columns, wanted: Array | None) -> Iterator
 
 
 def with_late_joiners(blocks: Iterator[Block], region: Scenario) -> Iterator[Block]:
-    network, weather = build_network(region), Weather(region)
+    live, weather = LiveNetwork(region), Weather(region)
     for block in blocks:
         absent = len(region.devices) - block.v_pu.shape[1]
         if absent:
@@ -250,7 +250,9 @@ def with_late_joiners(blocks: Iterator[Block], region: Scenario) -> Iterator[Blo
             cases = kw, kvar, np.array(load), np.array(source_pu)
             switched = np.flatnonzero(np.diff(block.switches, axis=0).any(axis=1)) + 1
             stretches = []
-            for start, stop in pairwise([0, *switched, len(block)]):
+            rewired = np.clip([event.tick - block.first_tick for event in live.switchgear.coming], 0, len(block))
+            for start, stop in pairwise(sorted({0, *switched, *rewired, len(block)})):
+                network = live.at(block.first_tick + start)
                 network.switches = block.switches[start].copy()
                 stretches.append(network.at_devices(network.voltages(*(case[start:stop] for case in cases))))
             block = joined.padded(block, region.devices, np.concatenate(stretches))

@@ -9,15 +9,17 @@ import numpy as np
 
 from fairvolt.errors import InputError
 from fairvolt.scenario import keys, limits
-from fairvolt.scenario.model import Event, Scenario
+from fairvolt.scenario.model import SWITCHGEAR_KINDS, Event, Scenario
 from fairvolt.scenario.problems import Problems
 from fairvolt.scenario.profiles import read_profile
 from fairvolt.scenario.run_clock import RunClock
 from fairvolt.scenario.selection import SELECTOR_KEYS, Selector
+from fairvolt.scenario.switchgear import check_switchgear
 from fairvolt.scenario.timestamps import DATE_ORDERS
 from fairvolt.units import TICK_S
 
 _HOST_FAULT = {"hosts": keys.list_of(keys.whole(0, limits.MAX_HOSTS)), "down_s": keys.SECONDS}
+_SWITCHGEAR = {"switch": lambda value: keys.text(value).strip(), "reported_after_s": keys.SECONDS}
 _FIELDS: dict[str, dict[str, keys.Check]] = {
     **{kind: {"to": level, "over_s": keys.RAMP_SECONDS} for kind, level in keys.LEVELS.items()},
     "radio": keys.LINK_KEYS,
@@ -34,11 +36,13 @@ _FIELDS: dict[str, dict[str, keys.Check]] = {
     "kill": _HOST_FAULT,
     "freeze": _HOST_FAULT,
     "wipe": _HOST_FAULT,
+    **dict.fromkeys(SWITCHGEAR_KINDS, _SWITCHGEAR),
 }
 _DEFAULTS: dict[str, dict[str, Any]] = {
     **{kind: {"over_s": 0.0} for kind in keys.LEVELS},
     "partition": {"one_way": False},
     "crash": {"disk": "kept"},
+    **{kind: {"reported_after_s": 0.0} for kind in SWITCHGEAR_KINDS},
     "sensor": {"down_s": float(limits.MAX_DURATION_S)},
 }
 _OPERATOR_KINDS = ("enroll", "retire", "capacity")
@@ -51,6 +55,8 @@ def parse_event(table: Mapping[str, Any], scenario: Scenario, number: int) -> Ev
     event = _parse(table, Selector(scenario.buses, scenario.devices), "event", None, RunClock(), problems)
     problems.raise_any()
     assert event is not None
+    if event.kind in SWITCHGEAR_KINDS:
+        raise InputError(f"event: a run that has begun cannot {event.kind} a switch; put that in the scenario")
     return replace(event, number=number)
 
 
@@ -61,7 +67,9 @@ def with_events(scenario: Scenario, tables: Sequence[Mapping[str, Any]]) -> Scen
         list(tables), Selector(scenario.buses, scenario.devices), scenario.name, (), problems, RunClock()
     )
     problems.raise_any()
-    return replace(scenario, events=events)
+    scenario = replace(scenario, events=events)
+    check_switchgear(scenario, scenario.name)
+    return scenario
 
 
 def parse_events(
@@ -94,8 +102,9 @@ def parse_events(
 def event_table(event: Event, selector: Selector) -> dict[str, Any]:
     """The table, of plain JSON types, that parses to `event`."""
     fields = {key: np.asarray(value).tolist() for key, value in event.fields.items()}
-    selectors = selector.describe(event.buses, event.devices, by_device=event.kind in _OPERATOR_KINDS)
-    return {"at_s": float(event.at_s), "kind": event.kind, **fields, **selectors}
+    if event.kind not in SWITCHGEAR_KINDS:
+        fields |= selector.describe(event.buses, event.devices, by_device=event.kind in _OPERATOR_KINDS)
+    return {"at_s": float(event.at_s), "kind": event.kind, **fields}
 
 
 def _parse(
@@ -113,7 +122,9 @@ def _parse(
     if kind is None:
         return None
     before = problems.count
-    checks = {"at_s": keys.SECONDS, "kind": _KIND, **_FIELDS[kind], **SELECTOR_KEYS}
+    checks = {"at_s": keys.SECONDS, "kind": _KIND, **_FIELDS[kind]}
+    if kind not in SWITCHGEAR_KINDS:
+        checks |= SELECTOR_KEYS
     if kind in keys.LEVELS:
         date_order = str(table.get("date_order", "")).strip().lower()
         checks["profile"] = lambda value: read_profile(value, kind, folders, date_order * (date_order in DATE_ORDERS))
@@ -141,7 +152,7 @@ def _parse(
         defaults = {"down_s": TICK_S}
     for key in ("at_s", *needed):
         if key not in table:
-            problems.add(f"{where}: a {kind} event needs {key}")
+            problems.add(f"{where}: {'an' if kind == 'open' else 'a'} {kind} event needs {key}")
     if selector is None:
         return None
     buses, devices = selector.resolve(clean, where, problems)

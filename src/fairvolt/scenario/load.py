@@ -12,7 +12,7 @@ from typing import Any
 import numpy as np
 
 from fairvolt.errors import InputError, require_format
-from fairvolt.scenario import keys, limits
+from fairvolt.scenario import keys, limits, line_switches
 from fairvolt.scenario.day import SKIES, Day, with_day
 from fairvolt.scenario.events import parse_events
 from fairvolt.scenario.imported import with_inverters_watched, with_shaped_loads
@@ -33,6 +33,7 @@ from fairvolt.scenario.plausibility import check_units
 from fairvolt.scenario.problems import Problems, quoted, read_text
 from fairvolt.scenario.run_clock import RunClock
 from fairvolt.scenario.selection import Selector
+from fairvolt.scenario.switchgear import check_switchgear
 from fairvolt.scenario.tables import read_buses, read_devices, read_links
 from fairvolt.units import TICK_S, Array
 
@@ -65,7 +66,7 @@ _INVERTER_KEYS = {
     "step_pu": keys.number(0, 0.05),
     "trip_pu": lambda value: 0.0 if value == 0 else keys.number(1, 1.5, share=True)(value),
     "trip_s": keys.number(0, 600),
-    **dict.fromkeys(("reenter_s", "reenter_ramp_s"), keys.number(0, 3600)),
+    **dict.fromkeys(("reenter_s", "reenter_ramp_s", "boot_s"), keys.number(0, 3600)),
     **dict.fromkeys(("cease", "vars_fade"), keys.flag),
     **dict.fromkeys(("swing_error", "lag_error", "noise_error", "hops_error"), keys.number(0.01, 100)),
 }
@@ -175,6 +176,11 @@ def _load_folder(path: Path, any_units: bool) -> Scenario:
                 buses, circuit = with_shaped_loads(buses, circuit)
         if buses is not None and devices is not None and settings["regulators"].control == "member":
             devices, zones = with_switch_rows(buses, devices, zones, circuit)
+    with problems.collecting():
+        if buses is not None and (table := _file(folder, line_switches.FILE)).exists():
+            if circuit is not None:
+                raise InputError(f"{table}: only a balanced grid can be switched, and this is an imported feeder")
+            settings["line_switches"] = line_switches.read_line_switches(table, buses, problems)
     selector = None if buses is None or devices is None else Selector(buses, devices)
     with problems.collecting():
         events = parse_events(settings.pop("event", []), selector, str(path), [path.parent, folder], problems, clock)
@@ -186,6 +192,8 @@ def _load_folder(path: Path, any_units: bool) -> Scenario:
     scenario = Scenario(
         **settings, buses=buses, devices=devices, zones=zones, links=links, events=events, circuit=circuit
     )
+    check_switchgear(scenario, str(path))
+    scenario = line_switches.with_spare_zones(scenario)
     if day:
         scenario = with_day(scenario, day)
     if not any_units:
@@ -207,6 +215,8 @@ def as_if_loaded(scenario: Scenario) -> Scenario:
     def pairs(each: Scenario) -> set[frozenset[int]]:
         return set(map(frozenset, each.links.tolist()))
 
+    check_switchgear(scenario, scenario.name)
+    scenario = line_switches.with_spare_zones(scenario)
     was, now = scenario.as_loaded, with_regulators(replace(scenario, as_loaded=None), scenario.regulators.control)
     if was and shaping(was) != shaping(scenario) and pairs(scenario) == pairs(was) == pairs(linked(was)):
         return linked(now)

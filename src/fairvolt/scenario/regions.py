@@ -6,15 +6,15 @@ from typing import TypeVar
 import numpy as np
 
 from fairvolt.scenario.links import pieces, rows_of_each
-from fairvolt.scenario.model import Buses, Devices, Scenario
+from fairvolt.scenario.model import Buses, Devices, LineSwitches, Scenario
 from fairvolt.scenario.tree import tops
 from fairvolt.units import Array
 
-Columns = TypeVar("Columns", Buses, Devices)
+Columns = TypeVar("Columns", Buses, Devices, LineSwitches)
 
 
 def split(scenario: Scenario) -> list[Scenario]:
-    """Parts that share no source, zone or link. Wires with no device on them go with the first part."""
+    """Parts that share no source, tie, zone or link. Wires with no device on them go with the first part."""
     buses, devices = scenario.buses, scenario.devices
     if scenario.circuit is not None or not len(devices):
         return [scenario]
@@ -22,6 +22,7 @@ def split(scenario: Scenario) -> list[Scenario]:
     fed_by = source[devices.bus]
     linked = fed_by[scenario.links]
     joins = [np.column_stack([fed_by, len(buses) + devices.zone.astype(int)]), linked[linked[:, 0] != linked[:, 1]]]
+    joins.append(source[scenario.line_switches.ends])
     part = pieces(np.concatenate(joins), len(buses) + len(scenario.zones))[source]
     peopled = np.unique(part[devices.bus])
     if len(peopled) == 1:
@@ -37,11 +38,13 @@ def subset(scenario: Scenario, bus_rows: Array) -> Scenario:
     new_device = _new_rows(device_rows, len(scenario.devices))
     buses, devices = take(scenario.buses, bus_rows), take(scenario.devices, device_rows)
     links = new_device[scenario.links[new_device[scenario.links[:, 0]] >= 0]]
+    switches = take(scenario.line_switches, new_bus[scenario.line_switches.ends].min(axis=1) >= 0)
     return replace(
         scenario,
         buses=replace(buses, parent=np.where(buses.parent < 0, -1, new_bus[buses.parent])),
         devices=replace(devices, bus=new_bus[devices.bus], recorded_bus=np.append(new_bus, -1)[devices.recorded_bus]),
         links=links[links[:, 1] >= 0],
+        line_switches=replace(switches, a=new_bus[switches.a], b=new_bus[switches.b]),
         events=tuple(
             replace(event, buses=_kept(new_bus[event.buses]), devices=_kept(new_device[event.devices]))
             for event in scenario.events

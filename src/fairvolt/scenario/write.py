@@ -11,6 +11,7 @@ from typing import Any
 import numpy as np
 
 from fairvolt.files import Claim, require_new_folder, writing_to
+from fairvolt.scenario import line_switches
 from fairvolt.scenario.events import event_table
 from fairvolt.scenario.load import FORMAT
 from fairvolt.scenario.model import RARE_DEVICE_NUMBERS, Scenario
@@ -38,6 +39,7 @@ def _write_folder(scenario: Scenario, folder: Path) -> None:
     write_tables(scenario, folder)
     ends = scenario.devices.name[scenario.links]
     _write_csv(folder / "links.csv", {"a": ends[:, 0], "b": ends[:, 1]})
+    _write_line_switches(scenario, folder / line_switches.FILE)
     if scenario.circuit is None:
         (folder / "circuit.npz").unlink(missing_ok=True)
     else:
@@ -95,6 +97,16 @@ def write_tables(scenario: Scenario, folder: Path) -> None:
     if not np.array_equal(devices.id, np.arange(len(devices))):
         columns["fleet_row"] = devices.id
     _write_csv(folder / "devices.csv", columns)
+
+
+def _write_line_switches(scenario: Scenario, path: Path) -> None:
+    switches, bus_name = scenario.line_switches, scenario.buses.name
+    if not len(switches):
+        path.unlink(missing_ok=True)
+        return
+    columns = {"switch": switches.name, "a": bus_name[switches.a], "b": bus_name[switches.b]}
+    columns["normally"] = np.where(switches.normally_closed, "closed", "open")
+    _write_csv(path, columns | {"r_ohm": switches.r_ohm, "x_ohm": switches.x_ohm})
 
 
 def _write_csv(path: Path, columns: Mapping[str, Array]) -> None:

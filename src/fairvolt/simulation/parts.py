@@ -10,7 +10,7 @@ import numpy as np
 from fairvolt.errors import InputError
 from fairvolt.grid.lasting import Memory
 from fairvolt.scenario.keys import LEVELS
-from fairvolt.scenario.model import Scenario
+from fairvolt.scenario.model import SWITCHGEAR_KINDS, Scenario
 from fairvolt.units import TICKS_PER_S, Array
 
 WARM_UP_S = 180  # of which the audit sees the last OVERLAP_S, so that no deadline starts afresh at a seam
@@ -56,7 +56,7 @@ class Edge:
 
 def cut_into_parts(scenario: Scenario, record: str, count: int | None) -> list[Part]:
     """Without `count` the run is serial. The cut never depends on the cores."""
-    others = sorted({event.kind for event in scenario.events} - set(LEVELS))
+    others = sorted({event.kind for event in scenario.events} - {*LEVELS, *SWITCHGEAR_KINDS})
     seconds = int(scenario.duration_s)
     most = max(seconds // (2 * WARM_UP_S), 1)
     count = 1 if count is None else count

@@ -12,6 +12,7 @@ import numpy as np
 
 from fairvolt.grid.lasting import remembered
 from fairvolt.scenario.model import Event, Scenario
+from fairvolt.scenario.switchgear import switchgear_events
 from fairvolt.simulation.parts import Part, Start
 from fairvolt.simulation.region_run import Control, RegionRun
 from fairvolt.units import BATTERY, TICKS_PER_S, Array
@@ -68,4 +69,8 @@ def _abridged(scenario: Scenario, ends_s: Array) -> Scenario:
         values = np.interp(np.interp(knots_s, short_s, real_s) - event.at_s, *np.transpose(profile))
         return replace(event, at_s=at_s, fields={**event.fields, "profile": np.column_stack([knots_s - at_s, values])})
 
+    if switchgear_events(scenario):  # or an outage would keep inverters out for hours of the real run
+        own, pace = scenario.inverters, float(short_s[-1] / real_s[-1])
+        waits = {name: getattr(own, name) * pace for name in ("boot_s", "reenter_s", "reenter_ramp_s")}
+        scenario = replace(scenario, inverters=replace(own, **waits))
     return replace(scenario, duration_s=float(short_s[-1]), events=tuple(map(shortened, scenario.events)))

@@ -125,6 +125,7 @@ _FINDINGS = _by_field(
     promises=_by_key(_TALLY),
     accounts=_by_key(_SUM),
     restarts=_SUM,
+    dead_bus_ticks=_SUM,
     worst_charge_error=_MOST,
     loads=Seam(_joined_loads, _LOAD_FIELDS.since),
     spells=_by_field(

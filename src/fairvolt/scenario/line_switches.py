@@ -1,0 +1,62 @@
+"""switches.csv, read and checked."""
+
+from dataclasses import replace
+from pathlib import Path
+
+import numpy as np
+
+from fairvolt.scenario import limits
+from fairvolt.scenario.csv_table import read_table
+from fairvolt.scenario.model import Buses, LineSwitches, Scenario
+from fairvolt.scenario.problems import Problems, quoted
+from fairvolt.scenario.tables import rows_by_name
+from fairvolt.scenario.tree import tops
+
+FILE = "switches.csv"
+
+
+def read_line_switches(path: Path, buses: Buses, problems: Problems) -> LineSwitches:
+    columns = ("switch", "a", "b", "normally")
+    table = read_table(path, columns, ("r_ohm", "x_ohm"), max_rows=limits.MAX_LINE_SWITCHES, problems=problems)
+    name, bus_rows = table.names("switch"), rows_by_name(buses.name)
+    a, b = (table.lookup(end, bus_rows, "in buses.csv") for end in "ab")
+    normally = table.choice("normally", ("open", "closed"))
+    is_tie, on_branch, placed = normally == 0, normally == 1, (a >= 0) & (b >= 0)
+
+    def ends(row: int) -> str:
+        return f"{quoted(buses.name[a[row]])} and {quoted(buses.name[b[row]])}"
+
+    table.complain("b", placed & (a == b), "is the same bus as a")
+    table.complain(
+        "normally",
+        placed & on_branch & (a != b) & (buses.parent[a] != b) & (buses.parent[b] != a),
+        lambda row: f"buses.csv has no branch between {ends(row)}; a switch that adds a wire is normally open",
+    )
+    table.complain(
+        "b",
+        placed & is_tie & (abs(buses.kv[a] - buses.kv[b]) > 0.01 * buses.kv[a]),
+        lambda row: f"{ends(row)} differ in kv, and a tie is no transformer",
+    )
+    r_ohm, x_ohm = table.numbers("r_ohm", 0, needed=is_tie), table.numbers("x_ohm", needed=is_tie)
+    return LineSwitches(name, a, b, on_branch, r_ohm, x_ohm)
+
+
+def spare_zone(buses: Buses, bus: int) -> str:
+    """The zone of a bus whose feeder has no devices."""
+    return buses.feeder[bus] or buses.name[bus]
+
+
+def spare_zones(scenario: Scenario) -> list[str]:
+    """Those of the feeders that have no devices until a tie brings them some."""
+    buses, switches = scenario.buses, scenario.line_switches
+    tie_ends = np.unique(switches.ends[~switches.normally_closed]).tolist()
+    if not tie_ends:
+        return []
+    source, sites = tops(buses.parent), scenario.devices.bus[scenario.in_table]
+    peopled = set(zip(source[sites].tolist(), buses.feeder[sites], strict=True))
+    return [spare_zone(buses, bus) for bus in tie_ends if (source[bus], buses.feeder[bus]) not in peopled]
+
+
+def with_spare_zones(scenario: Scenario) -> Scenario:
+    new = [name for name in dict.fromkeys(spare_zones(scenario)) if name not in scenario.zones]
+    return replace(scenario, zones=(*scenario.zones, *new))
