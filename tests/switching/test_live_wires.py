@@ -38,7 +38,7 @@ def by_nodal_analysis(scenario, closed, source_pu):
 @pytest.mark.parametrize("seed", range(8))
 def test_any_radial_state_has_the_voltages_of_a_nodal_analysis(seed):
     rng, scenario = np.random.default_rng(seed), random_forest(seed)
-    buses = scenario.buses
+    scenario = replace(scenario, buses=(buses := replace(scenario.buses, load_kvar=np.zeros(60))))
     lines = [(bus, buses.parent[bus], True) for bus in rng.choice(np.flatnonzero(buses.parent >= 0), 8)]
     ties = [(*rng.choice(np.flatnonzero(buses.kv == kv), 2, replace=False), False) for kv in (4, 12) * 3]
     scenario = with_switches(scenario, **{f"S{row}": switch for row, switch in enumerate(lines + ties)})

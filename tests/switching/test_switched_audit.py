@@ -70,7 +70,7 @@ def test_tripped_inverters_are_no_capacity_until_they_are_back(down):
     waiting = audit(replace(scenario, duration_s=20), down=steps((0, down)))
     assert set(waiting["verdict_group_ticks"]) == {"short of capacity"} and state(waiting, "voltage") == "excused"
     assert waiting["least"]["kvarh"] == waiting["trips"] == 0
-    assert 21 <= first_breach(audit(scenario, down=steps((0, down))), "voltage")["t_s"] < 30
+    assert 24 <= first_breach(audit(scenario, down=steps((0, down))), "voltage")["t_s"] < 30
 
 
 def test_a_command_off_the_grid_breaks_safety():

@@ -35,6 +35,7 @@ class Answerable:
         astray = lapse & stretch.talked_to & stretch.missed & (groups.spread(groups.size, 0) > 1)
         # A stretch is up to a second, and the cause may have ended at its start.
         self._astray_at[astray] = self._rerated_at[stretch.changed("scale")] = stretch.first_tick
+        self._rerated_at[self._plant.knocked_out(stretch.earlier.service[-1]) & stretch.able[-1]] = stretch.first_tick
         self._enrolled_at[stretch.changed("enrolled")] = stretch.first_tick
         for side, opposed_at in self._opposed_at.items():
             opposed_at[stretch.misled_toward(-side, _AIM_INSIDE_PU)] = stretch.first_tick

@@ -1,5 +1,7 @@
 """A region's network as the scenario's events open and close its line switches."""
 
+from functools import cached_property
+
 import numpy as np
 
 from fairvolt.grid.balanced import BalancedNetwork
@@ -16,8 +18,12 @@ class LiveNetwork:
 
     def __init__(self, scenario: Scenario) -> None:
         self._scenario, self.switchgear = scenario, Switchgear(scenario)
-        self.wires, self.network = normal_wires(scenario), build_network(scenario)
+        self.wires = normal_wires(scenario)
         self.restored_tick = np.full(len(scenario.buses), NEVER_DEAD)  # when each bus last came back
+
+    @cached_property
+    def network(self) -> Network:
+        return build_network(self._scenario)
 
     def follow(self, tick: int) -> bool:
         """Returns whether any switch was operated since the last call. Ticks must not fall."""

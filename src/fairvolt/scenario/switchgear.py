@@ -40,11 +40,18 @@ class Switchgear:
     def has_loop(self) -> bool:
         """A path from one source to another counts too."""
         island = self._islands()
-        return bool(np.count_nonzero(self.closed) > len(island) - len(np.unique(island)))
+        return len(self._conducting()) > len(island) - len(np.unique(island))
 
     def _islands(self) -> Array:
         ends = self._segment[self._switches.ends]
-        return pieces(ends[self.closed], ends.max(initial=0) + 1)
+        return pieces(ends[self._conducting()], ends.max(initial=0) + 1)
+
+    def _conducting(self) -> Array:
+        """One switch for each wire that conducts. A branch may have several, in series."""
+        switches = self._switches
+        wire = np.where(switches.normally_closed, switches.branches(self._parent), -1 - np.arange(len(switches)))
+        wires, first = np.unique(wire, return_index=True)
+        return first[~np.isin(wires, wire[~self.closed])]
 
     @cached_property
     def _segment(self) -> Array:

@@ -22,6 +22,7 @@ from fairvolt.launch.hosting.settling import with_weather_held
 from fairvolt.launch.hosting.trial import Figures, try_fleet, uncontrolled_loads
 from fairvolt.progress import Progress
 from fairvolt.scenario.model import Scenario
+from fairvolt.scenario.switchgear import switchgear_events
 from fairvolt.simulation.checkpoints import Checkpoints
 from fairvolt.simulation.options import varied
 from fairvolt.units import SOLAR, Array
@@ -101,6 +102,10 @@ def hosting(
     names, load_kw = list(map(rule_name, rules)), study.load_kw
     if not 1 <= cases <= MOST_CASES:
         raise InputError(f"cases: must be from 1 to {MOST_CASES}, not {cases}")
+    if switchgear_events(scenario):
+        raise InputError(
+            f"{scenario.name}: hosting capacity is found on fixed wires; leave out its open and close events"
+        )
     if not scenario.buses.watched.any():
         raise InputError(f"{scenario.name}: has no customer to keep in band; see the column `customer` of buses.csv")
     if study.limits.highest_pu(scenario.band_pu) < scenario.band_pu[1]:
