@@ -64,13 +64,13 @@ def test_a_feeder_that_is_all_dead_has_no_voltage_in_the_series():
     assert np.argwhere(np.isnan(findings_of(scenario, play(scenario)).series.v_min_pu)).tolist() == [[1, 2]]
 
 
-@pytest.mark.parametrize("down", [0, np.array([1, 1, 1, 1, 0, 0])])
-def test_tripped_inverters_are_no_capacity_until_they_are_back(down):
+@pytest.mark.parametrize(("down", "due_s"), [(0, 24), (np.array([1, 1, 1, 1, 0, 0]), 21)])
+def test_tripped_inverters_are_no_capacity_until_they_are_back(down, due_s):
     scenario = two_feeders(NIGHT, *outage(0, 1, "breaker"), load=4, duration_s=45, reenter_s=20, reenter_ramp_s=0)
     waiting = audit(replace(scenario, duration_s=20), down=steps((0, down)))
     assert set(waiting["verdict_group_ticks"]) == {"short of capacity"} and state(waiting, "voltage") == "excused"
     assert waiting["least"]["kvarh"] == waiting["trips"] == 0
-    assert 24 <= first_breach(audit(scenario, down=steps((0, down))), "voltage")["t_s"] < 30
+    assert due_s <= first_breach(audit(scenario, down=steps((0, down))), "voltage")["t_s"] < due_s + 1
 
 
 def test_a_command_off_the_grid_breaks_safety():

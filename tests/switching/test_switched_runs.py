@@ -8,6 +8,7 @@ import real_cluster
 from known_faults import assert_kept
 from switched_grids import closes, opens, outage, transfer, two_feeders
 
+from fairvolt import api
 from fairvolt.audit.check import check
 from fairvolt.errors import InputError
 from fairvolt.grid.trips import Service
@@ -64,7 +65,6 @@ def test_real_hosts_lose_and_boot_their_roofs(tmp_path):
 
 
 def test_python_sees_the_live_wires_and_refuses_a_loop(tmp_path):
-    api = pytest.importorskip("fairvolt.api", reason="pandas is not installed", exc_type=ImportError)
     scenario = two_feeders(*BACK_FEED, duration_s=6)
     run = api.simulate(scenario, out=tmp_path, control="none")
     assert run.buses(4).v_pu[3] == 0
