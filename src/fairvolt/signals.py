@@ -6,6 +6,7 @@ import numpy as np
 
 LONG_STILL_TICKS = 2**16 - 1
 DISCONNECTED = 1
+OFF_GRID = -(2**15)  # its bus is dead, so its reading says nothing of the grid. No tap has this position
 
 MEASUREMENT = np.dtype(
     [
@@ -22,7 +23,7 @@ MEASUREMENT = np.dtype(
         ("epoch", "<u4"),  # the latest one granted; 0 before any
         ("start", "<u4"),  # the nonce of the start that it was granted to
         ("version", "<u4"),  # of the controller's durable record; 0 while that is still the row of devices.csv
-        ("position", "<i2"),  # a switch's tap, or its steps that are closed; a retired inverter's DISCONNECTED
+        ("position", "<i2"),  # a switch's tap, or its steps that are closed; an inverter's DISCONNECTED or OFF_GRID
         ("still_ticks", "<u2"),  # since a switch last moved, up to LONG_STILL_TICKS
     ],
     align=True,

@@ -120,7 +120,7 @@ class _Spills:
 
     def _needless(self, stretch: Stretch, at: int, rows: Array) -> bool:
         """Solar curtails when told to, and when its rating needs room for kvar. Either may be needless."""
-        plant, block = self._plant, stretch.block
+        plant, block = stretch.plant, stretch.block
         solar = plant.is_solar & block.enrolled[at] & (block.service[at] == 0) & ~self._misled(stretch)
         could_kw, kva, kvar = self._could_kw(stretch)[at], plant.kva * block.scale[at], block.q_kvar[at]
         beside_kvar_kw = np.minimum(could_kw, np.sqrt(np.maximum(kva**2 - kvar**2, 0)))
@@ -148,7 +148,7 @@ class _Spills:
 
     def _helped(self, stretch: Stretch, at: int, uncurtailed: Point, v_pu: Array, rows: Array) -> Array:
         """The buses that would be out of band without the curtailment, and are not held upstream for these rows."""
-        plant = self._plant
+        plant = stretch.plant
         side = plant.side_of(v_pu) * plant.scenario.buses.watched
         helped = side * (stretch.voltages.solved_pu[at] - v_pu) > _HELPED_PU
         if helped.any():

@@ -9,6 +9,7 @@ import numpy as np
 from fairvolt.units import SOLAR, TICK_S, TICKS_PER_S, V_HIGH_PU, V_LOW_PU, Array
 
 RADIO_KINDS = ("radio", "partition", "silence", "heal")  # the events that act on links
+SWITCHGEAR_KINDS = ("open", "close")  # and on line switches
 REGULATOR_CONTROLS = ("own", "member")
 
 # The columns of devices.csv that most fleets leave out, with what an empty cell stands for.
@@ -83,6 +84,32 @@ class Devices:
 
 
 @dataclass(frozen=True)
+class LineSwitches:
+    """One that is normally closed lies on the branch between its buses. The others are ties, with these ohms."""
+
+    name: Array
+    a: Array  # row in `buses`
+    b: Array
+    normally_closed: Array
+    r_ohm: Array
+    x_ohm: Array
+
+    def __len__(self) -> int:
+        return len(self.name)
+
+    @property
+    def ends(self) -> Array:
+        return np.column_stack([self.a, self.b])
+
+    def branches(self, parent: Array) -> Array:
+        """For each that is normally closed, the bus on whose branch it lies."""
+        return np.where(parent[self.a] == self.b, self.a, self.b)
+
+
+NO_LINE_SWITCHES = LineSwitches(*(np.empty(0, kind) for kind in (object, int, int, bool, float, float)))
+
+
+@dataclass(frozen=True)
 class RadioSettings:
     neighbors: int = 8
     loss: float = 0.2
@@ -118,6 +145,7 @@ class InverterSettings:
     lag_error: float = 1.0  # like `swing_error`, what commissioning believes as multiples of the truth
     noise_error: float = 1.0
     hops_error: float = 1.0
+    boot_s: float = 30.0  # a box that lost power with its bus starts this long after that is back
 
 
 @dataclass(frozen=True)
@@ -175,6 +203,7 @@ class Scenario:
     doubts: tuple[tuple[str, str], ...] = ()  # what was odd in its files but left no trace here: what about, and why
     installed_ids: tuple[int, ...] = ()  # of the devices that joined a running cluster
     as_loaded: "Scenario | None" = field(default=None, repr=False, compare=False)  # shows what a program has replaced
+    line_switches: LineSwitches = NO_LINE_SWITCHES
 
     @property
     def ticks(self) -> int:

@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 
 from fairvolt.scenario.limits import MAX_DURATION_S
-from fairvolt.scenario.model import Event, Scenario
+from fairvolt.scenario.model import SWITCHGEAR_KINDS, Event, Scenario
 
 _MOST_NAMED = 3
 _WEATHER = {"solar": "The sun", "load": "The load", "source": "The source"}
@@ -60,6 +60,8 @@ def _what(event: Event) -> str:
         case "sensor":
             lasting = "" if fields["fault"] == "spike" else f" {_for(fields)}"
             return f"Sensors {_SENSOR_FAULTS[fields['fault']].format(fields['pu'])}{lasting}"
+        case "open" | "close":
+            return f"Switch {fields['switch']} {kind}s{_reported(fields['reported_after_s'])}"
         case "clock":
             return f"Clocks jump by {fields['by_s']:g} s"
     return _PLAIN.get(kind, kind.capitalize())
@@ -74,13 +76,21 @@ def _weather(kind: str, fields: Mapping[str, Any]) -> str:
     return f"{_WEATHER[kind]} goes to {level(fields['to'])} {pace}"
 
 
+def _reported(after_s: float) -> str:
+    return (
+        ", and never reports it"
+        if after_s >= MAX_DURATION_S
+        else f", and reports it {after_s:g} s later" * (after_s > 0)
+    )
+
+
 def _for(fields: Mapping[str, Any]) -> str:
     return "for good" if fields["down_s"] >= MAX_DURATION_S else f"for {fields['down_s']:g} s"
 
 
 def _where(regions: Sequence[Scenario], pieces: Sequence[tuple[Scenario, Event]]) -> str:
     first = pieces[0][1]
-    if "hosts" in first.fields or first.kind == "heal":
+    if "hosts" in first.fields or first.kind in ("heal", *SWITCHGEAR_KINDS):
         return ""
     what = "buses" if first.kind in ("load", "source") else "devices"
     names = sorted({name for region, event in pieces for name in getattr(region, what).name[getattr(event, what)]})

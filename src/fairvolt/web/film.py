@@ -11,11 +11,13 @@ from fairvolt.audit.plant import Plant
 from fairvolt.audit.ratios import Outputs, nearest_zero
 from fairvolt.audit.stretch import cut
 from fairvolt.grid.block import Block
+from fairvolt.grid.live_network import LiveNetwork
 from fairvolt.grid.weather import Weather
 from fairvolt.scenario.model import Event, Scenario
 from fairvolt.signals import Why
 from fairvolt.units import TICKS_PER_S, Array
 from fairvolt.web.packing import pack_counts, whole
+from fairvolt.web.wiring import WIRING_PER_UNIT, wiring_counts
 
 PER_PU = 10_000
 _PER_UNIT = {
@@ -53,8 +55,8 @@ class Camera:
     def __init__(self, region: Scenario, devices: int | None = None) -> None:
         """A page that knows only the region's first `devices` is shown no others, but their effect on the wires."""
         self._weather, self._shown = Weather(region), slice(devices)
-        self._plant = Plant(region)
-        self._network, self._band_pu = self._plant.network, region.band_pu
+        self._region, self._live, self._band_pu = region, LiveNetwork(region), region.band_pu
+        self._plant, self._wiring = Plant(region, self._live.network), wiring_counts(region, self._live)
         self._watched = region.buses.watched
         self._feeder = np.unique(region.buses.feeder[self._watched].astype(str), return_inverse=True)[1]
         self._kva = np.where(region.devices.kva > 0, region.devices.kva, 1)
@@ -63,9 +65,13 @@ class Camera:
         self._weather.add(event)
 
     def bus_v_pu(self, block: Block, row: int) -> Array:
-        _, load, source_pu = self._weather.at(block.first_tick + row)
-        self._network.switches = block.switches[row].copy()
-        return self._network.voltages(block.p_kw[row], block.q_kvar[row], load, source_pu)
+        """NaN at a dead bus."""
+        live, (_, load, source_pu) = self._live, self._weather.at(block.first_tick + row)
+        if live.follow(block.first_tick + row):
+            self._wiring = wiring_counts(self._region, live)
+        live.network.switches = block.switches[row].copy()
+        v_pu = live.network.voltages(block.p_kw[row], block.q_kvar[row], load, source_pu)
+        return np.where(live.wires.dead, np.nan, v_pu)
 
     def extremes(self, block: Block, row: int) -> Array:
         """The lowest and the highest customer of each feeder, in the order of their names."""
@@ -79,7 +85,7 @@ class Camera:
         tick, bus_v_pu = block.first_tick + row, self.bus_v_pu(block, row)
         values = {
             "bus_v_pu": rounded(bus_v_pu, self._band_pu),
-            "v_pu": rounded(block.v_pu[row], self._band_pu),
+            "v_pu": rounded(np.where(self._live.wires.off_grid, np.nan, block.v_pu[row]), self._band_pu),
             "sensor_error_pu": block.read_pu[row] - block.v_pu[row],
             "p_of_kva": block.p_kw[row] / self._kva,
             "q_of_kva": block.q_kvar[row] / self._kva,
@@ -98,11 +104,12 @@ class Camera:
         counts = {name: column if name == "bus_v_pu" else column[self._shown] for name, column in counts.items()}
         by_zone = zip(_ZONE_PER_UNIT.items(), self._zone_ratios(cut(block, row, row + 1), group), strict=True)
         counts |= {name: whole(ratios, per, size=2) for (name, per), ratios in by_zone}
-        return Frame(tick, counts, float(abs(bus_v_pu[self._watched] - sum(self._band_pu) / 2).max(initial=0)))
+        stress_pu = np.fmax.reduce(abs(bus_v_pu[self._watched] - sum(self._band_pu) / 2), initial=0)
+        return Frame(tick, counts | self._wiring, float(stress_pu))
 
     def _zone_ratios(self, instant: Block, group: Array) -> Array:
         """As the audit's series has them: of the largest group, the lowest, the highest, and the widest spread."""
-        scenario, span = self._plant.scenario, Outputs(self._plant, instant, instant).exact
+        scenario, span = self._live.wires.scenario, Outputs(self._plant, instant, instant).exact
         members = np.flatnonzero(group >= 0)
         _, first, which, size = np.unique(group[members], True, True, True)
         low, high = np.full(len(size), -np.inf), np.full(len(size), np.inf)
@@ -136,6 +143,8 @@ def film_for_page(frames_by_region: Sequence[Sequence[Frame]], threads: int = 1)
         return pack_counts(np.stack(rows), per_unit[name])
 
     per_unit = _PER_UNIT | _ZONE_PER_UNIT
+    if instants and WIRING_PER_UNIT.keys() <= instants[0][0].counts.keys():
+        per_unit |= WIRING_PER_UNIT
     with ThreadPoolExecutor(threads) as pool:
         sheets = dict(zip(per_unit, pool.map(sheet, per_unit), strict=True))
     return {"t_s": [min(frame.tick for frame in instant) / TICKS_PER_S for instant in instants], "sheets": sheets}

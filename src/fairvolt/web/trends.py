@@ -37,11 +37,13 @@ def trends_for_page(world: World, regions: Sequence[Series]) -> dict[str, Any]:
         return pack(table, 1 if quantity == "islands" else _PER_UNIT)
 
     by_zone = ("ratio", "ratio_low", "ratio_high", "spread", "islands", "soc_min", "soc_mean", "soc_max")
+    t_s = _thinned("t_s", _last_tick_s(regions[0])[:seconds], stride)
+    batteries = pack(world.zone_batteries(np.rint(t_s * TICKS_PER_S)))
     return {
-        "t_s": pack(_thinned("t_s", _last_tick_s(regions[0])[:seconds], stride), 10),
+        "t_s": pack(t_s, 10),
         "from_s": pack(regions[0].t_s[:seconds:stride]),
         "feeders": {name: joined(name, world.feeders, "feeders") for name in ("v_min_pu", "v_max_pu")},
-        "zones": {name: joined(name, world.zones, "zones") for name in by_zone},
+        "zones": {name: joined(name, world.zones, "zones") for name in by_zone} | {"batteries": batteries},
         "messages": pack(_thinned("messages", _messages(regions, seconds), stride)),
         "naive_per_s": sum(series.naive_messages_per_s for series in regions),
     }

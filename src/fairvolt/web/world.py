@@ -5,12 +5,12 @@ from typing import Any
 
 import numpy as np
 
-from fairvolt.grid.tree import Tree
 from fairvolt.scenario.model import Scenario
 from fairvolt.signals import Why
 from fairvolt.units import ROW_KINDS, SWITCH, Array
 from fairvolt.web.packing import pack
 from fairvolt.web.switches import switches_for_page
+from fairvolt.web.wiring import along_the_wires, battery_moves, line_switches_for_page
 
 _NO_FEEDER = "(no feeder)"
 
@@ -31,19 +31,21 @@ class World:
         self.device_bus = np.concatenate([region.devices.bus + start for region, start in placed])
         ids = self.of_devices("id")
         self.device_host = np.full(len(ids), -1) if hosts is None else hosts[np.sort(ids).searchsorted(ids)]
-        self.distance_m = self._along_the_wires()
+        self.distance_m = along_the_wires(self.parent, self.of_buses("x_m"), self.of_buses("y_m"))
+        self._battery_moves = [move for region in regions for move in battery_moves(region)]
+
+    def zone_batteries(self, ticks: Array) -> Array:
+        """(ticks, zones): how many each has."""
+        counts = np.zeros((len(ticks), len(self.zones)), int)
+        for tick, zone, gained in self._battery_moves:
+            counts[ticks >= tick, zone] += gained
+        return counts
 
     def of_buses(self, column: str) -> Array:
         return np.concatenate([getattr(region.buses, column) for region in self.regions])
 
     def of_devices(self, column: str) -> Array:
         return np.concatenate([getattr(region.devices, column) for region in self.regions])
-
-    def _along_the_wires(self) -> Array:
-        x_m, y_m = self.of_buses("x_m"), self.of_buses("y_m")
-        length_m = np.hypot(x_m - x_m[self.parent], y_m - y_m[self.parent]) * (self.parent >= 0)
-        tree = Tree(self.parent)
-        return tree.above(length_m[tree.bus])[tree.place]
 
     def for_page(self, info: Mapping[str, Any]) -> dict[str, Any]:
         """`info` describes the run, as in a record's run.json."""
@@ -61,6 +63,7 @@ class World:
             "kinds": ROW_KINDS,
             "whys": {why.value: why.name for why in Why},
             "switches": switches_for_page(self.regions),
+            "lineSwitches": line_switches_for_page(self.regions),
             "zones": self.zones,
             "feeders": [name or _NO_FEEDER for name in self.feeders],
             "buses": {

@@ -13,8 +13,10 @@ from fairvolt.audit.least import LeastRatio
 from fairvolt.audit.plant import Plant
 from fairvolt.audit.shocks import SHOCK_PU
 from fairvolt.control.rule import Decision, Heard, Rule, View
+from fairvolt.grid.live_network import LiveNetwork
+from fairvolt.grid.trips import Trips
 from fairvolt.grid.weather import Weather
-from fairvolt.scenario.model import Scenario
+from fairvolt.scenario.model import Devices, Scenario
 from fairvolt.signals import Why
 from fairvolt.simulation.region_run import VirtualCluster
 from fairvolt.table import Reach
@@ -32,28 +34,32 @@ _LEAST_STEP = 0.02
 
 
 class _Told(Rule):
-    decide: Callable[[View], Array]
+    decide: Callable[[View, Array], Array]
 
     def step(self, view: View, heard: Heard) -> Decision:
-        ratio = self.decide(view)[self.lanes.settings["zone"]]
+        ratio = self.decide(view, self.lanes.settings["zone"])
         return Decision(ratio, np.where(ratio == 0, Why.IDLE, Why.FOLLOWING).astype(np.uint8))
 
 
 class CentralControl(VirtualCluster):
     def __init__(self, region: Scenario, control: str, hosts: Array, host_count: int) -> None:
-        plant, zones = Plant(region), len(region.zones)
-        self._devices, self._weather, self._network = region.devices, Weather(region), plant.network
+        self._live, self._weather, self._band_pu = LiveNetwork(region), Weather(region), region.band_pu
+        self._note_wires()
+        self._trips = Trips(region) if self._live.switchgear.coming else None  # its copy of the inverters' relays
+        self._ratio = np.zeros(len(region.zones), np.float32)
+        self._enrolled = np.ones(len(region.devices), bool)
+        self._obeying = np.zeros(len(region.devices), bool)
+        super().__init__(region, type("Told", (_Told,), {"decide": self._decide}), hosts, host_count)
+
+    def _note_wires(self) -> None:
+        region, self._network = self._live.wires.scenario, self._live.network
+        plant, self._devices = Plant(region, self._network), region.devices
         self._least = LeastRatio(region, plant.network, _DRIFT_PU_S * (plant.lag_s + TICK_S))
         self._hurried = LeastRatio(region, plant.network, _HURRY_PU)
         self._buses = np.flatnonzero(region.buses.watched & (plant.zone_of_bus >= 0))
         self._bus_zone = plant.zone_of_bus[self._buses]
-        self._v_pu, self._band_pu = np.ones(len(self._buses)), region.band_pu
-        self._fair_step = _fair_step(plant)
-        self._ratio = np.zeros(zones, np.float32)
-        self._hurry_ticks = np.full(zones, _HURRY_TICKS)
-        self._enrolled = np.ones(len(region.devices), bool)
-        self._obeying = np.zeros(len(region.devices), bool)
-        super().__init__(region, type("Told", (_Told,), {"decide": self._decide}), hosts, host_count)
+        self._v_pu, self._fair_step = np.ones(len(self._buses)), _fair_step(plant)
+        self._hurry_ticks = np.full(len(region.zones), _HURRY_TICKS)
 
     def step(self, tick: int, measurements: Array) -> tuple[Array, Array]:
         self._see(tick, measurements)
@@ -66,10 +72,15 @@ class CentralControl(VirtualCluster):
         self._network.switches = switches.copy()
 
     def _see(self, tick: int, measurements: Array) -> None:
+        if self._trips and self._live.follow(tick):
+            self._note_wires()
+            self._trips.follow_outages(tick, self._live.wires.off_grid, self._live.restored_tick[self._devices.bus])
         _, self._load, self._source_pu = self._weather.at(tick)
         self._sun_kw = measurements["sun_kw"]
         v_pu = self._network.voltages(measurements["p_kw"], measurements["q_kvar"], self._load, self._source_pu)
         self._network.advance()  # its copy of the regulators moves as the real ones do
+        if self._trips:
+            self._trips.see(self._network.at_devices(v_pu), self._enrolled)
         before_pu, self._v_pu = self._v_pu, v_pu[self._buses]
         self._hurry_ticks -= 1
         self._hurry_ticks[self._bus_zone[abs(self._v_pu - before_pu) > SHOCK_PU]] = _HURRY_TICKS
@@ -81,19 +92,29 @@ class CentralControl(VirtualCluster):
         self._obeying[rows] = self._enrolled[rows]
         self._hurry_ticks[self._devices.zone[self._obeying != before]] = _HURRY_TICKS
 
-    def _decide(self, view: View) -> Array:
-        """A ratio for each zone."""
+    def _decide(self, view: View, lane_zone: Array) -> Array:
+        """A ratio for each lane: that of the zone in which its device is now."""
         own = slice(len(self._devices))  # the lanes after these only relay
         reach = Reach(*(getattr(view.reach, corner.name)[own] * self._obeying for corner in fields(Reach)))
         scale = view.reach.kvar[own] / np.maximum(KVAR_SHARE * self._devices.kva, 1e-9) * self._enrolled
-        present = reach, self._sun_kw * self._enrolled, self._load, self._source_pu, scale
+        sun_kw = self._sun_kw * self._enrolled
+        if self._trips:
+            reach, sun_kw = _in_service(self._trips, self._devices, reach, sun_kw)
+        present = reach, sun_kw, self._load, self._source_pu, scale
         wanted, hurrying = self._least.solve(*present), self._hurry_ticks > 0
         out = self._bus_zone[(self._v_pu < self._band_pu[0]) | (self._v_pu > self._band_pu[1])]
         if len(out := out[hurrying[out]]):
             wanted[out] = self._hurried.solve(*present)[out]
         paced = wanted.clip(self._ratio - self._fair_step, self._ratio + self._fair_step)
         self._ratio = np.where(hurrying, wanted, paced)
-        return self._ratio
+        return self._ratio[np.r_[self._devices.zone, lane_zone[own.stop :]]]
+
+
+def _in_service(trips: Trips, devices: Devices, reach: Reach, sun_kw: Array) -> tuple[Reach, Array]:
+    """What is left of these to inverters that have tripped, or are on their way back."""
+    most_kw = np.where(trips.power_share < 1, trips.power_share * np.minimum(devices.kw, devices.kva), np.inf)
+    corners_kw = (np.minimum(getattr(reach, corner.name), most_kw) for corner in fields(Reach)[1:])
+    return Reach(reach.kvar * trips.energized, *corners_kw), np.minimum(sun_kw, most_kw)
 
 
 def _fair_step(plant: Plant) -> Array:

@@ -35,7 +35,7 @@ function saveZones(view) {
       spread: frame.zone_spread[zone],
       islands: frame.groupSizes[zone].size,
       soc_min_percent: 100 * frame.charge[zone].least,
-      soc_mean_percent: (100 * frame.charge[zone].sum) / view.world.zoneBatteries[zone],
+      soc_mean_percent: (100 * frame.charge[zone].sum) / frame.charge[zone].count,
       soc_max_percent: 100 * frame.charge[zone].most,
     })),
   );

@@ -150,14 +150,19 @@ class FeederMap {
     for (const index of this.drawLayer(pen, visible, chosen, size)) used.add(index);
     const layer = LAYERS[this.layerName];
     const listed = layer.listsUsed ? [...used].sort((a, b) => a - b) : [];
-    const down = frame && layer.onBuses ? [...world.devices.bus].filter((_, device) => isDown(frame, device)) : [];
-    refill(byId("map-legend"), `${this.layerName} ${listed} ${!down.length}`, () => [
+    const down = frame && layer.onBuses ? [...world.devices.bus].filter((bus, device) => isDown(frame, device) && !isDead(frame, bus)) : [];
+    const dead = layer.onBuses ? visible.filter((bus) => isDead(frame, bus)) : [];
+    refill(byId("map-legend"), `${this.layerName} ${listed} ${!down.length} ${!dead.length}`, () => [
       ...layer.legend(listed),
       key("source", INK, "square"),
       ...[...new Set(world.switches.map(({ kind }) => kind))].map((kind) => key(kind, INK, kind)),
+      ...(world.lineSwitches.length ? [key("switch closed", GREEN), key("switch open", INK, "dash")] : []),
+      ...(dead.length ? [key("dead", ROLES.DEAD_BUS.color, "dot")] : []),
       ...(down.length ? [span("key", "× device down")] : []),
     ]);
 
+    this.drawMarks(pen, dead, ROLES.DEAD_BUS.color, size * 0.6);
+    for (const { a, b, closed } of world.lineSwitches) drawLineSwitch(pen, closed, [xs[a], ys[a]], [xs[b], ys[b]]);
     Object.assign(pen, { strokeStyle: INK, fillStyle: "#ffffff", lineWidth: 1.5 });
     for (const bus of visible.filter((bus) => parent[bus] < 0)) {
       pen.fillRect(xs[bus] - 3.5, ys[bus] - 3.5, 7, 7);
@@ -264,6 +269,18 @@ function drawSwitch(pen, kind, x, y) {
   Object.assign(pen, { strokeStyle: INK, fillStyle: SWITCH_FILLS[kind], lineWidth: 1.5 });
   pen.fill();
   pen.stroke();
+}
+
+/** A triangle on its wire: filled if it is closed, and else hollow on a dashed line. */
+function drawLineSwitch(pen, closed, from, to) {
+  const [x, y] = [(from[0] + to[0]) / 2, (from[1] + to[1]) / 2];
+  Object.assign(pen, { strokeStyle: closed ? GREEN : INK, fillStyle: closed ? GREEN : "#ffffff", lineWidth: 1.5 });
+  pen.setLineDash(closed ? [] : [4, 3]);
+  pen.stroke(new Path2D(`M${from} L${to}`));
+  pen.setLineDash([]);
+  const mark = new Path2D(`M${x},${y - 7} l6,11 h-12 Z`);
+  pen.fill(mark);
+  pen.stroke(mark);
 }
 
 function drawRing(pen, x, y) {

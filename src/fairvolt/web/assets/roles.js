@@ -14,17 +14,22 @@ const ROLES = {
   RETIRED: { name: "not enrolled", color: MUTED, text: "It is not enrolled, so fairvolt does not drive it." },
   DISOBEYED: { name: "not obeyed", color: "#a65628", text: "Its inverter gave no vars, or the opposite ones, so the controller has stopped driving it for a while." },
   DOWN: { name: "down", color: "#000000", text: "Its controller is not running. An inverter ramps to neutral, and a regulator or capacitor goes back to its own control." },
-  TRIPPED: { name: "tripped", color: "#e0218a", text: "Its overvoltage protection has stopped it." },
+  TRIPPED: { name: "tripped", color: "#e0218a", text: "Overvoltage or an outage has stopped it, and it waits for a normal voltage." },
+  DEAD_BUS: { name: "off the grid", color: "#4a3b2a", text: "Its bus is dead, so it gives nothing, and its reading moves nobody." },
+  BACKUP: { name: "carrying its home", color: "#6fae1f", text: "Its bus is dead. It supplies its own home, and is not commanded." },
   SWITCH: { name: "regulator or capacitor", color: "#8c6d31", text: "It is a member of the consensus, and moves its own switch." },
   OTHER: { name: "other", color: "#7f7fbf", text: "Its rule gives a reason that this page does not know." },
 };
 const ROLE_LIST = Object.values(ROLES);
 const NEUTRAL_RATIO = 0.003;
 const STOPPED_SERVICE = [1, 2]; // trips.Service
+const OFF_GRID_SERVICE = { 4: ROLES.DEAD_BUS, 5: ROLES.BACKUP };
 
+const isDead = (frame, bus) => Boolean(frame?.closed) && Number.isNaN(frame.bus_v_pu[bus]);
 const isDown = (frame, device) => !frame.running[device] && frame.enrolled[device] > 0;
 
 function roleOf(world, frame, device) {
+  if (frame.service[device] in OFF_GRID_SERVICE) return OFF_GRID_SERVICE[frame.service[device]];
   if (isDown(frame, device)) return ROLES.DOWN;
   if (!frame.enrolled[device]) return ROLES.RETIRED;
   if (STOPPED_SERVICE.includes(frame.service[device])) return ROLES.TRIPPED;

@@ -29,8 +29,8 @@ class Trends {
 
     const [low, high, spread, islands] = ["ratio_low", "ratio_high", "spread", "islands"].map(ofZones);
     const extraGroups = total(islands.map((row) => row.map((groups) => Math.max(groups - 1, 0))));
-    const batteries = zones.map((zone) => world.zoneBatteries[zone]);
-    const chargeSums = total(ofZones("soc_mean").map((row) => row.map((mean, i) => mean * batteries[i])));
+    const batteries = ofZones("batteries");
+    const chargeSums = total(ofZones("soc_mean").map((row, at) => row.map((mean, i) => mean * batteries[at][i])));
     const naive = `all zones; naive is ${fixed(trends.naive_per_s)} a second`;
     this.stale = true;
     Object.assign(this, { zones, feeders });
@@ -50,7 +50,7 @@ class Trends {
       islands: [{ label: "groups cut off from their zone's largest", color: PURPLE, values: extraGroups }],
       charge: [
         { label: "fullest", color: MUTED, width: 1, values: scaled(most(ofZones("soc_max")), 100) },
-        { label: "mean", color: GREEN, values: scaled(chargeSums, 100 / batteries.reduce((a, b) => a + b, 0)) },
+        { label: "mean", color: GREEN, values: total(batteries).map((count, at) => (100 * chargeSums[at]) / count) },
         { label: "emptiest", color: MUTED, width: 1, values: scaled(least(ofZones("soc_min")), 100) },
       ],
     };
@@ -83,7 +83,7 @@ class Trends {
     const spread = most(zones, (i) => frame.zone_spread[i]);
     const messages = this.lines.messages[0].values[indexAt(trends.from_s, frame.t_s)];
     const cutOff = total(zones, (i) => Math.max(frame.groupSizes[i].size - 1, 0));
-    const charge = (100 * total(zones, (i) => frame.charge[i].sum)) / total(zones, (i) => world.zoneBatteries[i]);
+    const charge = (100 * total(zones, (i) => frame.charge[i].sum)) / total(zones, (i) => frame.charge[i].count);
     this.voltage.point(frame.t_s, `${range(voltages, 4)} pu`, voltages);
     this.ratio.point(frame.t_s, range(ratios, 2), ratios);
     this.spread.point(frame.t_s, fixed(spread, 3), [spread]);

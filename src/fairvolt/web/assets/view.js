@@ -42,6 +42,7 @@ class RunView {
 
   showFrame(film, index) {
     this.frame = frameOf(this.world, film, index);
+    followWires(this.world, this.frame);
     this.redraw();
   }
 
@@ -80,7 +81,7 @@ class RunView {
   goToZone(index, name) {
     this.onSeek(index);
     const { devices, zones } = this.world;
-    const stress = (device) => Math.abs(this.frame.v_pu[device] - (V_LOW + V_HIGH) / 2);
+    const stress = (device) => Math.abs(this.frame.v_pu[device] - (V_LOW + V_HIGH) / 2) || 0;
     const own = [...devices.name.keys()].filter((device) => zones[devices.zone[device]] === name);
     const device = own.reduce((a, b) => (stress(b) > stress(a) ? b : a), own[0]);
     this.goTo(-1, devices.bus[device] ?? -1, device);
@@ -96,7 +97,7 @@ class RunView {
   get shownBus() {
     if (this.bus >= 0) return this.bus;
     const { shownFeeder } = this;
-    const stress = (bus) => Math.abs(this.frame.bus_v_pu[bus] - 1);
+    const stress = (bus) => Math.abs(this.frame.bus_v_pu[bus] - 1) || 0;
     const metered = this.world.feederBuses[shownFeeder].filter((bus) => this.world.busDevices.has(bus));
     return metered.length ? metered.reduce((a, b) => (stress(b) > stress(a) ? b : a)) : this.frame.feeders[shownFeeder].worstBus;
   }
@@ -133,7 +134,7 @@ class RunView {
   stepThroughBuses(step) {
     if (!this.frame) return;
     const stress = this.frame.bus_v_pu.map((v) => Math.abs(v - (V_LOW + V_HIGH) / 2));
-    const order = [...stress.keys()].filter((bus) => this.world.buses.watched[bus]).sort((a, b) => stress[b] - stress[a]);
+    const order = [...stress.keys()].filter((bus) => this.world.buses.watched[bus] && !isDead(this.frame, bus)).sort((a, b) => stress[b] - stress[a]);
     this.reveal(order[Math.min(Math.max(order.indexOf(this.bus) + step, 0), order.length - 1)]);
   }
 
@@ -143,8 +144,9 @@ class RunView {
     const devices = (world.busDevices.get(bus) ?? []).slice(0, 4);
     showTip(
       event,
-      element("b", {}, `${world.buses.name[bus]}: ${fixed(frame.bus_v_pu[bus], 4)} pu`),
+      element("b", {}, `${world.buses.name[bus]}: ${isDead(frame, bus) ? "dead" : `${fixed(frame.bus_v_pu[bus], 4)} pu`}`),
       `on ${world.feeders[world.buses.feeder[bus]]}`,
+      ...world.lineSwitches.filter(({ a, b }) => a === bus || b === bus).map(({ name, closed }) => `Switch ${name}: ${closed ? "closed" : "open"}`),
       ...switchFacts(this, bus).map((fact) => fact.join(": ")),
       ...devices.map((device) => `${world.devices.name[device]}: ${roleOf(world, frame, device).name}, ratio ${fixed(frame.running[device] ? frame.ratio[device] : NaN, 2)}`),
     );

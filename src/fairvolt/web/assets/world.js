@@ -12,31 +12,38 @@ function indexWorld(world) {
   world.switchBuses = new Set(world.switches.map(({ bus }) => bus));
   world.feederBuses = world.feeders.map(() => []);
   world.feederZones = world.feeders.map(() => new Set());
-  world.zoneBatteries = world.zones.map(() => 0);
   world.busDevices = new Map();
   buses.feeder.forEach((feeder, bus) => world.feederBuses[feeder].push(bus));
   devices.bus.forEach((bus, device) => {
     world.feederZones[buses.feeder[bus]].add(devices.zone[device]);
-    world.zoneBatteries[devices.zone[device]] += devices.kind[device] === BATTERY;
     if (!world.busDevices.has(bus)) world.busDevices.set(bus, []);
     world.busDevices.get(bus).push(device);
   });
   return world;
 }
 
+/** Puts the world on the wires of a frame, in a run whose line switches move. */
+function followWires(world, frame) {
+  if (!frame.closed) return;
+  Object.assign(world.buses, { parent: frame.to_parent.map((rows, bus) => (rows ? bus + rows : -1)), distance_m: frame.distance_m });
+  world.devices.zone = frame.zone;
+  world.lineSwitches.forEach((one, i) => (one.closed = frame.closed[i] > 0));
+}
+
 /** Frame `index` of a film: a value of each quantity for each bus or device, and what follows from them. */
 function frameOf(world, film, index) {
   const frame = { t_s: film.t_s[index], primaryOut: 0 };
   for (const [name, sheet] of Object.entries(film.sheets)) frame[name] = sheet.row(index);
+  frame.zone ??= world.devices.zone;
 
   // Groups are numbered within each zone by size, so that 0 is the zone's main group.
   const zones = world.zones.map(() => new Map());
   frame.group.forEach((group, device) => {
-    const sizes = zones[world.devices.zone[device]];
+    const sizes = zones[frame.zone[device]];
     if (group >= 0) sizes.set(group, (sizes.get(group) ?? 0) + 1);
   });
   const ranks = zones.map((sizes) => new Map([...sizes].sort((a, b) => b[1] - a[1]).map(([group], i) => [group, i])));
-  frame.island = frame.group.map((group, device) => ranks[world.devices.zone[device]].get(group) ?? -1);
+  frame.island = frame.group.map((group, device) => ranks[frame.zone[device]].get(group) ?? -1);
   frame.groupSizes = zones;
 
   frame.feeders = world.feederBuses.map((members) => {
@@ -54,15 +61,15 @@ function frameOf(world, film, index) {
     return found;
   });
 
-  frame.charge = world.zones.map(() => ({ least: Infinity, most: -Infinity, sum: 0 }));
+  frame.charge = world.zones.map(() => ({ least: Infinity, most: -Infinity, sum: 0, count: 0 }));
   world.devices.bus.forEach((bus, device) => {
-    const [feeder, charge, soc] = [frame.feeders[world.buses.feeder[bus]], frame.charge[world.devices.zone[device]], frame.soc[device]];
+    const [feeder, charge, soc] = [frame.feeders[world.buses.feeder[bus]], frame.charge[frame.zone[device]], frame.soc[device]];
     if (frame.island[device] >= 0 && world.devices.kva[device] > 0) {
       feeder.aims += frame.ratio[device];
       feeder.aim = feeder.aims / ++feeder.aiming;
     }
     if (world.devices.kind[device] !== BATTERY) return;
-    Object.assign(charge, { least: Math.min(charge.least, soc), most: Math.max(charge.most, soc), sum: charge.sum + soc });
+    Object.assign(charge, { least: Math.min(charge.least, soc), most: Math.max(charge.most, soc), sum: charge.sum + soc, count: charge.count + 1 });
   });
   return frame;
 }

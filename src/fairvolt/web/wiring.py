@@ -1,0 +1,61 @@
+"""The line switches and the live wires, as the pages need them."""
+
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+
+from fairvolt.grid.live_network import LiveNetwork
+from fairvolt.grid.tree import Tree
+from fairvolt.scenario.model import Scenario
+from fairvolt.scenario.switchgear import switchgear_events
+from fairvolt.units import BATTERY, Array
+from fairvolt.web.packing import whole
+
+WIRING_PER_UNIT = {"to_parent": 1, "distance_m": 10, "zone": 1, "closed": 1}
+
+
+def line_switches_for_page(regions: Sequence[Scenario]) -> list[dict[str, Any]]:
+    listed, start = [], 0
+    for region in regions:
+        own = region.line_switches
+        for name, (a, b), closed in zip(own.name, (own.ends + start).tolist(), own.normally_closed, strict=True):
+            listed.append({"name": name, "a": a, "b": b, "closed": bool(closed)})
+        start += len(region.buses)
+    return listed
+
+
+def wiring_counts(region: Scenario, live: LiveNetwork) -> dict[str, Array]:
+    """For a frame, if any region is switched. A dead bus is drawn on its usual branch."""
+    if not switchgear_events(region):
+        return {}
+    buses, rewired = region.buses, live.wires.scenario
+    values = {
+        "to_parent": _rows_to_parent(np.where(live.wires.dead, buses.parent, rewired.buses.parent)),
+        "distance_m": along_the_wires(rewired.buses.parent, buses.x_m, buses.y_m),
+        "zone": rewired.devices.zone,
+        "closed": live.switchgear.closed,
+    }
+    return {name: whole(values[name], per_unit) for name, per_unit in WIRING_PER_UNIT.items()}
+
+
+def battery_moves(region: Scenario) -> list[tuple[int, int, int]]:
+    """A tick, a zone, and how many batteries it gains then."""
+    live, moves, before = LiveNetwork(region), [], np.zeros(len(region.zones), int)
+    for tick in sorted({0, *(event.tick for event in live.switchgear.coming)}):
+        live.follow(tick)
+        now = np.bincount(live.wires.scenario.devices.zone[region.devices.kind == BATTERY], minlength=len(before))
+        moves += [(tick, zone, now[zone] - before[zone]) for zone in np.flatnonzero(now != before).tolist()]
+        before = now
+    return moves
+
+
+def along_the_wires(parent: Array, x_m: Array, y_m: Array) -> Array:
+    """Each bus's distance from its source, in metres."""
+    length_m, tree = np.hypot(x_m - x_m[parent], y_m - y_m[parent]) * (parent >= 0), Tree(parent)
+    return tree.above(length_m[tree.bus])[tree.place]
+
+
+def _rows_to_parent(parent: Array) -> Array:
+    """0 at a source. Unlike a row, it stays right when regions are put end to end."""
+    return np.where(parent < 0, 0, parent - np.arange(len(parent)))
