@@ -11,6 +11,8 @@ from scipy.sparse.csgraph import connected_components, dijkstra
 from fairvolt import chance
 from fairvolt.audit.hearing import HostCuts, HostLink
 from fairvolt.radio.links import LinkStates, radio_event, radio_events
+from fairvolt.scenario.earshot import pairs_in_range
+from fairvolt.scenario.graphs import each_once
 from fairvolt.scenario.links import relay_lanes
 from fairvolt.scenario.model import RADIO_KINDS, Event, Scenario
 from fairvolt.units import TICK_S, Array
@@ -59,7 +61,8 @@ class Mesh:
         devices, (relay_row, relay_zone) = scenario.devices, relay_lanes(scenario)
         self._row = np.r_[np.arange(len(devices)), relay_row].astype(np.intp)
         zone = np.r_[devices.zone, relay_zone].astype(np.int64)
-        a, b = np.concatenate([scenario.links, scenario.links[:, ::-1]]).astype(np.intp).reshape(-1, 2).T
+        links = _usable_links(scenario, relay_row)
+        a, b = np.concatenate([links, links[:, ::-1]]).astype(np.intp).reshape(-1, 2).T
         self._states = LinkStates(devices.id[a], devices.id[b], scenario.radio, radio_events(scenario), scenario.seed)
         hosts = np.full(len(devices), -1) if hosts is None else hosts
         self._host_cuts = HostCuts(hosts[a], hosts[b], host_links)
@@ -131,3 +134,12 @@ class Mesh:
     def _heard_by(self, node: int) -> list[int]:
         edges = slice(self._starts[node], self._starts[node + 1])
         return self._dst[edges][self._open[edges]].tolist()
+
+
+def _usable_links(scenario: Scenario, relay_row: Array) -> Array:
+    """On a shared channel, radios in range of each other could talk, whether or not a link is listed."""
+    if not (channel := scenario.radio.shared):
+        return scenario.links
+    pairs = pairs_in_range(scenario, channel.range_m)
+    may_share_a_zone = np.equal(*scenario.devices.zone[pairs.T]) | np.isin(pairs, relay_row).any(axis=1)
+    return each_once(np.r_[scenario.links, pairs[may_share_a_zone]])

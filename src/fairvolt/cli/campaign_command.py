@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, TextIO
 
 from fairvolt import files
+from fairvolt.cli.channel_option import add_channel_option
 from fairvolt.control.rules import DEFAULT_RULE, rule_names
 from fairvolt.errors import InputError
 from fairvolt.launch.campaign import FAMILIES
@@ -35,6 +36,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
     add("--control", default=DEFAULT_RULE, metavar="NAME", help=f"{', '.join(rule_names())} (default: {DEFAULT_RULE})")
     add("--family", choices=FAMILIES, default=FAMILIES[0], help=f"the kind of scenario (default: {FAMILIES[0]})")
     add("--regulators", choices=REGULATOR_CONTROLS, help="on feeders (default: own for even seeds, member for odd)")
+    add_channel_option(parser)
     add("--with", dest="forced", action="append", default=[], metavar="TRAIT", help="force this trait; may be repeated")
     add("--without", action="append", default=[], metavar="TRAIT", help="leave this trait out; may be repeated")
     add("--results", type=Path, metavar="FILE", help="write each seed's traits and summary, a line of JSON each")
@@ -81,11 +83,12 @@ def main(args: argparse.Namespace) -> int:
 def _write(seed: int, args: argparse.Namespace) -> None:
     from fairvolt.launch.campaign.draw import draw_case
     from fairvolt.launch.campaign.feeders import SCRIPT_FILE, with_master
+    from fairvolt.scenario.earshot import with_channel
     from fairvolt.scenario.write import new_folder, write_scenario
 
     with new_folder(args.write) as draft:
         case = draw_case(seed, args.family, args.regulators, args.wishes)
-        scenario = case.scenario
+        scenario = with_channel(case.scenario, args.channel)
         if case.script:
             (draft / SCRIPT_FILE).write_text(case.script, encoding="utf-8")
             scenario = with_master(scenario, args.write.resolve() / SCRIPT_FILE)
@@ -120,7 +123,8 @@ def _run(seeds: Sequence[int], args: argparse.Namespace, results: TextIO) -> dic
     finished = {}
     # The inner one is never shown. It takes the steps that a seed's own import counts.
     with Progress("Campaign", len(seeds)) as progress, Progress("Seed", 1):
-        for outcome in run_campaign(seeds, args.control, args.jobs, args.family, args.regulators, args.wishes):
+        kind = args.family, args.regulators, args.wishes, args.channel
+        for outcome in run_campaign(seeds, args.control, args.jobs, *kind):
             line = {"family": args.family, **asdict(outcome)}
             print(json.dumps(line), file=results, flush=True)
             finished[outcome.seed] = Result.of(line)
@@ -140,6 +144,7 @@ def _run(seeds: Sequence[int], args: argparse.Namespace, results: TextIO) -> dic
         print("failed, by promise: " + ", ".join(f"{name} {count}" for name, count in broken.most_common()))
         options = f" --family {args.family}" * (args.family != FAMILIES[0])
         options += f" --regulators {args.regulators}" * bool(args.regulators)
+        options += f" --channel {args.channel}" * bool(args.channel)
         options += "".join(
             [f" --with {name}" for name in args.forced] + [f" --without {name}" for name in args.without]
         )

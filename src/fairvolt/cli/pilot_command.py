@@ -5,6 +5,7 @@ import json
 from importlib.util import find_spec
 from pathlib import Path
 
+from fairvolt.cli.channel_option import add_channel_option
 from fairvolt.cli.process_options import add_control_option
 from fairvolt.errors import InputError
 
@@ -24,6 +25,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
         "--scenario", metavar="DIR", help="in place of the cases: yours, with a box at each that takes part"
     )
     add_control_option(parser)
+    add_channel_option(parser)
     parser.add_argument("--homes", type=int, default=24, metavar="N", help="4 agents for every 3 (default: 24)")
     # Explained at AgentSettings.wake_s.
     parser.add_argument("--wake-s", type=float, default=0.1, metavar="S", help="how often agents wake (default: 0.1)")
@@ -48,6 +50,7 @@ def main(args: argparse.Namespace) -> int:
     from fairvolt.launch.pilot.street import case, rehearsal, street
     from fairvolt.launch.pilot.study import exit_code, study, table
     from fairvolt.record.layout import PILOT_LOG
+    from fairvolt.scenario.earshot import with_channel
     from fairvolt.scenario.load import load_scenario
 
     if unknown := [name for name in args.cases if name not in _CASES]:
@@ -63,7 +66,10 @@ def main(args: argparse.Namespace) -> int:
         feeder = street(args.out, args.homes)
         cases = {name: case(name, feeder) for name in args.cases or _USUAL}
     print(f"Piloting {', '.join(cases)} in real time; engaging takes up to 6 minutes, before the weather", flush=True)
-    cases = {name: each._replace(wake_s=args.wake_s) for name, each in cases.items()}
+    cases = {
+        name: each._replace(scenario=with_channel(each.scenario, args.channel), wake_s=args.wake_s)
+        for name, each in cases.items()
+    }
     results = study(cases, args.control, args.out, args.jobs)
     print("\n".join(table(results)), end="\n\n", flush=True)
     for result in results:

@@ -3,6 +3,8 @@
 import argparse
 from typing import TYPE_CHECKING
 
+from fairvolt.cli.channel_option import add_channel_option
+
 if TYPE_CHECKING:
     from fairvolt.scenario.model import Scenario
 
@@ -20,8 +22,9 @@ def configure(parser: argparse.ArgumentParser) -> None:
     # Lets a script stop at a warning: use it there. Off because a warning can be wrong: 5 of 17 runs that were warned
     # of a conflict had none. No gain was measured. journal/preflight.md
     parser.add_argument("--strict", action="store_true", help="exit with 1 if there is a warning")
-    # Adds a check of airtime. Off because a scenario does not state its radios' rate: give it once you know it. No gain
-    # was measured, and it has no journal entry.
+    add_channel_option(parser)
+    # Checks the airtime at a rate that no channel has. Off because a channel states its own. No gain was measured, and
+    # it has no journal entry.
     parser.add_argument("--kbit-s", type=float, metavar="RATE", help="the radios' bit rate, to work out their airtime")
 
 
@@ -31,11 +34,12 @@ def main(args: argparse.Namespace) -> int:
     from fairvolt.commissioning.preflight.concern import SETTING
     from fairvolt.commissioning.preflight.crossing import crossing_lines
     from fairvolt.control.rules import DEFAULT_RULE, find_rule
+    from fairvolt.scenario.earshot import with_channel
     from fairvolt.scenario.load import load_scenario
     from fairvolt.units import KINDS, SWITCH
 
-    scenario = load_scenario(args.scenario)
-    air = None if args.kbit_s is None else airtime(scenario, args.kbit_s, find_rule(DEFAULT_RULE).frame_type().itemsize)
+    scenario = with_channel(load_scenario(args.scenario), args.channel)
+    air = airtime(scenario, args.kbit_s, find_rule(DEFAULT_RULE).frame_type().itemsize)
     concerns = preflight(scenario)
     kinds = ", ".join(f"{(scenario.devices.kind == kind).sum():,} {name}" for kind, name in enumerate(KINDS))
     print(f"{scenario.name}: valid, {scenario.duration_s:g} s long")

@@ -37,7 +37,7 @@ def survey_radio(scenario: Scenario, settings: Array, ends: Array, relay_rows: A
     np.maximum.at(widest, family, across)
     settings["hops"] = widest[family[devices.zone]]
     loss = _losses(scenario, *ends.T).mean() if scenario.radio.far_loss and len(ends) else scenario.radio.loss
-    settings["hop_s"], settings["least_hop_s"] = _hop_s(scenario.radio, loss), scenario.radio.delay_ms[0] / 1000
+    settings["hop_s"], settings["least_hop_s"] = _hop_s(scenario.radio, loss), scenario.radio.idle_delay_ms[0] / 1000
 
     lossy = loss > _USUAL_LOSS
     np.maximum.at(settings["thinness"], lane_row, np.maximum(_thinness(lanes), lossy))
@@ -121,4 +121,4 @@ def _lane_graph(count: int, ends: Array, lane_row: Array, lane_zone: Array) -> s
 
 
 def _hop_s(radio: RadioSettings, loss: float) -> float:
-    return sum(radio.delay_ms) / 2000 + TICK_S / 2 + 0.1 * loss * (1 + radio.burst_s)
+    return sum(radio.idle_delay_ms) / 2000 + TICK_S / 2 + 0.1 * loss * (1 + radio.burst_s)

@@ -24,8 +24,8 @@ class PeerLink:
 
     def relink(self) -> None:
         """Also after a device has joined."""
-        placement = self._node.placement
-        self._routes = Routes(self._number, self._node.fleet, placement.neighbor_hosts)
+        placement, in_reach = self._node.placement, self._node.radio.hosts_in_reach()
+        self._routes = Routes(self._number, self._node.fleet, placement.neighbor_hosts, in_reach)
         for peer in (*self.peers, *placement.backup_hosts(self._number), *placement.backed_up_hosts(self._number)):
             self._add(peer)
 

@@ -11,17 +11,22 @@ from fairvolt.units import Array
 
 LETTER = np.dtype([("sender", "<u4"), ("to", "<u4"), ("length", "u1"), ("body", f"V{MAIL_BODY_LIMIT_BYTES}")])
 HOST_LETTER = np.dtype([("length", "<u2"), ("body", f"V{HOST_MAIL_LIMIT_BYTES}")])
+_NO_PAIRS = np.empty((0, 2), int)
 
 
 class Routes:
-    def __init__(self, host: int, fleet: Fleet, neighbor_hosts: Array) -> None:
+    def __init__(self, host: int, fleet: Fleet, neighbor_hosts: Array, in_reach: Array = _NO_PAIRS) -> None:
+        """`in_reach` pairs a row with a host that gets all that it sends, whoever it is for."""
+        disturbing_row, disturbed_host = in_reach[in_reach[:, 1] != host].T
         abroad = (fleet.neighbors != NOBODY) & (neighbor_hosts != host)
         self._ids = fleet.settings["id"].copy()
         self._neighbors = fleet.neighbors
-        self._peers, peer = np.unique(neighbor_hosts[abroad], return_inverse=True)
+        self._peers = np.union1d(neighbor_hosts[abroad], disturbed_host)
         self.peers: list[int] = self._peers.tolist()
-        self._in_range = np.zeros((len(self.peers), len(fleet)), bool)
-        self._in_range[peer, np.nonzero(abroad)[0]] = True
+        self._linked, self._disturbed = np.zeros((2, len(self.peers), len(fleet)), bool)
+        self._linked[self._peers.searchsorted(neighbor_hosts[abroad]), np.nonzero(abroad)[0]] = True
+        self._disturbed[self._peers.searchsorted(disturbed_host), disturbing_row] = True
+        self._shares_air = bool(len(disturbed_host))
         self._neighbor_hosts = neighbor_hosts
 
     def frames(self, sender_rows: Array, frames: Array) -> Iterator[tuple[int, Array]]:
@@ -37,12 +42,12 @@ class Routes:
             yield from self.frames(self._ids.searchsorted(letters["sender"]), letters)
 
     def _wanted(self, sender_rows: Array, to: Array) -> Array:
-        wanted = self._in_range[:, sender_rows]
+        wanted = self._linked[:, sender_rows]
         if len(single := np.flatnonzero(to != NOBODY)):
             rows = sender_rows[single]
             slot = (self._neighbors[rows] == to[single, None]).argmax(axis=1)
             wanted[:, single] &= self._peers[:, None] == self._neighbor_hosts[rows, slot]
-        return wanted
+        return wanted | self._disturbed[:, sender_rows] if self._shares_air else wanted
 
 
 def host_letters(mail: Sequence[HostMail]) -> Iterator[tuple[int, Array]]:

@@ -8,6 +8,7 @@ from collections.abc import Iterable, Sequence
 import numpy as np
 
 from fairvolt.control.node import Node, Output
+from fairvolt.control.registry.join import NewDevice
 from fairvolt.control.registry.placement import Placement, backup_holder
 from fairvolt.control.rows import RowState, Saved
 from fairvolt.control.rule import Rule
@@ -16,7 +17,8 @@ from fairvolt.host.hosted_node import HostedNode
 from fairvolt.host.node_faults import Agenda, Fault
 from fairvolt.host.scripted_network import ScriptedNetwork
 from fairvolt.host.store import Disk
-from fairvolt.radio.medium import Medium, RadioEvent
+from fairvolt.radio.medium import RadioEvent
+from fairvolt.radio.shared_medium import medium_for
 from fairvolt.scenario.model import RadioSettings
 from fairvolt.units import Array
 
@@ -44,7 +46,7 @@ class ScriptedNode(HostedNode):
         nonce: int = 0,
     ) -> None:
         core = Node(fleet, rule, placement, seed, nonce)
-        self.medium = Medium(core.ids, fleet.neighbors, radio, radio_events, seed, core.frame_type)
+        self.medium = medium_for(radio)(core.ids, fleet.neighbors, radio, radio_events, seed, core.frame_type)
         super().__init__(core, self.medium, disk, nonce)
         self._agenda = Agenda(faults)
         self._network = ScriptedNetwork(radio_events)
@@ -65,6 +67,11 @@ class ScriptedNode(HostedNode):
         self._begun = True
         output = super().step(tick, clock_s, measurements)
         return output._replace(host_mail=self._network.passing(tick, output.host_mail)) if output.host_mail else output
+
+    def join(self, *joins: NewDevice) -> bool:
+        for join in joins:
+            self.medium.note_newcomer(join.id, join.neighbors)
+        return super().join(*joins)
 
     def _grow(self, fleet: Fleet, placement: Placement, relinked: Sequence[int]) -> Array:
         self._thaw()

@@ -7,6 +7,7 @@ import numpy as np
 from fairvolt.control.frames import Delivery, Mail
 from fairvolt.control.settings import NOBODY
 from fairvolt.radio.log import RadioLog
+from fairvolt.radio.spans import spans
 from fairvolt.units import Array
 
 _WAITING_PER_LINK = 16
@@ -26,6 +27,9 @@ class DirectRadio:
         rows, slots = np.nonzero(neighbors != NOBODY)
         by_sender = neighbors[rows, slots].argsort(kind="stable")
         self._link_sender, self._link_row = neighbors[rows, slots][by_sender], rows[by_sender]
+
+    def hosts_in_reach(self) -> Array:
+        return np.empty((0, 2), int)
 
     def arrive(self, sent_tick: int, frames: Array, mail: Sequence[Mail] = ()) -> None:
         count = len(frames) + len(mail)
@@ -52,7 +56,7 @@ class DirectRadio:
         """A row and a message for each delivery."""
         first = self._link_sender.searchsorted(sender)
         count = self._link_sender.searchsorted(sender, "right") - first
-        message = np.arange(len(sender)).repeat(count)
-        rows = self._link_row[np.arange(len(message)) + (first + count - count.cumsum())[message]]
+        message, link = spans(first, count)
+        rows = self._link_row[link]
         heard = listening[rows] & ((to[message] == NOBODY) | (to[message] == self._ids[rows]))
         return rows[heard], message[heard]

@@ -7,6 +7,7 @@ import numpy as np
 from fairvolt import chance
 from fairvolt.control.settings import NOBODY
 from fairvolt.radio.links import LinkStates, RadioEvent, both_ways_names, link_names
+from fairvolt.radio.spans import spans
 from fairvolt.scenario.model import RadioSettings
 from fairvolt.units import TICK_S, TICKS_PER_S, Array
 
@@ -42,16 +43,18 @@ class Fates:
         first, count = self._first[place], self._count[place] * (self._senders[place] == sender)
         addressed = ((to != NOBODY) & (count > 0)).nonzero()[0]
         if len(addressed):
-            names = link_names(sender[addressed], to[addressed])
-            link = np.minimum(self.names.searchsorted(names), len(self.names) - 1)
-            first[addressed], count[addressed] = link, self.names[link] == names
+            first[addressed], count[addressed] = self.named(link_names(sender[addressed], to[addressed]))
         return first, count
+
+    def named(self, names: Array) -> tuple[Array, Array]:
+        """The link of each name, and whether there is one."""
+        link = self.names[:-1].searchsorted(names)
+        return link, self.names[link] == names if len(self.names) else np.zeros(len(names), bool)
 
     def copies(self, tick: int, first: Array, count: Array, tag: Array) -> tuple[Array, Array, Array]:
         """The message, link and delay in ticks of each copy that gets through. Tags tell messages apart."""
         up = self.states.up(tick)
-        message = np.arange(len(first)).repeat(count)
-        link = np.arange(len(message)) + (first + count - count.cumsum())[message]
+        message, link = spans(first, count)
         draw = tag.astype(np.uint64) << np.uint64(32) | np.uint64(tick)
         dice = chance.bits(self._keys[link], draw[message]).view(np.uint16)
         through = self._survives(tick, link, dice[0::4])

@@ -16,7 +16,7 @@ from fairvolt.units import TICKS_PER_S, Array
 
 CHURN_TICKS = 30 * TICKS_PER_S
 _CHURN_PERIODS_PER_MIN = 60 * TICKS_PER_S / CHURN_TICKS
-_PLACES = "places_m"
+PLACES, HOSTS = "places_m", "radio_hosts"  # fields of an event, with a value for each of its ids
 _PLAIN_SETTINGS = ("loss", "burst_s", "duplicate", "churn_per_min")
 
 
@@ -34,8 +34,13 @@ class RadioEvent:
         if self.ids is None:
             return self
         kept, at, _ = np.intersect1d(self.ids, ids, return_indices=True)
-        places = {_PLACES: np.array(self.fields[_PLACES])[at].tolist()} if _PLACES in self.fields else {}
-        return replace(self, ids=kept, fields={**self.fields, **places})
+        columns = {name: [self.fields[name][row] for row in at] for name in (PLACES, HOSTS) if name in self.fields}
+        return replace(self, ids=kept, fields={**self.fields, **columns})
+
+    @property
+    def place_m(self) -> Array:
+        """Of each of its ids, as a complex number."""
+        return np.array(self.fields[PLACES]).reshape(-1, 2) @ [1, 1j]
 
 
 def radio_event(event: Event, scenario: Scenario) -> RadioEvent:
@@ -43,13 +48,13 @@ def radio_event(event: Event, scenario: Scenario) -> RadioEvent:
     return RadioEvent(event.tick, event.kind, None if everyone else scenario.devices.id[event.devices], event.fields)
 
 
-def radio_events(scenario: Scenario) -> list[RadioEvent]:
-    """Where long links lose more, the first event puts the radios in their places."""
+def radio_events(scenario: Scenario, hosts: Array | None = None) -> list[RadioEvent]:
+    """Where distance matters, the first event puts the radios in their places, and on their `hosts`."""
     events = [radio_event(event, scenario) for event in scenario.events if event.kind in RADIO_KINDS]
-    if not scenario.radio.far_loss or not len(scenario.devices):
+    if not (scenario.radio.far_loss or scenario.radio.channel) or not len(scenario.devices):
         return events
-    places_m = np.c_[scenario.buses.x_m, scenario.buses.y_m][scenario.devices.bus]
-    return [RadioEvent(0, "radio", scenario.devices.id, {_PLACES: places_m.tolist()}), *events]
+    fields = {PLACES: scenario.device_places_m.tolist()} | ({} if hosts is None else {HOSTS: hosts.tolist()})
+    return [RadioEvent(0, "radio", scenario.devices.id, fields), *events]
 
 
 def far_loss(radio: RadioSettings, length_m: Array) -> Array:
@@ -77,6 +82,8 @@ class LinkStates:
         self, src_ids: Array, dst_ids: Array, radio: RadioSettings, events: Iterable[RadioEvent], seed: int
     ) -> None:
         self._src, self._dst, self._radio = src_ids, dst_ids, radio
+        overruled = {"delay_ms": radio.idle_delay_ms, "duplicate": 0} if radio.channel else {}
+        self._set_by_channel = _link_settings(overruled)
         self.events = sorted((event for event in events if event.kind in RADIO_KINDS), key=lambda event: event.tick)
         # Each link tosses for an outage every 30 s, at its own phase, so a tick touches only a 300th of the links.
         self._churn_keys = chance.keys(seed, "churn", both_ways_names(src_ids, dst_ids))
@@ -130,11 +137,13 @@ class LinkStates:
         self._churning = False
         self._cut = np.zeros(len(self._src), bool)
         self._far_loss: Array | None = None
-        self._settings: dict[str, Any] = _link_settings(vars(self._radio))
+        self._settings: dict[str, Any] = _link_settings(vars(self._radio)) | self._set_by_channel
 
     def _apply(self, event: RadioEvent) -> None:
         if event.kind == "heal":
             self._cut[:] = False
+            return
+        if PLACES in event.fields and not self._radio.far_loss:
             return
         if event.ids is None:
             sends = hears = np.ones(len(self._src), bool)
@@ -144,9 +153,9 @@ class LinkStates:
             self._cut |= sends | hears
         elif event.kind == "partition":
             self._cut |= sends & ~hears if event.fields.get("one_way") else sends != hears
-        elif _PLACES in event.fields:
+        elif PLACES in event.fields:
             assert event.ids is not None
-            place_m, placed = np.array(event.fields[_PLACES]).reshape(-1, 2) @ [1, 1j], sends & hears
+            place_m, placed = event.place_m, sends & hears
             src_m, dst_m = (place_m[event.ids.searchsorted(ends[placed])] for ends in (self._src, self._dst))
             self._far_loss = np.zeros(len(placed))  # for a device that joins later, whose place no host knows
             self._far_loss[placed] = far_loss(self._radio, abs(src_m - dst_m))
@@ -154,6 +163,7 @@ class LinkStates:
             for name, value in _link_settings(event.fields).items():
                 old = self._settings[name]
                 self._settings[name] = value if event.ids is None else np.where(sends | hears, value, old)
+            self._settings |= self._set_by_channel
 
     def _refresh(self, links: Array | slice, tick: int) -> None:
         up = ~self._cut[links] & (self.setting("loss", links) < 1)

@@ -6,6 +6,7 @@ import numpy as np
 
 from fairvolt.control.frames import MAIL_BODY_LIMIT_BYTES, Mail
 from fairvolt.control.settings import NOBODY
+from fairvolt.radio.framing import PLAIN
 from fairvolt.signals import REPORT
 from fairvolt.units import Array
 
@@ -21,11 +22,13 @@ class RadioLog:
         self.silent_ticks, self.messages, self.sent_bytes, self.transmissions = self._columns
         self._ids, self._degree = ids, (neighbors != NOBODY).sum(axis=1, dtype=np.int32)
         self._tick: int | None = None
+        self.size_bytes = PLAIN.size_bytes
 
     def relinked(self, ids: Array, neighbors: Array) -> "RadioLog":
         log = RadioLog(ids, neighbors)
         _, old_rows, rows = np.intersect1d(self._ids, ids, return_indices=True)
         log._columns[:, rows], log._tick = self._columns[:, old_rows], self._tick
+        log.size_bytes = self.size_bytes
         return log
 
     def restart(self, rows: Array) -> None:
@@ -46,7 +49,7 @@ class RadioLog:
         if len(frames):
             # Values of the column's own type keep `add.at` on its fast path.
             np.add.at(self.messages, rows, np.where(frames["to"] == NOBODY, self._degree[rows], np.int32(1)))
-            np.add.at(self.sent_bytes, rows, np.int32(frames.itemsize))
+            np.add.at(self.sent_bytes, rows, self.size_bytes(frames).astype(np.int32, copy=False))
             np.add.at(self.transmissions, rows, np.int32(1))
         if not mail:
             return

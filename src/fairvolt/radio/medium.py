@@ -29,13 +29,15 @@ _SPARE_LINKS = 64  # so that a tiny batch has room too
 _TICK_LIMIT = 2**32
 _MAIL_TAG = 1 << 31
 
+Cargo = Array | list[Mail]
 
-class _Flight(NamedTuple):
+
+class Flight(NamedTuple):
     """Copies that land on one tick: `cargo[message[i]]` over `link[i]`."""
 
     link: Array
     message: Array
-    cargo: Array | list[Mail]
+    cargo: Cargo
 
 
 class Medium:
@@ -55,12 +57,18 @@ class Medium:
         self._raw_type = np.dtype((np.void, frame_type.itemsize))  # NumPy copies these whole, not field by field
         self._tick: int | None = None
         self._waiting: dict[int, tuple[list[Array], list[Mail]]] = defaultdict(_nothing_waiting)
-        self._flights: dict[int, list[_Flight]] = defaultdict(list)
+        self._flights: dict[int, list[Flight]] = defaultdict(list)
         self._waiting_count = self._flight_count = 0
         self._connect(ids, neighbors, events)
 
     def add(self, event: RadioEvent) -> None:
         self._fates.states.add(event)
+
+    def note_newcomer(self, radio: int, neighbors: Sequence[int]) -> None:
+        """A radio has been installed, perhaps with no link to this batch. That matters only on a shared channel."""
+
+    def hosts_in_reach(self) -> Array:
+        return np.empty((0, 2), int)
 
     def relink(self, ids: Array, neighbors: Array) -> None:
         """Replace the rows and their links. What is in flight on a link that remains still arrives."""
@@ -71,7 +79,7 @@ class Medium:
         for flights in self._flights.values():
             for index, (link, message, cargo) in enumerate(flights):
                 kept = remains[link]
-                flights[index] = _Flight(moved[link[kept]], message[kept], cargo)
+                flights[index] = Flight(moved[link[kept]], message[kept], cargo)
                 self._flight_count -= int((~kept).sum())
 
     def arrive(self, sent_tick: int, frames: Array, mail: Sequence[Mail] = ()) -> None:
@@ -96,8 +104,7 @@ class Medium:
     def deliver(self, tick: int, listening: Array) -> Delivery:
         """All that is due by this tick, once. A row that is not listening loses its share."""
         self._begin(tick)
-        for sent_tick in sorted(sent_tick for sent_tick in self._waiting if sent_tick < tick):
-            self._launch(sent_tick, *self._waiting.pop(sent_tick))
+        self._launch_waiting(tick)
         links, frames = [], []
         mail: list[tuple[int, Mail]] = []
         up = self._fates.states.up(tick)
@@ -141,6 +148,10 @@ class Medium:
     def _too_far(self, sent_tick: int) -> bool:
         return self._tick is not None and abs(int(sent_tick) - self._tick) > SKEW_LIMIT_TICKS
 
+    def _launch_waiting(self, tick: int) -> None:
+        for sent_tick in sorted(sent_tick for sent_tick in self._waiting if sent_tick < tick):
+            self._launch(sent_tick, *self._waiting.pop(sent_tick))
+
     def _launch(self, sent_tick: int, parts: list[Array], mail: list[Mail]) -> None:
         self._waiting_count -= sum(map(len, parts)) + len(mail)
         if parts:
@@ -153,7 +164,7 @@ class Medium:
             sender, to, tag = np.array(headers, np.uint32).T
             self._fly(sent_tick, sender, to, tag, mail)
 
-    def _fly(self, sent_tick: int, sender: Array, to: Array, tag: Array, cargo: Array | list[Mail]) -> None:
+    def _fly(self, sent_tick: int, sender: Array, to: Array, tag: Array, cargo: Cargo) -> None:
         first, count = self._fates.links_of(sender, to)
         if strangers := len(count) - int(np.count_nonzero(count)):
             self.dropped["stranger"] += strangers
@@ -167,7 +178,7 @@ class Medium:
         for ticks, copies in enumerate(np.bincount(delay).tolist()):
             if copies:
                 part = slice(start, start + copies)
-                self._flights[sent_tick + ticks].append(_Flight(link[part], message[part], cargo))
+                self._flights[sent_tick + ticks].append(Flight(link[part], message[part], cargo))
                 start += copies
 
     def _heard(self, links: list[Array], frames: list[Array], listening: Array, up: Array) -> tuple[Array, Array]:

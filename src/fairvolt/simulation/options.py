@@ -3,16 +3,19 @@
 from dataclasses import replace
 
 from fairvolt.errors import InputError
+from fairvolt.scenario.earshot import with_channel
 from fairvolt.scenario.limits import MAX_SEED
 from fairvolt.scenario.members import with_regulators
 from fairvolt.scenario.model import Scenario
 
 
-def varied(scenario: Scenario, seed: int | None = None, regulators: str | None = None) -> Scenario:
+def varied(
+    scenario: Scenario, seed: int | None = None, regulators: str | None = None, channel: str | None = None
+) -> Scenario:
     if seed is not None:
         if not 0 <= seed <= MAX_SEED:
             raise InputError(f"seed: must be from 0 to {MAX_SEED}, not {seed}")
         scenario = replace(scenario, seed=seed)
     if regulators is not None:
         scenario = with_regulators(scenario, regulators)
-    return scenario
+    return with_channel(scenario, channel)

@@ -16,6 +16,7 @@ from fairvolt.launch.campaign import FAMILIES
 from fairvolt.launch.campaign.draw import draw_case
 from fairvolt.launch.campaign.faults import HOSTS
 from fairvolt.launch.campaign.traits import AS_DRAWN, Wishes
+from fairvolt.scenario.earshot import with_channel
 from fairvolt.simulation.simulate import simulate
 from fairvolt.workers import in_parallel
 
@@ -38,13 +39,15 @@ def run_seed(
     regulators: str | None = None,
     scratch: str | None = None,
     wishes: Wishes = AS_DRAWN,
+    channel: str | None = None,
 ) -> Outcome:
     """Simulate one generated scenario. Its record is removed."""
     case = draw_case(seed, family, regulators, wishes)
     size = int(np.bincount(case.scenario.devices.zone).max())
     with tempfile.TemporaryDirectory(prefix="fairvolt-", dir=scratch) as folder:
         try:
-            summary = simulate(case.scenario, Path(folder) / "run", control, hosts=HOSTS, jobs=1, record="light")
+            scenario = with_channel(case.scenario, channel)
+            summary = simulate(scenario, Path(folder) / "run", control, hosts=HOSTS, jobs=1, record="light")
         except Exception:  # a campaign is there to find these, and the other seeds still count
             return Outcome(seed, case.traits, size, ("error",), error=traceback.format_exc())
     missed = {name: promise["out_of_reach"] for name, promise in summary["promises"].items() if not promise["kept"]}
@@ -61,10 +64,11 @@ def run_campaign(
     family: str = FAMILIES[0],
     regulators: str | None = None,
     wishes: Wishes = AS_DRAWN,
+    channel: str | None = None,
 ) -> Iterator[Outcome]:
     """Outcomes in the order of the seeds."""
     find_rule(control)
     # Workers that are interrupted leave their folders behind, so those lie inside one of the parent's.
     with tempfile.TemporaryDirectory(prefix="fairvolt-campaign-", ignore_cleanup_errors=True) as scratch:
         run = partial(run_seed, control=control, family=family, regulators=regulators, scratch=scratch, wishes=wishes)
-        yield from in_parallel(run, seeds, jobs)
+        yield from in_parallel(partial(run, channel=channel), seeds, jobs)

@@ -9,6 +9,7 @@ import numpy as np
 
 from fairvolt.grid.block import Block
 from fairvolt.grid.reports import Reports
+from fairvolt.launch.pilot.air import corrected
 from fairvolt.scenario.model import Scenario
 from fairvolt.signals import COMMAND, REPORT
 from fairvolt.units import COMMAND_LIFE_TICKS, TICK_S, TICKS_PER_S, Array
@@ -61,7 +62,7 @@ def blocks(
         row = columns | reports.take(tick) | {name: held[name] for name in ("epoch", "version", "scale")}
         row |= {"cmd_kw": held["kw"], "cmd_kvar": held["kvar"], "enrolled": held["enrolled"].astype(bool)}
         row |= {"command_age_ticks": np.minimum(tick - cited, 255).astype(np.uint8)}
-        rows.append({name: np.array(values) for name, values in row.items()})
+        rows.append({name: np.array(values) for name, values in corrected(row).items()})
         if len(rows) == TICKS_PER_S or tick + 1 == len(physics):
             yield Block(tick + 1 - len(rows), **{name: np.array([row[name] for row in rows]) for name in rows[0]})
             rows = []

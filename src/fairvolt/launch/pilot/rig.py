@@ -12,10 +12,12 @@ import numpy as np
 
 from fairvolt.agent.process import present_tick
 from fairvolt.cluster.prepare_agents import prepare_agents, site
+from fairvolt.control.rules import find_rule
 from fairvolt.launch.pilot.agents import Agents
 from fairvolt.launch.pilot.air import Air
 from fairvolt.launch.pilot.plant import Plant
 from fairvolt.launch.pilot.recording import Traces
+from fairvolt.launch.pilot.shared_air import SharedAir
 from fairvolt.launch.pilot.street import Case
 from fairvolt.operator.client import Client
 from fairvolt.scenario.model import Scenario
@@ -40,7 +42,7 @@ class Rig:
         lag_s = np.array(max(time.monotonic() - self.tick * TICK_S, 0), np.float32)
         self.traces.read()
         self.agents.tend(weather_tick)
-        return self.plant.step(weather_tick, self.tick * TICK_S) | {"lag_s": lag_s}
+        return self.plant.step(weather_tick, self.tick * TICK_S) | {"lag_s": lag_s} | self.air.corrections()
 
     async def during(self, work: Callable[..., T], *arguments: Any) -> T:
         """Steps in the first tick's weather until the work is done."""
@@ -61,10 +63,12 @@ async def running_rig(case: Case, control: str, folder: Path, free: Addresses) -
         for row, server in plant.servers.items():
             await server.listen(inverters[row])
             held.push_async_callback(server.close)
-        air, traces = held.enter_context(contextlib.closing(Air(scenario, boxes))), Traces()
+        air, traces = (SharedAir if scenario.radio.channel else Air)(scenario, boxes), Traces()
+        held.callback(air.close)
         held.enter_context(traces.socket)
         sites = {row: site(scenario, row, boxes[row], inverters[row]) for row in boxes}
         cluster = prepare_agents(scenario, folder, control, sites, air.addresses(), case.wake_s)
+        air.tune(cluster.key(), find_rule(control).frame_type())
         agents = held.enter_context(contextlib.closing(Agents(cluster, list(boxes), traces.port)))
         for device in boxes:
             agents.start(device)

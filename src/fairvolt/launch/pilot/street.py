@@ -18,6 +18,7 @@ from fairvolt.units import BATTERY, SOLAR, TICK_S
 
 _VOLTS = 240
 _HOMES_PER_POLE = 2
+_SPAN_M = 300
 _LINE_OHM = 1_200, 1_350  # R and X from the source to the last pole, times the number of homes
 # What an installer would enter for these inverters: OpenDER gives 90% of a var command in 5 s.
 _INVERTERS = InverterSettings(lag_s=2.2, step_pu=0.1 / _VOLTS, poll_s=1.0, dead_s=0.1, vars_fade=True)
@@ -62,11 +63,13 @@ def street(folder: Path, homes: int) -> Scenario:
             f"new load.home{home} phases=1 bus1=home{home}.1 kv={_VOLTS / 1000} kw=6 pf=0.95 vminpu=0.8 vmaxpu=1.2",
         ]
     lines += [f"set voltagebases=[{7.2 * 3**0.5:.4f} {_VOLTS / 1000 * 3**0.5:.5f}]", "calcvoltagebases", "solve"]
-    lines += [f"setbusxy bus=pole{pole} x={300 * pole} y=0" for pole in range(poles + 1)]
+    lines += [f"setbusxy bus=pole{pole} x={_SPAN_M * pole} y=0" for pole in range(poles + 1)]
     files.write_text(master, "\n".join(lines) + "\n", "pilot feeder")
     scenario = import_feeder(master, FleetOrder(homes, homes // 3, 7.0, at_every_load=True)).scenario
     devices = replace(scenario.devices, efficiency=np.ones(len(scenario.devices)))  # as OpenDER's batteries are
-    return replace(scenario, devices=devices, inverters=_INVERTERS)
+    # The import guesses lengths from ohms, and these lines' ohms stand for a whole feeder.
+    buses = replace(scenario.buses, x_m=scenario.buses.x_m * _SPAN_M * poles / scenario.buses.x_m.max())
+    return replace(scenario, buses=buses, devices=devices, inverters=_INVERTERS)
 
 
 def case(name: str, scenario: Scenario) -> Case:

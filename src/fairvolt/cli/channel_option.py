@@ -1,0 +1,16 @@
+"""--channel"""
+
+import argparse
+
+from fairvolt.scenario.channels import CHANNELS
+
+
+def add_channel_option(parser: argparse.ArgumentParser) -> None:
+    # Explained at RadioSettings.channel.
+    parser.add_argument(
+        "--channel",
+        type=str.lower,
+        choices=(*CHANNELS, "none", ""),
+        metavar="NAME",
+        help=f"that all radios in range share: {', '.join(CHANNELS)} or none (default: the scenario's)",
+    )
