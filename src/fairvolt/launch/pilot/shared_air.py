@@ -21,7 +21,7 @@ from fairvolt.units import TICK_S, Array
 from fairvolt.wire.addresses import Address
 from fairvolt.wire.datagram import Datagram, Kind, Seal
 
-_TURN_S = 0.01
+_TURN_S = 0.025
 _REMEMBERED_S = 1.0  # for the last datagrams of an agent that was held up
 
 
