@@ -4,6 +4,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
+from fairvolt.audit.air_load import AirLoad
 from fairvolt.audit.least import LeastRatio
 from fairvolt.audit.plant import Plant, Point
 from fairvolt.audit.real_time import RealTime
@@ -24,6 +25,7 @@ class Spent:
     messages: Array  # for each tick
     transmissions: Array  # (2, devices): in all, and in its worst second
     sent_bytes: Array
+    air_s: Array  # as `AirLoad.asked_s`
     least_effort: Array  # kvarh, battery kWh and curtailed kWh
     absent_device_ticks: int  # enrolled, but down or waiting for a record
     commands_due: int
@@ -38,6 +40,7 @@ class Costs:
         count = len(plant.kind)
         self._messages = np.zeros(plant.scenario.ticks, np.int64)
         self._radio, self._this_second = np.zeros((2, 2, count), np.int64), np.zeros((2, count), np.int64)
+        self._air = AirLoad(plant.scenario)
         self._least_effort = np.zeros(3)
         self._least_soc = plant.scenario.devices.soc.astype(float)
         self._least_power = np.zeros(3), np.zeros(count)
@@ -59,6 +62,7 @@ class Costs:
         self._this_second += sent
         self._radio[:, 0] += sent
         np.maximum(self._radio[:, 1], self._this_second, out=self._radio[:, 1])
+        self._air.feed(block)
 
         if stretch.first_tick % self._least_every_ticks == 0:
             self._solve_least(stretch, len(stretch) // 2)
@@ -76,6 +80,7 @@ class Costs:
             self._messages[:ticks].copy(),
             self._radio[0].copy(),
             self._radio[1].copy(),
+            self._air.asked_s.copy(),
             self._least_effort.copy(),
             self._absent,
             real_time.commands_due,

@@ -10,6 +10,7 @@ from typing import Any
 import numpy as np
 
 from fairvolt import files
+from fairvolt.audit.air_load import summarize_air
 from fairvolt.audit.costs import NAIVE_PER_DEVICE_S
 from fairvolt.audit.findings import PROMISES, Findings
 from fairvolt.audit.groups import DEADLINE_TICKS
@@ -68,6 +69,7 @@ def summarize(findings: Sequence[Findings], requests: Iterable[Mapping[str, Any]
     summary["promises"] = {name: _promise(tally, _in_doubt(name, record)) for name, tally in tallies.items()}
     summary |= _voltage(findings) | _fairness(findings, counts) | _messages(findings, ticks) | _effort(findings)
     _qualify(summary, has_radio)
+    summary |= summarize_air([region.spent.air_s for region in findings], ticks)
     summary |= summarize_loads(findings[0].loads)
     summary["requests"] = {
         "sent": len(asked),

@@ -66,6 +66,11 @@ def rows(summary: Summary) -> list[tuple[str, str, str]]:
         f" curtailed {summary['curtailed_kwh']:,.1f} kWh ({least['curtailed_kwh']:,.1f})"
         + (f" of {summary['sun_kwh']:,.1f}" if summary.get("sun_kwh") else ""),
     }
+    if "air_load_worst" in summary:
+        costs["airtime"] = (
+            f"load {summary['air_load_median']:.1%} at the median radio, {summary['air_load_worst']:.1%} at the worst,"
+            f" {summary['air_load_worst_second']:.0%} in the worst second"
+        )
     if most := summary.get("most_sun_lost"):
         costs["sun lost"] = f"most by {most['device']}: {most['share']:.1%} of its sun, {most['lost_kwh']:,.3f} kWh"
         costs["sun lost"] += f", {most['tripped_kwh']:,.3f} of them to trips" * bool(most["tripped_kwh"])

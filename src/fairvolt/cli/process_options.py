@@ -5,6 +5,7 @@ import re
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+from fairvolt.cli.channel_option import add_channel_option
 from fairvolt.control.rules import DEFAULT_RULE, control_help
 
 if TYPE_CHECKING:
@@ -84,6 +85,7 @@ def add_study_options(parser: argparse.ArgumentParser, usual_rules: str) -> None
 def _add_scenario(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("scenario", nargs="?", default="cloud", help="a folder or an embedded name (default: cloud)")
     parser.add_argument("--seed", type=int, metavar="N", help="for the radio and the noise (default: the scenario's)")
+    add_channel_option(parser)
 
 
 def add_parts_option(parser: argparse.ArgumentParser) -> None:
@@ -107,6 +109,6 @@ def chosen_scenario(args: argparse.Namespace) -> "Scenario":
     from fairvolt.scenario.load import load_scenario
     from fairvolt.simulation.options import varied
 
-    scenario = varied(load_scenario(args.scenario), args.seed, args.regulators)
+    scenario = varied(load_scenario(args.scenario), args.seed, args.regulators, args.channel)
     warn(scenario)
     return scenario

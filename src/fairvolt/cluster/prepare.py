@@ -18,6 +18,7 @@ from fairvolt.errors import InputError
 from fairvolt.host.node_faults import faults
 from fairvolt.host.share import Share, write_share
 from fairvolt.radio.links import radio_events
+from fairvolt.scenario.earshot import ids_in_reach
 from fairvolt.scenario.links import rows_of_each
 from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.regions import split
@@ -120,10 +121,11 @@ def _deal_regions(regions: list[Scenario], grids: int) -> list[int]:
 def _write_shares(scenario: Scenario, folder: ClusterFolder, cluster: str, host: Array, grid: Array) -> None:
     fleet = commission(scenario)
     placement = Placement.of(fleet, host, int(host.max()) + 1)
-    on_air, mishaps = radio_events(scenario), faults(scenario)
+    on_air, mishaps = radio_events(scenario, host), faults(scenario)
     for rows in rows_of_each(host):
         own, index = fleet.take(rows), int(host[rows[0]])
         in_range = np.union1d(own.settings["id"], own.neighbors[own.neighbors != NOBODY])
+        in_range = np.union1d(in_range, ids_in_reach(scenario, rows))
         ids = set(own.settings["id"].tolist())
         own_faults = [replace(fault, ids=[hit for hit in fault.ids if hit in ids]) for fault in mishaps]
         share = Share(

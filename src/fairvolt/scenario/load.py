@@ -13,7 +13,9 @@ import numpy as np
 
 from fairvolt.errors import InputError, require_format
 from fairvolt.scenario import keys, limits, line_switches
+from fairvolt.scenario.channels import CHANNELS
 from fairvolt.scenario.day import SKIES, Day, with_day
+from fairvolt.scenario.earshot import with_channel
 from fairvolt.scenario.events import parse_events
 from fairvolt.scenario.imported import with_inverters_watched, with_shaped_loads
 from fairvolt.scenario.links import installed_links
@@ -58,6 +60,7 @@ _RADIO_KEYS = {
     "neighbors": keys.whole(0, limits.MAX_DEVICES),
     "range_m": keys.number(0, 1e6),
     "far_loss": keys.LINK_KEYS["loss"],
+    "channel": lambda value: "" if value == "" else keys.one_of(*CHANNELS, "none")(value),
     **keys.LINK_KEYS,
 }
 _INVERTER_KEYS = {
@@ -199,7 +202,7 @@ def _load_folder(path: Path, any_units: bool) -> Scenario:
     if not any_units:
         check_units(scenario, folder, problems)
         problems.raise_any()
-    return with_regulators(scenario, scenario.regulators.control)
+    return with_regulators(with_channel(scenario, scenario.radio.channel), scenario.regulators.control)
 
 
 def as_if_loaded(scenario: Scenario) -> Scenario:
@@ -217,6 +220,7 @@ def as_if_loaded(scenario: Scenario) -> Scenario:
 
     check_switchgear(scenario, scenario.name)
     scenario = line_switches.with_spare_zones(scenario)
+    scenario = with_channel(scenario, scenario.radio.channel)
     was, now = scenario.as_loaded, with_regulators(replace(scenario, as_loaded=None), scenario.regulators.control)
     if was and shaping(was) != shaping(scenario) and pairs(scenario) == pairs(was) == pairs(linked(was)):
         return linked(now)

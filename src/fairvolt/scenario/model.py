@@ -1,11 +1,12 @@
 """A checked scenario in memory. Tables are columns of equal length; names are arrays of Python strings."""
 
 from collections.abc import Iterable, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 import numpy as np
 
+from fairvolt.scenario.channels import CHANNELS, Channel
 from fairvolt.units import SOLAR, TICK_S, TICKS_PER_S, V_HIGH_PU, V_LOW_PU, Array
 
 RADIO_KINDS = ("radio", "partition", "silence", "heal")  # the events that act on links
@@ -123,6 +124,18 @@ class RadioSettings:
     # range depends on the radios. Set it once you know it. journal/planned-mesh.md
     range_m: float = 0.0  # how far a radio reaches, which shapes the default links; 0 for unknown
     far_loss: float = 0.0  # what a link as long as `range_m` loses on top of `loss`
+    # Shows what a rule's traffic does to real radios. Off because the default rule overloads a channel in a town.
+    # Set it before you trust a result for radios that share one. journal/shared-channel.md
+    channel: str = ""
+
+    @property
+    def shared(self) -> Channel | None:
+        channel = CHANNELS[self.channel] if self.channel else None
+        return channel and replace(channel, range_m=self.range_m or channel.range_m)
+
+    @property
+    def idle_delay_ms(self) -> tuple[float, float]:
+        return self.shared.idle_delay_ms if self.shared else self.delay_ms
 
 
 @dataclass(frozen=True)
@@ -208,6 +221,10 @@ class Scenario:
     @property
     def ticks(self) -> int:
         return round(self.duration_s * TICKS_PER_S)
+
+    @property
+    def device_places_m(self) -> Array:
+        return np.c_[self.buses.x_m, self.buses.y_m][self.devices.bus]
 
     @property
     def in_table(self) -> Array:

@@ -5,6 +5,7 @@ from typing import TypeVar
 
 import numpy as np
 
+from fairvolt.scenario.earshot import sources_in_reach
 from fairvolt.scenario.links import pieces, rows_of_each
 from fairvolt.scenario.model import Buses, Devices, LineSwitches, Scenario
 from fairvolt.scenario.tree import tops
@@ -14,7 +15,7 @@ Columns = TypeVar("Columns", Buses, Devices, LineSwitches)
 
 
 def split(scenario: Scenario) -> list[Scenario]:
-    """Parts that share no source, tie, zone or link. Wires with no device on them go with the first part."""
+    """Parts that share no source, tie, zone, link or air. Wires with no device on them go with the first part."""
     buses, devices = scenario.buses, scenario.devices
     if scenario.circuit is not None or not len(devices):
         return [scenario]
@@ -23,6 +24,7 @@ def split(scenario: Scenario) -> list[Scenario]:
     linked = fed_by[scenario.links]
     joins = [np.column_stack([fed_by, len(buses) + devices.zone.astype(int)]), linked[linked[:, 0] != linked[:, 1]]]
     joins.append(source[scenario.line_switches.ends])
+    joins.append(sources_in_reach(scenario, source))
     part = pieces(np.concatenate(joins), len(buses) + len(scenario.zones))[source]
     peopled = np.unique(part[devices.bus])
     if len(peopled) == 1:

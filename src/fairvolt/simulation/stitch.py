@@ -144,7 +144,7 @@ _FINDINGS = _by_field(
     ),
     spent=_by_field(
         messages=_ROWS,
-        radio=(_SUM_AND_MOST, "transmissions sent_bytes"),
+        radio=(_SUM_AND_MOST, "transmissions sent_bytes air_s"),
         sums=(_SUM, "least_effort absent_device_ticks commands_due commands_late late_ticks tap_operations"),
     ),
     series=_by_field(

@@ -16,6 +16,7 @@ from fairvolt.grid.weather import Weather
 from fairvolt.scenario.model import Event, Scenario
 from fairvolt.signals import Why
 from fairvolt.units import TICKS_PER_S, Array
+from fairvolt.web.airtime import AirGauge
 from fairvolt.web.packing import pack_counts, whole
 from fairvolt.web.wiring import WIRING_PER_UNIT, wiring_counts
 
@@ -36,6 +37,7 @@ _PER_UNIT = {
     "service": 1,
     "silent_s": 1,
     "group": 1,
+    "air_load": 200,
 }
 _ZONE_PER_UNIT = dict.fromkeys(("zone_ratio", "zone_ratio_low", "zone_ratio_high", "zone_spread"), 5000)
 _LONGEST_SILENCE_S = 60
@@ -57,7 +59,7 @@ class Camera:
         self._weather, self._shown = Weather(region), slice(devices)
         self._region, self._live, self._band_pu = region, LiveNetwork(region), region.band_pu
         self._plant, self._wiring = Plant(region, self._live.network), wiring_counts(region, self._live)
-        self._watched = region.buses.watched
+        self._watched, self.air = region.buses.watched, AirGauge(region)
         self._feeder = np.unique(region.buses.feeder[self._watched].astype(str), return_inverse=True)[1]
         self._kva = np.where(region.devices.kva > 0, region.devices.kva, 1)
 
@@ -99,6 +101,7 @@ class Camera:
             "service": block.service[row],
             "silent_s": np.minimum(block.silent_ticks[row] // TICKS_PER_S, _LONGEST_SILENCE_S),
             "group": group,
+            "air_load": self.air.load(block, row),
         }
         counts = {name: whole(values[name], per, size=4 if name == "group" else 2) for name, per in _PER_UNIT.items()}
         counts = {name: column if name == "bus_v_pu" else column[self._shown] for name, column in counts.items()}

@@ -92,6 +92,7 @@ def _film(task: tuple[Path, Scenario, Series, Array]) -> tuple[list[Frame], Move
     """Also the extremes at each tick of the seconds that a frame parts: the audit's series has only whole ones."""
     folder, region, series, wanted = task
     record, camera, (ticks, labels) = Record(folder), Camera(region), series.group_history
+    camera.air.read_ahead(record, wanted)
     frames, moves, extremes = [], Moves(region), {}
     parted = np.unique(wanted[wanted % TICKS_PER_S > 0] // TICKS_PER_S)
     closely = (parted[:, None] * TICKS_PER_S + np.arange(TICKS_PER_S)).ravel()

@@ -52,7 +52,8 @@ class World:
         scenario = self.regions[0]
         about = {"control": "rule {}", "mode": "{}", "seed": "seed {}", "hosts": "{} hosts"}
         members = "member regulators" if (self.of_devices("kind") == SWITCH).any() else None
-        info, about = {**info, "members": members}, about | {"members": "{}"}
+        info = {**info, "members": members, "channel": scenario.radio.channel or None}
+        about |= {"members": "{}", "channel": "channel {}"}
         return {
             "name": scenario.name,
             "about": [text.format(info[key]) for key, text in about.items() if info.get(key) is not None],
@@ -60,6 +61,7 @@ class World:
             "duration_s": scenario.duration_s,
             "starts_at_h": scenario.starts_at_h,
             "band_pu": scenario.band_pu,
+            "channel": scenario.radio.channel,
             "kinds": ROW_KINDS,
             "whys": {why.value: why.name for why in Why},
             "switches": switches_for_page(self.regions),

@@ -51,8 +51,9 @@ function deviceFacts(world, frame, device) {
   facts.push(["Group", groupInWords(world, frame, device)]);
   if (frame.island[device] >= 0) facts.push(["Rank", rankInWords(frame, world, device)]);
   if (world.devices.host[device] >= 0) facts.push(["Host", fixed(world.devices.host[device])]);
+  if (world.channel) facts.push(["Airtime", `radios in range ask for ${percent(frame.air_load[device])} of the air`]);
   if (!frame.running[device]) return facts;
-  facts.push(["Last heard", silentS < 1 ? "within a second" : `${silentS >= 60 ? "over " : ""}${fixed(silentS)} s ago`]);
+  facts.push([world.channel ? "Heard, or would have" : "Last heard", silentS < 1 ? "within a second" : `${silentS >= 60 ? "over " : ""}${fixed(silentS)} s ago`]);
   return facts;
 }
 

@@ -49,6 +49,17 @@ const LAYERS = {
       world.devices.kind[device] === BATTERY ? shade(frame.soc[device], 0, 1, SEQUENTIAL.length) : -1,
     legend: () => [scaleLegend(SEQUENTIAL, ["0", "50", "100"], "% of each battery's capacity")],
   },
+  Airtime: {
+    offered: (world) => Boolean(world.channel),
+    colors: [...SEQUENTIAL, ORANGE],
+    shade: (world, { air_load }, device) =>
+      air_load[device] > 1 ? SEQUENTIAL.length : shade(air_load[device], 0, 1, SEQUENTIAL.length),
+    rank: (index) => index,
+    legend: () => [
+      scaleLegend(SEQUENTIAL, ["0", "50", "100"], "% of the air that radios in range ask for"),
+      key("more than there is", ORANGE, "dot"),
+    ],
+  },
   Reason: {
     colors: ROLE_LIST.map((role) => role.color),
     shade: (world, frame, device) => ROLE_LIST.indexOf(roleOf(world, frame, device)),

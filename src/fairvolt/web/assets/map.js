@@ -15,7 +15,8 @@ class FeederMap {
   }
 
   offerLayers() {
-    const buttons = Object.keys(LAYERS).map((name) => element("button", { type: "button" }, name));
+    const names = Object.keys(LAYERS).filter((name) => LAYERS[name].offered?.(this.view.world) ?? true);
+    const buttons = names.map((name) => element("button", { type: "button" }, name));
     const choose = (chosen) => {
       for (const button of buttons) button.ariaPressed = button === chosen;
       this.layerName = chosen.textContent;
