@@ -1195,3 +1195,25 @@ class IslandSchedule(WildSchedule):
         self._work(30)
         holders, self.island = self.island[1:], ()
         return [*holders, *self.random.sample(others, self.random.randint(0, 1))]
+
+
+class GivingUpSchedule(IslandSchedule):
+    """Those that are the last to return are given up. Only a provisional host may go by an older record meanwhile."""
+
+    sizes = (4, 0), (5, 0), (5, 0), (6, 0), (7, 0), (4, 3)
+
+    def _choose_away(self, others):
+        for unaware in set(others).difference(self.island) if self.random.random() < 0.6 else ():
+            self._crash(unaware, 31)
+        self.given_up = super()._choose_away(others)
+        return self.given_up
+
+    def _provisional(self):
+        return self.machines[GRID].recollection.provisional
+
+    def _states(self):
+        return [{}] if self._provisional() else super()._states()
+
+    def _judge(self, commands):
+        if self._provisional().isdisjoint(self.machines[GRID].part.hosts_by_id(commands["device"]).tolist()):
+            super()._judge(commands)

@@ -1,153 +1,163 @@
-"""`--give-up` on old data, with enough other hosts up to acknowledge changes meanwhile."""
+"""`--give-up` on old data, with so many other hosts up that they would be a quorum for a change."""
 
 import shutil
 
+import numpy as np
 import pytest
-from grid_schedules import GRID, WAIT_TICKS, Schedule
-from known_faults import assert_mended, still_broken
+from grid_schedules import GRID, WAIT_TICKS, GivingUpSchedule, Schedule
 
+from fairvolt.cluster.grid_process.recollection import Recollection
 from fairvolt.control.registry.records import Request
+from fairvolt.grid import nameplates
 from fairvolt.host.store import VirtualDisk
+from fairvolt.units import TICK_S
 
 
-def give_up_the_holders(world):
-    """Three hosts of five raise a rating by half. One gets its shared disk back from before; the two are given up."""
-    host, *holders = world.change_in_an_island(dead=[3, 4])
-    assert not world.asking
-    world.island, world.given_up = (), holders
-    world._cut_power(restored=(GRID, host), old_records=world.old_records)
-    for holder in holders:
-        world._crash(holder, 10**6)
-    return host
+class GivingUp(Schedule):
+    """Three hosts of five raise a roof's rating by half. Its own then gets the shared disk back from before."""
+
+    def __init__(self, folder):
+        super().__init__(0, folder, hosts=5)
+        (self.name, self.roof), *rest = self.devices.items()
+        self.host, *self.holders = [(self.roof["host"] + step) % 5 for step in range(3)]
+        self.sibling = next(name for name, device in rest if device["host"] == self.host)
+
+    def give_up_the_holders(self, unaware=(3, 4)):
+        self.change_in_an_island(dead=unaware)
+        assert not self.asking
+        self.restore_without_the_holders()
+        self.roof["version"] *= not unaware  # nobody who answers knows better
+
+    def restore_without_the_holders(self):
+        self.island, self.given_up = (), self.holders
+        self.start_without(self.holders, restored=(GRID, self.host), old_records=self.old_records)
+
+    def start_without(self, hosts, **disks):
+        self._cut_power(hosts, **disks)
+        self.back_at |= dict.fromkeys(hosts, 10**6)
+
+    def halve(self, name):
+        self.asking[name] = Request("meanwhile", self.devices[name]["id"], "capacity", 0.5)
+        self._wait(4 * WAIT_TICKS)
+
+    def scale_once_all_return(self):
+        self.back_at = dict.fromkeys(self.back_at, self.tick)
+        self._wait(4 * WAIT_TICKS)
+        self._settle()
+        return self._states_on(self.host)[0]["scale"]
+
+    def advice(self):
+        return self.machines[self.host].copy.hindrance(self.tick * TICK_S)
 
 
-def give_up_for_a_while(world, host):
-    """It returns, but the grid process has yet to save that."""
-    world.given_up = [host]
-    world._cut_power()
-    world._crash(host, 3 * WAIT_TICKS)
-    world._wait(3 * WAIT_TICKS - 1)
+@pytest.fixture
+def world(tmp_path):
+    with (world := GivingUp(tmp_path))._started():
+        yield world
 
 
-def scale_once_they_return(world, changed, then=None, first_given_up=False, first_empty=False):
-    """The last two are about the first of the two holders: before the backup, and at its return."""
-    with world._started():
-        (name, device), *rest = world.devices.items()
-        first = (device["host"] + 1) % 5
-        if first_given_up:
-            give_up_for_a_while(world, first)
-        host = give_up_the_holders(world)
-        device["version"] = 0  # so that the run goes on
-        other = name if changed == "itself" else next(other for other, each in rest if each["host"] == host)
-        world.asking[other] = Request("meanwhile", world.devices[other]["id"], "capacity", 0.5)
-        world._wait(4 * WAIT_TICKS)
-        assert not world.asking
-        if then == "power cut":
-            world.given_up = ()
-            world._cut_power()
-        elif then:
-            world._crash(GRID, 1)
-            if then == "lost again":
-                shutil.rmtree(world.folder / str(GRID))
-            world._wait(3 * WAIT_TICKS)
-        if first_empty:
-            shutil.rmtree(world.folder / str(first))
-            world.disks[first] = VirtualDisk()
-        world.back_at = dict.fromkeys(world.back_at, world.tick)
-        world._wait(4 * WAIT_TICKS)
-        scale = world._states_on(host)[0]["scale"]
-        device["scale"] = scale  # all else must be as it was acknowledged
-        world._settle()
-        return scale
-
-
-@pytest.mark.parametrize("then", [None, "restart", "power cut"])
-def test_the_change_comes_back_although_another_device_of_its_host_was_changed(then, tmp_path):
-    assert scale_once_they_return(Schedule(0, tmp_path, hosts=5), "another", then) == 1.5
-
-
-@still_broken("the later change was acknowledged on the older record")
-def test_and_although_it_was_changed_itself(tmp_path):
-    scale = scale_once_they_return(Schedule(0, tmp_path, hosts=5), "itself")
-    assert scale in (0.5, 0.75)
-    assert_mended(scale == 0.75, scale)
-
-
-@still_broken("only the grid process's data has the tallies with which it went on")
-def test_and_although_the_grid_process_lost_its_data_again(tmp_path):
-    scale = scale_once_they_return(Schedule(0, tmp_path, hosts=5), "another", "lost again")
-    assert scale in (1, 1.5)
-    assert_mended(scale == 1.5, scale)
-
-
-@pytest.mark.parametrize(
-    "given_up", [False, pytest.param(True, marks=still_broken("only the absentees of the earlier start are saved"))]
-)
-def test_and_although_one_holder_returns_on_an_empty_disk(given_up, tmp_path):
-    world = Schedule(0, tmp_path, hosts=5)
-    scale = scale_once_they_return(world, "another", "restart", first_given_up=given_up, first_empty=True)
-    assert scale in (1, 1.5)
-    assert_mended(scale == 1.5, scale)
-
-
-@pytest.mark.parametrize("is_saved", [False, True])
-def test_on_sound_data_their_return_puts_no_host_in_doubt(is_saved, tmp_path):
-    with (world := Schedule(0, tmp_path, hosts=5))._started():
-        name, device = next(iter(world.devices.items()))
-        world.given_up = away = [(device["host"] + step) % 5 for step in (1, 2)]
+@pytest.mark.parametrize("then", [None, "restart", "power cut", "lost again"])
+def test_the_change_comes_back_although_another_device_of_its_host_was_asked_for_one(then, world):
+    world.give_up_the_holders()
+    world.halve(world.sibling)
+    if then == "power cut":
+        world.given_up = ()
         world._cut_power()
-        for host in away:
-            world._crash(host, 10**6)
-        world.asking[name] = Request("meanwhile", device["id"], "capacity", 0.5)
+    elif then:
+        world._crash(GRID, 1)
+        if then == "lost again":
+            shutil.rmtree(world.folder / str(GRID))
         world._wait(3 * WAIT_TICKS)
-        assert not world.asking
-        world.back_at[away[0]] = world.tick
-        world.machines[GRID].full = not is_saved
-        world._wait(WAIT_TICKS)
+    assert world.scale_once_all_return() == 1.5
+
+
+def test_control_goes_on_while_its_own_next_change_waits_for_it(world):
+    world.give_up_the_holders()
+    world.halve(world.name)
+    assert world.asking and world._epochs_in_use(world.host)
+    assert world.advice().startswith("changes wait for these hosts")
+    assert world.scale_once_all_return() == 0.75
+
+
+def test_it_comes_back_from_one_holder_although_the_other_was_given_up_before_and_has_lost_its_disk(world):
+    world.given_up = [first := world.holders[0]]
+    world.start_without([first])
+    world._wait(3 * WAIT_TICKS)
+    world.back_at[first] = world.tick
+    world.give_up_the_holders()
+    world.halve(world.sibling)
+    world._crash(GRID, 1)
+    world._wait(3 * WAIT_TICKS)
+    shutil.rmtree(world.folder / str(first))
+    world.disks[first] = VirtualDisk()
+    assert world.scale_once_all_return() == 1.5
+
+
+@pytest.mark.parametrize("restarts", [0, 2])
+def test_and_if_they_returned_while_its_host_was_down_and_were_given_up_again(restarts, world):
+    world.give_up_the_holders()
+    world.halve(world.sibling)
+    world.given_up = ()
+    world.start_without([world.host])
+    world.halve(elsewhere := next(name for name, each in world.devices.items() if each["host"] != world.host))
+    assert elsewhere not in world.asking
+    world.given_up = world.holders
+    world.start_without(world.holders)
+    world._wait(4 * WAIT_TICKS)
+    for _ in range(restarts):
         world._crash(GRID, 1)
-        world._wait(2 * WAIT_TICKS)
-        assert not world.machines[GRID].recollection.absentees.exposed
-        world.back_at[away[1]] = world.tick
-        world._settle()
+        world._wait(3 * WAIT_TICKS)
+    assert world.scale_once_all_return() == 1.5
 
 
-@pytest.mark.parametrize("return_ticks", [0, 6])
-def test_no_device_is_given_a_dropped_proposal_that_has_been_erased_since(return_ticks, tmp_path):
-    with (world := Schedule(0, tmp_path, hosts=5))._started():
-        (_, device), *rest = world.devices.items()
-        host = give_up_the_holders(world)
-        device["version"] = 0  # so that the run goes on
-        first, second = [name for name, each in rest if each["host"] == host][:2]
-        world.asking[first] = Request("meanwhile", world.devices[first]["id"], "capacity", 0.5)
-        world._wait(4 * WAIT_TICKS)
-        id_, others = world.devices[second]["id"], [world.machines[(host + step) % 5].node for step in (3, 4)]
-        world.machines[host].node.submit(Request("dropped", id_, "capacity", 1.5))
-        while not all(any(copy.device == id_ for copy in node.records()) for node in others):
-            world._step()
-        world._crash(GRID, 1)
-        world._wait(2 * WAIT_TICKS)
-        world.asking[second] = Request("erases it", id_, "capacity", 1.2)
-        world.back_at = dict.fromkeys(world.back_at, world.tick + return_ticks)
-        world._settle()
+def test_a_host_that_is_known_to_lack_a_change_waits_all_the_same_and_nobody_is_told_to_give_up(world):
+    world.give_up_the_holders(unaware=())
+    world._wait(4 * WAIT_TICKS)
+    assert not world._epochs_in_use(world.host) and world._epochs_in_use((world.host + 3) % 5)
+    assert "has lost a change" in world.advice() and "--give-up" not in world.advice()
+    assert world.scale_once_all_return() == 1.5
 
 
-@pytest.mark.parametrize("restarts", [0, 1])
-def test_they_are_witnesses_again_while_the_host_that_lacks_the_change_is_down(restarts, tmp_path):
-    with (world := Schedule(0, tmp_path, hosts=5))._started():
-        (_, device), *rest = world.devices.items()
-        host = give_up_the_holders(world)
-        version, device["version"] = device["version"], 0  # so that the run goes on
-        for step, name in ((0, "hides it"), (3, "needs them")):
-            other = next(other for other, each in rest if each["host"] == (host + step) % 5)
-            world.asking[other] = Request(name, world.devices[other]["id"], "capacity", 0.5)
-            world._wait(4 * WAIT_TICKS)
-            assert not world.asking
-            if not step:
-                world.given_up, device["version"] = (), version
-                world._cut_power()
-                world._crash(host, 10**6)
-        for _ in range(restarts):
-            world._crash(GRID, 1)
-            world._wait(2 * WAIT_TICKS)
-        world.back_at[host] = world.tick
-        world._settle()
+def test_an_installation_that_only_they_have_keeps_its_place(world):
+    world.change_in_an_island(dead=(3, 4))
+    world._install("barn")
+    world._wait(WAIT_TICKS)
+    assert "barn" in world.devices
+    world.restore_without_the_holders()
+    world.roof["version"] = 0
+    world._install("shed")
+    world._wait(4 * WAIT_TICKS)
+    assert world.scale_once_all_return() == 1.5
+    assert world.devices["barn"]["id"] < world.devices["shed"]["id"]
+
+
+def test_on_sound_data_changes_go_on_once_one_is_back_and_no_command_lapses(world):
+    world.given_up = world.holders
+    world.start_without(world.holders)
+    world.halve(world.name)
+    world.back_at[world.holders[0]] = world.tick
+    for _ in range(3 * WAIT_TICKS):
+        world._step()
+        assert world.machines[world.host].tick == world.machines[GRID].state.tick - 1
+    assert not world.asking
+    assert world.scale_once_all_return() == 0.5
+
+
+def test_a_loss_that_a_change_under_the_last_release_has_hidden_is_mended_after_the_upgrade(world, monkeypatch):
+    with monkeypatch.context() as last_release:
+        last_release.setattr(Recollection, "_would_wait", lambda *_: False)
+        world.give_up_the_holders()
+        world.halve(world.sibling)
+    assert not world.asking
+    world._crash(GRID, 1)
+    found = nameplates.load(path := world.folder / str(GRID) / nameplates.FILE_NAME)
+    del found.memory["provisional"]
+    found.memory.update(absentees=np.array(world.holders), bases=np.array([(world.host, 0)]), doubted=np.zeros(0))
+    nameplates.save(path, found)
+    world._wait(3 * WAIT_TICKS)
+    assert world.scale_once_all_return() == 1.5
+
+
+@pytest.mark.parametrize("seed", [0, 1])
+def test_nothing_acknowledged_is_lost_for_good_amid_other_faults(seed, tmp_path):
+    assert GivingUpSchedule(seed, tmp_path).run(rounds=1)["acknowledged"]

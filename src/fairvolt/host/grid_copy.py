@@ -27,6 +27,7 @@ from fairvolt.wire.recall import (
     UPGRADE,
     WITNESSED,
     Source,
+    Wait,
     advice,
     is_for_a_remnant,
 )
@@ -60,6 +61,7 @@ class _Site:
         self.epochs_saver = Saver(lambda epochs: write_ledger(path, [b"%d" % epochs]), self.epochs, log_failure, saved)
         self.tallies = Tallies(tallies, saved)
         self.theirs: np.void | None = None  # the grid process's last word on its own
+        self.may_give_up = True  # until this start of the grid process has said that it does not
         self.taken = 0
         self.told, self.told_s, self.alike = b"", -math.inf, False
         self.reminded_s, self.reminders = -math.inf, 0
@@ -99,7 +101,7 @@ class GridCopy:
         if datagram.kind == Kind.RECALL:
             self.remind(grid, now_s)
         elif datagram.kind == Kind.AWAITED:
-            self._advice, self._advised_s = advice(rows_of([datagram], AWAITED).tolist()), now_s
+            self._advice, self._advised_s = advice(Wait(datagram.tick), rows_of([datagram], AWAITED).tolist()), now_s
         elif datagram.kind == Kind.LEDGER_PIECES:
             site.ledger.take(rows_of([datagram], PIECE))
         elif datagram.kind == Kind.TALLIES:
@@ -107,21 +109,24 @@ class GridCopy:
         elif datagram.kind == Kind.WITNESSED:
             self._witnessed.update(rows_of([datagram], WITNESSED).tolist())
         else:
+            site.may_give_up = bool(datagram.tick)
             self._compare(grid, site, rows_of([datagram], HELD)[0])
 
     def is_noted(self, record: Record) -> bool:
         """Whether it would stay in force if its grid process lost its disk, alone or with this host's.
 
         Nor may its epoch be forgotten then: a proposal made in it would outrank the changes of later runs.
+        A grid process that gives up hosts is asked even about the table's record, since it may know of no later one.
         """
         epochs = self.shown.rows["epoch"][self.shown.rows["device"] == record.device]
         version = max(record.version, int(epochs[is_for_a_remnant(epochs)].max(initial=0)) * VERSIONS_PER_EPOCH)
-        if not (is_witnessed := self._witnessed.get(record.device, 0) >= version):
+        unasked = -1 if any(self._sites[grid].may_give_up for grid in self._own_grids) else 0
+        if not (is_witnessed := self._witnessed.get(record.device, unasked) >= version):
             self._unwitnessed[record.device] = version
         return is_witnessed and (not record.version or self.shown.has_synced(record))
 
     def hindrance(self, now_s: float) -> str:
-        """Why some devices get no measurements, if a grid process has just said so."""
+        """Why some devices get no measurements or take no changes, if a grid process has just said so."""
         return self._advice if now_s - self._advised_s < _ADVICE_LIFE_S else ""
 
     def sound(self, grid: int, measured: Array, now_s: float) -> Array:
@@ -135,6 +140,7 @@ class GridCopy:
         """Tell a grid process that has just started, or has gone back, what it has shown."""
         self._notice_standstill(now_s)
         site = self._sites[grid]
+        site.may_give_up, self._witnessed = True, {}
         if now_s - site.reminded_s >= _REPEATING_GAP_S:
             site.reminded_s, site.reminders, site.told = now_s, site.reminders + 1, b""
             rows = np.concatenate([self.shown.recalled(), _newest(self._records()), np.zeros(1, RECALLED)])

@@ -38,8 +38,8 @@ class Kind(IntEnum):
     RECALLED = 15
     LEDGER_PIECES = 17
     NAME = 18  # has one of your installations this name?
-    AWAITED = 19  # some of your devices wait for these hosts
-    LEDGER_HELD = 20
+    AWAITED = 19  # some of your devices wait for these hosts. Its tick is a `Wait`
+    LEDGER_HELD = 20  # in its tick, from a grid process: whether that gives up hosts
     TALLIES = 21  # keep these; from a host: these are synced
     WITNESSED = 22  # have enough hosts the tallies of these versions? From a grid process: they have
 

@@ -30,15 +30,26 @@ class Source(IntEnum):
     UPGRADED = 5  # as NOTHING, from a host that had a store but no measurement: it may have run without witnesses
 
 
+class Wait(IntEnum):
+    FOR_WITNESSES = 0  # nothing shows that a change is missing. Only this wait is ended by giving them up
+    FOR_A_LOST_CHANGE = 1
+    TO_TAKE_CHANGES = 2
+
+
 def is_for_a_remnant(epochs: Array) -> Array:
     """Kept for hosts that are no quorum, but go on since the others are given up."""
     return (block_of(epochs) + 1) % BLOCKS_PER_REMNANT == 0
 
 
-def advice(awaited: Sequence[int]) -> str:
+def advice(wait: Wait, awaited: Sequence[int]) -> str:
     numbers = " ".join(map(str, awaited))
+    remedy = "Start them on the data that they had, with room on their disks"
+    if wait == Wait.FOR_A_LOST_CHANGE:
+        return f"this host has lost a change that these hosts may have: {numbers}. {remedy}"
+    if wait == Wait.TO_TAKE_CHANGES:
+        return f"changes wait for these hosts, which may have the only copies of an earlier one: {numbers}. {remedy}"
     return (
-        f"the grid process has started, and waits for what these hosts keep for it: {numbers}. "
-        f"Start them, with room on their disks, or, if its own data is neither lost nor old, "
-        f"start `fairvolt grid` again, adding `--give-up {numbers}`"
+        f"the grid process has started, and waits for what these hosts keep for it: {numbers}. {remedy}. "
+        f"To have control go on meanwhile, start `fairvolt grid` again, adding `--give-up {numbers}`. "
+        "New changes then wait, and if its own data is lost or old, earlier ones may be out of force until they return"
     )

@@ -34,7 +34,8 @@ class Backing:
 
     def __init__(self, ledger: Ledger, hosts: Sequence[int], send: Send) -> None:
         """Any host may keep a copy, but only those of `hosts` count."""
-        self.given_up: set[int] = set()  # nothing waits for these
+        self.given_up: set[int] = set()  # no lookup waits for these
+        self.gives_up = False  # now or in a moment, so hosts must ask before each device's first change
         self.reservation = Reservation()
         self.in_force = len(ledger)  # how many of its lines the simulator runs
         self.settled = not hosts
@@ -72,7 +73,7 @@ class Backing:
         word = self._ledger.held(self._held.get(host))
         word["settled"] = self._is_final
         word["epochs"] = self.reservation.wanted * (host in self._held)  # it says first what it had before
-        self._send(host, Kind.LEDGER_HELD, 0, word)
+        self._send(host, Kind.LEDGER_HELD, int(self.gives_up), word)
 
     def tend(self) -> None:
         """Hands on at once what has just been synced here. What is lost on the way, a host's next word asks for."""
@@ -120,7 +121,7 @@ class Backing:
         if len(agreeing) < self._majority:
             return False
         differing = {host for host, held in self._held.items() if self._ledger.differs_from(held)}
-        unknown = self._hosts.difference(agreeing, differing, self.given_up)
+        unknown = self._hosts.difference(agreeing, differing)
         return not unknown or len(unknown) + 1 < self._majority
 
     @property

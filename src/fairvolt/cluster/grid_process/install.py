@@ -30,7 +30,7 @@ from fairvolt.wire.ledger import MARK, Ledger
 JOINS_LIMIT = 1000
 
 _PATIENCE_S = 1.5  # for the other grid processes, and again for the disks
-_CATCHING_UP = "the grid process has just started, and too few of its hosts have told it what was installed before"
+_CATCHING_UP = "since the grid process started, too few of its hosts have told it what was installed before"
 _LINKS_LIMIT = 16
 _MOST_OWN_SHIFT_PU = 0.25
 _MOST_PER_KVA = {"kw": 10, "kwh": 100, "ramp_kw_s": 200}
@@ -218,7 +218,7 @@ class InstallApi:
             if self.backing.given_up.isdisjoint(hosts):
                 return (
                     f"host {min(hosts)} has the record of an installed device, id {id_}, that the grid process lacks. "
-                    f"{LAST_OUT}. If that is lost, add `--give-up {min(hosts)}`"
+                    f"{LAST_OUT}. Only if that is lost, drop the device for good with `--give-up {min(hosts)}`"
                 )
         return ""
 

@@ -15,6 +15,7 @@ from fairvolt.cluster.grid_process.recollection import Recollection, first_tick_
 from fairvolt.cluster.grid_process.upgrade import LAST_OUT
 from fairvolt.errors import InputError
 from fairvolt.grid import nameplates
+from fairvolt.grid.lasting import Memory
 from fairvolt.host.shown import SAVING_GAP_TICKS
 from fairvolt.logs import log
 from fairvolt.saving import Saver, log_failure
@@ -22,7 +23,12 @@ from fairvolt.units import TICKS_PER_S, Array
 
 # In the saved memory.
 _HAS_LEDGER, _CAUGHT_UP_TICK, _DOUBTED, _STRAYS = "has_ledger", "caught_up_tick", "doubted", "strays"
-_IS_BLANK, _ABSENTEES, _BASES, _EXPOSED = "is_blank", "absentees", "bases", "exposed"
+_IS_BLANK, _PROVISIONAL = "is_blank", "provisional"
+
+
+def _changed_while_provisional(memory: Memory) -> frozenset[int]:
+    """An earlier release let such hosts take changes, so their tallies may hide a loss."""
+    return frozenset(map(int, [*memory.get("exposed", ()), *(host for host, _ in memory.get("bases", ()))]))
 
 
 class InverterState:
@@ -59,9 +65,9 @@ class InverterState:
             doubted = frozenset(map(int, found.memory.get(_DOUBTED, holders)))  # all, if it predates the witnesses
             is_blank = bool(found.memory.get(_IS_BLANK)) or len(found.nameplates) > len(part)
             caught_up_tick = int(found.memory.get(_CAUGHT_UP_TICK, 0))
-            absentees, exposed = (tuple(map(int, found.memory.get(key, ()))) for key in (_ABSENTEES, _EXPOSED))
-            bases = tuple((int(host), int(tally)) for host, tally in found.memory.get(_BASES, ()))
-            own = OwnData(found.tick, caught_up_tick, recorded_ticks, doubted, is_blank, absentees, bases, exposed)
+            changed = _changed_while_provisional(found.memory)
+            provisional = changed.union(map(int, found.memory.get(_PROVISIONAL, ())))
+            own = OwnData(found.tick, caught_up_tick, recorded_ticks, doubted | changed, is_blank, provisional)
         part.wait_for_disk()
         self.skip_to(whole_second_from(recorded_ticks))
         self.recollection = Recollection(part, backing, send, holders, own, given_up)
@@ -89,7 +95,6 @@ class InverterState:
         if (saved := self._saver.saved) is not self._taken:
             part.take_saved(saved.nameplates)
             self.recollection.witnesses.take_saved(saved.nameplates)
-            self.recollection.absentees.take_saved(saved.memory[_ABSENTEES].tolist())
             self._taken = saved
         measured = part.step(lag_s)
         self.tick, self._unsaved, self._has_stepped = self.tick + 1, True, True
@@ -127,7 +132,6 @@ class InverterState:
         state.memory[_CAUGHT_UP_TICK] = np.array(self.recollection.reached_tick)
         state.memory[_DOUBTED] = np.array(self.recollection.doubted, np.int64)
         state.memory[_IS_BLANK] = np.array(self.recollection.stays_blank)
-        state.memory[_ABSENTEES], state.memory[_BASES] = map(np.array, self.recollection.absentees_to_save)
-        state.memory[_EXPOSED] = np.array(sorted(self.recollection.absentees.exposed), np.int64)
+        state.memory[_PROVISIONAL] = np.array(sorted(self.recollection.provisional), np.int64)
         self._saver.offer(state)
         self._unsaved = False

@@ -14,9 +14,7 @@ class OwnData:
     recorded_ticks: int
     doubted: frozenset[int] = frozenset()  # hosts of which it may lack a change that no tally shows
     is_blank: bool = False  # it has lost installations, or was lost itself and no run since has learned whom to doubt
-    absentees: tuple[int, ...] = ()
-    bases: tuple[tuple[int, int], ...] = ()  # as in `Absentees`
-    exposed: tuple[int, ...] = ()
+    provisional: frozenset[int] = frozenset()  # hosts that went on only because others were given up
 
     def is_confirmed_by(self, seen_tick: int, reached_tick: int) -> bool:
         """By a host that ran on, and whose last measurement was that. Some host has seen `reached_tick`."""

@@ -3,6 +3,9 @@
 A host that has run on knows exactly what that was, unless another has taken its place meanwhile. One that has
 restarted may have shared the lost disk. So the devices of either skip every epoch that was reserved, and go by the
 copies of their records, unless the witnesses show that no change is missing.
+
+This is the read phase of a quorum register, as in Paxos. Giving up hosts does not shrink its quorum. A host that goes
+on without one is provisional: it commands but begins no change, so nothing hides or replaces what the others may hold.
 """
 
 import math
@@ -10,7 +13,6 @@ from collections.abc import Collection, Mapping
 
 import numpy as np
 
-from fairvolt.cluster.grid_process.absentees import Absentees
 from fairvolt.cluster.grid_process.backing import Backing, Send
 from fairvolt.cluster.grid_process.copies import choose, later_copies, newest_on, only_of
 from fairvolt.cluster.grid_process.holders import Holders, keepers_of
@@ -24,7 +26,7 @@ from fairvolt.logs import log
 from fairvolt.units import TICKS_PER_S, Array
 from fairvolt.wire.datagram import Datagram, Kind
 from fairvolt.wire.endpoint import rows_of
-from fairvolt.wire.recall import AWAITED, RECALL, RECALLED, TALLY, WITNESSED, Source, advice
+from fairvolt.wire.recall import AWAITED, RECALL, RECALLED, TALLY, WITNESSED, Source, Wait, advice
 
 RECOLLECTED: dict[Kind, np.dtype] = {Kind.RECALLED: RECALLED, Kind.TALLIES: TALLY, Kind.WITNESSED: WITNESSED}
 
@@ -48,7 +50,7 @@ class Recollection:
     def __init__(
         self, part: Part, backing: Backing, send: Send, holders: Holders, own: OwnData, given_up: Collection[int]
     ) -> None:
-        """Nothing waits for more than a moment for the hosts that are `given_up`."""
+        """Control waits only a moment for the hosts that are `given_up`, unless a change is known to be missing."""
         self.reached_tick = 0  # the latest that a host has seen
         self.has_taken_copies = False
         self.was_behind = False  # a host has shown a commit that its own data lacks
@@ -56,16 +58,17 @@ class Recollection:
         self._holders, self._own = holders, own
         self._to_give_up, self._given_up = set(given_up), set[int]()
         self._has_begun = self._is_due = self._has_upgraded = False
-        backing.holders_by_id = None
+        backing.holders_by_id, backing.gives_up = None, bool(given_up)
         self._everyone = {*holders, *keepers_of(holders)}
         self._lacking = self._everyone.copy()  # have yet to tell all
-        self.absentees = Absentees(given_up, own)
-        self.witnesses = Witnesses(part, self._everyone, send, self.absentees)
+        self.provisional = set(own.provisional)
+        self.witnesses = Witnesses(part, self._everyone, send)
         self._vouched: set[int] = set()  # hosts of which no acknowledged change is missing
         self._doubts = set(own.doubted)
         self._is_blank = own.is_blank or not part.state(0).nameplates["epoch"].any()  # or no host came to its last run
         self.stays_blank = self._is_blank  # to be saved, until enough hosts have told whether they were upgraded
         self._gone_back: set[int] = set()  # hosts that have lacked a witnessed change
+        self._short: set[int] = set()  # those that still do
         self._stopping: set[int] = set()  # are decided again once their commands have lapsed, as a cut needs
         self._other_copies = min(OTHER_COPIES, len(self._lacking) - 1)
         self._rows: dict[int, Array] = {}  # by host: the latest for each device and source
@@ -73,7 +76,7 @@ class Recollection:
         self._news: set[int] = set()
         self._new: list[int] = []
         self._earlier = self._ticks = self._lane_ticks = 0
-        self._logged: set[int] = set()
+        self._logged: dict[Wait, set[int]] = {}
         # For each device of the part.
         self._ids = part.ids
         self._since_tick = np.full(len(part), _UNDECIDED)
@@ -92,6 +95,8 @@ class Recollection:
     def doubted(self) -> list[int]:
         """To be saved. While some devices of such a host wait, changes of the others may hide what those lack."""
         is_undecided = self._since_tick == _UNDECIDED
+        for host in self.provisional:
+            is_undecided[self._part.host_rows[host]] = True
         waiting = {
             host: is_undecided[rows].all()
             for host, rows in self._part.host_rows.items()
@@ -103,10 +108,6 @@ class Recollection:
             for host, in_whole in waiting.items()
             if host in self._doubts or not in_whole or (host in risen and not self._ran_in_whole(host))
         ]
-
-    @property
-    def absentees_to_save(self) -> tuple[list[int], list[tuple[int, int]]]:
-        return self.absentees.to_save(self._lacking)
 
     @property
     def _is_reserved(self) -> Array:
@@ -156,6 +157,8 @@ class Recollection:
 
     def hear(self, datagram: Datagram) -> None:
         """The rows of several answers add up, since each may lose some datagrams."""
+        if datagram.kind == Kind.WITNESSED and self._may_be_provisional(datagram.sender):
+            return
         if datagram.kind != Kind.RECALLED:
             knew = self.witnesses.may_miss_changes
             self.witnesses.hear(datagram)
@@ -191,7 +194,7 @@ class Recollection:
         self._lacking -= told
         is_due, self._is_due = self._is_due or grown, False
         if told or is_due:
-            self._decide(reconsidering=bool(told & self._given_up.union(self._own.absentees)))
+            self._decide(told)
         if self._reservation.has_news or is_due:
             self._reservation.has_news = False
             remaining = self._everyone - self._given_up or self._everyone - self._lacking
@@ -209,20 +212,28 @@ class Recollection:
             self._doubts, self._vouched = set(self._holders), set()
 
     def _say_who_is_awaited(self) -> None:
-        is_undecided, all_awaited = self._since_tick == _UNDECIDED, set[int]()
-        waiting, silent = is_undecided | ~self._is_reserved | (not self._has_begun), set(self.silent)
-        for host in self._holders.keys() - self._lacking if waiting.any() else ():
-            if not is_undecided[self._part.host_rows[host]].any():
-                awaited = silent.union(self._reservation.behind) - self._given_up
-            else:
-                awaited = silent & self._holders[host] if self._knows_epochs else silent
-            if awaited and waiting[self._part.host_rows[host]].any():
-                self._send(host, Kind.AWAITED, 0, np.array(sorted(awaited)[:_MOST_NAMED], AWAITED))
-                all_awaited |= awaited
-        if all_awaited and all_awaited != self._logged:
-            level = "warning" if self._reservation.earlier else "info"  # at a first start, hosts come one by one
-            log("waiting_for_hosts", level=level, advice=advice(sorted(all_awaited)[:_MOST_NAMED]))
+        waiting = (self._since_tick == _UNDECIDED) | ~self._is_reserved | (not self._has_begun)
+        all_awaited: dict[Wait, set[int]] = {}
+        for host in self._holders.keys() - self._lacking if waiting.any() else self.provisional:
+            wait, awaited = self._wait_of(host, waiting[self._part.host_rows[host]].any())
+            if awaited:
+                self._send(host, Kind.AWAITED, wait, np.array(sorted(awaited)[:_MOST_NAMED], AWAITED))
+                all_awaited.setdefault(wait, set()).update(awaited)
+        for wait, awaited in all_awaited.items():
+            if awaited != self._logged.get(wait):
+                level = "warning" if self._reservation.earlier else "info"  # at a first start, hosts come one by one
+                log("waiting_for_hosts", level=level, advice=advice(wait, sorted(awaited)[:_MOST_NAMED]))
         self._logged = all_awaited
+
+    def _wait_of(self, host: int, is_unmeasured: bool) -> tuple[Wait, set[int]]:
+        silent, holders = self._lacking - self._given_up, self._holders[host]
+        if not is_unmeasured:
+            return Wait.TO_TAKE_CHANGES, self._lacking if host in self.provisional else set()
+        if not len(self._undecided(host)):
+            return Wait.FOR_WITNESSES, silent.union(self._reservation.behind) - self._given_up
+        if host in self._short and self._lacking & holders:
+            return Wait.FOR_A_LOST_CHANGE, self._lacking & holders
+        return Wait.FOR_WITNESSES, silent & holders if self._knows_epochs else silent
 
     def _name_strangers(self) -> None:
         """The devices that hosts hold records of, and that may be installations of which no ledger knows."""
@@ -270,22 +281,55 @@ class Recollection:
         rows = self._part.host_rows[host]
         return rows[self._since_tick[rows] == _UNDECIDED]
 
-    def _decide(self, reconsidering: bool) -> None:
-        """`reconsidering` if a host that was given up has come after all, and may have what another went on without."""
-        plates = self._part.state(0).nameplates
+    def _has_gone_on(self, host: int) -> bool:
+        return host in self._holders and len(self._undecided(host)) < len(self._part.host_rows[host])
+
+    def _may_be_provisional(self, host: int) -> bool:
+        return bool(self._to_give_up) and (host in self.provisional or not self._has_gone_on(host))
+
+    def _unheard_holders(self, host: int) -> int:
+        """How many might have a change that it lacks, given up or not."""
+        return 0 if host in self._vouched else len(self._holders[host] & self._lacking)
+
+    def _would_wait(self, host: int) -> bool:
+        """If nobody were given up."""
+        too_few_told = len(self._lacking) > self._reservation.most_silent(len(self._everyone))
+        return too_few_told or self._unheard_holders(host) >= max(self._other_copies, 1)
+
+    def _reconsider(self, hosts: set[int]) -> None:
+        """Another has told what it holds, which these went on without."""
+        for host in filter(self._has_gone_on, hosts):
+            if host in self._short:
+                self._vouched.discard(host)
+            elif self._would_wait(host):
+                continue
+            if host in self._vouched:
+                self.provisional.discard(host)
+            else:
+                self._since_tick[self._part.host_rows[host]] = _UNDECIDED
+                self._stopping.add(host)
+
+    def _decide(self, told: set[int]) -> None:
+        """These hosts have just `told` all."""
+        plates, doubted = self._part.state(0).nameplates, set(self.doubted)
         self.stays_blank &= not self._knows_epochs
         whole, short = self.witnesses.judge(plates)
-        self._vouched |= whole.difference(self.doubted)
-        self._gone_back |= short
-        for host in short if reconsidering else ():
-            self._since_tick[self._part.host_rows[host]] = _UNDECIDED
-            self._stopping.add(host)
+        self._vouched, self._short = self._vouched | (whole - doubted), short
+        if told:
+            self._reconsider(self.provisional.union(short if told & self._given_up else ()))
+        # Their epochs and their own word are from a run that may have lacked a change.
+        disbelieved = short | (self.provisional & doubted)
+        self._gone_back |= disbelieved
         hosts = [host for host in self._holders.keys() - self._lacking - self._stopping if self._knows_epochs]
         # No sooner, or the witnesses could not vouch for a host that is decided in part.
         for host in hosts if self._new else ():
             self._since_tick[(rows := self._undecided(host))[np.isin(self._ids[rows], self._new)]] = _AT_ONCE
         awaited = set(self.silent)
-        silent = {host: len(self._holders[host] & awaited) for host in hosts if len(self._undecided(host))}
+        silent = {
+            host: len(self._holders[host] & (self._lacking if host in short else awaited))
+            for host in hosts
+            if len(self._undecided(host))
+        }
         hiding = {host: count * (host not in self._vouched) for host, count in silent.items()}
         # Until it begins, the holders have time to answer: they may complete a change that a crash has cut short.
         # Then the silent ones must be too few to have all copies of an acknowledged one.
@@ -296,10 +340,11 @@ class Recollection:
         copies = {host: self._from(host, Source.COPY) for host in self._rows} if hosts or behind else {}
         later = later_copies(copies, plates)
         renewed, taken = [np.zeros(0, int)], [np.zeros(0, RECALLED)]
+        self.provisional = self.provisional.difference(hosts).union(filter(self._would_wait, hosts))
         for host in hosts:
             ids = self._ids[self._undecided(host)]
             held = {holder: rows[np.isin(rows["device"], ids)] for holder, rows in later.items()}
-            if host not in short:
+            if host not in disbelieved:
                 has_all_holders = self._lacking.isdisjoint(self._holders[host])
                 renewed.append(self._believe(host, np.concatenate([taken[0], *held.values()]), has_all_holders))
             if len(rows := self._undecided(host)):
@@ -310,23 +355,23 @@ class Recollection:
                 renewed.append(rows[self._since_tick[rows] != _UNDECIDED])
         self._skip(np.concatenate(renewed), self._reservation.earlier)
         self._take(np.concatenate(taken))
-        if self.absentees.hosts or self.absentees.exposed:
-            self._mind_absentees(hosts)
+        if self._to_give_up:
+            completed = self._part.hosts_by_id(np.concatenate(taken)["device"]).tolist()  # which raised their tallies
+            self._doubts |= self.provisional & doubted.union(completed)
+            self._forget_erasable_copies()
         # Their inverters run meanwhile, and must not do so by records that are out of date, or that no tally can check.
         waiting = self._ids[np.concatenate([np.zeros(0, int), *map(self._undecided, behind)])]
         self._part.presume(newest_on(1, [rows[np.isin(rows["device"], waiting)] for rows in later.values()]))
         self.has_taken_copies |= any(map(len, taken))
         self._reservation.stay_ahead_of(int(self._part.state(0).nameplates["epoch"].max()))
 
-    def _mind_absentees(self, decided: list[int]) -> None:
-        self.witnesses.go_on(decided, self._part.state(0).nameplates)
-        if self._lacking.isdisjoint(self.absentees.hosts):  # or the last of them may be the one that has the copy
-            self.absentees.exposed -= {host for host in decided if not len(self._undecided(host))}
-        # A running device's next change erases its dropped proposals. Decided again, it must not be given one of those.
+    def _forget_erasable_copies(self) -> None:
+        """A device's next change erases its dropped proposals. Decided again, it must not be given one of those."""
         running = self._ids[self._since_tick != _UNDECIDED]
+        changeable = running[~np.isin(self._part.hosts_by_id(running), list(self.provisional))]
         for host in self._rows.keys() - self._lacking if self._has_quorum_told else ():
             rows = self._rows[host]
-            self._rows[host] = rows[(rows["source"] != Source.COPY) | ~np.isin(rows["device"], running)]
+            self._rows[host] = rows[(rows["source"] != Source.COPY) | ~np.isin(rows["device"], changeable)]
 
     def _from(self, host: int, source: Source) -> Array:
         return self._rows[host][self._rows[host]["source"] == source]
@@ -361,6 +406,8 @@ class Recollection:
         held = {holder: copies[np.isin(copies["device"], ids)] for holder, copies in later.items()}
         own = held.pop(host, np.zeros(0, RECALLED))
         taken, unsure = choose(own, list(held.values()), needed, silent)
+        if self._unheard_holders(host) and not silent and len(choose(own, list(held.values()), needed, 1)[1]):
+            self.provisional.add(host)
         is_sure, recovering = ~np.isin(ids, unsure), self._from(host, Source.RECOVERING)
         self._part.catch_up(recovering[np.isin(recovering["device"], ids[is_sure])])
         self._since_tick[rows[is_sure]] = np.where(np.isin(ids[is_sure], taken["device"]), _NEXT_TICK, _AT_ONCE)

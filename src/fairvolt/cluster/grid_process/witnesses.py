@@ -9,7 +9,6 @@ from collections.abc import Collection
 
 import numpy as np
 
-from fairvolt.cluster.grid_process.absentees import Absentees
 from fairvolt.cluster.grid_process.backing import Send
 from fairvolt.cluster.grid_process.part import Part
 from fairvolt.cluster.grid_process.reservation import quorum
@@ -24,8 +23,8 @@ _SUM_BITS = 47
 
 
 class Witnesses:
-    def __init__(self, part: Part, witnesses: Collection[int], send: Send, absentees: Absentees) -> None:
-        self._part, self._send, self._absentees = part, send, absentees
+    def __init__(self, part: Part, witnesses: Collection[int], send: Send) -> None:
+        self._part, self._send = part, send
         self._hosts, self._witnesses = np.array([*sorted(part.host_rows), UPGRADE]), np.array(sorted(witnesses))
         self._others_needed = quorum(len(witnesses)) - 1
         self._synced = np.full((len(witnesses), len(self._hosts)), _UNKNOWN)
@@ -56,19 +55,13 @@ class Witnesses:
     def judge(self, nameplates: Array) -> tuple[set[int], set[int]]:
         """The hosts on which no acknowledged change can be later than these, and those on which some change is."""
         silent = ((self._synced == _UNKNOWN) & (self._witnesses[:, None] != self._hosts)).sum(axis=0)
-        is_short = (self._tallies(nameplates) < self._highest) | np.isin(self._hosts, list(self._absentees.exposed))
+        is_short = self._tallies(nameplates) < self._highest
         is_whole = ~is_short & (silent < self._others_needed)
         return set(self._hosts[is_whole].tolist()) - {UPGRADE}, set(self._hosts[is_short].tolist()) - {UPGRADE}
 
     def risen(self, nameplates: Array) -> set[int]:
         """The hosts on which these have more than this process's own data had."""
         return set(self._hosts[self._tallies(nameplates) > self._at_start].tolist())
-
-    def go_on(self, hosts: Collection[int], nameplates: Array) -> None:
-        """These hosts have been decided, in whole or in part."""
-        tallies = self._tallies(nameplates)
-        for host in hosts:
-            self._absentees.go_on(host, int(tallies[self._hosts.searchsorted(host)]))
 
     def take_saved(self, nameplates: Array) -> None:
         """They hear of nothing sooner, or a crash would look like an old disk."""
@@ -88,19 +81,15 @@ class Witnesses:
         is_turn = (self._witnesses + self._ticks) % self._turn_ticks == 0
         due = (self._synced < self._highest) | (is_turn[:, None] & (self._highest > 0))
         rows = np.zeros(len(self._hosts), TALLY)
-        rows["host"] = self._hosts
+        rows["host"], rows["tally"] = self._hosts, self._highest
         for at in np.flatnonzero(due.any(axis=1)):
-            witness = int(self._witnesses[at])
-            rows["tally"] = self._highest * (witness not in self._absentees.untold)
-            self._send(witness, Kind.TALLIES, 0, rows[due[at]])
+            self._send(int(self._witnesses[at]), Kind.TALLIES, 0, rows[due[at]])
 
     def hear(self, datagram: Datagram) -> None:
         if datagram.kind == Kind.TALLIES:
             rows = rows_of([datagram], TALLY)
             rows = rows[np.isin(rows["host"], self._hosts)]
             at = self._hosts.searchsorted(rows["host"])
-            if datagram.sender in self._absentees.hosts and not self.has_heard(datagram.sender):
-                self._absentees.hear(datagram.sender, dict(rows.tolist()))
             self._synced[self._witnesses.searchsorted(datagram.sender), at] = rows["tally"]
             self._highest[at] = np.maximum(self._highest[at], rows["tally"])
             for host in self._questions.keys() & rows["host"].tolist():
