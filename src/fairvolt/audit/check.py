@@ -43,10 +43,10 @@ def audit_record(record: Record, jobs: int | None = None) -> tuple[Summary, list
     requests = record.requests()
     asked = asked_by_hand(requests)
     findings = _audit_all(record, asked, jobs)
-    summary = summarize(findings, requests, record.info)
+    summary = summarize(findings, requests, record.info, record.scenario)
     if summary["requests"]["unlogged"] and exit_code(summary) == 1:
         findings = _audit_all(record, asked + asked_unlogged(summary), jobs)
-        summary = summarize(findings, requests, record.info)
+        summary = summarize(findings, requests, record.info, record.scenario)
     return summary, findings
 
 

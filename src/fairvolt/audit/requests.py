@@ -13,6 +13,7 @@ from scipy.optimize import linear_sum_assignment
 from fairvolt.audit.durability import State
 from fairvolt.audit.tally import Breach, Tally
 from fairvolt.errors import InputError, require_format
+from fairvolt.scenario.model import Scenario
 from fairvolt.units import TICKS_PER_S
 
 FORMAT = 1
@@ -77,6 +78,16 @@ def parse(lines: Iterable[Mapping[str, Any]]) -> list[Request]:
         except (TypeError, ValueError, OverflowError) as error:
             raise InputError(f"{where}: {error}") from error
     return list(requests.values())
+
+
+def unsent(scenario: Scenario, requests: list[Request], ticks: int) -> int:
+    """The scenario's changes that were due, but never sent: its operator sends a device one at a time."""
+    due = 0
+    for event in scenario.events:
+        if event.kind in ("enroll", "retire", "capacity") and event.tick < ticks:
+            # A device that was installed during the run has an event at 0 s, which nobody asked for.
+            due += len(event.devices) if event.tick else int(scenario.in_table[event.devices].sum())
+    return max(due - sum(request.id.startswith("event-") for request in requests), 0)
 
 
 class Ledger:

@@ -142,7 +142,7 @@ def _finish(order: Order, teams: list[list[Result]], wall_s: float) -> dict[str,
     seams = seam_figures([[part.edges for part in parts] for parts in teams]) if len(order.parts) > 1 else None
     labels = {"parts": seams, "notes": [seam_note(seams)]} if seams else {}
     info = finish_record(order.out, ticks=order.scenario.ticks, wall_s=wall_s, **labels)
-    summary = summarize(findings, requests, info) | ({"parts": seams} if seams else {})
+    summary = summarize(findings, requests, info, order.scenario) | ({"parts": seams} if seams else {})
     write_summary(order.out, summary, findings)
     if order.record == "light":
         keep_summary(order.out, summary)
