@@ -14,6 +14,7 @@ from email.message import Message
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler
 from typing import Any, ClassVar, NamedTuple
+from urllib.parse import urlsplit
 
 from fairvolt.errors import InputError
 
@@ -28,10 +29,12 @@ _log = logging.getLogger(__name__)
 class HttpRequest(NamedTuple):
     path: str
     headers: Message
-    body: bytes | None  # None for a GET
+    body: bytes | None  # None for a GET or a HEAD
+    query: str = ""
 
     def carries(self, token: str) -> bool:
-        return hmac.compare_digest(self.headers.get("Authorization", "").encode("latin-1"), f"Bearer {token}".encode())
+        scheme, _, given = self.headers.get("Authorization", "").partition(" ")
+        return scheme.lower() == "bearer" and hmac.compare_digest(given.strip(" \t").encode("latin-1"), token.encode())
 
     def json_object(self) -> dict[str, Any]:
         try:
@@ -59,8 +62,9 @@ class HttpServer(socketserver.ThreadingTCPServer, ABC):
 
     def __init__(self, address: tuple[str, int]) -> None:
         self._room = threading.BoundedSemaphore(CONNECTIONS_LIMIT)
-        self.address_family = socket.AF_INET6 if ":" in address[0] else socket.AF_INET
-        super().__init__(address, _Handler)
+        self.address_family, *_, found = socket.getaddrinfo(address[0], None, type=socket.SOCK_STREAM)[0]
+        with_interface: Any = (*address, *found[2:])
+        super().__init__(with_interface, _Handler)
         self.port = self.server_address[1]
         self._closed = False
         threading.Thread(target=self._accept, name="http", daemon=True).start()
@@ -143,6 +147,8 @@ class _Handler(BaseHTTPRequestHandler):
     def do_GET(self) -> None:
         self._respond(None)
 
+    do_HEAD = do_GET
+
     def do_POST(self) -> None:
         length, most = self.headers.get("Content-Length", ""), self.server.body_limit_bytes
         if not (length.isascii() and length.isdigit()):
@@ -160,10 +166,20 @@ class _Handler(BaseHTTPRequestHandler):
 
     def _respond(self, body: bytes | None) -> None:
         try:
-            response = self.server.respond(HttpRequest(self.path, self.headers, body))
+            response = self.server.respond(self._request(body))
         except InputError as error:
             response = self.server.refuse(HTTPStatus.BAD_REQUEST, str(error))
         self._send(response)
+
+    def _request(self, body: bytes | None) -> HttpRequest:
+        try:
+            target = urlsplit(self.path, allow_fragments=False)
+        except ValueError:
+            raise InputError("the request's target is no URL") from None
+        if target.netloc:  # a whole URL overrides the header: RFC 9112, 3.2.2
+            del self.headers["Host"]
+            self.headers["Host"] = target.netloc
+        return HttpRequest(target.path or "/", self.headers, body, target.query)
 
     def _send(self, response: HttpResponse) -> None:
         headers = {"Content-Type": response.content_type, "Content-Length": str(len(response.body)), **response.headers}
@@ -175,6 +191,6 @@ class _Handler(BaseHTTPRequestHandler):
         for name, value in headers.items():
             self.send_header(name, value)
         self.end_headers()
-        unsent = memoryview(response.body)
+        unsent = memoryview(b"" if self.command == "HEAD" else response.body)
         while unsent:  # the time limit is for a stall, not for the whole of a large body
             unsent = unsent[self.connection.send(unsent) :]

@@ -9,6 +9,7 @@ from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 from fairvolt.errors import InputError
 
@@ -55,7 +56,7 @@ def address_text(address: Address) -> str:
 
 def url(address: Address) -> str:
     """A process serves HTTP on the TCP port with the number of its UDP port."""
-    return f"http://{address_text(address)}"
+    return f"http://{address_text(address).replace('%', '%25')}"
 
 
 @contextmanager
@@ -78,6 +79,8 @@ def parse_address(text: str, default_port: int, where: str) -> Address:
         if not re.fullmatch(r"([0-9]{1,3}\.){3}[0-9]{1,3}", name) or max(map(int, name.split("."))) > 255:
             raise InputError(f"{where}: {name!r} is not an IPv4 address, which is four numbers from 0 to 255")
         name = ".".join(str(int(part)) for part in name.split("."))
+    if lacks_interface(name):
+        raise InputError(f"{where}: {name!r} is link-local, so it needs its interface, as in [{name}%eth0]")
     return name, int(parts[3] or default_port)
 
 
@@ -112,7 +115,26 @@ def resolve(address: Address, wanted: socket.AddressFamily = socket.AF_UNSPEC) -
     except (OSError, UnicodeError) as error:
         kind = {socket.AF_INET: "IPv4 ", socket.AF_INET6: "IPv6 "}.get(wanted, "")
         raise InputError(f"cannot find the {kind}address of {address[0]!r}: {error}") from error
-    return str(min(found, key=lambda one: one[0] != socket.AF_INET)[4][0]), address[1]
+    return from_socket(min(found, key=lambda one: one[0] != socket.AF_INET)[4])[0], address[1]
+
+
+def from_socket(found: tuple[Any, ...]) -> Address:
+    """A link-local address keeps the index of its interface, after a %."""
+    return (f"{found[0]}%{found[3]}", found[1]) if len(found) > 2 and found[3] else found[:2]
+
+
+def for_socket(address: Address) -> Address | tuple[str, int, int, int]:
+    """Of a resolved address. From a pair, Python would drop the interface."""
+    ip, _, interface = address[0].partition("%")
+    return (ip, address[1], 0, int(interface)) if interface else address
+
+
+def lacks_interface(name: str) -> bool:
+    try:
+        ip = ipaddress.IPv6Address(name)
+    except ValueError:
+        return False
+    return ip.is_link_local and not ip.scope_id
 
 
 def is_numeric(address: Address) -> bool:

@@ -6,7 +6,7 @@ import socket
 import struct
 import sys
 
-from fairvolt.wire.addresses import LOOPBACK, Address, family, listening
+from fairvolt.wire.addresses import LOOPBACK, Address, family, for_socket, from_socket, listening
 
 _BUFFER_BYTES = 4 << 20
 _KERNEL_BYTES_PER_DATAGRAM = 2304
@@ -21,8 +21,8 @@ class Port:
     def __init__(self, address: Address) -> None:
         # Our own sockets share the port, so ask first, with one that does not, whether another process has it.
         with listening(address), socket.socket(family(address), socket.SOCK_DGRAM) as probe:
-            probe.bind(address)
-            self.address: Address = probe.getsockname()[:2]
+            probe.bind(for_socket(address))
+            self.address = from_socket(probe.getsockname())
         self._trains = _kernel_splits_trains()
 
     def new_socket(self) -> socket.socket:
@@ -33,7 +33,7 @@ class Port:
         if self._trains:
             sock.setsockopt(socket.SOL_UDP, _UDP_GRO, 1)
         sock.setblocking(False)
-        sock.bind(self.address)
+        sock.bind(for_socket(self.address))
         return sock
 
     def send(self, sock: socket.socket, datagrams: list[bytes]) -> int:
@@ -56,7 +56,7 @@ class Port:
 def read(sock: socket.socket) -> tuple[bytes, int, Address]:
     """One or more datagrams, the length of each but the last, and where they came from."""
     data, notes, _, source = sock.recvmsg(1 << 16, _NOTE_BYTES)
-    return data, int.from_bytes(notes[0][2], sys.byteorder) if notes else len(data), source[:2]
+    return data, int.from_bytes(notes[0][2], sys.byteorder) if notes else len(data), from_socket(source)
 
 
 def datagrams_held(sock: socket.socket) -> int:

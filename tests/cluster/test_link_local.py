@@ -1,0 +1,69 @@
+"""Link-local addresses, on the loopback interface of a network namespace that each test makes for itself."""
+
+import subprocess
+import sys
+from contextlib import ExitStack, closing
+from pathlib import Path
+
+import pytest
+from real_cluster import PATIENCE_S, fairvolt, scenario_folder, started, until
+
+from fairvolt.errors import InputError
+from fairvolt.wire.addresses import parse_address
+from fairvolt.wire.endpoint import Endpoint
+
+ADDRESSES = "ip link set lo up && for n in 1 2 3; do ip -6 addr add fe80::$n/64 dev lo nodad || exit; done"
+
+
+def in_a_network_of_its_own(function, *words):
+    command = ["sh", "-c", 'unshare --map-root-user --net "$@"', "-", "sh", "-c", f'{ADDRESSES} && "$@"', "-"]
+    if subprocess.run([*command, "true"], capture_output=True).returncode:
+        pytest.skip("no network namespace with IPv6 can be made here")
+    here = Path(__file__)
+    code = f"import sys; sys.path += {[*map(str, here.parents[:2])]}; import {here.stem} as module; "
+    code += f"module.{function.__name__}(*sys.argv[1:])"
+    subprocess.run([*command, sys.executable, "-c", code, *words], check=True, timeout=2 * PATIENCE_S)
+
+
+def change_a_device(work):
+    work = Path(work)
+    places = "--grid", "[fe80::1%lo]", "--host", "[fe80::2%lo]", "--host", "[fe80::3%lo]"
+    scenario, folder = scenario_folder(work / "scenario", 600, name="noon:12"), work / "cluster"
+    assert fairvolt("prepare", scenario, "--out", folder, *places).returncode == 0
+    with started() as start:
+        for index in range(2):
+            start(work / "hosts.log", "host", folder, "--index", index)
+        start(work / "grid.log", "grid", folder, "--out", work / "record")
+        done = fairvolt("retire", "F01h0s", "--cluster", folder, "--timeout", PATIENCE_S - 20)
+    assert done.returncode == 0, done.stdout
+
+
+def find_each_other_through_a_third():
+    with ExitStack() as held:
+        ends = [held.enter_context(closing(Endpoint(n, (f"fe80::{n + 1}%lo", 7400), bytes(32)))) for n in range(3)]
+        for number in range(2):
+            ends[number].add_peer(1 - number, ("fe80::1%lo", 7500), {})  # where it no longer is
+            ends[number].add_peer(2, ends[2].address, {})
+            ends[2].add_peer(number, ends[number].address, {})
+
+        def have_met():
+            for end in ends:
+                end.greet_silent()
+                end.receive(0)
+            return ends[0].reaches(1) and ends[0].moved == {1: ends[1].address}
+
+        until(have_met)
+        assert not ends[2].moved
+
+
+def test_a_cluster_runs_on_them(tmp_path):
+    in_a_network_of_its_own(change_a_device, tmp_path)
+
+
+def test_two_processes_that_have_moved_meet_on_them():
+    in_a_network_of_its_own(find_each_other_through_a_third)
+
+
+def test_one_without_its_interface_is_refused():
+    with pytest.raises(InputError, match="link-local"):
+        parse_address("[FE80::1]:7400", 7400, "--host")
