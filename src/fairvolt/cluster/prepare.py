@@ -83,6 +83,7 @@ def write_cluster(
     folder.addresses_path.write_text(addresses.text(), encoding="utf-8")
     folder.write_placement(scenario.devices.name.tolist(), host.tolist())
     write_scenario(scenario, folder.scenario_path)
+    plan["scenario_digests"] = folder.scenario_digests()
     _write_shares(scenario, folder, cluster, host, grid)
     folder.plan_path.write_text(json.dumps(plan) + "\n", encoding="utf-8")
     return folder

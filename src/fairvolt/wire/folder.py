@@ -1,5 +1,7 @@
 """The folder that `fairvolt prepare` writes. A machine needs only its own part of it."""
 
+import codecs
+import hashlib
 import json
 import os
 import secrets
@@ -58,6 +60,21 @@ class ClusterFolder:
         except (OSError, ValueError) as error:
             raise InputError(f"{self.placement_path}: cannot be read: {error}") from error
 
+    def scenario_digests(self) -> dict[str, str]:
+        """By file name. What an editor may change unasked makes no difference."""
+        return {path.name: _digest(path) for path in sorted(self.scenario_path.iterdir())}
+
+    def scenario_edit(self) -> str:
+        """What to tell a user who has edited the scenario since `prepare`, if one has."""
+        for name, digest in self.plan().get("scenario_digests", {}).items():
+            if self.scenario_path.is_dir() and _digest(path := self.scenario_path / name) != digest:
+                return (
+                    f"{path}: is unreadable or was edited after `fairvolt prepare`, and the hosts' shares are of the "
+                    "scenario as it was. Put it back, or prepare a new cluster from it. To change the devices of this "
+                    "one, use `enroll`, `retire` and `set-capacity`"
+                )
+        return ""
+
     def key(self) -> bytes:
         try:
             key = bytes.fromhex(self._secret("key"))
@@ -98,3 +115,11 @@ class ClusterFolder:
             return (self.path / name).read_text(encoding="ascii", errors="replace").strip()
         except OSError as error:
             raise InputError(f"{self.path / name}: {error.strerror}") from error
+
+
+def _digest(path: Path) -> str:
+    try:
+        lines = path.read_bytes().removeprefix(codecs.BOM_UTF8).splitlines()
+    except OSError:
+        return ""
+    return hashlib.sha256(b"\n".join(filter(None, map(bytes.rstrip, lines)))).hexdigest()

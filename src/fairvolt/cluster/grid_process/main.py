@@ -81,6 +81,8 @@ class GridProcess:
             raise InputError(f"there is no grid process {index}: this cluster has 0 to {plan['grids'] - 1}")
         for host in set(given_up).difference(range(plan["hosts"])):
             raise InputError(f"there is no host {host}: this cluster has hosts 0 to {plan['hosts'] - 1}")
+        if edit := folder.scenario_edit():
+            raise InputError(edit)
         addresses = folder.addresses()
         name, port = addresses.grids[index]
         self._folder, self._index, self._out = folder, index, out

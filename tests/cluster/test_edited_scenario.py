@@ -1,0 +1,37 @@
+"""A prepared cluster's scenario is edited, which its hosts' shares know nothing of."""
+
+import codecs
+
+import pytest
+from real_cluster import fairvolt, logged, started, until
+
+from fairvolt.cluster.prepare import prepare
+from fairvolt.scenario.load import load_scenario
+
+
+@pytest.fixture
+def folder(tmp_path):
+    return prepare(load_scenario("noon:12"), tmp_path / "cluster", "corridor")
+
+
+def test_a_grid_process_refuses_it_and_a_host_says_so(folder, tmp_path):
+    with (folder.scenario_path / "scenario.toml").open("a") as file:
+        file.write('[[event]]\nat_s = 1\nkind = "retire"\ndevices = ["F01h0s"]\n')
+    done = fairvolt("grid", folder.path, "--out", tmp_path / "record", "--wait-s", 0)
+    assert done.returncode == 2 and "scenario.toml: is unreadable or was edited" in done.stderr
+    assert not (tmp_path / "record").exists()
+    with started() as start:
+        start(log := tmp_path / "host.log", "host", folder.path, "--index", 0)
+        until(lambda: logged(log, "ready"))
+    assert logged(log, "scenario_edited")
+
+
+def test_so_is_a_table_that_was_removed(folder):
+    (folder.scenario_path / "links.csv").unlink()
+    assert "links.csv" in folder.scenario_edit()
+
+
+def test_other_line_ends_are_no_edit(folder):
+    for path in folder.scenario_path.iterdir():
+        path.write_bytes(codecs.BOM_UTF8 + path.read_bytes().replace(b"\n", b"\r\n") + b"\r\n")
+    assert not folder.scenario_edit()
