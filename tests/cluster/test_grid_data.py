@@ -375,3 +375,18 @@ def test_a_grid_process_whose_recorder_is_killed_exits_to_be_started_again(tmp_p
     (recorder,) = until(lambda: {entry["pid"] for entry in read_log(log)} - {grid.pid})
     os.kill(recorder, signal.SIGKILL)
     assert grid.wait(PATIENCE_S) == 1 and logged(log, "must_restart")
+
+
+def test_status_of_all_names_a_dead_hosts_installed_devices_or_says_that_it_cannot(tmp_path, cluster):
+    folder = cluster.folder.path
+    assert fairvolt("prepare", scenario_folder(tmp_path / "s", 600, name="noon:12"), "--out", folder).returncode == 0
+    cluster.start_hosts()
+    cluster.start_grid("record")
+    cluster.ask("enroll", "barn", *ROOF)
+    (host := cluster.hosts[cluster.status("barn")["host"]]).kill()
+    host.wait()
+    done = fairvolt("status", "--all", "--cluster", folder)
+    assert done.returncode == 3 and "barn: no answer" in done.stdout and "lists them" not in done.stderr
+    cluster.kill(cluster.grid, *cluster.hosts)
+    done = fairvolt("status", "--all", "--cluster", folder)
+    assert done.returncode == 3 and "Installed devices may be missing" in done.stderr

@@ -24,6 +24,9 @@ def main(args: argparse.Namespace) -> int:
     if args.all:
         states = client.all_statuses(time.monotonic() + args.timeout)
         code = show(args, states.items(), _describe)
+        if not client.listed_all:
+            print("Installed devices may be missing: neither a host nor its grid process lists them.", file=sys.stderr)
+            return code or _TRY_AGAIN_EXIT
         # A host learns of its installed devices from its grid process.
         if client.has_agents or not any(state.get("state") in ("starting", "unmeasured") for state in states.values()):
             return code

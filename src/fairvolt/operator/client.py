@@ -28,6 +28,7 @@ class Client:
         self._token, self._addresses = cluster.token(), cluster.addresses()
         self._directory = Directory(cluster.placement, self._addresses.grids, self._token)
         self._host_of = self._directory.hosts
+        self.listed_all = True  # the last `all_statuses` knew what is installed on the hosts that did not answer
 
     @property
     def has_agents(self) -> bool:
@@ -52,7 +53,17 @@ class Client:
             listings = list(pool.map(listing, self._addresses.hosts))
         outdated = {"status": "refused", "reason": "the cluster's folder is outdated: its host does not have it"}
         states = {name: outdated if "devices" in listings[at] else listings[at] for name, at in self._host_of.items()}
-        return states | {state["device"]: state for each in listings for state in each.get("devices", ())}
+        states |= {state["device"]: state for each in listings for state in each.get("devices", ())}
+        silent = {at for at, each in enumerate(listings) if "devices" not in each}
+        installed, self.listed_all = self._installed() if silent else ({}, True)
+        return states | {name: listings[at] for name, at in installed.items() if at in silent}
+
+    def _installed(self) -> tuple[dict[str, int], bool]:
+        """The host of each installed device, by the grid processes, and whether that is surely all."""
+        with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:
+            answers = list(pool.map(lambda grid: self._call(grid, INSTALL_PATH)[1], self._addresses.grids))
+        hosts = {name: host for answer in answers for name, host in answer.get("hosts", {}).items()}
+        return hosts, all(answer.get("complete") for answer in answers)
 
     def attempt(self, request: Json) -> Json:
         return self.call_host(request["device"], REQUESTS_PATH, request)

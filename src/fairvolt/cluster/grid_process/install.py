@@ -230,8 +230,10 @@ class InstallApi:
     def _route(self, path: str, message: Json | None) -> Reply:
         if message is None and path.startswith(f"{INSTALL_PATH}/"):
             return self._find(unquote(path.removeprefix(f"{INSTALL_PATH}/")))
+        if message is None and path == INSTALL_PATH:
+            return self._list()
         if message is None or path != INSTALL_PATH:
-            return refusal(HTTPStatus.NOT_FOUND, f"there are only POST {INSTALL_PATH} and GET {INSTALL_PATH}/NAME")
+            return refusal(HTTPStatus.NOT_FOUND, f"there are only POST {INSTALL_PATH} and GET {INSTALL_PATH}[/NAME]")
         name, bus = text_field(message, "device", NAME_LIMIT), text_field(message, "bus")
         if bus not in self._planned.buses.name:
             return refusal(HTTPStatus.NOT_FOUND, f"there is no bus {bus!r}")
@@ -274,6 +276,12 @@ class InstallApi:
             join = plan_join(scenario, self._hosts, free[0], message)
             self._planned_here.add(line := join.encode())
             return None if self._ledger.append(line, lines) else retry(_CATCHING_UP)
+
+    def _list(self) -> Reply:
+        is_sure, known = not self._doubt(), self.backing.known
+        stored = self._stored()
+        hosts = {join.name: join.host for join in stored[: bisect_right(self._ends, known)]}
+        return Reply(HTTPStatus.OK, {"hosts": hosts, "complete": is_sure and len(hosts) == len(stored)})
 
     def _find(self, name: str) -> Reply:
         doubt, table = self._doubt(), slice(self._table_rows)
