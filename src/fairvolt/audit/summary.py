@@ -16,7 +16,7 @@ from fairvolt.audit.findings import PROMISES, Findings
 from fairvolt.audit.groups import DEADLINE_TICKS
 from fairvolt.audit.loading import summarize_loads
 from fairvolt.audit.real_time import fell_behind
-from fairvolt.audit.requests import Ledger, parse
+from fairvolt.audit.requests import Ledger, parse, unsent
 from fairvolt.audit.rulings import Ruling
 from fairvolt.audit.series import write_series
 from fairvolt.audit.table import headline, print_table
@@ -24,6 +24,7 @@ from fairvolt.audit.tally import Breach, Tally
 from fairvolt.audit.voltage import Extreme
 from fairvolt.record import layout
 from fairvolt.record.accounts import write_accounts
+from fairvolt.scenario.model import Scenario
 from fairvolt.units import TICKS_PER_S, Array
 
 __all__ = ["exit_code", "print_table", "summarize", "write_summary"]
@@ -44,7 +45,12 @@ _EFFORTS = ("kvarh", "battery_kwh", "curtailed_kwh")
 Summary = dict[str, Any]
 
 
-def summarize(findings: Sequence[Findings], requests: Iterable[Mapping[str, Any]], info: Mapping[str, Any]) -> Summary:
+def summarize(
+    findings: Sequence[Findings],
+    requests: Iterable[Mapping[str, Any]],
+    info: Mapping[str, Any],
+    scenario: Scenario | None = None,
+) -> Summary:
     """`info` is run.json, or has `live` true while the run goes on."""
     ticks, asked = min(region.ticks for region in findings), parse(requests)
     ledger = Ledger(info.get("mode") == "simulate" and bool(info.get("complete", True)), ticks)
@@ -73,6 +79,7 @@ def summarize(findings: Sequence[Findings], requests: Iterable[Mapping[str, Any]
     summary |= summarize_loads(findings[0].loads)
     summary["requests"] = {
         "sent": len(asked),
+        "unsent": unsent(scenario, asked, ticks) if scenario else 0,
         "acknowledged": sum(request.answer is not None for request in asked),
         "refused": sum(request.refused and request.answer is None for request in asked),
         "unlogged_changes": len(ledger.unlogged),

@@ -44,7 +44,9 @@ def headline(promise: str, summary: Summary) -> str:
         return "conflict: " * bool(summary["excused"]["conflict_group_ticks"] and state == "excused") + text
     if promise == "durability":
         requests = summary["requests"]
-        text = f"{requests['acknowledged']:,} of {requests['sent']:,} requests acknowledged"
+        unsent = requests.get("unsent", 0)  # a light record of an earlier release has no such count
+        text = f"{requests['acknowledged']:,} of {requests['sent'] + unsent:,} requests acknowledged"
+        text += f", {unsent:,} never sent" * bool(unsent)
         text += f", {_counted(summary['restarts'], 'restart', 'restarts')}"
         unlogged = requests["unlogged_changes"]
         return f"{text}, {unlogged:,} changes by requests that were not logged" if unlogged else text

@@ -40,7 +40,7 @@ class HostedNode:
         self.core, self.radio, self.disk = core, radio, disk
         self.frame_type = core.frame_type
         self.up_to_date = True  # whoever has a real clock clears this when the last measurements are old
-        self.hindrance = ""  # why measurements are withheld, if that is known
+        self.hindrance = ""  # why measurements or changes are withheld, if that is known
         # Whether this host's disk says that the record is in force, should the inverter forget it.
         self.is_noted: Callable[[Record], bool] = needs_no_note
         self._tick = 0
@@ -107,7 +107,8 @@ class HostedNode:
                 self._answers.append(answer)
             else:
                 answers.append(Answer(answer.request, "retry", UNNOTED))
-        return answers
+        reason = self.hindrance or UNNOTED
+        return [answer._replace(reason=reason) if answer.reason == UNNOTED else answer for answer in answers]
 
     @property
     def holds_answers(self) -> bool:

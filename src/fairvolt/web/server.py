@@ -6,7 +6,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from http import HTTPStatus
 from typing import Any
-from urllib.parse import parse_qs, urlsplit
+from urllib.parse import parse_qs
 
 from fairvolt.errors import InputError
 from fairvolt.serving import HttpRequest, HttpResponse, HttpServer
@@ -40,16 +40,16 @@ class Server(HttpServer):
         # A page elsewhere can point its own name at loopback, but cannot hide that name. The port is free, for tunnels.
         if request.headers.get("Host", "").partition(":")[0].lower() not in (_LOOPBACK, "localhost"):
             return self.refuse(HTTPStatus.FORBIDDEN, f"The dashboard answers only to {_LOOPBACK} and localhost.")
-        routes, address = self._routes, urlsplit(request.path)
-        match address.path, request.body:
+        routes = self._routes
+        match request.path, request.body:
             case "/", None:
                 return self._response(HTTPStatus.OK, routes.page.html.encode(), "text/html; charset=utf-8")
             case "/world", None:
                 return self._response(HTTPStatus.OK, routes.world())
             case "/state", None:
-                return self._response(HTTPStatus.OK, routes.state(parse_qs(address.query).get("after", [""])[0]))
+                return self._response(HTTPStatus.OK, routes.state(parse_qs(request.query).get("after", [""])[0]))
             case "/history", None:
-                return self._response(HTTPStatus.OK, routes.history(parse_qs(address.query).get("bus", [""])[0]))
+                return self._response(HTTPStatus.OK, routes.history(parse_qs(request.query).get("bus", [""])[0]))
             case "/press", bytes() if request.carries(self._token):
                 return self._message(HTTPStatus.OK, routes.press(request.json_object()))
             case "/press", bytes():
