@@ -2,7 +2,6 @@
 
 import ast
 import os
-import site
 import sys
 from collections.abc import Iterator
 from contextlib import suppress
@@ -44,7 +43,7 @@ def _is_users(module: str) -> bool:
 
 
 def _is_installed(path: Path) -> bool:
-    return any(map(path.is_relative_to, site.getsitepackages()))
+    return not {"site-packages", "dist-packages"}.isdisjoint(path.parts)
 
 
 def _file_of(name: str) -> Path | None:
