@@ -54,3 +54,17 @@ files every few blocks and renames them into place. After SIGKILL and after Ctrl
 Keeping one tick in ten saves 87% of the space and only about 2 s of 28. `check` on such a record could audit the ticks
 that are there, but a ramp or a 2 s deadline cannot be judged at 1 Hz, and a weaker verdict under the same name would
 mislead. It repeats the verdict of the run and says so.
+
+## Readers without split byte streams
+
+fastparquet raises `NotImplementedError` on the encoding that was chosen above, though the manual offers the record to any Parquet reader. One file of
+`cloud:2850`, written five times, on a busy machine:
+
+| | bytes a row | write, ns | fastparquet 2026.11 |
+|---|---|---|---|
+| split, LZ4 | 7.35 | 32 | fails |
+| plain, LZ4 | 9.49 | 41 | the same values as pyarrow |
+| plain, Snappy | 11.04 | 43 | the same |
+| **plain, Zstandard** | 7.38 | 77 | the same |
+
+Zstandard keeps the size, for 45 ns on a row that takes over 1,000 to simulate. Earlier records keep their encoding, and open as before.

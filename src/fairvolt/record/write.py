@@ -187,9 +187,8 @@ class _Piece:
         self._public = pq.ParquetWriter(
             layout.for_arrow(public),
             _PUBLIC_SCHEMA,
-            compression="lz4",
-            use_dictionary=["device"],
-            use_byte_stream_split=[name for name, kind in layout.PUBLIC_COLUMNS.items() if kind.kind == "f"],
+            compression="zstd",
+            use_dictionary=["device"],  # and plain numbers, since some readers know no other encoding
             write_statistics=["t_s"],
             write_batch_size=16384,
             store_schema=False,  # so that `device` is read as plain strings
