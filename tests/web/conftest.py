@@ -114,7 +114,7 @@ def live(uncontrolled):
         for _ in range(count):
             block = next(seconds)
             auditor.feed(block)
-            dashboard.show(0, block, findings)
+            dashboard.show(0, [block], findings)
 
     def finish():
         dashboard.finish(json.loads((uncontrolled / "summary.json").read_text()))

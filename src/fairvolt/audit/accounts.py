@@ -12,7 +12,16 @@ from fairvolt.scenario.model import Scenario
 from fairvolt.units import TICK_S, Array
 
 _TICK_H = TICK_S / 3600
-_SUMS = ("sun_kwh", "curtailed_kwh", "tripped_kwh", "kvarh", "battery_kwh", "out_of_band_s", "driven_in_vain_s")
+_SUMS = (
+    "sun_kwh",
+    "curtailed_kwh",
+    "tripped_kwh",
+    "kvarh",
+    "battery_kwh",
+    "out_of_band_s",
+    "driven_in_vain_s",
+    "derated_kwh",
+)
 
 
 class Accounts:
@@ -20,6 +29,7 @@ class Accounts:
         self._plant, self._buses_of_device = plant, _buses_of_devices(plant.scenario)
         self._sums = {name: np.zeros(len(plant.kind)) for name in _SUMS}
         self._trips, self._trips_by_control = np.zeros((2, len(plant.kind)), int)
+        self._was_enrolled = plant.scenario.enrolled_at_start.copy()
 
     def note_customers(self) -> None:
         self._buses_of_device = _buses_of_devices(self._plant.scenario)
@@ -34,6 +44,10 @@ class Accounts:
             self._count_trips(stretch)
         sums["sun_kwh"] += sun_kw.sum(axis=0) * _TICK_H
         sums["curtailed_kwh"] += lost_kw.sum(axis=0) * _TICK_H
+        self._was_enrolled |= block.enrolled[0]
+        if ((block.scale < 1) | (self._was_enrolled & ~block.enrolled)).any():
+            derated_kw = plant.derated_kw(np.array([sky[0] for sky in stretch.skies]), block.scale, block.enrolled)
+            sums["derated_kwh"] += derated_kw.sum(axis=0) * self._was_enrolled * _TICK_H
         sums["kvarh"] += abs(block.q_kvar).sum(axis=0) * _TICK_H
         sums["battery_kwh"] += abs(block.p_kw).sum(axis=0) * plant.is_battery * _TICK_H
         if plant.excess_pu(stretch.voltages.judged_pu) > 0:

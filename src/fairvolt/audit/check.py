@@ -52,7 +52,8 @@ def audit_record(record: Record, jobs: int | None = None) -> tuple[Summary, list
 
 def asked_by_hand(requests: Sequence[Mapping[str, Any]]) -> list[Asked]:
     """The scenario's own operator is known from its events."""
-    return [(r.device, round(r.sent_s * TICKS_PER_S), 0) for r in parse(requests) if _by_hand(r.id, r.refused)]
+    by_hand = (request for request in parse(requests) if not request.is_scripted and not request.refused)
+    return [(request.device, round(request.sent_s * TICKS_PER_S), 0) for request in by_hand]
 
 
 def asked_unlogged(summary: Summary) -> list[Asked]:
@@ -75,10 +76,6 @@ def _audit_all(record: Record, asked: list[Asked], jobs: int | None) -> list[Fin
     hosts, ids = _hosts(record), record.scenario.devices.id
     tasks = [(record.folder, region, hosts[ids.searchsorted(region.devices.id)], asked) for region in record.regions()]
     return list(in_parallel(_audit, tasks, job_count(jobs)))
-
-
-def _by_hand(request_id: str, refused: bool) -> bool:
-    return not request_id.startswith("event-") and not refused
 
 
 def _hosts(record: Record) -> Array:

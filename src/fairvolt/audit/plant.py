@@ -110,6 +110,11 @@ class Plant:
         """What solar gives without control: an inverter clips panels that are larger than it."""
         return np.minimum(sun_kw, self.kva * scale)
 
+    def derated_kw(self, sun: Array, scale: Array, enrolled: Array) -> Array:
+        """What a roof would give in this share of full sun, but for being cut or off the grid."""
+        whole_kw = np.minimum(self.scenario.devices.sun_kw(sun), self.kva)
+        return whole_kw * np.maximum(1 - scale * self.connected(enrolled), 0)
+
     def settle_s(self, scale: Array, way_kw: Array | float = np.inf, lags: int = _LAGS_TO_SETTLE) -> Array:
         """The time that each inverter needs to go this far, or else from one limit to the other."""
         span_kw = np.minimum(np.maximum(2 * VAR_SHARE * self.kva, self.kw * (1 + self.is_battery)) * scale, way_kw)

@@ -42,6 +42,11 @@ class Request:
     acknowledged_s: float = math.inf
     last_logged_s: float = -math.inf
 
+    @property
+    def is_scripted(self) -> bool:
+        """The scenario's own operator sent it, for one of its events."""
+        return self.id.startswith("event-")
+
     def was_sent_by(self, tick: int) -> bool:
         """A client's clock counts unless it is shown to be ahead of the record's."""
         first = (self.sent_s - _IN_FLIGHT_S) * TICKS_PER_S

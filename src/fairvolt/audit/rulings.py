@@ -38,6 +38,7 @@ class Ruling:
     cut_off: bool  # these two as in `Enough`
     enough_with: tuple[str, ...]
     high: bool  # its buses are above the band
+    added_up: bool  # it is for short spells alone
 
     @property
     def worst_first(self) -> Array:
@@ -59,7 +60,8 @@ class Rulings:
         if place is not None and new.from_s - self.listed[place].to_s < _JOINED_WITHIN_S:
             old = self.listed[place]
             out = _worst_of_both(old.out, new.out, 1 if new.high else -1)
-            self.listed[place] = replace(new, from_s=old.from_s, out=out, held_by=old.held_by or new.held_by)
+            held_by, added_up = old.held_by or new.held_by, old.added_up and new.added_up
+            self.listed[place] = replace(new, from_s=old.from_s, out=out, held_by=held_by, added_up=added_up)
         elif self._kinds[new.right] < _MAX_OF_A_KIND:
             self._kinds[new.right] += 1
             self._latest[key] = len(self.listed)

@@ -16,7 +16,7 @@ from fairvolt.audit.findings import PROMISES, Findings
 from fairvolt.audit.groups import DEADLINE_TICKS
 from fairvolt.audit.loading import summarize_loads
 from fairvolt.audit.real_time import fell_behind
-from fairvolt.audit.requests import Ledger, parse, unsent
+from fairvolt.audit.requests import Ledger, Request, parse, unsent
 from fairvolt.audit.rulings import Ruling
 from fairvolt.audit.series import write_series
 from fairvolt.audit.table import headline, print_table
@@ -77,14 +77,8 @@ def summarize(
     _qualify(summary, has_radio)
     summary |= summarize_air([region.spent.air_s for region in findings], ticks)
     summary |= summarize_loads(findings[0].loads)
-    summary["requests"] = {
-        "sent": len(asked),
-        "unsent": unsent(scenario, asked, ticks) if scenario else 0,
-        "acknowledged": sum(request.answer is not None for request in asked),
-        "refused": sum(request.refused and request.answer is None for request in asked),
-        "unlogged_changes": len(ledger.unlogged),
-        "unlogged": [{"device": device, "t_s": tick / TICKS_PER_S} for device, tick in ledger.unlogged],
-    }
+    unlogged = [{"device": device, "t_s": tick / TICKS_PER_S} for device, tick in ledger.unlogged]
+    summary["requests"] = request_figures(asked, unlogged, unsent(scenario, asked, ticks) if scenario else 0)
     reason = ", and ".join(breach.detail for breach in behind)
     summary["real_time"] = {"kept": not behind, "reason": reason or None}
     summary["restarts"] = sum(region.restarts for region in findings)
@@ -98,6 +92,17 @@ def summarize(
     for name, promise in summary["promises"].items():
         promise["detail"] = headline(name, summary)
     return without_proof(summary) if info.get("parts") else summary
+
+
+def request_figures(asked: Sequence[Request], unlogged: list[dict[str, Any]], never_sent: int = 0) -> Summary:
+    return {
+        "sent": len(asked),
+        "unsent": never_sent,
+        "acknowledged": sum(request.answer is not None for request in asked),
+        "refused": sum(request.refused and request.answer is None for request in asked),
+        "unlogged_changes": len(unlogged),
+        "unlogged": unlogged,
+    }
 
 
 def without_proof(summary: Summary) -> Summary:

@@ -5,6 +5,8 @@ import sys
 from collections.abc import Mapping
 from typing import Any
 
+from fairvolt.audit.tally import counted
+
 _SHOWN_PER_RULE = 3
 _VERDICTS_SHOWN = 4
 _REASONS = {
@@ -37,17 +39,17 @@ def headline(promise: str, summary: Summary) -> str:
         unfair, settling = len(summary["never_fair"]), len(summary["settling"])
         text = f"fair after {summary['time_to_fair_s']} s at worst, and {share}"
         if unfair > settling:
-            zones = _counted(unfair - settling, "zone", "zones")
+            zones = counted(unfair - settling, "zone", "zones")
             text = f"time to fair: never, in {zones} still unfair at the last tick; fair {share}"
         elif settling:
-            text = f"time to fair: settling, in {_counted(settling, 'zone', 'zones')}; fair {share}"
+            text = f"time to fair: settling, in {counted(settling, 'zone', 'zones')}; fair {share}"
         return "conflict: " * bool(summary["excused"]["conflict_group_ticks"] and state == "excused") + text
     if promise == "durability":
         requests = summary["requests"]
         unsent = requests.get("unsent", 0)  # a light record of an earlier release has no such count
         text = f"{requests['acknowledged']:,} of {requests['sent'] + unsent:,} requests acknowledged"
         text += f", {unsent:,} never sent" * bool(unsent)
-        text += f", {_counted(summary['restarts'], 'restart', 'restarts')}"
+        text += f", {counted(summary['restarts'], 'restart', 'restarts')}"
         unlogged = requests["unlogged_changes"]
         return f"{text}, {unlogged:,} changes by requests that were not logged" if unlogged else text
     counts = summary["promises"][promise]["counts"]
@@ -113,7 +115,7 @@ def _loading_rows(summary: Summary) -> list[tuple[str, str, str]]:
 
 
 def lines(summary: Summary) -> list[str]:
-    title = f"{summary['scenario']}: {_counted(summary['devices'], 'device', 'devices')}, {summary['duration_s']:g} s"
+    title = f"{summary['scenario']}: {counted(summary['devices'], 'device', 'devices')}, {summary['duration_s']:g} s"
     text = [title + (f", control {summary['control']}" if summary["control"] else "")]
     text += [f"  {name:<11}{state.replace('broken', 'BROKEN'):<15}{figures}" for name, state, figures in rows(summary)]
     right = [verdict for verdict in summary["verdicts"] if verdict["right"]]
@@ -150,10 +152,6 @@ def print_table(summary: Summary) -> None:
         os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
 
 
-def _counted(count: int, one: str, many: str) -> str:
-    return f"{count:,} {one if count == 1 else many}"
-
-
 def verdict_title(verdict: Summary) -> str:
     """With who holds its buses, and who else could have helped."""
     title, zones = verdict["verdict"], verdict.get("enough_with", ())
@@ -168,7 +166,7 @@ def verdict_title(verdict: Summary) -> str:
 
 def _verdict(verdict: Summary) -> str:
     zone = f", zone {verdict['zone']}" if verdict["zone"] else ""
-    buses = _counted(verdict["bus_count"], "bus", "buses")
+    buses = counted(verdict["bus_count"], "bus", "buses")
     return (
         f"  {verdict['from_s']} to {verdict['to_s']} s{zone}: {verdict_title(verdict)},"
         f" {buses}, worst {verdict['buses'][0]} at {verdict['worst_pu']:.4f} pu"

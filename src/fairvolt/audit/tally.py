@@ -90,3 +90,7 @@ def names(column: Array, rows: Array) -> tuple[str, ...]:
 
 def _culprit(breach: Breach) -> str:
     return breach.group or next(iter(breach.devices + breach.buses), "")
+
+
+def counted(count: int, one: str, many: str) -> str:
+    return f"{count:,} {one if count == 1 else many}"

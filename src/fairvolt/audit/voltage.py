@@ -16,7 +16,7 @@ from fairvolt.audit.rulings import Ruling, Rulings, out_of_band
 from fairvolt.audit.shocks import Shocks
 from fairvolt.audit.short_spells import MINUTE_TICKS, ShortSpells
 from fairvolt.audit.stretch import Stretch
-from fairvolt.audit.tally import Breach, Tally, names
+from fairvolt.audit.tally import Breach, Tally, counted, names
 from fairvolt.audit.verdicts import Judge
 from fairvolt.units import TICKS_PER_S, Array
 
@@ -256,7 +256,7 @@ class Voltage:
             self.tally.count(rule, 1, verdict.out_of_reach)
             if self.tally.wants(rule, group or zone, verdict.out_of_reach):
                 span = "over 10 s in one minute" if case.added_up else f"{case.elapsed_s:.1f} s"
-                state = f"{len(buses)} buses out of band for {span}, the worst at {worst_pu:.4f} pu"
+                state = f"{counted(len(buses), 'bus', 'buses')} out of band for {span}, the worst at {worst_pu:.4f} pu"
                 rows = buses[:0] if verdict.devices is None else verdict.devices
                 crossing_s = float(groups.crossing_s[case.group]) if group else None
                 detail = f"{state}{f', held by {verdict.holder}' * bool(verdict.holder)}; {verdict.detail}"
@@ -272,9 +272,8 @@ class Voltage:
         near = near[(self._last_out[near] == tick) & (self._side[near] == case.side)]
         out = out_of_band(near, case.v_pu, t_s, buses)
         where = zone, group, t_s, (tick + 1) / TICKS_PER_S, out, scenario.buses.name
-        self._rulings.add(
-            Ruling(verdict.name, right, *where, verdict.holder, enough.cut_off, enough.enough_with, case.side < 0)
-        )
+        why = verdict.holder, enough.cut_off, enough.enough_with
+        self._rulings.add(Ruling(verdict.name, right, *where, *why, case.side < 0, case.added_up))
 
     def _close(self, stretch: Stretch, at: int, ended: Array) -> None:
         if not len(ended):
@@ -302,7 +301,8 @@ class Voltage:
             own = buses[groups.of_bus[buses] == group]
             zone, title = groups.title(group) if group >= 0 else ("", "")
             t_s = int(self._fixable_at[own].min()) / TICKS_PER_S
-            detail = f"{len(own)} buses in a conflict, which an unequal dispatch would ease or bring back, {how}"
+            count = counted(len(own), "bus", "buses")
+            detail = f"{count} in a conflict, which an unequal dispatch would ease or bring back, {how}"
             bus_names = names(self._plant.scenario.buses.name, own)
             self.tally.add(Breach(CONFLICT, t_s, detail, zone, title, (), bus_names, bus_count=len(own)))
             self._rulings.overturn_conflicts(zone, t_s)

@@ -6,6 +6,7 @@ from typing import Any
 
 import numpy as np
 
+from fairvolt.audit.tally import counted
 from fairvolt.errors import InputError
 from fairvolt.grid.weather import Weather
 from fairvolt.scenario.model import Event
@@ -76,7 +77,8 @@ def _event(request: Any, world: World, hosts: int) -> tuple[dict[str, Any], str,
         names = world.of_devices("name")[far].tolist()
         if not names:
             raise InputError("A cut needs a feeder with two devices or more.")
-        return {"kind": "partition", "devices": names}, f"Cut off {len(names):,} devices {place}.", far
+        answer = f"Cut off {counted(len(names), 'device', 'devices')} {place}."
+        return {"kind": "partition", "devices": names}, answer, far
     if not (world.of_devices("kind")[chosen] == SOLAR).any():
         raise InputError(f"There is no solar {place.replace('every', 'any')}.")
     table: dict[str, Any] = {"kind": "solar", "to": _CLOUD_LEAVES if button == "cloud" else 1.0, "over_s": _WEATHER_S}

@@ -28,14 +28,26 @@ _RADIO = {
 }
 
 
-def events_for_page(regions: Sequence[Scenario], events: Iterable[Iterable[Event]]) -> list[dict[str, Any]]:
+def events_for_page(
+    regions: Sequence[Scenario], events: Iterable[Iterable[Event]], requests: Iterable[dict[str, Any]] = ()
+) -> list[dict[str, Any]]:
     """Each event once, though every region has its own part of it in `events`. Those that read alike are one."""
     parts: dict[tuple[float, str], list[tuple[Scenario, Event]]] = {}
     for region, own in zip(regions, events, strict=True):
         for event in own:
-            parts.setdefault((event.at_s, _what(event)), []).append((region, event))
+            if not _marks_an_installation(region, event):
+                parts.setdefault((event.at_s, _what(event)), []).append((region, event))
     told = [{"at_s": at_s, "text": what + _where(regions, pieces)} for (at_s, what), pieces in parts.items()]
-    return sorted(told, key=lambda event: event["at_s"])
+    return sorted([*told, *requests], key=lambda event: event["at_s"])
+
+
+def named_or_counted(names: Sequence[str], what: str) -> str:
+    return _listed(names) if 0 < len(names) <= _MOST_NAMED else f"{len(names):,} {what}"
+
+
+def _marks_an_installation(region: Scenario, event: Event) -> bool:
+    """It only keeps the device absent at the start. An operator's request enrolls it."""
+    return event.kind == "enroll" and bool(np.isin(region.devices.id[event.devices], region.installed_ids).any())
 
 
 def _what(event: Event) -> str:
@@ -101,7 +113,7 @@ def _where(regions: Sequence[Scenario], pieces: Sequence[tuple[Scenario, Event]]
         for region, event in pieces
         for feeder in region.buses.feeder[event.buses if what == "buses" else region.devices.bus[event.devices]]
     }
-    who = _listed(names) if 0 < len(names) <= _MOST_NAMED else f"{len(names):,} {what}"
+    who = named_or_counted(names, what)
     return f": {who}" + (f" on {_listed(sorted(feeders - {''}))}" if feeders - {""} else "")
 
 

@@ -28,6 +28,7 @@ _PER_UNIT = {
     "p_of_kva": 1000,
     "q_of_kva": 1000,
     "sun_of_kva": 1000,
+    "derated_of_kva": 1000,
     "scale": 1000,
     "soc": 1000,
     "ratio": 200,
@@ -54,9 +55,8 @@ class Frame:
 class Camera:
     """Takes frames of one region, at rising ticks. A record has no bus voltages, so it solves the wires for them."""
 
-    def __init__(self, region: Scenario, devices: int | None = None) -> None:
-        """A page that knows only the region's first `devices` is shown no others, but their effect on the wires."""
-        self._weather, self._shown = Weather(region), slice(devices)
+    def __init__(self, region: Scenario) -> None:
+        self._weather = Weather(region)
         self._region, self._live, self._band_pu = region, LiveNetwork(region), region.band_pu
         self._plant, self._wiring = Plant(region, self._live.network), wiring_counts(region, self._live)
         self._watched, self.air = region.buses.watched, AirGauge(region)
@@ -85,6 +85,7 @@ class Camera:
     def take(self, block: Block, row: int, group: Array) -> Frame:
         """`group` labels each device's group, as the audit sees it."""
         tick, bus_v_pu = block.first_tick + row, self.bus_v_pu(block, row)
+        derated_kw = self._plant.derated_kw(self._weather.at(tick)[0], block.scale[row], block.enrolled[row])
         values = {
             "bus_v_pu": rounded(bus_v_pu, self._band_pu),
             "v_pu": rounded(np.where(self._live.wires.off_grid, np.nan, block.v_pu[row]), self._band_pu),
@@ -92,6 +93,7 @@ class Camera:
             "p_of_kva": block.p_kw[row] / self._kva,
             "q_of_kva": block.q_kvar[row] / self._kva,
             "sun_of_kva": block.sun_kw[row] / self._kva,
+            "derated_of_kva": derated_kw / self._kva,
             "scale": block.scale[row],
             "soc": block.soc[row],
             "ratio": block.ratio[row],
@@ -104,7 +106,6 @@ class Camera:
             "air_load": self.air.load(block, row),
         }
         counts = {name: whole(values[name], per, size=4 if name == "group" else 2) for name, per in _PER_UNIT.items()}
-        counts = {name: column if name == "bus_v_pu" else column[self._shown] for name, column in counts.items()}
         by_zone = zip(_ZONE_PER_UNIT.items(), self._zone_ratios(cut(block, row, row + 1), group), strict=True)
         counts |= {name: whole(ratios, per, size=2) for (name, per), ratios in by_zone}
         stress_pu = np.fmax.reduce(abs(bus_v_pu[self._watched] - sum(self._band_pu) / 2), initial=0)

@@ -8,14 +8,15 @@ import threading
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
-from dataclasses import replace
-from functools import cache
-from typing import Any
+from functools import cache, lru_cache
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from fairvolt.audit.findings import Findings
-from fairvolt.audit.summary import summarize
+from fairvolt.audit.requests import Request, parse
+from fairvolt.audit.summary import request_figures, summarize
+from fairvolt.audit.table import headline
 from fairvolt.errors import InputError
 from fairvolt.grid.block import Block
 from fairvolt.scenario.model import Event, Scenario
@@ -25,11 +26,12 @@ from fairvolt.web.buttons import event_for
 from fairvolt.web.events import events_for_page
 from fairvolt.web.film import Camera, Frame, film_for_page
 from fairvolt.web.page import dashboard_page
+from fairvolt.web.requests import requests_for_page
 from fairvolt.web.server import Routes, Server
 from fairvolt.web.standing import standing_for_page
 from fairvolt.web.switches import Moves, moves_for_page
 from fairvolt.web.trends import trends_for_page
-from fairvolt.web.world import World
+from fairvolt.web.world import World, with_new_customers
 
 _WATCHED_FOR_S = 10.0
 _TICKS_BETWEEN_FRAMES = 10
@@ -44,8 +46,14 @@ _TOO_LATE = {AUDITING: "The run is over, and is being audited.", CUT_SHORT: "The
 _log = logging.getLogger(__name__)
 
 
+class _Shot(NamedTuple):
+    frame: Frame
+    findings: Findings
+    region: Scenario  # with the devices that the frame has
+
+
 class Dashboard:
-    """`show` and `add` are called from one thread, which they never make wait for a browser.
+    """`show`, `grow`, `hear` and `add` are called from one thread, which they never make wait for a browser.
 
     `inject` gets the table of an event, without its time, from another thread. It may raise InputError.
     """
@@ -60,11 +68,15 @@ class Dashboard:
         hosts: Array | None = None,
     ) -> None:
         self._regions, self._info, self._inject = regions, info, inject
-        self._world = cache(lambda: World(regions, hosts))
+        self._first_world = cache(lambda: World(regions, hosts))
+        self._grown_world: World | None = None  # that of the latest state, once a device has been installed
+        ids = np.sort(np.concatenate([region.devices.id for region in regions]))
+        self._host_of = {} if hosts is None else dict(zip(ids.tolist(), hosts.tolist(), strict=True))
+        self._requests: list[Mapping[str, Any]] = []
         self._events = [list(region.events) for region in regions]
         self._grown = list(regions)
         self._cameras: dict[int, Camera] = {}
-        self._latest: list[tuple[Frame, Findings] | None] = [None] * len(regions)
+        self._latest: list[_Shot | None] = [None] * len(regions)
         self._unseen: dict[int, tuple[Block, Callable[[], Findings]]] = {}
         self._summary: Mapping[str, Any] | None = None
         self._moves = [Moves(region) for region in regions]
@@ -76,24 +88,34 @@ class Dashboard:
         self._building = threading.Lock()
         self._state = ("", b"")
         self._ended = threading.Event()
-        world = cache(lambda: _json(self._world().for_page(info) | {"run": self._run}))
-        routes = Routes(dashboard_page(scenario.name), world, self._answer_state, self._answer_history, self._press)
+        self._described = lru_cache(1)(lambda world: _json(world.for_page(info) | {"run": self._run}))
+        page = dashboard_page(scenario.name)
+        routes = Routes(page, self._answer_world, self._answer_state, self._answer_history, self._press)
         self._server = Server(port, routes)
         self.url = self._server.url
 
-    def show(self, region: int, block: Block, findings: Callable[[], Findings], grown: Scenario | None = None) -> None:
-        """Offers the block that this region's auditor has just been fed. `grown` has any devices installed since."""
-        if grown and len(grown.devices) > len(self._grown[region].devices):
-            self._grown[region] = grown
+    def grow(self, region: int, grown: Scenario, hosts: Array) -> None:
+        """The region with any devices that were installed since, and each device's host."""
+        if len(grown.devices) > len(self._grown[region].devices):
+            self._grown[region] = with_new_customers(grown)
+            self._host_of |= dict(zip(grown.devices.id.tolist(), hosts.tolist(), strict=True))
             self._cameras.pop(region, None)
+
+    def hear(self, lines: Sequence[Mapping[str, Any]]) -> None:
+        """What the operators have logged since the last call."""
+        self._requests += lines
+
+    def show(self, region: int, blocks: Sequence[Block], findings: Callable[[], Findings]) -> None:
+        """Offers the blocks that this region's auditor has just been fed."""
+        for block in blocks:
+            self._moves[region].note(block)
+            if not self._broken:
+                with self._drawing():
+                    self._histories[region].note(block, self._camera(region))
         self._unseen[region] = block, findings
-        self._now_s = (block.first_tick + len(block)) / TICKS_PER_S
-        self._moves[region].note(block)
-        if not self._broken:
-            with self._drawing():
-                self._histories[region].note(block, self._camera(region))
-        latest = self._latest[region]
-        if self._watched() and (not latest or block.first_tick + len(block) > latest[0].tick + _TICKS_BETWEEN_FRAMES):
+        end_tick, latest = block.first_tick + len(block), self._latest[region]
+        self._now_s = end_tick / TICKS_PER_S
+        if self._watched() and (not latest or end_tick > latest.frame.tick + _TICKS_BETWEEN_FRAMES):
             self._take_frame(region)
 
     def add(self, region: int, event: Event) -> None:
@@ -136,17 +158,31 @@ class Dashboard:
 
     def _camera(self, region: int) -> Camera:
         if region not in self._cameras:
-            first, grown = self._regions[region], self._grown[region]
-            self._cameras[region] = Camera(replace(grown, events=first.events), len(first.devices))
-            for event in self._events[region][len(first.events) :]:
-                self._cameras[region].add(event)
+            self._cameras[region] = Camera(grown := self._grown[region])
+            known = {event.number for event in grown.events}
+            for event in self._events[region][len(self._regions[region].events) :]:
+                if grown is self._regions[region] or event.number not in known:
+                    self._cameras[region].add(event)
         return self._cameras[region]
 
     def _take_frame(self, region: int) -> None:
         block, findings = self._unseen.pop(region)
         with self._drawing():
             found = findings()
-            self._latest[region] = self._camera(region).take(block, len(block) - 1, found.now.device_group), found
+            frame = self._camera(region).take(block, len(block) - 1, found.now.device_group)
+            self._latest[region] = _Shot(frame, found, self._grown[region])
+
+    def _world(self) -> World:
+        return self._grown_world or self._first_world()
+
+    def _world_of(self, regions: Sequence[Scenario]) -> World:
+        if sum(len(region.devices) for region in regions) > len(self._world().device_bus):
+            ids = np.sort(np.concatenate([region.devices.id for region in regions])).tolist()
+            self._grown_world = World(regions, np.array([self._host_of.get(device, -1) for device in ids]))
+        return self._world()
+
+    def _answer_world(self) -> bytes:
+        return self._described(self._world())
 
     def _answer_history(self, asked: str) -> bytes:
         if not (asked.isdecimal() and len(asked) < 10 and int(asked) < self._first_bus[-1]):
@@ -168,34 +204,41 @@ class Dashboard:
             latest = [shot for shot in self._latest if shot]
             latest = latest if len(latest) == len(self._regions) else []
             news = {"run": self._run, "phase": phase, "broken": self._broken}
-            serial = f"{min((frame.tick for frame, _ in latest), default='')}{f'-{phase}' * (phase != RUNNING)}"
+            serial = f"{min((shot.frame.tick for shot in latest), default='')}{f'-{phase}' * (phase != RUNNING)}"
             if serial == after or not serial:
                 return _json(news)
             if serial != self._state[0]:
                 self._state = serial, _json({**news, "serial": serial, **self._describe(latest, phase)})
             return self._state[1]
 
-    def _describe(self, latest: Sequence[tuple[Frame, Findings]], phase: str) -> dict[str, Any]:
+    def _describe(self, latest: Sequence[_Shot], phase: str) -> dict[str, Any]:
         """The final verdict needs no picture."""
-        told: dict[str, Any] = {"events": events_for_page(self._regions, self._events)}
-        findings, summary = [found for _, found in latest], self._summary if phase == FINISHED else None
-        shown_s = min((frame.tick + 1 for frame, _ in latest), default=0) / TICKS_PER_S
+        told: dict[str, Any] = {}
+        requests, unlogged = parse(list(self._requests)), []
+        findings, summary = [shot.findings for shot in latest], self._summary if phase == FINISHED else None
+        shown_s = min((shot.frame.tick + 1 for shot in latest), default=0) / TICKS_PER_S
         if summary or findings:
-            told["standing"] = standing_for_page(summary or self._summary_so_far(findings))
+            judged = summary or self._summary_so_far(findings, requests)
+            told["standing"], unlogged = standing_for_page(judged), judged["requests"]["unlogged"]
             for verdict in told["standing"]["verdicts"]:
                 verdict["buses"] = verdict["buses"][:_MOST_NAMES]
         if summary and shown_s < self._regions[0].duration_s - 1:
             remark = f"The pictures stopped at {shown_s:g} s. The verdict is of the whole run, as is the report."
             told["standing"]["remarks"].append(remark)
         if findings:
-            told["film"] = film_for_page([[frame] for frame, _ in latest])
-            told["trends"] = trends_for_page(self._world(), [found.series for found in findings])
+            told["film"] = film_for_page([[shot.frame] for shot in latest])
+            world = self._world_of([shot.region for shot in latest])
+            told["devices"] = len(world.device_bus)
+            told["trends"] = trends_for_page(world, [found.series for found in findings])
             told["moves"] = moves_for_page(self._moves)
-        return told
+        return told | {"events": events_for_page(self._regions, self._events, requests_for_page(requests, unlogged))}
 
-    def _summary_so_far(self, findings: Sequence[Findings]) -> dict[str, Any]:
+    def _summary_so_far(self, findings: Sequence[Findings], requests: Sequence[Request]) -> dict[str, Any]:
         summary = summarize(findings, [], {**self._info, "live": True})
-        detail = f"{summary['restarts']:,} restarts; operator requests are judged when the run ends"
+        logged = {request.device for request in requests}
+        unlogged = [change for change in summary["requests"]["unlogged"] if change["device"] not in logged]
+        summary["requests"] = request_figures(requests, unlogged)
+        detail = f"{headline('durability', summary)}; operator requests are judged when the run ends"
         summary["promises"]["durability"]["detail"] = detail
         return summary
 
@@ -204,7 +247,8 @@ class Dashboard:
             raise InputError(_TOO_LATE.get(self._phase, "The run has finished."))
         if self._now_s + _LAST_PRESS_S >= self._regions[0].duration_s:
             raise InputError("The run ends before that could happen.")
-        table, answer = event_for(request, self._world(), self._info.get("hosts", 0), self._events, self._now_s)
+        hosts = self._info.get("hosts", 0)
+        table, answer = event_for(request, self._first_world(), hosts, self._events, self._now_s)
         self._inject(table)
         return answer
 

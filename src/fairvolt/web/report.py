@@ -3,28 +3,28 @@
 import math
 import os
 from collections.abc import Mapping, Sequence
-from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 
 from fairvolt import files
+from fairvolt.audit.requests import parse
 from fairvolt.audit.series import Series
 from fairvolt.errors import InputError
 from fairvolt.record import layout
 from fairvolt.record.read import Record
-from fairvolt.scenario.imported import with_inverters_watched
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import TICKS_PER_S, Array
 from fairvolt.web.audited import results_of
 from fairvolt.web.events import events_for_page
 from fairvolt.web.film import Camera, Frame, film_for_page
 from fairvolt.web.page import report_page
+from fairvolt.web.requests import requests_for_page
 from fairvolt.web.standing import standing_for_page
 from fairvolt.web.switches import Moves, moves_for_page, ticks_of_moves
 from fairvolt.web.trends import extremes_to_next_frame, trends_for_page
-from fairvolt.web.world import World
+from fairvolt.web.world import World, with_new_customers
 from fairvolt.workers import in_parallel, job_count
 
 _MOST_FRAMES = 600
@@ -47,7 +47,7 @@ def write_report(folder: Path | str, out: Path | str | None = None, jobs: int | 
 
 def _data(record: Record, jobs: int | None) -> dict[str, Any]:
     summary, series, accounts = results_of(record, jobs)
-    regions, standing = [_with_new_customers(region) for region in record.regions()], standing_for_page(summary)
+    regions, standing = [with_new_customers(region) for region in record.regions()], standing_for_page(summary)
     ticks = _frame_ticks(record, standing)
     tasks = [(record.folder, region, part, ticks) for region, part in zip(regions, series, strict=True)]
     with record.progress("Drawing"):
@@ -56,6 +56,7 @@ def _data(record: Record, jobs: int | None) -> dict[str, Any]:
         which = " of one of its regions; `fairvolt check` reads the others" * any(frames)
         raise InputError(f"{record.folder}: the record holds no tick to show{which}")
     world, film = World(regions, record.hosts()), film_for_page(frames, job_count(jobs))
+    requests = requests_for_page(parse(record.requests()), summary["requests"].get("unlogged", ()))
     return {
         "world": world.for_page(record.info),
         "film": film,
@@ -65,16 +66,9 @@ def _data(record: Record, jobs: int | None) -> dict[str, Any]:
         "startFrame": _most_stressed(frames),
         "trends": trends_for_page(world, series),
         "standing": standing,
-        "events": events_for_page(regions, (region.events for region in regions)),
+        "events": events_for_page(regions, (region.events for region in regions), requests),
         "moves": moves_for_page(moves),
     }
-
-
-def _with_new_customers(region: Scenario) -> Scenario:
-    """An inverter that was installed during the run is drawn throughout, and so its bus is a customer throughout."""
-    if region.circuit is None:
-        return region
-    return replace(region, buses=with_inverters_watched(region.buses, region.devices, region.circuit))
 
 
 def _frame_ticks(record: Record, standing: Mapping[str, Any]) -> Array:

@@ -53,6 +53,7 @@ def standing_for_page(summary: Summary) -> dict[str, Any]:
         remarks.append(f"The machines did not keep real time: {behind}. So the promises about time are unproven.")
     if summary.get("verdicts_left_out"):
         remarks.append("There were more verdicts than are listed; summary.json counts them all.")
+    remarks += [f"Overloaded: {text}." for _, state, text in rows(summary) if state == "overloaded"]
     cases = [
         _breach(name, state, breach)
         for name, promise in promises.items()
@@ -67,7 +68,7 @@ def standing_for_page(summary: Summary) -> dict[str, Any]:
         "extremes": extremes(summary),
         "figures": [(subject, text) for subject, _, text in rows(summary) if subject not in promises],
         "remarks": remarks,
-        "verdicts": [*cases, *map(_verdict, summary["verdicts"])],
+        "verdicts": [*cases, *(_verdict(verdict) for verdict in summary["verdicts"] if not _is_out_too_often(verdict))],
     }
 
 
@@ -78,6 +79,11 @@ def extremes(summary: Summary) -> list[dict[str, Any]]:
         for name in ("v_min", "v_max")
         if summary.get(f"{name}_pu") is not None
     ]
+
+
+def _is_out_too_often(verdict: Summary) -> bool:
+    """Its breach says so, and none of its buses stayed out."""
+    return verdict["verdict"] == "broken promise" and verdict.get("added_up", False)
 
 
 def _in_words(term: str) -> str:

@@ -1,10 +1,12 @@
-"""What never changes during a run, as the pages need it. Buses and devices come region after region."""
+"""The wires and devices, as the pages need them. Buses and devices come region after region."""
 
 from collections.abc import Mapping, Sequence
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
 
+from fairvolt.scenario.imported import with_inverters_watched
 from fairvolt.scenario.model import Scenario
 from fairvolt.signals import Why
 from fairvolt.units import ROW_KINDS, SWITCH, Array
@@ -13,6 +15,13 @@ from fairvolt.web.switches import switches_for_page
 from fairvolt.web.wiring import along_the_wires, battery_moves, line_switches_for_page
 
 _NO_FEEDER = "(no feeder)"
+
+
+def with_new_customers(region: Scenario) -> Scenario:
+    """An inverter that was installed during the run is drawn throughout, and so its bus is a customer throughout."""
+    if region.circuit is None:
+        return region
+    return replace(region, buses=with_inverters_watched(region.buses, region.devices, region.circuit))
 
 
 class World:

@@ -8,7 +8,7 @@ import threading
 from collections.abc import Iterator
 from typing import IO, Any
 
-_PIPE_BYTES = 1 << 20
+PIPE_BYTES = 1 << 20
 
 
 class Feed:
@@ -17,7 +17,7 @@ class Feed:
         self._pipe = pipe
         self._waiting: queue.Queue[tuple | None] = queue.Queue(most_waiting)
         with contextlib.suppress(AttributeError, OSError):
-            fcntl.fcntl(pipe, fcntl.F_SETPIPE_SZ, _PIPE_BYTES)
+            fcntl.fcntl(pipe, fcntl.F_SETPIPE_SZ, PIPE_BYTES)
         self._writer = threading.Thread(target=self._write, daemon=True)
         self._writer.start()
 

@@ -1,7 +1,9 @@
 """The audit of one region while it runs. It learns what the final audit will: events, requests and new devices."""
 
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Mapping, Sequence
+from dataclasses import replace
+from itertools import chain
 from pathlib import Path
 from typing import Any
 
@@ -10,9 +12,9 @@ import numpy as np
 from fairvolt.audit.auditor import Auditor
 from fairvolt.audit.check import Asked, asked_by_hand, asked_unlogged
 from fairvolt.audit.summary import exit_code, summarize
+from fairvolt.cluster.launcher.backlog import forget_recorded
 from fairvolt.grid.block import Block
 from fairvolt.record.read import Record, with_late_joiners
-from fairvolt.record.write import PIECE_TICKS
 from fairvolt.scenario.model import Event, Scenario
 from fairvolt.units import Array
 
@@ -24,7 +26,8 @@ class LiveAudit:
         self._out, self._part = out, part
         self._recent: deque[Block] = deque()  # those that the record may not hold yet
         self._asked: set[Asked] = set()
-        self._requests: Sequence[Mapping[str, Any]] = ()
+        self._requests: dict[str, list[Mapping[str, Any]]] = defaultdict(list)  # lines, by device
+        self._heard: set[tuple[str, str]] = set()  # devices and requests' ids
         self._versions = np.zeros(0, np.uint32)
         self._begin(region, hosts)
 
@@ -32,30 +35,48 @@ class LiveAudit:
         if event.number not in self._event_numbers:
             self.auditor.add(event)
 
-    def hear(self, requests: Sequence[Mapping[str, Any]]) -> None:
-        """All that the operators have logged so far."""
-        self._requests = requests
-        self._ask(asked_by_hand(requests))
+    def hear(self, lines: Sequence[Mapping[str, Any]]) -> None:
+        """What the operators have logged since the last call."""
+        first_lines = []
+        for line in lines:
+            self._requests[line["device"]].append(line)
+            if (request := (line["device"], line["id"])) not in self._heard:
+                self._heard.add(request)
+                first_lines.append(line)
+        self._ask(asked_by_hand(first_lines))
 
-    def feed(self, block: Block) -> Block:
-        """Returns the block as wide as `region`, which may have grown."""
-        self._recent.append(block)
-        while self._recent[0].first_tick + len(self._recent[0]) < block.first_tick - PIECE_TICKS:
-            self._recent.popleft()
-        if block.version.shape[1] > len(self.region.devices):
+    def feed(self, blocks: Sequence[Block]) -> list[Block]:
+        """Reads any that were left out from the record. Returns them as wide as `region`, which may have grown."""
+        next_tick = self._recent[-1].first_tick + len(self._recent[-1]) if self._recent else 0
+        missed = np.arange(next_tick, blocks[0].first_tick)
+        if len(missed):
+            self._recent.clear()
+        self._recent += blocks
+        forget_recorded(self._recent)
+        if blocks[-1].version.shape[1] > len(self.region.devices):
             self._begin_again()
         else:
-            self.auditor.feed(self._widened(block))
-        committed = block.version[-1].any() and not np.array_equal(block.version[-1], self._versions)
-        self._versions = block.version[-1]
-        if committed:
-            summary = summarize([self.auditor.findings()], self._own_requests(), {"mode": "run", "live": True})
-            if self._ask(asked_unlogged(summary)) and exit_code(summary) == 1:
-                self._begin_again()
-        return self._widened(block)
+            recorded = Record(self._out).blocks(self.region, only_ticks=missed) if len(missed) else ()
+            for block in chain(recorded, self._widened(blocks)):
+                self.auditor.feed(block)
+        self._excuse_unlogged(blocks[-1].version[-1])
+        return self._widened(blocks)
+
+    def _excuse_unlogged(self, versions: Array) -> None:
+        """Only a commit shows that a client with no log has asked."""
+        before, self._versions = np.pad(self._versions, (0, len(versions) - len(self._versions))), versions
+        changed = self.region.devices.name[np.flatnonzero(versions != before)].tolist()
+        if not changed:
+            return
+        found = self.auditor.findings()
+        found = replace(found, states={name: found.states[name] for name in changed if name in found.states})
+        requests = [line for name in changed for line in self._requests.get(name, ())]
+        summary = summarize([found], requests, {"mode": "run", "live": True})
+        if self._ask(asked_unlogged(summary)) and exit_code(summary) == 1:
+            self._begin_again()
 
     def _begin(self, region: Scenario, hosts: Array) -> None:
-        self.region, self.auditor = region, Auditor(region, hosts)
+        self.region, self.hosts, self.auditor = region, hosts, Auditor(region, hosts)
         self._event_numbers = {event.number for event in region.events}
         self._rows = {name: row for row, name in enumerate(region.devices.name)}
         asked, self._asked = self._asked, set()
@@ -82,9 +103,6 @@ class LiveAudit:
                 self.auditor.add_request(self._rows[device], *ticks)
         return bool(new)
 
-    def _own_requests(self) -> list[Mapping[str, Any]]:
-        return [line for line in self._requests if line.get("device") in self._rows]
-
-    def _widened(self, block: Block) -> Block:
-        whole = block.version.shape[1] == len(self.region.devices)
-        return block if whole else next(with_late_joiners(iter([block]), self.region))
+    def _widened(self, blocks: Sequence[Block]) -> list[Block]:
+        whole = blocks[0].version.shape[1] == len(self.region.devices)
+        return list(blocks if whole else with_late_joiners(iter(blocks), self.region))

@@ -1,5 +1,6 @@
 """Audits a run as it goes, for the dashboard alone. The verdict comes from the record, afterwards."""
 
+import json
 import logging
 import os
 import sys
@@ -11,15 +12,16 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
-from fairvolt.cluster.grid_process.feed import messages
+from fairvolt.cluster.grid_process.feed import PIPE_BYTES, messages
+from fairvolt.cluster.launcher.backlog import Backlog
 from fairvolt.cluster.launcher.live_audit import LiveAudit
 from fairvolt.record import layout
-from fairvolt.record.read import Record
 from fairvolt.scenario.limits import MAX_EVENTS
 from fairvolt.scenario.model import Event, Scenario
 from fairvolt.scenario.regions import split
 from fairvolt.units import Array
 from fairvolt.web.live import Dashboard
+from fairvolt.wire.service import Tail
 
 _NICENESS = 10
 _LAST_LOOK_S = 3.0
@@ -43,10 +45,12 @@ class Watch:
             LiveAudit(out, part, region, hosts[scenario.devices.id.searchsorted(region.devices.id)])
             for part, region in enumerate(self._regions)
         ]
-        self._logged_bytes = 0
+        self._request_log, self._backlog = Tail(out / layout.REQUESTS), Backlog()
         self._events: deque[Event] = deque(maxlen=MAX_EVENTS)
-        self._turn, self._drained = threading.Lock(), False
+        self._drained = False
         self._readers: list[threading.Thread] = []
+        self._auditing = threading.Thread(target=self._audit, daemon=True)
+        self._auditing.start()
 
     def new_pipe(self) -> int:
         """The end that one grid process's recorder writes its blocks to. The caller closes it."""
@@ -62,8 +66,10 @@ class Watch:
         """Nothing is shown after this."""
         while self._readers:
             self._readers.pop().join(timeout=2)
-        with self._turn:
-            self._drained = True
+        self._backlog.close()
+        self._auditing.join(timeout=2)
+        self._drained = True
+        self._auditing.join()
 
     def close(self) -> None:
         """Tells whoever watches a run that has no verdict that it was cut short."""
@@ -75,30 +81,33 @@ class Watch:
             self.dashboard.close()
 
     def _read(self, read_end: int) -> None:
+        with os.fdopen(read_end, "rb", PIPE_BYTES) as pipe:
+            for part, block in messages(pipe):
+                self._backlog.put(part, block)
+
+    def _audit(self) -> None:
         if sys.platform == "linux":  # where a thread has its own priority
             with suppress(OSError):
                 os.setpriority(os.PRIO_PROCESS, threading.get_native_id(), _NICENESS)
-        with os.fdopen(read_end, "rb") as pipe:
-            try:
-                for part, block in messages(pipe):
-                    with self._turn:
-                        if self._drained:
-                            return
-                        self._tell_events()
-                        self._tell_requests()
-                        audit = self._audits[part]
-                        block = audit.feed(block)
-                        self.dashboard.show(part, block, audit.auditor.findings, audit.region)
-            except Exception:
-                _log.exception("the dashboard has stopped; the run goes on, and is audited at its end")
+        try:
+            for part, blocks in self._backlog:
+                if self._drained:
+                    return
+                self._tell_events()
+                self._tell_requests()
+                audit = self._audits[part]
+                blocks = audit.feed(blocks)
+                self.dashboard.grow(part, audit.region, audit.hosts)
+                self.dashboard.show(part, blocks, audit.auditor.findings)
+        except Exception:
+            _log.exception("the dashboard has stopped; the run goes on, and is audited at its end")
 
     def _tell_requests(self) -> None:
         """A client logs a request before it sends it, so the audit hears of it in time."""
-        log = self._out / layout.REQUESTS
-        if log.exists() and (size := log.stat().st_size) != self._logged_bytes:
-            self._logged_bytes, requests = size, Record(self._out).requests()
+        if lines := [json.loads(line) for line in self._request_log.lines()]:
+            self.dashboard.hear(lines)
             for audit in self._audits:
-                audit.hear(requests)
+                audit.hear(lines)
 
     def _tell_events(self) -> None:
         while self._events:

@@ -17,6 +17,7 @@ class Accounts {
       const medians = own.map(median);
       return values.map((value, i) => (Number.isNaN(value) ? NaN : medians[devices.zone[i]]));
     };
+    const derated_kwh = recorded.derated_kwh ?? sun_kwh.map(() => NaN); // an earlier release's accounts lack it
     const lost = sun_kwh.map((sun, i) => (sun > 0 ? (100 * (curtailed_kwh[i] + tripped_kwh[i])) / sun : NaN));
     const cycles = battery_cycles.map((count, i) => (devices.kind[i] === BATTERY ? count : NaN));
     // A short run has thousandths of a cycle, and two digits must tell them apart.
@@ -35,6 +36,7 @@ class Accounts {
       ["sun, kWh", sun_kwh, 2],
       ["curtailed, kWh", curtailed_kwh, 2],
       ["tripped, kWh", tripped_kwh, 2],
+      ["cut or retired, kWh", derated_kwh, 2],
       ["trips", recorded.trips, 0],
       ["battery, kWh", recorded.battery_kwh, 2],
       ["battery cycles", cycles, this.cycleDigits],
@@ -46,7 +48,7 @@ class Accounts {
 
     const row = (i) =>
       tableRow([
-        linkButton(devices.name[i], () => view.goTo(-1, devices.bus[i], i)),
+        linkButton(devices.name[i], () => view.goToPanelOf(i)),
         ...names.slice(1).map(({ value }) => value(i)),
         ...figures.map(({ value, digits }) => numberCell(fixed(value(i), digits))),
       ]);
@@ -75,7 +77,9 @@ class Accounts {
     const trips = own.trips ? `, ${fixed(own.tripped_kwh, 2)} kWh of it to ${counted(own.trips, "trip")}` : "";
     const sun = `${fixed(own.sun_lost_percent, 1)}% of its sun lost${trips}; its zone's median is ${fixed(own.zone_median_sun_lost_percent, 1)}%`;
     const work = `${fixed(own.battery_kwh, 2)} kWh moved, ${fixed(own.battery_cycles, this.cycleDigits)} cycles; its zone's median is ${fixed(own.zone_median_battery_cycles, this.cycleDigits)}`;
-    if (!Number.isNaN(own.sun_lost_percent)) return [["Whole run", sun]];
+    const derated = `${fixed(own.derated_kwh, 3)} kWh more lost, ${percent(own.derated_kwh / (own.derated_kwh + own.sun_kwh), 1)} of all its sun`;
+    const ofSun = [...(Number.isNaN(own.sun_lost_percent) ? [] : [["Whole run", sun]]), ...(own.derated_kwh ? [["Cut or retired", derated]] : [])];
+    if (ofSun.length) return ofSun;
     return Number.isNaN(own.zone_median_battery_cycles) ? [] : [["Whole run", work]];
   }
 }

@@ -25,6 +25,13 @@ function rankInWords(frame, world, device) {
   return `${beyond.length ? fixed(beyond.length) : "none"} of its group ${beyond.length > 1 ? "are" : "is"} at a ${side > 0 ? "higher" : "lower"} voltage`;
 }
 
+function sunInWords(frame, device, kva) {
+  const [available, derated] = [frame.sun_of_kva[device], frame.derated_of_kva[device]].map((share) => `${fixed(share * kva, 2)} kW`);
+  if (!frame.derated_of_kva[device]) return `${available} available`;
+  if (!frame.enrolled[device] && !frame.p_of_kva[device]) return `${derated}, unused while it is not enrolled`;
+  return `${available} available, and ${derated} more lost to its cut`;
+}
+
 function deviceFacts(world, frame, device) {
   const { kind, kva, kw, kwh, soc_min, soc_max } = world.devices;
   const [v, error] = [frame.v_pu[device], frame.sensor_error_pu[device]];
@@ -40,13 +47,13 @@ function deviceFacts(world, frame, device) {
     facts.push(["Output", `${fixed(p, 2)} kW, ${fixed(q, 2)} kvar`]);
     const scale = frame.scale[device];
     const rerated = scale === 1 ? "" : `, ${percent(scale)} of its nameplate`;
-    facts.push(["Rating", `${fixed(kw[device] * scale, 1)} kW, ±${fixed(kva[device] * scale * KVAR_SHARE, 1)} kvar${rerated}`]);
+    facts.push(["Rating", `${fixed(kw[device] * scale, 1)} kW, ±${fixed(kva[device] * scale * KVAR_SHARE, 1)} kvar, ${fixed(kva[device] * scale, 1)} kVA${rerated}`]);
   }
   if (kind[device] === BATTERY) {
     const range = `range ${fixed(soc_min[device] * 100)} to ${percent(soc_max[device])}`;
     facts.push(["Charge", `${percent(frame.soc[device], 1)} of ${fixed(kwh[device], 1)} kWh, ${range}`]);
   } else if (kva[device] > 0) {
-    facts.push(["Sun", `${fixed(frame.sun_of_kva[device] * kva[device], 2)} kW available`]);
+    facts.push(["Sun", sunInWords(frame, device, kva[device])]);
   }
   facts.push(["Group", groupInWords(world, frame, device)]);
   if (frame.island[device] >= 0) facts.push(["Rank", rankInWords(frame, world, device)]);
@@ -60,7 +67,7 @@ function deviceFacts(world, frame, device) {
 function drawDevice(view) {
   const { world, frame, shownBus: bus, shownDevice: device } = view;
   const here = world.busDevices.get(bus) ?? [];
-  const others = here.filter((other) => other !== device).slice(0, 3);
+  const others = here.filter((other) => other !== device);
   const links = others.map((other) => linkButton(world.devices.name[other], () => view.selectBus(bus, other)));
   refill(byId("device-others"), others.join(), () => (links.length ? ["Also at this bus: ", ...links] : []));
   const show = (title, kind, why, facts) => {

@@ -58,11 +58,31 @@ function historyFromRun(view) {
   };
 }
 
-function offerButtons(view) {
-  const { world } = view;
+function offerHosts(world) {
+  const chosen = byId("host").value || 0;
   const sizes = Array(world.hosts).fill(0);
   for (const host of world.devices.host) if (host >= 0) sizes[host] += 1;
-  byId("host").append(...sizes.map((size, host) => new Option(size ? `${host} (${counted(size, "device")})` : host, host)));
+  byId("host").replaceChildren(...sizes.map((size, host) => new Option(size ? `${host} (${counted(size, "device")})` : host, host)));
+  byId("host").value = chosen;
+}
+
+/** False if the state has new devices, and the run did not tell just which. */
+async function showState(view, state) {
+  await unpack(state);
+  if (state.film && state.devices !== view.world.devices.name.length) {
+    const world = await ask("world");
+    if (world?.devices.name.length !== state.devices) return false;
+    view.showWorld(await unpack(world));
+    offerHosts(view.world);
+  }
+  view.showRun(state);
+  if (state.film) view.showFrame(state.film, 0);
+  return true;
+}
+
+function offerButtons(view) {
+  const { world } = view;
+  offerHosts(world);
   for (const button of byId("actions").querySelectorAll("button")) button.onclick = () => press(view, button);
   view.onSelect = () => (byId("target").textContent = view.feeder < 0 ? "Everywhere:" : `On ${world.feeders[view.feeder]}:`);
   view.onSelect();
@@ -96,11 +116,7 @@ async function startDashboard() {
       mayIdle = !hasEnded(state.phase);
       continue;
     } else {
-      if (state.serial) {
-        [seen, seenAt] = [state.serial, Date.now()];
-        view.showRun(await unpack(state));
-        if (state.film) view.showFrame(state.film, 0);
-      }
+      if (state.serial && (await showState(view, state))) [seen, seenAt] = [state.serial, Date.now()];
       view.showPhase(state.phase);
       if (state.phase !== "running") showLink(state.phase, PHASE_WORDS[state.phase]);
       else if (state.broken) showLink("stale", "pictures stopped; the run goes on");

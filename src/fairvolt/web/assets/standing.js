@@ -123,8 +123,8 @@ function drawHealth({ world, frame }) {
   const down = [0, 0];
   world.devices.host.forEach((host, device) => {
     down[Number(world.kinds[world.devices.kind[device]] === "switch")] += isDown(frame, device);
-    if (host >= 0 && frame.enrolled[device]) hosts.add(host);
-    if (host >= 0 && frame.enrolled[device] && frame.running[device]) up.add(host);
+    if (host >= 0) hosts.add(host);
+    if (host >= 0 && frame.running[device]) up.add(host);
   });
   const out = frame.feeders.reduce((sum, feeder) => sum + feeder.out, 0);
   const fact = (bad, text) => span(bad ? "bad" : "", text);

@@ -42,8 +42,8 @@ class Trends {
       ratio: [
         ...each(high),
         ...(extraGroups.some(Boolean) ? [...each(low), ...each(ofZones("ratio"))] : []),
-        { label: "most injecting", color: ORANGE, values: most(high) },
-        { label: "most absorbing", color: BLUE, values: least(low) },
+        { label: "highest (above 0 injects)", color: ORANGE, values: most(high) },
+        { label: "lowest", color: BLUE, values: least(low) },
       ],
       spread: [...each(spread), { label: "widest group", color: PURPLE, values: most(spread) }],
       messages: [{ label: naive, color: GREEN, values: scaled(trends.messages, 100 / trends.naive_per_s) }],

@@ -22,6 +22,19 @@ class RunView {
 
     byId("switches").hidden = !world.switches.length;
     byId("name").textContent = world.name;
+    this.describeWorld();
+  }
+
+  /** The same wires with more devices, which may renumber the others. A frame of it must follow at once. */
+  showWorld(world) {
+    const chosen = this.world.devices.name[this.device];
+    this.world = indexWorld(world);
+    this.device = world.deviceByName.get(chosen) ?? -1;
+    this.describeWorld();
+  }
+
+  describeWorld() {
+    const { world } = this;
     const size = [counted(world.devices.name.length, "device"), counted(world.buses.name.length, "bus", "buses")];
     byId("about").textContent = [...world.about, ...size].join(" · ");
   }
@@ -75,6 +88,11 @@ class RunView {
     if (index >= 0) this.onSeek(index);
     if (bus >= 0) this.reveal(bus, device);
     scrollTo({ top: 0 });
+  }
+
+  goToPanelOf(device) {
+    this.reveal(this.world.devices.bus[device], device);
+    document.querySelector(".panel.device").scrollIntoView({ block: "center" });
   }
 
   /** Goes to a frame, and to the device of the named zone that is then furthest from the band's middle. */
