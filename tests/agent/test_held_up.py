@@ -86,7 +86,7 @@ def magnify(box, point, stall_s):
     if point == VARS:
         server.rescale()
     box.assume_probed(VALUES_RENEW)
-    box.drive(0, -1, box.gives(4, -1))
+    box.drive(-1, -1, box.gives(3, -1))
     store, fetch, seen = registers.store, registers.fetch, SimpleNamespace(value=None, stalled=False, most_kvar=0)
 
     def rescaling(step):
@@ -106,13 +106,13 @@ def magnify(box, point, stall_s):
         return fetch(points)
 
     registers.store, registers.fetch = rescaling, stalling
-    box.drive(0, -1, lambda: seen.value)
+    box.drive(-1, -1, lambda: seen.value)
     eventually(lambda: seen.stalled)
     return box, seen
 
 
 @pytest.mark.parametrize("stall_s", [1.1, 3])
-@pytest.mark.parametrize(("point", "wanted"), [(LIMIT, 100), (VARS, 1000)])
+@pytest.mark.parametrize(("point", "wanted"), [(LIMIT, 60), (VARS, 1000)])
 def test_a_magnified_value_is_corrected_however_late_it_is_read_back(box, point, wanted, stall_s):
     box, seen = magnify(box, point, stall_s)
     assert seen.value == pytest.approx(10)

@@ -30,7 +30,7 @@ def polls(wanted, kva=5.6, gain=1.0, offset_kw=0.0, gives=1.0, sun=lambda second
     ratings = Ratings(settings, SimpleNamespace(nameplate=Nameplate(kva, KW, *[None] * 4), make="Fronius"))
     values, kw, kvar, shown = ControlValues(settings), first_kw, 0.0, []
     for second in range(300):
-        reading = values.with_sun(Reading(second, 1, gain * kw + offset_kw, gain * kvar, sun(second), None))
+        reading = values.interpret(Reading(second, 1, gain * kw + offset_kw, gain * kvar, sun(second), None))
         aim_kvar, limit_kw = values.of(wanted(second), reading, ratings, False, limit_needs_edge=True).values()
         is_freed = shown and limit_kw != shown[-1].limit_kw
         kw = sun(second) if is_freed else kw + 0.365 * (min(gives * limit_kw, sun(second)) - kw)

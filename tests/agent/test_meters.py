@@ -60,7 +60,7 @@ def readings_under_a_cut(row, gain, offset_kw, wanted_kw=0, kvar=0):
     ratings = Ratings(settings, SimpleNamespace(nameplate=Nameplate(*[None] * 6), make=""))
     values, output = ControlValues(settings), [5.0 * (row == SOLAR_ROW or bool(wanted_kw)), 2.464 * bool(kvar)]
     for second in range(90):
-        reading = values.with_sun(Reading(second, 1, *(gain * each + offset_kw for each in output), 5, 0.5))
+        reading = values.interpret(Reading(second, 1, *(gain * each + offset_kw for each in output), 5, 0.5))
         aim_kvar, aim_kw = values.of(SetPoint(wanted_kw, kvar, 0.5, True), reading, ratings, False).values()
         output = [each + 0.365 * (aim - each) for each, aim in zip(output, (aim_kw, aim_kvar), strict=True)]
         yield max(reading.p_kw / 5, reading.q_kvar / 2.464), values.are_final

@@ -36,8 +36,8 @@ def test_a_rating_that_is_the_nameplate_spills_no_sun(box):
     box = box(SOLAR_ROW, Quirks(), told=UNDERSOLD)
     box.driver.allowed = Allowed(2, True)
     box.assume_probed()
-    box.drive(0, -2, lambda: len(box.written("WMaxLimPct")) > 2, scale=2)
-    assert set(box.written("WMaxLimPct")) == {100}
+    box.drive(0, -2, lambda: len(box.written("VarSet")) > 2, scale=2)
+    assert box.written("WMaxLimPctEna") == []
 
 
 @pytest.mark.parametrize(("row", "scale"), [(SOLAR_ROW, 1), (BATTERY_ROW, 1.4)])

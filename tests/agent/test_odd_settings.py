@@ -127,7 +127,9 @@ def test_all_that_an_inverter_can_state_fits_into_its_record(box, monkeypatch):
 
     def state_all(bench):
         for point in chain.from_iterable(each for name, each in vars(points).items() if name.startswith("MOST_")):
-            bench.servers[0].set(*point, 5600)
+            bench.servers[0].set(*point, 95 if point in points.MOST_CHARGE else 5600)
+        for point in points.LEAST_CHARGE:
+            bench.servers[0].set(*point, 10)
         for name in points.IDENTITY:
             bench.servers[0].set(1, name, f"{name}-7qZ04-kW91xB"[:15])
 

@@ -5,7 +5,6 @@ from types import SimpleNamespace
 
 import pytest
 from driver_box import BATTERY_ROW, SOLAR_ROW, settings_of
-from known_faults import assert_mended, still_broken
 
 from fairvolt.agent.inverter import Nameplate, Reading
 from fairvolt.agent.ratings import Ratings
@@ -17,8 +16,10 @@ def outputs(shares, suns_kw, **told):
     settings = settings_of(SOLAR_ROW, ("127.0.0.1", 1), told=told)
     values, kw = ControlValues(settings), suns_kw[0]
     ratings = Ratings(settings, SimpleNamespace(nameplate=Nameplate(*[None] * 6), make=""))
+    for _ in range(10):  # its sun has been steady
+        values.interpret(Reading(0, 1, kw, 0, None, None))
     for share, sun_kw in zip(shares, suns_kw, strict=True):
-        reading = values.with_sun(Reading(0, 1, kw, 0, None, None))
+        reading = values.interpret(Reading(0, 1, kw, 0, None, None))
         limit_kw = values.of(SetPoint(-share * reading.sun_kw, 0, 1, True), reading, ratings, False)["curtailment"]
         yield (kw := min(limit_kw, sun_kw, kw + 0.2))
 
@@ -43,17 +44,17 @@ def test_a_passing_shadow_does_not_deepen_a_curtailment(seconds, shaded_kw):
     assert kw[-100] == kw[-1] == max(kw) == pytest.approx(0.7 * 4)
 
 
-@still_broken("only a higher limit would show the sun, and under a cloud that stays it would lift the voltage")
-def test_nor_does_a_longer_one():
+def test_after_a_longer_one_it_comes_back_to_its_share():
     kw = after_a_shadow(40, 1)
-    assert max(kw) == pytest.approx(0.7 * 4)
-    assert_mended(kw[-1] > 2.7, kw[-1])
+    assert kw[-1] == max(kw) == pytest.approx(0.7 * 4)
 
 
 def test_a_quick_batterys_lagging_value_ramps_into_a_cut():
     settings = settings_of(BATTERY_ROW, ("127.0.0.1", 1), told={"ramp_kw_s": 1, "poll_s": 1, "lag_s": 2.2})
     values, written = ControlValues(settings), []
     ratings = Ratings(settings, SimpleNamespace(nameplate=Nameplate(*[None] * 6), make=""))
+    for second in range(-5, 0):  # it has no job
+        values.interpret(Reading(second, 1, 0, 0, 0, 0.5))
     for kw, scale in [(-5, 1), (-4, 1), (-3, 1), (-2, 1), *[(-1, 0.2)] * 4]:
         commands = values.of(SetPoint(kw, 0, scale, True), Reading(0, 1, -5, 0, 0, 0.5), ratings, True)
         written.append(commands["battery power"])

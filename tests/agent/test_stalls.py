@@ -53,7 +53,7 @@ def landings(server, point, control):
 def test_a_stalled_box_does_not_keep_its_command_alive_by_reading(box, before, is_fenced):
     box = box(SOLAR_ROW, RENEWED_BY_READS)
     box.assume_probed(READS_RENEW, VALUES_RENEW)
-    box.drive(0, -1, box.gives(4, -1))
+    box.drive(-1, -1, box.gives(3, -1))
     driver, settings = box.driver, box.settings
     owner, name, is_there = {
         "the next poll": (driver, "_read_nameplate", lambda _: True),
@@ -69,7 +69,7 @@ def test_a_stalled_box_does_not_keep_its_command_alive_by_reading(box, before, i
 
     stalled = threading.Event()
     stall_once(owner, name, 1.2, stalls)
-    box.drive(0, -1, stalled.is_set)
+    box.drive(-1, -1, stalled.is_set)
     eventually(lambda: not box.server.get(123, "VArPct_Ena"))
     assert box.server.longest_command_s <= settings.inverter.revert_s + 1  # the test below has the exact bound
     box.state.may_write = True

@@ -24,7 +24,7 @@ def outputs(row, wanted, follow=lagging, meter=lambda kw, kvar: (kw, kvar), sun=
     ratings = Ratings(settings, SimpleNamespace(nameplate=Nameplate(nameplate_kw, nameplate_kw, *[None] * 4), make=""))
     values, kw, kvar, shown = ControlValues(settings), KW, 0.0, []
     for second in range(300):
-        reading = values.with_sun(Reading(second, 1, *meter(kw, kvar), sun(second), 0.5))
+        reading = values.interpret(Reading(second, 1, *meter(kw, kvar), sun(second), 0.5))
         aim_kvar, aim_kw = values.of(wanted, reading, ratings, False).values()
         assert abs(aim_kvar) <= wanted.scale * KVAR + 1e-6 and aim_kw <= wanted.scale * KW
         assert math.hypot(aim_kw, aim_kvar) <= wanted.scale * KVA + 1e-6

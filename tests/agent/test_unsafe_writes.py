@@ -205,8 +205,8 @@ def test_a_hybrid_that_does_not_show_its_battery_apart_is_refused(box):
 def test_a_hybrid_that_nothing_gives_away_is_let_go_when_the_sun_comes(box, impatient):
     box = box(BATTERY_ROW, HYBRID._replace(without=(160,)), prepare=lambda bench: bench.servers[0].blank(120, "DERTyp"))
     box.assume_probed()
-    box.drive(0, 0, lambda: not box.state.now.engaged)
-    assert "battery power: it gives 4.00 kW for 0.00" in box.driver.refusal
+    box.drive(-1, 0, lambda: not box.state.now.engaged)
+    assert "battery power: it gives 4.00 kW for 3.00" in box.driver.refusal
 
 
 def test_a_limit_that_reads_back_right_but_is_not_obeyed_is_reported(box, impatient):
@@ -214,13 +214,15 @@ def test_a_limit_that_reads_back_right_but_is_not_obeyed_is_reported(box, impati
     box.assume_probed()
     box.drive(-3, 0, box.gives(1, 0))
     box.server.quirks = box.server.quirks._replace(stuck_limit=True)
+    box.server.own_limit_w = 1000  # it stays there even once the limit is disabled
     box.drive(0, 0, lambda: box.driver.problem)
-    assert box.server.get(704, "WMaxLimPct") == 100
+    assert box.server.get(704, "WMaxLimPctEna") == 0
     assert "stays at an earlier limit of 1.00 kW, and gave 4.00 kW before" in box.driver.problem
-    box.server.quirks = box.server.quirks._replace(stuck_limit=False)
+    box.server.quirks, box.server.own_limit_w = box.server.quirks._replace(stuck_limit=False), None
     box.drive(0, 0, lambda: not box.driver.problem and box.gives(4, 0)())
+    box.drive(-1, 0, box.gives(3, 0))
     box.server.quirks = box.server.quirks._replace(stuck_limit=True)
-    box.drive(-3, 0, lambda: "curtailment: it gives 4.00 kW for 1.00" in box.driver.problem)
+    box.drive(-3, 0, lambda: "curtailment: it gives 3.00 kW for 1.00" in box.driver.problem)
 
 
 @pytest.mark.parametrize("sun_kw", [0.4, 2.5])

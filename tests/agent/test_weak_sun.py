@@ -19,7 +19,7 @@ def seconds_until_a_spill_shows(sun_kw):
     ratings = Ratings(settings, SimpleNamespace(nameplate=Nameplate(*[None] * 6), make=""))
     for tick in range(-20 * TICKS_PER_S, 20 * TICKS_PER_S):
         if tick % TICKS_PER_S == 0:
-            reading = values.with_sun(Reading(tick * TICK_S, 1.05, der.w / 1000, der.var / 1000, None, None))
+            reading = values.interpret(Reading(tick * TICK_S, 1.05, der.w / 1000, der.var / 1000, None, None))
             kvar, limit_kw = values.of(SetPoint(-sun_kw * (tick >= 0), -3, 1, True), reading, ratings, False).values()
         der.step(1.05, 1000 * sun_kw, 1000 * kvar, 1000 * limit_kw, None)
         if tick >= 0 and der.w < 900 * sun_kw:

@@ -18,7 +18,7 @@ from fairvolt.units import BATTERY, SOLAR
 from fairvolt.wire.addresses import Address, address_text
 
 _USUAL_NOMINALS_V = (120, 208, 230, 240, 277, 400, 480)
-_REQUESTS_A_POLL = 18  # of a GEN24 hybrid, as it begins to command its battery
+_REQUESTS_A_POLL = 19  # of a GEN24 hybrid, as it begins to command its battery
 _PLATE = ("kVA", "kW", "kvar injected", "kvar absorbed", "kW charging", "kW discharging")
 _ONLY_THE_PROBE = (
     "Only the probe, at `engage`, can tell whether it takes writes and obeys them, and whether its timers fire."
@@ -58,7 +58,7 @@ def _description(registers: Registers, inverter: Inverter, access: InverterAcces
     yield f"  SunSpec models: {', '.join(str(model.model_id) for model in registers.model_list)}"
     yield "  voltages: " + (", ".join(f"{name} {v:.1f} V" for (_, name), v in inverter.volts.items()) or "none")
     yield f"  nominal voltage: {access.nominal_v:g} V" + ", a guess; give yours with --nominal-v" * guessed
-    plate = [f"{value:g} {unit}" for value, unit in zip(inverter.nameplate, _PLATE, strict=True) if value]
+    plate = [f"{value:g} {unit}" for value, unit in zip(inverter.nameplate, _PLATE, strict=False) if value]
     yield f"  nameplate: {', '.join(plate) or 'not shown'}"
     if inverter.is_hybrid and registers.implemented(points.CHARGE_PERCENT):
         yield "  It is a hybrid: list it once, as its battery or as its solar."

@@ -60,6 +60,7 @@ class ControlState:
         self._registers, self._revert_s, self._read_s = registers, revert_s, 0.0
         self._inverter, (self._as_found, self._commanded, self._probed_s) = inverter, memory
         self._found: dict[str, _Found] = {}
+        self.in_force: list[str] = []  # the controls that asked for something when they were last read
         self.lacking: list[str] = []  # a reason for each control that it needs and has not
         for name in _NEEDED.get(kind, ()):
             candidates = (BATTERY_RATES,) if inverter.is_hybrid and name == BATTERY_CONTROL else CONTROLS[name]
@@ -73,6 +74,11 @@ class ControlState:
     def setup(self) -> Values:
         """What must be written once, before any command."""
         return {point: value for found in self._found.values() for point, value in found.setup.items()}
+
+    @property
+    def takes_span(self) -> bool:
+        """Its battery is given a least and a most power, between which its own job goes on."""
+        return any(found.control is BATTERY_RATES for found in self._found.values())
 
     @property
     def var_wholes(self) -> tuple[float, ...]:
@@ -90,7 +96,7 @@ class ControlState:
     def read(self) -> Values:
         """Also renews the scale factors for the next write."""
         began_s, seen = time.monotonic(), self._fetch()
-        self._read_s = began_s
+        self._read_s, self.in_force = began_s, self.asking(seen)
         for name in self._commanded.keys() & self._found.keys() - set(self.enabled(seen)):
             del self._commanded[name]
         return seen
@@ -111,10 +117,10 @@ class ControlState:
         """Those that are enabled with this start's values."""
         return [name for name in self.enabled(seen) if self._is_own(name, seen)]
 
-    def has_twin(self, seen: Values, timers_fire: bool) -> bool:
-        """Another start's command has vars, unlike an installer's limit, and every other control too.
+    def has_twin(self, seen: Values, timers_fire: bool = False) -> bool:
+        """Another start's command has vars, unlike an installer's limit.
 
-        A start that died between two writes leaves only its vars. If `timers_fire`, those end by themselves.
+        If `timers_fire`, vars alone do not count: they may yet end by themselves.
         """
         others = set(self.perhaps_agents(seen)) - set(self.own(seen))
         return VAR_CONTROL in others and (others == self._found.keys() or not timers_fire)

@@ -7,7 +7,7 @@ from collections.abc import Callable, Collection, Mapping
 
 from fairvolt.agent.control_state import ControlState
 from fairvolt.agent.percentages import percentage
-from fairvolt.agent.points import VAR_CONTROL, VARS_FIRST
+from fairvolt.agent.points import UNUSED, VAR_CONTROL, VARS_FIRST, Span
 from fairvolt.agent.registers import Fenced, InverterError, Refused, Values
 from fairvolt.logs import log
 
@@ -68,11 +68,16 @@ class Controls(ControlState):
         values = self._values(name, kw_or_kvar, ())
         self._make(seen, values, lambda _: [values])
 
-    def command(self, seen: Values, kw_or_kvar: Mapping[str, float], habits: Collection[str]) -> Values:
-        """Returns what was written and read back."""
-        names = [name for name in self._found if name in kw_or_kvar]  # vars first, by which other starts know it
-        wanted: Values = {}
-        commanded = {name: self._values(name, kw_or_kvar[name], habits) for name in names}
+    def command(
+        self, seen: Values, kw_or_kvar: Mapping[str, float], habits: Collection[str], span: Span | None = None
+    ) -> Values:
+        """Returns what was written and read back. A `span` stands in place of the battery's one power."""
+        unused = [name for name in self._found if kw_or_kvar.get(name) == UNUSED]
+        # Vars first, by which other starts know it.
+        names = [name for name in self._found if name in kw_or_kvar and name not in unused]
+        off: Values = {self._found[name].enable: 0 for name in unused}
+        wanted = off.copy()
+        commanded = {name: self._values(name, kw_or_kvar[name], habits, span) for name in names}
         for name, values in commanded.items():
             wanted |= values | {self._found[name].enable: self._found[name].control.enabled}
 
@@ -86,7 +91,7 @@ class Controls(ControlState):
                 steps.append(values)
                 if pulse or not is_on or VALUES_RENEW not in habits:
                     steps.append({found.enable: found.control.enabled})
-            return steps
+            return steps + self._changing(seen, off)
 
         try:
             self._make(seen, wanted, writes)
@@ -148,10 +153,12 @@ class Controls(ControlState):
             return [str(problem)]
         return []
 
-    def _values(self, name: str, kw_or_kvar: float, habits: Collection[str]) -> Values:
+    def _values(self, name: str, kw_or_kvar: float, habits: Collection[str], span: Span | None = None) -> Values:
         control, values = self._found[name].control, {}
         for point, sign in control.values.items():
             value = 1000 * kw_or_kvar
+            if span and name != VAR_CONTROL:
+                value = 1000 * (span.most_kw if sign > 0 else span.least_kw)
             if control.percent_of:
                 value = percentage(control, point, value, self._inverter, habits)
             values[control.model, point] = self._registers.rounded((control.model, point), sign * value)

@@ -8,6 +8,7 @@ from itertools import chain
 from typing import NamedTuple
 
 from fairvolt.agent import points
+from fairvolt.agent.grid_tie import check_tie
 from fairvolt.agent.identity import Identity
 from fairvolt.agent.points import Point
 from fairvolt.agent.registers import InverterError, Registers, Values
@@ -19,6 +20,7 @@ _JUMP_PU = 0.02
 _WORSE_PU = 0.005  # so that a high and a low phase do not take turns at each poll
 _USUAL_PU = 0.92, 1.09  # 208 V in its band stays below this on a nominal 240, and 240 V above it on a nominal 208
 _SAME_NOMINAL = 0.05  # 230 V and 240 V share the same wires
+_STANDBY_W = 100
 _SOLAR_PORT = 0  # of model 714
 _NAMEPLATE = (
     points.MOST_VA,
@@ -30,6 +32,7 @@ _NAMEPLATE = (
 )
 _BATTERY_RATES = {*_MOST_IN, *_MOST_OUT}  # these may fall to 0
 _BATTERY_LIMITS = {*_BATTERY_RATES, *points.MOST_INJECTED_CHARGING, *points.MOST_ABSORBED_CHARGING}
+_RESERVES = (*points.LEAST_CHARGE, *points.MOST_CHARGE)
 
 # How a hybrid labels the rows of model 160.
 _PANELS = re.compile(r"mppt|pv|string|solar", re.IGNORECASE)
@@ -43,6 +46,9 @@ class Reading(NamedTuple):
     q_kvar: float
     sun_kw: float | None  # None unless the inverter tells it
     soc: float | None
+    job_kw: float = 0.0  # the part of a battery's `p_kw` that no command of this agent's has brought about
+    has_job: bool = False  # its battery has been seen to work by itself
+    charge_range: tuple[float, float] = (0.0, 1.0)  # as in `Nameplate`
 
 
 class Nameplate(NamedTuple):
@@ -54,6 +60,8 @@ class Nameplate(NamedTuple):
     absorb_kvar: float | None
     charge_kw: float | None
     discharge_kw: float | None
+    charge_range: tuple[float, float] = (0.0, 1.0)  # between its owner's and its maker's reserves
+    may_charge: bool = True  # on command: from the grid, or from its own panels
 
 
 def is_fronius(make: str) -> bool:
@@ -76,12 +84,13 @@ class Inverter:
         self.volts = registers.implemented(chain(*points.VOLTAGES))
         self.stated_v = next(filter(None, registers.implemented(points.NOMINAL_VOLTAGE).values()), None)
         self._limits = [point for point in chain(*_NAMEPLATE) if kind == BATTERY or point not in _BATTERY_LIMITS]
-        self.stated: Values = {}  # the points of its nameplate, in W, var and VA
+        self._limits += _RESERVES * (kind == BATTERY)
+        self._switches = [*points.LOCAL_CONTROL, *[points.GRID_CHARGING] * (kind == BATTERY)]
+        self.stated: Values = {}  # the points of its nameplate, in W, var and VA, and its reserves in percent
         self.read_nameplate()
         self._phases = self._best_phases()
         self._kind = kind
         self.find_readings()
-        self.barred_from_grid = kind == BATTERY and 0 in registers.implemented([points.GRID_CHARGING]).values()
         self._last_pu: float | None = None
 
     def find_readings(self) -> None:
@@ -89,6 +98,7 @@ class Inverter:
         registers, kind = self._registers, self._kind
         self._vars = self._first(points.VARS)
         self._charge = self._first(points.CHARGE_PERCENT) if kind == BATTERY else None
+        self._tie = [*registers.implemented(points.GRID_TIE)]
         self._sun = self._first(points.AVAILABLE_WATTS) if kind == SOLAR else None
         labels = registers.implemented((160, f"{row}IDStr") for row in registers.rows(160, "module"))
         self.is_hybrid = kind == BATTERY and self._has_panels(labels)
@@ -100,16 +110,24 @@ class Inverter:
     @property
     def nameplate(self) -> Nameplate:
         parts = ([self.stated[point] / 1000 for point in part if point in self.stated] for part in _NAMEPLATE)
-        return Nameplate(*(min(part, default=None) for part in parts))
+        kva, kw, inject, absorb, charge, discharge = (min(part, default=None) for part in parts)
+        floor = max(self.stated.get(point, 0) for point in points.LEAST_CHARGE) / 100
+        ceiling = min(self.stated.get(point) or 100 for point in points.MOST_CHARGE) / 100
+        may_charge = self.is_hybrid or not self.barred_from_grid
+        return Nameplate(kva, kw, inject, absorb, charge, discharge, (floor, ceiling), may_charge)
 
     def read_nameplate(self, habits: Collection[str] = ()) -> None:
         """Its settings may change at any time. A 0 stands for "not stated", unless it has been seen to state that."""
         known = [point for point in self._limits if point in self.stated or states(point) in habits]
-        shown, may_be_zero = self._registers.implemented(self._limits), _BATTERY_RATES.intersection(known)
+        shown = self._registers.implemented([*self._limits, *self._switches])
+        switches = {point: shown.pop(point, None) for point in self._switches}
+        may_be_zero = _BATTERY_RATES.union(_RESERVES).intersection(known)
         stated = {point: abs(value) for point, value in shown.items() if value or point in may_be_zero}
         if missing := [name for model, name in known if (model, name) not in stated]:
             raise InverterError(f"it no longer shows {missing[0]}, which bounds what may be written")
         self.stated = stated
+        self.barred_from_grid = switches.get(points.GRID_CHARGING) == 0
+        self.is_under_local_control = any(switches[point] == 1 for point in points.LOCAL_CONTROL)
 
     def has_changed(self) -> bool:
         """Behind a gateway, its unit or its firmware can change while the connection stays up."""
@@ -147,7 +165,9 @@ class Inverter:
         if not self._phases:
             raise self._no_voltage(self.volts)
         at_s, needed = time.monotonic(), [*self._watts, *filter(None, [self._vars, self._charge])]
-        values = self._registers.fetch([*self._phases, *needed, *filter(None, [self._sun])])
+        values = self._registers.fetch([*self._phases, *needed, *self._tie, *filter(None, [self._sun])])
+        gives_power = any(abs(values[point] or 0) > _STANDBY_W for point in self._watts)
+        check_tie(values, self._kind == BATTERY, gives_power)
         volts = {phase: values[phase] or 0 for phase in self._phases}
         if not (phases_pu := [v / self._access.nominal_v for v in volts.values() if self._is_plausible(v)]):
             raise self._no_voltage(volts)
@@ -161,6 +181,7 @@ class Inverter:
             values[self._vars] / 1000 * self._access.meter_var_sign if self._vars else 0.0,
             None if sun_w is None else sun_w / 1000,
             values[self._charge] / 100 if self._charge else None,
+            charge_range=self.nameplate.charge_range,
         )
 
     def _best_phases(self) -> list[Point]:

@@ -5,7 +5,7 @@ from collections import deque
 from typing import NamedTuple
 
 from fairvolt.agent.inverter import Reading
-from fairvolt.agent.points import BATTERY_CONTROL, LIMIT_CONTROL, VAR_CONTROL
+from fairvolt.agent.points import BATTERY_CONTROL, LIMIT_CONTROL, UNUSED, VAR_CONTROL
 from fairvolt.agent.probe import LEAST_SUN
 from fairvolt.agent.ratings import Commands
 from fairvolt.agent.settings import AgentSettings
@@ -50,6 +50,8 @@ class Obedience:
     def _fault(self, control: str) -> Fault | None:
         """The whole window's outputs must lie to one side of the whole window's commands."""
         asked, off = [commands[control] for _, commands in self._polls], _OFF_SHARE * self._kva
+        if control == BATTERY_CONTROL and UNUSED in asked:
+            return None
         given = [reading.q_kvar if control == VAR_CONTROL else reading.p_kw for reading, _ in self._polls]
         above, below = min(given) > max(asked) + off, max(given) < min(asked) - off
         if control == LIMIT_CONTROL and not above:

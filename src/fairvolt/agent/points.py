@@ -1,5 +1,6 @@
 """Where SunSpec keeps each reading and each control: first in the 700 series, then in the legacy models."""
 
+import math
 from typing import NamedTuple
 
 Point = tuple[int, str]  # model and name; in a repeating group the name is like `module.2.DCW`
@@ -10,7 +11,7 @@ _METERS = (201, 202, 203, 204, 211, 212, 213, 214)
 _TO_NEUTRAL, _BETWEEN_LINES = ("PhVphA", "PhVphB", "PhVphC"), ("PPVphAB", "PPVphBC", "PPVphCA")
 _IN_MODELS_202_TO_204 = ("PhVphAB", "PhVphBC", "PhVphCA")
 
-USED_MODELS = frozenset((1, *_INVERTERS, 120, 121, 122, 123, 124, 160, *_METERS, 701, 702, 704, 713, 714, 802))
+USED_MODELS = frozenset((1, *_INVERTERS, 120, 121, 122, 123, 124, 160, *_METERS, 701, 702, 704, 713, 714, 715, 802))
 
 
 def _voltages(model: int) -> tuple[tuple[str, ...], ...]:
@@ -40,11 +41,31 @@ MOST_DISCHARGING = ((702, "WDisChaRteMax"), (702, "WDisChaRteMaxRtg"), (120, "Ma
 # These bound a battery too, but no percentage counts from them.
 MOST_INJECTED_CHARGING = ((121, "VArMaxQ2"), (120, "VArRtgQ2"))
 MOST_ABSORBED_CHARGING = ((121, "VArMaxQ3"), (120, "VArRtgQ3"))
-MOST_INTO_BANK, MOST_OUT_OF_BANK = ((802, "WChaRteMax"),), ((802, "WDisChaRteMax"),)
+MOST_INTO_BANK = ((802, "WChaRteMax"), (702, "VAChaRteMax"), (124, "VAChaMax"))
+MOST_OUT_OF_BANK = ((802, "WDisChaRteMax"), (702, "VADisChaRteMax"))
+LEAST_CHARGE = ((124, "MinRsvPct"), (802, "SoCRsvMin"), (802, "SoCMin"))
+MOST_CHARGE = ((802, "SocRsvMax"), (802, "SoCMax"))
+
+FREQUENCY = tuple((model, "Hz") for model in (701, *_INVERTERS))
+CONNECTED = ((701, "ConnSt"), (122, "ECPConn"))
+ALARMS = ((701, "Alrm"), *((model, "Evt1") for model in _INVERTERS))
+DER_MODE = (701, "DERMode")
+GRID_TIE = (*FREQUENCY, *CONNECTED, *ALARMS, DER_MODE)
+LOCAL_CONTROL = ((715, "LocRemCtl"), (802, "LocRemCtl"))  # 1 while somebody services it
 
 DEVICE_TYPE, SOLAR_AND_STORAGE = (120, "DERTyp"), 82
 GRID_CHARGING = (124, "ChaGriSet")
 FIXED_POWER_FACTOR = ((704, "PFWInjEna"), (704, "PFWAbsEna"), (123, "OutPFSet_Ena"))
+
+
+class Span(NamedTuple):
+    """Of a battery's power; discharging is positive."""
+
+    least_kw: float
+    most_kw: float
+
+    def nearest(self, kw: float) -> float:
+        return min(max(kw, self.least_kw), self.most_kw)
 
 
 class Control(NamedTuple):
@@ -61,6 +82,7 @@ class Control(NamedTuple):
 
 
 VAR_CONTROL, LIMIT_CONTROL, BATTERY_CONTROL = "vars", "curtailment", "battery power"
+UNUSED = math.inf  # in place of a command of power: that control is off
 VARS_FIRST = 1  # else a roof in full sun has no room for vars
 
 # Both limits at once leave the battery only that one power. No other control is sure to mean the battery of a hybrid.

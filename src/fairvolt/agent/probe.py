@@ -28,6 +28,7 @@ _SAME_WHOLE = 0.99
 _SETTLING_LAGS = 6
 _FIRST_MOVE_S = 5.0
 _LONGEST_ANSWER_S = 30.0
+_NEAR_EDGE_PU = 0.02  # of the band: from there on, its steps go toward 1.0 pu
 _CLEAR_VOLTAGE_PU = 0.001
 _OUTLIVES = "so a command could outlive its controller"
 
@@ -63,6 +64,7 @@ class Probe:
         self._own, self._revert_s = settings.controller[0], settings.inverter.revert_s
         self._power = LIMIT_CONTROL if self._own["kind"] == SOLAR else BATTERY_CONTROL
         self._habits, self._sign, self._slow_writes = {VALUES_RENEW}, 1, 0
+        self._may_charge = True
         self._knows_edges = False  # so an output that then rests teaches none
         self._commands: Commands = {}  # in force
         self._setup: Values = {}  # as it has made it
@@ -83,11 +85,35 @@ class Probe:
             return (
                 self._bounded({VAR_CONTROL: self._steps[VAR_CONTROL], LIMIT_CONTROL: before.p_kw})[LIMIT_CONTROL] - step
             )
-        kw = -step if may_charge and (before.soc or 0) < (own["soc_min"] + own["soc_max"]) / 2 else step
-        kw *= 2.5 if abs(before.p_kw - kw) < step else 1  # away from its own output, or its return would not show
-        if self._bounded({BATTERY_CONTROL: kw})[BATTERY_CONTROL] != kw:
-            raise Unfit(f"its battery, at {before.soc or 0:.0%}, has no room for a trial of {kw:.2f} kW")
-        return kw
+        self._may_charge = may_charge
+        return self._battery_trial_kw()
+
+    @property
+    def _helpful_way(self) -> int:
+        """1 if its voltage was near the bottom of the band, -1 if near the top, and else 0."""
+        low_pu, high_pu = self._own["band_pu"].tolist()
+        return (self._before.v_pu < low_pu + _NEAR_EDGE_PU) - (self._before.v_pu > high_pu - _NEAR_EDGE_PU)
+
+    def _battery_trial_kw(self, kvar: float = 0) -> float:
+        """A step from what its own job gives just now."""
+        own, now, step = self._own, self._now, self._steps[BATTERY_CONTROL]
+        is_low = (now.soc or 0) < (own["soc_min"] + own["soc_max"]) / 2
+        way = self._helpful_way or (-1 if is_low else 1)
+        for kw in (now.p_kw + way * step, now.p_kw - way * step):
+            is_allowed = self._may_charge or kw >= min(now.p_kw, 0)
+            if is_allowed and self._bounded({VAR_CONTROL: kvar, BATTERY_CONTROL: kw})[BATTERY_CONTROL] == kw:
+                return kw
+        raise Unfit(
+            f"its battery, at {now.soc or 0:.0%} and {now.p_kw:z.2f} kW, has no room for a trial of {step:.2f} kW"
+        )
+
+    def _trial_kvar(self) -> float:
+        """Away from what its own settings give, or their return would not show."""
+        own_kvar, step, way = self._before.q_kvar, self._steps[VAR_CONTROL], self._helpful_way
+        if not way:
+            return step if own_kvar < -0.2 * step else -step
+        helping_kvar = min(max(way * own_kvar, 0), step / _VAR_STEP)
+        return way * (helping_kvar + step if helping_kvar + step < step / _VAR_STEP else helping_kvar - step)
 
     def run(self, kw: float, alone: bool) -> Probed:
         """The voltage is a witness only if no neighbor is probed meanwhile. An exception may leave commands on."""
@@ -98,19 +124,24 @@ class Probe:
             self._controls.offer(self._controls.read(), power, -self._steps[power])
         self._controls.put_vars_first(self._controls.read())
         self._poll(0)
-        rest = {power: before.p_kw if power == LIMIT_CONTROL else 0}
+        rest = {power: before.p_kw} if power == LIMIT_CONTROL else {}  # a battery's job goes on meanwhile
         renewed_s = time.monotonic() + self._revert_s + self._settings.poll_s
         least = step * self._controls.least_var_share
         neutral = self._hold(
             rest | {VAR_CONTROL: 0}, VAR_CONTROL, lambda kvar: abs(kvar) < 0.2 * least and time.monotonic() > renewed_s
         )
-        absorbing = self._hold(rest | {VAR_CONTROL: -step}, VAR_CONTROL, lambda kvar: abs(kvar) > _CLEAR_SHARE * least)
-        self._sign = 1 if absorbing.q_kvar < 0 else -1
+        kvar = (self._helpful_way or -1) * step
+        stepped = self._hold(rest | {VAR_CONTROL: kvar}, VAR_CONTROL, lambda given: abs(given) > _CLEAR_SHARE * least)
+        self._sign = 1 if stepped.q_kvar * kvar > 0 else -1
         self._commands[VAR_CONTROL] *= self._sign
         if self._controls.least_var_share < _SAME_WHOLE:
             for kvar in (step, -step):
                 self._learn_whole(self._bounded(rest | {VAR_CONTROL: kvar}))
-        kvar = step if before.q_kvar < -0.2 * step else -step  # away from what its own settings give
+        kvar = self._trial_kvar()
+        if power == BATTERY_CONTROL:
+            kw = self._battery_trial_kw(kvar)
+            held_s = time.monotonic() + self._revert_s + self._settings.poll_s  # shows whether a value renews its timer
+            self._hold({VAR_CONTROL: kvar, power: self._now.p_kw}, VAR_CONTROL, lambda _: time.monotonic() > held_s)
         trial = {VAR_CONTROL: kvar, power: kw}
         quick = abs(self._hold(trial, power, lambda _: True).p_kw - kw) < 0.1 * self._steps[power]
         for control, wanted in trial.items():
@@ -123,7 +154,7 @@ class Probe:
         self._await_lapse()
         left = self._await_return(VAR_CONTROL, kvar)
         self._await_return(power, kw)
-        if alone and _against(neutral, absorbing) and _against(held, left):
+        if alone and _against(neutral, stepped) and _against(held, left):
             raise Unfit("its voltage moved against the vars that it shows; if that repeats, flip `meter_var_sign`")
         if READS_RENEW in self._habits:
             self._show_only_client()

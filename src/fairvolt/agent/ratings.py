@@ -4,7 +4,7 @@ import math
 from typing import NamedTuple
 
 from fairvolt.agent.inverter import Inverter, is_fronius
-from fairvolt.agent.points import BATTERY_CONTROL, LIMIT_CONTROL, VAR_CONTROL
+from fairvolt.agent.points import BATTERY_CONTROL, LIMIT_CONTROL, UNUSED, VAR_CONTROL, Span
 from fairvolt.agent.settings import AgentSettings
 from fairvolt.units import KVAR_SHARE
 
@@ -33,6 +33,18 @@ class Ratings:
         own, stated = self._own, self._inverter.nameplate
         return Rating(stated.kva or max(own["kva"], stated.kw or 0), stated.kw or stated.kva or own["kw"])
 
+    @property
+    def battery_rates(self) -> Span:
+        """What its own job may use."""
+        stated = self._inverter.nameplate
+        in_kw, out_kw = (math.inf if most is None else most for most in (stated.charge_kw, stated.discharge_kw))
+        return Span(-in_kw, out_kw)
+
+    def battery_cut(self, scale: float, kvar: float) -> Span:
+        """What that job may use under a cut."""
+        most_kw = _room_kw(Rating(self._own["kva"] * scale, self._own["kw"] * scale), kvar)
+        return Span(*map(self.battery_rates.nearest, (-most_kw, most_kw)))
+
     def is_cut(self, scale: float, kvar: float = 0) -> bool:
         """Whether its own bounds would let it pass the device's rating, while it gives these vars."""
         rated_kw = _room_kw(Rating(self._own["kva"] * scale, self._own["kw"] * scale), kvar)
@@ -51,7 +63,7 @@ class Ratings:
         return ""
 
     def within(self, commands: Commands, scale: float, soc: float | None) -> Commands:
-        """Inside the device's rating times `scale`, its charge range, and the inverter's nameplate."""
+        """Inside the device's rating times `scale`, its charge range, and the inverter's nameplate and settings."""
         own, stated, nameplate = self._own, self._inverter.nameplate, self.nameplate
         kva, kw = min(own["kva"] * scale, nameplate.kva), min(own["kw"] * scale, nameplate.kw)
         inject, absorb = (
@@ -62,14 +74,15 @@ class Ratings:
         most_kw = _room_kw(Rating(kva, kw), kvar)
         bounded = {VAR_CONTROL: kvar}
         if LIMIT_CONTROL in commands:
-            highest_kw = most_kw * _INSIDE_A_CUT if self.is_cut(scale, kvar) else math.inf  # else 100%
+            highest_kw = most_kw * _INSIDE_A_CUT if self.is_cut(scale, kvar) else UNUSED
             bounded[LIMIT_CONTROL] = min(max(commands[LIMIT_CONTROL], self._least_limit * nameplate.kw), highest_kw)
         if BATTERY_CONTROL in commands:
             # This may be the last write, and it then lasts longer than the controller's own guard allows for.
             kw_per_soc, soc = own["kwh"] * 3600 / self._longest_flow_s, soc or 0
             out_kw, in_kw = (kw if most is None else most for most in (stated.discharge_kw, stated.charge_kw))
-            out_kw = min(max(soc - own["soc_min"], 0) * kw_per_soc * own["efficiency"], out_kw)
-            in_kw = min(max(own["soc_max"] - soc, 0) * kw_per_soc, in_kw)
+            floor, ceiling = stated.charge_range
+            out_kw = min(max(soc - max(own["soc_min"], floor), 0) * kw_per_soc * own["efficiency"], out_kw)
+            in_kw = min(max(min(own["soc_max"], ceiling) - soc, 0) * kw_per_soc, in_kw * stated.may_charge)
             bounded[BATTERY_CONTROL] = min(max(commands[BATTERY_CONTROL], -in_kw, -most_kw), out_kw, most_kw)
         return {name: bounded[name] for name in commands}
 

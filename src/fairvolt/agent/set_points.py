@@ -1,21 +1,19 @@
-"""From the controller's set-point to the commands for an inverter's controls."""
+"""From the controller's set-point to the commands for an inverter's controls. Power is commanded only on need."""
 
 import math
-from collections import deque
 from collections.abc import Collection
 from typing import NamedTuple
 
+from fairvolt.agent.battery_power import IDLE_SHARE, BatteryPower
+from fairvolt.agent.fading_vars import FadingVars
 from fairvolt.agent.inverter import Reading
 from fairvolt.agent.kept_limit import KeptLimit
-from fairvolt.agent.points import BATTERY_CONTROL, LIMIT_CONTROL, VAR_CONTROL
+from fairvolt.agent.points import BATTERY_CONTROL, LIMIT_CONTROL, UNUSED, VAR_CONTROL, Span
 from fairvolt.agent.ratings import Commands, Ratings
 from fairvolt.agent.settings import AgentSettings
-from fairvolt.agent.trim import Trims, answer_s
+from fairvolt.agent.sun import Sun
+from fairvolt.agent.trim import Trims
 from fairvolt.units import BATTERY, SOLAR
-
-_HELD_SHARE = 0.03  # of its kw: an output this near its limit is held by it
-_RISING_SHARE = 0.005  # of its kw, in a poll
-_SHADOW_LAGS = 4  # a dip that ends sooner says nothing of the sun that a curtailment hides
 
 
 class SetPoint(NamedTuple):
@@ -37,11 +35,8 @@ class ControlValues:
     def __init__(self, settings: AgentSettings) -> None:
         self._kind, self._kw, self._lag_s = (float(settings.controller[name][0]) for name in ("kind", "kw", "lag_s"))
         self._poll_s = settings.poll_s
-        self._sun_kw = self._last_kw = 0.0
-        self._is_held = False
-        self._shaded_s, self._shadow_s = 0.0, _SHADOW_LAGS * answer_s(settings)
-        polls = math.ceil((float(settings.controller["dead_s"][0]) + self._lag_s) / self._poll_s) + 2
-        self._limits_kw: deque[float] = deque(maxlen=polls)  # of the last polls
+        self._sun, self._fading, self._battery = Sun(settings), FadingVars(settings), BatteryPower(settings)
+        self.span: Span | None = None  # that the last commands leave to a battery's own job
         self._last: Commands = {}
         self._curtailed_kw = 0.0  # by the last limit
         self._ramp_kw_s, self._trims = float(settings.controller["ramp_kw_s"][0]), Trims(settings)
@@ -51,27 +46,24 @@ class ControlValues:
 
     @property
     def problem(self) -> str:
-        return self._kept.problem
+        return self._kept.problem or self._battery.problem
 
     def forget(self, but: Collection[str] = ()) -> None:
         """No other control holds a command."""
-        self._last = {name: value for name, value in self._last.items() if name in but}
+        self._last = {name: value for name, value in self._last.items() if name in but or (but and value == UNUSED)}
+        if BATTERY_CONTROL not in self._last:
+            self._battery.forget()
 
-    def with_sun(self, reading: Reading) -> Reading:
-        """Few inverters tell what the panels could give. Under a limit, the last free output stands for it."""
-        if self._kind != SOLAR:
-            return reading._replace(sun_kw=0.0)
-        # An output that is still on its way up to a raised limit is no measure of the sun either.
-        self._limits_kw.append(self._last.get(LIMIT_CONTROL, math.inf))
-        is_rising = self._is_held and reading.p_kw > self._last_kw + _RISING_SHARE * self._kw
-        self._is_held = is_rising or reading.p_kw > min(self._limits_kw) - _HELD_SHARE * self._kw
-        self._last_kw = reading.p_kw
-        # A guess that is lowered lowers the limit, which then hides the sun's return until the curtailment ends.
-        self._shaded_s = 0 if self._is_held else self._shaded_s + self._poll_s
-        may_pass = self._curtailed_kw > 0 and LIMIT_CONTROL in self._last and self._shaded_s <= self._shadow_s
-        guess_kw = max(self._sun_kw, reading.p_kw) if self._is_held or may_pass else reading.p_kw
-        self._sun_kw = max(guess_kw if reading.sun_kw is None else reading.sun_kw, 0)
-        return reading._replace(sun_kw=self._sun_kw)
+    def interpret(self, reading: Reading, in_force: Collection[str] | None = None) -> Reading:
+        """With a roof's sun or a battery's job. The controls `in_force` may be any client's; by default, its own."""
+        in_force = [*filter(self._uses, self._last)] if in_force is None else in_force
+        if self._kind == SOLAR:
+            curtails = self._curtailed_kw > 0 and self._uses(LIMIT_CONTROL)
+            self._sun.follow(reading, self._last.get(LIMIT_CONTROL, UNUSED), LIMIT_CONTROL in in_force, curtails)
+            self._fading.follow(reading, self._last.get(VAR_CONTROL, 0))
+            return reading._replace(sun_kw=self._sun.kw)
+        job_kw = self._battery.follow(reading, BATTERY_CONTROL in in_force, self._uses(BATTERY_CONTROL))
+        return reading._replace(sun_kw=0.0, job_kw=job_kw, has_job=self._battery.job.has_shown)
 
     def of(
         self,
@@ -81,6 +73,7 @@ class ControlValues:
         quick_battery: bool,
         since_s: float | None = None,
         limit_needs_edge: bool = False,
+        takes_span: bool = False,
     ) -> Commands:
         """`since_s` has passed since the last commands landed; by default a poll.
 
@@ -92,18 +85,26 @@ class ControlValues:
             trims.forget()
         # Each new limit would let it pass its rating for a moment, and safety comes before voltage.
         keeps_limit = limit_needs_edge and ratings.steady_limit_kw(wanted.scale) < math.inf
-        if not (keeps_limit and LIMIT_CONTROL in self._last):
+        if not (keeps_limit and self._uses(LIMIT_CONTROL)):
             self._kept.forget()
         trims.follow(reading, wanted.scale, ratings.is_cut(wanted.scale), keeps_limit)
-        asked = self._aims(wanted._replace(kw=0) if keeps_limit else wanted, reading, quick_battery, step)
-        if keeps_limit and LIMIT_CONTROL not in self._last:  # no limit holds it down, so it ramps up from none
+        is_cut = wanted.scale != 1 and ratings.is_cut(wanted.scale)  # a battery's listed rating does not bind its job
+        from_kw = self._last[BATTERY_CONTROL] if self._uses(BATTERY_CONTROL) else reading.p_kw
+        asked: Commands = {}
+        if self._kind == BATTERY:
+            kw = self._battery.aim_kw(wanted.kw, reading, is_cut, takes_span)
+            asked = {VAR_CONTROL: wanted.kvar, BATTERY_CONTROL: self._slowed(kw, from_kw) if quick_battery else kw}
+        elif self._kind == SOLAR:
+            limit_kw = self._limit_kw(wanted._replace(kw=0) if keeps_limit else wanted, reading, step)
+            asked = {VAR_CONTROL: wanted.kvar, LIMIT_CONTROL: limit_kw}
+        if keeps_limit and not self._uses(LIMIT_CONTROL):  # no limit holds it down, so it ramps up from none
             self._curtailed_kw, asked[LIMIT_CONTROL] = 0, math.inf
         aims, untrimmed = trims.within(asked, ratings, reading.soc), ratings.within(asked, wanted.scale, reading.soc)
         trims.note_held([name for name in aims if abs(aims[name]) < abs(untrimmed[name])])
         # A first command ramps from the output, unless that is past a cut.
         outputs = trims.within({VAR_CONTROL: reading.q_kvar, BATTERY_CONTROL: reading.p_kw}, ratings, reading.soc)
         ramped = {
-            name: _toward(aims[name], self._last.get(name, output), step)
+            name: _toward(aims[name], self._last[name] if self._uses(name) else output, step)
             for name, output in outputs.items()
             if name in aims
         }
@@ -112,21 +113,38 @@ class ControlValues:
         if keeps_limit:
             self._last[LIMIT_CONTROL] = self._kept.of(reading, ratings, wanted.scale, self._last[LIMIT_CONTROL])
             self.are_final &= self._kept.has_shown and not self._curtailed_kw  # or more edges follow
+        elif self._kind == SOLAR and self._would_lift_own_limit(ratings, wanted.scale):
+            self._last[LIMIT_CONTROL] = UNUSED
+        elif self._kind == BATTERY:
+            scale = trims.power_scale if self.scale == wanted.scale else self.scale
+            cut = ratings.battery_cut(scale, self._last[VAR_CONTROL]) if is_cut else None
+            self._last[BATTERY_CONTROL], self.span = self._battery.command(
+                _toward(asked[BATTERY_CONTROL], from_kw, step),
+                self._last[BATTERY_CONTROL],
+                reading,
+                cut,
+                ratings,
+                takes_span,
+            )
         return self._last
 
-    def _aims(self, wanted: SetPoint, reading: Reading, quick_battery: bool, step: float) -> Commands:
-        if self._kind == BATTERY:
-            kw = wanted.kw
-            if quick_battery and self._lag_s > 0:
-                # The controller leads a lagging output, and would make a quick one ring.
-                kw += (self._last.get(BATTERY_CONTROL, reading.p_kw) - kw) * math.exp(-self._poll_s / self._lag_s)
-            return {VAR_CONTROL: wanted.kvar, BATTERY_CONTROL: kw}
-        if self._kind == SOLAR:
-            sun_kw = min(self._sun_kw, self._kw * wanted.scale)
-            last_kw = self._curtailed_kw if LIMIT_CONTROL in self._last else max(sun_kw - reading.p_kw, 0)
-            kw = self._curtailed_kw = _toward(-wanted.kw, last_kw, step)
-            return {VAR_CONTROL: wanted.kvar, LIMIT_CONTROL: sun_kw - kw if kw > 0 else math.inf}
-        return {}
+    def _uses(self, control: str) -> bool:
+        return self._last.get(control, UNUSED) != UNUSED
+
+    def _slowed(self, kw: float, last_kw: float) -> float:
+        """The controller leads a lagging output, and would make a quick one ring."""
+        return kw + (last_kw - kw) * math.exp(-self._poll_s / self._lag_s) if self._lag_s > 0 else kw
+
+    def _limit_kw(self, wanted: SetPoint, reading: Reading, step: float) -> float:
+        sun_kw = min(self._sun.kw, self._kw * wanted.scale)
+        last_kw = self._curtailed_kw if LIMIT_CONTROL in self._last else max(sun_kw - reading.p_kw, 0)
+        kw = self._curtailed_kw = _toward(min(-wanted.kw, max(sun_kw - self._fading.least_kw, 0)), last_kw, step)
+        return sun_kw - kw if kw > IDLE_SHARE * self._kw else UNUSED
+
+    def _would_lift_own_limit(self, ratings: Ratings, scale: float) -> bool:
+        """A client's limit may outrank the inverter's export limit. So only a cut's is above the free output."""
+        is_uncut = ratings.within(self._last | {LIMIT_CONTROL: UNUSED}, scale, None)[LIMIT_CONTROL] == UNUSED
+        return is_uncut and self._last[LIMIT_CONTROL] > self._sun.free_kw
 
     def _bounded(self, ramped: Commands, ratings: Ratings, scale: float, reading: Reading) -> tuple[Commands, float]:
         """And the scale that they are inside. What is written may lag a set-point that is inside a new cut already."""

@@ -26,6 +26,9 @@ class Terminal:
         self._expire(tick)
         own, kw, kvar = self._own, reading.p_kw, reading.q_kvar
         set_point = self._shown = self.set_point or self._resumed(reading, driven, record)
+        # The controller's kW are added to a battery's job. But a cut is held against all that it gives.
+        if not (obeyed and set_point.scale < 1 and abs(kw) > own["kw"] * set_point.scale):
+            kw -= reading.job_kw
         sun_kw = min(reading.sun_kw or 0, own["kw"] * set_point.scale)
         if not driven:
             kw, kvar = set_point.kw, set_point.kvar
@@ -59,7 +62,8 @@ class Terminal:
     def _resumed(self, reading: Reading, driven: bool, record: Record) -> SetPoint:
         """A start takes over from the inverter's own settings. If those pass a cut, the cut outranks the ramp."""
         own, share = self._own, record.scale * record.enrolled * driven
-        kw, kvar, most_kw = reading.p_kw, reading.q_kvar, min(own["kw"], own["kva"] * KW_SHARE) * share
+        kw, kvar = reading.p_kw - reading.job_kw, reading.q_kvar
+        most_kw = min(own["kw"], own["kva"] * KW_SHARE) * share
         if own["kind"] == SOLAR:  # its own curve, or a limit that has lapsed, may hold it below its sun
             most_kw = own["kw"] * share
             kw = min(max(kw, 0) - min(reading.sun_kw or 0, most_kw), 0)

@@ -48,7 +48,11 @@ class Trims:
     def within(self, commands: Commands, ratings: Ratings, soc: float | None) -> Commands:
         of_vars = ratings.within(commands, self._cut - self._vars.size, soc)
         kvar = {name: value for name, value in of_vars.items() if name == VAR_CONTROL}
-        return ratings.within(commands | kvar, self._cut - self._power.size, soc) | kvar
+        return ratings.within(commands | kvar, self.power_scale, soc) | kvar
+
+    @property
+    def power_scale(self) -> float:
+        return self._cut - self._power.size
 
     def note_held(self, controls: list[str]) -> None:
         """Those whose commands it holds back."""

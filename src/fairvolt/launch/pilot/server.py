@@ -51,6 +51,8 @@ class InverterServer:
     def __init__(self, der: Der, quirks: Quirks, serial: str, noise_pu: float = 0.0) -> None:
         self.der, self.quirks, self.serial, self.read_pu = der, quirks, serial, 1.0
         self.writes = self.setting_writes = self.writes_past_rating = self.standbys = 0
+        self.job_w = 0.0  # what its owner's program asks of a battery
+        self.own_limit_w: float | None = None  # for its export; a limit that a client has enabled outranks it
         self.zero_frames = 0  # so many of the next answers are all zeros
         self.longest_past_rating_s = 0.0
         self._past_rating_s: dict[str, float] = {}  # since when
@@ -102,6 +104,8 @@ class InverterServer:
         in_standby = limit_w is not None and limit_w < quirks.standby_under * math.floor(self.der.most_w) - 1e-6
         self.standbys += in_standby and not self._in_standby
         self._in_standby = in_standby
+        limit_w = self.own_limit_w if limit_w is None else limit_w
+        battery_w = self.job_w if battery_w is None else battery_w
         if battery_w and quirks.no_grid_charging:
             battery_w = max(battery_w, -sun_w * self._is_hybrid)
         if var and self._stated(704, "VarSetPri") == _WATTS_FIRST:
@@ -136,6 +140,9 @@ class InverterServer:
             ([(704, "WMaxLimPct"), (123, "WMaxLimPct"), (124, "OutWRte"), (124, "InWRte")], 100),
             ([(704, "WMaxLimPctEna"), (123, "WMaxLim_Ena")], int(quirks.factory_limit)),
             ([(704, "PFWInjEna"), (123, "OutPFSet_Ena")], int(quirks.fixed_power_factor)),
+            ([(model, "Hz") for model in _METERS], 60),
+            ([(701, "ConnSt"), (701, "DERMode"), (122, "ECPConn")], 1),
+            ([(701, "Alrm"), (101, "Evt1"), (111, "Evt1")], 0),
             ([(124, "ChaGriSet")], int(not quirks.no_grid_charging)),
             ([(120, "DERTyp")] * self._is_hybrid, _SOLAR_AND_STORAGE),
             *(([(160, f"IDStr.{row}")], label) for row, label in enumerate(MODULES)),
@@ -177,10 +184,10 @@ class InverterServer:
     def _value(self, name: str) -> float:
         control, der = self._controls[name], self.der
         values = [self.get(control.model, point) or 0 for point in control.values]
-        if control.model == 124:  # it idles, as far as its limits for discharging and charging let it
+        if control.model == 124:  # its job goes on, as far as its limits for discharging and charging let it
             in_w = math.floor(der.most_w)
             out_w = in_w if self.quirks.rates_of_charge_limit else self._stated(120, "MaxDisChaRte") or in_w
-            return min(max(0, -values[1] * in_w), values[0] * out_w) / 100
+            return min(max(100 * self.job_w, -values[1] * in_w), values[0] * out_w) / 100
         if name == "limit":
             return values[0] / 100 * math.floor(der.most_w)
         return values[0] / 100 * der.most_var if self.quirks.legacy else values[0]

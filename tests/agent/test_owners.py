@@ -1,0 +1,159 @@
+"""An engaged agent keeps inside what owner and installer have set, and leaves a home that is off the grid alone."""
+
+import time
+
+import pytest
+from driver_box import BATTERY_ROW, SOLAR_ROW, after, changed, driven, stating
+from inverter_bench import MAKES, Quirks, eventually
+from known_faults import assert_mended, still_broken
+from local_state import LocalState
+
+from fairvolt.agent.set_points import Allowed
+
+MODERN, LEGACY, GEN24 = Quirks(), Quirks(legacy=True), MAKES["Fronius GEN24"]
+BANK = Quirks(charge_in_802=True)
+
+
+def with_program(**watts):
+    return lambda bench: vars(bench.servers[0]).update(watts)
+
+
+def outputs_kw(box, kw, seconds, **options):
+    seen, is_over = [], after(seconds)
+    box.drive(kw, 0, lambda: seen.append(box.server.der.w / 1000) or is_over(), **options)
+    return seen
+
+
+def enabled(box):
+    settings = box.server.settings().items()
+    return [name for (_, name), value in settings if value and name.endswith(("Ena", "StorCtl_Mod"))]
+
+
+@pytest.mark.parametrize("quirks", [MODERN, LEGACY, GEN24])
+def test_a_batterys_job_goes_on_while_its_zone_is_idle_and_help_is_added_to_it(box, quirks):
+    box = box(BATTERY_ROW, quirks, prepare=with_program(job_w=-2000))
+    box.assume_probed()
+    assert outputs_kw(box, 0, 1.5)[-1] == pytest.approx(-2)
+    assert len(enabled(box)) == 1
+    box.server.job_w = 3000
+    assert outputs_kw(box, 0, 1)[-1] == pytest.approx(3)
+    helped = outputs_kw(box, 1.5, 2)
+    assert (min(helped), helped[-1]) == pytest.approx((3, 4.5), abs=0.01)
+    box.drive(-1, 0, box.gives(2, 0))
+    box.drive(0, 0, lambda: len(enabled(box)) == 1 and box.gives(3, 0)())
+    assert box.driver.lease == 1
+
+
+@pytest.mark.parametrize(
+    ("quirks", "point", "value", "kw"),
+    [
+        (LEGACY, (124, "MinRsvPct"), 70, 2),
+        (BANK, (802, "SoCRsvMin"), 70, 2),
+        (BANK, (802, "SoCMin"), 70, 2),
+        (BANK, (802, "SocRsvMax"), 50, -2),
+        (BANK, (802, "SoCMax"), 50, -2),
+        (LEGACY, (124, "ChaGriSet"), 0, -2),
+        (BANK, (802, "LocRemCtl"), 1, 2),
+    ],
+)
+def test_a_setting_that_the_owner_changes_meanwhile_binds_until_it_is_put_back(box, quirks, point, value, kw):
+    box = box(BATTERY_ROW, quirks)
+    box.assume_probed()
+    box.drive(kw, 0, box.gives(kw, 0))
+    box.server.set(*point, value)
+    box.drive(kw, 0, box.gives(0, 0), limit_s=3)
+    box.server.set(*point, int(not value))
+    box.drive(kw, 0, box.gives(kw, 0))
+
+
+@pytest.mark.parametrize(
+    ("quirks", "point", "value"),
+    [
+        (MODERN, (701, "ConnSt"), 0),
+        (MODERN, (701, "DERMode"), 2),
+        (MODERN, (701, "Alrm"), 16),
+        (MODERN, (701, "Hz"), 61.5),
+        (LEGACY, (122, "ECPConn"), 0),
+        (LEGACY, (101, "Evt1"), 16),
+        (GEN24, (111, "Hz"), 53),
+    ],
+)
+def test_off_the_grid_its_command_ends_at_once_and_its_voltage_is_no_reading(box, quirks, point, value):
+    box = box(BATTERY_ROW, quirks)
+    box.assume_probed()
+    box.drive(-1, -1, box.gives(-1, -1))
+    on_grid, box.server.job_w = box.server.get(*point) or 0, 1500
+    box.server.set(*point, value)
+    box.drive(-1, -1, lambda: not enabled(box), limit_s=1)
+    writes = box.server.writes
+    assert outputs_kw(box, -1, 1.5)[-1] == pytest.approx(1.5)
+    assert (box.server.writes, box.driver.reading) == (writes, None)
+    assert "off the grid" in box.driver.problem
+    box.server.job_w = 0
+    box.server.set(*point, on_grid)
+    box.drive(0, -1, box.gives(0, -1))
+
+
+def test_a_home_that_is_off_the_grid_is_not_probed(box):
+    box = box(SOLAR_ROW, MODERN, prepare=stating(701, Hz=63))
+    assert "off the grid" in box.engage()
+    assert box.server.writes == 0
+
+
+def test_a_roof_that_has_only_tripped_still_reads_the_grid(box):
+    box = box(SOLAR_ROW, MODERN, prepare=stating(701, ConnSt=0))
+    box.bench.sun, box.bench.source_pu = 0, 1.06
+    eventually(lambda: box.driver.reading and box.driver.reading.v_pu > 1.05)
+
+
+@pytest.mark.parametrize("quirks", [MODERN, MAKES["FIMER"]], ids=["it tells its sun", "it does not"])
+def test_an_export_limit_is_lifted_neither_at_rest_nor_by_a_spill(box, quirks):
+    box = box(SOLAR_ROW, quirks, prepare=with_program(own_limit_w=2000))
+    eventually(box.gives(2, 0))
+    box.assume_probed()
+    seen = [kw for spill_kw in (0, -0.5, -3, 0) for kw in outputs_kw(box, spill_kw, 2)]
+    assert min(seen) < 1.01
+    assert (max(seen), seen[-1]) == pytest.approx((2, 2), abs=0.02)
+
+
+@still_broken("the export limit cannot be read, and a cut needs its limit before the sun comes")
+def test_nor_by_a_cut(box):
+    box = box(SOLAR_ROW, MODERN, prepare=with_program(own_limit_w=2000))
+    box.driver.allowed = Allowed(0.6, True)
+    box.assume_probed()
+    kw = outputs_kw(box, 0, 3)[-1]
+    assert kw <= 3
+    assert_mended(kw < 2.02, kw)
+
+
+@pytest.mark.parametrize(("quirks", "job_kw", "source_pu"), [(LEGACY, 3, 0.955), (MODERN, -3, 1.045)])
+def test_near_the_edge_of_the_band_the_probe_only_adds_to_a_job_that_holds_it(box, quirks, job_kw, source_pu):
+    box = box(BATTERY_ROW, quirks, prepare=with_program(job_w=1000 * job_kw))
+    box.bench.source_pu, shares = source_pu, []
+    time.sleep(1)
+    box.driver.ask_for_probe()
+    eventually(lambda: shares.append(box.server.der.w / 1000 / job_kw) or not box.driver.probe_wanted, 60)
+    assert box.state.now.engaged, box.driver.refusal
+    assert (min(shares), max(shares)) == pytest.approx((1, 3.5 / 3), abs=0.01)
+    assert min(job_kw * value for value in box.written("VarSet") + box.written("VArMaxPct")) >= 0
+
+
+def test_a_release_stops_a_twin_that_commands_only_vars(box):
+    box = driven(box, SOLAR_ROW, MODERN)
+    box.drive(0, -1, lambda: enabled(box) == ["VarSetEna"])
+    twin, twin_state, box.state = box.driver, box.state, LocalState()
+    box.state.now = twin_state.now
+
+    def cut_off(**_):
+        twin_state.may_write = False
+        raise TimeoutError
+
+    def is_released():
+        twin_state.may_write &= twin.lease == 1  # for another, it would have to ask its neighbors
+        return box.state.now.to_restore is None
+
+    twin_state.save, box.driver = cut_off, box.start(box.state)
+    box.driver.release_wanted = True
+    box.drive(0, -1, is_released, [twin])
+    box.drive(0, -1, after(1), [twin])
+    assert changed(box) == {}
