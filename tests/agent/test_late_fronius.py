@@ -55,7 +55,7 @@ def test_it_ends_its_own_command_that_others_have_kept_alive_through_its_silence
 
 def test_it_ends_its_own_vars_and_not_the_limit_of_a_client_that_keeps_them_alive(box):
     box = engaged(box)
-    box.drive(0, -1, box.gives(4, -1))
+    box.drive(-1, -1, box.gives(3, -1))
     box.driver.order = None
     eventually(after(1))
     with client_of(box) as limiter:

@@ -16,13 +16,14 @@ from typing import NamedTuple
 from fairvolt.agent.control_state import Memory
 from fairvolt.agent.controls import READS_RENEW, Controls, NotKept, needs_edge
 from fairvolt.agent.custody import Custody
-from fairvolt.agent.fitness import BARRED_FROM_GRID
+from fairvolt.agent.fitness import BARRED_FROM_GRID, UNDER_LOCAL_CONTROL
+from fairvolt.agent.grid_tie import OffGrid
 from fairvolt.agent.handing_back import as_found, hand_back
 from fairvolt.agent.inverter import Inverter, Reading
 from fairvolt.agent.lost_settings import LostSettings, are_lost
 from fairvolt.agent.obedience import Obedience
 from fairvolt.agent.pace import Closed, Pace
-from fairvolt.agent.points import BATTERY_CONTROL, LIMIT_CONTROL, VAR_CONTROL
+from fairvolt.agent.points import BATTERY_CONTROL, LIMIT_CONTROL, UNUSED, VAR_CONTROL
 from fairvolt.agent.probe import Unfit
 from fairvolt.agent.probing import Cancelled, Probing, nominal_habit
 from fairvolt.agent.problems import cause, noted
@@ -239,7 +240,7 @@ class Driver:
     def _look(self, controls: Controls) -> Values:
         seen = controls.read()
         may_be_earlier = self._state.now.engaged and not self.lease  # the command of a start that this one replaces
-        self.sees_twin = not may_be_earlier and controls.has_twin(seen, timers_fire=True)
+        self.sees_twin = not may_be_earlier and controls.has_twin(seen)
         self._must_lapse = controls.has_agents_command(seen)
         if self._must_lapse:
             self._note_command()
@@ -258,6 +259,8 @@ class Driver:
         if missing := controls.lacking or [f"it does not show {name}" for name in unit.inverter.unshown]:
             raise InverterError(missing[0])
         self._read_nameplate(unit)
+        if unit.inverter.is_under_local_control:
+            raise InverterError(UNDER_LOCAL_CONTROL)
         seen, now_s = self._look(controls), time.monotonic()
         if self._reads_renew and (prolonged := self._prolonged(controls, seen, now_s)):
             seen = self._evict(controls, seen, prolonged)
@@ -339,14 +342,17 @@ class Driver:
             self._lose_lease()
             return ""
         self._values.forget(but=(enabled := controls.enabled(seen)))
-        if controls.points.keys() - enabled:  # it ramps from the output, which may have moved since the last poll
+        # A control that it begins to use ramps from the output, which may have moved since the last poll.
+        if any(wanted.kw or name == VAR_CONTROL for name in controls.points.keys() - enabled):
             reading = self._read(unit.inverter)
         # A write that got no answer may have landed only now.
         since_s = 0 if self._unconfirmed else time.monotonic() - self._landed_s
         if doubts_vars := self._meter_sign.has_changed(state):
             wanted = wanted._replace(kvar=0)
         on_edge = needs_edge(LIMIT_CONTROL) in state.habits
-        commands = self._values.of(wanted, reading, unit.ratings, state.quick_battery, since_s, on_edge)
+        commands = self._values.of(
+            wanted, reading, unit.ratings, state.quick_battery, since_s, on_edge, controls.takes_span
+        )
         fault = self._obedience.judge(reading, commands)
         if fault and fault.dangerous:
             return self._disengage(fault.text)
@@ -360,11 +366,13 @@ class Driver:
         self._stray.note_command()
         self._unconfirmed = self.writing = True
         self._written_s, self.commands_lapsed, self._is_rechecking = time.monotonic(), False, False
-        self._silence.guard([*controls.points.values()])
+        used = [name for name, value in commands.items() if value != UNUSED]
+        self._silence.guard([controls.points[name] for name in (*used, *enabled)])
         try:
             sign = var_sign(state, self._settings.inverter)
             signed = {name: value * (sign if name == VAR_CONTROL else 1) for name, value in commands.items()}
-            self._written = controls.command(seen, signed, state.habits)
+            self._written = controls.command(seen, signed, state.habits, self._values.span)
+            self._silence.guard([controls.points[name] for name in used])
         except NotKept:
             self._rest()
             self._lose_lease()
@@ -453,13 +461,20 @@ class Driver:
         log("released")
 
     def _read(self, inverter: Inverter) -> Reading:
-        reading = inverter.read()
+        try:
+            reading = inverter.read()
+        except OffGrid:
+            self.reading = None
+            if self._unit and self.writing:
+                self._end_own_command(self._unit.controls)
+            raise
         state = self._state.now
         if not (self._believed or (self._is_engaged and nominal_habit(self._settings.inverter) in state.habits)):
             inverter.check_nominal(reading)
         took_s, needs_s = time.monotonic() - reading.at_s, min(self._read_takes_s, default=0)
         self._read_takes_s.append(took_s)
-        self._believed, self.reading = True, self._values.with_sun(reading)
+        in_force = self._unit.controls.in_force if self._unit else ()
+        self._believed, self.reading = True, self._values.interpret(reading, in_force)
         self.read_s = reading.at_s + min(took_s, needs_s)
         return self.reading
 

@@ -31,6 +31,10 @@ def _end_commands(controls: Controls, seen: Values, timers_fire: bool, pace: Pac
         is_timed = set(controls.perhaps_agents(seen)) & set(controls.asking(seen))
         if is_timed and not controls.has_twin(seen, timers_fire):
             seen = _outwait(controls, pace)  # what is left of an agent's command lapses, unlike what is renewed
+            if controls.has_twin(seen):  # it renews only its vars while its zone needs no power
+                controls.stop_twins(seen, controls.points)
+                pace.await_lapse()  # those timers are longer
+                seen = _outwait(controls, pace)
     if controls.has_twin(seen, timers_fire) or controls.own(seen):
         names = controls.perhaps_agents(seen)
         controls.stop_twins(controls.disable(seen, names), names)

@@ -24,8 +24,7 @@ class Silence:
         self._registers, self._is_needed = registers, is_needed
         self._lapse_s = lapse_s(settings)
         self._patience_s = settings.poll_s + _LATE_SHARE * max(settings.poll_s, 1)
-        self._points: Collection[Point] = ()
-        self._since_s = 0.0
+        self._guarded_s: dict[Point, float] = {}  # since when
 
     @property
     def was_broken(self) -> bool:
@@ -35,17 +34,16 @@ class Silence:
     @property
     def _due_s(self) -> float:
         """When it begins, unless the command is renewed."""
-        stored_s = min((self._registers.stored_s.get(point, 0) for point in self._points), default=math.inf)
-        return max(stored_s, self._since_s) + self._patience_s
+        renewed_s = (max(self._registers.stored_s.get(point, 0), at_s) for point, at_s in self._guarded_s.items())
+        return min(renewed_s, default=math.inf) + self._patience_s
 
     def guard(self, points: Collection[Point]) -> None:
         """Before each command. From now on, each of these must be written at every poll."""
-        if not self._points:
-            self._points, self._since_s = points, time.monotonic()
+        self._guarded_s = {point: self._guarded_s.get(point, time.monotonic()) for point in points}
 
     def forget(self) -> None:
         """No command of its own is in force."""
-        self._points = ()
+        self._guarded_s = {}
 
     def check(self) -> None:
         now_s = time.monotonic()
