@@ -96,7 +96,8 @@ def test_regions_hold_every_device_link_and_event_once():
 def test_a_zone_or_a_link_joins_sources_and_bare_wires_stay(tmp_path, zone, links, sizes):
     buses = "bus,parent,feeder,kv,r_ohm,x_ohm,x_m,y_m,load_kw,load_kvar\n" + "".join(f"{s},,,1,,,0,0\n" for s in "abc")
     devices = f"device,bus,kind,zone\none,b,sensor,X\ntwo,c,sensor,{zone}\n"
-    scenario = load(tmp_path, {"buses.csv": buses, "devices.csv": devices, "links.csv": f"a,b\n{links}"})
+    load(tmp_path, {"buses.csv": buses, "devices.csv": devices, "links.csv": f"a,b\n{links}"})
+    scenario = load_scenario(tmp_path, any_units=True)  # only an earlier record has a zone across sources
     assert [len(region.buses) for region in split(scenario)] == sizes
 
 

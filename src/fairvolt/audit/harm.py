@@ -5,11 +5,12 @@ from dataclasses import replace
 
 import numpy as np
 
-from fairvolt.audit.groups import DEADLINE_TICKS
+from fairvolt.audit.groups import DEADLINE_TICKS, Groups, Partition
 from fairvolt.audit.plant import WELL_INSIDE_PU, Plant, Point
 from fairvolt.audit.stretch import Stretch
 from fairvolt.audit.tally import Breach, Tally, names
 from fairvolt.audit.upstream import Upstream
+from fairvolt.scenario.supplies import supplies
 from fairvolt.units import TICKS_PER_S, Array
 
 PUSHED_PU = 0.01
@@ -17,6 +18,7 @@ SPILLED_SHARE = 0.05
 SPILLED_TICKS = 30 * TICKS_PER_S
 
 _HELPED_PU = 1e-6
+_REACHED_PU = 1e-3  # a spill that moves a bus of another supply by less does nothing for it
 
 
 class Harm:
@@ -53,15 +55,20 @@ class Harm:
 
 
 class _Spills:
-    """Looks back from the 30th second of a group's curtailing for a tick that needed it, which is mostly the latest."""
+    """Looks back from the 30th second of a group's curtailing for a tick that needed it, which is mostly the latest.
+
+    A group that spans supplies is judged in parts, one for each: what one of them needs excuses no other.
+    """
 
     def __init__(self, plant: Plant, tally: Tally) -> None:
         self._plant, self._tally, self._upstream = plant, tally, Upstream(plant)
         self._last_right = np.full(len(plant.kind), -1)  # for each device, so that a change of groups hides nothing
         self._recent: deque[Stretch] = deque()
+        self._supply = supplies(plant.scenario.buses, plant.scenario.devices, plant.scenario.circuit)
+        self._parted: tuple[Groups, Partition] | None = None
 
     def feed(self, stretch: Stretch) -> None:
-        groups, last_tick = stretch.groups, stretch.ticks[-1]
+        groups, last_tick = self._parts(stretch.groups), stretch.ticks[-1]
         spilling = np.zeros((1, len(groups)), bool)
         if stretch.active.any():
             could_kw, sound_solar = self._could_kw(stretch), self._plant.is_solar & ~self._misled(stretch)
@@ -82,19 +89,27 @@ class _Spills:
         for group in np.flatnonzero(overdue.any(axis=0)).tolist():
             for at in np.flatnonzero(overdue[:, group]).tolist():
                 if stretch.ticks[at] - last_right[at, group] >= SPILLED_TICKS:
-                    right = self._judge(stretch, at, group)
+                    right = self._judge(stretch, at, groups.rows(group))
                     last_right[:, group] = np.maximum(last_right[:, group], right)
         self._last_right = np.maximum(self._last_right, groups.spread(last_right[-1], last_tick))
 
-    def _judge(self, now: Stretch, at: int, group: int) -> int:
+    def _parts(self, groups: Groups) -> Partition:
+        if self._parted is None or self._parted[0] is not groups:
+            label, supply = groups.label.astype(np.int64), self._supply[self._plant.scenario.devices.bus]
+            pair = label * len(self._supply) + supply
+            label[groups.member] = np.unique(pair[groups.member], return_inverse=True)[1]
+            self._parted = groups, Partition(label)
+        return self._parted[1]
+
+    def _judge(self, now: Stretch, at: int, rows: Array) -> int:
         """The tick from which the next 30 s count."""
-        rows, tick = now.groups.rows(group), int(now.ticks[at])
+        group, tick = int(now.groups.label[rows[0]]), int(now.ticks[at])
         # Once the promise is broken only the count is at stake.
         step = TICKS_PER_S if self._tally.counts else 1
         for stretch in reversed(self._recent):
             ats = np.flatnonzero((stretch.ticks <= tick) & (stretch.ticks > tick - SPILLED_TICKS))
             for earlier in ats[::-step].tolist():
-                if not self._needless(stretch, earlier, rows):
+                if not self._needless(stretch, earlier, rows, now.groups.rows(group)):
                     return stretch.first_tick + earlier
         could_kw = self._could_kw(now)[at, rows]
         share = float(((could_kw - now.block.p_kw[at, rows]) * self._plant.is_solar[rows]).sum() / could_kw.sum())
@@ -118,7 +133,7 @@ class _Spills:
             -1, unaided_pu=block.v_pu + plant.network.at_devices(plant.network.response(*moves))
         )
 
-    def _needless(self, stretch: Stretch, at: int, rows: Array) -> bool:
+    def _needless(self, stretch: Stretch, at: int, rows: Array, whole_group: Array) -> bool:
         """Solar curtails when told to, and when its rating needs room for kvar. Either may be needless."""
         plant, block = stretch.plant, stretch.block
         solar = plant.is_solar & block.enrolled[at] & (block.service[at] == 0) & ~self._misled(stretch)
@@ -133,11 +148,13 @@ class _Spills:
             point = stretch.point(at)
             point.kw[own], point.kvar[own] = kw[own], new_kvar[own]
             v_pu = plant.voltages(point)
-            if self._helped(stretch, at, point, v_pu, rows).any():
+            sites = plant.scenario.devices.bus
+            reached = self._supply == self._supply[sites[rows[0]]]
+            reached |= abs(v_pu - stretch.voltages.solved_pu[at]) >= _REACHED_PU
+            if self._helped(stretch, at, point, v_pu, rows)[reached].any():
                 continue
             # Islands that hold their buses near the edge together could each be spared alone, and cannot know it.
-            sites = plant.scenario.devices.bus
-            own_buses = np.isin(np.r_[sites, -1][stretch.groups.nearest], sites[rows])
+            own_buses = reached & np.isin(np.r_[sites, -1][stretch.groups.nearest], sites[whole_group])
             at_edge = own_buses & ((v_pu > plant.high_pu - WELL_INSIDE_PU) | (v_pu < plant.low_pu + WELL_INSIDE_PU))
             if not (at_edge.any() and (solar & (kw > point.kw + 10 * plant.rounding_kw)).any()):
                 return True

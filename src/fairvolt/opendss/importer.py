@@ -25,6 +25,7 @@ from fairvolt.opendss.wires import Wires, entries
 from fairvolt.scenario import limits
 from fairvolt.scenario.links import default_links
 from fairvolt.scenario.model import Buses, Scenario
+from fairvolt.scenario.supplies import parted_by_supply
 from fairvolt.units import Array
 
 _MODELLED = ("vsource", "load", "generator", "pvsystem", "storage", "regcontrol", "capcontrol")
@@ -99,7 +100,7 @@ def import_feeder(
     progress.advance(15)
     demand_kw = _home_demand_kw(feeder, wires, rows, loads, order)
     units += seeded_units(demand_kw, order.solar, order.batteries, order.solar_kw, order.seed)
-    devices, zones = as_devices(units, buses)
+    devices, zones = parted_by_supply(buses, *as_devices(units, buses), circuit.arrays())
     ratings = read_ratings(feeder, wires, circuit.switch_name.tolist())
     profiles, day_loads = read_load_profiles(feeder, loads, buses.name, day_of_year)
     profiles += read_source_profiles(feeder, circuit, day_of_year)

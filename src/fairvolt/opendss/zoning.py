@@ -7,6 +7,7 @@ import numpy as np
 from fairvolt.grid.unbalanced.circuit import GROUND, Circuit
 from fairvolt.scenario.links import default_links
 from fairvolt.scenario.model import Scenario
+from fairvolt.scenario.supplies import parted_by_supply
 
 
 def with_zones_split_at_regulators(scenario: Scenario) -> Scenario:
@@ -24,6 +25,7 @@ def with_zones_split_at_regulators(scenario: Scenario) -> Scenario:
     names = (buses.feeder + feeds[head])[devices.bus].tolist()
     zones = tuple(dict.fromkeys(names))
     devices = replace(devices, zone=np.array([zones.index(name) for name in names], int))
+    devices, zones = parted_by_supply(buses, devices, zones, scenario.circuit)
     return replace(
         scenario, devices=devices, zones=zones, links=default_links(buses, devices, scenario.radio.neighbors)
     )

@@ -11,6 +11,9 @@ from fairvolt.units import BATTERY, SOLAR, Array
 
 Arrays = Mapping[str, Array]
 
+WIRING = {"node_name", "y_nodes", "y_kva", "switch_nodes"}  # the arrays that tell what joins what
+_OPEN_KVA = 1.0  # some feeders write an open switch as a huge impedance
+
 
 def with_inverters_watched(buses: Buses, devices: Devices, circuit: Arrays) -> Buses:
     """The band applies at every inverter, also at one that was put into devices.csv where there is no customer."""
@@ -24,6 +27,17 @@ def with_inverters_watched(buses: Buses, devices: Devices, circuit: Arrays) -> B
 def services(buses: Buses) -> Array:
     """A number that the phases of one OpenDSS bus share."""
     return np.unique([name.partition(".")[0] for name in buses.name.tolist()], return_inverse=True)[1]
+
+
+def joined_buses(buses: Buses, circuit: Arrays) -> Array:
+    """(pairs, 2): the buses whose nodes a line, a transformer or a regulator joins."""
+    bus_of = rows_by_name(buses.name)
+    bus_of_node = np.array([*(bus_of.get(name, -1) for name in circuit["node_name"].tolist()), -1])
+    fixed = bus_of_node[circuit["y_nodes"][np.abs(circuit["y_kva"]) > _OPEN_KVA]]
+    ends = bus_of_node[circuit["switch_nodes"]]
+    switched = np.stack(np.broadcast_arrays(ends[:, :, None], ends[:, None, :]), axis=-1).reshape(-1, 2)
+    pairs = np.concatenate([fixed, switched])
+    return pairs[(pairs >= 0).all(axis=1)]
 
 
 def with_shaped_loads(buses: Buses, circuit: Arrays) -> tuple[Buses, dict[str, Array]]:

@@ -17,6 +17,7 @@ from fairvolt.commissioning.preflight.concern import (
     IDLE_EVENT,
     IDLE_MEMBER,
     ISLANDS,
+    PARTED_ZONE,
     SETTING,
     SLOW_INVERTERS,
     SLOW_RADIO,
@@ -30,6 +31,7 @@ from fairvolt.scenario.members import switch_rows
 from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.plausibility import doubts
 from fairvolt.scenario.problems import quoted
+from fairvolt.scenario.supplies import PARTED
 from fairvolt.units import KVAR_SHARE, SWITCH, TICK_S, Array
 
 _VOLTAGE_DEADLINE_S = DEADLINE_TICKS * TICK_S
@@ -44,7 +46,7 @@ _MOST_ZONES_NAMED = 3
 def preflight(scenario: Scenario) -> list[Concern]:
     """The worst concern of each topic in each zone, by topic and then worst first."""
     plant = Plant(scenario)
-    found = [Concern(DOUBTFUL_UNIT, *doubt) for doubt in doubts(scenario)]
+    found = [Concern(PARTED_ZONE if why == PARTED else DOUBTFUL_UNIT, about, why) for about, why in doubts(scenario)]
     found += [*_idle_events(scenario), *_idle_members(plant), *_Study(plant).concerns()]
     if scenario.circuit is not None:
         from fairvolt.commissioning.preflight.held import AtRest  # loads the compiled power flow

@@ -6,8 +6,10 @@ DOUBTFUL_UNIT, SETTING, FIGHTING_CAPACITOR = "doubtful unit", "feeder setting", 
 CAPACITY, CONFLICT = "too little capacity", "high and low together"
 SLOW_RADIO, BUSY_RADIO, SLOW_INVERTERS = "slow radio", "busy radio", "slow inverters"
 UNSEEN, ISLANDS, IDLE_MEMBER, IDLE_EVENT = "unseen bus", "radio islands", "idle member", "idle event"
+PARTED_ZONE = "split by source"
 TOPICS = (
     DOUBTFUL_UNIT,
+    PARTED_ZONE,
     SETTING,
     FIGHTING_CAPACITOR,
     CAPACITY,

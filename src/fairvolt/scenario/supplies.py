@@ -1,0 +1,87 @@
+"""Supplies: the wires of one source or one substation. A device cannot move the buses of another, so no zone spans two.
+
+Sources or substations that a closed tie joins are one supply. So are substations that share a weak line.
+"""
+
+from collections.abc import Mapping
+from dataclasses import replace
+
+import numpy as np
+
+from fairvolt.errors import InputError
+from fairvolt.scenario import limits
+from fairvolt.scenario.graphs import pieces
+from fairvolt.scenario.imported import joined_buses, services
+from fairvolt.scenario.model import Buses, Devices
+from fairvolt.scenario.tree import sums_along, sums_below, tops
+from fairvolt.units import SWITCH, Array
+
+PARTED = "it spans sources or substations, which cannot help each other, so each has a zone of its own"
+
+_SUBTRANSMISSION_KV, _LOW_VOLTAGE_KV = 30.0, 1.0
+_STEP_DOWN = 0.8
+_STIFF_SHARE = 1 / 3  # the most of the fleet's swing below a substation that may arise above it
+
+
+def supplies(buses: Buses, devices: Devices, circuit: Mapping[str, Array] | None) -> Array:
+    """For each bus, the bus at which its supply begins."""
+    parent = buses.parent
+    place = np.arange(len(buses)) if circuit is None else services(buses)
+    line_kv = buses.kv * (1 if circuit is None else 3**0.5)
+    is_branch = (parent >= 0) & (place != place[parent])
+    is_substation = is_branch & _steps_down(line_kv[parent], line_kv)
+    is_stiff = np.isin(place, place[parent[_stiffly_fed(buses, devices, is_branch, is_substation)]])
+    head = tops(np.where(is_substation & is_stiff[parent], -1, parent))
+    if circuit is None:
+        return head
+
+    # The parents of an import are only a sketch, which lacks its closed ties.
+    a, b = joined_buses(buses, circuit).T
+    upper, lower = np.where(line_kv[a] > line_kv[b], [a, b], [b, a])
+    within = ~(is_stiff[upper] & _steps_down(line_kv[upper], line_kv[lower]))
+    piece = pieces(np.column_stack([place[a], place[b]])[within], len(buses))[place]
+    heads_first = np.argsort(head != np.arange(len(buses)), kind="stable")
+    found, first = np.unique(piece[heads_first], return_index=True)
+    return heads_first[first][np.searchsorted(found, piece)]
+
+
+def parted_by_supply(
+    buses: Buses, devices: Devices, zones: tuple[str, ...], circuit: Mapping[str, Array] | None
+) -> tuple[Devices, tuple[str, ...]]:
+    """A zone that spans supplies becomes one for each, such as `A@west`. Other zones keep their names and numbers."""
+    rows = np.flatnonzero(devices.kind != SWITCH)
+    supply = supplies(buses, devices, circuit)[devices.bus[rows]]
+    parts, part_of_row = np.unique(devices.zone[rows].astype(np.int64) * len(buses) + supply, return_inverse=True)
+    was, head = np.divmod(parts, len(buses))
+    parted = np.flatnonzero(np.bincount(was)[was] > 1)
+    if not len(parted):
+        return devices, zones
+    names, number = list(zones), was.copy()
+    for part in parted.tolist():
+        bus = buses.name[head[part]]
+        name = f"{zones[was[part]]}@{bus if circuit is None else bus.partition('.')[0]}"
+        if part and was[part] == was[part - 1]:
+            number[part] = len(names)
+            names.append(name)
+        else:
+            names[was[part]] = name
+    if len(names) > limits.MAX_ZONES:
+        raise InputError(f"devices.csv: {len(names):,} zones, as none spans sources; the limit is {limits.MAX_ZONES:,}")
+    zone = devices.zone.astype(int)
+    zone[rows] = number[part_of_row]
+    return replace(devices, zone=zone), tuple(names)
+
+
+def _steps_down(upper_kv: Array, lower_kv: Array) -> Array:
+    return (upper_kv >= _SUBTRANSMISSION_KV) & (lower_kv > _LOW_VOLTAGE_KV) & (lower_kv < _STEP_DOWN * upper_kv)
+
+
+def _stiffly_fed(buses: Buses, devices: Devices, is_branch: Array, is_substation: Array) -> Array:
+    """The substations whose high side the whole fleet moves little, beside what it does to their own buses."""
+    if not is_substation.any():
+        return is_substation
+    kva_below = sums_below(buses.parent, np.bincount(devices.bus, devices.kva, len(buses)))
+    swing = sums_along(buses.parent, is_branch * kva_below * np.hypot(buses.r_ohm, buses.x_ohm) / buses.kv**2)
+    widest = np.zeros(len(buses))
+    np.maximum.at(widest, tops(np.where(is_substation, -1, buses.parent)), swing)
+    return is_substation & (swing[buses.parent] < _STIFF_SHARE * widest)
