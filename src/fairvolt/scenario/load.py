@@ -17,7 +17,7 @@ from fairvolt.scenario.channels import CHANNELS
 from fairvolt.scenario.day import SKIES, Day, with_day
 from fairvolt.scenario.earshot import with_channel
 from fairvolt.scenario.events import parse_events
-from fairvolt.scenario.imported import with_inverters_watched, with_shaped_loads
+from fairvolt.scenario.imported import WIRING, with_inverters_watched, with_shaped_loads
 from fairvolt.scenario.links import installed_links
 from fairvolt.scenario.members import with_regulators, with_switch_rows
 from fairvolt.scenario.model import (
@@ -35,6 +35,7 @@ from fairvolt.scenario.plausibility import check_units
 from fairvolt.scenario.problems import Problems, quoted, read_text
 from fairvolt.scenario.run_clock import RunClock
 from fairvolt.scenario.selection import Selector
+from fairvolt.scenario.supplies import PARTED, parted_by_supply
 from fairvolt.scenario.switchgear import check_switchgear
 from fairvolt.scenario.tables import read_buses, read_devices, read_links
 from fairvolt.units import TICK_S, Array
@@ -88,7 +89,7 @@ def load_scenario(name_or_folder: str | Path, *, any_units: bool = False) -> Sce
 
     `day:SCENARIO` is a day of broken cloud in place of that scenario's events.
 
-    `any_units` is for one that has already run: it opens even if its numbers cannot be meant.
+    `any_units` is for one that has already run: it opens as it ran, even if its numbers cannot be meant.
     """
     path = Path(name_or_folder)
     try:
@@ -190,6 +191,11 @@ def _load_folder(path: Path, any_units: bool) -> Scenario:
         settings["doubts"] = tuple(clock.doubts)
     problems.raise_any()
     assert buses is not None and devices is not None
+    is_whole = circuit is None or circuit.keys() >= WIRING  # or else the network refuses it
+    if is_whole and not any_units:  # a run's zones stay those that it had
+        written = zones
+        devices, zones = parted_by_supply(buses, devices, zones, circuit)
+        settings["doubts"] += tuple((f"zone {quoted(zone)}", PARTED) for zone in sorted({*written} - {*zones}))
     if links is None:
         links = _drawn_links(buses, devices, settings["radio"], events, path)
     scenario = Scenario(
@@ -219,7 +225,8 @@ def as_if_loaded(scenario: Scenario) -> Scenario:
         return set(map(frozenset, each.links.tolist()))
 
     check_switchgear(scenario, scenario.name)
-    scenario = line_switches.with_spare_zones(scenario)
+    devices, zones = parted_by_supply(scenario.buses, scenario.devices, scenario.zones, scenario.circuit)
+    scenario = line_switches.with_spare_zones(replace(scenario, devices=devices, zones=zones))
     scenario = with_channel(scenario, scenario.radio.channel)
     was, now = scenario.as_loaded, with_regulators(replace(scenario, as_loaded=None), scenario.regulators.control)
     if was and shaping(was) != shaping(scenario) and pairs(scenario) == pairs(was) == pairs(linked(was)):

@@ -121,7 +121,7 @@ class GridProcess:
     def _load(self, data: Path, watch_fd: int | None, given_up: Collection[int]) -> None:
         folder, index, out = self._folder, self._index, self._out
         self._endpoint.generations.keep_in(data)
-        self._scenario = scenario = load_scenario(folder.scenario_path)
+        self._scenario = scenario = load_scenario(folder.scenario_path, any_units=True)  # as its hosts have it
         self._state = state = InverterState(data)
         self._require_time_left()
         placement = folder.placement()
