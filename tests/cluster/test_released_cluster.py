@@ -86,7 +86,7 @@ def test_a_host_says_that_it_may_have_run_without_witnesses_unless_its_data_is_n
         assert (Source.UPGRADED in rows_of(until(answer), RECALLED)["source"]) == kept
 
 
-@pytest.mark.parametrize("name", DATAGRAMS)
+@pytest.mark.parametrize("name", sorted(DATAGRAMS.keys() - {"FRAMES schedule"}))  # that rule is gone
 def test_a_datagram_reads_and_is_written_as_it_was(name):
     kind, *rule = name.split()
     row_type = {"MEASUREMENTS": MEASUREMENT, "ANSWERS": ANSWER, "MAIL": LETTER}.get(kind)
