@@ -56,8 +56,8 @@ class VirtualCluster:
     def requests(self) -> list[dict[str, Any]]:
         return self.operator.log
 
-    def start_with(self, switches: Array) -> None:
-        """The taps are not where the scenario starts them. Real controllers measure that for themselves."""
+    def attach(self, grid: Grid) -> None:
+        """For a yardstick that knows the truth. Real controllers have only their measurements."""
 
 
 class RegionRun:
@@ -71,6 +71,8 @@ class RegionRun:
     ) -> None:
         self.region, self.control = region, control
         self.grid = Grid(region, sink, block_ticks, first_tick)
+        if isinstance(control, VirtualCluster):
+            control.attach(self.grid)
 
     def step(self) -> Array:
         """One tick. Returns its measurements."""

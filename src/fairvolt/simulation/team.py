@@ -21,7 +21,7 @@ from fairvolt.record.write import Recorder
 from fairvolt.scenario.model import Scenario
 from fairvolt.simulation.checkpoints import Checkpoints
 from fairvolt.simulation.parts import Edge, Part, Start
-from fairvolt.simulation.region_run import Control, RegionRun, VirtualCluster
+from fairvolt.simulation.region_run import Control, RegionRun
 from fairvolt.simulation.snapshots import frozen, thawed
 from fairvolt.simulation.stitch import since_seam
 from fairvolt.units import BATTERY, Array
@@ -108,8 +108,6 @@ def _warmed_up(team: Team, part: Part, start: Start | None, sink: Callable[[Bloc
     run = RegionRun(whole, control, sink, team.block_ticks, part.warms_up_from)
     if start:
         recall(run.grid, start.equipment)
-        if isinstance(control, VirtualCluster):
-            control.start_with(run.grid.switches)
     run.run(part.audited_from)
     run.run(part.first)
     return run

@@ -14,6 +14,7 @@ from fairvolt.audit.plant import Plant
 from fairvolt.audit.shocks import SHOCK_PU
 from fairvolt.control.rule import Decision, Heard, Rule, View
 from fairvolt.grid.live_network import LiveNetwork
+from fairvolt.grid.simulator import Grid
 from fairvolt.grid.trips import Trips
 from fairvolt.grid.weather import Weather
 from fairvolt.scenario.model import Devices, Scenario
@@ -26,9 +27,11 @@ CENTRAL = "central"
 
 # It aims inside the band by what a voltage moving this fast covers while the inverters lag: twice a shock's rate.
 _DRIFT_PU_S = 0.002
+_SPILL_PU = 0.001  # but it spills no sun for more than this
 # After a shock it aims this far inside until the zone is back, or the lag would make the voltage creep up to the edge.
 _HURRY_PU = 0.01
 _HURRY_TICKS = 10 * TICKS_PER_S
+_SHOCK_S = 10
 # Voltage comes before fairness: however slow one device is, the ratio may reach its limit in 10 s.
 _LEAST_STEP = 0.02
 
@@ -54,36 +57,39 @@ class CentralControl(VirtualCluster):
     def _note_wires(self) -> None:
         region, self._network = self._live.wires.scenario, self._live.network
         plant, self._devices = Plant(region, self._network), region.devices
-        self._least = LeastRatio(region, plant.network, _DRIFT_PU_S * (plant.lag_s + TICK_S))
+        response_s = plant.lag_s + (1 + plant.delay_ticks.max(initial=0)) * TICK_S
+        self._least = LeastRatio(region, plant.network, min(_DRIFT_PU_S * response_s, _HURRY_PU))
+        self._spilling = LeastRatio(region, plant.network, min(_DRIFT_PU_S * response_s, _SPILL_PU))
         self._hurried = LeastRatio(region, plant.network, _HURRY_PU)
         self._buses = np.flatnonzero(region.buses.watched & (plant.zone_of_bus >= 0))
         self._bus_zone = plant.zone_of_bus[self._buses]
         self._v_pu, self._fair_step = np.ones(len(self._buses)), _fair_step(plant)
+        self._lately_pu = np.tile(self._v_pu, (_SHOCK_S, 1))  # a ring, by seconds
         self._hurry_ticks = np.full(len(region.zones), _HURRY_TICKS)
 
     def step(self, tick: int, measurements: Array) -> tuple[Array, Array]:
-        self._see(tick, measurements)
+        self._see(tick)
         commands, reports = super().step(tick, measurements)
         reports["silent_ticks"] = 0  # its line to each device never fails
         self._count_members(reports[reports["why"] != Why.WAITING])
         return commands, reports
 
-    def start_with(self, switches: Array) -> None:
-        self._network.switches = switches.copy()
+    def attach(self, grid: Grid) -> None:
+        self._grid = grid
 
-    def _see(self, tick: int, measurements: Array) -> None:
+    def _see(self, tick: int) -> None:
         if self._trips and self._live.follow(tick):
             self._note_wires()
             self._trips.follow_outages(tick, self._live.wires.off_grid, self._live.restored_tick[self._devices.bus])
         _, self._load, self._source_pu = self._weather.at(tick)
-        self._sun_kw = measurements["sun_kw"]
-        v_pu = self._network.voltages(measurements["p_kw"], measurements["q_kvar"], self._load, self._source_pu)
-        self._network.advance()  # its copy of the regulators moves as the real ones do
+        p_kw, q_kvar, self._sun_kw = self._grid.true_powers
+        self._network.switches = self._grid.switches.copy()
+        v_pu = self._network.voltages(p_kw, q_kvar, self._load, self._source_pu)
         if self._trips:
             self._trips.see(self._network.at_devices(v_pu), self._enrolled)
-        before_pu, self._v_pu = self._v_pu, v_pu[self._buses]
+        self._lately_pu[tick // TICKS_PER_S % _SHOCK_S], self._v_pu = self._v_pu, v_pu[self._buses]
         self._hurry_ticks -= 1
-        self._hurry_ticks[self._bus_zone[abs(self._v_pu - before_pu) > SHOCK_PU]] = _HURRY_TICKS
+        self._hurry_ticks[self._bus_zone[abs(self._v_pu - self._lately_pu).max(axis=0) > SHOCK_PU]] = _HURRY_TICKS
 
     def _count_members(self, reports: Array) -> None:
         rows = np.searchsorted(self._devices.id, reports["device"])
@@ -102,6 +108,8 @@ class CentralControl(VirtualCluster):
             reach, sun_kw = _in_service(self._trips, self._devices, reach, sun_kw)
         present = reach, sun_kw, self._load, self._source_pu, scale
         wanted, hurrying = self._least.solve(*present), self._hurry_ticks > 0
+        if (spills := wanted < -1).any():
+            wanted = np.where(spills, np.minimum(self._spilling.solve(*present), -1), wanted)
         out = self._bus_zone[(self._v_pu < self._band_pu[0]) | (self._v_pu > self._band_pu[1])]
         if len(out := out[hurrying[out]]):
             wanted[out] = self._hurried.solve(*present)[out]

@@ -1,0 +1,20 @@
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from fairvolt.commissioning.placement import place
+from fairvolt.launch.compare.central import CentralControl
+from fairvolt.scenario.events import with_events
+from fairvolt.scenario.load import load_scenario
+from fairvolt.simulation.region_run import RegionRun
+
+
+def test_the_yardstick_answers_a_step_before_any_slow_meter_could_show_it():
+    scenario = with_events(load_scenario("noon:60"), [{"at_s": 6, "kind": "solar", "to": 1.0}])
+    scenario = replace(scenario, duration_s=14, inverters=replace(scenario.inverters, poll_s=5.0))
+    blocks = []
+    RegionRun(scenario, CentralControl(scenario, "central", place(scenario, 3), 3), blocks.append).run()
+    ratio = np.concatenate([block.ratio for block in blocks]).min(axis=1)
+    assert ratio[58] == pytest.approx(0, abs=0.1)
+    assert ratio[62] == pytest.approx(ratio.min(), abs=0.01) and ratio[62] < -0.3
