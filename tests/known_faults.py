@@ -13,6 +13,14 @@ def still_broken(reason):
     return pytest.mark.xfail(strict=True, raises=StillBroken, reason=reason)
 
 
+def still_broken_with(fleet, reason):
+    """For one side of the fixture `curves`: "curves" or "no curves". The other must pass."""
+    fleets = [pytest.param(each, marks=[still_broken(reason)] * (each == fleet)) for each in ("curves", "no curves")]
+    return lambda test: pytest.mark.parametrize("curves", fleets, indirect=True)(
+        pytest.mark.usefixtures("curves")(test)
+    )
+
+
 def assert_kept(summary, *known, most=math.inf):
     """Every promise is kept. Breaches named in `known`, as "promise: rule", raise StillBroken, so call it last.
 

@@ -6,7 +6,7 @@ import numpy as np
 
 from fairvolt.grid.simulator import Grid
 from fairvolt.scenario.model import Buses, Devices, Event, InverterSettings, Scenario
-from fairvolt.signals import COMMAND, REPORT, Action
+from fairvolt.signals import COMMAND, CURVE, REPORT, Action
 from fairvolt.units import KINDS
 
 
@@ -57,6 +57,11 @@ def fitted(scenario, columns=(), **inverters):
 
 def event(at_s, kind, *, devices=(), buses=(), **fields):
     return Event(at_s, kind, np.array(buses, np.intp), np.array(devices, np.intp), fields)
+
+
+def standby_curve(response_s=1):
+    """Nothing within 0.02 pu of 1.0, and all its vars at 0.04."""
+    return np.array([(20, 44, 20, 10 * response_s)], CURVE).view(np.uint64)[0]
 
 
 def random_forest(seed, buses=60, devices=25):

@@ -4,9 +4,15 @@ from enum import IntEnum
 
 import numpy as np
 
+from fairvolt.units import Array
+
 LONG_STILL_TICKS = 2**16 - 1
 DISCONNECTED = 1
 OFF_GRID = -(2**15)  # its bus is dead, so its reading says nothing of the grid. No tap has this position
+ON_STANDBY = 256  # no command is in force, and the inverter follows its curve. No tap has this one either
+ON_STANDBY_SINCE_START = 257  # the same, and it has taken no command of the latest epoch
+TAKES_NO_CURVE = 0  # in place of a digest
+CURVE_STEP_PU = 0.001
 
 MEASUREMENT = np.dtype(
     [
@@ -18,13 +24,13 @@ MEASUREMENT = np.dtype(
         ("p_kw", "<f4"),  # actual output, solar included
         ("q_kvar", "<f4"),
         ("sun_kw", "<f4"),  # what the panels could give
-        ("cmd_kw", "<f4"),  # the set-point in force, which ramps to neutral once its command has expired
+        ("cmd_kw", "<f4"),  # the set-point in force, which ramps to the standby curve or to neutral at expiry
         ("cmd_kvar", "<f4"),
         ("epoch", "<u4"),  # the latest one granted; 0 before any
         ("start", "<u4"),  # the nonce of the start that it was granted to
         ("version", "<u4"),  # of the controller's durable record; 0 while that is still the row of devices.csv
-        ("position", "<i2"),  # a switch's tap, or its steps that are closed; an inverter's DISCONNECTED or OFF_GRID
-        ("still_ticks", "<u2"),  # since a switch last moved, up to LONG_STILL_TICKS
+        ("position", "<i2"),  # a switch's tap, or its steps that are closed; an inverter's state, as named above
+        ("still_ticks", "<u2"),  # since a switch last moved, up to LONG_STILL_TICKS; an inverter's `curve_digest`
     ],
     align=True,
 )
@@ -36,11 +42,17 @@ class Action(IntEnum):
     START is granted if its epoch is the inverter's plus one. SET is accepted if its epoch and start are the granted
     ones, it cites a later measurement than the last accepted command did, that measurement is under 2 s old, and the
     set-point in force is still the one that measurement echoed. So no ramp is ever counted from an outdated set-point.
+    A standby curve may never rest, so its moves outdate nothing: a late command ramps on from where the curve is.
+
+    CURVE stores a standby curve, on the terms of a SET and from a record that is no older than the inverter's. It
+    has the curve in place of `kw` and `kvar`, and prolongs no command.
     """
 
     NOTHING = 0
     SET = 1
     START = 2
+    CURVE = 3
+    CURVE_AND_NEUTRAL = 4  # also a SET of no kW and no kvar
 
 
 COMMAND = np.dtype(
@@ -60,6 +72,27 @@ COMMAND = np.dtype(
     ],
     align=True,
 )
+
+# A volt-var curve. Pairs are for under [0] and over [1] 1.0 pu. It is kept as one uint64, which is 0 for no curve.
+CURVE = np.dtype(
+    [
+        ("dead_band", "u1", 2),  # from 1.0 pu to where it begins to act, in CURVE_STEP_PU
+        ("percent", "u1", 2),  # of the rating in force, so that it agrees with any cut: the most that it gives
+        ("slope", "u1", 2),  # from the dead band to where it gives that, in CURVE_STEP_PU
+        ("response_ticks", "<u2"),  # in which the output makes 90% of a change
+    ]
+)
+_CARRYING = np.dtype({"names": ["curve"], "formats": ["<u8"], "offsets": [16], "itemsize": COMMAND.itemsize})
+
+
+def carried_curves(commands: Array) -> Array:
+    """A view of the bytes of `kw` and `kvar`."""
+    return commands.view(_CARRYING)["curve"]
+
+
+def curve_digest(curves: Array) -> Array:
+    """16 bits by which an inverter shows which curve it holds, or that it holds none. Never TAKES_NO_CURVE."""
+    return ((curves * np.uint64(0x9E3779B97F4A7C15)) >> np.uint64(48)).astype(np.uint16) | np.uint16(1)
 
 
 class Why(IntEnum):

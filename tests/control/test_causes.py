@@ -80,8 +80,14 @@ def test_an_open_cause_breaks_nothing(seed, known):
     assert_kept(run_seed(seed, DEFAULT_RULE, "brief").summary, *known)
 
 
+@pytest.mark.parametrize("seed", [seed for seed, _ in OPEN_WITH_DEAD_HOSTS.values()])
+def test_standby_curves_mend_what_a_dead_host_broke(seed):
+    assert_kept(run_seed(seed, DEFAULT_RULE, "brief", wishes=forced("host-dies")).summary)
+
+
+@pytest.mark.parametrize("curves", ["no curves"], indirect=True)
 @pytest.mark.parametrize(("seed", "known"), expected_failures(OPEN_WITH_DEAD_HOSTS))
-def test_an_open_cause_breaks_nothing_when_a_host_dies(seed, known):
+def test_an_open_cause_breaks_nothing_when_a_host_dies(seed, known, curves):
     assert_kept(run_seed(seed, DEFAULT_RULE, "brief", wishes=forced("host-dies")).summary, *known)
 
 
@@ -102,14 +108,17 @@ def test_a_zone_stays_fair_in_a_narrow_corridor():
     assert_kept(play(world, every_ticks=50).summary, UNFAIR)
 
 
+@pytest.mark.usefixtures("curves")
 def test_a_plan_does_not_dip_after_a_silence_and_leaves_time_for_a_crash():
     assert_kept(run_seed(460400, DEFAULT_RULE, "brief").summary)
 
 
+@pytest.mark.usefixtures("curves")
 def test_an_island_of_a_wide_zone_spills_in_time_for_its_dead():
     assert_kept(run_seed(455061, DEFAULT_RULE, "brief", wishes=forced("host-dies")).summary)
 
 
+@pytest.mark.usefixtures("curves")
 def test_a_guardian_spills_nothing_for_help_that_its_ward_may_not_be_missing():
     assert_kept(run_seed(403010, DEFAULT_RULE, "brief", wishes=forced("host-dies")).summary)
 
@@ -140,11 +149,13 @@ def test_batteries_give_up_their_vars_for_a_spent_low_side():
     assert_kept(run_seed(452198, DEFAULT_RULE, "brief", wishes=forced("opposed-branches")).summary)
 
 
+@pytest.mark.usefixtures("curves")
 def test_a_device_that_shares_its_bus_guards_the_low_buses_of_a_dead_neighbor():
     assert_kept(run_seed(403016, DEFAULT_RULE, "brief", wishes=forced("host-dies")).summary)
 
 
 @pytest.mark.parametrize("seed", [455063, 455019], ids=["by its lease", "too wide for a lease"])
+@pytest.mark.usefixtures("curves")
 def test_a_spill_ends_in_time_when_hosts_return_after_a_trial_of_it_has_failed(seed):
     assert_kept(run_seed(seed, DEFAULT_RULE, "brief", wishes=forced("host-dies")).summary)
 

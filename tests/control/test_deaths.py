@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from known_faults import assert_kept, still_broken
+from known_faults import assert_kept, still_broken, still_broken_with
 from zone_runs import host_devices, needing, play, voltages_pu, zone
 
 import fairvolt
@@ -20,6 +20,7 @@ def dead(devices, at_s=11, down_s=1000):
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3])
+@pytest.mark.usefixtures("curves")
 def test_the_worst_buses_stay_in_band_without_their_sensors_even_in_the_reserve(seed):
     world = needing(-1.2, zone(100, seed))
     worst = world.devices.name[np.argsort(voltages_pu(world, -1.2)[world.devices.bus])[-3:]]
@@ -33,6 +34,7 @@ def test_the_worst_buses_stay_in_band_without_their_sensors_even_in_the_reserve(
 
 
 @pytest.mark.parametrize("host", [0, 1, 2])
+@pytest.mark.usefixtures("curves")
 def test_a_third_of_the_hosts_dies_just_before_the_sun_breaks_through(host):
     world = replace(needing(-0.55, zone(300)), solar=0.4)
     run = play(world, 95, [dead(host_devices(world, 3, host), down_s=40), STEP])
@@ -47,6 +49,7 @@ def test_wards_that_are_alive_cost_nothing():
     assert play(world, 80).common[-1] == pytest.approx(play(world, 80, fleet=unguarded).common[-1], abs=0.03)
 
 
+@pytest.mark.usefixtures("curves")
 def test_a_restart_into_silence_does_not_go_on_absorbing_under_a_cloud():
     world = needing(-0.5, zone(60))
     names = world.devices.name
@@ -56,6 +59,7 @@ def test_a_restart_into_silence_does_not_go_on_absorbing_under_a_cloud():
     assert "fallback" not in run.broken and run[34:].q_kvar[:, 0].min() > -0.01
 
 
+@pytest.mark.usefixtures("curves")
 def test_a_zone_that_has_lost_half_its_radios_spends_all_its_headroom_after_a_shock():
     world = replace(needing(-0.15, zone(100)), solar=0.4)
     whole, thinned = (play(world, 25, [*deaths, STEP]) for deaths in ([], [dead(world.devices.name[::2])]))
@@ -64,6 +68,7 @@ def test_a_zone_that_has_lost_half_its_radios_spends_all_its_headroom_after_a_sh
 
 
 @pytest.mark.parametrize("scale", [1, 1.33])
+@pytest.mark.usefixtures("curves")
 def test_a_roof_whose_rating_was_raised_before_its_host_died(scale):
     events = [
         {"at_s": 1, "kind": "capacity", "scale": scale, "devices": ["F05h122s"]},
@@ -82,11 +87,12 @@ def raised_then_lost(world, roofs, scales, cut_off=False):
     return play(replace(world, solar=0.4), 60, events, every_ticks=10).summary
 
 
+@pytest.mark.usefixtures("curves")
 def test_its_guardians_hear_of_a_raise_that_comes_just_before_its_death():
     assert_kept(raised_then_lost(needing(-1.0, zone(200, 28)), ["F01h12s"], {14.5: 2}))
 
 
-@still_broken("upgraded hosts keep the settings that the earlier release gave them")
+@still_broken_with("no curves", "upgraded hosts keep the settings that the earlier release gave them")
 def test_but_not_on_hosts_that_an_earlier_release_prepared():
     world = replace(needing(-1.0, zone(200, 28)), solar=0.4)
     (fleet := commission(world)).settings["ward_sun_pu"] = 0
@@ -95,6 +101,7 @@ def test_but_not_on_hosts_that_an_earlier_release_prepared():
     assert_kept(play(world, 40, events, every_ticks=10, fleet=fleet).summary, "voltage: late")
 
 
+@pytest.mark.usefixtures("curves")
 def test_nothing_is_spilled_for_a_raise_that_was_taken_back():
     world = needing(-0.8, zone(100, 19))
     taken_back, never = (raised_then_lost(world, ["F01h88s"], {2: scale, 12: 1 / scale}) for scale in (2, 1))
@@ -103,11 +110,12 @@ def test_nothing_is_spilled_for_a_raise_that_was_taken_back():
 
 
 @still_broken("wards were chosen by their first ratings, and this roof is nobody's")
+@pytest.mark.usefixtures("curves")
 def test_a_dead_roof_that_only_its_raise_made_the_highest():
     assert_kept(raised_then_lost(needing(-1.2, zone(100, 18)), ["F01h73s"], {2: 2}), "voltage: late")
 
 
-@still_broken("a guardian keeps its ward's rating in memory alone")
+@still_broken_with("no curves", "a guardian keeps its ward's rating in memory alone")
 def test_a_raised_roof_whose_guardian_restarts_after_its_death():
     world = replace(needing(-1.0, zone(200, 28)), solar=0.4)
     doubled = {"at_s": 2, "kind": "capacity", "scale": 2, "devices": ["F01h12s"]}

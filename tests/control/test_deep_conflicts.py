@@ -24,6 +24,7 @@ def test_devices_near_the_fork_help_a_spent_low_side_in_time(radio):
 
 
 @pytest.mark.parametrize("radio", [516004, 1])
+@pytest.mark.usefixtures("curves")
 def test_an_island_whose_cut_heals_pushes_nobody_out_and_spills_no_sun(radio):
     summary = play(replace(drawn(516004, "opposed-branches", "host-dies"), seed=radio), every_ticks=50).summary
     assert_kept(summary)
@@ -39,6 +40,7 @@ def test_no_sun_is_spilled_for_a_ward_on_the_dark_branch():
 
 
 @pytest.mark.parametrize(("seed", "traits"), [(516041, ["opposed-branches"]), (455055, [])])
+@pytest.mark.usefixtures("curves")
 def test_no_sun_is_spilled_for_help_that_a_dead_housemate_does_not_give(seed, traits):
     assert_keeps(drawn(seed, *traits, "host-dies"))
 

@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 import pytest
-from known_faults import assert_kept, assert_mended, still_broken
+from known_faults import assert_kept, assert_mended, still_broken, still_broken_with
 from member_feeders import feeder, run
 
 from fairvolt.launch.campaign.draw import draw_case
@@ -50,18 +50,22 @@ def ieee8500(shared):
     return import_feeder(shared / "feeders/ieee8500/Run.dss", FleetOrder(solar=2400, batteries=600)).scenario
 
 
+@pytest.mark.usefixtures("curves")
 def test_where_vars_backfire_a_crash_is_no_worse_than_no_control(ieee8500):
     events = [{"at_s": 2, "kind": "solar", "to": 1.0}, {"at_s": 35, "kind": "crash", "down_s": 5}]
     assert excess_over_no_control_pu(replace(ieee8500, solar=0.4, load=0.25), 40, events) < 0.01
 
 
+@pytest.mark.usefixtures("curves")
 def test_a_strong_zone_winds_up_no_taps_for_its_guard():
     world = draw_case(442019, "feeders", "own").scenario
     events = [{"at_s": 30.4, "kind": "solar", "to": 1.0}, {"at_s": 140, "kind": "crash", "down_s": 6}]
     assert excess_over_no_control_pu(world, 146, events) < 0.01
 
 
-@still_broken("a zone that holds the band hides a slow cloud from the regulators, and a crash finds their taps low")
+@still_broken_with(
+    "no curves", "a zone that holds the band hides a slow cloud from the regulators, and a crash finds their taps low"
+)
 def test_after_a_slow_cloud_a_crash_is_no_worse_than_no_control():
     world = with_regulators(
         feeder(extra="edit regcontrol.reg vreg=118 band=3\nedit line.s1 length=30", solar=120), "own"
@@ -71,14 +75,16 @@ def test_after_a_slow_cloud_a_crash_is_no_worse_than_no_control():
     assert_mended(excess_pu < 0.01, excess_pu)
 
 
-@still_broken("regulators tap up against a lasting spill too")
+@still_broken_with("no curves", "regulators tap up against a lasting spill too")
 def test_in_a_steady_noon_a_crash_on_the_ieee_8500_is_no_worse_than_no_control(ieee8500):
     crash = {"at_s": 35, "kind": "crash", "down_s": 5}
     excess_pu = excess_over_no_control_pu(replace(ieee8500, solar=1.0, load=0.25), 40, [crash])
     assert_mended(excess_pu < 0.01, excess_pu)
 
 
-@still_broken("a regulator taps up against the vars that hold the band, and a crash leaves those taps unopposed")
+@still_broken_with(
+    "no curves", "a regulator taps up against the vars that hold the band, and a crash leaves those taps unopposed"
+)
 def test_behind_a_high_set_point_a_crash_is_no_worse_than_no_control():
     world = with_regulators(feeder(extra="edit regcontrol.reg vreg=125\nedit line.s1 length=30", solar=240), "own")
     crash = {"at_s": 40, "kind": "crash", "down_s": 6}

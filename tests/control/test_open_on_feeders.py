@@ -51,6 +51,7 @@ UNDERRATED = still_broken("its guardians underrate how far above them a dead end
 @pytest.mark.parametrize(
     ("roofs", "known"), [(21, []), (26, []), pytest.param(30, [TOO_OFTEN, "voltage: late"], marks=UNDERRATED)]
 )
+@pytest.mark.usefixtures("curves")
 def test_a_dead_far_end_stays_in_band_for_as_long_as_it_is_dead(roofs, known):
     resistive = "batchedit line..* r1=6 x1=0.2 r0=6 x0=0.2\nedit line.s1 r1=0.1 r0=0.1\nbatchedit load..* kw=1"
     world = replace(with_regulators(feeder(extra=resistive, solar=roofs), "own"), solar=1.0, load=0.2)

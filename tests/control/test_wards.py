@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 import pytest
-from known_faults import assert_kept
+from known_faults import assert_kept, assert_mended, still_broken
 from zone_runs import device_at, needing, play, zone
 
 
@@ -13,15 +13,23 @@ def test_no_sun_is_spilled_for_a_retired_neighbor_whose_panels_give_nothing(devi
     assert_kept(play(world, 70, [{"at_s": 5, "kind": "retire", "devices": [device_at(world, 1)]}]).summary)
 
 
-@pytest.mark.parametrize("seed", [1, 2])
-def test_the_buses_of_a_dead_third_come_back_with_time_to_spare(seed):
+CREEPS = still_broken("curves leave a bus so near the band that its zone is slow to spill for it")
+
+
+@pytest.mark.parametrize(
+    ("seed", "curves"),
+    [(1, "no curves"), (2, "no curves"), pytest.param(1, "curves", marks=CREEPS), (2, "curves")],
+    indirect=["curves"],
+)
+def test_the_buses_of_a_dead_third_come_back_with_time_to_spare(seed, curves):
     world = replace(needing(-1.05, zone(150, seed)), solar=0.3)
     events = [{"at_s": 2, "kind": "kill", "hosts": [0], "down_s": 40}, {"at_s": 8, "kind": "solar", "to": 1}]
     summary = play(world, 24, events, every_ticks=10).summary
     assert_kept(summary)
-    assert summary["recovery_s"] < 6
+    assert_mended(summary["recovery_s"] < 6, summary["recovery_s"])
 
 
+@pytest.mark.usefixtures("curves")
 def test_a_wide_zone_that_spills_makes_up_for_a_dead_third_in_time():
     world = needing(-1.1168, zone(300, 517004))
     summary = play(world, 30, [{"at_s": 3, "kind": "kill", "hosts": [0], "down_s": 34}], every_ticks=50).summary

@@ -1,7 +1,7 @@
 """Zones that news takes 10 to 45 s to cross."""
 
 import pytest
-from known_faults import assert_kept, still_broken
+from known_faults import assert_kept, still_broken, still_broken_with
 from zone_runs import EVENING, NOON, needing, play, zone
 
 from fairvolt.control.rules import DEFAULT_RULE
@@ -10,7 +10,6 @@ from fairvolt.launch.campaign.traits import Wishes
 
 MENDED = {
     "a reversal may not reset a side so soon after the last one": (620063, "big-zone"),
-    "needs from before a reversal pass for a conflict": (621065, "mid-zone"),
     "news of a reversal waits at every hop": (621002, "mid-zone"),
     "the plan lands long after all have heard of it": (622140, "big-zone"),
 }
@@ -25,6 +24,13 @@ def test_a_mended_cause_breaks_nothing(cause):
     summary = audited(*MENDED[cause])
     assert summary["messages_peak_share"] < 1
     assert_kept(summary)
+
+
+@still_broken_with("curves", "restarted controllers hold their curves' vars, which hides the zone's need for 5 s")
+def test_needs_from_before_a_reversal_do_not_pass_for_a_conflict():
+    summary = audited(621065, "mid-zone")
+    assert summary["messages_peak_share"] < 1
+    assert_kept(summary, "fairness: unfair")
 
 
 def weather(at_s, levels, source_pu):

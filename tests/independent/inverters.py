@@ -8,13 +8,17 @@ from .world import TICK_S, ticks
 ENERGIZED = (0, 3)  # the record's `service`: in service, or re-entering
 
 
-def as_taken(s, command, beat):
-    """The set-point that each output moves toward: the one in force at its last poll before the dead time."""
+def as_taken(s, command, beat, unpolled):
+    """The set-point that each output moves toward: the one in force at its last poll before the dead time.
+
+    Where it is `unpolled`, as on a standby curve, each tick counts as a poll.
+    """
     poll, dead = (ticks(s.world.inverters(name)) for name in ("poll_s", "dead_s"))
     if np.all(poll == 1) and not np.any(dead):
         return command
-    rows = np.arange(len(s.tick))[:, None] - dead
-    rows = np.broadcast_to(rows - (rows + s.tick[0] - beat) % poll, command.shape)
+    rows = np.broadcast_to(np.arange(len(s.tick))[:, None], command.shape)
+    polls = np.maximum.accumulate(np.where(((rows + s.tick[0] - beat) % poll == 0) | unpolled, rows, -1), axis=0)
+    rows = np.where(rows >= dead, np.take_along_axis(polls, np.maximum(rows - dead, 0), axis=0), -1)
     return np.take_along_axis(command, np.maximum(rows, 0), axis=0) * (rows >= 0)
 
 
@@ -25,7 +29,7 @@ def find_beats(s):
         return 0
     kvar, limits = aimed_kvar(s), (-s.own_kvar[-1], s.own_kvar[+1])
     misfit = [
-        abs(np.clip(lagged(s, kvar, beat), *limits) - s.q_kvar).sum(axis=0)
+        abs(np.clip(lagged(s, kvar, beat, s.on_standby), *limits) - s.q_kvar).sum(axis=0)
         + 1e-3
         * abs(np.clip(lagged(s, s.cmd_kw, beat) + s.sun_kw, np.where(s.solar, 0, -np.inf), s.kva) - s.p_kw).sum(axis=0)
         for beat in beats
@@ -39,9 +43,9 @@ def aimed_kvar(s):
     return np.clip(s.cmd_kvar * s.world.column("kvar_gain"), -most_kvar, most_kvar)
 
 
-def lagged(stretch, command, beat):
+def lagged(stretch, command, beat, unpolled=False):
     kept = np.broadcast_to(np.exp(-TICK_S / np.maximum(stretch.world.inverters("lag_s"), 1e-9)), command.shape[1:])
-    command = as_taken(stretch, np.nan_to_num(command), beat)
+    command = as_taken(stretch, np.nan_to_num(command), beat, unpolled)
     output, energized = np.empty(command.shape, np.float32), stretch.connected & np.isin(stretch.service, ENERGIZED)
     for share in np.unique(kept):
         output[:, kept == share] = lfilter([1 - share], [1, -share], command[:, kept == share], axis=0)

@@ -13,6 +13,7 @@ from .ratio import Ratios
 from .recording import read_stretches, region_files
 from .safety import judge_safety
 from .service import judge_driven, judge_messages, judge_real_time
+from .standby import judge_standby
 from .switches import judge_kept_taps, judge_switches
 from .verdicts import Verdicts
 from .voltage import judge_voltage
@@ -43,6 +44,7 @@ def judge_region(stretches, history, verdicts):
         judge_voltage(s, ratios, groups, history, verdicts)
         judge_fairness(s, ratios, groups, history, verdicts)
         judge_fallback(s, ratios, verdicts, being_changed(s, history))
+        judge_standby(s, verdicts)
         judge_harm(s, ratios, groups, verdicts)
         judge_restarts(s, history, verdicts)
         judge_driven(s, history, verdicts)

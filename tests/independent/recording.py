@@ -14,7 +14,7 @@ from .world import TICK_S, World, ticks
 
 PUBLIC = ["v_pu", "cmd_kw", "cmd_kvar", "p_kw", "q_kvar", "soc", "epoch"]
 FLOAT_SIGNALS = ["read_pu", "scale", "soc_estimate", "total_kvar"]
-WHOLE_SIGNALS = ["enrolled", "running", "command_age_ticks", "silent_ticks", "messages", "service"]
+WHOLE_SIGNALS = ["enrolled", "running", "command_age_ticks", "silent_ticks", "messages", "service", "curve"]
 BEFORE_JOINING = {"scale": 1, "soc_estimate": np.nan, "total_kvar": np.nan, "command_age_ticks": 255}
 LAGS_TO_SETTLE = 5
 LIFE_TICKS = SILENCE_TICKS = 20
@@ -50,8 +50,9 @@ def read_stretches(record: Path, files):
     for name in list(pieces[0][2]):
         columns[name] = np.full(listed.shape, BEFORE_JOINING.get(name, 0), pieces[0][2][name].dtype)
         columns[name][listed] = np.concatenate([piece[2].pop(name).ravel() for piece in pieces])
-    fresh = (columns["command_age_ticks"] == 255).all(axis=1)
-    edges = [0, *np.flatnonzero((np.diff(tick) != 1) | (fresh[1:] & ~fresh[:-1])) + 1, len(tick)]
+    age_ticks, idle = columns["command_age_ticks"].min(axis=1), ~columns["q_kvar"].any(axis=1)
+    fresh, stale = (age_ticks == 255) & idle, (age_ticks >= 254) & idle
+    edges = [0, *np.flatnonzero((np.diff(tick) != 1) | (fresh[1:] & ~stale[:-1])) + 1, len(tick)]
     return [
         Stretch(world, tick[start:end], {name: column[start:end] for name, column in columns.items()})
         for start, end in pairwise(edges)
@@ -114,7 +115,7 @@ class Stretch:
         if self.world.is_pilot:
             return self.p_kw - self.neutral_kw, self.q_kvar
         beat = find_beats(self)
-        return lagged(self, self.cmd_kw, beat), lagged(self, aimed_kvar(self), beat)
+        return lagged(self, self.cmd_kw, beat), lagged(self, aimed_kvar(self), beat, self.on_standby)
 
     lagged_kw = property(lambda self: self._lagged[0])
     lagged_kvar = property(lambda self: self._lagged[1])
@@ -175,6 +176,10 @@ class Stretch:
         """Whether the inverter took a new command for this tick."""
         age = self.command_age_ticks
         return (age <= before(age, 255)) & (age < 255)
+
+    @cached_property
+    def on_standby(self):
+        return (self.command_age_ticks > LIFE_TICKS) & (self.curve != 0) & self.enrolled
 
     def has_lapsed(self, name):
         """At each tick, whether this member's controller is dead or hears nobody."""

@@ -52,7 +52,7 @@ def judge_ramp(s, verdicts):
         wrong = ~(beyond <= s.rounding_kw)
         verdicts.forbid("safety", "ramp from the output after a restart", s, wrong, restarted, **{name: beyond})
 
-        expired = (s.command_age_ticks > LIFE_TICKS) & (rows > 0)
+        expired = (s.command_age_ticks > LIFE_TICKS) & (rows > 0) & ~(s.on_standby & (name == "kvar"))
         wrong = abs(command) > np.maximum(abs(before(command)) - s.step_kw, 0) + s.rounding_kw
         verdicts.forbid("safety", "an expired command ramps to neutral", s, wrong, expired, **{name: command})
 

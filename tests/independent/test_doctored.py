@@ -33,7 +33,7 @@ EVENTS = [
 
 
 def simulated(folder, *options, events=EVENTS):
-    write_scenario(folder / "scenario", "small", NOON | {"duration_s": 60}, events)
+    write_scenario(folder / "scenario", "small", NOON | {"duration_s": 60, "inverters": {"takes_curve": False}}, events)
     fairvolt("simulate", folder / "scenario", "--out", folder / "record", "--jobs", 1, *options, check=False)
     return folder / "record"
 

@@ -81,6 +81,12 @@ class World:
         """Its roof produces while it is not enrolled."""
         return (self.devices.get("takes_part", pd.Series("", self.devices.index)) == "no").to_numpy()
 
+    @cached_property
+    def takes_curve(self):
+        """Records of earlier releases do not say, and have none."""
+        own = self.devices.get("takes_curve", pd.Series("", self.devices.index)).to_numpy()
+        return (own == "yes") | (own != "no") & self.settings["inverters"].get("takes_curve", False)
+
     @property
     def band_pu(self):
         return self.settings.get("band_pu", (0.95, 1.05))

@@ -1,9 +1,14 @@
-"""Promise 5: a controller that has heard nothing for 2 s never pushes its bus away from 1.0 pu, nor oscillates."""
+"""Promise 5: a controller that has heard nothing for 2 s never pushes its bus away from 1.0 pu, nor oscillates.
+
+Nor does an inverter on its standby curve.
+"""
 
 import numpy as np
 
+from fairvolt.audit.hunting import Hunting
 from fairvolt.audit.plant import SILENT_TICKS, Plant
 from fairvolt.audit.ratios import FULL_RAMP, table_kw
+from fairvolt.audit.standby import Following
 from fairvolt.audit.stretch import Stretch
 from fairvolt.audit.swings import Swings
 from fairvolt.audit.tally import Tally
@@ -14,10 +19,11 @@ _OUTPUT_SLACK = 0.005  # of kva
 
 
 class Fallback:
-    def __init__(self, plant: Plant) -> None:
+    def __init__(self, plant: Plant, safety: Tally) -> None:
         self.tally = Tally()
         self._plant = plant
         self._direction, self._swings = _Direction(plant, self.tally), Swings(plant, self.tally)
+        self._following, self._hunting = Following(plant, safety, self.tally), Hunting(plant, self.tally)
 
     def feed(self, stretch: Stretch) -> None:
         silent, groups = stretch.silent.any(axis=0), stretch.groups
@@ -28,6 +34,8 @@ class Fallback:
         self._direction.feed(stretch, rows)
         self._direction.note_hearing(stretch)
         self._swings.feed(stretch)
+        self._following.feed(stretch)
+        self._hunting.feed(stretch)
 
 
 class _Direction:
@@ -60,6 +68,7 @@ class _Direction:
         doubt_pu = plant.doubt_pu
         sides = np.stack([np.minimum(v_pu, read_pu) > 1 + doubt_pu, np.maximum(v_pu, read_pu) < 1 - doubt_pu], axis=1)
         alone = stretch.silent[:, rows] & (block.silent_ticks[:, rows] >= SILENT_TICKS + self._heard_late_ticks[rows])
+        alone &= ~stretch.on_standby[:, rows]
         barred = (sides & alone[:, None])[:, :, None]
 
         def ways(kw: Array, kvar: Array) -> Array:

@@ -8,6 +8,7 @@ import numpy as np
 from fairvolt.audit.plant import Plant
 from fairvolt.audit.ratio_table import VAR_SHARE
 from fairvolt.audit.ratios import table_kw
+from fairvolt.audit.standby import check_curves
 from fairvolt.audit.stretch import NO_COMMAND_AGE, Stretch
 from fairvolt.audit.tally import Tally
 from fairvolt.units import COMMAND_LIFE_TICKS, Array
@@ -39,6 +40,7 @@ class Safety:
         self._check_output(stretch)
         self._check_ramp(stretch)
         self._check_charge(stretch)
+        check_curves(stretch, self.tally)
 
     def _flag(self, rule: str, wrong: Array, stretch: Stretch, detail: Callable[[int, int], str]) -> None:
         self.tally.flag(rule, wrong, self._plant.scenario, stretch.first_tick, detail)
@@ -84,8 +86,14 @@ class Safety:
             self._last_accepted[:] = stretch.ticks[-1]
         allowed = plant.step_kw * steps + plant.rounding_kw
         moving = stretch.commanded or stretch.earlier.cmd_kw[-1].any() or stretch.earlier.cmd_kvar[-1].any()
-        for name, unit in (("cmd_kw", "kW"), ("cmd_kvar", "kvar")) if moving else ():
-            self._check_axis(stretch, getattr(block, name), stretch.before(name), allowed, restarted, unit)
+        if moving:
+            expired = age > COMMAND_LIFE_TICKS + 1
+            self._check_axis(stretch, "cmd_kw", allowed, restarted, expired, "kW")
+            unramped = restarted
+            if stretch.on_standby.any():
+                # A curve is in shares of the rating, which a grid process may learn of late.
+                unramped = restarted | (stretch.on_standby & (block.scale < stretch.before("scale")))
+            self._check_axis(stretch, "cmd_kvar", allowed, unramped, expired & ~stretch.on_standby, "kvar")
         if restarted.any():
             least_kw, most_kw = (
                 np.concatenate([old[-1:], new[:-1]])
@@ -106,9 +114,10 @@ class Safety:
             self._check_resumed(stretch, restarted, block.cmd_kvar, least_kvar, most_kvar, "kvar")
 
     def _check_axis(
-        self, stretch: Stretch, new: Array, old: Array, allowed: Array, restarted: Array, unit: str
+        self, stretch: Stretch, name: str, allowed: Array, unramped: Array, expired: Array, unit: str
     ) -> None:
         plant, age = self._plant, stretch.block.command_age_ticks
+        new, old = getattr(stretch.block, name), stretch.before(name)
 
         def detail(t: int, d: int) -> str:
             limit = np.broadcast_to(allowed, new.shape)[t, d]
@@ -117,12 +126,12 @@ class Safety:
         wrong = abs(new - old) > allowed
         if wrong.any():
             # A restarted grid simulator holds no command at all, which is no controller's doing.
-            self._flag("ramp", wrong & ~restarted & ~((age == NO_COMMAND_AGE) & (new == 0)), stretch, detail)
-        if age.max(initial=0) > COMMAND_LIFE_TICKS + 1:
+            self._flag("ramp", wrong & ~unramped & ~((age == NO_COMMAND_AGE) & (new == 0)), stretch, detail)
+        if expired.any():
             stuck = abs(new) > np.maximum(abs(old) - plant.step_kw, 0) + plant.rounding_kw
             self._flag(
                 "expiry",
-                stuck & (age > COMMAND_LIFE_TICKS + 1),
+                stuck & expired,
                 stretch,
                 lambda t, d: f"{new[t, d]:.4f} {unit} still held {age[t, d] / 10} s after its measurement",
             )

@@ -12,7 +12,7 @@ from fairvolt.audit.ratios import Outputs, one_row_if_steady
 from fairvolt.audit.roster import Standing
 from fairvolt.audit.switching import commanded
 from fairvolt.grid.block import Block
-from fairvolt.units import TICKS_PER_S, Array
+from fairvolt.units import COMMAND_LIFE_TICKS, TICKS_PER_S, Array
 
 COLUMNS = [column.name for column in fields(Block) if column.name != "first_tick"]
 NO_COMMAND_AGE = 255
@@ -23,6 +23,12 @@ Sky = tuple[Array, Array, Array]  # the sun's share, the load multiplier and sou
 
 def cut(block: Block, start: int, stop: int) -> Block:
     return Block(block.first_tick + start, **{name: getattr(block, name)[start:stop] for name in COLUMNS})
+
+
+def on_standby(block: Block) -> Array:
+    """Where no command is in force, and the inverter has a curve to follow."""
+    lapsed = block.command_age_ticks > COMMAND_LIFE_TICKS
+    return lapsed & block.enrolled & (block.curve != 0) if lapsed.any() else lapsed
 
 
 _RUNNING_OUT_S = 30  # a command, its expiry and its ramp, behind a lag that a new controller has yet to measure
@@ -113,6 +119,24 @@ class Stretch:
         return (self.block.silent_ticks >= SILENT_TICKS) & self.groups.member
 
     @cached_property
+    def on_standby(self) -> Array:
+        return on_standby(self.block)
+
+    @property
+    def follows_break(self) -> bool:
+        """Nothing is known of the tick before."""
+        return self.earlier.first_tick == self.first_tick
+
+    @cached_property
+    def grid_restarts(self) -> Array:
+        """(ticks,): all inverters at once hold no command and no set-point."""
+        blank, was_blank = (
+            ((each.command_age_ticks == NO_COMMAND_AGE) & (each.cmd_kvar == 0)).all(axis=1)
+            for each in (self.block, self.earlier)
+        )
+        return blank & ~np.r_[was_blank[-1], blank[:-1]]
+
+    @cached_property
     def just_stopped(self) -> Array:
         """A controller that has just died still counts as running, and only its next epoch will show the restart.
 
@@ -154,7 +178,7 @@ class Stretch:
         """Whether a new command came into force."""
         age = self.block.command_age_ticks
         new = (age <= self.before("command_age_ticks")) & (age < NO_COMMAND_AGE)
-        if self.earlier.first_tick == self.first_tick:  # after a break, only its age can show that
+        if self.follows_break:  # only its age can show that
             new[0] &= age[0] <= 1
         return new
 

@@ -8,7 +8,7 @@ from fairvolt.scenario.model import DEVICE_LIMITS
 
 _TEXTS = ("bus", "kind", "zone")
 _NUMBERS = ("kva", "kw", "kwh", "soc", "soc_min", "soc_max", "ramp_kw_s", "efficiency")
-_HARDWARE = ("lag_s", "poll_s", "dead_s", "kvar_gain", "recorded_bus")
+_HARDWARE = ("lag_s", "poll_s", "dead_s", "kvar_gain", "takes_curve", "recorded_bus")
 
 
 def configure(parser: argparse.ArgumentParser) -> None:

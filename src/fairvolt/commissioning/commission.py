@@ -6,6 +6,7 @@ It reads the scenario's tables and its opening state, never its weather or fault
 import numpy as np
 
 from fairvolt.commissioning.alone import held_alone
+from fairvolt.commissioning.curves import commission_curves
 from fairvolt.commissioning.districts import commission_districts
 from fairvolt.commissioning.holding import study_holding
 from fairvolt.commissioning.margins import commission_margins, commission_wards
@@ -50,6 +51,7 @@ def commission(scenario: Scenario) -> Fleet:
         network = build_network(scenario)
         settings["allowance_pu"] = allowance_pu(scenario)
         _study_wires(scenario, network, settings)
+        commission_curves(settings)
         switching = commission_sections(scenario, network)
         survey_radio(scenario, settings, ends, relay_rows, relay_zones)
         settings["hops"][devices.kind == SWITCH] = settings["hops"].max()  # a switch may serve every zone

@@ -4,10 +4,12 @@ import numpy as np
 
 from fairvolt.control import guards
 from fairvolt.control.rows import RowState, every
+from fairvolt.signals import ON_STANDBY
 from fairvolt.units import COMMAND_LIFE_TICKS, TICK_S, Array
 
 # A set-point that stays this long, beyond the hardware's delay, is being renewed, or is neutral and has been reached.
 _STEADY_TICKS = COMMAND_LIFE_TICKS + 5
+_LAGS_TO_FOLLOW = 3
 _REACHED_KW = 1e-6
 _SAME_STEP = 1e-3
 _MARK_STEP = 2 * _SAME_STEP
@@ -23,6 +25,8 @@ class FirstCommand(RowState):
         self._sent = np.full((rows, 2), np.nan, np.float32)  # the last command whose echo would prove it taken
         self._steady_ticks = np.zeros(rows, np.uint16)
         self._enough_ticks = _STEADY_TICKS + (settings["poll_s"] + settings["dead_s"]) / TICK_S
+        self._apart_ticks = np.zeros(rows, np.uint32)
+        self._following_ticks = self._enough_ticks + _LAGS_TO_FOLLOW * settings["lag_s"] / TICK_S
 
     def awaited(self, measured: Array) -> Array:
         """The rows whose inverters may not have taken one yet."""
@@ -32,8 +36,17 @@ class FirstCommand(RowState):
         if len(at := (~self._taken).nonzero()[0]):
             echoed = (self._sent[at] == _in_force(measured, at)).all(axis=1)
             self._taken[at] = echoed | (self._steady_ticks[at] > self._enough_ticks[at])
+            # A curve may chance on what was sent, so then only the inverter's word counts.
+            state = measured["position"][at]
+            self._taken[at] = np.where(state >= ON_STANDBY, state == ON_STANDBY, self._taken[at])
             at = at[~self._taken[at]]
         return at
+
+    def stranded(self, at: Array, measured: Array) -> Array:
+        """Those of the rows whose output stays so far from a curve's set-point that no command is near both."""
+        apart = abs(measured["cmd_kvar"][at] - measured["q_kvar"][at]) > 2 * self._step[at]
+        self._apart_ticks[at] = (self._apart_ticks[at] + 1) * (apart & (measured["position"][at] >= ON_STANDBY))
+        return at[self._apart_ticks[at] > self._following_ticks[at]]
 
     def note_taken(self, rows: Array) -> None:
         self._taken[rows] = True

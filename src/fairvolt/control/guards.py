@@ -37,11 +37,15 @@ def ramped(wanted: Array, in_force: Array, step: Array) -> Array:
     return np.minimum(np.maximum(wanted, in_force - step), in_force + step)
 
 
-def resumed(wanted: Array, in_force: Array, actual: Array, step: Array) -> tuple[Array, Array]:
+def resumed(
+    wanted: Array, in_force: Array, actual: Array, step: Array, on_curve: Array | bool = False
+) -> tuple[Array, Array]:
     """A start's first command, within a step of both the set-point and the actual output, and whether there is one.
 
     It must lie between what is wanted and what expiry would do, since only those two are known to be safe.
+    But a set-point that is `on_curve` may never expire, and any vars between it and the output are as safe as it is.
     """
+    wanted = np.where(on_curve, ramped(wanted, actual, step), wanted)
     expired = ramped(np.zeros_like(wanted), in_force, step)
     low = np.maximum(np.maximum(in_force, actual) - step, np.minimum(wanted, expired))
     high = np.minimum(np.minimum(in_force, actual) + step, np.maximum(wanted, expired))

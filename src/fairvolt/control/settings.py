@@ -70,6 +70,11 @@ SETTINGS = np.dtype(
         ("thinness", "u1"),  # 0 where the mesh is dense, up to 2 at a bridge
         ("beacon", "?"),  # it speaks often while its zone acts, so that its neighbors need not fall back
         ("sole_link", "?"),  # some neighbor hears nobody else
+        # Its inverter's standby curve, under [0] and over [1] 1.0 pu, as in `signals.CURVE`. All 0 for none.
+        ("curve_dead_band_pu", "<f4", 2),
+        ("curve_slope_pu", "<f4", 2),
+        ("curve_kva_share", "<f4", 2),
+        ("curve_response_s", "<f4"),
     ]
 )
 

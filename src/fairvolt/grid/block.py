@@ -40,11 +40,14 @@ class Block:
     why: Array
     switches: Array  # (ticks, switches)
     service: Array = _ZEROS  # uint8: trips.Service
+    curve: Array = _ZEROS  # uint64: the standby curve that it holds, as signals.CURVE
     lag_s: Array = _ZEROS  # (ticks,): how long after its time on the wall clock the tick began; 0 in virtual time
 
     def __post_init__(self) -> None:
         if self.service is _ZEROS:
             object.__setattr__(self, "service", np.zeros(self.v_pu.shape, np.uint8))
+        if self.curve is _ZEROS:
+            object.__setattr__(self, "curve", np.zeros(self.v_pu.shape, np.uint64))
         if self.lag_s is _ZEROS:
             object.__setattr__(self, "lag_s", np.zeros(len(self), np.float32))
 

@@ -3,7 +3,7 @@
 import numpy as np
 
 from fairvolt.scenario.model import Scenario
-from fairvolt.units import KVAR_SHARE, SOLAR, Array
+from fairvolt.units import KVAR_SHARE, SENSOR, SOLAR, Array
 
 # IEEE 1547-2018, 5.2: no vars are due under the first share of the rating, and all of them from the second.
 _LEAST_POWER_FOR_VARS, _LEAST_POWER_FOR_ALL_VARS = 0.05, 0.2
@@ -19,6 +19,12 @@ def poll_s(scenario: Scenario) -> Array:
 
 def dead_s(scenario: Scenario) -> Array:
     return _own_or_common(scenario, "dead_s")
+
+
+def takes_curve(scenario: Scenario) -> Array:
+    """One that ignores or reverses the vars asked of it cannot be trusted with a curve."""
+    devices = scenario.devices
+    return (_own_or_common(scenario, "takes_curve") > 0) & (devices.kind < SENSOR) & (devices.kvar_gain > 0)
 
 
 def _own_or_common(scenario: Scenario, name: str) -> Array:

@@ -50,10 +50,12 @@ class DeadTime:
         self._taken = np.zeros((2, len(beats.period_ticks)), np.float32)
         self._waiting = np.zeros((beats.longest_dead_ticks + 1, *self._taken.shape), np.float32)
 
-    def followed(self, tick: int, set_point: Array) -> Array:
-        beats, depth = self._beats, len(self._waiting)
+    def followed(self, tick: int, set_point: Array, unpolled: Array) -> Array:
+        """The kvar of `unpolled` devices is their own curve's, which waits for no poll."""
+        beats, depth, kvar = self._beats, len(self._waiting), set_point[1]
         if not beats.every_tick:
             set_point = self._taken = np.where(beats.age_ticks(tick) == 0, set_point, self._taken)
+            np.copyto(set_point[1], kvar, where=unpolled)
         if depth == 1:
             return set_point
         self._waiting[tick % depth] = set_point

@@ -55,5 +55,14 @@ class Sensors:
             read_pu = np.round(read_pu / self._step_pu) * self._step_pu
         return self.shown.at(tick, read_pu)[0]
 
+    def felt(self, tick: int, v_pu: Array, read_pu: Array) -> Array:
+        """What a standby curve goes by. It needs no poll and averages the noise away, but a fault misleads it too."""
+        faulty = [fault.devices for fault in self._faults if fault.tick <= tick]
+        if not faulty:
+            return v_pu
+        felt_pu, rows = v_pu.copy(), np.concatenate(faulty)
+        felt_pu[rows] = read_pu[rows]
+        return felt_pu
+
     def _end_tick(self, fault: Event) -> float:
         return fault_end_tick(fault) + self._spike_wait_ticks * (fault.fields["fault"] == "spike")

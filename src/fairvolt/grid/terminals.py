@@ -6,7 +6,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from fairvolt.grid.inverters import ABSURD_KW
-from fairvolt.signals import Action
+from fairvolt.signals import Action, carried_curves
 from fairvolt.units import COMMAND_LIFE_TICKS, TICK_S, Array
 
 _NEVER = -(2**30)
@@ -39,7 +39,9 @@ def addressed(ids: Array, messages: Array) -> Iterator[tuple[Array | slice, Arra
 class Terminals:
     """Follows the rules in `signals.Action`. Every array has a device on its last axis."""
 
-    def __init__(self, ids: Array, ramp_kw_s: Array, enrolled: Array) -> None:
+    lasting = ("curve",)
+
+    def __init__(self, ids: Array, ramp_kw_s: Array, enrolled: Array, takes_curve: Array) -> None:
         count = len(ids)
         self.ids = ids
         self.epoch, self.start, self.version = np.zeros((3, count), np.uint32)
@@ -47,12 +49,14 @@ class Terminals:
         self.enrolled = enrolled.copy()
         self.set_point = np.zeros((2, count), np.float32)  # kW and kvar
         self.leased, self.position = np.zeros(count, bool), np.zeros(count, np.int8)  # for switches
+        self.takes_curve, self.curve = takes_curve, np.zeros(count, np.uint64)
+        self.on_standby = np.zeros(count, bool)
         self.set_epoch = np.zeros(count, np.uint32)
         self.cited_tick = np.full(count, _NEVER, np.int32)
         self.refused: Counter[str] = Counter()
         self._saved: dict[str, Array] = {}  # empty unless it waits for a disk
         self._presumed: tuple[Array, Array] | None = None  # rows, and their nameplates
-        self.commits = 0  # rises with each grant and each new version
+        self.commits = 0  # rises with each grant, each new version and each new curve
         self._echoed_since_tick = np.zeros(count, np.int32)
         self._ramp_step = (ramp_kw_s * TICK_S).astype(np.float32)
 
@@ -60,16 +64,25 @@ class Terminals:
         """`now_tick` is that of the latest measurement."""
         for rows, turn in addressed(self.ids, commands):
             action = np.ascontiguousarray(turn["action"])
-            self._set(rows, turn, action == Action.SET.value, now_tick)
+            setting = action == Action.SET.value
+            if action.max(initial=0) >= Action.CURVE.value:
+                neutral, turn = action == Action.CURVE_AND_NEUTRAL.value, turn.copy()
+                self._store_curves(rows, turn, neutral | (action == Action.CURVE.value), now_tick)
+                carried_curves(turn)[neutral] = 0
+                setting |= neutral
+            self._set(rows, turn, setting, now_tick)
             if (starting := action == Action.START.value).any():
                 self._grant(np.arange(len(self.ids))[rows][starting], turn[starting])
 
     def expire(self, tick: int) -> Array:
-        """Moves expired set-points a step toward neutral. Returns the age of each command at this tick."""
+        """Moves expired set-points a step toward neutral, but for a curve's kvar. Returns each command's age."""
         age_ticks = tick - self.cited_tick
-        if age_ticks.max(initial=0) > COMMAND_LIFE_TICKS:
-            rows = np.flatnonzero((age_ticks > COMMAND_LIFE_TICKS) & self.set_point.any(axis=0))
-            held, step = self.set_point[:, rows], self._ramp_step[rows]
+        self.on_standby = expired = age_ticks > COMMAND_LIFE_TICKS
+        if expired.any():
+            self.on_standby = expired & (self.curve != 0) & self.in_force("enrolled")
+            fading = np.array([expired, expired & ~self.on_standby]) & (self.set_point != 0)
+            rows = np.flatnonzero(fading.any(axis=0))
+            held, step = self.set_point[:, rows], np.where(fading[:, rows], self._ramp_step[rows], 0)
             held[~(abs(held) < ABSURD_KW)] = 0
             self.set_point[:, rows] = held - np.clip(held, -step, step)
             self._echoed_since_tick[rows] = tick
@@ -115,15 +128,37 @@ class Terminals:
         self.commits += int(granted.sum())
         self.refused += Counter(start=int((~granted).sum()))
 
-    def _set(self, rows: Array | slice, commands: Array, wanted: Array, now_tick: int) -> None:
+    def _conditions(self, rows: Array | slice, commands: Array, now_tick: int) -> dict[str, Array]:
+        """By the reason for which a command is refused if it does not meet it."""
         cited, epoch = commands["tick"].astype(np.int32), np.ascontiguousarray(commands["epoch"])
-        newer = commands["version"] > self.version[rows]
-        conditions = {
+        return {
             "fenced": (epoch == self.epoch[rows]) & (commands["start"] == self.start[rows]) & (epoch > 0),
             "reordered": cited > self.cited_tick[rows],
             "stale": (cited <= now_tick) & (cited > now_tick - COMMAND_LIFE_TICKS),
             "outdated": cited >= self._echoed_since_tick[rows],
         }
+
+    def _store_curves(self, rows: Array | slice, commands: Array, wanted: Array, now_tick: int) -> None:
+        accepted = wanted & self.takes_curve[rows] & (commands["version"] >= self.version[rows])
+        accepted &= np.all([*self._conditions(rows, commands, now_tick).values()], axis=0)
+        curves = np.where(accepted, carried_curves(commands), self.curve[rows])
+        self.commits += int(np.count_nonzero(curves != self.curve[rows]))
+        self.curve[rows] = curves
+
+    def _from_curves(self, rows: Array | slice, commands: Array, now_tick: int) -> Array:
+        """Each command's kvar. That of a new epoch counts from the output, wherever the set-point is."""
+        late = self.on_standby[rows] & (commands["tick"] < now_tick) & (commands["epoch"] == self.set_epoch[rows])
+        held, step = self.set_point[1, rows], self._ramp_step[rows]
+        return np.where(late, commands["kvar"].clip(held - step, held + step), commands["kvar"])
+
+    def _set(self, rows: Array | slice, commands: Array, wanted: Array, now_tick: int) -> None:
+        cited, epoch = commands["tick"], commands["epoch"]
+        newer = commands["version"] > self.version[rows]
+        conditions = self._conditions(rows, commands, now_tick)
+        set_point = np.array([commands["kw"], commands["kvar"]])
+        if self.on_standby.any():
+            set_point[1] = self._from_curves(rows, commands, now_tick)
+            conditions["outdated"] &= ~newer | (set_point[1] == commands["kvar"])  # it may be outside the new rating
         if committing := newer.any():
             conditions["malformed"] = ~newer | (np.isfinite(commands["scale"]) & (commands["scale"] >= 0))
         accepted = wanted
@@ -138,13 +173,13 @@ class Terminals:
             for name in ("version", "scale", "enrolled"):
                 getattr(self, name)[committed] = commands[name][chosen]
             self.commits += len(committed)
-        set_point = np.array([commands["kw"], commands["kvar"]])
         self.leased[rows] = np.where(accepted, commands["leased"] != 0, self.leased[rows])
         self.position[rows] = np.where(accepted, commands["position"], self.position[rows])
         if not accepted.all():
             rows = np.arange(len(self.ids))[rows][accepted]
             set_point, cited, epoch = set_point.compress(accepted, axis=1), cited[accepted], epoch[accepted]
         moved = (set_point[0] != self.set_point[0, rows]) | (set_point[1] != self.set_point[1, rows])
+        moved |= self.on_standby[rows]
         self._echoed_since_tick[rows] = np.maximum(self._echoed_since_tick[rows], moved * np.int32(now_tick + 1))
         self.set_point[0, rows], self.set_point[1, rows] = set_point
         self.cited_tick[rows], self.set_epoch[rows] = cited, epoch

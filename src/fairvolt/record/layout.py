@@ -46,9 +46,10 @@ SIGNAL_COLUMNS = {
     "version": np.dtype("u4"),
     "switches": np.dtype("i2"),
     "service": np.dtype("u1"),
+    "curve": np.dtype("u8"),
     "lag_s": np.dtype("f4"),
 }
-OPTIONAL_COLUMNS = ("service", "lag_s")  # earlier records lack these
+OPTIONAL_COLUMNS = ("service", "curve", "lag_s")  # earlier records lack these
 
 
 def region_prefix(region: Scenario) -> str:

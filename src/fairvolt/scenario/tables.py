@@ -110,7 +110,8 @@ def read_devices(
         ramp_kw_s=table.numbers("ramp_kw_s", 0, needed=powered),
         efficiency=table.numbers("efficiency", 0, 1, needed=False, default=DEFAULT_EFFICIENCY, share=True),
         **{name: _rare_numbers(table, name) for name in RARE_DEVICE_NUMBERS},
-        takes_part=_takes_part(table),
+        takes_part=_yes_or_no(table, "takes_part") != 0,
+        takes_curve=_yes_or_no(table, "takes_curve"),
         recorded_bus=recorded_bus,
     )
     outside = (devices.soc_target < devices.soc_min) | (devices.soc_target > devices.soc_max)
@@ -127,10 +128,11 @@ def _rare_numbers(table: Table, column: str) -> Array:
     return table.numbers(column, low, high, needed=False, default=RARE_DEVICE_NUMBERS[column], share=high == 1)
 
 
-def _takes_part(table: Table) -> Array:
-    words = table.text("takes_part")
+def _yes_or_no(table: Table, column: str) -> Array:
+    """1 or 0, and NaN for an empty cell."""
+    words = table.text(column)
     meaning = {word: word.lower() in _YES or not word for word in set(words) if word.lower() in _YES | _NO}
-    return table.lookup("takes_part", meaning, "yes or no", optional=True) != 0
+    return np.where(words == "", np.nan, table.lookup(column, meaning, "yes or no", optional=True))
 
 
 def _ids(table: Table) -> Array:

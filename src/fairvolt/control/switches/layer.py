@@ -76,6 +76,7 @@ class SwitchLayer:
         self._is_inside = lanes["inside"].copy()
         # A section with no device is read by the switches in it, and by its regulator from source side and position.
         boost_pu = (lanes["step_pu"].mean(axis=1) - self._own["terminal_step_pu"][self._lane_row]) * lanes["served"]
+        boost_pu *= fleet.settings["kind"][self._lane_row] == SWITCH  # an inverter's `position` is its state
         self._offset_pu, self._boost_pu = lanes["offset_pu"][self._inside], boost_pu[self._inside]
         self._regulated = np.flatnonzero(lanes["inside"] & lanes["has_regulator"])
         self._crossing_s = lanes["crossing_s"][self._regulated]

@@ -119,7 +119,8 @@ async def _run(
             **(usage := _usage(before, after)),
             "fell_behind": fell_behind(lag_s, usage["skipped_share_most"]),
         }
-    scenario = replace(scenario, devices=replace(scenario.devices, takes_part=takes_part))
+    no_curves = np.zeros(len(takes_part))  # agents set none, so the audit and the simulated twin must expect none
+    scenario = replace(scenario, devices=replace(scenario.devices, takes_part=takes_part, takes_curve=no_curves))
     return scenario, physics, rig.traces, first_tick, seen
 
 

@@ -1,0 +1,42 @@
+"""Gives each inverter its standby curve. That lives in flash, so it is sent only while the inverter shows another."""
+
+import numpy as np
+
+from fairvolt.control.rows import RowState
+from fairvolt.signals import CURVE, CURVE_STEP_PU, TAKES_NO_CURVE, Action, carried_curves, curve_digest
+from fairvolt.units import SENSOR, TICKS_PER_S, Array
+
+_FIRST_WAIT_TICKS, _LONGEST_WAIT_TICKS = 5, 600  # for the echo
+
+
+class CurveWriter(RowState):
+    def __init__(self, settings: Array, has_curves: bool) -> None:
+        """Without `has_curves`, it takes off any curve that it finds."""
+        self._curve = _packed(settings) * has_curves
+        self._digest, self._is_inverter = curve_digest(self._curve), settings["kind"] < SENSOR
+        self._waited_ticks, self._patience_ticks = np.zeros((2, len(settings)), np.int32)
+
+    def step(self, commands: Array, measured: Array, may_write: Array) -> None:
+        """In place. A curve takes the place of one tick's set-point, unless that is neutral."""
+        shown = np.ascontiguousarray(measured["still_ticks"])
+        differs = (shown != self._digest) & (shown != TAKES_NO_CURVE) & self._is_inverter
+        self._patience_ticks *= differs
+        if not len(rows := np.flatnonzero(differs & may_write)):
+            return
+        self._waited_ticks[rows] += 1
+        rows = rows[self._waited_ticks[rows] >= self._patience_ticks[rows]]
+        self._waited_ticks[rows] = 0
+        self._patience_ticks[rows] = np.clip(2 * self._patience_ticks[rows], _FIRST_WAIT_TICKS, _LONGEST_WAIT_TICKS)
+        at = commands["device"].searchsorted(measured["device"][rows])
+        neutral = (commands["kw"][at] == 0) & (commands["kvar"][at] == 0)
+        commands["action"][at] = np.where(neutral, Action.CURVE_AND_NEUTRAL, Action.CURVE)
+        carried_curves(commands)[at] = self._curve[rows]
+
+
+def _packed(settings: Array) -> Array:
+    curves = np.zeros(len(settings), CURVE)
+    curves["dead_band"] = np.rint(settings["curve_dead_band_pu"] / CURVE_STEP_PU)
+    curves["slope"] = np.rint(settings["curve_slope_pu"] / CURVE_STEP_PU)
+    curves["percent"] = np.rint(settings["curve_kva_share"] * 100)
+    curves["response_ticks"] = np.rint(settings["curve_response_s"] * TICKS_PER_S)
+    return curves.view(np.uint64)

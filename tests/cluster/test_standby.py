@@ -1,0 +1,37 @@
+"""Standby curves on real processes."""
+
+from dataclasses import replace
+
+from real_cluster import PATIENCE_S, fairvolt, logged, started, until
+
+from fairvolt.grid import nameplates
+from fairvolt.record.read import Record
+from fairvolt.scenario.load import load_scenario
+from fairvolt.scenario.write import write_scenario
+
+
+def test_curves_hold_the_band_after_a_power_cut_from_which_no_host_returns(tmp_path):
+    write_scenario(replace(load_scenario("noon:60"), solar=1.0, events=(), duration_s=600), tmp_path / "scenario")
+    cluster, log, out, data = (tmp_path / name for name in ("cluster", "grid.log", "out", "data"))
+    assert fairvolt("prepare", tmp_path / "scenario", "--out", cluster, "--hosts", 3).returncode == 0
+
+    def are_saved():
+        saved = nameplates.load(data / nameplates.FILE_NAME)
+        return saved and saved.memory["0.terminals.curve"].all()
+
+    with started() as start:
+        for host in range(3):
+            start(tmp_path / "hosts.log", "host", cluster, "--index", host)
+        start(log, "grid", cluster, "--out", out, "--data", data, "--wait-s", 600)
+        until(are_saved)
+    until(lambda: logged(log, "stopped"))  # the recorder
+    with started() as start:
+        grid = start(log, "grid", cluster, "--out", out, "--data", data, "--wait-s", 0)
+        until(lambda: len(logged(log, "started")) == 2)
+        resumed_tick = logged(log, "started")[-1]["first_tick"]
+        until(lambda: any(entry["tick"] > resumed_tick + 50 for entry in logged(log, "progress")))
+        grid.terminate()
+        grid.wait(PATIENCE_S)
+    record = Record(out)
+    first, *_, last = (block for block in record.blocks(record.regions()[0]) if block.first_tick >= resumed_tick)
+    assert not last.running.any() and last.v_pu.max() < 1.05 < first.v_pu.max()
