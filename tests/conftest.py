@@ -16,6 +16,13 @@ def clock():
         yield clock
 
 
+@pytest.fixture(params=["curves", "no curves"])
+def curves(request, monkeypatch):
+    """Runs a test twice: as its scenarios say, and with inverters that take no standby curve."""
+    if request.param == "no curves":
+        monkeypatch.setattr("fairvolt.grid.simulator.takes_curve", lambda scenario: scenario.devices.kind < 0)
+
+
 @pytest.fixture(scope="session")
 def shared():
     """The reference scenarios and feeders, which lie beside the checkout."""

@@ -46,6 +46,7 @@ def test_islands_each_hold_their_own_buses_and_agree_again_when_healed():
     assert np.ptp(run.ratio[-1]) < 0.02
 
 
+@pytest.mark.usefixtures("curves")
 def test_a_dead_controllers_wish_expires():
     world = replace(zone(60), source_pu=0.99)
     needy = [device_at(world, 1)]

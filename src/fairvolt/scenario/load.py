@@ -71,7 +71,8 @@ _INVERTER_KEYS = {
     "trip_pu": lambda value: 0.0 if value == 0 else keys.number(1, 1.5, share=True)(value),
     "trip_s": keys.number(0, 600),
     **dict.fromkeys(("reenter_s", "reenter_ramp_s", "boot_s"), keys.number(0, 3600)),
-    **dict.fromkeys(("cease", "vars_fade"), keys.flag),
+    **dict.fromkeys(("cease", "vars_fade", "takes_curve"), keys.flag),
+    "mode_change_s": keys.number(0, 300),
     **dict.fromkeys(("swing_error", "lag_error", "noise_error", "hops_error"), keys.number(0.01, 100)),
 }
 _DAY_KEYS = {

@@ -21,7 +21,7 @@ RARE_DEVICE_NUMBERS = {
     "kvar_gain": 1.0,
 }
 DEVICE_LIMITS = ("kw_min", "kw_max", "kvar_inject", "kvar_absorb", "soc_target")  # of those, a new device's
-DEVICE_DEFAULTS = {**RARE_DEVICE_NUMBERS, "takes_part": True, "recorded_bus": -1}
+DEVICE_DEFAULTS = {**RARE_DEVICE_NUMBERS, "takes_part": True, "takes_curve": np.nan, "recorded_bus": -1}
 _LEFT_OUT: Any = None
 
 
@@ -68,6 +68,7 @@ class Devices:
     dead_s: Array = _LEFT_OUT
     kvar_gain: Array = _LEFT_OUT  # the inverter gives this multiple of the kvar asked
     takes_part: Array = _LEFT_OUT  # if not, its roof produces while it is not enrolled
+    takes_curve: Array = _LEFT_OUT  # 1 or 0; NaN where the value in `InverterSettings` holds
     recorded_bus: Array = _LEFT_OUT  # the row in `buses` at which commissioning believes it to be; -1 for `bus`
 
     def __post_init__(self) -> None:
@@ -159,6 +160,8 @@ class InverterSettings:
     noise_error: float = 1.0
     hops_error: float = 1.0
     boot_s: float = 30.0  # a box that lost power with its bus starts this long after that is back
+    takes_curve: bool = True  # it can hold a standby curve
+    mode_change_s: float = 0.0  # from a lapse until that curve can have 90% of its full effect
 
 
 @dataclass(frozen=True)

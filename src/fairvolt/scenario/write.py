@@ -92,6 +92,8 @@ def write_tables(scenario: Scenario, folder: Path) -> None:
             columns[name] = np.where(empty, "", _cells(getattr(devices, name)))
     if not devices.takes_part.all():
         columns["takes_part"] = np.where(devices.takes_part, "yes", "no")
+    if not (unsaid := np.isnan(devices.takes_curve)).all():
+        columns["takes_curve"] = np.where(unsaid, "", np.where(devices.takes_curve, "yes", "no"))
     if (devices.recorded_bus >= 0).any():
         columns["recorded_bus"] = np.append(buses.name, "")[devices.recorded_bus]
     if not np.array_equal(devices.id, np.arange(len(devices))):

@@ -9,7 +9,7 @@ import numpy as np
 
 from fairvolt.audit.plant import Plant
 from fairvolt.audit.ratios import Outputs, nearest_zero
-from fairvolt.audit.stretch import cut
+from fairvolt.audit.stretch import cut, on_standby
 from fairvolt.grid.block import Block
 from fairvolt.grid.live_network import LiveNetwork
 from fairvolt.grid.weather import Weather
@@ -36,6 +36,7 @@ _PER_UNIT = {
     "running": 1,
     "enrolled": 1,
     "service": 1,
+    "standby": 1,
     "silent_s": 1,
     "group": 1,
     "air_load": 200,
@@ -101,6 +102,7 @@ class Camera:
             "running": block.running[row] | (tick < _FIRST_REPORT_TICKS),
             "enrolled": block.enrolled[row],
             "service": block.service[row],
+            "standby": on_standby(cut(block, row, row + 1))[0],
             "silent_s": np.minimum(block.silent_ticks[row] // TICKS_PER_S, _LONGEST_SILENCE_S),
             "group": group,
             "air_load": self.air.load(block, row),

@@ -23,6 +23,7 @@ from fairvolt.cluster.grid_process.witnesses import Witnesses
 from fairvolt.control.registry.placement import OTHER_COPIES
 from fairvolt.grid.nameplates import Saved
 from fairvolt.logs import log
+from fairvolt.signals import ON_STANDBY
 from fairvolt.units import TICKS_PER_S, Array
 from fairvolt.wire.datagram import Datagram, Kind
 from fairvolt.wire.endpoint import rows_of
@@ -133,7 +134,8 @@ class Recollection:
         self._since_tick[self._since_tick == _NEXT_TICK] = tick
         self._epochs = measured["epoch"]
         for host in list(self._stopping):
-            if not any(measured[name][self._part.host_rows[host]].any() for name in ("cmd_kw", "cmd_kvar")):
+            own = measured[self._part.host_rows[host]]
+            if not (own["cmd_kw"].any() or own["cmd_kvar"][own["position"] < ON_STANDBY].any()):
                 self._stopping.remove(host)
                 self._is_due = True
         return (self._since_tick <= saved_tick) & self._is_reserved

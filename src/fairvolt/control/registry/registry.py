@@ -330,7 +330,7 @@ class Registry:
         owner.step(self._tick, measurement, self.commands_lapsed, is_noted)
         self._commit(owner, measurement)
         columns.member[row], columns.scale[row] = owner.allowance()
-        record = owner.committing or owner.record
+        record = owner.carried
         columns.ready[row] = record is not None
         if record:
             command = columns.commands[row]

@@ -13,7 +13,8 @@ const ROLES = {
   WAITING: { name: "starting", color: "#7a6a00", text: "It holds neutral until it has its epoch and its durable record." },
   RETIRED: { name: "not enrolled", color: MUTED, text: "It is not enrolled, so fairvolt does not drive it." },
   DISOBEYED: { name: "not obeyed", color: "#a65628", text: "Its inverter gave no vars, or the opposite ones, so the controller has stopped driving it for a while." },
-  DOWN: { name: "down", color: "#000000", text: "Its controller is not running. An inverter ramps to neutral, and a regulator or capacitor goes back to its own control." },
+  DOWN: { name: "down", color: "#000000", text: "Its controller is not running. An inverter ramps to its standby curve, or to neutral if it has none, and a regulator or capacitor goes back to its own control." },
+  STANDBY: { name: "standby curve", color: "#00767a", text: "No command is in force, so its inverter gives vars by its own voltage, on the curve that its controller left in it." },
   TRIPPED: { name: "tripped", color: "#e0218a", text: "Overvoltage or an outage has stopped it, and it waits for a normal voltage." },
   DEAD_BUS: { name: "off the grid", color: "#4a3b2a", text: "Its bus is dead, so it gives nothing, and its reading moves nobody." },
   BACKUP: { name: "carrying its home", color: "#6fae1f", text: "Its bus is dead. It supplies its own home, and is not commanded." },
@@ -30,6 +31,7 @@ const isDown = (frame, device) => !frame.running[device] && frame.enrolled[devic
 
 function roleOf(world, frame, device) {
   if (frame.service[device] in OFF_GRID_SERVICE) return OFF_GRID_SERVICE[frame.service[device]];
+  if (frame.standby[device] && !STOPPED_SERVICE.includes(frame.service[device])) return ROLES.STANDBY;
   if (isDown(frame, device)) return ROLES.DOWN;
   if (!frame.enrolled[device]) return ROLES.RETIRED;
   if (STOPPED_SERVICE.includes(frame.service[device])) return ROLES.TRIPPED;
