@@ -5,6 +5,7 @@ A tick usually costs one or two sparse substitutions, and a case that was just s
 
 from copy import copy
 from dataclasses import dataclass, replace
+from itertools import pairwise
 
 import numpy as np
 
@@ -21,6 +22,8 @@ MOST_TRACKS = 24
 LONGEST_STEP_PU = 0.15
 MOST_STEPS = 16
 MOST_CREEPING_STEPS = 1000
+CIRCLING_STEPS = 100
+WIDEST_CIRCLE_PU = 0.03  # what the jump in a load's curve can do to its voltage
 
 
 @dataclass(frozen=True)
@@ -112,7 +115,13 @@ class Flow:
     def _creep(self, v: Array, case: Case) -> Array:
         """Slow but sure, at a jump in a load's curve or past the point of collapse: each load acts as an impedance."""
         share, last = 0.5, np.zeros(len(case.kva))
+        path: list[Array] = []
         for count in range(MOST_CREEPING_STEPS):
+            path.append(v)
+            if len(path) == CIRCLING_STEPS:
+                if self._circles(path):
+                    return self._out_of_circle(np.mean(path, axis=0), case)
+                path.clear()
             if count % 5 == 0:
                 factors = self._equations.factors(case.y, v, case.kva, as_impedances=True)
             step, size_pu = self._step(factors, v, case)
@@ -122,6 +131,19 @@ class Flow:
             share = share / 2 if np.vdot(across, last).real < 0 else min(1.2 * share, 1)
             v, last = v - min(share, LONGEST_STEP_PU / size_pu) * step, across
         raise NoPowerFlow("the feeder's power flow has no solution at this load and output: its voltage collapses")
+
+    def _circles(self, path: list[Array]) -> bool:
+        """The phases of a load can push each other over the jump in its curve in turn, for ever."""
+        size_pu = self._equations.largest_across
+        reach_pu = max(size_pu(v - path[-1]) for v in path)
+        return reach_pu < min(WIDEST_CIRCLE_PU, sum(size_pu(b - a) for a, b in pairwise(path)) / 4)
+
+    def _out_of_circle(self, middle: Array, case: Case) -> Array:
+        """A solution with those phases on one side of the jump, or else the middle, where each is partway over it."""
+        for start in (middle * (1 + side * WIDEST_CIRCLE_PU / 10) for side in (0, 1, -1)):
+            if (v := self._follow(Track(case, start), start, case)) is not None:
+                return v
+        return middle
 
     def _step(self, factors: Factors, v: Array, case: Case) -> tuple[Array, float]:
         """What to take from the nodes' voltages, and its size."""
