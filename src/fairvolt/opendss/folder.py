@@ -81,10 +81,13 @@ def write_folder(scenario: Scenario, imported: Imported, out: Path, keep_links: 
     (out / NOTES_FILE).write_text("".join(f"{note}\n" for note in imported.warnings + imported.notes), encoding="utf-8")
 
 
+def _time_of_day(clock_s: float) -> str:
+    minutes = int(clock_s // 60)
+    return f"{minutes // 60:02}:{minutes % 60:02}:{clock_s % 60:04.1f}".removesuffix(".0")
+
+
 def _event(buses: Array, profile: DayProfile, path: Path) -> str:
-    rows = zip(profile.clock_s.astype(int).tolist(), profile.value.tolist(), strict=True)
-    path.write_text(
-        "time,value\n" + "".join(f"{s // 3600:02}:{s // 60 % 60:02}:{s % 60:02},{v:.5g}\n" for s, v in rows)
-    )
+    rows = zip(profile.clock_s.tolist(), profile.value.tolist(), strict=True)
+    path.write_text("time,value\n" + "".join(f"{_time_of_day(clock_s)},{value:.5g}\n" for clock_s, value in rows))
     event = {"at_s": 0, "kind": profile.kind, "profile": path.name, "buses": buses[profile.rows]}
     return "\n[[event]]\n" + toml_keys(event)

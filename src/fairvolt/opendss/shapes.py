@@ -1,23 +1,22 @@
 """The feeder's shapes, as the load multiplier of each bus and the voltage of each source through one day."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
 from fairvolt.grid.unbalanced.circuit import KVAR_ROWS, Circuit
 from fairvolt.opendss.feeder import Feeder
 from fairvolt.opendss.loads import Loads, shape_label
-from fairvolt.scenario import keys
+from fairvolt.scenario import keys, limits
 from fairvolt.scenario.day import HOME_LOAD_BY_HOUR
 from fairvolt.scenario.links import rows_of_each
-from fairvolt.units import Array
+from fairvolt.units import TICK_S, TICKS_PER_S, Array
 
 MIDSUMMER = 172
-MOST_PROFILES = 2_000
-_MOST_KVAR_PROFILES = 7_000  # with the others, within the limit on events
+MOST_ROWS = 10_000_000  # of all profiles of kW, and of all of kvar
 _SAME_KVAR_PER_KW = 0.002
 _DAY_S = 86_400
-_FINEST_S = 10
+_LEAST_ROWS = 100  # of one profile: a day of quarter hours is never thinned
 _HOMES = ""  # the label of the shape of a load that has none
 
 
@@ -27,6 +26,7 @@ class DayProfile:
     rows: list[int]  # of the buses
     clock_s: Array  # since midnight
     value: Array
+    thinned_to_s: float = 0.0
 
 
 @dataclass(frozen=True)
@@ -58,17 +58,16 @@ def read_load_profiles(
     profiles, arrays = day.profiles(day.shipped_kw) if day.all_follow and not own_kvar.any() else None, {}
     if profiles is None:
         profiles, arrays = day.profiles(day.peak_kw) or [], day.resized(day.peak_kva)
-    if len(profiles) > MOST_PROFILES:
-        feeder.warnings.append(f"Load shapes are left out, since they make over {MOST_PROFILES:,} different profiles")
-        return [], {}
     if own_kvar.any():
-        of_kvar, split = day.split(own_kvar, row_names)
-        if len(of_kvar) <= _MOST_KVAR_PROFILES:
-            profiles, arrays = profiles + of_kvar, split
-        else:
-            feeder.warnings.append(
-                f"In day/ kvar follow kW, since their own make over {_MOST_KVAR_PROFILES:,} profiles"
-            )
+        of_kvar, arrays = day.split(own_kvar, row_names)
+        profiles += of_kvar
+    if window_s := max((each.thinned_to_s for each in profiles), default=0):
+        feeder.warnings.append(
+            f"The load shapes make over {MOST_ROWS:,} rows, so day/ keeps the lowest and highest value "
+            f"of about every {window_s:.0f} s, and nothing finer"
+        )
+    if len(profiles) > limits.MAX_EVENTS:
+        feeder.warnings.append(f"day/ will not run: the load shapes make over {limits.MAX_EVENTS:,} different profiles")
     feeder.note("Load shapes that day/ follows", list(shapes))
     return profiles, arrays
 
@@ -185,7 +184,8 @@ class _LoadsDay:
             elif any(round(drawn, 9) for drawn in mix.values()):
                 return None
         alike.pop(((_HOMES, 1.0),), None)
-        profiles = [DayProfile("load", buses, *self._mixed(shares)) for shares, buses in alike.items()]
+        most = _most_rows_of_each([sum(len(self._shapes[label].clock_s) for label, _ in shares) for shares in alike])
+        profiles = [_thinned(DayProfile("load", buses, *self._mixed(shares)), most) for shares, buses in alike.items()]
         low, high = keys.LEVEL_RANGES["load"]
         return profiles if all(low <= each.value.min() and each.value.max() <= high for each in profiles) else None
 
@@ -193,6 +193,25 @@ class _LoadsDay:
         parts = [(self._shapes[label], share) for label, share in shares]
         clock_s = np.unique(np.concatenate([shape.clock_s for shape, _ in parts]))
         return clock_s, np.sum([share * np.interp(clock_s, s.clock_s, s.value) for s, share in parts], axis=0)
+
+
+def _most_rows_of_each(rows: list[int]) -> int:
+    most = limits.MAX_PROFILE_ROWS
+    while most > _LEAST_ROWS and np.minimum(rows, most).sum() > MOST_ROWS:
+        most = max(most // 2, _LEAST_ROWS)
+    return most
+
+
+def _thinned(profile: DayProfile, most_rows: int) -> DayProfile:
+    """The extremes of each stretch are kept, since they decide whether a bus leaves the band."""
+    count = len(profile.value)
+    if count <= most_rows:
+        return profile
+    width = -(-2 * count // most_rows)
+    starts = np.arange(0, count, width)
+    stretches = np.pad(profile.value, (0, -count % width), "edge").reshape(-1, width)
+    kept = np.unique(np.r_[0, starts + stretches.argmin(axis=1), starts + stretches.argmax(axis=1), count - 1])
+    return replace(profile, clock_s=profile.clock_s[kept], value=profile.value[kept], thinned_to_s=_DAY_S / len(starts))
 
 
 def _as_written(feeder: Feeder, load: str) -> tuple[float, float]:
@@ -240,14 +259,23 @@ def _read_shape(feeder: Feeder, label: str, day_of_year: int) -> _Shape | None:
     feeder.dss.Circuit.SetActiveClass("loadshape")
     feeder.dss.ActiveClass.Name(name)
     in_steps = not interval_s and feeder.text("interpolation") == "edge"
-    step_s = _FINEST_S if in_steps else max(np.diff(times_s).min(), _FINEST_S)
-    clock_s = np.unique(np.append(np.arange(0, _DAY_S, min(step_s, 3600)), _DAY_S).round())
     from_s = (day_of_year - 1) * _DAY_S * (use == "yearly")
+    clock_s = _bends_s(times_s, from_s, in_steps)
     of_kvar, is_actual = np.array(shapes.QMult()), bool(shapes.UseActual())
     has_own = len(of_kvar) == len(values) and (of_kvar.any() if is_actual else (of_kvar != values).any())
-    passed = times_s.searchsorted((from_s + clock_s) % times_s[-1], "right")
+    passed = times_s.searchsorted((from_s + clock_s + TICK_S / 2) % times_s[-1], "right")
     value, *own = (
         np.r_[0, v][passed] if in_steps else np.interp(from_s + clock_s, times_s, v, period=times_s[-1])
         for v in (values, of_kvar)[: 1 + has_own]
     )
     return _Shape(clock_s, value, is_actual, *own)
+
+
+def _bends_s(times_s: Array, from_s: float, in_steps: bool) -> Array:
+    """The ticks of the day on which the points of a repeating shape fall. A step takes the tick before it too."""
+    period_s = times_s[-1]
+    if period_s / len(times_s) < TICK_S:
+        return np.arange(_DAY_S * TICKS_PER_S + 1) / TICKS_PER_S
+    clock_s = (np.arange(-(from_s % period_s), _DAY_S, period_s)[:, None] + times_s).ravel()
+    ticks = np.rint(np.r_[0, clock_s, _DAY_S] * TICKS_PER_S)
+    return np.unique(np.r_[ticks, ticks - in_steps].clip(0, _DAY_S * TICKS_PER_S)) / TICKS_PER_S
