@@ -135,6 +135,7 @@ class Switches:
             pairs = np.column_stack([remote[phases], remote[(np.array(phases) + 1) % 3] if delta else [GROUND] * 3])
             scale, per_amp = wires.base_v[remote.max()] / float(own["remoteptratio"]), 0
         drop = _both(own, "r", "revr") + 1j * _both(own, "x", "revx")
+        drop *= drop[0] != 0  # OpenDSS compensates in reverse only if it does forward
         turns = "yes" in (own["reversible"], own["cogen"]) and not own["bus"]
         side = circuit.SAME_SIDE if own["cogen"] == "yes" else circuit.OTHER_SIDE
         winding_v = 1000 * winding_kv / (3**0.5 if transformer.phases > 1 and not delta else 1)

@@ -108,10 +108,10 @@ class AtRest:
         if holder < 0:
             return f"the source at {self.scenario.source_pu:g} pu"
         circuit = self.network.circuit
-        control = circuit.regulators[holder]
+        control, way = circuit.regulators[holder], int(self.network.ideal_regulators.faces_back[holder])
         name = quoted(str(circuit.switch_name[control["switch"]]))
-        compensated = ", with line drop compensation" * bool(control["drop"][0] or control["drop_abs"][0])
-        return f"regulator {name} at {control['target_v'][0]:g} ± {control['band_v'][0] / 2:g} V{compensated}"
+        compensated = ", with line drop compensation" * bool(control["drop"][way] or control["drop_abs"][way])
+        return f"regulator {name} at {control['target_v'][way]:g} ± {control['band_v'][way] / 2:g} V{compensated}"
 
     def _likely_ratios(self, v_pu: Array) -> tuple[int, int]:
         """Neutral, and the least that does as well as any."""

@@ -5,7 +5,7 @@ from collections.abc import Callable
 import numpy as np
 from scipy import sparse
 
-from fairvolt.grid.unbalanced.circuit import Circuit
+from fairvolt.grid.unbalanced.circuit import OTHER_SIDE, Circuit
 from fairvolt.grid.unbalanced.wishes import forward_sensed_v, placed
 from fairvolt.units import Array
 
@@ -15,7 +15,10 @@ _LEAST_HOLD = 0.3  # the share of a regulator's own move that a bus must make, t
 
 
 class IdealRegulators:
-    """Each is taken to hold its forward-flow setting."""
+    """Each holds its forward-flow setting, unless it is fed from the side that it senses.
+
+    Then a reversible one holds its other side at its reverse setting, and any other holds nothing.
+    """
 
     def __init__(
         self,
@@ -33,12 +36,26 @@ class IdealRegulators:
         per_tap = (circuit.blocks(up) - circuit.blocks(down)) / np.maximum(up - down, 1)[:, None, None]
 
         moved_pu, sensed_v = np.zeros((read.shape[0], len(switch))), np.zeros((len(switch), len(switch)))
+        self._scale, taps = np.ones(len(switch)), []  # from the volts at its terminal to those that it holds
         for row, (tapped, nodes) in enumerate(zip(switch, self._nodes[switch], strict=True)):
             current, alone = np.zeros(len(v) + 1, complex), np.zeros_like(per_tap)  # the last is the ground
             np.subtract.at(current, nodes, per_tap[tapped] @ np.append(v, 0)[nodes])
             alone[tapped] = per_tap[tapped]
             change = solve(current[:-1])
+            taps.append((change, alone))
             moved_pu[:, row], sensed_v[:, row] = read @ change.view(float), self.sensed_change_v(change, alone)
+        control, way_up = self._control, np.sign(self._control["step_v"])
+        behind = (moved_pu * way_up).min(axis=0) < -control["step_pu"] / 2
+        behind &= sensed_v.diagonal() / control["step_v"] < 1 / 2
+        self.faces_back = behind & np.isfinite(control["reverse_kw"]) & (control["in_reverse"] == OTHER_SIDE)
+        for name in ("target_v", "band_v", "drop", "drop_abs"):
+            control[name][self.faces_back] = control[name][self.faces_back, ::-1]
+        if behind.any():
+            self._scale = (self.faces_back | ~behind) / self._turns(positions)
+            sensed_v = np.column_stack([self.sensed_change_v(*tap) for tap in taps])
+            held_v = self._scale * forward_sensed_v(control, self._blocks, self._nodes, v)
+            sensed_v -= np.diag(self.faces_back * held_v * self._scale * control["step_pu"])
+            sensed_v *= self._scale > 0
         # (buses, regulators): how far each bus moves when one regulator holds a volt more and the others hold still
         self.pu_per_v = moved_pu @ np.linalg.pinv(sensed_v, _SAME_THING)
 
@@ -48,13 +65,17 @@ class IdealRegulators:
             forward_sensed_v(self._control, self._blocks + by * blocks_change, self._nodes, self._v + by * change)
             for by in (_NUDGE, -_NUDGE)
         )
-        return (above - below) / (2 * _NUDGE)
+        return self._scale * (above - below) / (2 * _NUDGE)
 
-    def off_center_v(self, v: Array, blocks: Array) -> Array:
+    def off_center_v(self, v: Array, blocks: Array, positions: Array) -> Array:
         """How far above its set-point each one rests in another solution; 0 where it cannot keep that set-point."""
         control = self._control
-        off_v = forward_sensed_v(control, blocks, self._nodes, v) - control["target_v"][:, 0]
+        off_v = forward_sensed_v(control, blocks, self._nodes, v) / self._turns(positions) - control["target_v"][:, 0]
         return off_v * (abs(off_v) <= (control["band_v"][:, 0] + abs(control["step_v"])) / 2)
+
+    def _turns(self, positions: Array) -> Array:
+        """One that faces back works out the voltage of its other side from its tap."""
+        return 1 + self.faces_back * positions[self._control["switch"]] * self._control["step_pu"]
 
     def holder(self) -> Array:
         """For each bus, the row of its nearest regulator upstream; -1 if it has none."""

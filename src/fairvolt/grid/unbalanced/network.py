@@ -128,7 +128,7 @@ class UnbalancedNetwork:
         rest = self.at_rest(kw, kvar, load, source_pu)
         assert self._spare is not None
         ideal = self.ideal_regulators
-        off_center_v = ideal.off_center_v(self._spare._flow.v, self.circuit.blocks(rest.switches))
+        off_center_v = ideal.off_center_v(self._spare._flow.v, self.circuit.blocks(rest.switches), rest.switches)
         return rest._replace(v_pu=rest.v_pu - ideal.pu_per_v @ off_center_v)
 
     def response(self, kw: Array, kvar: Array) -> Array:
