@@ -1,18 +1,19 @@
 """A feeder's files, opened in OpenDSS and solved as shipped."""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from fnmatch import fnmatchcase
 from pathlib import Path
 
 from fairvolt.errors import InputError
-from fairvolt.opendss.engine import ITERATIONS, Engine
+from fairvolt.opendss.engine import ITERATIONS, Element, Engine
 from fairvolt.opendss.plain_loads import make_plain
 from fairvolt.opendss.script import Script
 from fairvolt.opendss.syntax import joined, quoted
 from fairvolt.units import KW_SHARE
 
 CONTROL_ITERATIONS = 200
+LEAST_SOURCE_PU = 0.5
 _DEFAULT_HZ = 60
 COORDINATE_FILE = re.compile(r"coord|busxy|[_-]xy\b", re.I)
 
@@ -61,6 +62,11 @@ class Feeder(Engine):
     def note(self, what: str, names: list[str]) -> None:
         if names:
             self.notes.append(f"{what} ({len(names)}): {', '.join(names)}")
+
+    def sources(self) -> Iterator[Element]:
+        """As `elements`, but those that are turned down come last: the first stands for the scenario's `source_pu`."""
+        for is_down in (False, True):
+            yield from (each for each in self.elements("vsource") if (self.number("pu") < LEAST_SOURCE_PU) == is_down)
 
     def _read(self, hz: float | None = None, with_series: bool = False) -> Script:
         self.command("clear")

@@ -11,7 +11,7 @@ from fairvolt import progress
 from fairvolt.errors import InputError
 from fairvolt.grid.unbalanced.circuit import GROUND, Circuit
 from fairvolt.opendss.equipment import read_ratings
-from fairvolt.opendss.feeder import Feeder
+from fairvolt.opendss.feeder import LEAST_SOURCE_PU, Feeder
 from fairvolt.opendss.fleet import HOME_SOLAR_KW, as_devices, own_units, seeded_units
 from fairvolt.opendss.homes import lumped
 from fairvolt.opendss.layout import place_rows
@@ -162,7 +162,7 @@ def _sources(feeder: Feeder, wires: Wires, rows: Rows) -> tuple[float, dict[str,
     """The first source's voltage, and each one as a current beside its impedance, scaled with that voltage."""
     parts = {part.name: part for part in wires.parts}
     source_pu, found = 0.0, []
-    for source in feeder.elements("vsource"):
+    for source in feeder.sources():
         own_pu = feeder.number("pu")
         source_pu = source_pu or own_pu
         nodes = wires.nodes(source).ravel()
@@ -170,7 +170,7 @@ def _sources(feeder: Feeder, wires: Wires, rows: Rows) -> tuple[float, dict[str,
         row = next((rows.of_node[node] for node in nodes if node in rows.of_node), 0)
         entries = zip(nodes, current / source_pu, strict=True)
         found += [(node, row, each, source.name, own_pu) for node, each in entries if node != GROUND]
-    if not 0.5 <= source_pu <= 1.5:
+    if not LEAST_SOURCE_PU <= source_pu <= 1.5:
         raise InputError(f"{feeder.master}: the source is at {source_pu} pu; set its basekv so that this is near 1")
     columns = map(np.array, zip(*found, strict=True))
     names = ("source_node", "source_row", "source_current", "source_name", "source_pu")

@@ -168,6 +168,9 @@ class Script:
         for name, value in self._properties[kind].spell_out(settings, others_too=is_dynamic):
             if name == "normamps" and kind == "line" and not value.strip("0."):
                 passed.append((name, str(UNLIMITED_A)))
+            elif name == "action" and kind == "fuse" and value[0] in "oOcC":
+                # For `action`, OpenDSS writes six states into an array of three.
+                passed.append(("state", " ".join(value[0] * 3)))
             elif name in harmless.PROPERTIES and "=" not in value:
                 passed.append((name, value))
             elif checked := self._checked(subject, name, value):

@@ -100,7 +100,7 @@ def grow_tree(wires: Wires, rows: Rows) -> Tree:
         for node in nodes[1:]:
             if parent[rows.of_node[node]] < 0:
                 parent[rows.of_node[node]], z_pu[rows.of_node[node]] = rows.of_node[nodes[0]], 2j * farthest
-    root = rows.of_node[sources[0][0]]
+    root = rows.of_node[sources[0][0]] if sources[0] else order[0]
     for index in np.flatnonzero(phase == "").tolist():
         left = rows.all[index]
         order.append(index)

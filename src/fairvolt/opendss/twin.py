@@ -58,7 +58,7 @@ class Twin:
         self._sources, self._source_pu, overridden_pu = [], [], {}
         if scenario.overrides and circuit.source_name is not None and circuit.source_pu is not None:
             overridden_pu = dict(zip(circuit.source_name.tolist(), circuit.source_pu.tolist(), strict=True))
-        for source in feeder.elements("vsource"):
+        for source in feeder.sources():
             first = node_of_name[wires.name[wires.nodes(source).max()]]
             bus = bus_of_row[circuit.source_row[circuit.source_node == first][0]]
             self._source_pu.append(feeder.number("pu"))

@@ -20,6 +20,7 @@ _PLAUSIBLE_PU = (0.6, 1.6)
 _METERS = (0.0, 1609.344, 304.8, 1000.0, 1.0, 0.3048, 0.0254, 0.01, 0.001)  # none, mi, kft, km, m, ft, in, cm, mm
 _USUAL_OHM_PER_M = 0.6e-3  # distribution lines have a third to three times this
 _OPEN_SIEMENS = 1e-10
+_ISLAND_LEAST_V = 1.0
 _STRAY_A = 0.5  # a dead line's capacitance lets less through a load
 
 
@@ -51,7 +52,7 @@ class Wires:
         self.name = names[live]
         self.bus_name, self.bus = np.unique([name.rpartition(".")[0] for name in self.name], return_inverse=True)
         self._refuse_power_on_dead_nodes(names)
-        feeder.note("Not energized, so left out: nodes", list(names[~live]))
+        _name_nodes_left_out(feeder, names[~live], volts[~live])
 
         given = {bus.Name().lower(): 1000 * bus.kVBase() for bus in feeder.buses()}
         base_v = np.array([given[name] for name in self.bus_name])
@@ -124,6 +125,18 @@ class Wires:
 
     def _bases(self, element: Element) -> Array:
         return self._own_base_v[element.nodes.ravel()]
+
+
+def _name_nodes_left_out(feeder: Feeder, names: Array, volts: Array) -> None:
+    formers = [each.name for each in feeder.elements("storage", "pvsystem") if feeder.text("controlmode") == "gfm"]
+    in_island = (np.abs(volts) > _ISLAND_LEAST_V) & bool(formers)
+    feeder.note("Not energized, so left out: nodes", list(names[~in_island]))
+    feeder.note("Energized only by a grid-forming inverter, so left out: nodes", list(names[in_island]))
+    if formers:
+        feeder.warnings.append(
+            "Grid-forming inverters are not represented. An island that one carries is left out, with its customers, "
+            f"and one on the feeder holds no voltage ({len(formers)}): {', '.join(formers)}"
+        )
 
 
 def _grounds(feeder: Feeder, element: Element) -> Array:
