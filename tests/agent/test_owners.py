@@ -54,6 +54,7 @@ def test_a_batterys_job_goes_on_while_its_zone_is_idle_and_help_is_added_to_it(b
         (BANK, (802, "SoCMax"), 50, -2),
         (LEGACY, (124, "ChaGriSet"), 0, -2),
         (BANK, (802, "LocRemCtl"), 1, 2),
+        (MODERN, (704, "PFWInjEna"), 1, 2),
     ],
 )
 def test_a_setting_that_the_owner_changes_meanwhile_binds_until_it_is_put_back(box, quirks, point, value, kw):
@@ -87,11 +88,20 @@ def test_off_the_grid_its_command_ends_at_once_and_its_voltage_is_no_reading(box
     box.drive(-1, -1, lambda: not enabled(box), limit_s=1)
     writes = box.server.writes
     assert outputs_kw(box, -1, 1.5)[-1] == pytest.approx(1.5)
-    assert (box.server.writes, box.driver.reading) == (writes, None)
+    assert (box.server.writes, box.driver.reading, box.driver.lease) == (writes, None, 1)
     assert "off the grid" in box.driver.problem
     box.server.job_w = 0
     box.server.set(*point, on_grid)
     box.drive(0, -1, box.gives(0, -1))
+
+
+@pytest.mark.parametrize("quirks", [MODERN, LEGACY])
+def test_what_a_cut_takes_from_a_job_is_not_taken_for_the_zones_doing(box, quirks):
+    box = box(BATTERY_ROW, quirks, prepare=with_program(job_w=5000))
+    box.assume_probed()
+    outputs_kw(box, 0, 1.5)
+    assert outputs_kw(box, 0, 3, scale=0.2)[-1] == pytest.approx(1, abs=0.01)
+    assert box.driver.reading.job_kw == pytest.approx(1, abs=0.01)
 
 
 def test_a_home_that_is_off_the_grid_is_not_probed(box):

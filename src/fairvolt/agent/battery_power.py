@@ -22,7 +22,7 @@ class BatteryPower:
         own = settings.controller[0]
         self.job, self.problem = Job(settings), ""
         self._idle_kw, self._passing_kw = IDLE_SHARE * float(own["kw"]), _PASSING_SHARE * float(own["kva"])
-        self._way = 0  # in which the zone's kW move it from its job
+        self._added_kw = self._base_kw = 0.0  # the zone's part of its last command, and the job's
         self._binds = False  # its last command hides the job
         self._recent_kw: deque[float] = deque(maxlen=math.ceil(_RECENT_LAGS * answer_s(settings) / settings.poll_s))
         self._passed_kw: float | None = None  # an output that went beyond its commands, since the zone last rested
@@ -30,7 +30,7 @@ class BatteryPower:
     def follow(self, reading: Reading, is_enabled: bool, is_own: bool) -> float:
         """Returns how much of the output is not this agent's doing."""
         self.job.follow(reading, is_free=not is_enabled or (is_own and not self._binds))
-        return self.job.kw if is_enabled and is_own and self._binds else reading.p_kw
+        return self._base_kw if is_enabled and is_own and self._binds else reading.p_kw
 
     def aim_kw(self, added_kw: float, reading: Reading, is_cut: bool, takes_span: bool) -> float:
         job, is_fixed = self.job, is_cut and not takes_span
@@ -43,7 +43,7 @@ class BatteryPower:
             job.kw = 0.0
         if abs(added_kw) < self._idle_kw or (job.needs_look(reading) and not is_fixed):
             added_kw = 0
-        self._way = (added_kw > 0) - (added_kw < 0)
+        self._added_kw = added_kw
         self.problem = _HELD_BY_CUT * (is_fixed and job.has_shown)
         return job.kw + added_kw
 
@@ -68,6 +68,7 @@ class BatteryPower:
         if not self._binds:
             self._recent_kw.clear()
             return (cut.nearest(reading.p_kw), cut) if cut else (UNUSED, None)
+        self._base_kw = bounded_kw - self._added_kw
         self._recent_kw.extend([bounded_kw] if self._recent_kw else [reading.p_kw, bounded_kw])
         if not takes_span or self._overshoots:
             return bounded_kw, None
@@ -77,6 +78,10 @@ class BatteryPower:
         """No command of its own is in force."""
         self._binds = False
         self._recent_kw.clear()
+
+    @property
+    def _way(self) -> int:
+        return (self._added_kw > 0) - (self._added_kw < 0)
 
     @property
     def _overshoots(self) -> bool:

@@ -71,7 +71,7 @@ def _description(registers: Registers, inverter: Inverter, access: InverterAcces
 def _verdict(registers: Registers, access: InverterAccess, kind: int) -> tuple[list[str], bool]:
     inverter = Inverter(registers, access, kind)
     controls = ControlState(registers, access.revert_s, kind, inverter, Memory(dict, {}))
-    reasons = obstacles(registers, inverter, controls, controls.read())
+    reasons = obstacles(inverter, controls, controls.read())
     lines = ["", "As a battery:" if kind == BATTERY else "As solar:"]
     try:
         inverter.check_nominal(reading := inverter.read())

@@ -10,6 +10,7 @@ from fairvolt.agent.points import (
     BATTERY_CONTROL,
     BATTERY_RATES,
     CONTROLS,
+    FIXED_POWER_FACTOR,
     LIMIT_CONTROL,
     VAR_CONTROL,
     Control,
@@ -61,6 +62,7 @@ class ControlState:
         self._inverter, (self._as_found, self._commanded, self._probed_s) = inverter, memory
         self._found: dict[str, _Found] = {}
         self.in_force: list[str] = []  # the controls that asked for something when they were last read
+        self.fixed_power_factor = ""  # the point that enabled one then, if any
         self.lacking: list[str] = []  # a reason for each control that it needs and has not
         for name in _NEEDED.get(kind, ()):
             candidates = (BATTERY_RATES,) if inverter.is_hybrid and name == BATTERY_CONTROL else CONTROLS[name]
@@ -159,7 +161,10 @@ class ControlState:
         ]
 
     def _fetch(self) -> Values:
-        seen = self._registers.fetch(point for found in self._found.values() for point in found.points)
+        own = [point for found in self._found.values() for point in found.points]
+        seen = self._registers.fetch([*own, *FIXED_POWER_FACTOR])
+        fixed = [name for model, name in FIXED_POWER_FACTOR if seen.pop((model, name), None)]
+        self.fixed_power_factor = next(iter(fixed), "")
         if missing := [name for (_, name), value in seen.items() if value is None]:
             raise InverterError(f'it shows {missing[0]} as "not implemented"')
         return seen
