@@ -9,7 +9,7 @@
 **Cost.** Under a cloud that stays, the roof gives all of its shaded sun for those 15 s, which is less than it gave before. It then took up its share.
 A tester of the fix shaded all three roofs. After 5 s of that the bus was over 1.05 pu for 0 s in place of 4.4, but after 12 s for 6.6 s in place of 3.5, up to 1.059 pu in place of 1.055, with 7.0 kW in the mean for 8.4. That was not traced. The fix stays, as the old fault lasted a whole spill.
 
-**Still open,** with an expected failure: a longer cloud that passes while the spill goes on. A roof at its limit reads the same under any sun above that limit. The error is on the safe side, and ends with the spill. These were weighed by argument only:
+**Left open then,** and [mended since](roofs-stayed-dark.md): a longer cloud that passes while the spill goes on. A roof at its limit reads the same under any sun above that limit. The error is on the safe side, and ends with the spill. These were weighed by argument only:
 
 | way | why not |
 |---|---|
