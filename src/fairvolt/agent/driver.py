@@ -16,7 +16,7 @@ from typing import NamedTuple
 from fairvolt.agent.control_state import Memory
 from fairvolt.agent.controls import READS_RENEW, Controls, NotKept, needs_edge
 from fairvolt.agent.custody import Custody
-from fairvolt.agent.fitness import BARRED_FROM_GRID, UNDER_LOCAL_CONTROL
+from fairvolt.agent.fitness import BARRED_FROM_GRID, objections
 from fairvolt.agent.grid_tie import OffGrid
 from fairvolt.agent.handing_back import as_found, hand_back
 from fairvolt.agent.inverter import Inverter, Reading
@@ -259,18 +259,23 @@ class Driver:
         if missing := controls.lacking or [f"it does not show {name}" for name in unit.inverter.unshown]:
             raise InverterError(missing[0])
         self._read_nameplate(unit)
-        if unit.inverter.is_under_local_control:
-            raise InverterError(UNDER_LOCAL_CONTROL)
         seen, now_s = self._look(controls), time.monotonic()
         if self._reads_renew and (prolonged := self._prolonged(controls, seen, now_s)):
             seen = self._evict(controls, seen, prolonged)
+        is_cut = self.allowed and self.allowed.scale < 1  # only its commands hold that
+        if not is_cut and (objected := objections(unit.inverter, controls)) and controls.points:
+            self._lose_lease()
+            seen = controls.disable(seen, controls.own(seen))
+            self.commands_lapsed |= not (self.controller_waits or controls.perhaps_agents(seen))
+            return objected[0]
         if not (enabled := controls.enabled(seen)):
             has_lapsed = self._written or (self.writing and self._is_overdue(now_s))  # though it was never read back
             if has_lapsed or self._leased_s < self._rest_until_s <= now_s:  # after a rest the ramp begins anew
                 self._lose_lease()
             if now_s < self._barred_until_s:
                 return self._barred
-            if not (self.has_lease or self.controller_waits):
+            is_off_grid = self.lease and not self.reading  # each new lease would cost its neighbors a write
+            if not (self.has_lease or self.controller_waits or is_off_grid):
                 self.lease += 1
                 self.has_lease, self._leased_s = True, now_s
                 self._lost_settings.predate_lease = bool(controls.setup_changes(seen))

@@ -75,7 +75,7 @@ class Probing:
         if not (allowed and allowed.enrolled):
             raise Unfit("it is retired: `enroll` it first")
         inverter.check_nominal(self._poll(0))
-        if reasons := obstacles(self._asker.registers, inverter, controls, seen := controls.read()):
+        if reasons := obstacles(inverter, controls, seen := controls.read()):
             raise Unfit("; ".join(reasons))
         found = before_a_probe(self._unit, self._state.now, seen) | {"revert_s": self._settings.inverter.revert_s}
         if not controls.points:
