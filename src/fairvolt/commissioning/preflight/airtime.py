@@ -4,14 +4,18 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
+from fairvolt.audit.groups import Partition
+from fairvolt.audit.plant import Plant
 from fairvolt.commissioning.preflight.concern import BUSY_RADIO, Concern
+from fairvolt.commissioning.preflight.weather import hardest_moments
 from fairvolt.errors import InputError
 from fairvolt.scenario.channels import Channel
 from fairvolt.scenario.earshot import Earshot, has_radio, with_channel
 from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.problems import quoted
 
-FRAMES_PER_S = 1.4  # from each controller; runs of the default rule lie within a factor of two. docs/channel.md
+# From each controller under the default rule, over a run of minutes. journal/shared-channel.md
+_CALM_FRAMES_PER_S, _SHOCKED_FRAMES_PER_S = 0.9, 1.4
 _USUAL_CHANNEL = "fsk150"
 _RATES_KBIT_S = 0.1, 20_000
 _MOST_SHARE = 0.3  # past this, radios that cannot hear each other lose more frames to collisions than control allows
@@ -21,18 +25,19 @@ _MOST_SHARE = 0.3  # past this, radios that cannot hear each other lose more fra
 class Airtime:
     channel: Channel
     frame_bytes: int
+    frames_per_s: float
     device: str  # the one that has the most radios in range
     radios: int  # itself included
 
     @property
     def share(self) -> float:
-        return self.radios * FRAMES_PER_S * self.channel.airtime_s(self.frame_bytes) / self.channel.open_share
+        return self.radios * self.frames_per_s * self.channel.airtime_s(self.frame_bytes) / self.channel.open_share
 
     def __str__(self) -> str:
         channel = self.channel
         return (
             f"airtime {self.share:.0%} at {quoted(self.device)}: {self.radios} radios within {channel.range_m:,.0f} m, "
-            f"each sending {FRAMES_PER_S:g} frames a second of {self.frame_bytes} + {channel.added_bytes} bytes "
+            f"each sending {self.frames_per_s:g} frames a second of {self.frame_bytes} + {channel.added_bytes} bytes "
             f"at {channel.kbit_s:g} kbit/s" + f", in {channel.open_share:.0%} of the time" * (channel.open_share < 1)
         )
 
@@ -58,4 +63,10 @@ def airtime(scenario: Scenario, kbit_s: float | None, frame_bytes: int) -> Airti
         return None
     sends = has_radio(scenario)
     radios = Earshot(scenario, channel).summed(sends) * sends
-    return Airtime(channel, frame_bytes, scenario.devices.name[radios.argmax()], int(radios.max()))
+    frames_per_s = _SHOCKED_FRAMES_PER_S if _has_shock(scenario) else _CALM_FRAMES_PER_S
+    return Airtime(channel, frame_bytes, frames_per_s, scenario.devices.name[radios.argmax()], int(radios.max()))
+
+
+def _has_shock(scenario: Scenario) -> bool:
+    customers = Partition(np.where(scenario.buses.watched, 0, -1))
+    return any(strain.sudden.any() for strain in hardest_moments(Plant(scenario), customers))
