@@ -42,9 +42,10 @@ def test_congestion_excuses_nobody(storm):
     assert storm[2]["excused"]["silent_share_at_any_time"] < 0.001
 
 
-def test_validate_predicts_the_worst_place(storm):
-    scenario, _, summary = storm
-    assert 0.5 < airtime(scenario, None, 99).share / summary["air_load_worst"] < 2
+def test_validate_predicts_the_worst_place(storm, tmp_path):
+    calm = with_channel(load_scenario("cloud:300"), "fsk150")
+    for scenario, summary in ((storm[0], storm[2]), (calm, simulate(calm, tmp_path, jobs=1, record="light"))):
+        assert 0.5 < airtime(scenario, None, 99).share / summary["air_load_worst"] < 2
 
 
 def test_the_load_is_what_all_radios_in_range_ask_for(tmp_path, capsys):

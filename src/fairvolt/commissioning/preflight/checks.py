@@ -25,8 +25,9 @@ from fairvolt.commissioning.preflight.concern import (
     UNSEEN,
     Concern,
 )
-from fairvolt.commissioning.preflight.weather import Strain, hardest_moments, will_take_part
+from fairvolt.commissioning.preflight.weather import Strain, hardest_moments
 from fairvolt.grid import hardware
+from fairvolt.scenario.earshot import has_radio
 from fairvolt.scenario.members import switch_rows
 from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.plausibility import doubts
@@ -130,7 +131,7 @@ class _Study:
         scenario = self._scenario
         changes = tuple(replace(e, at_s=0) for e in scenario.events if e.kind == "radio" and e.tick <= tick)
         uncut = replace(scenario, events=changes, radio=replace(scenario.radio, churn_per_min=0))
-        return Grouping(uncut).at(0, will_take_part(scenario) & (scenario.devices.kind != SWITCH))
+        return Grouping(uncut).at(0, has_radio(scenario) & (scenario.devices.kind != SWITCH))
 
     def _zone(self, groups: Groups, group: int) -> str:
         return f"zone {quoted(groups.title(group)[0])}"

@@ -5,9 +5,10 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from fairvolt.audit.groups import Grouping
+from fairvolt.scenario.earshot import has_radio
 from fairvolt.scenario.graphs import rows_of_each
 from fairvolt.scenario.links import installed_links
-from fairvolt.scenario.model import Scenario, enrolled_later
+from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.problems import quoted
 from fairvolt.scenario.tree import tops
 from fairvolt.units import SWITCH
@@ -28,7 +29,7 @@ class Crossing:
 def crossings(scenario: Scenario) -> list[Crossing]:
     """As the audit times them, with every radio running and no link down; the slowest first."""
     devices = scenario.devices
-    running = (devices.takes_part | enrolled_later(scenario.events, len(devices))) & (devices.kind != SWITCH)
+    running = has_radio(scenario) & (devices.kind != SWITCH)
     if not running.any():
         return []
     groups = Grouping(replace(scenario, events=(), radio=replace(scenario.radio, churn_per_min=0))).at(0, running)

@@ -10,6 +10,7 @@ from fairvolt.audit.plant import Plant
 from fairvolt.audit.shocks import SHOCK_PU
 from fairvolt.audit.whatif import CORNERS
 from fairvolt.grid.weather import Weather
+from fairvolt.scenario.earshot import has_radio
 from fairvolt.scenario.keys import LEVELS
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import TICK_S, TICKS_PER_S, Array
@@ -35,21 +36,13 @@ class Moment:
         """What the network is asked with each device at its ratio, and the batteries as they start."""
         scenario, (sun, load, source_pu), whole = self.plant.scenario, self.sky, np.ones(1)
         sun_kw = scenario.devices.sun_kw(sun)
-        kw, kvar = self.plant.table(whole, scenario.devices.soc, sun_kw).power(ratio * will_take_part(scenario))
+        kw, kvar = self.plant.table(whole, scenario.devices.soc, sun_kw).power(ratio * has_radio(scenario))
         kw, kvar = self.plant.output(kw, kvar, sun_kw, whole)
         return kw, kvar, load, source_pu
 
     def voltages(self, ratio: Array | float) -> Array:
         """Leading axes of `ratio` batch."""
         return self.plant.network.voltages(*self.case(ratio))
-
-
-def will_take_part(scenario: Scenario) -> Array:
-    taking_part = scenario.devices.takes_part.copy()
-    for event in scenario.events:
-        if event.kind == "enroll":
-            taking_part[event.devices] = True
-    return taking_part
 
 
 def moments_of(plant: Plant, ticks: list[int] | None = None) -> list[Moment]:
