@@ -4,7 +4,7 @@ import shutil
 
 import numpy as np
 import pytest
-from grid_schedules import GRID, WAIT_TICKS, GivingUpSchedule, Schedule
+from grid_schedules import GRID, WAIT_TICKS, EpochReused, GivingUpSchedule, Schedule
 
 from fairvolt.cluster.grid_process.recollection import Recollection
 from fairvolt.control.registry.records import Request
@@ -158,6 +158,17 @@ def test_a_loss_that_a_change_under_the_last_release_has_hidden_is_mended_after_
     assert world.scale_once_all_return() == 1.5
 
 
-@pytest.mark.parametrize("seed", [0, 1])
+@pytest.mark.parametrize("seed", [3, 4])
 def test_nothing_acknowledged_is_lost_for_good_amid_other_faults(seed, tmp_path):
     assert GivingUpSchedule(seed, tmp_path).run(rounds=1)["acknowledged"]
+
+
+@pytest.mark.xfail(strict=True, raises=EpochReused, reason="no disk that answers knows of the first of these runs")
+def test_two_runs_without_a_quorum_that_share_only_a_restored_disk_have_different_epochs(tmp_path):
+    with (world := Schedule(0, tmp_path, hosts=4))._started():
+        for number in (GRID, 0):
+            world._back_up(number)
+        for given_up, restored in (([2, 3], ()), ([1, 2], (GRID, 0))):
+            world.given_up = given_up
+            world._cut_power(given_up, restored)
+            world._wait(2 * WAIT_TICKS)

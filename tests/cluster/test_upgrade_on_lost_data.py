@@ -239,3 +239,29 @@ def test_a_start_on_sound_disks_revives_no_dropped_request(upgrading, tmp_path):
         roof["enrolled"] = state == "enrolled"  # all else must be as it was acknowledged
         world._settle()
         assert_mended(state == "retired", state)
+
+
+def test_a_backup_that_lacks_an_acknowledged_change_leaves_the_same_disks_so_the_device_is_named(tmp_path, caplog):
+    def disks_at_the_upgrade(is_acknowledged):
+        (folder := tmp_path / str(is_acknowledged)).mkdir()
+        with (world := Upgrade(0, folder, hosts=3))._started():
+            name, roof = next(iter(world.devices.items()))
+            sharing, request = (roof["host"] + 1) % 3, Request("only", roof["id"], "retire")
+            world._crash(sharing, 3 * WAIT_TICKS)
+            world.machines[roof["host"]].node.submit(request)
+            world._settle()  # it got "try again"
+            backup = world.machines[GRID].part.state(world.machines[GRID].state.tick - 1)
+            if is_acknowledged:
+                world.asking[name] = request
+                world._settle()
+                world.disks[sharing] = VirtualDisk()
+                world.used.append(world.disks[sharing])
+            world.upgrade_on_sound_disks()
+            nameplates.save(folder / str(GRID) / nameplates.FILE_NAME, backup)
+            stores = [{entry[1:] for entry in disk.load(disk.holders)} for disk in world.disks.values()]
+            roof["enrolled"], world.forgetting = False, True
+            world._settle()
+            return stores, backup.nameplates.tobytes()
+
+    assert disks_at_the_upgrade(True) == disks_at_the_upgrade(False)
+    assert caplog.text.count("unconfirmed_change") == 2

@@ -19,6 +19,7 @@ from fairvolt.cluster.grid_process.holders import Holders, keepers_of
 from fairvolt.cluster.grid_process.own_data import OwnData
 from fairvolt.cluster.grid_process.part import Part
 from fairvolt.cluster.grid_process.reservation import quorum
+from fairvolt.cluster.grid_process.upgrade import UNCONFIRMED
 from fairvolt.cluster.grid_process.witnesses import Witnesses
 from fairvolt.control.registry.placement import OTHER_COPIES
 from fairvolt.grid.nameplates import Saved
@@ -410,10 +411,18 @@ class Recollection:
         taken, unsure = choose(own, list(held.values()), needed, silent)
         if self._unheard_holders(host) and not silent and len(choose(own, list(held.values()), needed, 1)[1]):
             self.provisional.add(host)
+        if needed < self._other_copies:
+            confirmed, _ = choose(own, list(held.values()), self._other_copies, 0)
+            self._warn_of_unconfirmed(np.setdiff1d(taken["device"], confirmed["device"]))
         is_sure, recovering = ~np.isin(ids, unsure), self._from(host, Source.RECOVERING)
         self._part.catch_up(recovering[np.isin(recovering["device"], ids[is_sure])])
         self._since_tick[rows[is_sure]] = np.where(np.isin(ids[is_sure], taken["device"]), _NEXT_TICK, _AT_ONCE)
         return taken
+
+    def _warn_of_unconfirmed(self, ids: Array) -> None:
+        for region in self._part.regions.values() if len(ids) else ():
+            for name in region.devices.name[np.isin(region.devices.id, ids)].tolist():
+                log("unconfirmed_change", level="warning", device=name, advice=UNCONFIRMED)
 
     def _skip(self, rows: Array, to_epoch: Array | int) -> None:
         """The skipped epochs go to the latest known start. If that is still running, it asks for the next."""

@@ -14,6 +14,10 @@ from fairvolt.units import Array
 from fairvolt.wire.ledger import write_ledger
 
 LAST_OUT = "An earlier fairvolt kept installations only in its record. Start `fairvolt grid` with the --out it last had"
+UNCONFIRMED = (
+    "Its last request before the upgrade is now in force, since no disk shows whether that was acknowledged. "
+    "Check it with `fairvolt status`"
+)
 
 
 def lacking_joins(own: Scenario, recorded: Sequence[Join]) -> list[Join]:
