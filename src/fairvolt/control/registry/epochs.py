@@ -1,4 +1,4 @@
-"""Getting an epoch from the inverter at each start, and noticing when a later start has taken it."""
+"""Getting an epoch, a fencing token, from the inverter at each start, and noticing when a later start has taken it."""
 
 from typing import NamedTuple
 
@@ -48,4 +48,5 @@ class Epochs(RowState):
         self.held[rows] = granted
         asking = ~granted & (~held | void)
         self.epoch[rows[asking]] = seen[asking] + 1
+        assert not (self.held[rows] & self.fenced[rows]).any(), "a fenced controller holds an epoch"
         return EpochChanges(rows[granted], rows[held])

@@ -2,6 +2,7 @@
 
     CLAIMING -> FETCHING -> ADOPTING -> COLLECTING -> CURRENT <-> CONFIRMING -> FENCED
 
+Claiming is phase 1 of Paxos. Adopting is its phase 2, for the newest record that the claim has found.
 A disk cannot tell that it is old, so every start goes through all of it. It acts once it is COLLECTING,
 and answers only while CURRENT.
 """

@@ -202,6 +202,7 @@ class Registry:
         commands["tick"], commands["kw"], commands["kvar"] = measured["tick"], outcome.kw, outcome.kvar
         wanted = outcome.usable & self.columns.ready
         if not self.epochs.held.all():
+            assert self.epochs.held[wanted].all(), "a controller commands without an epoch"
             asking = fresh & ~self.epochs.held & ~self.epochs.fenced & (self.epochs.epoch > 0)
             self._stamp(np.flatnonzero(asking), Action.START)
             wanted |= asking
