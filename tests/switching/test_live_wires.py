@@ -83,3 +83,8 @@ def test_a_tie_makes_one_region_of_two_sources():
         [["b2", "b3"]],
         [["b6", "b7"]],
     ]
+
+
+def test_a_feeder_without_devices_does_not_join_its_namesake_on_another_source():
+    scenario = replace(tiny([-1, 0, 1, -1], [{"bus": 1}, {"bus": 2}]), zones=("f",))
+    assert zones(with_switches(scenario, S1=(1, 2, True), tie=(3, 2, False)), "tie") == ["f", "f@b3"]

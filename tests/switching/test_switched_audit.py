@@ -86,3 +86,9 @@ def test_a_spill_is_judged_on_the_wires_of_its_own_time():
     scenario = replace(scenario, buses=replace(scenario.buses, x_ohm=np.zeros(8)))
     breach = first_breach(audit(scenario, ratio=steps((0, np.array([0, -1.5, 0, 0, 0, 0])))), "harm")
     assert (breach["rule"], breach["t_s"]) == ("needless curtailment", 49.9)
+
+
+def test_a_moved_roofs_spill_counts_with_its_new_supply():
+    """It spills 8% of its own sun, which is 4% of its new group's."""
+    scenario = two_feeders(*transfer(0), duration_s=40)
+    assert not broken(audit(scenario, ratio=steps((0, np.array([0, 0, 0, -1.08, 0, 0])))), "harm")

@@ -10,7 +10,6 @@ from fairvolt.audit.plant import WELL_INSIDE_PU, Plant, Point
 from fairvolt.audit.stretch import Stretch
 from fairvolt.audit.tally import Breach, Tally, names
 from fairvolt.audit.upstream import Upstream
-from fairvolt.scenario.supplies import supplies
 from fairvolt.units import TICKS_PER_S, Array
 
 PUSHED_PU = 0.01
@@ -64,7 +63,6 @@ class _Spills:
         self._plant, self._tally, self._upstream = plant, tally, Upstream(plant)
         self._last_right = np.full(len(plant.kind), -1)  # for each device, so that a change of groups hides nothing
         self._recent: deque[Stretch] = deque()
-        self._supply = supplies(plant.scenario.buses, plant.scenario.devices, plant.scenario.circuit)
         self._parted: tuple[Groups, Partition] | None = None
 
     def feed(self, stretch: Stretch) -> None:
@@ -95,8 +93,8 @@ class _Spills:
 
     def _parts(self, groups: Groups) -> Partition:
         if self._parted is None or self._parted[0] is not groups:
-            label, supply = groups.label.astype(np.int64), self._supply[self._plant.scenario.devices.bus]
-            pair = label * len(self._supply) + supply
+            label, supply = groups.label.astype(np.int64), self._plant.territory.supply_of_bus
+            pair = label * len(supply) + supply[self._plant.scenario.devices.bus]
             label[groups.member] = np.unique(pair[groups.member], return_inverse=True)[1]
             self._parted = groups, Partition(label)
         return self._parted[1]
@@ -148,8 +146,8 @@ class _Spills:
             point = stretch.point(at)
             point.kw[own], point.kvar[own] = kw[own], new_kvar[own]
             v_pu = plant.voltages(point)
-            sites = plant.scenario.devices.bus
-            reached = self._supply == self._supply[sites[rows[0]]]
+            sites, supply = plant.scenario.devices.bus, plant.territory.supply_of_bus
+            reached = supply == supply[sites[rows[0]]]
             reached |= abs(v_pu - stretch.voltages.solved_pu[at]) >= _REACHED_PU
             if self._helped(stretch, at, point, v_pu, rows)[reached].any():
                 continue

@@ -6,6 +6,7 @@ import numpy as np
 
 from fairvolt.grid.distance import nearest_device
 from fairvolt.scenario.model import Scenario
+from fairvolt.scenario.supplies import supplies
 from fairvolt.units import Array
 
 
@@ -23,6 +24,10 @@ class Territory:
     @cached_property
     def zone_of_bus(self) -> Array:
         return self._zone[self.owner]
+
+    @cached_property
+    def supply_of_bus(self) -> Array:
+        return supplies(self._scenario.buses, self._scenario.devices, self._scenario.circuit)
 
     def nearest(self, present: Array) -> Array:
         """Each bus's nearest present device of its own zone; -1 if there is none on its wires."""

@@ -90,8 +90,9 @@ class Wires:
         plant, last, in_service = self._plant, self._last_bare, not block.service.any()
         scale = one_row_if_steady(block.scale * plant.connected(block.enrolled) * (block.service == 0))
         steady = len(scale) == 1 and in_service
-        if last and steady and np.array_equal(scale[0], last[1]) and np.array_equal(self._network.switches, last[2]):  # noqa: SIM102
-            if all(new is old for sky in skies for new, old in zip(sky, last[0], strict=True)):
+        if last and steady and np.array_equal(scale[0], last[1]):
+            same_sky = all(new is old for sky in skies for new, old in zip(sky, last[0], strict=True))
+            if same_sky and np.array_equal(self._network.switches, last[2]):
                 return last[3]
         sun, load, source_pu = _stacked(skies)
         kw = np.minimum(plant.scenario.devices.sun_kw(sun).astype(np.float32), plant.kva) * scale

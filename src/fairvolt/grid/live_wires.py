@@ -87,5 +87,5 @@ def _zone_of_bus(scenario: Scenario, bus: int) -> int:
     source = tops(buses.parent)  # two sources may each have a feeder of one name
     on_feeder = ((source == source[bus]) & (buses.feeder == buses.feeder[bus]))[devices.bus] & scenario.in_table
     if not on_feeder.any():
-        return scenario.zones.index(spare_zone(buses, bus))
+        return scenario.zones.index(spare_zone(buses, source, bus))
     return int(devices.zone[nearest_device(scenario, on_feeder)[bus]])

@@ -11,6 +11,7 @@ from fairvolt.scenario.model import Buses, LineSwitches, Scenario
 from fairvolt.scenario.problems import Problems, quoted
 from fairvolt.scenario.tables import rows_by_name
 from fairvolt.scenario.tree import tops
+from fairvolt.units import Array
 
 FILE = "switches.csv"
 
@@ -41,9 +42,12 @@ def read_line_switches(path: Path, buses: Buses, problems: Problems) -> LineSwit
     return LineSwitches(name, a, b, on_branch, r_ohm, x_ohm)
 
 
-def spare_zone(buses: Buses, bus: int) -> str:
-    """The zone of a bus whose feeder has no devices."""
-    return buses.feeder[bus] or buses.name[bus]
+def spare_zone(buses: Buses, source: Array, bus: int) -> str:
+    """The zone of a bus whose feeder has no devices. `source` has each bus's."""
+    feeder = buses.feeder[bus]
+    if feeder and (source[buses.feeder == feeder] != source[bus]).any():
+        return f"{feeder}@{buses.name[source[bus]]}"
+    return feeder or buses.name[bus]
 
 
 def spare_zones(scenario: Scenario) -> list[str]:
@@ -54,7 +58,7 @@ def spare_zones(scenario: Scenario) -> list[str]:
         return []
     source, sites = tops(buses.parent), scenario.devices.bus[scenario.in_table]
     peopled = set(zip(source[sites].tolist(), buses.feeder[sites], strict=True))
-    return [spare_zone(buses, bus) for bus in tie_ends if (source[bus], buses.feeder[bus]) not in peopled]
+    return [spare_zone(buses, source, bus) for bus in tie_ends if (source[bus], buses.feeder[bus]) not in peopled]
 
 
 def with_spare_zones(scenario: Scenario) -> Scenario:
