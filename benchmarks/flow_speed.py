@@ -19,8 +19,8 @@ TICKS = 600
 
 
 def questions(scenario, random):
-    """For each kind, its cases: kW, kvar and switch positions."""
-    devices, start = scenario.devices, build_network(scenario).switches
+    """For each kind, its cases: kW, kvar and stepper positions."""
+    devices, start = scenario.devices, build_network(scenario).steppers
     turn = np.arange(TICKS)[:, None] / 100 + random.uniform(0, 2, len(devices))
     kw = devices.kw * (devices.kind == 0) * (0.65 + 0.35 * np.sin(turn))
     kvar = devices.kva * (0.1 * np.cos(turn) + random.normal(0, 0.002, turn.shape))
@@ -37,7 +37,7 @@ def questions(scenario, random):
 def solve(scenario, cases):
     network, every_bus, found = build_network(scenario), np.ones(len(scenario.buses)), []
     weather, began_s = (scenario.load * every_bus, scenario.source_pu * every_bus), time.process_time()
-    for kw, kvar, network.switches in cases:
+    for kw, kvar, network.steppers in cases:
         found.append(network.voltages(kw, kvar, *weather)[scenario.buses.watched])
     return 1000 * (time.process_time() - began_s) / len(cases), np.array(found)
 

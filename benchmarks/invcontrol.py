@@ -22,7 +22,7 @@ from fairvolt.control.rules import DEFAULT_RULE
 from fairvolt.errors import InputError
 from fairvolt.grid.network import build_network
 from fairvolt.grid.weather import Weather
-from fairvolt.opendss.replay import SwitchCount, out_of_band
+from fairvolt.opendss.replay import StepperCount, out_of_band
 from fairvolt.opendss.twin import Twin
 from fairvolt.record.read import Record
 from fairvolt.scenario.load import load_scenario
@@ -42,9 +42,9 @@ CONTROL = [
 class Figures:
     def __init__(self, scenario):
         self.scenario, self.rows = scenario, []
-        self.switching = SwitchCount(len(scenario.circuit["switch_name"]))
+        self.regulating = StepperCount(len(scenario.circuit["switch_name"]))
 
-    def sample(self, v_pu, kvar, spilled_kw, switches):
+    def sample(self, v_pu, kvar, spilled_kw, steppers):
         devices = self.scenario.devices
         v_pu, powered = v_pu[self.scenario.buses.watched], devices.kind != SENSOR
         share, zone = kvar[powered] / (KVAR_SHARE * devices.kva[powered]), devices.zone[powered]
@@ -59,7 +59,7 @@ class Figures:
                 v_pu.max(),
             )
         )
-        self.switching.see(switches[None])
+        self.regulating.see(steppers[None])
 
     def summary(self, wall_s):
         out, near, kvar, spilled_kw, lowest, highest = np.transpose(self.rows)
@@ -73,7 +73,7 @@ class Figures:
             "seconds in which all are": f"{(near == 1).sum()} of {len(out)}",
             "kvarh": f"{kvar.sum() / 3600:,.1f}",
             "solar kWh curtailed": f"{spilled_kw.sum() / 3600:,.1f}",
-            "tap and capacitor operations": f"{self.switching.steps.sum()}",
+            "tap and capacitor operations": f"{self.regulating.steps.sum()}",
         }
 
 
@@ -127,7 +127,7 @@ def run_invcontrol(scenario):
     names = declare_inverters(twin, scenario)
     for command in CONTROL:
         feeder.command(command)
-    twin.set_switches(build_network(scenario).switches)
+    twin.set_steppers(build_network(scenario).steppers)
     twin.set_weather(*skies[0][1:])
     warm_up(feeder)
     wall_s, unsettled = 0.0, 0
@@ -145,7 +145,7 @@ def run_invcontrol(scenario):
                 feeder.dss.Circuit.SetActiveElement(name)
                 kva[row] = -complex(*feeder.dss.CktElement.TotalPowers())
         spilled_kw = np.maximum(sun * scenario.devices.kw - kva.real, 0) @ is_solar
-        figures.sample(twin.read(), kva.imag, spilled_kw, twin.switch_positions())
+        figures.sample(twin.read(), kva.imag, spilled_kw, twin.stepper_positions())
     return figures.summary(wall_s) | {"notes": f"{unsettled} steps unsettled"}
 
 
@@ -159,10 +159,10 @@ def run_fairvolt(folder, rule):
         scenario = record.scenario
         network, weather, figures = build_network(scenario), Weather(scenario), Figures(scenario)
         for block in record.blocks(record.regions()[0], TICKS_PER_S):
-            kw, kvar, network.switches = block.p_kw[0], block.q_kvar[0], block.switches[0]
+            kw, kvar, network.steppers = block.p_kw[0], block.q_kvar[0], block.steppers[0]
             spilled_kw = np.maximum(block.sun_kw[0] - kw, 0) @ (scenario.devices.kind == SOLAR)
             figures.sample(
-                network.voltages(kw, kvar, *weather.at(block.first_tick)[1:]), kvar, spilled_kw, network.switches
+                network.voltages(kw, kvar, *weather.at(block.first_tick)[1:]), kvar, spilled_kw, network.steppers
             )
         promises = json.loads(Path(out, "summary.json").read_text())["promises"]
     broken = [name for name, promise in promises.items() if not promise["kept"]]

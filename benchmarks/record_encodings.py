@@ -15,7 +15,7 @@ from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.regions import split
 from fairvolt.simulation.region_run import RegionRun, VirtualCluster
 
-NOT_BY_DEVICE = ("switches", "lag_s")
+NOT_BY_DEVICE = ("steppers", "lag_s")
 
 
 def parquet(table, **options):

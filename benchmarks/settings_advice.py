@@ -28,8 +28,8 @@ def drawn(seed):
     scenario, random = draw_case(seed, "feeders", "own").scenario, np.random.default_rng(seed)
     circuit, weather = scenario.circuit, tuple(event for event in scenario.events if event.kind in ("solar", "load"))
     overrides = [
-        {"element": str(circuit["switch_name"][switch]), "target_v": target_v[0] * random.uniform(0.96, 1.04)}
-        for switch, target_v in circuit["regulators"][["switch", "target_v"]]
+        {"element": str(circuit["switch_name"][stepper]), "target_v": target_v[0] * random.uniform(0.96, 1.04)}
+        for stepper, target_v in circuit["regulators"][["switch", "target_v"]]
     ]
     source_pu = round(scenario.source_pu * random.uniform(0.96, 1.04), 3)
     plain = {"events": weather, "radio": RadioSettings(), "inverters": InverterSettings()}

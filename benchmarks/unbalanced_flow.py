@@ -2,7 +2,7 @@
 
     python benchmarks/unbalanced_flow.py SCENARIO
 
-The sun falls to 30% over 1,200 ticks while every inverter goes from no vars to half of its limit. Switches stay put.
+The sun falls to 30% over 1,200 ticks while every inverter goes from no vars to half of its limit. Steppers stay put.
 """
 
 import time

@@ -14,7 +14,7 @@ from fairvolt.commissioning.placement import place
 from fairvolt.control.rules import DEFAULT_RULE
 from fairvolt.opendss.importer import FleetOrder, import_feeder
 from fairvolt.scenario.events import with_events
-from fairvolt.scenario.members import switch_rows, with_regulators
+from fairvolt.scenario.members import stepper_rows, with_regulators
 from fairvolt.scenario.regions import take
 from fairvolt.simulation.region_run import RegionRun, VirtualCluster
 
@@ -91,20 +91,20 @@ def with_devices_only(wanted, scenario):
 @dataclass(frozen=True)
 class Run:
     summary: dict
-    switches: np.ndarray  # (ticks, switches)
+    steppers: np.ndarray  # (ticks, steppers)
     v_pu: np.ndarray  # (ticks, devices)
     refused: dict
-    why: np.ndarray  # (ticks, switches)
+    why: np.ndarray  # (ticks, steppers)
 
     @property
     def broken(self):
         return [name for name, promise in self.summary["promises"].items() if not promise["kept"]]
 
-    def step_times_s(self, switch=0):
-        return (np.flatnonzero(np.diff(self.switches[:, switch])) + 1) / 10
+    def step_times_s(self, stepper=0):
+        return (np.flatnonzero(np.diff(self.steppers[:, stepper])) + 1) / 10
 
-    def reasons(self, switch=0):
-        return self.why[1:, switch][np.diff(self.switches[:, switch]) != 0].tolist()
+    def reasons(self, stepper=0):
+        return self.why[1:, stepper][np.diff(self.steppers[:, stepper]) != 0].tolist()
 
 
 def run(scenario, seconds, events=(), rule=DEFAULT_RULE):
@@ -116,7 +116,7 @@ def run(scenario, seconds, events=(), rule=DEFAULT_RULE):
     for block in blocks:
         auditor.feed(block)
     info = {"name": scenario.name, "control": rule, "ticks": scenario.ticks, "mode": "simulate"}
-    switches, v_pu = (np.concatenate([getattr(block, name) for block in blocks]) for name in ("switches", "v_pu"))
-    why = np.concatenate([block.why for block in blocks])[:, switch_rows(scenario)]
+    steppers, v_pu = (np.concatenate([getattr(block, name) for block in blocks]) for name in ("steppers", "v_pu"))
+    why = np.concatenate([block.why for block in blocks])[:, stepper_rows(scenario)]
     summary = summarize([auditor.findings()], cluster.requests(), info)
-    return Run(summary, switches, v_pu, dict(region.grid.refused), why)
+    return Run(summary, steppers, v_pu, dict(region.grid.refused), why)

@@ -18,7 +18,7 @@ def assert_behaves_as_then(scenario, then):
         v_pu = network.voltages(scenario.devices.sun_kw(sun), 0 * sun, load, source_pu)
         network.advance()
     assert v_pu == pytest.approx(then["v_pu"], abs=5e-5)
-    assert (network.switches.tolist(), scenario.links.tolist()) == (then["switches"], then["links"])
+    assert (network.steppers.tolist(), scenario.links.tolist()) == (then["switches"], then["links"])
 
 
 def audited_again(record):

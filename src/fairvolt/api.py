@@ -30,7 +30,7 @@ from fairvolt.record.read import Record
 from fairvolt.scenario.load import as_if_loaded, load_scenario
 from fairvolt.scenario.model import Scenario
 from fairvolt.simulation import simulate as simulating
-from fairvolt.units import KINDS, SWITCH, TICKS_PER_S
+from fairvolt.units import KINDS, STEPPER, TICKS_PER_S
 from fairvolt.web.audited import results_of
 from fairvolt.web.report import write_report
 
@@ -96,7 +96,7 @@ class Run:
     def accounts(self) -> pd.DataFrame:
         """What the whole run cost each customer, by device."""
         devices = self.scenario.devices
-        rows = np.flatnonzero(devices.kind != SWITCH)
+        rows = np.flatnonzero(devices.kind != STEPPER)
         about = {
             "kind": np.array(KINDS)[devices.kind[rows]],
             "bus": self.scenario.buses.name[devices.bus[rows]],
@@ -135,7 +135,7 @@ class Run:
             if block is None:
                 raise InputError(f"t_s: the record holds no tick at {t_s} s")
             network = LiveNetwork(region).at(tick)
-            network.switches = block.switches[0].copy()
+            network.steppers = block.steppers[0].copy()
             v_pu = network.voltages(block.p_kw[0], block.q_kvar[0], *Weather(region).at(tick)[1:])
             parts.append(pd.DataFrame({"bus": region.buses.name, "feeder": region.buses.feeder, "v_pu": v_pu}))
         return pd.concat(parts).set_index("bus").loc[self.scenario.buses.name].reset_index()

@@ -29,8 +29,8 @@ MEASUREMENT = np.dtype(
         ("epoch", "<u4"),  # the latest one granted; 0 before any
         ("start", "<u4"),  # the nonce of the start that it was granted to
         ("version", "<u4"),  # of the controller's durable record; 0 while that is still the row of devices.csv
-        ("position", "<i2"),  # a switch's tap, or its steps that are closed; an inverter's state, as named above
-        ("still_ticks", "<u2"),  # since a switch last moved, up to LONG_STILL_TICKS; an inverter's `curve_digest`
+        ("position", "<i2"),  # a stepper's tap, or its steps that are closed; an inverter's state, as named above
+        ("still_ticks", "<u2"),  # since a stepper last moved, up to LONG_STILL_TICKS; an inverter's `curve_digest`
     ],
     align=True,
 )
@@ -67,8 +67,8 @@ COMMAND = np.dtype(
         ("scale", "<f4"),  # kva and kw as a multiple of the device's row in devices.csv
         ("enrolled", "u1"),  # a device that is not enrolled is disconnected and gives no power
         ("action", "u1"),
-        ("leased", "u1"),  # read only by a switch: its own control is held off while this command lives
-        ("position", "i1"),  # where a leased switch is to go
+        ("leased", "u1"),  # read only by a stepper: its own control is held off while this command lives
+        ("position", "i1"),  # where a leased stepper is to go
     ],
     align=True,
 )
@@ -109,7 +109,7 @@ class Why(IntEnum):
     WAITING = 8  # for its epoch or its record
     RETIRED = 9  # not enrolled
     DISOBEYED = 10  # its inverter gave no vars, or the opposite ones, so it is asked for kW alone
-    # A member switch shows why it stepped, from when it asks for the step until 10 s later.
+    # A member stepper shows why it stepped, from when it asks for the step until 10 s later.
     AT_LIMIT = 11  # a customer of its section was at a limit, or soon would be
     RELIEVING = 12  # to take over from the inverters, or to win back its margin
     MAKING_ROOM = 13  # for a step upstream, or for inverters that work for customers upstream

@@ -18,5 +18,5 @@ HEADROOM_HOURS = 2.0
 RATIO_LIMIT = 2.0
 
 KINDS = ("solar", "battery", "sensor")
-ROW_KINDS = (*KINDS, "switch")  # a switch is a member regulator or capacitor; those come from the circuit
-SOLAR, BATTERY, SENSOR, SWITCH = range(4)
+ROW_KINDS = (*KINDS, "switch")  # a stepper is a member regulator or capacitor; those come from the circuit
+SOLAR, BATTERY, SENSOR, STEPPER = range(4)

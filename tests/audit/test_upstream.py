@@ -132,11 +132,11 @@ new capcontrol.bank capacitor=bank element=line.trunk type=voltage ptratio=60 on
         (1, {2: -1, 7.9: 1}, {"closed before discharge"}),
     ],
 )
-def test_a_member_s_steps_are_judged_under_safety(feeder, switch, moves, rules):
+def test_a_member_s_steps_are_judged_under_safety(feeder, stepper, moves, rules):
     scenario = with_regulators(feeder(set_v=120, extra=CAPACITOR, duration_s=10), "member")
     block = play(scenario)
     for at_s, by in moves.items():
-        block = doctored(block, "switches", at_s, 10, switch, block.switches[-1, switch] + by)
+        block = doctored(block, "steppers", at_s, 10, stepper, block.steppers[-1, stepper] + by)
     assert broken(judge(scenario, block), "safety") == rules
 
 
@@ -214,7 +214,7 @@ def test_a_member_s_taps_may_force_a_silent_device_there_and_back(feeder):
     """They take its bus out of band, and then under 1.0 pu."""
     scenario = with_regulators(feeder(1.02, set_v=122.4, duration_s=50), "member")
     block = play(scenario, ratio=steps((31, [-0.2, 0, 0]), (41, 0)), silent=steps((0, [1, 0, 0])))
-    taps = np.zeros_like(block.switches)
+    taps = np.zeros_like(block.steppers)
     taps[300:400], taps[400:] = 6, -6
-    tapped = replace(block, switches=block.switches + taps, v_pu=block.v_pu * (1 + np.float32(0.00625) * taps))
+    tapped = replace(block, steppers=block.steppers + taps, v_pu=block.v_pu * (1 + np.float32(0.00625) * taps))
     assert (state(judge(scenario, tapped), "fallback"), state(judge(scenario, block), "fallback")) == ("kept", "broken")

@@ -1,4 +1,4 @@
-"""A grid process that starts again finds its switches and trip relays as it left them."""
+"""A grid process that starts again finds its steppers and trip relays as it left them."""
 
 from dataclasses import replace
 
@@ -19,7 +19,7 @@ SAG = [{"at_s": 1, "kind": "source", "to": 0.9}]
 
 
 def history(scenario, ticks, path, restart_every=None):
-    """For each tick: the switches, how long members have stood still, and the inverters' service."""
+    """For each tick: the steppers, how long members have stood still, and the inverters' service."""
     blocks, still_ticks, saved = [], [], None
     for first in range(0, ticks, restart_every or ticks):
         part = Part(scenario, np.zeros(len(scenario.devices), int), [0], lambda _, block: blocks.append(block), first)
@@ -28,8 +28,8 @@ def history(scenario, ticks, path, restart_every=None):
         still_ticks += [part.step()["still_ticks"].tolist() for _ in range(restart_every or ticks)]
         part.close()
         nameplates.save(path, saved := part.state(first + (restart_every or ticks) - 1))
-    switches, service = (np.concatenate([getattr(block, name) for block in blocks]) for name in ("switches", "service"))
-    return switches.tolist(), still_ticks, service.tolist()
+    steppers, service = (np.concatenate([getattr(block, name) for block in blocks]) for name in ("steppers", "service"))
+    return steppers.tolist(), still_ticks, service.tolist()
 
 
 def reversing():
@@ -87,5 +87,5 @@ def test_member_taps_outlive_the_kill_of_the_grid_process(tmp_path):
         grid.terminate()
         grid.wait(PATIENCE_S)
     record = Record(out)
-    taps = {block.first_tick: block.switches[:, 0] for block in record.blocks(record.regions()[0])}
+    taps = {block.first_tick: block.steppers[:, 0] for block in record.blocks(record.regions()[0])}
     assert taps[0][0] + 2 <= taps[70][-1] <= taps[resumed_tick][0]

@@ -73,7 +73,7 @@ def test_its_reading_counts_for_no_regulator_that_it_is_not_behind():
     downstream = str(world.buses.name[world.devices.bus[world.devices.kind == 0][-1]])
     for bus in (upstream, downstream):
         fleet, wider = installed(world, ROOF | {"bus": bus})
-        (lanes,), truth = fleet.switching["lanes"], commission(wider).switching["lanes"][-1]
+        (lanes,), truth = fleet.regulating["lanes"], commission(wider).regulating["lanes"][-1]
         behind = [(each["inside"] & each["has_regulator"]).any() for each in (lanes, truth)]
         assert behind == [bus == downstream] * 2
 

@@ -15,7 +15,7 @@ from fairvolt.audit.hearing import host_links
 from fairvolt.host.share import read_share
 from fairvolt.record.read import Record
 from fairvolt.scenario.load import load_scenario
-from fairvolt.scenario.members import switch_rows
+from fairvolt.scenario.members import stepper_rows
 from fairvolt.wire.addresses import loopback_addresses
 from fairvolt.wire.folder import ClusterFolder
 
@@ -32,8 +32,8 @@ def test_a_share_keeps_every_setting_that_still_exists(host):
     path = ClusterFolder(SAMPLES / "cluster").share_path(host)
     fleet = read_share(path).fleet
     with np.load(path) as saved:
-        tables = [(fleet.settings, saved["settings"]), (fleet.switching, saved["switching"])]
-    for now, then in [*tables, (fleet.switching["lanes"], tables[1][1]["lanes"])]:
+        tables = [(fleet.settings, saved["settings"]), (fleet.regulating, saved["switching"])]
+    for now, then in [*tables, (fleet.regulating["lanes"], tables[1][1]["lanes"])]:
         for name in set(then.dtype.names) & set(now.dtype.names) - {"lanes"}:
             np.testing.assert_array_equal(now[name], then[name])
 
@@ -62,7 +62,7 @@ def test_the_cluster_goes_on_with_its_changes_its_request_ids_and_its_members(tm
     assert not logged(tmp_path / "hosts.log", "store_damaged")
     record = Record(tmp_path / "out")
     *_, last = record.blocks(record.regions()[0])
-    assert last.epoch[-1, switch_rows(record.scenario)].tolist() == [1001, 1001]
+    assert last.epoch[-1, stepper_rows(record.scenario)].tolist() == [1001, 1001]
 
 
 @pytest.fixture(params=["run", "light"])

@@ -1,4 +1,4 @@
-"""The default rule on imported feeders: customers on one leg, and switches that a zone can wind up."""
+"""The default rule on imported feeders: customers on one leg, and steppers that a zone can wind up."""
 
 from dataclasses import replace
 

@@ -50,7 +50,7 @@ def test_the_same_settings_again_change_no_command(rule):
 def test_nor_do_they_beside_member_regulators():
     pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
     world, events = draw_case(5, "feeders", "member").scenario, [{"at_s": 5, "kind": "source", "to": 0.93}]
-    again = play_with_change(world, 15, 9, commission(world), events=events)  # switches decide in every third tick
+    again = play_with_change(world, 15, 9, commission(world), events=events)  # steppers decide in every third tick
     assert again.q_kvar.any()
     np.testing.assert_array_equal(again.v_pu, play(world, 15, events).v_pu)
 

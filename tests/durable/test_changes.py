@@ -11,7 +11,7 @@ from fairvolt.control.registry import owner
 from fairvolt.control.registry.records import MOST_SCALE, Record, Request
 from fairvolt.control.rules import find_rule
 from fairvolt.signals import Why
-from fairvolt.units import BATTERY, SWITCH
+from fairvolt.units import BATTERY, STEPPER
 
 WORLD = village()
 BATTERY_ROW = int(np.flatnonzero(WORLD.devices.kind == BATTERY)[0])
@@ -197,5 +197,5 @@ def test_a_controller_takes_a_new_epoch_when_its_versions_run_out(monkeypatch):
 
 def test_a_regulator_has_no_rating_to_change():
     drill = started(member_feeders.feeder(solar=12))
-    answer = drill.ask(int(np.flatnonzero(drill.scenario.devices.kind == SWITCH)[0]), "capacity", scale=0.5)
+    answer = drill.ask(int(np.flatnonzero(drill.scenario.devices.kind == STEPPER)[0]), "capacity", scale=0.5)
     assert (answer.status, answer.reason) == ("refused", "a regulator or capacitor has no rating to change")

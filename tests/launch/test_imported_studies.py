@@ -78,11 +78,11 @@ def test_a_trial_waits_for_a_regulator_that_is_counting_down(feeder):
 def test_the_cases_rest_the_taps_at_both_ends_of_their_band(feeder):
     feeder = with_regulator(feeder, target_v=122)
     from_above, from_below = (build_network(as_case(feeder, None, 50, case)) for case in (1, 2))
-    assert from_above.switches[0] > from_below.switches[0]
+    assert from_above.steppers[0] > from_below.steppers[0]
     everywhere = np.ones(len(feeder.buses))
     for network in (from_above, from_below):
         rest = network.at_rest(feeder.devices.kw, np.zeros(1), everywhere, feeder.source_pu * everywhere)
-        assert rest.switches[0] == network.switches[0]
+        assert rest.steppers[0] == network.steppers[0]
 
 
 def test_taps_carry_over_into_a_part(feeder, tmp_path, monkeypatch):

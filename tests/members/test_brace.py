@@ -7,7 +7,7 @@ import pytest
 from member_feeders import SLOW, feeder, run
 
 from fairvolt.control.rules.corridor.regulators.brace import Brace
-from fairvolt.units import SWITCH
+from fairvolt.units import STEPPER
 
 WEAK = "edit line.s2 length=20"
 
@@ -26,7 +26,7 @@ def test_a_shock_ends_sooner_than_under_the_taps_alone_and_the_group_is_fair_in_
 def test_it_does_not_ring_when_the_swing_is_three_times_what_was_commissioned():
     scenario = slow(feeder(extra=WEAK, solar=120))
     scenario = replace(scenario, inverters=replace(scenario.inverters, swing_error=1 / 3))
-    v_pu = run(scenario, 70, [{"at_s": 10, "kind": "source", "to": 1.06}]).v_pu[:, scenario.devices.kind != SWITCH]
+    v_pu = run(scenario, 70, [{"at_s": 10, "kind": "source", "to": 1.06}]).v_pu[:, scenario.devices.kind != STEPPER]
     assert abs(v_pu[400:] - 1).max() < 0.05
     assert np.ptp(v_pu[-100:], axis=0).max() < 0.015
 
@@ -43,6 +43,6 @@ def test_it_answers_a_jump_and_never_a_polled_drift(poll_s, over_s, braces, monk
 
 def test_a_sensor_that_sticks_and_recovers_is_no_shock():
     scenario = feeder()
-    device = str(scenario.devices.name[np.flatnonzero(scenario.devices.kind != SWITCH)[-1]])
+    device = str(scenario.devices.name[np.flatnonzero(scenario.devices.kind != STEPPER)[-1]])
     stuck = {"at_s": 35, "kind": "sensor", "fault": "stuck", "pu": 1.06, "devices": [device], "down_s": 5}
     assert run(scenario, 60, [stuck]).broken == []

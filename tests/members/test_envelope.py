@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from fairvolt.control.frames import FRAME_LIMIT_BYTES
-from fairvolt.control.switches.envelope import ENTRIES, NOTHING_PU, Envelope, is_known
-from fairvolt.control.switches.layer import FRAME
+from fairvolt.control.steppers.envelope import ENTRIES, NOTHING_PU, Envelope, is_known
+from fairvolt.control.steppers.layer import FRAME
 
 CROSSING_S = 4.0
 

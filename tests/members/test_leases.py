@@ -1,18 +1,18 @@
-"""What a member switch does with commands, good or bad, and when they stop."""
+"""What a member stepper does with commands, good or bad, and when they stop."""
 
 import numpy as np
 from member_feeders import bank, feeder
 
 from fairvolt.grid.simulator import Grid
-from fairvolt.scenario.members import switch_rows
+from fairvolt.scenario.members import stepper_rows
 from fairvolt.signals import COMMAND, REPORT, Action
 
 
 class Hand:
-    """Commands one switch directly."""
+    """Commands one stepper directly."""
 
-    def __init__(self, scenario, switch):
-        self.grid, self.row = Grid(scenario, lambda block: None), switch_rows(scenario)[switch]
+    def __init__(self, scenario, stepper):
+        self.grid, self.row = Grid(scenario, lambda block: None), stepper_rows(scenario)[stepper]
         self.measured = self.grid.step()[self.row]
         self.start = int(self.measured["position"])
         self._send(Action.START, 0)

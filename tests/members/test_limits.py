@@ -8,7 +8,7 @@ from member_feeders import SLOW, feeder, ganged, run, single_phase, with_devices
 from zone_runs import play
 
 from fairvolt.opendss.importer import FleetOrder, import_feeder
-from fairvolt.scenario.members import switch_rows, with_regulators
+from fairvolt.scenario.members import stepper_rows, with_regulators
 
 pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
 
@@ -42,7 +42,7 @@ def test_a_ganged_regulator_taps_nobody_out_of_band_as_the_phase_that_it_senses_
     )
     first_phase = [f"p{pole}.1" for pole in range(3, 9)]
     fall = {"at_s": 5, "kind": "load", "to": 0.3 if lone_sensors else 0.2, "over_s": 30, "buses": first_phase}
-    crash = {"at_s": 3, "kind": "crash", "down_s": 100, "devices": world.devices.name[switch_rows(world)].tolist()}
+    crash = {"at_s": 3, "kind": "crash", "down_s": 100, "devices": world.devices.name[stepper_rows(world)].tolist()}
     summary = run(replace(world, load=load), 65, [fall, crash] if lone_sensors else [fall]).summary
     assert summary["out_of_band_bus_s"] == 0
     assert_kept(summary)

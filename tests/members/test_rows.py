@@ -12,18 +12,18 @@ from fairvolt.errors import InputError
 from fairvolt.scenario.embedded import embedded_scenario
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.load import load_scenario
-from fairvolt.scenario.members import switch_rows, with_regulators
+from fairvolt.scenario.members import stepper_rows, with_regulators
 from fairvolt.scenario.write import write_scenario
 from fairvolt.signals import COMMAND, MEASUREMENT
-from fairvolt.units import SWITCH
+from fairvolt.units import STEPPER
 
 SERIES = ((ganged, "head", 1), (single_phase, "line", 4))
 
 
-def zones_of(scenario, switch, role):
-    """The zones of the sections in which a switch has that role."""
-    table = commission(scenario).switching["lanes"]
-    lanes = table[switch_rows(scenario)[switch]]
+def zones_of(scenario, stepper, role):
+    """The zones of the sections in which a stepper has that role."""
+    table = commission(scenario).regulating["lanes"]
+    lanes = table[stepper_rows(scenario)[stepper]]
     inside = (table["inside"] & np.isin(table["section"], lanes["section"][lanes[role]])).any(axis=1)
     return {scenario.zones[zone] for zone in scenario.devices.zone[inside]}, inside
 
@@ -35,7 +35,7 @@ def test_datagram_rows_keep_their_released_size():
 
 def test_each_switch_is_a_linked_row_named_after_its_element():
     scenario = feeder(SERIES, bank(600, 300))
-    rows = switch_rows(scenario)
+    rows = stepper_rows(scenario)
     names = ["transformer.head", "transformer.line1", "transformer.line2", "transformer.line3", "capacitor.bank"]
     assert scenario.devices.name[rows].tolist() == names
     assert scenario.buses.name[scenario.devices.bus[rows]].tolist() == ["p1.1", "p4.1", "p4.2", "p4.3", "p8.1"]
@@ -50,7 +50,7 @@ def test_a_folder_loads_back_the_same_with_or_without_the_rows(tmp_path):
     for loaded in map(load_scenario, (tmp_path / "listed", tmp_path / "derived")):
         assert loaded.devices.name.tolist() == scenario.devices.name.tolist()
         assert np.array_equal(loaded.links, scenario.links)
-        assert np.array_equal(loaded.events[0].devices, switch_rows(scenario))
+        assert np.array_equal(loaded.events[0].devices, stepper_rows(scenario))
 
 
 def test_a_switch_row_that_the_feeder_lacks_is_refused(tmp_path):
@@ -63,7 +63,7 @@ def test_a_switch_row_that_the_feeder_lacks_is_refused(tmp_path):
 
 def test_changing_the_mode_gives_events_the_reach_that_the_file_would():
     member, own = feeder(), with_regulators(feeder(), "own")
-    assert SWITCH not in own.devices.kind
+    assert STEPPER not in own.devices.kind
     assert own.zones == member.zones[:-1]
     for selector in ({}, {"feeders": ["A"]}, {"feeders": ["B"]}, {"devices": ["solar1"]}):
         events = [{"at_s": 1, "kind": "silence", **selector}]
@@ -74,14 +74,14 @@ def test_changing_the_mode_gives_events_the_reach_that_the_file_would():
 def test_a_feeder_without_switches_is_as_it_was():
     for scenario in (embedded_scenario("short"), feeder(())):
         member = with_regulators(scenario, "member")
-        assert SWITCH not in member.devices.kind
-        assert commission(member).switching is None
+        assert STEPPER not in member.devices.kind
+        assert commission(member).regulating is None
 
 
 def test_a_ganged_regulator_serves_every_phase_down_to_the_next_regulators():
     scenario = feeder(SERIES)
     pole = np.array([int(name[1]) for name in scenario.buses.name[scenario.devices.bus]])
-    powered = scenario.devices.kind != SWITCH
+    powered = scenario.devices.kind != STEPPER
     zones, served = zones_of(scenario, 0, "served")
     assert zones == {"A", "B", "C"}
     assert np.array_equal(served, powered & (pole <= 4))
@@ -99,7 +99,7 @@ def test_the_two_units_of_an_open_delta_share_the_third_pair_of_phases():
 
 def test_the_inverters_commissioning_does_not_see_the_switches():
     scenario = feeder(SERIES)
-    count = int((scenario.devices.kind != SWITCH).sum())
+    count = int((scenario.devices.kind != STEPPER).sum())
     member, own = commission(scenario), commission(with_regulators(replace(scenario), "own"))
     for name in ("hops", "thinness", "beacon", "allowance_pu"):
         assert np.array_equal(member.settings[name][:count], own.settings[name])
@@ -120,4 +120,4 @@ def test_a_switch_links_no_further_than_its_radio_reaches():
         ends = (member.buses.x_m + 1j * member.buses.y_m)[member.devices.bus[member.links[len(own.links) :]]]
         assert (len(ends) > 0) == linked
         assert (abs(ends[:, 0] - ends[:, 1]) <= range_m).all()
-        assert commission(member).switching["takes_lease"].sum() == 1
+        assert commission(member).regulating["takes_lease"].sum() == 1

@@ -10,7 +10,7 @@ from fairvolt.control.rules import DEFAULT_RULE
 from fairvolt.grid.unbalanced.network import standby_settings
 from fairvolt.scenario.members import with_regulators
 from fairvolt.signals import Why
-from fairvolt.units import SWITCH
+from fairvolt.units import STEPPER
 
 REGULATOR = ["transformer.reg"]
 SAG = {"at_s": 10, "kind": "source", "to": 0.92, "over_s": 40}  # far more than the inverters can make up
@@ -19,7 +19,7 @@ SERIES = ((ganged, "head", 1), (single_phase, "line", 4))
 
 
 def customers_pu(scenario, found):
-    return found.v_pu[:, scenario.devices.kind != SWITCH]
+    return found.v_pu[:, scenario.devices.kind != STEPPER]
 
 
 def assert_holds(scenario, found):
@@ -36,9 +36,9 @@ def test_taps_take_over_from_the_inverters_and_come_to_rest(regulators, weather)
     scenario = feeder(regulators)
     found = run(scenario, 110, [weather])
     assert_holds(scenario, found)
-    travelled = abs(found.switches[-1] - found.switches[0]).sum()
+    travelled = abs(found.steppers[-1] - found.steppers[0]).sum()
     assert found.summary["tap_operations"] <= travelled + 4
-    assert (found.switches[-200:] == found.switches[-1]).all()
+    assert (found.steppers[-200:] == found.steppers[-1]).all()
 
 
 @pytest.mark.parametrize("rule", ["none", "ieee1547", "local"])
@@ -52,7 +52,7 @@ def test_slow_meters():
     scenario = replace(feeder(), inverters=replace(feeder().inverters, **SLOW))
     found = run(scenario, 90, [SAG], "none")
     assert_holds(scenario, found)
-    assert (np.diff(found.switches[:, 0]) >= 0).all()
+    assert (np.diff(found.steppers[:, 0]) >= 0).all()
 
 
 def test_a_member_ignores_a_set_point_that_its_customers_cannot_bear():
@@ -124,7 +124,7 @@ def test_customers_with_no_device_between_two_regulators_are_read_by_the_second(
         "none",
     )
     assert found.broken == [] and found.summary["out_of_band_bus_s"] == 0
-    assert found.switches[-1, 0] > found.switches[0, 0]
+    assert found.steppers[-1, 0] > found.steppers[0, 0]
 
 
 def test_just_after_a_start_a_regulator_steps_for_a_customer_who_is_out_of_band():
@@ -145,7 +145,7 @@ def test_it_keeps_its_own_control_if_no_one_voltage_would_suit_that_section():
     sag = [{**SAG, "to": 0.97, "over_s": 0}]
     found, expected = run(with_regulators(own, "member"), 30, sag, "none"), run(own, 30, sag, "none")
     assert len(expected.step_times_s()) > 2
-    assert np.array_equal(found.switches, expected.switches)
+    assert np.array_equal(found.steppers, expected.steppers)
 
 
 def test_a_regulator_covers_for_one_below_that_is_at_the_end_of_its_range():
@@ -155,7 +155,7 @@ def test_a_regulator_covers_for_one_below_that_is_at_the_end_of_its_range():
     found = run(scenario, 100, [{"at_s": 5, "kind": "load", "to": 1.7}], "none")
     assert customers_pu(scenario, found)[100].min() < 0.95
     assert customers_pu(scenario, found)[-1].min() > 0.953
-    assert found.switches[-1, 0] > found.switches[0, 0]
+    assert found.steppers[-1, 0] > found.steppers[0, 0]
 
 
 def test_more_patience_means_fewer_steps_and_more_effort():
@@ -172,8 +172,8 @@ def test_a_capacitor_closes_to_relieve_the_inverters_and_never_on_their_absorpti
     scenario = feeder((), bank(450, dead_s=30))
     scenario = replace(scenario, regulators=replace(scenario.regulators, patience_s=3))
     sagging = run(scenario, 85, [{"at_s": 1, "kind": "source", "to": 0.962}], "local")
-    assert sagging.switches[[600, -1], 0].tolist() == [0, 1]
-    assert run(scenario, 85, [{"at_s": 1, "kind": "source", "to": 1.05}], "local").switches.max() == 0
+    assert sagging.steppers[[600, -1], 0].tolist() == [0, 1]
+    assert run(scenario, 85, [{"at_s": 1, "kind": "source", "to": 1.05}], "local").steppers.max() == 0
 
 
 def test_a_regulator_does_not_fight_one_below_that_has_gone_back_to_a_high_setting(monkeypatch):

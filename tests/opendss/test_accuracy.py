@@ -152,7 +152,7 @@ def test_small_feeders_match_with_uneven_load_and_another_source_voltage(importe
     network, nothing = build_network(scenario), np.zeros(len(scenario.devices))
     on_mid = np.array([name.startswith("mid.") for name in scenario.buses.name])
     weather = np.where(on_mid, 0.4, 1.3), np.full(len(on_mid), 0.99)
-    theirs = Twin(scenario).voltages(nothing, nothing, *weather, network.switches)
+    theirs = Twin(scenario).voltages(nothing, nothing, *weather, network.steppers)
     assert np.abs(network.voltages(nothing, nothing, *weather) - theirs)[scenario.buses.watched].max() < 2e-4
 
 
@@ -178,7 +178,7 @@ def test_every_node_matches_what_opendss_itself_reports(opendss, shared, path):
         dss.Text.Command(command)
     theirs = dict(zip(dss.Circuit.AllNodeNames(), dss.Circuit.AllBusMagPu(), strict=True))
     network, ones = build_network(scenario), np.ones(len(scenario.buses))
-    network.switches = scenario.circuit["switch_start"]
+    network.steppers = scenario.circuit["switch_start"]
     ours = network.voltages(np.zeros(0), np.zeros(0), ones, scenario.source_pu * ones)
     assert set(scenario.buses.name) >= set(theirs)
     phasors = dict(zip(theirs, np.array(dss.Circuit.AllBusVolts()).view(complex), strict=True))
@@ -200,7 +200,7 @@ def test_load_models_match_below_inside_and_above_their_range(imported, model):
         ours = network.voltages(none, none, 0.9 * ones, source_pu * ones)
         # Some models jump at the ends of their range, where OpenDSS has two solutions or none.
         if min(abs(ours[-1] - 0.9), abs(ours[-1] - 1.05)) > 0.012:
-            theirs = twin.voltages(none, none, 0.9 * ones, source_pu * ones, network.switches)
+            theirs = twin.voltages(none, none, 0.9 * ones, source_pu * ones, network.steppers)
             assert np.abs(ours - theirs).max() < 2e-4, ours[-1]
             compared.append(ours[-1])
     assert len(compared) > 150 and min(compared) < 0.7 and max(compared) > 1.15

@@ -47,7 +47,7 @@ def largest_error_pu(scenario, dss):
         kw[row], kvar[row] = -np.reshape(dss.CktElement.Powers(), (-1, 2)).sum(axis=0)
     ones = np.ones(len(scenario.buses))
     if len(kw):  # the network has come to rest in full sun, and not with these outputs
-        network.switches = circuit.switch_start
+        network.steppers = circuit.switch_start
     ours_pu = network.voltages(kw, kvar, ones, scenario.source_pu * ones)
     volts = dict(zip(dss.Circuit.AllNodeNames(), dss.Circuit.AllBusVMag(), strict=True))
     rows = np.flatnonzero((circuit.row_nodes[:, 0] >= 0) & (circuit.row_nodes[:, 1] < 0))

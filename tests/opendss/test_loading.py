@@ -37,9 +37,9 @@ def scenario(imported):
 def test_losses_and_loading_are_those_of_opendss(scenario, tap, sun, load):
     network, twin, every_bus = build_network(scenario), Twin(scenario), np.ones(len(scenario.buses))
     case = sun * scenario.devices.kw, np.array([-4.0]), load * every_bus, scenario.source_pu * every_bus
-    network.switches = np.array([tap], np.int16)
+    network.steppers = np.array([tap], np.int16)
     losses_kw, loading = network.stress(*case)
-    twin.voltages(*case, network.switches)
+    twin.voltages(*case, network.steppers)
     elements = twin.feeder.dss.PDElements
     theirs = dict(zip(map(str.lower, elements.AllNames()), elements.AllPctNorm(), strict=True))
     assert len(loading) == 6

@@ -92,7 +92,7 @@ def test_a_transformer_is_as_loaded_as_its_worst_winding(imported, transformer, 
     network, twin, none, ones = build_network(scenario), Twin(scenario), np.zeros(0), np.ones(len(scenario.buses))
     case = none, none, ones, scenario.source_pu * ones
     ours = dict(zip(network.equipment.name, network.stress(*case).loading, strict=True))["transformer.t"]
-    twin.voltages(*case, network.switches)
+    twin.voltages(*case, network.steppers)
     assert twin.loading("transformer.t") == pytest.approx(ours, rel=1e-3)
     windings, phases = twin.feeder.dss.Transformers, twin.feeder.dss.CktElement.NumPhases()
     windings.Name("t")

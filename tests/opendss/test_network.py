@@ -32,19 +32,19 @@ def weather(scenario, load=1.0):
     return np.full(len(scenario.buses), load), np.full(len(scenario.buses), scenario.source_pu)
 
 
-def switching(scenario, loads):
-    """The switches' positions at each tick, here and under OpenDSS's own controls."""
+def regulating(scenario, loads):
+    """The steppers' positions at each tick, here and under OpenDSS's own controls."""
     network, twin, none = build_network(scenario), Twin(scenario), np.zeros(0)
     twin.feeder.command("set mode=duty stepsize=0.1s number=1 controlmode=time")
-    twin.set_switches(network.switches)
+    twin.set_steppers(network.steppers)
     ours, theirs = [], []
     for load in loads:
         network.voltages(none, none, *weather(scenario, load))
         network.advance()
-        ours.append(network.switches)
+        ours.append(network.steppers)
         twin.feeder.dss.Solution.LoadMult(load)
         twin.feeder.solve()
-        theirs.append(twin.switch_positions())
+        theirs.append(twin.stepper_positions())
     return np.array(ours), np.array(theirs)
 
 
@@ -102,7 +102,7 @@ def test_a_customer_belongs_to_a_device_of_its_own_phase(scenario):
 def test_regulators_and_capacitors_switch_when_those_of_opendss_do(imported, regulator, capacitor):
     scenario = imported(REGULATED.format(regulator=regulator, capacitor=capacitor)).scenario
     # A blip shorter than every delay, then heavy load, light load, and heavy again within the dead time.
-    ours, theirs = switching(scenario, np.repeat([2.0, 1.0, 2.0, 0.2, 2.0], [50, 50, 700, 400, 1000]))
+    ours, theirs = regulating(scenario, np.repeat([2.0, 1.0, 2.0, 0.2, 2.0], [50, 50, 700, 400, 1000]))
     for mine, reference in zip(np.transpose(ours), np.transpose(theirs), strict=True):
         moves, their_moves = np.flatnonzero(np.diff(mine)), np.flatnonzero(np.diff(reference))
         assert len(moves) >= 2
@@ -116,7 +116,7 @@ def test_a_regulator_turns_with_the_flow_as_in_opendss(imported, mode):
     body = REGULATED.format(regulator=regulator, capacitor="enabled=no")
     scenario = imported(body + "new generator.g bus1=far.1 phases=1 kv=7.2 kw=350 pf=1").scenario
     loads = np.repeat([1.0, 1.3, 0.2], 900)
-    ours, theirs = switching(scenario, loads)
+    ours, theirs = regulating(scenario, loads)
     assert np.ptp(ours[900:1800]) >= 3 and np.ptp(ours[1800:]) >= 3
     # On its way to neutral OpenDSS first finishes the forward change that it had begun, even past the neutral tap.
     assert np.abs(ours - theirs)[: 2370 if "revneutral" in mode else None].max() <= 1
@@ -152,7 +152,7 @@ def assert_same_moves(ours, theirs):
 def test_a_capacitor_of_several_steps_has_no_dead_time(imported):
     body = REGULATED.format(regulator="enabled=no", capacitor="type=kvar onsetting=700 offsetting=200")
     scenario = imported(body.replace("kvar=600 states=[0]", "numsteps=2 kvar=[300 300] states=[0 0]")).scenario
-    ours, theirs = switching(scenario, np.repeat([1.0, 2.0, 0.2, 2.0], [50, 700, 200, 1000]))
+    ours, theirs = regulating(scenario, np.repeat([1.0, 2.0, 0.2, 2.0], [50, 700, 200, 1000]))
     assert_same_moves(ours[:, 0], theirs[:, 0])
 
 
@@ -168,6 +168,6 @@ def test_a_ganged_regulators_voltage_limit_watches_the_phase_that_opendss_does(i
         new load.b bus1=far.2 phases=1 kv=7.2 kw=50 vminpu=.7
         new load.c bus1=far.3 phases=1 kv=7.2 kw=120 vminpu=.7
     """).scenario
-    ours, theirs = switching(scenario, np.repeat([1.0, 0.8], [300, 300]))
+    ours, theirs = regulating(scenario, np.repeat([1.0, 0.8], [300, 300]))
     for settled in (slice(200, 300), slice(500, 600)):  # both hunt at the limit, each to its own beat
         assert set(ours[settled, 0]) == set(theirs[settled, 0])

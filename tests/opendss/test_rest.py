@@ -24,17 +24,17 @@ def case(scenario, load):
 def test_rest_is_where_time_would_take_the_taps_and_disturbs_nothing(imported):
     scenario = imported(REGULATED).scenario
     asked, unasked, heavy = build_network(scenario), build_network(scenario), case(scenario, 1.5)
-    first, rest = asked.switches, asked.at_rest(*heavy)
+    first, rest = asked.steppers, asked.at_rest(*heavy)
     for _ in range(100):
         asked.at_rest(*case(scenario, 0.1))
         assert np.array_equal(asked.voltages(*heavy), unasked.voltages(*heavy))
         asked.advance()
         unasked.advance()
     assert not rest.hunts
-    assert rest.switches[0] > first[0] + 3
-    assert rest.switches == pytest.approx(asked.switches, abs=1)
+    assert rest.steppers[0] > first[0] + 3
+    assert rest.steppers == pytest.approx(asked.steppers, abs=1)
     assert rest.v_pu[scenario.buses.watched] == pytest.approx(122 / 120, abs=1 / 120)
-    assert np.array_equal(asked.at_rest(*heavy, start=first).switches, rest.switches)
+    assert np.array_equal(asked.at_rest(*heavy, start=first).steppers, rest.steppers)
 
 
 def test_a_capacitor_that_overshoots_its_own_band_hunts(imported):

@@ -228,5 +228,5 @@ def test_a_device_that_has_yet_to_join_sees_the_taps_move(tmp_path):
     join = Join(last + 1, "new", scenario.buses.name[scenario.devices.bus[last]], BATTERY, ratings, [last], [0])
     (tmp_path / "joins.jsonl").write_bytes(join.for_record() + b"\n")
     (block,) = read(tmp_path)[0]
-    assert np.ptp(block.switches, axis=0).any()
+    assert np.ptp(block.steppers, axis=0).any()
     np.testing.assert_allclose(block.v_pu[:, -1], block.v_pu[:, last], atol=1e-4)

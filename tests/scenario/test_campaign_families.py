@@ -11,7 +11,7 @@ from fairvolt.launch.campaign.draw import draw_case
 from fairvolt.opendss.accuracy import compare_with_opendss
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.members import with_regulators
-from fairvolt.units import SWITCH
+from fairvolt.units import STEPPER
 
 
 @pytest.fixture(scope="module")
@@ -53,8 +53,8 @@ def test_feeders_have_every_kind_of_regulation_and_plausible_voltages(feeders):
         nothing, peak = np.zeros(len(world.devices)), np.ones(len(world.buses))
         rest = build_network(world).at_rest(nothing, nothing, peak, 1.02 * peak)
         assert not rest.hunts and np.abs(rest.v_pu[world.buses.watched] - 1).max() < 0.1
-        members = len(rest.switches) * ("member-regulators" in case.traits)
-        assert (world.devices.kind == SWITCH).sum() == members
+        members = len(rest.steppers) * ("member-regulators" in case.traits)
+        assert (world.devices.kind == STEPPER).sum() == members
 
 
 @pytest.mark.parametrize("seed", [2, 9, 15])

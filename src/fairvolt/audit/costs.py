@@ -1,4 +1,4 @@
-"""What a run cost: messages, the least effort and switching."""
+"""What a run cost: messages, the least effort and tap operations."""
 
 from dataclasses import dataclass, replace
 
@@ -47,7 +47,7 @@ class Costs:
         every_s = min(max(plant.scenario.duration_s // _LEAST_SOLUTIONS, 1), _LONGEST_BETWEEN_S)
         self._least_every_ticks = int(every_s) * TICKS_PER_S
         self._solved_until, self._solved_pu = 0, np.zeros(0)
-        self._resting, self._upstream, self._switches = Resting(plant), Upstream(plant), plant.network.switches.copy()
+        self._resting, self._upstream, self._steppers = Resting(plant), Upstream(plant), plant.network.steppers.copy()
         self._absent = self._taps = 0
 
     def note_customers(self) -> None:
@@ -71,9 +71,9 @@ class Costs:
 
         if stretch.first_tick >= TICKS_PER_S:
             self._absent += int(
-                np.count_nonzero(block.enrolled[0] & ~member & ~plant.is_switch & ~plant.off_grid)
+                np.count_nonzero(block.enrolled[0] & ~member & ~plant.is_stepper & ~plant.off_grid)
             ) * len(stretch)
-        self._taps += int(abs(block.switches - stretch.before("switches")).sum())
+        self._taps += int(abs(block.steppers - stretch.before("steppers")).sum())
 
     def spent(self, ticks: int, real_time: RealTime) -> Spent:
         return Spent(
@@ -105,17 +105,17 @@ class Costs:
         else:
             # Taps that the run's own fight wound up would excuse that fight, so these follow the weather alone.
             kw = plant.output_kw(0 * sun_kw, 0 * sun_kw, sun_kw, scale)
-            neutral = Point(kw, 0 * kw, *stretch.skies[at][1:], self._switches)
-            bare_pu, self._switches, _ = self._resting.at(neutral)
+            neutral = Point(kw, 0 * kw, *stretch.skies[at][1:], self._steppers)
+            bare_pu, self._steppers, _ = self._resting.at(neutral)
             if (plant.side_of(bare_pu) * watched).any():
-                rested = replace(neutral, switches=self._switches)
+                rested = replace(neutral, steppers=self._steppers)
                 held = self._upstream.held(stretch, at, np.flatnonzero(enrolled), rested)
                 watched = watched & (held.side == 0)
         if not (plant.side_of(bare_pu) * watched).any():
             self._least_power = np.zeros(3), np.zeros(len(devices))
             return
         table = plant.table(scale * enrolled, self._least_soc.astype(np.float32), sun_kw * enrolled)
-        plant.network.switches = self._switches.copy()
+        plant.network.steppers = self._steppers.copy()
         kw, kvar = table.power(self._least.solve(table, sun_kw, *stretch.skies[at][1:], scale, watched)[devices.zone])
         battery_kw = kw * plant.is_battery
         given_kw, kvar = plant.output(kw, kvar, sun_kw, scale)

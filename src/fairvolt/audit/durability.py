@@ -216,7 +216,7 @@ class _Totals:
             self._groups = groups
         newly_asked = stretch.standing.asked_at >= stretch.first_tick
         self._changed[self._zone[(block.scale[-1] != stretch.earlier.scale[-1]) | newly_asked]] = tick
-        holds = block.running[-1] & ~self._plant.is_switch & ~np.isnan(share)
+        holds = block.running[-1] & ~self._plant.is_stepper & ~np.isnan(share)
         # Controllers that only pass frames on hold shares too, of no group in particular: such a zone is judged whole.
         whole = np.isin(self._zone, self._zone[holds & ~groups.member])
         key = np.where(whole | ~groups.member, len(share) + self._zone, groups.spread(groups.first, 0))

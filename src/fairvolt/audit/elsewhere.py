@@ -33,7 +33,7 @@ class Elsewhere:
 
     def _solve(self, case: Overdue) -> Enough:
         plant, stretch, bus, zone_of = self._plant, case.stretch, case.buses[0], self._plant.scenario.devices.zone
-        enrolled = np.flatnonzero(stretch.block.enrolled[case.at] & ~plant.is_switch)
+        enrolled = np.flatnonzero(stretch.block.enrolled[case.at] & ~plant.is_stepper)
         outside = (stretch.groups.label[enrolled] != case.group) | (case.group < 0)
         if case.zone < 0 or not outside.any():
             return Enough()

@@ -75,10 +75,10 @@ class ForcedMoves:
         return own_pu < _MOST_GAIN * others_pu
 
     def _others_taps_pu(self, stretch: Stretch, watched: Array) -> Array:
-        """What control's steps of switches have just done, unless only the watched can have provoked them."""
+        """What control's steps of steppers have just done, unless only the watched can have provoked them."""
         voltages, before_pu = stretch.voltages, self._by_taps_pu
         self._by_taps_pu = self._plant.network.at_devices(voltages.bare_pu[-1] - voltages.uncontrolled_pu[-1])
-        return (self._by_taps_pu - before_pu) * (stretch.commanded_switches.any() | stretch.active[~watched].any())
+        return (self._by_taps_pu - before_pu) * (stretch.commanded_steppers.any() | stretch.active[~watched].any())
 
     def _blurred(self, v_pu: Array) -> Array:
         """The least and the most that a meter with steps shows as it shows these."""

@@ -167,5 +167,5 @@ class _Spills:
         side = plant.side_of(v_pu) * plant.scenario.buses.watched
         helped = side * (stretch.voltages.solved_pu[at] - v_pu) > _HELPED_PU
         if helped.any():
-            helped &= self._upstream.held(stretch, at, rows, uncurtailed, stretch.commanded_switches[at]).side != side
+            helped &= self._upstream.held(stretch, at, rows, uncurtailed, stretch.commanded_steppers[at]).side != side
         return helped

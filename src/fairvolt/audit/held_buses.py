@@ -23,9 +23,9 @@ class HeldBuses:
         tick = stretch.first_tick + at
         if stretch is not self._stretch:
             self._forget_the_outdated(stretch)
-        key = rows.tobytes() + stretch.commanded_switches[at].tobytes()
+        key = rows.tobytes() + stretch.commanded_steppers[at].tobytes()
         if key not in self._known or abs(tick - self._known[key][0]) > oldest_ticks:
-            held = self.upstream.held(stretch, at, rows, stretch.point(at), stretch.commanded_switches[at])
+            held = self.upstream.held(stretch, at, rows, stretch.point(at), stretch.commanded_steppers[at])
             self._known[key] = tick, stretch.voltages.bare_pu[at].copy(), held
         held = self._known[key][2]
         return held if held.side.any() else None

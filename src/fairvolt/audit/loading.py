@@ -41,7 +41,7 @@ class Loading:
         if not self._equipment:
             return
         block = stretch.block
-        self._network.switches = block.switches[-1].copy()
+        self._network.steppers = block.steppers[-1].copy()
         losses_kw, loading = self._network.stress(block.p_kw[-1], block.q_kvar[-1], *stretch.skies[-1][1:])
         self._losses_kwh += losses_kw * len(block) * TICK_S / 3600
         self._peak_tick[loading > self._peak] = block.first_tick + len(block) - 1

@@ -10,9 +10,9 @@ from fairvolt.grid import hardware
 from fairvolt.grid.live_wires import LiveWires
 from fairvolt.grid.network import Network, build_network
 from fairvolt.grid.polling import Beats
-from fairvolt.scenario.members import switch_rows
+from fairvolt.scenario.members import stepper_rows
 from fairvolt.scenario.model import Scenario
-from fairvolt.units import BATTERY, SOLAR, SWITCH, TICK_S, TICKS_PER_S, Array
+from fairvolt.units import BATTERY, SOLAR, STEPPER, TICK_S, TICKS_PER_S, Array
 
 ROUNDING_PU = 1e-6
 WELL_INSIDE_PU = 0.01  # a bus that is this far in band asks for no more
@@ -32,7 +32,7 @@ class Point:
     kvar: Array
     load: Array
     source_pu: Array
-    switches: Array
+    steppers: Array
 
 
 class Plant:
@@ -41,7 +41,7 @@ class Plant:
         devices, self.territory = scenario.devices, Territory(scenario)
         self.kind = devices.kind
         self.is_solar, self.is_battery = devices.kind == SOLAR, devices.kind == BATTERY
-        self.is_switch, self.switch_rows = devices.kind == SWITCH, switch_rows(scenario)
+        self.is_stepper, self.stepper_rows = devices.kind == STEPPER, stepper_rows(scenario)
         self.batteries = np.flatnonzero(self.is_battery)
         self.kva, self.kw, self.kwh, self.ramp_kw_s = (
             (column * (self.is_solar | self.is_battery)).astype(np.float32)
@@ -79,7 +79,7 @@ class Plant:
         return enrolled | self._always_connected
 
     def voltages(self, point: Point) -> Array:
-        self.network.switches = point.switches.copy()
+        self.network.steppers = point.steppers.copy()
         return self.network.voltages(point.kw, point.kvar, point.load, point.source_pu)
 
     def side_of(self, v_pu: Array) -> Array:

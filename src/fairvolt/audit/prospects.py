@@ -13,7 +13,7 @@ from fairvolt.units import TICKS_PER_S, Array
 
 _KEPT_TICKS = 30 * TICKS_PER_S
 _LINEAR_ERROR = 0.3  # of what other devices have done since
-_WEATHER_ERROR = 0.5  # of what the weather and the switches have done; curtailed sun does not follow it
+_WEATHER_ERROR = 0.5  # of what the weather and the steppers have done; curtailed sun does not follow it
 
 
 class Precision(IntEnum):

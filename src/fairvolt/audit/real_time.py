@@ -44,7 +44,7 @@ class RealTime:
         self._recent.append((tick, count))
         while self._recent[0][0] <= tick - DEADLINE_TICKS:
             self._recent.popleft()
-        expected = max(int(np.count_nonzero(block.enrolled[0] & ~self._plant.is_switch)), 1) * DEADLINE_TICKS
+        expected = max(int(np.count_nonzero(block.enrolled[0] & ~self._plant.is_stepper)), 1) * DEADLINE_TICKS
         if count and sum(each for _, each in self._recent) > _MOST_LATE_SHARE * expected:
             self._flag(tick, "hosts", f"over {_MOST_LATE_SHARE:.0%} of the commands of 10 s were late")
         if block.lag_s.max() > _LONGEST_LAG_S:

@@ -30,7 +30,7 @@ class Recovery:
             return
         block, tick = stretch.block, stretch.ticks[-1]
         self._last_member[stretch.groups.member] = tick
-        waiting = block.enrolled[-1] & ~stretch.groups.member & ~self._plant.is_switch
+        waiting = block.enrolled[-1] & ~stretch.groups.member & ~self._plant.is_stepper
         waiting &= stretch.able[-1] | (block.p_kw[-1] != 0)  # beside a tripped roof no first command is safe yet
         waiting &= every_link_up and block.running.all()
         self._waited_ticks = (self._waited_ticks + len(stretch)) * waiting

@@ -9,8 +9,8 @@ from fairvolt.audit.delays import Delayed
 from fairvolt.audit.groups import Groups
 from fairvolt.audit.plant import SILENT_TICKS, Plant, Point
 from fairvolt.audit.ratios import Outputs, one_row_if_steady
+from fairvolt.audit.regulating import commanded
 from fairvolt.audit.roster import Standing
-from fairvolt.audit.switching import commanded
 from fairvolt.grid.block import Block
 from fairvolt.units import COMMAND_LIFE_TICKS, TICKS_PER_S, Array
 
@@ -41,9 +41,9 @@ class Voltages:
 
     solved_pu: Array  # from the recorded outputs and the weather
     judged_pu: Array  # the same, or the recorded voltage where that differs and is worse
-    bare_pu: Array  # with every inverter neutral, and the switches as recorded
-    uncontrolled_pu: Array  # the same, less every step of a switch that the weather did not ask for
-    weather_pu: Array  # less every step of any switch
+    bare_pu: Array  # with every inverter neutral, and the steppers as recorded
+    uncontrolled_pu: Array  # the same, less every step of a stepper that the weather did not ask for
+    weather_pu: Array  # less every step of any stepper
     earlier_bare_pu: Array  # (buses,) at the tick before
     lowest_pu: Array  # (buses,) of `judged_pu`; the band's middle where the band does not apply
     highest_pu: Array
@@ -89,7 +89,7 @@ class Stretch:
         return np.maximum(np.ptp(self.voltages.judged_pu, axis=0), np.ptp(self.voltages.bare_pu, axis=0))
 
     @cached_property
-    def commanded_switches(self) -> Array:
+    def commanded_steppers(self) -> Array:
         return commanded(self.plant, self.block)
 
     @property
@@ -185,7 +185,7 @@ class Stretch:
     def point(self, at: int) -> Point:
         """One tick as recorded. The outputs are copies, for a what-if to change."""
         block = self.block
-        return Point(block.p_kw[at].copy(), block.q_kvar[at].copy(), *self.skies[at][1:], block.switches[at])
+        return Point(block.p_kw[at].copy(), block.q_kvar[at].copy(), *self.skies[at][1:], block.steppers[at])
 
     def changed(self, name: str) -> Array:
         """For each device, whether a column of the record differs from the tick before these."""

@@ -121,7 +121,7 @@ class Judge:
 
     def _without_group(self, case: Overdue) -> Verdict:
         plant = self._plant
-        own = (plant.scenario.devices.zone == case.zone) & case.stretch.block.enrolled[case.at] & ~plant.is_switch
+        own = (plant.scenario.devices.zone == case.zone) & case.stretch.block.enrolled[case.at] & ~plant.is_stepper
         own &= ~plant.off_grid & ~plant.knocked_out(case.stretch.block.service[case.at])
         if not own.any():
             return Verdict(SHORT, True)

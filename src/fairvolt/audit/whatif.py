@@ -59,7 +59,7 @@ class WhatIf:
     def voltages(self, kw: Array, kvar: Array) -> Array:
         """Of the buses, with those outputs."""
         network, at = self.plant.network, self._at
-        network.switches = self._stretch.block.switches[at].copy()
+        network.steppers = self._stretch.block.steppers[at].copy()
         solved = network.voltages(*self.outputs(kw, kvar), *self._stretch.skies[at][1:])
         voltages = self._stretch.voltages
         return solved[..., self.buses] + (voltages.judged_pu[at, self.buses] - voltages.solved_pu[at, self.buses])

@@ -6,8 +6,8 @@ import numpy as np
 
 from fairvolt.audit.plant import Plant
 from fairvolt.audit.ratios import one_row_if_steady
+from fairvolt.audit.regulating import commanded
 from fairvolt.audit.stretch import Sky, Voltages, cut
-from fairvolt.audit.switching import commanded
 from fairvolt.audit.tally import Tally
 from fairvolt.grid.block import Block
 from fairvolt.grid.network import build_network
@@ -29,9 +29,9 @@ class Wires:
         # Which one is found depends on the cases solved before, so the run's ticks get a solver that sees no others.
         self._replay = build_network(plant.scenario) if self._has_several_solutions else plant.network
         self._last_bare: tuple[Sky, Array, Array, Array] | None = None
-        # The sums of the steps that switches have made: by control's doing, and in all.
+        # The sums of the steps that steppers have made: by control's doing, and in all.
         self._stepped_pu = np.zeros((2, len(plant.scenario.buses)), np.float32)
-        # Where the weather alone would have left the switches, and where the steps that it asked for have.
+        # Where the weather alone would have left the steppers, and where the steps that it asked for have.
         self._left_alone: tuple[Array, Array] | None = None
 
     def note_wires(self) -> None:
@@ -40,15 +40,15 @@ class Wires:
 
     def solve(self, block: Block, earlier: Block, skies: list[Sky]) -> Voltages:
         plant, earlier_bare = self._plant, self._last_bare[3] if self._last_bare else None
-        switched = np.flatnonzero((block.switches[1:] != block.switches[:-1]).any(axis=1)) + 1
+        switched = np.flatnonzero((block.steppers[1:] != block.steppers[:-1]).any(axis=1)) + 1
         solved, bare = np.empty((2, len(block), len(plant.scenario.buses)), np.float32)
-        weather = np.empty_like(bare) if block.switches.size else bare
-        uncontrolled = np.empty_like(bare) if block.switches.size else bare
+        weather = np.empty_like(bare) if block.steppers.size else bare
+        uncontrolled = np.empty_like(bare) if block.steppers.size else bare
         by_controller = np.concatenate([commanded(plant, earlier)[-1:], commanded(plant, block)])
         for start, stop in pairwise([0, *switched, len(block)]):
             ticks = slice(start, stop)
             self._note_steps(cut(block, start, start + 1), skies[start], by_controller[start])
-            self._replay.switches = self._network.switches = block.switches[start].copy()
+            self._replay.steppers = self._network.steppers = block.steppers[start].copy()
             _, load, source_pu = _stacked(skies[ticks])
             solved[ticks] = self._replay.voltages(block.p_kw[ticks], block.q_kvar[ticks], load, source_pu)
             bare[ticks] = self._bare(cut(block, start, stop), skies[ticks])
@@ -64,35 +64,35 @@ class Wires:
         return Voltages(solved, judged, bare, uncontrolled, weather, earlier_bare, lowest, highest)
 
     def _note_steps(self, tick: Block, sky: Sky, by_controller: Array) -> None:
-        if self._last_bare is None or np.array_equal(self._last_bare[2], tick.switches[0]):
+        if self._last_bare is None or np.array_equal(self._last_bare[2], tick.steppers[0]):
             return
-        old, new, bare_pu = self._last_bare[2], tick.switches[0], []
+        old, new, bare_pu = self._last_bare[2], tick.steppers[0], []
         by_weather = self._asked_by_weather(tick, sky, old, (new - old) * ~by_controller)
-        for switches in (old, np.where(by_weather, old, new), new):
-            self._network.switches = switches.copy()
+        for steppers in (old, np.where(by_weather, old, new), new):
+            self._network.steppers = steppers.copy()
             bare_pu.append(self._bare(tick, [sky]).reshape(-1))
         self._stepped_pu += np.array(bare_pu[1:]) - bare_pu[0]
 
     def _asked_by_weather(self, tick: Block, sky: Sky, old: Array, steps: Array) -> Array:
-        """Which of these steps a switch would also have made had every inverter been neutral all along."""
+        """Which of these steps a stepper would also have made had every inverter been neutral all along."""
         if not steps.any():
             return steps != 0
         at_rest, reached = self._left_alone or (old, old)
         kw = self._plant.neutral_kw(tick.sun_kw[0], tick.scale[0]) * self._plant.connected(tick.enrolled[0])
         kw = np.where(tick.service[0] == 0, kw, tick.p_kw[0] * self._plant.is_solar)
-        at_rest = self._network.at_rest(kw, 0 * kw, *sky[1:], at_rest).switches
+        at_rest = self._network.at_rest(kw, 0 * kw, *sky[1:], at_rest).steppers
         asked = steps * (at_rest - reached) > 0
         self._left_alone = at_rest, reached + steps * asked
         return asked
 
     def _bare(self, block: Block, skies: list[Sky]) -> Array:
-        """An inverter that is out of service stays so, as the switches stay where they are."""
+        """An inverter that is out of service stays so, as the steppers stay where they are."""
         plant, last, in_service = self._plant, self._last_bare, not block.service.any()
         scale = one_row_if_steady(block.scale * plant.connected(block.enrolled) * (block.service == 0))
         steady = len(scale) == 1 and in_service
         if last and steady and np.array_equal(scale[0], last[1]):
             same_sky = all(new is old for sky in skies for new, old in zip(sky, last[0], strict=True))
-            if same_sky and np.array_equal(self._network.switches, last[2]):
+            if same_sky and np.array_equal(self._network.steppers, last[2]):
                 return last[3]
         sun, load, source_pu = _stacked(skies)
         kw = np.minimum(plant.scenario.devices.sun_kw(sun).astype(np.float32), plant.kva) * scale
@@ -105,7 +105,7 @@ class Wires:
             bare = first + np.linspace(0, 1, len(skies), dtype=np.float32)[:, None] * (final - first)
         else:
             bare = self._network.voltages(kw, np.zeros_like(kw), load, source_pu)
-        self._last_bare = skies[-1], scale[-1], self._network.switches, bare[-1]
+        self._last_bare = skies[-1], scale[-1], self._network.steppers, bare[-1]
         return bare
 
     def _with_recorded(self, block: Block, solved: Array) -> Array:

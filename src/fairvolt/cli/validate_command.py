@@ -36,14 +36,14 @@ def main(args: argparse.Namespace) -> int:
     from fairvolt.control.rules import DEFAULT_RULE, find_rule
     from fairvolt.scenario.earshot import with_channel
     from fairvolt.scenario.load import load_scenario
-    from fairvolt.units import KINDS, SWITCH
+    from fairvolt.units import KINDS, STEPPER
 
     scenario = with_channel(load_scenario(args.scenario), args.channel)
     air = airtime(scenario, args.kbit_s, find_rule(DEFAULT_RULE).frame_type().itemsize)
     concerns = preflight(scenario)
     kinds = ", ".join(f"{(scenario.devices.kind == kind).sum():,} {name}" for kind, name in enumerate(KINDS))
     print(f"{scenario.name}: valid, {scenario.duration_s:g} s long")
-    members = int((scenario.devices.kind == SWITCH).sum())
+    members = int((scenario.devices.kind == STEPPER).sum())
     print(f"  devices {len(scenario.devices) - members:,} ({kinds}), zones {len(scenario.zones) - bool(members):,}")
     if members:
         print(f"  member regulators and capacitors {members:,}")
@@ -79,6 +79,6 @@ def _print_advice(scenario: "Scenario") -> None:
         if scenario.regulators.control == "own" and len(after.network.circuit.regulators):
             print("Member regulators need no set-point that suits the whole day: try --regulators member.")
         print(
-            f"These do best, and spoil no weather, but can leave {'switches that never rest' if after.hunts else left}:"
+            f"These do best, and spoil no weather, but can leave {'controls that never rest' if after.hunts else left}:"
         )
     print("", *advice.lines(), sep="\n")

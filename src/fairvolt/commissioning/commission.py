@@ -23,7 +23,7 @@ from fairvolt.grid.unbalanced.network import UnbalancedNetwork
 from fairvolt.scenario.links import relay_lanes
 from fairvolt.scenario.model import Scenario
 from fairvolt.table import reach
-from fairvolt.units import SWITCH, Array
+from fairvolt.units import STEPPER, Array
 
 _LEAST_SWING_PU = 0.003
 _CORNERS = np.array([-2.0, -1.0, 0.0, 1.0, 2.0])
@@ -46,18 +46,18 @@ def commission(scenario: Scenario) -> Fleet:
     settings["most_kvar"] = np.c_[devices.kvar_inject, devices.kvar_absorb]
     ends = np.r_[scenario.links, scenario.links[:, ::-1]].astype(np.intp)
     relay_rows, relay_zones = relay_lanes(scenario)
-    switching = None
+    regulating = None
     if len(devices):
         network = build_network(scenario)
         settings["allowance_pu"] = allowance_pu(scenario)
         _study_wires(scenario, network, settings)
         commission_curves(settings)
-        switching = commission_sections(scenario, network)
+        regulating = commission_sections(scenario, network)
         survey_radio(scenario, settings, ends, relay_rows, relay_zones)
-        settings["hops"][devices.kind == SWITCH] = settings["hops"].max()  # a switch may serve every zone
+        settings["hops"][devices.kind == STEPPER] = settings["hops"].max()  # a stepper may serve every zone
         miscount_hops(scenario, settings)
     neighbors = _padded(len(devices), ends[:, 0], devices.id[ends[:, 1]])
-    return Fleet(settings, neighbors, _padded(len(devices), relay_rows, relay_zones), switching)
+    return Fleet(settings, neighbors, _padded(len(devices), relay_rows, relay_zones), regulating)
 
 
 def _padded(count: int, rows: Array, values: Array) -> Array:
@@ -85,7 +85,7 @@ def _study_wires(scenario: Scenario, network: Network, settings: Array) -> None:
     np.maximum.at(widest, devices.zone, settings["swing_pu"][:, 1:3].max(axis=1))
     settings["zone_swing_pu"] = widest[devices.zone]
 
-    settings["regulated"] = len(network.switches) > 0
+    settings["regulated"] = len(network.steppers) > 0
     study_holding(scenario, network, settings, kw, kvar)
 
     every_bus = np.ones(len(scenario.buses))

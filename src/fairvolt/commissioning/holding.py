@@ -59,14 +59,14 @@ def _lowered_at_limit_pu(scenario: Scenario, network: UnbalancedNetwork, kw: Arr
 
 
 def _vars_backfire(scenario: Scenario, network: UnbalancedNetwork) -> bool:
-    """At a light noon, all the vars leave customers high, and wind the switches up to where a crash is far worse."""
+    """At a light noon, all the vars leave customers high, and wind the steppers up to where a crash is far worse."""
     devices, customers, every_bus = scenario.devices, scenario.buses.watched, np.ones(len(scenario.buses))
     weather = _LIGHT_LOAD * every_bus, scenario.source_pu * every_bus
     sun_kw = np.minimum(devices.sun_kw(1.0), devices.kva)
     kvar = np.minimum(KVAR_SHARE * devices.kva, devices.kvar_absorb)
     idle = network.at_rest(sun_kw, 0 * kvar, *weather)
-    absorbing, crashed = network.at_rest(sun_kw, -kvar, *weather, idle.switches), copy(network)
-    crashed.switches = absorbing.switches
+    absorbing, crashed = network.at_rest(sun_kw, -kvar, *weather, idle.steppers), copy(network)
+    crashed.steppers = absorbing.steppers
     wound_pu = crashed.voltages(sun_kw, 0 * kvar, *weather)[customers].max() - idle.v_pu[customers].max()
-    closes = (absorbing.switches > idle.switches)[network.circuit.capacitors["switch"]].any()
+    closes = (absorbing.steppers > idle.steppers)[network.circuit.capacitors["switch"]].any()
     return bool(closes and wound_pu > _WOUND_PU and absorbing.v_pu[customers].max() > scenario.band_pu[1])

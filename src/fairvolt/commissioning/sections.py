@@ -4,20 +4,20 @@ import numpy as np
 from scipy import sparse
 from scipy.sparse.csgraph import connected_components, dijkstra
 
-from fairvolt.control.switches.settings import NO_SECTION, SECTION_LANE, switching_type
+from fairvolt.control.steppers.settings import NO_SECTION, SECTION_LANE, regulating_type
 from fairvolt.grid.distance import nearest_by
 from fairvolt.grid.network import Network
 from fairvolt.grid.unbalanced.network import UnbalancedNetwork
 from fairvolt.grid.unbalanced.sections import Sections, tap_margin_pu
-from fairvolt.grid.unbalanced.switches import step_wait_ticks
+from fairvolt.grid.unbalanced.steppers import step_wait_ticks
 from fairvolt.scenario.links import graph
-from fairvolt.scenario.members import load_side_buses, switch_rows
+from fairvolt.scenario.members import load_side_buses, stepper_rows
 from fairvolt.scenario.model import Scenario
-from fairvolt.units import KVAR_SHARE, SWITCH, Array
+from fairvolt.units import KVAR_SHARE, STEPPER, Array
 
-_FELT_PU = 0.002  # a switch minds every section that it moves this far
+_FELT_PU = 0.002  # a stepper minds every section that it moves this far
 _FOLLOWS_PU = 0.0025
-_THROUGH_SWITCH_HOPS = 3  # so that a way does not lead through another switch's radio if there is a choice
+_THROUGH_STEPPER_HOPS = 3  # so that a way does not lead through another stepper's radio if there is a choice
 _HOP_S = 0.2
 _START_S = 2.0
 _WIDEST_UNMETERED_PU = 0.075  # beyond it, no one voltage at the regulator suits every load and sun
@@ -37,8 +37,8 @@ def guardians(scenario: Scenario, present: Array) -> Array:
 
 
 def commission_sections(scenario: Scenario, network: Network) -> Array | None:
-    """A row of `switching_type` for each device; None without members."""
-    rows = switch_rows(scenario)
+    """A row of `regulating_type` for each device; None without members."""
+    rows = stepper_rows(scenario)
     if not len(rows) or not isinstance(network, UnbalancedNetwork) or network.sections is None:
         return None
     devices, found, circuit = scenario.devices, network.sections, network.circuit
@@ -46,23 +46,23 @@ def commission_sections(scenario: Scenario, network: Network) -> Array | None:
     section, served = _sections_of_devices(scenario, network, found)
     at_devices_pu = network.at_devices(found.step_pu.astype(float))
     sections = [
-        _switch_lanes(found, at_devices_pu[:, section == number], at_devices_pu[:, rows], nearest)
+        _stepper_lanes(found, at_devices_pu[:, section == number], at_devices_pu[:, rows], nearest)
         for number, nearest in enumerate(served)
     ]
     stands_among = network.at_devices(found.nearest.astype(float))[:, rows] > _WHOLLY
-    for switch in np.flatnonzero(customers.any(axis=1) & ~served.any(axis=0)):
-        nearest = found.nearest[:, customers[switch]].sum(axis=1) > 0
-        lane = _switch_lanes(found, found.step_pu[:, customers[switch]], at_devices_pu[:, rows], nearest)
+    for stepper in np.flatnonzero(customers.any(axis=1) & ~served.any(axis=0)):
+        nearest = found.nearest[:, customers[stepper]].sum(axis=1) > 0
+        lane = _stepper_lanes(found, found.step_pu[:, customers[stepper]], at_devices_pu[:, rows], nearest)
         read_pu = network.at_devices(states_pu)[:, rows]
-        boost_pu = lane["step_pu"][switch].mean() - at_devices_pu[switch, rows[switch]]
-        read_pu[:, switch] += network.switches[switch] * boost_pu
-        readers = np.union1d(switch, np.flatnonzero(stands_among[switch]))
+        boost_pu = lane["step_pu"][stepper].mean() - at_devices_pu[stepper, rows[stepper]]
+        read_pu[:, stepper] += network.steppers[stepper] * boost_pu
+        readers = np.union1d(stepper, np.flatnonzero(stands_among[stepper]))
         lane["inside"][readers], lane["offset_pu"][readers] = _shares(
-            states_pu[:, customers[switch]], read_pu[:, readers]
+            states_pu[:, customers[stepper]], read_pu[:, readers]
         )
         if (
             nearest.sum() == 1
-            and lane["follows_terminal"][switch]
+            and lane["follows_terminal"][stepper]
             and lane["offset_pu"].sum(axis=1).max() < _WIDEST_UNMETERED_PU
         ):
             sections.append(lane)
@@ -82,7 +82,7 @@ def commission_sections(scenario: Scenario, network: Network) -> Array | None:
         lanes["repeats"][carriers, number] = _repeats(mesh[carriers][:, carriers])
 
     width = max(int(carried.sum(axis=1).max()), 1)
-    table = np.zeros(len(devices), switching_type(width))
+    table = np.zeros(len(devices), regulating_type(width))
     table["lanes"]["section"] = NO_SECTION
     table["lanes"][:, : len(sections)] = np.take_along_axis(lanes, np.argsort(~carried, kind="stable"), 1)[:, :width]
     table["allowance_pu"] = allowance_pu
@@ -102,17 +102,17 @@ def commission_sections(scenario: Scenario, network: Network) -> Array | None:
 
 
 def _sections_of_devices(scenario: Scenario, network: Network, found: Sections) -> tuple[Array, Array]:
-    """Each device's section, or -1 for a switch, and (sections, switches): which regulators are each one's nearest."""
+    """Each device's section, or -1 for a stepper, and (sections, steppers): which regulators are each one's nearest."""
     devices = scenario.devices
     nearest = network.at_devices(found.nearest.astype(float)).T > 0
-    measuring, section = devices.kind != SWITCH, np.full(len(devices), -1)
+    measuring, section = devices.kind != STEPPER, np.full(len(devices), -1)
     kinds, place = np.unique(np.column_stack([devices.zone, nearest])[measuring], axis=0, return_inverse=True)
     section[measuring] = place.ravel()
     return section, kinds[:, 1:].astype(bool)
 
 
-def _switch_lanes(found: Sections, felt_pu: Array, at_terminals_pu: Array, nearest: Array) -> Array:
-    """Each switch's lane for one section. The first two arrays have a row for each switch: what its step does there."""
+def _stepper_lanes(found: Sections, felt_pu: Array, at_terminals_pu: Array, nearest: Array) -> Array:
+    """Each stepper's lane for one section. The first two arrays have a row for each: what its step does there."""
     lane = np.zeros(len(nearest), SECTION_LANE)
     lane["step_pu"] = np.column_stack([felt_pu.min(axis=1), felt_pu.max(axis=1)])
     lane["served"], lane["heeded"] = nearest, nearest | (abs(felt_pu).max(axis=1) > _FELT_PU)
@@ -124,9 +124,9 @@ def _switch_lanes(found: Sections, felt_pu: Array, at_terminals_pu: Array, neare
 
 
 def _shares(customers_pu: Array, read_pu: Array) -> tuple[Array, Array]:
-    """With no device among them, each customer is read by the switch whose voltage differs from its own most steadily.
+    """With no device among them, each customer is read by the stepper whose voltage differs from its own most steadily.
 
-    Both arrays have a row for each state. Returns whether each switch reads any, and how far below and above they lie.
+    Both arrays have a row for each state. Returns whether each stepper reads any, and how far below and above they lie.
     """
     rise_pu = customers_pu[:, None] - read_pu[..., None]
     own = np.ptp(rise_pu, axis=0).argmin(axis=0) == np.arange(read_pu.shape[1])[:, None]
@@ -139,10 +139,10 @@ def _note_upstream(scenario: Scenario, found: Sections, lanes: Array, rows: Arra
     served, heeded = lanes["served"][rows], lanes["heeded"][rows]
     zone = scenario.devices.zone[lanes["inside"].argmax(axis=0)]
     just_above = found.above & (found.above.astype(np.float32) @ found.above == 0)
-    for switch in np.flatnonzero(served.any(axis=1)):
-        stands_in = (served == just_above[:, [switch]]).all(axis=0) & np.isin(zone, zone[heeded[switch]])
-        lanes["upstream"][rows[switch]] = stands_in & ~heeded[switch]
-        lanes["heeded"][rows[switch]] |= stands_in
+    for stepper in np.flatnonzero(served.any(axis=1)):
+        stands_in = (served == just_above[:, [stepper]]).all(axis=0) & np.isin(zone, zone[heeded[stepper]])
+        lanes["upstream"][rows[stepper]] = stands_in & ~heeded[stepper]
+        lanes["heeded"][rows[stepper]] |= stands_in
 
 
 def _note_output_limits(
@@ -152,28 +152,31 @@ def _note_output_limits(
     assert network.sections is not None
     loaded, read_pu = _STATES.index((0, 1, 0)), network.at_devices(states_pu)
     capacitors_pu = abs(network.sections.step_pu[network.circuit.capacitors["switch"]]).sum(axis=0)
-    for switch, row in enumerate(switch_rows(scenario)):
-        position, bus = network.switches[switch], scenario.devices.bus[row]
-        terminal_pu = read_pu[:, [row]] - position * network.sections.step_pu[switch, bus]
-        output_pu, own_pu = terminal_pu + position * lanes["step_pu"][row].mean(axis=1), states_pu[:, customers[switch]]
+    for stepper, row in enumerate(stepper_rows(scenario)):
+        position, bus = network.steppers[stepper], scenario.devices.bus[row]
+        terminal_pu = read_pu[:, [row]] - position * network.sections.step_pu[stepper, bus]
+        output_pu, own_pu = (
+            terminal_pu + position * lanes["step_pu"][row].mean(axis=1),
+            states_pu[:, customers[stepper]],
+        )
         lanes["highest_output_pu"][row] = output_pu[loaded] + scenario.band_pu[1] - own_pu[loaded].max(initial=0)
         rise_pu = own_pu[..., None] - output_pu[:, None]
         usual_pu = np.stack([(way * rise_pu).max(axis=(0, 1), initial=0) for way in (-1, 1)], axis=1)
-        unmodeled_pu = capacitors_pu[customers[switch]].max(initial=0) + _LEAST_REACH_PU
+        unmodeled_pu = capacitors_pu[customers[stepper]].max(initial=0) + _LEAST_REACH_PU
         lanes["reach_pu"][row] = _REACH_MULTIPLE * usual_pu + unmodeled_pu
 
 
 def _carriers(scenario: Scenario, lanes: Array) -> tuple[Array, Array]:
-    """(devices, sections): who passes a section's frames on. And each section's hops, from its switch.
+    """(devices, sections): who passes a section's frames on. And each section's hops, from its stepper.
 
-    They are its own devices, the switches that move it, and every radio on a shortest way between those.
+    They are its own devices, the steppers that move it, and every radio on a shortest way between those.
     """
     devices, links = scenario.devices, scenario.links
-    length = np.where((devices.kind[links] == SWITCH).any(axis=1), _THROUGH_SWITCH_HOPS, 1.0)
+    length = np.where((devices.kind[links] == STEPPER).any(axis=1), _THROUGH_STEPPER_HOPS, 1.0)
     mesh = sparse.csr_array((length, tuple(links.T.astype(np.int32))), shape=(len(devices),) * 2)
     mesh = mesh + mesh.T
     listeners = np.flatnonzero(lanes["heeded"].any(axis=1))
-    from_switch = dict(zip(listeners.tolist(), dijkstra(mesh, indices=listeners), strict=True))
+    from_stepper = dict(zip(listeners.tolist(), dijkstra(mesh, indices=listeners), strict=True))
     carried, hops = lanes["inside"] | lanes["heeded"], np.zeros(lanes.shape[1])
     for number, lane in enumerate(lanes.T):
         members = np.flatnonzero(lane["inside"])
@@ -182,15 +185,15 @@ def _carriers(scenario: Scenario, lanes: Array) -> tuple[Array, Array]:
         if not len(heeding):
             carried[:, number] = False
             continue
-        ranks = [(not lane["served"][row], from_switch[row][members].mean(), row) for row in heeding]
+        ranks = [(not lane["served"][row], from_stepper[row][members].mean(), row) for row in heeding]
         # The first joins all the section's pieces. The others need only reach what is joined.
         first, *others = (row for _, _, row in sorted(ranks))
         for ends in (members[piece == label] for label in range(count)):
-            carried[:, number] |= _between(mesh, from_switch[first], ends, spare_hops=1)
+            carried[:, number] |= _between(mesh, from_stepper[first], ends, spare_hops=1)
         for row in others:
-            ends = np.flatnonzero(carried[:, number] & (lane["inside"] | (devices.kind != SWITCH)))
-            carried[:, number] |= _between(mesh, from_switch[row], ends, spare_hops=int(lane["served"][row]))
-        distance = from_switch[first][members]
+            ends = np.flatnonzero(carried[:, number] & (lane["inside"] | (devices.kind != STEPPER)))
+            carried[:, number] |= _between(mesh, from_stepper[row], ends, spare_hops=int(lane["served"][row]))
+        distance = from_stepper[first][members]
         hops[number] = distance[np.isfinite(distance)].max(initial=0)
         for row in heeding:
             if lane["served"][row] or not lanes["served"][row].any():  # they keep it company
@@ -235,7 +238,7 @@ def _allowance_pu(scenario: Scenario, read_pu: Array, section: Array) -> Array:
 
 
 def _states_pu(scenario: Scenario, network: Network) -> Array:
-    """(states, buses): the voltages in `_STATES`, with the switches where they start."""
+    """(states, buses): the voltages in `_STATES`, with the steppers where they start."""
     devices, every_bus, none = scenario.devices, np.ones(len(scenario.buses)), np.zeros(len(scenario.devices))
     loaded, unloaded = (network.voltages(none, none, x * every_bus, scenario.source_pu * every_bus) for x in (1, 0))
     sun, load, share = np.array(_STATES).T[..., None]

@@ -33,9 +33,9 @@ def changed_rows(old: Fleet, new: Fleet) -> Array:
         if _differs(old.settings[name], new.settings[name]).any():
             raise ValueError(f"new settings cannot change a device's {name}")
     changed = _rows_differ(old.settings, new.settings)
-    if old.switching is None or new.switching is None:
+    if old.regulating is None or new.regulating is None:
         return changed
-    return changed | (old.switching.dtype != new.switching.dtype or _rows_differ(old.switching, new.switching))
+    return changed | (old.regulating.dtype != new.regulating.dtype or _rows_differ(old.regulating, new.regulating))
 
 
 def carry_rule(running: Rule, first: Rule, new: Rule) -> None:

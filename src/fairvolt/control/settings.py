@@ -95,11 +95,11 @@ class Fleet:
     settings: Array
     neighbors: Array  # (rows, most links) ids of the devices in radio range, ascending, padded with NOBODY
     relays: Array  # (rows, most zones) other zones whose frames it passes on, padded with NOBODY
-    switching: Array | None = None  # where regulators are members: see `switches.settings`
+    regulating: Array | None = None  # where regulators are members: see `steppers.settings`
 
     def __len__(self) -> int:
         return len(self.settings)
 
     def take(self, rows: Array) -> "Fleet":
-        switching = None if self.switching is None else self.switching[rows]
-        return Fleet(self.settings[rows], self.neighbors[rows], self.relays[rows], switching)
+        regulating = None if self.regulating is None else self.regulating[rows]
+        return Fleet(self.settings[rows], self.neighbors[rows], self.relays[rows], regulating)

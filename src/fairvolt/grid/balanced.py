@@ -42,7 +42,7 @@ class BalancedNetwork:
     def __init__(self, scenario: Scenario, dead: Array | None = None) -> None:
         """A `dead` bus has no parent, and is at 0 pu."""
         self._dead = np.empty(0, int) if dead is None else np.flatnonzero(dead)
-        self.switches = np.empty(0, np.int16)
+        self.steppers = np.empty(0, np.int16)
         self._buses = buses = scenario.buses
         self._tree = tree = Tree(buses.parent)
         self._source = tree.bus[tree.root][tree.place]
@@ -61,7 +61,7 @@ class BalancedNetwork:
         return self._without_devices(load, source_pu) + self.response(kw, kvar)
 
     def at_rest(self, kw: Array, kvar: Array, load: Array, source_pu: Array, start: Array | None = None) -> Rest:
-        return Rest(self.voltages(kw, kvar, load, source_pu), self.switches)
+        return Rest(self.voltages(kw, kvar, load, source_pu), self.steppers)
 
     def response(self, kw: Array, kvar: Array) -> Array:
         return self._rise(self._of_devices, kw, kvar)
@@ -83,7 +83,7 @@ class BalancedNetwork:
         return v_pu.take(self._device_bus, axis=-1)
 
     def advance(self, leased: Array | None = None, by: Array | None = None) -> None:
-        """Nothing switches in a balanced network."""
+        """A balanced network has no steppers."""
 
     def _rise(self, flows: _Flows, kw: Array, kvar: Array) -> Array:
         return self._from_source(self._per_kw_step * flows.steps(kw) + self._per_kvar_step * flows.steps(kvar))

@@ -38,7 +38,7 @@ class Block:
     total_kvar: Array
     ratio: Array  # for display; the audit does not believe it
     why: Array
-    switches: Array  # (ticks, switches)
+    steppers: Array  # (ticks, steppers)
     service: Array = _ZEROS  # uint8: trips.Service
     curve: Array = _ZEROS  # uint64: the standby curve that it holds, as signals.CURVE
     lag_s: Array = _ZEROS  # (ticks,): how long after its time on the wall clock the tick began; 0 in virtual time

@@ -7,7 +7,7 @@ from scipy.sparse.csgraph import dijkstra
 from fairvolt.grid.balanced import branch_pu
 from fairvolt.grid.tree import Tree
 from fairvolt.scenario.model import Scenario
-from fairvolt.units import KVAR_SHARE, SENSOR, SWITCH, Array
+from fairvolt.units import KVAR_SHARE, SENSOR, STEPPER, Array
 
 _LEAST_ALLOWANCE_PU = 0.01
 _LOAD_MULTIPLE = 3
@@ -26,7 +26,7 @@ def nearest_device(scenario: Scenario, present: Array) -> Array:
 
 def nearest_by(scenario: Scenario, present: Array, length: Array) -> Array:
     """As `nearest_device`, with this length for each bus's branch."""
-    buses, rows = scenario.buses, np.flatnonzero(present & (scenario.devices.kind != SWITCH))
+    buses, rows = scenario.buses, np.flatnonzero(present & (scenario.devices.kind != STEPPER))
     if not len(rows):
         return np.full(len(buses), -1, np.intp)
     occupied, first = np.unique(scenario.devices.bus[rows], return_index=True)

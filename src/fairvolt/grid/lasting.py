@@ -11,6 +11,8 @@ from fairvolt.units import Array
 
 Memory = dict[str, Array]
 
+_STORED_NAMES = {"steppers": "switches"}
+
 
 def remembered(part: object, prefix: str = "") -> Memory:
     return {key: getattr(owner, name).copy() for key, owner, name in _arrays(part, prefix)}
@@ -28,7 +30,7 @@ def recall(part: object, memory: Mapping[str, Array], prefix: str = "") -> None:
 
 def _arrays(part: object, prefix: str) -> Iterator[tuple[str, object, str]]:
     for name in getattr(part, "lasting", ()):
-        key, value = prefix + name.lstrip("_"), getattr(part, name)
+        key, value = prefix + _STORED_NAMES.get(name, name.lstrip("_")), getattr(part, name)
         if isinstance(value, np.ndarray):
             yield key, part, name
         else:

@@ -35,7 +35,7 @@ class Damaged(InputError):
 class Saved(NamedTuple):
     nameplates: Array
     tick: int
-    memory: Memory  # of switches and trip relays
+    memory: Memory  # of steppers and trip relays
 
 
 def save(path: Path, saved: Saved) -> None:

@@ -15,22 +15,22 @@ class Rest(NamedTuple):
     """Where regulators and capacitors come to rest under their own controls."""
 
     v_pu: Array  # each bus's voltage there
-    switches: Array
-    hunts: tuple[int, ...] = ()  # switches that never rest; all were left where they first repeated themselves
+    steppers: Array
+    hunts: tuple[int, ...] = ()  # steppers that never rest; all were left where they first repeated themselves
 
 
 class Network(Protocol):
     """`kw` and `kvar` have a value for each device, `load` and `source_pu` for each bus. Leading axes are batches."""
 
-    switches: Array  # int16 positions of taps and capacitors, empty if there are none; assign to replay a record
+    steppers: Array  # int16 positions of taps and capacitors, empty if there are none; assign to replay a record
 
     def voltages(self, kw: Array, kvar: Array, load: Array, source_pu: Array) -> Array:
-        """Each bus's voltage, with the switches where they are. `load` multiplies the bus's load."""
+        """Each bus's voltage, with the steppers where they are. `load` multiplies the bus's load."""
 
     def at_rest(self, kw: Array, kvar: Array, load: Array, source_pu: Array, start: Array | None = None) -> Rest:
-        """One case, not a batch, after the switches have moved from `start`, or else from where they are.
+        """One case, not a batch, after the steppers have moved from `start`, or else from where they are.
 
-        The network itself stays as it was: its switches, their timers and its later answers.
+        The network itself stays as it was: its steppers, their timers and its later answers.
         """
 
     def response(self, kw: Array, kvar: Array) -> Array:

@@ -48,7 +48,7 @@ class Terminals:
         self.scale = np.ones(count, np.float32)
         self.enrolled = enrolled.copy()
         self.set_point = np.zeros((2, count), np.float32)  # kW and kvar
-        self.leased, self.position = np.zeros(count, bool), np.zeros(count, np.int8)  # for switches
+        self.leased, self.position = np.zeros(count, bool), np.zeros(count, np.int8)  # for steppers
         self.takes_curve, self.curve = takes_curve, np.zeros(count, np.uint64)
         self.on_standby = np.zeros(count, bool)
         self.set_epoch = np.zeros(count, np.uint32)

@@ -11,7 +11,7 @@ import numpy as np
 
 from fairvolt.control.registry.placement import Placement
 from fairvolt.control.settings import Fleet, blank_settings
-from fairvolt.control.switches.settings import switching_type
+from fairvolt.control.steppers.settings import regulating_type
 from fairvolt.errors import InputError, require_format
 from fairvolt.host.node_faults import Fault
 from fairvolt.radio.links import RadioEvent
@@ -46,7 +46,7 @@ def write_share(share: Share, path: Path) -> None:
         "radio": asdict(share.radio),
         "events": [*map(event_entry, share.radio_events), *map(event_entry, share.faults)],
     }
-    switching: dict[str, Any] = {} if fleet.switching is None else {"switching": fleet.switching}
+    regulating: dict[str, Any] = {} if fleet.regulating is None else {"switching": fleet.regulating}
     np.savez_compressed(
         path,
         rest=np.frombuffer(json.dumps(rest).encode(), np.uint8),
@@ -54,7 +54,7 @@ def write_share(share: Share, path: Path) -> None:
         neighbors=fleet.neighbors,
         relays=fleet.relays,
         neighbor_hosts=placement.neighbor_hosts,
-        **switching,
+        **regulating,
     )
 
 
@@ -64,8 +64,8 @@ def read_share(path: Path) -> Share:
             rest = json.loads(saved["rest"].tobytes())
             require_format("it", rest["format"], FORMAT)
             settings = _filled(blank_settings(len(saved["settings"])), saved["settings"])
-            switching = _current_switching(saved["switching"]) if "switching" in saved else None
-            fleet = Fleet(settings, saved["neighbors"], saved["relays"], switching)
+            regulating = _current_regulating(saved["switching"]) if "switching" in saved else None
+            fleet = Fleet(settings, saved["neighbors"], saved["relays"], regulating)
             placement = Placement(np.full(len(fleet), rest["host"]), saved["neighbor_hosts"], rest["hosts"])
     except (OSError, ValueError, KeyError, EOFError, zipfile.BadZipFile, zlib.error) as error:
         raise InputError(f"{path}: cannot read this host's share ({error}); `fairvolt prepare` writes it") from error
@@ -83,8 +83,8 @@ def read_share(path: Path) -> Share:
     )
 
 
-def _current_switching(stored: Array) -> Array:
-    blank = np.zeros(len(stored), switching_type(stored["lanes"].shape[1]))
+def _current_regulating(stored: Array) -> Array:
+    blank = np.zeros(len(stored), regulating_type(stored["lanes"].shape[1]))
     blank["lanes"]["highest_output_pu"] = np.inf
     if "regulated" in (stored["lanes"].dtype.names or ()):
         blank["lanes"]["has_regulator"] = stored["lanes"]["regulated"]

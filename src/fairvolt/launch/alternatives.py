@@ -8,7 +8,7 @@ from fairvolt.control.rules import find_rule
 from fairvolt.errors import InputError
 from fairvolt.scenario.model import Scenario
 from fairvolt.simulation.options import varied
-from fairvolt.simulation.parts import has_switches
+from fairvolt.simulation.parts import has_steppers
 
 OWN, ADVISED, MEMBER = SETUPS = ("own", "advised", "member")
 CHEAP_RULES = ("none", "power_factor", "ieee1547", "local")
@@ -19,7 +19,7 @@ _MOST_NAMED = 4
 @dataclass(frozen=True)
 class Row:
     rule: str
-    regulators: str  # one of SETUPS; empty for the own settings of a feeder that has no switches
+    regulators: str  # one of SETUPS; empty for the own settings of a feeder that has no steppers
     name: str  # it tells the regulators unless they are on their own settings, or the same in every row
     scenario: Scenario
 
@@ -54,11 +54,11 @@ def listed(names: Sequence[str]) -> str:
 
 def _setups(scenario: Scenario, only: str | None) -> dict[str, Scenario]:
     own, setups = varied(scenario, regulators=OWN), {}
-    if only == OWN or only is None or (only == MEMBER and not has_switches(scenario)):
-        setups[OWN * has_switches(scenario)] = own
+    if only == OWN or only is None or (only == MEMBER and not has_steppers(scenario)):
+        setups[OWN * has_steppers(scenario)] = own
     if only in (None, ADVISED) and (advised := advised_scenario(own)):
         setups[ADVISED] = advised
-    if only in (None, MEMBER) and has_switches(scenario):
+    if only in (None, MEMBER) and has_steppers(scenario):
         setups[MEMBER] = varied(scenario, regulators=MEMBER)
     if not setups:
         raise InputError(f"regulators: `fairvolt validate` advises no other settings for {scenario.name}")

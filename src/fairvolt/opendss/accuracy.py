@@ -39,7 +39,7 @@ def compare_with_opendss(scenario: Scenario, opened: Opened | None = None) -> li
         kvar = np.clip(share * KVAR_SHARE * devices.kva, -devices.kvar_absorb, devices.kvar_inject)
         outputs = np.minimum(devices.sun_kw(sun), np.sqrt(devices.kva**2 - kvar**2)), kvar
         try:
-            first = twin.voltages(*outputs, load, source_pu, network.switches, sun)[buses.watched]
+            first = twin.voltages(*outputs, load, source_pu, network.steppers, sun)[buses.watched]
         except NoSolution:
             cases.append(Case(sun, share, np.nan, "", np.nan, np.nan))
             continue

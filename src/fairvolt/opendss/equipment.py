@@ -54,8 +54,8 @@ def _has_unrated_wires(feeder: Feeder, name: str) -> bool:
     return unrated and bool(feeder.text("geometry") or feeder.text("spacing"))
 
 
-def read_ratings(feeder: Feeder, wires: Wires, switch_names: list[str]) -> Ratings:
-    switch_of = {name: switch for switch, name in enumerate(switch_names)}
+def read_ratings(feeder: Feeder, wires: Wires, stepper_names: list[str]) -> Ratings:
+    stepper_of = {name: stepper for stepper, name in enumerate(stepper_names)}
     amps_per_unit = 1000 / np.append(wires.base_v, np.inf)
     names, first_gauge, nodes, values = [], [0], [], []
     switched: list[tuple[int, int, int]] = []
@@ -68,16 +68,16 @@ def read_ratings(feeder: Feeder, wires: Wires, switch_names: list[str]) -> Ratin
             by_default.append(part.name)
         if not len(weights):
             unlimited.append(part.name)
-        if part.name in switch_of:  # its admittance moves with its tap, so a gauge is one conductor's current
+        if part.name in stepper_of:  # its admittance moves with its tap, so a gauge is one conductor's current
             weights = weights[np.count_nonzero(weights, axis=1) == 1]
             for gauge, conductor in zip(*np.nonzero(weights), strict=True):
-                switched.append((first_gauge[-1] + gauge, switch_of[part.name], conductor))
+                switched.append((first_gauge[-1] + gauge, stepper_of[part.name], conductor))
                 switched_scale.append(weights[gauge, conductor])
         if len(weights):
             names.append(part.name)
             first_gauge.append(first_gauge[-1] + len(weights))
             nodes += [part.nodes.ravel()] * len(weights)
-            values.append((weights @ part.y).ravel() * (part.name not in switch_of))
+            values.append((weights @ part.y).ravel() * (part.name not in stepper_of))
     feeder.note(f"Their wires have no rating, so they get OpenDSS's default of {_DEFAULT_LINE_A:g} A", by_default)
     feeder.note("Their rating is 0, so their loading is not judged", unlimited)
     gauge = np.repeat(np.arange(len(nodes)), np.array([len(each) for each in nodes], int))

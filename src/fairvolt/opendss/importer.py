@@ -18,7 +18,7 @@ from fairvolt.opendss.layout import place_rows
 from fairvolt.opendss.loads import Loads, read_loads
 from fairvolt.opendss.rows import Rows
 from fairvolt.opendss.shapes import MIDSUMMER, DayProfile, read_load_profiles, read_source_profiles
-from fairvolt.opendss.switches import Switches
+from fairvolt.opendss.steppers import Steppers
 from fairvolt.opendss.tree import grow_tree
 from fairvolt.opendss.twin import Opened
 from fairvolt.opendss.wires import Wires, entries
@@ -77,13 +77,13 @@ def import_feeder(
     if not any(row.customer for row in rows.all):
         raise InputError(f"{master}: at this script's end there is no energized load or inverter to watch")
     source_pu, sources = _sources(feeder, wires, rows)
-    switches = Switches(feeder, wires)
+    steppers = Steppers(feeder, wires)
     circuit = Circuit(
         master=np.array(str(feeder.master)),
         node_name=wires.name.astype(str),
         node_base_v=wires.base_v,
         node_pu=wires.pu,
-        **_admittance(wires, {switch.element.name for switch in switches.all}),
+        **_admittance(wires, {stepper.element.name for stepper in steppers.all}),
         **sources,
         fixed_current=_fixed_currents(feeder, wires),
         row_name=np.array([row.name for row in rows.all]),
@@ -92,7 +92,7 @@ def import_feeder(
         wires=np.array([(index, member) for index, row in enumerate(rows.all) for member in row.members]),
         loads=loads.branches,
         curves=loads.curves,
-        **switches.arrays(),
+        **steppers.arrays(),
         as_solar=np.array(feeder.as_solar, str),
     )
     _name_the_rest(feeder)
@@ -121,7 +121,7 @@ def import_feeder(
     load_kw = loads.branches["kva"].real.clip(min=0).sum()
     return Imported(
         scenario,
-        (feeder, wires, switches),
+        (feeder, wires, steppers),
         [*feeder.notes],
         [*feeder.warnings],
         profiles,

@@ -1,4 +1,4 @@
-"""A run's recorded outputs and switch positions, played again in OpenDSS."""
+"""A run's recorded outputs and stepper positions, played again in OpenDSS."""
 
 from dataclasses import asdict, dataclass
 from pathlib import Path
@@ -28,7 +28,7 @@ class WorstError:
             self.pu, self.at, self.t_s = float(errors.max()), names[errors.argmax()], tick / TICKS_PER_S
 
 
-class SwitchCount:
+class StepperCount:
     """Steps of each regulator and capacitor, and how often a step undid the one before."""
 
     def __init__(self, count: int) -> None:
@@ -36,7 +36,7 @@ class SwitchCount:
         self._last: Array | None = None
 
     def see(self, positions: Array) -> None:
-        """(ticks, switches)"""
+        """(ticks, steppers)"""
         moves = np.diff(positions, axis=0, prepend=positions[:1] if self._last is None else self._last)
         for move in moves[moves.any(axis=1)]:
             self.steps += np.abs(move)
@@ -52,19 +52,19 @@ def replay(folder: Path, master: Path | None = None, every_ticks: int = TICKS_PE
     twin = Twin(scenario, master, raised=_raised(record))
     network, weather = UnbalancedNetwork(scenario), Weather(scenario)
     watched = scenario.buses.watched
-    at_devices, at_customers, switching = WorstError(), WorstError(), SwitchCount(len(network.switches))
+    at_devices, at_customers, regulating = WorstError(), WorstError(), StepperCount(len(network.steppers))
     ticks, ours_out, theirs_out, lowest, highest = [], [], [], np.inf, 0.0
     unsolved = 0
     for block in record.blocks(record.regions()[0]):
-        switching.see(block.switches)
+        regulating.see(block.steppers)
         for at in range(-block.first_tick % every_ticks, len(block), every_ticks):
             tick = block.first_tick + at
             sun, load, source_pu = weather.at(tick)
             state = block.p_kw[at].astype(float), block.q_kvar[at].astype(float), load, source_pu
-            network.switches = block.switches[at]
+            network.steppers = block.steppers[at]
             ours = network.voltages(*state)
             try:
-                twin.voltages(*state, block.switches[at], sun)
+                twin.voltages(*state, block.steppers[at], sun)
             except NoSolution:
                 unsolved += 1
                 continue
@@ -92,7 +92,7 @@ def replay(folder: Path, master: Path | None = None, every_ticks: int = TICKS_PE
         "switches": {
             name: {"steps": int(steps), "reversals": int(reversals)}
             for name, steps, reversals in zip(
-                twin.circuit.switch_name.tolist(), switching.steps, switching.reversals, strict=True
+                twin.circuit.switch_name.tolist(), regulating.steps, regulating.reversals, strict=True
             )
         },
     }

@@ -11,14 +11,14 @@ from fairvolt.grid.unbalanced.network import circuit_rows
 from fairvolt.opendss.engine import NoSolution
 from fairvolt.opendss.equipment import gauges
 from fairvolt.opendss.feeder import Feeder
-from fairvolt.opendss.switches import Switches
+from fairvolt.opendss.steppers import Steppers
 from fairvolt.opendss.twin_inverters import TwinInverters
 from fairvolt.opendss.twin_loads import TwinLoads
 from fairvolt.opendss.wires import Wires
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import Array
 
-Opened = tuple[Feeder, Wires, Switches]
+Opened = tuple[Feeder, Wires, Steppers]
 
 _SAME_SOLUTION_PU = 5e-4
 
@@ -39,10 +39,10 @@ class Twin:
         as_solar = [] if circuit.as_solar is None else circuit.as_solar.tolist()
         if opened is None:
             feeder = Feeder(master or Path(str(circuit.master)), as_solar=as_solar)
-            opened = feeder, (wires := Wires(feeder)), Switches(feeder, wires)
-        feeder, wires, switches = opened
-        self.feeder, self._switches = feeder, switches.all
-        names = [switch.element.name for switch in self._switches]
+            opened = feeder, (wires := Wires(feeder)), Steppers(feeder, wires)
+        feeder, wires, steppers = opened
+        self.feeder, self._steppers = feeder, steppers.all
+        names = [stepper.element.name for stepper in self._steppers]
         if set(wires.name) != set(circuit.node_name) or names != circuit.switch_name.tolist():
             raise InputError(f"{feeder.master}: this is not the feeder from which the scenario was imported")
         self._positions: Array | None = None
@@ -72,12 +72,12 @@ class Twin:
         return f"{self.circuit.node_name[a]}.{other}", self.circuit.node_base_v[a] / self.circuit.row_scale[row] / 1000
 
     def voltages(
-        self, kw: Array, kvar: Array, load: Array, source_pu: Array, switches: Array, sun: Array | float = 1.0
+        self, kw: Array, kvar: Array, load: Array, source_pu: Array, steppers: Array, sun: Array | float = 1.0
     ) -> Array:
         """Each bus's voltage, as `Network.voltages` gives it."""
         self.inverters.set_outputs(kw, kvar, sun)
         self.set_weather(load, source_pu)
-        self.set_switches(switches)
+        self.set_steppers(steppers)
         self.feeder.solve()
         return self.read()
 
@@ -111,15 +111,15 @@ class Twin:
         weights = gauges(self.feeder, name)
         return float(np.abs(weights @ np.array(self.feeder.dss.CktElement.Currents()).view(complex)).max())
 
-    def set_switches(self, positions: Array) -> None:
-        for index, switch in enumerate(self._switches):
+    def set_steppers(self, positions: Array) -> None:
+        for index, stepper in enumerate(self._steppers):
             if self._positions is None or positions[index] != self._positions[index]:
-                switch.move(self.feeder, int(positions[index]))
+                stepper.move(self.feeder, int(positions[index]))
         self._positions = positions.copy()
 
-    def switch_positions(self) -> Array:
+    def stepper_positions(self) -> Array:
         """Where OpenDSS's own controls have put them, if they are on."""
-        return np.array([switch.position(self.feeder) for switch in self._switches])
+        return np.array([stepper.position(self.feeder) for stepper in self._steppers])
 
     def set_weather(self, load: Array, source_pu: Array) -> None:
         if self._loads.set_multipliers(load):

@@ -15,10 +15,10 @@ def with_zones_split_at_regulators(scenario: Scenario) -> Scenario:
     assert scenario.circuit is not None
     circuit, buses, devices = Circuit.from_arrays(scenario.circuit), scenario.buses, scenario.devices
     node, feeds = circuit.row_nodes[:, 0], np.full(len(buses), "", object)
-    for switch in circuit.regulators["switch"]:
-        on_it = np.isin(node, circuit.switch_nodes[switch]) & (node != GROUND)
+    for stepper in circuit.regulators["switch"]:
+        on_it = np.isin(node, circuit.switch_nodes[stepper]) & (node != GROUND)
         behind = on_it & on_it[buses.parent] & (buses.parent >= 0) & (node != node[buses.parent])
-        feeds[behind] = "/" + str(circuit.switch_name[switch]).partition(".")[2]
+        feeds[behind] = "/" + str(circuit.switch_name[stepper]).partition(".")[2]
     head = np.where((feeds != "") | (buses.parent < 0), np.arange(len(buses)), buses.parent)
     for _ in range(len(buses).bit_length()):
         head = head[head]

@@ -8,7 +8,7 @@ from fairvolt.grid.block import Block
 from fairvolt.scenario.model import Devices
 from fairvolt.units import Array
 
-_OF_THE_REGION = ("switches", "lag_s")
+_OF_THE_REGION = ("steppers", "lag_s")
 
 
 def share_of(block: Block, rows: Array) -> Block:

@@ -44,11 +44,12 @@ SIGNAL_COLUMNS = {
     **dict.fromkeys(("command_age_ticks", "transmissions", "why"), np.dtype("u1")),
     **dict.fromkeys(("silent_ticks", "messages", "sent_bytes"), np.dtype("u2")),
     "version": np.dtype("u4"),
-    "switches": np.dtype("i2"),
+    "steppers": np.dtype("i2"),
     "service": np.dtype("u1"),
     "curve": np.dtype("u8"),
     "lag_s": np.dtype("f4"),
 }
+STORED_NAMES = {"steppers": "switches"}  # where a file has another name for a column
 OPTIONAL_COLUMNS = ("service", "curve", "lag_s")  # earlier records lack these
 
 

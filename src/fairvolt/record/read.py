@@ -201,11 +201,13 @@ def _signals(path: Path) -> Iterator[tuple[Array, Callable[[Iterable[str]], Colu
     """Each block's ticks, and a function that reads columns of it by name."""
     with pa.OSFile(layout.for_arrow(path)) as file:
         whole = pa.ipc.open_file(file)
-        stored = whole.schema.names
+        own_names = {in_file: name for name, in_file in layout.STORED_NAMES.items()}
+        stored = [own_names.get(name, name) for name in whole.schema.names]
 
         def cells(index: int, names: Iterable[str]) -> Any:
             options = pa.ipc.IpcReadOptions(use_threads=False, included_fields=[*map(stored.index, names)])
-            return pa.ipc.open_file(file, options=options).get_batch(index)
+            batch = pa.ipc.open_file(file, options=options).get_batch(index)
+            return {own_names.get(name, name): batch[name] for name in batch.schema.names}
 
         def read(index: int, length: int, names: Iterable[str]) -> Columns:
             names = [name for name in names if name in stored or name not in layout.OPTIONAL_COLUMNS]
@@ -248,12 +250,12 @@ def with_late_joiners(blocks: Iterator[Block], region: Scenario) -> Iterator[Blo
             kw, kvar = (np.pad(power, ((0, 0), (0, absent))) for power in (block.p_kw, block.q_kvar))
             _, load, source_pu = zip(*(weather.at(block.first_tick + at) for at in range(len(block))), strict=True)
             cases = kw, kvar, np.array(load), np.array(source_pu)
-            switched = np.flatnonzero(np.diff(block.switches, axis=0).any(axis=1)) + 1
+            switched = np.flatnonzero(np.diff(block.steppers, axis=0).any(axis=1)) + 1
             stretches = []
             rewired = np.clip([event.tick - block.first_tick for event in live.switchgear.coming], 0, len(block))
             for start, stop in pairwise(sorted({0, *switched, *rewired, len(block)})):
                 network = live.at(block.first_tick + start)
-                network.switches = block.switches[start].copy()
+                network.steppers = block.steppers[start].copy()
                 stretches.append(network.at_devices(network.voltages(*(case[start:stop] for case in cases))))
             block = joined.padded(block, region.devices, np.concatenate(stretches))
         yield block

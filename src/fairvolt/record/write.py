@@ -30,7 +30,9 @@ _PUBLIC_SCHEMA = pa.schema(
     ]
 )
 # One row for each block; a cell holds all of a column's values, tick after tick.
-_SIGNAL_SCHEMA = pa.schema([(name, pa.large_binary()) for name in ("ticks", *layout.SIGNAL_COLUMNS)])
+_SIGNAL_SCHEMA = pa.schema(
+    [(layout.STORED_NAMES.get(name, name), pa.large_binary()) for name in ("ticks", *layout.SIGNAL_COLUMNS)]
+)
 
 
 def claim_record(out: Path | str, with_cluster: bool = False, cluster: str | None = None) -> files.Claim:

@@ -20,14 +20,14 @@ from fairvolt.scenario.graphs import (
 from fairvolt.scenario.model import Buses, Devices, Event, RadioSettings, Scenario, enrolled_later
 from fairvolt.scenario.planned_mesh import planned_links
 from fairvolt.scenario.tree import tops
-from fairvolt.units import SWITCH, Array
+from fairvolt.units import STEPPER, Array
 
 
 def installed_links(buses: Buses, devices: Devices, radio: RadioSettings, events: Iterable[Event] = ()) -> Array:
     """The links of a scenario that lists none. A customer who never takes part has no radio."""
     rows = np.flatnonzero(devices.takes_part | enrolled_later(events, len(devices)))
     if radio.range_m:
-        rows = rows[devices.kind[rows] != SWITCH]
+        rows = rows[devices.kind[rows] != STEPPER]
         bus, zone = devices.bus[rows], devices.zone[rows].astype(int)
         place_m, source = (buses.x_m + 1j * buses.y_m)[bus], tops(buses.parent)[bus]
         return rows[planned_links(place_m, zone, source, radio.neighbors, radio.range_m)]
@@ -66,7 +66,7 @@ def hops_across(links: Array, zone: Array) -> Array:
 def _zone_meshes(buses: Buses, devices: Devices, choose: Callable[[Array], Array]) -> Array:
     places = np.column_stack([buses.x_m, buses.y_m])[devices.bus]
     found = [np.empty((0, 2), int)]
-    for rows in (rows for rows in rows_of_each(devices.zone) if len(rows) > 1 and devices.kind[rows[0]] != SWITCH):
+    for rows in (rows for rows in rows_of_each(devices.zone) if len(rows) > 1 and devices.kind[rows[0]] != STEPPER):
         points = places[rows] - places[rows].mean(axis=0)
         links = choose(points)
         found.append(rows[links])
@@ -83,7 +83,7 @@ def relay_lanes(scenario: Scenario) -> tuple[Array, Array]:
     A radio relays for its neighbors' zones, and for a zone if it lies on a shortest path that joins two pieces of it.
     """
     zone, links = scenario.devices.zone.astype(int), scenario.links
-    links = links[(scenario.devices.kind[links] != SWITCH).all(axis=1)]  # those carry only the sections' frames
+    links = links[(scenario.devices.kind[links] != STEPPER).all(axis=1)]  # those carry only the sections' frames
     across = links[zone[links[:, 0]] != zone[links[:, 1]]]
     rows, zones = [across.ravel()], [zone[across[:, ::-1]].ravel()]
     if len(across):

@@ -19,7 +19,7 @@ from fairvolt.scenario.earshot import with_channel
 from fairvolt.scenario.events import parse_events
 from fairvolt.scenario.imported import WIRING, with_inverters_watched, with_shaped_loads
 from fairvolt.scenario.links import installed_links
-from fairvolt.scenario.members import with_regulators, with_switch_rows
+from fairvolt.scenario.members import with_regulators, with_stepper_rows
 from fairvolt.scenario.model import (
     REGULATOR_CONTROLS,
     Buses,
@@ -180,7 +180,7 @@ def _load_folder(path: Path, any_units: bool) -> Scenario:
             if day and day.shaped_loads and "day_loads" in circuit:
                 buses, circuit = with_shaped_loads(buses, circuit)
         if buses is not None and devices is not None and settings["regulators"].control == "member":
-            devices, zones = with_switch_rows(buses, devices, zones, circuit)
+            devices, zones = with_stepper_rows(buses, devices, zones, circuit)
     with problems.collecting():
         if buses is not None and (table := _file(folder, line_switches.FILE)).exists():
             if circuit is not None:

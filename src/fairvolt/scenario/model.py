@@ -48,7 +48,7 @@ class Devices:
     id: Array  # uint32, ascending: the row in the whole scenario, kept when it is split
     name: Array
     bus: Array  # row in `buses`
-    kind: Array  # units.SOLAR, BATTERY, SENSOR or SWITCH
+    kind: Array  # units.SOLAR, BATTERY, SENSOR or STEPPER
     zone: Array  # index into `Scenario.zones`, kept when it is split
     kva: Array
     kw: Array

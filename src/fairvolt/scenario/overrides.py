@@ -109,8 +109,10 @@ def _elements(arrays: Arrays) -> list[tuple[str, int, list[str]]]:
     """Each one's kind, row and names: its own and its control's, with and without OpenDSS's class."""
     found = []
     for kind in ("regulator", "capacitor"):
-        for row, switch in enumerate(arrays[f"{kind}s"]["switch"]):
-            found.append((kind, row, [arrays[key][switch] for key in ("switch_name", "control_name") if key in arrays]))
+        for row, stepper in enumerate(arrays[f"{kind}s"]["switch"]):
+            found.append(
+                (kind, row, [arrays[key][stepper] for key in ("switch_name", "control_name") if key in arrays])
+            )
     sources = arrays.get("source_name", np.empty(0)).tolist()
     found += [("source", sources.index(name), [name]) for name in dict.fromkeys(sources)]
     return [
@@ -167,16 +169,16 @@ def _set_source(arrays: Arrays, row: int, settings: Override) -> None:
     arrays["source_pu"][own] = settings["pu"]
 
 
-def _hold(arrays: Arrays, switch: int, position: int) -> None:
+def _hold(arrays: Arrays, stepper: int, position: int) -> None:
     """Leaves it a range of one position."""
     lowest, highest = arrays["switch_range"].T
-    if not lowest[switch] <= position <= highest[switch]:
-        raise ValueError(f"hold_at must be from {lowest[switch]} to {highest[switch]}")
+    if not lowest[stepper] <= position <= highest[stepper]:
+        raise ValueError(f"hold_at must be from {lowest[stepper]} to {highest[stepper]}")
     owner = np.repeat(np.arange(len(lowest)), highest - lowest + 1)
-    kept = owner != switch
-    kept[np.flatnonzero(~kept)[position - lowest[switch]]] = True
+    kept = owner != stepper
+    kept[np.flatnonzero(~kept)[position - lowest[stepper]]] = True
     arrays["switch_y"] = arrays["switch_y"][kept]
-    arrays["switch_range"][switch] = arrays["switch_start"][switch] = position
+    arrays["switch_range"][stepper] = arrays["switch_start"][stepper] = position
 
 
 def _nominal_v(arrays: Arrays, control: Any) -> float:

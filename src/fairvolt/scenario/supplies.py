@@ -14,7 +14,7 @@ from fairvolt.scenario.graphs import pieces
 from fairvolt.scenario.imported import joined_buses, services
 from fairvolt.scenario.model import Buses, Devices
 from fairvolt.scenario.tree import sums_along, sums_below, tops
-from fairvolt.units import SWITCH, Array
+from fairvolt.units import STEPPER, Array
 
 PARTED = "it spans sources or substations, which cannot help each other, so each has a zone of its own"
 
@@ -49,7 +49,7 @@ def parted_by_supply(
     buses: Buses, devices: Devices, zones: tuple[str, ...], circuit: Mapping[str, Array] | None
 ) -> tuple[Devices, tuple[str, ...]]:
     """A zone that spans supplies becomes one for each, such as `A@west`. Other zones keep their names and numbers."""
-    rows = np.flatnonzero(devices.kind != SWITCH)
+    rows = np.flatnonzero(devices.kind != STEPPER)
     supply = supplies(buses, devices, circuit)[devices.bus[rows]]
     parts, part_of_row = np.unique(devices.zone[rows].astype(np.int64) * len(buses) + supply, return_inverse=True)
     was, head = np.divmod(parts, len(buses))

@@ -51,7 +51,7 @@ class Edge:
     """The state at a part's first or last tick."""
 
     soc: Array  # of the batteries
-    switches: Array
+    steppers: Array
 
 
 def cut_into_parts(scenario: Scenario, record: str, count: int | None) -> list[Part]:
@@ -70,7 +70,7 @@ def cut_into_parts(scenario: Scenario, record: str, count: int | None) -> list[P
     return [Part(first, stop) for first, stop in pairwise([*seams, scenario.ticks])]
 
 
-def has_switches(scenario: Scenario) -> bool:
+def has_steppers(scenario: Scenario) -> bool:
     return scenario.circuit is not None and len(scenario.circuit["switch_name"]) > 0
 
 
@@ -78,7 +78,7 @@ def seam_figures(teams: Sequence[Sequence[tuple[Edge, Edge]]]) -> dict[str, Any]
     """For summary.json. `teams` has the first and last edge of each part."""
     seams = [(before[1], after[0]) for edges in teams for before, after in pairwise(edges)]
     charge = np.concatenate([abs(end.soc - start.soc) for end, start in seams])
-    taps = np.concatenate([abs(end.switches - start.switches) for end, start in seams])
+    taps = np.concatenate([abs(end.steppers - start.steppers) for end, start in seams])
     return {
         "count": len(teams[0]),
         "charge_gap_mean": round(float(charge.sum() / max(len(charge), 1)), 4),

@@ -167,4 +167,4 @@ class _Judge:
         return list(map(since_seam, findings, self._at_seam)) or findings, (first, last)
 
     def _edge(self, block: Block, at: int) -> Edge:
-        return Edge(block.soc[at, self._is_battery], block.switches[at].copy())
+        return Edge(block.soc[at, self._is_battery], block.steppers[at].copy())

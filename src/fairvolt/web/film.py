@@ -72,7 +72,7 @@ class Camera:
         live, (_, load, source_pu) = self._live, self._weather.at(block.first_tick + row)
         if live.follow(block.first_tick + row):
             self._wiring = wiring_counts(self._region, live)
-        live.network.switches = block.switches[row].copy()
+        live.network.steppers = block.steppers[row].copy()
         v_pu = live.network.voltages(block.p_kw[row], block.q_kvar[row], load, source_pu)
         return np.where(live.wires.dead, np.nan, v_pu)
 

@@ -29,7 +29,7 @@ from fairvolt.web.page import dashboard_page
 from fairvolt.web.requests import requests_for_page
 from fairvolt.web.server import Routes, Server
 from fairvolt.web.standing import standing_for_page
-from fairvolt.web.switches import Moves, moves_for_page
+from fairvolt.web.steppers import Moves, moves_for_page
 from fairvolt.web.trends import trends_for_page
 from fairvolt.web.world import World, with_new_customers
 

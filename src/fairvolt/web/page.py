@@ -19,7 +19,7 @@ _RUN = (
     "layers",
     "map",
     "profile",
-    "switches",
+    "steppers",
     "device",
     "feeders",
     "trends",

@@ -22,7 +22,7 @@ from fairvolt.web.film import Camera, Frame, film_for_page
 from fairvolt.web.page import report_page
 from fairvolt.web.requests import requests_for_page
 from fairvolt.web.standing import standing_for_page
-from fairvolt.web.switches import Moves, moves_for_page, ticks_of_moves
+from fairvolt.web.steppers import Moves, moves_for_page, ticks_of_moves
 from fairvolt.web.trends import extremes_to_next_frame, trends_for_page
 from fairvolt.web.world import World, with_new_customers
 from fairvolt.workers import in_parallel, job_count
@@ -90,7 +90,7 @@ def _film(task: tuple[Path, Scenario, Series, Array]) -> tuple[list[Frame], Move
     frames, moves, extremes = [], Moves(region), {}
     parted = np.unique(wanted[wanted % TICKS_PER_S > 0] // TICKS_PER_S)
     closely = (parted[:, None] * TICKS_PER_S + np.arange(TICKS_PER_S)).ravel()
-    moving = ticks_of_moves(record.signal(region, "switches") if region.circuit else ())
+    moving = ticks_of_moves(record.signal(region, "steppers") if region.circuit else ())
     for block in record.blocks(region, only_ticks=np.union1d(np.union1d(wanted, closely), moving)):
         moves.note(block)
         if block.first_tick in closely:

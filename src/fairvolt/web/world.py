@@ -9,9 +9,9 @@ import numpy as np
 from fairvolt.scenario.imported import with_inverters_watched
 from fairvolt.scenario.model import Scenario
 from fairvolt.signals import Why
-from fairvolt.units import ROW_KINDS, SWITCH, Array
+from fairvolt.units import ROW_KINDS, STEPPER, Array
 from fairvolt.web.packing import pack
-from fairvolt.web.switches import switches_for_page
+from fairvolt.web.steppers import steppers_for_page
 from fairvolt.web.wiring import along_the_wires, battery_moves, line_switches_for_page
 
 _NO_FEEDER = "(no feeder)"
@@ -60,7 +60,7 @@ class World:
         """`info` describes the run, as in a record's run.json."""
         scenario = self.regions[0]
         about = {"control": "rule {}", "mode": "{}", "seed": "seed {}", "hosts": "{} hosts"}
-        members = "member regulators" if (self.of_devices("kind") == SWITCH).any() else None
+        members = "member regulators" if (self.of_devices("kind") == STEPPER).any() else None
         info = {**info, "members": members, "channel": scenario.radio.channel or None}
         about |= {"members": "{}", "channel": "channel {}"}
         return {
@@ -73,7 +73,7 @@ class World:
             "channel": scenario.radio.channel,
             "kinds": ROW_KINDS,
             "whys": {why.value: why.name for why in Why},
-            "switches": switches_for_page(self.regions),
+            "steppers": steppers_for_page(self.regions),
             "lineSwitches": line_switches_for_page(self.regions),
             "zones": self.zones,
             "feeders": [name or _NO_FEEDER for name in self.feeders],

@@ -26,7 +26,7 @@ def commissioned(scenario: Scenario, joins: Sequence[Join]) -> list[Join]:
 def _with_settings(join: Join, fleet: Fleet) -> Join:
     row, nearest = fleet.settings["id"].searchsorted([join.id, join.neighbors[0]])
     settings = {name: fleet.settings[name][row].tolist() for name in OWN_SETTINGS}
-    if fleet.switching is None:
+    if fleet.regulating is None:
         return replace(join, settings=settings)
-    sections = [lanes["section"][lanes["inside"]] for lanes in fleet.switching["lanes"][[row, nearest]]]
+    sections = [lanes["section"][lanes["inside"]] for lanes in fleet.regulating["lanes"][[row, nearest]]]
     return replace(join, settings=settings, shares_section=np.array_equal(*sections))

@@ -70,8 +70,8 @@ class Part:
 
     @property
     def urgent_state(self) -> tuple[int, bytes]:
-        """Differs after each commit and each step of a switch, which are saved at once."""
-        return self.commits, b"".join(grid.switches.tobytes() for grid in self._grids.values())
+        """Differs after each commit and each step of a stepper, which are saved at once."""
+        return self.commits, b"".join(grid.steppers.tobytes() for grid in self._grids.values())
 
     def state(self, tick: int) -> Saved:
         memory = {key: values for n, grid in self._grids.items() for key, values in remembered(grid, f"{n}.").items()}

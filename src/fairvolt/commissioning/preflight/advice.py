@@ -1,6 +1,6 @@
 """Settings under which a feeder can be held: the least change of source and set-points, and of capacitors if need be.
 
-A linear program proposes them, and the power flow, with the switches brought to rest again, checks each proposal.
+A linear program proposes them, and the power flow, with the steppers brought to rest again, checks each proposal.
 Both look at the two ends of a day as well as at the scenario's own weather, and no weather is bought with another.
 """
 
@@ -88,12 +88,12 @@ def advice_for(scenario: Scenario) -> Advice | None:
 
 def _advise(now: AtRest) -> Advice | None:
     """The least change found that holds the feeder, or else the best; None if none is better than its own settings."""
-    switches = now.network.circuit.capacitors["switch"]
-    hunting = np.isin(switches, now.hunts)
+    steppers = now.network.circuit.capacitors["switch"]
+    hunting = np.isin(steppers, now.hunts)
     # Other set-points would only hide a capacitor's hunting until the load changes.
     found = [] if hunting.any() else [_with_best_voltages(now, [])]
     if not (found and found[0].holds and found[0].changes_pu.max() <= _USUAL_CHANGE_PU):
-        hunting = np.isin(switches, found[0].after.hunts) if found else hunting
+        hunting = np.isin(steppers, found[0].after.hunts) if found else hunting
         for capacitors in _capacitor_choices(now):
             suspects = list(compress(capacitors, hunting)) or capacitors
             found.append(_without_needless(_with_best_voltages(now, suspects), suspects))

@@ -28,12 +28,12 @@ from fairvolt.commissioning.preflight.concern import (
 from fairvolt.commissioning.preflight.weather import Strain, hardest_moments
 from fairvolt.grid import hardware
 from fairvolt.scenario.earshot import has_radio
-from fairvolt.scenario.members import switch_rows
+from fairvolt.scenario.members import stepper_rows
 from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.plausibility import doubts
 from fairvolt.scenario.problems import quoted
 from fairvolt.scenario.supplies import PARTED
-from fairvolt.units import KVAR_SHARE, SWITCH, TICK_S, Array
+from fairvolt.units import KVAR_SHARE, STEPPER, TICK_S, Array
 
 _VOLTAGE_DEADLINE_S = DEADLINE_TICKS * TICK_S
 _FAIRNESS_DEADLINE_S = 30
@@ -89,15 +89,15 @@ def _idle_events(scenario: Scenario) -> Iterator[Concern]:
 
 def _idle_members(plant: Plant) -> Iterator[Concern]:
     scenario = plant.scenario
-    if not len(rows := switch_rows(scenario)):
+    if not len(rows := stepper_rows(scenario)):
         return
     from fairvolt.commissioning.sections import commission_sections  # loads the compiled power flow
 
-    switching = commission_sections(scenario, plant.network)
+    regulating = commission_sections(scenario, plant.network)
     for row in rows:
         if row not in scenario.links:
             why = "it has no radio link"
-        elif switching is not None and not switching["takes_lease"][row]:
+        elif regulating is not None and not regulating["takes_lease"][row]:
             why = "no device reads the customers that it moves"
         else:
             continue
@@ -131,7 +131,7 @@ class _Study:
         scenario = self._scenario
         changes = tuple(replace(e, at_s=0) for e in scenario.events if e.kind == "radio" and e.tick <= tick)
         uncut = replace(scenario, events=changes, radio=replace(scenario.radio, churn_per_min=0))
-        return Grouping(uncut).at(0, has_radio(scenario) & (scenario.devices.kind != SWITCH))
+        return Grouping(uncut).at(0, has_radio(scenario) & (scenario.devices.kind != STEPPER))
 
     def _zone(self, groups: Groups, group: int) -> str:
         return f"zone {quoted(groups.title(group)[0])}"
@@ -213,7 +213,7 @@ class _Study:
         if gained_pu > 1e-4:
             multiple = np.ceil(10 * self._beyond(strain.bare_pu[bus], side) / gained_pu) / 10
             text += f"; it takes about {multiple:g} times the capacity"
-        if len(self._plant.network.switches):
+        if len(self._plant.network.steppers):
             text += " (regulators and capacitors as they start)"
         return self._concern(CAPACITY, zone, text, self._beyond(best_pu, side), bus)
 

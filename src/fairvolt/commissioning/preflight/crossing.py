@@ -11,7 +11,7 @@ from fairvolt.scenario.links import installed_links
 from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.problems import quoted
 from fairvolt.scenario.tree import tops
-from fairvolt.units import SWITCH
+from fairvolt.units import STEPPER
 
 _USUAL_RANGE_M = 1500
 
@@ -29,7 +29,7 @@ class Crossing:
 def crossings(scenario: Scenario) -> list[Crossing]:
     """As the audit times them, with every radio running and no link down; the slowest first."""
     devices = scenario.devices
-    running = has_radio(scenario) & (devices.kind != SWITCH)
+    running = has_radio(scenario) & (devices.kind != STEPPER)
     if not running.any():
         return []
     groups = Grouping(replace(scenario, events=(), radio=replace(scenario.radio, churn_per_min=0))).at(0, running)

@@ -39,7 +39,7 @@ class AtRest:
         rests = [[self.network.at_set_points(*moment.case(ratio)) for ratio in RATIOS] for moment in self.moments]
         self.v_pu = np.array([[rest.v_pu[self.buses] for rest in row] for row in rests])  # moment, ratio, bus
         used = [row[ratio] for row, v_pu in zip(rests, self.v_pu, strict=True) for ratio in self._likely_ratios(v_pu)]
-        self.hunts = sorted({switch for rest in used for switch in rest.hunts if own})
+        self.hunts = sorted({stepper for rest in used for stepper in rest.hunts if own})
         self.best_pu = np.array([self._at_best_ratios(v_pu) for v_pu in self.v_pu])  # moment, bus
 
     @property
@@ -86,14 +86,14 @@ class AtRest:
         for moment, v_pu in zip(self.moments, self.v_pu, strict=True):
             if not (ratio := self._absorbing(v_pu)).any():
                 continue
-            neutral = self.network.at_rest(*moment.case(0.0)).switches
+            neutral = self.network.at_rest(*moment.case(0.0)).steppers
             case = moment.case(ratio[self.scenario.devices.zone])
-            closes = self.network.at_rest(*case, neutral).switches > neutral
-            for switch, by in controls[closes[controls["switch"]]][["switch", "by"]]:
+            closes = self.network.at_rest(*case, neutral).steppers > neutral
+            for stepper, by in controls[closes[controls["switch"]]][["switch", "by"]]:
                 text = f"{moment.when} the fleet absorbs about {-case[1].sum():,.0f} kvar, and its control by "
                 text += f"{'kvar' if by == BY_KVAR else 'current'} then closes it, which undoes that work; "
                 text += "give it on_v and off_v in an [[override]], or make it a member"
-                yield Concern(FIGHTING_CAPACITOR, quoted(str(self.network.circuit.switch_name[switch])), text)
+                yield Concern(FIGHTING_CAPACITOR, quoted(str(self.network.circuit.switch_name[stepper])), text)
 
     def _absorbing(self, v_pu: Array) -> Array:
         """For each zone, the ratio nearest to 0 that brings its highest customer to ease, or else -1."""

@@ -66,8 +66,8 @@ def _set_up(fleet: Fleet, row: int, join: NewDevice) -> None:
     for name in (*OWN_SETTINGS, *_DUTIES):
         fleet.settings[name][row] = join.settings.get(name, blank[name])
     fleet.relays[row] = NOBODY
-    if fleet.switching is not None and not join.shares_section:
-        fleet.switching["lanes"]["inside"][row] = False
+    if fleet.regulating is not None and not join.shares_section:
+        fleet.regulating["lanes"]["inside"][row] = False
 
 
 def _links(fleet: Fleet, placement: Placement, row: int) -> list[tuple[int, int]]:

@@ -45,8 +45,8 @@ SAME_SIDE, OTHER_SIDE, NEUTRAL = range(3)
 REGULATOR = np.dtype(
     [
         *SENSE,
-        ("conductors", "<i4", 3),  # of the switch's nodes: where each phase's current is measured
-        ("terminal", "<i4", 2),  # the range of the switch's nodes that is the sensed winding
+        ("conductors", "<i4", 3),  # of the stepper's nodes: where each phase's current is measured
+        ("terminal", "<i4", 2),  # the range of the stepper's nodes that is the sensed winding
         # Pairs are for forward and for reverse flow.
         ("drop", "<c16", 2),  # line drop compensation: volts for a unit of current
         ("drop_abs", "<f8", 2),  # the same without regard to angle
@@ -104,16 +104,16 @@ class Circuit:
     loads: Array
     curves: Array  # (curves, CURVE_PU): a load's admittance as a multiple of that at 1 pu
     switch_name: Array
-    switch_nodes: Array  # (switches, most conductors)
-    switch_range: Array  # (switches, 2) lowest and highest position
+    switch_nodes: Array  # (steppers, most conductors)
+    switch_range: Array  # (steppers, 2) lowest and highest position
     switch_start: Array  # as shipped
-    switch_y: Array  # (all positions, most conductors, most conductors), switch after switch
+    switch_y: Array  # (all positions, most conductors, most conductors), stepper after stepper
     regulators: Array
     capacitors: Array
     probe_nodes: Array  # (3 * capacitors, most conductors)
     probe_y: Array
     # An import by an earlier version lacks these.
-    control_name: Array | None = None  # for each switch
+    control_name: Array | None = None  # for each stepper
     source_name: Array | None = None  # for each entry of `source_node`
     source_pu: Array | None = None  # while the scenario's `source_pu` is the first one's
     as_solar: Array | None = None  # generators and negative loads that were imported as solar

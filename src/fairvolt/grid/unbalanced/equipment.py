@@ -22,7 +22,7 @@ class Ratings:
     first_gauge: Array  # of each of them, and then the number of gauges
     gauge_entries: Array  # (entries, 2): a gauge and a node
     gauge_y: Array  # what a per unit at that node adds to the gauge
-    switched_gauges: Array  # (gauges, 3), for regulators: the gauge, the switch and its conductor
+    switched_gauges: Array  # (gauges, 3), for regulators: the gauge, the stepper and its conductor
     switched_scale: Array  # from the conductor's current to the gauge
     source_entries: Array  # (entries, 2) of the sources' own admittance, whose losses are not the feeder's
     source_y: Array
@@ -46,8 +46,8 @@ class Equipment:
     def __init__(self, ratings: Ratings, circuit: Circuit, place: Array, expand: sparse.csr_array) -> None:
         """`expand` gives every node's voltage from a solution, in which each node that is kept has its `place`."""
         self.name, self._ratings, self._circuit = ratings.name, ratings, circuit
-        self._gauge, self._switch, self._conductor = ratings.switched_gauges.T
-        self._switch_nodes = place[circuit.switch_nodes[self._switch]]
+        self._gauge, self._stepper, self._conductor = ratings.switched_gauges.T
+        self._stepper_nodes = place[circuit.switch_nodes[self._stepper]]
         count, nodes = ratings.first_gauge[-1], expand.shape[0]
         gauges = sparse.csr_array((ratings.gauge_y, tuple(ratings.gauge_entries.T)), shape=(count, nodes))
         self._gauges = Rows.of(gauges @ expand)
@@ -58,8 +58,8 @@ class Equipment:
         losses_kw = np.vdot(v, y.times(v) - self._sources.times(v)).real
         gauges = np.empty(len(self._gauges.start) - 1)
         self._gauges.magnitudes(v, gauges)
-        rows = self._circuit.blocks(positions)[self._switch, self._conductor]
+        rows = self._circuit.blocks(positions)[self._stepper, self._conductor]
         gauges[self._gauge] = (
-            abs((rows * np.append(v, 0)[self._switch_nodes]).sum(axis=1)) * self._ratings.switched_scale
+            abs((rows * np.append(v, 0)[self._stepper_nodes]).sum(axis=1)) * self._ratings.switched_scale
         )
         return Stress(float(losses_kw), np.maximum.reduceat(gauges, self._ratings.first_gauge[:-1]))

@@ -31,13 +31,13 @@ class IdealRegulators:
     ) -> None:
         """`solve` takes currents into the nodes to their change of voltage, and `read` that to the buses'."""
         self._control, self._nodes = placed(circuit.regulators, place), place[circuit.switch_nodes]
-        self._v, self._blocks, switch = v, circuit.blocks(positions), circuit.regulators["switch"]
+        self._v, self._blocks, stepper = v, circuit.blocks(positions), circuit.regulators["switch"]
         down, up = (np.clip(positions + step, *circuit.switch_range.T) for step in (-1, 1))
         per_tap = (circuit.blocks(up) - circuit.blocks(down)) / np.maximum(up - down, 1)[:, None, None]
 
-        moved_pu, sensed_v = np.zeros((read.shape[0], len(switch))), np.zeros((len(switch), len(switch)))
-        self._scale, taps = np.ones(len(switch)), []  # from the volts at its terminal to those that it holds
-        for row, (tapped, nodes) in enumerate(zip(switch, self._nodes[switch], strict=True)):
+        moved_pu, sensed_v = np.zeros((read.shape[0], len(stepper))), np.zeros((len(stepper), len(stepper)))
+        self._scale, taps = np.ones(len(stepper)), []  # from the volts at its terminal to those that it holds
+        for row, (tapped, nodes) in enumerate(zip(stepper, self._nodes[stepper], strict=True)):
             current, alone = np.zeros(len(v) + 1, complex), np.zeros_like(per_tap)  # the last is the ground
             np.subtract.at(current, nodes, per_tap[tapped] @ np.append(v, 0)[nodes])
             alone[tapped] = per_tap[tapped]

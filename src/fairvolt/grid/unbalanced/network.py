@@ -19,12 +19,12 @@ from fairvolt.grid.unbalanced.ideal_regulators import IdealRegulators
 from fairvolt.grid.unbalanced.reduction import reduce
 from fairvolt.grid.unbalanced.sections import Sections, centered, find_sections, tap_margin_pu
 from fairvolt.grid.unbalanced.standby import CORNERS, Corner, changed_settings, standby_controls
-from fairvolt.grid.unbalanced.switches import SwitchControls
+from fairvolt.grid.unbalanced.steppers import StepperControls
 from fairvolt.grid.unbalanced.wishes import forward_sensed_v, placed
 from fairvolt.grid.weather import opening_weather
 from fairvolt.scenario.members import source_side_buses
 from fairvolt.scenario.model import Buses, Scenario
-from fairvolt.units import KVAR_SHARE, SWITCH, Array
+from fairvolt.units import KVAR_SHARE, STEPPER, Array
 
 Matrix: TypeAlias = sparse.csr_array
 Weather: TypeAlias = tuple[Array, Array, Array, Array]  # the arguments of `voltages`
@@ -40,7 +40,7 @@ class UnbalancedNetwork:
     `response` and `sensitivity` are linearized there, and stay the same for the whole run.
     """
 
-    lasting = ("switches", "_controls")
+    lasting = ("steppers", "_controls")
 
     def __init__(self, scenario: Scenario) -> None:
         assert scenario.circuit is not None
@@ -77,8 +77,8 @@ class UnbalancedNetwork:
             np.concatenate([loads["curve"], np.full(len(fed), len(circuit.curves))]),
         )
         self._flow = Flow(self._equations, circuit.node_pu[kept])
-        self._controls = SwitchControls(circuit, self._place)
-        self.switches = circuit.switch_start.astype(np.int16)
+        self._controls = StepperControls(circuit, self._place)
+        self.steppers = circuit.switch_start.astype(np.int16)
         self._admittances: dict[bytes, Rows] = {}
         self._spare: UnbalancedNetwork | None = None  # for `at_rest`
         self._sources_pu = np.empty(0)
@@ -89,7 +89,7 @@ class UnbalancedNetwork:
         start = self._demand(*case)
         self._settle(*start)
         self.sections: Sections | None = None  # only for members
-        if scenario.regulators.control == "member" and len(self.switches):
+        if scenario.regulators.control == "member" and len(self.steppers):
             self._start_as_members(scenario, case)
         self._linearize(start[0], wiring, meters, branches[len(loads) :][:, kept], feed)
 
@@ -108,27 +108,27 @@ class UnbalancedNetwork:
         return Equipment(self._ratings, self.circuit, self._place, self._expand) if self._ratings else None
 
     def stress(self, kw: Array, kvar: Array, load: Array, source_pu: Array) -> Stress:
-        """The losses and the loading in one case, with the switches where they are."""
+        """The losses and the loading in one case, with the steppers where they are."""
         assert self.equipment is not None
         v = self._solve(*self._demand(kw, kvar, load, source_pu))
-        return self.equipment.stress(self._admittance(), v, self.switches)
+        return self.equipment.stress(self._admittance(), v, self.steppers)
 
     def at_rest(self, kw: Array, kvar: Array, load: Array, source_pu: Array, start: Array | None = None) -> Rest:
         if self._spare is None:
             self._spare = copy(self)
             self._spare._flow, self._spare._admittances = self._flow.fork(), dict(self._admittances)
         spare = self._spare
-        spare._controls = SwitchControls(self.circuit, self._place)
-        spare.switches = np.array(self.switches if start is None else start, np.int16)
+        spare._controls = StepperControls(self.circuit, self._place)
+        spare.steppers = np.array(self.steppers if start is None else start, np.int16)
         hunts = spare._settle(*spare._demand(kw, kvar, load, source_pu))
-        return Rest(spare.voltages(kw, kvar, load, source_pu), spare.switches, hunts)
+        return Rest(spare.voltages(kw, kvar, load, source_pu), spare.steppers, hunts)
 
     def at_set_points(self, kw: Array, kvar: Array, load: Array, source_pu: Array) -> Rest:
         """`at_rest`, with the voltages as they would be if each regulator rested in the very middle of its band."""
         rest = self.at_rest(kw, kvar, load, source_pu)
         assert self._spare is not None
         ideal = self.ideal_regulators
-        off_center_v = ideal.off_center_v(self._spare._flow.v, self.circuit.blocks(rest.switches), rest.switches)
+        off_center_v = ideal.off_center_v(self._spare._flow.v, self.circuit.blocks(rest.steppers), rest.steppers)
         return rest._replace(v_pu=rest.v_pu - ideal.pu_per_v @ off_center_v)
 
     def response(self, kw: Array, kvar: Array) -> Array:
@@ -173,7 +173,7 @@ class UnbalancedNetwork:
 
     def advance(self, leased: Array | None = None, by: Array | None = None) -> None:
         if len(self._controls):
-            self.switches = self._controls.advance(self._flow.v, self.switches, leased, by)
+            self.steppers = self._controls.advance(self._flow.v, self.steppers, leased, by)
 
     def _demand(self, kw: Array, kvar: Array, load: Array, source_pu: Array) -> tuple[Array, Array]:
         """The kVA that each branch draws, and the current into each node."""
@@ -189,8 +189,8 @@ class UnbalancedNetwork:
         return self._flow.solve(Case(self._admittance(), kva, current))
 
     def _admittance(self) -> Rows:
-        """With the switches where they are. The last few are kept, since the audit goes back and forth."""
-        positions = np.asarray(self.switches, np.int16)
+        """With the steppers where they are. The last few are kept, since the audit goes back and forth."""
+        positions = np.asarray(self.steppers, np.int16)
         y = self._admittances.pop(positions.tobytes(), None)
         if len(self._admittances) >= _KEPT_ADMITTANCES:
             del self._admittances[next(iter(self._admittances))]
@@ -198,19 +198,19 @@ class UnbalancedNetwork:
         return y
 
     def _settle(self, kva: Array, current: Array) -> tuple[int, ...]:
-        """Returns the switches that never rest. All are left where they first repeat themselves."""
+        """Returns the steppers that never rest. All are left where they first repeat themselves."""
         tried: list[list[int]] = []
         while True:
-            tried.append(self.switches.tolist())
-            moved = self._controls.settle(self._solve(kva, current), self.switches)
+            tried.append(self.steppers.tolist())
+            moved = self._controls.settle(self._solve(kva, current), self.steppers)
             if moved.tolist() in tried or len(tried) == MOST_SETTLING_ROUNDS:
                 cycle = tried[tried.index(moved.tolist()) :] if moved.tolist() in tried else tried[-2:]
                 return tuple(np.flatnonzero(np.ptp(cycle, axis=0)).tolist())
-            self.switches = moved
+            self.steppers = moved
 
     def _start_as_members(self, scenario: Scenario, case: Weather) -> None:
         """Members' taps start where their controllers would have brought them, as the others do under theirs."""
-        circuit, start, watched = self.circuit, self.switches, scenario.buses.watched
+        circuit, start, watched = self.circuit, self.steppers, scenario.buses.watched
         source_side = source_side_buses(scenario.buses, circuit.arrays())
         self.sections = find_sections(circuit, partial(self._voltages_at, case), start, watched, source_side)
         if len(circuit.regulators):
@@ -220,7 +220,7 @@ class UnbalancedNetwork:
     def _leave_standby_settings(self, scenario: Scenario, sections: Sections, case: Weather, start: Array) -> None:
         """By the table's devices alone: nobody sets a regulator anew when a roof is installed."""
         own, devices = self.circuit.regulators, scenario.devices
-        kva, reads = devices.kva * scenario.in_table, (devices.kind != SWITCH) & scenario.in_table
+        kva, reads = devices.kva * scenario.in_table, (devices.kind != STEPPER) & scenario.in_table
         section = sections.nearest[own["switch"]]
         customers = section & scenario.buses.watched
         is_read = (self.at_devices(section * 1.0) * reads).any(axis=1) & customers.any(axis=1)
@@ -229,10 +229,10 @@ class UnbalancedNetwork:
             kw, kvar = np.minimum(devices.sun_kw(sun), kva), share * KVAR_SHARE * kva
             weather = kw, kvar, np.full_like(case[2], load * max(scenario.load, 1)), case[3]
             v_pu = self._center(scenario, sections, weather, start)
-            sensed_v = partial(_sensed_v, self._place, self.circuit.blocks(self.switches), nodes, self._flow.v.copy())
+            sensed_v = partial(_sensed_v, self._place, self.circuit.blocks(self.steppers), nodes, self._flow.v.copy())
             corners.append(Corner(sensed_v, np.where(customers, v_pu, 2).min(axis=1), (customers * v_pu).max(axis=1)))
         self.circuit = replace(self.circuit, regulators=standby_controls(own, corners, scenario.band_pu, is_read))
-        self._controls = SwitchControls(self.circuit, self._place)
+        self._controls = StepperControls(self.circuit, self._place)
 
     def _center(self, scenario: Scenario, sections: Sections, case: Weather, start: Array) -> Array:
         """Puts the taps where members would, and returns the voltages."""
@@ -241,12 +241,12 @@ class UnbalancedNetwork:
         return voltages_at(centered(self.circuit, voltages_at, start, sections, scenario.buses.watched, aim_pu))
 
     def _voltages_at(self, case: Weather, positions: Array) -> Array:
-        self.switches = positions.astype(np.int16)
+        self.steppers = positions.astype(np.int16)
         return self.voltages(*case)
 
     def _linearize(self, kva: Array, wiring: Matrix, meters: Matrix, fed_branches: Matrix, feed: Matrix) -> None:
         v = self._flow.v
-        self._linearized_at = v, self.switches.copy()
+        self._linearized_at = v, self.steppers.copy()
         self._factors = self._equations.factors(self._admittance(), v, kva)
         per_kw = fed_branches.T @ sparse.diags_array(self._equations.current_per_kva(v)[len(self._load_bus) :]) @ feed
         self._inject = _as_real(sparse.hstack([per_kw, -1j * per_kw]))[:, ::2]

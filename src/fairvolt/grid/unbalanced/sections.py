@@ -24,11 +24,11 @@ def tap_margin_pu(patience_s: float) -> float:
 
 @dataclass(frozen=True)
 class Sections:
-    """Arrays are (switches, buses), but for `above`. A capacitor feeds nobody."""
+    """Arrays are (steppers, buses), but for `above`. A capacitor feeds nobody."""
 
     step_pu: Array  # how far one position up moves each bus
     feeds: Array  # the bus moves with the regulator
-    above: Array  # (switches, switches): the first feeds the second
+    above: Array  # (steppers, steppers): the first feeds the second
 
     @property
     def nearest(self) -> Array:
@@ -39,19 +39,19 @@ class Sections:
 def find_sections(
     circuit: Circuit, voltages_at: Callable[[Array], Array], positions: Array, watched: Array, source_side: Array
 ) -> Sections:
-    """Moves each switch by one position and sees who feels it. So the way that a regulator is wired does not matter."""
+    """Moves each stepper by one position and sees who feels it. So how a regulator is wired does not matter."""
     base_pu, step_pu = voltages_at(positions), np.zeros((len(positions), len(watched)), np.float32)
-    for switch, highest in enumerate(circuit.switch_range[:, 1]):
-        way = 1 if positions[switch] < highest else -1
-        if positions[switch] + way >= circuit.switch_range[switch, 0]:
-            moved = positions + way * (np.arange(len(positions)) == switch)
-            step_pu[switch] = way * (voltages_at(moved) - base_pu)
+    for stepper, highest in enumerate(circuit.switch_range[:, 1]):
+        way = 1 if positions[stepper] < highest else -1
+        if positions[stepper] + way >= circuit.switch_range[stepper, 0]:
+            moved = positions + way * (np.arange(len(positions)) == stepper)
+            step_pu[stepper] = way * (voltages_at(moved) - base_pu)
     feeds = np.zeros(step_pu.shape, bool)
-    for switch, nominal_pu in zip(circuit.regulators["switch"], circuit.regulators["step_pu"], strict=True):
-        felt_pu = step_pu[switch] * watched
+    for stepper, nominal_pu in zip(circuit.regulators["switch"], circuit.regulators["step_pu"], strict=True):
+        felt_pu = step_pu[stepper] * watched
         largest_pu = felt_pu[abs(felt_pu).argmax()]
         if abs(largest_pu) > _LEAST_STEP_SHARE * nominal_pu:
-            feeds[switch] = step_pu[switch] / largest_pu > _MOVED_SHARE
+            feeds[stepper] = step_pu[stepper] / largest_pu > _MOVED_SHARE
     served = (feeds & watched).astype(np.float32)
     count = served.sum(axis=1)
     covers = (served @ served.T >= 0.95 * count) & (count > 0)
@@ -69,20 +69,20 @@ def centered(
 ) -> Array:
     """The positions once each regulator, from the source down, has its customers inside `aim_pu` or evenly outside."""
     positions, customers = positions.copy(), sections.nearest & watched
-    order = [switch for switch in np.argsort(sections.above.sum(axis=0), kind="stable") if customers[switch].any()]
+    order = [stepper for stepper in np.argsort(sections.above.sum(axis=0), kind="stable") if customers[stepper].any()]
     for _ in range(_MOST_ROUNDS):
         v_pu, before = voltages_at(positions), positions.copy()
-        for switch in order:
-            at, (lowest, highest) = customers[switch], circuit.switch_range[switch]
-            step_pu = sections.step_pu[switch, at]
+        for stepper in order:
+            at, (lowest, highest) = customers[stepper], circuit.switch_range[stepper]
+            step_pu = sections.step_pu[stepper, at]
             for _ in range(highest - lowest):
                 low_pu, high_pu = aim_pu[0] - v_pu[at].min(), v_pu[at].max() - aim_pu[1]
                 way = int(np.sign((low_pu - high_pu) * step_pu.mean()))
                 content = max(low_pu, high_pu) <= 0 or abs(low_pu - high_pu) <= BALANCE_STEPS * abs(step_pu).max()
-                if content or not lowest <= positions[switch] + way <= highest:
+                if content or not lowest <= positions[stepper] + way <= highest:
                     break
-                positions[switch] += way
-                v_pu = v_pu + way * sections.step_pu[switch]
+                positions[stepper] += way
+                v_pu = v_pu + way * sections.step_pu[stepper]
         if np.array_equal(positions, before):
             break
     return positions

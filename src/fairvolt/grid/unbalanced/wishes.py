@@ -44,11 +44,11 @@ def _sensed_v(control: Any, block: Array, nodes: Array, v: Array, way: int) -> t
 
 @compiled
 def forward_sensed_v(controls: Array, blocks: Array, switch_nodes: Array, v: Array) -> Array:
-    """What each regulator compares with its set-point in forward flow. `blocks` has one for each switch."""
+    """What each regulator compares with its set-point in forward flow. `blocks` has one for each stepper."""
     sensed_v = np.empty(len(controls))
     for row in range(len(controls)):
-        switch = controls[row]["switch"]
-        sensed_v[row] = _sensed_v(controls[row], blocks[switch], switch_nodes[switch], v, 0)[0]
+        stepper = controls[row]["switch"]
+        sensed_v[row] = _sensed_v(controls[row], blocks[stepper], switch_nodes[stepper], v, 0)[0]
     return sensed_v
 
 

@@ -14,7 +14,7 @@ from fairvolt.launch.campaign.feeder_script import FeederScript, draw_feeder_scr
 from fairvolt.launch.campaign.stories import Story, drifting_shadows, level_event
 from fairvolt.opendss.importer import FleetOrder, import_feeder
 from fairvolt.scenario.model import Scenario
-from fairvolt.units import SWITCH
+from fairvolt.units import STEPPER
 
 SCRIPT_FILE = "feeder.dss"
 _STRENGTHENED = (1.0, 0.8, 0.6, 0.45, 0.3)
@@ -87,7 +87,7 @@ def feeder_story(world: Scenario, plot: str, dice: Dice) -> Story:
 
 def draw_member_faults(world: Scenario, dice: Dice) -> Events:
     """The controllers of some regulators and capacitors fail soon after the weather first moves."""
-    members = world.devices.name[world.devices.kind == SWITCH]
+    members = world.devices.name[world.devices.kind == STEPPER]
     faults = {"regulator-killed": 0.1, "regulator-frozen": 0.07, "regulator-cut-off": 0.1}
     if not len(members) or not (fault := dice.one_of(faults)):
         return []

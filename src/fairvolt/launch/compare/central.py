@@ -83,7 +83,7 @@ class CentralControl(VirtualCluster):
             self._trips.follow_outages(tick, self._live.wires.off_grid, self._live.restored_tick[self._devices.bus])
         _, self._load, self._source_pu = self._weather.at(tick)
         p_kw, q_kvar, self._sun_kw = self._grid.true_powers
-        self._network.switches = self._grid.switches.copy()
+        self._network.steppers = self._grid.steppers.copy()
         v_pu = self._network.voltages(p_kw, q_kvar, self._load, self._source_pu)
         if self._trips:
             self._trips.see(self._network.at_devices(v_pu), self._enrolled)

@@ -87,8 +87,8 @@ COLUMNS = (
 
 
 def shown_columns(summaries: Summaries) -> list[Column]:
-    has_switches = any(summary["regulators"] for summary in summaries.values())
-    return [column for column in COLUMNS if has_switches or column.key != "tap_operations"]
+    has_steppers = any(summary["regulators"] for summary in summaries.values())
+    return [column for column in COLUMNS if has_steppers or column.key != "tap_operations"]
 
 
 def _did_nothing(summary: Summary) -> bool:
@@ -167,7 +167,7 @@ def notes(summaries: Summaries) -> list[str]:
     if any(map(_did_nothing, summaries.values())):
         told.append("A rule that did nothing had no work to share, so it has no figure for fairness.")
     if any(summary["regulators"] == ADVISED for summary in summaries.values()):
-        told.append("advised: the source and the switches have the settings that `fairvolt validate` prints.")
+        told.append("advised: the source, regulators and capacitors have the settings that `fairvolt validate` prints.")
     if seams := [summary["parts"] for summary in summaries.values() if "parts" in summary]:
         told.append(seam_note({key: max(each[key] for each in seams) for key in seams[0]}))
     for name, summary in summaries.items():

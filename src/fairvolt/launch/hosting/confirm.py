@@ -52,5 +52,5 @@ def _compared(plant: Plant, twin: Twin, trial: Figures) -> Confirmation:
 def _solve(plant: Plant, twin: Twin, instant: Instant) -> float:
     point, sun = instant.in_weather(Weather(plant.scenario))
     ours = plant.voltages(point)
-    twin.voltages(point.kw, point.kvar, point.load, point.source_pu, point.switches, sun)
+    twin.voltages(point.kw, point.kvar, point.load, point.source_pu, point.steppers, sun)
     return float(abs(twin.solution_near(ours) - ours)[plant.scenario.buses.watched].max())

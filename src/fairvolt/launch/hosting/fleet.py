@@ -103,7 +103,7 @@ def _with_taps_from(scenario: Scenario, steps: int) -> Scenario:
     """The regulators start that far from a resting place, and so come to rest at that end of their bands."""
     if scenario.circuit is None or not len(regulators := scenario.circuit["regulators"]):
         return scenario
-    start = build_network(scenario).switches.astype(scenario.circuit["switch_start"].dtype)
+    start = build_network(scenario).steppers.astype(scenario.circuit["switch_start"].dtype)
     start[regulators["switch"]] += steps * np.sign(regulators["step_v"]).astype(start.dtype)
     return replace(
         scenario, circuit={**scenario.circuit, "switch_start": start.clip(*scenario.circuit["switch_range"].T)}

@@ -64,22 +64,22 @@ class Settling:
     def __init__(self, scenario: Scenario) -> None:
         self._scenario, self._network = scenario, build_network(scenario)
         self._extremes: deque[tuple[Array, Array, float, float]] = deque(maxlen=QUIET_S // BLOCK_S)
-        self._switches = self._network.switches.copy()
-        self._moved_at = np.zeros((2, len(self._switches)), int)  # the last tick at which each went up, and down
+        self._steppers = self._network.steppers.copy()
+        self._moved_at = np.zeros((2, len(self._steppers)), int)  # the last tick at which each went up, and down
         self._tick = 0
 
     def see(self, block: Block) -> None:
         power = float(block.p_kw.sum(axis=1).mean()), float(abs(block.q_kvar).sum(axis=1).mean())
         self._extremes.append((block.v_pu.min(axis=0), block.v_pu.max(axis=0), *power))
         self._tick = block.first_tick + len(block)
-        steps = np.diff(block.switches, axis=0, prepend=self._switches[None])
+        steps = np.diff(block.steppers, axis=0, prepend=self._steppers[None])
         self._moved_at[np.array([(steps > 0).any(axis=0), (steps < 0).any(axis=0)])] = self._tick
-        self._switches = block.switches[-1].copy()
+        self._steppers = block.steppers[-1].copy()
 
     def is_settled(self, now: Point) -> bool:
-        """Nothing has moved for QUIET_S, and no switch's own control is counting down to a move."""
+        """Nothing has moved for QUIET_S, and no stepper's own control is counting down to a move."""
         regulators = self._scenario.regulators
-        quiet_s = max(QUIET_S, 2 * regulators.patience_s * (regulators.control == "member" and len(self._switches) > 0))
+        quiet_s = max(QUIET_S, 2 * regulators.patience_s * (regulators.control == "member" and len(self._steppers) > 0))
         if self._tick - self._moved_at.max(initial=0) < quiet_s * TICKS_PER_S or self._swing_pu().max() > _STILL_PU:
             return False
         if (
@@ -89,8 +89,8 @@ class Settling:
             return False
         if regulators.control == "member":
             return True
-        rest = self._network.at_rest(now.kw, now.kvar, now.load, now.source_pu, now.switches)
-        return not rest.hunts and np.array_equal(rest.switches, now.switches)
+        rest = self._network.at_rest(now.kw, now.kvar, now.load, now.source_pu, now.steppers)
+        return not rest.hunts and np.array_equal(rest.steppers, now.steppers)
 
     def restlessness(self) -> Limit | None:
         """After MOST_WAIT_S. A feeder that only creeps, as batteries fill, has none."""

@@ -143,7 +143,9 @@ def notes(study: Hosting) -> list[str]:
         again = "; import the feeder again" if study.scenario.circuit is not None else ""
         found.append(f"Loading is not judged, since the scenario has no ratings{again}.")
     if any(answer.row.regulators == ADVISED for answer in study.answers):
-        found.append("advised: the source and the switches have the settings that `fairvolt validate` prints.")
+        found.append(
+            "advised: the source, regulators and capacitors have the settings that `fairvolt validate` prints."
+        )
     checks = [(answer, answer.confirmation) for answer in study.answers if answer.confirmation]
     for answer, check in checks:
         if check.why_not:

@@ -39,12 +39,12 @@ class Instant:
     tick: int
     kw: Array
     kvar: Array
-    switches: Array
+    steppers: Array
 
     def in_weather(self, weather: Weather) -> tuple[Point, Array]:
         """The state of the feeder, and the sun."""
         sun, load, source_pu = weather.at(self.tick)
-        return Point(self.kw, self.kvar, load, source_pu, self.switches), sun
+        return Point(self.kw, self.kvar, load, source_pu, self.steppers), sun
 
 
 @dataclass(frozen=True)
@@ -182,7 +182,7 @@ class _Watch:
 
 
 def _instant(block: Block, at: int) -> Instant:
-    return Instant(block.first_tick + at, block.p_kw[at].copy(), block.q_kvar[at].copy(), block.switches[at].copy())
+    return Instant(block.first_tick + at, block.p_kw[at].copy(), block.q_kvar[at].copy(), block.steppers[at].copy())
 
 
 def _lost_and_sun_kwh(accounts: dict[str, Array]) -> Array:

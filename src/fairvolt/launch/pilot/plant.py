@@ -37,9 +37,9 @@ class Plant:
         for row, server in self.servers.items():
             server.step(float(self._v_pu[row]), float(others.sun_kw[self._roofs[row]].sum()) * 1000, due_s)
             kw[row], kvar[row], soc[row] = server.der.w / 1000, server.der.var / 1000, server.der.soc
-        switches = self._network.switches.copy()
+        steppers = self._network.steppers.copy()
         if self._twin:
-            self._v_pu = self._twin.voltages(kw, kvar, load, source_pu, switches)[self._bus]
+            self._v_pu = self._twin.voltages(kw, kvar, load, source_pu, steppers)[self._bus]
         else:
             self._v_pu = self._network.at_devices(self._network.voltages(kw, kvar, load, source_pu))
             self._network.advance()
@@ -47,4 +47,4 @@ class Plant:
         read_pu[list(self.servers)] = [server.read_pu for server in self.servers.values()]
         columns = {"v_pu": self._v_pu, "read_pu": read_pu, "p_kw": kw, "q_kvar": kvar, "soc": soc}
         columns["sun_kw"] = others.sun_kw
-        return {name: np.array(values, np.float32) for name, values in columns.items()} | {"switches": switches}
+        return {name: np.array(values, np.float32) for name, values in columns.items()} | {"steppers": steppers}

@@ -134,7 +134,7 @@ class TimeChart {
   /**
    * Each of `lines` has `values` at `times` and a color. One with a label is in the legend and the tip. One with `steps`
    * holds each value from its time in `starts` to the next, or to `lastS`. One with `dots` is not joined up, since
-   * nothing is known between its values. `moves` are the steps of switches.
+   * nothing is known between its values. `moves` are the steps of steppers.
    */
   draw({ times, starts, lastS = times.at(-1), endS, lines, area, events, moves = [] }) {
     const { look } = this;

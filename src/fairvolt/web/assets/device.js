@@ -74,7 +74,7 @@ function drawDevice(view) {
     byId("device-title").textContent = title;
     byId("device-kind").textContent = kind;
     byId("device-why").replaceChildren(...why);
-    byId("device-facts").replaceChildren(...[...switchFacts(view, bus), ...(view.accounts?.facts(device) ?? []), ...facts].flatMap(([name, text]) => [element("dt", {}, name), element("dd", {}, text)]));
+    byId("device-facts").replaceChildren(...[...stepperFacts(view, bus), ...(view.accounts?.facts(device) ?? []), ...facts].flatMap(([name, text]) => [element("dt", {}, name), element("dd", {}, text)]));
   };
   if (device < 0) {
     return show(world.buses.name[bus], "bus", [world.buses.watched[bus] ? "It has no device." : "It has no customer, so the band does not apply."], [["Voltage", `${fixed(frame.bus_v_pu[bus], 4)} pu`]]);

@@ -75,7 +75,7 @@ function saveDevices({ world, frame }) {
 function saveSteps({ world, steps }) {
   saveColumns("steps.csv", steps, {
     t_s: ({ at_s }) => at_s,
-    element: ({ which }) => world.switches[which].name,
+    element: ({ which }) => world.steppers[which].name,
     from: ({ from }) => from,
     to: ({ to }) => to,
     why: ({ why }) => stepReason(why),

@@ -1,13 +1,13 @@
 // Causes over time: the shown bus's own voltage, and the moves of regulators and capacitors.
 
-const SWITCH_COLORS = [BLUE, ORANGE, GREEN, PURPLE, GOLD, SKY, INK];
+const STEPPER_COLORS = [BLUE, ORANGE, GREEN, PURPLE, GOLD, SKY, INK];
 
 class History {
   constructor(view, onSeek) {
     this.view = view;
     const chart = (look) => new TimeChart(byId("history"), look, onSeek);
     this.bus = chart({ title: "History of a bus", unit: "pu", least: bandRange(), digits: 4, band: true });
-    if (view.world.switches.length) this.taps = chart({ title: "Regulators and capacitors", unit: "tap, or 1 for on", least: [-1, 1], digits: 0, whole: true });
+    if (view.world.steppers.length) this.taps = chart({ title: "Regulators and capacitors", unit: "tap, or 1 for on", least: [-1, 1], digits: 0, whole: true });
   }
 
   draw() {
@@ -31,12 +31,12 @@ class History {
   drawTaps() {
     const { world, events, moves, steps, trends } = this.view;
     const times = [...new Set(moves.flat().map(([at]) => at))].sort((a, b) => a - b);
-    const lines = world.switches.map(({ name, kind }, i) => {
+    const lines = world.steppers.map(({ name, kind }, i) => {
       const taken = new Map(moves[i]);
       let position = NaN;
       const values = times.map((at) => (position = taken.get(at) ?? position));
       const dash = kind === "capacitor" ? [4, 3] : undefined;
-      return { label: name.replace(/^\w+\./, ""), color: SWITCH_COLORS[i % SWITCH_COLORS.length], dash, values, steps: true };
+      return { label: name.replace(/^\w+\./, ""), color: STEPPER_COLORS[i % STEPPER_COLORS.length], dash, values, steps: true };
     });
     this.taps.draw({ times, starts: times, lastS: trends.t_s.at(-1), endS: world.duration_s, events, lines, moves: steps });
   }

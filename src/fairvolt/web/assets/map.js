@@ -1,6 +1,6 @@
 // The map of the feeders: pan, zoom, and pick a bus.
 
-const SWITCH_FILLS = { regulator: "#ffe14d", capacitor: "#7fe0c3" };
+const STEPPER_FILLS = { regulator: "#ffe14d", capacitor: "#7fe0c3" };
 
 class FeederMap {
   constructor(view) {
@@ -156,7 +156,7 @@ class FeederMap {
     refill(byId("map-legend"), `${this.layerName} ${listed} ${!down.length} ${!dead.length}`, () => [
       ...layer.legend(listed),
       key("source", INK, "square"),
-      ...[...new Set(world.switches.map(({ kind }) => kind))].map((kind) => key(kind, INK, kind)),
+      ...[...new Set(world.steppers.map(({ kind }) => kind))].map((kind) => key(kind, INK, kind)),
       ...(world.lineSwitches.length ? [key("switch closed", GREEN), key("switch open", INK, "dash")] : []),
       ...(dead.length ? [key("dead", ROLES.DEAD_BUS.color, "dot")] : []),
       ...(down.length ? [span("key", "× device down")] : []),
@@ -170,9 +170,9 @@ class FeederMap {
       pen.strokeRect(xs[bus] - 3.5, ys[bus] - 3.5, 7, 7);
     }
     this.drawCrosses(pen, down, Math.max(size * 0.7, 2));
-    for (const { bus, kind } of world.switches) drawSwitch(pen, kind, xs[bus], ys[bus]);
-    const switchesDown = frame ? world.switches.filter((one) => isDown(frame, memberOf(world, one))) : [];
-    this.drawCrosses(pen, switchesDown.map(({ bus }) => bus), 7);
+    for (const { bus, kind } of world.steppers) drawStepper(pen, kind, xs[bus], ys[bus]);
+    const steppersDown = frame ? world.steppers.filter((one) => isDown(frame, memberOf(world, one))) : [];
+    this.drawCrosses(pen, steppersDown.map(({ bus }) => bus), 7);
     if (chosenBus >= 0) drawRing(pen, xs[chosenBus], ys[chosenBus]);
     this.drawRuler(pen, height);
   }
@@ -249,25 +249,25 @@ class FeederMap {
   }
 }
 
-/** The bus drawn nearest to the pointer, with a slight preference for one that has a switch or a device; -1 if none is near. */
+/** The bus drawn nearest to the pointer, with a slight preference for one that has a stepper or a device; -1 if none is near. */
 function nearestBus(world, members, xOf, yOf, { offsetX, offsetY }) {
   let [nearest, least] = [-1, 14];
   for (const bus of members) {
     const [dx, dy] = [xOf(bus) - offsetX, yOf(bus) - offsetY];
     if (!(Math.abs(dx) < 14 && Math.abs(dy) < 14)) continue;
-    const distance = Math.hypot(dx, dy) + (world.switchBuses.has(bus) ? -3 : world.busDevices.has(bus) ? 0 : 1.5);
+    const distance = Math.hypot(dx, dy) + (world.stepperBuses.has(bus) ? -3 : world.busDevices.has(bus) ? 0 : 1.5);
     if (distance < least) [nearest, least] = [bus, distance];
   }
   return nearest;
 }
 
 /** A regulator is a diamond, and a capacitor a disc. */
-function drawSwitch(pen, kind, x, y) {
+function drawStepper(pen, kind, x, y) {
   pen.beginPath();
   if (kind === "capacitor") pen.arc(x, y, 4.5, 0, 2 * Math.PI);
   else for (const [dx, dy] of [[0, -7], [7, 0], [0, 7], [-7, 0]]) pen.lineTo(x + dx, y + dy);
   pen.closePath();
-  Object.assign(pen, { strokeStyle: INK, fillStyle: SWITCH_FILLS[kind], lineWidth: 1.5 });
+  Object.assign(pen, { strokeStyle: INK, fillStyle: STEPPER_FILLS[kind], lineWidth: 1.5 });
   pen.fill();
   pen.stroke();
 }

@@ -57,7 +57,7 @@ class Profile {
       pen.fillStyle = VOLTAGE_COLORS[voltageShade(v[bus], watched[bus])];
       pen.fill();
     }
-    for (const { bus, kind } of world.switches) if (world.buses.feeder[bus] === shownFeeder) drawSwitch(pen, kind, xOf(bus), yOf(bus));
+    for (const { bus, kind } of world.steppers) if (world.buses.feeder[bus] === shownFeeder) drawStepper(pen, kind, xOf(bus), yOf(bus));
     if (world.buses.feeder[shownBus] === shownFeeder) drawRing(pen, xOf(shownBus), yOf(shownBus));
     this.shown = { members, xOf, yOf };
   }

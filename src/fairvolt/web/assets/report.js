@@ -35,7 +35,7 @@ async function startReport() {
   byId("save-buses").onclick = () => saveBuses(view);
   byId("save-devices").onclick = () => saveDevices(view);
   byId("save-verdicts").onclick = () => saveVerdicts(view);
-  Object.assign(byId("save-steps"), { hidden: !world.switches.length, onclick: () => saveSteps(view) });
+  Object.assign(byId("save-steps"), { hidden: !world.steppers.length, onclick: () => saveSteps(view) });
   view.showRun(run);
   if (accounts) view.accounts = new Accounts(view, accounts);
   go(startFrame);

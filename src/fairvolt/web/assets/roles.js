@@ -18,7 +18,7 @@ const ROLES = {
   TRIPPED: { name: "tripped", color: "#e0218a", text: "Overvoltage or an outage has stopped it, and it waits for a normal voltage." },
   DEAD_BUS: { name: "off the grid", color: "#4a3b2a", text: "Its bus is dead, so it gives nothing, and its reading moves nobody." },
   BACKUP: { name: "carrying its home", color: "#6fae1f", text: "Its bus is dead. It supplies its own home, and is not commanded." },
-  SWITCH: { name: "regulator or capacitor", color: "#8c6d31", text: "It is a member of the consensus, and moves its own switch." },
+  STEPPER: { name: "regulator or capacitor", color: "#8c6d31", text: "It is a member of the consensus, and moves its own switch." },
   OTHER: { name: "other", color: "#7f7fbf", text: "Its rule gives a reason that this page does not know." },
 };
 const ROLE_LIST = Object.values(ROLES);
@@ -36,7 +36,7 @@ function roleOf(world, frame, device) {
   if (!frame.enrolled[device]) return ROLES.RETIRED;
   if (STOPPED_SERVICE.includes(frame.service[device])) return ROLES.TRIPPED;
   const role = ROLES[world.whys[frame.why[device]]] ?? ROLES.OTHER;
-  if (world.kinds[world.devices.kind[device]] === "switch") return role === ROLES.WAITING ? role : ROLES.SWITCH;
+  if (world.kinds[world.devices.kind[device]] === "switch") return role === ROLES.WAITING ? role : ROLES.STEPPER;
   // In calm weather radios say little. A device that hears nobody and has nothing to do is no outage.
   const neutral = Math.abs(frame.ratio[device]) < NEUTRAL_RATIO;
   return neutral && [ROLES.FALLBACK, ROLES.LEADING, ROLES.DROOP].includes(role) ? ROLES.IDLE : role;

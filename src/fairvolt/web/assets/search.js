@@ -16,12 +16,12 @@ class Search {
   /** Whole names first, then those that start with the text, then the rest. */
   matches(text) {
     const { view } = this;
-    const { devices, buses, feeders, switches } = view.world;
+    const { devices, buses, feeders, steppers } = view.world;
     const kinds = [
       ["device", devices.name, (device) => view.reveal(devices.bus[device], device)],
       ["feeder", feeders, (feeder) => view.selectFeeder(feeder)],
       ["bus", buses.name, (bus) => view.reveal(bus)],
-      ["switch", switches.map(({ name }) => name), (i) => view.reveal(switches[i].bus)],
+      ["switch", steppers.map(({ name }) => name), (i) => view.reveal(steppers[i].bus)],
     ];
     const [wanted, ranks] = [text.toLowerCase(), [[], [], [], []]];
     for (const [kind, names, show] of kinds) {

@@ -20,7 +20,7 @@ class RunView {
     });
     byId("scope").onclick = () => this.selectFeeder(-1);
 
-    byId("switches").hidden = !world.switches.length;
+    byId("steppers").hidden = !world.steppers.length;
     byId("name").textContent = world.name;
     this.describeWorld();
   }
@@ -165,7 +165,7 @@ class RunView {
       element("b", {}, `${world.buses.name[bus]}: ${isDead(frame, bus) ? "dead" : `${fixed(frame.bus_v_pu[bus], 4)} pu`}`),
       `on ${world.feeders[world.buses.feeder[bus]]}`,
       ...world.lineSwitches.filter(({ a, b }) => a === bus || b === bus).map(({ name, closed }) => `Switch ${name}: ${closed ? "closed" : "open"}`),
-      ...switchFacts(this, bus).map((fact) => fact.join(": ")),
+      ...stepperFacts(this, bus).map((fact) => fact.join(": ")),
       ...devices.map((device) => `${world.devices.name[device]}: ${roleOf(world, frame, device).name}, ratio ${fixed(frame.running[device] ? frame.ratio[device] : NaN, 2)}`),
     );
   }
@@ -178,7 +178,7 @@ class RunView {
     this.table.draw();
     this.history.draw();
     drawDevice(this);
-    drawSwitches(this);
+    drawSteppers(this);
     drawHealth(this);
     const { duration_s } = this.world;
     const end = START_OF_RUN_S === null ? ` of ${fixed(duration_s)} s` : `, ${fixed(this.frame.t_s)} of ${fixed(duration_s)} s`;

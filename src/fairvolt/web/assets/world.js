@@ -9,7 +9,7 @@ function indexWorld(world) {
   START_OF_RUN_S = world.starts_at_h === null ? null : Math.round(3600 * world.starts_at_h);
   world.busByName = new Map(buses.name.map((name, bus) => [name, bus]));
   world.deviceByName = new Map(devices.name.map((name, device) => [name, device]));
-  world.switchBuses = new Set(world.switches.map(({ bus }) => bus));
+  world.stepperBuses = new Set(world.steppers.map(({ bus }) => bus));
   world.feederBuses = world.feeders.map(() => []);
   world.feederZones = world.feeders.map(() => new Set());
   world.busDevices = new Map();

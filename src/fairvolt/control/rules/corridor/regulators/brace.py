@@ -10,7 +10,7 @@ from fairvolt.control.reading import BAND_PU, clip
 from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes
 from fairvolt.control.rules.corridor.plan import SPARE_RATIO
-from fairvolt.control.rules.corridor.regulators.terms import SWITCHES_JUMP_PU
+from fairvolt.control.rules.corridor.regulators.terms import STEPPERS_JUMP_PU
 from fairvolt.control.rules.corridor.sense.values import Voltage
 from fairvolt.units import TICK_S, Array
 
@@ -45,7 +45,7 @@ class Brace(RowState):
         rebound = ((self._shaken_s[at, ::-1] > 0) | (helped < -SPARE_RATIO)) & (strain_pu < _REBOUND_PU)
         self._shaken_s[at] = np.where((beyond_pu > 0) & ~rebound, _UNFAIR_S, self._shaken_s[at] - TICK_S)
         shocked = beyond_pu > np.maximum(BAND_PU - strain_pu, 0)
-        shocked &= (strain_pu > BAND_PU) | (~rebound & (jump_pu > SWITCHES_JUMP_PU))
+        shocked &= (strain_pu > BAND_PU) | (~rebound & (jump_pu > STEPPERS_JUMP_PU))
         self._before_pu[at] = np.where(shocked, voltage.own_strain_pu[at], self._before_pu[at])
 
         push -= np.maximum(helped - self._helped[at], 0)  # what its zone takes over, it need not do as well

@@ -8,7 +8,7 @@ from fairvolt.control.rules.corridor.thresholds import FREE_SPILL
 from fairvolt.units import Array
 
 TAPS_PU_S = 0.003  # a tap every two seconds
-SWITCHES_JUMP_PU = 0.026  # a capacitor, or regulators in series that step at once, make less of a jump
+STEPPERS_JUMP_PU = 0.026  # a capacitor, or regulators in series that step at once, make less of a jump
 _TWO_TAPS_PU = 0.014
 _NARROW_S, _SAG_PU_S, _MOST_SAG_PU = 3.3, 0.001, 0.01  # a sag too slow for a shock goes on while a plan crosses
 _DROPPED_SPILL = 0.15  # by shares, a spill that taps have made needless would outlast the promise
@@ -62,5 +62,5 @@ def terms_for(settings: Array) -> Terms:
         free_spill=FREE_SPILL * ~own_taps,
         dropped_spill=np.where(regulated, _DROPPED_SPILL, FREE_SPILL),
         sudden_pu=np.float32(_TWO_TAPS_PU) * regulated,
-        most_sudden_pu=np.float32(SWITCHES_JUMP_PU) * regulated,
+        most_sudden_pu=np.float32(STEPPERS_JUMP_PU) * regulated,
     )

@@ -11,15 +11,15 @@ from fairvolt.units import COMMAND_LIFE_TICKS, TICKS_PER_S, Array
 
 
 def commanded(plant: Plant, block: Block) -> Array:
-    """(ticks, switches): whether each is a member whose command lives and whose controller hears."""
-    rows = plant.switch_rows
+    """(ticks, steppers): whether each is a member whose command lives and whose controller hears."""
+    rows = plant.stepper_rows
     if not len(rows):
-        return np.zeros(block.switches.shape, bool)
+        return np.zeros(block.steppers.shape, bool)
     lives = block.enrolled[:, rows] & (block.command_age_ticks[:, rows] <= COMMAND_LIFE_TICKS)
     return lives & (block.silent_ticks[:, rows] < SILENT_TICKS)
 
 
-class Switching:
+class Regulating:
     def __init__(self, plant: Plant, safety: Tally, record: Tally) -> None:
         self._plant, self._safety, self._record = plant, safety, record
         self._range = np.zeros((2, 0), int)
@@ -34,40 +34,40 @@ class Switching:
 
     def in_range(self, block: Block) -> Array:
         """The positions, with any that does not exist flagged and put at the end of its range."""
-        positions = np.clip(block.switches, *self._range).astype(block.switches.dtype)
-        for at, switch in np.argwhere(positions != block.switches)[:1]:
-            tally = self._safety if len(self._plant.switch_rows) else self._record
-            self._flag(tally, "tap range", block.first_tick + at, switch, f"it is at {block.switches[at, switch]}")
+        positions = np.clip(block.steppers, *self._range).astype(block.steppers.dtype)
+        for at, stepper in np.argwhere(positions != block.steppers)[:1]:
+            tally = self._safety if len(self._plant.stepper_rows) else self._record
+            self._flag(tally, "tap range", block.first_tick + at, stepper, f"it is at {block.steppers[at, stepper]}")
         return positions
 
     def feed(self, block: Block, earlier: Block) -> None:
-        if not len(self._plant.switch_rows):
+        if not len(self._plant.stepper_rows):
             return
-        steps = np.diff(block.switches, axis=0, prepend=earlier.switches[-1:])
+        steps = np.diff(block.steppers, axis=0, prepend=earlier.steppers[-1:])
         if not steps.any():
             return
         by_controller = np.concatenate([commanded(self._plant, earlier)[-1:], commanded(self._plant, block)])
-        for at, switch in np.argwhere(steps).tolist():
-            tick, step = block.first_tick + at, int(steps[at, switch])
-            if by_controller[at, switch]:
+        for at, stepper in np.argwhere(steps).tolist():
+            tick, step = block.first_tick + at, int(steps[at, stepper])
+            if by_controller[at, stepper]:
                 self._safety.exercised = True
-                self._check(tick, switch, step)
-            self._stepped_at[switch] = tick
+                self._check(tick, stepper, step)
+            self._stepped_at[stepper] = tick
             if step < 0:
-                self._opened_at[switch] = tick
+                self._opened_at[stepper] = tick
 
-    def _check(self, tick: int, switch: int, step: int) -> None:
-        still_s, open_s = ((tick - since[switch]) / TICKS_PER_S for since in (self._stepped_at, self._opened_at))
+    def _check(self, tick: int, stepper: int, step: int) -> None:
+        still_s, open_s = ((tick - since[stepper]) / TICKS_PER_S for since in (self._stepped_at, self._opened_at))
         if abs(step) > 1:
-            self._flag(self._safety, "several steps at once", tick, switch, f"it moved by {step}")
-        if still_s < self._after_step_s[switch] - 1e-6:
-            detail = f"it stepped again after {still_s} s, and needs {self._after_step_s[switch]:g}"
-            self._flag(self._safety, "step too soon", tick, switch, detail)
-        if step > 0 and open_s < self._after_opening_s[switch] - 1e-6:
-            detail = f"it closed {open_s} s after opening, and needs {self._after_opening_s[switch]:g}"
-            self._flag(self._safety, "closed before discharge", tick, switch, detail)
+            self._flag(self._safety, "several steps at once", tick, stepper, f"it moved by {step}")
+        if still_s < self._after_step_s[stepper] - 1e-6:
+            detail = f"it stepped again after {still_s} s, and needs {self._after_step_s[stepper]:g}"
+            self._flag(self._safety, "step too soon", tick, stepper, detail)
+        if step > 0 and open_s < self._after_opening_s[stepper] - 1e-6:
+            detail = f"it closed {open_s} s after opening, and needs {self._after_opening_s[stepper]:g}"
+            self._flag(self._safety, "closed before discharge", tick, stepper, detail)
 
-    def _flag(self, tally: Tally, rule: str, tick: int, switch: int, detail: str) -> None:
+    def _flag(self, tally: Tally, rule: str, tick: int, stepper: int, detail: str) -> None:
         assert self._plant.scenario.circuit is not None
-        name = str(self._plant.scenario.circuit["switch_name"][switch])
+        name = str(self._plant.scenario.circuit["switch_name"][stepper])
         tally.add(Breach(rule, int(tick) / TICKS_PER_S, detail, devices=(name,)))

@@ -1,10 +1,10 @@
-"""What a switch makes of its sections now, from entries that were read some seconds ago."""
+"""What a stepper makes of its sections now, from entries that were read some seconds ago."""
 
 import numpy as np
 
 from fairvolt.control.reading import BAND_PU, HIGH
 from fairvolt.control.rows import RowState
-from fairvolt.control.switches.envelope import (
+from fairvolt.control.steppers.envelope import (
     COMING,
     DRAGGED,
     LEASED,
@@ -15,7 +15,7 @@ from fairvolt.control.switches.envelope import (
     is_flagged,
     is_known,
 )
-from fairvolt.control.switches.settings import NO_SECTION
+from fairvolt.control.steppers.settings import NO_SECTION
 from fairvolt.units import TICK_S, Array
 
 BINDING_PU = -0.013  # a rule that works for a section holds it nearer the limit than this
@@ -36,11 +36,11 @@ _TERMINAL, _POSITION = 0, 1
 
 
 class Outlook(RowState):
-    """Arrays are (switches, lanes, side) unless noted, in pu beyond the band, and NOTHING_PU where unknown."""
+    """Arrays are (steppers, lanes, side) unless noted, in pu beyond the band, and NOTHING_PU where unknown."""
 
     def __init__(self, settings: Array) -> None:
         count, lanes = len(settings), settings["lanes"]
-        self.heeded = lanes["heeded"] & (lanes["section"] != NO_SECTION)  # (switches, lanes), as are the next ones
+        self.heeded = lanes["heeded"] & (lanes["section"] != NO_SECTION)  # (steppers, lanes), as are the next ones
         self._upstream = lanes["upstream"] & self.heeded
         self.heeded &= ~self._upstream
         self.served = lanes["served"] & self.heeded
@@ -82,7 +82,7 @@ class Outlook(RowState):
         self.calm_s = (self.calm_s + passed_s) * ~(jumped | anew)
 
     def outdated(self, value_pu: Array, age_s: Array) -> Array:
-        """(switches, lanes, READ and UNAIDED): entries near a limit that it should not act on.
+        """(steppers, lanes, READ and UNAIDED): entries near a limit that it should not act on.
 
         It may have forgotten steps that followed them. Or a step has long since followed, and their device, which
         would have taken them back by now, must have crashed.
@@ -100,7 +100,7 @@ class Outlook(RowState):
     def update(self, passed_s: Array, value_pu: Array, age_s: Array) -> None:
         """From its lanes' entries, with its own steps and the change at its source side since each was read.
 
-        That change holds the steps of every switch upstream, and much of what the weather and the inverters have done.
+        That change holds the steps of every stepper upstream, and much of what the weather and the inverters have done.
         """
         age_ticks = np.rint(age_s[..., : UNAIDED.stop] / TICK_S).astype(int)
         steps = self._change(_POSITION, age_ticks + _READING_LAG_TICKS - 1)
@@ -140,12 +140,12 @@ class Outlook(RowState):
         self.crowding_pu = np.maximum(eased_pu, self.feared_pu).astype(np.float32)
 
     def output_pu(self) -> Array:
-        """(switches, lanes): about the voltage that a regulator gives each of its sections; NaN if it cannot tell."""
+        """(steppers, lanes): about the voltage that a regulator gives each of its sections; NaN if it cannot tell."""
         terminal_pu, position = self._history[np.arange(len(self._head)), self._head].T[..., None]
         return np.where(self._follows_terminal, terminal_pu + position * self.step_pu, np.nan)
 
     def _doubts(self, read_pu: Array) -> Array:
-        """(switches, lanes): of a lone sensor and its own, it cannot tell which lies. Its own control has a third."""
+        """(steppers, lanes): of a lone sensor and its own, it cannot tell which lies. Its own control has a third."""
         output_pu = (self.output_pu()[..., None] - 1) * RAISES - BAND_PU
         return (read_pu - output_pu > self._reach_pu).any(axis=2)
 
@@ -163,5 +163,5 @@ class Outlook(RowState):
 
 
 def highest(values_pu: Array, lanes: Array) -> Array:
-    """(switches, side): over the chosen lanes."""
+    """(steppers, side): over the chosen lanes."""
     return np.where(lanes[..., None], values_pu, NOTHING_PU).max(axis=1)

@@ -1,6 +1,6 @@
 // Regulators and switched capacitors: where each stands, who drives it, and why it last stepped.
 
-// By the names of signals.Why, which a member reports itself, and of switches.py.
+// By the names of signals.Why, which a member reports itself, and of steppers.py.
 const STEP_REASONS = {
   AT_LIMIT: "a customer of its section was at a limit, or soon would be",
   RELIEVING: "to take over from the inverters, or to win back its margin",
@@ -20,10 +20,10 @@ function positionInWords({ kind }, position) {
   return position > 1 ? `${fixed(position)} steps on` : position ? "on" : "off";
 }
 
-/** Every step, in order of time. `moves` has each switch's [t_s, position, why], its first position included. */
-function stepsOf({ switches }, moves) {
+/** Every step, in order of time. `moves` has each stepper's [t_s, position, why], its first position included. */
+function stepsOf({ steppers }, moves) {
   const steps = moves.flatMap((own, which) => own.slice(1).map(([at_s, to, why], i) => ({ which, at_s, from: own[i][1], to, why })));
-  for (const step of steps) step.text = `${switches[step.which].name} to ${positionInWords(switches[step.which], step.to)}: ${stepReason(step.why)}`;
+  for (const step of steps) step.text = `${steppers[step.which].name} to ${positionInWords(steppers[step.which], step.to)}: ${stepReason(step.why)}`;
   return steps.sort((a, b) => a.at_s - b.at_s);
 }
 
@@ -34,8 +34,8 @@ function driverInWords(world, frame, device) {
   return { FALLBACK: "its own control: the controller hears nobody", WAITING: "starting", RETIRED: "its own control" }[why] ?? "the consensus";
 }
 
-function switchState({ world, frame, moves }, which) {
-  const [one, own] = [world.switches[which], moves[which]];
+function stepperState({ world, frame, moves }, which) {
+  const [one, own] = [world.steppers[which], moves[which]];
   const at = indexAt(own.map(([t]) => t), frame.t_s);
   const device = memberOf(world, one);
   return {
@@ -52,19 +52,19 @@ function memberOf(world, { name }) {
   return world.kinds[world.devices.kind[device]] === "switch" ? device : undefined;
 }
 
-function switchFacts(view, bus) {
-  return view.world.switches.flatMap((one, which) => {
+function stepperFacts(view, bus) {
+  return view.world.steppers.flatMap((one, which) => {
     if (one.bus !== bus) return [];
-    const { position, driver, step, why } = switchState(view, which);
+    const { position, driver, step, why } = stepperState(view, which);
     return [[one.name, position], ["Driven by", driver], ["Last step", why ? `${step}: ${why}` : step]];
   });
 }
 
-function drawSwitches(view) {
-  const states = view.world.switches.map((one, which) => ({ ...one, ...switchState(view, which) }));
+function drawSteppers(view) {
+  const states = view.world.steppers.map((one, which) => ({ ...one, ...stepperState(view, which) }));
   const row = ({ name, bus, position, driver, down, step, why }) =>
     tableRow([linkButton(name, () => view.goTo(-1, bus, memberOf(view.world, { name }))), position, span(down ? "bad" : "", driver), step, why]);
-  fillRows("switch-rows", states, row, "");
+  fillRows("stepper-rows", states, row, "");
   const down = states.filter((state) => state.down).length;
-  Object.assign(byId("switches-reading"), { textContent: down ? `${fixed(down)} down` : "", className: "reading bad" });
+  Object.assign(byId("steppers-reading"), { textContent: down ? `${fixed(down)} down` : "", className: "reading bad" });
 }

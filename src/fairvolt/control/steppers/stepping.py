@@ -1,12 +1,12 @@
-"""A member switch's lease and position: what its regulator's or capacitor's rule wants, within its limits."""
+"""A member stepper's lease and position: what its regulator's or capacitor's rule wants, within its limits."""
 
 import numpy as np
 
 from fairvolt.control.rows import RowState
-from fairvolt.control.switches.capacitor import Capacitor
-from fairvolt.control.switches.envelope import NOTHING_PU, RAISES, resolution_pu
-from fairvolt.control.switches.outlook import Outlook, highest
-from fairvolt.control.switches.regulator import Regulator
+from fairvolt.control.steppers.capacitor import Capacitor
+from fairvolt.control.steppers.envelope import NOTHING_PU, RAISES, resolution_pu
+from fairvolt.control.steppers.outlook import Outlook, highest
+from fairvolt.control.steppers.regulator import Regulator
 from fairvolt.signals import Why
 from fairvolt.units import TICKS_PER_S, Array
 
@@ -20,7 +20,7 @@ _NOTICE_TICKS = 5 * TICKS_PER_S
 
 
 class Stepping(RowState):
-    """A row for each switch. Where an array has a side, it is for the step that relieves that side."""
+    """A row for each stepper. Where an array has a side, it is for the step that relieves that side."""
 
     def __init__(self, settings: Array) -> None:
         self._settings = settings
@@ -29,7 +29,7 @@ class Stepping(RowState):
         self._ways = (np.where(largest_pu < 0, 1, -1) * RAISES).astype(np.int16)
         mainly = outlook.heeded & (outlook.step_pu * largest_pu > _MAIN_SHARE * largest_pu**2)
         self._own = np.where(outlook.served.any(axis=1)[:, None], outlook.served, mainly)
-        # (switches, side, lanes, side): the most that each step adds to each side of each section.
+        # (steppers, side, lanes, side): the most that each step adds to each side of each section.
         raises_pu = self._ways[:, :, None, None] * (settings["lanes"]["step_pu"] * outlook.heeded[..., None])[:, None]
         self._adds_pu = np.stack([-raises_pu.min(axis=3), raises_pu.max(axis=3)], axis=3).clip(0)
         self._wait_ticks = np.where(self._ways > 0, *settings["wait_ticks"].T[..., None])

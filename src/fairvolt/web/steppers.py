@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 
 from fairvolt.grid.block import Block
-from fairvolt.scenario.members import source_side_buses, switch_rows
+from fairvolt.scenario.members import source_side_buses, stepper_rows
 from fairvolt.scenario.model import Scenario
 from fairvolt.signals import Why
 from fairvolt.units import TICKS_PER_S, Array
@@ -17,24 +17,24 @@ Move = tuple[float, int, str]  # t_s, the new position, and why: OWN, DOWN or a 
 
 
 class Moves:
-    """Of one region. Each switch's first position counts as a move."""
+    """Of one region. Each stepper's first position counts as a move."""
 
     def __init__(self, region: Scenario) -> None:
         self.made: list[list[Move]] = [[] for _ in _names(region)]
-        self._member_rows = switch_rows(region)
+        self._member_rows = stepper_rows(region)
         self._last: Array | None = None
 
     def note(self, block: Block) -> None:
         """Blocks in which nothing moves may be left out."""
-        for at, switch in _changes(block.switches, self._last).tolist():
+        for at, stepper in _changes(block.steppers, self._last).tolist():
             t_s = (block.first_tick + at) / TICKS_PER_S
-            self.made[switch].append((t_s, int(block.switches[at, switch]), self._why(block, at, switch)))
-        self._last = block.switches[-1:].copy()
+            self.made[stepper].append((t_s, int(block.steppers[at, stepper]), self._why(block, at, stepper)))
+        self._last = block.steppers[-1:].copy()
 
-    def _why(self, block: Block, at: int, switch: int) -> str:
+    def _why(self, block: Block, at: int, stepper: int) -> str:
         if not len(self._member_rows):
             return "OWN"
-        row = self._member_rows[switch]
+        row = self._member_rows[stepper]
         if not block.enrolled[at, row]:
             return Why.RETIRED.name
         return _WHY_NAMES.get(int(block.why[at, row]), "") if block.running[at, row] else "DOWN"
@@ -53,19 +53,19 @@ def _changes(positions: Array, last: Array | None) -> Array:
     return np.argwhere(np.diff(positions, axis=0, prepend=positions[:1] + 1 if last is None else last))
 
 
-def switches_for_page(regions: Sequence[Scenario]) -> list[dict[str, Any]]:
-    switches, first_bus = [], 0
+def steppers_for_page(regions: Sequence[Scenario]) -> list[dict[str, Any]]:
+    steppers, first_bus = [], 0
     for region in regions:
         if names := _names(region):
             assert region.circuit is not None
             capacitors = region.circuit["capacitors"]["switch"].tolist()
             places = zip(names, source_side_buses(region.buses, region.circuit).tolist(), strict=True)
-            switches += [
-                {"name": name, "bus": first_bus + bus, "kind": "capacitor" if switch in capacitors else "regulator"}
-                for switch, (name, bus) in enumerate(places)
+            steppers += [
+                {"name": name, "bus": first_bus + bus, "kind": "capacitor" if stepper in capacitors else "regulator"}
+                for stepper, (name, bus) in enumerate(places)
             ]
         first_bus += len(region.buses)
-    return switches
+    return steppers
 
 
 def moves_for_page(moves: Sequence[Moves]) -> list[list[Move]]:

@@ -22,7 +22,7 @@ Settings = dict[str, Any]
 
 
 @dataclass(frozen=True)
-class Switch:
+class Stepper:
     element: Element
     control: str
     lowest: int
@@ -46,10 +46,10 @@ class Switch:
         feeder.command(f"{'close' if position else 'open'} {name} 1")  # as a control does
 
 
-class Switches:
+class Steppers:
     def __init__(self, feeder: Feeder, wires: Wires) -> None:
         self._feeder, self._wires = feeder, wires
-        self.all: list[Switch] = []
+        self.all: list[Stepper] = []
         self._probes: list[tuple[Array, Array]] = []
         self._held: dict[str, list[str]] = {}
         self._regulators = [found for c in feeder.elements("regcontrol") if (found := self._regulator(c))]
@@ -58,26 +58,28 @@ class Switches:
             feeder.note(what, names)
 
     def arrays(self) -> dict[str, Array]:
-        """Moves every switch through its positions in OpenDSS, and back."""
-        feeder, width = self._feeder, max((switch.element.nodes.size for switch in self.all), default=1)
+        """Moves every stepper through its positions in OpenDSS, and back."""
+        feeder, width = self._feeder, max((stepper.element.nodes.size for stepper in self.all), default=1)
         blocks: list[list[Array]] = [[] for _ in self.all]
-        for step in range(max((switch.highest - switch.lowest + 1 for switch in self.all), default=0)):
+        for step in range(max((stepper.highest - stepper.lowest + 1 for stepper in self.all), default=0)):
             moving = [(s, found) for s, found in zip(self.all, blocks, strict=True) if s.lowest + step <= s.highest]
-            for switch, _ in moving:
-                switch.move(feeder, switch.lowest + step)
+            for stepper, _ in moving:
+                stepper.move(feeder, stepper.lowest + step)
             feeder.dss.Solution.BuildYMatrix(_WHOLE_MATRIX, False)
-            for switch, found in moving:
-                y = self._wires.per_unit(feeder.element(switch.element.name), feeder.siemens())
+            for stepper, found in moving:
+                y = self._wires.per_unit(feeder.element(stepper.element.name), feeder.siemens())
                 found.append(np.pad(y, (0, width - len(y))))
-        for switch in self.all:
-            switch.move(feeder, switch.start)
+        for stepper in self.all:
+            stepper.move(feeder, stepper.start)
         wide = max((len(nodes) for nodes, _ in self._probes), default=1)
         return {
-            "switch_name": np.array([switch.element.name for switch in self.all], str),
-            "control_name": np.array([switch.control for switch in self.all], str),
-            "switch_nodes": _padded([self._wires.nodes(switch.element).ravel() for switch in self.all], width, GROUND),
-            "switch_range": np.array([(switch.lowest, switch.highest) for switch in self.all], int).reshape(-1, 2),
-            "switch_start": np.array([switch.start for switch in self.all], np.int16),
+            "switch_name": np.array([stepper.element.name for stepper in self.all], str),
+            "control_name": np.array([stepper.control for stepper in self.all], str),
+            "switch_nodes": _padded(
+                [self._wires.nodes(stepper.element).ravel() for stepper in self.all], width, GROUND
+            ),
+            "switch_range": np.array([(stepper.lowest, stepper.highest) for stepper in self.all], int).reshape(-1, 2),
+            "switch_start": np.array([stepper.start for stepper in self.all], np.int16),
             "switch_y": np.array([y for found in blocks for y in found], complex).reshape(-1, width, width),
             "regulators": _table(self._regulators, circuit.REGULATOR),
             "capacitors": _table(self._capacitors, circuit.CAPACITOR),
@@ -90,7 +92,7 @@ class Switches:
             return self._hold("Held as shipped, since the feeder turns its controls off", control)
         if not controlled.nodes.size or (self._wires.nodes(controlled) == GROUND).all():
             return self._hold("Left out, since what they control is not energized", control)
-        if any(switch.element.name == controlled.name for switch in self.all):
+        if any(stepper.element.name == controlled.name for stepper in self.all):
             return self._hold("Left out, since another control has the same element", control)
         return True
 
@@ -123,7 +125,7 @@ class Switches:
                 f" ({lowest:g} to {highest:g}). Change the tap or widen that range, or disable {control.name}"
             )
         low, high, start, taps_pu = _taps(lowest, highest, min(max(tap, lowest), highest), step_pu)
-        self.all.append(Switch(transformer, control.name, low, high, start, tapped, taps_pu))
+        self.all.append(Stepper(transformer, control.name, low, high, start, tapped, taps_pu))
 
         terminal, phases = wires.nodes(transformer)[sensed - 1], _phases(own["ptphase"], transformer.phases)
         other = [(phase + 1) % 3 if delta and transformer.phases == 3 else -1 for phase in phases]
@@ -178,7 +180,7 @@ class Switches:
             self._hold("Held as in the feeder's solution: only control by a branch's volts, amps or kvar acts", control)
             return None
         y = wires.per_unit(watched, feeder.siemens())
-        self.all.append(Switch(capacitor, control.name, 0, steps, start))
+        self.all.append(Stepper(capacitor, control.name, 0, steps, start))
 
         nodes, end = wires.nodes(watched), int(own["terminal"]) - 1
         measured = _phases("all" if own["type"] == "kvar" else own["ctphase"], watched.phases)

@@ -6,7 +6,7 @@ from fairvolt.control.reading import BAND_PU, Reading
 from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes, View
 from fairvolt.control.settings import Fleet
-from fairvolt.control.switches.envelope import ENTRIES, MOST_AID_PU, NOTHING_PU, RAISES, READ, UNAIDED
+from fairvolt.control.steppers.envelope import ENTRIES, MOST_AID_PU, NOTHING_PU, RAISES, READ, UNAIDED
 from fairvolt.units import Array
 
 _UNSURE_S = 2.0  # after which it takes back what it has told
@@ -20,12 +20,12 @@ class Reporter(RowState):
     """A row for each controller. Pairs are for the low and the high side."""
 
     def __init__(self, fleet: Fleet) -> None:
-        assert fleet.switching is not None
+        assert fleet.regulating is not None
         count = len(fleet)
         self.reading = Reading(Lanes(fleet.settings, fleet.neighbors, np.ones(count, bool)))
         self.own_pu = np.full((count, 2), NOTHING_PU)  # how far its reading is from 1.0 pu, if it trusts it
         self.witnessed_pu = self.own_pu.copy()  # the most that its section's radios have lately shown
-        self._allowance_pu = fleet.switching["allowance_pu"].copy()
+        self._allowance_pu = fleet.regulating["allowance_pu"].copy()
         self._applied, self._unsure_s = np.zeros((2, count), np.float32)
 
     def read(self, view: View, q_kvar: Array, ratio: Array) -> None:

@@ -15,7 +15,7 @@ from fairvolt.units import TICK_S, Array
 # Pairs are for the low and the high side. The first two say how far beyond the band the worst bus is.
 READ = slice(0, 2)
 UNAIDED = slice(2, 4)  # with the inverters' help to that side taken out, up to MOST_AID_PU
-COMING = slice(4, 6)  # the size of a step toward that side that a switch would like to take
+COMING = slice(4, 6)  # the size of a step toward that side that a stepper would like to take
 LEASED = 6  # FLAG_PU while a nearest regulator follows its controller, which so renews it every 13 s
 DRAGGED = 7  # FLAG_PU while the inverters work for a section upstream, which no member's taps can help
 ENTRIES = 8
@@ -89,7 +89,7 @@ class Envelope(RowState):
         return lacking.sum(axis=1) > 0
 
     def young(self, at: Array) -> Young:
-        """The entries of these lanes that may still be on their way to the switch."""
+        """The entries of these lanes that may still be on their way to the stepper."""
         row, entry = np.nonzero((self.age_s[at] < self._crossing_s[at, None]) & (self.value_pu[at] > _URGENT_PU))
         cell = at[row[read := entry < UNAIDED.stop]], entry[read]
         return Young(cell, self.value_pu[cell], self.age_s[cell], self._mine[cell])

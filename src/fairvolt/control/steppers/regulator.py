@@ -1,10 +1,10 @@
-"""When a member regulator steps. Arrays are (switches, side): a step that relieves the low side, and the high."""
+"""When a member regulator steps. Arrays are (steppers, side): a step that relieves the low side, and the high."""
 
 import numpy as np
 
 from fairvolt.control.rows import RowState
-from fairvolt.control.switches.envelope import MOST_AID_PU, RAISES, is_known
-from fairvolt.control.switches.outlook import BINDING_PU, Outlook, highest
+from fairvolt.control.steppers.envelope import MOST_AID_PU, RAISES, is_known
+from fairvolt.control.steppers.outlook import BINDING_PU, Outlook, highest
 from fairvolt.signals import Why
 from fairvolt.units import TICK_S, Array
 
@@ -48,7 +48,7 @@ class Regulator(RowState):
         self._unneeded_s = np.full(outlook.read_pu.shape, 2 * _LETTING_GO_S, np.float32)
 
     def step(self, outlook: Outlook, passed_s: Array, crowded: Array, starting: Array) -> tuple[Array, Array]:
-        """Whether it means to step soon, and why it should now, or 0. `crowded` is (switches, side, lanes)."""
+        """Whether it means to step soon, and why it should now, or 0. `crowded` is (steppers, side, lanes)."""
         relieved, passed_s = self._ways * outlook.moved[:, None], passed_s[:, None]
         self._owed_s *= np.where(relieved == 0, 1, _CARRIED_SHARE * (relieved > 0))
         self._owed_below_s *= relieved == 0
@@ -129,7 +129,7 @@ class Regulator(RowState):
         return (self._owed_below_s > turn * wait_s) | (wanted & (self._out_below_s > turn * out_s))
 
     def _strain_pu(self, outlook: Outlook, passed_s: Array) -> Array:
-        """(switches, lanes, side): what its steps are to mend.
+        """(steppers, lanes, side): what its steps are to mend.
 
         Help that a side has long had without needing it is for another section, and no step here would end it. If no
         step anywhere would, the inverters may have to drag it further, and it keeps its customers near the middle.

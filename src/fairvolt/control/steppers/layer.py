@@ -9,15 +9,15 @@ from fairvolt.control.reading import BAND_PU
 from fairvolt.control.rows import RowState, Saved
 from fairvolt.control.rule import FRAME_HEADER, View
 from fairvolt.control.settings import NOBODY, Fleet
-from fairvolt.control.switches import envelope
-from fairvolt.control.switches.envelope import COMING, DRAGGED, ENTRIES, LEASED, NOTHING_PU, READ, UNIT_PU, Envelope
-from fairvolt.control.switches.reporting import RegulatorWatch, Reporter
-from fairvolt.control.switches.sending import Sending
-from fairvolt.control.switches.settings import NO_SECTION
-from fairvolt.control.switches.stepping import Stepping
+from fairvolt.control.steppers import envelope
+from fairvolt.control.steppers.envelope import COMING, DRAGGED, ENTRIES, LEASED, NOTHING_PU, READ, UNIT_PU, Envelope
+from fairvolt.control.steppers.reporting import RegulatorWatch, Reporter
+from fairvolt.control.steppers.sending import Sending
+from fairvolt.control.steppers.settings import NO_SECTION
+from fairvolt.control.steppers.stepping import Stepping
 from fairvolt.control.zone_clock import Clock
 from fairvolt.signals import Why
-from fairvolt.units import SWITCH, TICK_S, Array
+from fairvolt.units import STEPPER, TICK_S, Array
 
 FRAME_VERSION = 0x81  # apart from the rules'
 # Its `zone` counts sections down from the top, so that the radio does not give two frames one fate.
@@ -38,7 +38,7 @@ _LONGEST_FLIGHT_S = 600.0
 
 
 @dataclass(frozen=True)
-class Switching:
+class Regulating:
     leased: Array  # for each row
     position: Array
     why: Array
@@ -63,35 +63,35 @@ class _Lanes(RowState):
         self.sending = Sending(names, lanes["repeats"], links, shared_by, hops)
 
 
-class SwitchLayer:
+class StepperLayer:
     """A lane is one radio's part in one section."""
 
     def __init__(self, fleet: Fleet) -> None:
-        assert fleet.switching is not None
-        self._fleet, self._own = fleet, fleet.switching
+        assert fleet.regulating is not None
+        self._fleet, self._own = fleet, fleet.regulating
         table = self._own["lanes"]
         self._lane_row, slot = np.nonzero(table["section"] != NO_SECTION)
         lanes, self._ids = table[self._lane_row, slot], fleet.settings["id"][self._lane_row]
         self._section, self._inside = lanes["section"].astype(np.int64), np.flatnonzero(lanes["inside"])
         self._is_inside = lanes["inside"].copy()
-        # A section with no device is read by the switches in it, and by its regulator from source side and position.
+        # A section with no device is read by the steppers in it, and by its regulator from source side and position.
         boost_pu = (lanes["step_pu"].mean(axis=1) - self._own["terminal_step_pu"][self._lane_row]) * lanes["served"]
-        boost_pu *= fleet.settings["kind"][self._lane_row] == SWITCH  # an inverter's `position` is its state
+        boost_pu *= fleet.settings["kind"][self._lane_row] == STEPPER  # an inverter's `position` is its state
         self._offset_pu, self._boost_pu = lanes["offset_pu"][self._inside], boost_pu[self._inside]
         self._regulated = np.flatnonzero(lanes["inside"] & lanes["has_regulator"])
         self._crossing_s = lanes["crossing_s"][self._regulated]
         self._names = self._lane_row << 16 | self._section  # ascending
-        self.switches = np.flatnonzero(fleet.settings["kind"] == SWITCH)
+        self.steppers = np.flatnonzero(fleet.settings["kind"] == STEPPER)
         lane_at = np.zeros(table.shape, np.intp)
         lane_at[self._lane_row, slot] = np.arange(len(slot))
-        self._switch_lanes, self._heeded = lane_at[self.switches], table["heeded"][self.switches]
-        self._own_lanes = _own_lanes(table[self.switches])
+        self._stepper_lanes, self._heeded = lane_at[self.steppers], table["heeded"][self.steppers]
+        self._own_lanes = _own_lanes(table[self.steppers])
         self._steps = 0
         self._rows = _Rows(fleet)
         links, shared_by = (fleet.neighbors != NOBODY).sum(axis=1), (table["section"] != NO_SECTION).sum(axis=1)
         hops = fleet.settings["hops"][self._lane_row]
         self._lanes = _Lanes(self._ids, lanes, links[self._lane_row], shared_by[self._lane_row], hops)
-        self._stepping = Stepping(self._own[self.switches])
+        self._stepping = Stepping(self._own[self.steppers])
 
     def save(self, rows: Array) -> Saved:
         return {name: part.save(at) for name, (part, at) in self._parts(rows).items()}
@@ -101,7 +101,7 @@ class SwitchLayer:
             part.restore(at, saved[name])
 
     def restart(self, rows: Array) -> None:
-        self.restore(rows, SwitchLayer(self._fleet.take(rows)).save(np.arange(len(rows))))
+        self.restore(rows, StepperLayer(self._fleet.take(rows)).save(np.arange(len(rows))))
 
     def regulator_is_own(self) -> Array:
         return self._rows.regulator.is_own
@@ -112,7 +112,7 @@ class SwitchLayer:
         strain_pu[self._lane_row[self._regulated]] = self._lanes.envelope.value_pu[self._regulated, READ] + BAND_PU
         return strain_pu
 
-    def step(self, view: View, measured: Array, ratio: Array, heard_rows: Array, frames: Array) -> Switching:
+    def step(self, view: View, measured: Array, ratio: Array, heard_rows: Array, frames: Array) -> Regulating:
         """`view` and the rule's `ratio` have a value for each row. `frames[i]` reached `heard_rows[i]`."""
         rows, held = self._rows, self._lanes.envelope
         passed_s = np.nan_to_num(view.now_s - rows.last_s, nan=TICK_S).astype(np.float32)
@@ -124,7 +124,7 @@ class SwitchLayer:
         if len(frames) and len(self._names):
             self._listen(heard_rows, frames)
         rows.reporter.read(view, measured["q_kvar"], ratio)
-        at, unheard_s = self.switches, self._unheard_s()
+        at, unheard_s = self.steppers, self._unheard_s()
         able = view.member[at] & (view.silent_s[at] <= SILENCE_S) & (unheard_s <= _SECTION_SILENCE_S)
         self._stepping.outlook.watch(
             passed_s[at], able, rows.reporter.reading.v_pu[at], measured["position"][at], measured["still_ticks"][at]
@@ -133,27 +133,27 @@ class SwitchLayer:
         if self._steps % _STRIDE_TICKS == 0 and len(self._names):
             self._step_devices(measured["position"])
             if len(at):
-                self._step_switches(measured[at])
+                self._step_steppers(measured[at])
             rows.unstepped_s[:] = 0
         rows.leased[at] &= able
         lonely = (view.silent_s[at] > _ASK_AFTER_S) | (unheard_s > _SECTION_SILENCE_S / 2)
         curious = self._lanes.curious.copy()
-        curious[self._switch_lanes[self._own_lanes & (lonely & self._own["takes_lease"][at])[:, None]]] = True
+        curious[self._stepper_lanes[self._own_lanes & (lonely & self._own["takes_lease"][at])[:, None]]] = True
         why = np.zeros(len(rows.leased), np.uint8)
         why[at] = np.where(rows.leased[at], self._stepping.why, Why.FALLBACK)
-        return Switching(rows.leased.copy(), rows.position.copy(), why, *self._speak(curious))
+        return Regulating(rows.leased.copy(), rows.position.copy(), why, *self._speak(curious))
 
     def _unheard_s(self) -> Array:
-        """For each switch, since a frame of one of its own sections reached it."""
+        """For each stepper, since a frame of one of its own sections reached it."""
         unheard_s = np.full(self._own_lanes.shape, np.inf)
-        unheard_s[self._own_lanes] = self._lanes.unheard_s[self._switch_lanes[self._own_lanes]]
+        unheard_s[self._own_lanes] = self._lanes.unheard_s[self._stepper_lanes[self._own_lanes]]
         return unheard_s.min(axis=1)
 
     def _parts(self, rows: Array) -> dict[str, tuple[RowState, Array]]:
         return {
             "rows": (self._rows, rows),
             "lanes": (self._lanes, np.flatnonzero(np.isin(self._lane_row, rows))),
-            "stepping": (self._stepping, np.flatnonzero(np.isin(self.switches, rows))),
+            "stepping": (self._stepping, np.flatnonzero(np.isin(self.steppers, rows))),
         }
 
     def _listen(self, heard_rows: Array, frames: Array) -> None:
@@ -189,14 +189,14 @@ class SwitchLayer:
         telling = held.would_tell(lane, READ, doubted_pu)
         self._lanes.curious[lane] = telling[:, 0] | telling[:, 1]
 
-    def _step_switches(self, measured: Array) -> None:
-        at, rows, held, stepping = self.switches, self._rows, self._lanes.envelope, self._stepping
+    def _step_steppers(self, measured: Array) -> None:
+        at, rows, held, stepping = self.steppers, self._rows, self._lanes.envelope, self._stepping
         outlook, passed_s = stepping.outlook, rows.unstepped_s[at]
-        switch, slot, entry = np.nonzero(
-            outlook.outdated(held.value_pu[self._switch_lanes], held.age_s[self._switch_lanes])
+        stepper, slot, entry = np.nonzero(
+            outlook.outdated(held.value_pu[self._stepper_lanes], held.age_s[self._stepper_lanes])
         )
-        held.void(self._switch_lanes[switch, slot], entry)
-        outlook.update(passed_s, held.value_pu[self._switch_lanes], held.age_s[self._switch_lanes])
+        held.void(self._stepper_lanes[stepper, slot], entry)
+        outlook.update(passed_s, held.value_pu[self._stepper_lanes], held.age_s[self._stepper_lanes])
         rows.leased[at], rows.position[at], coming_pu = stepping.step(
             rows.clock.time_s[at], passed_s, measured["position"], measured["still_ticks"]
         )
@@ -205,7 +205,7 @@ class SwitchLayer:
         offered_pu[(outlook.served & rows.leased[at, None])[self._heeded], LEASED] = envelope.FLAG_PU
         dragging = outlook.heeded & ~outlook.served & (outlook.dragged_from_above & rows.leased[at])[:, None]
         offered_pu[dragging[self._heeded], DRAGGED] = envelope.FLAG_PU
-        held.offer(self._switch_lanes[self._heeded], offered_pu)
+        held.offer(self._stepper_lanes[self._heeded], offered_pu)
 
     def _speak(self, curious: Array) -> tuple[Array, Array]:
         lanes = self._lanes
@@ -222,7 +222,7 @@ class SwitchLayer:
 
 
 def _own_lanes(lanes: Array) -> Array:
-    """For each switch, the sections that it serves, or else the one that it moves most."""
+    """For each stepper, the sections that it serves, or else the one that it moves most."""
     moved_pu = abs(lanes["step_pu"]).max(axis=2)
     most = lanes["heeded"] & (moved_pu == moved_pu.max(axis=1, keepdims=True))
     return np.where(lanes["served"].any(axis=1, keepdims=True), lanes["served"], most)

@@ -4,13 +4,13 @@ import numpy as np
 
 from fairvolt.control.rule import FRAME_HEADER, Rule
 from fairvolt.control.settings import Fleet
-from fairvolt.control.switches.layer import FRAME, FRAME_VERSION
+from fairvolt.control.steppers.layer import FRAME, FRAME_VERSION
 from fairvolt.units import Array
 
 
 def frame_type(fleet: Fleet, rule: type[Rule]) -> np.dtype:
     """What the radio carries."""
-    if fleet.switching is None:
+    if fleet.regulating is None:
         return rule.frame_type()
     body_bytes = max(rule.frame_type().itemsize, FRAME.itemsize) - np.dtype(FRAME_HEADER).itemsize
     return np.dtype([*FRAME_HEADER, ("body", "u1", (body_bytes,))])
