@@ -5,11 +5,18 @@ from typing import NamedTuple
 import numpy as np
 
 from fairvolt.control.rows import every
+from fairvolt.control.settings import NOBODY
 from fairvolt.units import Array
 
 FRAME_LIMIT_BYTES = 99
 MAIL_HEADER_BYTES = 9  # version, sender and addressee
 MAIL_BODY_LIMIT_BYTES = FRAME_LIMIT_BYTES - MAIL_HEADER_BYTES
+_FIRST_BROADCAST = np.uint32(0xFFFF0000)  # no device has such an id, so the lower half of `to` is free for a digest
+
+
+def addressees(frames: Array) -> Array:
+    """NOBODY for a broadcast."""
+    return np.where(frames["to"] < _FIRST_BROADCAST, frames["to"], NOBODY)
 
 
 class Mail(NamedTuple):

@@ -4,7 +4,7 @@ from collections.abc import Iterator, Sequence
 
 import numpy as np
 
-from fairvolt.control.frames import MAIL_BODY_LIMIT_BYTES, Mail
+from fairvolt.control.frames import MAIL_BODY_LIMIT_BYTES, Mail, addressees
 from fairvolt.control.registry.transport import HOST_MAIL_LIMIT_BYTES, HostMail
 from fairvolt.control.settings import NOBODY, Fleet
 from fairvolt.units import Array
@@ -31,7 +31,7 @@ class Routes:
 
     def frames(self, sender_rows: Array, frames: Array) -> Iterator[tuple[int, Array]]:
         if len(frames) and self.peers:
-            wanted = self._wanted(sender_rows, frames["to"])
+            wanted = self._wanted(sender_rows, addressees(frames))
             raw = frames.view((np.void, frames.itemsize))
             for peer in np.flatnonzero(wanted.any(axis=1)).tolist():
                 yield self.peers[peer], raw.compress(wanted[peer])

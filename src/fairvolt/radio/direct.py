@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from fairvolt.control.frames import Delivery, Mail
+from fairvolt.control.frames import Delivery, Mail, addressees
 from fairvolt.control.settings import NOBODY
 from fairvolt.radio.log import RadioLog
 from fairvolt.radio.spans import spans
@@ -42,7 +42,7 @@ class DirectRadio:
     def deliver(self, tick: int, listening: Array) -> Delivery:
         frames = np.concatenate([np.empty(0, self._frame_type), *self._frames])
         mail, self._frames, self._mail, self._waiting = self._mail, [], [], 0
-        rows, frame = self._reached(frames["sender"], frames["to"], listening)
+        rows, frame = self._reached(frames["sender"], addressees(frames), listening)
         sender, to = np.array([letter[:2] for letter in mail], np.uint32).reshape(-1, 2).T
         mail_rows, which = self._reached(sender, to, listening)
         hearing = np.zeros(len(self._ids), bool)

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from fairvolt.control.frames import MAIL_BODY_LIMIT_BYTES, Mail
+from fairvolt.control.frames import MAIL_BODY_LIMIT_BYTES, Mail, addressees
 from fairvolt.control.settings import NOBODY
 from fairvolt.radio.framing import PLAIN
 from fairvolt.signals import REPORT
@@ -48,7 +48,7 @@ class RadioLog:
         """What `rows[i]` sending `frames[i]` costs, and the mail."""
         if len(frames):
             # Values of the column's own type keep `add.at` on its fast path.
-            np.add.at(self.messages, rows, np.where(frames["to"] == NOBODY, self._degree[rows], np.int32(1)))
+            np.add.at(self.messages, rows, np.where(addressees(frames) == NOBODY, self._degree[rows], np.int32(1)))
             np.add.at(self.sent_bytes, rows, self.size_bytes(frames).astype(np.int32, copy=False))
             np.add.at(self.transmissions, rows, np.int32(1))
         if not mail:

@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fairvolt.control.frames import MAIL_BODY_LIMIT_BYTES, Delivery, Mail
+from fairvolt.control.frames import MAIL_BODY_LIMIT_BYTES, Delivery, Mail, addressees
 from fairvolt.control.rows import every
 from fairvolt.control.settings import NOBODY
 from fairvolt.radio.fates import Fates
@@ -157,7 +157,7 @@ class Medium:
         if parts:
             raw = parts[0] if len(parts) == 1 else np.concatenate(parts)
             frames = raw.view(self._frame_type)
-            to = frames["to"]
+            to = addressees(frames)
             self._fly(sent_tick, frames["sender"], to, frames["zone"].astype(np.uint32) << 1 | (to != NOBODY), raw)
         if mail:
             headers = [(sender, to, zlib.crc32(body) | _MAIL_TAG) for sender, to, body in mail]
