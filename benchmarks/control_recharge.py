@@ -26,8 +26,8 @@ class Story:
 
 
 STORIES = {
-    "evening": Story(0.5, 0.5, 1.5),
-    "noon": Story(-0.5, 0.5, 1.5),
+    "evening": Story(0.5, 0.5, 4),
+    "noon": Story(-0.5, 0.5, 4),
     "long-evening": Story(0.8, 3, 3.5),
     "overload": Story(3.0, 2, 4.5),
     "noon-reserve": Story(-1.4, 1.5, 3.5),

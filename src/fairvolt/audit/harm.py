@@ -7,6 +7,7 @@ import numpy as np
 
 from fairvolt.audit.groups import DEADLINE_TICKS, Groups, Partition
 from fairvolt.audit.plant import WELL_INSIDE_PU, Plant, Point
+from fairvolt.audit.recharge import Recharges
 from fairvolt.audit.stretch import Stretch
 from fairvolt.audit.tally import Breach, Tally, names
 from fairvolt.audit.upstream import Upstream
@@ -24,11 +25,13 @@ class Harm:
     def __init__(self, plant: Plant) -> None:
         self.tally = Tally()
         self._plant, self._spills = plant, _Spills(plant, self.tally)
+        self._recharges = Recharges(plant, self.tally, PUSHED_PU)
 
     def feed(self, stretch: Stretch, last_weather_shock: Array) -> None:
         self.tally.exercised |= stretch.commanded
         self._check_pushed(stretch, last_weather_shock)
         self._spills.feed(stretch)
+        self._recharges.feed(stretch)
 
     def _check_pushed(self, stretch: Stretch, last_shock: Array) -> None:
         plant, voltages = self._plant, stretch.voltages

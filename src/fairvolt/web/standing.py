@@ -34,6 +34,7 @@ _MEANINGS = {
     "too often silent": "Too many devices heard nobody",
     "pushed out of band": "Control put these buses out of band; without it they would be inside",
     "needless curtailment": "Sun was spilled though no bus needed that",
+    "widened by recharging": "Returning the batteries to their charge took a bus further out of band",
     "pushes away": "A device that heard nobody moved its voltage the wrong way",
     "oscillates": "A device that heard nobody kept changing its output in steady weather",
     "rating": "A command was past the inverter's rating",

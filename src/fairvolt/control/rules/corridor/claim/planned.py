@@ -4,7 +4,7 @@ import numpy as np
 
 from fairvolt.control.reading import DIRECTION, HIGH, LOW
 from fairvolt.control.rules.corridor.claim.claims import Claims
-from fairvolt.control.rules.corridor.claim.recharge import LOOKOUT_RATIO, recharge_push
+from fairvolt.control.rules.corridor.claim.recharge import LOOKOUT_RATIO, Recharge
 from fairvolt.control.rules.corridor.need.values import KEEP_PU
 from fairvolt.control.rules.corridor.options import Options
 from fairvolt.control.rules.corridor.plan import GUARD, KNOT, LIMIT, SPARE_RATIO, VALUE, level
@@ -19,10 +19,12 @@ _FIRST_TURN = 0.7  # in slots: how long the others leave a renewal to the lane t
 _TURN_PER_RATIO = 8.0  # and how much longer for each unit of ratio that they need less
 
 
-def plan_ahead(claims: Claims, options: Options, at: Selection, common: Array, charge_drift: Array) -> None:
+def plan_ahead(
+    claims: Claims, options: Options, recharging: Recharge, at: Selection, common: Array, charge_drift: Array
+) -> None:
     plan, far, able = claims.plan, np.ceil(claims.timetable.reachable(at)).astype(np.intp), claims.needs.able[at]
     for side, direction in enumerate(DIRECTION):
-        recharge = recharge_push(claims, options, at, side, np.where(able, direction * charge_drift[at], -np.inf), far)
+        recharge = recharging.push(claims, at, side, np.where(able, direction * charge_drift[at], -np.inf), far)
         planned, held = direction * plan.ratio_at(at, far), VALUE.take(plan.level_at(at, side, LIMIT, far))
         floor = np.where(planned < 0, planned - LOOKOUT_RATIO, np.maximum(held, 0))
         bidding = ((claims.needs.may_need(at, side, floor) | claims.made_lately(at, side)) & able) | (recharge > 0)
@@ -56,10 +58,13 @@ def _plan_side(claims: Claims, options: Options, at: Array, side: int, far: Arra
             # A spill has just been withdrawn. To plan it again by the swing would void that trial before it shows.
             trying = (reached[rows] > SPILLING) & (np.maximum(now, planned)[rows] < SPILLING) & needs.has_room(at)
             exact[trying], eased[trying] = (np.minimum(each[trying], 1 + FREE_SPILL) for each in (exact, eased))
-        _bid(claims, at, side, exact, eased, far[rows], opposed | (eased[:, GUARD] > 0))
+        spare = np.minimum(SPARE_RATIO, KEEP_PU / needs.voltage.swing.inject[at]) * (exact[:, GUARD] > recharge[rows])
+        _bid(claims, at, side, exact, eased, spare[:, None], far[rows], opposed | (eased[:, GUARD] > 0))
 
 
-def _bid(claims: Claims, at: Array, side: int, exact: Array, eased: Array, far: Array, may: Array) -> None:
+def _bid(
+    claims: Claims, at: Array, side: int, exact: Array, eased: Array, spare: Array, far: Array, may: Array
+) -> None:
     plan, timetable = claims.plan, claims.timetable
     held, after = (
         VALUE.take([plan.level_at(at, side, rank, knot) for rank in (GUARD, LIMIT)]).T for knot in (far, far + 1)
@@ -67,7 +72,6 @@ def _bid(claims: Claims, at: Array, side: int, exact: Array, eased: Array, far: 
     # Its need at the limit matters only against the other side. Until then it is told roughly, and is no news.
     binds = np.array([may, may & (plan.level_at(at, 1 - side, GUARD, far) > 0)]).T
     short = (binds & (exact > held + 1e-4)).any(axis=1)
-    spare = np.minimum(SPARE_RATIO, KEEP_PU / claims.needs.voltage.swing.inject[at])[:, None]
     bid = np.where(short[:, None], np.minimum(eased + spare, np.maximum(eased, 1)), np.minimum(eased, held))
     bid[:, LIMIT] = np.minimum(bid[:, LIMIT], eased[:, LIMIT])
     bid[:, GUARD] = bid.max(axis=1)

@@ -12,6 +12,7 @@ from fairvolt.control.rules.corridor.claim.claims import Claims, Lead
 from fairvolt.control.rules.corridor.claim.conflict import Conflict
 from fairvolt.control.rules.corridor.claim.drift import Drift
 from fairvolt.control.rules.corridor.claim.planned import plan_ahead
+from fairvolt.control.rules.corridor.claim.recharge import Recharge
 from fairvolt.control.rules.corridor.claim.roll_call import RollCall
 from fairvolt.control.rules.corridor.claim.spill import Spill
 from fairvolt.control.rules.corridor.claim.urgent import Foresight, Pressing, claim_anew, object_to, resume, void_stale
@@ -36,6 +37,7 @@ class Claim(RowState):
         self._pressing, self._foresight = Pressing(count), Foresight(lanes.settings)
         self._roll_call, self._spill, self._drift = RollCall(lanes, terms), Spill(lanes, terms), Drift(lanes, terms)
         self._conflict, self._capping = Conflict(lanes, terms), Capping(lanes, terms)
+        self._recharge = Recharge(lanes.settings, options)
 
     def step(self, view: View, news: News, prior: Prior, needs: Needs, draft: Draft) -> Claimed:
         claims = Claims(needs, draft, self._lead)
@@ -75,5 +77,5 @@ class Claim(RowState):
     def _plan_ahead(self, claims: Claims, view: View, draft: Draft) -> None:
         if np.count_nonzero(due := at_tick(claims.needs.sensed.age_ticks, _PLANNING_TICKS)):
             draft.timetable.follow_radio(draft.plan, at := select(due))
-            plan_ahead(claims, self._options, at, draft.ratio_now(), view.charge_drift)
+            plan_ahead(claims, self._options, self._recharge, at, draft.ratio_now(), view.charge_drift)
             draft.plan.settle()
