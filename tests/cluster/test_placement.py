@@ -77,3 +77,12 @@ def test_a_tenth_of_the_hosts_in_a_row_take_no_zone_down(harrowmere, hosts):
     for start in range(0, hosts, hosts // 30):
         dead = (host - start) % hosts < hosts // 10
         assert (np.bincount(zone, dead) / np.bincount(zone)).max() < 0.35
+
+
+@pytest.mark.parametrize("hosts", [13, 16, 33, 100])
+def test_a_zone_spans_as_many_hosts_when_its_source_fills_only_a_few(harrowmere, hosts):
+    host, zone = place(harrowmere, hosts), harrowmere.devices.zone
+    held = np.zeros((zone.max() + 1, hosts))
+    np.add.at(held, (zone, host), 1)
+    on_its_three_fullest = np.sort(held)[:, -3:].sum(axis=1) / held.sum(axis=1)
+    assert on_its_three_fullest.max() < 0.6

@@ -21,10 +21,10 @@ from fairvolt.units import Array
 
 __all__ = ["STRIPE", "place"]
 
-# Hosts in a team, or up to twice as many; a small source may have three.
-# With three everywhere, a random tenth of the hosts would often take two thirds of some patch.
-_TEAM, _SMALL_TEAM = 6, 4
-_SMALL_HOST = 30  # devices; below it most radios lie at their patch's edge, and a larger team has too many peers
+# From so many devices on a host: the hosts in a team, or up to twice as many, and the fewest for a source of its own.
+# Wide teams lose less of a zone, but a small host cannot afford their peers (journal/wide-teams.md).
+_TEAMS = {0: (4, STRIPE), 30: (6, 6), 300: (10, 10)}
+_WIDEST_TEAM = 24
 _LOSSES = 4  # each test of the mesh loses one host in this many
 _LEAST_TESTS, _MOST_TESTS = 6, 40
 _MESH_TESTS = 12  # with more hosts than `_LOSSES` each test loses others, so there is always something to find
@@ -66,7 +66,7 @@ def _patches(scenario: Scenario, mesh: csr_array, hosts: int) -> list[Array]:
     """They end with a source where they can, so that few hosts need two grid processes, and otherwise with a host."""
     rows = by_source(scenario)
     source, load = tops(scenario.buses.parent)[scenario.devices.bus[rows]], len(rows) / hosts
-    least = load * (_SMALL_TEAM if load < _SMALL_HOST else _TEAM)
+    least, least_source = (load * each for each in _TEAMS[max(size for size in _TEAMS if size <= load)])
     host_at = np.arange(len(rows)) * hosts // len(rows)
 
     def halved(start: int, end: int, parts: int) -> list[Array]:
@@ -80,7 +80,7 @@ def _patches(scenario: Scenario, mesh: csr_array, hosts: int) -> list[Array]:
 
     cuts = [0]
     for start in np.flatnonzero(np.diff(source)) + 1:
-        if min(start - cuts[-1], len(rows) - start) >= load * STRIPE:
+        if min(start - cuts[-1], len(rows) - start) >= least_source:
             cuts.append(int(start))
     runs = pairwise([*cuts, len(rows)])
     return [patch for start, end in runs for patch in halved(start, end, int((end - start) / least))]
@@ -135,7 +135,7 @@ class _Seating:
 def _scattered(hosts: int) -> Array:
     """A number for each host, such that a team's are far apart: neighbors in a rack fail together."""
     strides = np.array([stride for stride in range(1, hosts) if math.gcd(stride, hosts) == 1])
-    steps = np.arange(1, min(hosts, 4 * _TEAM))
+    steps = np.arange(1, min(hosts, _WIDEST_TEAM))
     apart = np.outer(strides, steps) % hosts
     stride = strides[(1 / (np.minimum(apart, hosts - apart) * np.sqrt(steps)) ** 2).sum(axis=1).argmin()]
     return np.arange(hosts) * stride % hosts
