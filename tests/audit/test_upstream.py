@@ -122,7 +122,7 @@ new capcontrol.bank capacitor=bank element=line.trunk type=voltage ptratio=60 on
 
 
 @pytest.mark.parametrize(
-    ("switch", "moves", "rules"),
+    ("stepper", "moves", "rules"),
     [
         (0, {3: 1, 4: 1, 5: -1}, set()),
         (0, {3: 1, 3.9: -1}, {"step too soon"}),

@@ -78,7 +78,7 @@ def usual_revert_s(poll_s: float) -> int:
 
 
 def settings_text(settings: AgentSettings) -> str:
-    inverter, controller = settings.inverter, settings.controller[0]
+    inverter = settings.inverter
     top = {
         name: getattr(settings, name) for name in ("cluster", "name", "control", "seed", "token", "mesh_size", "wake_s")
     }
@@ -86,10 +86,16 @@ def settings_text(settings: AgentSettings) -> str:
         "": {"format": FORMAT, **top, "key": settings.key.hex(), "listen": address_text(settings.listen)},
         "\n[inverter]\n": vars(inverter) | {"address": address_text(inverter.address)},
         "\n[neighbors]\n": {str(id_): address_text(address) for id_, address in settings.neighbors},
-        "\n[controller]\n": {"relays": settings.relays, **{n: controller[n] for n in controller.dtype.names or ()}},
+        "\n[controller]\n": {"relays": settings.relays, **_worth_writing(settings.controller[0])},
     }
     lines = (title + "".join(f"{key} = {_toml(value)}\n" for key, value in t.items()) for title, t in tables.items())
     return "# For `fairvolt agent`. It holds the cluster's secrets: keep it private.\n" + "".join(lines)
+
+
+def _worth_writing(controller: np.void) -> dict[str, Any]:
+    """Lists of zeros that the reader would fill in are left out."""
+    blank, names = blank_settings(1)[0], controller.dtype.names or ()
+    return {name: controller[name] for name in names if not blank[name].ndim or np.any([blank[name], controller[name]])}
 
 
 def read_settings(path: Path) -> AgentSettings:

@@ -5,7 +5,6 @@ import re
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from fairvolt.cli.channel_option import add_channel_option
 from fairvolt.control.rules import DEFAULT_RULE, control_help
 
 if TYPE_CHECKING:
@@ -83,6 +82,8 @@ def add_study_options(parser: argparse.ArgumentParser, usual_rules: str) -> None
 
 
 def _add_scenario(parser: argparse.ArgumentParser) -> None:
+    from fairvolt.cli.channel_option import add_channel_option  # hosts and agents load nothing of scenarios
+
     parser.add_argument("scenario", nargs="?", default="cloud", help="a folder or an embedded name (default: cloud)")
     parser.add_argument("--seed", type=int, metavar="N", help="for the radio and the noise (default: the scenario's)")
     add_channel_option(parser)
