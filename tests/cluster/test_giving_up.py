@@ -93,7 +93,7 @@ def test_it_comes_back_from_one_holder_although_the_other_was_given_up_before_an
     assert world.scale_once_all_return() == 1.5
 
 
-@pytest.mark.parametrize("restarts", [0, 2])
+@pytest.mark.parametrize("restarts", [0, 1, 2])
 def test_and_if_they_returned_while_its_host_was_down_and_were_given_up_again(restarts, world):
     world.give_up_the_holders()
     world.halve(world.sibling)
@@ -141,6 +141,35 @@ def test_on_sound_data_changes_go_on_once_one_is_back_and_no_command_lapses(worl
         assert world.machines[world.host].tick == world.machines[GRID].state.tick - 1
     assert not world.asking
     assert world.scale_once_all_return() == 0.5
+
+
+@pytest.mark.parametrize("is_saved", [False, True])
+def test_nor_does_a_restart_after_that_return_put_a_host_in_doubt(is_saved, world):
+    world.given_up = world.holders
+    world.start_without(world.holders)
+    world.halve(world.name)
+    world.back_at[world.holders[0]] = world.tick
+    world.machines[GRID].full = not is_saved
+    world._wait(WAIT_TICKS)
+    world._crash(GRID, 1)
+    world._wait(3 * WAIT_TICKS)
+    assert not (world.machines[GRID].recollection.provisional or world.asking)
+    assert world.scale_once_all_return() == 0.5
+
+
+@pytest.mark.parametrize("return_ticks", [0, 6])
+def test_no_device_is_given_a_request_that_was_dropped_meanwhile(return_ticks, world):
+    world.give_up_the_holders()
+    world._wait(4 * WAIT_TICKS)
+    id_ = world.devices[world.sibling]["id"]
+    world.machines[world.host].node.submit(Request("dropped", id_, "capacity", 1.5))
+    world._wait(WAIT_TICKS)
+    world._crash(GRID, 1)
+    world._wait(2 * WAIT_TICKS)
+    world.asking[world.sibling] = Request("in its place", id_, "capacity", 1.2)
+    world._wait(return_ticks)
+    assert world.scale_once_all_return() == 1.5
+    assert world.machines[world.host].node.status(id_)["scale"] == pytest.approx(1.2)
 
 
 def test_a_loss_that_a_change_under_the_last_release_has_hidden_is_mended_after_the_upgrade(world, monkeypatch):
