@@ -5,18 +5,19 @@ from types import SimpleNamespace
 
 import pytest
 from driver_box import BATTERY_ROW, SOLAR_ROW, settings_of
+from known_faults import assert_mended, still_broken
 
 from fairvolt.agent.inverter import Nameplate, Reading
 from fairvolt.agent.ratings import Ratings
 from fairvolt.agent.set_points import ControlValues, SetPoint
 
 
-def outputs(shares, suns_kw, **told):
+def outputs(shares, suns_kw, steady_polls=10, **told):
     """Of a 5 kW inverter that takes 25 polls to rise from nothing to full, told each poll what share to curtail."""
     settings = settings_of(SOLAR_ROW, ("127.0.0.1", 1), told=told)
     values, kw = ControlValues(settings), suns_kw[0]
     ratings = Ratings(settings, SimpleNamespace(nameplate=Nameplate(*[None] * 6), make=""))
-    for _ in range(10):  # its sun has been steady
+    for _ in range(steady_polls):
         values.interpret(Reading(0, 1, kw, 0, None, None))
     for share, sun_kw in zip(shares, suns_kw, strict=True):
         reading = values.interpret(Reading(0, 1, kw, 0, None, None))
@@ -27,6 +28,13 @@ def outputs(shares, suns_kw, **told):
 def test_less_curtailment_never_gives_less_output():
     kw = [*outputs([0.9] * 10 + [0.3] * 30, [4] * 40)]
     assert (kw[10:], kw[-1]) == (sorted(kw[10:]), pytest.approx(0.7 * 4))
+
+
+@still_broken("with no steady sun to recall, its guess grows past the true one")
+def test_a_spill_that_begins_with_its_first_reading_keeps_to_its_share():
+    kw = [*outputs([0.9] * 10 + [0.3] * 30, [4] * 40, steady_polls=0)]
+    assert kw[10:] == sorted(kw[10:])
+    assert_mended(kw[-1] == pytest.approx(0.7 * 4), kw[-1])
 
 
 def test_a_cloud_under_a_limit_is_seen():

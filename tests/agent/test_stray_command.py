@@ -62,6 +62,32 @@ def test_a_box_that_thaws_leaves_the_very_same_command_of_its_replacement_alone(
     assert (old.registers.writes, new.lease, new.writing) == (writes, lease, True)
 
 
+@pytest.mark.parametrize(("job_kw", "point", "value"), [(-4, "ChaState", 99), (4, "ChaState", 5), (-4, "ChaGriSet", 0)])
+def test_a_replaced_box_without_a_radio_leaves_a_cut_that_only_holds_a_job_back(box, job_kw, point, value):
+    box = box(BATTERY_ROW, FRONIUS)
+    box.assume_probed(READS_RENEW, VALUES_RENEW)
+    box.server.job_w, measure, state = 1000 * job_kw, box.server._measure, LocalState()
+    box.server._measure = lambda: (measure(), box.server.set(124, point, value))
+    box.drive(0, 0, box.gives(job_kw / 4, 0), scale=0.2)
+    state.may_write, lease = False, box.driver.lease
+    replaced = box.start(state)
+    box.drive(0, 0, after(15), scale=0.2)
+    assert (replaced.registers.writes, box.driver.lease) == (0, lease)
+
+
+@still_broken("it has the same values, and the box must still end its own command that late")
+def test_so_does_one_that_thaws_just_after_its_replacement_has_begun(box):
+    box = commanding(box, SOLAR_ROW, 0)
+    old, attend, state = box.driver, box.driver._stray.attend, LocalState()
+    old._stray.attend, box.state.may_write, state.now = lambda: None, False, box.state.now
+    new = box.start(state)
+    box.drive(0, -1, lambda: new.writing and box.gives(4, -1)(), [new])
+    old._stray.attend, writes, lease = attend, old.registers.writes, new.lease
+    box.drive(0, -1, after(6), [new])
+    assert new.writing and old.registers.writes <= writes + 1
+    assert_mended(new.lease == lease, new.lease)
+
+
 @still_broken("the timer is all that a dead box leaves, and each poll restarts it")
 def test_a_dead_boxs_command_lapses(box):
     box = commanding(box, BATTERY_ROW, 2)

@@ -7,7 +7,7 @@ from collections.abc import Callable, Collection, Mapping
 
 from fairvolt.agent.control_state import ControlState
 from fairvolt.agent.percentages import percentage
-from fairvolt.agent.points import UNUSED, VAR_CONTROL, VARS_FIRST, Span
+from fairvolt.agent.points import BATTERY_CONTROL, UNUSED, VAR_CONTROL, VARS_FIRST, Span
 from fairvolt.agent.registers import Fenced, InverterError, Refused, Values
 from fairvolt.logs import log
 
@@ -120,6 +120,11 @@ class Controls(ControlState):
         for name in (name for name in reversed(self._found) if name in names and self._was_read_lately):
             self._registers.undo({self._found[name].enable: 0})
             self._commanded.pop(name, None)
+
+    def forces_battery_past(self, seen: Values, kw: float, way: float) -> bool:
+        """A span that only holds its own job back, as for a cut, forces nothing."""
+        control, at_kw = self._found[BATTERY_CONTROL].control, self._values(BATTERY_CONTROL, kw, ())
+        return all(way * control.values[point[1]] * (seen[point] - value) > 0 for point, value in at_kw.items())
 
     def restore(self, seen: Values) -> list[str]:
         """Returns what it would not take back. A control that still asks for something only loses an agent's timer.

@@ -67,7 +67,7 @@ class StrayCommand:
                 return False
             if seen != earlier:
                 return not earlier  # whoever changes it is alive
-            if not _nears_end_of_range(unit):
+            if not _forces_end_of_range(unit, seen):
                 return True
             names = [VAR_CONTROL, BATTERY_CONTROL]
         controls.end_without_leave(names)
@@ -75,7 +75,9 @@ class StrayCommand:
         return True
 
 
-def _nears_end_of_range(unit: Unit) -> bool:
+def _forces_end_of_range(unit: Unit, seen: Values) -> bool:
     reading = unit.inverter.read()
     allowed_kw = unit.ratings.within({BATTERY_CONTROL: reading.p_kw}, MOST_SCALE, reading.soc)[BATTERY_CONTROL]
-    return abs(reading.p_kw) > _RESTING_KW and abs(allowed_kw) < _TAPERED_SHARE * abs(reading.p_kw)
+    most_kw = allowed_kw / _TAPERED_SHARE
+    is_past = abs(reading.p_kw) > max(_RESTING_KW, abs(most_kw))
+    return is_past and unit.controls.forces_battery_past(seen, most_kw, way=reading.p_kw)
