@@ -7,3 +7,6 @@ The same grid missed the points of uneven shapes, and of those with an interval 
 Past 10,000,000 rows the finest profiles keep the lowest and highest value of each stretch, and the import warns. Means were not used, since they hide the dips that a study looks for.
 
 Keeping shapes and shares as a matrix in `circuit.npz` would scale further. It needs a new format for records too, and was not built.
+
+**Jumps.** An uneven shape with two points at one hour, or whose points at hours 0 and 24 differ, lost one of the two. The stretch beside it then ramped to the wrong value, up to 0.036 pu from OpenDSS for hours.
+The second point now falls a tick later. Before a first point that is after hour 0, `day/` comes from the last point, where OpenDSS was seen to come from 0.

@@ -42,6 +42,9 @@ def gaps_pu(opendss, master, tmp_path):
         (f"sinterval=2.5 {PULSES} qmult=[1 0 0 1 0 0 0]", np.arange(1, 15) * 2.5),
         (f"minterval=90 {PULSES}", 5400 * np.arange(1, 8)),
         (UNEVEN, (1, 9, 13, 18, 2520)),
+        ("npts=3 interval=0 hour=[0 12 24] mult=[.1 .5 1.3]", (1, 9000, 30_000, 50_000)),
+        ("npts=3 interval=0 hour=[0 2 5] mult=[.1 .5 1.3]", (1, 14_399, 14_401, 30_000)),
+        ("npts=6 interval=0 hour=[0 7 7 17 17 24] mult=[.2 .2 1.3 1.3 .2 .2]", (1, 3599, 3601, 39_599, 39_601)),
         (f"{UNEVEN} interpolation=edge", (1, 8.5, 9.5, 17.5, 18.5, 2519, 2521)),
     ],
 )

@@ -259,6 +259,8 @@ def _read_shape(feeder: Feeder, label: str, day_of_year: int) -> _Shape | None:
     feeder.dss.Circuit.SetActiveClass("loadshape")
     feeder.dss.ActiveClass.Name(name)
     in_steps = not interval_s and feeder.text("interpolation") == "edge"
+    if not in_steps:  # a jump takes a tick: between two points of one hour, or from the last point to one at hour 0
+        times_s = times_s + TICK_S * (np.diff(times_s, prepend=0) == 0)
     from_s = (day_of_year - 1) * _DAY_S * (use == "yearly")
     clock_s = _bends_s(times_s, from_s, in_steps)
     of_kvar, is_actual = np.array(shapes.QMult()), bool(shapes.UseActual())
