@@ -95,7 +95,8 @@ def settings_text(settings: AgentSettings) -> str:
 def _worth_writing(controller: np.void) -> dict[str, Any]:
     """Lists of zeros that the reader would fill in are left out."""
     blank, names = blank_settings(1)[0], controller.dtype.names or ()
-    return {name: controller[name] for name in names if not blank[name].ndim or np.any([blank[name], controller[name]])}
+    zeros = [name for name in names if blank[name].ndim and not any(blank[name].tobytes() + controller[name].tobytes())]
+    return {name: controller[name] for name in names if name not in zeros}
 
 
 def read_settings(path: Path) -> AgentSettings:
