@@ -19,7 +19,7 @@ def test_a_record_that_turns_up_is_stored_above_the_reseeding_that_was_given_up(
 
     def newest_after(ticks):
         for tick in ticks:
-            transport.refill()
+            transport.begin_tick(None)
             owner.step(tick, None, False, lambda _: True)
         _, device, version, body = max(replicas.collect(), key=lambda entry: entry.version, default=(0, 7, 0, b""))
         return Record.decode(device, version, body)

@@ -9,6 +9,7 @@ from fairvolt.commissioning.alone import held_alone
 from fairvolt.commissioning.curves import commission_curves
 from fairvolt.commissioning.districts import commission_districts
 from fairvolt.commissioning.holding import study_holding
+from fairvolt.commissioning.mail import commission_mail
 from fairvolt.commissioning.margins import commission_margins, commission_wards
 from fairvolt.commissioning.mistakes import as_recorded, miscount_hops
 from fairvolt.commissioning.next_phase import commission_next_phases
@@ -52,6 +53,7 @@ def commission(scenario: Scenario) -> Fleet:
         settings["allowance_pu"] = allowance_pu(scenario)
         _study_wires(scenario, network, settings)
         commission_curves(settings)
+        commission_mail(scenario, settings)
         regulating = commission_sections(scenario, network)
         survey_radio(scenario, settings, ends, relay_rows, relay_zones)
         settings["hops"][devices.kind == STEPPER] = settings["hops"].max()  # a stepper may serve every zone

@@ -38,6 +38,7 @@ class Delivery(NamedTuple):
     frames: Array
     mail: list[tuple[int, Mail]]  # (row, what reached it), sorted
     hearing: Array  # for each row: a frame or mail reached it
+    calls: Array | None = None  # for each row, on a shared channel: the broadcast letters of any radio that it heard
 
     @classmethod
     def nothing(cls, rows: int, frame_type: np.dtype) -> "Delivery":
@@ -49,4 +50,4 @@ class Delivery(NamedTuple):
             return self
         kept = listening[self.rows]
         mail = [(row, letter) for row, letter in self.mail if listening[row]]
-        return Delivery(self.rows[kept], self.frames[kept], mail, self.hearing & listening)
+        return Delivery(self.rows[kept], self.frames[kept], mail, self.hearing & listening, self.calls)

@@ -75,6 +75,9 @@ SETTINGS = np.dtype(
         ("curve_slope_pu", "<f4", 2),
         ("curve_kva_share", "<f4", 2),
         ("curve_response_s", "<f4"),
+        # On a shared channel: how many radios it can hear, and the mean time between the registry's calls by them all.
+        ("radios_in_range", "<u4"),
+        ("call_gap_s", "<f4"),
     ]
 )
 

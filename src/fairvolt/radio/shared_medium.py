@@ -11,6 +11,7 @@ import numpy as np
 
 from fairvolt import chance
 from fairvolt.control.frames import Delivery
+from fairvolt.control.settings import NOBODY
 from fairvolt.radio.access import NO_TOPIC, OFFER
 from fairvolt.radio.ether import NO_COPIES, Ether
 from fairvolt.radio.framing import PLAIN, Framing
@@ -66,6 +67,9 @@ class SharedMedium(Medium):
             hearing[np.concatenate(self._would_hear)] = True
             self.log.hear(hearing & listening)
             self._would_hear.clear()
+        if self._calls:
+            delivery = delivery._replace(calls=np.bincount(np.concatenate(self._calls), minlength=len(self._ids)))
+            self._calls.clear()
         return delivery
 
     def relink(self, ids: Array, neighbors: Array) -> None:
@@ -78,6 +82,7 @@ class SharedMedium(Medium):
         self._offers: list[Array] = []
         self._copies: list[Array] = []
         self._would_hear: list[Array] = []
+        self._calls: list[Array] = []  # the rows that have heard one
 
     def _connect(self, ids: Array, neighbors: Array, events: Iterable[RadioEvent]) -> None:
         self._surroundings.place_by_links(ids, neighbors)
@@ -96,12 +101,10 @@ class SharedMedium(Medium):
         if strangers == len(placed):
             return
         message, link, _ = self._fates.copies(sent_tick, *self._fates.links_of(sender, to), tag)
-        if isinstance(cargo, list):
-            message, link = message[self._is_listed[link]], link[self._is_listed[link]]
         rows, names = self._fates.row[link], self._fates.names[link].view(np.int64)
         self._offers.append(offers[placed])
         self._copies.append(np.stack([offers["ticket"][message], self._surroundings.of_row[rows], names]))
-        self._would_hear.append(rows)
+        self._would_hear.append(rows[self._is_listed[link]] if isinstance(cargo, list) else rows)
         self._held[self._cargoes] = _Held(cargo, len(placed) - strangers)
         self._cargoes += 1
 
@@ -137,6 +140,10 @@ class SharedMedium(Medium):
         self._flight_count += len(link)
         for each, count in zip(*np.unique(over // _TICKETS_PER_CARGO, return_counts=True), strict=True):
             held, own = self._held[each], number == each
+            if isinstance(held.cargo, list):  # strangers only count each other's calls
+                is_call = np.array([letter.to for letter in held.cargo]) == NOBODY
+                self._calls.append(self._fates.row[link[own][is_call[message[own]]]])
+                own &= self._is_listed[link]
             self._flights[tick].append(Flight(link[own], message[own], held.cargo))
             held.unfinished -= count
             if not held.unfinished:

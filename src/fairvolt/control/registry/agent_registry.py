@@ -40,6 +40,7 @@ class AgentRegistry(Registry):
         # A roll call would otherwise leave the copies too little of the radio.
         calls_roll = self._witnesses.can_leave_one_out or len(ids) == 1
         self.transport = Transport(_BURST, len(ids) if calls_roll else BROADCAST_COST)
+        self.transport.tune(fleet.settings)
         self._submitted_ticks: dict[Request, int] = {}
         self._held: list[Answer] = []
         self._saw_twin = False

@@ -1,5 +1,6 @@
 """An agent brings each witness that has started up to date: admits it, copies its record to it, and tells it so."""
 
+from fairvolt.control.registry.floor import Rank
 from fairvolt.control.registry.polls import Poll, Start, Witnesses
 from fairvolt.control.registry.records import Record
 from fairvolt.control.registry.replication import OwnerContext
@@ -74,4 +75,5 @@ class Briefing:
 
     def _send(self, tick: int, message: Message) -> None:
         host = self._context.host
-        self._context.transport.send(message.device, message._replace(host=host, served_host=host, round=tick % 256))
+        message = message._replace(host=host, served_host=host, round=tick % 256)
+        self._context.transport.send(message.device, message, Rank.BRIEFING)

@@ -49,7 +49,7 @@ class Registry:
         self.transport = Transport()
         self.replicas = ReplicaStore(self._answer_as_holder)
         self._start_seed = seed ^ nonce
-        self._timers = BackgroundTimers(seed)
+        self._timers = BackgroundTimers(seed, lambda device: self.transport.check_gap_ticks(device))
         self._orphans, self._restarts = Orphans(), Restarts()
         self._owners: dict[int, RecordOwner] = {}  # by device id, as is all that outlives a change of rows
         self._busy: set[int] = set()
@@ -60,6 +60,7 @@ class Registry:
     def _allocate_rows(self, fleet: Fleet, placement: Placement) -> None:
         settings = self._settings = fleet.settings
         self._placement = placement
+        self.transport.tune(settings)
         self._neighbors = fleet.neighbors
         self._ids = np.ascontiguousarray(settings["id"])
         self.epochs = Epochs(self._ids, self._start_seed)
@@ -169,7 +170,6 @@ class Registry:
         is_noted: Callable[[Record], bool],
     ) -> Standing:
         """Second in a tick. Afterwards `take_writes` and `take_mail` give what is to be saved and sent."""
-        self.transport.refill()
         for entry, synced in written:
             self.replicas.finish(entry, synced, entry.holder >= backup_holder(0) or running[self._row(entry.holder)])
         for to_host, whole in host_mail:

@@ -3,6 +3,7 @@
 import heapq
 import zlib
 from collections import deque
+from collections.abc import Callable
 
 _FIRST_CHECK_TICKS = 30
 _LAST_CHECK_TICKS = 600
@@ -12,8 +13,9 @@ _ANNOUNCE_TICKS = 30
 class BackgroundTimers:
     """Copies are checked soon after a change, a start or a neighbor's loss, then ever more rarely."""
 
-    def __init__(self, seed: int) -> None:
-        self._seed = seed
+    def __init__(self, seed: int, affordable_gap_ticks: Callable[[int], int]) -> None:
+        """`affordable_gap_ticks(device)` is how often the air has room for its checks, in the long run."""
+        self._seed, self._affordable_gap_ticks = seed, affordable_gap_ticks
         self._checks: list[tuple[int, int]] = []  # a heap of (tick, device); `_due` tells which still count
         self._due: dict[int, tuple[int, int]] = {}  # the tick, and the gap before it
         self._announcements: list[tuple[int, int]] = []
@@ -32,7 +34,8 @@ class BackgroundTimers:
             due, device = heapq.heappop(self._checks)
             if self._due[device][0] == due:
                 devices.append(device)
-                self._plan(tick, device, min(2 * self._due[device][1], _LAST_CHECK_TICKS))
+                longest_ticks = max(_LAST_CHECK_TICKS, self._affordable_gap_ticks(device))
+                self._plan(tick, device, min(2 * self._due[device][1], longest_ticks))
         return devices
 
     def announcements(self, tick: int) -> list[int]:

@@ -17,6 +17,7 @@ from fairvolt.wire.datagram import MOST_BYTES
 class Air:
     def __init__(self, scenario: Scenario, agents: Mapping[int, Address]) -> None:
         self.sent = self.lost = 0
+        self.silenced: set[int] = set()  # these agents hear and reach nobody
         self._radio, self._random, self._agents = scenario.radio, random.Random(scenario.seed), agents
         self._loop = asyncio.get_running_loop()
         self._ports: dict[tuple[int, int], socket.socket] = {}  # where the first reaches the second
@@ -45,6 +46,8 @@ class Air:
     def _carry(self, sender: int, receiver: int) -> None:
         with contextlib.suppress(OSError):
             data = self._ports[sender, receiver].recv(MOST_BYTES)
+            if self.silenced & {sender, receiver}:
+                return
             self.sent += 1
             is_lost = self._random.random() < self._radio.loss
             self.lost += is_lost
