@@ -59,7 +59,7 @@ class Lockstep:
         tick, sent = self.grid.tick, []
         for rows, controllers, medium in self.hosts:
             running = self.running[rows]
-            heard_rows, frames, _, hearing = medium.deliver(tick, running)
+            heard_rows, frames, _, hearing, _ = medium.deliver(tick, running)
             member, scale = self.member[rows], np.ones(len(rows), np.float32)
             standing = Standing(member, scale, self.block.soc[0, rows].astype(float), scale, member)
             clock_s = np.full(len(rows), 1_700_000_000 + tick * TICK_S)
