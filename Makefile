@@ -1,7 +1,7 @@
 PYTHON ?= python3
 VENV ?= .venv
 
-.PHONY: demo pilot test lint
+.PHONY: demo pilot quick test lint
 
 demo: $(VENV)/.installed
 	$(VENV)/bin/fairvolt run cloud --out out/demo
@@ -9,8 +9,11 @@ demo: $(VENV)/.installed
 pilot: $(VENV)/.installed-pilot
 	$(VENV)/bin/fairvolt pilot --out out/pilot
 
+quick: $(VENV)/.installed-test
+	$(VENV)/bin/pytest -q -n logical --maxprocesses 4 @tests/quick.txt
+
 test: $(VENV)/.installed-test
-	$(VENV)/bin/pytest -q -n logical --maxprocesses 16
+	$(VENV)/bin/pytest -q -n logical --maxprocesses 28
 
 lint: $(VENV)/.installed-dev
 	$(VENV)/bin/ruff check .

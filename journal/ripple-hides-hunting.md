@@ -1,5 +1,4 @@
-
-## Hunting no larger than the ripple
+# Hunting no larger than the ripple
 
 **Seen.** Hunting under twice the ripple still passed: between a high and a low bus, and in a spill that came and went every 2 s.
 
