@@ -18,4 +18,8 @@ A record or a prepared cluster keeps the zones that it had. The audit judges the
 These were weighed, not built. The thresholds, 30 kV and a third of the swing, are judgments. With them the IEEE 34, 123 and 8500, J1, ckt7 and the reference scenarios keep their zones.
 The IEEE 9500 itself was not run; small feeders of its form were.
 
+**Two secondaries** of one transformer passed for tied, and roofs on the healthy one lost 76% of their sun. An admittance between two substations' buses now counts as a tie only above a third of that of a transformer.
+
 **Left.** Two feeders on one stiff bus are one supply. A zone that spans them can still spill on one for the other, and the audit does not see it.
+In the pinned test that costs 57% of the sun. Parting at forks was measured but not built. At its stiffest fork, with 380 devices, the share of the swing that arises above is 0.03 on ckt7,
+0.51 to 0.82 on the other four public feeders, and at least 0.34 on 25 generated ones. So a bound of 0.1 would change only ckt7 of those. Small fleets, whose swing arises in the services, were not tried.

@@ -29,11 +29,12 @@ def services(buses: Buses) -> Array:
     return np.unique([name.partition(".")[0] for name in buses.name.tolist()], return_inverse=True)[1]
 
 
-def joined_buses(buses: Buses, circuit: Arrays) -> Array:
-    """(pairs, 2): the buses whose nodes a line, a transformer or a regulator joins."""
+def joined_buses(buses: Buses, circuit: Arrays, weak_kva: Array) -> Array:
+    """(pairs, 2): the buses that a regulator joins, or an admittance that is over the `weak_kva` of either."""
     bus_of = rows_by_name(buses.name)
     bus_of_node = np.array([*(bus_of.get(name, -1) for name in circuit["node_name"].tolist()), -1])
-    fixed = bus_of_node[circuit["y_nodes"][np.abs(circuit["y_kva"]) > _OPEN_KVA]]
+    fixed = bus_of_node[circuit["y_nodes"]]
+    fixed = fixed[np.abs(circuit["y_kva"]) > weak_kva[fixed].min(axis=1).clip(min=_OPEN_KVA)]
     ends = bus_of_node[circuit["switch_nodes"]]
     switched = np.stack(np.broadcast_arrays(ends[:, :, None], ends[:, None, :]), axis=-1).reshape(-1, 2)
     pairs = np.concatenate([fixed, switched])

@@ -36,7 +36,10 @@ def supplies(buses: Buses, devices: Devices, circuit: Mapping[str, Array] | None
         return head
 
     # The parents of an import are only a sketch, which lacks its closed ties.
-    a, b = joined_buses(buses, circuit).T
+    # Two secondaries of one transformer are joined too, but far more weakly than by a tie.
+    ohm = np.hypot(buses.r_ohm, buses.x_ohm)
+    fault_kva = np.divide(1000 * buses.kv**2, ohm, out=np.zeros(len(buses)), where=is_substation & (ohm > 0))
+    a, b = joined_buses(buses, circuit, weak_kva=_STIFF_SHARE * fault_kva).T
     upper, lower = np.where(line_kv[a] > line_kv[b], [a, b], [b, a])
     within = ~(is_stiff[upper] & _steps_down(line_kv[upper], line_kv[lower]))
     piece = pieces(np.column_stack([place[a], place[b]])[within], len(buses))[place]
