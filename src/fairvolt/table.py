@@ -27,13 +27,23 @@ class Reach:
         return kw, head * self.kvar
 
 
-def reach(kind: Array, kva: Array, kw: Array, above_floor_kwh: Array, below_ceiling_kwh: Array, sun_kw: Array) -> Reach:
-    """The table for devices with these ratings, stored energy and sun. A battery at its floor or ceiling stops."""
-    limit = np.minimum(kw, kva * KW_SHARE) * (kind == BATTERY)
+def reach(
+    kind: Array,
+    kva: Array,
+    kw: Array,
+    above_floor_kwh: Array,
+    below_ceiling_kwh: Array,
+    sun_kw: Array,
+    job_kw: Array | None = None,
+) -> Reach:
+    """The table for devices with these ratings, charge, sun and jobs. A battery at its floor or ceiling stops."""
+    out_limit = in_limit = limit = np.minimum(kw, kva * KW_SHARE) * (kind == BATTERY)
+    if job_kw is not None:
+        out_limit, in_limit = limit - job_kw.clip(0, limit), limit + job_kw.clip(-limit, 0)
     return Reach(
         kvar=KVAR_SHARE * kva,
-        inject_kw=np.minimum(limit, above_floor_kwh.clip(0, np.inf) / HEADROOM_HOURS),
-        inject_limit_kw=limit * (above_floor_kwh > 0),
-        absorb_kw=np.minimum(limit, below_ceiling_kwh.clip(0, np.inf) / HEADROOM_HOURS),
-        absorb_limit_kw=limit * (below_ceiling_kwh > 0) + sun_kw * (kind == SOLAR),
+        inject_kw=np.minimum(out_limit, above_floor_kwh.clip(0, np.inf) / HEADROOM_HOURS),
+        inject_limit_kw=out_limit * (above_floor_kwh > 0),
+        absorb_kw=np.minimum(in_limit, below_ceiling_kwh.clip(0, np.inf) / HEADROOM_HOURS),
+        absorb_limit_kw=in_limit * (below_ceiling_kwh > 0) + sun_kw * (kind == SOLAR),
     )

@@ -1,13 +1,13 @@
 """Each customer's account: what control cost its device, how long its voltage was out of band, and its trips."""
 
 import numpy as np
-from scipy.sparse import csr_array, eye_array
+from scipy.sparse import csr_array
 
 from fairvolt.audit.plant import Plant
+from fairvolt.audit.purchases import Purchases
 from fairvolt.audit.stretch import Stretch
+from fairvolt.grid.homes import buses_of_devices
 from fairvolt.grid.trips import Service
-from fairvolt.grid.unbalanced.circuit import GROUND, Circuit
-from fairvolt.grid.unbalanced.network import circuit_rows
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import TICK_S, Array
 
@@ -21,6 +21,7 @@ _SUMS = (
     "out_of_band_s",
     "driven_in_vain_s",
     "derated_kwh",
+    "bought_kwh",
 )
 
 
@@ -29,6 +30,7 @@ class Accounts:
         self._plant, self._buses_of_device = plant, _buses_of_devices(plant.scenario)
         self._sums = {name: np.zeros(len(plant.kind)) for name in _SUMS}
         self._trips, self._trips_by_control = np.zeros((2, len(plant.kind)), int)
+        self._purchases = Purchases(plant)
         self._was_enrolled = plant.scenario.enrolled_at_start.copy()
 
     def note_customers(self) -> None:
@@ -43,13 +45,16 @@ class Accounts:
             lost_kw *= block.service == Service.IN_SERVICE
             self._count_trips(stretch)
         sums["sun_kwh"] += sun_kw.sum(axis=0) * _TICK_H
-        sums["curtailed_kwh"] += lost_kw.sum(axis=0) * _TICK_H
+        sums["curtailed_kwh"] += (curtailed_kw := lost_kw.sum(axis=0)) * _TICK_H
         self._was_enrolled |= block.enrolled[0]
         if ((block.scale < 1) | (self._was_enrolled & ~block.enrolled)).any():
             derated_kw = plant.derated_kw(np.array([sky[0] for sky in stretch.skies]), block.scale, block.enrolled)
             sums["derated_kwh"] += derated_kw.sum(axis=0) * self._was_enrolled * _TICK_H
         sums["kvarh"] += abs(block.q_kvar).sum(axis=0) * _TICK_H
-        sums["battery_kwh"] += abs(block.p_kw).sum(axis=0) * plant.is_battery * _TICK_H
+        added_kw = block.p_kw - block.job_kw if plant.has_jobs else block.p_kw
+        sums["battery_kwh"] += abs(added_kw).sum(axis=0) * plant.is_battery * _TICK_H
+        means_kw = curtailed_kw / len(block), added_kw.mean(axis=0) * plant.is_battery
+        sums["bought_kwh"] += self._purchases.feed(stretch, *means_kw) * len(block) * _TICK_H
         if plant.excess_pu(stretch.voltages.judged_pu) > 0:
             out = self._buses_of_device @ abs(plant.side_of(stretch.voltages.judged_pu)).T
             sums["out_of_band_s"] += np.count_nonzero(out.T * plant.connected(block.enrolled), axis=0) * TICK_S
@@ -78,13 +83,4 @@ class Accounts:
 
 def _buses_of_devices(scenario: Scenario) -> csr_array:
     """(devices, buses): not 0 at each leg or phase on which its customer is judged."""
-    buses, own = scenario.buses, scenario.devices.bus
-    if scenario.circuit is None:
-        return eye_array(len(buses), format="csr")[own]
-    circuit = Circuit.from_arrays(scenario.circuit)
-    rows = circuit_rows(circuit, buses)
-    wiring = circuit.wiring()[rows][:, rows]
-    # A bus across both legs of a service hangs on one of them, and a leg is wired to both.
-    parent, members = np.maximum(buses.parent[own], 0), np.diff(wiring.indptr)
-    across_legs = (circuit.row_nodes[rows[own]] != GROUND).all(axis=1) & (members[own] == 1) & (members[parent] == 2)
-    return (wiring[own] + wiring[np.where(across_legs, parent, own)]).multiply(buses.watched).tocsr()
+    return buses_of_devices(scenario).multiply(scenario.buses.watched | (scenario.circuit is None)).tocsr()

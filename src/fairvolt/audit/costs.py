@@ -98,13 +98,14 @@ class Costs:
         self._solved_until, self._solved_pu = stretch.first_tick + _STEADY_TICKS, bare_pu
         connected, enrolled = plant.connected(block.enrolled[at]), block.enrolled[at]
         scale, sun_kw = block.scale[at] * connected, block.sun_kw[at] * connected
+        job_kw = block.job_kw[at]
         if (out := plant.knocked_out(block.service[at])).any():
             enrolled, sun_kw = enrolled & ~out, np.where(out, block.p_kw[at] * plant.is_solar, sun_kw)
         if plant.scenario.circuit is None:
             watched = watched & (plant.scenario.buses.parent >= 0)  # a source's own bus is held
         else:
             # Taps that the run's own fight wound up would excuse that fight, so these follow the weather alone.
-            kw = plant.output_kw(0 * sun_kw, 0 * sun_kw, sun_kw, scale)
+            kw = plant.output_kw(0 * sun_kw, 0 * sun_kw, sun_kw, scale, job_kw)
             neutral = Point(kw, 0 * kw, *stretch.skies[at][1:], self._steppers)
             bare_pu, self._steppers, _ = self._resting.at(neutral)
             if (plant.side_of(bare_pu) * watched).any():
@@ -114,9 +115,11 @@ class Costs:
         if not (plant.side_of(bare_pu) * watched).any():
             self._least_power = np.zeros(3), np.zeros(len(devices))
             return
-        table = plant.table(scale * enrolled, self._least_soc.astype(np.float32), sun_kw * enrolled)
+        soc = np.where(plant.has_job, block.soc[at], self._least_soc.astype(np.float32))
+        table = plant.table(scale * enrolled, soc, sun_kw * enrolled, job_kw)
         plant.network.steppers = self._steppers.copy()
-        kw, kvar = table.power(self._least.solve(table, sun_kw, *stretch.skies[at][1:], scale, watched)[devices.zone])
+        ratio = self._least.solve(table, sun_kw, *stretch.skies[at][1:], scale, watched, job_kw)
+        kw, kvar = table.power(ratio[devices.zone])
         battery_kw = kw * plant.is_battery
         given_kw, kvar = plant.output(kw, kvar, sun_kw, scale)
         curtailed_kw = (plant.neutral_kw(sun_kw, scale) - given_kw) * plant.is_solar

@@ -52,7 +52,7 @@ class Hunting:
     def _by_all_else_pu(self, stretch: Stretch, alone: Array) -> Array:
         """(ticks, devices): its voltage if the inverters that are left to their curves were neutral."""
         network, others = self._plant.network, ~alone | _is_upset(stretch)
-        kw = stretch.block.p_kw - self._plant.neutral_kw(stretch.block.sun_kw, stretch.scale)
+        kw = stretch.block.p_kw - self._plant.neutral_kw(stretch.block.sun_kw, stretch.scale) - stretch.block.job_kw
         kw = kw * (others | self._plant.is_battery | stretch.block.cmd_kw.any(axis=0)) * stretch.block.enrolled
         return network.at_devices(stretch.voltages.bare_pu + network.response(kw, stretch.block.q_kvar * others))
 

@@ -40,6 +40,7 @@ class LeastRatio:
         source_pu: Array,
         scale: Array | float = 1.0,
         heeded: Array | None = None,
+        job_kw: Array | float = 0.0,
     ) -> Array:
         """A ratio for each of the scenario's zones. `scale` is each device's rating, 0 if it is not enrolled.
 
@@ -51,7 +52,7 @@ class LeastRatio:
 
         def output() -> tuple[Array, Array]:
             kw, kvar = reach.power(ratio[plant.scenario.devices.zone])
-            return plant.output(kw, kvar, sun_kw, scale)
+            return plant.output(kw, kvar, sun_kw, scale, job_kw)
 
         # The full solution is dear on an unbalanced feeder, so small steps from it use the linear response.
         solved_at = ratio

@@ -10,6 +10,7 @@ from fairvolt.grid import hardware
 from fairvolt.grid.live_wires import LiveWires
 from fairvolt.grid.network import Network, build_network
 from fairvolt.grid.polling import Beats
+from fairvolt.grid.programs import taper_s
 from fairvolt.scenario.members import stepper_rows
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import BATTERY, SOLAR, STEPPER, TICK_S, TICKS_PER_S, Array
@@ -47,7 +48,10 @@ class Plant:
             (column * (self.is_solar | self.is_battery)).astype(np.float32)
             for column in (devices.kva, devices.kw, devices.kwh, devices.ramp_kw_s)
         )
-        self.soc_min, self.soc_max = devices.soc_min.astype(np.float32), devices.soc_max.astype(np.float32)
+        self.soc_min, self.soc_max = devices.soc_floor.astype(np.float32), devices.soc_max.astype(np.float32)
+        self.has_job, self.has_jobs = scenario.has_job, bool(scenario.has_job.any())
+        self.taper_s = taper_s(scenario).astype(np.float32)
+        self._lent_kw = self.kw * (self.is_battery & ~devices.vars_only)
         self.step_kw = self.ramp_kw_s * np.float32(TICK_S)
         self.rounding_kw = np.maximum(self.kva, self.kw) * np.float32(1e-5) + np.float32(1e-6)
         self.low_pu, self.high_pu = scenario.band_pu[0] - ROUNDING_PU, scenario.band_pu[1] + ROUNDING_PU
@@ -90,20 +94,26 @@ class Plant:
         """How far the worst of these lies outside the band; negative if all are inside."""
         return float(max(self.low_pu - v_pu.min(), v_pu.max() - self.high_pu))
 
-    def table(self, scale: Array, soc: Array, sun_kw: Array) -> Table:
+    def table(self, scale: Array, soc: Array, sun_kw: Array, job_kw: Array | None = None) -> Table:
         above_kwh, below_kwh = (soc - self.soc_min) * self.kwh, (self.soc_max - soc) * self.kwh
-        return Table.of(
-            self.kva * scale, self.kw * self.is_battery * scale, above_kwh, below_kwh, sun_kw * self.is_solar
-        )
+        job_kw = job_kw if self.has_jobs else None
+        return Table.of(self.kva * scale, self._lent_kw * scale, above_kwh, below_kwh, sun_kw * self.is_solar, job_kw)
 
-    def output(self, kw: Array, kvar: Array, sun_kw: Array, scale: Array | float) -> tuple[Array, Array]:
+    def output(
+        self, kw: Array, kvar: Array, sun_kw: Array, scale: Array | float, job_kw: Array | float = 0.0
+    ) -> tuple[Array, Array]:
         """The kW and kvar that flow once a command has settled, within what the hardware can give."""
         kvar = self.kvar_limits.clip(kvar * self.useful_kvar, sun_kw, np.asarray(scale, np.float32))
-        return self.output_kw(kw, kvar, sun_kw, scale), kvar
+        return self.output_kw(kw, kvar, sun_kw, scale, job_kw), kvar
 
-    def output_kw(self, kw: Array, kvar: Array, sun_kw: Array, scale: Array | float) -> Array:
-        """The power that flows once a command has settled. Solar gives up what its rating needs for the kvar."""
+    def output_kw(
+        self, kw: Array, kvar: Array, sun_kw: Array, scale: Array | float, job_kw: Array | float = 0.0
+    ) -> Array:
+        """The power that flows once a command has settled. Sun and job give up what the rating needs for the kvar."""
         room_kw = np.sqrt(np.maximum((self.kva * scale) ** 2 - kvar**2, 0))
+        if self.has_jobs:
+            most_kw = np.minimum(room_kw, self.kw * scale)
+            kw = np.where(self.has_job, np.clip(kw + job_kw, -most_kw, most_kw), kw)
         return np.where(self.is_solar, np.minimum(np.maximum(sun_kw + kw, 0), room_kw), kw)
 
     def neutral_kw(self, sun_kw: Array, scale: Array) -> Array:

@@ -61,7 +61,8 @@ class Prospects:
         if precision == Precision.STRETCH and (rough := self._rough.get((key, buses.tobytes()))):
             what_if.corners_pu, what_if.conflict = rough.corners_pu, rough.conflict
             return what_if
-        outputs, bare_pu = np.array([stretch.block.p_kw[at], stretch.block.q_kvar[at]]), stretch.voltages.bare_pu[at]
+        outputs = np.array([stretch.block.p_kw[at] - stretch.block.job_kw[at], stretch.block.q_kvar[at]])
+        bare_pu = stretch.voltages.bare_pu[at]
         old = self._solved.get(key)
         if old is None or (precision == Precision.SOLVED and old.tick != tick):
             everywhere = WhatIf(stretch, at, rows, np.arange(len(bare_pu))).corners_pu

@@ -30,11 +30,19 @@ class Table:
 
     @classmethod
     def of(
-        cls, kva: Array, battery_kw: Array, above_floor_kwh: Array, below_ceiling_kwh: Array, sun_kw: Array
+        cls,
+        kva: Array,
+        battery_kw: Array,
+        above_floor_kwh: Array,
+        below_ceiling_kwh: Array,
+        sun_kw: Array,
+        job_kw: Array | None = None,
     ) -> "Table":
         """`battery_kw` is 0 for solar, and `sun_kw` for a battery."""
         limit_kw = np.minimum(battery_kw, _WATT_SHARE * kva)
         out_kw, in_kw = limit_kw * (above_floor_kwh > 0), limit_kw * (below_ceiling_kwh > 0)
+        if job_kw is not None:
+            out_kw, in_kw = np.clip(out_kw - job_kw, 0, out_kw), np.clip(in_kw + job_kw, 0, in_kw)
         return cls(
             VAR_SHARE * kva,
             np.minimum(out_kw, abs(above_floor_kwh) / _HOURS_OF_HEADROOM),

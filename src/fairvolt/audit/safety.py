@@ -11,6 +11,7 @@ from fairvolt.audit.ratios import table_kw
 from fairvolt.audit.standby import check_curves
 from fairvolt.audit.stretch import NO_COMMAND_AGE, Stretch
 from fairvolt.audit.tally import Tally
+from fairvolt.grid.trips import Service
 from fairvolt.units import COMMAND_LIFE_TICKS, Array
 
 _SOC_ROUNDING = 2e-7
@@ -53,6 +54,12 @@ class Safety:
             # Solar's command is what it curtails: never more than its panels can give.
             most_kw = np.maximum(plant.kw * stretch.scale, block.sun_kw) + plant.rounding_kw
             wrong |= plant.is_solar & ((kw > plant.rounding_kw) | (kw < -most_kw))
+            self._flag(
+                "kW from vars only",
+                plant.scenario.devices.vars_only & (abs(kw) > plant.rounding_kw),
+                stretch,
+                lambda t, d: f"command of {kw[t, d]:.4f} kW to a battery whose owner lends none",
+            )
 
         def detail(t: int, d: int) -> str:
             rating = f"{plant.kw[d] * block.scale[t, d]:.4f} kW, {plant.kva[d] * block.scale[t, d]:.4f} kVA"
@@ -110,6 +117,9 @@ class Safety:
                 polled_least_kw, polled_most_kw = table_kw(plant, polled)
                 least_kw, most_kw = np.minimum(least_kw, polled_least_kw), np.maximum(most_kw, polled_most_kw)
                 least_kvar, most_kvar = np.minimum(least_kvar, polled.q_kvar), np.maximum(most_kvar, polled.q_kvar)
+            if plant.has_jobs:  # a start cannot tell a job from the tail of a command, and has only the set-point
+                least_kw = np.where(plant.has_job, np.minimum(least_kw, stretch.before("cmd_kw")), least_kw)
+                most_kw = np.where(plant.has_job, np.maximum(most_kw, stretch.before("cmd_kw")), most_kw)
             self._check_resumed(stretch, restarted, block.cmd_kw, least_kw, most_kw, "kW")
             self._check_resumed(stretch, restarted, block.cmd_kvar, least_kvar, most_kvar, "kvar")
 
@@ -159,6 +169,10 @@ class Safety:
         # A battery that starts outside its range may not fall back from the best that it has reached.
         floor = np.minimum(np.fmax.accumulate(np.vstack([self._floor, soc])), soc_min)
         ceiling = np.maximum(np.fmin.accumulate(np.vstack([self._ceiling, soc])), soc_max)
+        if (in_backup := (stretch.block.service[:, rows] == Service.BACKUP).any(axis=0)).any():
+            # That is what its owner's reserve is for.
+            spent_to = np.maximum(soc.min(axis=0), plant.scenario.devices.soc_min[rows].astype(np.float32))
+            floor = np.where(in_backup, np.minimum(floor, spent_to), floor)
         self._floor, self._ceiling = floor[-1], ceiling[-1]
         self.tally.flag(
             "charge",

@@ -63,6 +63,7 @@ class Stretch:
     missed: Array  # for each device: a neighbor has sent one since it last heard any
     excuse_ticks: Array  # for each device: how long an excuse lasts once its cause is over
     held: Array | None  # as `NextPhases` gives it
+    known_job_kw: Array | None = None  # as `KnownJobs` gives it
 
     def __len__(self) -> int:
         return len(self.block)
@@ -81,7 +82,7 @@ class Stretch:
 
     @cached_property
     def outputs(self) -> Outputs:
-        return Outputs(self.plant, self.block, self.earlier, self.delayed, self.held)
+        return Outputs(self.plant, self.block, self.earlier, self.delayed, self.held, self.known_job_kw)
 
     @cached_property
     def spread_pu(self) -> Array:

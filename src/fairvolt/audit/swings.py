@@ -167,10 +167,12 @@ class Swings:
         return abs(self._drifted_ticks) >= _DRIFT_TICKS
 
     def _must_adjust(self, stretch: Stretch) -> Array:
-        """For each device, whether a trip, its charge, fading vars or a new rating move it."""
+        """For each device, whether a trip, its charge, its job, fading vars or a new rating move it."""
         plant, sun_kw = self._plant, _sun_kw(stretch)
         most_kvar = plant.kvar_limits.clip(plant.kva + 0 * sun_kw, sun_kw, stretch.scale[-1])
         fading = (np.ptp(sun_kw, axis=0) > _SUN_STEP * plant.kw) & (most_kvar[0] != most_kvar[1])
+        if stretch.known_job_kw is not None:
+            fading |= np.ptp(stretch.known_job_kw[:, -1], axis=0) > _SUN_STEP * plant.kw
         return fading | stretch.changed("scale") | ~stretch.able.all(axis=0) | self._tapers(stretch)
 
     def _follow_sun(self, stretch: Stretch) -> Array:
@@ -185,8 +187,8 @@ class Swings:
 
     def _tapers(self, stretch: Stretch) -> Array:
         """For each device, whether its charge limit moves it."""
-        plant, kw = self._plant, stretch.block.p_kw[-1]
-        moves = plant.is_battery & (abs(kw - stretch.earlier.p_kw[-1]) > 10 * plant.rounding_kw)
+        plant, kw = self._plant, stretch.block.p_kw[-1] - stretch.block.job_kw[-1]
+        moves = plant.is_battery & (abs(stretch.block.p_kw[-1] - stretch.earlier.p_kw[-1]) > 10 * plant.rounding_kw)
         if not moves.any():
             return moves
         absorb_kw, inject_kw = stretch.outputs.stoppable_kw

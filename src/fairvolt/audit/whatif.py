@@ -46,7 +46,7 @@ class WhatIf:
         commands[0][..., self.rows], commands[1][..., self.rows] = kw, kvar
         free = np.zeros(len(plant.kind), bool)
         free[self.rows] = self._stretch.able[at, self.rows]
-        p_kw = plant.output_kw(commands[0], commands[1], block.sun_kw[at], block.scale[at])
+        p_kw = plant.output_kw(commands[0], commands[1], block.sun_kw[at], block.scale[at], block.job_kw[at])
         return np.where(free, p_kw, block.p_kw[at]), np.where(free, commands[1], block.q_kvar[at])
 
     def at_ratio(self, ratio: int, point: Point, rows: Array) -> Point:

@@ -29,6 +29,7 @@ class Wires:
         # Which one is found depends on the cases solved before, so the run's ticks get a solver that sees no others.
         self._replay = build_network(plant.scenario) if self._has_several_solutions else plant.network
         self._last_bare: tuple[Sky, Array, Array, Array] | None = None
+        self._last_job_kw = np.zeros(len(plant.kind), np.float32)
         # The sums of the steps that steppers have made: by control's doing, and in all.
         self._stepped_pu = np.zeros((2, len(plant.scenario.buses)), np.float32)
         # Where the weather alone would have left the steppers, and where the steps that it asked for have.
@@ -79,7 +80,7 @@ class Wires:
             return steps != 0
         at_rest, reached = self._left_alone or (old, old)
         kw = self._plant.neutral_kw(tick.sun_kw[0], tick.scale[0]) * self._plant.connected(tick.enrolled[0])
-        kw = np.where(tick.service[0] == 0, kw, tick.p_kw[0] * self._plant.is_solar)
+        kw = np.where(tick.service[0] == 0, kw, tick.p_kw[0] * self._plant.is_solar) + tick.job_kw[0]
         at_rest = self._network.at_rest(kw, 0 * kw, *sky[1:], at_rest).steppers
         asked = steps * (at_rest - reached) > 0
         self._left_alone = at_rest, reached + steps * asked
@@ -90,6 +91,8 @@ class Wires:
         plant, last, in_service = self._plant, self._last_bare, not block.service.any()
         scale = one_row_if_steady(block.scale * plant.connected(block.enrolled) * (block.service == 0))
         steady = len(scale) == 1 and in_service
+        if plant.has_jobs:
+            steady, self._last_job_kw = steady and bool((block.job_kw == self._last_job_kw).all()), block.job_kw[-1]
         if last and steady and np.array_equal(scale[0], last[1]):
             same_sky = all(new is old for sky in skies for new, old in zip(sky, last[0], strict=True))
             if same_sky and np.array_equal(self._network.steppers, last[2]):
@@ -98,6 +101,8 @@ class Wires:
         kw = np.minimum(plant.scenario.devices.sun_kw(sun).astype(np.float32), plant.kva) * scale
         if not in_service:
             kw = kw + block.p_kw * (plant.is_solar & (block.service != 0))
+        if plant.has_jobs:
+            kw = kw + block.job_kw
         if len(skies) > 2 and _straight(kw, 1e-5) and _straight(load, 1e-9) and _straight(source_pu, 1e-9):
             # Voltage is linear in the weather, or within a second as good as linear.
             ends = [values[[0, -1]] if values.ndim > 1 else values for values in (kw, 0 * kw, load, source_pu)]

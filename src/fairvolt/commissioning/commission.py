@@ -44,6 +44,8 @@ def commission(scenario: Scenario) -> Fleet:
     settings["dead_s"] = hardware.dead_s(scenario)
     settings["step_pu"], settings["noise_pu"] = scenario.inverters.step_pu, scenario.inverters.noise_pu
     settings["band_pu"], settings["soc_target"] = scenario.band_pu, devices.soc_target
+    settings["soc_reserve"], settings["vars_only"] = devices.soc_reserve, devices.vars_only
+    settings["has_job"] = scenario.has_job
     settings["most_kvar"] = np.c_[devices.kvar_inject, devices.kvar_absorb]
     ends = np.r_[scenario.links, scenario.links[:, ::-1]].astype(np.intp)
     relay_rows, relay_zones = relay_lanes(scenario)
@@ -74,8 +76,9 @@ def _padded(count: int, rows: Array, values: Array) -> Array:
 def _study_wires(scenario: Scenario, network: Network, settings: Array) -> None:
     devices = scenario.devices
     sun_kw, nothing = devices.sun_kw(1.0), np.zeros(len(devices))
-    above, below = (devices.soc - devices.soc_min) * devices.kwh, (devices.soc_max - devices.soc) * devices.kwh
-    kw, kvar = reach(devices.kind, devices.kva, devices.kw, above, below, sun_kw).power(_CORNERS[:, None])
+    above, below = (devices.soc - devices.soc_floor) * devices.kwh, (devices.soc_max - devices.soc) * devices.kwh
+    lent_kw = devices.kw * ~devices.vars_only
+    kw, kvar = reach(devices.kind, devices.kva, lent_kw, above, below, sun_kw).power(_CORNERS[:, None])
     kw, kvar = np.diff(kw, axis=0), np.diff(kvar.clip(-devices.kvar_absorb, devices.kvar_inject), axis=0)
     segments = network.response(kw, kvar)
     alone = _own_zone_swing(scenario, network, kw, kvar)

@@ -24,6 +24,7 @@ _RETRY_S = 600.0
 _LAPSE_S = 1.5  # without a command, after which a battery near its edge can still be given another
 _MOST_SPARE = 0.0005  # of its capacity, kept in hand for such a lapse
 _SEEN_LAG_MARGIN = 1.5
+_HIDDEN_LAG_S = 8.0  # a job hides its battery's lag, which is then taken to be this much longer than recorded
 
 
 def _delay_s(settings: Array) -> Array:
@@ -73,6 +74,7 @@ class _Batteries:
         self.at = which(settings["kind"] == BATTERY)
         self.efficiency, self.ramp_kw_s = settings["efficiency"][self.at], settings["ramp_kw_s"][self.at]
         self.lag_s, self.delay_s = settings["lag_s"][self.at], _delay_s(settings)[self.at]
+        self.with_job = which(settings["has_job"][self.at])
         # Three cases: as it is, after a lapse, and less all that it may keep in hand.
         self.held_s = self.delay_s + np.array([[0], [_LAPSE_S], [0]], np.float32)
         self.spare_kwh = settings["kwh"][self.at] * np.array([[0], [0], [_MOST_SPARE]], np.float32)
@@ -124,7 +126,10 @@ class Stopping(RowState):
             self._exact_lag.step(measured, batteries.at[unknown])
             seen_s[unknown] = self._seen_lag.step(measured, batteries.at[unknown])
             slower[unknown] = seen_s[unknown] > (batteries.lag_s + batteries.delay_s + TICK_S)[unknown]
-        return np.minimum(_SEEN_LAG_MARGIN * seen_s, guards.MOST_LAG_ERROR * batteries.lag_s) * slower
+        slower_s = np.minimum(_SEEN_LAG_MARGIN * seen_s, guards.MOST_LAG_ERROR * batteries.lag_s) * slower
+        if len(hidden := batteries.with_job):
+            slower_s[hidden] = batteries.lag_s[hidden] + batteries.delay_s[hidden] + _HIDDEN_LAG_S
+        return slower_s
 
 
 class Gain(RowState):

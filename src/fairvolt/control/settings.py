@@ -26,6 +26,9 @@ SETTINGS = np.dtype(
         ("soc_max", "<f8"),
         ("efficiency", "<f8"),
         ("soc_target", "<f8"),  # the charge that a battery returns to; NaN for its starting charge
+        ("soc_reserve", "<f8"),  # that its owner keeps
+        ("has_job", "?"),  # a battery that follows its owner's program
+        ("vars_only", "?"),  # a battery whose owner lends no kW
         ("most_kvar", "<f4", 2),  # its own limits for injecting and absorbing, beside 0.44 kva
         ("ramp_kw_s", "<f4"),
         ("lag_s", "<f4"),

@@ -41,6 +41,7 @@ class Block:
     steppers: Array  # (ticks, steppers)
     service: Array = _ZEROS  # uint8: trips.Service
     curve: Array = _ZEROS  # uint64: the standby curve that it holds, as signals.CURVE
+    job_kw: Array = _ZEROS  # what a battery would give with no command, at its present charge
     lag_s: Array = _ZEROS  # (ticks,): how long after its time on the wall clock the tick began; 0 in virtual time
 
     def __post_init__(self) -> None:
@@ -48,6 +49,8 @@ class Block:
             object.__setattr__(self, "service", np.zeros(self.v_pu.shape, np.uint8))
         if self.curve is _ZEROS:
             object.__setattr__(self, "curve", np.zeros(self.v_pu.shape, np.uint64))
+        if self.job_kw is _ZEROS:
+            object.__setattr__(self, "job_kw", np.zeros(self.v_pu.shape, np.float32))
         if self.lag_s is _ZEROS:
             object.__setattr__(self, "lag_s", np.zeros(len(self), np.float32))
 

@@ -134,7 +134,28 @@ class Weather:
         return np.flatnonzero(np.isin(source, source[event.buses]))
 
 
+class Schedules:
+    """What events of kind `program` ask of the batteries."""
+
+    def __init__(self, scenario: Scenario) -> None:
+        self._share, self._scheduled = (_Quantity(len(scenario.devices), 0) for _ in range(2))
+        self._coming = sorted((each for each in scenario.events if each.kind == "program"), key=lambda each: each.tick)
+
+    def at(self, tick: int) -> tuple[Array, Array]:
+        """For each device: the share of its kW, and how far a schedule has taken over from its program, from 0 to 1."""
+        while self._coming and self._coming[0].tick <= tick:
+            event = self._coming.pop(0)
+            self._share.begin(event, event.devices)
+            takeover = replace(event, fields={"to": 1.0, "over_s": event.fields.get("over_s", 0)})
+            self._scheduled.begin(takeover, event.devices)
+        return self._share.at(tick), self._scheduled.at(tick)
+
+
 def opening_weather(scenario: Scenario) -> tuple[Array, Array, Array]:
-    """As `Weather.at`. A profile from the start has gone on before it too, while any other event is a change."""
-    profiles = tuple(event for event in scenario.events if event.fields.get("profile") is not None)
-    return Weather(replace(scenario, events=profiles)).at(0)
+    """As `Weather.at`."""
+    return Weather(with_only_profiles(scenario)).at(0)
+
+
+def with_only_profiles(scenario: Scenario) -> Scenario:
+    """A profile from the start has gone on before it too, while any other event is a change."""
+    return replace(scenario, events=tuple(each for each in scenario.events if each.fields.get("profile") is not None))

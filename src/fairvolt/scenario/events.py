@@ -57,6 +57,8 @@ def parse_event(table: Mapping[str, Any], scenario: Scenario, number: int) -> Ev
     assert event is not None
     if event.kind in SWITCHGEAR_KINDS:
         raise InputError(f"event: a run that has begun cannot {event.kind} a switch; put that in the scenario")
+    if event.kind == "program":
+        raise InputError("event: a run that has begun cannot give batteries a schedule; put that in the scenario")
     return replace(event, number=number)
 
 

@@ -109,7 +109,7 @@ def band(value: Any) -> tuple[float, float]:
 
 SECONDS = capped(0, limits.MAX_DURATION_S)  # no run is longer, so anything more means "never"
 RAMP_SECONDS = number(0, 1e9)
-LEVEL_RANGES = {"solar": (0, 2), "load": (-20, 20), "source": (0, 2)}
+LEVEL_RANGES = {"solar": (0, 2), "load": (-20, 20), "source": (0, 2), "program": (-1, 1)}
 LEVELS = {kind: number(low, high, share=True) for kind, (low, high) in LEVEL_RANGES.items()}
 LINK_KEYS = {
     "loss": number(0, 1, share=True),

@@ -7,21 +7,24 @@ from typing import Any
 import numpy as np
 
 from fairvolt.scenario.channels import CHANNELS, Channel
-from fairvolt.units import SOLAR, TICK_S, TICKS_PER_S, V_HIGH_PU, V_LOW_PU, Array
+from fairvolt.units import BATTERY, SOLAR, TICK_S, TICKS_PER_S, V_HIGH_PU, V_LOW_PU, Array
 
 RADIO_KINDS = ("radio", "partition", "silence", "heal")  # the events that act on links
 SWITCHGEAR_KINDS = ("open", "close")  # and on line switches
 REGULATOR_CONTROLS = ("own", "member")
+PROGRAMS = ("", "self-consumption")
+NO_PROGRAM, SELF_CONSUMPTION = range(2)
 
 # The columns of devices.csv that most fleets leave out, with what an empty cell stands for.
 RARE_DEVICE_NUMBERS = {
-    "kw_min": 0.0,
+    **dict.fromkeys(("kw_min", "soc_reserve"), 0.0),
     **dict.fromkeys(("kw_max", "kvar_inject", "kvar_absorb"), np.inf),
     **dict.fromkeys(("soc_target", "lag_s", "poll_s", "dead_s"), np.nan),
     "kvar_gain": 1.0,
 }
 DEVICE_LIMITS = ("kw_min", "kw_max", "kvar_inject", "kvar_absorb", "soc_target")  # of those, a new device's
 DEVICE_DEFAULTS = {**RARE_DEVICE_NUMBERS, "takes_part": True, "takes_curve": np.nan, "recorded_bus": -1}
+DEVICE_DEFAULTS |= {"program": NO_PROGRAM, "vars_only": False}
 _LEFT_OUT: Any = None
 
 
@@ -70,6 +73,9 @@ class Devices:
     takes_part: Array = _LEFT_OUT  # if not, its roof produces while it is not enrolled
     takes_curve: Array = _LEFT_OUT  # 1 or 0; NaN where the value in `InverterSettings` holds
     recorded_bus: Array = _LEFT_OUT  # the row in `buses` at which commissioning believes it to be; -1 for `bus`
+    program: Array = _LEFT_OUT  # batteries: index into PROGRAMS
+    soc_reserve: Array = _LEFT_OUT  # batteries: the charge that their owners keep for an outage
+    vars_only: Array = _LEFT_OUT  # batteries: their owners lend no kW
 
     def __post_init__(self) -> None:
         for name, default in DEVICE_DEFAULTS.items():
@@ -78,6 +84,11 @@ class Devices:
 
     def __len__(self) -> int:
         return len(self.name)
+
+    @property
+    def soc_floor(self) -> Array:
+        """For control and for a battery's own job."""
+        return np.maximum(self.soc_min, np.minimum(self.soc_reserve, self.soc_max))
 
     def sun_kw(self, sun: Array | float) -> Array:
         """What each device can give in this share of full sun, before any capacity change."""
@@ -232,6 +243,15 @@ class Scenario:
     @property
     def in_table(self) -> Array:
         return ~np.isin(self.devices.id, self.installed_ids)
+
+    @property
+    def has_job(self) -> Array:
+        """The batteries that have a program, or a schedule at any time."""
+        has_job = self.devices.program != NO_PROGRAM
+        for event in self.events:
+            if event.kind == "program":
+                has_job[event.devices] = True
+        return has_job & (self.devices.kind == BATTERY)
 
     @property
     def enrolled_at_start(self) -> Array:

@@ -1,5 +1,6 @@
 """buses.csv, devices.csv and links.csv, read and checked."""
 
+import re
 from pathlib import Path
 
 import numpy as np
@@ -7,15 +8,15 @@ import numpy as np
 from fairvolt.errors import InputError
 from fairvolt.scenario import limits
 from fairvolt.scenario.csv_table import Table, read_table
-from fairvolt.scenario.model import DEVICE_DEFAULTS, RARE_DEVICE_NUMBERS, Buses, Devices
+from fairvolt.scenario.model import DEVICE_DEFAULTS, NO_PROGRAM, PROGRAMS, RARE_DEVICE_NUMBERS, Buses, Devices
 from fairvolt.scenario.problems import Problems, quoted
 from fairvolt.scenario.tree import tops
-from fairvolt.units import BATTERY, ROW_KINDS, SENSOR, Array
+from fairvolt.units import BATTERY, ROW_KINDS, SENSOR, SOLAR, Array
 
 BUS_NUMBERS = ("kv", "r_ohm", "x_ohm", "x_m", "y_m", "load_kw", "load_kvar")
 DEVICE_NUMBERS = ("kva", "kw", "kwh", "soc", "soc_min", "soc_max", "ramp_kw_s", "efficiency")
 DEFAULT_EFFICIENCY = 0.95
-_RARE_RANGES = {"soc_target": (0, 1), "kvar_gain": (-2, 2), **limits.TIMING_RANGES_S}
+_RARE_RANGES = {"soc_target": (0, 1), "soc_reserve": (0, 1), "kvar_gain": (-2, 2), **limits.TIMING_RANGES_S}
 _YES = {"1", "1.0", "true", "yes", "y"}
 _NO = {"0", "0.0", "false", "no", "n", ""}
 
@@ -113,7 +114,10 @@ def read_devices(
         takes_part=_yes_or_no(table, "takes_part") != 0,
         takes_curve=_yes_or_no(table, "takes_curve"),
         recorded_bus=recorded_bus,
+        program=_programs(table) * battery,
+        vars_only=_yes_or_no(table, "vars_only") == 1,
     )
+    table.complain("vars_only", devices.vars_only & (kind == SOLAR), "is for batteries; solar may always be curtailed")
     outside = (devices.soc_target < devices.soc_min) | (devices.soc_target > devices.soc_max)
     table.complain("soc_target", battery & outside, "is not between soc_min and soc_max")
     table.complain("kwh", battery & (devices.kwh == 0), "must be above 0 for a battery")
@@ -133,6 +137,17 @@ def _yes_or_no(table: Table, column: str) -> Array:
     words = table.text(column)
     meaning = {word: word.lower() in _YES or not word for word in set(words) if word.lower() in _YES | _NO}
     return np.where(words == "", np.nan, table.lookup(column, meaning, "yes or no", optional=True))
+
+
+def program_named(word: str) -> int | None:
+    plain = re.sub(r"[\W_]+", "-", word.lower()).strip("-")
+    return NO_PROGRAM if plain in {*_NO, "none"} else PROGRAMS.index(plain) if plain in PROGRAMS else None
+
+
+def _programs(table: Table) -> Array:
+    named = {word: program_named(word) for word in {*table.text("program"), *PROGRAMS}}
+    meaning = {word: program for word, program in named.items() if program is not None}
+    return table.lookup("program", meaning, f"{PROGRAMS[1]} or empty (a schedule is an event)", optional=True)
 
 
 def _ids(table: Table) -> Array:

@@ -14,7 +14,7 @@ from fairvolt.files import Claim, require_new_folder, writing_to
 from fairvolt.scenario import line_switches
 from fairvolt.scenario.events import event_table
 from fairvolt.scenario.load import FORMAT
-from fairvolt.scenario.model import RARE_DEVICE_NUMBERS, Scenario
+from fairvolt.scenario.model import PROGRAMS, RARE_DEVICE_NUMBERS, Scenario
 from fairvolt.scenario.selection import Selector
 from fairvolt.scenario.tables import BUS_NUMBERS, DEVICE_NUMBERS
 from fairvolt.units import ROW_KINDS, Array
@@ -94,6 +94,10 @@ def write_tables(scenario: Scenario, folder: Path) -> None:
         columns["takes_part"] = np.where(devices.takes_part, "yes", "no")
     if not (unsaid := np.isnan(devices.takes_curve)).all():
         columns["takes_curve"] = np.where(unsaid, "", np.where(devices.takes_curve, "yes", "no"))
+    if devices.program.any():
+        columns["program"] = np.array(PROGRAMS, object)[devices.program]
+    if devices.vars_only.any():
+        columns["vars_only"] = np.where(devices.vars_only, "yes", "no")
     if (devices.recorded_bus >= 0).any():
         columns["recorded_bus"] = np.append(buses.name, "")[devices.recorded_bus]
     if not np.array_equal(devices.id, np.arange(len(devices))):

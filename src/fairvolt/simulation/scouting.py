@@ -41,7 +41,7 @@ def scouted_starts(
             counters = run.grid.nameplates()
             extra_kwh = (_counters_kwh(counters) - before_kwh) * step_s / COUNTED_S
             change = (extra_kwh * soc_per_kwh).sum(axis=0)
-            room = np.where(change > 0, devices.soc_max - soc, soc - devices.soc_min).clip(min=0)
+            room = np.where(change > 0, devices.soc_max - soc, soc - devices.soc_floor).clip(min=0)
             moved_kwh += extra_kwh * np.minimum(room / np.maximum(abs(change), 1e-12), 1)
             soc = devices.soc + (moved_kwh * soc_per_kwh).sum(axis=0)
             counters["in_kwh"], counters["out_kwh"] = moved_kwh

@@ -58,6 +58,11 @@ def _what(event: Event) -> str:
         hosts = [str(host) for host in fields["hosts"]]
         return f"{'Hosts' if len(hosts) > 1 else 'Host'} {_listed(hosts)} {_HOST_FAULTS[kind]} {_for(fields)}"
     match kind:
+        case "program" if "profile" in fields:
+            return "Batteries follow their owners' schedule"
+        case "program":
+            work = f"{'give' if fields['to'] > 0 else 'take'} {abs(fields['to']):.0%} of their power"
+            return f"Owners' schedules have batteries {work if fields['to'] else 'rest'}"
         case "partition":
             return "The radio is cut" + " one way" * bool(fields.get("one_way"))
         case "radio":

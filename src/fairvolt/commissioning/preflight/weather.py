@@ -1,6 +1,6 @@
 """The moments of a scenario at which its zones are pushed hardest, and what each could do about it then."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 
 import numpy as np
@@ -9,6 +9,7 @@ from fairvolt.audit.groups import DEADLINE_TICKS, Partition
 from fairvolt.audit.plant import Plant
 from fairvolt.audit.shocks import SHOCK_PU
 from fairvolt.audit.whatif import CORNERS
+from fairvolt.grid.programs import Programs
 from fairvolt.grid.weather import Weather
 from fairvolt.scenario.earshot import has_radio
 from fairvolt.scenario.keys import LEVELS
@@ -27,6 +28,7 @@ class Moment:
     tick: int
     sky: tuple[Array, Array, Array]
     title: str = ""  # of a weather that is not the scenario's own
+    job_kw: Array | float = 0.0
 
     @property
     def when(self) -> str:
@@ -36,8 +38,8 @@ class Moment:
         """What the network is asked with each device at its ratio, and the batteries as they start."""
         scenario, (sun, load, source_pu), whole = self.plant.scenario, self.sky, np.ones(1)
         sun_kw = scenario.devices.sun_kw(sun)
-        kw, kvar = self.plant.table(whole, scenario.devices.soc, sun_kw).power(ratio * has_radio(scenario))
-        kw, kvar = self.plant.output(kw, kvar, sun_kw, whole)
+        table = self.plant.table(whole, scenario.devices.soc, sun_kw, np.asarray(self.job_kw))
+        kw, kvar = self.plant.output(*table.power(ratio * has_radio(scenario)), sun_kw, whole, self.job_kw)
         return kw, kvar, load, source_pu
 
     def voltages(self, ratio: Array | float) -> Array:
@@ -48,7 +50,11 @@ class Moment:
 def moments_of(plant: Plant, ticks: list[int] | None = None) -> list[Moment]:
     """At these rising ticks, or else wherever the weather turns."""
     weather = Weather(plant.scenario)
-    return [Moment(plant, tick, weather.at(tick)) for tick in ticks or _turning_points(plant.scenario)]
+    moments = [Moment(plant, tick, weather.at(tick)) for tick in ticks or _turning_points(plant.scenario)]
+    if not plant.has_jobs:
+        return moments
+    programs = Programs(plant.scenario)
+    return [replace(each, job_kw=programs.at_first_charge_kw(each.tick, *each.sky[:2])) for each in moments]
 
 
 def ends_of_a_day(plant: Plant) -> list[Moment]:

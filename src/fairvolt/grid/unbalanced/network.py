@@ -11,6 +11,7 @@ from scipy import sparse
 
 from fairvolt.errors import InputError
 from fairvolt.grid.network import Rest
+from fairvolt.grid.programs import opening_job_kw
 from fairvolt.grid.unbalanced.circuit import CURVE_PU, DEVICE_LOWEST_PU, GROUND, Circuit, across
 from fairvolt.grid.unbalanced.equations import Equations, Rows
 from fairvolt.grid.unbalanced.equipment import Equipment, Ratings, Stress
@@ -85,7 +86,7 @@ class UnbalancedNetwork:
 
         sun, load, source_pu = opening_weather(scenario)
         sun_kw = np.minimum(devices.sun_kw(sun), devices.kva * scenario.in_table)
-        case = sun_kw, 0 * sun_kw, load, source_pu
+        case = sun_kw + opening_job_kw(scenario), 0 * sun_kw, load, source_pu
         start = self._demand(*case)
         self._settle(*start)
         self.sections: Sections | None = None  # only for members

@@ -9,6 +9,7 @@ from fairvolt.launch.campaign.dice import Dice
 from fairvolt.launch.campaign.faults import Events, draw_cuts, draw_dead_hosts, draw_liars, draw_outages
 from fairvolt.launch.campaign.feeders import PLOTS, draw_feeder, draw_member_faults, feeder_story
 from fairvolt.launch.campaign.hardware import draw_hardware
+from fairvolt.launch.campaign.programs import draw_programs
 from fairvolt.launch.campaign.stories import STORIES, Story
 from fairvolt.launch.campaign.traits import AS_DRAWN, Wishes
 from fairvolt.launch.campaign.world import draw_charge, draw_grid, draw_inverters, draw_planned_mesh, draw_radio
@@ -51,7 +52,9 @@ def draw_case(seed: int, family: str = FAMILIES[0], regulators: str | None = Non
         traits.append(f"{regulators}-regulators")
         world = with_regulators(world, regulators)
         faults += draw_member_faults(world, dice("members"))
-    world = _with_felt_events(world, story.events + faults + draw_dead_hosts(world, dice("dead hosts")))
+    faults += draw_dead_hosts(world, dice("dead hosts"))
+    world, schedules = draw_programs(world, dice("programs"))
+    world = _with_felt_events(world, story.events + faults + schedules)
     return Case(world, tuple(traits), script)
 
 

@@ -10,7 +10,7 @@ _BEYOND_THE_BRIEF = """high-loss long-delay fixed-delay radio-storm sparse-mesh 
 biased-sensor spiking-sensor long-lag slow-ramps noisy"""
 _EVERYWHERE = """sun-step cloud patchy-clouds reversals load-step source-step steady full-batteries empty-batteries
 full-and-empty-batteries low-loss churn long-range-mesh planned-mesh shared-radio cut one-way-cut flapping-cut
-silent-zone clock-off crash pause fleet-changes host-dies tenth-of-hosts-die"""
+silent-zone clock-off crash pause fleet-changes host-dies tenth-of-hosts-die programs"""
 _BALANCED = """opposed-branches overload mid-zone big-zone uneven-feeders few-batteries many-batteries blind-branch
 sensor-only-branch"""
 _FEEDERS = """no-regulator one-regulator regulators-in-series tap-changer single-phase-regulators ganged open-delta

@@ -106,7 +106,7 @@ class CentralControl(VirtualCluster):
         sun_kw = self._sun_kw * self._enrolled
         if self._trips:
             reach, sun_kw = _in_service(self._trips, self._devices, reach, sun_kw)
-        present = reach, sun_kw, self._load, self._source_pu, scale
+        present = reach, sun_kw, self._load, self._source_pu, scale, None, self._grid.job_kw
         wanted, hurrying = self._least.solve(*present), self._hurry_ticks > 0
         if (spills := wanted < -1).any():
             wanted = np.where(spills, np.minimum(self._spilling.solve(*present), -1), wanted)

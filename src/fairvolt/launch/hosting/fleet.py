@@ -7,9 +7,10 @@ import numpy as np
 from scipy.optimize import linear_sum_assignment
 
 from fairvolt.errors import InputError
+from fairvolt.grid.homes import Homes
 from fairvolt.grid.network import build_network
 from fairvolt.grid.unbalanced.circuit import Circuit
-from fairvolt.scenario.model import Scenario
+from fairvolt.scenario.model import SELF_CONSUMPTION, Scenario
 from fairvolt.scenario.problems import quoted
 from fairvolt.units import BATTERY, SOLAR, Array
 
@@ -72,6 +73,7 @@ def _placed_anew(scenario: Scenario, moving: Array, random: np.random.Generator)
     moved = {name: getattr(devices, name).copy() for name in ("bus", *_SIZED)}
     load_kw = _customer_load_kw(scenario)
     moving = moving & (load_kw[devices.bus] > 0) & (devices.recorded_bus < 0)
+    moving &= Homes(scenario).total(devices.program == SELF_CONSUMPTION) == 0  # such a roof stays with its battery
     for each in np.unique(sort[devices.bus[moving]]):
         rows = np.flatnonzero(moving & (sort[devices.bus] == each))
         homes = np.flatnonzero((sort == each) & (load_kw > 0) & (load_kw <= load_kw[devices.bus[rows]].max()))

@@ -9,7 +9,7 @@ import numpy as np
 from fairvolt.audit.plant import Point
 from fairvolt.grid.block import Block
 from fairvolt.grid.network import build_network
-from fairvolt.grid.weather import Weather
+from fairvolt.grid.weather import Schedules, Weather
 from fairvolt.launch.hosting.limits import SETTLING, Limit
 from fairvolt.scenario.model import Event, Scenario
 from fairvolt.scenario.problems import quoted
@@ -48,12 +48,13 @@ def _ramps_to_the_end(scenario: Scenario, over_s: float) -> Iterator[Event]:
     """The last event, cut short. Places that it found at different levels get to different ones."""
     event = scenario.events[-1]
     sun, load, source_pu = Weather(scenario).at(scenario.ticks)
-    bus_of, is_sun = scenario.devices.bus[event.devices], event.kind == "solar"
-    levels = sun[event.devices] if is_sun else (load if event.kind == "load" else source_pu)[event.buses]
+    reached = {"solar": sun, "load": load, "source": source_pu, "program": Schedules(scenario).at(scenario.ticks)[0]}
+    bus_of, by_device = scenario.devices.bus[event.devices], event.kind in ("solar", "program")
+    levels = reached[event.kind][event.devices if by_device else event.buses]
     for level in np.unique(levels).tolist():
         # Both selections shrink, since a scenario's file states them as one.
-        buses = np.unique(bus_of[levels == level]) if is_sun else event.buses[levels == level]
-        devices = event.devices[levels == level if is_sun else np.isin(bus_of, buses)]
+        buses = np.unique(bus_of[levels == level]) if by_device else event.buses[levels == level]
+        devices = event.devices[levels == level if by_device else np.isin(bus_of, buses)]
         buses = event.buses if (levels == level).all() else buses
         yield replace(event, buses=buses, devices=devices, fields={"to": level, "over_s": over_s})
 

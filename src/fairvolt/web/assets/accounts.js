@@ -18,6 +18,7 @@ class Accounts {
       return values.map((value, i) => (Number.isNaN(value) ? NaN : medians[devices.zone[i]]));
     };
     const derated_kwh = recorded.derated_kwh ?? sun_kwh.map(() => NaN); // an earlier release's accounts lack it
+    const bought_kwh = recorded.bought_kwh ?? sun_kwh.map(() => NaN);
     const lost = sun_kwh.map((sun, i) => (sun > 0 ? (100 * (curtailed_kwh[i] + tripped_kwh[i])) / sun : NaN));
     const cycles = battery_cycles.map((count, i) => (devices.kind[i] === BATTERY ? count : NaN));
     // A short run has thousandths of a cycle, and two digits must tell them apart.
@@ -41,6 +42,7 @@ class Accounts {
       ["battery, kWh", recorded.battery_kwh, 2],
       ["battery cycles", cycles, this.cycleDigits],
       ["zone's median cycles", shares.zone_median_battery_cycles, this.cycleDigits],
+      ["more bought, kWh", bought_kwh, 2],
       ["reactive, kvarh", recorded.kvarh, 2],
       ["out of band, s", recorded.out_of_band_s, 1],
     ].map(([title, values, digits]) => ({ title, digits, value: (i) => values[i] }));
@@ -79,7 +81,9 @@ class Accounts {
     const work = `${fixed(own.battery_kwh, 2)} kWh moved, ${fixed(own.battery_cycles, this.cycleDigits)} cycles; its zone's median is ${fixed(own.zone_median_battery_cycles, this.cycleDigits)}`;
     const derated = `${fixed(own.derated_kwh, 3)} kWh more lost, ${percent(own.derated_kwh / (own.derated_kwh + own.sun_kwh), 1)} of all its sun`;
     const ofSun = [...(Number.isNaN(own.sun_lost_percent) ? [] : [["Whole run", sun]]), ...(own.derated_kwh ? [["Cut or retired", derated]] : [])];
-    if (ofSun.length) return ofSun;
-    return Number.isNaN(own.zone_median_battery_cycles) ? [] : [["Whole run", work]];
+    const purchase = `${fixed(Math.abs(own.bought_kwh), 2)} kWh ${own.bought_kwh > 0 ? "more" : "less"} than without control`;
+    const bought = own.bought_kwh ? [["Bought", purchase]] : [];
+    if (ofSun.length) return [...ofSun, ...bought];
+    return Number.isNaN(own.zone_median_battery_cycles) ? [] : [["Whole run", work], ...bought];
   }
 }

@@ -1,0 +1,48 @@
+"""What each home buys from the grid, beyond what it would have bought had its devices been left alone all along."""
+
+import numpy as np
+
+from fairvolt.audit.plant import Plant
+from fairvolt.audit.stretch import Stretch
+from fairvolt.grid.homes import Homes
+from fairvolt.grid.programs import Programs
+from fairvolt.units import TICK_S, Array
+
+
+class Purchases:
+    """Meters net over a stretch. A battery's job depends on its charge, so the charge that control gave it is kept."""
+
+    def __init__(self, plant: Plant) -> None:
+        self._plant, self._homes = plant, Homes(plant.scenario)
+        self._programs = Programs(plant.scenario) if plant.has_jobs else None
+        self._gained_soc = np.zeros(len(plant.kind))
+
+    def feed(self, stretch: Stretch, curtailed_kw: Array, added_kw: Array) -> Array | float:
+        """All in mean kW for each device. A home's roofs answer for their curtailment, its batteries for the rest."""
+        if not (added_kw.any() or curtailed_kw.any() or self._gained_soc.any()):
+            return 0.0
+        block, homes, at = stretch.block, self._homes, len(stretch) // 2
+        if self._programs:
+            added_kw = added_kw + self._job_beyond_alone_kw(self._programs, stretch, at, added_kw)
+        drawn_kw = homes.load_kw(stretch.skies[at][1]) - homes.total(block.p_kw.mean(axis=0))
+        bought_kw = np.zeros(len(drawn_kw))
+        for own_kw in (added_kw, -curtailed_kw):
+            if own_kw.any():
+                else_kw = drawn_kw + homes.total(own_kw)
+                share = abs(own_kw) / np.maximum(homes.total(abs(own_kw)), 1e-12)
+                bought_kw += (np.maximum(drawn_kw, 0) - np.maximum(else_kw, 0)) * share
+                drawn_kw = else_kw
+        return bought_kw
+
+    def _job_beyond_alone_kw(self, programs: Programs, stretch: Stretch, at: int, added_kw: Array) -> Array:
+        plant, block = self._plant, stretch.block
+        scale = block.scale[at] * plant.connected(block.enrolled[at]) * stretch.able[at]
+        wanted_kw = programs.wanted_kw(stretch.first_tick + at, block.sun_kw[at], stretch.skies[at][1], scale)
+        now_kw, alone_kw = (programs.within_charge(wanted_kw, block.soc[at] - less) for less in (0, self._gained_soc))
+        kw, efficiency = block.p_kw.mean(axis=0), np.maximum(plant.scenario.devices.efficiency, 1e-9)
+        drained_kw, drained_alone_kw = (
+            np.maximum(each / efficiency, each * efficiency) for each in (kw, kw - added_kw - (now_kw - alone_kw))
+        )
+        soc_per_kw = len(stretch) * TICK_S / 3600 / np.maximum(plant.kwh, 1e-9) * plant.has_job
+        self._gained_soc += (drained_alone_kw - drained_kw) * soc_per_kw
+        return now_kw - alone_kw

@@ -1,0 +1,57 @@
+"""What lies behind one meter: a bus, or on an imported feeder all the legs or phases that a device is wired to."""
+
+import numpy as np
+from scipy.sparse import csr_array, eye_array
+
+from fairvolt.scenario.links import pieces
+from fairvolt.scenario.model import Scenario
+from fairvolt.units import Array
+
+
+class Homes:
+    """Only those that have a device."""
+
+    def __init__(self, scenario: Scenario) -> None:
+        own, (device, bus) = scenario.devices.bus, buses_of_devices(scenario).nonzero()
+        piece = pieces(np.column_stack([own[device], bus]), len(scenario.buses))
+        lived_in, self.of_device = np.unique(piece[own], return_inverse=True)
+        self._buses = np.flatnonzero(np.isin(piece, lived_in))
+        self._of_bus = lived_in.searchsorted(piece[self._buses])
+        self._fixed_kw = _fixed_load_kw(scenario)[self._buses]
+        self._moving_kw = scenario.buses.load_kw[self._buses] - self._fixed_kw
+
+    def load_kw(self, load: Array) -> Array:
+        """For each device, its home's load at nominal voltage. `load` is each bus's multiplier."""
+        return np.bincount(self._of_bus, load[self._buses] * self._moving_kw + self._fixed_kw)[self.of_device]
+
+    def total(self, values: Array) -> Array:
+        """For each device, the sum over its home's devices."""
+        return np.bincount(self.of_device, values)[self.of_device]
+
+
+def buses_of_devices(scenario: Scenario) -> csr_array:
+    """(devices, buses): not 0 at each leg or phase of its service."""
+    buses, own = scenario.buses, scenario.devices.bus
+    if scenario.circuit is None:
+        return eye_array(len(buses), format="csr")[own]
+    from fairvolt.grid.unbalanced.circuit import GROUND, Circuit
+    from fairvolt.grid.unbalanced.network import circuit_rows  # loads the compiled power flow
+
+    circuit = Circuit.from_arrays(scenario.circuit)
+    rows = circuit_rows(circuit, buses)
+    wiring = circuit.wiring()[rows][:, rows]
+    # A bus across both legs of a service hangs on one of them, and a leg is wired to both.
+    parent, members = np.maximum(buses.parent[own], 0), np.diff(wiring.indptr)
+    across_legs = (circuit.row_nodes[rows[own]] != GROUND).all(axis=1) & (members[own] == 1) & (members[parent] == 2)
+    return wiring[own] + wiring[np.where(across_legs, parent, own)]
+
+
+def _fixed_load_kw(scenario: Scenario) -> Array:
+    """For each bus, the load that follows no multiplier."""
+    if scenario.circuit is None:
+        return np.zeros(len(scenario.buses))
+    loads, names = scenario.circuit["loads"], scenario.circuit["row_name"].tolist()
+    by_name = dict(
+        zip(names, np.bincount(loads["row"], loads["kva"].real * ~loads["follows"], len(names)), strict=True)
+    )
+    return np.array([by_name[name] for name in scenario.buses.name])
