@@ -15,7 +15,7 @@ from owned_fleets import tariff_evening, with_programs
 from fairvolt.record.accounts import read_accounts
 from fairvolt.record.read import Record
 from fairvolt.scenario.day import Day, with_day
-from fairvolt.scenario.generate import harrowmere
+from fairvolt.scenario.generate import Feeder, harrowmere, lay_out
 from fairvolt.scenario.model import Scenario
 from fairvolt.simulation.simulate import simulate
 from fairvolt.workers import in_parallel
@@ -31,7 +31,10 @@ def quiet_day(world: Scenario) -> Scenario:
 
 
 def evening(world: Scenario) -> Scenario:
-    return tariff_evening(world, 300, 3900, 7500.0, solar=0.3, load=0.6, source_pu=1.02)
+    """With a battery at every roof, on feeders so weak that each half of the tariff puts them out of band."""
+    homes = -(-len(world.devices) // 6)
+    world = replace(lay_out([Feeder(homes, homes, 14, 2)] * 3, np.random.default_rng(world.seed)), seed=world.seed)
+    return tariff_evening(world, 300, 3900, 5700.0, solar=0.2, load=0.4, source_pu=1.02)
 
 
 CASES = {"day": day, "quiet-day": quiet_day, "evening": evening}

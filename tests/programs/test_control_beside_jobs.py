@@ -1,0 +1,149 @@
+"""Control, the audit and the accounts, where batteries have jobs of their own."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from owned_fleets import tariff_evening, with_programs
+from switched_grids import outage, two_feeders
+from tiny_grids import Driver, event, fitted, tiny
+
+from fairvolt.audit.auditor import Auditor
+from fairvolt.commissioning.commission import commission
+from fairvolt.control.jobs import Jobs
+from fairvolt.launch.campaign.draw import draw_case
+from fairvolt.launch.campaign.traits import Wishes
+from fairvolt.launch.compare.central import CentralControl
+from fairvolt.scenario.generate import Feeder, lay_out
+from fairvolt.simulation.region_run import RegionRun, VirtualCluster
+from fairvolt.simulation.simulate import simulate
+
+
+def street(weakness=5):
+    return lay_out([Feeder(20, 20, 14, weakness)], np.random.default_rng(1))
+
+
+def evening(*events):
+    world = tariff_evening(street(), 5, 55, 105.0, solar=0.2, load=0.4, source_pu=1.02)
+    return replace(world, events=tuple(sorted([*world.events, *events], key=lambda each: each.at_s)))
+
+
+def run(world, rule="corridor", control=VirtualCluster):
+    blocks = []
+    RegionRun(world, control(world, rule, np.arange(len(world.devices)) % 3, 3), blocks.append, world.ticks).run()
+    return blocks[0]
+
+
+def judged(world, *blocks):
+    auditor = Auditor(world)
+    for block in blocks:
+        auditor.feed(block)
+    return auditor.findings()
+
+
+def breaches(findings):
+    return {breach.rule for tally in (*findings.promises.values(), findings.record) for breach in tally.breaches}
+
+
+@pytest.fixture(scope="module")
+def tariff():
+    world = evening()
+    world = fitted(world, {"vars_only": world.has_job & (np.cumsum(world.has_job) == 1)})
+    return world, run(world)
+
+
+def test_a_tariff_that_would_break_the_band_both_ways_keeps_every_promise(tariff):
+    world, block = tariff
+    alone = run(world, "none")
+    assert alone.v_pu.min() < 0.94 and alone.v_pu.max() > 1.055
+    assert not breaches(judged(world, block))
+    assert not block.cmd_kw[:, world.devices.vars_only].any() and block.cmd_kvar[:, world.devices.vars_only].any()
+    assert (block.soc >= np.minimum(world.devices.soc, world.devices.soc_reserve) - 1e-7).all()
+    left_alone = judged(world, alone)
+    assert not left_alone.promises["harm"].breaches
+    assert not any(left_alone.accounts[name].any() for name in ("battery_kwh", "battery_cycles", "bought_kwh"))
+
+
+def test_the_central_yardstick_knows_the_jobs():
+    assert judged(evening(), run(evening(), "central", CentralControl)).spells.longest_s < 6
+
+
+def test_the_audit_sees_help_that_replaces_a_job(tariff):
+    world, block = tariff
+    assert "unfair" in breaches(judged(world, replace(block, p_kw=block.p_kw - block.job_kw * (block.cmd_kw != 0))))
+
+
+def test_the_audit_sees_a_spent_reserve_and_kw_that_nobody_lent(tariff):
+    world, block = tariff
+    stricter = fitted(world, {"soc_reserve": world.devices.soc * world.has_job, "vars_only": world.has_job})
+    assert {"charge", "kW from vars only"} <= breaches(judged(stricter, block))
+
+
+def test_crashes_cuts_and_retirements_beside_jobs_keep_every_promise(tmp_path):
+    rows = np.flatnonzero(evening().has_job)
+    world = evening(
+        event(12, "capacity", devices=rows[:3], scale=0.4),
+        event(20, "retire", devices=rows[3:4]),
+        event(62, "crash", devices=rows[2:8], down_s=1, disk="kept"),
+        event(66, "crash", devices=rows[8:12], down_s=4, disk="kept"),
+    )
+    promises = simulate(world, tmp_path, jobs=1)["promises"]
+    assert all(each["kept"] for each in promises.values()) and promises["durability"]["exercised"]
+
+
+def test_inside_the_guard_every_battery_does_just_what_it_would_alone():
+    world = replace(with_programs(street(0.3)), duration_s=60.0, solar=0.0, source_pu=1.01)
+    world = fitted(world, {"kwh": world.devices.kwh / 50, "soc_target": np.where(world.has_job, 0.9, np.nan)})
+    block = run(world)
+    assert np.ptp(block.soc, axis=0).max() > 0.1
+    assert np.array_equal(block.soc, run(world, "none").soc)
+
+
+def test_an_outage_may_use_the_reserve():
+    world = two_feeders(*outage(2, 20), duration_s=30, reenter_s=2, reenter_ramp_s=2)
+    world = fitted(world, {"program": [1, 0] * 3, "soc_reserve": [0.5, 0] * 3})
+    block = run(world)
+    assert block.soc[-1, 2] < 0.498 and block.soc[-1, 0] == 0.5
+    assert not breaches(judged(world, block))
+
+
+@pytest.mark.parametrize("meters", [{}, {"poll_s": 1.0, "dead_s": 0.5, "lag_s": 2.0}])
+def test_a_controller_finds_the_job_from_its_output_alone(meters):
+    world = tiny([-1, 0], [{"bus": 1}], events=[event(0, "program", devices=[0], to=0.5, over_s=20)], duration_s=30)
+    driver, jobs = Driver(world := fitted(world, **meters)), Jobs(commission(world).settings)
+    for tick in range(250):
+        jobs.taken_out(driver.hold(kw=3 * np.sin(tick / 7)))
+    assert jobs.kw == pytest.approx([5], abs=1e-3)
+
+
+def accounts_after(commands_kw, soc, ticks, sun):
+    """Of a home that draws 3 kW, with a roof of 10 and a lossless battery. The commands last for 36 s."""
+    devices = [{"bus": 1, "kind": "solar"}, {"bus": 1, "soc": soc, "efficiency": 1}]
+    world = fitted(replace(tiny([-1, 0], devices, load_kw=[0, 3], duration_s=600), solar=sun), {"program": [0, 1]})
+    driver = Driver(world)
+    driver.hold(360, kw=commands_kw)
+    driver.hold(ticks - 360)
+    driver.grid.close()
+    return judged(world, *driver.blocks).accounts
+
+
+def test_a_spill_makes_a_home_buy_only_what_it_lacks():
+    accounts = accounts_after([-9, 0], 0.9, 400, sun=1)
+    assert accounts["curtailed_kwh"] == pytest.approx([0.09, 0], abs=1e-4)
+    assert accounts["bought_kwh"] == pytest.approx([0.02, 0], abs=1e-3)
+
+
+def test_charge_that_was_exported_for_the_zone_is_bought_when_the_battery_runs_out_early():
+    soon, later = (accounts_after([0, 4], 0.115, ticks, sun=0) for ticks in (400, 5000))
+    assert soon["battery_kwh"] == pytest.approx([0, 0.04], abs=1e-4) == later["battery_kwh"]
+    assert (soon["bought_kwh"][1], later["bought_kwh"][1]) == pytest.approx((0, 0.04), abs=1e-3)
+
+
+@pytest.mark.parametrize(("family", "seed"), [("hardware", 44004), ("feeders", 2)])
+def test_the_campaigns_trait_adds_programs_and_nothing_else(tmp_path, family, seed):
+    if family == "feeders":
+        pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
+    plain, case = (draw_case(seed, family, wishes=Wishes(forced)) for forced in ((), ("programs",)))
+    assert case.traits == (*plain.traits, "programs")
+    assert case.scenario.has_job.any() and not plain.scenario.has_job.any()
+    assert all(each["kept"] for each in simulate(case.scenario, tmp_path, jobs=1)["promises"].values())
