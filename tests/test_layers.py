@@ -7,8 +7,8 @@ import fairvolt
 
 LAYERS = """
     version errors units signals table chance files logs saving workers progress serving
-    scenario grid record opendss control radio wire host
-    audit commissioning operator agent web simulation cluster launch
+    scenario grid record opendss control radio
+    audit commissioning wire host operator agent web simulation cluster launch
     api cli __init__ __main__
 """.split()  # noqa: SIM905
 KEPT_APART = {"audit": {"control", "table", "host"}, "control": {"scenario", "grid", "record", "opendss"}}

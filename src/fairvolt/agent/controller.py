@@ -48,7 +48,7 @@ class AgentNode(HostedNode):
         core = Node(fleet, rule, placement, registry=self.registry, meter_share=METER_SHARE)
         super().__init__(core, DirectRadio(core.ids, fleet.neighbors, core.frame_type), disk, nonce)
         self.engager, self.terminal = Engager(driver, state), Terminal(settings.controller)
-        self.is_measured = False
+        self.is_measured, self._clock_s = False, 0.0
         self.commanding = False  # its latest command is meant for the inverter
         self._settings, self._state, self._driver = settings, state, driver
         self.lease: int | None = None  # of its set-point, and None unless it drives; the driver may have a later one
@@ -57,7 +57,7 @@ class AgentNode(HostedNode):
 
     def tick(self, tick: int, clock_s: float) -> Output:
         driver, terminal, now_s, self._tick = self._driver, self.terminal, tick * TICK_S, tick
-        engaged = self.engager.mode == "engaged"
+        engaged, self._clock_s = self.engager.mode == "engaged", clock_s
         driven = engaged and driver.has_lease
         self._follow_lease(driver.lease if driven else None)
         if driver.first_written[0] != self.lease:
@@ -115,6 +115,10 @@ class AgentNode(HostedNode):
             else:
                 answers.append(answer)
         return answers + self.engager.answers(self._tick, self.registry.why_silent)
+
+    def switch_version(self) -> int:
+        """Boxes share only the wall clock."""
+        return max(round(1000 * self._clock_s), 0)
 
     def describe(self, answer: Answer) -> dict[str, Any]:
         message, request = super().describe(answer), answer.request

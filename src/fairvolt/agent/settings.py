@@ -12,7 +12,7 @@ import numpy as np
 
 from fairvolt.control.registry.placement import Placement
 from fairvolt.control.rules import stored_rule
-from fairvolt.control.settings import Fleet, blank_settings
+from fairvolt.control.settings import Fleet, WireMap, blank_settings
 from fairvolt.errors import InputError
 from fairvolt.units import SENSOR, TICK_S, Array
 from fairvolt.wire.addresses import HOST_PORT, MOST_HOSTS, Address, address_text, parse_address
@@ -55,6 +55,7 @@ class AgentSettings:
     # Waking every 0.5 s took 3.4 to 4.1% of a core, against 4.3 to 4.8%. Off because the longest spell rose from 2.5 to
     # 3.0 s to 3.4 to 3.7 s. Use it only on a box that is short of processor time. journal/pilot-rig.md
     wake_s: float = TICK_S  # it steps the ticks of this long at once, which saves processor time and delays the radio
+    maps: tuple[WireMap, ...] = ()  # one, where line switches concern it
 
     @property
     def id(self) -> int:
@@ -66,7 +67,7 @@ class AgentSettings:
 
     def fleet(self) -> Fleet:
         ids = sorted(neighbor.id for neighbor in self.neighbors)
-        return Fleet(self.controller, np.array([ids], np.uint32), np.array([self.relays], np.uint32))
+        return Fleet(self.controller, np.array([ids], np.uint32), np.array([self.relays], np.uint32), maps=self.maps)
 
     def placement(self) -> Placement:
         return Placement(np.array([self.id]), self.fleet().neighbors.astype(np.int32), self.mesh_size, backups=0)
@@ -88,6 +89,8 @@ def settings_text(settings: AgentSettings) -> str:
         "\n[neighbors]\n": {str(id_): address_text(address) for id_, address in settings.neighbors},
         "\n[controller]\n": {"relays": settings.relays, **_worth_writing(settings.controller[0])},
     }
+    if settings.maps:
+        tables["\n[wires]\n"] = {"map": settings.maps[0].text()}
     lines = (title + "".join(f"{key} = {_toml(value)}\n" for key, value in t.items()) for title, t in tables.items())
     return "# For `fairvolt agent`. It holds the cluster's secrets: keep it private.\n" + "".join(lines)
 
@@ -163,10 +166,17 @@ def _parsed(top: _Table) -> AgentSettings:
         relays=relays,
         mesh_size=top.number("mesh_size", int, 1, MOST_HOSTS),
         wake_s=top.number("wake_s", float, TICK_S, 1),
+        maps=(_wire_map(top.table("wires")),) if "wires" in top.values else (),
     )
     for table in (top, inverter, controller):
         table.finish()
     return settings
+
+
+def _wire_map(table: _Table) -> WireMap:
+    from fairvolt.commissioning.area_map import AreaMap  # most boxes have no use for it
+
+    return AreaMap.from_text(table.take("map", str))
 
 
 def _controller_row(table: _Table) -> Array:

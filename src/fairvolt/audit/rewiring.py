@@ -36,7 +36,7 @@ class Rewiring:
         return self.snapshot is not before
 
     def _operate(self, tick: int) -> None:
-        live, switches = self._live, self.plant.scenario.line_switches
+        live, switches = self._live, self._tables.scenario.line_switches
         was_closed, old = live.switchgear.closed.copy(), self.snapshot
         live.follow(tick)
         moved = np.flatnonzero(live.switchgear.closed != was_closed)

@@ -30,6 +30,7 @@ COMMANDS = {
     "enroll": "add a device to a running cluster",
     "retire": "remove a device from a running cluster",
     "set-capacity": "change a device's rating on a running cluster",
+    "switch": "tell running controllers that a line switch has opened or closed",
     "status": "show devices of a running cluster",
     "prepare": "write the files that each machine of a cluster needs",
     "host": "run one machine's controllers",

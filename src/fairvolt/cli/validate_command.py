@@ -33,6 +33,7 @@ def main(args: argparse.Namespace) -> int:
     from fairvolt.commissioning.preflight.checks import describe, preflight
     from fairvolt.commissioning.preflight.concern import SETTING
     from fairvolt.commissioning.preflight.crossing import crossing_lines
+    from fairvolt.commissioning.preflight.transfers import Transfers
     from fairvolt.control.rules import DEFAULT_RULE, find_rule
     from fairvolt.scenario.earshot import with_channel
     from fairvolt.scenario.load import load_scenario
@@ -50,6 +51,10 @@ def main(args: argparse.Namespace) -> int:
     print(f"  buses {len(scenario.buses):,}, radio links {len(scenario.links):,}, events {len(scenario.events):,}")
     for line in crossing_lines(scenario, None if args.all else _SHOWN_OF_A_TOPIC):
         print(f"  {line}")
+    if len(scenario.line_switches):
+        transfers = Transfers(scenario)
+        print(f"  {transfers}")
+        concerns += transfers.concerns()
     if air:
         print(f"  {air}")
         concerns += air.concerns()

@@ -2,12 +2,14 @@
 
 from collections import Counter
 from collections.abc import Collection
+from dataclasses import replace
 
 import numpy as np
 
 from fairvolt.errors import InputError
 from fairvolt.scenario.links import installed_links
 from fairvolt.scenario.model import Scenario
+from fairvolt.scenario.tie_links import with_tie_links
 from fairvolt.units import Array
 
 _LEAST_NEIGHBORS = 2  # then one lost disk does not take every trace of a replacement with it
@@ -58,6 +60,7 @@ def _short(links: Array, rows: Collection[int]) -> list[int]:
 def _are_drawn(scenario: Scenario) -> bool:
     """From the map. Listed ones say which radios reach each other."""
     drawn = installed_links(scenario.buses, scenario.devices, scenario.radio, scenario.events)
+    drawn = with_tie_links(replace(scenario, links=drawn)).links
     return set(map(frozenset, drawn.tolist())) == set(map(frozenset, scenario.links.tolist()))
 
 

@@ -17,6 +17,7 @@ from fairvolt.control.settings import NOBODY
 from fairvolt.errors import InputError
 from fairvolt.host.node_faults import faults
 from fairvolt.host.share import Share, write_share
+from fairvolt.host.switch_radios import switch_reports
 from fairvolt.radio.links import radio_events
 from fairvolt.scenario.earshot import ids_in_reach
 from fairvolt.scenario.links import rows_of_each
@@ -122,7 +123,7 @@ def _deal_regions(regions: list[Scenario], grids: int) -> list[int]:
 def _write_shares(scenario: Scenario, folder: ClusterFolder, cluster: str, host: Array, grid: Array) -> None:
     fleet = commission(scenario)
     placement = Placement.of(fleet, host, int(host.max()) + 1)
-    on_air, mishaps = radio_events(scenario, host), faults(scenario)
+    on_air, mishaps, reports = radio_events(scenario, host), faults(scenario), switch_reports(scenario)
     for rows in rows_of_each(host):
         own, index = fleet.take(rows), int(host[rows[0]])
         in_range = np.union1d(own.settings["id"], own.neighbors[own.neighbors != NOBODY])
@@ -139,5 +140,6 @@ def _write_shares(scenario: Scenario, folder: ClusterFolder, cluster: str, host:
             radio=scenario.radio,
             radio_events=[event.among(in_range) for event in on_air],
             faults=[fault for fault in own_faults if fault.ids],
+            switch_reports=[report for report in reports if not ids.isdisjoint(report.hearers)],
         )
         write_share(share, folder.share_path(index))

@@ -1,9 +1,12 @@
 """What a controller is told when it is installed."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass
+from typing import Protocol
 
 import numpy as np
 
+from fairvolt.control.facts.fact import Fact, Key
 from fairvolt.units import RATIO_LIMIT, V_HIGH_PU, V_LOW_PU, Array
 
 NOBODY = np.uint32(0xFFFFFFFF)
@@ -16,6 +19,7 @@ SETTINGS = np.dtype(
     [
         ("id", "<u4"),
         ("zone", "<u4"),
+        ("mapped_as", "<u4"),  # its id; for one that was installed later, that of the device whose zone it follows
         ("kind", "u1"),
         ("enrolled", "?"),  # at the start
         ("kva", "<f4"),
@@ -94,6 +98,32 @@ def blank_settings(count: int) -> Array:
     return settings
 
 
+def padded(count: int, rows: Array, values: Array) -> Array:
+    """A table with the values of each row in ascending order, padded with NOBODY."""
+    order = np.lexsort((values, rows))
+    rows, values = rows[order].astype(np.intp), values[order]
+    place = np.arange(len(rows)) - np.searchsorted(rows, rows)
+    table = np.full((count, place.max(initial=-1) + 1), NOBODY)
+    table[rows, place] = values
+    return table
+
+
+class WireMap(Protocol):
+    """The wires around some zones, from which their controllers work out their settings when switches move."""
+
+    @property
+    def zones(self) -> Array: ...
+    def text(self) -> str: ...
+    def report(self, switch: str, closed: bool, version: int) -> Fact | None:
+        """None if it has no switch of that name."""
+
+    def moved(self, facts: Mapping[Key, Fact]) -> frozenset[str]:
+        """Its switches that these facts put in another state than their normal one."""
+
+    def refitted(self, fleet: "Fleet", moved: frozenset[str]) -> "Fleet":
+        """`fleet` has controllers of its zones, as they were commissioned."""
+
+
 @dataclass(frozen=True)
 class Fleet:
     """A batch of controllers, a row each, in ascending order of id."""
@@ -102,10 +132,13 @@ class Fleet:
     neighbors: Array  # (rows, most links) ids of the devices in radio range, ascending, padded with NOBODY
     relays: Array  # (rows, most zones) other zones whose frames it passes on, padded with NOBODY
     regulating: Array | None = None  # where regulators are members: see `steppers.settings`
+    maps: tuple[WireMap, ...] = ()  # for the zones that line switches concern
 
     def __len__(self) -> int:
         return len(self.settings)
 
     def take(self, rows: Array) -> "Fleet":
         regulating = None if self.regulating is None else self.regulating[rows]
-        return Fleet(self.settings[rows], self.neighbors[rows], self.relays[rows], regulating)
+        zones = set(self.settings["zone"][rows].tolist()) if self.maps else set()
+        maps = tuple(each for each in self.maps if not zones.isdisjoint(each.zones.tolist()))
+        return Fleet(self.settings[rows], self.neighbors[rows], self.relays[rows], regulating, maps)

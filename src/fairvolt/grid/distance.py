@@ -1,8 +1,6 @@
 """How far apart buses and devices are, electrically."""
 
 import numpy as np
-from scipy.sparse import csr_array
-from scipy.sparse.csgraph import dijkstra
 
 from fairvolt.grid.balanced import branch_pu
 from fairvolt.grid.tree import Tree
@@ -26,6 +24,9 @@ def nearest_device(scenario: Scenario, present: Array) -> Array:
 
 def nearest_by(scenario: Scenario, present: Array, length: Array) -> Array:
     """As `nearest_device`, with this length for each bus's branch."""
+    from scipy.sparse import csr_array  # hosts use the rest of this module, and import no SciPy
+    from scipy.sparse.csgraph import dijkstra
+
     buses, rows = scenario.buses, np.flatnonzero(present & (scenario.devices.kind != STEPPER))
     if not len(rows):
         return np.full(len(buses), -1, np.intp)

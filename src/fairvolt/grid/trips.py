@@ -9,7 +9,7 @@ from fairvolt.scenario.model import Scenario
 from fairvolt.units import SENSOR, TICK_S, TICKS_PER_S, Array
 
 _SEVERE_PU, _SEVERE_TICKS = 1.2, 2  # the standard's second stage, at 0.16 s
-_LOWEST_TO_REENTER_PU = 0.917
+LOWEST_TO_REENTER_PU = 0.917
 
 
 class Service(IntEnum):
@@ -61,7 +61,7 @@ class Trips:
         self._high_ticks = (self._high_ticks + 1) * high
         self._severe_ticks = (self._severe_ticks + 1) * (high & (v_pu > _SEVERE_PU))
         tripped = self.service == Service.TRIPPED
-        normal = (v_pu >= _LOWEST_TO_REENTER_PU) & (v_pu <= self._highest_to_reenter_pu)
+        normal = (v_pu >= LOWEST_TO_REENTER_PU) & (v_pu <= self._highest_to_reenter_pu)
         self._normal_ticks = (self._normal_ticks + 1) * (normal & tripped)
         tripped &= self._normal_ticks < _ticks(settings.reenter_s)
         tripped |= (self._high_ticks >= _ticks(settings.trip_s)) | (self._severe_ticks >= _SEVERE_TICKS)

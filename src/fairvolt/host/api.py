@@ -11,9 +11,18 @@ from urllib.parse import unquote
 
 from fairvolt.control.registry.owner import REQUEST_TIMEOUT_TICKS
 from fairvolt.control.registry.records import Request
-from fairvolt.host.api_messages import DEVICES_PATH, REQUESTS_PATH, name_field, parse_request
+from fairvolt.host.api_messages import (
+    DEVICES_PATH,
+    REQUESTS_PATH,
+    SWITCHES_PATH,
+    SwitchRequest,
+    name_field,
+    parse_request,
+    parse_switch,
+)
 from fairvolt.host.api_server import Json, JsonServer, Reply, refusal, retry
 from fairvolt.host.directory import NotKnownYet
+from fairvolt.host.switch_desk import SwitchDesk
 from fairvolt.units import TICK_S
 from fairvolt.wire.addresses import url
 
@@ -50,9 +59,10 @@ class HostApi:
         """
         self._names, self._locate = dict(names), locate
         self._parsers = {REQUESTS_PATH: parse_request, **(parsers or {})}
-        self._asked: queue.Queue[tuple[Request | int, Future[Json]]] = queue.Queue(_QUEUE_LIMIT)
+        self._asked: queue.Queue[tuple[Request | SwitchRequest | int, Future[Json]]] = queue.Queue(_QUEUE_LIMIT)
         self._listings: deque[_Listing] = deque()
         self._submitted: dict[Request, Future[Json]] = {}
+        self._switch_desk = SwitchDesk()
         self._server = JsonServer(address, token, self._route, pages)
         self.port = self._server.port
 
@@ -69,10 +79,13 @@ class HostApi:
             if isinstance(question, Request):
                 self._submitted[question] = future
                 node.submit(question)
+            elif isinstance(question, SwitchRequest):
+                self._switch_desk.submit(node.core, question, node.switch_version(), future)
             else:
                 future.set_result(node.status(question))
         for answer in node.answers():
             self._submitted.pop(answer.request).set_result(node.describe(answer))
+        self._switch_desk.answer(node.core)
         self._list_some(node)
 
     def close(self) -> None:
@@ -101,7 +114,13 @@ class HostApi:
     def _route(self, path: str, message: Json | None) -> Reply:
         if message is None and path == DEVICES_PATH:
             return self._list()
-        if message is not None and path in self._parsers:
+        request: Request | SwitchRequest | None
+        if message is not None and path == SWITCHES_PATH:
+            request = parse_switch(message)
+            if "device" not in message:
+                return self._ask(request, "")
+            request = request._replace(device=self._names.get(name := name_field(message), -1))
+        elif message is not None and path in self._parsers:
             name = name_field(message)
             request = self._parsers[path](message, self._names.get(name, -1))
         elif message is None and path.startswith(f"{DEVICES_PATH}/") and path.isascii() and path.isprintable():
@@ -121,7 +140,7 @@ class HostApi:
             )
         return refusal(HTTPStatus.NOT_FOUND, f"there is no device {name!r}")
 
-    def _ask(self, question: Request | int, name: str) -> Reply:
+    def _ask(self, question: Request | SwitchRequest | int, name: str) -> Reply:
         future: Future[Json] = Future()
         try:
             self._asked.put_nowait((question, future))
@@ -129,4 +148,6 @@ class HostApi:
         except (queue.Full, TimeoutError):
             future.cancel()
             return retry("the host is not stepping its controllers: is the grid simulator running?")
+        if (device := result.pop("device", None)) is not None:
+            name = next(name for name, id_ in self._names.copy().items() if id_ == device)
         return Reply(_CODES[result.get("status", "acknowledged")], {"device": name, **result})

@@ -5,6 +5,7 @@ from typing import Any, Protocol
 
 import numpy as np
 
+from fairvolt.control.facts.fact import is_fact
 from fairvolt.control.frames import Delivery, Mail
 from fairvolt.control.node import Inputs, Node, Output, needs_no_note
 from fairvolt.control.registry.join import NewDevice, joined
@@ -15,6 +16,7 @@ from fairvolt.control.registry.transport import HostMail
 from fairvolt.control.settings import Fleet
 from fairvolt.host.api_messages import answer_message
 from fairvolt.host.store import Disk
+from fairvolt.host.switch_radios import VERSIONS_PER_TICK
 from fairvolt.radio.log import RadioLog
 from fairvolt.units import Array
 
@@ -114,12 +116,16 @@ class HostedNode:
     def holds_answers(self) -> bool:
         return bool(self._answers)
 
+    def switch_version(self) -> int:
+        """For a switch that moves now. All hosts, and the scenario's switches, share the grid's ticks."""
+        return max(self._tick + 1, 0) * VERSIONS_PER_TICK
+
     def describe(self, answer: Answer) -> dict[str, Any]:
         return answer_message(answer)
 
     def join(self, *joins: NewDevice) -> bool:
         """Take in newly installed devices, or the links to them. False if there was nothing new for this node."""
-        fleet, placement, relinked = self.fleet, self.placement, list[int]()
+        fleet, placement, relinked = self.core.following.commissioned, self.placement, list[int]()
         for join in joins:
             if grown := joined(fleet, placement, join):
                 fleet, placement, ids = grown
@@ -135,7 +141,7 @@ class HostedNode:
 
     def records(self) -> list[Entry]:
         """All on its disk, also those of controllers whose installation this host has yet to hear of again."""
-        return self.disk.load(self.disk.holders)
+        return [entry for entry in self.disk.load(self.disk.holders) if not is_fact(entry)]
 
     def counts(self) -> dict[str, int]:
         return self.core.counts() | {"disk_writes": self.disk.writes, "disk_failed_writes": self.disk.failed_writes}

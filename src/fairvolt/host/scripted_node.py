@@ -17,6 +17,7 @@ from fairvolt.host.hosted_node import HostedNode
 from fairvolt.host.node_faults import Agenda, Fault
 from fairvolt.host.scripted_network import ScriptedNetwork
 from fairvolt.host.store import Disk
+from fairvolt.host.switch_radios import SwitchRadios, SwitchReport
 from fairvolt.radio.medium import RadioEvent
 from fairvolt.radio.shared_medium import medium_for
 from fairvolt.scenario.model import RadioSettings
@@ -44,11 +45,13 @@ class ScriptedNode(HostedNode):
         seed: int,
         disk: Disk,
         nonce: int = 0,
+        switch_reports: Sequence[SwitchReport] = (),
     ) -> None:
         core = Node(fleet, rule, placement, seed, nonce)
         self.medium = medium_for(radio)(core.ids, fleet.neighbors, radio, radio_events, seed, core.frame_type)
         super().__init__(core, self.medium, disk, nonce)
         self._agenda = Agenda(faults)
+        self._switch_radios = SwitchRadios(switch_reports if rule.payload else ())
         self._network = ScriptedNetwork(radio_events)
         self._faulted = _Faulted(len(fleet))
         self._frozen: tuple[Array, Saved] | None = None
@@ -65,6 +68,7 @@ class ScriptedNode(HostedNode):
     def step(self, tick: int, clock_s: float, measurements: Array) -> Output:
         self._suffer(tick)
         self._begun = True
+        self._switch_radios.tell(tick, self.core)
         output = super().step(tick, clock_s, measurements)
         return output._replace(host_mail=self._network.passing(tick, output.host_mail)) if output.host_mail else output
 

@@ -3,17 +3,20 @@
 import json
 import zipfile
 import zlib
+from collections.abc import Sequence
 from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 
+from fairvolt.commissioning.area_map import AreaMap
 from fairvolt.control.registry.placement import Placement
 from fairvolt.control.settings import Fleet, blank_settings
 from fairvolt.control.steppers.settings import regulating_type
 from fairvolt.errors import InputError, require_format
 from fairvolt.host.node_faults import Fault
+from fairvolt.host.switch_radios import SwitchReport
 from fairvolt.radio.links import RadioEvent
 from fairvolt.scenario.model import RadioSettings
 from fairvolt.units import Array
@@ -32,6 +35,7 @@ class Share:
     radio: RadioSettings
     radio_events: list[RadioEvent]
     faults: list[Fault]
+    switch_reports: Sequence[SwitchReport] = ()
 
 
 def write_share(share: Share, path: Path) -> None:
@@ -45,6 +49,8 @@ def write_share(share: Share, path: Path) -> None:
         "grids": share.grids,
         "radio": asdict(share.radio),
         "events": [*map(event_entry, share.radio_events), *map(event_entry, share.faults)],
+        "switch_reports": share.switch_reports,
+        "maps": [each.text() for each in fleet.maps],
     }
     regulating: dict[str, Any] = {} if fleet.regulating is None else {"switching": fleet.regulating}
     np.savez_compressed(
@@ -65,7 +71,8 @@ def read_share(path: Path) -> Share:
             require_format("it", rest["format"], FORMAT)
             settings = _filled(blank_settings(len(saved["settings"])), saved["settings"])
             regulating = _current_regulating(saved["switching"]) if "switching" in saved else None
-            fleet = Fleet(settings, saved["neighbors"], saved["relays"], regulating)
+            maps = tuple(map(AreaMap.from_text, rest.get("maps", ())))
+            fleet = Fleet(settings, saved["neighbors"], saved["relays"], regulating, maps)
             placement = Placement(np.full(len(fleet), rest["host"]), saved["neighbor_hosts"], rest["hosts"])
     except (OSError, ValueError, KeyError, EOFError, zipfile.BadZipFile, zlib.error) as error:
         raise InputError(f"{path}: cannot read this host's share ({error}); `fairvolt prepare` writes it") from error
@@ -80,6 +87,7 @@ def read_share(path: Path) -> Share:
         radio=RadioSettings(**rest["radio"] | {"delay_ms": tuple(rest["radio"]["delay_ms"])}),
         radio_events=[event for event in events if isinstance(event, RadioEvent)],
         faults=[event for event in events if isinstance(event, Fault)],
+        switch_reports=[SwitchReport(*each) for each in rest.get("switch_reports", ())],
     )
 
 

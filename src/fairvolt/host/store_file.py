@@ -8,6 +8,7 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
 
+from fairvolt.control.facts.fact import stored_fact
 from fairvolt.control.registry.records import Entry, Record
 from fairvolt.errors import require_format
 from fairvolt.files import sync
@@ -158,4 +159,4 @@ def _schema(connection: sqlite3.Connection) -> set[str]:
 
 def _is_sound(row: tuple) -> bool:
     typed = isinstance(row[3], bytes) and all(isinstance(key, int) and 0 <= key < 2**32 for key in row[:3])
-    return typed and Record.decode(*row[1:]) is not None
+    return typed and bool(Record.decode(*row[1:]) or stored_fact(Entry(*row)))

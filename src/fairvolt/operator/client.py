@@ -9,7 +9,7 @@ from urllib.parse import quote
 
 from fairvolt.host.api import WAIT_S
 from fairvolt.host.api_client import call
-from fairvolt.host.api_messages import DEVICES_PATH, INSTALL_PATH, REQUESTS_PATH
+from fairvolt.host.api_messages import DEVICES_PATH, INSTALL_PATH, REQUESTS_PATH, SWITCHES_PATH
 from fairvolt.host.directory import Directory, NotKnownYet
 from fairvolt.operator.log import Json
 
@@ -80,6 +80,17 @@ class Client:
         if not replies:
             return {"status": "refused", "reason": "a pilot's devices are those that `prepare` was given"}
         return min(replies, key=lambda reply: reply[0] == HTTPStatus.NOT_FOUND)[1]
+
+    def tell_switch(self, message: Json) -> Json:
+        """To the device that it names. Otherwise to one host after another, until one has taken it."""
+        if "device" in message:
+            return self.call_host(message["device"], SWITCHES_PATH, message)
+        answers = []
+        for address in self._addresses.hosts:
+            answers.append(self._call(address, SWITCHES_PATH, message)[1])
+            if answers[-1]["status"] == "acknowledged":
+                return answers[-1]
+        return max(answers, key=lambda answer: answer["status"] == "retry")
 
     def call_host(self, name: str, path: str, message: Json | None = None) -> Json:
         """The host that has this device."""

@@ -28,6 +28,10 @@ _EXIT_CODES = {"refused": 1, "retry": 3}
 def add_options(parser: argparse.ArgumentParser, columns: str, changes: bool = True, timeout_s: int = 30) -> None:
     parser.add_argument("devices", nargs="*", metavar="DEVICE", help="names")
     parser.add_argument("--csv", type=Path, metavar="FILE", help=f"many devices: a column `device`{columns}")
+    add_common_options(parser, changes, timeout_s)
+
+
+def add_common_options(parser: argparse.ArgumentParser, changes: bool, timeout_s: int = 30) -> None:
     parser.add_argument(
         "--cluster", type=Path, required=True, metavar="DIR", help="the --out folder of `run` or of `prepare`"
     )

@@ -19,7 +19,7 @@ from fairvolt.scenario.timestamps import DATE_ORDERS
 from fairvolt.units import TICK_S
 
 _HOST_FAULT = {"hosts": keys.list_of(keys.whole(0, limits.MAX_HOSTS)), "down_s": keys.SECONDS}
-_SWITCHGEAR = {"switch": lambda value: keys.text(value).strip(), "reported_after_s": keys.SECONDS}
+_SWITCHGEAR = {"switch": lambda value: keys.text(value).strip(), "reported_after_s": keys.SECONDS, "stuck": keys.flag}
 _FIELDS: dict[str, dict[str, keys.Check]] = {
     **{kind: {"to": level, "over_s": keys.RAMP_SECONDS} for kind, level in keys.LEVELS.items()},
     "radio": keys.LINK_KEYS,
@@ -42,7 +42,7 @@ _DEFAULTS: dict[str, dict[str, Any]] = {
     **{kind: {"over_s": 0.0} for kind in keys.LEVELS},
     "partition": {"one_way": False},
     "crash": {"disk": "kept"},
-    **{kind: {"reported_after_s": 0.0} for kind in SWITCHGEAR_KINDS},
+    **{kind: {"reported_after_s": 0.0, "stuck": False} for kind in SWITCHGEAR_KINDS},
     "sensor": {"down_s": float(limits.MAX_DURATION_S)},
 }
 _OPERATOR_KINDS = ("enroll", "retire", "capacity")

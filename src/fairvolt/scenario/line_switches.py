@@ -10,7 +10,7 @@ from fairvolt.scenario.csv_table import read_table
 from fairvolt.scenario.model import Buses, LineSwitches, Scenario
 from fairvolt.scenario.problems import Problems, quoted
 from fairvolt.scenario.tables import rows_by_name
-from fairvolt.scenario.tree import tops
+from fairvolt.scenario.tree import feeder_heads, sums_along, sums_below, tops
 from fairvolt.units import Array
 
 FILE = "switches.csv"
@@ -40,6 +40,19 @@ def read_line_switches(path: Path, buses: Buses, problems: Problems) -> LineSwit
     )
     r_ohm, x_ohm = table.numbers("r_ohm", 0, needed=is_tie), table.numbers("x_ohm", needed=is_tie)
     return LineSwitches(name, a, b, on_branch, r_ohm, x_ohm)
+
+
+def named_feeder_heads(scenario: Scenario) -> Array:
+    """For each bus, the first on its path after the substation: the buses of no feeder above those that have one.
+
+    A substation that has a tie of its own counts as one feeder.
+    """
+    buses, switches = scenario.buses, scenario.line_switches
+    parent, is_named, source = buses.parent, buses.feeder != "", tops(buses.parent)
+    in_station = (sums_along(parent, is_named) == 0) & (sums_below(parent, is_named) > 0)
+    tie_ends = switches.ends[~switches.normally_closed]
+    in_station &= ~np.isin(source, source[tie_ends[in_station[tie_ends]]])
+    return feeder_heads(np.where(in_station, -1, parent))
 
 
 def spare_zone(buses: Buses, source: Array, bus: int) -> str:

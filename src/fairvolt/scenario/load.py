@@ -38,6 +38,7 @@ from fairvolt.scenario.selection import Selector
 from fairvolt.scenario.supplies import PARTED, parted_by_supply
 from fairvolt.scenario.switchgear import check_switchgear
 from fairvolt.scenario.tables import read_buses, read_devices, read_links
+from fairvolt.scenario.tie_links import with_tie_links
 from fairvolt.units import TICK_S, Array
 
 FORMAT = 1
@@ -197,13 +198,14 @@ def _load_folder(path: Path, any_units: bool) -> Scenario:
         written = zones
         devices, zones = parted_by_supply(buses, devices, zones, circuit)
         settings["doubts"] += tuple((f"zone {quoted(zone)}", PARTED) for zone in sorted({*written} - {*zones}))
+    is_listed = links is not None
     if links is None:
         links = _drawn_links(buses, devices, settings["radio"], events, path)
     scenario = Scenario(
         **settings, buses=buses, devices=devices, zones=zones, links=links, events=events, circuit=circuit
     )
     check_switchgear(scenario, str(path))
-    scenario = line_switches.with_spare_zones(scenario)
+    scenario = line_switches.with_spare_zones(scenario if is_listed else with_tie_links(scenario))
     if day:
         scenario = with_day(scenario, day)
     if not any_units:
@@ -220,7 +222,7 @@ def as_if_loaded(scenario: Scenario) -> Scenario:
 
     def linked(each: Scenario) -> Scenario:
         links = _drawn_links(each.buses, each.devices, each.radio, each.events, each.name)
-        return with_regulators(replace(each, links=links), each.regulators.control)
+        return with_regulators(with_tie_links(replace(each, links=links)), each.regulators.control)
 
     def pairs(each: Scenario) -> set[frozenset[int]]:
         return set(map(frozenset, each.links.tolist()))

@@ -20,7 +20,8 @@ class Switchgear:
         self._parent, self._switches = scenario.buses.parent, scenario.line_switches
         self.closed = self._switches.normally_closed.copy()
         self.row_of = {name: row for row, name in enumerate(self._switches.name.tolist())}
-        self.coming = deque(event for event in switchgear_events(scenario) if event.fields["switch"] in self.row_of)
+        self.reported = [event for event in switchgear_events(scenario) if event.fields["switch"] in self.row_of]
+        self.coming = deque(event for event in self.reported if not event.fields.get("stuck"))
 
     def operate(self, tick: float = np.inf) -> list[Event]:
         """Carries out the events of the next instant together, unless that is after `tick`. Returns them."""

@@ -17,6 +17,11 @@ def tops(parent: Array) -> Array:
     return top
 
 
+def feeder_heads(parent: Array) -> Array:
+    """The first bus after the source on each bus's path. Buses with different ones cannot move each other."""
+    return tops(np.where(parent[parent] < 0, -1, parent))
+
+
 def sums_below(parent: Array, values: Array) -> Array:
     """Each bus's value with those of all that hang on it."""
     sums = np.array(values, float)

@@ -13,6 +13,7 @@ from fairvolt.grid.simulator import Grid
 from fairvolt.host.node_faults import faults
 from fairvolt.host.scripted_node import ScriptedNode
 from fairvolt.host.store import VirtualDisk
+from fairvolt.host.switch_radios import switch_reports
 from fairvolt.operator.scripted import Operator
 from fairvolt.radio.links import radio_events
 from fairvolt.scenario.model import Scenario
@@ -44,6 +45,7 @@ class VirtualCluster:
             faults(region, hosts),
             region.seed,
             VirtualDisk(),
+            switch_reports=switch_reports(region),
         )
 
     def step(self, tick: int, measurements: Array) -> tuple[Array, Array]:

@@ -7,6 +7,7 @@ CAPACITY, CONFLICT = "too little capacity", "high and low together"
 SLOW_RADIO, BUSY_RADIO, SLOW_INVERTERS = "slow radio", "busy radio", "slow inverters"
 UNSEEN, ISLANDS, IDLE_MEMBER, IDLE_EVENT = "unseen bus", "radio islands", "idle member", "idle event"
 PARTED_ZONE = "split by source"
+TRANSFER, REENTRY = "after a transfer", "slow re-entry"
 TOPICS = (
     DOUBTFUL_UNIT,
     PARTED_ZONE,
@@ -19,6 +20,8 @@ TOPICS = (
     SLOW_INVERTERS,
     UNSEEN,
     ISLANDS,
+    TRANSFER,
+    REENTRY,
     IDLE_MEMBER,
     IDLE_EVENT,
 )

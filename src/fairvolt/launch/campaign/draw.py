@@ -11,6 +11,7 @@ from fairvolt.launch.campaign.feeders import PLOTS, draw_feeder, draw_member_fau
 from fairvolt.launch.campaign.hardware import draw_hardware
 from fairvolt.launch.campaign.programs import draw_programs
 from fairvolt.launch.campaign.stories import STORIES, Story
+from fairvolt.launch.campaign.switching import beside_each_other, draw_switching, wished_switching
 from fairvolt.launch.campaign.traits import AS_DRAWN, Wishes
 from fairvolt.launch.campaign.world import draw_charge, draw_grid, draw_inverters, draw_planned_mesh, draw_radio
 from fairvolt.scenario.events import with_events
@@ -39,7 +40,8 @@ def draw_case(seed: int, family: str = FAMILIES[0], regulators: str | None = Non
     def dice(aspect: str) -> Dice:
         return Dice(seed, aspect, traits, wishes)
 
-    world, story, script = _draw_unbalanced(dice) if "feeders" in family else _draw_balanced(dice)
+    switching, report = ("", "") if "feeders" in family else wished_switching(dice("switching"))
+    world, story, script = _draw_unbalanced(dice) if "feeders" in family else _draw_balanced(dice, bool(switching))
     world = draw_planned_mesh(world, dice("planned mesh"))
     world = replace(world, name=f"campaign-{seed}", seed=seed)
     world = replace(world, source_pu=story.source_pu, solar=float(story.solar), load=story.load)
@@ -47,6 +49,9 @@ def draw_case(seed: int, family: str = FAMILIES[0], regulators: str | None = Non
     world = _with_felt_events(world, story.events + faults)
     if "hardware" in family:
         world = draw_hardware(world, dice("hardware"))
+    if switching:
+        world, moves = draw_switching(world, switching, report, dice("switch moves"))
+        faults += moves
     if script:
         regulators = regulators or ("own", "member")[seed % 2]
         traits.append(f"{regulators}-regulators")
@@ -58,10 +63,11 @@ def draw_case(seed: int, family: str = FAMILIES[0], regulators: str | None = Non
     return Case(world, tuple(traits), script)
 
 
-def _draw_balanced(dice: DiceFor) -> tuple[Scenario, Story, str]:
+def _draw_balanced(dice: DiceFor, tied: bool) -> tuple[Scenario, Story, str]:
     weather = dice("weather")
     plot = weather.one_of({name: chance for name, (_, chance) in STORIES.items()})
-    world = draw_grid(dice("grid"), forked=plot == "opposed-branches")
+    world = draw_grid(dice("grid"), forked=plot == "opposed-branches", tied=tied)
+    world = beside_each_other(world, dice("switches")) if tied else world
     world = draw_inverters(draw_radio(world, dice("radio")), dice("inverters"))
     world = replace(world, duration_s=float(weather.rng.integers(60, 151)))
     return world, STORIES[plot][0](world, weather), ""

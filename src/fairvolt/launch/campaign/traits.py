@@ -13,6 +13,8 @@ full-and-empty-batteries low-loss churn long-range-mesh planned-mesh shared-radi
 silent-zone clock-off crash pause fleet-changes host-dies tenth-of-hosts-die programs"""
 _BALANCED = """opposed-branches overload mid-zone big-zone uneven-feeders few-batteries many-batteries blind-branch
 sensor-only-branch"""
+SWITCHINGS = ("transfer", "there-and-back", "section-outage", "back-feed")
+SWITCH_REPORTS = ("late-report", "silent-switch", "wrong-report")
 _FEEDERS = """no-regulator one-regulator regulators-in-series tap-changer single-phase-regulators ganged open-delta
 line-drop cogeneration high-set-point capacitors-by-voltage capacitors-by-kvar fixed-capacitors large-feeder
 uneven-phases much-solar regulator-killed regulator-frozen regulator-cut-off"""
@@ -23,6 +25,7 @@ reversed-vars no-vars bystanders radio-range wrong-lag wrong-noise wrong-hops"""
 def traits_of(family: str) -> list[str]:
     names = [_EVERYWHERE, _BEYOND_THE_BRIEF, _FEEDERS if "feeders" in family else _BALANCED]
     names += [_HARDWARE] * ("hardware" in family) + ["wrong-phase"] * (family == "feeders+hardware")
+    names += [*SWITCHINGS, *SWITCH_REPORTS] * ("feeders" not in family)
     return sorted(" ".join(names).split())
 
 
@@ -43,7 +46,8 @@ class Wishes:
             if name in self.forced and name in self.left_out:
                 raise InputError(f"the trait {name} is both forced and left out")
         beyond = [name for name in _BEYOND_THE_BRIEF.split() if family == "brief" and name not in self.forced]
-        return Wishes(self.forced, (*self.left_out, *beyond))
+        lacks_switching = {*self.forced} & {*SWITCH_REPORTS} and not {*self.forced} & {*SWITCHINGS}
+        return Wishes(self.forced + SWITCHINGS[:1] * bool(lacks_switching), (*self.left_out, *beyond))
 
 
 AS_DRAWN = Wishes()

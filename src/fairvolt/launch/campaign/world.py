@@ -22,8 +22,8 @@ def uncontrolled_pu(world: Scenario, sun: Array | float, load: Array | float, so
     return build_network(world).voltages(kw, 0 * kw, load * every_bus, source_pu * every_bus)
 
 
-def draw_grid(dice: Dice, forked: bool) -> Scenario:
-    """If `forked`, the first zone has two branches, F01 and F02."""
+def draw_grid(dice: Dice, forked: bool, tied: bool = False) -> Scenario:
+    """If `forked`, the first zone has two branches, F01 and F02. If `tied`, there is another zone."""
     rng = dice.rng
     size = {
         "": dice.up_to(150, _FEWEST_DEVICES),
@@ -32,6 +32,7 @@ def draw_grid(dice: Dice, forked: bool) -> Scenario:
     }[dice.one_of({"mid-zone": 0.27, "big-zone": 0.08})]
     uneven = size <= _LARGEST_WITH_COMPANY and dice.has("uneven-feeders", 0.2)
     others = rng.integers(2, 6) if uneven else rng.integers(3) * (size <= _LARGEST_WITH_COMPANY)
+    others = np.maximum(others, tied)
     sizes = [round(size) // 2, round(size) - round(size) // 2] if forked else [round(size)]
     sizes += [max(_FEWEST_DEVICES, round(min(size, 200) * rng.uniform(0.3, 1))) for _ in range(others)]
     battery_share = {"": 0.21, "few-batteries": dice.between(0, 0.06), "many-batteries": dice.between(0.35, 0.6)}[

@@ -3,7 +3,7 @@
 import numpy as np
 
 from fairvolt.grid.inverters import Inverters
-from fairvolt.grid.network import build_network
+from fairvolt.grid.live_network import LiveNetwork
 from fairvolt.grid.weather import Weather
 from fairvolt.launch.pilot.der import Der
 from fairvolt.launch.pilot.server import InverterServer
@@ -19,7 +19,7 @@ class Plant:
             row: InverterServer(Der(scenario, row), each, f"pilot-{row}", scenario.inverters.noise_pu)
             for row, each in case.boxes.items()
         }
-        self._others, self._weather, self._network = Inverters(scenario), Weather(scenario), build_network(scenario)
+        self._others, self._weather, self._live = Inverters(scenario), Weather(scenario), LiveNetwork(scenario)
         self._twin = Twin(scenario) if case.in_opendss else None
         self._bus, self._v_pu = devices.bus, np.ones(len(devices))
         self._has_no_box = ~np.isin(np.arange(len(devices)), list(case.boxes))
@@ -37,12 +37,13 @@ class Plant:
         for row, server in self.servers.items():
             server.step(float(self._v_pu[row]), float(others.sun_kw[self._roofs[row]].sum()) * 1000, due_s)
             kw[row], kvar[row], soc[row] = server.der.w / 1000, server.der.var / 1000, server.der.soc
-        steppers = self._network.steppers.copy()
+        network = self._live.at(tick)
+        steppers = network.steppers.copy()
         if self._twin:
             self._v_pu = self._twin.voltages(kw, kvar, load, source_pu, steppers)[self._bus]
         else:
-            self._v_pu = self._network.at_devices(self._network.voltages(kw, kvar, load, source_pu))
-            self._network.advance()
+            self._v_pu = network.at_devices(network.voltages(kw, kvar, load, source_pu))
+            network.advance()
         read_pu = self._v_pu.copy()
         read_pu[list(self.servers)] = [server.read_pu for server in self.servers.values()]
         columns = {"v_pu": self._v_pu, "read_pu": read_pu, "p_kw": kw, "q_kvar": kvar, "soc": soc}

@@ -22,6 +22,7 @@ from fairvolt.launch.pilot.plant import Plant
 from fairvolt.launch.pilot.recording import Traces, blocks
 from fairvolt.launch.pilot.rig import Rig, running_rig
 from fairvolt.launch.pilot.street import Case
+from fairvolt.launch.pilot.switch_reporter import SwitchReporter
 from fairvolt.operator.client import Client, insist
 from fairvolt.record import layout
 from fairvolt.record.write import Recorder, claim_record, finish_record, start_record
@@ -126,8 +127,10 @@ async def _run(
 
 async def _live_through(rig: Rig) -> tuple[int, list[dict[str, Array]]]:
     first_tick, physics = rig.tick + 1, []
+    reporter = SwitchReporter(rig.scenario, rig.client)
     for tick in range(rig.scenario.ticks):
         physics.append(await rig.step(tick))
+        reporter.step(tick)
         for event in rig.scenario.events:
             if event.tick == tick + 1 and event.kind in ("crash", "pause"):
                 rig.agents.suffer(event)

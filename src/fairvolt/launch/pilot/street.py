@@ -14,6 +14,7 @@ from fairvolt.opendss.importer import FleetOrder, import_feeder
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.links import installed_links
 from fairvolt.scenario.model import Devices, InverterSettings, Scenario
+from fairvolt.scenario.switchgear import Switchgear
 from fairvolt.units import BATTERY, SOLAR, TICK_S
 
 _VOLTS = 240
@@ -32,7 +33,7 @@ _MIX = {
     SOLAR: [make for watched in ("SMA", "SolarEdge", "OutBack") for make in (*_DRIVEN, watched, *_DRIVEN, "FIMER")],
     BATTERY: ["Fronius GEN24", "FIMER", "Kostal", "Fronius GEN24", "FranklinWH", "FIMER", "FIMER", "Fronius GEN24"],
 }
-_EVENTS = ("solar", "load", "source", "crash", "pause")
+_EVENTS = ("solar", "load", "source", "crash", "pause", "open", "close")
 _MOST_BOXES, _MOST_KVA, _MOST_KV = 64, 30, 6  # its registers have 16 bits
 _MOST_DEVICE_TICKS = 20_000_000
 
@@ -121,6 +122,10 @@ def rehearsal(scenario: Scenario) -> Case:
             raise InputError(
                 f"the rig cannot do the {event.kind} at {event.at_s:g} s; it has {', '.join(_EVENTS)}, and keeps disks"
             )
+    switchgear = Switchgear(scenario)
+    while moves := switchgear.operate():
+        if switchgear.dead()[devices.bus].any():
+            raise InputError(f"the rig cannot do the outage at {moves[0].at_s:g} s; close a tie in the same instant")
     if scenario.ticks * len(devices) > _MOST_DEVICE_TICKS:
         raise InputError(
             f"with so many devices the rig runs at most {_MOST_DEVICE_TICKS * TICK_S / len(devices):.0f} s"

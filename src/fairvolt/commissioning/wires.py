@@ -1,0 +1,101 @@
+"""The settings that follow from the wires. Controllers run this too when switches move, so it needs only NumPy."""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+
+from fairvolt.commissioning.districts import commission_districts
+from fairvolt.commissioning.margins import commission_margins, commission_wards
+from fairvolt.grid.distance import allowance_pu
+from fairvolt.grid.network import Network
+from fairvolt.scenario.model import Scenario
+from fairvolt.table import reach
+from fairvolt.units import Array
+
+_LEAST_SWING_PU = 0.003
+_CORNERS = np.array([-2.0, -1.0, 0.0, 1.0, 2.0])
+# A strain's terms (1, load, sun, headroom, reserve) on the days when a device reads furthest from its neighbors.
+_HARD_DAYS = np.array([[[1, 5, 0, 0, 0], [1, 5, 0.3, 1, 1]], [[1, 0, 1, 0, 0], [1, 0.5, 1, 1, 0.5]]])
+_WITNESSES = 3  # so that two may be down
+
+
+class Responses(NamedTuple):
+    kw: Array  # each device's change over the table's four segments
+    kvar: Array
+    segments_pu: Array  # and each bus's
+    unloaded_pu: Array
+    loaded_pu: Array
+    sun_pu: Array  # what full sun adds
+
+
+def study_swings(scenario: Scenario, network: Network, settings: Array) -> Responses:
+    """Fills in `settings`."""
+    devices = scenario.devices
+    sun_kw = devices.sun_kw(1.0)
+    above, below = (devices.soc - devices.soc_floor) * devices.kwh, (devices.soc_max - devices.soc) * devices.kwh
+    lent_kw = devices.kw * ~devices.vars_only
+    kw, kvar = reach(devices.kind, devices.kva, lent_kw, above, below, sun_kw).power(_CORNERS[:, None])
+    kw, kvar = np.diff(kw, axis=0), np.diff(kvar.clip(-devices.kvar_absorb, devices.kvar_inject), axis=0)
+    segments = network.response(kw, kvar)
+    alone = _own_zone_swing(scenario, network, kw, kvar)
+    swing = np.maximum(network.at_devices(segments), alone)
+    if scenario.circuit is not None:
+        settings["others_spill_share"] = 1 - (alone[0] / np.maximum(swing[0], 1e-9)).clip(0.2, 1)
+    settings["swing_pu"] = np.maximum(swing, _LEAST_SWING_PU).T * scenario.inverters.swing_error
+    widest = np.zeros(len(scenario.zones))
+    np.maximum.at(widest, devices.zone, settings["swing_pu"][:, 1:3].max(axis=1))
+    settings["zone_swing_pu"] = widest[devices.zone]
+
+    nothing, every_bus = np.zeros(len(devices)), np.ones(len(scenario.buses))
+    loaded = network.voltages(nothing, nothing, every_bus, scenario.source_pu * every_bus)
+    unloaded = network.voltages(nothing, nothing, 0 * every_bus, scenario.source_pu * every_bus)
+    return Responses(kw, kvar, segments, unloaded, loaded, network.response(sun_kw, nothing))
+
+
+def study_care(
+    scenario: Scenario,
+    network: Network,
+    settings: Array,
+    responses: Responses,
+    section: Array,
+    guardians: Callable[[Array], Array],
+) -> Array:
+    """Fills in what each device knows of the buses and devices around it. Returns its worst bus on each side."""
+    kw, kvar, segments, unloaded, loaded, rise = responses
+    sag = unloaded - loaded
+    low = np.array([-unloaded, sag, -rise, -segments[2], -segments[3]])
+    high = np.array([unloaded, -sag, rise, -segments[1], -segments[0]])
+    terms = np.array([low, high])
+    own, by_bus = np.moveaxis(network.at_devices(terms), -1, 0), np.moveaxis(terms, -1, 0)
+    zone, (a, b) = scenario.devices.zone, scenario.links.T
+    links = scenario.links[(zone[a] == zone[b]) & (section[a] == section[b])]
+    settings["allowance_pu"] = allowance_pu(scenario)
+    settings["lead_pu"] = _leads(links, own)
+    worst_bus = commission_margins(scenario, settings, by_bus, own, guardians)
+    commission_wards(scenario, settings, links, own, kw, kvar, by_bus, worst_bus)
+    commission_districts(scenario, settings, worst_bus)
+    return worst_bus
+
+
+def _leads(links: Array, own: Array) -> Array:
+    """For each device and side, the most by which it leads its third-nearest neighbor in voltage, on the hard days."""
+    row, other = np.r_[links, links[:, ::-1]].T
+    count = np.bincount(row, minlength=len(own))
+    chosen = (np.cumsum(count) - count + np.minimum(count, _WITNESSES) - 1)[count > 0]
+    leads = np.where(count[:, None] > 0, 0, [np.inf, np.inf])  # a neighbor beyond a regulator bears out nothing
+    for side, days in enumerate(_HARD_DAYS):
+        for strain in days @ own[:, side].T:
+            lead = strain[row] - strain[other]
+            leads[count > 0, side] = np.maximum(leads[count > 0, side], lead[np.lexsort((lead, row))][chosen])
+    return leads
+
+
+def _own_zone_swing(scenario: Scenario, network: Network, kw: Array, kvar: Array) -> Array:
+    """Phases push against each other, so on an unbalanced feeder a zone can swing further alone than with the rest."""
+    swing = np.zeros_like(kw)
+    if scenario.circuit is not None:
+        for zone in np.unique(scenario.devices.zone):
+            inside = scenario.devices.zone == zone
+            swing[:, inside] = network.at_devices(network.response(kw * inside, kvar * inside))[:, inside]
+    return swing

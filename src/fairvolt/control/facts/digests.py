@@ -1,0 +1,82 @@
+"""The digests that ordinary frames carry, and who asks when they differ."""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from fairvolt import chance
+from fairvolt.control.frames import addressees
+from fairvolt.control.rows import RowState
+from fairvolt.control.settings import NOBODY, Fleet
+from fairvolt.units import Array
+
+_ASKERS = 1.0  # of all who hear a frame whose digest differs from theirs
+_SHORTEST_REST_TICKS, _LONGEST_REST_TICKS = 25, 800
+_DOUBT_FACTOR, _MOST_DOUBT = 3.0, 16
+_PATIENCE_TICKS = 8  # before it asks, since a push may be on its way
+
+
+class Digests:
+    """For each row, the zones whose facts it holds, and a digest of each one's."""
+
+    def __init__(self, fleet: Fleet, home_zone: Array) -> None:
+        self.zones = np.column_stack([fleet.settings["zone"], home_zone, fleet.relays])
+        self.values = np.zeros(self.zones.shape, np.uint32)
+
+    def zones_of(self, row: int) -> set[int]:
+        return set(self.zones[row].tolist())
+
+    def stamp(self, frames: Array, sender_rows: Array) -> None:
+        frames["to"] -= self._own(sender_rows, frames)[0] * (frames["to"] == NOBODY)
+
+    def compare(self, rows: Array, frames: Array) -> tuple[Array, Array]:
+        """For each delivery, whether it bears out its hearer's facts, and whether it belies them."""
+        own, is_followed = self._own(rows, frames)
+        telling, same = is_followed & (addressees(frames) == NOBODY), own == NOBODY - frames["to"]
+        return telling & same, telling & ~same
+
+    def _own(self, rows: Array, frames: Array) -> tuple[Array, Array]:
+        matches = self.zones[rows] == frames["zone"][:, None]
+        return self.values[rows, matches.argmax(axis=1)], matches.any(axis=1)
+
+
+class Asking(RowState):
+    """Only a frame that arrives can make a radio ask, and all who hear it draw lots for that."""
+
+    def __init__(self, ids: Array) -> None:
+        self._dice = chance.keys(0, "asking for facts", ids)
+        self._doubt = np.zeros(len(ids), np.int64)  # ticks running in which all that it heard differed
+        self._rested_tick = np.zeros(len(ids), np.int64)
+        self._rest_ticks = np.full(len(ids), _SHORTEST_REST_TICKS)
+        self._due_tick, self._whom, self._zone = np.zeros((3, len(ids)), np.int64)  # its next question
+
+    def note_news(self, row: int, tick: int) -> None:
+        """Digests differ while news spreads."""
+        self._due_tick[row], self._rest_ticks[row] = 0, _SHORTEST_REST_TICKS
+        self._rested_tick[row] = tick + _PATIENCE_TICKS
+
+    def note_same(self, rows: Array, senders: Array, zones: Array) -> None:
+        self._doubt[rows] = 0
+        self._due_tick[rows[(self._whom[rows] == senders) & (self._zone[rows] == zones)]] = 0
+
+    def note_different(self, tick: int, rows: Array, frames: Array, hearers: Array) -> None:
+        order = np.lexsort((frames["zone"], frames["sender"], rows))
+        rows, first = np.unique(rows[order], return_index=True)
+        # One that differs from all it hears is the odd one out, and need not leave the asking to others.
+        drawn = chance.uniform(self._dice[rows], tick) * hearers[rows] < _ASKERS * _DOUBT_FACTOR ** self._doubt[rows]
+        asks = drawn & (self._rested_tick[rows] <= tick)
+        self._doubt[rows] = np.minimum(self._doubt[rows] + 1, _MOST_DOUBT)
+        rows, frames = rows[asks], frames[order[first[asks]]]
+        self._due_tick[rows], self._whom[rows], self._zone[rows] = (
+            tick + _PATIENCE_TICKS,
+            frames["sender"],
+            frames["zone"],
+        )
+        self._rest_ticks[rows[tick - self._rested_tick[rows] > _LONGEST_REST_TICKS]] = _SHORTEST_REST_TICKS
+        self._rested_tick[rows] = tick + self._rest_ticks[rows]
+        self._rest_ticks[rows] = np.minimum(2 * self._rest_ticks[rows], _LONGEST_REST_TICKS)
+
+    def questions(self, tick: int, running: Array) -> Iterator[tuple[int, int, int]]:
+        """Each row that asks now, whom, and about which zone."""
+        rows = np.flatnonzero((self._due_tick == tick) & running)
+        return zip(rows.tolist(), self._whom[rows].tolist(), self._zone[rows].tolist(), strict=True)

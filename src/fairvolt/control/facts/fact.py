@@ -1,0 +1,77 @@
+"""A fact, and its bytes on the air and on a disk."""
+
+import hashlib
+import struct
+from collections.abc import Iterator
+from enum import IntEnum
+from functools import lru_cache
+from typing import NamedTuple
+
+from fairvolt.control.registry.records import Entry
+
+FACT_LIMIT_BYTES = 2048
+MOST_ZONES = 900  # of one fact, which leaves room for a value
+MARK_BYTES = 4
+
+_HEAD = struct.Struct("<BIQHH")
+_FIRST_ON_DISK = 0xFFFFFF00  # a kind is stored in place of a device, and no device has such an id
+_STORED_FORMAT = b"\xf0"  # nor does a record begin so
+
+Key = tuple[int, int]
+
+
+class FactKind(IntEnum):
+    """Controllers keep and pass on kinds that they do not know."""
+
+    SWITCH = 1
+
+
+class Fact(NamedTuple):
+    """Of two with one key the greater tuple wins, so facts merge in any order, even if two share a version."""
+
+    kind: int
+    subject: int  # 32 bits
+    version: int
+    zones: tuple[int, ...]  # that it concerns; the same in every version
+    value: bytes
+
+    @property
+    def key(self) -> Key:
+        return self.kind, self.subject
+
+    @property
+    def mark(self) -> bytes:
+        return _mark(self)
+
+    def encode(self) -> bytes:
+        head = _HEAD.pack(self.kind, self.subject, self.version, len(self.zones), len(self.value))
+        return head + struct.pack(f"<{len(self.zones)}H", *self.zones) + self.value
+
+    def entry(self, holder: int) -> Entry:
+        return Entry(holder, _FIRST_ON_DISK + self.kind, self.subject, _STORED_FORMAT + self.encode() + self.mark)
+
+
+def decoded(data: bytes) -> Iterator[Fact]:
+    """Encodings that follow each other, as far as they are whole."""
+    while len(data) >= _HEAD.size:
+        kind, subject, version, zones, value_bytes = _HEAD.unpack_from(data)
+        value_at = _HEAD.size + 2 * zones
+        if (end := value_at + value_bytes) > min(len(data), FACT_LIMIT_BYTES):
+            return
+        yield Fact(kind, subject, version, struct.unpack_from(f"<{zones}H", data, _HEAD.size), data[value_at:end])
+        data = data[end:]
+
+
+def is_fact(entry: Entry) -> bool:
+    return entry.device >= _FIRST_ON_DISK
+
+
+def stored_fact(entry: Entry) -> Fact | None:
+    """None unless the entry is an undamaged one."""
+    fact = next(decoded((entry.body or b"")[len(_STORED_FORMAT) :]), None)
+    return fact if fact and fact.entry(entry.holder) == entry else None
+
+
+@lru_cache(maxsize=4096)
+def _mark(fact: Fact) -> bytes:
+    return hashlib.blake2b(fact.encode(), digest_size=MARK_BYTES).digest()

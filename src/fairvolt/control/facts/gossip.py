@@ -1,0 +1,205 @@
+"""The facts of a batch of controllers. News is pushed a few times; whoever missed it is found by the digests.
+
+Only a row with something to save or to send is stepped as a Python object.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Mapping, Sequence
+
+import numpy as np
+
+from fairvolt import chance
+from fairvolt.control.facts.digests import Asking, Digests
+from fairvolt.control.facts.fact import FACT_LIMIT_BYTES, Fact, Key, stored_fact
+from fairvolt.control.facts.holder import Holder
+from fairvolt.control.facts.letters import Summary, bucket_of, is_about_facts
+from fairvolt.control.frames import Delivery, Mail, addressees
+from fairvolt.control.registry.records import Entry
+from fairvolt.control.rows import every
+from fairvolt.control.settings import NOBODY, Fleet
+from fairvolt.units import Array
+
+# For each push of news: how many ticks after it came, and how many of the radios that hear each other take part.
+_PUSHES = ((0, 8.0), (5, 3.0), (20, 2.0))
+_LETTER_GAP_TICKS = 2
+_REWRITE_TICKS = 50
+
+
+def admit_all(fact: Fact) -> bool:
+    return True
+
+
+class Facts:
+    def __init__(self, fleet: Fleet) -> None:
+        self.admits: Callable[[Fact], bool] = admit_all  # asked before a row takes one, as for a signature
+        self.changed: set[int] = set()  # the devices whose facts have changed, until the node clears it
+        self._holders: dict[int, Holder] = {}  # by device id, as is all that outlives a change of rows
+        self._pushes: dict[int, list[tuple[Holder, Key]]] = defaultdict(list)  # by tick
+        self._sending: dict[int, int] = {}  # the tick at which each may send its next letter
+        self._writes: list[Entry] = []
+        self._failed: list[Entry] = []
+        self._mail: list[Mail] = []
+        self._tick = 0
+        self._ids = fleet.settings["id"][:0]
+        self._asking = Asking(self._ids)
+        self.follow(fleet, fleet.settings["zone"])
+
+    def follow(self, fleet: Fleet, home_zone: Array) -> None:
+        """Go on with other zones, or more rows. A row drops the facts that no longer concern it."""
+        old_ids, asking = self._ids, self._asking
+        self._ids = np.ascontiguousarray(fleet.settings["id"])
+        self._asking, self._dice = Asking(self._ids), chance.keys(0, "telling facts", self._ids)
+        self._asking.restore(self._ids.searchsorted(old_ids), asking.save(np.arange(len(old_ids))))
+        self._hearers = np.maximum((fleet.neighbors != NOBODY).sum(axis=1), 1)
+        self._thinness = fleet.settings["thinness"]
+        self._digests = Digests(fleet, home_zone)
+        for holder in self._holders.values():
+            zones = self._digests.zones_of(row := self._row(holder.device))
+            for fact in [fact for fact in holder.facts.values() if zones.isdisjoint(fact.zones)]:
+                self._writes.append(holder.drop(fact))
+                self.changed.add(holder.device)
+            self._digest(row)
+
+    def start(self, stored: Iterable[Entry]) -> None:
+        """What controllers find on disk."""
+        found = [(entry.holder, fact) for entry in stored if (fact := stored_fact(entry))]
+        for device, fact in found:
+            self._holder(self._row(device)).facts[fact.key] = fact
+        for device in {device for device, _ in found}:
+            self._digest(self._row(device))
+            self.changed.add(device)
+
+    def stop(self, rows: Array) -> None:
+        """These controllers lose all that is not on disk."""
+        stopped = self._holders.keys() & self._ids[rows].tolist()
+        for device in stopped:
+            del self._holders[device]
+            self._sending.pop(device, None)
+        self._writes = [entry for entry in self._writes if entry.holder not in stopped]
+        self.changed |= stopped
+        self._digests.values[rows] = 0
+        self._asking.restore(rows, Asking(self._ids[rows]).save(np.arange(len(rows))))
+
+    def held_by(self, device: int) -> Mapping[Key, Fact]:
+        return self._holders[device].facts if device in self._holders else {}
+
+    def is_saved(self, device: int, fact: Fact) -> bool:
+        return device in self._holders and self._holders[device].has_saved(fact)
+
+    def give(self, devices: Sequence[int], fact: Fact) -> None:
+        """From outside the mesh. A device ignores one that is outranked, or concerns none of its zones."""
+        if len(fact.encode()) > FACT_LIMIT_BYTES:
+            raise ValueError(f"a fact has at most {FACT_LIMIT_BYTES} bytes")
+        for device in devices:
+            self._learn(self._row(device), fact, is_first=device == devices[0])
+
+    def outranking(self, device: int, fact: Fact) -> Fact:
+        """With a version that beats the one which that device holds, whatever clock that came from."""
+        held = self.held_by(device).get(fact.key)
+        return fact._replace(version=max(fact.version, held.version + 1)) if held else fact
+
+    def step(self, heard: Delivery, written: Sequence[tuple[Entry, bool]], running: Array) -> Delivery:
+        """Returns what is left for the rule and the registry: no digests, and none of the mail that was read here."""
+        self._tick += 1
+        if letters := [(row, mail) for row, mail in heard.mail if is_about_facts(mail.body)]:
+            heard = heard._replace(mail=[each for each in heard.mail if not is_about_facts(each[1].body)])
+            for row, mail in dict.fromkeys(letters):
+                self._read(row, mail)
+        if self._holders or not every(heard.frames["to"] == NOBODY):
+            self._compare(heard.rows, heard.frames)
+            heard = heard._replace(frames=heard.frames.copy())
+            heard.frames["to"] = addressees(heard.frames)
+            self._see_to_disk(written)
+            self._send(running)
+        return heard
+
+    def stamp(self, frames: Array, sender_rows: Array) -> None:
+        if self._holders:
+            self._digests.stamp(frames, sender_rows)
+
+    def take_writes(self) -> list[Entry]:
+        writes, self._writes = self._writes, []
+        return writes
+
+    def take_mail(self) -> list[Mail]:
+        mail, self._mail = self._mail, []
+        return mail
+
+    def _read(self, row: int, mail: Mail) -> None:
+        holder = self._holder(row)
+        if summary := Summary.decode(mail.body):
+            self._answer(row, mail.sender, summary)
+        for fact in holder.reader.facts_in(mail.body):
+            if fact == holder.facts.get(fact.key):
+                holder.note_told(fact.key)
+            else:
+                self._learn(row, fact)
+
+    def _learn(self, row: int, fact: Fact, is_first: bool = False) -> None:
+        holder = self._holder(row)
+        held = holder.facts.get(fact.key)
+        if (held and held >= fact) or self._digests.zones_of(row).isdisjoint(fact.zones) or not self.admits(fact):
+            return
+        self._writes.append(holder.keep(fact))
+        self.changed.add(holder.device)
+        self._digest(row)
+        self._asking.note_news(row, self._tick)
+        # By lot, and not by counting echoes, which loss would make fewer.
+        lots = chance.uniform(self._dice[row], self._tick * len(_PUSHES) + np.arange(len(_PUSHES)))
+        for turn, (after_ticks, tellers) in enumerate(_PUSHES):
+            if is_first or self._thinness[row] >= max(turn, 1) or lots[turn] * self._hearers[row] < tellers:
+                self._pushes[self._tick + after_ticks + is_first].append((holder, fact.key))
+
+    def _compare(self, rows: Array, frames: Array) -> None:
+        agrees, differs = self._digests.compare(rows, frames)
+        if np.count_nonzero(differs):
+            self._asking.note_different(self._tick, rows[differs], frames[differs], self._hearers)
+        self._asking.note_same(rows[agrees], frames["sender"][agrees], frames["zone"][agrees])
+
+    def _summarize(self, holder: Holder, to: int, zone: int, is_reply: bool) -> None:
+        self._mail.append(Mail(holder.device, to, Summary(zone, is_reply, holder.buckets(zone)).encode()))
+
+    def _answer(self, row: int, asker: int, summary: Summary) -> None:
+        if summary.zone not in self._digests.zones_of(row):
+            return
+        holder = self._holder(row)
+        differing = {at for at, own in enumerate(holder.buckets(summary.zone)) if own != summary.buckets[at]}
+        holder.tell((fact.key for fact in holder.of_zone(summary.zone) if bucket_of(fact) in differing), is_news=False)
+        self._sending.setdefault(holder.device, self._tick)
+        if not summary.is_reply and any(summary.buckets[at] for at in differing):  # the asker may be the one ahead
+            self._summarize(holder, asker, summary.zone, is_reply=True)
+
+    def _send(self, running: Array) -> None:
+        for row, whom, zone in self._asking.questions(self._tick, running):
+            self._summarize(self._holder(row), whom, zone, is_reply=False)
+        for holder, key in self._pushes.pop(self._tick, ()):
+            if self._holders.get(holder.device) is holder:
+                holder.tell([key], is_news=True)
+                self._sending.setdefault(holder.device, self._tick)
+        for device in sorted(device for device, tick in self._sending.items() if tick <= self._tick):
+            if not (holder := self._holders[device]).has_letters:
+                del self._sending[device]
+            elif running[self._row(device)]:
+                self._mail.append(Mail(device, int(NOBODY), holder.next_letter()))
+                self._sending[device] = self._tick + _LETTER_GAP_TICKS
+
+    def _see_to_disk(self, written: Sequence[tuple[Entry, bool]]) -> None:
+        for entry, synced in written:
+            if not synced:
+                self._failed.append(entry)
+            elif holder := self._holders.get(entry.holder):
+                holder.note_synced(entry)
+        if self._failed and self._tick % _REWRITE_TICKS == 0:
+            failed, self._failed = self._failed, []
+            self._writes += [each for each in failed if (own := self._holders.get(each.holder)) and own.awaits(each)]
+
+    def _digest(self, row: int) -> None:
+        self._digests.values[row] = [self._holder(row).digest(zone) for zone in self._digests.zones[row].tolist()]
+
+    def _holder(self, row: int) -> Holder:
+        if (device := int(self._ids[row])) not in self._holders:
+            self._holders[device] = Holder(device)
+        return self._holders[device]
+
+    def _row(self, device: int) -> int:
+        return int(self._ids.searchsorted(np.uint32(device)))

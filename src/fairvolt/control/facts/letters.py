@@ -1,0 +1,85 @@
+"""The bodies of the mail that carries facts."""
+
+import struct
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from fairvolt.control.facts.fact import MARK_BYTES, Fact, decoded
+from fairvolt.control.frames import MAIL_BODY_LIMIT_BYTES
+
+BUCKETS = 16
+
+_FACTS, _PART, _SUMMARY = b"\xf0", b"\xf1", b"\xf2"  # the registry's mail begins lower
+_PART_HEAD = struct.Struct(f"<c{MARK_BYTES}sBB")
+_PART_BYTES = MAIL_BODY_LIMIT_BYTES - _PART_HEAD.size
+_SUMMARY_BODY = struct.Struct(f"<cH?{BUCKETS}H")
+_MOST_UNFINISHED = 8
+
+
+def is_about_facts(body: bytes) -> bool:
+    return body >= _FACTS
+
+
+def bucket_of(fact: Fact) -> int:
+    return (fact.kind + fact.subject) % BUCKETS
+
+
+def bucket_digests(facts: Iterable[Fact]) -> tuple[int, ...]:
+    digests = [0] * BUCKETS
+    for fact in facts:
+        digests[bucket_of(fact)] ^= int.from_bytes(fact.mark[:2])
+    return tuple(digests)
+
+
+class Summary(NamedTuple):
+    """What its sender holds for a zone. It asks for the facts of each bucket that differs."""
+
+    zone: int
+    is_reply: bool
+    buckets: tuple[int, ...]
+
+    def encode(self) -> bytes:
+        return _SUMMARY_BODY.pack(_SUMMARY, self.zone, self.is_reply, *self.buckets)
+
+    @classmethod
+    def decode(cls, body: bytes) -> "Summary | None":
+        if body[:1] != _SUMMARY or len(body) != _SUMMARY_BODY.size:
+            return None
+        _, zone, is_reply, *buckets = _SUMMARY_BODY.unpack(body)
+        return cls(zone, is_reply, tuple(buckets))
+
+
+def first_letters(facts: Iterable[Fact]) -> tuple[list[bytes], list[Fact]]:
+    """One letter with as many of the first facts as fit, or else all the parts of the first. And which those are."""
+    body, taken = _FACTS, list[Fact]()
+    for fact in facts:
+        if len(body) + len(data := fact.encode()) <= MAIL_BODY_LIMIT_BYTES:
+            body += data
+            taken.append(fact)
+        elif taken:
+            break
+        else:
+            parts = [data[at : at + _PART_BYTES] for at in range(0, len(data), _PART_BYTES)]
+            return [_PART_HEAD.pack(_PART, fact.mark, at, len(parts)) + part for at, part in enumerate(parts)], [fact]
+    return [body] if taken else [], taken
+
+
+class Reader:
+    """Parts are named by their fact's content, so those of different senders and repeats fit together."""
+
+    def __init__(self) -> None:
+        self._unfinished: dict[bytes, dict[int, bytes]] = {}
+
+    def facts_in(self, body: bytes) -> list[Fact]:
+        if body[:1] == _FACTS:
+            return list(decoded(body[1:]))
+        if body[:1] != _PART or len(body) < _PART_HEAD.size:
+            return []
+        _, mark, index, count = _PART_HEAD.unpack_from(body)
+        parts = self._unfinished.pop(mark, {}) | {index: body[_PART_HEAD.size :]}
+        if all(at in parts for at in range(count)):
+            return [fact for fact in decoded(b"".join(parts[at] for at in range(count))) if fact.mark == mark]
+        self._unfinished[mark] = parts
+        if len(self._unfinished) > _MOST_UNFINISHED:
+            del self._unfinished[next(iter(self._unfinished))]
+        return []

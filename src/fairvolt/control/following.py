@@ -1,0 +1,53 @@
+"""Each controller's zone and settings follow from what it was commissioned with, its map, and its facts."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
+from dataclasses import replace
+
+import numpy as np
+
+from fairvolt.control.facts.fact import Fact, Key
+from fairvolt.control.settings import NOBODY, Fleet, WireMap
+
+
+class Following:
+    def __init__(self, commissioned: Fleet) -> None:
+        self.commissioned = commissioned
+        self._ids = np.ascontiguousarray(commissioned.settings["id"])
+        self._maps = {zone: each for each in commissioned.maps for zone in each.zones.tolist()}
+        self._moved: dict[int, frozenset[str]] = {}
+
+    def map_of(self, device: int) -> WireMap | None:
+        return self._maps.get(int(self.commissioned.settings["zone"][self._ids.searchsorted(np.uint32(device))]))
+
+    def moved(self, device: int) -> frozenset[str]:
+        """The switches that its present settings take to be out of their normal state."""
+        return self._moved.get(device, frozenset())
+
+    def refitted(self, present: Fleet, facts: Mapping[int, Mapping[Key, Fact]]) -> Fleet | None:
+        """Given all the facts of some devices. None if the `present` settings still hold."""
+        moved = {device: wires.moved(held) for device, held in facts.items() if (wires := self.map_of(device))}
+        if not (news := {device: own for device, own in moved.items() if own != self.moved(device)}):
+            return None
+        self._moved |= news
+        fleet = self._refit(present, news)
+        same = fleet.settings.tobytes() == present.settings.tobytes() and np.array_equal(fleet.relays, present.relays)
+        return None if same else fleet
+
+    def grow(self, commissioned: Fleet) -> Fleet:
+        """Go on with more rows or links. Returns their present settings."""
+        self.commissioned, self._ids = commissioned, np.ascontiguousarray(commissioned.settings["id"])
+        return self._refit(commissioned, self._moved) if self._moved else commissioned
+
+    def _refit(self, fleet: Fleet, devices: Iterable[int]) -> Fleet:
+        alike, settings, relays = defaultdict(list), fleet.settings.copy(), fleet.relays.copy()
+        for device in sorted(devices):
+            alike[self.map_of(device), self._moved[device]].append(device)
+        for (wires, moved), ids in alike.items():
+            own = self.commissioned.take(rows := self._ids.searchsorted(ids))
+            own = wires.refitted(own, moved) if wires and moved else own
+            if (lacking := own.relays.shape[1] - relays.shape[1]) > 0:
+                relays = np.pad(relays, ((0, 0), (0, lacking)), constant_values=NOBODY)
+            settings[rows], relays[rows] = own.settings, NOBODY
+            relays[rows, : own.relays.shape[1]] = own.relays
+        return replace(fleet, settings=settings, relays=relays)

@@ -1,0 +1,136 @@
+"""Controllers take their zones and settings from what they are told of the switches."""
+
+import itertools
+import subprocess
+import sys
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from switched_grids import TAIL, closes, opens, transfer, two_feeders, with_switches
+
+from fairvolt.commissioning.area_map import AreaMap
+from fairvolt.commissioning.commission import commission
+from fairvolt.commissioning.preflight.transfers import Transfers
+from fairvolt.grid.live_wires import live_wires
+from fairvolt.launch.campaign.draw import draw_case
+from fairvolt.launch.campaign.traits import SWITCH_REPORTS, SWITCHINGS, Wishes
+from fairvolt.scenario.generate import Feeder, lay_out
+from fairvolt.scenario.load import load_scenario
+from fairvolt.scenario.switchgear import Switchgear
+from fairvolt.scenario.tie_links import with_tie_links
+from fairvolt.scenario.write import write_scenario
+from fairvolt.simulation.region_run import RegionRun, VirtualCluster
+
+NORMAL, MOVED = [0, 0, 0, 0, 1, 1], [0, 0, 1, 1, 1, 1]
+
+
+def chain(feeders):
+    """Each feeder has a breaker and a switch, and its tail is tied to the middle of the next."""
+    world = lay_out([Feeder(30, 8, 4.0)] * feeders, np.random.default_rng(2))
+    row, switches = world.buses.name.tolist().index, {}
+    for n in range(1, feeders + 1):
+        for name, pole in (("breaker", 0), ("S", 8)):
+            switches[f"{name}{n}"] = world.buses.parent[bus := row(f"F{n:02}p{pole}")], bus, True
+        if n < feeders:
+            switches[f"tie{n}"] = row(f"F{n:02}p13"), row(f"F{n + 1:02}p6"), False
+    return with_tie_links(with_switches(world, **switches))
+
+
+def zones_at(scenario, *times_s):
+    cluster = VirtualCluster(scenario, "corridor", np.arange(6) % 3, 3)
+    run, zones = RegionRun(scenario, cluster, lambda block: None), []
+    for time_s in times_s:
+        while run.grid.tick < 10 * time_s:
+            run.step()
+        zones.append(cluster.node.fleet.settings["zone"].tolist())
+    return zones
+
+
+def test_a_map_gives_the_settings_of_a_fresh_commissioning_for_any_switch_states():
+    world = chain(6)
+    own = commission(world).take(rows := np.flatnonzero(world.devices.zone == 2))
+    wires, switchgear, tried = AreaMap.from_text(own.maps[0].text()), Switchgear(world), 0
+    names = ["breaker3", "S2", "S3", "tie2", "tie3", "breaker4", "tie4"]
+    for moved in (frozenset(each) for count in (1, 2, 4) for each in itertools.combinations(names, count)):
+        switchgear.closed = world.line_switches.normally_closed ^ np.isin(world.line_switches.name, list(moved))
+        if switchgear.has_loop():
+            continue
+        live, tried = live_wires(world, switchgear.closed), tried + 1
+        fed = ~live.off_grid[rows]
+        wanted, found = commission(live.scenario).settings[rows][fed], wires.refitted(own, moved).settings[fed]
+        assert np.array_equal(found["zone"], wanted["zone"]), moved
+        np.testing.assert_allclose(found["swing_pu"], wanted["swing_pu"], rtol=0.03, err_msg=str(moved))
+        # A bus goes to a guardian on its own side of every switch, which need not be the nearest.
+        assert (abs(found["margin_pu"] - wanted["margin_pu"]).max(axis=(1, 2)) > 0.001).sum() <= 4, moved
+    assert tried > 30
+
+
+def test_a_map_does_not_grow_with_the_utility():
+    small, large = (commission(chain(feeders)).maps[4] for feeders in (9, 45))
+    assert len(large.scenario.buses) == len(small.scenario.buses) < 400
+    assert large.report("S5", False, 1).zones == (3, 4, 5, 6)
+    assert large.report("S9", False, 1) is None
+
+
+def test_a_host_works_out_settings_without_scipy(tmp_path):
+    (tmp_path / "map").write_text(commission(two_feeders()).maps[0].text())
+    code = f"""
+import sys, numpy as np, fairvolt.host.process
+from fairvolt.commissioning.area_map import AreaMap, Fleet, blank_settings
+own = blank_settings(1)
+own["id"] = own["mapped_as"] = 3
+wires = AreaMap.from_text(open({str(tmp_path / "map")!r}).read())
+print(wires.refitted(Fleet(own, *np.zeros((2, 1, 0), int)), frozenset(["S1", "tie"])).settings["zone"])
+print("scipy" in sys.modules)
+"""
+    assert subprocess.check_output([sys.executable, "-c", code], text=True).split() == ["[1]", "False"]
+
+
+def test_they_follow_a_transfer_once_it_is_reported_and_come_back():
+    scenario = two_feeders(*transfer(2, reported_after_s=5), closes(15, "S1"), opens(15, "tie"))
+    assert zones_at(scenario, 6, 12, 20) == [NORMAL, MOVED, NORMAL]
+
+
+def test_a_late_report_does_not_undo_a_later_move():
+    scenario = two_feeders(*transfer(2, reported_after_s=10), closes(5, "S1"), opens(5, "tie"))
+    assert zones_at(scenario, 18) == [NORMAL]
+
+
+@pytest.mark.parametrize("silent", ["S1", "tie"])
+def test_half_of_the_news_moves_nobody(silent):
+    events = [event | {"reported_after_s": np.inf if event["switch"] == silent else 0} for event in transfer(2)]
+    assert zones_at(two_feeders(*events), 8) == [NORMAL]
+
+
+@pytest.mark.parametrize(("disk", "at_once"), [("kept", 1), ("old", 0), ("lost", 0)])
+def test_a_restart_keeps_the_zone_or_catches_up(disk, at_once):
+    names = two_feeders().devices.name[TAIL].tolist()
+    crash = {"at_s": 10, "kind": "crash", "devices": names, "down_s": 2, "disk": disk}
+    first, later = zones_at(two_feeders(*transfer(2), crash), 12, 22)
+    assert (first[TAIL], later) == ([at_once] * 2, MOVED)
+
+
+def test_drawn_links_cross_each_tie(tmp_path):
+    write_scenario(chain(2), tmp_path / "scenario")
+    (tmp_path / "scenario" / "links.csv").unlink()
+    loaded = load_scenario(tmp_path / "scenario")
+    assert np.not_equal(*loaded.devices.zone[loaded.links.T]).sum() == 16
+
+
+def test_validate_names_the_transfers_that_cannot_work_and_a_slow_reentry():
+    light = two_feeders()
+    assert str(Transfers(light)).endswith("single transfers 2, with a warning 0") and not Transfers(light).concerns()
+    unlinked = Transfers(replace(light, links=np.delete(light.links, 3, axis=0))).concerns()
+    assert ["add links across the tie" in each.text for each in unlinked] == [True, True]
+    weak, slow = Transfers(replace(light, buses=replace(light.buses, load_kw=5.2 * light.buses.load_kw))).concerns()
+    assert weak.about == "'tie' closed and 'breaker' open" and "at the evening peak, 'b1'" in weak.text
+    assert "set reenter_s = 15" in slow.text
+
+
+@pytest.mark.parametrize("trait", [*SWITCHINGS, *SWITCH_REPORTS])
+def test_the_campaign_switches_only_when_forced(trait):
+    for seed in range(1, 5):
+        case = draw_case(seed, "brief", wishes=Wishes((trait,)))
+        assert trait in case.traits and len(Switchgear(case.scenario).reported) >= 2
+        assert not len(draw_case(seed, "brief").scenario.line_switches)
