@@ -3,6 +3,7 @@
 from fairvolt.agent.custody import Custody
 from fairvolt.agent.inverter import Reading
 from fairvolt.agent.set_points import SetPoint
+from fairvolt.agent.standby import Standby
 from fairvolt.units import KVAR_SHARE, TICK_S
 
 POLL_TICKS, REVERT_S = 3, 2
@@ -33,7 +34,7 @@ class Driver:
         self.lease, self.read_s, self._first_written, self._held_until_s = 0, 0.0, (0, 0, 0.0), 0.0
         self.has_lease = self.writing = self.probe_wanted = self.release_wanted = self.commands_lapsed = False
         self.problem = self.refusal = ""
-        self.custody = Custody(state, REVERT_S)
+        self.custody, self.standby = Custody(state, REVERT_S), Standby(state, REVERT_S)
         self.controller_waits, self.sees_twin, self.only_settings_remain = True, False, False
         self._inverter, self._state, self._clock, self._see_write = inverter, state, clock, see_write
         self._written = None

@@ -1,5 +1,7 @@
 """For a driver that is tested without its controller and its neighbors."""
 
+from concurrent.futures import Future
+from contextlib import suppress
 from dataclasses import replace
 
 from fairvolt.agent.state import State
@@ -17,3 +19,10 @@ class LocalState:
         state = replace(self.now, **changes)
         assert len(state.note()) <= NOTE_LIMIT_BYTES
         self.now = State.of(Engagement(b"", state.engaged, state.note()))
+
+    def save_in_background(self, **changes):
+        saved = Future()
+        with suppress(TimeoutError):
+            self.save(**changes)
+            saved.set_result(None)
+        return saved

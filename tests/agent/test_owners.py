@@ -127,12 +127,23 @@ def test_an_export_limit_is_lifted_neither_at_rest_nor_by_a_spill(box, quirks):
 
 
 @still_broken("the export limit cannot be read, and a cut needs its limit before the sun comes")
-def test_nor_by_a_cut(box):
+def test_nor_by_a_cut_of_a_roof_without_caps(box):
     box = box(SOLAR_ROW, MODERN, prepare=with_program(own_limit_w=2000))
     box.driver.allowed = Allowed(0.6, True)
     box.assume_probed()
     kw = outputs_kw(box, 0, 3)[-1]
     assert kw <= 3
+    assert_mended(kw < 2.02, kw)
+
+
+@still_broken("a spill's limit hides that the home's load has fallen")
+def test_nor_if_the_homes_load_falls_during_a_spill(box):
+    box = box(SOLAR_ROW, MODERN)
+    box.assume_probed()
+    box.drive(-1, 0, box.gives(3, 0))
+    box.server.own_limit_w = 2000
+    kw = outputs_kw(box, -1, 3)[-1]
+    assert kw < 3.02
     assert_mended(kw < 2.02, kw)
 
 

@@ -8,11 +8,12 @@ from dataclasses import replace
 
 from fairvolt.agent import points
 from fairvolt.agent.control_state import ControlState, Memory
-from fairvolt.agent.fitness import BARRED_FROM_GRID, obstacles
+from fairvolt.agent.fitness import BARRED_FROM_GRID, curve_obstacle, obstacles
 from fairvolt.agent.inverter import Inverter, Reading
 from fairvolt.agent.probe import LEAST_SUN
 from fairvolt.agent.registers import InverterError, Registers
 from fairvolt.agent.settings import InverterAccess
+from fairvolt.agent.volt_var import VoltVar
 from fairvolt.errors import CutShort
 from fairvolt.units import BATTERY, SOLAR
 from fairvolt.wire.addresses import Address, address_text
@@ -90,6 +91,8 @@ def _verdict(registers: Registers, access: InverterAccess, kind: int) -> tuple[l
         lines.append(
             "  It does not tell what the panels could give; under a limit, its last free output stands for that."
         )
+    no_curve = curve_obstacle(VoltVar.find(registers), inverter, may_replace=False)
+    lines.append(f"  It would get no standby curve: {no_curve}." if no_curve else "  It could hold a standby curve.")
     if inverter.barred_from_grid:
         lines.append(f"  Note that {BARRED_FROM_GRID}.")
     if registers.unreadable:

@@ -52,6 +52,7 @@ class Memory(NamedTuple):
     as_found: Callable[[], Values]  # by the probe; empty unless it must be handed back
     commanded: dict[str, Values]  # this start's values that may be in force; empty after a write that failed
     probed_s: Callable[[], int] = int  # the timers that the probe set, if the record tells
+    lasting: Callable[[], Values] = dict  # as in `State`
 
 
 class ControlState:
@@ -59,7 +60,7 @@ class ControlState:
 
     def __init__(self, registers: Registers, revert_s: int, kind: int, inverter: Inverter, memory: Memory) -> None:
         self._registers, self._revert_s, self._read_s = registers, revert_s, 0.0
-        self._inverter, (self._as_found, self._commanded, self._probed_s) = inverter, memory
+        self._inverter, (self._as_found, self._commanded, self._probed_s, _) = inverter, memory
         self._found: dict[str, _Found] = {}
         self.in_force: list[str] = []  # the controls that asked for something when they were last read
         self.fixed_power_factor = ""  # the point that enabled one then, if any

@@ -48,6 +48,7 @@ class AgentNode(HostedNode):
         core = Node(fleet, rule, placement, registry=self.registry, meter_share=METER_SHARE)
         super().__init__(core, DirectRadio(core.ids, fleet.neighbors, core.frame_type), disk, nonce)
         self.engager, self.terminal = Engager(driver, state), Terminal(settings.controller)
+        driver.standby.rule_has_curves = bool(rule.payload)
         self.is_measured, self._clock_s = False, 0.0
         self.commanding = False  # its latest command is meant for the inverter
         self._settings, self._state, self._driver = settings, state, driver
@@ -112,6 +113,8 @@ class AgentNode(HostedNode):
             elif answer.record and answer.record.enrolled and self._drives and answer.tick <= self._unheld_tick:
                 # It was held back meanwhile, and says nothing of the output.
                 answers.append(Answer(answer.request, "retry", "its command has not been in force throughout"))
+            elif answer.record and (delay := self._driver.standby.delay(self._driver.allowed, self._drives)):
+                answers.append(Answer(answer.request, "retry", delay))
             else:
                 answers.append(answer)
         return answers + self.engager.answers(self._tick, self.registry.why_silent)
@@ -127,7 +130,13 @@ class AgentNode(HostedNode):
         if isinstance(request, EngagementRequest):
             vars_reversed = var_sign(self._state.now, self._settings.inverter) < 0
             reason = {"reason": answer.reason} if answer.reason else {}
-            return {"status": answer.status, "mode": self.engager.mode, "vars_reversed": vars_reversed, **reason}
+            return {
+                "status": answer.status,
+                "mode": self.engager.mode,
+                "vars_reversed": vars_reversed,
+                **reason,
+                **self._standby,
+            }
         in_force = self._drives if answer.record.enrolled else request.kind == "retire"
         if in_force and answer.excess > 0:
             # Nothing tells a meter that is off from an inverter that gives too much.
@@ -147,7 +156,12 @@ class AgentNode(HostedNode):
             status |= {"soc": None} if reading.soc is None else {}  # the controller then has only the table's
         if why_silent := self.registry.why_silent:  # a replacement may have released it
             return status | {"mode": "recovering", "problem": why_silent}
-        return status | {"mode": self.engager.mode, "problem": driver.problem or driver.refusal or None}
+        return status | {"mode": self.engager.mode, "problem": driver.problem or driver.refusal or None} | self._standby
+
+    @property
+    def _standby(self) -> dict[str, str]:
+        """What its inverter keeps to with no command."""
+        return {"standby": self._driver.standby.describe()} if self.engager.mode == "engaged" else {}
 
     @property
     def _drives(self) -> bool:

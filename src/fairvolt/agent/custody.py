@@ -82,10 +82,11 @@ class Custody:
 def before_a_probe(unit: Unit, state: State, seen: Values) -> dict[str, Any]:
     """What its record must hold. A unit that an earlier probe set up, under whatever name, was not found so."""
     identity = unit.inverter.identity
-    earlier = next((_as_found(debt) for debt in reversed(state.owed) if _was_set_up(unit, debt)), seen)
+    earlier = next((State(**debt) for debt in reversed(state.owed) if _was_set_up(unit, debt)), State())
+    found = {point: earlier.as_found.get(point, value) for point, value in seen.items()} | earlier.lasting
     return {
         "identity": str(identity),
-        "to_restore": [[*point, earlier.get(point, value)] for point, value in seen.items()],
+        "to_restore": [[*point, value] for point, value in found.items()],
         "owed": [debt for debt in state.owed if identity.match(debt["identity"]) not in _OWN],
     }
 
@@ -93,18 +94,27 @@ def before_a_probe(unit: Unit, state: State, seen: Values) -> dict[str, Any]:
 def _reclaiming(unit: Unit, owed: list[Debt]) -> dict[str, Any]:
     """The changes to the record that have this unit handed back, if it is owed that."""
     for debt in owed:
-        if unit.inverter.identity.match(debt["identity"]) in _OWN and any(_traces(unit, debt)):
+        may_hold_agents = State(**debt).marked  # those outlast a power cut
+        if unit.inverter.identity.match(debt["identity"]) in _OWN and (may_hold_agents or any(_traces(unit, debt))):
             # Those with the same settings may be its stand-ins.
-            others = [other for other in owed if other["to_restore"] != debt["to_restore"]]
-            return {**_payable(unit, debt), "habits": [], "owed": others}
+            alike = [other for other in owed if other is not debt and State(**other).as_found == State(**debt).as_found]
+            others = [other for other in owed if other is not debt and (other not in alike or State(**other).marked)]
+            return {**_payable(unit, _with_marks(debt, alike)), "habits": [], "owed": others}
     return {}
+
+
+def _with_marks(debt: Debt, stand_ins: list[Debt]) -> Debt:
+    lasting = (own := State(**debt)).lasting
+    for point, entry in (pair for other in stand_ins for pair in State(**other).lasting.items()):
+        lasting[point] = lasting.get(point, entry[:1]) + entry[1:]
+    return {**debt, "to_restore": own.with_lasting(lasting)}
 
 
 def _payable(unit: Unit, debt: Debt) -> Debt:
     """New firmware keeps the old settings, but may lack some of their points."""
     kept = debt["to_restore"]
     if not unit.controls.lacking:  # or it may still be starting
-        shown = unit.controls.read()
+        shown = {*unit.controls.read(), *unit.lasting_points}
         kept = [[model, name, value] for model, name, value in kept if (model, name) in shown]
     return Debt(identity=str(unit.inverter.identity), to_restore=kept, revert_s=debt["revert_s"])
 
@@ -116,10 +126,6 @@ def _was_set_up(unit: Unit, debt: Debt) -> bool:
 
 def _traces(unit: Unit, debt: Debt) -> list[bool]:
     """For each timer and mode that the probe changed, whether this unit has it so."""
-    seen, found = unit.controls.read(), _as_found(debt)
+    seen, found = unit.controls.read(), State(**debt).as_found
     made = unit.controls.setup | dict.fromkeys(unit.controls.timers, debt["revert_s"])
     return [seen[point] == value for point, value in made.items() if found.get(point, value) != value]
-
-
-def _as_found(debt: Debt) -> Values:
-    return {(model, name): value for model, name, value in debt["to_restore"]}

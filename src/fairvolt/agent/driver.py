@@ -18,7 +18,7 @@ from fairvolt.agent.controls import READS_RENEW, Controls, NotKept, needs_edge
 from fairvolt.agent.custody import Custody
 from fairvolt.agent.fitness import BARRED_FROM_GRID, objections
 from fairvolt.agent.grid_tie import OffGrid
-from fairvolt.agent.handing_back import as_found, hand_back
+from fairvolt.agent.handing_back import hand_back
 from fairvolt.agent.inverter import Inverter, Reading
 from fairvolt.agent.lost_settings import LostSettings, are_lost
 from fairvolt.agent.obedience import Obedience
@@ -32,6 +32,7 @@ from fairvolt.agent.registers import InverterError, Refused, Registers, Values
 from fairvolt.agent.set_points import Allowed, ControlValues, SetPoint
 from fairvolt.agent.settings import AgentSettings
 from fairvolt.agent.silence import Hushed, Silence
+from fairvolt.agent.standby import Standby
 from fairvolt.agent.state import ReplicatedState
 from fairvolt.agent.stray_command import StrayCommand
 from fairvolt.agent.unit import Unit, discover
@@ -73,6 +74,7 @@ class Driver:
         self.only_settings_remain = False  # it refuses to be handed back, but shows no agent's command
         self.problem = self.refusal = ""
         self.custody = Custody(state, settings.inverter.revert_s)
+        self.standby = Standby(state, settings.inverter.revert_s)
         self.answer_wanted_s = -math.inf  # when an operator last asked for a change
         self.sees_twin = False  # another start commands the inverter, which this one has had or only watches
         self.failures = 0
@@ -86,11 +88,11 @@ class Driver:
         self._values, self._obedience = ControlValues(settings), Obedience(settings)
         self._meter_sign, self._lost_settings = MeterSign(settings), LostSettings()
         self._unit: Unit | None = None
-        self._memory = Memory(lambda: as_found(state.now), {}, lambda: state.now.revert_s)
+        self._memory = Memory(lambda: state.now.as_found, {}, lambda: state.now.revert_s, lambda: state.now.lasting)
         self._described: object = None
         self._shown_timer_s = 0  # where the record does not tell the probe's
         self._written: Values = {}
-        self._alone = True
+        self._alone, self._is_off_grid = True, False
         self._believed = False  # its voltage has borne out `nominal_v`
         self._unconfirmed = False  # a write was cut short, so the registers may hold the old values or the new
         self._must_lapse = False  # an agent's command may be in force, and is not renewed
@@ -185,10 +187,11 @@ class Driver:
         try:
             problem = self._identify(unit)
             if self._hands_back and not problem:
-                self._hand_back(unit.controls)
+                self._hand_back(unit)
             elif self._is_engaged and not self.release_wanted:
-                problem = self._drive(unit)
+                problem = self._drive(unit) or self.standby.problem
             else:
+                self.standby.forget()
                 self._lose_lease()
                 self._look(unit.controls)
                 self._read_nameplate(unit)
@@ -200,7 +203,7 @@ class Driver:
 
     def _discover(self) -> Unit:
         self._unit = None  # a scan that fails leaves it none of its models
-        inverter, controls, _ = self._unit = discover(self._settings, self.registers, self._memory)
+        inverter, controls, *_ = self._unit = discover(self._settings, self.registers, self._memory)
         self.nameplate = self._unit.ratings.nameplate
         if self._state.now.to_restore and not self._state.now.revert_s:
             self._shown_timer_s = controls.longest_timer_s(controls.read())
@@ -262,6 +265,8 @@ class Driver:
         seen, now_s = self._look(controls), time.monotonic()
         if self._reads_renew and (prolonged := self._prolonged(controls, seen, now_s)):
             seen = self._evict(controls, seen, prolonged)
+        if allowed := self.allowed:
+            self.standby.keep(unit, allowed, self.lease, self._is_off_grid)
         is_cut = self.allowed and self.allowed.scale < 1  # only its commands hold that
         if not is_cut and (objected := objections(unit.inverter, controls)) and controls.points:
             self._lose_lease()
@@ -354,9 +359,9 @@ class Driver:
         since_s = 0 if self._unconfirmed else time.monotonic() - self._landed_s
         if doubts_vars := self._meter_sign.has_changed(state):
             wanted = wanted._replace(kvar=0)
-        on_edge = needs_edge(LIMIT_CONTROL) in state.habits
+        on_edge, capping = needs_edge(LIMIT_CONTROL) in state.habits, self.standby.capping(wanted.scale)
         commands = self._values.of(
-            wanted, reading, unit.ratings, state.quick_battery, since_s, on_edge, controls.takes_span
+            wanted, reading, unit.ratings, state.quick_battery, since_s, on_edge, controls.takes_span, capping
         )
         fault = self._obedience.judge(reading, commands)
         if fault and fault.dangerous:
@@ -378,6 +383,8 @@ class Driver:
             signed = {name: value * (sign if name == VAR_CONTROL else 1) for name, value in commands.items()}
             self._written = controls.command(seen, signed, state.habits, self._values.span)
             self._silence.guard([controls.points[name] for name in used])
+            if unit.curve and self.standby.holds_off:
+                unit.curve.volt_var.hold_off()
         except NotKept:
             self._rest()
             self._lose_lease()
@@ -396,7 +403,7 @@ class Driver:
 
     def _mend_settings(self, controls: Controls, seen: Values) -> str:
         """Its timers or modes are not as the probe set them."""
-        lost, found = self._lost_settings, as_found(self._state.now)
+        lost, found = self._lost_settings, self._state.now.as_found
         _, name = next(iter(controls.setup_changes(seen)))
         if controls.has_earlier_timers(seen) or not are_lost(controls, seen, found):
             return self._disengage(f"its setting {name} was changed")
@@ -443,20 +450,22 @@ class Driver:
             self.refusal = cause(reason)
             log("refused_to_engage", level="warning", reason=self.refusal)
             if self._unit and self._state.now.to_restore is not None and not self._unit.inverter.has_changed():
-                self._hand_back(self._unit.controls)
+                self._hand_back(self._unit)
         except Cancelled:
             pass
         finally:
             self._note_command()
             self.probe_wanted = False
 
-    def _hand_back(self, controls: Controls) -> None:
+    def _hand_back(self, unit: Unit) -> None:
+        controls = unit.controls
         self._lose_lease()
         self._silence.forget()
+        self.standby.forget()
         if not self._is_handed_back:  # a box that cannot store that may have been replaced, by one that drives again
             self._must_lapse = True  # if it fails
             try:
-                hand_back(controls, self._state.now, self._pace)
+                hand_back(unit, self._state.now, self._pace)
             except Refused as refusal:
                 self.only_settings_remain = refusal.for_good and not controls.perhaps_agents(controls.read())
                 raise
@@ -469,11 +478,11 @@ class Driver:
         try:
             reading = inverter.read()
         except OffGrid:
-            self.reading = None
+            self.reading, self._is_off_grid = None, True
             if self._unit and self.writing:
                 self._end_own_command(self._unit.controls)
             raise
-        state = self._state.now
+        state, self._is_off_grid = self._state.now, False
         if not (self._believed or (self._is_engaged and nominal_habit(self._settings.inverter) in state.habits)):
             inverter.check_nominal(reading)
         took_s, needs_s = time.monotonic() - reading.at_s, min(self._read_takes_s, default=0)

@@ -18,16 +18,18 @@ _NOT_FORGOTTEN = "it is still engaged with another inverter than the one that sh
 @dataclass(frozen=True, eq=False)
 class EngagementRequest(Request):
     alone: bool = True  # no neighbor is probed meanwhile
+    replace_curve: bool = False  # its installer's volt-var curve may give way to the standby curve
 
 
 def parse_engagement(kind: EngagementKind, message: Json, device: int) -> Request:
-    refuse_unknown_fields(message, {"id", "device", "alone", "seen_version"})
+    refuse_unknown_fields(message, {"id", "device", "alone", "replace_curve", "seen_version"})
     request_id = engagement_id(kind, text_field(message, "id", ID_LIMIT))
     # A release that says nothing of its age, and cannot be told from a forgotten one, is carried out.
     is_ageless = kind == "release" and message.get("seen_version") is None
     seen_version = LATEST_VERSION if is_ageless else seen_version_field(message)
+    alone, replace_curve = message.get("alone") is not False, message.get("replace_curve") is True
     return EngagementRequest(
-        request_id, device, kind, seen_version=seen_version, alone=message.get("alone") is not False
+        request_id, device, kind, seen_version=seen_version, alone=alone, replace_curve=replace_curve
     )
 
 
@@ -87,6 +89,7 @@ class Engager:
         elif engagement.asked_by not in (b"", self._probed_for) and not self._is_withdrawing:
             self._probed_for = engagement.asked_by  # this one, or a later one that has joined it
             if self.mode == "watching" and not self._state.now.engaged:
+                self._driver.standby.may_replace_curve = request.replace_curve
                 self._driver.ask_for_probe(request.alone)
 
     def answers(self, tick: int, why_silent: str) -> list[Answer]:

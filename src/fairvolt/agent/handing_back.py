@@ -3,23 +3,23 @@
 from fairvolt.agent.controls import READS_RENEW, Controls
 from fairvolt.agent.pace import Pace
 from fairvolt.agent.registers import InverterError, Values
+from fairvolt.agent.standby import put_back
 from fairvolt.agent.state import State
+from fairvolt.agent.unit import Unit
 from fairvolt.logs import log
 
 
-def hand_back(controls: Controls, state: State, pace: Pace) -> None:
-    if not (seen := controls.read()).keys() >= as_found(state).keys():
+def hand_back(unit: Unit, state: State, pace: Pace) -> None:
+    controls = unit.controls
+    if not (seen := controls.read()).keys() >= state.as_found.keys():
         raise InverterError("it does not show the controls that were probed")
     timers_fire = bool(state.habits) and READS_RENEW not in state.habits  # it has none until a probe has passed
     seen = _end_commands(controls, seen, timers_fire, pace)
     if others := controls.asking(seen):
         log("left_to_another_client", level="warning", controls=others)
-    for problem in controls.restore(seen):
+    problems = put_back(unit, state)
+    for problem in problems + controls.restore(controls.read() if state.lasting else seen):
         log("not_restored", level="warning", problem=problem)
-
-
-def as_found(state: State) -> Values:
-    return {(model, name): value for model, name, value in state.to_restore or ()}
 
 
 def _end_commands(controls: Controls, seen: Values, timers_fire: bool, pace: Pace) -> Values:

@@ -3,7 +3,7 @@
 import math
 import re
 import time
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 from itertools import chain
 from typing import NamedTuple
 
@@ -73,12 +73,20 @@ def states(point: Point) -> str:
     return f"it states {point[1]} of model {point[0]}"
 
 
+def is_same_cap(shown: float, written: float) -> bool:
+    """It may round what it is given."""
+    return math.isclose(shown, written, rel_tol=0.002, abs_tol=1)
+
+
 class Inverter:
     """Finds out which models and points this one implements. Only a voltage is needed to watch it."""
 
-    def __init__(self, registers: Registers, access: InverterAccess, kind: int) -> None:
+    def __init__(
+        self, registers: Registers, access: InverterAccess, kind: int, lasting: Callable[[], Values] = dict
+    ) -> None:
+        """`lasting` is as in `State`."""
         registers.discover()
-        self._registers, self._access = registers, access
+        self._registers, self._access, self._lasting = registers, access, lasting
         self.identity = Identity.read(registers)
         self.make = self.identity.make
         self.volts = registers.implemented(chain(*points.VOLTAGES))
@@ -87,6 +95,7 @@ class Inverter:
         self._limits += _RESERVES * (kind == BATTERY)
         self._switches = [*points.LOCAL_CONTROL, *[points.GRID_CHARGING] * (kind == BATTERY)]
         self.stated: Values = {}  # the points of its nameplate, in W, var and VA, and its reserves in percent
+        self.installed: Values = {}  # the same, with the installer's values in place of an agent's caps
         self.read_nameplate()
         self._phases = self._best_phases()
         self._kind = kind
@@ -109,7 +118,7 @@ class Inverter:
 
     @property
     def nameplate(self) -> Nameplate:
-        parts = ([self.stated[point] / 1000 for point in part if point in self.stated] for part in _NAMEPLATE)
+        parts = ([self.installed[point] / 1000 for point in part if point in self.installed] for part in _NAMEPLATE)
         kva, kw, inject, absorb, charge, discharge = (min(part, default=None) for part in parts)
         floor = max(self.stated.get(point, 0) for point in points.LEAST_CHARGE) / 100
         ceiling = min(self.stated.get(point) or 100 for point in points.MOST_CHARGE) / 100
@@ -125,7 +134,12 @@ class Inverter:
         stated = {point: abs(value) for point, value in shown.items() if value or point in may_be_zero}
         if missing := [name for model, name in known if (model, name) not in stated]:
             raise InverterError(f"it no longer shows {missing[0]}, which bounds what may be written")
-        self.stated = stated
+        capped = {
+            point: found
+            for point, (found, *written) in self._lasting().items()
+            if point in stated and any(is_same_cap(stated[point], value) for value in written)
+        }
+        self.stated, self.installed = stated, stated | capped
         self.barred_from_grid = switches.get(points.GRID_CHARGING) == 0
         self.is_under_local_control = any(switches[point] == 1 for point in points.LOCAL_CONTROL)
 

@@ -3,7 +3,7 @@
 from collections.abc import Collection
 
 from fairvolt.agent.inverter import Inverter, is_fronius
-from fairvolt.agent.points import BATTERY_RATES, Control, Point
+from fairvolt.agent.points import BATTERY_RATES, CONTROLS, VAR_CONTROL, Control, Point
 from fairvolt.agent.registers import InverterError
 
 _FIRST_MODERN_MODEL = 700
@@ -25,6 +25,11 @@ def wholes(control: Control, inverter: Inverter) -> tuple[float, ...]:
 
     needed = first_stated(control.percent_of)
     return (needed, first_stated(control.or_percent_of) or needed) if needed else ()
+
+
+def var_whole(inverter: Inverter) -> float:
+    """Of a curve's percentages: the greatest that could be meant, or 0 if it shows none."""
+    return max((whole for control in CONTROLS[VAR_CONTROL] for whole in wholes(control, inverter)), default=0)
 
 
 def percentage(control: Control, name: str, w_or_var: float, inverter: Inverter, habits: Collection[str]) -> float:

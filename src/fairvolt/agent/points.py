@@ -12,6 +12,7 @@ _TO_NEUTRAL, _BETWEEN_LINES = ("PhVphA", "PhVphB", "PhVphC"), ("PPVphAB", "PPVph
 _IN_MODELS_202_TO_204 = ("PhVphAB", "PhVphBC", "PhVphCA")
 
 USED_MODELS = frozenset((1, *_INVERTERS, 120, 121, 122, 123, 124, 160, *_METERS, 701, 702, 704, 713, 714, 715, 802))
+USED_MODELS |= {126, 705}
 
 
 def _voltages(model: int) -> tuple[tuple[str, ...], ...]:
@@ -38,6 +39,7 @@ MOST_INJECTED = ((702, "VarMaxInj"), (702, "VarMaxInjRtg"), (121, "VArMaxQ1"), (
 MOST_ABSORBED = ((702, "VarMaxAbs"), (702, "VarMaxAbsRtg"), (121, "VArMaxQ4"), (120, "VArRtgQ4"))
 MOST_CHARGING = ((702, "WChaRteMax"), (702, "WChaRteMaxRtg"), (120, "MaxChaRte"), (124, "WChaMax"))
 MOST_DISCHARGING = ((702, "WDisChaRteMax"), (702, "WDisChaRteMaxRtg"), (120, "MaxDisChaRte"))
+CAPS = tuple(((model, "VAMax"), (model, "WMax")) for model in (702, 121))
 # These bound a battery too, but no percentage counts from them.
 MOST_INJECTED_CHARGING = ((121, "VArMaxQ2"), (120, "VArRtgQ2"))
 MOST_ABSORBED_CHARGING = ((121, "VArMaxQ3"), (120, "VArRtgQ3"))
@@ -80,6 +82,42 @@ class Control(NamedTuple):
     or_percent_of: tuple[Point, ...] = ()  # in the other direction
     priority: str = ""  # set to `VARS_FIRST` once, if the inverter lets it be
 
+
+class CurveModel(NamedTuple):
+    number: int
+    group: str  # of its stored curves
+    var: str  # a curve's points are `V1`, this with 1, and so on
+    head: tuple[str, ...]  # the settings before the stored curves; the enable is last
+    setup: dict[str, float]  # of a curve: in percent of the most vars, which come first, about a fixed voltage
+    optional: tuple[str, ...]  # of a curve; the response time is first
+    response_share: float  # of the time for 90% of a change
+    adopts: bool  # it follows the first curve, which is a copy of a stored one
+
+    @property
+    def enable(self) -> str:
+        return self.head[-1]
+
+    @property
+    def response(self) -> str:
+        return self.optional[0]
+
+
+CURVE_MODELS = (
+    CurveModel(
+        *(705, "Crv", "Var", ("RvrtTms", "RvrtCrv", "Ena")),
+        setup={"DeptRef": 1, "Pri": 1, "VRef": 100, "VRefAutoEna": 0},
+        optional=("RspTms", "Pri", "VRef", "VRefAutoEna"),
+        response_share=1,
+        adopts=True,
+    ),
+    CurveModel(
+        *(126, "curve", "VAr", ("RvrtTms", "ActCrv", "ModEna")),
+        setup={"DeptRef": 2},
+        optional=("RmpTms",),
+        response_share=math.log(20) / math.log(10),
+        adopts=False,
+    ),
+)
 
 VAR_CONTROL, LIMIT_CONTROL, BATTERY_CONTROL = "vars", "curtailment", "battery power"
 UNUSED = math.inf  # in place of a command of power: that control is off

@@ -45,6 +45,7 @@ class Probed(NamedTuple):
     var_sign: int
     quick_battery: bool  # its kW follows at once, and not with the lag that the controller counts on
     habits: list[str]
+    no_curve: str = ""  # why not
 
 
 class Probe:

@@ -9,11 +9,13 @@ from fairvolt.agent.custody import SHOWS_SERIAL, before_a_probe
 from fairvolt.agent.fitness import obstacles
 from fairvolt.agent.inverter import Inverter, Reading, states
 from fairvolt.agent.pace import Closed, Pace
-from fairvolt.agent.probe import Probe, Probed, Stalled, Unfit
+from fairvolt.agent.probe import Probed, Stalled, Unfit
 from fairvolt.agent.problems import cause, noted
 from fairvolt.agent.registers import Fenced, InverterError, Registers, Unanswered
 from fairvolt.agent.set_points import Allowed
 from fairvolt.agent.settings import AgentSettings, InverterAccess
+from fairvolt.agent.standby import Standby
+from fairvolt.agent.standby_probe import StandbyProbe
 from fairvolt.agent.state import ReplicatedState
 from fairvolt.agent.unit import Unit
 from fairvolt.agent.var_sign import meter_habit
@@ -37,6 +39,7 @@ class Asker(Protocol):
     release_wanted: bool
     problem: str
     registers: Registers
+    standby: Standby
 
 
 def nominal_habit(access: InverterAccess) -> str:
@@ -71,7 +74,7 @@ class Probing:
         raise Cancelled
 
     def _probe(self, alone: bool) -> Probed:
-        (inverter, controls, ratings), allowed = self._unit, self._allowed
+        (inverter, controls, ratings, *_), allowed = self._unit, self._allowed
         if not (allowed and allowed.enrolled):
             raise Unfit("it is retired: `enroll` it first")
         inverter.check_nominal(self._poll(0))
@@ -80,13 +83,16 @@ class Probing:
         found = before_a_probe(self._unit, self._state.now, seen) | {"revert_s": self._settings.inverter.revert_s}
         if not controls.points:
             self._state.save(**found)
-            return Probed(1, False, [])
+            return Probed(1, False, [], "it is a sensor")
         if oversized := ratings.oversized(allowed.scale):
             raise Unfit(f"{oversized}: correct that with `set-capacity`")
 
         def attempt() -> Probed:
-            probe = Probe(self._settings, controls, ratings, allowed.scale, self._poll)
+            probe = StandbyProbe(
+                self._settings, self._unit, allowed.scale, self._poll, self._state, self._asker.standby
+            )
             trial_kw = probe.plan(may_charge=not inverter.barred_from_grid)
+            found["to_restore"] = self._state.now.to_restore or found["to_restore"]
             self._state.save(**found, habits=[])  # each time, since a box that has been replaced meanwhile cannot
             return probe.run(trial_kw, alone)
 

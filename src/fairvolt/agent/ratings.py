@@ -55,6 +55,12 @@ class Ratings:
         extremes = ({VAR_CONTROL: kvar, LIMIT_CONTROL: math.inf} for kvar in (-math.inf, 0, math.inf))
         return min(self.within(commands, scale, None)[LIMIT_CONTROL] for commands in extremes)
 
+    def caps(self, scale: float) -> Rating:
+        """That hold a roof inside its rating. Infinite where its own bounds see to that."""
+        rated = Rating(self._own["kva"] * scale, self._own["kw"] * scale)
+        pairs = zip(rated, self.nameplate, strict=True)
+        return Rating(*(own * _INSIDE_A_CUT if own < _SAME_RATING * stated else math.inf for own, stated in pairs))
+
     def oversized(self, scale: float) -> str:
         """What is wrong, if the device is taken for more than the inverter is."""
         for unit, own, stated in zip(("kVA", "kW"), (self._own["kva"], self._own["kw"]), self.nameplate, strict=True):

@@ -100,6 +100,10 @@ class Registers(SunSpecModbusClientDevice):
         count = len(self.models[model][0].groups.get(group, ())) if self.has(model) else 0
         return [f"{group}.{row}." for row in range(count)]
 
+    def names(self, model: int, group: str) -> list[str]:
+        """Of the points in each of those rows."""
+        return [*self.models[model][0].groups[group][0].points]
+
     def fetch(self, wanted: Iterable[Point]) -> Values:
         """A request for each model that it has. None stands for "not implemented" or unreadable."""
         present = [point for point in wanted if self.has(point[0]) and self._is_inside_model(point)]
@@ -154,6 +158,14 @@ class Registers(SunSpecModbusClientDevice):
             raise
         self._was_blank[span] = not any(data)
         return data
+
+    def read_if_readable(self, address: int, count: int) -> bytes:
+        try:
+            return self.read(address, count)
+        except Refused as refusal:
+            if not refusal.for_good:
+                raise
+            return b""
 
     def write(self, addr: int, data: bytes) -> None:
         self._write(addr, data, self.may_write)

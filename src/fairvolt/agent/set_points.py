@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Collection
+from enum import Enum, auto
 from typing import NamedTuple
 
 from fairvolt.agent.battery_power import IDLE_SHARE, BatteryPower
@@ -13,6 +14,7 @@ from fairvolt.agent.ratings import Commands, Ratings
 from fairvolt.agent.settings import AgentSettings
 from fairvolt.agent.sun import Sun
 from fairvolt.agent.trim import Trims
+from fairvolt.control.registry.rating import METER_SHARE
 from fairvolt.units import BATTERY, SOLAR
 
 
@@ -31,6 +33,14 @@ class Allowed(NamedTuple):
     enrolled: bool
 
 
+class Capping(Enum):
+    """Whether a roof's own settings hold it inside its rating."""
+
+    NONE = auto()
+    SOON = auto()  # and no cut is acknowledged until then
+    HELD = auto()
+
+
 class ControlValues:
     def __init__(self, settings: AgentSettings) -> None:
         self._kind, self._kw, self._lag_s = (float(settings.controller[name][0]) for name in ("kind", "kw", "lag_s"))
@@ -41,6 +51,8 @@ class ControlValues:
         self._curtailed_kw = 0.0  # by the last limit
         self._ramp_kw_s, self._trims = float(settings.controller["ramp_kw_s"][0]), Trims(settings)
         self._kept = KeptLimit(settings)
+        self._was_left_to_caps = False
+        self._passed_scale: float | None = None  # at which its caps did not hold it
         self.scale = 1.0  # that its last commands were inside
         self.are_final = True  # they are inside the wanted scale, and are not being trimmed further
 
@@ -74,6 +86,7 @@ class ControlValues:
         since_s: float | None = None,
         limit_needs_edge: bool = False,
         takes_span: bool = False,
+        capping: Capping = Capping.NONE,
     ) -> Commands:
         """`since_s` has passed since the last commands landed; by default a poll.
 
@@ -113,7 +126,7 @@ class ControlValues:
         if keeps_limit:
             self._last[LIMIT_CONTROL] = self._kept.of(reading, ratings, wanted.scale, self._last[LIMIT_CONTROL])
             self.are_final &= self._kept.has_shown and not self._curtailed_kw  # or more edges follow
-        elif self._kind == SOLAR and self._would_lift_own_limit(ratings, wanted.scale):
+        elif self._kind == SOLAR and self._would_lift_own_limit(ratings, wanted.scale, reading, capping):
             self._last[LIMIT_CONTROL] = UNUSED
         elif self._kind == BATTERY:
             scale = trims.power_scale if self.scale == wanted.scale else self.scale
@@ -141,10 +154,23 @@ class ControlValues:
         kw = self._curtailed_kw = _toward(min(-wanted.kw, max(sun_kw - self._fading.least_kw, 0)), last_kw, step)
         return sun_kw - kw if kw > IDLE_SHARE * self._kw else UNUSED
 
-    def _would_lift_own_limit(self, ratings: Ratings, scale: float) -> bool:
-        """A client's limit may outrank the inverter's export limit. So only a cut's is above the free output."""
-        is_uncut = ratings.within(self._last | {LIMIT_CONTROL: UNUSED}, scale, None)[LIMIT_CONTROL] == UNUSED
-        return is_uncut and self._last[LIMIT_CONTROL] > self._sun.free_kw
+    def _would_lift_own_limit(self, ratings: Ratings, scale: float, reading: Reading, capping: Capping) -> bool:
+        """A client's limit may outrank the inverter's export limit.
+
+        So none is above the free output, but for that of a cut which no caps hold.
+        """
+        limit_kw = self._last[LIMIT_CONTROL]
+        cut_kw = ratings.within(self._last | {LIMIT_CONTROL: UNUSED}, scale, None)[LIMIT_CONTROL]
+        is_past_cut = reading.p_kw > self._kw * (scale + METER_SHARE)
+        if is_past_cut and capping is Capping.HELD and self._was_left_to_caps:
+            self._passed_scale = scale
+        self._was_left_to_caps = False
+        if cut_kw != UNUSED and (capping is Capping.NONE or self._passed_scale == scale):
+            return False
+        if capping is Capping.HELD and limit_kw >= cut_kw:
+            self._was_left_to_caps = not is_past_cut
+            return not is_past_cut
+        return limit_kw > self._sun.free_kw
 
     def _bounded(self, ramped: Commands, ratings: Ratings, scale: float, reading: Reading) -> tuple[Commands, float]:
         """And the scale that they are inside. What is written may lag a set-point that is inside a new cut already."""

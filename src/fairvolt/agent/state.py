@@ -11,6 +11,7 @@ from concurrent.futures import Future
 from dataclasses import asdict, dataclass, field, replace
 from typing import Any, TypedDict
 
+from fairvolt.agent.points import Point
 from fairvolt.control.registry.records import (
     LATEST_VERSION,
     NOTE_LIMIT_BYTES,
@@ -43,10 +44,39 @@ class State:
     quick_battery: bool = False
     identity: str = ""  # of the inverter that was probed
     # Set from before the first write until the inverter is handed back: [model, point, value], as they were found.
+    # The value of a setting that `lasting` names is a list.
     to_restore: list[list[Any]] | None = None
     revert_s: int = 0  # to which the probe set the timers; the settings may differ since. 0 from an earlier release
     habits: list[str] = field(default_factory=list)
     owed: list[Debt] = field(default_factory=list)  # oldest first
+    no_curve: str = ""  # why the probe has left it no standby curve
+
+    @property
+    def as_found(self) -> dict[Point, Any]:
+        """Its controls."""
+        return {(model, name): value for model, name, value in self.to_restore or () if not isinstance(value, list)}
+
+    @property
+    def lasting(self) -> dict[Point, list[Any]]:
+        """Its curve and its caps, if an agent sets them: each as it was found, and then what may be an agent's."""
+        return {(model, name): value for model, name, value in self.to_restore or () if isinstance(value, list)}
+
+    @property
+    def has_curve(self) -> bool:
+        return any(name == "curve" for _, name in self.lasting)
+
+    @property
+    def has_caps(self) -> bool:
+        return any(name != "curve" for _, name in self.lasting)
+
+    @property
+    def marked(self) -> set[Point]:
+        """Those of `lasting` that may hold an agent's value."""
+        return {point for point, entry in self.lasting.items() if entry[1:]}
+
+    def with_lasting(self, lasting: dict[Point, list[Any]]) -> list[list[Any]]:
+        """For `to_restore`."""
+        return [[*point, value] for point, value in (self.as_found | lasting).items()]
 
     def note(self) -> bytes:
         fields = {name: value for name, value in asdict(self).items() if value != getattr(State(), name)}
@@ -67,6 +97,7 @@ class ReplicatedState:
         self._device, self._clock = device, clock
         self._engagement = Engagement()
         self._saves: dict[Request, Future[None]] = {}
+        self._background: Future[None] = Future()
         self._unsent: queue.SimpleQueue[Request] = queue.SimpleQueue()
 
     @property
@@ -83,7 +114,13 @@ class ReplicatedState:
             if saved.cancel():
                 raise TimeoutError("too few of its neighbors have stored it") from None
 
+    def save_in_background(self, **changes: Any) -> Future[None]:
+        """Any later save cancels it, since a repeat of it would undo that one."""
+        self._background = self.begin_saving(**changes)
+        return self._background
+
     def begin_saving(self, **changes: Any) -> Future[None]:
+        self._background.cancel()
         if len(note := replace(self.now, **changes).note()) > NOTE_LIMIT_BYTES:
             raise OSError(f"it takes {len(note)} bytes, and a record has room for {NOTE_LIMIT_BYTES}")
         request_id, engaged = secrets.token_hex(8), changes.get("engaged")

@@ -2,21 +2,33 @@
 
 from typing import NamedTuple
 
+from fairvolt.agent.caps import Caps
 from fairvolt.agent.control_state import Memory
 from fairvolt.agent.controls import Controls
 from fairvolt.agent.inverter import Inverter
+from fairvolt.agent.points import Point
 from fairvolt.agent.ratings import Ratings
 from fairvolt.agent.registers import Registers
 from fairvolt.agent.settings import AgentSettings
+from fairvolt.agent.standby_curve import StandbyCurve
+from fairvolt.agent.volt_var import VoltVar
 
 
 class Unit(NamedTuple):
     inverter: Inverter
     controls: Controls
     ratings: Ratings
+    caps: Caps
+    curve: StandbyCurve | None
+
+    @property
+    def lasting_points(self) -> set[Point]:
+        return {*self.caps.points, *([self.curve.point] if self.curve else [])}
 
 
 def discover(settings: AgentSettings, registers: Registers, memory: Memory) -> Unit:
     access, kind = settings.inverter, int(settings.controller["kind"][0])
-    inverter = Inverter(registers, access, kind)
-    return Unit(inverter, Controls(registers, access.revert_s, kind, inverter, memory), Ratings(settings, inverter))
+    inverter = Inverter(registers, access, kind, memory.lasting)
+    controls, ratings = Controls(registers, access.revert_s, kind, inverter, memory), Ratings(settings, inverter)
+    curve = StandbyCurve(settings, volt_var, inverter, ratings) if (volt_var := VoltVar.find(registers)) else None
+    return Unit(inverter, controls, ratings, Caps(registers, inverter, ratings), curve)

@@ -9,7 +9,7 @@ from fairvolt.cli.channel_option import add_channel_option
 from fairvolt.cli.process_options import add_control_option
 from fairvolt.errors import InputError
 
-_USUAL = ("cloud", "noon", "cloud-faults", "noon-faults", "noon-makes")
+_USUAL = ("cloud", "noon", "cloud-faults", "noon-faults", "noon-makes", "noon-silent")
 _CASES = (*_USUAL, "short")
 
 
@@ -65,7 +65,7 @@ def main(args: argparse.Namespace) -> int:
     else:
         feeder = street(args.out, args.homes)
         cases = {name: case(name, feeder) for name in args.cases or _USUAL}
-    print(f"Piloting {', '.join(cases)} in real time; engaging takes up to 6 minutes, before the weather", flush=True)
+    print(f"Piloting {', '.join(cases)} in real time; engaging takes up to 9 minutes, before the weather", flush=True)
     cases = {
         name: each._replace(scenario=with_channel(each.scenario, args.channel), wake_s=args.wake_s)
         for name, each in cases.items()

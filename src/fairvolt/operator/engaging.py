@@ -50,5 +50,6 @@ def _describe(answer: Json) -> str:
     if answer["status"] == "acknowledged":
         reversed_vars = answer["mode"] == "engaged" and answer["vars_reversed"]
         reason = f"; {answer['reason']}" if "reason" in answer else ""
-        return answer["mode"] + ", with the sign of its vars reversed" * reversed_vars + reason
+        standby = f"; with no command it keeps {answer['standby']}" if "standby" in answer else ""
+        return answer["mode"] + ", with the sign of its vars reversed" * reversed_vars + standby + reason
     return f"{'refused' if answer['status'] == 'refused' else 'not confirmed'}: {answer['reason']}"

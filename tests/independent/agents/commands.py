@@ -33,6 +33,8 @@ def amount_of(control, registers, home):
     if control.values[0] in ("VarSet", "WSet"):
         return first / 1000
     percent = min(max(0, -rest[0]), first) if rest else first  # a battery idles, as far as its two rates let it
+    if control.name == "limit" and registers.get("WMax"):
+        return percent / 100 * registers["WMax"] / 1000
     return percent / 100 * home.nameplate * (VAR_SHARE * home.kva if control.name == "var" else home.kw)
 
 

@@ -1,9 +1,10 @@
-"""One of EPRI's OpenDER inverters. Left alone, it follows IEEE 1547's default volt-var and volt-watt curves."""
+"""One of EPRI's OpenDER inverters. Left alone, it follows its `curve`, and IEEE 1547's default volt-watt curve."""
 
 import logging
 
 import opender
 
+from fairvolt.launch.pilot.curves import IEEE_1547, Curve
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import BATTERY, KVAR_SHARE, KW_SHARE, TICK_S
 
@@ -16,6 +17,8 @@ class Der:
         self.most_va, self.most_w = float(devices.kva[row]) * 1000, float(devices.kw[row]) * 1000
         self.most_var = KVAR_SHARE * self.most_va
         self.v_pu, self.sun_w, self.w, self.var = 1.0, 0.0, 0.0, 0.0
+        self.curve: Curve | None = IEEE_1547
+        self._taken_curve = IEEE_1547
         settings = {
             **{"NP_PHASE": "SINGLE", "NP_AC_V_NOM": self.volts, "QV_MODE_ENABLE": True, "PV_MODE_ENABLE": True},
             **dict.fromkeys(("NP_P_MAX", "NP_P_MAX_CHARGE"), self.most_w),
@@ -46,10 +49,21 @@ class Der:
         """None leaves that control to its own settings."""
         model, settings = self._model, self._model.der_file
         settings.QV_MODE_ENABLE = False  # it warns if both modes are ever on
-        settings.CONST_Q_MODE_ENABLE, settings.QV_MODE_ENABLE = var is not None, var is None
+        settings.CONST_Q_MODE_ENABLE, settings.QV_MODE_ENABLE = var is not None, var is None and bool(self.curve)
+        if self.curve and self.curve != self._taken_curve:
+            self._take(self.curve)
         settings.CONST_Q = min(max((self.var if var is None else var) / self.most_va, -KVAR_SHARE), KVAR_SHARE)
         settings.AP_LIMIT_ENABLE = limit_w is not None
         settings.AP_LIMIT = 1 if limit_w is None else min(limit_w / self.most_w, 1)
         power = {"p_dem_w": battery_w or 0.0} if self.is_battery else {"p_dc_w": sun_w}
         model.update_der_input(v_pu=v_pu, theta=0, f=60, **power)
         self.v_pu, self.sun_w, (self.w, self.var) = v_pu, sun_w, model.run()
+
+    def _take(self, curve: Curve) -> None:
+        settings, self._taken_curve = self._model.der_file, curve
+        logging.disable(logging.WARNING)  # it holds each new point against the old ones
+        for place, (v_pu, share) in enumerate(zip(curve.v_pu, curve.shares, strict=True), 1):
+            setattr(settings, f"QV_CURVE_V{place}", v_pu)
+            setattr(settings, f"QV_CURVE_Q{place}", share * self.most_var / self.most_va)
+        settings.QV_OLRT = curve.response_s
+        logging.disable(logging.NOTSET)

@@ -22,6 +22,7 @@ class Plant:
         self._others, self._weather, self._live = Inverters(scenario), Weather(scenario), LiveNetwork(scenario)
         self._twin = Twin(scenario) if case.in_opendss else None
         self._bus, self._v_pu = devices.bus, np.ones(len(devices))
+        self.ticks_on_curves = 0
         self._has_no_box = ~np.isin(np.arange(len(devices)), list(case.boxes))
         # What shines on each box: its own panels, or for a hybrid's battery the roof at its bus.
         self._roofs = {
@@ -38,7 +39,7 @@ class Plant:
             server.step(float(self._v_pu[row]), float(others.sun_kw[self._roofs[row]].sum()) * 1000, due_s)
             kw[row], kvar[row], soc[row] = server.der.w / 1000, server.der.var / 1000, server.der.soc
         network = self._live.at(tick)
-        steppers = network.steppers.copy()
+        steppers, curves = network.steppers.copy(), self._curves()
         if self._twin:
             self._v_pu = self._twin.voltages(kw, kvar, load, source_pu, steppers)[self._bus]
         else:
@@ -48,4 +49,17 @@ class Plant:
         read_pu[list(self.servers)] = [server.read_pu for server in self.servers.values()]
         columns = {"v_pu": self._v_pu, "read_pu": read_pu, "p_kw": kw, "q_kvar": kvar, "soc": soc}
         columns["sun_kw"] = others.sun_kw
-        return {name: np.array(values, np.float32) for name, values in columns.items()} | {"steppers": steppers}
+        return {name: np.array(values, np.float32) for name, values in columns.items()} | {
+            "steppers": steppers,
+            **curves,
+        }
+
+    def _curves(self) -> dict[str, Array]:
+        """The standby curves as the registers hold them, and what each asks for."""
+        held, kvar = np.zeros(len(self._bus), np.uint64), np.zeros(len(self._bus), np.float32)
+        for row, server in self.servers.items():
+            if server.curves and (curve := server.curves.clients):
+                held[row] = curve.recorded()
+                self.ticks_on_curves += not server.commands_vars
+                kvar[row] = np.interp(self._v_pu[row], curve.v_pu, curve.shares) * server.der.most_var / 1000
+        return {"curve": held, "curve_kvar": kvar}

@@ -11,7 +11,7 @@ class Quirks(NamedTuple):
     # standard has none of them. A make below, or a test, turns on those that it needs. journal/real-makes.md
     make: str = "EPRI"
     # Its map.
-    legacy: bool = False  # models 101 and 120 to 124, in place of the 700 series
+    legacy: bool = False  # models 101 and 120 to 126, in place of the 700 series
     floats: bool = False  # model 111 in place of 101
     without: tuple[int, ...] = ()  # models
     hidden: tuple[str, ...] = ()  # points that are not implemented
@@ -43,6 +43,11 @@ class Quirks(NamedTuple):
     rates_of_charge_limit: bool = False  # `OutWRte` counts from `WChaMax`, and not from the discharge rate
     no_negative_power: bool = False  # it refuses a negative `WSet`
     no_grid_charging: bool = False
+    fixed_caps: bool = False  # it refuses a write of `WMax` or `VAMax`
+    # Its volt-var curve. By default an installer has enabled IEEE 1547's, and a command of vars overrides it.
+    curve_off: bool = False
+    curve_overrides: bool = False  # a command of vars, as in OpenDER
+    command_ends_curve: bool = False  # enabling a command of vars disables it
 
     @property
     def can_be_driven(self) -> bool:
@@ -61,7 +66,7 @@ _NO_SUN = ("WAval",)  # no dump of a real inverter has it
 
 _FRONIUS = Quirks(
     "Fronius", legacy=True, floats=True, hidden=_NO_SUN, zeros_every_s=11, any_message_timers=True, standby_under=0.1
-)._replace(rates_of_charge_limit=True)
+)._replace(rates_of_charge_limit=True, without=(121, 126))
 _PROFILE_1547 = Quirks(
     "OutBack", hidden=(*_NO_SUN, *_TIMERS, "WSet", "WSetPct", "VarSet", "VarSetPct"), factory_limit=True
 )
@@ -78,7 +83,7 @@ MAKES = {
         fixed_power_factor=True,
         enable_in_flash=True,
     ),
-    "SolarEdge": Quirks("SolarEdge", legacy=True, without=(120, 122, 123, 124), one_connection=True),
+    "SolarEdge": Quirks("SolarEdge", legacy=True, without=(120, 121, 122, 123, 124, 126), one_connection=True),
     "OutBack": _PROFILE_1547,
     "Kostal": _PROFILE_1547._replace(make="Kostal", charge_in_802=True, no_function_16=True),
     "FranklinWH": Quirks("FranklinWH", hidden=_NO_SUN, no_negative_power=True, dead_timers=True),

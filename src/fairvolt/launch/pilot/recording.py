@@ -57,10 +57,11 @@ def blocks(
         reported, commands = traces.at(first_tick + tick - 1) if traces else (own_control, np.empty(0, COMMAND))
         reports.accept(reported, tick - 1)
         held[commands["device"]], cited[commands["device"]] = commands, tick - 1
-        for name in ("kw", "kvar"):
-            held[name] -= np.clip(held[name], -step_kw, step_kw) * (tick - cited > COMMAND_LIFE_TICKS)
+        for name, aim in (("kw", 0), ("kvar", columns["curve_kvar"])):
+            held[name] -= np.clip(held[name] - aim, -step_kw, step_kw) * (tick - cited > COMMAND_LIFE_TICKS)
         row = columns | reports.take(tick) | {name: held[name] for name in ("epoch", "version", "scale")}
         row |= {"cmd_kw": held["kw"], "cmd_kvar": held["kvar"], "enrolled": held["enrolled"].astype(bool)}
+        del row["curve_kvar"]
         row |= {"command_age_ticks": np.minimum(tick - cited, 255).astype(np.uint8)}
         rows.append({name: np.array(values) for name, values in corrected(row).items()})
         if len(rows) == TICKS_PER_S or tick + 1 == len(physics):

@@ -9,14 +9,17 @@ from sunspec2.device import Model
 
 BASE = 40_000
 MODULES = ("MPPT 1", "StCha 2", "StDisCha 3")  # the rows of a hybrid's model 160
+STORED_CURVES, CURVE_POINTS = 2, 4
+CAPS = ("WMax", "VAMax")
 
 _SCALE_FACTORS = {"V_SF": -1, "Pct_SF": -2, "ChaState_SF": -2, "SoC_SF": -2}  # the others are 0, or -2 for percentages
-_CONTROL_MODELS = (123, 124, 704)
-_LENGTHS = {160: 8 + 20 * len(MODULES)}
+_SCALE_FACTORS |= {"DeptRef_SF": -1, "RspTms_SF": -1}
+_CONTROL_MODELS = (123, 124, 126, 704, 705)
+_LENGTHS = {160: 8 + 20 * len(MODULES), 126: 10 + 54 * STORED_CURVES, 705: 13 + (10 + 2 * CURVE_POINTS) * STORED_CURVES}
 
 
 class RegisterMap:
-    """A point in a repeating group is named like `DCW.2`."""
+    """A point in a repeating group is named like `DCW.2`, and in a group of that like `V.1.3`."""
 
     def __init__(self, models: Sequence[int], hidden: Collection[str]) -> None:
         self.words = [0x5375, 0x6E53]  # "SunS"
@@ -67,20 +70,33 @@ class RegisterMap:
 
     def _add_model(self, number: int) -> None:
         length, first = _LENGTHS.get(number), len(self.words)
-        model = Model(number, model_len=length, data=struct.pack(">HH", number, length)) if length else Model(number)
+        counts = (0, 0, 0, CURVE_POINTS, STORED_CURVES) * (number == 705)
+        head = struct.pack(f">{2 + len(counts)}H", number, length or 0, *counts)
+        model = Model(number, model_len=length, data=head) if length else Model(number)
         self.words += [0] * (len(data := model.get_mb()) // 2)
         self._put(first, data)
         self.words[first : first + 2] = number, len(self.words) - first - 2
-        rows = enumerate(model.groups.get("module", ()))
-        points = model.points | {f"{name}.{row}": point for row, each in rows for name, point in each.points.items()}
+        points = _points_of(model)
         self.points |= {(number, name): (first + point.offset, point) for name, point in points.items()}
-        for name, point in model.points.items():
+        for name, point in points.items():
+            is_adopted = number == 705 and name.split(".")[1:2] == ["0"]
             if point.pdef["type"] == "sunssf":
                 self.set(number, name, _SCALE_FACTORS.get(name, -2 if "Pct" in name or "InOut" in name else 0))
             elif point.pdef.get("access") == "RW" and number in _CONTROL_MODELS and name not in self.hidden:
-                self.writable |= dict.fromkeys(range(first + point.offset, first + point.offset + point.len), name)
+                if not is_adopted:
+                    self.writable |= dict.fromkeys(range(first + point.offset, first + point.offset + point.len), name)
                 self._put(first + point.offset, bytes(2 * point.len))
+            elif name in CAPS:
+                self.writable[first + point.offset] = name
 
     def _put(self, address: int, data: bytes) -> None:
         words = [mb.data_to_u16(data[at : at + 2]) for at in range(0, len(data), 2)]
         self.words[address : address + len(words)] = words
+
+
+def _points_of(group: Any, suffix: str = "") -> dict[str, Any]:
+    points = {name + suffix: point for name, point in group.points.items()}
+    for rows in (rows for rows in group.groups.values() if isinstance(rows, list)):
+        for row, each in enumerate(rows):
+            points |= _points_of(each, f"{suffix}.{row}")
+    return points

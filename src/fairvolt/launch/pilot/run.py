@@ -4,7 +4,7 @@ import asyncio
 import json
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
@@ -15,6 +15,7 @@ import numpy as np
 from fairvolt import files
 from fairvolt.audit.check import check
 from fairvolt.errors import CutShort
+from fairvolt.grid import hardware
 from fairvolt.host.api_messages import ENGAGE_PATH, RELEASE_PATH
 from fairvolt.launch.pilot.agents import Usage
 from fairvolt.launch.pilot.lateness import fell_behind
@@ -58,11 +59,14 @@ def inverters_alone(case: Case, out: Path) -> Json:
     return _judged(case.scenario, physics, None, 0, out, "ieee1547")
 
 
-def ask_all(client: Client, path: str, limit_s: float, at_once: int) -> dict[str, Json]:
+def ask_all(
+    client: Client, path: str, limit_s: float, at_once: int, replace_curves: Collection[str] = ()
+) -> dict[str, Json]:
     message = {"id": str(time.time()), "alone": False}
 
     def ask(name: str) -> Json:
-        return insist(lambda: client.call_host(name, path, message | {"device": name}), time.monotonic() + limit_s)
+        own = message | {"device": name, "replace_curve": name in replace_curves}
+        return insist(lambda: client.call_host(name, path, own), time.monotonic() + limit_s)
 
     with ThreadPoolExecutor(at_once) as pool:
         return dict(zip(client.names(), pool.map(ask, client.names()), strict=True))
@@ -86,7 +90,8 @@ async def _run(
         await rig.during(await_all, client, _START_S, "measuring", lambda state: "v_pu" in state)
         await rig.during(time.sleep, _WATCH_S)
         writes_while_watching = sum(server.writes for server in servers)
-        engaged = await rig.during(ask_all, client, ENGAGE_PATH, _ENGAGE_S, max(len(servers) // 4, 4))
+        with_curves = scenario.devices.name[hardware.takes_curve(scenario)].tolist()
+        engaged = await rig.during(ask_all, client, ENGAGE_PATH, _ENGAGE_S, max(len(servers) // 4, 4), with_curves)
         takes_part = np.isin(scenario.devices.name, [*engaged.keys() - _reasons(engaged).keys()])
         # A record begins with every command neutral.
         await rig.during(await_all, client, _QUIET_S, "neutral, as the opening weather must leave them", _is_neutral)
@@ -94,7 +99,9 @@ async def _run(
         before, setting_writes = await rig.during(rig.agents.usage), sum(server.setting_writes for server in servers)
         for server in servers:
             server.longest_command_s = 0.0  # a probe may set a long timer
+        rig.plant.ticks_on_curves = 0
         first_tick, physics = await _live_through(rig)
+        ticks_on_curves = rig.plant.ticks_on_curves
         after = await rig.during(rig.agents.usage)
         setting_writes = sum(server.setting_writes for server in servers) - setting_writes
         released = await rig.during(ask_all, client, RELEASE_PATH, _RELEASE_S, len(servers))
@@ -103,6 +110,8 @@ async def _run(
             "writes_while_watching": writes_while_watching,
             "not_engaged": _reasons(engaged),
             "vars_reversed": [name for name, answer in engaged.items() if answer.get("vars_reversed")],
+            "standby_curves": int(np.count_nonzero(physics[0]["curve"])),
+            "on_curves_s": round(ticks_on_curves * TICK_S, 1),
             "not_released": _reasons(released),
             "setting_writes_while_engaged": setting_writes,
             "writes_past_rating": sum(server.writes_past_rating for server in servers if not server.quirks.rescales),
@@ -120,8 +129,8 @@ async def _run(
             **(usage := _usage(before, after)),
             "fell_behind": fell_behind(lag_s, usage["skipped_share_most"]),
         }
-    no_curves = np.zeros(len(takes_part))  # agents set none, so the audit and the simulated twin must expect none
-    scenario = replace(scenario, devices=replace(scenario.devices, takes_part=takes_part, takes_curve=no_curves))
+    has_curve = (physics[0]["curve"] != 0).astype(float)  # the simulated twin must have no more
+    scenario = replace(scenario, devices=replace(scenario.devices, takes_part=takes_part, takes_curve=has_curve))
     return scenario, physics, rig.traces, first_tick, seen
 
 
@@ -131,9 +140,13 @@ async def _live_through(rig: Rig) -> tuple[int, list[dict[str, Array]]]:
     for tick in range(rig.scenario.ticks):
         physics.append(await rig.step(tick))
         reporter.step(tick)
-        for event in rig.scenario.events:
-            if event.tick == tick + 1 and event.kind in ("crash", "pause"):
+        for event in (event for event in rig.scenario.events if max(event.tick, 1) == tick + 1):
+            if event.kind in ("crash", "pause"):
                 rig.agents.suffer(event)
+            elif event.kind == "silence":
+                rig.air.silenced |= set(event.devices.tolist())
+            elif event.kind == "heal":
+                rig.air.silenced = set()
     return first_tick, physics
 
 

@@ -14,9 +14,10 @@ from pymodbus.constants import ExcCodes
 from pymodbus.server import ModbusTcpServer
 from pymodbus.simulator import DataType, SimData, SimDevice
 
+from fairvolt.launch.pilot.curves import Curves
 from fairvolt.launch.pilot.der import Der
 from fairvolt.launch.pilot.quirks import Quirks
-from fairvolt.launch.pilot.register_map import BASE, MODULES, RegisterMap
+from fairvolt.launch.pilot.register_map import BASE, CAPS, MODULES, RegisterMap
 from fairvolt.units import TICK_S
 from fairvolt.wire.addresses import Address
 
@@ -53,6 +54,7 @@ class InverterServer:
         self.writes = self.setting_writes = self.writes_past_rating = self.standbys = 0
         self.job_w = 0.0  # what its owner's program asks of a battery
         self.own_limit_w: float | None = None  # for its export; a limit that a client has enabled outranks it
+        self.commands_vars = False  # a client's command of vars is in force
         self.zero_frames = 0  # so many of the next answers are all zeros
         self.longest_past_rating_s = 0.0
         self._past_rating_s: dict[str, float] = {}  # since when
@@ -71,6 +73,9 @@ class InverterServer:
         self._dropped_s = self._rescaled_s = self._zeroed_s = time.monotonic()
         self._limit_w = der.most_w  # as taken, which the register need not show
         self._next_step_s, self._stepped = math.inf, asyncio.Event()
+        self._caps_model, curve_model = (121, 126) if quirks.legacy else (702, 705)
+        has_curves = curve_model in self._models()
+        self.curves = Curves(self.map, curve_model, not quirks.curve_off) if has_curves else None
         self._describe()
 
     async def listen(self, address: Address) -> None:
@@ -84,9 +89,10 @@ class InverterServer:
         await self._server.shutdown()
 
     def settings(self) -> dict[tuple[int, str], Any]:
-        """All that a client can write."""
+        """All that a client can write. Its curves count as one number."""
+        curves = {(self.curves.model, "curves"): self.curves.digest} if self.curves else {}
         keys = (key for key, (address, _) in self.map.points.items() if address in self.map.writable)
-        return {key: round(self.get(*key) or 0, 6) for key in keys}
+        return {key: round(self.get(*key) or 0, 6) for key in keys if (key[0], "curves") not in curves} | curves
 
     def step(self, v_pu: float, sun_w: float, due_s: float | None = None) -> None:
         """A hybrid's `sun_w` is what its roof gives.
@@ -101,6 +107,9 @@ class InverterServer:
         self.longest_past_rating_s = max(self.longest_past_rating_s, past_s)
         var, limit_w, battery_w = (self._in_force(name, now_s) for name in ("var", "limit", "battery"))
         var = 0.0 if quirks.fixed_power_factor else var and var * (-1 if quirks.reversed_vars else 1)
+        var = self._beside_curve(var, now_s)
+        if not self.der.is_battery:
+            sun_w = min(sun_w, self._capped_w())
         in_standby = limit_w is not None and limit_w < quirks.standby_under * math.floor(self.der.most_w) - 1e-6
         self.standbys += in_standby and not self._in_standby
         self._in_standby = in_standby
@@ -121,11 +130,28 @@ class InverterServer:
             for connection in [*self._server.active_connections.values()]:
                 connection.close()
 
+    def _beside_curve(self, var: float | None, now_s: float) -> float | None:
+        self.commands_vars = var is not None
+        if not (curves := self.curves):
+            return var
+        curves.step(now_s)
+        if var is not None and curves.in_force and self.quirks.command_ends_curve:
+            curves.switch(False)
+        self.der.curve = curves.in_force
+        return None if curves.in_force and self.quirks.curve_overrides else var
+
+    def _capped_w(self) -> float:
+        """By settings that are below its ratings."""
+        der, (w, va) = self.der, (self._stated(self._caps_model, name) or math.inf for name in CAPS)
+        room_w = math.sqrt(max(va**2 - der.var**2, 0)) if va < math.floor(der.most_va) else math.inf
+        return min(w if w < math.floor(der.most_w) else math.inf, room_w)
+
     def _models(self) -> list[int]:
         quirks = self.quirks
-        models = [1, 111 if quirks.floats else 101, 120, 122, 123] if quirks.legacy else [1, 701, 702, 704, 122]
+        models = [1, 111 if quirks.floats else 101, 120, 121, 122, 123] if quirks.legacy else [1, 701, 702, 704, 122]
         if self.der.is_battery:
             models += [160] * self._is_hybrid + [802 if quirks.charge_in_802 else 124 if quirks.legacy else 713]
+        models.append(126 if quirks.legacy else 705)
         return [model for model in models if model not in quirks.without]
 
     def _describe(self) -> None:
@@ -136,6 +162,8 @@ class InverterServer:
             ([(1, "SN")], self.serial),
             ([(702, "WMaxRtg"), (120, "WRtg"), (124, "WChaMax")], math.floor(der.most_w)),
             ([(702, "VAMaxRtg"), (120, "VARtg")], der.most_va),
+            ([(self._caps_model, "WMax")] * (not der.is_battery), math.floor(der.most_w)),
+            ([(self._caps_model, "VAMax")] * (not der.is_battery), der.most_va),
             ([(702, "VarMaxInjRtg"), (120, "VArRtgQ1")], der.most_var),
             ([(704, "WMaxLimPct"), (123, "WMaxLimPct"), (124, "OutWRte"), (124, "InWRte")], 100),
             ([(704, "WMaxLimPctEna"), (123, "WMaxLim_Ena")], int(quirks.factory_limit)),
@@ -189,7 +217,7 @@ class InverterServer:
             out_w = in_w if self.quirks.rates_of_charge_limit else self._stated(120, "MaxDisChaRte") or in_w
             return min(max(100 * self.job_w, -values[1] * in_w), values[0] * out_w) / 100
         if name == "limit":
-            return values[0] / 100 * math.floor(der.most_w)
+            return values[0] / 100 * (self._stated(self._caps_model, "WMax") or math.floor(der.most_w))
         return values[0] / 100 * der.most_var if self.quirks.legacy else values[0]
 
     def _stated(self, model: int, name: str) -> Any:
@@ -229,6 +257,9 @@ class InverterServer:
             return ExcCodes.ILLEGAL_FUNCTION
         if quirks.control_off or not self.map.writable.keys() >= set(span):
             return ExcCodes.ILLEGAL_ADDRESS
+        points = {self.map.writable[at] for at in span}
+        if quirks.fixed_caps and points & {*CAPS}:
+            return ExcCodes.ILLEGAL_ADDRESS
         limit = self._controls.get("limit")
         was_limited, before = limit and self.get(limit.model, limit.enable), words[first : span.stop]
         words[first : span.stop] = values
@@ -238,7 +269,9 @@ class InverterServer:
         if limit and not (quirks.stuck_limit or (quirks.limit_on_edge and was_limited)):
             self._limit_w = self._value("limit")
         self._is_busy = quirks.busy_after_write
-        self._note_write({self.map.writable[at] for at in span})
+        if self.curves and first > self.map.points[self.curves.model, "ID"][0]:
+            self.curves.take_write(points, time.monotonic())
+        self._note_write(points)
         return None
 
     def _holds_what_it_refuses(self) -> bool:
@@ -264,4 +297,5 @@ class InverterServer:
                     self._past_rating_s.setdefault(name, now_s)
                 else:
                     self._past_rating_s.pop(name, None)
-        self.setting_writes += bool(points)
+        holds_curve_off = points == {"AdptCrvReq"} and not self.get(705, "AdptCrvReq")
+        self.setting_writes += bool(points) and not holds_curve_off

@@ -33,7 +33,8 @@ _MIX = {
     SOLAR: [make for watched in ("SMA", "SolarEdge", "OutBack") for make in (*_DRIVEN, watched, *_DRIVEN, "FIMER")],
     BATTERY: ["Fronius GEN24", "FIMER", "Kostal", "Fronius GEN24", "FranklinWH", "FIMER", "FIMER", "Fronius GEN24"],
 }
-_EVENTS = ("solar", "load", "source", "crash", "pause", "open", "close")
+GRID_EVENTS = ("solar", "load", "source", "open", "close")
+_EVENTS = (*GRID_EVENTS, "crash", "pause", "silence", "heal")
 _MOST_BOXES, _MOST_KVA, _MOST_KV = 64, 30, 6  # its registers have 16 bits
 _MOST_DEVICE_TICKS = 20_000_000
 
@@ -74,12 +75,21 @@ def street(folder: Path, homes: int) -> Scenario:
 
 
 def case(name: str, scenario: Scenario) -> Case:
-    """Every third inverter has only the legacy models."""
+    """Every third inverter has only the legacy models, and in another third a curve overrides a command."""
     weather, _, variant = name.partition("-")
     levels, sun = _WEATHER[weather]
     devices, events = scenario.devices, [{"kind": "solar", **sun}]
-    boxes = {row: Quirks(legacy=row % 3 == 1) for row in range(len(devices))}
-    if variant:
+    boxes = {row: Quirks(legacy=row % 3 == 1, curve_overrides=row % 3 == 2) for row in range(len(devices))}
+    if variant == "silent":  # so half of the inverters meet the sun on their agents' droop, and half on their curves
+        events += [
+            {"kind": "silence", "at_s": 1, "devices": devices.name.tolist()},
+            *(  # they start in turn, as each start takes a core for a second
+                {"kind": "crash", "at_s": 2, "devices": [name], "down_s": 1 + round(80 * turn / len(devices))}
+                for turn, name in enumerate(devices.name.tolist()[::2])
+            ),
+            {"kind": "heal", "at_s": 50},
+        ]
+    elif variant:
         at_s, names = levels["duration_s"] * 0.4, devices.name.tolist()
         events += [
             {"kind": "crash", "at_s": at_s, "devices": names[3::8], "down_s": 1},

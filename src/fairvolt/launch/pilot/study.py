@@ -9,7 +9,7 @@ from fairvolt.audit.summary import exit_code as audit_exit_code
 from fairvolt.launch.compare.table import unfair_at_end
 from fairvolt.launch.pilot.quirks import Quirks
 from fairvolt.launch.pilot.run import Json, inverters_alone, pilot
-from fairvolt.launch.pilot.street import Case
+from fairvolt.launch.pilot.street import GRID_EVENTS, Case
 from fairvolt.record.read import Record
 from fairvolt.simulation.simulate import simulate
 from fairvolt.wire.addresses import loopback_addresses
@@ -65,6 +65,7 @@ def table(results: Sequence[Result]) -> list[str]:
             f"\n{name}: {seen['agents']} agents, {seen['datagrams_lost_share']:.0%} of their datagrams lost",
             f"  register writes while watching: {seen['writes_while_watching']}",
             f"  longest that a command outlived its last write, once engaged: {seen['longest_command_s']:.1f} s",
+            f"  {seen['standby_curves']} standby curves, followed for {seen['on_curves_s']:.0f} s in all",
             f"  an agent took at most {seen['peak_mb_most']:.0f} MB and {seen['core_share_most']:.1%} of a core",
             *(f"  {device}: its vars are reversed, and it was engaged so" for device in seen["vars_reversed"]),
             *(f"  {device} was not engaged: {reason}" for device, reason in seen["not_engaged"].items()),
@@ -82,7 +83,7 @@ def _three_ways(task: tuple[str, Case, str, Path]) -> Result:
     summary, seen = pilot(case, control, out / name, free)
     piloted = replace(scenario, devices=Record(out / name).scenario.devices)  # with those that took no part
     simulated = simulate(piloted, out / f"{name}-simulated", control, jobs=1)
-    weather = tuple(event for event in scenario.events if event.kind not in ("crash", "pause"))
+    weather = tuple(event for event in scenario.events if event.kind in GRID_EVENTS)
     plain = case._replace(scenario=replace(scenario, events=weather), boxes=dict.fromkeys(case.boxes, Quirks()))
     alone = inverters_alone(plain, out / f"{name}-ieee1547")
     unfit = {scenario.devices.name[row] for row, quirks in case.boxes.items() if not quirks.can_be_driven}

@@ -1,0 +1,52 @@
+"""A roof's caps: its settings `WMax` and `VAMax`. They hold a cut with no command, and so lift no export limit."""
+
+from fairvolt.agent.controls import NotKept
+from fairvolt.agent.inverter import Inverter, is_same_cap
+from fairvolt.agent.points import CAPS, CHARGE_PERCENT, Point
+from fairvolt.agent.ratings import Ratings
+from fairvolt.agent.registers import Registers, Values
+
+
+class Caps:
+    def __init__(self, registers: Registers, inverter: Inverter, ratings: Ratings) -> None:
+        self._registers, self._inverter, self._ratings = registers, inverter, ratings
+
+    @property
+    def points(self) -> tuple[Point, ...]:
+        """Empty unless it shows both."""
+        return next((pair for pair in CAPS if self._inverter.stated.keys() >= set(pair)), ())
+
+    @property
+    def would_cap_a_battery(self) -> bool:
+        """Which may have to carry its home in an outage, when its box is dead too."""
+        return bool(self._registers.implemented(CHARGE_PERCENT))
+
+    def put_back(self) -> None:
+        for cap in self.installers().items():
+            self.write(*cap)
+
+    def for_rating(self, scale: float) -> Values:
+        """Never above the installer's, nor 0, which stands for "not stated"."""
+        caps = self.installers()
+        for point, kilo in zip(self.points, self._ratings.caps(scale), strict=False):
+            if 1000 * kilo < caps[point]:
+                caps[point] = self.rounded(point, 1000 * kilo)
+        return caps
+
+    def installers(self) -> Values:
+        return {point: self._inverter.installed[point] for point in self.points}
+
+    def rounded(self, point: Point, value: float) -> float:
+        return max(self._registers.rounded(point, value), self._registers.step(point) or 1)
+
+    def write(self, point: Point, value: float) -> None:
+        """A value that the inverter makes up in its place is taken back, or it would pass for an installer's."""
+        inverter = self._inverter
+        if (before := inverter.stated[point]) == value:
+            return
+        self._registers.store({point: value})
+        if not is_same_cap(shown := self._registers.fetch([point])[point] or 0, value):
+            if shown != before:
+                self._registers.store({point: before})
+            raise NotKept(f"it does not keep what is written: {point[1]} reads {shown:g} after {value:g} was written")
+        inverter.read_nameplate()

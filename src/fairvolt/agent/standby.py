@@ -1,0 +1,212 @@
+"""What an inverter does with no command: its standby curve and its caps follow the record, and go back at a release.
+
+They last, so each write is first noted in the record. A later start then knows the value for an agent's, and a box that
+was replaced, which can note nothing, writes none. They live in flash, so a write that safety does not need is rationed.
+"""
+
+import math
+import time
+from collections.abc import Callable
+from concurrent.futures import Future
+from functools import partial
+from typing import Any, NamedTuple
+
+from fairvolt.agent.controls import NotKept
+from fairvolt.agent.fitness import objections
+from fairvolt.agent.inverter import is_same_cap
+from fairvolt.agent.points import Point
+from fairvolt.agent.registers import InverterError, Refused
+from fairvolt.agent.set_points import Allowed, Capping
+from fairvolt.agent.standby_curve import CURVE_OVERRIDES
+from fairvolt.agent.state import ReplicatedState, State
+from fairvolt.agent.unit import Unit
+from fairvolt.agent.volt_var import differing
+from fairvolt.logs import log
+
+SPARE_WRITES, WRITE_EVERY_S = 24, 3600.0  # so at most 9,000 a year
+
+_LOOK_EVERY_S = 60.0  # at the curve; the caps are read at each poll
+_FIRST_RETRY_S, _LONGEST_RETRY_S = 2.0, 3600.0
+_SOON_S = 10.0
+_ANOTHERS = "another client has set a curve since"
+
+
+class _Change(NamedTuple):
+    point: Point
+    entry: list[Any]  # that the record must have first
+    value: Any
+    write: Callable[[Any], None]
+
+
+class Standby:
+    """Other threads call `delay` and `describe`, and set `may_replace_curve` and `rule_has_curves`."""
+
+    def __init__(self, state: ReplicatedState, revert_s: int) -> None:
+        self.may_replace_curve, self.rule_has_curves = False, True
+        self._state, self._revert_s = state, revert_s
+        self._rested_s = -math.inf  # by then it has all of its spare writes again
+        self.forget()
+
+    def forget(self) -> None:
+        """It is not engaged with the unit that shows."""
+        self.problem, self.holds_off = "", False
+        self._allowed: Allowed | None = None
+        self._curve_agrees: Allowed | None = None
+        self._caps_agree: Allowed | None = None  # as far as they can
+        self._capped_scale, self._is_anothers = math.inf, False
+        self._noted: tuple[list[Any], Future[None]] | None = None
+        self._noted_s = self._look_s = self._retry_s = self._caps_due_s = -math.inf
+        self._gap_s, self._lease = _FIRST_RETRY_S, 0
+
+    def delay(self, allowed: Allowed | None, drives: bool) -> str:
+        """Why the record in force cannot be acknowledged yet."""
+        state = self._state.now
+        if state.has_curve and not (allowed and self._curve_agrees == allowed):
+            return self.problem or "its inverter's standby curve does not agree with that yet"
+        if state.has_caps and drives and not (allowed and self._caps_agree == allowed):
+            return "its inverter's `WMax` and `VAMax` do not agree with that yet"
+        return ""
+
+    def describe(self) -> str:
+        state = self._state.now
+        why_not = _ANOTHERS if self._is_anothers else state.no_curve or "an earlier release engaged it"
+        curve = "its standby curve" if state.has_curve and not self._is_anothers else f"no standby curve ({why_not})"
+        return f"{curve}, and {'any' if state.has_caps else 'no'} cut of its power"
+
+    def capping(self, scale: float) -> Capping:
+        if self._capped_scale <= scale * (1 + 1e-6):
+            return Capping.HELD
+        is_due = time.monotonic() < self._caps_due_s or self._capped_scale < math.inf
+        return Capping.SOON if is_due else Capping.NONE
+
+    def keep(self, unit: Unit, allowed: Allowed, lease: int, is_off_grid: bool) -> None:
+        """At each poll. It never waits for the neighbors, since the command would lapse meanwhile."""
+        if not self._state.now.lasting:
+            return
+        if allowed != self._allowed:
+            self._allowed, self._retry_s, self.problem = allowed, -math.inf, ""
+        _require_shown(unit, self._state.now)
+        if is_off_grid:  # no cut holds there, whichever box has the record
+            unit.caps.put_back()
+        changes = self._cap_changes(unit, allowed, is_bound=allowed.enrolled and not is_off_grid)
+        if self._curve_agrees != allowed or lease != self._lease or time.monotonic() > self._look_s:
+            self._curve_agrees = None
+            if change := self._curve_change(unit, allowed):
+                changes.insert(0, change)
+            else:
+                self._curve_agrees, self._lease, self._look_s = allowed, lease, time.monotonic() + _LOOK_EVERY_S
+        if not changes:
+            self.problem, self._noted = "", None
+        elif time.monotonic() >= self._retry_s and self._are_noted(changes):
+            self._write(changes)
+
+    @property
+    def _has_spare_write(self) -> bool:
+        return self._rested_s - time.monotonic() <= (SPARE_WRITES - 1) * WRITE_EVERY_S
+
+    def _cap_changes(self, unit: Unit, allowed: Allowed, is_bound: bool) -> list[_Change]:
+        """With no spare write, caps that are too low go back to the installer's, and commands alone hold the cut."""
+        caps, shown, now_s = unit.caps, unit.inverter.stated, time.monotonic()
+        if not (caps.points and self._state.now.lasting.keys() >= set(caps.points)):
+            self._caps_agree = allowed
+            return []
+        installers = caps.installers()
+        wanted = caps.for_rating(allowed.scale) if is_bound else installers
+        wanted = {point: value for point, value in wanted.items() if not is_same_cap(value, shown[point])}
+        if wanted and (self._capped_scale < math.inf or self._caps_due_s == -math.inf):
+            self._caps_due_s = now_s + _SOON_S
+        self._capped_scale = math.inf if wanted or not is_bound else allowed.scale
+        if not self._has_spare_write:
+            wanted = {point: installers[point] for point, value in wanted.items() if value > shown[point]}
+        self._caps_agree = allowed if self.problem or not wanted else None
+        if self._caps_agree:
+            self._caps_due_s = now_s if is_bound else -math.inf
+        return [
+            _Change(point, [installers[point], shown[point], value], value, partial(caps.write, point))
+            for point, value in wanted.items()
+        ]
+
+    def _curve_change(self, unit: Unit, allowed: Allowed) -> _Change | None:
+        """With no spare write, a curve only shrinks."""
+        curve, state = unit.curve, self._state.now
+        if not (curve and (entry := state.lasting.get(curve.point))):
+            return None
+        volt_var, overrides = curve.volt_var, CURVE_OVERRIDES in state.habits
+        self._is_anothers = curve.is_another_clients(shown := volt_var.read(), entry)
+        is_held = curve.is_agents(shown, entry) and volt_var.is_enabled(shown)
+        self.holds_off = is_held and overrides and bool(shown.head["RvrtTms"])
+        if self._is_anothers:
+            return None
+        if not (allowed.enrolled and self.rule_has_curves):
+            found = curve.found(entry)
+            is_due = is_held or (differing(found, shown) and time.monotonic() >= self._retry_s)
+            return _Change(curve.point, entry, entry, curve.put_back) if is_due else None
+        wanted = curve.for_rating(shown, allowed.scale, overrides)
+        pairs = zip(volt_var.vars(shown), volt_var.vars(wanted), strict=False)
+        is_too_large = is_held and any(abs(has) > abs(most) for has, most in pairs)
+        may_write = self._has_spare_write and not objections(unit.inverter, unit.controls)
+        if not (is_too_large or (may_write and differing(wanted, shown))):
+            return None
+        marks = [volt_var.volts(wanted), *(mark for mark in entry[1:] if mark != volt_var.volts(wanted))]
+        return _Change(curve.point, [entry[0], *marks[:3]], wanted, volt_var.write)
+
+    def _are_noted(self, changes: list[_Change]) -> bool:
+        """Just now, so that no replacement has had the time to take over since."""
+        values = [(change.point, change.value) for change in changes]
+        is_stale = time.monotonic() > self._noted_s + self._revert_s
+        if not self._noted or self._noted[0] != values or self._noted[1].cancelled() or is_stale:
+            state, self._noted_s = self._state.now, math.inf
+            lasting = state.lasting | {change.point: change.entry for change in changes}
+            self._noted = values, self._state.save_in_background(to_restore=state.with_lasting(lasting))
+            self._noted[1].add_done_callback(self._note_time)
+            return False
+        return self._noted_s < math.inf
+
+    def _note_time(self, saved: Future[None]) -> None:
+        if not saved.cancelled():
+            self._noted_s = time.monotonic()
+
+    def _write(self, changes: list[_Change]) -> None:
+        now_s, problems = time.monotonic(), []
+        self._noted, self._rested_s = None, min(max(self._rested_s, now_s), now_s + SPARE_WRITES * WRITE_EVERY_S)
+        self._rested_s += WRITE_EVERY_S
+        for change in changes:
+            try:
+                change.write(change.value)
+            except (NotKept, Refused) as problem:
+                if isinstance(problem, Refused) and not problem.for_good:
+                    raise
+                problems.append(f"its {change.point[1]} cannot be set: {problem}")
+        self.problem = next(iter(problems), "")
+        if problems:
+            self._retry_s, self._gap_s = now_s + self._gap_s, min(2 * self._gap_s, _LONGEST_RETRY_S)
+        else:
+            self._gap_s = _FIRST_RETRY_S
+            log("standby_set", settings=[change.point[1] for change in changes])
+
+
+def put_back(unit: Unit, state: State) -> list[str]:
+    """Its curve and its caps, unless another client has set them since. Returns what it would not take back."""
+    _require_shown(unit, state)
+    writes, problems = [], []
+    if (curve := unit.curve) and (entry := state.lasting.get(curve.point)):
+        if curve.is_another_clients(curve.volt_var.read(), entry):
+            log("left_to_another_client", level="warning", controls=["curve"])
+        else:
+            writes.append(partial(curve.put_back, entry))
+    if state.has_caps:
+        unit.inverter.read_nameplate()
+        writes += [partial(unit.caps.write, *cap) for cap in unit.caps.installers().items()]
+    for write in writes:
+        try:
+            write()
+        except (NotKept, Refused) as problem:
+            if isinstance(problem, Refused) and not problem.of_value:
+                raise
+            problems.append(str(problem))
+    return problems
+
+
+def _require_shown(unit: Unit, state: State) -> None:
+    for model, name in state.marked - unit.lasting_points:
+        raise InverterError(f"it no longer shows its {name} in model {model}, which an agent has set")

@@ -1,0 +1,67 @@
+"""The standby curve of one inverter: what it must be for a rating, and whose curve the inverter holds."""
+
+from typing import Any
+
+import numpy as np
+
+from fairvolt.agent.controls import NotKept
+from fairvolt.agent.inverter import Inverter
+from fairvolt.agent.percentages import var_whole
+from fairvolt.agent.points import VAR_CONTROL
+from fairvolt.agent.ratings import Ratings
+from fairvolt.agent.registers import Refused
+from fairvolt.agent.settings import AgentSettings
+from fairvolt.agent.volt_var import Curves, VoltVar
+
+CURVE_OVERRIDES = "its curve overrides a command"  # a habit
+
+_NEAR_NOMINAL = 0.1  # beyond it, the inverter's nominal is that of other wires
+
+Entry = list[Any]  # in the record: the curves as found, and then the voltages of each curve that an agent may have set
+
+
+class StandbyCurve:
+    def __init__(self, settings: AgentSettings, volt_var: VoltVar, inverter: Inverter, ratings: Ratings) -> None:
+        self.volt_var, self.point = volt_var, (volt_var.model.number, "curve")
+        self._own, self._access = settings.controller[0], settings.inverter
+        self._inverter, self._ratings = inverter, ratings
+        (low, high), (under, over) = self._own["curve_dead_band_pu"].tolist(), self._own["curve_slope_pu"].tolist()
+        self.v_pu = [1 - low - under, 1 - low, 1 + high, 1 + high + over]
+
+    def for_rating(self, shown: Curves, scale: float, overrides: bool) -> Curves:
+        kvar = float(self._own["curve_kva_share"].max() * self._own["kva"]) * scale
+        inject, absorb = (self._ratings.within({VAR_CONTROL: way}, scale, None)[VAR_CONTROL] for way in (kvar, -kvar))
+        return self.through(shown, [inject, 0, 0, absorb], float(self._own["curve_response_s"]), overrides)
+
+    def through(self, shown: Curves, kvars: list[float], response_s: float, overrides: bool) -> Curves:
+        """No quicker than the ramp limit allows for its greatest vars."""
+        share = self._access.nominal_v / (self._inverter.stated_v or self._access.nominal_v)
+        volts = [100 * pu * (share if abs(share - 1) < _NEAR_NOMINAL else 1) for pu in self.v_pu]
+        percents = np.clip(1e5 * np.array(kvars) / var_whole(self._inverter), -100, 100).tolist()
+        ramp_s = np.log(10) * max(map(abs, kvars)) / float(self._own["ramp_kw_s"])
+        return self.volt_var.with_curve(
+            shown, volts, percents, max(response_s, ramp_s), self._access.revert_s * overrides
+        )
+
+    def found(self, entry: Entry) -> Curves:
+        return self.volt_var.unpacked(entry[0])
+
+    def is_agents(self, shown: Curves, entry: Entry) -> bool:
+        return self.volt_var.volts(shown) in entry[1:]
+
+    def is_another_clients(self, shown: Curves, entry: Entry) -> bool:
+        """Somebody has set or enabled a curve since the probe."""
+        found, is_enabled = self.found(entry), self.volt_var.is_enabled
+        if self.is_agents(shown, entry) or not self.volt_var.volts(shown):
+            return False
+        return shown.active != found.active or is_enabled(shown) > is_enabled(found)
+
+    def put_back(self, entry: Entry) -> None:
+        """If it does not take its old curve back, an agent's is at least not left enabled."""
+        volt_var = self.volt_var
+        try:
+            volt_var.write(self.found(entry))
+        except (NotKept, Refused):
+            if self.is_agents(shown := volt_var.read(), entry):
+                volt_var.write(volt_var.switched_off(shown))
+            raise
