@@ -10,14 +10,14 @@ from fairvolt.signals import MEASUREMENT
 from fairvolt.units import BATTERY, SOLAR
 
 
-def is_given_up(kind, **readings):
+def is_given_up(kind, fresh=True, **readings):
     """After a minute in which an inverter of 10 kVA is asked to absorb all its vars."""
     settings, measured = blank_settings(1), np.zeros(1, MEASUREMENT)
     settings["kind"], settings["kva"], settings["poll_s"] = kind, 10, 1
     for name, value in {"cmd_kvar": -4.4, **readings}.items():
         measured[name] = value
     obedience = Obedience(settings, METER_SHARE)
-    return any(len(obedience.step(measured)) for _ in range(600))
+    return any(len(obedience.step(measured, np.array([fresh]))) for _ in range(600))
 
 
 @pytest.mark.parametrize(
@@ -45,3 +45,7 @@ def test_an_inverter_at_rest_is_still_asked_for_vars(kind, readings):
 )
 def test_one_that_runs_without_them_or_gives_the_opposite_ones_is_not(kind, readings):
     assert is_given_up(kind, **readings)
+
+
+def test_a_last_reading_that_is_never_renewed_convicts_nobody():
+    assert not is_given_up(SOLAR, fresh=False, sun_kw=8, p_kw=8)

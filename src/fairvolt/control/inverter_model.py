@@ -208,8 +208,8 @@ class Obedience(RowState):
         self._patience_s = _GRACE_S + 3 * settings["lag_s"] + 2 * _delay_s(settings)
         self._ignored_s, self._retry_in_s = np.zeros((2, len(settings)), np.float32)
 
-    def step(self, measured: Array) -> Array:
-        """The rows that are to be asked for no vars."""
+    def step(self, measured: Array, fresh: Array | None = None) -> Array:
+        """The rows that are to be asked for no vars. Time counts only for those whose measurement is `fresh`."""
         asked_kvar, given_kvar = measured["cmd_kvar"].copy(), measured["q_kvar"]
         short = given_kvar * asked_kvar < np.float32(_OBEYED_SHARE) * asked_kvar * asked_kvar
         self._ignored_s *= short
@@ -224,7 +224,7 @@ class Obedience(RowState):
                 & (measured["sun_kw"][at] + abs(measured["cmd_kw"][at]) + unseen_kva > 0)
             )
             telling &= (measured["sun_kw"][at] > self._least_sun_kw[at]) & ~tripped
-            self._ignored_s[at] = (self._ignored_s[at] + TICK_S) * telling
+            self._ignored_s[at] = (self._ignored_s[at] + TICK_S * (fresh is None or fresh[at])) * telling
             self._retry_in_s[at[self._ignored_s[at] > self._patience_s[at]]] = _RETRY_S
         stopped = which(self._retry_in_s > 0)
         if len(stopped):
