@@ -6,6 +6,7 @@ from dataclasses import replace
 import pytest
 from driver_box import BATTERY_ROW, SOLAR_ROW, after, changed, client_of
 from inverter_bench import Quirks, eventually
+from known_faults import assert_mended, still_broken
 
 from fairvolt.agent import standby
 from fairvolt.agent.set_points import Allowed
@@ -188,3 +189,18 @@ def test_a_roof_whose_caps_are_fixed_says_so_and_is_cut_by_its_limit(box):
     change(box, 0.5)
     box.drive(0, 0, box.gives(2.49, 0), scale=0.5)
     assert "no cut" in box.driver.standby.describe()
+
+
+@still_broken("a cap has no timer, and only the box can put it back")
+def test_a_box_that_dies_in_its_probe_leaves_no_cap(box):
+    box = box(SOLAR_ROW, MODERN)
+    box.as_found = box.server.settings()
+    box.driver.ask_for_probe()
+    eventually(lambda: box.server.get(702, "WMax") < 5000, 60)
+    box.state.may_write = False
+    box.driver.close()
+    time.sleep(5)
+    left_w, box.state.may_write = box.server.get(702, "WMax"), True
+    box.restart()
+    eventually(lambda: changed(box) == {})
+    assert_mended(left_w == 5000, left_w)

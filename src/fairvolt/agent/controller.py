@@ -113,7 +113,7 @@ class AgentNode(HostedNode):
             elif answer.record and answer.record.enrolled and self._drives and answer.tick <= self._unheld_tick:
                 # It was held back meanwhile, and says nothing of the output.
                 answers.append(Answer(answer.request, "retry", "its command has not been in force throughout"))
-            elif answer.record and (delay := self._driver.standby.delay(self._driver.allowed, self._drives)):
+            elif answer.record and answer.request.kind != "enroll" and (delay := self._standby_delay):
                 answers.append(Answer(answer.request, "retry", delay))
             else:
                 answers.append(answer)
@@ -157,6 +157,10 @@ class AgentNode(HostedNode):
         if why_silent := self.registry.why_silent:  # a replacement may have released it
             return status | {"mode": "recovering", "problem": why_silent}
         return status | {"mode": self.engager.mode, "problem": driver.problem or driver.refusal or None} | self._standby
+
+    @property
+    def _standby_delay(self) -> str:
+        return self._driver.standby.delay(self._driver.allowed, self._drives)
 
     @property
     def _standby(self) -> dict[str, str]:

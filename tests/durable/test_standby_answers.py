@@ -1,0 +1,45 @@
+"""An agent's answers wait for its inverter's standby curve, which also stands in for a box without a majority."""
+
+import pytest
+
+pytest.importorskip("pymodbus", reason="needs fairvolt[sunspec]")
+pytest.importorskip("sunspec2", reason="needs fairvolt[sunspec]")
+
+from drill_agents import settled
+from known_faults import assert_mended, still_broken
+
+from fairvolt.agent.set_points import Allowed
+
+
+def with_curve():
+    """The stand-in driver never sets it."""
+    street = settled(4, engage=True)
+    state = street.serving[0].node._state
+    street.run_until(state.begin_saving(to_restore=state.now.with_lasting({(705, "curve"): [[], []]})).done, 20)
+    return street
+
+
+@pytest.mark.parametrize(
+    ("kind", "fields", "allowed"), [("capacity", {"scale": 0.5}, Allowed(0.5, True)), ("retire", {}, Allowed(1, False))]
+)
+def test_a_cut_or_a_retirement_waits_until_the_curve_agrees(kind, fields, allowed):
+    street = with_curve()
+    answers = [street.attempt(0, kind, id="x", **fields) for _ in range(5)]
+    assert {answer["status"] for answer in answers} == {"retry"}
+    assert "standby curve" in answers[-1]["reason"]
+    street.serving[0].driver.standby._curve_agrees = allowed
+    assert street.insist(0, kind, id="x", **fields)["status"] == "acknowledged"
+
+
+def test_an_enrollment_does_not():
+    assert with_curve().insist(0, "enroll", id="x")["status"] == "acknowledged"
+
+
+@still_broken("only a majority can show that its record is current")
+def test_a_deaf_box_that_restarts_droops_for_an_inverter_without_a_curve():
+    street = settled(4, engage=True)
+    street.kill(0)
+    street.start(0)
+    street.silent.add(street.serving[0])
+    street.run(30)
+    assert_mended(street.serving[0].writes > 0, street.status(0))
