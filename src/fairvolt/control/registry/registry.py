@@ -49,7 +49,7 @@ class Registry:
         self.transport = Transport()
         self.replicas = ReplicaStore(self._answer_as_holder)
         self._start_seed = seed ^ nonce
-        self._timers = BackgroundTimers(seed, lambda device: self.transport.check_gap_ticks(device))
+        self._timers = BackgroundTimers(seed)
         self._orphans, self._restarts = Orphans(), Restarts()
         self._owners: dict[int, RecordOwner] = {}  # by device id, as is all that outlives a change of rows
         self._busy: set[int] = set()
@@ -182,7 +182,7 @@ class Registry:
         handed_on = self._orphans.step(self._tick, self._placement, self.replicas)
         for to_host, whole in (*self._restarts.step(self._tick), *handed_on):
             self.transport.send_to_host(to_host, whole)
-        for device in self._timers.checks(self._tick):
+        for device in self._timers.checks(self._tick, self.transport.check_gap_ticks):
             self._check_copies(device)
         for device in sorted(self._busy):
             row = self._row(device)

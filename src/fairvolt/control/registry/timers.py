@@ -13,9 +13,8 @@ _ANNOUNCE_TICKS = 30
 class BackgroundTimers:
     """Copies are checked soon after a change, a start or a neighbor's loss, then ever more rarely."""
 
-    def __init__(self, seed: int, affordable_gap_ticks: Callable[[int], int]) -> None:
-        """`affordable_gap_ticks(device)` is how often the air has room for its checks, in the long run."""
-        self._seed, self._affordable_gap_ticks = seed, affordable_gap_ticks
+    def __init__(self, seed: int) -> None:
+        self._seed = seed
         self._checks: list[tuple[int, int]] = []  # a heap of (tick, device); `_due` tells which still count
         self._due: dict[int, tuple[int, int]] = {}  # the tick, and the gap before it
         self._announcements: list[tuple[int, int]] = []
@@ -28,13 +27,14 @@ class BackgroundTimers:
     def announce_soon(self, tick: int, device: int) -> None:
         heapq.heappush(self._announcements, (tick + self._spread(tick, device, _ANNOUNCE_TICKS), device))
 
-    def checks(self, tick: int) -> list[int]:
+    def checks(self, tick: int, affordable_gap_ticks: Callable[[int], int]) -> list[int]:
+        """`affordable_gap_ticks(device)` is how often the air has room for its checks, in the long run."""
         devices = []
         while self._checks and self._checks[0][0] <= tick:
             due, device = heapq.heappop(self._checks)
             if self._due[device][0] == due:
                 devices.append(device)
-                longest_ticks = max(_LAST_CHECK_TICKS, self._affordable_gap_ticks(device))
+                longest_ticks = max(_LAST_CHECK_TICKS, affordable_gap_ticks(device))
                 self._plan(tick, device, min(2 * self._due[device][1], longest_ticks))
         return devices
 
