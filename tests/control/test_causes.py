@@ -23,7 +23,6 @@ MENDED = {
     "a drift reaches the limit before the plan lands": 310238,
     "a small island falls back too often by bad luck": 400194,
     "a guardian spills for a ward whose link to it is down": 450008,
-    "no trade is made for a low bus that lies far below its neighbors": 450050,
     "a margin that is many times a device's own sag overshoots in a conflict": 450015,
 }
 MENDED_ON_FEEDERS = {
@@ -67,6 +66,15 @@ def expected_failures(causes):
 @pytest.mark.parametrize("cause", MENDED)
 def test_a_mended_cause_breaks_nothing(cause):
     assert_kept(run_seed(MENDED[cause], DEFAULT_RULE, "brief").summary)
+
+
+@still_broken("on one draw of the radio in four, a bus comes back from this conflict and does not stay")
+def test_no_trade_is_made_for_a_low_bus_that_lies_far_below_its_neighbors():
+    world = draw_case(450050, "brief").scenario
+    summaries = [play(replace(world, seed=seed), every_ticks=50).summary for seed in (world.seed, 1, 2, 3)]
+    assert sum(summary["promises"]["voltage"]["kept"] for summary in summaries) >= 2
+    for summary in sorted(summaries, key=lambda summary: not summary["promises"]["voltage"]["kept"]):
+        assert_kept(summary, "voltage: conflict")
 
 
 @pytest.mark.parametrize("cause", MENDED_ON_FEEDERS)

@@ -7,7 +7,7 @@ import pytest
 
 from fairvolt.control.rule import Heard
 from fairvolt.control.rules.corridor import RULE
-from fairvolt.control.rules.corridor.frame import Speech, call_sign_of, decode, encode, name_of
+from fairvolt.control.rules.corridor.frame import Speech, decode, encode, name_of
 from fairvolt.control.rules.corridor.plan import MARKS, NEVER, SHAPE, cap_key
 from fairvolt.control.selection import ALL
 from fairvolt.control.settings import NOBODY
@@ -27,7 +27,9 @@ PLAIN = Speech(
     called=np.array([NOBODY]),
     resuming=~YES,
     shocked=YES,
-    answer_odds=np.array([80]),
+    asks=np.array([1]),
+    corrects=~YES,
+    beacon=YES,
 )
 
 
@@ -39,8 +41,8 @@ def test_a_plain_frame():
     news = heard()
     assert (news.levels(ALL) == PLAIN.levels).all() and news.marks(ALL) is None and news.caps(ALL) is None
     assert [*news.v_pu, *news.sun(ALL), *news.rating_permille(ALL)] == pytest.approx([1.0234, 0.25, 1500])
-    assert news.shocked and news.answer_odds == 80
-    assert not (news.resuming or news.retired or news.name or news.call_sign)
+    assert news.shocked and news.asks and news.beacon and news.stamp_s == PLAIN.stamp_s
+    assert not (news.resuming or news.retired or news.name or news.called or news.insists or news.corrects)
 
 
 def test_no_sun_is_not_no_panels():
@@ -63,5 +65,5 @@ def test_a_cap_displaces_only_what_shares_its_side():
 
 def test_neither_a_name_nor_a_retirement_is_a_voltage():
     asking, retired = heard(named=WARD, called=WARD), heard(named=WARD, retired=YES)
-    assert (asking.v_pu, asking.name, asking.call_sign) == (0, name_of(WARD), call_sign_of(WARD))
+    assert (asking.v_pu, asking.name, asking.called) == (0, name_of(WARD), name_of(WARD))
     assert retired.retired and not (retired.v_pu or retired.name or asking.retired)

@@ -6,11 +6,11 @@ from zone_runs import zone
 
 from fairvolt.commissioning.commission import commission
 from fairvolt.control.controllers import Controllers, Standing
-from fairvolt.control.rule import FRAME_VERSION
+from fairvolt.control.rule import FRAME_VERSION, FRAME_VERSIONS
 from fairvolt.control.rules import find_rule
 from fairvolt.signals import MEASUREMENT
 
-RELEASED_VERSION = 1  # of b27fd7b and 00ae572, whose frames differ from each other and from today's
+RELEASED_VERSIONS = [1, 6]  # up to 3a68a72, whose frames differ from today's
 
 
 def ratio_beside_a_low_neighbor(version):
@@ -29,10 +29,11 @@ def ratio_beside_a_low_neighbor(version):
     return outcome.ratio[0]
 
 
-def test_a_frame_of_this_version_is_followed():
-    assert ratio_beside_a_low_neighbor(FRAME_VERSION) > 0.1
+@pytest.mark.parametrize("version", [FRAME_VERSION, FRAME_VERSIONS[-1]])
+def test_a_frame_of_this_version_or_of_one_that_only_adds_to_it_is_followed(version):
+    assert ratio_beside_a_low_neighbor(version) > 0.1
 
 
-@pytest.mark.parametrize("version", [RELEASED_VERSION, FRAME_VERSION + 1])
+@pytest.mark.parametrize("version", [*RELEASED_VERSIONS, FRAME_VERSIONS.stop])
 def test_a_frame_of_another_version_moves_nobody(version):
     assert ratio_beside_a_low_neighbor(version) == 0

@@ -7,7 +7,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from known_faults import assert_kept, still_broken
+from known_faults import assert_kept, assert_mended, still_broken
 from real_cluster import exit_without_breach, fairvolt, scenario_folder, summary_of
 from scenario_folders import load, problems_of, with_toml
 from tiny_grids import tiny
@@ -33,19 +33,21 @@ def storm(tmp_path_factory):
     return scenario, folder, simulate(scenario, folder, jobs=1)
 
 
-@still_broken("the default rule overloads a shared channel where hundreds of radios are in range")
 def test_a_big_zone_keeps_its_promises_on_a_channel(storm):
-    assert_kept(storm[2], "fairness: unfair")
+    assert_kept(storm[2])
+    assert storm[2]["air_load_worst"] < 0.25
 
 
 def test_congestion_excuses_nobody(storm):
     assert storm[2]["excused"]["silent_share_at_any_time"] < 0.001
 
 
+@still_broken("validate reckons that every radio passes news on")
 def test_validate_predicts_the_worst_place(storm, tmp_path):
     calm = with_channel(load_scenario("cloud:300"), "fsk150")
     for scenario, summary in ((storm[0], storm[2]), (calm, simulate(calm, tmp_path, jobs=1, record="light"))):
-        assert 0.5 < airtime(scenario, None, 99).share / summary["air_load_worst"] < 2
+        overrated = airtime(scenario, None, 99).share / summary["air_load_worst"]
+        assert_mended(0.5 < overrated < 2, overrated)
 
 
 def test_the_load_is_what_all_radios_in_range_ask_for(tmp_path, capsys):

@@ -5,6 +5,8 @@ import scipy.sparse as sp
 from scipy.sparse.csgraph import connected_components, dijkstra
 
 from fairvolt import chance
+from fairvolt.commissioning.backbones import survey_channel
+from fairvolt.control.airtime import is_crowded
 from fairvolt.control.settings import blank_settings
 from fairvolt.radio.links import far_loss
 from fairvolt.scenario.graphs import highest_of_each
@@ -12,6 +14,7 @@ from fairvolt.scenario.links import relay_lanes
 from fairvolt.scenario.model import RadioSettings, Scenario
 from fairvolt.units import TICK_S, Array
 
+_BACKBONE_STRETCH = 2.5  # news goes by shorter hops than the range allows, and waits at some
 _BEACONS_HEARD = 2
 _USUAL_LOSS = 0.25  # above it, news is sent twice and there are more beacons
 _FEW_HOPS = 6  # in so small a zone one lapse is a large share, and beacons cost little
@@ -23,11 +26,15 @@ def survey_radio(scenario: Scenario, settings: Array, ends: Array, relay_rows: A
     count = len(devices)
     lane_row, lane_zone = np.r_[np.arange(count), relay_rows].astype(np.intp), np.r_[devices.zone, relay_zones]
     lanes = _lane_graph(count, ends, lane_row, lane_zone.astype(np.intp))
+    if channel := scenario.radio.shared:
+        lanes = survey_channel(scenario, channel, settings, lanes, lane_row, lane_zone)
+    crowded = is_crowded(settings)
     # A few sweeps find the far ends of every piece at once.
     _, piece = connected_components(lanes, directed=False)
     hops = np.zeros(len(lane_row))
     for _ in range(3):
         hops = dijkstra(lanes, unweighted=True, indices=highest_of_each(piece, hops), min_only=True)
+    hops = np.ceil(hops * np.where(crowded[lane_row], _BACKBONE_STRETCH, 1))
     across = np.zeros(len(scenario.zones))
     np.maximum.at(across, lane_zone, hops)
     # Zones that radios share keep one timetable, since a relay has one set of settings.
@@ -40,13 +47,10 @@ def survey_radio(scenario: Scenario, settings: Array, ends: Array, relay_rows: A
     settings["hop_s"], settings["least_hop_s"] = _hop_s(scenario.radio, loss), scenario.radio.idle_delay_ms[0] / 1000
 
     lossy = loss > _USUAL_LOSS
-    np.maximum.at(settings["thinness"], lane_row, np.maximum(_thinness(lanes), lossy))
-    settings["beacon"] = _beacons(
-        _by_worth(scenario, lanes[:count, :count]),
-        devices.id,
-        _BEACONS_HEARD + (lossy | (settings["hops"] < _FEW_HOPS)),
-    )
+    np.maximum.at(settings["thinness"], lane_row, np.maximum(_thinness(lanes), lossy & ~crowded[lane_row]))
     own_zone = lanes[:count, :count]
+    heard = (_BEACONS_HEARD + (lossy | (settings["hops"] < _FEW_HOPS))) * ~crowded
+    settings["beacon"] = _beacons(_by_worth(scenario, own_zone), devices.id, heard, settings["beacon"].copy())
     settings["sole_link"] = own_zone @ (own_zone.sum(axis=1) == 1) > 0
 
 
@@ -78,12 +82,11 @@ def _by_worth(scenario: Scenario, links: sp.csr_array) -> sp.csr_array:
     return sp.csr_array((np.log(np.maximum(_losses(scenario, a, b), usual)) / np.log(usual), (a, b)), links.shape)
 
 
-def _beacons(links: sp.csr_array, ids: Array, heard: Array) -> Array:
-    """Few radios, such that every radio is in range of `heard` of them: a greedy cover, many choices at a time."""
+def _beacons(links: sp.csr_array, ids: Array, heard: Array, chosen: Array) -> Array:
+    """Few more, such that every radio is in range of `heard` of them: a greedy cover, many choices at a time."""
     degree = links.sum(axis=1)
     sender, hearer = links.nonzero()
     luck = chance.uniform(chance.keys(0, "beacon", ids), 0) * 1e-6
-    chosen = np.zeros(len(ids), bool)
     while (wanting := links @ chosen < np.minimum(degree, heard) - 1e-9).any():
         served = links @ wanting
         merit = np.where(chosen | (served == 0), 0, served**1.2 / np.maximum(degree, 1) + luck)

@@ -6,12 +6,14 @@ from typing import ClassVar
 
 import numpy as np
 
+from fairvolt.control.packing import Packing
 from fairvolt.control.rows import RowState, whole
 from fairvolt.control.settings import NOBODY
 from fairvolt.table import Reach
 from fairvolt.units import Array
 
-FRAME_VERSION = 6  # raised whenever a frame of any rule changes its meaning
+FRAME_VERSION = 16  # raised by one when fields are appended, and past `FRAME_VERSIONS` when any changes its meaning
+FRAME_VERSIONS = range(16, 32)  # those that a receiver takes
 FRAME_HEADER = [("version", "u1"), ("sender", "<u4"), ("to", "<u4"), ("zone", "<u2")]  # `to` NOBODY: broadcast
 
 
@@ -64,6 +66,11 @@ class Rule(RowState, ABC):
     """Steps all lanes at once. A lane depends only on its own settings, its own view and the frames that it hears."""
 
     payload: ClassVar[list[tuple]] = []  # the fields of a frame after its header
+
+    packing: ClassVar[Packing | None] = None  # without one, its frames go on the air whole
+
+    # On a shared channel it takes frames from any radio in range, and each of its own outdates those before it.
+    overhears: ClassVar[bool] = False
 
     remembers_links: ClassVar[bool] = True  # its state follows the order of a lane's links, so a new link voids it
 

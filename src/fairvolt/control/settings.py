@@ -76,6 +76,9 @@ SETTINGS = np.dtype(
         ("least_hop_s", "<f4"),  # and its shortest
         ("thinness", "u1"),  # 0 where the mesh is dense, up to 2 at a bridge
         ("beacon", "?"),  # it speaks often while its zone acts, so that its neighbors need not fall back
+        ("peers", "<u2"),  # the radios of its zone that it can overhear; 0 without a shared channel
+        ("round_s", "<f4"),  # how long that channel takes to carry a frame from every radio in its range
+        ("beacons_round_s", "<f4"),  # and from every beacon
         ("sole_link", "?"),  # some neighbor hears nobody else
         # Its inverter's standby curve, under [0] and over [1] 1.0 pu, as in `signals.CURVE`. All 0 for none.
         ("curve_dead_band_pu", "<f4", 2),

@@ -6,6 +6,7 @@ from fairvolt.control.rows import RowState
 from fairvolt.control.selection import which
 from fairvolt.units import TICK_S, Array
 
+TIME_DIGITS = 2  # so that a short stamp tells it exactly
 _LEAP_S = 3.0  # a neighbor further ahead has another clock; it has not lived through more of the schedule
 _TOLERANCE_S = 0.15
 _LATEST_S = 1e12
@@ -20,7 +21,7 @@ class Clock(RowState):
         self._offset_s = np.zeros(count)
 
     def tick(self, host_s: Array) -> None:
-        self.time_s = host_s + self._offset_s
+        self.time_s = np.round(host_s + self._offset_s, TIME_DIGITS)
 
     def follow(self, lane: Array, stamp_s: Array) -> tuple[Array, Array]:
         """Catches up with frames from the future. Returns the lanes that did, and those of them that had to leap."""
@@ -34,6 +35,6 @@ class Clock(RowState):
         then_s += unseen_s * (then_s > self.time_s[lane] + unseen_s)
         leaping = np.unique(lane[then_s > self.time_s[lane] + _LEAP_S])
         before_s = self.time_s[lane]
-        np.maximum.at(self.time_s, lane, then_s)
+        np.maximum.at(self.time_s, lane, np.round(then_s, TIME_DIGITS))
         self._offset_s[lane] += self.time_s[lane] - before_s
         return lane, leaping

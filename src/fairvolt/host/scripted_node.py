@@ -18,6 +18,7 @@ from fairvolt.host.node_faults import Agenda, Fault
 from fairvolt.host.scripted_network import ScriptedNetwork
 from fairvolt.host.store import Disk
 from fairvolt.host.switch_radios import SwitchRadios, SwitchReport
+from fairvolt.radio.framing import framing_for
 from fairvolt.radio.medium import RadioEvent
 from fairvolt.radio.shared_medium import medium_for
 from fairvolt.scenario.model import RadioSettings
@@ -48,7 +49,8 @@ class ScriptedNode(HostedNode):
         switch_reports: Sequence[SwitchReport] = (),
     ) -> None:
         core = Node(fleet, rule, placement, seed, nonce)
-        self.medium = medium_for(radio)(core.ids, fleet.neighbors, radio, radio_events, seed, core.frame_type)
+        framing = framing_for(fleet, rule)
+        self.medium = medium_for(radio)(core.ids, fleet.neighbors, radio, radio_events, seed, core.frame_type, framing)
         super().__init__(core, self.medium, disk, nonce)
         self._agenda = Agenda(faults)
         self._switch_radios = SwitchRadios(switch_reports if rule.payload else ())

@@ -2,9 +2,14 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 
+from fairvolt.control.packing import Packing
+from fairvolt.control.rule import Rule
+from fairvolt.control.settings import Fleet
+from fairvolt.control.steppers import layer
 from fairvolt.units import Array
 
 
@@ -15,10 +20,19 @@ def whole_bytes(frames: Array) -> Array:
 @dataclass(frozen=True)
 class Framing:
     size_bytes: Callable[[Array], Array] = whole_bytes  # of each frame, as it goes on the air
-    # Both save airtime, and are off because a rule must be written for them: it must take frames of radios that are
-    # not its neighbors, and say in each frame all that its earlier ones did. journal/shared-channel.md
     overheard: bool = False  # a broadcast frame reaches every radio in range, and not only its sender's links
     latest_only: bool = False  # a frame replaces a waiting one with the same sender, addressee and zone
 
 
 PLAIN = Framing()
+
+
+def framing_for(fleet: Fleet, rule: type[Rule]) -> Framing:
+    size_bytes: Callable[[Array], Array] = whole_bytes
+    if rule.packing:
+        size_bytes = rule.packing.size_bytes if fleet.regulating is None else partial(_beside_sections, rule.packing)
+    return Framing(size_bytes, rule.overhears, rule.overhears)
+
+
+def _beside_sections(packing: Packing, frames: Array) -> Array:
+    return np.where(frames["version"] == layer.FRAME_VERSION, layer.FRAME.itemsize, packing.size_bytes(frames))

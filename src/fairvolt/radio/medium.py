@@ -15,6 +15,7 @@ from fairvolt.control.frames import MAIL_BODY_LIMIT_BYTES, Delivery, Mail, addre
 from fairvolt.control.rows import every
 from fairvolt.control.settings import NOBODY
 from fairvolt.radio.fates import Fates
+from fairvolt.radio.framing import PLAIN, Framing
 from fairvolt.radio.links import RadioEvent, radio_event, radio_events
 from fairvolt.radio.log import RadioLog
 from fairvolt.scenario.model import RadioSettings
@@ -49,10 +50,12 @@ class Medium:
         events: Iterable[RadioEvent],
         seed: int,
         frame_type: np.dtype,
+        framing: Framing = PLAIN,
     ) -> None:
         """`ids` ascend; `neighbors` has a row of ids for each, padded with NOBODY."""
         self.dropped: Counter[str] = Counter()  # "stranger", "tick", "oversize", "overflow"; not the modelled losses
         self.log = RadioLog(ids, neighbors)
+        self.log.size_bytes = framing.size_bytes
         self._radio, self._seed, self._frame_type = radio, seed, frame_type
         self._raw_type = np.dtype((np.void, frame_type.itemsize))  # NumPy copies these whole, not field by field
         self._tick: int | None = None

@@ -47,8 +47,7 @@ class SharedMedium(Medium):
         self._surroundings = Surroundings(events, self._channel)
         self._cargoes = 0
         self._clear_the_air()
-        super().__init__(ids, neighbors, radio, events, seed, frame_type)
-        self.log.size_bytes = framing.size_bytes
+        super().__init__(ids, neighbors, radio, events, seed, frame_type, framing)
 
     def note_newcomer(self, radio: int, neighbors: Sequence[int]) -> None:
         for neighbor in neighbors:

@@ -4,38 +4,62 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from fairvolt.control.packing import Packing
 from fairvolt.control.reading import HIGH, LOW
-from fairvolt.control.rule import Heard
-from fairvolt.control.rules.corridor.plan import CAP_VALUES, MARKS, NEVER, SHAPE
+from fairvolt.control.rule import FRAME_HEADER, Heard
+from fairvolt.control.rules.corridor.plan import CAP_VALUES, FADED, MARKS, NEVER, SHAPE
 from fairvolt.control.selection import Selection
 from fairvolt.control.settings import NOBODY
+from fairvolt.control.zone_clock import TIME_DIGITS
 from fairvolt.units import TICKS_PER_S, Array
 
 PAYLOAD: list[tuple] = [
-    ("stamp_s", "<f8"),  # zone time
-    ("levels", "u1", SHAPE),
-    ("marks", "<i2", MARKS),  # in ticks from the stamp
+    ("stamp", "<u4"),  # zone time, in its smallest steps,
+    ("era", "i1"),  # and how often that count has wrapped
+    ("v", "<u2"),  # a voltage, `_RETIRED` or a name; 0 if it has no reading
+    ("flags", "u1"),
+    ("called", "<u2"),  # a name
     ("caps", "<u2", 2),  # a side with no date lends its room: the low one to a rating, the high one to the sun
     ("cap_dates", "<i2", 2),  # in ticks from the stamp
-    ("v", "<u2"),  # a voltage, `_RETIRED` or a name; 0 if it has no reading
-    ("flags", "u1"),  # a bit each for resuming and a shock, and a call sign
-    ("answer_odds", "u1"),
+    ("levels", "u1", SHAPE),
+    ("marks", "<i2", MARKS),  # in ticks from the stamp
 ]
 _NO_DATE = np.iinfo(np.int16).min
+_STAMPS_PER_S, _STAMPS_IN_ERA = 10**TIME_DIGITS, 2**32
 _V_STEP_PU = 1e-4
 _RETIRED, _FIRST_NAME = 2**15 - 1, 2**15
-_RESUMING, _SHOCKED, _CALL_SIGNS = 128, 64, 63
+_ASKS, _INSISTS, _CORRECTS, _BEACON, _SHOCKED, _RESUMING = 1, 2, 4, 8, 16, 32
 _SUN_STEP, _MOST_SUN = 1e-3, 2.0  # counted from 1, since 0 stands for no panels
-_MOST_PERMILLE = 2**16 - 1
+_USUAL_PERMILLE, _MOST_PERMILLE = 1000, 2**16 - 1
 
 
-def call_sign_of(ids: Array) -> Array:
-    """Six bits of an id, by which a neighbor is asked to answer. 0 for NOBODY."""
-    return ((ids % _CALL_SIGNS + 1) * (ids != NOBODY)).astype(np.uint8)
+class _PlanPacking(Packing):
+    """A need mostly stays as it was at the knot before, or goes on fading once it has begun to."""
+
+    def subtract_guesses(self, frames: Array) -> None:
+        by_knot = np.ascontiguousarray(frames["levels"].T)
+        by_knot[2:] ^= _guess(by_knot[:-2], by_knot[1:-1])
+        by_knot[1] ^= by_knot[0]
+        frames["levels"] = by_knot.T
+
+    def add_guesses(self, frames: Array) -> None:
+        by_knot = frames["levels"].T
+        by_knot[1] ^= by_knot[0]
+        for knot in range(2, len(by_knot)):
+            by_knot[knot] ^= _guess(by_knot[knot - 2], by_knot[knot - 1])
+
+
+def _guess(earlier: Array, last: Array) -> Array:
+    return np.where(FADED.take(earlier) == last, FADED.take(last), last)
+
+
+PACKING = _PlanPacking(
+    np.dtype(FRAME_HEADER + PAYLOAD), {"caps": (_USUAL_PERMILLE, 0), "cap_dates": _NO_DATE, "marks": _NO_DATE}
+)
 
 
 def name_of(ids: Array) -> Array:
-    """Fifteen bits of an id, by which a third device is spoken of. 0 for NOBODY."""
+    """Fifteen bits of an id, by which a device is called or spoken of. 0 for NOBODY."""
     return (_FIRST_NAME + ids % _FIRST_NAME).astype(np.uint16) * (ids != NOBODY)
 
 
@@ -56,7 +80,9 @@ class Speech:
     called: Array  # the ward that should answer, or NOBODY
     resuming: Array
     shocked: Array
-    answer_odds: Array  # out of 255; 0 unless it asks
+    asks: Array  # these three are as in `Voices`
+    corrects: Array
+    beacon: Array
 
 
 @dataclass(frozen=True)
@@ -69,10 +95,13 @@ class News:
     v_pu: Array  # or 0
     name: Array  # see `name_of`
     retired: Array
-    call_sign: Array  # see `call_sign_of`
+    called: Array  # a name too
     resuming: Array
     shocked: Array
-    answer_odds: Array
+    asks: Array
+    insists: Array  # it has asked before
+    corrects: Array
+    beacon: Array
     _frames: Array
 
     def levels(self, rows: Selection) -> Array:
@@ -112,14 +141,17 @@ def decode(heard: Heard) -> News:
     return News(
         lane=heard.lane,
         sender=frames["sender"].copy(),
-        stamp_s=frames["stamp_s"].copy(),
+        stamp_s=(frames["era"] * float(_STAMPS_IN_ERA) + frames["stamp"]) / _STAMPS_PER_S,
         v_pu=v * (v < _RETIRED) * np.float32(_V_STEP_PU),
         name=v * (v >= _FIRST_NAME),
         retired=v == _RETIRED,
-        call_sign=flags & _CALL_SIGNS,
+        called=frames["called"].copy(),
         resuming=flags & _RESUMING > 0,
         shocked=flags & _SHOCKED > 0,
-        answer_odds=frames["answer_odds"],
+        asks=flags & _ASKS > 0,
+        insists=flags & _INSISTS > 0,
+        corrects=flags & _CORRECTS > 0,
+        beacon=flags & _BEACON > 0,
         _frames=frames,
     )
 
@@ -127,7 +159,8 @@ def decode(heard: Heard) -> News:
 def encode(speech: Speech, frames: Array) -> Array:
     """Fills in the payload of these blank frames."""
     tick = _tick(speech.stamp_s)
-    frames["stamp_s"], frames["levels"] = speech.stamp_s, speech.levels
+    frames["era"], frames["stamp"] = np.divmod(np.rint(speech.stamp_s * _STAMPS_PER_S).astype(np.int64), _STAMPS_IN_ERA)
+    frames["levels"], frames["called"] = speech.levels, name_of(speech.called)
     frames["marks"] = _NO_DATE if speech.marks is None else (speech.marks - tick).clip(_NO_DATE, -1 - _NO_DATE)
 
     frames["cap_dates"] = _NO_DATE
@@ -139,8 +172,8 @@ def encode(speech: Speech, frames: Array) -> Array:
 
     v = np.where(speech.named != NOBODY, name_of(speech.named), np.rint(speech.v_pu / _V_STEP_PU))
     frames["v"] = np.where(speech.retired, _RETIRED, v * speech.measuring)
-    frames["flags"] = _RESUMING * speech.resuming + _SHOCKED * speech.shocked + call_sign_of(speech.called)
-    frames["answer_odds"] = speech.answer_odds
+    asking = _ASKS * (speech.asks > 0) + _INSISTS * (speech.asks > 1) + _CORRECTS * speech.corrects
+    frames["flags"] = _RESUMING * speech.resuming + _SHOCKED * speech.shocked + _BEACON * speech.beacon + asking
     return frames
 
 

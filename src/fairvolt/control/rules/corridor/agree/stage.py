@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from fairvolt.control.airtime import is_crowded
 from fairvolt.control.droop import SILENCE_S
 from fairvolt.control.reading import BAND_PU, HIGH, LOW
 from fairvolt.control.rows import RowState
@@ -13,7 +14,18 @@ from fairvolt.control.rules.corridor.claim.values import Claimed
 from fairvolt.control.rules.corridor.frame import News
 from fairvolt.control.rules.corridor.need.values import Needs
 from fairvolt.control.rules.corridor.options import Options
-from fairvolt.control.rules.corridor.plan import CHARGE, GIVEN_UP, GUARD, KNOTS, LIMIT, MARKS, NEVER, RESET, VALUE
+from fairvolt.control.rules.corridor.plan import (
+    CHARGE,
+    GIVEN_UP,
+    GUARD,
+    KNOTS,
+    LIMIT,
+    MARKS,
+    NEVER,
+    RESET,
+    VALUE,
+    parts,
+)
 from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.thresholds import SPILL_NOTICE_TICKS
 from fairvolt.control.selection import ALL, select, which
@@ -30,14 +42,19 @@ class Agree(RowState):
         self.draft = Draft(lanes, terms, options.period_s)
         self._progress = Progress(lanes.settings)
         self._last_ratio = np.zeros(len(lanes.settings), np.float32)
+        self._any_crowded = bool(is_crowded(lanes.settings).any())
+        self._unclaimed: tuple[Array, ...] = ()  # the levels, marks and caps before this tick's claims
 
     def listen(self, view: View, news: News) -> Prior:
         """Moves the plan on to the present, and merges the news into it."""
         plan, timetable, progress = self.draft.plan, self.draft.timetable, self._progress
+        slot = plan.slot.copy()
         leaping = timetable.step(plan, view.now_s, news.lane, news.stamp_s, view.silent_s)
         ratio, next_ratio, at_odds = self.draft.keep_pace(), plan.ratio[:, 1].copy(), plan.at_odds.copy()
         given_up_s = timetable.left(plan, ALL, GIVEN_UP, 1)
-        correcting, frame_age_ticks = self._merge(news) if len(news.lane) else (news.lane, news.lane)
+        correcting, frame_age_ticks, lacking = self._merge(news) if len(news.lane) else (news.lane, news.lane, None)
+        if self._any_crowded:
+            self._unclaimed = plan.levels.copy(), plan.marks.copy(), self.draft.caps.key.copy()
         return Prior(
             ratio=ratio,
             next_ratio=next_ratio,
@@ -50,6 +67,8 @@ class Agree(RowState):
             leaping=leaping,
             correcting=correcting,
             frame_age_ticks=frame_age_ticks,
+            rolled=which(plan.slot != slot),
+            lacking=lacking,
         )
 
     def step(self, view: View, prior: Prior, needs: Needs, claimed: Claimed) -> Agreed:
@@ -70,14 +89,24 @@ class Agree(RowState):
             acting=self._is_acting(),
             telling=telling,
             urgent=urgent,
+            raised=self._beyond(telling, *(each[telling] for each in self._unclaimed)) if self._unclaimed else None,
             time_s=timetable.clock.time_s,
             levels=plan.levels,
             marks=plan.marks if np.count_nonzero(plan.marked) else None,
             caps=caps.key if np.count_nonzero(caps.capped) else None,
         )
 
-    def _merge(self, news: News) -> tuple[Array, Array]:
-        """For each frame whose sender is behind, the lane that heard it and its age in ticks."""
+    def _beyond(self, at: Array, levels: Array, marks: Array | None, caps: Array | None) -> Array:
+        """The `parts` in which these lanes' plans hold more."""
+        plan, held_caps = self.draft.plan, self.draft.caps
+        return parts(
+            plan.levels.take(at, axis=0) > levels,
+            marks is not None and plan.marks[at] > marks,
+            bool(held_caps.capped.any()) and held_caps.key[at] > (NEVER if caps is None else caps),
+        )
+
+    def _merge(self, news: News) -> tuple[Array, Array, Array | None]:
+        """Returns `Prior`'s `correcting`, `frame_age_ticks` and `lacking`."""
         plan, timetable = self.draft.plan, self.draft.timetable
         age_s = timetable.clock.time_s[news.lane] - news.stamp_s
         current = (age_s >= -1) & (age_s < KNOTS * timetable.period_s[news.lane])
@@ -89,10 +118,16 @@ class Agree(RowState):
         late_slots = plan.slot[lane] - np.floor(timetable.place(news.stamp_s[rows], lane)).astype(np.int64)
         plan.roll(levels, late_slots)
         levels[late_slots < 0] = 0
-        by_levels = plan.merge(lane, levels, self._living_marks(lane, news.marks(rows)))
-        behind = np.concatenate([by_levels, self.draft.caps.merge(plan, timetable, lane, news.caps(rows))])
+        marks, caps = self._living_marks(lane, news.marks(rows)), news.caps(rows)
+        by_levels = plan.merge(lane, levels, marks)
+        behind = np.concatenate([by_levels, self.draft.caps.merge(plan, timetable, lane, caps)])
         plan.settle()
-        return np.concatenate([outdated, lane[behind]]), np.concatenate([0 * outdated, age_s[behind] * TICKS_PER_S])
+        lacking = None
+        if self._any_crowded:
+            lacking = ~np.zeros(len(news.lane), np.uint64)
+            lacking[rows] = self._beyond(lane, levels, marks, caps)
+        age_ticks = np.concatenate([0 * outdated, age_s[behind] * TICKS_PER_S])
+        return np.concatenate([outdated, lane[behind]]), age_ticks, lacking
 
     def _living_marks(self, lane: Array, marks: Array | None) -> Array | None:
         """Old marks go, from the plan and from what was heard. None if neither had any."""

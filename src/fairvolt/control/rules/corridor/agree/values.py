@@ -20,6 +20,8 @@ class Prior:
     leaping: Array  # the lanes that have just taken another clock, which voids their dates
     correcting: Array  # a lane for each frame whose sender is behind,
     frame_age_ticks: Array  # and that frame's age
+    rolled: Array  # the lanes whose plan has moved on to another slot
+    lacking: Array | None  # in a crowd: for each frame, the `parts` of its lane's plan that it does not carry
 
 
 @dataclass(frozen=True)
@@ -33,6 +35,7 @@ class Agreed:
     acting: Array  # the plan matters now or very soon
     telling: Array  # the lanes whose plan has changed in this tick,
     urgent: Array  # and for each, whether its present has
+    raised: Array | None  # in a crowd: and for each, the `parts` that its own claims have changed
     # The plan itself, to be sent.
     time_s: Array
     levels: Array

@@ -1,11 +1,12 @@
 """After a shock every radio speaks. A lane that then misses many of its neighbors takes its zone to be in pieces.
 
 Another piece may need help that it cannot ask for, and would otherwise spill sun for it. So this one spends all its
-headroom, until that claim fades.
+headroom, until that claim fades. In a crowd few speak, and deaths seldom part it.
 """
 
 import numpy as np
 
+from fairvolt.control.airtime import is_crowded
 from fairvolt.control.reading import DIRECTION
 from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes
@@ -26,7 +27,7 @@ class RollCall(RowState):
         self._links = lanes.neighbors.copy()
         self._unheard = np.zeros(self._links.shape, bool)
         too_many = np.maximum(_MISSING_SHARE * (self._links != NOBODY).sum(axis=1), _LEAST_MISSING)
-        self._too_many = np.where(terms.calls_roll, too_many, np.inf)
+        self._too_many = np.where(terms.calls_roll & ~is_crowded(lanes.settings), too_many, np.inf)
 
     def step(self, claims: Claims, news: News) -> None:
         needs, plan, since_s = claims.needs, claims.plan, claims.needs.sensed.since_shock_s

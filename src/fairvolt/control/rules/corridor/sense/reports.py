@@ -6,12 +6,12 @@ from fairvolt.control.reading import DIRECTION, HIGH, LOW, Reading
 from fairvolt.control.rows import RowState
 from fairvolt.control.rules.corridor.frame import News
 from fairvolt.control.rules.corridor.sense.values import BEYOND_OWN, STRAIN, Testimony
-from fairvolt.control.selection import ALL, at_tick, which
+from fairvolt.control.selection import ALL, which
 from fairvolt.units import Array
 
 LEAD_PU = 0.004  # beyond the commissioned lead, for noise and the age of reports
 _MOST_LEAD_PU = 0.03  # no one roof lifts its own voltage further above every neighbor's
-_REPORT_TICKS = 64  # two such spells are longer than an idle heartbeat
+_TICKS_PER_ROUND_S, _REPORT_TICKS = 200, (64, 300)  # two such spells are longer than most heartbeats
 _NO_REPORT = np.float32(-1)
 
 
@@ -26,10 +26,14 @@ class Reports(RowState):
         self._possible_pu = np.maximum(settings["allowance_pu"][:, None] + LEAD_PU, self._usual_pu, order="F")
         self._recent_pu = np.full((len(settings), 2, 2), _NO_REPORT, order="F")
         self._earlier_pu = np.zeros_like(self._recent_pu)  # at first none bears anything out
+        self._spell_ticks = (settings["round_s"] * _TICKS_PER_ROUND_S).clip(*_REPORT_TICKS).astype(np.int64)
+        self._left_ticks = np.full(len(settings), _REPORT_TICKS[0] // 2)
         self._reported = np.zeros(len(settings), bool)
 
-    def hear(self, news: News, own_pu: Array, age_ticks: Array) -> None:
-        if len(at := which(at_tick(age_ticks, _REPORT_TICKS, _REPORT_TICKS // 2))):
+    def hear(self, news: News, own_pu: Array) -> None:
+        self._left_ticks -= 1
+        if len(at := which(self._left_ticks == 0)):
+            self._left_ticks[at] = self._spell_ticks[at]
             self._earlier_pu[at[~self._reported[at]]] = -_NO_REPORT  # with no witness to be had, it trusts itself
             at = at[self._recent_pu[at, STRAIN, LOW] != _NO_REPORT]
             self._earlier_pu[at], self._recent_pu[at] = self._recent_pu[at], _NO_REPORT

@@ -34,16 +34,16 @@ class Sense(RowState):
         self._near_pu = BAND_PU - guard_pu
         self._recalls_sun, self._brightest = terms.recalls_sun.copy(), np.zeros(count, np.float32)
 
-    def step(self, view: View, news: News, prior: Prior, effort: Effort) -> Sensed:
+    def step(self, view: View, news: News, prior: Prior, effort: Effort, called: Array) -> Sensed:
         reading, jumps, wards, raises = self._reading, self._jumps, self._wards, self._raises
         hearing = view.silent_s < LAPSE_S
         self._age_ticks += 1
         self._seen_ticks = (self._seen_ticks + 1) * view.member
         self._read(view, effort.applied, hearing)
 
-        self._reports.hear(news, reading.smooth_pu, self._age_ticks)
+        self._reports.hear(news, reading.smooth_pu)
         shocked = jumps.step(news, reading, view.silent_s)
-        wards.hear(news, reading.smooth_pu, shocked)
+        wards.hear(news, reading.smooth_pu, shocked, called)
         raises.step(view, news)
         own_sun = self._sun_news.own_sun(view)
         roofs_sun = self._sun_news.step(view, news, own_sun)
@@ -63,6 +63,8 @@ class Sense(RowState):
             since_told_s=jumps.since_told_s,
             called=wards.called,
             asks_around=wards.asks_around,
+            checking=wards.checking,
+            alarmed=wards.alarmed,
             covering=wards.covering,
             since_return_s=wards.since_return_s,
             rating_permille=raises.permille,

@@ -95,6 +95,8 @@ class Sensed:
     since_told_s: Array  # of a neighbor's shock
     called: Array  # the silent ward that it calls, or NOBODY
     asks_around: Array  # that ward has left so many calls unanswered that others should try
+    checking: Array  # some of those calls are unanswered, but too few to go by
+    alarmed: Array  # and a bus would be out of band if that ward were dead
     covering: Array  # for a ward that seems dead
     since_return_s: Array  # of a high ward that had seemed dead
     rating_permille: Array  # of its first rating

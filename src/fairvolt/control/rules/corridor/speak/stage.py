@@ -2,57 +2,81 @@
 
 import numpy as np
 
+from fairvolt.control.airtime import is_crowded
 from fairvolt.control.droop import SILENCE_S
 from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes, View
 from fairvolt.control.rules.corridor.act.values import Action
 from fairvolt.control.rules.corridor.agree.values import Agreed, Prior
-from fairvolt.control.rules.corridor.frame import News, Speech, call_sign_of
+from fairvolt.control.rules.corridor.frame import News, Speech, name_of
 from fairvolt.control.rules.corridor.sense.values import Sensed
+from fairvolt.control.rules.corridor.speak.unsaid import Unsaid
 from fairvolt.control.rules.corridor.speak.vouching import Vouching
 from fairvolt.control.rules.corridor.thresholds import LAPSE_S
 from fairvolt.control.selection import ALL, columns, which
-from fairvolt.control.sending import Sending, SendingTuning
+from fairvolt.control.sending import Motives, Sending, Voices
 from fairvolt.control.settings import NOBODY
 from fairvolt.units import Array
 
-_SENDING = SendingTuning(urgent_gap_s=0.3, planned_gaps_s=27, two_frames_s=0.6, wide_s=15, reminders=2)
+_ASK_AFTER_S = 1.3
 
 
 class Speak(RowState):
     def __init__(self, lanes: Lanes) -> None:
-        self._sending, self._vouching = Sending(lanes, _SENDING), Vouching(lanes)
-        self._call_sign = call_sign_of(lanes.settings["id"])
+        settings = lanes.settings
+        self._sending, self._vouching, self._unsaid = Sending(lanes), Vouching(lanes), Unsaid(len(settings))
+        self._name, self._links, self._crowded = name_of(settings["id"]), lanes.neighbors.copy(), is_crowded(settings)
+        self.called = np.full(len(settings), NOBODY)  # in the last tick
 
     def step(
         self, view: View, news: News, prior: Prior, sensed: Sensed, agreed: Agreed, action: Action
     ) -> tuple[Array, Speech | None]:
         """The lanes that send, and what they say."""
-        self._reply(news, prior, sensed.age_ticks)
+        self._vouching.hear(news, self._sending.beacons.serving & self._crowded)
+        if len(news.lane):
+            self._reply(news, prior, sensed.age_ticks)
         if len(agreed.telling):
             self._sending.tell(agreed.telling, agreed.urgent)
-        acting = agreed.acting | action.acting
-        # An idle zone is quiet for seconds on end, so a lane asks before its curve would act.
-        lonesome = (view.silent_s > _SENDING.ask_after_s) & (acting | action.at_edge)
-        lonesome |= (view.silent_s > SILENCE_S) & action.curve_would_act
-        curious = lonesome | sensed.doubted | view.resuming | sensed.asks_for_sun
-        calls = (sensed.called != NOBODY) | self._vouching.busy | sensed.rerated
-        senders, odds = self._sending.step(sensed.age_ticks, agreed.active, acting, curious, calls)
-        return senders, self._speech(senders, odds, view, sensed, agreed) if len(senders) else None
+        if agreed.raised is not None:
+            self._unsaid.roll(prior.rolled)
+            if prior.lacking is not None:
+                self._unsaid.hear(news.lane, prior.lacking)
+            self._unsaid.add(agreed.telling, agreed.raised * self._crowded[agreed.telling])
+        voices = self._sending.step(
+            sensed.age_ticks, view.silent_s < LAPSE_S, self._motives(view, sensed, agreed, action)
+        )
+        self.called[:] = NOBODY
+        return voices.lane, self._speech(voices, view, sensed, agreed) if len(voices.lane) else None
 
     def _reply(self, news: News, prior: Prior, age_ticks: Array) -> None:
         sending, lane = self._sending, news.lane
-        self._vouching.hear(news)
-        sending.count_echoes(lane)
-        if len(lane):
-            odds = np.where(news.call_sign == self._call_sign[lane], 255, news.answer_odds)
-            sending.answer(lane[asking := which(odds)], odds[asking], age_ticks)
-            sending.keep_company(lane[news.answer_odds > 0], age_ticks)
-        if len(prior.correcting):
-            sending.correct(prior.correcting, prior.frame_age_ticks, age_ticks)
+        sending.beacons.hear(lane[news.beacon], news.sender[news.beacon])
+        asks, calls = which(news.asks), which(news.called == self._name[lane])
+        if len(asks) or len(calls):
+            asks = asks[(self._links[lane[asks]] == news.sender[asks, None]).any(axis=1)]  # all others only overhear it
+            sending.answer(lane[asks], lane[np.concatenate([calls, asks[news.insists[asks]]])], age_ticks)
+        sending.correct(prior.correcting, prior.frame_age_ticks, lane[news.corrects], age_ticks)
 
-    def _speech(self, at: Array, odds: Array, view: View, sensed: Sensed, agreed: Agreed) -> Speech:
-        called, named = self._vouching.tell(at, sensed.called[at], sensed.asks_around[at])
+    def _motives(self, view: View, sensed: Sensed, agreed: Agreed, action: Action) -> Motives:
+        acting = agreed.acting | action.acting
+        # An idle zone is quiet for seconds on end, so a lane asks before its curve would act.
+        lonesome = (view.silent_s > _ASK_AFTER_S) & (acting | action.at_edge)
+        lonesome |= (view.silent_s > SILENCE_S) & action.curve_would_act
+        return Motives(
+            active=agreed.active,
+            acting=acting,
+            unsaid=self._unsaid.any,
+            lonesome=lonesome | view.resuming,
+            curious=sensed.doubted | sensed.asks_for_sun,
+            watching=(sensed.called != NOBODY) | sensed.rerated,
+            insisting=sensed.checking | (self._vouching.busy | sensed.rerated) & ~self._crowded,
+            alarmed=sensed.alarmed,
+        )
+
+    def _speech(self, voices: Voices, view: View, sensed: Sensed, agreed: Agreed) -> Speech:
+        at = voices.lane
+        self.called[at], named = self._vouching.tell(at, sensed.called[at], sensed.asks_around[at])
+        self._unsaid.clear(at)
         return Speech(
             stamp_s=agreed.time_s[at],
             levels=agreed.levels.take(at, axis=0),
@@ -64,8 +88,10 @@ class Speak(RowState):
             measuring=sensed.measured.seeing[at] & ~sensed.measured.stuck[at],
             named=named,
             retired=np.broadcast_to(view.retired, view.member.shape)[at],
-            called=called,
+            called=self.called[at],
             resuming=np.broadcast_to(view.resuming, view.member.shape)[at],
             shocked=sensed.since_shock_s[at] < LAPSE_S,
-            answer_odds=odds,
+            asks=voices.asks,
+            corrects=voices.corrects,
+            beacon=voices.beacon,
         )

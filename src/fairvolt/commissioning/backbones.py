@@ -1,0 +1,67 @@
+"""The first beacons on a shared channel: a few connected dominating sets, which share as few radios as they can."""
+
+import numpy as np
+import scipy.sparse as sp
+from scipy.sparse.csgraph import connected_components
+from scipy.spatial import KDTree
+
+from fairvolt import chance
+from fairvolt.control.airtime import is_crowded
+from fairvolt.scenario.channels import Channel
+from fairvolt.scenario.earshot import Earshot, has_radio
+from fairvolt.scenario.graphs import highest_of_each
+from fairvolt.scenario.model import Scenario
+from fairvolt.units import STEPPER, Array
+
+_BACKBONES = 2
+_SURE_SHARE = 0.7  # of the range: a longer link is easily drowned
+_USUAL_FRAME_BYTES = 30
+_LAST_RESORT = 1e-4
+
+
+def survey_channel(
+    scenario: Scenario, channel: Channel, settings: Array, listed: sp.csr_array, lane_row: Array, lane_zone: Array
+) -> sp.csr_array:
+    """Fills in `settings`. Returns the links between lanes: those that are `listed`, and those that are overheard."""
+    ranges_m = channel.range_m, _SURE_SHARE * channel.range_m
+    links, sure = (listed.maximum(_in_earshot(scenario, range_m, lane_row, lane_zone)) for range_m in ranges_m)
+    earshot, radios, devices = Earshot(scenario, channel), has_radio(scenario).astype(float), scenario.devices
+    settings["peers"] = links.sum(axis=1)[: len(devices)].clip(max=np.iinfo(np.uint16).max)
+    settings["round_s"] = earshot.asked_s(_USUAL_FRAME_BYTES * radios, radios)
+
+    present = scenario.enrolled_at_start & (devices.kind != STEPPER)
+    settings["beacon"][lane_row[_backbones(links, sure, present[lane_row], devices.id[lane_row])]] = True
+    settings["beacon"] &= is_crowded(settings) & (radios > 0)
+    beacons = settings["beacon"].astype(float)
+    settings["beacons_round_s"] = earshot.asked_s(_USUAL_FRAME_BYTES * beacons, beacons)
+    return links
+
+
+def _in_earshot(scenario: Scenario, range_m: float, lane_row: Array, lane_zone: Array) -> sp.csr_array:
+    """Joins the lanes of one zone that lie so near each other."""
+    lanes = np.flatnonzero((has_radio(scenario) & (scenario.devices.kind != STEPPER))[lane_row]).astype(np.int32)
+    places_m = np.c_[scenario.device_places_m[lane_row], 2.0 * range_m * lane_zone][lanes]
+    a, b = lanes[KDTree(places_m).query_pairs(range_m, output_type="ndarray")].T
+    return sp.csr_array((np.ones(2 * len(a)), (np.r_[a, b], np.r_[b, a])), shape=(len(lane_row),) * 2)
+
+
+def _backbones(links: sp.csr_array, sure: sp.csr_array, present: Array, ids: Array) -> Array:
+    """Whether each lane is in one. They keep to the `sure` links, and to lanes that are `present`, where they can."""
+    _, piece = connected_components(links, directed=False)
+    luck = 1 + chance.uniform(chance.keys(0, "backbone", ids), 0) * _LAST_RESORT
+    uses = np.zeros(len(ids))
+    for _ in range(_BACKBONES):
+        uses += _grown(links, sure, piece, luck * _LAST_RESORT ** (2 * (uses + _BACKBONES * ~present)))
+    return uses > 0
+
+
+def _grown(links: sp.csr_array, sure: sp.csr_array, piece: Array, worth: Array) -> Array:
+    """In each piece from one lane on, by whichever neighbor reaches the most that are left."""
+    chosen, reached, surely = np.zeros((3, len(piece)), bool)
+    while not surely.all():
+        gain = sure @ ~surely + _LAST_RESORT * (links @ ~reached) + ~surely
+        merit = gain * worth * (np.where(surely, 1, _LAST_RESORT * reached) if chosen.any() else 1)
+        best = highest_of_each(piece, merit)
+        best = best[merit[best] > 0]
+        chosen[best] = reached[best] = surely[best] = reached[links[best].indices] = surely[sure[best].indices] = True
+    return chosen
