@@ -20,6 +20,15 @@ The IEEE 9500 itself was not run; small feeders of its form were.
 
 **Two secondaries** of one transformer passed for tied, and roofs on the healthy one lost 76% of their sun. An admittance between two substations' buses now counts as a tie only above a third of that of a transformer.
 
-**Left.** Two feeders on one stiff bus are one supply. A zone that spans them can still spill on one for the other, and the audit does not see it.
-In the pinned test that costs 57% of the sun. Parting at forks was measured but not built. At its stiffest fork, with 380 devices, the share of the swing that arises above is 0.03 on ckt7,
-0.51 to 0.82 on the other four public feeders, and at least 0.34 on 25 generated ones. So a bound of 0.1 would change only ckt7 of those. Small fleets, whose swing arises in the services, were not tried.
+**Feeders of one busbar** shared an import's zones, and a healthy one lost 57% of its sun. Each is now a supply. To tell a busbar from a fork within a feeder, three measures were tried.
+The table has the least share of the swing that arises above any fork, on five public feeders with 380 devices, none of which models a second feeder's lines, and on generated ones.
+
+| swing by | public | generated |
+|---|---|---|
+| impedance times the fleet, with the services | 0.03, ckt7 | 0.34, of 25 |
+| primary resistance alone | 0.03, IEEE 8500 | 0.07, of 150 |
+| primary resistance times fleet and load; chosen, with a bound of 0.15 | 0.34, IEEE 8500 | 0.22, of 150 |
+
+The cost: one feeder's vars no longer work for another through the transformer's reactance. Balanced tables, whose zones are their feeders by default, have always paid it.
+
+**Left.** In balanced tables, a zone that a user wrote across the feeders of one busbar stays whole. So does an import's with only one long feeder. Either can spill on one for another, and the audit takes that for fair.

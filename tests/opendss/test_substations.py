@@ -4,7 +4,7 @@ import re
 from dataclasses import replace
 
 import pytest
-from known_faults import assert_kept, assert_mended, still_broken
+from known_faults import assert_kept
 
 import fairvolt
 from fairvolt.audit.check import check
@@ -12,15 +12,23 @@ from fairvolt.cli import main
 from fairvolt.opendss.zoning import with_zones_split_at_regulators
 from fairvolt.scenario.links import default_links
 from fairvolt.scenario.load import load_scenario
+from fairvolt.scenario.members import with_regulators
 from fairvolt.scenario.write import write_scenario
 from fairvolt.simulation.simulate import simulate
 
 SOURCES = "new circuit.c bus1=hill basekv=12.47 pu=1.04\nnew vsource.vale bus1=vale basekv=12.47 pu=1\n"
 ONE_BUS = "new circuit.c bus1=hill basekv=12.47 pu=1.02\nnew line.bay bus1=hill bus2=vale switch=y\n"
+BUSBAR = """new circuit.c bus1=grid basekv=69
+new transformer.t buses=[grid bar] conns=[delta wye] kvs=[69 12.47] kvas=[2e4 2e4]
+new regcontrol.t transformer=t winding=2 vreg=123 ptratio=60
+new line.hill bus1=bar bus2=hill switch=y
+new line.vale bus1=bar bus2=vale switch=y
+"""
 TWO_SECONDARIES = """new circuit.c bus1=grid basekv=69
 new transformer.t windings=3 buses=[grid hill vale] conns=[delta wye wye] kvs=[69 12.47 12.47] kvas=[2e4 2e4 2e4]
 ~ xhl=8 xht=8 xlt=15.5 taps=[1 1.04 1]
 """
+TRUNK = "new line.trunk bus1=low bus2=bar r1=2 x1=2 r0=3 x0=3\n"
 TIE = "new line.tie bus1=hill2 bus2=vale2 switch=y\n"
 
 
@@ -60,9 +68,14 @@ def by_phase_alone(scenario):
         pytest.param(feeders(substations(69)), 6, id="two substations of one source"),
         pytest.param(feeders(substations(33)), 6, id="at 33 kV"),
         pytest.param(feeders(substations(69), TIE), 3, id="substations with a closed tie"),
+        pytest.param(feeders(BUSBAR), 6, id="two feeders of one busbar"),
+        pytest.param(feeders(BUSBAR, TIE), 3, id="a closed ring"),
+        pytest.param(feeders(BUSBAR.replace("grid bar", "grid low"), TRUNK), 3, id="two branches of one feeder"),
         pytest.param(feeders(TWO_SECONDARIES), 6, id="two secondaries of one transformer"),
         pytest.param(feeders(TWO_SECONDARIES.replace("15.5", "2")), 3, id="closely coupled ones"),
-        pytest.param(feeders(TWO_SECONDARIES, TIE.replace("2 ", " ")), 3, id="with a bus tie"),
+        pytest.param(feeders(TWO_SECONDARIES, TIE), 3, id="tied ones"),
+        pytest.param(feeders(ONE_BUS, "edit vsource.source r1=0.1 x1=2 r0=1 x0=3\n"), 6, id="a stiff source"),
+        pytest.param(feeders(ONE_BUS, "edit vsource.source r1=1 x1=2 r0=1 x0=3\n"), 3, id="a weak source"),
         pytest.param(feeders(substations(33, ohm=40)), 3, id="substations on one weak line"),
     ],
 )
@@ -92,15 +105,19 @@ def test_a_zone_that_was_written_across_sources_spills_only_where_it_helps(impor
     assert all(promise["kept"] for promise in run.summary["promises"].values())
 
 
-ONE_SUPPLY = still_broken("feeders on one bus are one supply, so zones span both and the audit judges them together")
-
-
-@pytest.mark.parametrize("head", [pytest.param(ONE_BUS, marks=ONE_SUPPLY), TWO_SECONDARIES], ids=["bus", "secondaries"])
+@pytest.mark.parametrize("head", [ONE_BUS, BUSBAR, TWO_SECONDARIES], ids=["source", "busbar", "secondaries"])
 def test_no_sun_is_spilled_for_another_feeder_that_it_hardly_moves(imported, tmp_path, head):
     run = fairvolt.simulate(replace(imported(feeders(head)).scenario, duration_s=45.0), tmp_path / "run", jobs=1)
     assert_kept(run.summary)
     vale = run.accounts().query("bus.str.startswith('vale')")
-    assert_mended((share := vale.curtailed_kwh.sum() / vale.sun_kwh.sum()) < 0.05, share)
+    assert vale.curtailed_kwh.sum() == pytest.approx(0, abs=1e-3)
+
+
+def test_a_member_regulator_holds_every_feeder_of_its_busbar(imported, tmp_path):
+    script = feeders(BUSBAR, "batchedit line.(hill|vale)\\d r1=2 r0=3\n")
+    scenario = replace(with_regulators(imported(script).scenario, "member"), duration_s=90.0)
+    assert len(set(scenario.zones) & {"A@hill", "A@vale"}) == 2
+    assert_kept(fairvolt.simulate(scenario, tmp_path / "run", jobs=1).summary)
 
 
 def test_empty_zones_are_those_of_the_import_and_validate_tells_of_it(master, tmp_path, capsys):

@@ -11,7 +11,8 @@ from fairvolt.units import BATTERY, SOLAR, Array
 
 Arrays = Mapping[str, Array]
 
-WIRING = {"node_name", "y_nodes", "y_kva", "switch_nodes"}  # the arrays that tell what joins what
+# The arrays that tell what joins what, and how stiffly.
+WIRING = {"node_name", "node_pu", "y_nodes", "y_kva", "switch_nodes", "source_node", "source_row", "source_current"}
 _OPEN_KVA = 1.0  # some feeders write an open switch as a huge impedance
 
 
@@ -39,6 +40,15 @@ def joined_buses(buses: Buses, circuit: Arrays, weak_kva: Array) -> Array:
     switched = np.stack(np.broadcast_arrays(ends[:, :, None], ends[:, None, :]), axis=-1).reshape(-1, 2)
     pairs = np.concatenate([fixed, switched])
     return pairs[(pairs >= 0).all(axis=1)]
+
+
+def source_r_ohm(buses: Buses, circuit: Arrays) -> Array:
+    """At each source's buses, its own resistance with its phases in parallel. buses.csv leaves that out."""
+    live = circuit["source_current"] != 0
+    rows, place = circuit["source_row"][live], services(buses)
+    r_pu = (circuit["node_pu"][circuit["source_node"][live]] / circuit["source_current"][live]).real.clip(min=0)
+    r_pu /= np.bincount(place[rows])[place[rows]]
+    return np.bincount(rows, r_pu, len(buses)) * 1000 * buses.kv**2
 
 
 def with_shaped_loads(buses: Buses, circuit: Arrays) -> tuple[Buses, dict[str, Array]]:

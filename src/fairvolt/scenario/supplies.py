@@ -1,6 +1,7 @@
 """Supplies: the wires of one source or one substation. A device cannot move the buses of another, so no zone spans two.
 
 Sources or substations that a closed tie joins are one supply. So are substations that share a weak line.
+An import has no names for its feeders, so there each feeder of a stiff busbar is a supply too.
 """
 
 from collections.abc import Mapping
@@ -11,16 +12,17 @@ import numpy as np
 from fairvolt.errors import InputError
 from fairvolt.scenario import limits
 from fairvolt.scenario.graphs import pieces
-from fairvolt.scenario.imported import joined_buses, services
+from fairvolt.scenario.imported import joined_buses, services, source_r_ohm
 from fairvolt.scenario.model import Buses, Devices
-from fairvolt.scenario.tree import sums_along, sums_below, tops
+from fairvolt.scenario.tree import most_below, sums_along, sums_below, tops
 from fairvolt.units import STEPPER, Array
 
-PARTED = "it spans sources or substations, which cannot help each other, so each has a zone of its own"
+PARTED = "it spans sources, substations or feeders, which cannot help each other, so each has a zone of its own"
 
 _SUBTRANSMISSION_KV, _LOW_VOLTAGE_KV = 30.0, 1.0
 _STEP_DOWN = 0.8
 _STIFF_SHARE = 1 / 3  # the most of the fleet's swing below a substation that may arise above it
+_BUSBAR_SHARE = 0.15  # the same for a feeder. At the first fork within one it is seldom under 0.3
 
 
 def supplies(buses: Buses, devices: Devices, circuit: Mapping[str, Array] | None) -> Array:
@@ -31,9 +33,13 @@ def supplies(buses: Buses, devices: Devices, circuit: Mapping[str, Array] | None
     is_branch = (parent >= 0) & (place != place[parent])
     is_substation = is_branch & _steps_down(line_kv[parent], line_kv)
     is_stiff = np.isin(place, place[parent[_stiffly_fed(buses, devices, is_branch, is_substation)]])
-    head = tops(np.where(is_substation & is_stiff[parent], -1, parent))
+    is_head = (parent < 0) | (is_substation & is_stiff[parent])
     if circuit is None:
-        return head
+        return tops(np.where(is_head, -1, parent))
+
+    feeders = _feeder_heads(buses, devices, circuit, place, is_branch & (line_kv > _LOW_VOLTAGE_KV))
+    busbar = np.full(len(buses), -1)  # by place
+    busbar[place[feeders]], is_head[feeders] = place[parent[feeders]], True
 
     # The parents of an import are only a sketch, which lacks its closed ties.
     # Two secondaries of one transformer are joined too, but far more weakly than by a tie.
@@ -42,8 +48,9 @@ def supplies(buses: Buses, devices: Devices, circuit: Mapping[str, Array] | None
     a, b = joined_buses(buses, circuit, weak_kva=_STIFF_SHARE * fault_kva).T
     upper, lower = np.where(line_kv[a] > line_kv[b], [a, b], [b, a])
     within = ~(is_stiff[upper] & _steps_down(line_kv[upper], line_kv[lower]))
+    within &= (busbar[place[a]] != place[b]) & (busbar[place[b]] != place[a])
     piece = pieces(np.column_stack([place[a], place[b]])[within], len(buses))[place]
-    heads_first = np.argsort(head != np.arange(len(buses)), kind="stable")
+    heads_first = np.argsort(~is_head, kind="stable")
     found, first = np.unique(piece[heads_first], return_index=True)
     return heads_first[first][np.searchsorted(found, piece)]
 
@@ -88,3 +95,19 @@ def _stiffly_fed(buses: Buses, devices: Devices, is_branch: Array, is_substation
     widest = np.zeros(len(buses))
     np.maximum.at(widest, tops(np.where(is_substation, -1, buses.parent)), swing)
     return is_substation & (swing[buses.parent] < _STIFF_SHARE * widest)
+
+
+def _feeder_heads(
+    buses: Buses, devices: Devices, circuit: Mapping[str, Array], place: Array, is_primary: Array
+) -> Array:
+    """The first buses of branches that leave one place, and whose power hardly moves each other.
+
+    A spill acts through resistance. Loads count beside the fleet, so that a few roofs are not each a feeder.
+    """
+    kw_below = sums_below(buses.parent, np.bincount(devices.bus, devices.kva, len(buses)) + abs(buses.load_kw))
+    r_ohm = np.where(buses.parent < 0, source_r_ohm(buses, circuit), is_primary * buses.r_ohm)
+    swing = sums_along(buses.parent, kw_below * r_ohm / buses.kv**2)
+    rows = np.flatnonzero(is_primary & (swing[buses.parent] < _BUSBAR_SHARE * most_below(buses.parent, swing)))
+    rows = rows[np.unique(place[rows], return_index=True)[1]]
+    leaves = place[buses.parent[rows]]
+    return rows[np.bincount(leaves)[leaves] > 1]

@@ -30,6 +30,14 @@ def sums_below(parent: Array, values: Array) -> Array:
     return sums
 
 
+def most_below(parent: Array, values: Array) -> Array:
+    """The greatest value of each bus and all that hang on it."""
+    most = np.array(values, float)
+    for rows, above in _doubling_steps(parent):
+        np.maximum.at(most, above, most[rows])
+    return most
+
+
 def sums_along(parent: Array, values: Array) -> Array:
     """Each bus's value with those of all on its way to the source."""
     sums = np.array(values, float)
